@@ -1,0 +1,44 @@
+# One directory is one target. Its sources are the .cpp files directly inside it.
+
+# Adds every directory under `parent` that has a CMakeLists.txt.
+function(fleetbrain_add_subdirectories parent)
+  file(GLOB lists CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+  foreach(list_file IN LISTS lists)
+    get_filename_component(directory ${list_file} DIRECTORY)
+    add_subdirectory(${directory})
+  endforeach()
+endfunction()
+
+function(fleetbrain_configure_target target)
+  file(GLOB sources CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/*.cpp)
+  target_sources(${target} PRIVATE ${sources})
+  target_compile_options(${target} PRIVATE ${FLEETBRAIN_WARNINGS})
+  target_include_directories(${target} PUBLIC
+    $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
+  target_link_libraries(${target} PUBLIC ${ARGN})
+endfunction()
+
+# Defines the static library fleetbrain_<name>, alias fleetbrain::<name>, linked to ARGN.
+function(fleetbrain_add_library name)
+  add_library(fleetbrain_${name} STATIC)
+  add_library(fleetbrain::${name} ALIAS fleetbrain_${name})
+  set_target_properties(fleetbrain_${name} PROPERTIES EXPORT_NAME ${name})
+  fleetbrain_configure_target(fleetbrain_${name} ${ARGN})
+endfunction()
+
+# Defines the program bin/<name>, linked to ARGN.
+function(fleetbrain_add_executable name)
+  add_executable(${name})
+  fleetbrain_configure_target(${name} ${ARGN})
+endfunction()
+
+# Defines the GoogleTest program bin/<name>_test, linked to ARGN, with the CTest label <name>.
+function(fleetbrain_add_test name)
+  fleetbrain_add_executable(${name}_test ${ARGN} GTest::gmock GTest::gtest_main)
+  target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_compile_definitions(${name}_test PRIVATE
+    FLEETBRAIN_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
+    FLEETBRAIN_BINARY_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+                       PROPERTIES LABELS ${name} TIMEOUT 600)
+endfunction()

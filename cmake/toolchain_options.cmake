@@ -1,0 +1,28 @@
+# Compiler cache, linker, warnings and sanitizers.
+
+find_program(CCACHE_PROGRAM ccache)
+if(CCACHE_PROGRAM)
+  set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE_PROGRAM})
+endif()
+
+find_program(MOLD_PROGRAM mold)
+if(MOLD_PROGRAM)
+  add_link_options(-fuse-ld=mold)
+endif()
+add_link_options(LINKER:--as-needed)
+
+set(FLEETBRAIN_WARNINGS -Wall -Wextra -Wpedantic -Wshadow -Wconversion -Wnon-virtual-dtor
+    -Woverloaded-virtual -Wimplicit-fallthrough -Werror
+    # Designated initializers omit fields on purpose.
+    -Wno-missing-field-initializers -Wno-sign-conversion)
+if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
+  # g++ 12 reports false positives inside std::string (GCC bug 105651) and std::optional (80635).
+  list(APPEND FLEETBRAIN_WARNINGS -Wno-restrict -Wno-maybe-uninitialized)
+endif()
+
+set(FLEETBRAIN_SANITIZERS "" CACHE STRING "Value of -fsanitize=; empty for none")
+if(FLEETBRAIN_SANITIZERS)
+  add_compile_options(-fsanitize=${FLEETBRAIN_SANITIZERS} -fno-sanitize-recover=all
+                      -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${FLEETBRAIN_SANITIZERS})
+endif()

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "fleetbrain/identifiers.h"
+#include "fleetbrain/motion.h"
+#include "fleetbrain/result.h"
+#include "fleetbrain/tensor.h"
+#include "fleetbrain/time.h"
+
+namespace fleetbrain {
+
+struct PolicyTask {
+  std::string id;
+  std::string payload;      // The warehouse system's JSON value.
+  bool has_permit = false;  // Without it the robot keeps the gripper from closing.
+};
+
+// One robot's request for a chunk.
+struct PolicyInput {
+  SiteId site_id;
+  RobotId robot_id;
+  std::vector<float> joint_positions;  // At the time of the observation.
+  std::vector<float> joint_velocities;
+  std::vector<Tensor> tensors;
+  std::optional<PolicyTask> task;
+  // From the observation to the start of the chunk.
+  Duration delay{};
+  // From the observation to the expiry of the chunk.
+  Duration horizon{};
+  // The motion that the robot runs during `delay`, with velocities. The chunk continues from its
+  // last waypoint.
+  Trajectory committed_motion;
+};
+
+// The policy on one accelerator. A brain creates one instance per worker and calls it from that
+// worker's thread only.
+class Policy {
+ public:
+  virtual ~Policy() = default;
+
+  // Blocks until the policy computes at its normal speed. Called before the first batch, and
+  // again after a failure until it succeeds.
+  virtual Result<> warm_up() = 0;
+
+  // Blocks until `chunks[i]` holds the plan for `inputs[i]`. A chunk's first waypoint is at its
+  // start, and it should span `horizon - delay`. An empty chunk refuses that one input; an Error
+  // fails the worker.
+  virtual Result<> compute_chunks(std::span<const PolicyInput> inputs,
+                                  std::span<Trajectory> chunks) = 0;
+
+  // Makes a blocked call return soon. Called from another thread, once, at shutdown.
+  virtual void cancel() {}
+};
+
+}  // namespace fleetbrain

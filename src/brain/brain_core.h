@@ -1,0 +1,49 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+#include <vector>
+
+#include "brain/brain_environment.h"
+#include "brain/brain_status.h"
+#include "config/cluster_config.h"
+#include "protocol/keys.h"
+
+namespace fleetbrain {
+
+// The chunk service of one brain. Performs no I/O and reads no clock; not thread-safe. After any
+// group of handle_* calls, call handle_timeout once get_next_deadline() has been reached.
+class BrainCore {
+ public:
+  BrainCore(BrainTime now, std::shared_ptr<const ClusterConfig> config, BrainId brain_id,
+            const SecretKey& cluster_secret, const SecretKey& random_seed,
+            BrainEnvironment& environment);
+  ~BrainCore();
+
+  // `arrival_time` is the kernel's receive time, which is long before `now` after a pause. Batches
+  // start in handle_timeout, so drain the socket first.
+  void handle_datagram(BrainTime now, BrainTime arrival_time, const Endpoint& source,
+                       std::string_view packet);
+  // The worker's Policy::warm_up has succeeded. Workers start as not ready.
+  void handle_worker_ready(BrainTime now, std::size_t worker_index);
+  // After an Error the worker is not ready until the next handle_worker_ready.
+  void handle_batch_completion(BrainTime now, std::size_t worker_index,
+                               const Result<std::vector<Trajectory>>& chunks);
+  void handle_ledger_response(BrainTime now, std::uint64_t request_id,
+                              const proto::LedgerResponse& response);
+  void handle_timeout(BrainTime now);
+  [[nodiscard]] BrainTime get_next_deadline() const;
+
+  // This brain's worker_count must not change.
+  void update_config(BrainTime now, std::shared_ptr<const ClusterConfig> config);
+  // A draining brain hands its robots over and serves them until they have left: until
+  // get_status().robot_count is 0.
+  void set_draining(BrainTime now, bool is_draining);
+  [[nodiscard]] BrainStatus get_status(BrainTime now) const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace fleetbrain

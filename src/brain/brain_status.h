@@ -1,0 +1,34 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "fleetbrain/time.h"
+
+namespace fleetbrain {
+
+// Totals since the start of the process.
+struct BrainCounters {
+  std::uint64_t request_count = 0;
+  std::uint64_t chunk_count = 0;
+  std::uint64_t batch_count = 0;
+  std::uint64_t go_local_count = 0;
+  std::uint64_t late_result_count = 0;  // Computed, but too late to send.
+  std::uint64_t probe_count = 0;
+  std::uint64_t rejected_packet_count = 0;
+  std::uint64_t policy_failure_count = 0;
+};
+
+struct BrainStatus {
+  bool can_serve = false;
+  bool is_draining = false;
+  std::size_t robot_count = 0;
+  std::size_t shed_robot_count = 0;
+  double capacity_hz = 0;
+  double load = 0;     // Demand at the nominal rate over capacity.
+  double rate_hz = 0;  // The announced request rate.
+  Duration hold_time_p99{};
+  BrainCounters counters;
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,70 @@
+#include "common/file.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <cerrno>
+#include <cstdlib>
+#include <system_error>
+
+namespace fleetbrain {
+
+Error make_system_error(const std::string& context) {
+  return Error{context + ": " + std::generic_category().message(errno)};
+}
+
+Result<std::string> read_file(const std::filesystem::path& path, std::size_t max_bytes) {
+  const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) {
+    return make_system_error("cannot open " + path.string());
+  }
+  std::string content;
+  std::array<char, 65536> buffer{};
+  while (content.size() <= max_bytes) {
+    const ssize_t byte_count = read(file.get(), buffer.data(), buffer.size());
+    if (byte_count == 0) {
+      return content;
+    }
+    if (byte_count > 0) {
+      content.append(buffer.data(), byte_count);
+    } else if (errno != EINTR) {
+      return make_system_error("cannot read " + path.string());
+    }
+  }
+  return Error{path.string() + " exceeds the limit of " + std::to_string(max_bytes) + " bytes"};
+}
+
+Result<> write_all(int descriptor, std::string_view bytes) {
+  while (!bytes.empty()) {
+    const ssize_t byte_count = write(descriptor, bytes.data(), bytes.size());
+    if (byte_count >= 0) {
+      bytes.remove_prefix(byte_count);
+    } else if (errno != EINTR) {
+      return make_system_error("write failed");
+    }
+  }
+  return {};
+}
+
+Result<> replace_file(const std::filesystem::path& path, std::string_view content, mode_t mode) {
+  std::string temporary_path = path.string() + ".XXXXXX";
+  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
+  if (!file) {
+    return make_system_error("cannot create " + path.string());
+  }
+  if (fchmod(file.get(), mode) != 0 || !write_all(file.get(), content) || fsync(file.get()) != 0 ||
+      rename(temporary_path.c_str(), path.c_str()) != 0) {
+    Error error = make_system_error("cannot write " + path.string());
+    unlink(temporary_path.c_str());
+    return error;
+  }
+  const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
+  const FileDescriptor directory(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory || fsync(directory.get()) != 0) {
+    return make_system_error("cannot sync directory " + parent.string());
+  }
+  return {};
+}
+
+}  // namespace fleetbrain

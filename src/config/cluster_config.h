@@ -1,0 +1,88 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "common/endpoint.h"
+#include "fleetbrain/identifiers.h"
+#include "fleetbrain/motion.h"
+#include "fleetbrain/time.h"
+
+namespace fleetbrain {
+
+// The endpoints are the ones that other machines connect to.
+struct BrainConfig {
+  BrainId id;
+  std::uint32_t rack = 0;
+  std::uint32_t worker_count = 1;
+  Endpoint robot_endpoint;  // UDP.
+  Endpoint peer_endpoint;   // TCP, between brains.
+  Endpoint api_endpoint;    // HTTP.
+};
+
+struct SiteConfig {
+  SiteId id;
+  std::string name;
+  std::uint64_t group_id = 0;  // Random; every consensus message carries it.
+  // The members at bootstrap, and the brains that others ask for the leader.
+  std::vector<BrainId> replicas;
+  // Sizes the site's share of the pool. It is an estimate, not a limit.
+  std::uint32_t expected_robot_count = 0;
+};
+
+struct ControlConfig {
+  double rate_hz = 10;
+  double min_rate_hz = 5;
+  Duration horizon = 800ms;
+};
+
+// Batch time = (batch_base + per_robot * size) * lognormal(jitter_sigma, mean 1), plus stalls.
+struct SimulatedPolicyConfig {
+  Duration batch_base = 8ms;
+  Duration per_robot = 2ms;
+  double jitter_sigma = 0.1;
+  double stall_probability = 0.001;
+  Duration stall = 50ms;
+};
+
+struct PolicyConfig {
+  std::uint32_t max_batch = 8;
+  // The joints that the policy drives. A robot with other joints gets no chunk.
+  std::vector<JointSpecification> joints;
+  SimulatedPolicyConfig simulated;
+};
+
+struct TaskConfig {
+  std::uint32_t max_attempts = 3;
+  std::uint32_t max_queued_tasks = 200'000;  // Per site.
+  Duration permit_duration = 5s;
+};
+
+// The part of the configuration file that the protocol cores read. Shared and immutable: a reload
+// replaces the whole object.
+struct ClusterConfig {
+  std::vector<BrainConfig> brains;  // Sorted by id.
+  std::vector<SiteConfig> sites;
+  ControlConfig control;
+  PolicyConfig policy;
+  TaskConfig tasks;
+
+  // Each returns nullptr if there is no match.
+  [[nodiscard]] const BrainConfig* find_brain(BrainId id) const {
+    const auto brain = std::ranges::lower_bound(brains, id, {}, &BrainConfig::id);
+    return brain != brains.end() && brain->id == id ? &*brain : nullptr;
+  }
+  [[nodiscard]] const SiteConfig* find_site(SiteId id) const {
+    const auto site = std::ranges::find(sites, id, &SiteConfig::id);
+    return site != sites.end() ? &*site : nullptr;
+  }
+  [[nodiscard]] const SiteConfig* find_site(std::string_view name) const {
+    const auto site = std::ranges::find(sites, name, &SiteConfig::name);
+    return site != sites.end() ? &*site : nullptr;
+  }
+};
+
+}  // namespace fleetbrain

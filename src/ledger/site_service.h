@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "config/cluster_config.h"
+#include "ledger/ledger_client.h"
+#include "ledger/site_host.h"
+#include "protocol/keys.h"
+
+namespace fleetbrain {
+
+// The leases, tasks and picks of one site on one replica. Performs no I/O and reads no clock; not
+// thread-safe. The replica constructs a new one after it installs a snapshot.
+class SiteService {
+ public:
+  // Loads the working set from the host's StateStore.
+  SiteService(std::shared_ptr<const ClusterConfig> config, SiteId site_id,
+              const SecretKey& cluster_secret, std::uint64_t random_seed, SiteHost& host);
+  ~SiteService();
+
+  // Deterministic: the result and the writes depend only on the state and on `command`.
+  std::string apply_command(std::string_view command);
+
+  // Called once every entry of earlier terms has been applied.
+  void start_leadership(BrainTime now, std::uint64_t term);
+  void stop_leadership(BrainTime now);
+  // Leader only. `callback` runs at most once, possibly inside this call. After STATUS_UNAVAILABLE
+  // the router sends the request to the next leader.
+  void handle_request(BrainTime now, const proto::LedgerRequest& request, LedgerCallback callback);
+  void handle_timeout(BrainTime now);
+  [[nodiscard]] BrainTime get_next_deadline() const;
+  void update_config(BrainTime now, std::shared_ptr<const ClusterConfig> config);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <google/protobuf/message_lite.h>
+
+#include <memory>
+#include <optional>
+#include <string_view>
+
+#include "fleetbrain/time.h"
+#include "protocol/datagram.h"
+#include "protocol/keys.h"
+
+namespace fleetbrain {
+
+// The largest encoded message: a 1 MiB observation and the rest of its request.
+inline constexpr std::size_t kMaxMessageBytes = (1 << 20) + (64 << 10);
+
+// Reads the cleartext header, which is unauthenticated until Channel::receive_packet accepts it.
+std::optional<RobotIdentity> parse_packet_identity(std::string_view packet);
+
+enum class ChannelRole : std::uint8_t { kRobot, kBrain };
+
+// One end of the traffic under one robot key: encodes, fragments and seals messages, and repairs
+// the loss of fragments. A robot has one Channel for all brains; a brain has one for each robot.
+// Performs no I/O and is not thread-safe. `now` is the time since the origin of the local clock.
+class Channel {
+ public:
+  enum class ReceiveStatus : std::uint8_t {
+    kRejected,  // Not authentic, or malformed. Nothing has changed.
+    kPartial,   // Authentic, but it does not complete a message.
+    kComplete,  // `message` holds the result.
+  };
+
+  // `random` and `sink` must outlive the Channel.
+  Channel(ChannelRole role, const RobotIdentity& identity, const SecretKey& robot_key,
+          SecureRandom& random, DatagramSink& sink);
+  Channel(Channel&& other) noexcept;
+  Channel& operator=(Channel&& other) noexcept;
+  ~Channel();
+
+  // A message that fits one packet is sent at once. A larger one is paced, and is abandoned after
+  // `lifetime`. Returns false, and sends nothing, if the message exceeds kMaxMessageBytes.
+  bool send_message(Duration now, const Endpoint& destination,
+                    const google::protobuf::MessageLite& message, Duration lifetime = 250ms);
+
+  // A replayed packet can complete a message again: the receiver deduplicates by sequence.
+  ReceiveStatus receive_packet(Duration now, const Endpoint& source, std::string_view packet,
+                               google::protobuf::MessageLite& message);
+
+  void handle_timeout(Duration now);
+  // Duration::max() while no fragmented message is in progress.
+  [[nodiscard]] Duration get_next_deadline() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace fleetbrain

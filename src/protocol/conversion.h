@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+
+#include "fleetbrain/motion.h"
+#include "fleetbrain/result.h"
+#include "fleetbrain/tensor.h"
+#include "proto/robot_control.pb.h"
+
+// Conversions between the public types and their wire form. They reuse the output's memory.
+namespace fleetbrain {
+
+inline constexpr std::size_t kMaxWaypointCount = 256;
+
+void encode_trajectory(const Trajectory& trajectory, proto::Trajectory& output);
+// Fails unless there are 1 to kMaxWaypointCount whole waypoints of `joint_count` finite values, and
+// a positive step.
+Result<> decode_trajectory(const proto::Trajectory& message, std::size_t joint_count,
+                           Trajectory& output);
+
+// Fails if the size of the data does not match the element type and the shape.
+Result<> validate_tensor(const Tensor& tensor);
+void encode_tensor(const Tensor& tensor, proto::Tensor& output);
+// Moves the data out of `message`, and validates the result.
+Result<> decode_tensor(proto::Tensor& message, Tensor& output);
+
+// Hash of the joints' names, order, types and limits.
+std::uint64_t compute_joint_fingerprint(std::span<const JointSpecification> joints);
+
+}  // namespace fleetbrain

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+
+#include "common/endpoint.h"
+#include "proto/robot_control.pb.h"
+#include "protocol/keys.h"
+
+namespace fleetbrain {
+
+// Authenticates grants with a key that only brains hold.
+class GrantAuthority {
+ public:
+  explicit GrantAuthority(const SecretKey& cluster_secret);
+
+  [[nodiscard]] proto::Grant issue_grant(SiteId site_id, RobotId robot_id, BootCount boot_count,
+                                         Epoch epoch, BrainId brain_id,
+                                         const Endpoint& brain_endpoint) const;
+  [[nodiscard]] bool verify_grant(SiteId site_id, RobotId robot_id,
+                                  const proto::Grant& grant) const;
+
+ private:
+  SecretKey key_;
+};
+
+// Returns std::nullopt if the grant's address or port is malformed.
+std::optional<Endpoint> get_brain_endpoint(const proto::Grant& grant);
+
+}  // namespace fleetbrain
