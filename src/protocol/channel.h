@@ -9,16 +9,12 @@
 #include "fleetbrain/time.h"
 #include "protocol/datagram.h"
 #include "protocol/keys.h"
+#include "protocol/packet_cipher.h"
 
 namespace fleetbrain {
 
 // The largest encoded message: a 1 MiB observation and the rest of its request.
 inline constexpr std::size_t kMaxMessageBytes = (1 << 20) + (64 << 10);
-
-// Reads the cleartext header, which is unauthenticated until Channel::receive_packet accepts it.
-std::optional<RobotIdentity> parse_packet_identity(std::string_view packet);
-
-enum class ChannelRole : std::uint8_t { kRobot, kBrain };
 
 // One end of the traffic under one robot key: encodes, fragments and seals messages, and repairs
 // the loss of fragments. A robot has one Channel for all brains; a brain has one for each robot.

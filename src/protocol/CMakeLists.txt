@@ -1,0 +1,1 @@
+fleetbrain_add_library(protocol fleetbrain::common fleetbrain::robot_proto PkgConfig::sodium)

@@ -1,0 +1,55 @@
+#include "protocol/grant.h"
+
+#include <sodium.h>
+
+#include <limits>
+
+#include "common/bytes.h"
+
+namespace fleetbrain {
+namespace {
+
+SecretKey compute_mac(const SecretKey& key, SiteId site_id, RobotId robot_id,
+                      const proto::Grant& grant) {
+  std::string content;
+  append_fields(content, site_id.value, robot_id.value, grant.boot_count(), grant.epoch(),
+                grant.brain_id());
+  return derive_key(key, "mac", content);
+}
+
+}  // namespace
+
+GrantAuthority::GrantAuthority(const SecretKey& cluster_secret)
+    : key_(derive_key(cluster_secret, "grant")) {}
+
+proto::Grant GrantAuthority::issue_grant(SiteId site_id, RobotId robot_id, BootCount boot_count,
+                                         Epoch epoch, BrainId brain_id,
+                                         const Endpoint& brain_endpoint) const {
+  proto::Grant grant;
+  grant.set_boot_count(boot_count.value);
+  grant.set_epoch(epoch.value);
+  grant.set_brain_id(brain_id.value);
+  grant.set_brain_address(brain_endpoint.address.data(), brain_endpoint.address.size());
+  grant.set_brain_port(brain_endpoint.port);
+  grant.set_mac(compute_mac(key_, site_id, robot_id, grant).data(), crypto_verify_16_BYTES);
+  return grant;
+}
+
+bool GrantAuthority::verify_grant(SiteId site_id, RobotId robot_id,
+                                  const proto::Grant& grant) const {
+  return grant.mac().size() == crypto_verify_16_BYTES &&
+         crypto_verify_16(get_bytes(grant.mac()),
+                          compute_mac(key_, site_id, robot_id, grant).data()) == 0;
+}
+
+std::optional<Endpoint> get_brain_endpoint(const proto::Grant& grant) {
+  Endpoint endpoint{.port = static_cast<std::uint16_t>(grant.brain_port())};
+  if (grant.brain_address().size() != endpoint.address.size() || grant.brain_port() == 0 ||
+      grant.brain_port() > std::numeric_limits<std::uint16_t>::max()) {
+    return std::nullopt;
+  }
+  std::memcpy(endpoint.address.data(), grant.brain_address().data(), endpoint.address.size());
+  return endpoint;
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,66 @@
+#include "protocol/packet_cipher.h"
+
+#include <sodium.h>
+
+#include "common/bytes.h"
+#include "common/check.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr std::size_t kNonceBytes = crypto_aead_xchacha20poly1305_ietf_NPUBBYTES;
+constexpr std::size_t kHeaderBytes =
+    kPacketOverheadBytes - kNonceBytes - crypto_aead_xchacha20poly1305_ietf_ABYTES;
+
+}  // namespace
+
+std::optional<RobotIdentity> parse_packet_identity(std::string_view packet) {
+  std::uint8_t version = 0;
+  RobotIdentity identity;
+  if (packet.size() < kPacketOverheadBytes || packet.size() > kMaxPacketBytes ||
+      !consume_fields(packet, version, identity.site_id.value, identity.robot_id.value,
+                      identity.key_generation) ||
+      version != kPacketVersion) {
+    return std::nullopt;
+  }
+  return identity;
+}
+
+PacketCipher::PacketCipher(ChannelRole role, const RobotIdentity& identity,
+                           const SecretKey& robot_key)
+    : send_key_(derive_key(robot_key, role == ChannelRole::kRobot ? "uplink" : "downlink")),
+      receive_key_(derive_key(robot_key, role == ChannelRole::kRobot ? "downlink" : "uplink")) {
+  append_fields(header_, kPacketVersion, identity.site_id.value, identity.robot_id.value,
+                identity.key_generation);
+  CHECK(header_.size() == kHeaderBytes);
+}
+
+std::string_view PacketCipher::seal_frame(std::string_view frame, SecureRandom& random,
+                                          PacketBuffer& buffer) const {
+  CHECK(frame.size() <= kMaxFrameBytes);
+  header_.copy(buffer.data(), kHeaderBytes);
+  auto* const nonce = reinterpret_cast<std::uint8_t*>(buffer.data()) + kHeaderBytes;
+  random.fill_bytes({nonce, kNonceBytes});
+  crypto_aead_xchacha20poly1305_ietf_encrypt(nonce + kNonceBytes, nullptr, get_bytes(frame),
+                                             frame.size(), get_bytes(header_), kHeaderBytes,
+                                             nullptr, nonce, send_key_.data());
+  return {buffer.data(), frame.size() + kPacketOverheadBytes};
+}
+
+std::optional<std::string_view> PacketCipher::open_packet(std::string_view packet,
+                                                          PacketBuffer& buffer) const {
+  if (packet.size() < kPacketOverheadBytes || packet.size() > kMaxPacketBytes ||
+      !packet.starts_with(header_)) {
+    return std::nullopt;
+  }
+  const std::string_view ciphertext = packet.substr(kHeaderBytes + kNonceBytes);
+  if (crypto_aead_xchacha20poly1305_ietf_decrypt(
+          reinterpret_cast<std::uint8_t*>(buffer.data()), nullptr, nullptr, get_bytes(ciphertext),
+          ciphertext.size(), get_bytes(header_), kHeaderBytes, get_bytes(packet) + kHeaderBytes,
+          receive_key_.data()) != 0) {
+    return std::nullopt;
+  }
+  return std::string_view(buffer.data(), packet.size() - kPacketOverheadBytes);
+}
+
+}  // namespace fleetbrain

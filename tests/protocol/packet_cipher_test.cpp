@@ -1,0 +1,68 @@
+#include "protocol/packet_cipher.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+namespace fleetbrain {
+namespace {
+
+class PacketCipherTest : public testing::Test {
+ protected:
+  static PacketCipher make_cipher(ChannelRole role, const RobotIdentity& identity) {
+    return {role, identity, derive_robot_key(SecretKey{1}, identity)};
+  }
+  std::string seal_frame(const PacketCipher& cipher, std::string_view frame) {
+    return std::string(cipher.seal_frame(frame, random, buffer));
+  }
+
+  const RobotIdentity identity{SiteId{2}, RobotId{3}, 4};
+  const PacketCipher robot = make_cipher(ChannelRole::kRobot, identity);
+  const PacketCipher brain = make_cipher(ChannelRole::kBrain, identity);
+  SecureRandom random{SecretKey{5}};
+  PacketBuffer buffer{};
+};
+
+TEST_F(PacketCipherTest, RoundTripsLargestFrameAndHidesIt) {
+  const std::string frame(kMaxFrameBytes, 'x');
+  const std::string packet = seal_frame(robot, frame);
+  EXPECT_EQ(packet.size(), kMaxPacketBytes);
+  EXPECT_EQ(packet.find("xxxxxx"), std::string::npos);
+  EXPECT_EQ(parse_packet_identity(packet), identity);
+  EXPECT_EQ(brain.open_packet(packet, buffer), frame);
+}
+
+TEST_F(PacketCipherTest, RejectsEveryModifiedByteAndEveryTruncation) {
+  const std::string packet = seal_frame(robot, "frame");
+  for (std::size_t index = 0; index < packet.size(); ++index) {
+    std::string modified = packet;
+    modified[index] ^= 1;
+    EXPECT_FALSE(brain.open_packet(modified, buffer)) << index;
+    EXPECT_FALSE(brain.open_packet(packet.substr(0, index), buffer)) << index;
+  }
+}
+
+TEST_F(PacketCipherTest, RejectsReflectedPacket) {
+  EXPECT_FALSE(robot.open_packet(seal_frame(robot, "frame"), buffer));
+  EXPECT_FALSE(brain.open_packet(seal_frame(brain, "frame"), buffer));
+}
+
+TEST_F(PacketCipherTest, RejectsImpersonationWithAnotherKey) {
+  for (const RobotIdentity& other :
+       {RobotIdentity{SiteId{9}, RobotId{3}, 4}, RobotIdentity{SiteId{2}, RobotId{9}, 4},
+        RobotIdentity{SiteId{2}, RobotId{3}, 3}}) {
+    const PacketCipher impostor(ChannelRole::kRobot, identity,
+                                derive_robot_key(SecretKey{1}, other));
+    EXPECT_FALSE(brain.open_packet(seal_frame(impostor, "frame"), buffer));
+  }
+}
+
+TEST_F(PacketCipherTest, NeverRepeatsNonce) {
+  std::set<std::string> packets;
+  for (int index = 0; index < 1000; ++index) {
+    EXPECT_TRUE(packets.insert(seal_frame(robot, "frame")).second);
+  }
+}
+
+}  // namespace
+}  // namespace fleetbrain
