@@ -1,0 +1,1 @@
+fleetbrain_add_library(policy fleetbrain::common Threads::Threads)

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <condition_variable>
+#include <cstdint>
+#include <mutex>
+
+#include "common/random.h"
+#include "config/cluster_config.h"
+#include "fleetbrain/policy.h"
+
+namespace fleetbrain {
+
+// The toy arm's planner behind a simulated accelerator. A batch takes the drawn delay in total: the
+// thread plans, then waits for the remainder.
+class SimulatedPolicy final : public Policy {
+ public:
+  SimulatedPolicy(const SimulatedPolicyConfig& config, std::uint64_t random_seed)
+      : config_(config), random_(random_seed) {}
+
+  Result<> warm_up() override { return {}; }
+  Result<> compute_chunks(std::span<const PolicyInput> inputs,
+                          std::span<Trajectory> chunks) override;
+  void cancel() override;
+
+  // Applies from the next batch. May be called from any thread.
+  void update_config(const SimulatedPolicyConfig& config);
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable cancelled_;
+  SimulatedPolicyConfig config_;
+  Random random_;
+  bool is_cancelled_ = false;
+};
+
+}  // namespace fleetbrain
