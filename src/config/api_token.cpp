@@ -1,0 +1,20 @@
+#include "config/api_token.h"
+
+#include <sodium.h>
+
+#include "common/bytes.h"
+
+namespace fleetbrain {
+
+const std::vector<std::string_view>& get_api_role_names() {
+  static const std::vector<std::string_view> names = {"read", "submit", "admin"};
+  return names;
+}
+
+TokenHash hash_api_token(std::string_view token) {
+  TokenHash hash;
+  crypto_hash_sha256(hash.data(), get_bytes(token), token.size());
+  return hash;
+}
+
+}  // namespace fleetbrain

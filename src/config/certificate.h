@@ -1,0 +1,23 @@
+#pragma once
+
+#include <span>
+#include <string>
+
+#include "fleetbrain/result.h"
+
+namespace fleetbrain {
+
+// Every generated certificate is valid for this name, so the CLI can verify a brain that was added
+// after the certificate was made.
+inline constexpr const char* kCertificateHostName = "fleetbrain.internal";
+
+struct PemCertificate {
+  std::string certificate;
+  std::string private_key;
+};
+
+// Creates a P-256 key and a self-signed certificate, valid for ten years for kCertificateHostName,
+// for localhost, and for each of `hosts`: a DNS name or an IP address.
+Result<PemCertificate> create_certificate(std::span<const std::string> hosts);
+
+}  // namespace fleetbrain

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "config/cluster_config.h"
+#include "fleetbrain/result.h"
+
+// The configuration file of docs/configuration.md.
+namespace fleetbrain {
+
+struct ApiSettings {
+  std::size_t max_connections = 4096;
+  std::size_t max_body_bytes = 16 << 20;
+  // For the TLS handshake, for a request from its first byte, and for writing a response.
+  Duration request_timeout = 10s;
+  Duration idle_timeout = 120s;
+};
+
+enum class LogLevel : std::uint8_t { kDebug, kInfo, kWarning, kError };
+
+// The settings that only the server process reads.
+struct ServerSettings {
+  // As written in the file; see ConfigFile::get_secrets_directory.
+  std::filesystem::path secrets_directory = "secrets";
+  LogLevel log_level = LogLevel::kInfo;
+  // The longest time from SIGTERM to exit.
+  Duration drain_timeout = 20s;
+  // A connection to a peer is replaced if it makes no progress for this long.
+  Duration peer_timeout = 750ms;
+  ApiSettings api;
+};
+
+struct ConfigFile {
+  // With empty cluster.policy.joints, the server uses the joints of the simulated arm.
+  ClusterConfig cluster;
+  ServerSettings server;
+  // Where the file was loaded from.
+  std::filesystem::path path;
+
+  [[nodiscard]] std::filesystem::path get_secrets_directory() const {
+    return path.parent_path() / server.secrets_directory;
+  }
+};
+
+// An error names the file, the line and the key. Blocks on the resolver for host names.
+Result<ConfigFile> load_config_file(const std::filesystem::path& path);
+Result<ConfigFile> parse_config_file(std::string_view text, const std::filesystem::path& path);
+
+// Checks the name of a site or a token. A valid name needs no escaping in a URL or a metric label.
+Result<> validate_name(std::string_view name);
+
+// Returns commented TOML that parse_config_file reads back as `config`.
+std::string render_config_file(const ConfigFile& config);
+// Returns one [[sites]] table, which can be appended to a configuration file.
+std::string render_site(const SiteConfig& site);
+
+}  // namespace fleetbrain

@@ -1,0 +1,223 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cctype>
+#include <charconv>
+#include <set>
+
+#include "common/check.h"
+#include "config/config_file.h"
+#include "config/config_keywords.h"
+#include "toml_reader/toml_reader.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr std::int64_t kMaxId = 1'000'000;
+constexpr std::size_t kMaxReplicaCount = 9;
+
+template <typename Value>
+void require_unique(std::set<Value>& seen_values, const Value& value, const TomlTable& table,
+                    std::string_view key) {
+  if (!seen_values.insert(value).second) {
+    table.report_error(key, "the value is already used by an earlier entry");
+  }
+}
+
+void read_server(const TomlTable& table, ServerSettings& server) {
+  server.secrets_directory =
+      table.get_string("secrets_directory", server.secrets_directory.string());
+  server.log_level = table.get_keyword("log_level", server.log_level, kLogLevelNames);
+  server.drain_timeout = table.get_duration("drain_timeout_s", server.drain_timeout, 0, 3600);
+  server.peer_timeout = table.get_duration("peer_timeout_ms", server.peer_timeout, 50, 60'000);
+}
+
+void read_api(const TomlTable& table, ApiSettings& api) {
+  api.max_connections = table.get_integer("max_connections", api.max_connections, 1, 1'000'000);
+  api.max_body_bytes = table.get_integer("max_body_bytes", api.max_body_bytes, 1024, 256 << 20);
+  api.request_timeout = table.get_duration("request_timeout_s", api.request_timeout, 0.1, 3600);
+  api.idle_timeout = table.get_duration("idle_timeout_s", api.idle_timeout, 0.1, 86'400);
+}
+
+void read_control(const TomlTable& table, ControlConfig& control) {
+  control.rate_hz = table.get_number("rate_hz", control.rate_hz, 0.1, 200);
+  control.min_rate_hz = table.get_number(
+      "min_rate_hz", std::min(control.min_rate_hz, control.rate_hz), 0.1, control.rate_hz);
+  control.horizon = table.get_duration("horizon_ms", control.horizon, 10, 60'000);
+  if (const double min_horizon_ms = 2000 / control.rate_hz;
+      control.horizon < from_milliseconds(min_horizon_ms)) {
+    table.report_error(
+        "horizon_ms",
+        fmt::format("{} is less than two periods of rate_hz={}, which is {:g} ms",
+                    to_milliseconds(control.horizon), control.rate_hz, min_horizon_ms));
+  }
+}
+
+void read_tasks(const TomlTable& table, TaskConfig& tasks) {
+  tasks.max_attempts = table.get_integer("max_attempts", tasks.max_attempts, 1, 1000);
+  tasks.max_queued_tasks =
+      table.get_integer("max_queued_tasks", tasks.max_queued_tasks, 1, 100'000'000);
+  tasks.permit_duration = table.get_duration("permit_duration_s", tasks.permit_duration, 0.1, 3600);
+}
+
+void read_simulated_policy(const TomlTable& table, SimulatedPolicyConfig& policy) {
+  policy.batch_base = table.get_duration("batch_base_ms", policy.batch_base, 0, 1e7);
+  policy.per_robot = table.get_duration("per_robot_ms", policy.per_robot, 0, 1e7);
+  policy.jitter_sigma = table.get_number("jitter_sigma", policy.jitter_sigma, 0, 10);
+  policy.stall_probability = table.get_number("stall_probability", policy.stall_probability, 0, 1);
+  policy.stall = table.get_duration("stall_ms", policy.stall, 0, 1e7);
+}
+
+JointSpecification read_joint(const TomlTable& table) {
+  table.require_keys(
+      {"name", "type", "min_position", "max_position", "max_velocity", "max_acceleration"});
+  JointSpecification joint{.name = table.get_string("name"),
+                           .type = table.get_keyword("type", JointType::kRevolute, kJointTypeNames),
+                           .min_position = table.get_number("min_position", 0)};
+  joint.max_position = table.get_number("max_position", 0, joint.min_position);
+  joint.max_velocity = table.get_number("max_velocity", 0, 1e-6);
+  joint.max_acceleration = table.get_number("max_acceleration", 0, 1e-6);
+  return joint;
+}
+
+void read_policy(const TomlTable& table, PolicyConfig& policy) {
+  policy.max_batch = table.get_integer("max_batch", policy.max_batch, 1, 4096);
+  read_simulated_policy(table.get_table("simulated"), policy.simulated);
+  std::set<std::string> names;
+  for (const TomlTable& joint_table : table.get_tables("joints")) {
+    policy.joints.push_back(read_joint(joint_table));
+    require_unique(names, policy.joints.back().name, joint_table, "name");
+  }
+}
+
+Endpoint read_address(const TomlTable& table, std::string_view key,
+                      std::set<Endpoint>& used_endpoints) {
+  const std::string text = table.get_string(key);
+  if (table.has_error()) {
+    return {};  // The resolver can block for seconds on each name.
+  }
+  const auto endpoint = resolve_endpoint(text);
+  if (!endpoint) {
+    table.report_error(key, endpoint.error().message);
+    return {};
+  }
+  if (endpoint->port == 0 || endpoint->address == Endpoint{}.address ||
+      endpoint->address == make_ipv4_endpoint(0, 0).address) {
+    table.report_error(key, fmt::format("other machines cannot connect to \"{}\"; use the --listen "
+                                        "options to listen on a wildcard address",
+                                        text));
+  }
+  require_unique(used_endpoints, *endpoint, table, key);
+  return *endpoint;
+}
+
+void read_brains(const TomlTable& root, ClusterConfig& cluster) {
+  std::set<BrainId> ids;
+  std::set<Endpoint> udp_endpoints;
+  std::set<Endpoint> tcp_endpoints;
+  for (const TomlTable& table : root.get_tables("brains")) {
+    table.require_keys({"id", "robot_address", "peer_address", "api_address"});
+    cluster.brains.push_back({.id = BrainId{table.get_integer("id", 0U, 0, kMaxId)},
+                              .rack = table.get_integer("rack", 0U, 0, kMaxId),
+                              .worker_count = table.get_integer("workers", 1U, 1, 256),
+                              .robot_endpoint = read_address(table, "robot_address", udp_endpoints),
+                              .peer_endpoint = read_address(table, "peer_address", tcp_endpoints),
+                              .api_endpoint = read_address(table, "api_address", tcp_endpoints)});
+    require_unique(ids, cluster.brains.back().id, table, "id");
+  }
+  if (cluster.brains.empty()) {
+    root.report_error("brains", "required key is missing");
+  }
+  std::ranges::sort(cluster.brains, {}, &BrainConfig::id);
+}
+
+std::uint64_t read_group_id(const TomlTable& table) {
+  const std::string text = table.get_string("group_id");
+  std::uint64_t group_id = 0;
+  const char* end = std::from_chars(text.data(), text.data() + text.size(), group_id, 16).ptr;
+  if (text.size() != 16 || end != text.data() + text.size()) {
+    table.report_error("group_id",
+                       "expected 16 hexadecimal digits, found " + quote_toml_string(text));
+  }
+  return group_id;
+}
+
+std::vector<BrainId> read_replicas(const TomlTable& table, const ClusterConfig& cluster) {
+  std::vector<BrainId> replicas;
+  for (const std::int64_t value : table.get_integers("replicas", 0, kMaxId)) {
+    const BrainId id{static_cast<std::uint32_t>(value)};
+    if (cluster.find_brain(id) == nullptr) {
+      table.report_error("replicas", fmt::format("no [[brains]] table has id={}", value));
+    } else if (std::ranges::find(replicas, id) != replicas.end()) {
+      table.report_error("replicas", fmt::format("brain {} is listed twice", value));
+    } else {
+      replicas.push_back(id);
+    }
+  }
+  if (replicas.empty() || replicas.size() > kMaxReplicaCount) {
+    table.report_error("replicas", fmt::format("expected 1 to {} brain ids, found {}",
+                                               kMaxReplicaCount, replicas.size()));
+  }
+  return replicas;
+}
+
+void read_sites(const TomlTable& root, ClusterConfig& cluster) {
+  std::set<SiteId> ids;
+  std::set<std::string> names;
+  std::set<std::uint64_t> group_ids;
+  for (const TomlTable& table : root.get_tables("sites")) {
+    table.require_keys({"id", "name", "group_id", "replicas"});
+    const SiteConfig& site = cluster.sites.emplace_back(SiteConfig{
+        .id = SiteId{table.get_integer("id", 0U, 0, kMaxId)},
+        .name = table.get_string("name"),
+        .group_id = read_group_id(table),
+        .replicas = read_replicas(table, cluster),
+        .expected_robot_count = table.get_integer("expected_robots", 0U, 0, 10'000'000)});
+    if (const auto valid = validate_name(site.name); !valid) {
+      table.report_error("name", valid.error().message);
+    }
+    require_unique(ids, site.id, table, "id");
+    require_unique(names, site.name, table, "name");
+    require_unique(group_ids, site.group_id, table, "group_id");
+  }
+}
+
+void read_config(const TomlTable& root, ConfigFile& config) {
+  static_cast<void>(root.get_integer("format_version", kConfigFormatVersion, kConfigFormatVersion,
+                                     kConfigFormatVersion));
+  read_server(root.get_table("server"), config.server);
+  read_api(root.get_table("api"), config.server.api);
+  read_control(root.get_table("control"), config.cluster.control);
+  read_tasks(root.get_table("tasks"), config.cluster.tasks);
+  read_policy(root.get_table("policy"), config.cluster.policy);
+  read_brains(root, config.cluster);
+  read_sites(root, config.cluster);
+}
+
+}  // namespace
+
+Result<> validate_name(std::string_view name) {
+  const auto is_allowed = [](unsigned char character) {
+    return std::isalnum(character) != 0 || character == '_' || character == '-';
+  };
+  if (name.empty() || name.size() > 64 || !std::ranges::all_of(name, is_allowed)) {
+    return Error{R"(expected a name of 1 to 64 letters, digits, "_" and "-", found )" +
+                 quote_toml_string(name)};
+  }
+  return {};
+}
+
+Result<ConfigFile> load_config_file(const std::filesystem::path& path) {
+  ConfigFile config{.path = path};
+  RETURN_IF_ERROR(parse_toml_file(path, [&](const TomlTable& root) { read_config(root, config); }));
+  return config;
+}
+
+Result<ConfigFile> parse_config_file(std::string_view text, const std::filesystem::path& path) {
+  ConfigFile config{.path = path};
+  RETURN_IF_ERROR(
+      parse_toml(text, path.string(), [&](const TomlTable& root) { read_config(root, config); }));
+  return config;
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,149 @@
+#include <fmt/format.h>
+
+#include "config/config_file.h"
+#include "config/config_keywords.h"
+#include "toml_reader/toml_reader.h"
+
+namespace fleetbrain {
+namespace {
+
+std::string render_server(const ServerSettings& server) {
+  return fmt::format(R"(
+[server]
+secrets_directory = {}  # Relative to this file.
+log_level = "{}"  # debug, info, warning or error.
+drain_timeout_s = {}  # The longest time from SIGTERM to exit.
+peer_timeout_ms = {}  # Replaces a stalled connection between brains. Keep it above two round trips.
+
+[api]
+max_connections = {}
+max_body_bytes = {}
+request_timeout_s = {}  # To receive one request, or to send one response.
+idle_timeout_s = {}  # Between the requests of a connection.
+)",
+                     quote_toml_string(server.secrets_directory.string()),
+                     kLogLevelNames.at(static_cast<std::size_t>(server.log_level)),
+                     to_seconds(server.drain_timeout), to_milliseconds(server.peer_timeout),
+                     server.api.max_connections, server.api.max_body_bytes,
+                     to_seconds(server.api.request_timeout), to_seconds(server.api.idle_timeout));
+}
+
+std::string render_control(const ControlConfig& control) {
+  return fmt::format(R"(
+[control]
+rate_hz = {}  # Chunk requests per second of each robot.
+min_rate_hz = {}  # In overload the rate drops to this before any robot is sent local.
+horizon_ms = {}  # A chunk expires this long after its observation.
+)",
+                     control.rate_hz, control.min_rate_hz, to_milliseconds(control.horizon));
+}
+
+std::string render_tasks(const TaskConfig& tasks) {
+  return fmt::format(R"(
+[tasks]
+max_attempts = {}  # A task fails after this many grasps that moved nothing.
+max_queued_tasks = {}  # Per site. Further tasks are refused with status 429.
+permit_duration_s = {}  # How long a robot may take from requesting a permit to closing its gripper.
+)",
+                     tasks.max_attempts, tasks.max_queued_tasks, to_seconds(tasks.permit_duration));
+}
+
+std::string render_joint(const JointSpecification& joint) {
+  return fmt::format(R"(
+[[policy.joints]]
+name = {}
+type = "{}"
+min_position = {}
+max_position = {}
+max_velocity = {}
+max_acceleration = {}
+)",
+                     quote_toml_string(joint.name),
+                     kJointTypeNames.at(static_cast<std::size_t>(joint.type)), joint.min_position,
+                     joint.max_position, joint.max_velocity, joint.max_acceleration);
+}
+
+std::string render_policy(const PolicyConfig& policy) {
+  const SimulatedPolicyConfig& simulated = policy.simulated;
+  std::string text = fmt::format(R"(
+[policy]
+max_batch = {}  # Robots in one call of the policy.
+
+# Batch time = (batch_base_ms + per_robot_ms * size) * lognormal jitter, plus occasional stalls.
+[policy.simulated]
+batch_base_ms = {}
+per_robot_ms = {}
+jitter_sigma = {}
+stall_probability = {}
+stall_ms = {}
+
+# One [[policy.joints]] table for each joint that the policy drives; none means the simulated arm.
+)",
+                                 policy.max_batch, to_milliseconds(simulated.batch_base),
+                                 to_milliseconds(simulated.per_robot), simulated.jitter_sigma,
+                                 simulated.stall_probability, to_milliseconds(simulated.stall));
+  for (const JointSpecification& joint : policy.joints) {
+    text += render_joint(joint);
+  }
+  return text;
+}
+
+std::string render_brain(const BrainConfig& brain) {
+  return fmt::format(R"(
+[[brains]]
+id = {}
+rack = {}
+workers = {}
+robot_address = "{}"
+peer_address = "{}"
+api_address = "{}"
+)",
+                     brain.id.value, brain.rack, brain.worker_count,
+                     format_endpoint(brain.robot_endpoint), format_endpoint(brain.peer_endpoint),
+                     format_endpoint(brain.api_endpoint));
+}
+
+}  // namespace
+
+std::string render_site(const SiteConfig& site) {
+  std::vector<std::uint32_t> replicas;
+  replicas.reserve(site.replicas.size());
+  for (const BrainId id : site.replicas) {
+    replicas.push_back(id.value);
+  }
+  return fmt::format(R"(
+[[sites]]
+id = {}
+name = {}
+group_id = "{:016x}"
+replicas = [{}]
+expected_robots = {}
+)",
+                     site.id.value, quote_toml_string(site.name), site.group_id,
+                     fmt::join(replicas, ", "), site.expected_robot_count);
+}
+
+std::string render_config_file(const ConfigFile& config) {
+  std::string text = fmt::format(
+      "# A fleetbrain cluster. Every brain reads this same file, and reloads it on SIGHUP.\n"
+      "# Validate a change with `fleetbrain config check`.\n"
+      "format_version = {}\n",
+      kConfigFormatVersion);
+  text += render_server(config.server) + render_control(config.cluster.control) +
+          render_tasks(config.cluster.tasks) + render_policy(config.cluster.policy);
+  text +=
+      "\n# A rack is a failure domain, and a worker is an accelerator. robot_address is UDP and\n"
+      "# peer_address is TCP. api_address is HTTP on a loopback address, and HTTPS on any other.\n";
+  for (const BrainConfig& brain : config.cluster.brains) {
+    text += render_brain(brain);
+  }
+  text +=
+      "\n# Add a site with `fleetbrain site add`. Never change or reuse its id or group_id.\n"
+      "# expected_robots is an estimate that sizes the site's share of the pool.\n";
+  for (const SiteConfig& site : config.cluster.sites) {
+    text += render_site(site);
+  }
+  return text;
+}
+
+}  // namespace fleetbrain

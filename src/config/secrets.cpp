@@ -1,0 +1,108 @@
+#include "config/secrets.h"
+
+#include <fmt/format.h>
+#include <sodium.h>
+#include <sys/stat.h>
+
+#include <optional>
+
+#include "common/check.h"
+#include "common/file.h"
+#include "config/certificate.h"
+#include "toml_reader/toml_reader.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr mode_t kSecretFileMode = 0600;
+
+std::string format_key(const SecretKey& key) { return fmt::format("{:02x}", fmt::join(key, "")); }
+
+std::optional<SecretKey> parse_key(std::string_view text) {
+  SecretKey key{};
+  if (text.size() != 2 * key.size() ||
+      sodium_hex2bin(key.data(), key.size(), text.data(), text.size(), nullptr, nullptr, nullptr) !=
+          0) {
+    return std::nullopt;
+  }
+  return key;
+}
+
+ApiToken read_token(const TomlTable& table) {
+  table.require_keys({"name", "role", "sha256"});
+  const auto hash = parse_key(table.get_string("sha256"));
+  if (!hash) {
+    table.report_error("sha256", "expected 64 hexadecimal digits");
+  }
+  return {.name = table.get_string("name"),
+          .role = table.get_keyword("role", ApiRole::kRead, get_api_role_names()),
+          .hash = hash.value_or(TokenHash{})};
+}
+
+}  // namespace
+
+Result<> create_secrets(const std::filesystem::path& directory,
+                        const std::vector<std::string>& hosts) {
+  const auto certificate = create_certificate(hosts);
+  RETURN_IF_ERROR(certificate);
+  if (mkdir(directory.c_str(), 0700) != 0) {
+    return make_system_error("cannot create " + directory.string());
+  }
+  const std::string admin_token = generate_api_token();
+  for (const auto& [file_name, content] :
+       {std::pair{kClusterSecretFileName, format_key(generate_secret_key()) + "\n"},
+        {kAdminTokenFileName, admin_token + "\n"},
+        {kCertificateFileName, certificate->certificate},
+        {kPrivateKeyFileName, certificate->private_key}}) {
+    RETURN_IF_ERROR(replace_file(directory / file_name, content, kSecretFileMode));
+  }
+  return save_api_tokens(directory, {{"admin", ApiRole::kAdmin, hash_api_token(admin_token)}});
+}
+
+Result<std::string> read_secret_file(const std::filesystem::path& path) {
+  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
+  constexpr std::string_view kWhitespace = " \t\r\n";
+  auto text = read_file(path, 4096);
+  RETURN_IF_ERROR(text);
+  text->erase(0, text->starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
+  text->erase(text->find_last_not_of(kWhitespace) + 1);
+  text->erase(0, text->find_first_not_of(kWhitespace));
+  return text;
+}
+
+Result<SecretKey> load_cluster_secret(const std::filesystem::path& directory) {
+  const std::filesystem::path path = directory / kClusterSecretFileName;
+  const auto text = read_secret_file(path);
+  RETURN_IF_ERROR(text);
+  if (const auto key = parse_key(*text)) {
+    return *key;
+  }
+  return Error{path.string() + ":1: expected 64 hexadecimal digits"};
+}
+
+Result<std::vector<ApiToken>> load_api_tokens(const std::filesystem::path& directory) {
+  std::vector<ApiToken> tokens;
+  RETURN_IF_ERROR(parse_toml_file(directory / kTokensFileName, [&](const TomlTable& root) {
+    static_cast<void>(root.get_integer("format_version", 1, 1, 1));
+    for (const TomlTable& table : root.get_tables("tokens")) {
+      tokens.push_back(read_token(table));
+    }
+  }));
+  return tokens;
+}
+
+Result<> save_api_tokens(const std::filesystem::path& directory,
+                         const std::vector<ApiToken>& tokens) {
+  std::string text =
+      "# Written by `fleetbrain token`. Brains reload this file on SIGHUP.\nformat_version = 1\n";
+  for (const ApiToken& token : tokens) {
+    text += fmt::format(
+        "\n[[tokens]]\nname = {}\nrole = \"{}\"\nsha256 = \"{}\"\n", quote_toml_string(token.name),
+        get_api_role_names().at(static_cast<std::size_t>(token.role)), format_key(token.hash));
+  }
+  return replace_file(directory / kTokensFileName, text, kSecretFileMode);
+}
+
+std::string generate_api_token() { return "fbt_" + format_key(generate_secret_key()); }
+
+}  // namespace fleetbrain

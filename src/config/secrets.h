@@ -1,0 +1,36 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "config/api_token.h"
+#include "fleetbrain/result.h"
+#include "protocol/keys.h"
+
+// The secrets directory of docs/configuration.md.
+namespace fleetbrain {
+
+inline constexpr std::string_view kClusterSecretFileName = "cluster.key";
+inline constexpr std::string_view kTokensFileName = "tokens.toml";
+inline constexpr std::string_view kAdminTokenFileName = "admin.token";
+inline constexpr std::string_view kCertificateFileName = "tls.crt";
+inline constexpr std::string_view kPrivateKeyFileName = "tls.key";
+
+// Creates `directory` (mode 0700) with new random secrets (mode 0600). Fails, and changes nothing,
+// if it exists. The TLS certificate is valid for localhost and for `hosts`.
+Result<> create_secrets(const std::filesystem::path& directory,
+                        const std::vector<std::string>& hosts = {});
+
+Result<SecretKey> load_cluster_secret(const std::filesystem::path& directory);
+// Reads a file that holds one token or key, without a byte order mark and surrounding whitespace.
+Result<std::string> read_secret_file(const std::filesystem::path& path);
+
+Result<std::vector<ApiToken>> load_api_tokens(const std::filesystem::path& directory);
+Result<> save_api_tokens(const std::filesystem::path& directory,
+                         const std::vector<ApiToken>& tokens);
+// Returns a new random bearer token.
+std::string generate_api_token();
+
+}  // namespace fleetbrain
