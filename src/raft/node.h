@@ -1,0 +1,93 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "fleetbrain/result.h"
+#include "raft/types.h"
+
+namespace fleetbrain::raft {
+
+// Returns the state to store on every member of a new group, as if a snapshot had been installed.
+// A restore from backup passes the backup's applied index and a higher generation. The group
+// elects its first leader once all of `voters` run.
+StoredState make_bootstrap_state(const std::vector<MemberId>& voters, std::uint32_t generation = 0,
+                                 LogIndex applied_index = 1);
+
+std::string_view get_role_name(Role role);
+
+// One member of a Raft group. Performs no I/O and reads no clock; not thread-safe. Every Node
+// starts in Role::kRecovering, because its disk may be old (docs/consensus.md).
+//
+// After any batch of calls, call drain_output. Everything proposed between two drains shares one
+// write and one message per follower.
+class Node {
+ public:
+  // `random_seed` must differ between starts. `log_reader` must outlive the Node.
+  Node(BrainTime now, Options options, const StoredState& stored_state, LogReader& log_reader,
+       std::uint64_t random_seed);
+  ~Node();
+
+  // Ignores a message that is malformed or is for another group or member.
+  void handle_message(BrainTime now, Message message);
+  // The writes up to and including `write_id` are synced and visible to the LogReader.
+  void handle_sync_completion(BrainTime now, WriteId write_id);
+  // No-op if now < get_next_deadline().
+  void handle_timeout(BrainTime now);
+  // Optional hint that the connection from `member_id` was closed. If that is the leader, the
+  // election starts without the timeout. A wrong hint is harmless.
+  void handle_disconnection(BrainTime now, MemberId member_id);
+
+  // Replaces the contents of `output`.
+  void drain_output(BrainTime now, Output& output);
+  // In the past if drain_output has more committed entries to deliver.
+  [[nodiscard]] BrainTime get_next_deadline() const;
+
+  // Fails if this member is not the leader, is transferring leadership, or has max_backlog_bytes
+  // outstanding. The command is committed if an entry with the returned position is delivered.
+  Result<LogPosition> propose_command(std::string command);
+  // Starts a linearizable read, which ends with a ReadResult. Ids increase. Fails if this member is
+  // not the leader or has max_pending_read_count reads outstanding.
+  Result<ReadId> request_read();
+
+  // Allows the entries through `index` to be erased. They must be applied, and that state must be
+  // on disk no later than the next Write. A leader keeps what a responsive follower still needs.
+  void compact_log(BrainTime now, LogIndex index);
+  // Offers a completely received snapshot. If it returns true, the next Write has `snapshot` set,
+  // and no entry is delivered until that write completes. If false, discard the snapshot.
+  bool install_snapshot(BrainTime now, const SnapshotMetadata& metadata);
+
+  // Leader only. Hands over to `successor_id`, by default the most advanced responsive voter.
+  // Proposals fail until that succeeds or an election timeout passes.
+  Result<> transfer_leadership(BrainTime now, std::optional<MemberId> successor_id = std::nullopt);
+  // Leader only. Starts a change to `target_voters`, or redirects the one in progress; a later
+  // leader continues it. New members catch up and are added one at a time, then old ones are
+  // removed. The caller starts a Node with an empty StoredState on each new member.
+  Result<> change_membership(BrainTime now, const std::vector<MemberId>& target_voters);
+  // Operator's override for a group that has lost its quorum for good; it can lose committed
+  // entries. This member copies the most advanced log of the members that answer within
+  // max_election_timeout, then leads a new generation with those members as target voters. It is
+  // cancelled if a leader answers. Call it on one member only.
+  Result<> force_recovery(BrainTime now);
+
+  [[nodiscard]] Role get_role() const;
+  [[nodiscard]] Term get_term() const;
+  [[nodiscard]] std::optional<MemberId> get_leader_id() const;
+  // True if this member leads and has delivered every entry of earlier terms.
+  [[nodiscard]] bool is_ready_leader() const;
+  // True if a leader reported that this member is not in the group. The caller may stop the Node.
+  [[nodiscard]] bool is_removed() const;
+  // True if the group has moved to a higher generation, so this disk may have diverged. The Node
+  // does nothing more: the caller sets the disk aside and starts one with an empty StoredState.
+  [[nodiscard]] bool is_obsolete() const;
+  [[nodiscard]] Status get_status(BrainTime now) const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace fleetbrain::raft
