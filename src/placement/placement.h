@@ -44,7 +44,8 @@ class Placement {
   ~Placement();
 
   void update_config(BrainTime now, std::shared_ptr<const ClusterConfig> config);
-  void handle_load_report(BrainTime now, const proto::LoadReport& report);
+  // Returns the value of LoadReportReply.placed_robot_count.
+  std::uint32_t handle_load_report(BrainTime now, const proto::LoadReport& report);
   // Mirrors the lease table. Call it for every robot at the start of a term, and after each change.
   void set_robot_brains(BrainTime now, RobotId robot_id, const RobotBrains& brains);
   // Call it on each boot, after clearing the robot's brains, and on each sync with no lease change
