@@ -1,0 +1,129 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "fleetbrain/identifiers.h"
+#include "fleetbrain/motion.h"
+#include "fleetbrain/result.h"
+#include "fleetbrain/time.h"
+
+namespace fleetbrain {
+
+struct RobotOptions {
+  // Names, order, types and limits must equal those of the policy, or no chunk is served.
+  std::vector<JointSpecification> joints;
+  Duration tick_period = 5ms;
+  // The request rate until a brain announces its own.
+  double rate_hz = 10;
+  // A chunk expires this long after its observation, whatever a brain sends.
+  Duration horizon = 800ms;
+  // A label for operators, at most 64 bytes.
+  std::string access_point;
+};
+
+Result<> validate_robot_options(const RobotOptions& options);
+
+// One value per joint, in the order of RobotOptions::joints and in SI units.
+struct JointState {
+  std::span<const double> positions;
+  std::span<const double> velocities;
+};
+
+// The writable form of JointState.
+struct JointTarget {
+  std::span<double> positions;
+  std::span<double> velocities;
+};
+
+// Replaces the default fallback, which brakes to a hold.
+class Fallback {
+ public:
+  virtual ~Fallback() = default;
+
+  // Called on the tick thread for each tick without a valid chunk, so it must not block. `target`
+  // holds the default fallback's values. The result passes through the limiter; values that are
+  // not finite, and those of gripper joints, are ignored.
+  virtual void compute_target(RobotTime now, const JointState& measured_state,
+                              const JointTarget& target) noexcept = 0;
+};
+
+// One attempt at a task of the warehouse system.
+struct RobotTask {
+  std::string id;
+  std::uint64_t attempt = 0;
+  std::string payload;  // The warehouse system's JSON value.
+};
+
+enum class PickState : std::uint8_t {
+  kIdle,
+  kAssigned,         // Call request_permit late in the approach.
+  kPermitRequested,  // Until the permit arrives, the ledger can withdraw the task.
+  kPermitted,        // If the permit expires unused, the runtime returns it and becomes kIdle.
+  kGrasping,         // The gripper has started to close. Only report_outcome ends the attempt.
+  // The gripper has reopened or the permit has expired, so the gripper cannot close any further.
+  // Report kFailed if no item was taken; otherwise report kPicked after placing it.
+  kPermitSpent,
+};
+
+enum class PickOutcome : std::uint8_t {
+  kPicked,
+  kFailed,   // Nothing was moved.
+  kUnknown,  // The item may have moved; an operator decides.
+};
+
+enum class CommandSource : std::uint8_t { kChunk, kFallback };
+
+// The spans and `task` are valid until the next compute_command.
+struct TickOutput {
+  JointState command;
+  CommandSource source = CommandSource::kFallback;
+  // Of the running chunk; 0 for kFallback.
+  Epoch epoch;
+  PlanSequence sequence;
+  BrainId brain_id;
+  RobotTime observation_time;
+
+  PickState pick_state = PickState::kIdle;
+  const RobotTask* task = nullptr;  // nullptr for kIdle.
+};
+
+enum class SessionState : std::uint8_t {
+  kBooting,   // Waiting for the ledger to issue a boot count and a grant.
+  kStarting,  // Waiting for the first answer from a brain.
+  kCloud,     // Holds an unexpired chunk.
+  kNoReply,
+  kRefused,  // See RobotStatus::refusal.
+  kFenced,   // A newer boot of this robot exists. Permanent.
+};
+
+struct RobotCounters {
+  std::uint64_t request_count = 0;
+  std::uint64_t accepted_chunk_count = 0;
+  std::uint64_t late_chunk_count = 0;
+  std::uint64_t fenced_chunk_count = 0;
+  std::uint64_t invalid_chunk_count = 0;
+  std::uint64_t go_local_count = 0;
+  std::uint64_t owner_change_count = 0;
+  std::uint64_t rejected_packet_count = 0;
+  std::uint64_t saved_outcome_count = 0;
+};
+
+struct RobotStatus {
+  SessionState state = SessionState::kBooting;
+  std::string refusal;  // Why the newest request produced no chunk; empty if it produced one.
+  BootCount boot_count;
+  Epoch epoch;  // Of the grant that requests are sent under.
+  BrainId owner_id;
+  Epoch standby_epoch;
+  BrainId standby_id;
+  Duration delay{};  // From an observation to the start of its chunk.
+  Duration period{};
+  std::size_t unsaved_outcome_count = 0;
+  bool has_journal_failed = false;  // The robot accepts no task until a write succeeds.
+  RobotCounters counters;
+};
+
+}  // namespace fleetbrain

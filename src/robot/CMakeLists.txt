@@ -1,0 +1,1 @@
+fleetbrain_add_library(robot fleetbrain::protocol Threads::Threads)

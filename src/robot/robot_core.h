@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "fleetbrain/robot_types.h"
+#include "protocol/keys.h"
+#include "robot/credentials.h"
+#include "robot/robot_environment.h"
+
+namespace fleetbrain {
+
+// One boot of one robot, without I/O, clock or threads. The tick half and the session half may run
+// on two threads, or on one; neither ever waits for the other.
+class RobotCore {
+ public:
+  // `options` must pass validate_robot_options, and may be shared by many cores. `journal` is the
+  // content of the outcome journal, empty for a blank disk. `random` (session half only, may be
+  // shared), `environment` and `fallback` (optional) must outlive the core. The constructor does
+  // not call `environment`; the first deadline is due at once.
+  RobotCore(std::shared_ptr<const RobotOptions> options, const RobotCredentials& credentials,
+            std::string_view journal, SecureRandom& random, RobotEnvironment& environment,
+            Fallback* fallback = nullptr);
+  ~RobotCore();
+
+  // The tick half: no lock, allocation or I/O. See RobotRuntime for each function's contract.
+  TickOutput compute_command(RobotTime now, const JointState& measured_state) noexcept;
+  void reset_motion() noexcept;
+  bool request_permit() noexcept;
+  bool use_permit(RobotTime now) noexcept;
+  bool report_outcome(PickOutcome outcome) noexcept;
+
+  // Any thread.
+  // Returns the new scene version, which requests carry from then on. The first version is 0.
+  std::uint64_t notify_scene_change() noexcept;
+  void set_accepting_tasks(bool is_accepting) noexcept;
+  // True if a function above has left work for the session half: call handle_timeout soon.
+  [[nodiscard]] bool has_pending_events() const noexcept;
+
+  // The session half. Each handler also does all work that is due, and can change the deadline.
+  void handle_datagram(RobotTime now, const Endpoint& source, std::string_view packet);
+  void handle_timeout(RobotTime now);
+  void handle_journal_completion(RobotTime now, bool is_synced);
+  // RobotTime::max() if there is none. Does not account for has_pending_events.
+  [[nodiscard]] RobotTime get_next_deadline() const;
+  [[nodiscard]] RobotStatus get_status(RobotTime now) const;
+
+ private:
+  struct Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace fleetbrain

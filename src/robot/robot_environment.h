@@ -1,0 +1,38 @@
+#pragma once
+
+#include <string_view>
+
+#include "fleetbrain/time.h"
+#include "proto/robot_packet.pb.h"
+#include "protocol/datagram.h"
+
+namespace fleetbrain {
+
+enum class JournalWriteMode : std::uint8_t {
+  kAppend,   // A crash may leave any prefix of the bytes.
+  kReplace,  // Atomic: a crash leaves the old or the new content.
+};
+
+// The outside world of one RobotCore. Only the session half calls it, and no function may call
+// back into the session half of any core.
+class RobotEnvironment : public DatagramSink {
+ public:
+  // Starts to write and sync `bytes`, which are valid only during the call. The environment later
+  // calls RobotCore::handle_journal_completion. At most one write is in progress.
+  virtual void write_journal(JournalWriteMode mode, std::string_view bytes) = 0;
+
+  // Adds the sensor data for a request that is about to be sent. `tensors` is empty on entry; its
+  // Add() reuses the memory of earlier requests.
+  virtual void capture_observation(RobotTime /*now*/,
+                                   google::protobuf::RepeatedPtrField<proto::Tensor>& /*tensors*/) {
+  }
+
+  // Sees every message that is sent.
+  virtual void observe_uplink(RobotTime /*now*/, const Endpoint& /*destination*/,
+                              const proto::UplinkMessage& /*message*/) {}
+  // Sees every authentic message, duplicates included, before the core decides anything.
+  virtual void observe_downlink(RobotTime /*now*/, const Endpoint& /*source*/,
+                                const proto::DownlinkMessage& /*message*/) {}
+};
+
+}  // namespace fleetbrain
