@@ -20,6 +20,7 @@ struct RobotBrains {
 struct RobotComplaint {
   bool owner_unusable = false;
   bool standby_unusable = false;
+  bool is_unanswered = false;  // The robot gets no answer, and its own link may be the cause.
 };
 
 struct PlacementAdvice {
@@ -39,11 +40,11 @@ struct BrainLoad {
 // Performs no I/O and reads no clock; not thread-safe.
 class Placement {
  public:
-  Placement(BrainTime now, std::shared_ptr<const ClusterConfig> config, SiteId site_id,
+  Placement(BrainTime now, const std::shared_ptr<const ClusterConfig>& config, SiteId site_id,
             std::uint64_t random_seed);
   ~Placement();
 
-  void update_config(BrainTime now, std::shared_ptr<const ClusterConfig> config);
+  void update_config(BrainTime now, const std::shared_ptr<const ClusterConfig>& config);
   // Returns the value of LoadReportReply.placed_robot_count.
   std::uint32_t handle_load_report(BrainTime now, const proto::LoadReport& report);
   // Mirrors the lease table. Call it for every robot at the start of a term, and after each change.
