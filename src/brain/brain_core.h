@@ -15,7 +15,7 @@ namespace fleetbrain {
 // group of handle_* calls, call handle_timeout once get_next_deadline() has been reached.
 class BrainCore {
  public:
-  BrainCore(BrainTime now, std::shared_ptr<const ClusterConfig> config, BrainId brain_id,
+  BrainCore(BrainTime now, const std::shared_ptr<const ClusterConfig>& config, BrainId brain_id,
             const SecretKey& cluster_secret, const SecretKey& random_seed,
             BrainEnvironment& environment);
   ~BrainCore();
@@ -35,7 +35,7 @@ class BrainCore {
   [[nodiscard]] BrainTime get_next_deadline() const;
 
   // This brain's worker_count must not change.
-  void update_config(BrainTime now, std::shared_ptr<const ClusterConfig> config);
+  void update_config(BrainTime now, const std::shared_ptr<const ClusterConfig>& config);
   // A draining brain hands its robots over and serves them until they have left: until
   // get_status().robot_count is 0.
   void set_draining(BrainTime now, bool is_draining);

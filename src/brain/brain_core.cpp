@@ -1,0 +1,141 @@
+#include "brain/brain_core.h"
+
+#include "brain/chunk_scheduler.h"
+#include "brain/ledger_link.h"
+#include "placement/site_subset.h"
+
+namespace fleetbrain {
+namespace {
+
+// An event this long after the core's own deadline means that the process was not running.
+constexpr Duration kPauseThreshold = 20ms;
+constexpr Duration kSweepInterval = 10s;
+
+}  // namespace
+
+class BrainCore::Implementation {
+ public:
+  Implementation(BrainTime now, const ClusterConfig& config, BrainId brain_id,
+                 const SecretKey& cluster_secret, const SecretKey& random_seed,
+                 BrainEnvironment& environment)
+      : robots(cluster_secret, random_seed, environment),
+        scheduler(now, config, brain_id, cluster_secret, robots, environment),
+        ledger_link(brain_id, robots, environment),
+        horizon(config.control.horizon),
+        next_report_time(now),
+        next_sweep_time(now),
+        last_event_time(now) {
+    ledger_link.update_config(config);
+  }
+
+  [[nodiscard]] BrainTime get_next_deadline() const {
+    return std::min({scheduler.get_next_deadline(), robots.get_next_deadline(), next_report_time});
+  }
+
+  // Call it first for every event.
+  void detect_pause(BrainTime now) {
+    if (now - last_event_time > kPauseThreshold) {
+      const Duration lateness = now - std::max(last_event_time, get_next_deadline());
+      if (lateness > kPauseThreshold) {
+        scheduler.exclude_pause(lateness);
+      }
+    }
+    last_event_time = now;
+  }
+
+  RobotTable robots;
+  ChunkScheduler scheduler;
+  LedgerLink ledger_link;
+  proto::UplinkMessage message;
+  Duration horizon;
+  BrainTime next_report_time;
+  BrainTime next_sweep_time;
+  BrainTime last_event_time;
+};
+
+BrainCore::BrainCore(BrainTime now, const std::shared_ptr<const ClusterConfig>& config,
+                     BrainId brain_id, const SecretKey& cluster_secret,
+                     const SecretKey& random_seed, BrainEnvironment& environment)
+    : implementation_(std::make_unique<Implementation>(now, *config, brain_id, cluster_secret,
+                                                       random_seed, environment)) {}
+
+BrainCore::~BrainCore() = default;
+
+void BrainCore::handle_datagram(BrainTime now, BrainTime arrival_time, const Endpoint& source,
+                                std::string_view packet) {
+  Implementation& core = *implementation_;
+  core.detect_pause(now);
+  // The backlog of a pause: every request in it is past its start time.
+  if (now - arrival_time > core.horizon / 2) {
+    return;
+  }
+  proto::UplinkMessage& message = core.message;
+  RobotEntry* robot = core.robots.receive_packet(now, source, packet, message);
+  if (robot == nullptr) {
+    return;
+  }
+  if (message.has_chunk_request()) {
+    core.scheduler.handle_request(now, arrival_time, source, *robot,
+                                  *message.mutable_chunk_request());
+  } else if (message.has_probe()) {
+    core.scheduler.handle_probe(now, source, *robot, message.probe());
+  } else if (message.has_boot_request() || message.has_sync_request()) {
+    core.ledger_link.forward_call(now, robot->identity, source, message);
+  }
+}
+
+void BrainCore::handle_worker_ready(BrainTime now, std::size_t worker_index) {
+  implementation_->detect_pause(now);
+  implementation_->scheduler.handle_worker_ready(worker_index);
+  implementation_->next_report_time = now;
+}
+
+void BrainCore::handle_batch_completion(BrainTime now, std::size_t worker_index,
+                                        const Result<std::vector<Trajectory>>& chunks) {
+  implementation_->detect_pause(now);
+  implementation_->scheduler.handle_batch_completion(now, worker_index, chunks);
+}
+
+void BrainCore::handle_ledger_response(BrainTime now, std::uint64_t request_id,
+                                       const proto::LedgerResponse& response) {
+  implementation_->detect_pause(now);
+  implementation_->ledger_link.handle_response(now, request_id, response);
+}
+
+void BrainCore::handle_timeout(BrainTime now) {
+  Implementation& core = *implementation_;
+  core.detect_pause(now);
+  core.scheduler.handle_timeout(now);
+  core.robots.handle_timeout(now);
+  if (now >= core.next_report_time) {
+    core.next_report_time = now + kLoadReportInterval;
+    core.ledger_link.send_load_reports(now, get_status(now),
+                                       core.scheduler.get_admission().get_robots());
+  }
+  if (now >= core.next_sweep_time) {
+    core.next_sweep_time = now + kSweepInterval;
+    core.robots.erase_idle_robots(now);
+  }
+}
+
+BrainTime BrainCore::get_next_deadline() const { return implementation_->get_next_deadline(); }
+
+void BrainCore::update_config(BrainTime now, const std::shared_ptr<const ClusterConfig>& config) {
+  Implementation& core = *implementation_;
+  core.detect_pause(now);
+  core.horizon = config->control.horizon;
+  core.scheduler.update_config(*config);
+  core.ledger_link.update_config(*config);
+}
+
+void BrainCore::set_draining(BrainTime now, bool is_draining) {
+  implementation_->detect_pause(now);
+  implementation_->scheduler.set_draining(is_draining);
+  implementation_->next_report_time = now;
+}
+
+BrainStatus BrainCore::get_status(BrainTime now) const {
+  return implementation_->scheduler.get_status(now);
+}
+
+}  // namespace fleetbrain

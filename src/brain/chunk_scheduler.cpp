@@ -1,0 +1,320 @@
+#include "brain/chunk_scheduler.h"
+
+#include "brain/request_decoder.h"
+#include "protocol/conversion.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr Duration kCalibrationInterval = 300ms;
+// Errors that only an operator can correct are retried this slowly.
+constexpr Duration kErrorRetryTime = 1s;
+constexpr Duration kShortReplyLifetime = 100ms;
+
+// Updates the estimate of the robot's clock, and converts the request's times with it.
+ReplyTicket make_ticket(BrainTime arrival_time, const Endpoint& source, RobotEntry& robot,
+                        const proto::ChunkRequest& request) {
+  const PlanSequence sequence{request.sequence()};
+  if (get_boot_count(sequence) != get_boot_count(robot.last_sequence)) {
+    robot.clock = {};
+  }
+  const Duration observation_time{request.observation_time_ns()};
+  const Duration delay{request.delay_ns()};
+  robot.clock.record_sample(arrival_time.time_since_epoch() - observation_time -
+                            Duration{request.send_delay_ns()});
+  const BrainTime local_time{observation_time + robot.clock.get_offset()};
+  // The offset includes the uplink delay, so subtracting a round trip leaves the downlink delay.
+  const Duration round_trip =
+      request.round_trip_ns() > 0 ? Duration{request.round_trip_ns()} : delay / 4;
+  return {.robot_key = robot.service.key,
+          .source = source,
+          .sequence = sequence,
+          .epoch = Epoch{request.grant().epoch()},
+          .arrival_time = arrival_time,
+          .observation_time = local_time,
+          .deadline = local_time + delay - round_trip};
+}
+
+}  // namespace
+
+ChunkScheduler::ChunkScheduler(BrainTime now, const ClusterConfig& config, BrainId brain_id,
+                               const SecretKey& cluster_secret, RobotTable& robots,
+                               BrainEnvironment& environment)
+    : brain_id_(brain_id),
+      grant_authority_(cluster_secret),
+      robots_(robots),
+      environment_(environment),
+      admission_(now, config.control),
+      workers_(config.find_brain(brain_id)->worker_count),
+      next_plan_time_(now),
+      last_batch_time_(now) {
+  update_config(config);
+}
+
+void ChunkScheduler::update_config(const ClusterConfig& config) {
+  admission_.update_config(config.control);
+  workers_.update_config(config);
+  joint_count_ = config.policy.joints.size();
+  joint_fingerprint_ = compute_joint_fingerprint(config.policy.joints);
+}
+
+void ChunkScheduler::exclude_pause(Duration duration) {
+  workers_.exclude_pause(duration);
+  admission_.exclude_pause(duration);
+}
+
+bool ChunkScheduler::can_serve(BrainTime now) const {
+  return !is_draining_ && workers_.count_usable_workers(now) > 0;
+}
+
+bool ChunkScheduler::verify_grant(RobotEntry& robot, const proto::ChunkRequest& request) const {
+  const proto::Grant& grant = request.grant();
+  const Epoch epoch{grant.epoch()};
+  const BootCount boot_count = get_boot_count(PlanSequence{request.sequence()});
+  if (grant.brain_id() != brain_id_.value || grant.boot_count() != boot_count.value ||
+      epoch == Epoch{} || epoch < robot.verified_epoch) {
+    return false;
+  }
+  const bool is_known =
+      epoch == robot.verified_epoch && boot_count == get_boot_count(robot.last_sequence);
+  if (!is_known &&
+      !grant_authority_.verify_grant(robot.identity.site_id, robot.identity.robot_id, grant)) {
+    return false;
+  }
+  robot.verified_epoch = epoch;
+  return true;
+}
+
+void ChunkScheduler::handle_request(BrainTime now, BrainTime arrival_time, const Endpoint& source,
+                                    RobotEntry& robot, proto::ChunkRequest& request) {
+  // A duplicate, a replay, or a request that a newer one has overtaken.
+  if (PlanSequence{request.sequence()} <= robot.last_sequence || !has_valid_times(request)) {
+    return;
+  }
+  ++counters_.request_count;
+  const ReplyTicket ticket = make_ticket(arrival_time, source, robot, request);
+  if (!verify_grant(robot, request)) {
+    send_go_local(now, ticket, proto::GoLocal::REASON_INVALID_GRANT);
+    return;
+  }
+  robot.last_sequence = ticket.sequence;
+  if (request.joint_fingerprint() != joint_fingerprint_) {
+    send_go_local(now, ticket, proto::GoLocal::REASON_JOINT_MISMATCH,
+                  "the robot's joint names, order, types or limits differ from policy.joints");
+    return;
+  }
+  admit_request(now, ticket, robot, request);
+}
+
+void ChunkScheduler::admit_request(BrainTime now, const ReplyTicket& ticket, RobotEntry& robot,
+                                   proto::ChunkRequest& request) {
+  Result<PolicyInput> input = decode_request(request, joint_count_);
+  if (!input) {
+    send_go_local(now, ticket, proto::GoLocal::REASON_INVALID_REQUEST, input.error().message);
+    return;
+  }
+  input->site_id = robot.identity.site_id;
+  input->robot_id = robot.identity.robot_id;
+  admission_.record_request(now, ticket.observation_time, request.has_task(), robot.service);
+  if (workers_.count_usable_workers(now) == 0) {
+    send_go_local(now, ticket, proto::GoLocal::REASON_POLICY_FAILURE);
+  } else if (robot.service.state == ServiceState::kShed) {
+    send_go_local(now, ticket, proto::GoLocal::REASON_SHED);
+  } else {
+    queue_.insert_request(choose_priority(now, robot, request), {ticket, *std::move(input)});
+  }
+}
+
+RequestPriority ChunkScheduler::choose_priority(BrainTime now, const RobotEntry& robot,
+                                                const proto::ChunkRequest& request) const {
+  const Duration coverage{request.coverage_ns()};
+  // A refusal also gives standing, so that a newcomer cannot starve.
+  const bool has_standing = coverage > 0s || request.is_orphan() ||
+                            (robot.last_answer_time &&
+                             now - *robot.last_answer_time < 2 * Duration{request.horizon_ns()});
+  if (!has_standing) {
+    return RequestPriority::kNewcomer;
+  }
+  // A robot that received its previous chunk has a horizon less one period of coverage.
+  const Duration period = admission_.get_phase_plan().get_period();
+  const bool has_missed_chunk = coverage < Duration{request.horizon_ns()} - period * 3 / 2;
+  return has_missed_chunk ? RequestPriority::kExpiring : RequestPriority::kNormal;
+}
+
+void ChunkScheduler::handle_probe(BrainTime now, const Endpoint& source, const RobotEntry& robot,
+                                  const proto::Probe& probe) {
+  ++counters_.probe_count;
+  proto::DownlinkMessage message;
+  proto::ProbeReply& reply = *message.mutable_probe_reply();
+  reply.set_probe_id(probe.probe_id());
+  reply.set_brain_id(brain_id_.value);
+  reply.set_can_serve(can_serve(now));
+  reply.set_has_room(reply.can_serve() &&
+                     (probe.has_owner_load()
+                          ? admission_.reserve_room(now, robot.service.key, probe.owner_load())
+                          : admission_.has_room()));
+  robots_.send_message(now, robot.service.key, source, message, kShortReplyLifetime);
+}
+
+void ChunkScheduler::handle_batch_completion(BrainTime now, std::size_t worker_index,
+                                             const Result<std::vector<Trajectory>>& chunks) {
+  const std::vector<ReplyTicket> tickets = workers_.finish_batch(now, worker_index, !chunks);
+  counters_.policy_failure_count += chunks ? 0 : 1;
+  // The worker gets its next batch before the answers are sealed and sent.
+  start_batches(now);
+  for (std::size_t index = 0; index < tickets.size(); ++index) {
+    const ReplyTicket& ticket = tickets[index];
+    if (!chunks || index >= chunks->size() || (*chunks)[index].positions.empty()) {
+      send_go_local(now, ticket, proto::GoLocal::REASON_POLICY_FAILURE);
+    } else if (now > ticket.deadline) {
+      ++counters_.late_result_count;
+      send_go_local(now, ticket, proto::GoLocal::REASON_DEADLINE);
+    } else {
+      send_chunk(now, ticket, (*chunks)[index]);
+    }
+  }
+}
+
+void ChunkScheduler::handle_timeout(BrainTime now) {
+  if (now >= next_plan_time_) {
+    update_plan(now);
+  }
+  start_batches(now);
+  const BrainTime earliest_finish = now + predict_required_time(workers_.get_cost_model(), 1);
+  while (const std::optional<ReplyTicket> ticket = queue_.take_expired_request(earliest_finish)) {
+    send_go_local(now, *ticket, proto::GoLocal::REASON_DEADLINE);
+  }
+}
+
+BrainTime ChunkScheduler::get_next_deadline() const {
+  if (queue_.is_empty()) {
+    return next_plan_time_;
+  }
+  if (workers_.find_idle_worker()) {
+    return last_batch_time_;  // In the past: a batch can start now.
+  }
+  return std::min(next_plan_time_, queue_.get_earliest_deadline() + 1ns -
+                                       predict_required_time(workers_.get_cost_model(), 1));
+}
+
+void ChunkScheduler::update_plan(BrainTime now) {
+  admission_.update_plan(now, workers_.compute_capacity_hz(now));
+  next_plan_time_ = now + std::min<Duration>(admission_.get_phase_plan().get_period(), 100ms);
+  expected_hold_time_ = workers_.predict_hold_time(
+      static_cast<double>(admission_.get_served_count()) * admission_.get_rate_hz());
+  if (queue_.is_empty() && now - last_batch_time_ > kCalibrationInterval) {
+    start_calibration(now);
+  }
+}
+
+void ChunkScheduler::start_batches(BrainTime now) {
+  while (const std::optional<std::size_t> worker_index = workers_.find_idle_worker()) {
+    std::vector<QueuedRequest> batch =
+        queue_.take_batch(now, workers_.get_max_batch_size(), workers_.get_cost_model());
+    if (batch.empty()) {
+      return;
+    }
+    std::vector<ReplyTicket> tickets;
+    std::vector<PolicyInput> inputs;
+    tickets.reserve(batch.size());
+    inputs.reserve(batch.size());
+    for (QueuedRequest& request : batch) {
+      tickets.push_back(request.ticket);
+      inputs.push_back(std::move(request.input));
+    }
+    if (!calibration_input_) {
+      calibration_input_ = inputs.front();
+    }
+    ++counters_.batch_count;
+    last_batch_time_ = now;
+    workers_.start_batch(now, *worker_index, batch.size(), std::move(tickets));
+    environment_.start_batch(*worker_index, std::move(inputs));
+  }
+}
+
+// A brain that has lost its robots by being slow would otherwise never learn that it has recovered.
+void ChunkScheduler::start_calibration(BrainTime now) {
+  const std::optional<std::size_t> worker_index = workers_.find_idle_worker();
+  if (worker_index && calibration_input_ && !is_draining_) {
+    last_batch_time_ = now;
+    workers_.start_batch(now, *worker_index, 1, {});
+    environment_.start_batch(*worker_index, {*calibration_input_});
+  }
+}
+
+void ChunkScheduler::fill_terms(BrainTime now, const ReplyTicket& ticket,
+                                proto::ServiceTerms& terms) {
+  const PhasePlan& phase_plan = admission_.get_phase_plan();
+  terms.Clear();
+  terms.set_period_ns(phase_plan.get_period().count());
+  terms.set_hold_time_ns((now - ticket.arrival_time).count());
+  terms.set_expected_hold_time_ns(expected_hold_time_.count());
+  terms.set_load(static_cast<float>(admission_.get_load()));
+  RobotEntry* robot = robots_.find_robot(ticket.robot_key);
+  if (robot == nullptr) {
+    return;
+  }
+  robot->last_answer_time = now;
+  RobotService& service = robot->service;
+  if (service.state == ServiceState::kServed) {
+    terms.set_phase_ns(
+        phase_plan.compute_time_to_phase(ticket.observation_time, service.phase).count());
+  }
+  if (!can_serve(now)) {
+    terms.set_handover(proto::ServiceTerms::HANDOVER_REQUIRED);
+  } else if (std::exchange(service.is_asked_to_move, false) ||
+             service.state == ServiceState::kShed) {
+    terms.set_handover(proto::ServiceTerms::HANDOVER_IF_ROOM);
+  }
+}
+
+void ChunkScheduler::send_chunk(BrainTime now, const ReplyTicket& ticket,
+                                const Trajectory& trajectory) {
+  hold_times_[counters_.chunk_count++ % hold_times_.size()] = now - ticket.arrival_time;
+  proto::Chunk& chunk = *chunk_message_.mutable_chunk();
+  chunk.set_sequence(ticket.sequence.value);
+  chunk.set_epoch(ticket.epoch.value);
+  chunk.set_brain_id(brain_id_.value);
+  encode_trajectory(trajectory, *chunk.mutable_trajectory());
+  fill_terms(now, ticket, *chunk.mutable_terms());
+  robots_.send_message(now, ticket.robot_key, ticket.source, chunk_message_, ticket.deadline - now);
+}
+
+void ChunkScheduler::send_go_local(BrainTime now, const ReplyTicket& ticket,
+                                   proto::GoLocal::Reason reason, const std::string& detail) {
+  ++counters_.go_local_count;
+  proto::DownlinkMessage message;
+  proto::GoLocal& go_local = *message.mutable_go_local();
+  go_local.set_sequence(ticket.sequence.value);
+  go_local.set_epoch(ticket.epoch.value);
+  go_local.set_brain_id(brain_id_.value);
+  go_local.set_reason(reason);
+  go_local.set_detail(detail);
+  if (reason == proto::GoLocal::REASON_SHED) {
+    go_local.set_retry_after_ns(Admission::kShedRetryTime.count());
+  } else if (reason >= proto::GoLocal::REASON_INVALID_GRANT) {
+    go_local.set_retry_after_ns(kErrorRetryTime.count());
+  }
+  fill_terms(now, ticket, *go_local.mutable_terms());
+  robots_.send_message(now, ticket.robot_key, ticket.source, message, kShortReplyLifetime);
+}
+
+BrainStatus ChunkScheduler::get_status(BrainTime now) const {
+  auto hold_times = hold_times_;
+  const auto quantile = hold_times.begin() + std::ssize(hold_times) * 99 / 100;
+  std::ranges::nth_element(hold_times, quantile);
+  const std::size_t robot_count = admission_.get_robots().size();
+  BrainStatus status{.can_serve = can_serve(now),
+                     .is_draining = is_draining_,
+                     .robot_count = robot_count,
+                     .shed_robot_count = robot_count - admission_.get_served_count(),
+                     .capacity_hz = workers_.compute_capacity_hz(now),
+                     .load = admission_.get_load(),
+                     .rate_hz = admission_.get_rate_hz(),
+                     .hold_time_p99 = robot_count > 0 ? *quantile : Duration{},
+                     .counters = counters_};
+  status.counters.rejected_packet_count = robots_.get_rejected_packet_count();
+  return status;
+}
+
+}  // namespace fleetbrain

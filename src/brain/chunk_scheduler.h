@@ -1,0 +1,78 @@
+#pragma once
+
+#include <array>
+
+#include "brain/admission.h"
+#include "brain/brain_environment.h"
+#include "brain/brain_status.h"
+#include "brain/request_queue.h"
+#include "brain/robot_table.h"
+#include "brain/worker_pool.h"
+#include "protocol/grant.h"
+
+namespace fleetbrain {
+
+// Answers every chunk request with a timely chunk or with go_local, and answers probes.
+class ChunkScheduler {
+ public:
+  ChunkScheduler(BrainTime now, const ClusterConfig& config, BrainId brain_id,
+                 const SecretKey& cluster_secret, RobotTable& robots,
+                 BrainEnvironment& environment);
+
+  void update_config(const ClusterConfig& config);
+  void set_draining(bool is_draining) { is_draining_ = is_draining; }
+  // The whole process was stopped for `duration`.
+  void exclude_pause(Duration duration);
+
+  // Takes the observation out of `request`.
+  void handle_request(BrainTime now, BrainTime arrival_time, const Endpoint& source,
+                      RobotEntry& robot, proto::ChunkRequest& request);
+  void handle_probe(BrainTime now, const Endpoint& source, const RobotEntry& robot,
+                    const proto::Probe& probe);
+  void handle_worker_ready(std::size_t worker_index) { workers_.mark_ready(worker_index); }
+  void handle_batch_completion(BrainTime now, std::size_t worker_index,
+                               const Result<std::vector<Trajectory>>& chunks);
+  // Refuses the requests that can no longer be met, and starts batches on the idle workers.
+  void handle_timeout(BrainTime now);
+  [[nodiscard]] BrainTime get_next_deadline() const;
+
+  [[nodiscard]] BrainStatus get_status(BrainTime now) const;
+  [[nodiscard]] const Admission& get_admission() const { return admission_; }
+
+ private:
+  [[nodiscard]] bool can_serve(BrainTime now) const;
+  bool verify_grant(RobotEntry& robot, const proto::ChunkRequest& request) const;
+  [[nodiscard]] RequestPriority choose_priority(BrainTime now, const RobotEntry& robot,
+                                                const proto::ChunkRequest& request) const;
+  void admit_request(BrainTime now, const ReplyTicket& ticket, RobotEntry& robot,
+                     proto::ChunkRequest& request);
+  void update_plan(BrainTime now);
+  void start_batches(BrainTime now);
+  void start_calibration(BrainTime now);
+  void fill_terms(BrainTime now, const ReplyTicket& ticket, proto::ServiceTerms& terms);
+  void send_chunk(BrainTime now, const ReplyTicket& ticket, const Trajectory& trajectory);
+  void send_go_local(BrainTime now, const ReplyTicket& ticket, proto::GoLocal::Reason reason,
+                     const std::string& detail = {});
+
+  BrainId brain_id_;
+  GrantAuthority grant_authority_;
+  RobotTable& robots_;
+  BrainEnvironment& environment_;
+  Admission admission_;
+  WorkerPool workers_;
+  RequestQueue queue_;
+
+  std::size_t joint_count_ = 0;
+  std::uint64_t joint_fingerprint_ = 0;
+  bool is_draining_ = false;
+  BrainTime next_plan_time_;
+  Duration expected_hold_time_{};
+  BrainTime last_batch_time_;
+  // A real input, which an idle brain replays to keep its cost model current.
+  std::optional<PolicyInput> calibration_input_;
+  proto::DownlinkMessage chunk_message_;    // Reused, so that its arrays are allocated once.
+  std::array<Duration, 256> hold_times_{};  // Of the newest chunks, by chunk_count.
+  BrainCounters counters_;
+};
+
+}  // namespace fleetbrain

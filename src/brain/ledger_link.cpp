@@ -1,0 +1,122 @@
+#include "brain/ledger_link.h"
+
+#include "placement/site_subset.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr Duration kRequestTimeout = 2s;
+constexpr std::size_t kMaxPendingCallCount = 1 << 16;
+
+}  // namespace
+
+void LedgerLink::update_config(const ClusterConfig& config) {
+  std::erase_if(sites_, [&](const auto& site) { return config.find_site(site.first) == nullptr; });
+  for (const SiteConfig& site : config.sites) {
+    sites_[site.id].uses_brain = std::ranges::binary_search(compute_site_subset(config, site.id),
+                                                            brain_id_, {}, &SubsetMember::brain_id);
+  }
+}
+
+void LedgerLink::submit_request(BrainTime now, PendingRequest pending,
+                                proto::LedgerRequest request) {
+  while (!pending_requests_.empty() && pending_requests_.begin()->second.expiry <= now) {
+    pending_requests_.erase(pending_requests_.begin());
+  }
+  pending.expiry = now + kRequestTimeout;
+  pending_requests_.emplace_hint(pending_requests_.end(), ++last_request_id_, pending);
+  request.set_site_id(pending.site_id.value);
+  environment_.submit_ledger_request(last_request_id_, std::move(request));
+}
+
+void LedgerLink::forward_call(BrainTime now, const RobotIdentity& identity, const Endpoint& source,
+                              proto::UplinkMessage& message) {
+  if (pending_requests_.size() >= kMaxPendingCallCount || !sites_.contains(identity.site_id)) {
+    return;
+  }
+  proto::LedgerRequest request;
+  proto::RobotCall& call = *request.mutable_robot_call();
+  call.set_robot_id(identity.robot_id.value);
+  call.set_key_generation(identity.key_generation);
+  if (message.has_boot_request()) {
+    call.set_allocated_boot_request(message.release_boot_request());
+  } else {
+    call.set_allocated_sync_request(message.release_sync_request());
+  }
+  submit_request(now,
+                 {.site_id = identity.site_id, .robot_id = identity.robot_id, .source = source},
+                 std::move(request));
+}
+
+void LedgerLink::send_load_reports(BrainTime now, const BrainStatus& status,
+                                   const std::vector<RobotService*>& robots) {
+  for (auto& [site_id, site] : sites_) {
+    site.active_robot_count = 0;
+  }
+  for (const RobotService* robot : robots) {
+    if (const auto site = sites_.find(robot->site_id); site != sites_.end()) {
+      ++site->second.active_robot_count;
+    }
+  }
+  std::uint32_t total_count = 0;
+  for (const auto& [site_id, site] : sites_) {
+    total_count += site.get_robot_count(now);
+  }
+  for (const auto& [site_id, site] : sites_) {
+    if (!site.uses_brain && site.active_robot_count == 0) {
+      continue;
+    }
+    proto::LedgerRequest request;
+    proto::LoadReport& report = *request.mutable_load_report();
+    report.set_brain_id(brain_id_.value);
+    report.set_capacity_hz(static_cast<float>(status.capacity_hz));
+    report.set_robot_count(static_cast<std::uint32_t>(status.robot_count));
+    report.set_site_robot_count(site.active_robot_count);
+    report.set_other_site_robot_count(total_count - site.get_robot_count(now));
+    report.set_can_serve(status.can_serve);
+    report.set_is_draining(status.is_draining);
+    report.set_shed_robot_count(static_cast<std::uint32_t>(status.shed_robot_count));
+    report.set_rate_hz(static_cast<float>(status.rate_hz));
+    report.set_hold_time_p99_ms(static_cast<float>(to_milliseconds(status.hold_time_p99)));
+    report.set_revocation_version(site.revocation_version);
+    submit_request(now, {.site_id = site_id}, std::move(request));
+  }
+}
+
+void LedgerLink::handle_response(BrainTime now, std::uint64_t request_id,
+                                 const proto::LedgerResponse& response) {
+  const auto node = pending_requests_.extract(request_id);
+  if (node.empty() || response.status() != proto::LedgerResponse::STATUS_OK) {
+    return;
+  }
+  const PendingRequest& pending = node.mapped();
+  proto::DownlinkMessage message;
+  if (response.has_boot_reply()) {
+    *message.mutable_boot_reply() = response.boot_reply();
+  } else if (response.has_sync_reply()) {
+    *message.mutable_sync_reply() = response.sync_reply();
+  } else {
+    handle_report_reply(now, request_id, pending.site_id, response.load_report_reply());
+    return;
+  }
+  robots_.send_message(now, make_robot_key(pending.site_id, pending.robot_id), pending.source,
+                       message, kRequestTimeout / 4);
+}
+
+void LedgerLink::handle_report_reply(BrainTime now, std::uint64_t request_id, SiteId site_id,
+                                     const proto::LoadReportReply& reply) {
+  const auto entry = sites_.find(site_id);
+  if (entry == sites_.end() || request_id < entry->second.last_answered_report_id) {
+    return;
+  }
+  Site& site = entry->second;
+  site.last_answered_report_id = request_id;
+  site.placed_robot_count = reply.placed_robot_count();
+  site.placed_count_expiry = now + kRequestTimeout;
+  if (reply.revocation_version() != site.revocation_version) {
+    site.revocation_version = reply.revocation_version();
+    robots_.set_revocations(site_id, reply);
+  }
+}
+
+}  // namespace fleetbrain

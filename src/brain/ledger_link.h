@@ -1,0 +1,60 @@
+#pragma once
+
+#include <map>
+
+#include "brain/brain_environment.h"
+#include "brain/brain_status.h"
+#include "brain/robot_table.h"
+#include "config/cluster_config.h"
+
+namespace fleetbrain {
+
+// A brain's traffic with the site ledgers: its robots' calls, and its own load reports.
+class LedgerLink {
+ public:
+  LedgerLink(BrainId brain_id, RobotTable& robots, BrainEnvironment& environment)
+      : brain_id_(brain_id), robots_(robots), environment_(environment) {}
+
+  void update_config(const ClusterConfig& config);
+  // Takes the boot or sync request out of `message`.
+  void forward_call(BrainTime now, const RobotIdentity& identity, const Endpoint& source,
+                    proto::UplinkMessage& message);
+  // Reports to each site that uses this brain or has a robot in `robots`.
+  void send_load_reports(BrainTime now, const BrainStatus& status,
+                         const std::vector<RobotService*>& robots);
+  void handle_response(BrainTime now, std::uint64_t request_id,
+                       const proto::LedgerResponse& response);
+
+ private:
+  struct Site {
+    bool uses_brain = false;
+    std::uint64_t revocation_version = 0;
+    std::uint32_t active_robot_count = 0;
+    std::uint32_t placed_robot_count = 0;  // According to the site's leader.
+    BrainTime placed_count_expiry = BrainTime::min();
+    std::uint64_t last_answered_report_id = 0;
+
+    [[nodiscard]] std::uint32_t get_robot_count(BrainTime now) const {
+      return now < placed_count_expiry ? placed_robot_count : active_robot_count;
+    }
+  };
+  struct PendingRequest {
+    BrainTime expiry;
+    SiteId site_id;
+    RobotId robot_id;
+    Endpoint source;
+  };
+
+  void submit_request(BrainTime now, PendingRequest pending, proto::LedgerRequest request);
+  void handle_report_reply(BrainTime now, std::uint64_t request_id, SiteId site_id,
+                           const proto::LoadReportReply& reply);
+
+  BrainId brain_id_;
+  RobotTable& robots_;
+  BrainEnvironment& environment_;
+  std::map<SiteId, Site> sites_;
+  std::map<std::uint64_t, PendingRequest> pending_requests_;  // By id, and so by expiry.
+  std::uint64_t last_request_id_ = 0;
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "brain/cost_model.h"
+#include "brain/robot_entry.h"
+
+namespace fleetbrain {
+
+// Served in this order; within a priority, by deadline.
+enum class RequestPriority : std::uint8_t {
+  kExpiring,  // The robot is in good standing, and has no chunk to spare.
+  kNormal,
+  kNewcomer,  // A new or returning robot, served from spare capacity.
+};
+
+// Where and by when a request must be answered.
+struct ReplyTicket {
+  RobotKey robot_key = 0;
+  Endpoint source;
+  PlanSequence sequence;
+  Epoch epoch;
+  BrainTime arrival_time;
+  BrainTime observation_time;  // When a request sent at that time would have arrived.
+  BrainTime deadline;          // The last time at which the chunk can be sent.
+};
+
+struct QueuedRequest {
+  ReplyTicket ticket;
+  PolicyInput input;
+};
+
+// The newest waiting request of each robot.
+class RequestQueue {
+ public:
+  // Replaces the robot's waiting request, if there is one.
+  void insert_request(RequestPriority priority, QueuedRequest request);
+
+  // Removes the largest batch, of at most `max_size`, that is predicted to meet the deadline of
+  // each of its requests. It is empty if no request can meet its deadline.
+  std::vector<QueuedRequest> take_batch(BrainTime now, std::size_t max_size,
+                                        const CostModel& cost_model);
+  // Removes one request whose deadline is before `time`.
+  std::optional<ReplyTicket> take_expired_request(BrainTime time);
+
+  [[nodiscard]] bool is_empty() const { return positions_.empty(); }
+  // BrainTime::max() if the queue is empty.
+  [[nodiscard]] BrainTime get_earliest_deadline() const;
+
+ private:
+  using Lane = std::multimap<BrainTime, QueuedRequest>;  // By deadline.
+  struct Position {
+    Lane* lane;
+    Lane::iterator entry;
+  };
+
+  [[nodiscard]] bool has_requests(std::size_t count, BrainTime min_deadline) const;
+  QueuedRequest take_request(Lane& lane, Lane::iterator entry);
+
+  std::array<Lane, 3> lanes_;  // By RequestPriority.
+  std::unordered_map<RobotKey, Position> positions_;
+};
+
+// The batch time that refusal is based on. A result that is late all the same is not sent.
+inline Duration predict_required_time(const CostModel& cost_model, std::size_t batch_size) {
+  return cost_model.predict_upper_time(batch_size, 0.5);
+}
+
+}  // namespace fleetbrain

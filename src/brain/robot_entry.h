@@ -1,0 +1,71 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+
+#include "fleetbrain/policy.h"
+#include "protocol/channel.h"
+
+namespace fleetbrain {
+
+// Estimates brain clock - robot clock + the minimum uplink delay, from the last 5 to 10 requests.
+// It decides only which requests are worth computing; safety never depends on it.
+class ClockOffsetEstimator {
+ public:
+  void record_sample(Duration offset) {
+    if (++sample_count_ % kWindowSize == 0) {
+      previous_minimum_ = std::exchange(current_minimum_, Duration::max());
+    }
+    current_minimum_ = std::min(current_minimum_, offset);
+  }
+  [[nodiscard]] Duration get_offset() const {
+    return std::min(current_minimum_, previous_minimum_);
+  }
+
+ private:
+  static constexpr unsigned kWindowSize = 5;
+  unsigned sample_count_ = 0;
+  Duration current_minimum_ = Duration::max();
+  Duration previous_minimum_ = Duration::max();
+};
+
+// Site in the high half, robot in the low half.
+using RobotKey = std::uint64_t;
+
+constexpr RobotKey make_robot_key(SiteId site_id, RobotId robot_id) {
+  return RobotKey{site_id.value} << 32 | robot_id.value;
+}
+
+enum class ServiceState : std::uint8_t {
+  kAbsent,  // No recent request.
+  kServed,
+  kShed,
+};
+
+// A robot's share of a brain's capacity, which Admission decides.
+struct RobotService {
+  RobotKey key = 0;
+  SiteId site_id;
+  ServiceState state = ServiceState::kAbsent;
+  BrainTime state_time;
+  BrainTime last_request_time;
+  bool has_task = false;
+  double phase = 0;  // Position of the robot's requests in the period, in [0, 1).
+  bool is_asked_to_move = false;
+};
+
+// What a brain keeps about a robot. All of it can be rebuilt from the next request.
+struct RobotEntry {
+  RobotIdentity identity;
+  Channel channel;
+  BrainTime last_packet_time;
+
+  PlanSequence last_sequence;
+  Epoch verified_epoch;  // The newest grant whose MAC was checked.
+  ClockOffsetEstimator clock;
+  std::optional<BrainTime> last_answer_time;
+  RobotService service;
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+#include <set>
+#include <unordered_map>
+
+#include "brain/robot_entry.h"
+#include "proto/load.pb.h"
+#include "proto/robot_packet.pb.h"
+
+namespace fleetbrain {
+
+// The robots that have sent an authentic packet recently, and the sealed traffic with them.
+class RobotTable {
+ public:
+  RobotTable(const SecretKey& cluster_secret, const SecretKey& random_seed, DatagramSink& sink)
+      : cluster_secret_(cluster_secret), random_(random_seed), sink_(sink) {}
+
+  // Returns the sender if the packet completes `message`, and nullptr otherwise. A packet that is
+  // not authentic allocates no entry and gets no reply.
+  RobotEntry* receive_packet(BrainTime now, const Endpoint& source, std::string_view packet,
+                             proto::UplinkMessage& message);
+  // Does nothing if the robot's entry is gone.
+  void send_message(BrainTime now, RobotKey key, const Endpoint& destination,
+                    const proto::DownlinkMessage& message, Duration lifetime);
+
+  // Returns nullptr if there is no entry.
+  RobotEntry* find_robot(RobotKey key);
+  // Replaces the site's list of revoked keys.
+  void set_revocations(SiteId site_id, const proto::LoadReportReply& reply);
+  // Erases the entries of robots that have been absent for a long time.
+  void erase_idle_robots(BrainTime now);
+
+  // Drives the transfer of fragmented messages.
+  void handle_timeout(BrainTime now);
+  [[nodiscard]] BrainTime get_next_deadline() const;
+  [[nodiscard]] std::uint64_t get_rejected_packet_count() const { return rejected_packet_count_; }
+
+ private:
+  [[nodiscard]] bool is_revoked(const RobotIdentity& identity) const;
+  void track_transfer(RobotKey key, const RobotEntry& robot);
+
+  SecretKey cluster_secret_;
+  SecureRandom random_;
+  DatagramSink& sink_;
+  std::unordered_map<RobotKey, RobotEntry> robots_;  // References to entries are stable.
+  std::set<RobotKey> transferring_robots_;           // Their channels have a deadline.
+  std::map<RobotKey, std::uint32_t> min_key_generations_;
+  std::uint64_t rejected_packet_count_ = 0;
+};
+
+}  // namespace fleetbrain

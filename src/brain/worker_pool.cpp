@@ -1,0 +1,106 @@
+#include "brain/worker_pool.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace fleetbrain {
+namespace {
+
+// A robot allows half the horizon between observation and start; the network needs part of that.
+constexpr double kMaxHoldShareOfHorizon = 0.42;
+// A batch that overruns by this share of the horizon counts as hung. A failover still completes
+// before the chunks of its robots expire.
+constexpr double kHangShareOfHorizon = 0.2;
+
+}  // namespace
+
+void WorkerPool::update_config(const ClusterConfig& config) {
+  horizon_ = config.control.horizon;
+  configured_batch_size_ = config.policy.max_batch;
+  update_max_batch_size();
+}
+
+std::optional<std::size_t> WorkerPool::find_idle_worker() const {
+  const auto worker = std::ranges::find_if(
+      workers_, [](const Worker& candidate) { return candidate.is_ready && !candidate.batch; });
+  return worker != workers_.end() ? std::optional(worker - workers_.begin()) : std::nullopt;
+}
+
+void WorkerPool::start_batch(BrainTime now, std::size_t worker_index, std::size_t batch_size,
+                             std::vector<ReplyTicket> tickets) {
+  const Duration expected_time =
+      cost_model_.has_samples() ? cost_model_.predict_upper_time(batch_size, 3) : horizon_ / 2;
+  workers_[worker_index].batch =
+      Batch{.size = batch_size,
+            .start_time = now,
+            .hang_timeout = expected_time + scale_duration(horizon_, kHangShareOfHorizon),
+            .tickets = std::move(tickets)};
+}
+
+std::vector<ReplyTicket> WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
+                                                  bool has_failed) {
+  Worker& worker = workers_.at(worker_index);
+  CHECK(worker.batch.has_value());
+  Batch batch = *std::exchange(worker.batch, std::nullopt);
+  worker.is_ready = !has_failed;
+  if (!has_failed && !batch.was_paused) {
+    cost_model_.record_batch(batch.size, now - batch.start_time);
+    update_max_batch_size();
+  }
+  return std::move(batch.tickets);
+}
+
+void WorkerPool::exclude_pause(Duration duration) {
+  for (Worker& worker : workers_) {
+    if (worker.batch) {
+      worker.batch->hang_timeout += duration;
+      worker.batch->was_paused = true;
+    }
+  }
+}
+
+std::size_t WorkerPool::count_usable_workers(BrainTime now) const {
+  // A policy that cannot answer even one robot in time is as good as hung.
+  if (cost_model_.predict_time(1) > scale_duration(horizon_, kMaxHoldShareOfHorizon)) {
+    return 0;
+  }
+  return std::ranges::count_if(workers_, [&](const Worker& worker) {
+    return worker.is_ready &&
+           (!worker.batch || now - worker.batch->start_time < worker.batch->hang_timeout);
+  });
+}
+
+double WorkerPool::compute_capacity_hz(BrainTime now) const {
+  if (!cost_model_.has_samples()) {
+    return 0;
+  }
+  return static_cast<double>(count_usable_workers(now) * max_batch_size_) /
+         to_seconds(cost_model_.predict_time(max_batch_size_));
+}
+
+// A request waits for the next worker to finish, then for its own batch.
+Duration WorkerPool::predict_batch_hold_time(std::size_t batch_size) const {
+  const Duration batch_time = cost_model_.predict_upper_time(batch_size, 1);
+  return batch_time + batch_time / std::ssize(workers_);
+}
+
+Duration WorkerPool::predict_hold_time(double demand_hz) const {
+  // Batches grow until the workers keep up with the arrivals.
+  std::size_t size = 1;
+  while (size < max_batch_size_ && static_cast<double>(size * workers_.size()) <
+                                       demand_hz * to_seconds(cost_model_.predict_time(size))) {
+    ++size;
+  }
+  return predict_batch_hold_time(size);
+}
+
+void WorkerPool::update_max_batch_size() {
+  max_batch_size_ = configured_batch_size_;
+  while (max_batch_size_ > 1 && predict_batch_hold_time(max_batch_size_) >
+                                    scale_duration(horizon_, kMaxHoldShareOfHorizon)) {
+    --max_batch_size_;
+  }
+}
+
+}  // namespace fleetbrain
