@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "fleetbrain/identifiers.h"
+
+namespace fleetbrain {
+
+enum class ReplicaRole { kStopped, kRecovering, kFollower, kCandidate, kLeader };
+
+// Returns the lower-case name, such as "leader".
+std::string_view get_role_name(ReplicaRole role);
+
+struct ReplicaStatus {
+  SiteId site_id;
+  ReplicaRole role = ReplicaRole::kStopped;
+  std::optional<BrainId> leader_id;
+  std::vector<BrainId> members;
+  std::uint64_t term = 0;
+  std::uint64_t last_index = 0;
+  std::uint64_t commit_index = 0;
+  std::uint64_t applied_index = 0;
+  std::string detail;  // Why the replica is stopped or still recovering.
+};
+
+// Totals since the process started.
+struct LedgerCounters {
+  std::uint64_t request_count = 0;
+  std::uint64_t forwarded_request_count = 0;
+  std::uint64_t unavailable_request_count = 0;
+  std::uint64_t applied_command_count = 0;
+  std::uint64_t sync_count = 0;
+  std::uint64_t sync_time_ns = 0;
+  std::uint64_t won_election_count = 0;
+  std::uint64_t sent_snapshot_count = 0;
+  std::uint64_t installed_snapshot_count = 0;
+  std::uint64_t storage_failure_count = 0;
+};
+
+struct LedgerStatus {
+  std::vector<ReplicaStatus> replicas;  // Sorted by site_id.
+  LedgerCounters counters;
+  std::uint64_t pending_request_count = 0;
+  // Every replica on this brain has caught up and knows its leader.
+  bool is_ready = true;
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <functional>
+
+#include "config/cluster_config.h"
+#include "fleetbrain/result.h"
+#include "ledger/site_host.h"
+#include "storage/key_value_store.h"
+
+// Operations on a Disk that no LedgerNode is using.
+namespace fleetbrain {
+
+// Writes a site's initial state. It must write the same values on every member.
+using StatePreloader = std::function<void(StateStore& state)>;
+
+// Creates one member's replica of a new group. Call it once in the life of the group, on the disk
+// of each brain in site.replicas. Fails if the disk already holds data of this site.
+Result<> bootstrap_replica(Disk& disk, const SiteConfig& site,
+                           const StatePreloader& preloader = {});
+
+using ValueReader = std::function<std::optional<std::string>(std::string_view key)>;
+
+// Returns whether the store that `read_value` reads holds the log entry (index, term), or a
+// snapshot that includes it.
+bool holds_log_entry(const ValueReader& read_value, std::uint64_t index, std::uint64_t term);
+
+}  // namespace fleetbrain
