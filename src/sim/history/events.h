@@ -1,0 +1,277 @@
+#pragma once
+
+#include <boost/describe.hpp>
+#include <cstdint>
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "fleetbrain/time.h"
+
+// The raw facts of a run; docs/history_format.md is the reference. Every time is on the run's
+// timeline, which all writers share and whose origin is arbitrary. Events may be recorded in any
+// order, by any writer. `robot` is an index into list_robots() (a clone takes an unused index);
+// `site`, `brain` and `fault` are indices in the scenario.
+namespace fleetbrain::sim {
+
+inline constexpr Duration kTickPeriod = 5ms;
+
+// Events of one robot.
+
+struct PowerOnEvent {
+  Duration time{};
+  std::uint32_t robot = 0;
+  std::uint32_t site = 0;
+  std::uint32_t robot_id = 0;
+  std::uint32_t access_point = 0;
+};
+BOOST_DESCRIBE_STRUCT(PowerOnEvent, (), (time, robot, site, robot_id, access_point))
+
+// Also recorded when a robot stops at the end of the run.
+struct PowerOffEvent {
+  Duration time{};
+  std::uint32_t robot = 0;
+};
+BOOST_DESCRIBE_STRUCT(PowerOffEvent, (), (time, robot))
+
+// Consecutive executed ticks with one source; see TickRecorder. Skipped ticks are not recorded.
+struct TickRunEvent {
+  Duration time{};  // Scheduled time of the first tick; the others follow at kTickPeriod.
+  std::uint32_t robot = 0;
+  std::uint32_t tick_count = 0;
+  std::uint64_t epoch = 0;     // As written in the running chunk; 0 for the fallback.
+  std::uint64_t sequence = 0;  // 0 for the fallback.
+  Duration first_lag{};        // Clock reading - scheduled time, of the first tick.
+  Duration last_lag{};
+  std::uint32_t late_count = 0;  // Ticks whose lag exceeds kTickPeriod.
+};
+BOOST_DESCRIBE_STRUCT(TickRunEvent, (),
+                      (time, robot, tick_count, epoch, sequence, first_lag, last_lag, late_count))
+
+// One transmission of a chunk request.
+struct RequestEvent {
+  Duration time{};  // observation_time.
+  std::uint32_t robot = 0;
+  std::uint64_t sequence = 0;
+  std::uint64_t epoch = 0;
+  std::uint32_t brain = 0;
+  Duration delay{};  // start_time - observation_time.
+  std::uint64_t scene_version = 0;
+};
+BOOST_DESCRIBE_STRUCT(RequestEvent, (), (time, robot, sequence, epoch, brain, delay, scene_version))
+
+// An authentic Chunk or GoLocal, before any validation: late, fenced and duplicate ones too.
+struct ReplyEvent {
+  Duration time{};  // The clock reading that the robot was given with the packet.
+  std::uint32_t robot = 0;
+  std::uint64_t sequence = 0;
+  std::uint64_t epoch = 0;
+  std::uint32_t brain = 0;
+  bool is_chunk = true;
+  std::uint32_t go_local_reason = 0;  // A value of proto::GoLocal::Reason.
+};
+BOOST_DESCRIBE_STRUCT(ReplyEvent, (),
+                      (time, robot, sequence, epoch, brain, is_chunk, go_local_reason))
+
+// An active or standby grant in a BootReply or SyncReply.
+struct GrantEvent {
+  Duration time{};
+  std::uint32_t robot = 0;
+  std::uint64_t epoch = 0;
+  std::uint32_t brain = 0;
+};
+BOOST_DESCRIBE_STRUCT(GrantEvent, (), (time, robot, epoch, brain))
+
+struct SceneChangeEvent {
+  Duration time{};
+  std::uint32_t robot = 0;
+  std::uint64_t scene_version = 0;  // The new one.
+};
+BOOST_DESCRIBE_STRUCT(SceneChangeEvent, (), (time, robot, scene_version))
+
+// Outages are not recorded per robot: they follow from FaultStartEvent and PowerOnEvent.
+struct RoamingGapEvent {
+  Duration time{};
+  std::uint32_t robot = 0;
+  Duration duration{};
+};
+BOOST_DESCRIBE_STRUCT(RoamingGapEvent, (), (time, robot, duration))
+
+// UDP payload bytes that entered the link, lost ones included, in [time, time + duration].
+struct TrafficEvent {
+  Duration time{};
+  std::uint32_t robot = 0;
+  Duration duration{};  // About 1 s.
+  std::uint64_t uplink_bytes = 0;
+  std::uint64_t downlink_bytes = 0;
+};
+BOOST_DESCRIBE_STRUCT(TrafficEvent, (), (time, robot, duration, uplink_bytes, downlink_bytes))
+
+// The change of source at a tick.
+enum class Transition : std::uint8_t { kNone, kChunk, kHandover, kFallbackEntry, kFallbackExit };
+BOOST_DESCRIBE_ENUM(Transition, kNone, kChunk, kHandover, kFallbackEntry, kFallbackExit)
+
+// Maxima over all joints, and over the ticks with `transition` since its previous event.
+struct MotionEvent {
+  Duration time{};
+  std::uint32_t robot = 0;
+  Transition transition = Transition::kNone;
+  double position_jump_ratio = 0;  // |position step| / (max_velocity * time step).
+  double acceleration_ratio = 0;   // |velocity step| / (max_acceleration * time step).
+};
+BOOST_DESCRIBE_STRUCT(MotionEvent, (),
+                      (time, robot, transition, position_jump_ratio, acceleration_ratio))
+
+// Events of one site's tasks.
+
+enum class PickStep : std::uint8_t {
+  kPermit,       // A SyncReply with a permit arrived.
+  kGrasp,        // The gripper closed and moved the item.
+  kFailedGrasp,  // The gripper closed and moved nothing.
+  kPlace,        // The physical pick is complete.
+  kSaved,        // A SyncReply listed the attempt's outcome, of any kind, as saved.
+};
+BOOST_DESCRIBE_ENUM(PickStep, kPermit, kGrasp, kFailedGrasp, kPlace, kSaved)
+
+struct PickEvent {
+  Duration time{};
+  std::uint32_t site = 0;
+  std::uint32_t robot_id = 0;  // Within the site.
+  std::string task_id;
+  std::uint64_t attempt = 0;
+  PickStep step = PickStep::kPermit;
+};
+BOOST_DESCRIBE_STRUCT(PickEvent, (), (time, site, robot_id, task_id, attempt, step))
+
+enum class SubmitResult : std::uint8_t {
+  kCreated,
+  kDuplicate,  // Accepted before.
+  kRefused,    // 429: certainly not stored.
+  kUnknown,    // 503, a timeout or a failed connection.
+  kRejected,   // 409 or another 4xx, which the feed's valid requests never deserve.
+};
+BOOST_DESCRIBE_ENUM(SubmitResult, kCreated, kDuplicate, kRefused, kUnknown, kRejected)
+
+// One task of one POST.
+struct SubmitEvent {
+  Duration time{};  // Of the request.
+  std::uint32_t site = 0;
+  Duration latency{};
+  std::string task_id;
+  std::int64_t pinned_robot_id = -1;  // -1 for none.
+  SubmitResult result = SubmitResult::kUnknown;
+};
+BOOST_DESCRIBE_STRUCT(SubmitEvent, (), (time, site, latency, task_id, pinned_robot_id, result))
+
+enum class TaskState : std::uint8_t {
+  kMissing,  // 404.
+  kQueued,
+  kAssigned,
+  kStarted,
+  kPicked,
+  kFailed,
+  kInDoubt,
+  kCancelled,
+};
+BOOST_DESCRIBE_ENUM(TaskState, kMissing, kQueued, kAssigned, kStarted, kPicked, kFailed, kInDoubt,
+                    kCancelled)
+
+// One task of one successful GET.
+struct TaskReadEvent {
+  Duration time{};  // Of the request.
+  std::uint32_t site = 0;
+  Duration latency{};
+  std::string task_id;
+  TaskState state = TaskState::kMissing;
+  bool is_final = false;
+};
+BOOST_DESCRIBE_STRUCT(TaskReadEvent, (), (time, site, latency, task_id, state, is_final))
+
+struct FeedEntry {
+  std::uint64_t position = 0;  // The cursor without its generation; the first pick has 1.
+  std::string task_id;
+  std::uint64_t attempt = 0;
+  std::uint32_t robot_id = 0;
+  friend bool operator==(const FeedEntry&, const FeedEntry&) = default;
+};
+BOOST_DESCRIBE_STRUCT(FeedEntry, (), (position, task_id, attempt, robot_id))
+
+// One successful GET of the pick feed. The final read starts again after the preloaded picks, once
+// it has read the tasks, and ends with an empty page.
+struct FeedPageEvent {
+  Duration time{};  // Of the request.
+  std::uint32_t site = 0;
+  Duration latency{};
+  std::uint64_t after_position = 0;
+  std::vector<FeedEntry> entries;
+  bool is_final = false;
+};
+BOOST_DESCRIBE_STRUCT(FeedPageEvent, (), (time, site, latency, after_position, entries, is_final))
+
+// Events of the whole run. Each machine may record its own copy, or its own brains' share.
+
+enum class Phase : std::uint8_t { kWarmup, kMeasurement, kDrain, kFinalRead };
+BOOST_DESCRIBE_ENUM(Phase, kWarmup, kMeasurement, kDrain, kFinalRead)
+
+// The start of a phase.
+struct PhaseEvent {
+  Duration time{};
+  Phase phase = Phase::kWarmup;
+};
+BOOST_DESCRIBE_STRUCT(PhaseEvent, (), (time, phase))
+
+// The members of a site's ledger from `time` on.
+struct ReplicasEvent {
+  Duration time{};
+  std::uint32_t site = 0;
+  std::vector<std::uint32_t> brains;
+};
+BOOST_DESCRIBE_STRUCT(ReplicasEvent, (), (time, site, brains))
+
+struct FaultStartEvent {
+  Duration time{};
+  std::uint32_t fault = 0;
+  std::vector<std::uint32_t> brains;  // The resolved target.
+  std::vector<std::uint32_t> robots;  // Those of a robot_ fault.
+};
+BOOST_DESCRIBE_STRUCT(FaultStartEvent, (), (time, fault, brains, robots))
+
+// For a kill or a drain, the restart. A fault without this event lasts to the end of the run.
+struct FaultEndEvent {
+  Duration time{};
+  std::uint32_t fault = 0;
+};
+BOOST_DESCRIBE_STRUCT(FaultEndEvent, (), (time, fault))
+
+// One brain process, from the operating system.
+struct BrainUsageEvent {
+  Duration time{};
+  std::uint32_t brain = 0;
+  Duration cpu_time{};  // Within the measured time; the checker adds all events.
+  std::uint64_t max_rss_bytes = 0;
+};
+BOOST_DESCRIBE_STRUCT(BrainUsageEvent, (), (time, brain, cpu_time, max_rss_bytes))
+
+// A breach that only the simulator can see, such as an acknowledgement before a majority's sync.
+struct ViolationEvent {
+  Duration time{};
+  std::string promise;  // "P1" to "P7".
+  std::string message;
+};
+BOOST_DESCRIBE_STRUCT(ViolationEvent, (), (time, promise, message))
+
+// The run could not be made as specified, such as a fault that could not be applied.
+struct RunErrorEvent {
+  Duration time{};
+  std::string message;
+};
+BOOST_DESCRIBE_STRUCT(RunErrorEvent, (), (time, message))
+
+// An alternative's index is its type code in the file, so new ones go last.
+using Event =
+    std::variant<PowerOnEvent, PowerOffEvent, TickRunEvent, RequestEvent, ReplyEvent, GrantEvent,
+                 SceneChangeEvent, RoamingGapEvent, TrafficEvent, MotionEvent, PickEvent,
+                 SubmitEvent, TaskReadEvent, FeedPageEvent, PhaseEvent, ReplicasEvent,
+                 FaultStartEvent, FaultEndEvent, BrainUsageEvent, ViolationEvent, RunErrorEvent>;
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,42 @@
+#include "sim/scenario/scenario.h"
+
+namespace fleetbrain::sim {
+
+std::vector<RobotLocation> list_robots(const Scenario& scenario) {
+  std::vector<RobotLocation> robots;
+  std::vector<RobotLocation> next_locations(scenario.sites.size());
+  const auto add_robots = [&](std::uint32_t site, std::uint32_t count,
+                              std::optional<std::uint32_t> join_fault) {
+    RobotLocation& next = next_locations[site];
+    const std::uint32_t group_size = scenario.sites[site].robots_per_access_point;
+    for (std::uint32_t index = 0; index < count; ++index) {
+      robots.push_back({site, next.robot_id++, next.access_point + index / group_size, join_fault});
+    }
+    next.access_point += (count + group_size - 1) / group_size;
+  };
+  for (std::uint32_t site = 0; site < scenario.sites.size(); ++site) {
+    add_robots(site, scenario.sites[site].robot_count, std::nullopt);
+  }
+  for (std::uint32_t index = 0; index < scenario.faults.size(); ++index) {
+    if (const Fault& fault = scenario.faults[index]; fault.kind == FaultKind::kRobotJoin) {
+      add_robots(fault.site, fault.count, index);
+    }
+  }
+  return robots;
+}
+
+std::uint32_t get_rack(const BrainSettings& brains, std::uint32_t brain) {
+  return static_cast<std::uint32_t>(std::uint64_t{brain} * brains.rack_count / brains.count);
+}
+
+double get_brain_capacity_hz(const Scenario& scenario) {
+  const PolicySettings& policy = scenario.policy;
+  const Duration batch_time = policy.delay.batch_base + policy.delay.per_robot * policy.max_batch;
+  // The lower bound keeps the capacity of an instant policy finite.
+  return scenario.brains.worker_count * policy.max_batch /
+         to_seconds(std::max<Duration>(batch_time, 1us));
+}
+
+bool requires_virtual_time(const Fault& fault) { return fault.kind >= FaultKind::kDiskSlow; }
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,169 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "config/cluster_config.h"
+#include "fleetbrain/time.h"
+
+// The content of a scenario file. docs/scenarios.md defines each key.
+namespace fleetbrain::sim {
+
+struct BrainSettings {
+  std::uint32_t count = 150;
+  std::uint32_t replica_count = 5;
+  std::uint32_t rack_count = 5;
+  std::uint32_t worker_count = 1;
+  Duration peer_delay{};
+};
+
+struct PolicySettings {
+  SimulatedPolicyConfig delay;
+  std::uint32_t max_batch = 8;
+};
+
+struct ControlSettings : ControlConfig {
+  std::uint32_t observation_bytes = 256;
+};
+
+struct WifiSettings {
+  Duration base_delay = 3ms;
+  Duration jitter = 2ms;
+  double loss = 0.005;
+  double duplicate = 0;
+  Duration burst_interval = 60s;  // 0 for no roaming gaps.
+  Duration burst = 120ms;
+  double access_point_mbit_s = 0;  // 0 for unlimited.
+};
+
+struct TaskSettings {
+  double per_robot_hour = 200;
+  double pinned_fraction = 0.1;
+  double zipf_exponent = 0.5;
+  double resubmit_fraction = 0.05;
+  Duration pick_duration = 4s;
+  double failure_fraction = 0;
+  double scene_changes_per_robot_hour = 30;
+  std::uint64_t preloaded_picks = 0;
+};
+
+// The [virtual] table: conditions that only virtual time can produce.
+struct VirtualSettings {
+  double clock_drift_ppm = 0;  // Each monotonic clock's rate is off by at most this much.
+};
+
+struct SiteSettings {
+  std::string name;
+  std::uint32_t robot_count = 0;
+  std::uint32_t robots_per_access_point = 300;
+  Duration wan_delay = 2ms;
+};
+
+enum class FaultKind : std::uint8_t {
+  kApOutage,
+  kWifiDegrade,
+  kBrainPause,
+  kBrainKill,
+  kBrainSlow,
+  kBrainZombie,
+  kBrainDrain,
+  kPartition,
+  kClockJump,
+  kRobotRestart,
+  kRobotJoin,
+  kTaskBurst,
+  // The remaining kinds need virtual time.
+  kDiskSlow,    // target, factor, duration: multiplies the sync time.
+  kDiskFull,    // target, duration: writes fail.
+  kBrainClone,  // target, duration: a second copy runs from a copy of the disk.
+  kRobotClone,  // site, count, duration: second copies boot with the same keys.
+  kRobotPause,  // site, count, duration: the robots' processes are suspended.
+};
+
+enum class TargetKind : std::uint8_t {
+  kBrains,     // brain:7 and brains:0-29; uses `first` and `last`.
+  kRack,       // Uses `first`.
+  kLeader,     // Uses `site`.
+  kFollowers,  // Uses `site` and `count`.
+  kReplicas,   // Uses `site`.
+  kRandom,     // Uses `count`.
+  kRobots,     // Uses `site`; only for clock_jump.
+};
+
+struct FaultTarget {
+  TargetKind kind = TargetKind::kBrains;
+  std::uint32_t first = 0;
+  std::uint32_t last = 0;  // Inclusive.
+  std::uint32_t site = 0;  // Index into Scenario::sites.
+  std::uint32_t count = 0;
+};
+
+enum class DiskState : std::uint8_t { kKeep, kEmpty, kStale, kCorrupt };
+enum class PartitionPeers : std::uint8_t { kBrains, kRobots, kAll };
+
+// Each kind uses only the fields of its keys.
+struct Fault {
+  Duration at{};  // From the start of the measured time.
+  FaultKind kind = FaultKind::kApOutage;
+  FaultTarget target;
+  std::uint32_t site = 0;  // Index into Scenario::sites.
+  std::uint32_t access_point = 0;
+  std::uint32_t count = 0;
+  Duration duration{};
+  std::optional<Duration> restart_after;
+  DiskState disk = DiskState::kKeep;
+  double factor = 1;
+  PartitionPeers peers = PartitionPeers::kAll;
+  bool one_way = false;
+  Duration offset{};
+  WifiSettings wifi;  // Scenario::wifi with the fault's overrides applied.
+};
+
+// A limit on a numeric key of report.json.
+struct Expectation {
+  std::string report_key;
+  bool is_maximum = true;
+  double limit = 0;
+};
+
+struct Scenario {
+  std::string name = "example";
+  std::uint64_t seed = 1;  // At most 2^63 - 1, the largest TOML integer.
+  Duration duration = 40s;
+  Duration warmup = 5s;
+  Duration drain = 15s;
+  BrainSettings brains;
+  PolicySettings policy;
+  ControlSettings control;
+  WifiSettings wifi;
+  TaskSettings tasks;
+  VirtualSettings virtual_time;
+  std::vector<SiteSettings> sites;
+  std::vector<Fault> faults;  // In file order, which need not be time order.
+  std::vector<Expectation> expectations;
+};
+
+// The pause with which a brain_zombie fault begins; Fault::duration follows it.
+inline constexpr Duration kZombiePause = 2s;
+
+struct RobotLocation {
+  std::uint32_t site = 0;
+  std::uint32_t robot_id = 0;  // Within the site, from 0.
+  std::uint32_t access_point = 0;
+  std::optional<std::uint32_t> join_fault;  // Index of the robot_join that powers it on.
+};
+
+// Returns the initial robots site by site, then those of each robot_join in file order. A robot's
+// index in this list is its `robot` in the history.
+std::vector<RobotLocation> list_robots(const Scenario& scenario);
+
+std::uint32_t get_rack(const BrainSettings& brains, std::uint32_t brain);
+
+// Chunks per second of one brain at full batches.
+double get_brain_capacity_hz(const Scenario& scenario);
+
+bool requires_virtual_time(const Fault& fault);
+
+}  // namespace fleetbrain::sim
