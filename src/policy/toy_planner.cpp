@@ -116,13 +116,19 @@ bool has_arrived(const ArmState& state, const Goal& goal) {
   return true;
 }
 
+// A gripper that has passed `width` stays there: a reversal would use or spend the pick permit.
+double get_gripper_target(const ArmState& state, double width, double step_seconds) {
+  const double rest_width =
+      state.positions[kGripper] + state.velocities[kGripper] * step_seconds / 2;
+  return width > kItemWidth ? std::max(width, rest_width) : std::min(width, rest_width);
+}
+
 // Acceleration is constant within a step, so cubic Hermite interpolation reproduces it exactly.
 void advance_state(const Goal& goal, double step_seconds, ArmState& state) {
   const std::vector<JointSpecification>& joints = get_joints();
   JointVector target = goal.pose;
-  if (has_arrived(state, goal)) {
-    target[kGripper] = goal.final_gripper_width;
-  }
+  const double width = has_arrived(state, goal) ? goal.final_gripper_width : goal.pose[kGripper];
+  target[kGripper] = get_gripper_target(state, width, step_seconds);
   for (std::size_t index = 0; index < kJointCount; ++index) {
     const double velocity = state.velocities[index];
     const double max_change = joints[index].max_acceleration * step_seconds;
