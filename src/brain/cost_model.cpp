@@ -56,25 +56,20 @@ void CostModel::record_batch(std::size_t batch_size, Duration batch_time) {
 
 bool CostModel::detect_shift(double log_ratio) {
   const double step = std::clamp(log_ratio / get_deviation(), -kMaxScoreStep, kMaxScoreStep);
-  for (ShiftDetector* detector : {&slowdown_, &speedup_}) {
-    const double increment = (detector == &slowdown_ ? step : -step) - kScoreDrift;
-    if (detector->score + increment <= 0) {
-      *detector = {};
-      continue;
-    }
-    *detector = {detector->score + increment, detector->log_ratio_sum + log_ratio,
-                 detector->sample_count + 1};
-    if (detector->score > kScoreThreshold) {
-      const double factor = std::exp(detector->log_ratio_sum / detector->sample_count);
-      mean_seconds_ *= factor;
-      covariance_ *= factor;
-      seconds_per_robot_ *= factor;
-      weight_ = std::min(weight_, kWeightAfterShift);
-      slowdown_ = speedup_ = {};
-      return true;
-    }
+  slowdown_score_ = std::max(0.0, slowdown_score_ + step - kScoreDrift);
+  speedup_score_ = std::max(0.0, speedup_score_ - step - kScoreDrift);
+  recent_log_ratios_ = {recent_log_ratios_[1], recent_log_ratios_[2], log_ratio};
+  if (std::max(slowdown_score_, speedup_score_) <= kScoreThreshold) {
+    return false;
   }
-  return false;
+  std::ranges::sort(recent_log_ratios_);
+  const double factor = std::exp(recent_log_ratios_[1]);
+  mean_seconds_ *= factor;
+  covariance_ *= factor;
+  seconds_per_robot_ *= factor;
+  weight_ = std::min(weight_, kWeightAfterShift);
+  slowdown_score_ = speedup_score_ = 0;
+  return true;
 }
 
 void CostModel::update_fit(double batch_size, double seconds) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstddef>
 
 #include "fleetbrain/time.h"
@@ -19,13 +20,6 @@ class CostModel {
   [[nodiscard]] Duration predict_upper_time(std::size_t batch_size, double deviation_count) const;
 
  private:
-  // Accumulates evidence that batch times have shifted in one direction.
-  struct ShiftDetector {
-    double score = 0;
-    double log_ratio_sum = 0;
-    int sample_count = 0;
-  };
-
   [[nodiscard]] double get_deviation() const;
   // Returns true if the fit was rescaled.
   bool detect_shift(double log_ratio);
@@ -38,8 +32,9 @@ class CostModel {
   double covariance_ = 0;
   double seconds_per_robot_ = 0;
   double log_variance_ = 0.15 * 0.15;  // Of measured over predicted time.
-  ShiftDetector slowdown_;
-  ShiftDetector speedup_;
+  std::array<double, 3> recent_log_ratios_{};
+  double slowdown_score_ = 0;
+  double speedup_score_ = 0;
 };
 
 }  // namespace fleetbrain

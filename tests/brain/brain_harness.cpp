@@ -1,0 +1,165 @@
+#include "brain/brain_harness.h"
+
+#include "common/check.h"
+#include "protocol/conversion.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr SecretKey kClusterSecret{1};
+constexpr BrainId kBrainId{7};
+constexpr BootCount kBootCount{3};
+// The robots' clock is unrelated to the brain's.
+constexpr Duration kRobotClockOffset = -777s;
+
+Trajectory make_trajectory() { return {1, 100ms, {0, 0}, {0, 0}}; }
+
+}  // namespace
+
+BrainHarness::BrainHarness() : config_(std::make_shared<ClusterConfig>()) {
+  config_->brains = {{.id = kBrainId}};
+  config_->sites = {{.id = SiteId{0}}, {.id = SiteId{1}}};
+  config_->policy.joints = {{"joint", JointType::kRevolute, -1, 1, 1, 1}};
+  core = std::make_unique<BrainCore>(now, config_, kBrainId, kClusterSecret, SecretKey{3}, *this);
+  core->handle_worker_ready(now, 0);
+}
+
+BrainHarness::Robot& BrainHarness::add_robot(SiteId site_id) {
+  const RobotIdentity identity{site_id, RobotId{static_cast<std::uint32_t>(robots.size())}};
+  robots.push_back(
+      {identity, Channel(ChannelRole::kRobot, identity, derive_robot_key(kClusterSecret, identity),
+                         random_, uplink_)});
+  return robots.back();
+}
+
+void BrainHarness::start_robots(int count, SiteId site_id) {
+  for (int index = 0; index < count; ++index) {
+    Robot& robot = add_robot(site_id);
+    robot.is_running = true;
+    robot.next_request_time = now;
+  }
+}
+
+proto::UplinkMessage BrainHarness::make_request(Robot& robot) {
+  proto::UplinkMessage message;
+  proto::ChunkRequest& request = *message.mutable_chunk_request();
+  *request.mutable_grant() = GrantAuthority(kClusterSecret)
+                                 .issue_grant(robot.identity.site_id, robot.identity.robot_id,
+                                              kBootCount, Epoch{5}, kBrainId, {});
+  request.set_sequence(
+      make_plan_sequence(kBootCount, static_cast<std::uint32_t>(robot.request_times.size())).value);
+  robot.request_times.push_back(now);
+  request.set_observation_time_ns(to_nanoseconds(now + kRobotClockOffset));
+  request.set_delay_ns(kDelay.count());
+  request.set_horizon_ns(config_->control.horizon.count());
+  request.set_round_trip_ns(1);
+  request.add_joint_positions(0);
+  request.add_joint_velocities(0);
+  encode_trajectory(make_trajectory(), *request.mutable_committed_motion());
+  request.set_joint_fingerprint(compute_joint_fingerprint(config_->policy.joints));
+  if (robot.chunk_count > 0) {
+    request.set_coverage_ns(Duration{700ms}.count());
+  }
+  if (robot.has_task) {
+    request.mutable_task()->set_task_id("task");
+  }
+  return message;
+}
+
+std::string BrainHarness::seal_message(Robot& robot, const proto::UplinkMessage& message) {
+  robot.channel.send_message(now.time_since_epoch(), {}, message);
+  return uplink_.packet;
+}
+
+void BrainHarness::deliver_packet(const std::string& packet, Duration age) {
+  core->handle_datagram(now, now - age, {}, packet);
+}
+
+void BrainHarness::send_message(Robot& robot, const proto::UplinkMessage& message) {
+  deliver_packet(seal_message(robot, message));
+}
+
+proto::ProbeReply BrainHarness::send_probe(Robot& robot, std::optional<float> owner_load) {
+  proto::UplinkMessage message;
+  message.mutable_probe()->set_probe_id(1);
+  if (owner_load) {
+    message.mutable_probe()->set_owner_load(*owner_load);
+  }
+  send_message(robot, message);
+  CHECK(!robot.replies.empty() && robot.replies.back().has_probe_reply());
+  return robot.replies.back().probe_reply();
+}
+
+void BrainHarness::run_for(Duration duration) {
+  const BrainTime end_time = now + duration;
+  while (true) {
+    BrainTime next_time = std::min(batch_end_time_, core->get_next_deadline());
+    for (const Robot& robot : robots) {
+      next_time = robot.is_running ? std::min(next_time, robot.next_request_time) : next_time;
+    }
+    now = std::clamp(next_time, now, end_time);
+    if (now == end_time) {
+      return;
+    }
+    for (Robot& robot : robots) {
+      if (robot.is_running && robot.next_request_time <= now) {
+        robot.next_request_time = now + from_seconds(1 / core->get_status(now).rate_hz);
+        send_message(robot, make_request(robot));
+      }
+    }
+    if (batch_end_time_ <= now) {
+      batch_end_time_ = BrainTime::max();
+      core->handle_batch_completion(now, 0, std::vector(batch_sizes.back(), make_trajectory()));
+    }
+    core->handle_timeout(now);
+  }
+}
+
+void BrainHarness::reset_counts() {
+  for (Robot& robot : robots) {
+    robot.chunk_count = robot.go_local_count = 0;
+    robot.replies.clear();
+  }
+}
+
+void BrainHarness::send_datagram(const Endpoint& /*destination*/, std::string_view packet) {
+  Robot& robot = robots.at(parse_packet_identity(packet)->robot_id.value);
+  proto::DownlinkMessage& reply = robot.replies.emplace_back();
+  CHECK(robot.channel.receive_packet(now.time_since_epoch(), {}, packet, reply) ==
+        Channel::ReceiveStatus::kComplete);
+  if (reply.has_chunk()) {
+    const BrainTime request_time = robot.request_times.at(reply.chunk().sequence() & UINT32_MAX);
+    ++robot.chunk_count;
+    robot.late_chunk_count += now > request_time + kDelay ? 1 : 0;
+    apply_terms(robot, reply.chunk().sequence(), reply.chunk().terms());
+  } else if (reply.has_go_local()) {
+    ++robot.go_local_count;
+    apply_terms(robot, reply.go_local().sequence(), reply.go_local().terms());
+    robot.next_request_time =
+        std::max(robot.next_request_time, now + Duration{reply.go_local().retry_after_ns()});
+  }
+}
+
+void BrainHarness::apply_terms(Robot& robot, std::uint64_t sequence,
+                               const proto::ServiceTerms& terms) {
+  if (!terms.has_phase_ns()) {
+    return;
+  }
+  const Duration period{terms.period_ns()};
+  BrainTime time = robot.request_times.at(sequence & UINT32_MAX) + Duration{terms.phase_ns()};
+  while (time < std::max(now, robot.request_times.back() + period * 3 / 10)) {
+    time += period;
+  }
+  robot.next_request_time = time;
+}
+
+void BrainHarness::start_batch(std::size_t /*worker_index*/, std::vector<PolicyInput> inputs) {
+  batch_sizes.push_back(inputs.size());
+  batch_end_time_ = now + batch_base + per_robot * std::ssize(inputs);
+}
+
+void BrainHarness::submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) {
+  ledger_requests[request_id] = std::move(request);
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <vector>
+
+#include "brain/brain_core.h"
+#include "proto/robot_packet.pb.h"
+#include "protocol/channel.h"
+#include "protocol/grant.h"
+
+namespace fleetbrain {
+
+// One BrainCore in virtual time, with a policy of exact cost and minimal robots on a link without
+// delay. The robots obey the period, the phase and the retry time of each answer.
+class BrainHarness : public BrainEnvironment {
+ public:
+  struct Robot {
+    RobotIdentity identity;
+    Channel channel;
+    bool is_running = false;
+    bool has_task = false;
+    BrainTime next_request_time;
+    std::vector<BrainTime> request_times;  // By the sequence's counter.
+    std::vector<proto::DownlinkMessage> replies;
+    int chunk_count = 0;
+    int go_local_count = 0;
+    int late_chunk_count = 0;
+  };
+
+  static constexpr Duration kDelay = 120ms;
+
+  BrainHarness();
+
+  Robot& add_robot(SiteId site_id = SiteId{0});
+  // Adds robots that all send their first request now.
+  void start_robots(int count, SiteId site_id = SiteId{0});
+  proto::UplinkMessage make_request(Robot& robot);
+  std::string seal_message(Robot& robot, const proto::UplinkMessage& message);
+  void deliver_packet(const std::string& packet, Duration age = 0s);
+  void send_message(Robot& robot, const proto::UplinkMessage& message);
+  proto::ProbeReply send_probe(Robot& robot, std::optional<float> owner_load = std::nullopt);
+  void run_for(Duration duration);
+  void reset_counts();
+
+  void send_datagram(const Endpoint& destination, std::string_view packet) override;
+  void start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) override;
+  void submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) override;
+
+  BrainTime now{1000s};
+  Duration batch_base = 8ms;
+  Duration per_robot = 2ms;
+  std::deque<Robot> robots;
+  std::vector<std::size_t> batch_sizes;
+  std::map<std::uint64_t, proto::LedgerRequest> ledger_requests;
+  std::unique_ptr<BrainCore> core;
+
+ private:
+  struct PacketSink : DatagramSink {
+    void send_datagram(const Endpoint& /*destination*/, std::string_view sealed) override {
+      packet = sealed;
+    }
+    std::string packet;
+  };
+
+  void apply_terms(Robot& robot, std::uint64_t sequence, const proto::ServiceTerms& terms);
+
+  std::shared_ptr<ClusterConfig> config_;
+  SecureRandom random_{SecretKey{2}};
+  PacketSink uplink_;
+  BrainTime batch_end_time_ = BrainTime::max();
+};
+
+}  // namespace fleetbrain

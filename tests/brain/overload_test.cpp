@@ -1,0 +1,97 @@
+#include <gtest/gtest.h>
+
+#include "brain/brain_harness.h"
+
+// The harness's policy computes 333 chunks a second: 33 robots at 10 Hz.
+namespace fleetbrain {
+namespace {
+
+class OverloadTest : public testing::Test, public BrainHarness {
+ protected:
+  void measure_steady_state(Duration duration) {
+    run_for(3s);
+    reset_counts();
+    run_for(duration);
+  }
+  int count_served_robots(SiteId site_id) const {
+    return static_cast<int>(std::ranges::count_if(robots, [&](const Robot& robot) {
+      return robot.identity.site_id == site_id && robot.chunk_count > 0;
+    }));
+  }
+  void TearDown() override {
+    for (const Robot& robot : robots) {
+      EXPECT_EQ(robot.late_chunk_count, 0);
+    }
+  }
+};
+
+TEST_F(OverloadTest, SpreadsSimultaneousRobotsOverThePeriod) {
+  start_robots(30);
+  measure_steady_state(2s);
+  for (const Robot& robot : robots) {
+    EXPECT_EQ(robot.chunk_count, 20);
+  }
+  EXPECT_LE(core->get_status(now).hold_time_p99, 42ms);
+  EXPECT_NEAR(core->get_status(now).capacity_hz, 333, 5);
+}
+
+TEST_F(OverloadTest, LowersRateEvenlyAndRestoresIt) {
+  start_robots(50);
+  measure_steady_state(5s);
+  for (const Robot& robot : robots) {
+    EXPECT_NEAR(robot.chunk_count, 32, 1);
+    EXPECT_EQ(robot.go_local_count, 0);
+  }
+  for (std::size_t index = 25; index < robots.size(); ++index) {
+    robots[index].is_running = false;
+  }
+  run_for(1s);
+  EXPECT_DOUBLE_EQ(core->get_status(now).rate_hz, 10);
+}
+
+TEST_F(OverloadTest, ShedsStableSubsetFairlyAndKeepsRobotsWithTasks) {
+  start_robots(75, SiteId{0});
+  run_for(1s);
+  start_robots(25, SiteId{1});
+  robots[74].has_task = robots[99].has_task = true;
+  measure_steady_state(10s);
+  for (const Robot& robot : robots) {
+    EXPECT_TRUE(robot.chunk_count == 0 || robot.go_local_count == 0);
+  }
+  EXPECT_NEAR(count_served_robots(SiteId{0}), 48, 2);
+  EXPECT_NEAR(count_served_robots(SiteId{1}), 16, 1);
+  EXPECT_GE(robots[74].chunk_count, 49);
+  EXPECT_GE(robots[99].chunk_count, 49);
+}
+
+TEST_F(OverloadTest, RotatesShedRobotsSlowly) {
+  start_robots(80);
+  measure_steady_state(35s);
+  EXPECT_EQ(count_served_robots(SiteId{0}), 80);
+}
+
+TEST_F(OverloadTest, FollowsPolicySlowdownAndRecovery) {
+  start_robots(27);
+  run_for(3s);
+  batch_base *= 2;
+  per_robot *= 2;
+  run_for(1s);
+  EXPECT_NEAR(core->get_status(now).rate_hz, 5.95, 0.4);
+  batch_base /= 2;
+  per_robot /= 2;
+  run_for(1s);
+  EXPECT_DOUBLE_EQ(core->get_status(now).rate_hz, 10);
+}
+
+TEST_F(OverloadTest, ReservesRoomOnlyWhereMoveImprovesBalance) {
+  start_robots(30);
+  run_for(3s);
+  EXPECT_FALSE(send_probe(add_robot(), 0.9F).has_room());
+  EXPECT_TRUE(send_probe(add_robot(), 1.05F).has_room());
+  EXPECT_TRUE(send_probe(add_robot(), 1.05F).has_room());
+  EXPECT_FALSE(send_probe(add_robot(), 1.05F).has_room());
+  EXPECT_TRUE(send_probe(add_robot(), 3.0F).has_room());
+}
+
+}  // namespace
+}  // namespace fleetbrain

@@ -1,0 +1,155 @@
+#include <gtest/gtest.h>
+
+#include <functional>
+
+#include "brain/brain_harness.h"
+
+namespace fleetbrain {
+namespace {
+
+using proto::GoLocal;
+
+class RequestHandlingTest : public testing::Test, public BrainHarness {
+ protected:
+  Robot& robot = add_robot();
+};
+
+TEST_F(RequestHandlingTest, AnswersUnknownRobotInOneRoundTrip) {
+  const proto::UplinkMessage request = make_request(robot);
+  send_message(robot, request);
+  run_for(11ms);
+  ASSERT_EQ(robot.replies.size(), 1);
+  const proto::Chunk& chunk = robot.replies[0].chunk();
+  EXPECT_EQ(chunk.sequence(), request.chunk_request().sequence());
+  EXPECT_EQ(chunk.epoch(), request.chunk_request().grant().epoch());
+  EXPECT_EQ(Duration{chunk.terms().hold_time_ns()}, 10ms);
+}
+
+TEST_F(RequestHandlingTest, IgnoresForgedReplayedAndStalePackets) {
+  const std::string packet = seal_message(robot, make_request(robot));
+  std::string forged_packet = packet;
+  forged_packet.back() ^= 1;
+  deliver_packet(forged_packet);
+  deliver_packet(packet, 2s);
+  run_for(50ms);
+  EXPECT_TRUE(robot.replies.empty());
+  EXPECT_EQ(core->get_status(now).counters.rejected_packet_count, 1);
+
+  for (int count = 0; count < 2; ++count) {
+    deliver_packet(packet);
+    run_for(50ms);
+    EXPECT_EQ(robot.replies.size(), 1);
+  }
+}
+
+TEST_F(RequestHandlingTest, RefusesInvalidRequestsBeforeCompute) {
+  using Request = proto::ChunkRequest;
+  const std::pair<std::function<void(Request&)>, GoLocal::Reason> cases[] = {
+      {[](Request& request) { request.mutable_grant()->set_epoch(6); },
+       GoLocal::REASON_INVALID_GRANT},
+      {[](Request& request) { request.mutable_grant()->set_brain_id(8); },
+       GoLocal::REASON_INVALID_GRANT},
+      {[](Request& request) { request.set_joint_fingerprint(1); }, GoLocal::REASON_JOINT_MISMATCH},
+      {[](Request& request) { request.add_joint_positions(0); }, GoLocal::REASON_INVALID_REQUEST},
+      {[](Request& request) { request.clear_committed_motion(); }, GoLocal::REASON_INVALID_REQUEST},
+      {[](Request& request) { request.add_tensors()->set_element_type(4); },
+       GoLocal::REASON_INVALID_REQUEST},
+  };
+  for (const auto& [modify_request, expected_reason] : cases) {
+    proto::UplinkMessage message = make_request(robot);
+    modify_request(*message.mutable_chunk_request());
+    reset_counts();
+    send_message(robot, message);
+    run_for(20ms);
+    ASSERT_EQ(robot.replies.size(), 1);
+    EXPECT_EQ(robot.replies[0].go_local().reason(), expected_reason);
+  }
+  EXPECT_TRUE(batch_sizes.empty());
+}
+
+TEST_F(RequestHandlingTest, RefusesRequestThatCannotMeetItsStartTime) {
+  send_message(robot, make_request(robot));
+  run_for(20ms);
+  const std::string packet = seal_message(robot, make_request(robot));
+  run_for(kDelay - 5ms);
+  deliver_packet(packet);
+  run_for(1ms);
+  EXPECT_EQ(robot.replies.back().go_local().reason(), GoLocal::REASON_DEADLINE);
+  EXPECT_EQ(batch_sizes.size(), 1);
+}
+
+TEST_F(RequestHandlingTest, WithholdsResultThatHasBecomeLate) {
+  batch_base = kDelay;
+  send_message(robot, make_request(robot));
+  run_for(200ms);
+  EXPECT_EQ(robot.chunk_count, 0);
+  EXPECT_EQ(robot.go_local_count, 1);
+  EXPECT_EQ(core->get_status(now).counters.late_result_count, 1);
+}
+
+TEST_F(RequestHandlingTest, ReportsHungWorkerAndRecovers) {
+  start_robots(3);
+  run_for(1s);
+  batch_base = 2s;
+  run_for(150ms);
+  EXPECT_TRUE(send_probe(robot).can_serve());
+  run_for(250ms);
+  EXPECT_FALSE(send_probe(robot).can_serve());
+  EXPECT_EQ(robots[1].replies.back().go_local().terms().handover(),
+            proto::ServiceTerms::HANDOVER_REQUIRED);
+  batch_base = 8ms;
+  run_for(2s);
+  EXPECT_TRUE(send_probe(robot).can_serve());
+}
+
+TEST_F(RequestHandlingTest, DoesNotMistakeOwnPauseForHungWorker) {
+  send_message(robot, make_request(robot));
+  run_for(1ms);
+  now += 2s;
+  EXPECT_TRUE(send_probe(robot).can_serve());
+}
+
+TEST_F(RequestHandlingTest, ServesWhileDrainingAndRequiresHandover) {
+  core->set_draining(now, true);
+  send_message(robot, make_request(robot));
+  run_for(20ms);
+  EXPECT_EQ(robot.replies.back().chunk().terms().handover(),
+            proto::ServiceTerms::HANDOVER_REQUIRED);
+  EXPECT_FALSE(send_probe(robot).can_serve());
+  EXPECT_EQ(core->get_status(now).robot_count, 1);
+  run_for(1s);
+  EXPECT_EQ(core->get_status(now).robot_count, 0);
+}
+
+TEST_F(RequestHandlingTest, ForwardsSyncAndRelaysReply) {
+  proto::UplinkMessage message;
+  message.mutable_sync_request()->set_sync_id(9);
+  send_message(robot, message);
+  ASSERT_EQ(ledger_requests.size(), 1);
+  const auto& [request_id, request] = *ledger_requests.begin();
+  EXPECT_EQ(request.robot_call().sync_request().sync_id(), 9);
+
+  proto::LedgerResponse response;
+  response.mutable_sync_reply()->set_sync_id(9);
+  core->handle_ledger_response(now, request_id, response);
+  ASSERT_EQ(robot.replies.size(), 1);
+  EXPECT_EQ(robot.replies[0].sync_reply().sync_id(), 9);
+}
+
+TEST_F(RequestHandlingTest, StopsAnsweringRevokedKey) {
+  robot.is_running = true;
+  run_for(200ms);
+  ASSERT_GT(robot.chunk_count, 0);
+  ASSERT_TRUE(ledger_requests.begin()->second.has_load_report());
+  proto::LedgerResponse response;
+  response.mutable_load_report_reply()->set_revocation_version(1);
+  response.mutable_load_report_reply()->add_revocations()->set_min_key_generation(1);
+  core->handle_ledger_response(now, ledger_requests.begin()->first, response);
+  run_for(20ms);
+  reset_counts();
+  run_for(1s);
+  EXPECT_TRUE(robot.replies.empty());
+}
+
+}  // namespace
+}  // namespace fleetbrain

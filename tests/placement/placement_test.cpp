@@ -1,0 +1,154 @@
+#include "placement/placement.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <numeric>
+
+#include "placement/site_subset.h"
+
+namespace fleetbrain {
+namespace {
+
+ClusterConfig make_config(std::uint32_t brain_count, std::uint32_t rack_count,
+                          const std::vector<std::uint32_t>& site_sizes) {
+  ClusterConfig config;
+  for (std::uint32_t index = 0; index < brain_count; ++index) {
+    config.brains.push_back({.id = BrainId{index}, .rack = index * rack_count / brain_count});
+  }
+  for (std::uint32_t index = 0; index < site_sizes.size(); ++index) {
+    config.sites.push_back({.id = SiteId{index}, .expected_robot_count = site_sizes[index]});
+  }
+  return config;
+}
+
+TEST(SiteSubsetTest, LoadsEveryBrainEquallyWithFewSitesEach) {
+  std::vector<std::uint32_t> site_sizes;
+  for (std::uint32_t rank = 1; rank <= 40; ++rank) {
+    site_sizes.push_back(400 + 4000 / rank);
+  }
+  const ClusterConfig config = make_config(960, 24, site_sizes);
+  std::map<BrainId, std::vector<double>> weights;
+  for (const SiteConfig& site : config.sites) {
+    const std::vector<SubsetMember> subset = compute_site_subset(config, site.id);
+    EXPECT_GE(subset.size(), 40);
+    for (const SubsetMember& member : subset) {
+      weights[member.brain_id].push_back(member.weight);
+    }
+  }
+  ASSERT_EQ(weights.size(), 960);
+  for (const auto& [brain_id, brain_weights] : weights) {
+    EXPECT_NEAR(std::accumulate(brain_weights.begin(), brain_weights.end(), 0.0), 5, 1e-6);
+    EXPECT_LE(brain_weights.size(), 8);
+  }
+}
+
+// 400 robots on 20 brains in 4 racks. The robots follow all advice at once.
+class PlacementTest : public testing::Test {
+ protected:
+  static constexpr std::uint32_t kBrainCount = 20;
+
+  PlacementTest() {
+    send_reports();
+    run_for(1s);
+  }
+
+  void send_reports() {
+    for (const auto& [brain_id, capacity_hz] : capacities) {
+      proto::LoadReport report;
+      report.set_brain_id(brain_id.value);
+      report.set_capacity_hz(capacity_hz);
+      report.set_can_serve(true);
+      placement.handle_load_report(now, report);
+    }
+  }
+
+  void sync_robot(std::uint32_t index, const RobotComplaint& complaint = {}) {
+    RobotBrains& brains = robots[index];
+    const PlacementAdvice advice = placement.advise_robot(now, RobotId{index}, complaint);
+    brains = {advice.new_owner ? advice.new_owner : brains.owner,
+              advice.new_standby ? advice.new_standby : brains.standby};
+    if (advice.move_to_standby) {
+      ++move_count;
+      brains = {brains.standby, std::nullopt};
+    }
+    placement.set_robot_brains(now, RobotId{index}, brains);
+  }
+
+  // Each robot syncs once a second.
+  void run_for(Duration duration) {
+    for (std::uint32_t step = 0; step < duration / 2500us; ++step) {
+      now += 2500us;
+      if (step % 100 == 0) {
+        send_reports();
+      }
+      sync_robot(step % 400);
+    }
+  }
+
+  int count_robots(BrainId owner) const {
+    return static_cast<int>(std::ranges::count(robots, owner, &RobotBrains::owner));
+  }
+
+  std::map<BrainId, float> capacities = [] {
+    std::map<BrainId, float> result;
+    for (std::uint32_t index = 0; index < kBrainCount; ++index) {
+      result[BrainId{index}] = 220 + static_cast<float>(index % 7);  // Measurement noise.
+    }
+    return result;
+  }();
+  BrainTime now{100s};
+  Placement placement{now, std::make_shared<ClusterConfig>(make_config(kBrainCount, 4, {400})),
+                      SiteId{0}, 1};
+  std::vector<RobotBrains> robots{400};
+  int move_count = 0;
+};
+
+TEST_F(PlacementTest, PlacesEvenlyAndStaysStill) {
+  run_for(10s);
+  EXPECT_EQ(move_count, 0);
+  for (const auto& [brain_id, capacity_hz] : capacities) {
+    EXPECT_EQ(count_robots(brain_id), 20);
+  }
+}
+
+TEST_F(PlacementTest, SpreadsStandbysOverOtherRacks) {
+  std::map<std::pair<BrainId, BrainId>, int> counts_by_brain;
+  std::map<std::pair<std::uint32_t, BrainId>, int> counts_by_rack;
+  for (const auto& [owner, standby] : robots) {
+    EXPECT_NE(owner->value / 5, standby->value / 5);
+    EXPECT_LE((++counts_by_brain[{*owner, *standby}]), 2);
+    EXPECT_LE((++counts_by_rack[{owner->value / 5, *standby}]), 7);
+  }
+}
+
+TEST_F(PlacementTest, MovesRobotsInProportionToMeasuredCapacity) {
+  capacities[BrainId{3}] = 110;
+  run_for(10s);
+  EXPECT_NEAR(count_robots(BrainId{3}), 10, 1);
+  EXPECT_LE(move_count, 12);
+  capacities[BrainId{3}] = 220;
+  run_for(10s);
+  EXPECT_NEAR(count_robots(BrainId{3}), 19, 1);
+}
+
+TEST_F(PlacementTest, ReplacesLostStandbyButNotOwnerThatRobotStillUses) {
+  capacities.erase(BrainId{3});
+  run_for(3s);
+  EXPECT_EQ(std::ranges::count(robots, BrainId{3}, &RobotBrains::standby), 0);
+  EXPECT_GE(count_robots(BrainId{3}), 19);
+}
+
+TEST_F(PlacementTest, ReplacesOwnerOnlyWhenBothBrainsAreUnusable) {
+  const RobotBrains original = robots[0];
+  sync_robot(0, {.is_unanswered = true});
+  sync_robot(0, {.owner_unusable = true});
+  EXPECT_EQ(robots[0], original);
+  sync_robot(0, {.owner_unusable = true, .standby_unusable = true});
+  EXPECT_NE(robots[0].owner, original.owner);
+  EXPECT_NE(robots[0].owner, original.standby);
+  EXPECT_TRUE(robots[0].standby.has_value());
+}
+
+}  // namespace
+}  // namespace fleetbrain
