@@ -1,1 +1,2 @@
-fleetbrain_add_library(sim_scenario fleetbrain::common fmt::fmt)
+fleetbrain_add_library(sim_scenario
+  fleetbrain::common fleetbrain::toml_reader fmt::fmt Boost::headers)

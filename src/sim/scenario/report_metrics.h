@@ -1,0 +1,89 @@
+#pragma once
+
+#include <boost/describe.hpp>
+#include <boost/mp11.hpp>
+#include <cstdint>
+#include <optional>
+
+namespace fleetbrain::sim {
+
+// The numeric keys of report.json, which [expect] may limit. docs/scenarios.md defines each. A
+// quantile or ratio without samples is 0.
+struct ReportMetrics {
+  std::uint64_t violation_count = 0;
+  double load = 0;
+  std::uint64_t robot_count = 0;
+  std::uint64_t brain_count = 0;
+  std::uint64_t tick_count = 0;
+  double avoidable_fallback_ppm = 0;
+  double fallback_ppm = 0;
+  double link_fallback_ppm = 0;
+  double scene_fallback_ppm = 0;
+  double power_on_fallback_ppm = 0;
+  double worst_robot_avoidable_ms = 0;
+  double mode_switches_per_robot_minute = 0;
+  double chunk_rate_hz = 0;
+  double goodput_fraction = 0;
+  double plan_age_p99_ms = 0;
+  double latency_p50_ms = 0;
+  double latency_p99_ms = 0;
+  double latency_p999_ms = 0;
+  double late_chunk_fraction = 0;
+  double unanswered_fraction = 0;
+  std::uint64_t go_local_count = 0;
+  double late_tick_fraction = 0;
+  double recovery_max_ms = 0;
+  double bystander_p99_ratio = 0;
+  double owner_changes_per_robot = 0;
+  std::uint64_t fenced_chunk_count = 0;
+  std::uint64_t tasks_accepted = 0;
+  std::uint64_t tasks_refused = 0;
+  std::uint64_t tasks_lost = 0;
+  double task_completion_fraction = 0;
+  std::uint64_t picks_physical = 0;
+  std::uint64_t picks_saved = 0;
+  std::uint64_t picks_in_doubt = 0;
+  double pick_save_p99_ms = 0;
+  double uplink_bytes_per_robot_s = 0;
+  double downlink_bytes_per_robot_s = 0;
+  // Present in real runs only.
+  std::optional<double> brain_cpu_us_per_chunk;
+  std::optional<double> brain_rss_max_mib;
+
+  // Motion, relative to the arm's limits.
+  double position_jump_ratio = 0;
+  double acceleration_ratio = 0;
+  double chunk_boundary_position_jump_ratio = 0;
+  double chunk_boundary_acceleration_ratio = 0;
+  double handover_position_jump_ratio = 0;
+  double handover_acceleration_ratio = 0;
+  double fallback_entry_position_jump_ratio = 0;
+  double fallback_entry_acceleration_ratio = 0;
+  // From the start of the warmup until the last initial robot has run a chunk.
+  double cold_start_ms = 0;
+  std::uint64_t tasks_unfinished = 0;
+};
+BOOST_DESCRIBE_STRUCT(
+    ReportMetrics, (),
+    (violation_count, load, robot_count, brain_count, tick_count, avoidable_fallback_ppm,
+     fallback_ppm, link_fallback_ppm, scene_fallback_ppm, power_on_fallback_ppm,
+     worst_robot_avoidable_ms, mode_switches_per_robot_minute, chunk_rate_hz, goodput_fraction,
+     plan_age_p99_ms, latency_p50_ms, latency_p99_ms, latency_p999_ms, late_chunk_fraction,
+     unanswered_fraction, go_local_count, late_tick_fraction, recovery_max_ms, bystander_p99_ratio,
+     owner_changes_per_robot, fenced_chunk_count, tasks_accepted, tasks_refused, tasks_lost,
+     task_completion_fraction, picks_physical, picks_saved, picks_in_doubt, pick_save_p99_ms,
+     uplink_bytes_per_robot_s, downlink_bytes_per_robot_s, brain_cpu_us_per_chunk,
+     brain_rss_max_mib, position_jump_ratio, acceleration_ratio, chunk_boundary_position_jump_ratio,
+     chunk_boundary_acceleration_ratio, handover_position_jump_ratio, handover_acceleration_ratio,
+     fallback_entry_position_jump_ratio, fallback_entry_acceleration_ratio, cold_start_ms,
+     tasks_unfinished))
+
+// Calls `visit(key, value)` for each member, in order.
+template <typename Visitor>
+void visit_metrics(const ReportMetrics& metrics, Visitor&& visit) {
+  using Members = boost::describe::describe_members<ReportMetrics, boost::describe::mod_public>;
+  boost::mp11::mp_for_each<Members>(
+      [&](auto member) { visit(member.name, metrics.*member.pointer); });
+}
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,152 @@
+#pragma once
+
+#include <string_view>
+#include <vector>
+
+#include "sim/scenario/scenario.h"
+
+// The keys of each table with their inclusive ranges, shared by the parser and the renderer. The
+// unit of a duration's range is the suffix of its key.
+namespace fleetbrain::sim {
+
+inline constexpr double kMaxSeconds = 604'800;
+inline constexpr double kMaxRobotCount = 1'000'000;
+
+// In the order of the enumerators.
+inline const std::vector<std::string_view> kFaultNames = {
+    "ap_outage",   "wifi_degrade", "brain_pause", "brain_kill",    "brain_slow", "brain_zombie",
+    "brain_drain", "partition",    "clock_jump",  "robot_restart", "robot_join", "task_burst",
+    "disk_slow",   "disk_full",    "brain_clone", "robot_clone",   "robot_pause"};
+inline const std::vector<std::string_view> kDiskNames = {"keep", "empty", "stale", "corrupt"};
+inline const std::vector<std::string_view> kPeerNames = {"brains", "robots", "all"};
+
+template <typename Keys>
+void visit_keys(Keys& keys, Scenario& scenario) {
+  keys.visit_string("name", scenario.name);
+  keys.visit_seed("seed", scenario.seed);
+  keys.visit_number("duration_s", scenario.duration, 0.1, kMaxSeconds);
+  keys.visit_number("warmup_s", scenario.warmup, 0, kMaxSeconds);
+  keys.visit_number("drain_s", scenario.drain, 0, kMaxSeconds);
+}
+
+template <typename Keys>
+void visit_keys(Keys& keys, BrainSettings& brains) {
+  keys.visit_number("count", brains.count, 1, 10'000);
+  keys.visit_number("replicas", brains.replica_count, 1, 9);
+  keys.visit_number("racks", brains.rack_count, 1, 10'000);
+  keys.visit_number("workers", brains.worker_count, 1, 256);
+  keys.visit_number("peer_delay_ms", brains.peer_delay, 0, 10'000);
+}
+
+template <typename Keys>
+void visit_keys(Keys& keys, PolicySettings& policy) {
+  keys.visit_number("batch_base_ms", policy.delay.batch_base, 0, 60'000);
+  keys.visit_number("per_robot_ms", policy.delay.per_robot, 0, 60'000);
+  keys.visit_number("max_batch", policy.max_batch, 1, 1024);
+  keys.visit_number("jitter_sigma", policy.delay.jitter_sigma, 0, 5);
+  keys.visit_number("stall_probability", policy.delay.stall_probability, 0, 1);
+  keys.visit_number("stall_ms", policy.delay.stall, 0, 60'000);
+}
+
+template <typename Keys>
+void visit_keys(Keys& keys, ControlSettings& control) {
+  keys.visit_number("rate_hz", control.rate_hz, 0.1, 200);
+  keys.visit_number("min_rate_hz", control.min_rate_hz, 0.1, 200);
+  keys.visit_number("horizon_ms", control.horizon, 20, 60'000);
+  keys.visit_number("observation_bytes", control.observation_bytes, 0, 1 << 20);
+}
+
+template <typename Keys>
+void visit_keys(Keys& keys, WifiSettings& wifi) {
+  keys.visit_number("base_delay_ms", wifi.base_delay, 0, 10'000);
+  keys.visit_number("jitter_ms", wifi.jitter, 0, 10'000);
+  keys.visit_number("loss", wifi.loss, 0, 1);
+  keys.visit_number("duplicate", wifi.duplicate, 0, 1);
+  keys.visit_number("burst_interval_s", wifi.burst_interval, 0, kMaxSeconds);
+  keys.visit_number("burst_ms", wifi.burst, 0, 600'000);
+  keys.visit_number("access_point_mbit_s", wifi.access_point_mbit_s, 0, 1e6);
+}
+
+template <typename Keys>
+void visit_keys(Keys& keys, TaskSettings& tasks) {
+  keys.visit_number("per_robot_hour", tasks.per_robot_hour, 0, 1e6);
+  keys.visit_number("pinned_fraction", tasks.pinned_fraction, 0, 1);
+  keys.visit_number("zipf_exponent", tasks.zipf_exponent, 0, 10);
+  keys.visit_number("resubmit_fraction", tasks.resubmit_fraction, 0, 1);
+  keys.visit_number("pick_duration_s", tasks.pick_duration, 0.01, 3600);
+  keys.visit_number("failure_fraction", tasks.failure_fraction, 0, 1);
+  keys.visit_number("scene_changes_per_robot_hour", tasks.scene_changes_per_robot_hour, 0, 1e6);
+  keys.visit_number("preloaded_picks", tasks.preloaded_picks, 0, 1e10);
+}
+
+template <typename Keys>
+void visit_keys(Keys& keys, VirtualSettings& settings) {
+  keys.visit_number("clock_drift_ppm", settings.clock_drift_ppm, 0, 10'000);
+}
+
+// Calls `visit(table_name, settings)` for each table that occurs once.
+template <typename Visitor>
+void visit_tables(Scenario& scenario, Visitor&& visit) {
+  visit("brains", scenario.brains);
+  visit("policy", scenario.policy);
+  visit("control", scenario.control);
+  visit("wifi", scenario.wifi);
+  visit("tasks", scenario.tasks);
+  visit("virtual", scenario.virtual_time);
+}
+
+template <typename Keys>
+void visit_keys(Keys& keys, SiteSettings& site) {
+  keys.require_key("name").visit_string("name", site.name);
+  keys.require_key("robots").visit_number("robots", site.robot_count, 0, kMaxRobotCount);
+  keys.visit_number("robots_per_access_point", site.robots_per_access_point, 1, kMaxRobotCount);
+  keys.visit_number("wan_delay_ms", site.wan_delay, 0, 10'000);
+}
+
+template <typename... Kinds>
+constexpr bool is_kind(const Fault& fault, Kinds... kinds) {
+  return ((fault.kind == kinds) || ...);
+}
+
+inline bool has_site_key(const Fault& fault) {
+  using enum FaultKind;
+  return is_kind(fault, kApOutage, kWifiDegrade, kRobotRestart, kRobotJoin, kTaskBurst, kRobotClone,
+                 kRobotPause);
+}
+
+template <typename Keys>
+void visit_keys(Keys& keys, Fault& fault) {
+  using enum FaultKind;
+  keys.require_key("at_s").visit_number("at_s", fault.at, 0, kMaxSeconds);
+  keys.require_key("kind").visit_keyword("kind", fault.kind, kFaultNames);
+  if (has_site_key(fault)) {
+    keys.require_key("site").visit_site("site", fault.site);
+  } else {
+    keys.require_key("target").visit_target("target", fault.target);
+  }
+  if (is_kind(fault, kApOutage, kWifiDegrade)) {
+    keys.require_key("access_point")
+        .visit_number("access_point", fault.access_point, 0, kMaxRobotCount);
+  } else if (has_site_key(fault)) {
+    keys.require_key("count").visit_number("count", fault.count, 1, 10'000'000);
+  }
+  if (is_kind(fault, kBrainKill, kBrainDrain)) {
+    keys.visit_number("restart_after_s", fault.restart_after, 0, kMaxSeconds);
+  } else if (!is_kind(fault, kClockJump, kRobotJoin, kTaskBurst)) {
+    keys.require_key("duration_s").visit_number("duration_s", fault.duration, 0, kMaxSeconds);
+  }
+  if (is_kind(fault, kBrainKill, kRobotRestart)) {
+    keys.visit_keyword("disk", fault.disk, kDiskNames);
+  } else if (is_kind(fault, kBrainSlow, kDiskSlow)) {
+    keys.require_key("factor").visit_number("factor", fault.factor, 0.001, 1e6);
+  } else if (fault.kind == kPartition) {
+    keys.require_key("peers").visit_keyword("peers", fault.peers, kPeerNames);
+    keys.visit_boolean("one_way", fault.one_way);
+  } else if (fault.kind == kClockJump) {
+    keys.require_key("offset_ms").visit_number("offset_ms", fault.offset, -1e12, 1e12);
+  } else if (fault.kind == kWifiDegrade) {
+    visit_keys(keys, fault.wifi);
+  }
+}
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,225 @@
+#include <fmt/format.h>
+
+#include <limits>
+
+#include "common/check.h"
+#include "sim/scenario/fault_target.h"
+#include "sim/scenario/report_metrics.h"
+#include "sim/scenario/scenario_file.h"
+#include "sim/scenario/scenario_keys.h"
+#include "toml_reader/toml_reader.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+constexpr std::size_t kMaxSiteCount = 1000;
+constexpr std::size_t kMaxSiteNameLength = 64;
+
+// Overwrites each visited value whose key is present in the table.
+class KeyReader {
+ public:
+  KeyReader(const TomlTable& table, const Scenario& scenario)
+      : table_(table), scenario_(scenario) {}
+
+  KeyReader& require_key(std::string_view key) {
+    table_.require_keys({key});
+    return *this;
+  }
+
+  template <typename T>
+  void visit_number(std::string_view key, T& value, double min_value, double max_value) {
+    if constexpr (std::is_integral_v<T>) {
+      value = table_.get_integer(key, value, static_cast<std::int64_t>(min_value),
+                                 static_cast<std::int64_t>(max_value));
+    } else if constexpr (std::is_same_v<T, double>) {
+      value = table_.get_number(key, value, min_value, max_value);
+    } else if (table_.has_key(key)) {
+      value = table_.get_duration(key, {}, min_value, max_value);
+    }
+  }
+  void visit_seed(std::string_view key, std::uint64_t& value) {
+    value = table_.get_integer(key, value, 0, std::numeric_limits<std::int64_t>::max());
+  }
+  void visit_string(std::string_view key, std::string& value) {
+    value = table_.get_string(key, value);
+  }
+  void visit_boolean(std::string_view key, bool& value) { value = table_.get_boolean(key, value); }
+  template <typename Enum>
+  void visit_keyword(std::string_view key, Enum& value,
+                     const std::vector<std::string_view>& names) {
+    value = table_.get_keyword(key, value, names);
+  }
+  void visit_site(std::string_view key, std::uint32_t& site) {
+    store_result(key, find_site(scenario_, table_.get_string(key)), site);
+  }
+  void visit_target(std::string_view key, FaultTarget& target) {
+    store_result(key, parse_target(scenario_, table_.get_string(key)), target);
+  }
+
+ private:
+  template <typename T>
+  void store_result(std::string_view key, const Result<T>& result, T& value) {
+    if (result) {
+      value = *result;
+    } else if (table_.has_key(key)) {
+      table_.report_error(key, result.error().message);
+    }
+  }
+
+  const TomlTable& table_;
+  const Scenario& scenario_;
+};
+
+template <typename Settings>
+void read_keys(const TomlTable& table, const Scenario& scenario, Settings& settings) {
+  KeyReader reader(table, scenario);
+  visit_keys(reader, settings);
+}
+
+// Lowers a default to `limit`, and refuses an explicit value above it.
+template <typename T>
+void apply_limit(const TomlTable& table, std::string_view key, T& value, std::string_view limit_key,
+                 T limit) {
+  if (value > limit && table.has_key(key)) {
+    table.report_error(key, fmt::format("{} exceeds {} = {}", value, limit_key, limit));
+  }
+  value = std::min(value, limit);
+}
+
+void read_settings(const TomlTable& root, Scenario& scenario) {
+  read_keys(root, scenario, scenario);
+  visit_tables(scenario, [&](std::string_view name, auto& settings) {
+    read_keys(root.get_table(name), scenario, settings);
+  });
+  BrainSettings& brains = scenario.brains;
+  apply_limit(root.get_table("brains"), "replicas", brains.replica_count, "count", brains.count);
+  apply_limit(root.get_table("brains"), "racks", brains.rack_count, "count", brains.count);
+  ControlSettings& control = scenario.control;
+  const TomlTable control_table = root.get_table("control");
+  apply_limit(control_table, "min_rate_hz", control.min_rate_hz, "rate_hz", control.rate_hz);
+}
+
+bool is_valid_site_name(std::string_view name) {
+  return !name.empty() && name.size() <= kMaxSiteNameLength &&
+         std::ranges::all_of(name, [](unsigned char character) {
+           return std::isalnum(character) != 0 || character == '_' || character == '-';
+         });
+}
+
+void read_sites(const TomlTable& root, Scenario& scenario) {
+  const std::vector<TomlTable> tables = root.get_tables("sites");
+  if (tables.empty() || tables.size() > kMaxSiteCount) {
+    root.report_error("sites", fmt::format("expected 1 to {} [[sites]] tables, found {}",
+                                           kMaxSiteCount, tables.size()));
+    return;
+  }
+  for (const TomlTable& table : tables) {
+    SiteSettings site;
+    read_keys(table, scenario, site);
+    if (!is_valid_site_name(site.name)) {
+      table.report_error("name", fmt::format("'{}' is not 1 to {} letters, digits, '_' or '-'",
+                                             site.name, kMaxSiteNameLength));
+    } else if (find_site(scenario, site.name)) {
+      table.report_error("name", fmt::format("a second site is named '{}'", site.name));
+    }
+    scenario.sites.push_back(site);
+  }
+}
+
+struct SiteSize {
+  std::uint32_t robot_count = 0;
+  std::uint32_t access_point_count = 0;
+};
+
+void validate_fault(const TomlTable& table, const Scenario& scenario, const Fault& fault,
+                    const SiteSize& site_size) {
+  using enum FaultKind;
+  if (fault.at > scenario.duration) {
+    table.report_error("at_s", fmt::format("{} exceeds duration_s = {}", to_seconds(fault.at),
+                                           to_seconds(scenario.duration)));
+  }
+  if (fault.target.kind == TargetKind::kRobots && fault.kind != kClockJump) {
+    table.report_error("target", "robots:SITE is a target of clock_jump only");
+  }
+  if (is_kind(fault, kApOutage, kWifiDegrade) &&
+      fault.access_point >= site_size.access_point_count) {
+    table.report_error("access_point",
+                       fmt::format("{} is not below the site's access point count, {}",
+                                   fault.access_point, site_size.access_point_count));
+  }
+  if (is_kind(fault, kRobotRestart, kRobotClone, kRobotPause) &&
+      fault.count > site_size.robot_count) {
+    table.report_error("count", fmt::format("{} exceeds the site's robot count, {}", fault.count,
+                                            site_size.robot_count));
+  }
+}
+
+void read_faults(const TomlTable& root, Scenario& scenario) {
+  const std::vector<TomlTable> tables = root.get_tables("faults");
+  double robot_count = 0;
+  for (const TomlTable& table : tables) {
+    Fault fault{.wifi = scenario.wifi};
+    read_keys(table, scenario, fault);
+    scenario.faults.push_back(fault);
+    robot_count += fault.kind == FaultKind::kRobotJoin ? fault.count : 0;
+  }
+  for (const SiteSettings& site : scenario.sites) {
+    robot_count += site.robot_count;
+  }
+  if (robot_count < 1 || robot_count > kMaxRobotCount) {
+    root.report_error("sites", fmt::format("expected 1 to {} robots in all, found {}",
+                                           kMaxRobotCount, robot_count));
+  }
+  if (root.has_error()) {
+    return;
+  }
+  std::vector<SiteSize> site_sizes(scenario.sites.size());
+  for (const RobotLocation& robot : list_robots(scenario)) {
+    site_sizes[robot.site] = {robot.robot_id + 1, robot.access_point + 1};
+  }
+  for (std::size_t index = 0; index < tables.size(); ++index) {
+    const Fault& fault = scenario.faults[index];
+    validate_fault(tables[index], scenario, fault, site_sizes[fault.site]);
+  }
+}
+
+void read_expectations(const TomlTable& table, Scenario& scenario) {
+  for (const std::string& key : table.get_keys()) {
+    const double limit = table.get_number(key, 0);
+    bool is_known = false;
+    visit_metrics({}, [&](const std::string& report_key, const auto& /*value*/) {
+      if (key == "max_" + report_key || key == "min_" + report_key) {
+        scenario.expectations.push_back({report_key, key.starts_with("max_"), limit});
+        is_known = true;
+      }
+    });
+    if (!is_known) {
+      table.report_error(key, "unknown key: expected max_ or min_ before a key of report.json");
+    }
+  }
+}
+
+TomlCallback make_root_reader(Scenario& scenario) {
+  return [&scenario](const TomlTable& root) {
+    read_settings(root, scenario);
+    read_sites(root, scenario);
+    read_faults(root, scenario);
+    read_expectations(root.get_table("expect"), scenario);
+  };
+}
+
+}  // namespace
+
+Result<Scenario> parse_scenario(std::string_view text, std::string_view file_name) {
+  Scenario scenario;
+  RETURN_IF_ERROR(parse_toml(text, file_name, make_root_reader(scenario)));
+  return scenario;
+}
+
+Result<Scenario> load_scenario(const std::filesystem::path& path) {
+  Scenario scenario;
+  RETURN_IF_ERROR(parse_toml_file(path, make_root_reader(scenario)));
+  return scenario;
+}
+
+}  // namespace fleetbrain::sim

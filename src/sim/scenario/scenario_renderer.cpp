@@ -1,0 +1,95 @@
+#include <fmt/format.h>
+
+#include "sim/scenario/fault_target.h"
+#include "sim/scenario/scenario_file.h"
+#include "sim/scenario/scenario_keys.h"
+#include "toml_reader/toml_reader.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+// Appends a line for each visited value.
+class KeyWriter {
+ public:
+  KeyWriter(std::string& output, const Scenario& scenario) : output_(output), scenario_(scenario) {}
+
+  KeyWriter& require_key(std::string_view /*key*/) { return *this; }
+
+  template <typename T>
+  void visit_number(std::string_view key, const T& value, double min_value, double max_value) {
+    if constexpr (std::is_arithmetic_v<T>) {
+      append_line(key, value);
+    } else if constexpr (std::is_same_v<T, Duration>) {
+      append_line(key, key.ends_with("_ms") ? to_milliseconds(value) : to_seconds(value));
+    } else if (value) {
+      visit_number(key, *value, min_value, max_value);
+    }
+  }
+  void visit_seed(std::string_view key, std::uint64_t value) { append_line(key, value); }
+  void visit_string(std::string_view key, std::string_view value) {
+    append_line(key, quote_toml_string(value));
+  }
+  void visit_boolean(std::string_view key, bool value) { append_line(key, value); }
+  template <typename Enum>
+  void visit_keyword(std::string_view key, Enum value, const std::vector<std::string_view>& names) {
+    visit_string(key, names[static_cast<std::size_t>(value)]);
+  }
+  void visit_site(std::string_view key, std::uint32_t site) {
+    visit_string(key, scenario_.sites[site].name);
+  }
+  void visit_target(std::string_view key, const FaultTarget& target) {
+    visit_string(key, format_target(scenario_, target));
+  }
+
+ private:
+  template <typename T>
+  void append_line(std::string_view key, const T& value) {
+    output_ += fmt::format("{} = {}\n", key, value);
+  }
+
+  std::string& output_;
+  const Scenario& scenario_;
+};
+
+}  // namespace
+
+std::string render_scenario(const Scenario& scenario) {
+  Scenario copy = scenario;  // visit_keys takes mutable references.
+  std::string output;
+  KeyWriter writer(output, scenario);
+  visit_keys(writer, copy);
+  visit_tables(copy, [&](std::string_view name, auto& settings) {
+    output += fmt::format("\n[{}]\n", name);
+    visit_keys(writer, settings);
+  });
+  for (SiteSettings& site : copy.sites) {
+    output += "\n[[sites]]\n";
+    visit_keys(writer, site);
+  }
+  for (Fault& fault : copy.faults) {
+    output += "\n[[faults]]\n";
+    visit_keys(writer, fault);
+  }
+  output += "\n[expect]\n";
+  for (const auto& [report_key, is_maximum, limit] : scenario.expectations) {
+    output += fmt::format("{}_{} = {}\n", is_maximum ? "max" : "min", report_key, limit);
+  }
+  return output;
+}
+
+std::string_view get_fault_name(FaultKind kind) {
+  return kFaultNames[static_cast<std::size_t>(kind)];
+}
+
+std::string describe_fault(const Scenario& scenario, const Fault& fault) {
+  const std::string_view name = get_fault_name(fault.kind);
+  if (!has_site_key(fault)) {
+    return fmt::format("{} {}", name, format_target(scenario, fault.target));
+  }
+  const std::string& site = scenario.sites[fault.site].name;
+  return is_kind(fault, FaultKind::kApOutage, FaultKind::kWifiDegrade)
+             ? fmt::format("{} {} access_point={}", name, site, fault.access_point)
+             : fmt::format("{} {} count={}", name, site, fault.count);
+}
+
+}  // namespace fleetbrain::sim
