@@ -1,0 +1,253 @@
+#include "sim/arm/simulated_arm.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "protocol/conversion.h"
+#include "sim/arm/message_recorder.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+constexpr Duration kTrafficInterval = 1s;
+constexpr Duration kMotionInterval = 4s;
+// Added to the robot's index, which keeps the arms' random streams apart from all others.
+constexpr std::uint64_t kFirstRandomStream = 0x41524d00'00000000;
+
+// The permit's round trip, the next request and that chunk's delay all precede the grasp.
+Duration get_permit_lead_time(const Scenario& scenario) {
+  return from_seconds(2 / scenario.control.rate_hz) + scenario.control.horizon / 4;
+}
+
+}  // namespace
+
+std::shared_ptr<const RobotOptions> make_robot_options(const Scenario& scenario,
+                                                       std::uint32_t access_point) {
+  return std::make_shared<const RobotOptions>(
+      RobotOptions{.joints = toy_arm::get_joints(),
+                   .tick_period = kTickPeriod,
+                   .rate_hz = scenario.control.rate_hz,
+                   .horizon = scenario.control.horizon,
+                   .access_point = "ap" + std::to_string(access_point)});
+}
+
+SimulatedArm::SimulatedArm(const ArmContext& context, std::uint32_t robot,
+                           const RobotLocation& location,
+                           std::shared_ptr<const RobotOptions> options,
+                           RobotCredentials credentials, ArmEnvironment& environment)
+    : tick_recorder_(context.history, robot),
+      random_(context.scenario.seed, kFirstRandomStream + robot),
+      cell_(context.scenario.tasks.pick_duration, context.scenario.tasks.failure_fraction,
+            Random(random_())),
+      context_(context),
+      environment_(environment),
+      robot_(robot),
+      location_(location),
+      options_(std::move(options)),
+      credentials_(std::move(credentials)),
+      permit_lead_time_(get_permit_lead_time(context.scenario)) {}
+
+void SimulatedArm::power_on(Duration now, std::string_view journal, const RobotClock& clock) {
+  CHECK(!core_);
+  clock_ = clock;
+  core_.emplace(options_, credentials_, journal, context_.secure_random,
+                static_cast<RobotEnvironment&>(*this));
+  last_tick_time_ = now;
+  traffic_ = {.time = now, .robot = robot_};
+  schedule_scene_change(now);
+  context_.history.record_event(
+      PowerOnEvent{now, robot_, location_.site, location_.robot_id, location_.access_point});
+}
+
+void SimulatedArm::power_off(Duration now) {
+  if (!core_) {
+    return;
+  }
+  core_.reset();
+  tick_recorder_.flush_run();
+  next_motion_flush_time_ = now;
+  flush_traffic(now);
+  context_.history.record_event(PowerOffEvent{now, robot_});
+  cell_.reset_after_power_loss();
+  item_task_ = {};
+  epoch_ = {};
+  sequence_ = {};
+  pick_state_ = PickState::kIdle;
+}
+
+bool SimulatedArm::run_tick(Duration scheduled_time, Duration now) {
+  if (!core_) {
+    return false;
+  }
+  if (now >= next_scene_change_time_) {
+    change_scene(now);
+  }
+  const RobotTime robot_time = clock_.to_robot_time(now);
+  const TickOutput output = core_->compute_command(robot_time, cell_.get_joint_state());
+  tick_recorder_.record_tick(scheduled_time, now, output.epoch.value, output.sequence.value);
+  measure_motion(now, output);
+  pick_state_ = output.pick_state;
+  if (const WorkCell::Event event = cell_.move_joints(output.command);
+      event != WorkCell::Event::kNone) {
+    handle_cell_event(now, event);
+  } else if (output.task != nullptr) {
+    advance_pick(output);
+  }
+  if (now - traffic_.time >= kTrafficInterval) {
+    flush_traffic(now);
+  }
+  if (!core_->has_pending_events()) {
+    return false;
+  }
+  core_->handle_timeout(robot_time);
+  return true;
+}
+
+void SimulatedArm::handle_datagram(Duration now, const Endpoint& source, std::string_view packet) {
+  if (core_) {
+    core_->handle_datagram(clock_.to_robot_time(now), source, packet);
+  }
+}
+
+void SimulatedArm::handle_timeout(Duration now) {
+  if (core_) {
+    core_->handle_timeout(clock_.to_robot_time(now));
+  }
+}
+
+void SimulatedArm::handle_journal_completion(Duration now, bool is_synced) {
+  if (core_) {
+    core_->handle_journal_completion(clock_.to_robot_time(now), is_synced);
+  }
+}
+
+Duration SimulatedArm::get_next_deadline() const {
+  return core_ ? clock_.to_run_time(core_->get_next_deadline()) : Duration::max();
+}
+
+RobotStatus SimulatedArm::get_status(Duration now) const {
+  return core_->get_status(clock_.to_robot_time(now));
+}
+
+void SimulatedArm::send_datagram(const Endpoint& destination, std::string_view packet) {
+  traffic_.uplink_bytes += packet.size();
+  environment_.send_datagram(destination, packet);
+}
+
+void SimulatedArm::write_journal(JournalWriteMode mode, std::string_view bytes) {
+  environment_.write_journal(mode, bytes);
+}
+
+void SimulatedArm::capture_observation(RobotTime /*now*/,
+                                       google::protobuf::RepeatedPtrField<proto::Tensor>& tensors) {
+  thread_local Tensor scene_tensor;
+  toy_arm::encode_scene(cell_.get_scene(), scene_tensor);
+  encode_tensor(scene_tensor, *tensors.Add());
+  const std::size_t observation_bytes = context_.scenario.control.observation_bytes;
+  if (observation_bytes > scene_tensor.data.size()) {
+    proto::Tensor& image = *tensors.Add();
+    image.mutable_name()->assign("image");
+    image.mutable_data()->resize(observation_bytes - scene_tensor.data.size());
+  }
+}
+
+void SimulatedArm::observe_uplink(RobotTime /*now*/, const Endpoint& /*destination*/,
+                                  const proto::UplinkMessage& message) {
+  record_uplink(message, clock_, robot_, context_.history);
+}
+
+void SimulatedArm::observe_downlink(RobotTime now, const Endpoint& /*source*/,
+                                    const proto::DownlinkMessage& message) {
+  record_downlink(message, clock_.to_run_time(now), robot_, location_, context_.history);
+}
+
+void SimulatedArm::change_scene(Duration now) {
+  // Later in a pick the change concerns something other than the item.
+  if (pick_state_ == PickState::kAssigned) {
+    cell_.displace_item();
+  }
+  context_.history.record_event(SceneChangeEvent{now, robot_, core_->notify_scene_change()});
+  schedule_scene_change(now);
+}
+
+void SimulatedArm::schedule_scene_change(Duration now) {
+  constexpr double kMaxHours = 1e5;  // Within the range of Duration.
+  const double rate = context_.scenario.tasks.scene_changes_per_robot_hour;
+  next_scene_change_time_ =
+      rate > 0 ? now + scale_duration(1h, std::min(random_.draw_exponential(1 / rate), kMaxHours))
+               : Duration::max();
+}
+
+void SimulatedArm::measure_motion(Duration now, const TickOutput& output) {
+  Transition transition = Transition::kNone;
+  if (output.sequence != sequence_) {
+    if (output.source == CommandSource::kFallback) {
+      transition = Transition::kFallbackEntry;
+    } else if (sequence_.value == 0) {
+      transition = Transition::kFallbackExit;
+    } else {
+      transition = output.epoch == epoch_ ? Transition::kChunk : Transition::kHandover;
+    }
+    sequence_ = output.sequence;
+    epoch_ = output.epoch;
+  }
+  // A drive applies each command for a whole period, however soon the next one is computed.
+  motion_monitor_.add_tick(transition, cell_.get_joint_state(), output.command,
+                           std::max(now - last_tick_time_, kTickPeriod));
+  last_tick_time_ = now;
+}
+
+void SimulatedArm::advance_pick(const TickOutput& output) {
+  if (cell_.get_scene().is_holding) {
+    return;
+  }
+  if (output.task->attempt != item_task_.attempt || output.task->id != item_task_.id) {
+    item_task_.id = output.task->id;
+    item_task_.attempt = output.task->attempt;
+    cell_.present_item();
+  }
+  if (output.pick_state == PickState::kAssigned && cell_.is_near_item(permit_lead_time_)) {
+    core_->request_permit();
+  } else if (output.pick_state == PickState::kPermitSpent) {
+    core_->report_outcome(PickOutcome::kFailed);
+  }
+}
+
+void SimulatedArm::handle_cell_event(Duration now, WorkCell::Event event) {
+  switch (event) {
+    case WorkCell::Event::kGrasp:
+      record_pick_step(now, PickStep::kGrasp);
+      break;
+    case WorkCell::Event::kFailedGrasp:
+      record_pick_step(now, PickStep::kFailedGrasp);
+      core_->report_outcome(PickOutcome::kFailed);
+      break;
+    case WorkCell::Event::kPlace:
+      ++placed_item_count_;
+      record_pick_step(now, PickStep::kPlace);
+      core_->report_outcome(PickOutcome::kPicked);
+      break;
+    case WorkCell::Event::kDrop:
+      core_->report_outcome(PickOutcome::kUnknown);
+      break;
+    case WorkCell::Event::kNone:
+      break;
+  }
+}
+
+void SimulatedArm::record_pick_step(Duration now, PickStep step) {
+  context_.history.record_event(
+      PickEvent{now, location_.site, location_.robot_id, item_task_.id, item_task_.attempt, step});
+}
+
+void SimulatedArm::flush_traffic(Duration now) {
+  traffic_.duration = now - traffic_.time;
+  context_.history.record_event(traffic_);
+  traffic_ = {.time = now, .robot = robot_};
+  if (now >= next_motion_flush_time_) {
+    motion_monitor_.flush_events(now, robot_, context_.history);
+    next_motion_flush_time_ = now + kMotionInterval;
+  }
+}
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,116 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "robot/robot_core.h"
+#include "sim/arm/motion_monitor.h"
+#include "sim/arm/robot_clock.h"
+#include "sim/arm/work_cell.h"
+#include "sim/history/tick_recorder.h"
+#include "sim/scenario/scenario.h"
+
+namespace fleetbrain::sim {
+
+// The network and the disk of one arm. No function may call back into the arm.
+class ArmEnvironment : public DatagramSink {
+ public:
+  // As RobotEnvironment::write_journal. Answer with SimulatedArm::handle_journal_completion, unless
+  // the arm has lost power since.
+  virtual void write_journal(JournalWriteMode mode, std::string_view bytes) = 0;
+};
+
+// What the arms on one thread share. It and its referents outlive them.
+struct ArmContext {
+  const Scenario& scenario;
+  HistoryWriter& history;
+  SecureRandom& secure_random;
+};
+
+// The options of the arms of one access point, which may share the result.
+std::shared_ptr<const RobotOptions> make_robot_options(const Scenario& scenario,
+                                                       std::uint32_t access_point);
+
+// A toy arm in its work cell, run by the production RobotCore. It records every event of one robot
+// but the roaming gaps, and its PickEvents. Performs no I/O; not thread-safe. Every time is on the
+// run's timeline and never decreases. While the arm is off, the handlers do nothing.
+class SimulatedArm final : private RobotEnvironment {
+ public:
+  // `robot` is the arm's index in the history, which also selects its random stream.
+  SimulatedArm(const ArmContext& context, std::uint32_t robot, const RobotLocation& location,
+               std::shared_ptr<const RobotOptions> options, RobotCredentials credentials,
+               ArmEnvironment& environment);
+
+  // Requires !is_powered_on(). `journal` is the content of the arm's disk.
+  void power_on(Duration now, std::string_view journal, const RobotClock& clock = {});
+  // An item in the gripper is lost. Also required at the end of the run.
+  void power_off(Duration now);
+  [[nodiscard]] bool is_powered_on() const { return core_.has_value(); }
+
+  // Within a boot, values of `scheduled_time` are multiples of kTickPeriod apart; the caller skips
+  // the ticks that it misses. Returns true if the tick may have changed get_next_deadline().
+  bool run_tick(Duration scheduled_time, Duration now);
+
+  // Each of these can change get_next_deadline().
+  void handle_datagram(Duration now, const Endpoint& source, std::string_view packet);
+  void handle_timeout(Duration now);
+  void handle_journal_completion(Duration now, bool is_synced);
+  // Duration::max() if there is none.
+  [[nodiscard]] Duration get_next_deadline() const;
+
+  // Call it for each packet that a brain sends to this arm, whether or not the link delivers it.
+  void count_downlink_bytes(std::size_t size) { traffic_.downlink_bytes += size; }
+
+  [[nodiscard]] bool is_under_cloud_control() const { return sequence_.value != 0; }
+  [[nodiscard]] PickState get_pick_state() const { return pick_state_; }
+  [[nodiscard]] std::uint64_t get_placed_item_count() const { return placed_item_count_; }
+  // Requires is_powered_on().
+  [[nodiscard]] RobotStatus get_status(Duration now) const;
+
+ private:
+  void send_datagram(const Endpoint& destination, std::string_view packet) override;
+  void write_journal(JournalWriteMode mode, std::string_view bytes) override;
+  void capture_observation(RobotTime now,
+                           google::protobuf::RepeatedPtrField<proto::Tensor>& tensors) override;
+  void observe_uplink(RobotTime now, const Endpoint& destination,
+                      const proto::UplinkMessage& message) override;
+  void observe_downlink(RobotTime now, const Endpoint& source,
+                        const proto::DownlinkMessage& message) override;
+
+  void change_scene(Duration now);
+  void schedule_scene_change(Duration now);
+  void measure_motion(Duration now, const TickOutput& output);
+  void advance_pick(const TickOutput& output);
+  void handle_cell_event(Duration now, WorkCell::Event event);
+  void record_pick_step(Duration now, PickStep step);
+  void flush_traffic(Duration now);
+
+  // Read by every tick.
+  std::optional<RobotCore> core_;
+  RobotClock clock_;
+  Duration last_tick_time_{};
+  Duration next_scene_change_time_{};
+  Epoch epoch_;  // Of the last tick; 0 for the fallback.
+  PlanSequence sequence_;
+  PickState pick_state_ = PickState::kIdle;
+  TickRecorder tick_recorder_;
+  TrafficEvent traffic_;
+  MotionMonitor motion_monitor_;
+  Random random_;
+  WorkCell cell_;
+  RobotTask item_task_;  // The attempt that the cell's item belongs to.
+
+  const ArmContext& context_;
+  ArmEnvironment& environment_;
+  std::uint32_t robot_;
+  RobotLocation location_;
+  std::shared_ptr<const RobotOptions> options_;
+  RobotCredentials credentials_;
+  Duration permit_lead_time_;
+  Duration next_motion_flush_time_{};
+  std::uint64_t placed_item_count_ = 0;
+};
+
+}  // namespace fleetbrain::sim
