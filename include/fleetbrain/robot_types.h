@@ -121,6 +121,8 @@ struct RobotStatus {
   BrainId standby_id;
   Duration delay{};  // From an observation to the start of its chunk.
   Duration period{};
+  std::uint64_t tick_count = 0;
+  std::uint64_t fallback_tick_count = 0;
   std::size_t unsaved_outcome_count = 0;
   bool has_journal_failed = false;  // The robot accepts no task until a write succeeds.
   RobotCounters counters;

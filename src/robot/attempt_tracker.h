@@ -1,0 +1,55 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "robot/outcome_journal.h"
+#include "robot/shared_state.h"
+
+namespace fleetbrain {
+
+// The session half's state of the open attempt, between the ledger and the PermitGate.
+class AttemptTracker {
+ public:
+  AttemptTracker(SharedState& shared, OutcomeJournal& journal)
+      : shared_(shared), journal_(journal) {}
+
+  // Takes over what the tick half has done with the attempt.
+  void read_progress();
+  void handle_sync_reply(const proto::SyncReply& reply, bool may_accept_assignment);
+  // Ends an attempt that has no permit. One with a permit ends only by the tick half's outcome.
+  void withdraw_attempt();
+
+  // The first call after the tick half has asked for the permit starts the permit's lifetime.
+  void fill_sync_request(RobotTime now, proto::SyncRequest& request);
+  void fill_chunk_request(proto::ChunkRequest& request) const;
+
+  [[nodiscard]] bool has_attempt() const { return offer_.number != AttemptNumber{}; }
+  [[nodiscard]] bool is_waiting_for_permit() const {
+    return wants_permit_ && !offer_.permit_expiry;
+  }
+  [[nodiscard]] AttemptNumber get_permitted_attempt() const {
+    return offer_.permit_expiry ? offer_.number : AttemptNumber{};
+  }
+  // Changes whenever the ledger has something to learn.
+  [[nodiscard]] std::uint32_t get_revision() const { return revision_; }
+
+ private:
+  [[nodiscard]] bool is_open_attempt(const proto::AttemptKey& key) const;
+  void accept_assignment(const proto::Assignment& assignment);
+  void finish_attempt(proto::Outcome::Kind kind);
+  void clear_attempt();
+  void publish_offer();
+
+  SharedState& shared_;
+  OutcomeJournal& journal_;
+  AttemptOffer offer_;
+  AttemptNumber newest_number_;
+  bool wants_permit_ = false;
+  std::optional<RobotTime> permit_request_time_;
+  std::uint32_t revision_ = 0;
+  // Oldest first. A deposed or restored ledger can offer one of these attempts again.
+  std::vector<proto::Outcome> recent_outcomes_;
+};
+
+}  // namespace fleetbrain

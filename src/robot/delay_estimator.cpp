@@ -1,0 +1,56 @@
+#include "robot/delay_estimator.h"
+
+#include <algorithm>
+
+namespace fleetbrain {
+namespace {
+
+// The margin above the turnaround quantile, as shares of the quantile and of the period.
+constexpr double kRelativeMargin = 0.15;
+constexpr double kPeriodMargin = 0.15;
+// The lower bound of the delay, as a share of the period. Plans are on average half a period old
+// anyway, so a shorter delay would gain little.
+constexpr double kMinDelayShare = 0.6;
+// A missed deadline raises the delay by this factor; each later chunk lowers that floor again.
+constexpr double kMissedDeadlineFactor = 1.15;
+constexpr double kFloorDecayFactor = 0.985;
+
+}  // namespace
+
+void SampleWindow::add_sample(Duration sample) {
+  microseconds_[sample_count_++ % kCapacity] =
+      static_cast<std::uint32_t>(std::clamp<Duration>(sample, 0ns, 1h) / 1us);
+  std::uint32_t largest = 0;
+  std::uint32_t second_largest = 0;
+  for (const std::uint32_t value : microseconds_) {
+    second_largest = std::max(second_largest, std::min(largest, value));
+    largest = std::max(largest, value);
+  }
+  high_quantile_ = 1us * (sample_count_ == 1 ? largest : second_largest);
+}
+
+DelayEstimator::DelayEstimator(Duration nominal_period, Duration horizon)
+    : min_delay_(std::min(scale_duration(nominal_period, kMinDelayShare), horizon / 8)),
+      initial_delay_(std::min(nominal_period, horizon / 4)),
+      max_delay_(horizon / 2) {}
+
+Duration DelayEstimator::get_delay() const {
+  const Duration measured_delay =
+      scale_duration(turnarounds_.get_high_quantile(), 1 + kRelativeMargin) +
+      scale_duration(initial_delay_, kPeriodMargin);
+  return std::min(max_delay_,
+                  std::max({turnarounds_.is_full() ? min_delay_ : initial_delay_, measured_delay,
+                            expected_hold_time_ + get_round_trip(), missed_deadline_floor_}));
+}
+
+void DelayEstimator::add_turnaround(Duration turnaround) {
+  turnarounds_.add_sample(turnaround);
+  missed_deadline_floor_ = scale_duration(missed_deadline_floor_, kFloorDecayFactor);
+}
+
+void DelayEstimator::handle_missed_deadline(Duration delay) {
+  missed_deadline_floor_ =
+      std::max(missed_deadline_floor_, scale_duration(delay, kMissedDeadlineFactor));
+}
+
+}  // namespace fleetbrain

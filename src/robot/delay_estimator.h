@@ -1,0 +1,55 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "fleetbrain/time.h"
+
+namespace fleetbrain {
+
+// The most recent samples of a duration.
+class SampleWindow {
+ public:
+  static constexpr std::size_t kCapacity = 32;
+
+  void add_sample(Duration sample);
+  // The second largest sample, so that one outlier has no effect: the 94th percentile of a full
+  // window. The only sample if there is one, and 0 if there is none.
+  [[nodiscard]] Duration get_high_quantile() const { return high_quantile_; }
+  [[nodiscard]] bool is_full() const { return sample_count_ >= kCapacity; }
+
+ private:
+  std::array<std::uint32_t, kCapacity> microseconds_{};
+  std::uint64_t sample_count_ = 0;
+  Duration high_quantile_{};
+};
+
+// Chooses d, the delay from an observation to the start of its chunk. A longer delay loses fewer
+// chunks to lateness, and makes every plan older.
+class DelayEstimator {
+ public:
+  DelayEstimator(Duration nominal_period, Duration horizon);
+
+  [[nodiscard]] Duration get_delay() const;
+  // High quantiles; 0 if unknown.
+  [[nodiscard]] Duration get_turnaround() const { return turnarounds_.get_high_quantile(); }
+  [[nodiscard]] Duration get_round_trip() const { return round_trips_.get_high_quantile(); }
+
+  // From the observation to the arrival of a chunk, late ones included.
+  void add_turnaround(Duration turnaround);
+  void add_round_trip(Duration round_trip) { round_trips_.add_sample(round_trip); }
+  void set_expected_hold_time(Duration hold_time) { expected_hold_time_ = hold_time; }
+  // A request with this delay was refused for its deadline, or answered late.
+  void handle_missed_deadline(Duration delay);
+
+ private:
+  Duration min_delay_;
+  Duration initial_delay_;
+  Duration max_delay_;
+  SampleWindow turnarounds_;
+  SampleWindow round_trips_;
+  Duration expected_hold_time_{};
+  Duration missed_deadline_floor_{};
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,161 @@
+#include "robot/failover_detector.h"
+
+#include <algorithm>
+
+namespace fleetbrain {
+namespace {
+
+constexpr auto kNoHandover = proto::ServiceTerms::HANDOVER_NONE;
+constexpr auto kHandoverIfRoom = proto::ServiceTerms::HANDOVER_IF_ROOM;
+constexpr auto kHandoverRequired = proto::ServiceTerms::HANDOVER_REQUIRED;
+
+// Rounds that the standby must answer, and the owner not, before the robot moves.
+constexpr int kDecisionRoundCount = 3;
+// Rounds without an answer after which the ledger is told that a brain is unusable.
+constexpr int kUnusableRoundCount = 5;
+// The interval between rounds is this fraction of the horizon: 20 ms at 500 ms.
+constexpr int kRoundsPerHorizon = 25;
+// After this many horizons of silence, rounds slow down to one per period.
+constexpr int kFastProbingHorizonCount = 2;
+// An owner that is alive but fails this many requests in a row is left if the standby has room.
+constexpr int kMaxFailedRequestCount = 2;
+// What a robot reports as the load of such an owner.
+constexpr float kFailingOwnerLoad = 100;
+
+}  // namespace
+
+bool FailoverDetector::has_failed_repeatedly() const {
+  return owner_.failed_request_count >= kMaxFailedRequestCount;
+}
+
+void FailoverDetector::handle_overdue_request(RobotTime now) {
+  if (owner_.is_suspected) {
+    return;
+  }
+  next_round_time_ = now;
+  owner_.is_suspected = true;
+  owner_.suspicion_time = now;
+  owner_.first_round = round_ + 1;
+  owner_.witness_round.reset();
+  standby_.streak_length = 0;
+  standby_.unanswered_round_count = 0;
+}
+
+void FailoverDetector::handle_answer(bool has_failed, float load) {
+  owner_.is_suspected = false;
+  owner_.failed_request_count = has_failed ? owner_.failed_request_count + 1 : 0;
+  owner_.load = load;
+  if (owner_.handover == kHandoverRequired && !has_failed) {
+    owner_.handover = kNoHandover;  // An owner that still wants it says so in every answer.
+  }
+}
+
+void FailoverDetector::request_handover(RobotTime now, Handover handover) {
+  if (handover != kHandoverRequired && has_failed_repeatedly()) {
+    handover = kHandoverIfRoom;
+  }
+  const bool is_offer = handover == kHandoverIfRoom && now >= next_offer_time_;
+  if ((!is_offer && handover != kHandoverRequired) || handover <= owner_.handover) {
+    return;
+  }
+  owner_.handover = handover;
+  owner_.handover_round = round_ + 1;
+  next_round_time_ = std::min(next_round_time_, now);
+  next_offer_time_ = now + nominal_period_ / 2;
+}
+
+RobotTime FailoverDetector::get_next_round_time() const {
+  return is_probing() ? next_round_time_ : RobotTime::max();
+}
+
+std::uint32_t FailoverDetector::start_round(RobotTime now, Duration round_trip) {
+  ++round_;
+  ++standby_.unanswered_round_count;
+  if (owner_.handover == kHandoverIfRoom && round_ > owner_.handover_round + kUnusableRoundCount) {
+    owner_.handover = kNoHandover;
+  }
+  const bool is_long_wait = owner_.is_suspected
+                                ? now - owner_.suspicion_time > kFastProbingHorizonCount * horizon_
+                                : standby_.unanswered_round_count > kUnusableRoundCount;
+  const Duration interval =
+      std::max(horizon_ / kRoundsPerHorizon, std::min(round_trip / 2, horizon_ / 10));
+  next_round_time_ = now + (is_long_wait ? std::max(interval, nominal_period_) : interval);
+  return round_;
+}
+
+std::optional<float> FailoverDetector::get_offered_load() const {
+  if (owner_.handover != kHandoverIfRoom) {
+    return std::nullopt;
+  }
+  return has_failed_repeatedly() ? kFailingOwnerLoad : owner_.load;
+}
+
+FailoverDetector::Decision FailoverDetector::handle_owner_reply(RobotTime now, std::uint32_t round,
+                                                                const proto::ProbeReply& reply) {
+  if (!owner_.is_suspected || round < owner_.first_round || round > round_) {
+    return Decision::kStay;
+  }
+  // An owner that answers one of the first rounds was reachable when it failed the request. After
+  // a longer silence the link is the likelier cause.
+  if (round < owner_.first_round + kDecisionRoundCount || !reply.can_serve()) {
+    ++owner_.failed_request_count;
+  }
+  owner_.is_suspected = false;
+  request_handover(now, reply.can_serve() ? kNoHandover : kHandoverRequired);
+  return Decision::kOwnerAnswered;
+}
+
+FailoverDetector::Decision FailoverDetector::handle_standby_reply(std::uint32_t round,
+                                                                  const proto::ProbeReply& reply) {
+  if (round <= standby_.answered_round || round > round_) {
+    return Decision::kStay;
+  }
+  if (owner_.is_suspected && round >= owner_.first_round) {
+    const bool continues_streak = round - standby_.answered_round <= kDecisionRoundCount;
+    standby_.streak_length = continues_streak ? standby_.streak_length + 1 : 1;
+    handle_other_answer();
+  }
+  standby_.answered_round = round;
+  standby_.unanswered_round_count = 0;
+  standby_.can_serve = reply.can_serve();
+
+  const Handover handover = round >= owner_.handover_round ? owner_.handover : kNoHandover;
+  if (handover == kHandoverIfRoom) {
+    owner_.handover = kNoHandover;
+  }
+  if (!reply.can_serve()) {
+    return Decision::kStay;
+  }
+  if (handover == kHandoverRequired ||
+      (owner_.is_suspected && standby_.streak_length >= kDecisionRoundCount)) {
+    return Decision::kMoveAsOrphan;
+  }
+  return handover == kHandoverIfRoom && reply.has_room() ? Decision::kMove : Decision::kStay;
+}
+
+void FailoverDetector::handle_other_answer() {
+  if (owner_.is_suspected && !owner_.witness_round) {
+    owner_.witness_round = round_;
+    standby_.unanswered_round_count = 0;
+  }
+}
+
+bool FailoverDetector::is_owner_silent() const {
+  return owner_.is_suspected && round_ + 1 >= owner_.first_round + kDecisionRoundCount;
+}
+
+bool FailoverDetector::is_owner_unusable() const {
+  if (owner_.is_suspected) {
+    return owner_.witness_round && round_ >= *owner_.witness_round + kUnusableRoundCount;
+  }
+  return owner_.handover == kHandoverRequired &&
+         round_ >= owner_.handover_round + kUnusableRoundCount;
+}
+
+bool FailoverDetector::is_standby_unusable() const {
+  const bool is_link_up = !owner_.is_suspected || owner_.witness_round;
+  return is_probing() && is_link_up &&
+         (!standby_.can_serve || standby_.unanswered_round_count > kUnusableRoundCount);
+}
+
+}  // namespace fleetbrain

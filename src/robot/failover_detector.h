@@ -1,0 +1,88 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "fleetbrain/time.h"
+#include "proto/robot_control.pb.h"
+
+namespace fleetbrain {
+
+// Decides when to probe, when to move to the standby, and when to ask the ledger for other brains.
+// Silence counts against a brain only while another brain answers; otherwise the link is down.
+class FailoverDetector {
+ public:
+  enum class Decision : std::uint8_t {
+    kStay,
+    kOwnerAnswered,  // The owner is reachable again after an overdue request.
+    kMove,
+    kMoveAsOrphan,
+  };
+  using Handover = proto::ServiceTerms::Handover;
+
+  FailoverDetector(Duration nominal_period, Duration horizon)
+      : nominal_period_(nominal_period), horizon_(horizon) {}
+
+  // Forgets all evidence about the previous owner or standby.
+  void reset_owner() { owner_ = {}; }
+  void reset_standby() { standby_ = {}; }
+
+  void handle_overdue_request(RobotTime now);
+  // The owner has answered its newest answered request. `has_failed` means that it could not serve
+  // it, for a reason that another brain may not have.
+  void handle_answer(bool has_failed, float load);
+  // The owner or the ledger wants the robot to move.
+  void request_handover(RobotTime now, Handover handover);
+
+  // RobotTime::max() while there is no reason to probe.
+  [[nodiscard]] RobotTime get_next_round_time() const;
+  // Returns the number of the new round, in which each probe carries get_offered_load().
+  std::uint32_t start_round(RobotTime now, Duration round_trip);
+  [[nodiscard]] bool should_probe_owner() const { return owner_.is_suspected; }
+  // Set if the standby should reserve room for this robot.
+  [[nodiscard]] std::optional<float> get_offered_load() const;
+
+  Decision handle_owner_reply(RobotTime now, std::uint32_t round, const proto::ProbeReply& reply);
+  Decision handle_standby_reply(std::uint32_t round, const proto::ProbeReply& reply);
+  // A brain other than the owner has answered, so the link works.
+  void handle_other_answer();
+
+  // The owner has answered none of several rounds.
+  [[nodiscard]] bool is_owner_silent() const;
+  [[nodiscard]] bool is_owner_unusable() const;
+  [[nodiscard]] bool is_standby_unusable() const;
+
+ private:
+  struct OwnerState {
+    bool is_suspected = false;
+    RobotTime suspicion_time;
+    std::uint32_t first_round = 0;  // Of the current suspicion.
+    // The round in progress when another brain first answered during the suspicion.
+    std::optional<std::uint32_t> witness_round;
+    int failed_request_count = 0;  // Consecutive.
+    Handover handover = proto::ServiceTerms::HANDOVER_NONE;
+    std::uint32_t handover_round = 0;
+    float load = 0;
+  };
+  struct StandbyState {
+    std::uint32_t answered_round = 0;
+    int streak_length = 0;  // Answered rounds in the current suspicion, with at most short gaps.
+    int unanswered_round_count = 0;
+    bool can_serve = true;
+  };
+
+  [[nodiscard]] bool is_probing() const {
+    return owner_.is_suspected || owner_.handover != proto::ServiceTerms::HANDOVER_NONE;
+  }
+  [[nodiscard]] bool has_failed_repeatedly() const;
+
+  Duration nominal_period_;
+  Duration horizon_;
+  std::uint32_t round_ = 0;
+  RobotTime next_round_time_;
+  RobotTime next_offer_time_;
+  OwnerState owner_;
+  StandbyState standby_;
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "fleetbrain/motion.h"
+#include "fleetbrain/robot_types.h"
+
+namespace fleetbrain {
+
+// Fills in the velocities of a trajectory that has none, so that the interpolated motion stays
+// between neighbouring waypoints.
+void estimate_missing_velocities(Trajectory& trajectory);
+
+// The time for which the trajectory defines a motion: up to its last waypoint, or Duration::max()
+// if it ends at rest. Requires velocities.
+Duration get_valid_duration(const Trajectory& trajectory);
+
+// Cubic Hermite interpolation at `offset` >= 0 from the first waypoint; the last waypoint beyond
+// the end. Requires velocities.
+void sample_trajectory(const Trajectory& trajectory, Duration offset,
+                       const JointTarget& output) noexcept;
+
+}  // namespace fleetbrain

@@ -1,0 +1,279 @@
+#include "robot/ledger_session.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/bytes.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr Duration kSyncInterval = 1s;
+// Calls are repeated at an interval that grows between these bounds, so a robot finds a recovered
+// ledger through a live brain well within the 2 s of promise P4.
+constexpr Duration kMinRetryInterval = 80ms;
+constexpr Duration kMaxRetryInterval = 300ms;
+constexpr double kRetryGrowthFactor = 1.25;
+constexpr double kJitter = 0.25;
+// An unanswered call moves on to the next route: owner, standby, then two seed brains.
+constexpr std::uint32_t kRouteCount = 4;
+// After this many answered calls on another route, the owner is tried again.
+constexpr int kMaxDetourCallCount = 16;
+constexpr std::size_t kNonceBytes = 16;
+// Keeps a sync within one packet.
+constexpr std::size_t kMaxOutcomeBytes = 800;
+
+proto::SyncRequest::ControlState to_control_state(SessionState state) {
+  switch (state) {
+    case SessionState::kCloud:
+      return proto::SyncRequest::CONTROL_STATE_CLOUD;
+    case SessionState::kRefused:
+      return proto::SyncRequest::CONTROL_STATE_REFUSED;
+    case SessionState::kBooting:
+    case SessionState::kStarting:
+      return proto::SyncRequest::CONTROL_STATE_STARTING;
+    default:
+      return proto::SyncRequest::CONTROL_STATE_NO_REPLY;
+  }
+}
+
+void encode_outcomes(std::span<const proto::Outcome> outcomes, proto::SyncRequest& request) {
+  std::size_t total_bytes = 0;
+  for (const proto::Outcome& outcome : outcomes) {
+    total_bytes += outcome.ByteSizeLong();
+    if (total_bytes > kMaxOutcomeBytes && request.outcomes_size() > 0) {
+      request.set_has_more_outcomes(true);
+      return;
+    }
+    *request.add_outcomes() = outcome;
+  }
+}
+
+}  // namespace
+
+LedgerSession::LedgerSession(const SessionContext& context, ChunkSession& chunks,
+                             OutcomeJournal& journal, std::vector<Endpoint> seed_endpoints,
+                             SecureRandom& secure_random)
+    : context_(context),
+      chunks_(chunks),
+      journal_(journal),
+      seed_endpoints_(std::move(seed_endpoints)),
+      secure_random_(secure_random),
+      random_(secure_random.draw_integer()),
+      seed_index_(random_.draw_index(seed_endpoints_.size())) {
+  start_boot({}, {});
+}
+
+// Each expected boot count has its own nonce, so that a delayed reply to an earlier request cannot
+// be taken for the answer to this one.
+void LedgerSession::start_boot(RobotTime now, BootCount expected_boot_count) {
+  boot_nonce_.resize(kNonceBytes);
+  secure_random_.fill_bytes({get_mutable_bytes(boot_nonce_), boot_nonce_.size()});
+  expected_boot_count_ = expected_boot_count;
+  next_call_time_ = now;
+  retry_count_ = 0;
+}
+
+void LedgerSession::stop_boot() {
+  context_.shared.is_boot_fenced.store(true, std::memory_order_release);
+  context_.leases.drop_grants();
+  context_.attempts.withdraw_attempt();
+}
+
+bool LedgerSession::is_fenced() const {
+  return context_.shared.is_boot_fenced.load(std::memory_order_relaxed);
+}
+
+SessionState LedgerSession::get_state(RobotTime now) const {
+  if (is_fenced()) {
+    return SessionState::kFenced;
+  }
+  return context_.leases.get_active_grant() ? chunks_.get_state(now) : SessionState::kBooting;
+}
+
+void LedgerSession::handle_boot_reply(RobotTime now, const proto::BootReply& reply) {
+  if (!is_booting() || reply.nonce() != boot_nonce_) {
+    return;
+  }
+  timeout_time_ = RobotTime::max();
+  const BootCount boot_count{reply.boot_count()};
+  if (!reply.accepted() && boot_count == expected_boot_count_) {
+    return;
+  }
+  // Sequences never go backward, so a boot count that this core has used is not used again.
+  if (!reply.accepted() || boot_count <= context_.leases.get_boot_count()) {
+    start_boot(now, boot_count);
+    return;
+  }
+  boot_nonce_.clear();
+  newest_sync_id_ = answered_sync_id_ = make_plan_sequence(boot_count, 0).value;
+  leader_term_ = reply.leader_term();
+  context_.leases.start_boot(boot_count);
+  chunks_.handle_lease_change(
+      now, context_.leases.accept_grants(reply.active_grant(), reply.standby_grant()));
+  // The first sync normally follows the first chunk. It is not sent now, which would double the
+  // ledger's load in a cold start of the fleet.
+  reported_state_ = collect_state(now);
+  retry_count_ = 0;
+  next_call_time_ = now + (has_pending_work() ? draw_retry_interval() : kMaxRetryInterval);
+}
+
+void LedgerSession::handle_sync_reply(RobotTime now, const Endpoint& source,
+                                      const proto::SyncReply& reply) {
+  if (is_booting() || reply.sync_id() <= answered_sync_id_ || reply.sync_id() > newest_sync_id_ ||
+      reply.leader_term() < leader_term_) {
+    return;
+  }
+  answered_sync_id_ = reply.sync_id();
+  timeout_time_ = RobotTime::max();
+  if (route_index_ != 0 && ++detour_call_count_ >= kMaxDetourCallCount) {
+    route_index_ = 0;
+  }
+  if (const auto& owner = context_.leases.get_active_grant(); owner && owner->endpoint != source) {
+    context_.leases.get_detector().handle_other_answer();
+  }
+  // A new leader acts on the rest of a sync only once the sync echoes its term.
+  const bool has_new_leader =
+      std::exchange(leader_term_, reply.leader_term()) != reply.leader_term();
+  for (const proto::AttemptKey& key : reply.saved_outcomes()) {
+    if (journal_.mark_saved(key)) {
+      ++context_.counters.saved_outcome_count;
+      retry_count_ = 0;
+    }
+  }
+
+  if (reply.boot_status() == proto::SyncReply::BOOT_STATUS_FENCED) {
+    stop_boot();
+  } else if (reply.boot_status() == proto::SyncReply::BOOT_STATUS_UNKNOWN && !is_fenced()) {
+    context_.attempts.withdraw_attempt();
+    start_boot(now, {});
+    return;
+  } else if (!is_fenced()) {
+    chunks_.handle_lease_change(
+        now, context_.leases.accept_grants(reply.active_grant(), reply.standby_grant()));
+    if (reply.move_to_standby()) {
+      context_.leases.get_detector().request_handover(now, proto::ServiceTerms::HANDOVER_IF_ROOM);
+    }
+    // The reply to a sync that reported an attempt omits its payload.
+    context_.attempts.handle_sync_reply(reply, reply.sync_id() > attempt_sync_id_);
+  }
+  if (has_new_leader) {
+    next_call_time_ = now;
+  } else if (answered_sync_id_ == newest_sync_id_ && !has_pending_work()) {
+    retry_count_ = 0;
+    const double factor = random_.draw_uniform(1 - kJitter, 1 + kJitter);
+    next_call_time_ = is_fenced() ? RobotTime::max() : now + scale_duration(kSyncInterval, factor);
+  }
+}
+
+bool LedgerSession::has_pending_work() const {
+  if (!journal_.get_unsaved_outcomes().empty()) {
+    return true;
+  }
+  return !is_fenced() &&
+         (!context_.leases.get_active_grant() || context_.attempts.is_waiting_for_permit() ||
+          reported_state_.is_owner_unusable || reported_state_.is_standby_unusable);
+}
+
+LedgerSession::ReportedState LedgerSession::collect_state(RobotTime now) const {
+  const FailoverDetector& detector = context_.leases.get_detector();
+  const SessionState session_state = get_state(now);
+  return {
+      .active_epoch = context_.leases.get_active_epoch(),
+      .adopted_epoch = context_.shared.adopted_epoch.load(std::memory_order_acquire),
+      .attempt_revision = context_.attempts.get_revision(),
+      .session_state = session_state,
+      .is_owner_unusable = detector.is_owner_unusable(),
+      .is_standby_unusable = context_.leases.get_standby_grant() && detector.is_standby_unusable(),
+      .accepts_task = session_state == SessionState::kCloud && !context_.attempts.has_attempt() &&
+                      !journal_.has_failed() &&
+                      context_.shared.is_accepting_tasks.load(std::memory_order_relaxed),
+  };
+}
+
+void LedgerSession::handle_timeout(RobotTime now) {
+  if (!is_booting() && !is_fenced() && chunks_.needs_new_boot()) {
+    start_boot(now, context_.leases.get_boot_count());
+  }
+  if (const ReportedState state = collect_state(now); !is_booting() && state != reported_state_) {
+    if (state.active_epoch != reported_state_.active_epoch) {
+      route_index_ = 0;
+      timeout_time_ = RobotTime::max();
+    }
+    reported_state_ = state;
+    retry_count_ = 0;
+    next_call_time_ = now;
+  }
+  if (now < next_call_time_) {
+    return;
+  }
+  proto::UplinkMessage message;
+  if (is_booting()) {
+    message.mutable_boot_request()->set_nonce(boot_nonce_);
+    message.mutable_boot_request()->set_expected_boot_count(expected_boot_count_.value);
+  } else {
+    encode_sync_request(now, *message.mutable_sync_request());
+  }
+  send_call(now, message);
+}
+
+void LedgerSession::encode_sync_request(RobotTime now, proto::SyncRequest& request) {
+  request.set_sync_id(++newest_sync_id_);
+  request.set_leader_term(leader_term_);
+  request.set_active_epoch(reported_state_.active_epoch.value);
+  request.set_adopted_epoch(reported_state_.adopted_epoch.value);
+  request.set_standby_epoch(context_.leases.get_standby_epoch().value);
+  request.set_owner_unusable(reported_state_.is_owner_unusable);
+  request.set_standby_unusable(reported_state_.is_standby_unusable);
+  request.set_control_state(to_control_state(reported_state_.session_state));
+  if (reported_state_.session_state == SessionState::kRefused) {
+    request.set_go_local_reason(chunks_.get_refusal_reason());
+  }
+  request.set_accepts_task(reported_state_.accepts_task);
+  request.set_access_point(context_.options.access_point);
+  context_.attempts.fill_sync_request(now, request);
+  if (request.has_current_attempt()) {
+    attempt_sync_id_ = newest_sync_id_;
+  }
+  encode_outcomes(journal_.get_unsaved_outcomes(), request);
+  request.set_tick_count(context_.shared.tick_count.load(std::memory_order_relaxed));
+  request.set_fallback_tick_count(
+      context_.shared.fallback_tick_count.load(std::memory_order_relaxed));
+  request.set_turnaround_us(
+      static_cast<std::uint32_t>(chunks_.get_delay_estimator().get_turnaround() / 1us));
+}
+
+void LedgerSession::send_call(RobotTime now, const proto::UplinkMessage& message) {
+  if (now >= timeout_time_) {
+    timeout_time_ = RobotTime::max();
+    route_index_ = (route_index_ + 1) % kRouteCount;
+    detour_call_count_ = 0;
+    seed_index_ = (seed_index_ + 1) % seed_endpoints_.size();
+  }
+  next_call_time_ = now + draw_retry_interval();
+  timeout_time_ = std::min(timeout_time_, next_call_time_);
+  context_.messenger.send_message(now, select_destination(), message, next_call_time_ - now);
+}
+
+Endpoint LedgerSession::select_destination() {
+  const auto& owner = context_.leases.get_active_grant();
+  if (route_index_ == 0 && owner && !context_.leases.get_detector().is_owner_silent()) {
+    return owner->endpoint;
+  }
+  if (const auto& standby = context_.leases.get_standby_grant(); route_index_ == 1 && standby) {
+    return standby->endpoint;
+  }
+  return seed_endpoints_[seed_index_];
+}
+
+Duration LedgerSession::draw_retry_interval() {
+  const Duration first_interval =
+      std::max(kMinRetryInterval, 2 * chunks_.get_delay_estimator().get_round_trip());
+  const Duration interval =
+      std::min(scale_duration(first_interval, std::pow(kRetryGrowthFactor, retry_count_)),
+               std::max(first_interval, kMaxRetryInterval));
+  retry_count_ += interval < kMaxRetryInterval ? 1 : 0;
+  return scale_duration(interval, random_.draw_uniform(1 - kJitter, 1 + kJitter));
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,78 @@
+#include "robot/motion_predictor.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "robot/interpolation.h"
+
+namespace fleetbrain {
+namespace {
+
+// Cubic interpolation between waypoints this far apart recovers the motion, and keeps a request of
+// a 7-joint arm within one packet.
+constexpr Duration kPreferredStep = 50ms;
+constexpr std::int64_t kMaxSegmentCount = 8;
+
+}  // namespace
+
+void MotionPredictor::predict_motion(const MotionSnapshot& snapshot, const ChunkHeader& request,
+                                     proto::Trajectory& output) {
+  slots_ = chunks_.get_published_slots();
+  time_ = *snapshot.time;
+  is_following_chunk_ = snapshot.is_following_chunk;
+  limiter_.reset_command({snapshot.get_block(MotionSnapshot::kPositions),
+                          snapshot.get_block(MotionSnapshot::kVelocities)});
+
+  const Duration delay = request.start_time - request.observation_time;
+  const std::int64_t segment_count =
+      std::clamp<std::int64_t>((delay + kPreferredStep / 2) / kPreferredStep, 1, kMaxSegmentCount);
+  output.Clear();
+  output.set_joint_count(static_cast<std::uint32_t>(options_.joints.size()));
+  output.set_step_ns((delay / segment_count).count());
+  for (std::int64_t index = 0; index <= segment_count; ++index) {
+    advance_time(request, request.observation_time + delay * index / segment_count);
+    const JointState command = limiter_.get_command();
+    for (std::size_t joint = 0; joint < options_.joints.size(); ++joint) {
+      output.add_positions(static_cast<float>(command.positions[joint]));
+      output.add_velocities(static_cast<float>(command.velocities[joint]));
+    }
+  }
+}
+
+const Chunk* MotionPredictor::find_chunk(const ChunkHeader& request, RobotTime time) const {
+  const Chunk* newest = nullptr;
+  chunks_.visit_chunks(slots_, [&](const Chunk& chunk) {
+    if (chunk.header.start_time <= time && chunk.header.scene_version == request.scene_version &&
+        (newest == nullptr || chunk.header.sequence > newest->header.sequence)) {
+      newest = &chunk;
+    }
+  });
+  return newest != nullptr && time < newest->header.expiry_time ? newest : nullptr;
+}
+
+// While the limiter passes the chunks through unchanged, their samples are the prediction.
+// Otherwise the limiter is simulated tick by tick.
+void MotionPredictor::advance_time(const ChunkHeader& request, RobotTime end_time) {
+  const JointTarget target = limiter_.get_target();
+  if (const Chunk* chunk = find_chunk(request, end_time); chunk != nullptr && is_following_chunk_) {
+    sample_trajectory(chunk->trajectory, end_time - chunk->header.start_time, target);
+    limiter_.reset_command({target.positions, target.velocities});
+    time_ = end_time;
+  }
+  while (time_ < end_time) {
+    const Duration step = std::min(options_.tick_period, end_time - time_);
+    time_ += step;
+    const Chunk* chunk = find_chunk(request, time_);
+    if (chunk != nullptr) {
+      sample_trajectory(chunk->trajectory, time_ - chunk->header.start_time, target);
+    } else {
+      limiter_.set_braking_target(step);
+    }
+    const bool may_close_gripper = chunk != nullptr &&
+                                   request.permitted_attempt != AttemptNumber{} &&
+                                   chunk->header.permitted_attempt == request.permitted_attempt;
+    is_following_chunk_ = limiter_.advance_command(step, may_close_gripper) && chunk != nullptr;
+  }
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <vector>
+
+#include "robot/shared_state.h"
+
+namespace fleetbrain {
+
+// The tick half's state of the open attempt. Decides when a gripper may close: once per permit,
+// before the permit expires, and only by a chunk that was planned with that permit.
+class PermitGate {
+ public:
+  PermitGate(const RobotOptions& options, SharedState& shared);
+
+  // Takes over the session's newest offer, and applies the permit's expiry.
+  void update_state(RobotTime now) noexcept;
+  // Returns true if `chunk` may move the grippers from `command` toward `target` in the closing
+  // direction. The first closing motion uses the permit.
+  bool authorize_closing(const ChunkHeader& chunk, const JointState& command,
+                         const JointTarget& target) noexcept;
+
+  bool request_permit() noexcept;
+  bool use_permit(RobotTime now) noexcept;
+  bool report_outcome(PickOutcome outcome) noexcept;
+
+  [[nodiscard]] PickState get_state() const noexcept { return state_; }
+  [[nodiscard]] const RobotTask* get_task() const noexcept {
+    return state_ == PickState::kIdle ? nullptr : &shared_.offers.get_read_buffer().task;
+  }
+
+ private:
+  struct Gripper {
+    std::size_t joint = 0;
+    double range = 0;
+    // Since the permit was used.
+    double widest_position = 0;
+    double narrowest_position = 0;
+  };
+
+  void accept_offer(const AttemptOffer& offer) noexcept;
+  void apply_expiry(RobotTime now) noexcept;
+  bool detect_reopening(const JointState& command) noexcept;
+  void publish_stage(AttemptProgress::Stage stage) noexcept;
+
+  SharedState& shared_;
+  PickState state_ = PickState::kIdle;
+  AttemptNumber number_;
+  // The permit's expiry, less the time that a closing gripper needs to stop.
+  RobotTime closing_deadline_;
+  Duration stopping_time_{};
+  std::vector<Gripper> grippers_;
+};
+
+}  // namespace fleetbrain

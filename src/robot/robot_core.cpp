@@ -1,0 +1,184 @@
+#include "robot/robot_core.h"
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "robot/ledger_session.h"
+#include "robot/tick_executor.h"
+
+namespace fleetbrain {
+namespace {
+
+// Chunks wait for at most half the horizon; the constant covers the running chunk, its predecessor
+// and extra requests.
+std::size_t get_chunk_slot_count(const RobotOptions& options) {
+  const auto waiting_count =
+      static_cast<std::size_t>(to_seconds(options.horizon) / 2 * options.rate_hz);
+  return std::min(waiting_count + 5, ChunkPool::kMaxSlotCount);
+}
+
+}  // namespace
+
+struct RobotCore::Implementation {
+  Implementation(std::shared_ptr<const RobotOptions> robot_options,
+                 const RobotCredentials& credentials, std::string_view journal_content,
+                 SecureRandom& random, RobotEnvironment& environment, Fallback* fallback)
+      : options(std::move(robot_options)),
+        shared(options->joints.size(), get_chunk_slot_count(*options)),
+        executor(*options, shared, fallback),
+        messenger(credentials, random, environment),
+        leases(from_seconds(1 / options->rate_hz), options->horizon, messenger),
+        journal(journal_content, environment),
+        attempts(shared, journal),
+        chunks(get_context(environment), Random(random.draw_integer()).draw_fraction()),
+        ledger(get_context(environment), chunks, journal, credentials.seed_endpoints, random) {}
+
+  SessionContext get_context(RobotEnvironment& environment) {
+    return {*options, shared, environment, messenger, leases, attempts, counters};
+  }
+
+  void read_tick_events() {
+    if (shared.has_pending_events.load(std::memory_order_relaxed)) {
+      shared.has_pending_events.exchange(false, std::memory_order_acq_rel);
+    }
+    attempts.read_progress();
+  }
+
+  void dispatch_message(RobotTime now, const Endpoint& source,
+                        const proto::DownlinkMessage& message) {
+    switch (message.body_case()) {
+      case proto::DownlinkMessage::kChunk:
+        return chunks.handle_chunk(now, message.chunk());
+      case proto::DownlinkMessage::kGoLocal:
+        return chunks.handle_go_local(now, message.go_local());
+      case proto::DownlinkMessage::kProbeReply:
+        return chunks.handle_lease_change(now,
+                                          leases.handle_probe_reply(now, message.probe_reply()));
+      case proto::DownlinkMessage::kBootReply:
+        return ledger.handle_boot_reply(now, message.boot_reply());
+      case proto::DownlinkMessage::kSyncReply:
+        return ledger.handle_sync_reply(now, source, message.sync_reply());
+      case proto::DownlinkMessage::BODY_NOT_SET:
+        return;
+    }
+  }
+
+  void run_due_work(RobotTime now) {
+    chunks.handle_timeout(now);
+    leases.send_due_probes(now, chunks.get_delay_estimator().get_round_trip());
+    journal.flush_records(now);
+    ledger.handle_timeout(now);
+    messenger.handle_timeout(now);
+  }
+
+  std::shared_ptr<const RobotOptions> options;
+  SharedState shared;
+  TickExecutor executor;
+  RobotCounters counters;
+  Messenger messenger;
+  LeaseKeeper leases;
+  OutcomeJournal journal;
+  AttemptTracker attempts;
+  ChunkSession chunks;
+  LedgerSession ledger;
+};
+
+RobotCore::RobotCore(std::shared_ptr<const RobotOptions> options,
+                     const RobotCredentials& credentials, std::string_view journal,
+                     SecureRandom& random, RobotEnvironment& environment, Fallback* fallback) {
+  CHECK(validate_robot_options(*options));
+  CHECK(!credentials.seed_endpoints.empty());
+  implementation_ = std::make_unique<Implementation>(std::move(options), credentials, journal,
+                                                     random, environment, fallback);
+}
+
+RobotCore::~RobotCore() = default;
+
+TickOutput RobotCore::compute_command(RobotTime now, const JointState& measured_state) noexcept {
+  return implementation_->executor.compute_command(now, measured_state);
+}
+
+void RobotCore::reset_motion() noexcept { implementation_->executor.reset_motion(); }
+
+bool RobotCore::request_permit() noexcept {
+  return implementation_->executor.get_permit_gate().request_permit();
+}
+
+bool RobotCore::use_permit(RobotTime now) noexcept {
+  return implementation_->executor.get_permit_gate().use_permit(now);
+}
+
+bool RobotCore::report_outcome(PickOutcome outcome) noexcept {
+  return implementation_->executor.get_permit_gate().report_outcome(outcome);
+}
+
+std::uint64_t RobotCore::notify_scene_change() noexcept {
+  SharedState& shared = implementation_->shared;
+  const std::uint64_t version = shared.scene_version.fetch_add(1, std::memory_order_acq_rel) + 1;
+  shared.raise_event();
+  return version;
+}
+
+void RobotCore::set_accepting_tasks(bool is_accepting) noexcept {
+  implementation_->shared.is_accepting_tasks.store(is_accepting, std::memory_order_relaxed);
+  implementation_->shared.raise_event();
+}
+
+bool RobotCore::has_pending_events() const noexcept {
+  return implementation_->shared.has_pending_events.load(std::memory_order_relaxed);
+}
+
+void RobotCore::handle_datagram(RobotTime now, const Endpoint& source, std::string_view packet) {
+  Implementation& core = *implementation_;
+  core.read_tick_events();
+  proto::DownlinkMessage message;
+  const auto status = core.messenger.receive_packet(now, source, packet, message);
+  if (status == Channel::ReceiveStatus::kComplete) {
+    core.dispatch_message(now, source, message);
+  } else if (status == Channel::ReceiveStatus::kRejected) {
+    ++core.counters.rejected_packet_count;
+  }
+  core.run_due_work(now);
+}
+
+void RobotCore::handle_timeout(RobotTime now) {
+  implementation_->read_tick_events();
+  implementation_->run_due_work(now);
+}
+
+void RobotCore::handle_journal_completion(RobotTime now, bool is_synced) {
+  implementation_->journal.handle_completion(now, is_synced);
+  handle_timeout(now);
+}
+
+RobotTime RobotCore::get_next_deadline() const {
+  const Implementation& core = *implementation_;
+  return std::min({core.chunks.get_next_deadline(), core.leases.get_next_deadline(),
+                   core.journal.get_next_deadline(), core.ledger.get_next_deadline(),
+                   core.messenger.get_next_deadline()});
+}
+
+RobotStatus RobotCore::get_status(RobotTime now) const {
+  const Implementation& core = *implementation_;
+  const auto get_brain_id = [](const std::optional<HeldGrant>& grant) {
+    return grant ? grant->lease.brain_id : BrainId{};
+  };
+  return {
+      .state = core.ledger.get_state(now),
+      .refusal = core.chunks.get_refusal(),
+      .boot_count = core.leases.get_boot_count(),
+      .epoch = core.leases.get_active_epoch(),
+      .owner_id = get_brain_id(core.leases.get_active_grant()),
+      .standby_epoch = core.leases.get_standby_epoch(),
+      .standby_id = get_brain_id(core.leases.get_standby_grant()),
+      .delay = core.chunks.get_delay_estimator().get_delay(),
+      .period = core.chunks.get_period(),
+      .tick_count = core.shared.tick_count.load(std::memory_order_relaxed),
+      .fallback_tick_count = core.shared.fallback_tick_count.load(std::memory_order_relaxed),
+      .unsaved_outcome_count = core.journal.get_unsaved_outcomes().size(),
+      .has_journal_failed = core.journal.has_failed(),
+      .counters = core.counters,
+  };
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,73 @@
+#include <cmath>
+#include <set>
+
+#include "common/check.h"
+#include "fleetbrain/robot_types.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr std::size_t kMaxAccessPointBytes = 64;
+constexpr Duration kMinTickPeriod = 50us;
+constexpr Duration kMaxHorizon = 1min;
+
+std::string format_milliseconds(Duration duration) {
+  return std::to_string(to_milliseconds(duration)) + " ms";
+}
+
+Result<> validate_joint(const JointSpecification& joint) {
+  const auto make_error = [&](const char* field, double value, const std::string& expected) {
+    return Error{"joint \"" + joint.name + "\": " + field + "=" + std::to_string(value) +
+                 ", expected a finite value above " + expected};
+  };
+  if (!std::isfinite(joint.min_position) || !std::isfinite(joint.max_position) ||
+      joint.max_position <= joint.min_position) {
+    return make_error("max_position", joint.max_position,
+                      "a finite min_position=" + std::to_string(joint.min_position));
+  }
+  if (!std::isfinite(joint.max_velocity) || joint.max_velocity <= 0) {
+    return make_error("max_velocity", joint.max_velocity, "0");
+  }
+  if (!std::isfinite(joint.max_acceleration) || joint.max_acceleration <= 0) {
+    return make_error("max_acceleration", joint.max_acceleration, "0");
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> validate_robot_options(const RobotOptions& options) {
+  if (options.joints.empty()) {
+    return Error{"joints is empty"};
+  }
+  std::set<std::string_view> names;
+  for (const JointSpecification& joint : options.joints) {
+    if (joint.name.empty() || !names.insert(joint.name).second) {
+      return Error{"joint name \"" + joint.name + "\" is empty or not unique"};
+    }
+    RETURN_IF_ERROR(validate_joint(joint));
+  }
+  if (options.tick_period < kMinTickPeriod) {
+    return Error{"tick_period=" + format_milliseconds(options.tick_period) +
+                 ", expected at least " + format_milliseconds(kMinTickPeriod)};
+  }
+  if (options.horizon <= options.tick_period || options.horizon > kMaxHorizon) {
+    return Error{"horizon=" + format_milliseconds(options.horizon) +
+                 ", expected more than tick_period and at most " +
+                 format_milliseconds(kMaxHorizon)};
+  }
+  const double period = 1 / options.rate_hz;
+  if (!(period >= to_seconds(options.tick_period) && period < to_seconds(options.horizon))) {
+    return Error{
+        "rate_hz=" + std::to_string(options.rate_hz) +
+        ", expected a period from tick_period=" + format_milliseconds(options.tick_period) +
+        " to below horizon=" + format_milliseconds(options.horizon)};
+  }
+  if (options.access_point.size() > kMaxAccessPointBytes) {
+    return Error{"access_point has " + std::to_string(options.access_point.size()) +
+                 " bytes, expected at most " + std::to_string(kMaxAccessPointBytes)};
+  }
+  return {};
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,75 @@
+#pragma once
+
+#include <atomic>
+#include <optional>
+#include <vector>
+
+#include "fleetbrain/robot_types.h"
+#include "robot/chunk_pool.h"
+#include "robot/triple_buffer.h"
+
+namespace fleetbrain {
+
+// The state after one tick.
+struct MotionSnapshot {
+  enum Block { kMeasuredPositions, kMeasuredVelocities, kPositions, kVelocities, kBlockCount };
+
+  [[nodiscard]] std::span<const double> get_block(Block block) const {
+    const std::size_t joint_count = values.size() / kBlockCount;
+    return {&values[block * joint_count], joint_count};
+  }
+
+  std::optional<RobotTime> time;    // Absent before the first tick with a finite measured state.
+  bool is_following_chunk = false;  // The limiter did not alter the running chunk's motion.
+  std::vector<double> values;
+};
+
+// The session's view of the open attempt.
+struct AttemptOffer {
+  AttemptNumber number;
+  std::optional<RobotTime> permit_expiry;
+  RobotTask task;
+};
+
+// The tick's view of the newest attempt that it has acted on.
+struct alignas(8) AttemptProgress {
+  enum class Stage : std::uint32_t {
+    kNone,
+    kPermitRequested,
+    kPicked,
+    kFailed,
+    kPermitUnused,
+    kUnknown,
+  };
+  AttemptNumber number;
+  Stage stage = Stage::kNone;
+};
+
+// Everything that the tick half and the session half share. Attempts are exchanged as state, not
+// as events, so no queue can overflow: once the session has offered a permit, it offers no other
+// attempt until it has read this one's outcome.
+struct SharedState {
+  SharedState(std::size_t joint_count, std::size_t chunk_slot_count)
+      : chunks(chunk_slot_count),
+        snapshots({.values = std::vector<double>(MotionSnapshot::kBlockCount * joint_count)}) {}
+
+  // Call after the store that the session must see.
+  void raise_event() noexcept { has_pending_events.store(true, std::memory_order_release); }
+
+  std::atomic<bool> has_pending_events = false;
+  std::atomic<bool> is_accepting_tasks = true;
+  std::atomic<bool> is_boot_fenced = false;
+  std::atomic<std::uint64_t> scene_version = 0;
+  std::atomic<Epoch> adopted_epoch{};
+  std::atomic<AttemptProgress> attempt_progress{};
+  std::atomic<std::uint64_t> tick_count = 0;
+  std::atomic<std::uint64_t> fallback_tick_count = 0;
+  ChunkPool chunks;
+  TripleBuffer<MotionSnapshot> snapshots;  // Tick to session.
+  TripleBuffer<AttemptOffer> offers;       // Session to tick.
+};
+
+static_assert(std::atomic<Epoch>::is_always_lock_free);
+static_assert(std::atomic<AttemptProgress>::is_always_lock_free);
+
+}  // namespace fleetbrain

@@ -1,0 +1,158 @@
+#include "robot/tick_executor.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/check.h"
+#include "robot/interpolation.h"
+
+namespace fleetbrain {
+namespace {
+
+// After skipped ticks, one command covers at most this many tick periods of motion.
+constexpr int kMaxStepTickCount = 4;
+
+bool is_finite(const JointState& state) {
+  double sum = 0;
+  for (std::size_t joint = 0; joint < state.positions.size(); ++joint) {
+    sum += state.positions[joint] + state.velocities[joint];
+  }
+  return std::isfinite(sum);
+}
+
+// For a counter with one writer, which needs no locked instruction.
+void increment_counter(std::atomic<std::uint64_t>& counter) {
+  counter.store(counter.load(std::memory_order_relaxed) + 1, std::memory_order_relaxed);
+}
+
+}  // namespace
+
+TickExecutor::TickExecutor(const RobotOptions& options, SharedState& shared, Fallback* fallback)
+    : options_(options),
+      shared_(shared),
+      fallback_(fallback),
+      limiter_(options.joints),
+      permit_gate_(options, shared) {}
+
+TickOutput TickExecutor::compute_command(RobotTime now, const JointState& measured_state) noexcept {
+  CHECK(measured_state.positions.size() == options_.joints.size() &&
+        measured_state.velocities.size() == options_.joints.size());
+  permit_gate_.update_state(now);
+  const bool is_measurement_finite = is_finite(measured_state);
+  const bool is_first_tick = !previous_tick_time_;
+  if (is_first_tick) {
+    if (!is_measurement_finite) {
+      return {.command = measured_state};
+    }
+    limiter_.reset_command(measured_state);
+    previous_tick_time_ = now - options_.tick_period;
+  }
+  const Duration step = std::clamp<Duration>(now - *previous_tick_time_, 1us,
+                                             kMaxStepTickCount * options_.tick_period);
+  previous_tick_time_ = now;
+
+  increment_counter(shared_.tick_count);
+  select_chunk(now);
+  TickOutput output{.command = limiter_.get_command()};
+  bool is_following_chunk = false;
+  if (running_chunk_ != nullptr) {
+    is_following_chunk = follow_chunk(now, step);
+    const ChunkHeader& header = running_chunk_->header;
+    output.source = CommandSource::kChunk;
+    output.epoch = header.lease.epoch;
+    output.sequence = header.sequence;
+    output.brain_id = header.lease.brain_id;
+    output.observation_time = header.observation_time;
+  } else {
+    follow_fallback(now, step, measured_state);
+  }
+  if (is_measurement_finite) {
+    publish_snapshot(now, measured_state, is_following_chunk);
+  }
+  if (is_first_tick) {
+    shared_.raise_event();
+  }
+  output.pick_state = permit_gate_.get_state();
+  output.task = permit_gate_.get_task();
+  return output;
+}
+
+void TickExecutor::reset_motion() noexcept {
+  previous_tick_time_.reset();
+  // Requests wait for the next snapshot. The scene version changes after this one is published,
+  // so that no request pairs the new version with the state from before the reset.
+  shared_.snapshots.get_write_buffer().time.reset();
+  shared_.snapshots.publish_value();
+  shared_.scene_version.fetch_add(1, std::memory_order_acq_rel);
+}
+
+bool TickExecutor::is_runnable(const ChunkHeader& header, RobotTime now) const noexcept {
+  return now < header.expiry_time && header.sequence >= started_sequence_ &&
+         !is_epoch_fenced(header.lease.epoch, adopted_epoch_) &&
+         header.scene_version == shared_.scene_version.load(std::memory_order_acquire) &&
+         !shared_.is_boot_fenced.load(std::memory_order_relaxed);
+}
+
+// Checks every published chunk, the running one included. A chunk that is not runnable never
+// becomes runnable, so its slot is released.
+void TickExecutor::select_chunk(RobotTime now) noexcept {
+  ChunkPool& pool = shared_.chunks;
+  ChunkPool::SlotMask obsolete_slots = 0;
+  const Chunk* selected = nullptr;
+  pool.visit_chunks(pool.get_published_slots(), [&](const Chunk& chunk) {
+    if (!is_runnable(chunk.header, now)) {
+      obsolete_slots |= pool.get_slot(chunk);
+    } else if (chunk.header.start_time <= now &&
+               (selected == nullptr || chunk.header.sequence > selected->header.sequence)) {
+      selected = &chunk;
+    }
+  });
+  if (obsolete_slots != 0) {
+    pool.release_slots(obsolete_slots);
+  }
+  running_chunk_ = selected;
+  if (selected == nullptr) {
+    return;
+  }
+  started_sequence_ = selected->header.sequence;
+  if (selected->header.lease.epoch > adopted_epoch_) {
+    adopted_epoch_ = selected->header.lease.epoch;
+    shared_.adopted_epoch.store(adopted_epoch_, std::memory_order_release);
+    shared_.raise_event();
+  }
+}
+
+bool TickExecutor::follow_chunk(RobotTime now, Duration step) noexcept {
+  const ChunkHeader& header = running_chunk_->header;
+  const JointTarget target = limiter_.get_target();
+  sample_trajectory(running_chunk_->trajectory, now - header.start_time, target);
+  return limiter_.advance_command(
+      step, permit_gate_.authorize_closing(header, limiter_.get_command(), target));
+}
+
+void TickExecutor::follow_fallback(RobotTime now, Duration step,
+                                   const JointState& measured_state) noexcept {
+  increment_counter(shared_.fallback_tick_count);
+  limiter_.set_braking_target(step);
+  if (fallback_ != nullptr) {
+    fallback_->compute_target(now, measured_state, limiter_.get_target());
+    limiter_.sanitize_fallback_target(step);
+  }
+  limiter_.advance_command(step, /*may_close_gripper=*/false);
+}
+
+void TickExecutor::publish_snapshot(RobotTime now, const JointState& measured_state,
+                                    bool is_following_chunk) noexcept {
+  MotionSnapshot& snapshot = shared_.snapshots.get_write_buffer();
+  snapshot.time = now;
+  snapshot.is_following_chunk = is_following_chunk;
+  const JointState command = limiter_.get_command();
+  auto output = snapshot.values.begin();
+  for (const std::span<const double> block : {measured_state.positions, measured_state.velocities,
+                                              command.positions, command.velocities}) {
+    output = std::ranges::copy(block, output).out;
+  }
+  shared_.snapshots.publish_value();
+}
+
+}  // namespace fleetbrain
