@@ -1,0 +1,159 @@
+#include "sim/world/fault_plan.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <tuple>
+
+#include "sim/scenario/scenario_file.h"
+#include "sim/world/random_streams.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+using IndexList = std::vector<std::uint32_t>;
+
+std::optional<Duration> get_fault_length(const Fault& fault) {
+  switch (fault.kind) {
+    case FaultKind::kBrainKill:
+    case FaultKind::kBrainDrain:
+      return fault.restart_after;
+    case FaultKind::kBrainZombie:
+      return kZombiePause + fault.duration;
+    case FaultKind::kClockJump:
+    case FaultKind::kRobotJoin:
+    case FaultKind::kTaskBurst:
+      return std::nullopt;
+    default:
+      return fault.duration;
+  }
+}
+
+bool draws_robots(const Fault& fault) {
+  return fault.kind == FaultKind::kRobotRestart || fault.kind == FaultKind::kRobotPause ||
+         fault.kind == FaultKind::kRobotClone;
+}
+
+Result<IndexList> draw_subset(const Scenario& scenario, std::uint32_t fault_index,
+                              IndexList candidates, std::size_t count) {
+  if (candidates.size() < count) {
+    return Error{
+        fmt::format("faults[{}] ({}) could not be applied: it needs {} live targets, and "
+                    "{} match",
+                    fault_index, describe_fault(scenario, scenario.faults[fault_index]), count,
+                    candidates.size())};
+  }
+  Random random = make_random(scenario.seed, RandomStream::kFaultTarget, fault_index);
+  for (std::size_t index = 0; index < count; ++index) {
+    std::swap(candidates[index], candidates[index + random.draw_index(candidates.size() - index)]);
+  }
+  candidates.resize(count);
+  std::ranges::sort(candidates);
+  return candidates;
+}
+
+bool matches_target(const Scenario& scenario, const FaultTarget& target, const ClusterView& view,
+                    std::uint32_t brain) {
+  const auto is_member = [&] { return std::ranges::count(view.members[target.site], brain) > 0; };
+  switch (target.kind) {
+    case TargetKind::kBrains:
+      return brain >= target.first && brain <= target.last;
+    case TargetKind::kRack:
+      return get_rack(scenario.brains, brain) == target.first;
+    case TargetKind::kLeader:
+      return view.leaders[target.site] == brain;
+    case TargetKind::kFollowers:
+      return view.is_live[brain] && is_member() && view.leaders[target.site] != brain;
+    case TargetKind::kReplicas:
+      return is_member();
+    case TargetKind::kRandom:
+      return view.is_live[brain];
+    case TargetKind::kRobots:
+      break;
+  }
+  return false;
+}
+
+}  // namespace
+
+std::vector<FaultStep> plan_fault_steps(const Scenario& scenario) {
+  std::vector<FaultStep> steps;
+  for (std::uint32_t index = 0; index < scenario.faults.size(); ++index) {
+    const Fault& fault = scenario.faults[index];
+    steps.push_back({fault.at, FaultStep::Kind::kStart, index});
+    if (fault.kind == FaultKind::kBrainZombie) {
+      steps.push_back({fault.at + kZombiePause, FaultStep::Kind::kResume, index});
+    }
+    if (const auto length = get_fault_length(fault)) {
+      // Ends sort before starts, so that consecutive faults can have one target.
+      steps.push_back({fault.at + std::max(*length, Duration{1}), FaultStep::Kind::kEnd, index});
+    }
+  }
+  std::ranges::sort(
+      steps, {}, [](const FaultStep& step) { return std::tuple(step.at, step.kind, step.fault); });
+  return steps;
+}
+
+Result<std::vector<IndexList>> plan_fault_robots(const Scenario& scenario) {
+  const std::vector<RobotLocation> robots = list_robots(scenario);
+  std::vector<bool> is_available(robots.size());
+  std::vector<IndexList> plan(scenario.faults.size());
+  for (std::uint32_t robot = 0; robot < robots.size(); ++robot) {
+    is_available[robot] = !robots[robot].join_fault;
+    if (robots[robot].join_fault) {
+      plan[*robots[robot].join_fault].push_back(robot);
+    }
+  }
+  for (const FaultStep& step : plan_fault_steps(scenario)) {
+    const Fault& fault = scenario.faults[step.fault];
+    const bool takes_robots = draws_robots(fault) && step.kind == FaultStep::Kind::kStart;
+    if (takes_robots) {
+      IndexList candidates;
+      for (std::uint32_t robot = 0; robot < robots.size(); ++robot) {
+        if (is_available[robot] && robots[robot].site == fault.site) {
+          candidates.push_back(robot);
+        }
+      }
+      auto drawn = draw_subset(scenario, step.fault, std::move(candidates), fault.count);
+      if (!drawn) {
+        return drawn.error();
+      }
+      plan[step.fault] = *std::move(drawn);
+    }
+    for (const std::uint32_t robot : plan[step.fault]) {
+      is_available[robot] = !takes_robots;
+    }
+  }
+  return plan;
+}
+
+bool targets_brains(const Fault& fault) {
+  switch (fault.kind) {
+    case FaultKind::kApOutage:
+    case FaultKind::kWifiDegrade:
+    case FaultKind::kRobotJoin:
+    case FaultKind::kTaskBurst:
+      return false;
+    default:
+      return !draws_robots(fault) && fault.target.kind != TargetKind::kRobots;
+  }
+}
+
+Result<IndexList> resolve_target(const Scenario& scenario, std::uint32_t fault_index,
+                                 const ClusterView& view) {
+  const Fault& fault = scenario.faults[fault_index];
+  IndexList candidates;
+  for (std::uint32_t brain = 0; brain < scenario.brains.count; ++brain) {
+    if ((view.is_live[brain] || fault.kind == FaultKind::kPartition) &&
+        matches_target(scenario, fault.target, view, brain)) {
+      candidates.push_back(brain);
+    }
+  }
+  const bool is_drawn =
+      fault.target.kind == TargetKind::kFollowers || fault.target.kind == TargetKind::kRandom;
+  const std::size_t count =
+      is_drawn ? fault.target.count : std::max<std::size_t>(candidates.size(), 1);
+  return draw_subset(scenario, fault_index, std::move(candidates), count);
+}
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,166 @@
+#include "sim/world/ledger_reader.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "sim/world/task_submitter.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+constexpr Duration kPollInterval = 200ms;
+constexpr Duration kFinalReadTimeout = 20s;
+
+TaskState parse_task_state(const nlohmann::json& task) {
+  static const std::map<std::string, TaskState> states = {
+      {"queued", TaskState::kQueued},      {"assigned", TaskState::kAssigned},
+      {"started", TaskState::kStarted},    {"picked", TaskState::kPicked},
+      {"failed", TaskState::kFailed},      {"in_doubt", TaskState::kInDoubt},
+      {"cancelled", TaskState::kCancelled}};
+  return states.at(task.at("state").get<std::string>());
+}
+
+}  // namespace
+
+LedgerReader::LedgerReader(const Scenario& scenario, std::uint32_t site, Random random,
+                           ApiCaller& caller, HistoryWriter& history)
+    : site_(site),
+      site_name_(scenario.sites[site].name),
+      random_(random),
+      caller_(caller),
+      history_(history),
+      start_of_feed_{fmt::format("0-{}", scenario.tasks.preloaded_picks),
+                     scenario.tasks.preloaded_picks},
+      polled_feed_(start_of_feed_),
+      final_feed_(start_of_feed_),
+      last_listed_task_id_(kTaskIdPrefix) {}
+
+void LedgerReader::start_polling(Duration now) {
+  next_poll_time_ = now;
+  next_sample_time_ = now;
+}
+
+void LedgerReader::start_final_read(Duration now) {
+  stage_ = Stage::kListingTasks;
+  next_final_page_time_ = now;
+  last_progress_time_ = now;
+}
+
+void LedgerReader::handle_timeout(Duration now) {
+  if (stage_ == Stage::kPolling && next_poll_time_ <= now) {
+    poll_feed(now);
+  }
+  if (stage_ == Stage::kPolling && next_sample_time_ <= now) {
+    sample_task(now);
+  }
+  if (next_final_page_time_ <= now) {
+    request_final_page(now);
+  }
+}
+
+Duration LedgerReader::get_next_deadline() const {
+  return stage_ == Stage::kPolling ? std::min(next_poll_time_, next_sample_time_)
+                                   : next_final_page_time_;
+}
+
+void LedgerReader::poll_feed(Duration now) {
+  next_poll_time_ = Duration::max();
+  const std::string path = "/picks?limit=10000&wait=1&after=" + polled_feed_.text;
+  caller_.call_api(now, path, {}, [this](const ApiReply& reply) {
+    if (reply.status == 200) {
+      record_feed_page(reply, polled_feed_, /*is_final=*/false);
+    }
+    next_poll_time_ = reply.request_time + kPollInterval;
+  });
+}
+
+void LedgerReader::sample_task(Duration now) {
+  next_sample_time_ = now + kPollInterval;
+  if (task_count_ == 0) {
+    return;
+  }
+  // The newest tasks change most, so a stale read shows there.
+  const double age_fraction = std::pow(random_.draw_fraction(), 3);
+  const auto age = static_cast<std::size_t>(age_fraction * static_cast<double>(task_count_));
+  const std::string task_id = format_task_id(task_count_ - 1 - age);
+  caller_.call_api(now, "/tasks/" + task_id, {}, [this, task_id](const ApiReply& reply) {
+    if (reply.status == 200 || reply.status == 404) {
+      record_task(reply, task_id,
+                  reply.status == 200 ? parse_task_state(reply.body) : TaskState::kMissing,
+                  /*is_final=*/false);
+    }
+  });
+}
+
+void LedgerReader::request_final_page(Duration now) {
+  next_final_page_time_ = Duration::max();
+  const std::string path = stage_ == Stage::kListingTasks
+                               ? "/tasks?limit=1000&after=" + last_listed_task_id_
+                               : "/picks?limit=10000&after=" + final_feed_.text;
+  caller_.call_api(now, path, {}, [this](const ApiReply& reply) { handle_final_page(reply); });
+}
+
+void LedgerReader::handle_final_page(const ApiReply& reply) {
+  const Duration now = reply.get_time();
+  if (reply.status == 200) {
+    last_progress_time_ = now;
+    if (stage_ == Stage::kListingTasks) {
+      record_task_page(reply);
+    } else if (record_feed_page(reply, final_feed_, /*is_final=*/true) == 0) {
+      stage_ = Stage::kFinished;
+    }
+  } else if (now - last_progress_time_ > kFinalReadTimeout) {
+    history_.record_event(RunErrorEvent{
+        now, fmt::format("the final read of site={} failed for {} s; last HTTP status={}",
+                         site_name_, to_seconds(kFinalReadTimeout), reply.status)});
+    stage_ = Stage::kFinished;
+  }
+  if (stage_ != Stage::kFinished) {
+    next_final_page_time_ = reply.status == 200 ? now : now + kPollInterval;
+  }
+}
+
+void LedgerReader::record_task_page(const ApiReply& reply) {
+  for (const nlohmann::json& task : reply.body.at("tasks")) {
+    const auto task_id = task.at("id").get<std::string>();
+    if (task_id.starts_with(kTaskIdPrefix)) {
+      listed_task_ids_.insert(task_id);
+      record_task(reply, task_id, parse_task_state(task), /*is_final=*/true);
+    }
+  }
+  const nlohmann::json& next = reply.body.at("next");
+  last_listed_task_id_ = next.is_null() ? "" : next.get<std::string>();
+  if (last_listed_task_id_.starts_with(kTaskIdPrefix)) {
+    return;
+  }
+  for (std::size_t task_index = 0; task_index < task_count_; ++task_index) {
+    if (std::string task_id = format_task_id(task_index); !listed_task_ids_.contains(task_id)) {
+      record_task(reply, std::move(task_id), TaskState::kMissing, /*is_final=*/true);
+    }
+  }
+  stage_ = Stage::kListingPicks;
+}
+
+std::size_t LedgerReader::record_feed_page(const ApiReply& reply, FeedCursor& cursor,
+                                           bool is_final) {
+  FeedPageEvent page{reply.request_time, site_, reply.latency, cursor.position, {}, is_final};
+  for (const nlohmann::json& pick : reply.body.at("picks")) {
+    cursor.position = pick.at("sequence").get<std::uint64_t>();
+    page.entries.push_back({cursor.position, pick.at("task_id").get<std::string>(),
+                            pick.at("attempt").get<std::uint64_t>(),
+                            pick.at("robot").get<std::uint32_t>()});
+  }
+  cursor.text = reply.body.at("next").get<std::string>();
+  history_.record_event(page);
+  return page.entries.size();
+}
+
+void LedgerReader::record_task(const ApiReply& reply, std::string task_id, TaskState state,
+                               bool is_final) {
+  history_.record_event(
+      TaskReadEvent{reply.request_time, site_, reply.latency, std::move(task_id), state, is_final});
+}
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <unordered_set>
+
+#include "sim/history/history.h"
+#include "sim/scenario/scenario.h"
+#include "sim/world/api_caller.h"
+
+namespace fleetbrain::sim {
+
+// Reads one site's ledger, and records each TaskReadEvent and FeedPageEvent. During the run it
+// follows the pick feed and samples tasks; at the end it lists all tasks and then all picks.
+class LedgerReader {
+ public:
+  LedgerReader(const Scenario& scenario, std::uint32_t site, Random random, ApiCaller& caller,
+               HistoryWriter& history);
+
+  void start_polling(Duration now);
+  // Tasks 0 to `task_count` - 1 have been handed to the submitter.
+  void set_task_count(std::size_t task_count) { task_count_ = task_count; }
+  // Ends the polling. If the ledger stops answering, the read ends with a RunErrorEvent.
+  void start_final_read(Duration now);
+  void handle_timeout(Duration now);
+  [[nodiscard]] Duration get_next_deadline() const;
+
+  // Without the preloaded ones.
+  [[nodiscard]] std::uint64_t get_seen_pick_count() const {
+    return polled_feed_.position - start_of_feed_.position;
+  }
+  [[nodiscard]] bool is_finished() const { return stage_ == Stage::kFinished; }
+
+ private:
+  enum class Stage : std::uint8_t { kPolling, kListingTasks, kListingPicks, kFinished };
+  struct FeedCursor {
+    std::string text;
+    std::uint64_t position = 0;
+  };
+
+  void poll_feed(Duration now);
+  void sample_task(Duration now);
+  void request_final_page(Duration now);
+  void handle_final_page(const ApiReply& reply);
+  void record_task_page(const ApiReply& reply);
+  // Advances `cursor`, and returns the number of picks on the page.
+  std::size_t record_feed_page(const ApiReply& reply, FeedCursor& cursor, bool is_final);
+  void record_task(const ApiReply& reply, std::string task_id, TaskState state, bool is_final);
+
+  std::uint32_t site_;
+  std::string site_name_;
+  Random random_;
+  ApiCaller& caller_;
+  HistoryWriter& history_;
+  Stage stage_ = Stage::kPolling;
+  std::size_t task_count_ = 0;
+  FeedCursor start_of_feed_;
+  FeedCursor polled_feed_;
+  FeedCursor final_feed_;
+  std::string last_listed_task_id_;
+  std::unordered_set<std::string> listed_task_ids_;
+  Duration next_poll_time_ = Duration::max();
+  Duration next_sample_time_ = Duration::max();
+  Duration next_final_page_time_ = Duration::max();
+  Duration last_progress_time_{};
+};
+
+}  // namespace fleetbrain::sim

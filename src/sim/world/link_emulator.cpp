@@ -1,0 +1,142 @@
+#include "sim/world/link_emulator.h"
+
+#include <algorithm>
+
+#include "sim/world/random_streams.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+constexpr Duration kMaxAirtimeQueue = 100ms;
+
+Duration draw_exponential_duration(Random& random, Duration mean) {
+  return scale_duration(mean, random.draw_exponential(1));
+}
+
+}  // namespace
+
+std::size_t LinkEmulator::add_link(Duration now, std::uint32_t robot,
+                                   const RobotLocation& location) {
+  links_.push_back({.access_point = &get_access_point(location.site, location.access_point),
+                    .wan_delay = scenario_.sites[location.site].wan_delay,
+                    .packet_random = make_random(scenario_.seed, RandomStream::kPackets, robot),
+                    .roaming_random = make_random(scenario_.seed, RandomStream::kRoaming, robot),
+                    .gap_end = now,
+                    .robot = robot});
+  schedule_gap(now, links_.back());
+  return links_.size() - 1;
+}
+
+PacketDelays LinkEmulator::transmit_packet(Duration now, std::size_t link_index,
+                                           LinkDirection direction, std::uint32_t brain,
+                                           std::size_t byte_count) {
+  Link& link = links_[link_index];
+  AccessPoint& access_point = *link.access_point;
+  const WifiSettings& wifi = *access_point.wifi;
+  advance_gaps(now, link);
+  if (access_point.outage_count > 0 || now < link.gap_end ||
+      partitions_.blocks_robot_packet(brain, direction)) {
+    return {};
+  }
+  Duration delay = link.wan_delay + wifi.base_delay;
+  if (wifi.access_point_mbit_s > 0) {
+    const Duration start = std::max(now, access_point.busy_until);
+    if (start - now > kMaxAirtimeQueue) {
+      return {};
+    }
+    const double bit_count = 8 * static_cast<double>(byte_count);
+    access_point.busy_until = start + scale_duration(1us, bit_count / wifi.access_point_mbit_s);
+    delay += access_point.busy_until - now;
+  }
+  PacketDelays delays;
+  if (!link.packet_random.draw_bernoulli(wifi.loss)) {
+    const int copy_count = link.packet_random.draw_bernoulli(wifi.duplicate) ? 2 : 1;
+    for (int copy = 0; copy < copy_count; ++copy) {
+      delays.push_back(delay + draw_exponential_duration(link.packet_random, wifi.jitter));
+    }
+  }
+  return delays;
+}
+
+void LinkEmulator::start_fault(Duration now, std::uint32_t fault_index,
+                               const std::vector<std::uint32_t>& brains) {
+  const Fault& fault = scenario_.faults[fault_index];
+  if (fault.kind == FaultKind::kPartition) {
+    partitions_.add_partition(fault_index, fault, brains);
+  } else if (fault.kind == FaultKind::kApOutage) {
+    ++get_access_point(fault.site, fault.access_point).outage_count;
+  } else if (fault.kind == FaultKind::kWifiDegrade) {
+    AccessPoint& access_point = get_access_point(fault.site, fault.access_point);
+    access_point.degrade_faults.push_back(fault_index);
+    select_wifi_settings(now, access_point);
+  }
+}
+
+void LinkEmulator::end_fault(Duration now, std::uint32_t fault_index) {
+  const Fault& fault = scenario_.faults[fault_index];
+  if (fault.kind == FaultKind::kPartition) {
+    partitions_.remove_partition(fault_index);
+  } else if (fault.kind == FaultKind::kApOutage) {
+    --get_access_point(fault.site, fault.access_point).outage_count;
+  } else if (fault.kind == FaultKind::kWifiDegrade) {
+    AccessPoint& access_point = get_access_point(fault.site, fault.access_point);
+    std::erase(access_point.degrade_faults, fault_index);
+    select_wifi_settings(now, access_point);
+  }
+}
+
+void LinkEmulator::flush_history(Duration now) {
+  for (Link& link : links_) {
+    advance_gaps(now, link);
+  }
+}
+
+LinkEmulator::AccessPoint& LinkEmulator::get_access_point(std::uint32_t site, std::uint32_t index) {
+  return access_points_.try_emplace({site, index}, AccessPoint{&scenario_.wifi}).first->second;
+}
+
+void LinkEmulator::select_wifi_settings(Duration now, AccessPoint& access_point) {
+  for (Link& link : links_) {
+    advance_gaps(now, link);
+  }
+  access_point.wifi = access_point.degrade_faults.empty()
+                          ? &scenario_.wifi
+                          : &scenario_.faults[access_point.degrade_faults.back()].wifi;
+  for (Link& link : links_) {
+    if (link.access_point == &access_point) {
+      // The interval is exponential, so a new draw does not bias it.
+      schedule_gap(std::max(now, link.gap_end), link);
+    }
+  }
+}
+
+void LinkEmulator::advance_gaps(Duration now, Link& link) {
+  while (link.next_gap_start <= now) {
+    const Duration length =
+        draw_exponential_duration(link.roaming_random, link.access_point->wifi->burst);
+    history_.record_event(RoamingGapEvent{link.next_gap_start, link.robot, length});
+    link.gap_end = link.next_gap_start + length;
+    schedule_gap(link.gap_end, link);
+  }
+}
+
+void LinkEmulator::schedule_gap(Duration now, Link& link) {
+  const Duration interval = link.access_point->wifi->burst_interval;
+  link.next_gap_start =
+      interval > Duration{}
+          ? now + Duration{1} + draw_exponential_duration(link.roaming_random, interval)
+          : Duration::max();
+}
+
+Duration get_min_link_delay(const Scenario& scenario) {
+  Duration base_delay = scenario.wifi.base_delay;
+  for (const Fault& fault : scenario.faults) {
+    if (fault.kind == FaultKind::kWifiDegrade) {
+      base_delay = std::min(base_delay, fault.wifi.base_delay);
+    }
+  }
+  return base_delay +
+         std::ranges::min_element(scenario.sites, {}, &SiteSettings::wan_delay)->wan_delay;
+}
+
+}  // namespace fleetbrain::sim

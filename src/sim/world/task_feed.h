@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "common/random.h"
+#include "sim/scenario/scenario.h"
+
+namespace fleetbrain::sim {
+
+struct FeedTask {
+  std::optional<std::uint32_t> pinned_robot_id;
+  // If set, the task is submitted again this long after it has been accepted.
+  std::optional<Duration> resubmit_delay;
+};
+
+// The arrival process and the task mix of one site.
+class TaskFeed {
+ public:
+  TaskFeed(const Scenario& scenario, std::uint32_t site);
+
+  // Joined robots raise the arrival rate, and take the next Zipf ranks.
+  void add_robots(std::uint32_t robot_count);
+  // The time to the next arrival; std::nullopt if the rate is 0.
+  std::optional<Duration> draw_interval();
+  FeedTask draw_task();
+
+ private:
+  TaskSettings settings_;
+  Random random_;
+  std::vector<double> cumulative_weights_;  // Robot i has Zipf rank i + 1.
+};
+
+}  // namespace fleetbrain::sim

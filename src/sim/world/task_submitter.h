@@ -1,0 +1,49 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sim/history/history.h"
+#include "sim/world/api_caller.h"
+#include "sim/world/task_feed.h"
+
+namespace fleetbrain::sim {
+
+inline constexpr std::string_view kTaskIdPrefix = "task-";
+
+// A site's tasks are numbered from 0 in the order of their arrival.
+std::string format_task_id(std::size_t task_index);
+
+// Submits one site's tasks until each is accepted, and records each SubmitEvent. It sends one task
+// a request, or many if more than one is due.
+class TaskSubmitter {
+ public:
+  TaskSubmitter(std::uint32_t site, ApiCaller& caller, HistoryWriter& history)
+      : site_(site), caller_(caller), history_(history) {}
+
+  void add_task(Duration now, const FeedTask& task);
+  // Abandons the tasks that are not yet accepted. Requests in flight still complete.
+  void stop_submitting();
+  void handle_timeout(Duration now);
+  [[nodiscard]] Duration get_next_deadline() const;
+
+  [[nodiscard]] std::size_t get_task_count() const { return tasks_.size(); }
+  [[nodiscard]] bool has_requests_in_flight() const { return in_flight_count_ > 0; }
+
+ private:
+  void send_batch(Duration now, const std::vector<std::size_t>& batch);
+  void handle_result(const ApiReply& reply, std::size_t task_index, int status);
+
+  std::uint32_t site_;
+  ApiCaller& caller_;
+  HistoryWriter& history_;
+  std::vector<FeedTask> tasks_;
+  std::multimap<Duration, std::size_t> due_tasks_;
+  std::size_t in_flight_count_ = 0;
+  bool is_stopped_ = false;
+};
+
+}  // namespace fleetbrain::sim

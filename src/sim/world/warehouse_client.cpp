@@ -1,0 +1,91 @@
+#include "sim/world/warehouse_client.h"
+
+#include <algorithm>
+#include <nlohmann/json.hpp>
+
+#include "sim/world/random_streams.h"
+
+namespace fleetbrain::sim {
+
+WarehouseClient::WarehouseClient(const Scenario& scenario, std::uint32_t site, std::string token,
+                                 HttpTransport& transport, HistoryWriter& history)
+    : site_(site),
+      history_(history),
+      feed_(scenario, site),
+      caller_({site, scenario.sites[site].name, std::move(token), scenario.brains.count},
+              make_random(scenario.seed, RandomStream::kWarehouse, 2 * site), transport),
+      submitter_(site, caller_, history),
+      reader_(scenario, site, make_random(scenario.seed, RandomStream::kWarehouse, 2 * site + 1),
+              caller_, history) {}
+
+void WarehouseClient::start_phase(Duration now, Phase phase) {
+  has_arrivals_ = phase == Phase::kWarmup || phase == Phase::kMeasurement;
+  if (phase == Phase::kWarmup) {
+    reader_.start_polling(now);
+  } else if (phase == Phase::kFinalRead) {
+    submitter_.stop_submitting();
+    is_final_read_due_ = true;
+  }
+  if (phase != Phase::kMeasurement) {
+    schedule_arrival(now);
+  }
+}
+
+void WarehouseClient::start_fault(Duration now, const Fault& fault) {
+  if (fault.site == site_ && fault.kind == FaultKind::kTaskBurst) {
+    for (std::uint32_t index = 0; index < fault.count; ++index) {
+      add_task(now);
+    }
+  } else if (fault.site == site_ && fault.kind == FaultKind::kRobotJoin) {
+    feed_.add_robots(fault.count);
+    schedule_arrival(now);
+  }
+}
+
+void WarehouseClient::handle_response(Duration now, std::uint64_t request_id,
+                                      const std::optional<HttpResponse>& response) {
+  try {
+    caller_.handle_response(now, request_id, response);
+  } catch (const nlohmann::json::exception& error) {
+    history_.record_event(
+        RunErrorEvent{now, std::string("an API response is malformed: ") + error.what()});
+  }
+}
+
+void WarehouseClient::handle_timeout(Duration now) {
+  caller_.handle_timeout(now);
+  while (next_arrival_time_ <= now) {
+    add_task(now);
+    schedule_arrival(next_arrival_time_);
+  }
+  submitter_.handle_timeout(now);
+  if (is_final_read_due_ && !submitter_.has_requests_in_flight()) {
+    is_final_read_due_ = false;
+    reader_.start_final_read(now);
+  }
+  reader_.handle_timeout(now);
+}
+
+Duration WarehouseClient::get_next_deadline() const {
+  if (is_final_read_due_ && !submitter_.has_requests_in_flight()) {
+    return Duration{};
+  }
+  return std::min({next_arrival_time_, caller_.get_next_deadline(), submitter_.get_next_deadline(),
+                   reader_.get_next_deadline()});
+}
+
+bool WarehouseClient::is_drained() const {
+  return reader_.get_seen_pick_count() >= submitter_.get_task_count();
+}
+
+void WarehouseClient::add_task(Duration now) {
+  submitter_.add_task(now, feed_.draw_task());
+  reader_.set_task_count(submitter_.get_task_count());
+}
+
+void WarehouseClient::schedule_arrival(Duration previous_time) {
+  const auto interval = has_arrivals_ ? feed_.draw_interval() : std::nullopt;
+  next_arrival_time_ = interval ? previous_time + *interval : Duration::max();
+}
+
+}  // namespace fleetbrain::sim

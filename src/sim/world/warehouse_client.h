@@ -1,0 +1,57 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "sim/world/api_caller.h"
+#include "sim/world/ledger_reader.h"
+#include "sim/world/task_feed.h"
+#include "sim/world/task_submitter.h"
+
+namespace fleetbrain::sim {
+
+// The warehouse system of one site. It sees the cluster only through the HTTP API, and records
+// what it sends and gets back. Times are on the run's timeline. Performs no I/O; not thread-safe.
+// Requests are sent only from handle_timeout, so read get_next_deadline after every call.
+class WarehouseClient {
+ public:
+  // `scenario`, `transport` and `history` must outlive the client.
+  WarehouseClient(const Scenario& scenario, std::uint32_t site, std::string token,
+                  HttpTransport& transport, HistoryWriter& history);
+  WarehouseClient(const WarehouseClient&) = delete;
+  WarehouseClient& operator=(const WarehouseClient&) = delete;
+
+  // Tasks arrive from kWarmup until kDrain. Does not record the PhaseEvent.
+  void start_phase(Duration now, Phase phase);
+  // Accepts every fault, and acts on this site's task_burst and robot_join.
+  void start_fault(Duration now, const Fault& fault);
+  // `response` is std::nullopt if the connection failed. An unknown `request_id` is ignored.
+  void handle_response(Duration now, std::uint64_t request_id,
+                       const std::optional<HttpResponse>& response);
+  void handle_timeout(Duration now);
+  // Duration::max() if there is none.
+  [[nodiscard]] Duration get_next_deadline() const;
+
+  // True if the feed has shown a pick for every task, so that the drain can end early.
+  [[nodiscard]] bool is_drained() const;
+  // True once the final read has ended.
+  [[nodiscard]] bool is_finished() const { return reader_.is_finished(); }
+
+ private:
+  void add_task(Duration now);
+  void schedule_arrival(Duration previous_time);
+
+  std::uint32_t site_;
+  HistoryWriter& history_;
+  TaskFeed feed_;
+  ApiCaller caller_;
+  TaskSubmitter submitter_;
+  LedgerReader reader_;
+  Duration next_arrival_time_ = Duration::max();
+  bool has_arrivals_ = false;
+  // The final read waits for the submissions in flight, so that each is in the history.
+  bool is_final_read_due_ = false;
+};
+
+}  // namespace fleetbrain::sim
