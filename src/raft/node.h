@@ -43,7 +43,7 @@ class Node {
 
   // Replaces the contents of `output`.
   void drain_output(BrainTime now, Output& output);
-  // In the past if drain_output has more committed entries to deliver.
+  // The time of the last call, if drain_output has more to deliver.
   [[nodiscard]] BrainTime get_next_deadline() const;
 
   // Fails if this member is not the leader, is transferring leadership, or has max_backlog_bytes

@@ -60,15 +60,15 @@ struct Options {
   Duration heartbeat_interval = 30ms;
   // The election timeout adapts between these to measured round trips and scheduling stalls.
   Duration min_election_timeout = 150ms;
-  Duration max_election_timeout = 2s;
-  // A leader resigns if one of its writes stays unsynced this long while its followers sync theirs.
+  Duration max_election_timeout = 1s;
+  // A leader hands over if its own disk lags the commit index this long without progress.
   Duration max_sync_delay = 1s;
 
   std::size_t max_append_bytes = 256 << 10;  // Per message; a larger entry is sent alone.
   std::size_t max_inflight_bytes = 4 << 20;  // Per follower.
   std::size_t max_apply_bytes = 1 << 20;     // Per drain_output call.
-  std::size_t max_cache_bytes = 4 << 20;     // Of synced entries.
-  std::size_t max_backlog_bytes = 64 << 20;  // Of entries not yet synced, or not yet applied.
+  std::size_t max_cache_bytes = 4 << 20;     // Of applied entries.
+  std::size_t max_backlog_bytes = 64 << 20;  // Of entries not yet applied.
   std::size_t max_pending_read_count = 1 << 20;
   // The most entries that a leader keeps from compaction for a follower that is catching up.
   std::uint64_t max_retained_entry_count = 20'000'000;

@@ -1,0 +1,1 @@
+fleetbrain_add_library(raft fleetbrain::common fleetbrain::proto fmt::fmt)

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <optional>
+
+#include "raft/member_state.h"
+
+namespace fleetbrain::raft {
+
+// Receives the log from the leader of one term and acknowledges it.
+class Follower {
+ public:
+  Follower(MemberState& state, MemberId leader_id) : state_(state), leader_id_(leader_id) {}
+
+  void handle_append_request(proto::RaftAppendRequest& request);
+  // Sends one reply for all requests and syncs since the last call, if any is due.
+  void flush_reply();
+
+ private:
+  void send_rejection(const proto::RaftAppendRequest& request);
+
+  MemberState& state_;
+  MemberId leader_id_;
+  // The log is known to equal the leader's through this index. Later entries can be left from
+  // another term, so neither an acknowledgement nor the commit index may pass it.
+  LogIndex checked_index_ = 0;
+  LogIndex acknowledged_index_ = 0;
+  std::uint64_t accepted_sequence_ = 0;
+  // Set while a heartbeat is unanswered.
+  std::optional<std::int64_t> heartbeat_time_ns_;
+};
+
+}  // namespace fleetbrain::raft

@@ -1,0 +1,74 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <vector>
+
+#include "common/random.h"
+#include "raft/log.h"
+#include "raft/timing.h"
+#include "raft/types.h"
+
+namespace fleetbrain::raft {
+
+// What all roles of one member share: the durable state, and the writes and messages that it has
+// produced. It holds back each message that promises something until the disk has it.
+class MemberState {
+ public:
+  MemberState(Options member_options, const StoredState& stored_state, LogReader& log_reader,
+              Random generator);
+  MemberState(const MemberState&) = delete;
+  MemberState& operator=(const MemberState&) = delete;
+
+  [[nodiscard]] MemberId get_id() const { return options.member_id; }
+  [[nodiscard]] Term get_term() const { return hard_state_.term(); }
+  [[nodiscard]] const HardState& get_hard_state() const { return hard_state_; }
+  // Schedules a write.
+  HardState& edit_hard_state();
+  [[nodiscard]] std::uint64_t get_incarnation(MemberId member_id) const;
+  // Returns true if `number` is a new incarnation of that member.
+  bool learn_incarnation(MemberId member_id, std::uint64_t number);
+
+  // Returns a message without a body that carries the current term and incarnation vector.
+  [[nodiscard]] Message make_message(MemberId receiver_id) const;
+  void send_message(Message message);
+  // Sends `message` once every change made so far is synced.
+  void send_message_after_sync(Message message);
+  // Drops all messages until every change made so far is synced.
+  void suspend_messages() { suspension_write_id_ = get_barrier_write_id(); }
+
+  // Returns the id of the write that completes every change made so far.
+  [[nodiscard]] WriteId get_barrier_write_id() const;
+  [[nodiscard]] bool is_synced(WriteId write_id) const { return write_id <= synced_write_id_; }
+  void complete_writes(BrainTime now, WriteId write_id);
+
+  [[nodiscard]] bool has_output() const;
+  // Moves the write, the messages, the committed entries and the snapshot request to `output`.
+  void drain_output(BrainTime now, Output& output);
+
+  const Options options;
+  Log log;
+  Timing timing;
+  Random random;
+  bool is_recovering = true;
+  std::optional<MemberId> snapshot_source;
+
+ private:
+  struct DeferredMessage {
+    WriteId write_id;
+    Message message;
+  };
+
+  [[nodiscard]] bool has_unwritten_changes() const;
+
+  HardState hard_state_;
+  bool is_hard_state_unwritten_ = false;
+  WriteId issued_write_id_ = 0;
+  WriteId synced_write_id_ = 0;
+  WriteId suspension_write_id_ = 0;
+  std::deque<BrainTime> write_issue_times_;  // Of the writes after synced_write_id_.
+  std::vector<Message> messages_;
+  std::deque<DeferredMessage> deferred_messages_;
+};
+
+}  // namespace fleetbrain::raft

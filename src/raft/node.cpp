@@ -1,0 +1,173 @@
+#include "raft/node.h"
+
+#include <fmt/format.h>
+
+#include "common/check.h"
+#include "raft/configuration.h"
+#include "raft/node_implementation.h"
+
+namespace fleetbrain::raft {
+namespace {
+
+Error make_not_leader_error(Role role) {
+  return Error{fmt::format("this member is not the leader: role={}", get_role_name(role))};
+}
+
+}  // namespace
+
+StoredState make_bootstrap_state(const std::vector<MemberId>& voters, std::uint32_t generation,
+                                 LogIndex applied_index) {
+  StoredState state;
+  state.compacted = {get_first_term(generation), applied_index};
+  state.last_index = applied_index;
+  state.hard_state.set_term(state.compacted.term);
+  state.hard_state.set_is_initialized(true);
+  encode_position(state.compacted, *state.applied.mutable_position());
+  *state.applied.mutable_configuration() = make_configuration(voters, voters);
+  CHECK(applied_index > 0 && is_valid_configuration(state.applied.configuration()));
+  return state;
+}
+
+std::string_view get_role_name(Role role) {
+  switch (role) {
+    case Role::kRecovering:
+      return "recovering";
+    case Role::kFollower:
+      return "follower";
+    case Role::kPreCandidate:
+      return "pre_candidate";
+    case Role::kCandidate:
+      return "candidate";
+    case Role::kLeader:
+      return "leader";
+  }
+  return "unknown";
+}
+
+Node::Node(BrainTime now, Options options, const StoredState& stored_state, LogReader& log_reader,
+           std::uint64_t random_seed) {
+  CHECK(options.heartbeat_interval > Duration{} &&
+        options.heartbeat_interval < options.min_election_timeout &&
+        options.min_election_timeout <= options.max_election_timeout);
+  implementation_ = std::make_unique<Implementation>(now, std::move(options), stored_state,
+                                                     log_reader, random_seed);
+}
+
+Node::~Node() = default;
+
+void Node::handle_message(BrainTime now, Message message) {
+  implementation_->handle_message(now, message);
+}
+
+void Node::handle_sync_completion(BrainTime now, WriteId write_id) {
+  implementation_->state.complete_writes(now, write_id);
+}
+
+void Node::handle_timeout(BrainTime now) { implementation_->handle_timeout(now); }
+
+void Node::handle_disconnection(BrainTime now, MemberId member_id) {
+  implementation_->handle_disconnection(now, member_id);
+}
+
+void Node::drain_output(BrainTime now, Output& output) {
+  implementation_->drain_output(now, output);
+}
+
+BrainTime Node::get_next_deadline() const { return implementation_->get_next_deadline(); }
+
+Result<LogPosition> Node::propose_command(std::string command) {
+  if (!implementation_->leader) {
+    return make_not_leader_error(get_role());
+  }
+  return implementation_->leader->propose_command(std::move(command));
+}
+
+Result<ReadId> Node::request_read() {
+  if (!implementation_->leader) {
+    return make_not_leader_error(get_role());
+  }
+  const std::size_t max_count = implementation_->state.options.max_pending_read_count;
+  if (implementation_->reads.get_pending_count() >= max_count) {
+    return Error{fmt::format("pending reads exceed max_pending_read_count={}", max_count)};
+  }
+  return implementation_->reads.add_read();
+}
+
+void Node::compact_log(BrainTime now, LogIndex index) {
+  const std::optional<Leader>& leader = implementation_->leader;
+  implementation_->state.log.compact_entries(leader ? leader->limit_compaction_index(now, index)
+                                                    : index);
+}
+
+bool Node::install_snapshot(BrainTime now, const SnapshotMetadata& metadata) {
+  return implementation_->install_snapshot(now, metadata);
+}
+
+Result<> Node::transfer_leadership(BrainTime now, std::optional<MemberId> successor_id) {
+  if (!implementation_->leader) {
+    return make_not_leader_error(get_role());
+  }
+  return implementation_->leader->transfer_leadership(now, successor_id);
+}
+
+Result<> Node::change_membership(BrainTime /*now*/, const std::vector<MemberId>& target_voters) {
+  if (!implementation_->leader) {
+    return make_not_leader_error(get_role());
+  }
+  return implementation_->leader->change_membership(target_voters);
+}
+
+Result<> Node::force_recovery(BrainTime now) { return implementation_->force_recovery(now); }
+
+Role Node::get_role() const {
+  if (implementation_->recovery) {
+    return Role::kRecovering;
+  }
+  return implementation_->leader ? Role::kLeader : implementation_->election.get_role();
+}
+
+Term Node::get_term() const { return implementation_->state.get_term(); }
+
+std::optional<MemberId> Node::get_leader_id() const {
+  return implementation_->leader ? implementation_->state.get_id()
+                                 : implementation_->election.get_leader_id();
+}
+
+bool Node::is_ready_leader() const {
+  return implementation_->leader && implementation_->leader->is_ready();
+}
+
+bool Node::is_removed() const { return implementation_->is_removed; }
+
+bool Node::is_obsolete() const { return implementation_->is_obsolete; }
+
+Status Node::get_status(BrainTime now) const {
+  const Implementation& node = *implementation_;
+  const Log& log = node.state.log;
+  const Configuration& configuration = log.get_configuration();
+  Status status{
+      .role = get_role(),
+      .term = get_term(),
+      .leader_id = get_leader_id(),
+      .last_position = log.get_last_position(),
+      .compacted_index = log.get_compacted_index(),
+      .commit_index = log.get_commit_index(),
+      .applied_index = log.get_applied_index(),
+      .configuration = configuration,
+      .is_changing_membership = !log.is_configuration_committed() ||
+                                get_voters(configuration) != get_target_voters(configuration),
+      .election_timeout = node.state.timing.get_election_timeout(now),
+      .election_count = node.election.get_election_count(),
+      .waiting_reason = node.recovery ? node.recovery->describe_progress() : ""};
+  for (const MemberId member_id : get_members(configuration)) {
+    MemberStatus& member = status.members.emplace_back();
+    member.id = member_id;
+    member.is_voter = is_voter(configuration, member_id);
+    if (node.leader) {
+      node.leader->fill_member_status(now, member);
+    }
+  }
+  return status;
+}
+
+}  // namespace fleetbrain::raft

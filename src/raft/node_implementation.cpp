@@ -1,0 +1,311 @@
+#include "raft/node_implementation.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "raft/configuration.h"
+#include "raft/incarnation_vector.h"
+#include "raft/message_validation.h"
+
+namespace fleetbrain::raft {
+
+Node::Implementation::Implementation(BrainTime now, Options options,
+                                     const StoredState& stored_state, LogReader& log_reader,
+                                     std::uint64_t random_seed)
+    : state(std::move(options), stored_state, log_reader, Random(random_seed, to_nanoseconds(now))),
+      election(state),
+      last_input_time_(now) {
+  start_recovery(now);
+}
+
+void Node::Implementation::handle_message(BrainTime now, Message& message) {
+  if (is_stopped() || message.group_id() != state.options.group_id ||
+      message.receiver_id() != state.get_id().value || !is_well_formed(message)) {
+    return;
+  }
+  detect_stall(now);
+  if (!accept_generation(message)) {
+    return;
+  }
+  if (!merge_incarnations(now, message)) {
+    announce_state(message);
+    return;
+  }
+  if (message.term() > state.get_term()) {
+    advance_term(now, message.term());
+  }
+  if (leader) {
+    leader->notify_if_removed(MemberId{message.sender_id()});
+  }
+  dispatch_recovery_message(now, message);
+  if (message.term() == state.get_term()) {
+    dispatch_term_message(now, message);
+  } else if (message.has_append_request()) {
+    election.record_deposed_leader_contact(now, message.term());
+    announce_state(message);
+  } else if (message.has_vote_request()) {
+    announce_state(message);
+  }
+}
+
+bool Node::Implementation::accept_generation(const Message& message) {
+  const std::uint32_t generation = get_generation(message.term());
+  if (generation < get_generation(state.get_term())) {
+    announce_state(message);
+    return false;
+  }
+  is_obsolete = generation > get_generation(state.get_term()) && state.log.get_last_index() > 0;
+  if (is_obsolete) {
+    step_down(last_input_time_);
+  }
+  return !is_obsolete;
+}
+
+// Returns false if the message is from an incarnation that a later one has superseded.
+bool Node::Implementation::merge_incarnations(BrainTime now, const Message& message) {
+  for (const proto::RaftIncarnation& incarnation : message.incarnations()) {
+    const MemberId member_id{incarnation.member_id()};
+    if (!state.learn_incarnation(member_id, incarnation.number())) {
+      continue;
+    }
+    if (member_id == state.get_id()) {
+      // The number is from a start that this disk does not remember, or from a second copy.
+      start_recovery(now);
+      continue;
+    }
+    election.handle_restart(now, member_id);
+    if (leader) {
+      leader->handle_restart(member_id);
+    }
+    if (recovery) {
+      recovery->handle_restart(now);
+    }
+  }
+  const MemberId sender_id{message.sender_id()};
+  return find_incarnation(message.incarnations(), sender_id) == state.get_incarnation(sender_id);
+}
+
+// Tells the sender of an outdated message the current term and incarnations.
+void Node::Implementation::announce_state(const Message& message) {
+  if (message.body_case() != Message::BODY_NOT_SET) {
+    state.send_message(state.make_message(MemberId{message.sender_id()}));
+  }
+}
+
+// These messages are valid in any term.
+void Node::Implementation::dispatch_recovery_message(BrainTime now, Message& message) {
+  if (message.has_recovery_request()) {
+    answer_recovery_request(state, message, leader.has_value());
+  } else if (message.has_fetch_request()) {
+    answer_fetch_request(state, message);
+  }
+  if (!recovery) {
+    return;
+  }
+  recovery->add_contact(MemberId{message.sender_id()});
+  if (message.has_recovery_reply()) {
+    recovery->handle_recovery_reply(message);
+  } else if (message.has_fetch_reply() && recovery->handle_fetch_reply(now, message)) {
+    follower.reset();
+  }
+}
+
+void Node::Implementation::dispatch_term_message(BrainTime now, Message& message) {
+  // A vote that was given to an earlier incarnation was given for another log.
+  const bool is_for_this_incarnation = find_incarnation(message.incarnations(), state.get_id()) ==
+                                       state.get_incarnation(state.get_id());
+  const bool can_vote = !recovery && !leader;
+  if (message.has_append_request() && !leader) {
+    handle_append_request(now, message);
+  } else if (message.has_append_reply() && leader && is_for_this_incarnation) {
+    leader->handle_append_reply(now, message);
+  } else if (message.has_vote_request() && can_vote) {
+    election.handle_vote_request(now, message);
+  } else if (message.has_vote_reply() && can_vote && is_for_this_incarnation) {
+    election.handle_vote_reply(now, message);
+  } else if (message.has_timeout_now() && can_vote) {
+    election.start_election(now);
+  } else if (message.has_removal_notice() && is_for_this_incarnation) {
+    is_removed = message.removal_notice().commit_index() >= state.log.get_commit_index();
+  }
+}
+
+void Node::Implementation::handle_append_request(BrainTime now, Message& message) {
+  const MemberId leader_id{message.sender_id()};
+  proto::RaftAppendRequest& request = *message.mutable_append_request();
+  state.timing.record_round_trip(now, Duration{request.round_trip_ns()});
+  election.record_leader_contact(now, leader_id);
+  is_removed = false;
+  if (!follower || follower_term_ != state.get_term()) {
+    follower.emplace(state, leader_id);
+    follower_term_ = state.get_term();
+  }
+  follower->handle_append_request(request);
+}
+
+void Node::Implementation::handle_timeout(BrainTime now) {
+  if (is_stopped()) {
+    return;
+  }
+  detect_stall(now);
+  if (leader) {
+    if (!leader->handle_timeout(now)) {
+      step_down(now);
+    }
+  } else if (!recovery) {
+    election.handle_timeout(now);
+  }
+}
+
+void Node::Implementation::handle_disconnection(BrainTime now, MemberId member_id) {
+  if (election.get_leader_id() == member_id) {
+    election.expedite_campaign(now);
+  }
+}
+
+// An input that arrives well after the deadline shows that this process did not run.
+void Node::Implementation::detect_stall(BrainTime now) {
+  const Duration lateness = now - std::max(get_timer_deadline(), last_input_time_);
+  if (lateness > state.options.heartbeat_interval / 4) {
+    state.timing.record_silence(now, lateness);
+    election.record_stall(lateness);
+  }
+  last_input_time_ = now;
+}
+
+BrainTime Node::Implementation::get_timer_deadline() const {
+  if (leader) {
+    return leader->get_next_deadline();
+  }
+  if (recovery) {
+    return recovery->get_next_deadline();
+  }
+  // The early wake-up lets detect_stall see a stall that ends near the election deadline.
+  return std::min(election.get_next_deadline(),
+                  last_input_time_ + state.timing.get_retry_interval());
+}
+
+BrainTime Node::Implementation::get_next_deadline() const {
+  if (is_stopped()) {
+    return BrainTime::max();
+  }
+  return state.has_output() || reads.is_round_due() ? last_input_time_ : get_timer_deadline();
+}
+
+bool Node::Implementation::install_snapshot(BrainTime now, const SnapshotMetadata& metadata) {
+  const LogPosition position = decode_position(metadata.position());
+  if (is_stopped() || leader || election.get_role() == Role::kCandidate ||
+      position.index <= state.log.get_commit_index() ||
+      get_generation(position.term) != get_generation(state.get_term()) ||
+      !is_valid_configuration(metadata.configuration())) {
+    return false;
+  }
+  if (state.log.find_term(position.index) == position.term) {
+    // The entries after it may have been acknowledged, so the log must stay.
+    state.log.advance_commit_index(position.index);
+    return false;
+  }
+  if (position.term > state.get_term()) {
+    advance_term(now, position.term);
+  }
+  state.log.reset_to_snapshot(metadata);
+  state.snapshot_source.reset();
+  follower.reset();
+  return true;
+}
+
+Result<> Node::Implementation::force_recovery(BrainTime now) {
+  if (leader || election.has_live_leader(now)) {
+    return Error{fmt::format("the group has a leader, member_id={}",
+                             election.get_leader_id().value_or(state.get_id()).value)};
+  }
+  start_recovery(now);
+  recovery->force_completion(now);
+  return {};
+}
+
+void Node::Implementation::step_down(BrainTime now) {
+  leader.reset();
+  follower.reset();
+  reads.fail_pending_reads();
+  election.reset_timeout(now);
+}
+
+void Node::Implementation::advance_term(BrainTime now, Term term) {
+  const bool is_new_generation = get_generation(term) > get_generation(state.get_term());
+  HardState& hard_state = state.edit_hard_state();
+  hard_state.set_term(term);
+  hard_state.clear_voted_for();
+  step_down(now);
+  if (is_new_generation) {
+    start_recovery(now);  // The answers so far describe another history.
+  }
+}
+
+void Node::Implementation::start_recovery(BrainTime now) {
+  step_down(now);
+  recovery.emplace(now, state);
+}
+
+void Node::Implementation::finish_recovery(BrainTime now) {
+  const std::vector<MemberId> forced_members = recovery->get_forced_members();
+  recovery.reset();
+  state.is_recovering = false;
+  if (!forced_members.empty()) {
+    start_generation(now, forced_members);
+  } else if (!election.has_live_leader(now)) {
+    election.expedite_campaign(now);
+  }
+}
+
+// Makes this member the only voter. The others become obsolete when they see the new term, so they
+// must not see it before it is synced here.
+void Node::Implementation::start_generation(BrainTime now, const std::vector<MemberId>& members) {
+  step_down(now);
+  state.edit_hard_state().set_term(get_first_term(get_generation(state.get_term()) + 1));
+  Entry entry;
+  entry.set_term(state.get_term());
+  *entry.mutable_configuration() = make_configuration({state.get_id()}, members);
+  state.log.append_entry(std::move(entry));
+  election.start_election(now);
+  state.suspend_messages();
+}
+
+void Node::Implementation::drain_output(BrainTime now, Output& output) {
+  output.messages.clear();
+  output.write.reset();
+  output.committed_entries.clear();
+  output.read_results.clear();
+  output.snapshot_source.reset();
+  if (const std::optional<ReadResult> failed = reads.take_failed_reads()) {
+    output.read_results.push_back(*failed);
+  }
+  if (is_stopped()) {
+    return;
+  }
+  detect_stall(now);
+  if (recovery && recovery->advance_recovery(now, election.has_live_leader(now))) {
+    finish_recovery(now);
+  }
+  if (election.has_won()) {
+    election.conclude_campaign(now);
+    is_removed = false;
+    leader.emplace(now, state, reads);
+  }
+  if (follower_term_ != state.get_term()) {
+    follower.reset();
+  }
+  if (leader) {
+    leader->flush_messages(now);
+  } else if (follower) {
+    follower->flush_reply();
+  }
+  state.drain_output(now, output);
+  if (const std::optional<ReadResult> confirmed =
+          leader ? leader->take_confirmed_reads() : std::nullopt) {
+    output.read_results.push_back(*confirmed);
+  }
+}
+
+}  // namespace fleetbrain::raft

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <optional>
+
+#include "raft/election.h"
+#include "raft/follower.h"
+#include "raft/leader.h"
+#include "raft/member_state.h"
+#include "raft/node.h"
+#include "raft/read_queue.h"
+#include "raft/recovery.h"
+
+namespace fleetbrain::raft {
+
+// Owns the roles of a Node, routes inputs to them, and switches between them.
+class Node::Implementation {
+ public:
+  Implementation(BrainTime now, Options options, const StoredState& stored_state,
+                 LogReader& log_reader, std::uint64_t random_seed);
+
+  void handle_message(BrainTime now, Message& message);
+  void handle_timeout(BrainTime now);
+  void handle_disconnection(BrainTime now, MemberId member_id);
+  bool install_snapshot(BrainTime now, const SnapshotMetadata& metadata);
+  Result<> force_recovery(BrainTime now);
+  void drain_output(BrainTime now, Output& output);
+  [[nodiscard]] BrainTime get_next_deadline() const;
+
+  MemberState state;
+  Election election;
+  ReadQueue reads;
+  // `leader` excludes both others. A recovering member can follow a leader.
+  std::optional<Leader> leader;
+  std::optional<Follower> follower;
+  std::optional<Recovery> recovery;
+  bool is_removed = false;
+  bool is_obsolete = false;
+
+ private:
+  [[nodiscard]] bool is_stopped() const { return is_obsolete || state.log.is_unreadable(); }
+  [[nodiscard]] BrainTime get_timer_deadline() const;
+  void detect_stall(BrainTime now);
+
+  bool accept_generation(const Message& message);
+  bool merge_incarnations(BrainTime now, const Message& message);
+  void announce_state(const Message& message);
+  void dispatch_recovery_message(BrainTime now, Message& message);
+  void dispatch_term_message(BrainTime now, Message& message);
+  void handle_append_request(BrainTime now, Message& message);
+
+  void step_down(BrainTime now);
+  void advance_term(BrainTime now, Term term);
+  void start_recovery(BrainTime now);
+  void finish_recovery(BrainTime now);
+  void start_generation(BrainTime now, const std::vector<MemberId>& members);
+
+  BrainTime last_input_time_;
+  Term follower_term_ = 0;
+};
+
+}  // namespace fleetbrain::raft

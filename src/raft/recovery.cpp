@@ -1,0 +1,234 @@
+#include "raft/recovery.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "raft/configuration.h"
+#include "raft/incarnation_vector.h"
+
+namespace fleetbrain::raft {
+
+void answer_recovery_request(MemberState& state, const Message& message, bool is_leader) {
+  Message answer = state.make_message(MemberId{message.sender_id()});
+  proto::RaftRecoveryReply& reply = *answer.mutable_recovery_reply();
+  reply.set_nonce(message.recovery_request().nonce());
+  encode_position(state.log.get_last_position(), *reply.mutable_last_position());
+  *reply.mutable_configuration() = state.log.get_configuration();
+  reply.set_is_initialized(state.get_hard_state().is_initialized());
+  reply.set_is_leader(is_leader);
+  state.send_message_after_sync(std::move(answer));
+}
+
+void answer_fetch_request(MemberState& state, const Message& message) {
+  const std::optional<LogPosition> possible_match =
+      state.log.find_possible_match(decode_position(message.fetch_request().hint()));
+  Message answer = state.make_message(MemberId{message.sender_id()});
+  proto::RaftFetchReply& reply = *answer.mutable_fetch_reply();
+  encode_position(state.log.get_last_position(), *reply.mutable_last_position());
+  reply.set_commit_index(state.log.get_commit_index());
+  if (state.log.read_segment(possible_match.value_or(LogPosition{}).index + 1,
+                             state.options.max_append_bytes, *reply.mutable_segment())) {
+    state.send_message(std::move(answer));
+  }
+}
+
+Recovery::Recovery(BrainTime now, MemberState& state)
+    : state_(state),
+      contacts_(state.options.seed_members.begin(), state.options.seed_members.end()) {
+  const MemberId own_id = state_.get_id();
+  state_.is_recovering = true;
+  state_.learn_incarnation(own_id,
+                           make_next_incarnation(state_.get_incarnation(own_id), state_.random()));
+  start_round(now);
+}
+
+void Recovery::add_contact(MemberId member_id) {
+  constexpr std::size_t kMaxContactCount = 64;
+  if (contacts_.size() < kMaxContactCount) {
+    contacts_.insert(member_id);
+  }
+}
+
+void Recovery::start_round(BrainTime now) {
+  nonce_ = state_.random();
+  asked_members_.clear();
+  answers_.clear();
+  retry_deadline_ = now;
+  if (force_deadline_) {
+    force_deadline_ = now + state_.options.max_election_timeout;
+  }
+}
+
+// Every answer of a round then comes from an incarnation that had started before the round, so the
+// answers describe one instant. Dropping only the restarted member's answer is not enough: two
+// members could each answer from a lost disk at different times, and be counted as one loss.
+void Recovery::handle_restart(BrainTime now) {
+  if (nonce_) {
+    start_round(now);
+  }
+}
+
+void Recovery::force_completion(BrainTime now) {
+  force_deadline_ = now;
+  start_round(now);
+}
+
+void Recovery::handle_recovery_reply(const Message& message) {
+  const proto::RaftRecoveryReply& reply = message.recovery_reply();
+  const MemberId sender_id{message.sender_id()};
+  if (reply.nonce() == nonce_ && asked_members_.contains(sender_id)) {
+    answers_[sender_id] = {.last_position = decode_position(reply.last_position()),
+                           .is_recovering = message.is_recovering(),
+                           .is_initialized = reply.is_initialized(),
+                           .is_leader = reply.is_leader()};
+    if (answers_[sender_id].last_position != LogPosition{}) {
+      answers_[sender_id].configuration = reply.configuration();
+    }
+  }
+}
+
+void Recovery::send_recovery_requests(bool is_retry_due) {
+  std::vector<MemberId> members = get_members(find_most_advanced(answers_).second.configuration);
+  members.insert(members.end(), contacts_.begin(), contacts_.end());
+  // A member that has answered is asked again, because it may have recovered since.
+  std::set<MemberId> receivers;
+  for (const MemberId member_id : members) {
+    if (member_id != state_.get_id() && (asked_members_.insert(member_id).second || is_retry_due)) {
+      receivers.insert(member_id);
+    }
+  }
+  for (const MemberId receiver_id : receivers) {
+    Message message = state_.make_message(receiver_id);
+    message.mutable_recovery_request()->set_nonce(*nonce_);
+    state_.send_message(std::move(message));
+  }
+}
+
+void Recovery::evaluate_round(BrainTime now) {
+  answers_[state_.get_id()] = {.last_position = state_.log.get_last_position(),
+                               .configuration = state_.log.get_configuration(),
+                               .is_initialized = state_.get_hard_state().is_initialized()};
+  if (has_recovery_quorum(answers_)) {
+    force_deadline_.reset();
+    forced_members_.clear();
+    adopt_target(now);
+    return;
+  }
+  if (!force_deadline_ || now < *force_deadline_) {
+    return;
+  }
+  const Configuration& configuration = find_most_advanced(answers_).second.configuration;
+  if (configuration.voters().empty() ||
+      std::ranges::any_of(answers_, [](const auto& item) { return item.second.is_leader; })) {
+    force_deadline_.reset();
+    return;
+  }
+  forced_members_ = {state_.get_id()};
+  for (const MemberId member_id : get_members(configuration)) {
+    if (member_id != state_.get_id() && answers_.contains(member_id) &&
+        forced_members_.size() < kMaxVoterCount) {
+      forced_members_.push_back(member_id);
+    }
+  }
+  adopt_target(now);
+}
+
+void Recovery::adopt_target(BrainTime now) {
+  const auto& [source_id, answer] = find_most_advanced(answers_);
+  target_ = Target{source_id, answer.last_position};
+  nonce_.reset();
+  progress_time_ = now;
+  fetch_hint_.reset();
+  is_fetch_due_ = true;
+  // The term is at least that of every answer, and an earlier incarnation may have voted in it.
+  state_.edit_hard_state().set_voted_for(state_.get_id().value);
+}
+
+bool Recovery::handle_fetch_reply(BrainTime now, Message& message) {
+  proto::RaftFetchReply& reply = *message.mutable_fetch_reply();
+  Log& log = state_.log;
+  // Only a more advanced log is known to hold every committed entry that a merge can replace.
+  if (!target_ || completion_write_id_ || MemberId{message.sender_id()} != target_->source_id ||
+      decode_position(reply.last_position()) <= log.get_last_position()) {
+    return false;
+  }
+  progress_time_ = now;
+  LogSegment& segment = *reply.mutable_segment();
+  const std::optional<LogPosition> previous_hint = fetch_hint_;
+  if (const std::optional<LogIndex> merged_index = log.merge_segment(segment)) {
+    log.advance_commit_index(std::min(reply.commit_index(), *merged_index));
+    fetch_hint_ = LogPosition{log.find_term(*merged_index).value_or(0), *merged_index};
+    is_fetch_due_ |= fetch_hint_ != previous_hint;
+    return true;
+  }
+  if (segment.needs_snapshot() && segment.previous().index() > log.get_commit_index()) {
+    state_.snapshot_source = target_->source_id;
+    fetch_hint_.reset();
+  } else {
+    fetch_hint_ = log.get_rejection_hint(segment);
+    is_fetch_due_ |= fetch_hint_ != previous_hint;
+  }
+  return false;
+}
+
+void Recovery::fetch_entries(BrainTime now, bool is_retry_due) {
+  const Duration timeout =
+      state_.timing.get_election_timeout(now) + 2 * state_.timing.get_synced_round_trip(now);
+  if (!nonce_ && now - progress_time_ > timeout) {
+    start_round(now);  // The source is gone, or no longer holds the target.
+  }
+  const bool is_disk_idle = state_.is_synced(state_.get_barrier_write_id());
+  if ((is_fetch_due_ || is_retry_due) && is_disk_idle && target_->source_id != state_.get_id()) {
+    is_fetch_due_ = false;
+    Message message = state_.make_message(target_->source_id);
+    encode_position(fetch_hint_.value_or(state_.log.get_last_position()),
+                    *message.mutable_fetch_request()->mutable_hint());
+    state_.send_message(std::move(message));
+  } else if (!is_disk_idle) {
+    progress_time_ = now;
+  }
+}
+
+bool Recovery::advance_recovery(BrainTime now, bool has_live_leader) {
+  const bool is_retry_due = now >= retry_deadline_;
+  if (is_retry_due) {
+    retry_deadline_ = now + state_.timing.get_retry_interval();
+  }
+  if (completion_write_id_) {
+    return state_.is_synced(*completion_write_id_);
+  }
+  if (nonce_) {
+    evaluate_round(now);
+  }
+  if (nonce_) {
+    send_recovery_requests(is_retry_due);
+  }
+  if (!target_) {
+    return false;
+  }
+  if (state_.log.get_last_position() >= target_->position) {
+    state_.edit_hard_state().set_is_initialized(true);
+    completion_write_id_ = state_.get_barrier_write_id();
+    nonce_.reset();
+  } else if (has_live_leader) {
+    progress_time_ = now;
+  } else {
+    fetch_entries(now, is_retry_due);
+  }
+  return false;
+}
+
+std::string Recovery::describe_progress() const {
+  if (completion_write_id_) {
+    return "syncing the recovered state";
+  }
+  if (nonce_) {
+    return answers_.empty() ? "asking the other members" : describe_missing_quorum(answers_);
+  }
+  return fmt::format("catching up from last_index={} to index={} of member_id={}",
+                     state_.log.get_last_index(), target_->position.index,
+                     target_->source_id.value);
+}
+
+}  // namespace fleetbrain::raft

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "raft/member_state.h"
+#include "raft/recovery_quorum.h"
+
+namespace fleetbrain::raft {
+
+// Answer the requests of recovering members, in every role.
+void answer_recovery_request(MemberState& state, const Message& message, bool is_leader);
+void answer_fetch_request(MemberState& state, const Message& message);
+
+// Restores what an earlier incarnation of this member may have promised. It asks the group in
+// rounds until has_recovery_quorum holds, and then waits until the own log is as advanced as any
+// in that round. The entries come from the leader or, without one, from the most advanced member.
+class Recovery {
+ public:
+  // Starts a new incarnation.
+  Recovery(BrainTime now, MemberState& state);
+
+  // Any member that writes to this one can know the current configuration.
+  void add_contact(MemberId member_id);
+  void handle_recovery_reply(const Message& message);
+  // Returns true if the log may have changed.
+  bool handle_fetch_reply(BrainTime now, Message& message);
+  // Called when any member has a new incarnation.
+  void handle_restart(BrainTime now);
+  // Waives the quorum for the answers that arrive within max_election_timeout.
+  void force_completion(BrainTime now);
+
+  // Sends what is due. Returns true once the member has recovered.
+  bool advance_recovery(BrainTime now, bool has_live_leader);
+  [[nodiscard]] BrainTime get_next_deadline() const { return retry_deadline_; }
+  // If the quorum was waived: the members that answered, including this one.
+  [[nodiscard]] const std::vector<MemberId>& get_forced_members() const { return forced_members_; }
+  [[nodiscard]] std::string describe_progress() const;
+
+ private:
+  struct Target {
+    MemberId source_id;
+    LogPosition position;
+  };
+
+  void start_round(BrainTime now);
+  void send_recovery_requests(bool is_retry_due);
+  void evaluate_round(BrainTime now);
+  void adopt_target(BrainTime now);
+  void fetch_entries(BrainTime now, bool is_retry_due);
+
+  MemberState& state_;
+  std::set<MemberId> contacts_;
+  BrainTime retry_deadline_;
+
+  std::optional<std::uint64_t> nonce_;  // Set during a round.
+  std::set<MemberId> asked_members_;
+  RecoveryAnswers answers_;
+
+  std::optional<Target> target_;
+  BrainTime progress_time_;  // The last contact with a leader, or with a source that can help.
+  std::optional<LogPosition> fetch_hint_;
+  bool is_fetch_due_ = false;
+  std::optional<WriteId> completion_write_id_;
+
+  std::optional<BrainTime> force_deadline_;
+  std::vector<MemberId> forced_members_;
+};
+
+}  // namespace fleetbrain::raft

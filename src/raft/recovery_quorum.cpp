@@ -1,0 +1,80 @@
+#include "raft/recovery_quorum.h"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+#include "raft/configuration.h"
+
+namespace fleetbrain::raft {
+namespace {
+
+struct VoterSummary {
+  std::size_t voter_count = 0;
+  std::size_t recovered_count = 0;
+  std::vector<std::uint32_t> silent_ids;
+  std::vector<std::uint32_t> empty_ids;
+};
+
+VoterSummary summarize_voters(const RecoveryAnswers& answers) {
+  const Configuration& configuration = find_most_advanced(answers).second.configuration;
+  VoterSummary summary{.voter_count = static_cast<std::size_t>(configuration.voters_size())};
+  for (const MemberId member_id : get_members(configuration)) {
+    const auto answer = answers.find(member_id);
+    if (answer == answers.end()) {
+      // Only the members that a sole voter was adding can tell it that its disk is old.
+      if (is_voter(configuration, member_id) || summary.voter_count == 1) {
+        summary.silent_ids.push_back(member_id.value);
+      }
+    } else if (is_voter(configuration, member_id)) {
+      summary.recovered_count += answer->second.is_recovering ? 0 : 1;
+      if (!answer->second.is_initialized) {
+        summary.empty_ids.push_back(member_id.value);
+      }
+    }
+  }
+  return summary;
+}
+
+bool has_too_many_empty_disks(const VoterSummary& summary) {
+  return summary.empty_ids.size() > summary.voter_count / 2;
+}
+
+}  // namespace
+
+const RecoveryAnswers::value_type& find_most_advanced(const RecoveryAnswers& answers) {
+  return *std::ranges::max_element(answers, {},
+                                   [](const auto& item) { return item.second.last_position; });
+}
+
+bool has_recovery_quorum(const RecoveryAnswers& answers) {
+  const VoterSummary summary = summarize_voters(answers);
+  if (summary.voter_count == 0) {
+    return false;
+  }
+  const bool has_recovered_majority =
+      summary.recovered_count >= get_majority_count(summary.voter_count);
+  return has_recovered_majority ||
+         (summary.silent_ids.empty() && !has_too_many_empty_disks(summary));
+}
+
+std::string describe_missing_quorum(const RecoveryAnswers& answers) {
+  const VoterSummary summary = summarize_voters(answers);
+  if (summary.voter_count == 0) {
+    return "the disk is empty, and no member that holds the group's log has answered";
+  }
+  if (has_too_many_empty_disks(summary)) {
+    return fmt::format(
+        "voters {} of voter_count={} have empty disks, so committed entries may be lost; only a "
+        "forced recovery or a restore can proceed",
+        summary.empty_ids, summary.voter_count);
+  }
+  return fmt::format(
+      "no answer from members {}; recovery needs {} recovered voters (recovered_count={}) or all "
+      "{} voters",
+      summary.silent_ids, get_majority_count(summary.voter_count), summary.recovered_count,
+      summary.voter_count);
+}
+
+}  // namespace fleetbrain::raft

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <deque>
+
+#include "raft/member_state.h"
+
+namespace fleetbrain::raft {
+
+// A leader's view of one incarnation of one follower: what it has, and what to send it next.
+// Appends are pipelined up to max_inflight_bytes. After a rejection the stream sends only
+// heartbeats until one is accepted.
+class ReplicationStream {
+ public:
+  ReplicationStream(MemberState& state, MemberId follower_id, LogIndex next_index);
+
+  // Both take the leader's sequence number for the requests that they send.
+  void send_heartbeat(BrainTime now, std::uint64_t sequence);
+  void send_entries(BrainTime now, std::uint64_t sequence);
+  void handle_reply(BrainTime now, const Message& message);
+  void count_heartbeat_interval() { ++silent_interval_count_; }
+
+  // Zero while the follower is recovering, because it then counts toward no quorum.
+  [[nodiscard]] LogIndex get_counted_index() const { return has_recovered_ ? match_index_ : 0; }
+  [[nodiscard]] std::uint64_t get_counted_sequence() const { return counted_sequence_; }
+
+  [[nodiscard]] LogIndex get_match_index() const { return match_index_; }
+  [[nodiscard]] bool is_recovering() const { return has_replied_ && !has_recovered_; }
+  // Silence is counted in heartbeats sent, so a stall of the leader itself is not held against the
+  // follower.
+  [[nodiscard]] bool has_timed_out(BrainTime now) const;
+  // True if the follower answers and counts toward quorums.
+  [[nodiscard]] bool is_active(BrainTime now) const {
+    return has_recovered_ && !has_timed_out(now);
+  }
+
+ private:
+  struct InflightAppend {
+    LogIndex last_index;
+    std::size_t byte_count;
+  };
+
+  bool send_append(BrainTime now, std::uint64_t sequence, std::size_t max_bytes);
+  void handle_acceptance(const proto::RaftAppendReply& reply);
+  void handle_rejection(const proto::RaftAppendReply& reply);
+
+  MemberState& state_;
+  MemberId follower_id_;
+  LogIndex next_index_;
+  LogIndex match_index_ = 0;
+  std::deque<InflightAppend> inflight_appends_;
+  std::size_t inflight_bytes_ = 0;
+
+  bool is_probing_ = false;
+  bool is_probe_due_ = false;
+  std::uint64_t sent_sequence_ = 0;
+  // Replies up to this sequence answer requests that were sent before the last rejection.
+  std::uint64_t obsolete_sequence_ = 0;
+  std::uint64_t counted_sequence_ = 0;
+
+  bool has_replied_ = false;
+  bool has_recovered_ = false;
+  std::int64_t silent_interval_count_ = 0;
+  Duration round_trip_{};
+};
+
+}  // namespace fleetbrain::raft
