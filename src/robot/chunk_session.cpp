@@ -48,7 +48,7 @@ void ChunkSession::handle_timeout(RobotTime now) {
   for (PendingRequest& request : pending_requests_) {
     if (request.is_awaited && now >= request.header.start_time) {
       request.is_awaited = false;
-      context_.leases.get_detector().handle_overdue_request(now);
+      context_.leases.get_detector().handle_overdue_request(now, request.header.observation_time);
     }
   }
   if (context_.leases.get_active_grant() &&
@@ -98,7 +98,11 @@ void ChunkSession::send_request(RobotTime now) {
                            context_.attempts.get_permitted_attempt()};
   // Shared by all cores of a thread, so that a request allocates nothing and a core stays small.
   thread_local proto::UplinkMessage message;
-  encode_request(header, snapshot, *message.mutable_chunk_request());
+  if (const auto result = encode_request(header, snapshot, *message.mutable_chunk_request());
+      !result) {
+    refusal_ = result.error().message;
+    return;
+  }
   if (!context_.messenger.send_message(now, grant.endpoint, message, delay)) {
     refusal_ = "request of " + std::to_string(message.ByteSizeLong()) +
                " bytes exceeds the limit of " + std::to_string(kMaxMessageBytes);
@@ -111,8 +115,8 @@ void ChunkSession::send_request(RobotTime now) {
   pending_requests_.push_back({header});
 }
 
-void ChunkSession::encode_request(const ChunkHeader& header, const MotionSnapshot& snapshot,
-                                  proto::ChunkRequest& request) {
+Result<> ChunkSession::encode_request(const ChunkHeader& header, const MotionSnapshot& snapshot,
+                                      proto::ChunkRequest& request) {
   const RobotTime now = header.observation_time;
   *request.mutable_grant() = context_.leases.get_active_grant()->message;
   request.set_sequence(header.sequence.value);
@@ -139,7 +143,7 @@ void ChunkSession::encode_request(const ChunkHeader& header, const MotionSnapsho
   predictor_.predict_motion(snapshot, header, *request.mutable_committed_motion());
   context_.attempts.fill_chunk_request(request);
   request.clear_tensors();
-  context_.environment.capture_observation(now, *request.mutable_tensors());
+  return context_.environment.capture_observation(now, *request.mutable_tensors());
 }
 
 std::optional<ChunkHeader> ChunkSession::claim_request(PlanSequence sequence,

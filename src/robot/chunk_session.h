@@ -52,8 +52,8 @@ class ChunkSession {
   };
 
   void send_request(RobotTime now);
-  void encode_request(const ChunkHeader& header, const MotionSnapshot& snapshot,
-                      proto::ChunkRequest& request);
+  Result<> encode_request(const ChunkHeader& header, const MotionSnapshot& snapshot,
+                          proto::ChunkRequest& request);
   // Removes and returns the record of the request that an answer refers to, unless the answer is
   // unexpected or unauthorized.
   std::optional<ChunkHeader> claim_request(PlanSequence sequence, const Lease& claimed_lease);

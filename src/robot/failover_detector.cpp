@@ -18,7 +18,7 @@ constexpr int kRoundsPerHorizon = 25;
 // After this many horizons of silence, rounds slow down to one per period.
 constexpr int kFastProbingHorizonCount = 2;
 // An owner that is alive but fails this many requests in a row is left if the standby has room.
-constexpr int kMaxFailedRequestCount = 2;
+constexpr int kMaxFailedRequestCount = 3;
 // What a robot reports as the load of such an owner.
 constexpr float kFailingOwnerLoad = 100;
 
@@ -28,13 +28,14 @@ bool FailoverDetector::has_failed_repeatedly() const {
   return owner_.failed_request_count >= kMaxFailedRequestCount;
 }
 
-void FailoverDetector::handle_overdue_request(RobotTime now) {
+void FailoverDetector::handle_overdue_request(RobotTime now, RobotTime send_time) {
   if (owner_.is_suspected) {
     return;
   }
   next_round_time_ = now;
   owner_.is_suspected = true;
   owner_.suspicion_time = now;
+  owner_.was_reachable = send_time >= owner_.reachable_time;
   owner_.first_round = round_ + 1;
   owner_.witness_round.reset();
   standby_.streak_length = 0;
@@ -70,6 +71,7 @@ RobotTime FailoverDetector::get_next_round_time() const {
 
 std::uint32_t FailoverDetector::start_round(RobotTime now, Duration round_trip) {
   ++round_;
+  round_time_ = now;
   ++standby_.unanswered_round_count;
   if (owner_.handover == kHandoverIfRoom && round_ > owner_.handover_round + kUnusableRoundCount) {
     owner_.handover = kNoHandover;
@@ -97,9 +99,10 @@ FailoverDetector::Decision FailoverDetector::handle_owner_reply(RobotTime now, s
   }
   // An owner that answers one of the first rounds was reachable when it failed the request. After
   // a longer silence the link is the likelier cause.
-  if (round < owner_.first_round + kDecisionRoundCount || !reply.can_serve()) {
+  if (owner_.was_reachable && round < owner_.first_round + kDecisionRoundCount) {
     ++owner_.failed_request_count;
   }
+  owner_.reachable_time = round == round_ ? round_time_ : now;
   owner_.is_suspected = false;
   request_handover(now, reply.can_serve() ? kNoHandover : kHandoverRequired);
   return Decision::kOwnerAnswered;

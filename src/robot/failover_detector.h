@@ -27,7 +27,7 @@ class FailoverDetector {
   void reset_owner() { owner_ = {}; }
   void reset_standby() { standby_ = {}; }
 
-  void handle_overdue_request(RobotTime now);
+  void handle_overdue_request(RobotTime now, RobotTime send_time);
   // The owner has answered its newest answered request. `has_failed` means that it could not serve
   // it, for a reason that another brain may not have.
   void handle_answer(bool has_failed, float load);
@@ -56,6 +56,9 @@ class FailoverDetector {
   struct OwnerState {
     bool is_suspected = false;
     RobotTime suspicion_time;
+    RobotTime reachable_time;  // When the newest probe that the owner answered was sent.
+    // The overdue request was sent after that, so no link gap before that probe explains it.
+    bool was_reachable = false;
     std::uint32_t first_round = 0;  // Of the current suspicion.
     // The round in progress when another brain first answered during the suspicion.
     std::optional<std::uint32_t> witness_round;
@@ -79,6 +82,7 @@ class FailoverDetector {
   Duration nominal_period_;
   Duration horizon_;
   std::uint32_t round_ = 0;
+  RobotTime round_time_;
   RobotTime next_round_time_;
   RobotTime next_offer_time_;
   OwnerState owner_;

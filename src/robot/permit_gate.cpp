@@ -50,11 +50,16 @@ void PermitGate::apply_expiry(RobotTime now) noexcept {
       (now < closing_deadline_ && !shared_.is_boot_fenced.load(std::memory_order_relaxed))) {
     return;
   }
-  if (state_ == PickState::kPermitted) {
+  if (state_ == PickState::kGrasping) {
+    state_ = PickState::kPermitSpent;
+  }
+  return_unused_permit();
+}
+
+void PermitGate::return_unused_permit() noexcept {
+  if (state_ == PickState::kPermitRequested || state_ == PickState::kPermitted) {
     state_ = PickState::kIdle;
     publish_stage(Stage::kPermitUnused);
-  } else {
-    state_ = PickState::kPermitSpent;
   }
 }
 

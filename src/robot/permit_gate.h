@@ -22,6 +22,8 @@ class PermitGate {
   bool request_permit() noexcept;
   bool use_permit(RobotTime now) noexcept;
   bool report_outcome(PickOutcome outcome) noexcept;
+  // Ends the attempt if its permit has been requested and not used.
+  void return_unused_permit() noexcept;
 
   [[nodiscard]] PickState get_state() const noexcept { return state_; }
   [[nodiscard]] const RobotTask* get_task() const noexcept {

@@ -112,6 +112,10 @@ bool RobotCore::report_outcome(PickOutcome outcome) noexcept {
   return implementation_->executor.get_permit_gate().report_outcome(outcome);
 }
 
+void RobotCore::return_unused_permit() noexcept {
+  implementation_->executor.get_permit_gate().return_unused_permit();
+}
+
 std::uint64_t RobotCore::notify_scene_change() noexcept {
   SharedState& shared = implementation_->shared;
   const std::uint64_t version = shared.scene_version.fetch_add(1, std::memory_order_acq_rel) + 1;

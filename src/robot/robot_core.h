@@ -29,6 +29,8 @@ class RobotCore {
   bool request_permit() noexcept;
   bool use_permit(RobotTime now) noexcept;
   bool report_outcome(PickOutcome outcome) noexcept;
+  // For an orderly shutdown: lets the ledger requeue a task whose gripper has not started to close.
+  void return_unused_permit() noexcept;
 
   // Any thread.
   // Returns the new scene version, which requests carry from then on. The first version is 0.

@@ -2,6 +2,7 @@
 
 #include <string_view>
 
+#include "fleetbrain/result.h"
 #include "fleetbrain/time.h"
 #include "proto/robot_packet.pb.h"
 #include "protocol/datagram.h"
@@ -22,9 +23,10 @@ class RobotEnvironment : public DatagramSink {
   virtual void write_journal(JournalWriteMode mode, std::string_view bytes) = 0;
 
   // Adds the sensor data for a request that is about to be sent. `tensors` is empty on entry; its
-  // Add() reuses the memory of earlier requests.
-  virtual void capture_observation(RobotTime /*now*/,
-                                   google::protobuf::RepeatedPtrField<proto::Tensor>& /*tensors*/) {
+  // Add() reuses the memory of earlier requests. An Error skips the request.
+  virtual Result<> capture_observation(
+      RobotTime /*now*/, google::protobuf::RepeatedPtrField<proto::Tensor>& /*tensors*/) {
+    return {};
   }
 
   // Sees every message that is sent.

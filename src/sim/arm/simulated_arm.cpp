@@ -138,8 +138,8 @@ void SimulatedArm::write_journal(JournalWriteMode mode, std::string_view bytes) 
   environment_.write_journal(mode, bytes);
 }
 
-void SimulatedArm::capture_observation(RobotTime /*now*/,
-                                       google::protobuf::RepeatedPtrField<proto::Tensor>& tensors) {
+Result<> SimulatedArm::capture_observation(
+    RobotTime /*now*/, google::protobuf::RepeatedPtrField<proto::Tensor>& tensors) {
   thread_local Tensor scene_tensor;
   toy_arm::encode_scene(cell_.get_scene(), scene_tensor);
   encode_tensor(scene_tensor, *tensors.Add());
@@ -149,6 +149,7 @@ void SimulatedArm::capture_observation(RobotTime /*now*/,
     image.mutable_name()->assign("image");
     image.mutable_data()->resize(observation_bytes - scene_tensor.data.size());
   }
+  return {};
 }
 
 void SimulatedArm::observe_uplink(RobotTime /*now*/, const Endpoint& /*destination*/,

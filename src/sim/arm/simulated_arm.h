@@ -72,8 +72,8 @@ class SimulatedArm final : private RobotEnvironment {
  private:
   void send_datagram(const Endpoint& destination, std::string_view packet) override;
   void write_journal(JournalWriteMode mode, std::string_view bytes) override;
-  void capture_observation(RobotTime now,
-                           google::protobuf::RepeatedPtrField<proto::Tensor>& tensors) override;
+  Result<> capture_observation(RobotTime now,
+                               google::protobuf::RepeatedPtrField<proto::Tensor>& tensors) override;
   void observe_uplink(RobotTime now, const Endpoint& destination,
                       const proto::UplinkMessage& message) override;
   void observe_downlink(RobotTime now, const Endpoint& source,

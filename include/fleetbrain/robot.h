@@ -1,0 +1,87 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "fleetbrain/robot_types.h"
+#include "fleetbrain/tensor.h"
+
+namespace fleetbrain {
+
+struct RuntimeOptions {
+  // The file that `fleetbrain robot enroll` wrote.
+  std::filesystem::path credentials_path;
+  // Keeps pick outcomes until the ledger has saved them. Created if absent, in an existing
+  // directory. Only one runtime can use it at a time.
+  std::filesystem::path journal_path;
+  // Optional. Called on the session thread for each request, to store the newest sensor data in
+  // `tensors`, which keeps its content between calls. It should copy, not wait for a sensor. An
+  // exception or an invalid tensor skips the request, and appears in RobotStatus::refusal.
+  std::function<void(std::vector<Tensor>& tensors)> capture_observation;
+  // Optional. Must outlive the runtime.
+  Fallback* fallback = nullptr;
+};
+
+// Connects one arm's control loop to a fleetbrain cluster. The network and the disk are served by
+// other threads, and the control loop never waits for them.
+class RobotRuntime {
+ public:
+  // Reads the files and starts the threads. Does not wait for the cluster.
+  static Result<std::unique_ptr<RobotRuntime>> start_runtime(RobotOptions robot_options,
+                                                             RuntimeOptions runtime_options);
+  // Returns an unused permit, and waits until every reported outcome is written to the journal.
+  ~RobotRuntime();
+
+  // The tick thread: one thread at a time. None of these locks, allocates or blocks.
+
+  // Returns the command for the tick at `now`, which comes from read_robot_clock() after the loop's
+  // last blocking call. Makes no system call. Aborts unless `measured_state` has one value per
+  // joint. The first call starts from `measured_state`, and later calls from the previous command.
+  TickOutput compute_command(RobotTime now, const JointState& measured_state) noexcept;
+  // Voids every chunk and restarts from the next measured state. Call it after something else has
+  // moved or stopped the arm.
+  void reset_motion() noexcept;
+  // Asks the ledger to start the task. Returns false unless the state is PickState::kAssigned.
+  bool request_permit() noexcept;
+  // For a tool that is not a gripper joint, such as a suction cup: activate it only if this returns
+  // true, which it does once per permit.
+  bool use_permit(RobotTime now) noexcept;
+  // Ends the attempt. Without a permit only kFailed is accepted, and gives the task back. Returns
+  // false if the outcome is not accepted.
+  bool report_outcome(PickOutcome outcome) noexcept;
+
+  // Any thread. Neither locks, allocates or blocks.
+
+  // Voids the running chunk and those in flight, and requests a new one. Call it once
+  // capture_observation can see the new scene.
+  void notify_scene_change() noexcept;
+  // True by default. It does not affect a task that is already assigned.
+  void set_accepting_tasks(bool is_accepting) noexcept;
+
+  // Any thread but the tick thread, because it locks and allocates.
+  [[nodiscard]] RobotStatus get_status() const;
+
+ private:
+  class Implementation;
+  explicit RobotRuntime(std::unique_ptr<Implementation> implementation);
+
+  std::unique_ptr<Implementation> implementation_;
+};
+
+// Paces a control loop by absolute deadlines, and skips the ticks that it misses.
+class TickTimer {
+ public:
+  explicit TickTimer(Duration period) : period_(period), deadline_(read_robot_clock()) {}
+
+  void wait_for_next_tick() noexcept;
+  [[nodiscard]] std::uint64_t get_skipped_tick_count() const { return skipped_tick_count_; }
+
+ private:
+  Duration period_;
+  RobotTime deadline_;
+  std::uint64_t skipped_tick_count_ = 0;
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "common/file.h"
+#include "robot/robot_environment.h"
+
+namespace fleetbrain {
+
+// The outcome journal on disk, locked against other processes. Its functions block.
+class JournalFile {
+ public:
+  // Creates the file if it is absent. Fails if it is in use, or has records of a newer version.
+  static Result<JournalFile> open_journal(const std::filesystem::path& path);
+
+  // As read by open_journal.
+  [[nodiscard]] const std::string& get_initial_content() const { return initial_content_; }
+  // Returns once the bytes are synced.
+  Result<> write_bytes(JournalWriteMode mode, std::string_view bytes) const;
+
+ private:
+  JournalFile(std::filesystem::path path, FileDescriptor lock, std::string content)
+      : path_(std::move(path)), lock_(std::move(lock)), initial_content_(std::move(content)) {}
+
+  std::filesystem::path path_;
+  FileDescriptor lock_;  // A separate file, because a replacement changes the journal's inode.
+  std::string initial_content_;
+};
+
+}  // namespace fleetbrain

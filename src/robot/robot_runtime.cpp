@@ -1,0 +1,207 @@
+#include <atomic>
+#include <future>
+#include <mutex>
+#include <thread>
+
+#include "common/check.h"
+#include "fleetbrain/robot.h"
+#include "protocol/conversion.h"
+#include "robot/journal_file.h"
+#include "robot/robot_core.h"
+#include "robot/robot_socket.h"
+
+namespace fleetbrain {
+namespace {
+
+// compute_command makes no system call, so it cannot wake the session thread. Its events (an
+// adoption, an expired permit) are not urgent, and wait at most this long.
+constexpr Duration kMaxWaitTime = 100ms;
+// Bounds the time for which a flood of packets delays the status and the journal.
+constexpr int kMaxReceiveBatchSize = 64;
+constexpr std::size_t kMaxCredentialsBytes = 1 << 20;
+
+Result<RobotCredentials> read_credentials(const std::filesystem::path& path) {
+  const Result<std::string> text = read_file(path, kMaxCredentialsBytes);
+  if (!text) {
+    return Error{"credentials_path: " + text.error().message};
+  }
+  Result<RobotCredentials> credentials = parse_robot_credentials(*text);
+  if (!credentials) {
+    return Error{path.string() + ": " + credentials.error().message};
+  }
+  return credentials;
+}
+
+}  // namespace
+
+class RobotRuntime::Implementation final : private RobotEnvironment {
+ public:
+  Implementation(RobotOptions robot_options, RuntimeOptions options,
+                 const RobotCredentials& credentials, JournalFile journal_file, RobotSocket socket)
+      : options_(std::move(options)),
+        journal_file_(std::move(journal_file)),
+        socket_(std::move(socket)),
+        core_(std::make_shared<const RobotOptions>(std::move(robot_options)), credentials,
+              journal_file_.get_initial_content(), random_, *this, options_.fallback),
+        status_(core_.get_status(read_robot_clock())),
+        session_thread_([this] { run_session(); }) {}
+
+  ~Implementation() override {
+    core_.return_unused_permit();
+    is_stopping_ = true;
+    socket_.interrupt_wait();
+    session_thread_.join();
+  }
+
+  RobotCore& get_core() noexcept { return core_; }
+  // Passes `result` through, for the functions of the core that can leave an event.
+  bool wake_session(bool result = true) const noexcept {
+    if (result) {
+      socket_.interrupt_wait();
+    }
+    return result;
+  }
+
+  RobotStatus get_status() const {
+    const std::lock_guard lock(status_mutex_);
+    return status_;
+  }
+
+ private:
+  void run_session() {
+    pthread_setname_np(pthread_self(), "fleetbrain");
+    while (!is_stopping_) {
+      receive_datagrams();
+      if (is_journal_write_done_) {
+        finish_journal_write();
+      }
+      core_.handle_timeout(read_robot_clock());
+      const RobotTime now = read_robot_clock();
+      publish_status(now);
+      socket_.wait_for_input(std::min(core_.get_next_deadline(), now + kMaxWaitTime) - now);
+    }
+    core_.handle_timeout(read_robot_clock());
+    while (journal_write_.valid() && finish_journal_write()) {
+    }
+  }
+
+  void receive_datagrams() {
+    for (int count = 0; count < kMaxReceiveBatchSize; ++count) {
+      const std::optional<RobotSocket::Datagram> datagram = socket_.receive_datagram();
+      if (!datagram) {
+        return;
+      }
+      core_.handle_datagram(read_robot_clock(), datagram->source, datagram->packet);
+    }
+  }
+
+  void publish_status(RobotTime now) {
+    RobotStatus status = core_.get_status(now);
+    const std::lock_guard lock(status_mutex_);
+    status_ = std::move(status);
+  }
+
+  // Waits for the write in progress. The core may start the next one.
+  bool finish_journal_write() {
+    const bool is_synced = journal_write_.get();
+    is_journal_write_done_ = false;
+    core_.handle_journal_completion(read_robot_clock(), is_synced);
+    return is_synced;
+  }
+
+  void send_datagram(const Endpoint& destination, std::string_view packet) override {
+    socket_.send_datagram(destination, packet);
+  }
+
+  // There is about one write per pick, so each gets a thread of its own.
+  void write_journal(JournalWriteMode mode, std::string_view bytes) override {
+    journal_write_ = std::async(std::launch::async, [this, mode, content = std::string(bytes)] {
+      const bool is_synced = static_cast<bool>(journal_file_.write_bytes(mode, content));
+      is_journal_write_done_ = true;
+      socket_.interrupt_wait();
+      return is_synced;
+    });
+  }
+
+  Result<> capture_observation(RobotTime /*now*/,
+                               google::protobuf::RepeatedPtrField<proto::Tensor>& output) override {
+    if (!options_.capture_observation) {
+      return {};
+    }
+    try {
+      options_.capture_observation(tensors_);
+    } catch (const std::exception& exception) {
+      return Error{std::string("capture_observation failed: ") + exception.what()};
+    }
+    for (const Tensor& tensor : tensors_) {
+      RETURN_IF_ERROR(validate_tensor(tensor));
+      encode_tensor(tensor, *output.Add());
+    }
+    return {};
+  }
+
+  RuntimeOptions options_;
+  JournalFile journal_file_;
+  RobotSocket socket_;
+  SecureRandom random_{generate_secret_key()};
+  RobotCore core_;
+  std::vector<Tensor> tensors_;
+  std::atomic<bool> is_journal_write_done_ = false;
+  std::future<bool> journal_write_;
+  mutable std::mutex status_mutex_;
+  RobotStatus status_;
+  std::atomic<bool> is_stopping_ = false;
+  std::thread session_thread_;  // Last, because it starts at once.
+};
+
+Result<std::unique_ptr<RobotRuntime>> RobotRuntime::start_runtime(RobotOptions robot_options,
+                                                                  RuntimeOptions runtime_options) {
+  RETURN_IF_ERROR(validate_robot_options(robot_options));
+  const Result<RobotCredentials> credentials = read_credentials(runtime_options.credentials_path);
+  RETURN_IF_ERROR(credentials);
+  Result<JournalFile> journal_file = JournalFile::open_journal(runtime_options.journal_path);
+  if (!journal_file) {
+    return Error{"journal_path: " + journal_file.error().message};
+  }
+  Result<RobotSocket> socket = RobotSocket::open_socket();
+  RETURN_IF_ERROR(socket);
+  return std::unique_ptr<RobotRuntime>(new RobotRuntime(std::make_unique<Implementation>(
+      std::move(robot_options), std::move(runtime_options), *credentials, *std::move(journal_file),
+      *std::move(socket))));
+}
+
+RobotRuntime::RobotRuntime(std::unique_ptr<Implementation> implementation)
+    : implementation_(std::move(implementation)) {}
+
+RobotRuntime::~RobotRuntime() = default;
+
+TickOutput RobotRuntime::compute_command(RobotTime now, const JointState& measured_state) noexcept {
+  return implementation_->get_core().compute_command(now, measured_state);
+}
+
+void RobotRuntime::reset_motion() noexcept { implementation_->get_core().reset_motion(); }
+
+bool RobotRuntime::request_permit() noexcept {
+  return implementation_->wake_session(implementation_->get_core().request_permit());
+}
+
+bool RobotRuntime::use_permit(RobotTime now) noexcept {
+  return implementation_->get_core().use_permit(now);
+}
+
+bool RobotRuntime::report_outcome(PickOutcome outcome) noexcept {
+  return implementation_->wake_session(implementation_->get_core().report_outcome(outcome));
+}
+
+void RobotRuntime::notify_scene_change() noexcept {
+  implementation_->get_core().notify_scene_change();
+  implementation_->wake_session();
+}
+
+void RobotRuntime::set_accepting_tasks(bool is_accepting) noexcept {
+  implementation_->get_core().set_accepting_tasks(is_accepting);
+}
+
+RobotStatus RobotRuntime::get_status() const { return implementation_->get_status(); }
+
+}  // namespace fleetbrain

@@ -1,0 +1,1 @@
+fleetbrain_add_test(robot fleetbrain::robot)

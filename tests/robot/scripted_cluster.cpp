@@ -1,0 +1,250 @@
+#include "robot/scripted_cluster.h"
+
+#include <algorithm>
+
+#include "protocol/grant.h"
+#include "robot/allocation_counter.h"
+#include "robot/outcome_journal.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr SecretKey kRobotKey{2};
+constexpr std::uint16_t kFirstPort = 7000;
+constexpr Duration kWaypointStep = 50ms;
+
+Endpoint get_endpoint(std::uint32_t brain_index) {
+  return make_ipv4_endpoint(INADDR_LOOPBACK, static_cast<std::uint16_t>(kFirstPort + brain_index));
+}
+
+// Continues the committed motion, at half of each joint's limits.
+void plan_motion(const proto::ChunkRequest& request, const RobotOptions& options,
+                 const std::array<double, 2>& goals, proto::Trajectory& output) {
+  const proto::Trajectory& committed = request.committed_motion();
+  output.set_joint_count(2);
+  output.set_step_ns(kWaypointStep.count());
+  output.mutable_positions()->Add(committed.positions().end() - 2, committed.positions().end());
+  output.mutable_velocities()->Add(committed.velocities().end() - 2, committed.velocities().end());
+  const double step = to_seconds(kWaypointStep);
+  // Longer than the horizon, which the robot must enforce.
+  for (int index = 0; index < 2 * 24; ++index) {
+    const JointSpecification& joint = options.joints[index % 2];
+    const double position = output.positions(index);
+    const double velocity = output.velocities(index);
+    const double max_change = joint.max_acceleration * step / 2;
+    const double desired = std::clamp((goals[index % 2] - position - velocity * step / 2) / step,
+                                      -joint.max_velocity / 2, joint.max_velocity / 2);
+    const double next = std::clamp(desired, velocity - max_change, velocity + max_change);
+    output.add_positions(static_cast<float>(position + (velocity + next) * step / 2));
+    output.add_velocities(static_cast<float>(next));
+  }
+}
+
+}  // namespace
+
+RobotOptions make_test_options() {
+  return {.joints = {{"shoulder", JointType::kRevolute, -100, 100, 2, 10},
+                     {"gripper", JointType::kGripper, 0, kOpenWidth, 0.2, 4}},
+          .horizon = 500ms};
+}
+
+ScriptedCluster::ScriptedCluster(RobotOptions options, Fallback* fallback)
+    : options_(std::make_shared<const RobotOptions>(std::move(options))),
+      fallback_(fallback),
+      brain_channel_(ChannelRole::kBrain, {}, kRobotKey, random_, downlink_) {
+  reboot_robot();
+}
+
+void ScriptedCluster::reboot_robot() {
+  core_.emplace(options_, RobotCredentials{{}, kRobotKey, {get_endpoint(2), get_endpoint(3)}},
+                journal, random_, static_cast<RobotEnvironment&>(*this), fallback_);
+}
+
+void ScriptedCluster::run_for(Duration duration) {
+  run_until([] { return false; }, duration);
+}
+
+bool ScriptedCluster::run_until(const std::function<bool()>& predicate, Duration timeout) {
+  const RobotTime deadline = now_ + timeout;
+  while (!predicate()) {
+    if (now_ >= deadline) {
+      return false;
+    }
+    run_next_event();
+  }
+  return true;
+}
+
+bool ScriptedCluster::run_until(PickState state) {
+  const std::size_t tick_count = ticks.size();
+  return run_until([&] { return ticks.size() > tick_count && ticks.back().pick_state == state; });
+}
+
+void ScriptedCluster::run_next_event() {
+  const RobotTime event_time = events_.empty() ? RobotTime::max() : events_.begin()->first;
+  const RobotTime deadline = core_->has_pending_events() ? now_ : core_->get_next_deadline();
+  now_ = std::max(now_, std::min({event_time, deadline, next_tick_time_}));
+  if (event_time <= now_) {
+    events_.extract(events_.begin()).mapped()();
+  } else if (deadline <= now_) {
+    core_->handle_timeout(now_);
+  } else {
+    run_tick();
+  }
+}
+
+void ScriptedCluster::run_tick() {
+  next_tick_time_ += options_->tick_period;
+  const std::size_t allocation_count = get_allocation_count();
+  const TickOutput output = core_->compute_command(now_, {positions_, velocities_});
+  tick_allocation_count += get_allocation_count() - allocation_count;
+  std::ranges::copy(output.command.positions, positions_.begin());
+  std::ranges::copy(output.command.velocities, velocities_.begin());
+  ticks.push_back({now_, output.source, output.epoch, output.sequence, output.observation_time,
+                   positions_[kArmJoint], positions_[kGripperJoint], output.pick_state});
+}
+
+std::size_t ScriptedCluster::count_fallback_ticks(RobotTime start_time) const {
+  return std::ranges::count_if(ticks, [&](const TickRecord& tick) {
+    return tick.time >= start_time && tick.source == CommandSource::kFallback;
+  });
+}
+
+std::vector<SentMessage> ScriptedCluster::find_messages(proto::UplinkMessage::BodyCase body_case,
+                                                        RobotTime start_time) const {
+  std::vector<SentMessage> matches;
+  std::ranges::copy_if(sent_messages, std::back_inserter(matches), [&](const SentMessage& sent) {
+    return sent.time >= start_time && sent.message.body_case() == body_case;
+  });
+  return matches;
+}
+
+void ScriptedCluster::write_journal(JournalWriteMode mode, std::string_view bytes) {
+  if (is_disk_working) {
+    journal = (mode == JournalWriteMode::kAppend ? journal : "") + std::string(bytes);
+  }
+  events_.emplace(now_ + 1ms, [this, is_synced = is_disk_working] {
+    core_->handle_journal_completion(now_, is_synced);
+  });
+}
+
+Result<> ScriptedCluster::capture_observation(
+    RobotTime /*now*/, google::protobuf::RepeatedPtrField<proto::Tensor>& tensors) {
+  tensors.Add()->set_data(std::string(observation_bytes, 'x'));
+  return {};
+}
+
+void ScriptedCluster::observe_uplink(RobotTime now, const Endpoint& destination,
+                                     const proto::UplinkMessage& message) {
+  const std::uint32_t brain_index = destination.port - kFirstPort;
+  sent_messages.push_back({now, brain_index, message});
+  if (is_link_up) {
+    events_.emplace(now + link_delay,
+                    [this, brain_index, message] { answer_message(brain_index, message); });
+  }
+}
+
+void ScriptedCluster::send_to_robot(std::uint32_t brain_index,
+                                    const proto::DownlinkMessage& message, Duration delay) {
+  downlink_.brain_index = brain_index;
+  downlink_.delay = delay;
+  brain_channel_.send_message(now_.time_since_epoch(), {}, message);
+}
+
+void ScriptedCluster::Downlink::send_datagram(const Endpoint& /*destination*/,
+                                              std::string_view packet) {
+  cluster.events_.emplace(cluster.now_ + delay,
+                          [this, source = get_endpoint(brain_index), bytes = std::string(packet)] {
+                            if (cluster.is_link_up) {
+                              cluster.core_->handle_datagram(cluster.now_, source, bytes);
+                            }
+                          });
+}
+
+void ScriptedCluster::answer_message(std::uint32_t brain_index,
+                                     const proto::UplinkMessage& message) {
+  const ScriptedBrain& brain = brains.at(brain_index);
+  if (brain.is_silent) {
+    return;
+  }
+  proto::DownlinkMessage answer;
+  if (message.has_chunk_request() && brain.answers_requests) {
+    answer_request(brain_index, message.chunk_request());
+  } else if (message.has_probe()) {
+    proto::ProbeReply& reply = *answer.mutable_probe_reply();
+    reply.set_probe_id(message.probe().probe_id());
+    reply.set_brain_id(brain_index);
+    reply.set_can_serve(true);
+    reply.set_has_room(brain.has_room && message.probe().has_owner_load());
+  } else if (message.has_boot_request() && is_ledger_available) {
+    answer_boot(message.boot_request(), *answer.mutable_boot_reply());
+  } else if (message.has_sync_request() && is_ledger_available) {
+    answer_sync(message.sync_request(), *answer.mutable_sync_reply());
+  }
+  if (answer.body_case() != proto::DownlinkMessage::BODY_NOT_SET) {
+    send_to_robot(brain_index, answer, link_delay);
+  }
+}
+
+void ScriptedCluster::answer_request(std::uint32_t brain_index,
+                                     const proto::ChunkRequest& request) {
+  const ScriptedBrain& brain = brains.at(brain_index);
+  proto::DownlinkMessage answer;
+  proto::Chunk& chunk = *answer.mutable_chunk();
+  chunk.set_sequence(request.sequence());
+  chunk.set_epoch(request.grant().epoch());
+  chunk.set_brain_id(brain_index);
+  *chunk.mutable_terms() = brain.terms;
+  chunk.mutable_terms()->set_hold_time_ns(brain.hold_time.count());
+  plan_motion(request, *options_, {arm_goal, gripper_goal}, *chunk.mutable_trajectory());
+  if (brain.modify_answer) {
+    brain.modify_answer(request, answer);
+  }
+  send_to_robot(brain_index, answer, brain.hold_time + link_delay);
+}
+
+proto::Grant ScriptedCluster::issue_grant(std::uint32_t brain_index) {
+  return GrantAuthority({}).issue_grant({}, {}, BootCount{boot_count_}, Epoch{++epoch_},
+                                        BrainId{brain_index}, get_endpoint(brain_index));
+}
+
+void ScriptedCluster::answer_boot(const proto::BootRequest& request, proto::BootReply& reply) {
+  if (request.nonce() == accepted_boot_.nonce()) {
+    reply = accepted_boot_;
+    return;
+  }
+  reply.set_nonce(request.nonce());
+  reply.set_accepted(request.expected_boot_count() == boot_count_);
+  reply.set_boot_count(reply.accepted() ? ++boot_count_ : boot_count_);
+  if (reply.accepted()) {
+    *reply.mutable_active_grant() = issue_grant(0);
+    *reply.mutable_standby_grant() = issue_grant(1);
+    accepted_boot_ = reply;
+  }
+}
+
+void ScriptedCluster::assign_task(const std::string& task_id) {
+  assignment.emplace().mutable_key()->set_task_id(task_id);
+  assignment->mutable_key()->set_attempt(++attempt_);
+  assignment->set_payload(R"({"bin":3})");
+}
+
+void ScriptedCluster::answer_sync(const proto::SyncRequest& request, proto::SyncReply& reply) {
+  reply.set_sync_id(request.sync_id());
+  for (const proto::Outcome& outcome : request.outcomes()) {
+    saved_outcomes.push_back(outcome);
+    *reply.add_saved_outcomes() = outcome.key();
+    if (assignment && is_same_attempt(assignment->key(), outcome.key())) {
+      assignment.reset();
+    }
+  }
+  if (assignment && (request.accepts_task() || request.has_current_attempt())) {
+    *reply.mutable_assignment() = *assignment;
+    reply.set_permit_duration_ns(request.requests_permit() ? permit_duration.count() : 0);
+  }
+  if (modify_sync_reply) {
+    modify_sync_reply(request, reply);
+  }
+}
+
+}  // namespace fleetbrain
