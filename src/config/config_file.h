@@ -14,7 +14,6 @@ namespace fleetbrain {
 
 struct ApiSettings {
   std::size_t max_connections = 4096;
-  std::size_t max_body_bytes = 16 << 20;
   // For the TLS handshake, for a request from its first byte, and for writing a response.
   Duration request_timeout = 10s;
   Duration idle_timeout = 120s;

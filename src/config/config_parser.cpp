@@ -34,7 +34,6 @@ void read_server(const TomlTable& table, ServerSettings& server) {
 
 void read_api(const TomlTable& table, ApiSettings& api) {
   api.max_connections = table.get_integer("max_connections", api.max_connections, 1, 1'000'000);
-  api.max_body_bytes = table.get_integer("max_body_bytes", api.max_body_bytes, 1024, 256 << 20);
   api.request_timeout = table.get_duration("request_timeout_s", api.request_timeout, 0.1, 3600);
   api.idle_timeout = table.get_duration("idle_timeout_s", api.idle_timeout, 0.1, 86'400);
 }

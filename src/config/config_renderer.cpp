@@ -17,15 +17,14 @@ peer_timeout_ms = {}  # Replaces a stalled connection between brains. Keep it ab
 
 [api]
 max_connections = {}
-max_body_bytes = {}
 request_timeout_s = {}  # To receive one request, or to send one response.
 idle_timeout_s = {}  # Between the requests of a connection.
 )",
                      quote_toml_string(server.secrets_directory.string()),
                      kLogLevelNames.at(static_cast<std::size_t>(server.log_level)),
                      to_seconds(server.drain_timeout), to_milliseconds(server.peer_timeout),
-                     server.api.max_connections, server.api.max_body_bytes,
-                     to_seconds(server.api.request_timeout), to_seconds(server.api.idle_timeout));
+                     server.api.max_connections, to_seconds(server.api.request_timeout),
+                     to_seconds(server.api.idle_timeout));
 }
 
 std::string render_control(const ControlConfig& control) {

@@ -1,0 +1,61 @@
+#include "config/new_site.h"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <tuple>
+
+#include "common/check.h"
+#include "config/config_file.h"
+#include "protocol/keys.h"
+
+namespace fleetbrain {
+namespace {
+
+std::vector<BrainId> choose_replicas(const ClusterConfig& cluster, std::size_t replica_count) {
+  std::map<BrainId, std::size_t> hosted_counts;
+  for (const SiteConfig& site : cluster.sites) {
+    for (const BrainId id : site.replicas) {
+      ++hosted_counts[id];
+    }
+  }
+  std::map<std::uint32_t, std::size_t> rack_counts;
+  std::vector<BrainConfig> candidates = cluster.brains;
+  std::vector<BrainId> replicas;
+  while (replicas.size() < replica_count) {
+    const auto best = std::ranges::min_element(candidates, {}, [&](const BrainConfig& brain) {
+      return std::tuple(rack_counts[brain.rack], hosted_counts[brain.id]);
+    });
+    ++rack_counts[best->rack];
+    replicas.push_back(best->id);
+    candidates.erase(best);
+  }
+  std::ranges::sort(replicas);
+  return replicas;
+}
+
+}  // namespace
+
+std::size_t get_default_replica_count(std::size_t brain_count) {
+  return brain_count >= 5 ? 5 : (brain_count >= 3 ? 3 : 1);
+}
+
+Result<SiteConfig> make_new_site(const ClusterConfig& cluster, const std::string& name,
+                                 std::uint32_t expected_robot_count, std::size_t replica_count) {
+  RETURN_IF_ERROR(validate_name(name));
+  if (cluster.find_site(name) != nullptr) {
+    return Error{fmt::format("site \"{}\" already exists", name)};
+  }
+  if (replica_count > cluster.brains.size()) {
+    return Error{fmt::format("{} replicas need as many brains, but there are {}", replica_count,
+                             cluster.brains.size())};
+  }
+  SiteId id{};
+  for (const SiteConfig& site : cluster.sites) {
+    id = std::max(id, SiteId{site.id.value + 1});
+  }
+  return SiteConfig{id, name, SecureRandom(generate_secret_key()).draw_integer(),
+                    choose_replicas(cluster, replica_count), expected_robot_count};
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,111 @@
+#include "net/datagram_socket.h"
+
+#include <algorithm>
+#include <cstring>
+
+#include "common/check.h"
+
+namespace fleetbrain {
+namespace {
+
+// A limit, not an allocation. It holds the requests of 5,000 robots for 100 ms, or a burst of
+// camera frames.
+constexpr int kSocketBufferBytes = 8 << 20;
+
+bool set_option(int descriptor, int option, int value) {
+  return setsockopt(descriptor, SOL_SOCKET, option, &value, sizeof(value)) == 0;
+}
+
+Duration get_timestamp(const msghdr& header) {
+  timespec time{};
+  if (const cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr) {
+    std::memcpy(&time, CMSG_DATA(control), sizeof(time));
+  }
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+}
+
+}  // namespace
+
+Result<std::unique_ptr<DatagramSocket>> DatagramSocket::open_socket(const Endpoint& endpoint) {
+  const SocketAddress address = to_socket_address(endpoint);
+  FileDescriptor descriptor(
+      socket(address.storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  // The kernel caps the buffers at net.core.rmem_max and net.core.wmem_max.
+  if (!descriptor || !set_option(descriptor.get(), SO_RCVBUF, kSocketBufferBytes) ||
+      !set_option(descriptor.get(), SO_SNDBUF, kSocketBufferBytes) ||
+      !set_option(descriptor.get(), SO_TIMESTAMPNS, 1) ||
+      bind(descriptor.get(), address.get_pointer(), address.size) != 0) {
+    return make_system_error("cannot listen on UDP " + format_endpoint(endpoint));
+  }
+  return std::make_unique<DatagramSocket>(std::move(descriptor));
+}
+
+DatagramSocket::DatagramSocket(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {
+  input_.size = kBatchSize;
+}
+
+std::span<const ReceivedDatagram> DatagramSocket::receive_batch() {
+  // The kernel has modified only the headers that the last call filled.
+  for (std::size_t index = 0; index < input_.size; ++index) {
+    Slot& slot = input_.slots[index];
+    slot.vector = {slot.packet.data(), slot.packet.size()};
+    input_.headers[index].msg_hdr = {.msg_name = slot.address.get_pointer(),
+                                     .msg_namelen = sizeof(slot.address.storage),
+                                     .msg_iov = &slot.vector,
+                                     .msg_iovlen = 1,
+                                     .msg_control = slot.control.data(),
+                                     .msg_controllen = slot.control.size()};
+  }
+  // Read before the call, so that it is a lower bound even if the process is paused after it.
+  const BrainTime start_time = read_brain_clock();
+  input_.size =
+      std::max(0, recvmmsg(descriptor_.get(), input_.headers.data(), kBatchSize, 0, nullptr));
+  const BrainTime now = read_brain_clock();
+  for (std::size_t index = input_.size; index-- > 0;) {
+    const mmsghdr& header = input_.headers[index];
+    const Slot& slot = input_.slots[index];
+    const bool is_truncated = (header.msg_hdr.msg_flags & MSG_TRUNC) != 0;
+    received_[index] = {
+        arrival_clock_.convert_timestamp(get_timestamp(header.msg_hdr), empty_time_, now),
+        to_endpoint(*slot.address.get_pointer()),
+        {slot.packet.data(), is_truncated ? 0 : header.msg_len}};
+  }
+  if (input_.size < kBatchSize) {
+    empty_time_ = start_time;
+  }
+  return {received_.data(), input_.size};
+}
+
+void DatagramSocket::send_datagram(const Endpoint& destination, std::string_view packet) {
+  CHECK(packet.size() <= kMaxPacketBytes);
+  Slot& slot = output_.slots[output_.size];
+  // Linux accepts an AF_INET destination on a dual-stack socket.
+  slot.address = to_socket_address(destination);
+  std::memcpy(slot.packet.data(), packet.data(), packet.size());
+  slot.vector = {slot.packet.data(), packet.size()};
+  output_.headers[output_.size].msg_hdr = {.msg_name = slot.address.get_pointer(),
+                                           .msg_namelen = slot.address.size,
+                                           .msg_iov = &slot.vector,
+                                           .msg_iovlen = 1};
+  if (++output_.size == kBatchSize) {
+    flush_batch();
+  }
+}
+
+void DatagramSocket::flush_batch() {
+  for (std::size_t index = 0; index < output_.size;) {
+    const int sent_count = sendmmsg(descriptor_.get(), &output_.headers[index],
+                                    static_cast<unsigned>(output_.size - index), 0);
+    // An error belongs to the first unsent packet, which is skipped.
+    index += std::max(sent_count, 1);
+  }
+  output_.size = 0;
+}
+
+Endpoint DatagramSocket::get_endpoint() const {
+  SocketAddress address;
+  CHECK(getsockname(descriptor_.get(), address.get_pointer(), &address.size) == 0);
+  return to_endpoint(*address.get_pointer());
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "protocol/keys.h"
+
+// The frames between brains, as described in docs/configuration.md.
+namespace fleetbrain {
+
+inline constexpr std::size_t kPeerHeaderBytes = 10;
+inline constexpr std::size_t kPeerChallengeBytes = 16;
+
+enum class PeerFrameType : std::uint8_t { kChallenge = 0, kData = 1 };
+
+struct PeerFrameHeader {
+  std::uint32_t body_size = 0;
+  BrainId sender_id;
+  PeerFrameType type = PeerFrameType::kData;
+};
+
+void append_peer_header(std::string& output, const PeerFrameHeader& header);
+// Returns std::nullopt if `input` is shorter than a header or has another version.
+std::optional<PeerFrameHeader> parse_peer_header(std::string_view input);
+
+// Seals or opens the data frames of one connection.
+class PeerCipher {
+ public:
+  // `challenge` is the receiver's random value for this connection.
+  PeerCipher(const SecretKey& cluster_secret, BrainId sender_id, BrainId receiver_id,
+             std::string_view challenge);
+
+  // Appends a whole frame to `output`.
+  void seal_frame(std::string_view payload, std::string& output);
+  // Returns false if `frame` is not authentic, or is not newer than the last opened one.
+  bool open_frame(std::string_view frame, std::string& payload);
+
+ private:
+  SecretKey key_;
+  BrainId sender_id_;
+  // The random part of the nonces: a replayed challenge repeats the key, but not the nonces.
+  std::string nonce_prefix_;
+  std::uint64_t counter_ = 0;
+};
+
+// Returns kPeerChallengeBytes random bytes.
+std::string generate_peer_challenge();
+
+}  // namespace fleetbrain

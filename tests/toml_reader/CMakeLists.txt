@@ -1,0 +1,1 @@
+fleetbrain_add_test(toml_reader fleetbrain::toml_reader)
