@@ -1,0 +1,86 @@
+#!/usr/bin/env python3
+"""Runs scenarios with several seeds, and prints chosen keys of every report as a Markdown table.
+
+Exits with the highest exit status of any run.
+"""
+
+import argparse
+import json
+import re
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+DEFAULT_FLEETSIM = Path(__file__).resolve().parent.parent / "build/release/bin/fleetsim"
+DEFAULT_KEYS = ("avoidable_fallback_ppm,latency_p99_ms,plan_age_p99_ms,late_chunk_fraction,"
+                "chunk_rate_hz,owner_changes_per_robot")
+
+
+def scale_robot_counts(scenario_text: str, factor: float) -> str:
+    """Returns the scenario with every site's `robots` multiplied by `factor`."""
+    return re.sub(r"(?m)^robots *= *(\d+)",
+                  lambda match: f"robots = {round(int(match[1]) * factor)}", scenario_text)
+
+
+def run_scenario(fleetsim: Path, scenario_text: str, options: list[str]) -> dict[str, Any]:
+    """Returns the run's report, with the added key `exit_status`."""
+    with tempfile.TemporaryDirectory(prefix="fleetsim-") as directory:
+        scenario_path = Path(directory, "scenario.toml")
+        scenario_path.write_text(scenario_text, encoding="utf-8")
+        report_path = Path(directory, "output/report.json")
+        process = subprocess.run(
+            [fleetsim, "run", scenario_path, "--output", report_path.parent, *options],
+            stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
+        if process.returncode not in (0, 1):
+            print(process.stdout[-2000:], file=sys.stderr)
+        report = json.loads(report_path.read_bytes()) if report_path.exists() else {}
+        return {**report, "exit_status": process.returncode}
+
+
+def format_value(value: Any) -> str:
+    if isinstance(value, float):
+        return f"{value:.0f}" if abs(value) >= 100 else f"{value:.3g}"
+    return "-" if value is None else str(value)
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenarios", nargs="+", type=Path)
+    parser.add_argument("--virtual", action="store_true", help="run in virtual time")
+    parser.add_argument("--seeds", default="1", help="comma-separated seeds (default: 1)")
+    parser.add_argument("--keys", default=DEFAULT_KEYS, help="comma-separated report keys")
+    parser.add_argument("--scale", type=float, default=1, help="factor on every site's robots")
+    parser.add_argument("--jobs", type=int, default=1,
+                        help="simultaneous runs, each on one thread; for --virtual only")
+    parser.add_argument("--fleetsim", type=Path, default=DEFAULT_FLEETSIM)
+    arguments = parser.parse_args()
+    if arguments.jobs > 1 and not arguments.virtual:
+        parser.error("--jobs above 1 needs --virtual: real-time runs would disturb each other")
+    return arguments
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    keys = ["exit_status", *arguments.keys.split(",")]
+    options = ["--virtual"] * arguments.virtual + ["--threads", "1"] * (arguments.jobs > 1)
+    runs = [(path, seed) for path in arguments.scenarios for seed in arguments.seeds.split(",")]
+
+    def execute_run(run: tuple[Path, str]) -> dict[str, Any]:
+        text = scale_robot_counts(run[0].read_text(encoding="utf-8"), arguments.scale)
+        return run_scenario(arguments.fleetsim, text, [*options, "--seed", run[1]])
+
+    print("| scenario | seed | " + " | ".join(keys) + " |\n" + "|---" * (len(keys) + 2) + "|")
+    worst_status = 0
+    with ThreadPoolExecutor(arguments.jobs) as executor:
+        for (path, seed), report in zip(runs, executor.map(execute_run, runs)):
+            cells = [path.stem, seed, *(format_value(report.get(key)) for key in keys)]
+            print("| " + " | ".join(cells) + " |", flush=True)
+            worst_status = max(worst_status, abs(report["exit_status"]))
+    return worst_status
+
+
+if __name__ == "__main__":
+    sys.exit(main())
