@@ -1,0 +1,230 @@
+#include "sim/checker/availability.h"
+
+#include <map>
+#include <set>
+
+namespace fleetbrain::sim {
+namespace {
+
+using BrainState = Availability::BrainState;
+using enum FaultKind;
+
+// A restarted replica counts as caught up once it has had a quorum for this long.
+constexpr Duration kCatchUpTime = 2s;
+
+void apply_fault(const AppliedFault& applied, Duration time, BrainState& brain) {
+  const Fault& fault = *applied.fault;
+  brain.is_stopped |= fault.kind == kBrainKill || fault.kind == kBrainDrain;
+  brain.is_paused |= fault.kind == kBrainPause ||
+                     (fault.kind == kBrainZombie && time < applied.interval.start + kZombiePause);
+  brain.is_disk_full |= fault.kind == kDiskFull;
+  brain.slow_factor *= fault.kind == kBrainSlow ? fault.factor : 1;
+  if (fault.kind == kPartition) {
+    brain.is_cut_from_robots |= fault.peers != PartitionPeers::kBrains;
+    if (fault.peers != PartitionPeers::kRobots) {
+      brain.partitions.push_back(&applied);
+    }
+  }
+}
+
+std::vector<BrainState> get_brain_states(const RunContext& context, Duration time) {
+  std::vector<BrainState> brains(context.scenario->brains.count);
+  for (const AppliedFault& applied : context.faults) {
+    if (applied.interval.contains_time(time)) {
+      for (const std::uint32_t brain : applied.brains) {
+        apply_fault(applied, time, brains[brain]);
+      }
+    }
+  }
+  return brains;
+}
+
+double get_demand_hz(const RunContext& context, Duration time) {
+  double robot_count = 0;
+  for (const SiteSettings& site : context.scenario->sites) {
+    robot_count += site.robot_count;
+  }
+  for (const AppliedFault& applied : context.faults) {
+    const Fault& fault = *applied.fault;
+    if (fault.kind == kRobotJoin && time >= applied.interval.start) {
+      robot_count += fault.count;
+    } else if (fault.kind == kRobotRestart && applied.interval.contains_time(time)) {
+      robot_count -= fault.count;
+    }
+  }
+  return robot_count * context.scenario->control.rate_hz;
+}
+
+// Follows one ledger through time. It commits with a connected majority of members that have not
+// restarted since they last caught up, or with all members if a majority of them kept its disk.
+class QuorumModel {
+ public:
+  QuorumModel(const RunContext& context, std::uint32_t site) : context_(context), site_(site) {}
+
+  // Requires consecutive intervals. Returns whether robots can reach a quorum.
+  bool advance_through(const Interval& interval, const std::vector<BrainState>& brains) {
+    update_members(interval.start, brains);
+    const std::vector<const AppliedFault*>* quorum_partitions = nullptr;
+    for (const auto& [brain, member] : members_) {
+      if (is_quorum(brains[brain].partitions, brains)) {
+        quorum_partitions = &brains[brain].partitions;
+      }
+    }
+    for (auto& [brain, member] : members_) {
+      const bool is_in_quorum =
+          quorum_partitions != nullptr && is_connected(brains[brain], *quorum_partitions);
+      member.time_in_quorum =
+          is_in_quorum ? member.time_in_quorum + std::min(interval.get_length(), kCatchUpTime) : 0s;
+      if (member.time_in_quorum >= kCatchUpTime) {
+        member = {};
+      }
+    }
+    return members_.empty() ||
+           (quorum_partitions != nullptr && std::ranges::any_of(brains, [&](const auto& brain) {
+              return brain.is_reachable() && brain.partitions == *quorum_partitions;
+            }));
+  }
+
+ private:
+  struct Member {
+    bool is_recovering = false;
+    bool has_lost_disk = false;
+    Duration time_in_quorum{};
+  };
+
+  static bool is_connected(const BrainState& brain,
+                           const std::vector<const AppliedFault*>& partitions) {
+    return brain.is_running() && !brain.is_disk_full && brain.partitions == partitions;
+  }
+
+  void update_members(Duration time, const std::vector<BrainState>& brains) {
+    const std::vector<std::uint32_t>* member_brains = nullptr;
+    for (const ReplicasEvent& event : context_.replicas) {
+      if (event.site == site_ && (event.time <= time || member_brains == nullptr)) {
+        member_brains = &event.brains;
+      }
+    }
+    if (member_brains == nullptr) {
+      return;
+    }
+    std::map<std::uint32_t, Member> members;
+    for (const std::uint32_t brain : *member_brains) {
+      if (brain < brains.size()) {
+        Member& member = members[brain] = members_[brain];
+        member.is_recovering |= brains[brain].is_stopped || brains[brain].is_disk_full;
+        member.has_lost_disk |= std::ranges::any_of(context_.faults, [&](const auto& applied) {
+          const DiskState disk = applied.fault->disk;
+          return (disk == DiskState::kEmpty || disk == DiskState::kCorrupt) &&
+                 applied.interval.contains_time(time) && applied.includes_brain(brain);
+        });
+      }
+    }
+    members_ = std::move(members);
+  }
+
+  [[nodiscard]] bool is_quorum(const std::vector<const AppliedFault*>& partitions,
+                               const std::vector<BrainState>& brains) const {
+    std::size_t connected_count = 0;
+    std::size_t current_count = 0;
+    std::size_t disk_count = 0;
+    for (const auto& [brain, member] : members_) {
+      if (is_connected(brains[brain], partitions)) {
+        ++connected_count;
+        current_count += member.is_recovering ? 0 : 1;
+        disk_count += member.has_lost_disk ? 0 : 1;
+      }
+    }
+    const std::size_t majority = members_.size() / 2 + 1;
+    return current_count >= majority ||
+           (connected_count == members_.size() && disk_count >= majority);
+  }
+
+  const RunContext& context_;
+  std::uint32_t site_;
+  std::map<std::uint32_t, Member> members_;
+};
+
+std::set<Duration> list_change_times(const RunContext& context) {
+  std::set<Duration> times{-kEndOfTime, kEndOfTime};
+  for (const AppliedFault& applied : context.faults) {
+    times.insert({applied.interval.start, applied.interval.end});
+    if (applied.fault->kind == kBrainZombie) {
+      times.insert(applied.interval.start + kZombiePause);
+    }
+  }
+  for (const ReplicasEvent& event : context.replicas) {
+    times.insert(event.time);
+  }
+  return times;
+}
+
+std::vector<Duration> list_recovery_times(const RunContext& context) {
+  std::set<Duration> times;
+  for (const AppliedFault& applied : context.faults) {
+    const FaultKind kind = applied.fault->kind;
+    if (kind == kBrainKill || kind == kBrainDrain) {
+      times.insert(applied.interval.start);
+    } else if (kind == kBrainZombie) {
+      times.insert(applied.interval.start + kZombiePause);
+    }
+    if (!applied.brains.empty() && kind != kClockJump) {
+      times.insert(applied.interval.end);
+    }
+  }
+  return {times.begin(), times.end()};
+}
+
+}  // namespace
+
+Availability::Availability(const RunContext& context)
+    : recovery_times_(list_recovery_times(context)) {
+  std::vector<QuorumModel> ledgers;
+  for (std::uint32_t site = 0; site < context.scenario->sites.size(); ++site) {
+    ledgers.emplace_back(context, site);
+  }
+  const double brain_capacity_hz = get_brain_capacity_hz(*context.scenario);
+  const std::set<Duration> times = list_change_times(context);
+  for (auto end = std::next(times.begin()); end != times.end(); ++end) {
+    Segment& segment = segments_.emplace_back(Segment{.interval = {*std::prev(end), *end}});
+    const std::vector<BrainState> brains = get_brain_states(context, segment.interval.start);
+    double reachable_capacity_hz = 0;
+    for (const BrainState& brain : brains) {
+      segment.capacity_hz += brain.is_running() ? brain_capacity_hz / brain.slow_factor : 0;
+      reachable_capacity_hz += brain.is_reachable() ? brain_capacity_hz / brain.slow_factor : 0;
+      segment.usable_brains.push_back(brain.is_reachable() && brain.slow_factor <= 1);
+    }
+    segment.is_overloaded = reachable_capacity_hz < get_demand_hz(context, segment.interval.start);
+    for (QuorumModel& ledger : ledgers) {
+      segment.site_quorums.push_back(ledger.advance_through(segment.interval, brains));
+    }
+  }
+}
+
+double Availability::get_chunk_capacity(const Interval& interval) const {
+  double chunk_count = 0;
+  for (const Segment& segment : segments_) {
+    chunk_count +=
+        segment.capacity_hz * to_seconds(segment.interval.intersect_with(interval).get_length());
+  }
+  return chunk_count;
+}
+
+bool Availability::is_overloaded(Duration time) const { return find_segment(time).is_overloaded; }
+
+bool Availability::is_brain_usable(std::uint32_t brain, Duration time) const {
+  const std::vector<bool>& usable_brains = find_segment(time).usable_brains;
+  return brain < usable_brains.size() && usable_brains[brain];
+}
+
+bool Availability::has_quorum(std::uint32_t site, Duration time) const {
+  const std::vector<bool>& site_quorums = find_segment(time).site_quorums;
+  return site < site_quorums.size() && site_quorums[site];
+}
+
+const Availability::Segment& Availability::find_segment(Duration time) const {
+  return *std::partition_point(segments_.begin(), segments_.end() - 1, [&](const Segment& segment) {
+    return segment.interval.end <= time;
+  });
+}
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,151 @@
+#include "sim/checker/checker.h"
+
+#include <fmt/format.h>
+
+#include <atomic>
+#include <future>
+#include <map>
+
+#include "common/check.h"
+#include "sim/checker/report_builder.h"
+#include "sim/checker/robot_checks.h"
+#include "sim/checker/site_check.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+// A robot cannot tell who delayed one chunk. P5 is breached when a brain's chunks are late as a
+// rule: more than this share of at least this many within one kLatenessWindow.
+constexpr double kMaxLateShare = 0.25;
+constexpr std::uint64_t kMinLatenessSampleCount = 100;
+
+// Holds the events of one shard in memory at a time.
+class ShardChecker {
+ public:
+  ShardChecker(const RunContext& context, const Availability& availability,
+               const HistorySource& history)
+      : context_(context), availability_(availability), history_(history) {}
+
+  // Checks shards until none is left. Several threads may call it at once.
+  Result<Totals> check_shards() {
+    Totals totals(context_);
+    // Site shards go first, because the largest of them takes the longest.
+    for (std::uint32_t index = next_index_++; index < kRunShard; index = next_index_++) {
+      const std::uint32_t shard = (index + kRobotShardCount) % kRunShard;
+      const Result<std::uint64_t> hash =
+          shard < kRobotShardCount ? check_robots(shard, totals) : check_sites(shard, totals);
+      RETURN_IF_ERROR(hash);
+      totals.hash += *hash;
+    }
+    return totals;
+  }
+
+ private:
+  Result<std::uint64_t> check_robots(std::uint32_t shard, Totals& totals) const {
+    std::map<std::uint32_t, RobotEvents> robots;
+    Result<std::uint64_t> hash = read_events(history_, shard, [&](const Event& event) {
+      std::visit(
+          [&](const auto& value) {
+            if constexpr (requires { value.robot; }) {
+              robots[value.robot].add_event(event);
+            }
+          },
+          event);
+    });
+    RETURN_IF_ERROR(hash);
+    for (auto& [index, events] : robots) {
+      if (!events.power_ons.empty()) {
+        check_robot(RobotHistory(context_, index, std::move(events)), totals);
+      } else if (!events.tick_runs.empty()) {
+        return Error{fmt::format("the history has ticks of robot={} but no power-on", index)};
+      }
+    }
+    return hash;
+  }
+
+  void check_robot(const RobotHistory& robot, Totals& totals) const {
+    totals.fleet.robots += robot.robot < context_.robots.size() ? 1 : 0;
+    check_motion_safety(robot, totals);
+    check_recovery(robot, availability_, totals);
+    measure_ticks(robot, totals);
+    measure_exchanges(robot, totals);
+  }
+
+  Result<std::uint64_t> check_sites(std::uint32_t shard, Totals& totals) const {
+    std::map<std::uint32_t, SiteEvents> sites;
+    Result<std::uint64_t> hash = read_events(history_, shard, [&](Event& event) {
+      if (const auto* submit = std::get_if<SubmitEvent>(&event)) {
+        sites[submit->site].tasks[submit->task_id].submits.push_back(*submit);
+      } else if (const auto* read = std::get_if<TaskReadEvent>(&event)) {
+        sites[read->site].tasks[read->task_id].reads.push_back(*read);
+      } else if (const auto* step = std::get_if<PickEvent>(&event)) {
+        sites[step->site].tasks[step->task_id].steps.push_back(*step);
+      } else if (auto* page = std::get_if<FeedPageEvent>(&event)) {
+        sites[page->site].feed_pages.push_back(std::move(*page));
+      }
+    });
+    RETURN_IF_ERROR(hash);
+    for (auto& [site, events] : sites) {
+      check_site(context_, site, events, totals);
+    }
+    return hash;
+  }
+
+  const RunContext& context_;
+  const Availability& availability_;
+  const HistorySource& history_;
+  std::atomic<std::uint32_t> next_index_ = 0;
+};
+
+void check_lateness(const RunContext& context, Totals& totals) {
+  for (const auto& [key, lateness] : totals.lateness) {
+    const auto& [brain, window] = key;
+    if (lateness.chunk_count >= kMinLatenessSampleCount &&
+        static_cast<double>(lateness.late_count) >
+            kMaxLateShare * static_cast<double>(lateness.chunk_count)) {
+      totals.add_violation({.time = context.warmup_start + window * kLatenessWindow,
+                            .promise = "P5",
+                            .message = fmt::format("brain={} sent {} late chunks of {} within {} s",
+                                                   brain, lateness.late_count, lateness.chunk_count,
+                                                   to_seconds(kLatenessWindow))});
+    }
+  }
+}
+
+void check_run(const RunContext& context, Totals& totals) {
+  check_lateness(context, totals);
+  for (const auto& [time, promise, message] : context.violations) {
+    totals.add_violation({.time = time, .promise = promise, .message = message});
+  }
+  totals.errors.insert(totals.errors.end(), context.errors.begin(), context.errors.end());
+  if (totals.fleet.robots != context.robots.size()) {
+    totals.errors.push_back(fmt::format("the history holds {} of the scenario's {} robots",
+                                        totals.fleet.robots, context.robots.size()));
+  }
+  totals.hash += context.hash;
+}
+
+}  // namespace
+
+Result<Report> check_history(const Scenario& scenario, const HistorySource& history,
+                             unsigned thread_count) {
+  const Result<RunContext> context = load_run_context(scenario, history);
+  RETURN_IF_ERROR(context);
+  const Availability availability(*context);
+  ShardChecker checker(*context, availability, history);
+  std::vector<std::future<Result<Totals>>> workers;
+  for (unsigned index = 1; index < thread_count; ++index) {
+    workers.push_back(std::async(std::launch::async, [&] { return checker.check_shards(); }));
+  }
+  Result<Totals> totals = checker.check_shards();
+  RETURN_IF_ERROR(totals);
+  for (auto& worker : workers) {
+    const Result<Totals> worker_totals = worker.get();
+    RETURN_IF_ERROR(worker_totals);
+    totals->merge_from(*worker_totals);
+  }
+  check_run(*context, *totals);
+  return build_report(*context, availability, *std::move(totals));
+}
+
+}  // namespace fleetbrain::sim

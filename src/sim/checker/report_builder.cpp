@@ -1,0 +1,202 @@
+#include "sim/checker/report_builder.h"
+
+#include "sim/scenario/scenario_file.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+constexpr std::size_t kListedRobotCount = 10;
+
+double get_ratio(auto numerator, auto denominator) {
+  return denominator > 0 ? static_cast<double>(numerator) / static_cast<double>(denominator) : 0;
+}
+
+double get_ppm(std::uint64_t tick_count, const Counters& counters) {
+  return get_ratio(tick_count * 1'000'000, counters.ticks);
+}
+
+double to_robot_seconds(std::uint64_t tick_count) {
+  return static_cast<double>(tick_count) * to_seconds(kTickPeriod);
+}
+
+std::uint64_t count_excused_ticks(const Counters& counters) {
+  return counters.link_ticks + counters.scene_ticks + counters.power_on_ticks;
+}
+
+void set_tick_metrics(const Counters& sum, const Totals& totals, ReportMetrics& metrics) {
+  metrics.tick_count = sum.ticks;
+  metrics.avoidable_fallback_ppm = get_ppm(sum.avoidable_ticks, sum);
+  metrics.fallback_ppm = get_ppm(sum.avoidable_ticks + count_excused_ticks(sum), sum);
+  metrics.link_fallback_ppm = get_ppm(sum.link_ticks, sum);
+  metrics.scene_fallback_ppm = get_ppm(sum.scene_ticks, sum);
+  metrics.power_on_fallback_ppm = get_ppm(sum.power_on_ticks, sum);
+  metrics.mode_switches_per_robot_minute =
+      get_ratio(sum.mode_switches * 60, to_robot_seconds(sum.ticks));
+  metrics.chunk_rate_hz = get_ratio(sum.chunks_run - sum.chunks_run_in_outage,
+                                    to_robot_seconds(sum.ticks - sum.outage_ticks));
+  metrics.plan_age_p99_ms = totals.plan_age.get_quantile_ms(0.99);
+  metrics.late_tick_fraction = get_ratio(sum.late_ticks, sum.ticks);
+  metrics.owner_changes_per_robot = get_ratio(sum.adoptions, totals.fleet.robots);
+  metrics.recovery_max_ms = to_milliseconds(totals.max_recovery);
+  metrics.unexcused_fallback_max_ms = to_milliseconds(totals.max_unexcused_fallback);
+  metrics.cold_start_ms = to_milliseconds(totals.cold_start);
+}
+
+void set_exchange_metrics(const Counters& sum, const Totals& totals, ReportMetrics& metrics) {
+  metrics.latency_p50_ms = totals.latency.get_quantile_ms(0.5);
+  metrics.latency_p99_ms = totals.latency.get_quantile_ms(0.99);
+  metrics.latency_p999_ms = totals.latency.get_quantile_ms(0.999);
+  metrics.late_chunk_fraction = get_ratio(sum.late_chunks, sum.arrived_chunks);
+  metrics.unanswered_fraction = get_ratio(sum.unanswered_requests, sum.requests);
+  metrics.go_local_count = sum.go_locals;
+  metrics.fenced_chunk_count = sum.fenced_chunks;
+  metrics.uplink_bytes_per_robot_s = get_ratio(sum.uplink_bytes, to_robot_seconds(sum.ticks));
+  metrics.downlink_bytes_per_robot_s = get_ratio(sum.downlink_bytes, to_robot_seconds(sum.ticks));
+  for (const auto& [before, after] : totals.bystanders) {
+    metrics.bystander_p99_ratio =
+        std::max(metrics.bystander_p99_ratio,
+                 get_ratio(after.get_quantile_ms(0.99), before.get_quantile_ms(0.99)));
+  }
+}
+
+void set_task_metrics(const Totals& totals, ReportMetrics& metrics) {
+  const FleetCounters& fleet = totals.fleet;
+  metrics.tasks_accepted = fleet.tasks_accepted;
+  metrics.tasks_refused = fleet.tasks_refused;
+  metrics.tasks_lost = fleet.tasks_lost;
+  metrics.tasks_unfinished = fleet.tasks_unfinished;
+  metrics.task_completion_fraction =
+      fleet.unpinned_tasks == 0 ? 1 : get_ratio(fleet.picked_unpinned_tasks, fleet.unpinned_tasks);
+  metrics.picks_physical = fleet.picks_physical;
+  metrics.picks_saved = fleet.picks_saved;
+  metrics.picks_in_doubt = fleet.picks_in_doubt;
+  metrics.pick_save_p99_ms = totals.pick_save_time.get_quantile_ms(0.99);
+}
+
+void set_motion_metrics(const Totals& totals, ReportMetrics& metrics) {
+  for (const MotionPeaks& peaks : totals.motion) {
+    metrics.position_jump_ratio = std::max(metrics.position_jump_ratio, peaks.position_jump_ratio);
+    metrics.acceleration_ratio = std::max(metrics.acceleration_ratio, peaks.acceleration_ratio);
+  }
+  const auto copy_peaks = [&](Transition transition, double& position, double& acceleration) {
+    position = totals.motion[static_cast<std::size_t>(transition)].position_jump_ratio;
+    acceleration = totals.motion[static_cast<std::size_t>(transition)].acceleration_ratio;
+  };
+  copy_peaks(Transition::kChunk, metrics.chunk_boundary_position_jump_ratio,
+             metrics.chunk_boundary_acceleration_ratio);
+  copy_peaks(Transition::kHandover, metrics.handover_position_jump_ratio,
+             metrics.handover_acceleration_ratio);
+  copy_peaks(Transition::kFallbackEntry, metrics.fallback_entry_position_jump_ratio,
+             metrics.fallback_entry_acceleration_ratio);
+}
+
+void set_brain_metrics(const RunContext& context, const Counters& sum, ReportMetrics& metrics) {
+  const Scenario& scenario = *context.scenario;
+  metrics.brain_count = scenario.brains.count;
+  metrics.load = get_ratio(static_cast<double>(metrics.robot_count) * scenario.control.rate_hz,
+                           get_brain_capacity_hz(scenario) * scenario.brains.count);
+  if (context.usage.empty()) {
+    return;
+  }
+  Duration cpu_time{};
+  std::uint64_t max_rss_bytes = 0;
+  for (const BrainUsageEvent& usage : context.usage) {
+    cpu_time += usage.cpu_time;
+    max_rss_bytes = std::max(max_rss_bytes, usage.max_rss_bytes);
+  }
+  metrics.brain_cpu_us_per_chunk = get_ratio(cpu_time / 1us, sum.arrived_chunks);
+  metrics.brain_rss_max_mib = get_ratio(max_rss_bytes, 1 << 20);
+}
+
+TimelinePoint make_timeline_point(const TimeBin& bin, double length_s) {
+  const Counters& counters = bin.counters;
+  return {.avoidable_fallback_ppm = get_ppm(counters.avoidable_ticks, counters),
+          .excused_fallback_ppm = get_ppm(count_excused_ticks(counters), counters),
+          .latency_p50_ms = bin.latency.get_quantile_ms(0.5),
+          .latency_p99_ms = bin.latency.get_quantile_ms(0.99),
+          .chunks_per_s = get_ratio(counters.chunks_run, length_s),
+          .late_chunks_per_s = get_ratio(counters.late_chunks, length_s),
+          .go_local_per_s = get_ratio(counters.go_locals, length_s),
+          .owner_changes_per_s = get_ratio(counters.adoptions, length_s),
+          .picks_per_s = get_ratio(counters.picks, length_s)};
+}
+
+void add_timeline(const RunContext& context, const Availability& availability, const Totals& totals,
+                  Report& report) {
+  const Duration origin = context.measured.start;
+  for (std::size_t index = 0; index < totals.bins.size(); ++index) {
+    const Interval interval = totals.get_bin_interval(index);
+    if (index > 0 && interval.get_length() < totals.get_bin_interval(0).get_length() / 2) {
+      break;  // A short remainder has too few samples for a rate.
+    }
+    const double length_s = to_seconds(interval.get_length());
+    TimelinePoint point = make_timeline_point(totals.bins[index], length_s);
+    point.time_s = to_seconds(interval.start - origin) + length_s / 2;
+    point.capacity_per_s = availability.get_chunk_capacity(interval) / length_s;
+    report.timeline.push_back(point);
+  }
+  for (const AppliedFault& applied : context.faults) {
+    FaultSpan& span = report.faults.emplace_back(FaultSpan{
+        describe_fault(*context.scenario, *applied.fault), applied.interval.start - origin});
+    if (applied.interval.end != kEndOfTime) {
+      span.end = applied.interval.end - origin;
+    }
+  }
+}
+
+void add_worst_robots(Totals& totals, Report& report) {
+  auto& robots = totals.avoidable_ticks_by_robot;
+  std::ranges::sort(robots, std::greater{});
+  robots.resize(std::min(robots.size(), kListedRobotCount));
+  for (const auto& [tick_count, name] : robots) {
+    report.worst_robots.emplace_back(
+        name, static_cast<double>(tick_count) * to_milliseconds(kTickPeriod));
+  }
+  report.metrics.worst_robot_avoidable_ms = robots.empty() ? 0 : report.worst_robots[0].second;
+}
+
+ExpectationResult evaluate_expectation(const Expectation& expectation,
+                                       const ReportMetrics& metrics) {
+  ExpectationResult result{expectation};
+  visit_metrics(metrics, [&](const char* key, const auto& value) {
+    if (expectation.report_key == key) {
+      result.value = value;
+    }
+  });
+  result.is_met = !result.value || (expectation.is_maximum ? *result.value <= expectation.limit
+                                                           : *result.value >= expectation.limit);
+  return result;
+}
+
+}  // namespace
+
+Report build_report(const RunContext& context, const Availability& availability, Totals totals) {
+  Counters sum;
+  for (const TimeBin& bin : totals.bins) {
+    sum += bin.counters;
+  }
+  Report report{.history_hash = totals.hash};
+  ReportMetrics& metrics = report.metrics;
+  metrics.violation_count = totals.fleet.violations;
+  metrics.robot_count = totals.fleet.robots;
+  metrics.goodput_fraction =
+      get_ratio(sum.chunks_run, availability.get_chunk_capacity(context.measured));
+  set_tick_metrics(sum, totals, metrics);
+  set_exchange_metrics(sum, totals, metrics);
+  set_task_metrics(totals, metrics);
+  set_motion_metrics(totals, metrics);
+  set_brain_metrics(context, sum, metrics);
+  add_timeline(context, availability, totals, report);
+  add_worst_robots(totals, report);
+  totals.truncate_violations();
+  report.violations = std::move(totals.violations);
+  report.errors = std::move(totals.errors);
+  std::ranges::sort(report.errors);
+  report.errors.erase(std::ranges::unique(report.errors).begin(), report.errors.end());
+  for (const Expectation& expectation : context.scenario->expectations) {
+    report.expectations.push_back(evaluate_expectation(expectation, metrics));
+  }
+  return report;
+}
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "sim/checker/availability.h"
+#include "sim/checker/robot_history.h"
+#include "sim/checker/totals.h"
+
+namespace fleetbrain::sim {
+
+// P1, P2, P6 and P7.
+void check_motion_safety(const RobotHistory& robot, Totals& totals);
+
+// P4 and the recovery figures.
+void check_recovery(const RobotHistory& robot, const Availability& availability, Totals& totals);
+
+// Classifies each tick, and measures plan age and the chunks that ran.
+void measure_ticks(const RobotHistory& robot, Totals& totals);
+
+// Measures latency, late and fenced chunks, and traffic.
+void measure_exchanges(const RobotHistory& robot, Totals& totals);
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,171 @@
+#include "sim/checker/robot_history.h"
+
+#include <tuple>
+
+namespace fleetbrain::sim {
+namespace {
+
+auto tie_vectors(RobotEvents& events) {
+  return std::tie(events.power_ons, events.power_offs, events.tick_runs, events.requests,
+                  events.replies, events.grants, events.scene_changes, events.roaming_gaps,
+                  events.traffic, events.motion);
+}
+
+template <typename T>
+void sort_by_time(std::vector<T>& events) {
+  if (!std::ranges::is_sorted(events, {}, &T::time)) {
+    std::ranges::stable_sort(events, {}, &T::time);
+  }
+}
+
+std::uint64_t get_sequence(const Exchange& exchange) { return exchange.request.sequence; }
+Duration get_observation_time(const Exchange& exchange) { return exchange.request.time; }
+
+}  // namespace
+
+void RobotEvents::add_event(const Event& event) {
+  std::visit(
+      [&]<typename T>(const T& value) {
+        if constexpr (requires { value.robot; }) {
+          std::get<std::vector<T>&>(tie_vectors(*this)).push_back(value);
+        }
+      },
+      event);
+}
+
+RobotHistory::RobotHistory(const RunContext& run_context, std::uint32_t robot_index,
+                           RobotEvents recorded_events)
+    : context(run_context), robot(robot_index), events(std::move(recorded_events)) {
+  std::apply([](auto&... vectors) { (sort_by_time(vectors), ...); }, tie_vectors(events));
+  identity = events.power_ons.front();
+  for (const TickRunEvent& run : events.tick_runs) {
+    if (run.epoch > (adoptions_.empty() ? 0 : adoptions_.back().second)) {
+      adoptions_.emplace_back(run.time + run.first_lag, run.epoch);
+    }
+  }
+  index_exchanges();
+  index_link_faults();
+  index_boots();
+}
+
+const Exchange* RobotHistory::find_exchange(std::uint64_t sequence) const {
+  const auto exchange = std::ranges::lower_bound(exchanges, sequence, {}, get_sequence);
+  return exchange != exchanges.end() && get_sequence(*exchange) == sequence ? &*exchange : nullptr;
+}
+
+Duration RobotHistory::get_scene_end(const RequestEvent& request) const {
+  const auto change = std::ranges::partition_point(events.scene_changes, [&](const auto& event) {
+    return std::tie(event.time, event.scene_version) <=
+           std::tie(request.time, request.scene_version);
+  });
+  return change == events.scene_changes.end() ? kEndOfTime : change->time;
+}
+
+std::uint64_t RobotHistory::get_adopted_epoch(Duration time) const {
+  const auto next = std::ranges::lower_bound(adoptions_, std::pair(time, std::uint64_t{0}));
+  return next == adoptions_.begin() ? 0 : next[-1].second;
+}
+
+std::string RobotHistory::get_name() const {
+  return qualify_name(*context.scenario, identity.site, std::to_string(identity.robot_id));
+}
+
+void RobotHistory::report_violation(Totals& totals, Duration time, const char* promise,
+                                    std::string message) const {
+  totals.add_violation(
+      {.time = time, .promise = promise, .robot = get_name(), .message = std::move(message)});
+}
+
+void RobotHistory::index_exchanges() {
+  exchanges.reserve(events.requests.size());
+  for (const RequestEvent& request : events.requests) {
+    exchanges.push_back({request});
+  }
+  if (!std::ranges::is_sorted(exchanges, {}, get_sequence)) {
+    std::ranges::stable_sort(exchanges, {}, get_sequence);
+  }
+  exchanges.erase(std::ranges::unique(exchanges, {}, get_sequence).begin(), exchanges.end());
+  for (const ReplyEvent& reply : events.replies) {
+    const Exchange* found = find_exchange(reply.sequence);
+    if (found == nullptr || found->request.epoch != reply.epoch) {
+      continue;
+    }
+    Exchange& exchange = exchanges[found - exchanges.data()];
+    exchange.has_go_local |= !reply.is_chunk;
+    if (reply.is_chunk && !exchange.chunk_arrival) {
+      exchange.chunk_arrival = reply.time;
+    }
+  }
+}
+
+void RobotHistory::index_link_faults() {
+  for (const RoamingGapEvent& gap : events.roaming_gaps) {
+    link_gaps.push_back({gap.time, gap.time + gap.duration});
+  }
+  for (const AppliedFault& applied : context.faults) {
+    const FaultKind kind = applied.fault->kind;
+    const bool is_link_fault = applied.includes_access_point(identity.site, identity.access_point);
+    if (is_link_fault && kind == FaultKind::kApOutage) {
+      link_gaps.push_back(applied.interval);
+      outages.add_interval(applied.interval);
+    } else if (is_link_fault || (kind == FaultKind::kRobotPause && applied.includes_robot(robot))) {
+      degraded_times.add_interval(applied.interval);
+    }
+  }
+}
+
+void RobotHistory::index_boots() {
+  auto run = events.tick_runs.cbegin();
+  for (std::size_t index = 0; index < events.power_ons.size(); ++index) {
+    const Duration start = events.power_ons[index].time;
+    const Duration next_start =
+        index + 1 < events.power_ons.size() ? events.power_ons[index + 1].time : kEndOfTime;
+    Boot& boot = boots.emplace_back(Boot{.interval = {start, next_start}});
+    Duration next_tick = start;
+    // A run outside the powered-on time still joins a boot, so that no tick goes unchecked.
+    for (; run != events.tick_runs.end() && run->time < next_start; ++run) {
+      const Duration rounding = boot.spans.empty() ? Duration{} : kTickPeriod / 2;
+      const std::int64_t skipped_count = (run->time - next_tick + rounding) / kTickPeriod;
+      append_skipped_ticks(boot, run->time - skipped_count * kTickPeriod, skipped_count);
+      const bool is_cloud = run->epoch != 0 || run->sequence != 0;
+      boot.spans.push_back({run->time, run->tick_count, is_cloud,
+                            is_cloud ? find_exchange(run->sequence) : nullptr, &*run});
+      next_tick = boot.spans.back().get_end();
+      if (run->late_count > 0) {
+        stalled_times.add_interval({run->time, next_tick});
+      }
+    }
+    boot.interval.end = index < events.power_offs.size()
+                            ? events.power_offs[index].time
+                            : std::min(next_start, std::max(next_tick, context.measured.end));
+    append_skipped_ticks(boot, next_tick, (boot.interval.end - next_tick) / kTickPeriod);
+  }
+}
+
+void RobotHistory::append_skipped_ticks(Boot& boot, Duration start, std::int64_t tick_count) {
+  stalled_times.add_interval({start, start + tick_count * kTickPeriod});
+  for (std::int64_t index = 0; index < tick_count; ++index) {
+    const Duration time = start + index * kTickPeriod;
+    const Exchange* exchange = find_covering_chunk(boot, time);
+    if (index == 0 || boot.spans.back().exchange != exchange) {
+      boot.spans.push_back({time, 0, exchange != nullptr, exchange});
+    }
+    ++boot.spans.back().tick_count;
+  }
+}
+
+const Exchange* RobotHistory::find_covering_chunk(const Boot& boot, Duration time) const {
+  const Duration min_observation_time =
+      std::max(boot.interval.start, time - context.scenario->control.horizon + 1ns);
+  auto exchange = std::ranges::upper_bound(exchanges, time, {}, get_observation_time);
+  while (exchange != exchanges.begin() && (--exchange)->request.time >= min_observation_time) {
+    if (exchange->has_timely_chunk() && exchange->get_start_time() <= time &&
+        exchange->request.epoch >= get_adopted_epoch(time) &&
+        time < get_scene_end(exchange->request)) {
+      return &*exchange;
+    }
+  }
+  return nullptr;
+}
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sim/checker/interval_set.h"
+#include "sim/checker/run_context.h"
+#include "sim/checker/totals.h"
+
+namespace fleetbrain::sim {
+
+// The recorded events of one robot.
+struct RobotEvents {
+  std::vector<PowerOnEvent> power_ons;
+  std::vector<PowerOffEvent> power_offs;
+  std::vector<TickRunEvent> tick_runs;
+  std::vector<RequestEvent> requests;
+  std::vector<ReplyEvent> replies;
+  std::vector<GrantEvent> grants;
+  std::vector<SceneChangeEvent> scene_changes;
+  std::vector<RoamingGapEvent> roaming_gaps;
+  std::vector<TrafficEvent> traffic;
+  std::vector<MotionEvent> motion;
+
+  // Ignores events that belong to no robot.
+  void add_event(const Event& event);
+};
+
+// A request and its answer under the same epoch.
+struct Exchange {
+  RequestEvent request;
+  std::optional<Duration> chunk_arrival;  // Of the first copy.
+  bool has_go_local = false;
+
+  [[nodiscard]] Duration get_start_time() const { return request.time + request.delay; }
+  [[nodiscard]] bool has_timely_chunk() const {
+    return chunk_arrival && *chunk_arrival <= get_start_time();
+  }
+};
+
+// Consecutive ticks with one source, either all executed or all skipped.
+struct TickSpan {
+  Duration start{};
+  std::int64_t tick_count = 0;
+  bool is_cloud = false;
+  const Exchange* exchange = nullptr;  // Null for the fallback, and for a chunk never requested.
+  const TickRunEvent* run = nullptr;   // Null for skipped ticks.
+
+  [[nodiscard]] Duration get_end() const { return start + tick_count * kTickPeriod; }
+};
+
+// The time from a power-on to the power-off. Its spans hold every tick of that time.
+struct Boot {
+  Interval interval;
+  std::vector<TickSpan> spans;
+};
+
+// One robot's events, indexed for the checks. Holds pointers into itself.
+class RobotHistory {
+ public:
+  // Requires a power-on in `recorded_events`.
+  RobotHistory(const RunContext& run_context, std::uint32_t robot_index,
+               RobotEvents recorded_events);
+  RobotHistory(const RobotHistory&) = delete;
+  RobotHistory& operator=(const RobotHistory&) = delete;
+
+  [[nodiscard]] const Exchange* find_exchange(std::uint64_t sequence) const;
+  // The time of the first scene change after the request's observation, or kEndOfTime.
+  [[nodiscard]] Duration get_scene_end(const RequestEvent& request) const;
+  // The highest epoch that a tick has run before `time`.
+  [[nodiscard]] std::uint64_t get_adopted_epoch(Duration time) const;
+  [[nodiscard]] std::string get_name() const;
+  void report_violation(Totals& totals, Duration time, const char* promise,
+                        std::string message) const;
+
+  const RunContext& context;
+  std::uint32_t robot;
+  RobotEvents events;  // Each vector is in time order.
+  PowerOnEvent identity;
+  std::vector<Exchange> exchanges;  // In sequence order.
+  std::vector<Boot> boots;
+  std::vector<Interval> link_gaps;  // Outages and roaming gaps, not merged.
+  IntervalSet outages;
+  IntervalSet degraded_times;  // wifi_degrade and robot_pause.
+  IntervalSet stalled_times;   // Skipped and late ticks.
+
+ private:
+  void index_exchanges();
+  void index_link_faults();
+  void index_boots();
+  void append_skipped_ticks(Boot& boot, Duration start, std::int64_t tick_count);
+  [[nodiscard]] const Exchange* find_covering_chunk(const Boot& boot, Duration time) const;
+
+  std::vector<std::pair<Duration, std::uint64_t>> adoptions_;
+};
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,105 @@
+#include "sim/checker/run_context.h"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <set>
+
+#include "common/check.h"
+#include "sim/scenario/scenario_file.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+// Merges the copies of an event that several machines have recorded.
+class RunEventCollector {
+ public:
+  explicit RunEventCollector(RunContext& context) : context_(context) {}
+
+  void operator()(const PhaseEvent& event) {
+    Duration& start = phase_starts_.try_emplace(event.phase, event.time).first->second;
+    start = std::min(start, event.time);
+  }
+  void operator()(const FaultStartEvent& event) {
+    FaultRecord& record = faults_[event.fault];
+    record.start = std::min(record.start.value_or(event.time), event.time);
+    record.brains.insert(event.brains.begin(), event.brains.end());
+    record.robots.insert(event.robots.begin(), event.robots.end());
+  }
+  void operator()(const FaultEndEvent& event) {
+    FaultRecord& record = faults_[event.fault];
+    record.end = std::max(record.end.value_or(event.time), event.time);
+  }
+  void operator()(const ReplicasEvent& event) { context_.replicas.push_back(event); }
+  void operator()(const BrainUsageEvent& event) { context_.usage.push_back(event); }
+  void operator()(const ViolationEvent& event) { context_.violations.push_back(event); }
+  void operator()(const RunErrorEvent& event) { context_.errors.push_back(event.message); }
+  void operator()(const auto& /*event of another shard*/) {}
+
+  Result<> resolve_phases() {
+    if (!phase_starts_.contains(Phase::kMeasurement) || !phase_starts_.contains(Phase::kDrain)) {
+      return Error{fmt::format("the history has no complete measured time{}{}",
+                               context_.errors.empty() ? "" : ": ",
+                               fmt::join(context_.errors, "; "))};
+    }
+    context_.measured = {phase_starts_[Phase::kMeasurement], phase_starts_[Phase::kDrain]};
+    if (context_.measured.get_length() == Duration{}) {
+      return Error{"the history's drain phase does not start after its measurement phase"};
+    }
+    context_.warmup_start = phase_starts_.begin()->second;
+    return {};
+  }
+
+  void resolve_faults() {
+    const Scenario& scenario = *context_.scenario;
+    for (std::uint32_t index = 0; index < scenario.faults.size(); ++index) {
+      const Fault& fault = scenario.faults[index];
+      const FaultRecord& record = faults_[index];
+      if (!record.start) {
+        context_.errors.push_back(
+            fmt::format("fault {} ({}) was not applied", index, describe_fault(scenario, fault)));
+        continue;
+      }
+      context_.faults.push_back(
+          {&fault,
+           {*record.start, record.end.value_or(kEndOfTime)},
+           {record.brains.begin(), record.brains.lower_bound(scenario.brains.count)},
+           {record.robots.begin(), record.robots.end()}});
+    }
+  }
+
+ private:
+  struct FaultRecord {
+    std::optional<Duration> start;
+    std::optional<Duration> end;
+    std::set<std::uint32_t> brains;
+    std::set<std::uint32_t> robots;
+  };
+
+  RunContext& context_;
+  std::map<Phase, Duration> phase_starts_;
+  std::map<std::uint32_t, FaultRecord> faults_;
+};
+
+}  // namespace
+
+Result<RunContext> load_run_context(const Scenario& scenario, const HistorySource& history) {
+  RunContext context{.scenario = &scenario, .robots = list_robots(scenario)};
+  RunEventCollector collector(context);
+  const Result<std::uint64_t> hash =
+      read_events(history, kRunShard, [&](const Event& event) { std::visit(collector, event); });
+  RETURN_IF_ERROR(hash);
+  context.hash = *hash;
+  RETURN_IF_ERROR(collector.resolve_phases());
+  collector.resolve_faults();
+  std::ranges::stable_sort(context.replicas, {}, &ReplicasEvent::time);
+  return context;
+}
+
+std::string qualify_name(const Scenario& scenario, std::uint32_t site,
+                         std::string_view identifier) {
+  return site < scenario.sites.size() ? fmt::format("{}/{}", scenario.sites[site].name, identifier)
+                                      : fmt::format("{}/{}", site, identifier);
+}
+
+}  // namespace fleetbrain::sim

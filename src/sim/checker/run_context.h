@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sim/checker/interval_set.h"
+#include "sim/history/history.h"
+#include "sim/scenario/scenario.h"
+
+namespace fleetbrain::sim {
+
+// A fault of the scenario with the times and targets that were recorded for it.
+struct AppliedFault {
+  const Fault* fault = nullptr;
+  Interval interval;                  // Ends at kEndOfTime if the fault never ended.
+  std::vector<std::uint32_t> brains;  // Sorted.
+  std::vector<std::uint32_t> robots;  // Sorted.
+
+  [[nodiscard]] bool includes_brain(std::uint32_t brain) const {
+    return std::ranges::binary_search(brains, brain);
+  }
+  [[nodiscard]] bool includes_robot(std::uint32_t robot) const {
+    return std::ranges::binary_search(robots, robot);
+  }
+  // Whether this is a link fault of that access point.
+  [[nodiscard]] bool includes_access_point(std::uint32_t site, std::uint32_t access_point) const {
+    return (fault->kind == FaultKind::kApOutage || fault->kind == FaultKind::kWifiDegrade) &&
+           fault->site == site && fault->access_point == access_point;
+  }
+};
+
+// The events of the whole run, which every other part of the checker reads.
+struct RunContext {
+  const Scenario* scenario = nullptr;
+  std::vector<RobotLocation> robots;
+  Duration warmup_start{};
+  Interval measured;
+  std::vector<AppliedFault> faults;
+  std::vector<ReplicasEvent> replicas;  // In time order.
+  std::vector<BrainUsageEvent> usage;
+  std::vector<ViolationEvent> violations;
+  std::vector<std::string> errors;
+  std::uint64_t hash = 0;
+};
+
+// `scenario` must outlive the result. Fails if the history has no measured time.
+Result<RunContext> load_run_context(const Scenario& scenario, const HistorySource& history);
+
+// Returns "<site name>/<identifier>".
+std::string qualify_name(const Scenario& scenario, std::uint32_t site, std::string_view identifier);
+
+}  // namespace fleetbrain::sim

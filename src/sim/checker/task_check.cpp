@@ -1,0 +1,236 @@
+#include <fmt/format.h>
+
+#include "sim/checker/site_check.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+// A pick that completed this shortly before the final read may still be on its way to the ledger.
+constexpr Duration kReportTime = 2s;
+
+bool is_same_attempt(const auto& left, const auto& right) {
+  return left.robot_id == right.robot_id && left.attempt == right.attempt;
+}
+
+const char* get_state_name(TaskState state) {
+  return boost::describe::enum_to_string(state, "kUnknown") + 1;
+}
+
+class TaskCheck {
+ public:
+  TaskCheck(const RunContext& context, std::uint32_t site, const std::string& task_id,
+            TaskEvents& task, Totals& totals)
+      : context_(context), site_(site), task_id_(task_id), task_(task), totals_(totals) {
+    std::ranges::stable_sort(task.reads, {}, &TaskReadEvent::time);
+    std::ranges::stable_sort(
+        task.steps, {}, [](const PickEvent& event) { return std::pair(event.time, event.step); });
+  }
+
+  void check_submits() {
+    int created_count = 0;
+    for (const SubmitEvent& submit : task_.submits) {
+      if (submit.result == SubmitResult::kCreated || submit.result == SubmitResult::kDuplicate) {
+        accept_time_ = std::min(accept_time_, submit.time + submit.latency);
+      } else if (submit.result == SubmitResult::kRejected) {
+        report_violation(submit.time, "P5", "a valid submission was rejected");
+      }
+      if (submit.result == SubmitResult::kCreated && ++created_count > 1) {
+        report_violation(submit.time, "P5", "the task was created twice, so it was lost once");
+      }
+    }
+    if (!task_.submits.empty()) {
+      ++(is_accepted() ? totals_.fleet.tasks_accepted : totals_.fleet.tasks_refused);
+      totals_.fleet.unpinned_tasks += is_unpinned() ? 1 : 0;
+    }
+  }
+
+  void check_reads() {
+    Duration picked_time = kEndOfTime;
+    for (const TaskReadEvent& read : task_.reads) {
+      if (read.state == TaskState::kPicked) {
+        picked_time = std::min(picked_time, read.time + read.latency);
+      } else if (read.time > picked_time) {
+        report_violation(
+            read.time, "P3",
+            fmt::format("the state went from Picked to {}", get_state_name(read.state)));
+      }
+      if (read.is_final) {
+        final_read_ = &read;
+      } else if (read.state == TaskState::kMissing && read.time > accept_time_) {
+        report_violation(read.time, "P5", "the task was accepted, and a later read missed it");
+      }
+    }
+  }
+
+  void check_steps() {
+    for (const PickEvent& event : task_.steps) {
+      if (event.step == PickStep::kGrasp || event.step == PickStep::kFailedGrasp) {
+        check_grasp(event);
+      } else if (event.step == PickStep::kPlace) {
+        check_place(event);
+      } else if (event.step == PickStep::kSaved && saved_ == nullptr && place_ != nullptr &&
+                 is_same_attempt(event, *place_)) {
+        saved_ = &event;
+        totals_.pick_save_time.add_sample(event.time - place_->time);
+      }
+    }
+    for (const FeedEntry& entry : task_.feed_entries) {
+      if (&entry != task_.feed_entries.data()) {
+        report_violation(get_last_time(), "P3",
+                         fmt::format("the pick is counted at feed positions {} and {}",
+                                     task_.feed_entries.front().position, entry.position));
+      } else if (place_ == nullptr || !is_same_attempt(entry, *place_)) {
+        report_violation(get_last_time(), "P3",
+                         fmt::format("robot={} did not physically pick the saved attempt={}",
+                                     entry.robot_id, entry.attempt));
+      }
+    }
+  }
+
+  // Requires a complete final read.
+  void check_final_state() {
+    using enum TaskState;
+    const TaskState state = final_read_ != nullptr ? final_read_->state : kMissing;
+    FleetCounters& fleet = totals_.fleet;
+    fleet.picks_saved += task_.is_in_final_feed ? 1 : 0;
+    fleet.picks_in_doubt += state == kInDoubt ? 1 : 0;
+    fleet.tasks_unfinished += state == kQueued || state == kAssigned || state == kStarted ? 1 : 0;
+    fleet.picked_unpinned_tasks += state == kPicked && is_unpinned() ? 1 : 0;
+    if (state == kMissing && is_accepted()) {
+      ++fleet.tasks_lost;
+      report_violation(accept_time_, "P5", "the task was accepted and is not in the final read");
+    }
+    const bool is_known = !task_.submits.empty() || !task_.steps.empty();  // Not preloaded.
+    if (state == kPicked && is_known && !task_.is_in_final_feed) {
+      report_violation(get_last_time(), "P3", "the task is Picked, and the final feed lacks it");
+    }
+    if (state != kPicked && grasp_ != nullptr) {
+      check_unsaved_pick(state);
+    }
+  }
+
+ private:
+  [[nodiscard]] bool is_accepted() const { return accept_time_ != kEndOfTime; }
+  [[nodiscard]] bool is_unpinned() const {
+    return !task_.submits.empty() && task_.submits.front().pinned_robot_id < 0;
+  }
+  [[nodiscard]] Duration get_last_time() const {
+    return task_.steps.empty() ? context_.measured.end : task_.steps.back().time;
+  }
+
+  // Whether `step` occurs in `event`'s attempt before `event`.
+  [[nodiscard]] bool has_earlier_step(const PickEvent& event, PickStep step) const {
+    return std::any_of(std::as_const(task_.steps).data(), &event, [&](const PickEvent& other) {
+      return other.step == step && is_same_attempt(other, event);
+    });
+  }
+
+  void check_grasp(const PickEvent& event) {
+    if (!has_earlier_step(event, PickStep::kPermit)) {
+      report_step(event, "closed its gripper without a permit");
+    }
+    if (grasp_ != nullptr) {
+      report_step(event, "grasped an item that had been moved already");
+    } else if (has_earlier_step(event, PickStep::kFailedGrasp)) {
+      report_step(event, "used one permit twice");
+    }
+    if (!task_.submits.empty() && !is_unpinned() &&
+        task_.submits.front().pinned_robot_id != event.robot_id) {
+      report_step(event, "grasped for a task that names another robot");
+    }
+    if (event.step == PickStep::kGrasp && grasp_ == nullptr) {
+      grasp_ = &event;
+    }
+  }
+
+  void check_place(const PickEvent& event) {
+    ++totals_.fleet.picks_physical;
+    ++totals_.get_bin(event.time).counters.picks;
+    if (place_ != nullptr) {
+      report_step(event, "completed a second physical pick");
+      return;
+    }
+    if (!has_earlier_step(event, PickStep::kGrasp)) {
+      report_step(event, "placed an item without a grasp");
+    }
+    place_ = &event;
+  }
+
+  // The item has moved, and the final state is not Picked.
+  void check_unsaved_pick(TaskState state) {
+    const Duration read_time = final_read_ != nullptr ? final_read_->time : kEndOfTime;
+    if (grasp_->time >= read_time) {
+      return;
+    }
+    // After a restart, the outcome that was acknowledged may be "unknown" instead of "picked".
+    if (saved_ != nullptr && saved_->time < read_time &&
+        !has_restarted(place_->robot_id, {place_->time, saved_->time})) {
+      report_step(*saved_, fmt::format("was told that its pick is saved, but the final state is {}",
+                                       get_state_name(state)));
+      return;
+    }
+    const bool is_in_progress = place_ == nullptr || place_->time > read_time - kReportTime;
+    if (state != TaskState::kInDoubt && !(state == TaskState::kStarted && is_in_progress)) {
+      report_step(place_ != nullptr ? *place_ : *grasp_,
+                  fmt::format("moved the item, but the final state is {}", get_state_name(state)));
+    }
+  }
+
+  [[nodiscard]] bool has_restarted(std::uint32_t robot_id, const Interval& interval) const {
+    const auto is_robot = [&](std::uint32_t robot) {
+      return robot < context_.robots.size() && context_.robots[robot].site == site_ &&
+             context_.robots[robot].robot_id == robot_id;
+    };
+    return std::ranges::any_of(context_.faults, [&](const AppliedFault& applied) {
+      const FaultKind kind = applied.fault->kind;
+      return (kind == FaultKind::kRobotRestart || kind == FaultKind::kRobotClone) &&
+             applied.interval.start <= interval.end && interval.start <= applied.interval.end &&
+             std::ranges::any_of(applied.robots, is_robot);
+    });
+  }
+
+  void report_step(const PickEvent& event, std::string_view description) {
+    const Scenario& scenario = *context_.scenario;
+    totals_.add_violation({event.time, "P3",
+                           qualify_name(scenario, site_, std::to_string(event.robot_id)),
+                           qualify_name(scenario, site_, task_id_),
+                           fmt::format("in attempt={} the robot {}", event.attempt, description)});
+  }
+
+  void report_violation(Duration time, const char* promise, std::string message) {
+    totals_.add_violation(
+        {time, promise, "", qualify_name(*context_.scenario, site_, task_id_), std::move(message)});
+  }
+
+  const RunContext& context_;
+  std::uint32_t site_;
+  const std::string& task_id_;
+  TaskEvents& task_;
+  Totals& totals_;
+  Duration accept_time_ = kEndOfTime;
+  const TaskReadEvent* final_read_ = nullptr;
+  const PickEvent* grasp_ = nullptr;  // The first that moved the item.
+  const PickEvent* place_ = nullptr;
+  const PickEvent* saved_ = nullptr;  // The first acknowledgement after place_.
+};
+
+}  // namespace
+
+void check_site(const RunContext& context, std::uint32_t site, SiteEvents& events, Totals& totals) {
+  const bool has_final_read = check_feed(context, site, events, totals);
+  if (!has_final_read) {
+    totals.errors.push_back(fmt::format("the final read of {} is incomplete",
+                                        qualify_name(*context.scenario, site, "picks")));
+  }
+  for (auto& [task_id, task] : events.tasks) {
+    TaskCheck check(context, site, task_id, task, totals);
+    check.check_submits();
+    check.check_reads();
+    check.check_steps();
+    if (has_final_read) {
+      check.check_final_state();
+    }
+  }
+}
+
+}  // namespace fleetbrain::sim
