@@ -30,7 +30,7 @@ using RouteHandler = std::function<Result<>(const RouteRequest& request, HttpCal
 struct Route {
   std::string method;
   std::string pattern;                   // For example "/v1/sites/{site}/tasks/{id}".
-  std::optional<Role> role;              // std::nullopt: no token is needed.
+  std::optional<ApiRole> role;           // std::nullopt: no token is needed.
   std::vector<std::string> query_names;  // Any other query parameter gets 400.
   RouteHandler handler;
 };

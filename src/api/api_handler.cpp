@@ -1,0 +1,208 @@
+#include "api/api_handler.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/beast/core/string.hpp>
+#include <charconv>
+
+#include "api/request_input.h"
+#include "api/routes.h"
+#include "common/check.h"
+
+namespace fleetbrain {
+namespace {
+
+using Parameters = decltype(RouteRequest::parameters);
+
+// Removes the text up to the first `separator` from `text`, with the separator, and returns it.
+std::string_view take_token(std::string_view& text, char separator) {
+  const std::string_view token = text.substr(0, text.find(separator));
+  text.remove_prefix(std::min(text.size(), token.size() + 1));
+  return token;
+}
+
+Result<std::string> decode_percent(std::string_view text, bool is_query) {
+  std::string decoded;
+  for (std::size_t index = 0; index < text.size(); ++index) {
+    if (text[index] != '%') {
+      decoded += is_query && text[index] == '+' ? ' ' : text[index];
+      continue;
+    }
+    const std::string_view digits = text.substr(index + 1, 2);
+    std::uint8_t byte = 0;
+    if (std::from_chars(digits.begin(), digits.end(), byte, 16).ptr - digits.begin() != 2) {
+      return Error{fmt::format("invalid percent-encoding in {}", quote_value(text))};
+    }
+    decoded += static_cast<char>(byte);
+    index += 2;
+  }
+  return decoded;
+}
+
+// Calls visit(name, encoded value) for each placeholder of a matching path.
+bool match_path(std::string_view pattern, std::string_view path, const auto& visit) {
+  while (!pattern.empty() && !path.empty()) {
+    const std::string_view expected = take_token(pattern, '/');
+    const std::string_view segment = take_token(path, '/');
+    if (expected.starts_with('{') && !segment.empty()) {
+      visit(expected.substr(1, expected.size() - 2), segment);
+    } else if (expected != segment) {
+      return false;
+    }
+  }
+  return pattern.empty() && path.empty();
+}
+
+bool match_path(std::string_view pattern, std::string_view path) {
+  return match_path(pattern, path, [](std::string_view, std::string_view) {});
+}
+
+Result<Parameters> parse_parameters(const Route& route, std::string_view path,
+                                    std::string_view query) {
+  Parameters parameters;
+  match_path(route.pattern, path, [&](std::string_view name, std::string_view value) {
+    parameters.emplace(name, value);
+  });
+  for (auto& parameter : parameters) {
+    Result<std::string> value = decode_percent(parameter.second, /*is_query=*/false);
+    RETURN_IF_ERROR(value);
+    parameter.second = std::move(*value);
+  }
+  while (!query.empty()) {
+    std::string_view pair = take_token(query, '&');
+    const std::string_view name = take_token(pair, '=');
+    if (name.empty() && pair.empty()) {
+      continue;
+    }
+    if (std::ranges::find(route.query_names, name) == route.query_names.end()) {
+      return Error{route.query_names.empty()
+                       ? fmt::format("unknown parameter {}; expected none", quote_value(name))
+                       : fmt::format("unknown parameter {}; expected {}", quote_value(name),
+                                     fmt::join(route.query_names, ", "))};
+    }
+    Result<std::string> value = decode_percent(pair, /*is_query=*/true);
+    RETURN_IF_ERROR(value);
+    if (!parameters.emplace(name, std::move(*value)).second) {
+      return Error{fmt::format("parameter {} appears twice", name)};
+    }
+  }
+  return parameters;
+}
+
+HttpResponse make_unmatched_response(const std::vector<Route>& routes, std::string_view method,
+                                     std::string_view path) {
+  std::vector<std::string_view> methods;
+  for (const Route& route : routes) {
+    if (match_path(route.pattern, path)) {
+      methods.push_back(route.method);
+    }
+  }
+  if (methods.empty()) {
+    return make_problem_response(404, fmt::format("path {} does not exist", quote_value(path)));
+  }
+  const std::string allowed = fmt::format("{}", fmt::join(methods, ", "));
+  HttpResponse response = make_problem_response(
+      405, fmt::format("method must be one of {}, got {}", allowed, quote_value(method)));
+  response.headers.push_back({"Allow", allowed});
+  return response;
+}
+
+// Returns the refusal, if any.
+std::optional<HttpResponse> check_token(const TokenSet& tokens, const HttpRequest& request,
+                                        ApiRole required_role) {
+  std::string_view token = find_header(request.headers, "Authorization").value_or("");
+  const bool is_bearer = boost::beast::iequals(take_token(token, ' '), "Bearer");
+  token.remove_prefix(std::min(token.size(), token.find_first_not_of(' ')));
+  const std::optional<ApiRole> role = is_bearer ? tokens.find_role(token) : std::nullopt;
+  if (!role) {
+    HttpResponse response =
+        make_problem_response(401, is_bearer ? "the bearer token is unknown or revoked"
+                                             : "the header Authorization: Bearer TOKEN is missing");
+    response.headers.push_back({"WWW-Authenticate", "Bearer"});
+    return response;
+  }
+  if (*role < required_role) {
+    const auto& names = get_api_role_names();
+    return make_problem_response(
+        403, fmt::format("the token has role={}, and this request needs role={}",
+                         names[static_cast<int>(*role)], names[static_cast<int>(required_role)]));
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+ApiHandler::ApiHandler(std::shared_ptr<const ClusterConfig> config, TokenSet tokens,
+                       LedgerClient& ledger)
+    : config_(std::move(config)), tokens_(std::move(tokens)), ledger_(ledger) {
+  add_task_routes(*this);
+  add_pick_routes(*this);
+  add_status_routes(*this);
+  add_robot_routes(*this);
+}
+
+void ApiHandler::handle_request(BrainTime now, const HttpRequest& request, HttpCallback callback) {
+  std::string_view query = request.target;
+  const std::string_view path = take_token(query, '?');
+  const auto route = std::ranges::find_if(routes_, [&](const Route& candidate) {
+    return candidate.method == request.method && match_path(candidate.pattern, path);
+  });
+  if (route == routes_.end()) {
+    return callback(now, make_unmatched_response(routes_, request.method, path));
+  }
+  if (auto refusal = route->role ? check_token(tokens_, request, *route->role) : std::nullopt) {
+    return callback(now, std::move(*refusal));
+  }
+  Result<Parameters> parameters = parse_parameters(*route, path, query);
+  if (!parameters) {
+    return callback(now, make_problem_response(400, parameters.error().message));
+  }
+  RouteRequest route_request{now, request, std::move(*parameters)};
+  if (const auto site_name = find_parameter(route_request, "site")) {
+    route_request.site = config_->find_site(*site_name);
+    if (route_request.site == nullptr) {
+      return callback(now, make_problem_response(404, fmt::format("site {} does not exist",
+                                                                  quote_value(*site_name))));
+    }
+  }
+  if (const Result<> result = route->handler(route_request, callback); !result) {
+    callback(now, make_problem_response(400, result.error().message));
+  }
+}
+
+void ApiHandler::add_route(Route route) { routes_.push_back(std::move(route)); }
+
+void ApiHandler::call_ledger(BrainTime now, proto::LedgerRequest request, HttpCallback callback,
+                             ResponseRenderer renderer) {
+  ledger_.submit_request(now, std::move(request), kLedgerTimeout,
+                         [callback = std::move(callback), renderer = std::move(renderer)](
+                             BrainTime response_time, const proto::LedgerResponse& response) {
+                           callback(response_time,
+                                    response.status() == proto::LedgerResponse::STATUS_OK
+                                        ? renderer(response)
+                                        : make_problem_response(response));
+                         });
+}
+
+HttpResponse make_problem_response(const proto::LedgerResponse& response) {
+  const std::string& message = response.error_message();
+  switch (response.status()) {
+    case proto::LedgerResponse::STATUS_INVALID:
+      return make_problem_response(400, message);
+    case proto::LedgerResponse::STATUS_DENIED:
+      return make_problem_response(403, message);
+    case proto::LedgerResponse::STATUS_NOT_FOUND:
+      return make_problem_response(404, message);
+    case proto::LedgerResponse::STATUS_CONFLICT:
+      return make_problem_response(409, message);
+    case proto::LedgerResponse::STATUS_OVERLOADED:
+      return make_problem_response(429, message);
+    default:
+      return make_problem_response(
+          503, fmt::format("the outcome is unknown; send the same request again ({})",
+                           message.empty() ? "no leader of the site answered" : message));
+  }
+}
+
+}  // namespace fleetbrain

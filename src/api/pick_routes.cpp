@@ -1,0 +1,173 @@
+#include <charconv>
+#include <limits>
+
+#include "api/json_writer.h"
+#include "api/request_input.h"
+#include "api/routes.h"
+#include "common/check.h"
+#include "ledger/responses.h"
+#include "ledger/site_history.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr std::uint32_t kDefaultPageSize = 1000;
+constexpr double kMaxWaitSeconds = 60;
+// A long poll is a series of short ones, so that it outlives a leader.
+constexpr Duration kMaxLeaderWait = 500ms;
+
+// Reads decimal numbers that are separated by '-' and fill `text`.
+template <typename... Numbers>
+bool parse_numbers(std::string_view text, Numbers&... numbers) {
+  bool is_first = true;
+  const auto parse_number = [&](auto& number) {
+    if (!std::exchange(is_first, false)) {
+      if (!text.starts_with('-')) {
+        return false;
+      }
+      text.remove_prefix(1);
+    }
+    const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
+    text.remove_prefix(end - text.begin());
+    return error == std::errc{};
+  };
+  return (parse_number(numbers) && ...) && text.empty();
+}
+
+std::string format_cursor(const proto::FeedCursor& cursor) {
+  return fmt::format("{}-{}", cursor.generation(), cursor.sequence());
+}
+
+Result<> parse_cursor(std::string_view text, proto::ReadPicksRequest& request) {
+  if (text == "end") {
+    return {};
+  }
+  std::uint32_t generation = 0;
+  std::uint64_t sequence = 0;
+  if (text != "0" && !parse_numbers(text, generation, sequence)) {
+    return Error{
+        fmt::format("after must be 0, end or a cursor such as 0-42, got {}", quote_value(text))};
+  }
+  request.mutable_after()->set_generation(generation);
+  request.mutable_after()->set_sequence(sequence);
+  return {};
+}
+
+Result<std::uint32_t> read_day_parameter(const RouteRequest& request, std::string_view name,
+                                         std::uint32_t default_day) {
+  const std::optional<std::string_view> text = find_parameter(request, name);
+  if (!text) {
+    return default_day;
+  }
+  std::int16_t year = 0;
+  std::uint8_t month = 0;
+  std::uint8_t day = 0;
+  const bool is_parsed = parse_numbers(*text, year, month, day);
+  const std::chrono::year_month_day date = std::chrono::year(year) / month / day;
+  if (!is_parsed || year < 1970 || !date.ok()) {
+    return Error{fmt::format("{} must be a date such as 2027-01-31, from 1970 on, got {}", name,
+                             quote_value(*text))};
+  }
+  return static_cast<std::uint32_t>(std::chrono::sys_days(date).time_since_epoch().count());
+}
+
+HttpResponse render_pick_page(const proto::PickPage& page) {
+  JsonWriter writer;
+  writer.begin_object().begin_array("picks");
+  for (const proto::Pick& pick : page.picks()) {
+    writer.begin_object()
+        .add_number("sequence", pick.cursor().sequence())
+        .add_string("cursor", format_cursor(pick.cursor()))
+        .add_string("task_id", pick.task_id())
+        .add_number_or_null("robot", pick.has_robot_id(), pick.robot_id())
+        .add_number("attempt", pick.attempt())
+        .add_boolean("resolved_by_operator", pick.is_resolved_by_operator())
+        .add_time("saved_at", pick.save_time_ms())
+        .end_object();
+  }
+  writer.end_array().add_string("next", format_cursor(page.next())).end_object();
+  return make_json_response(200, writer.finish_text());
+}
+
+HttpResponse render_counts(const proto::LedgerResponse& response) {
+  JsonWriter writer;
+  writer.begin_object().begin_array("days");
+  for (const proto::DayCounts& counts : response.counts().days()) {
+    writer.begin_object()
+        .add_string("day", format_day(counts.day()))
+        .add_number("submitted", counts.submitted_count())
+        .add_number("picked", counts.picked_count())
+        .add_number("failed", counts.failed_count())
+        .add_number("cancelled", counts.cancelled_count())
+        .end_object();
+  }
+  return make_json_response(200, writer.end_array().end_object().finish_text());
+}
+
+void poll_picks(LedgerClient& ledger, BrainTime now, BrainTime deadline, proto::LedgerRequest call,
+                HttpCallback callback) {
+  const Duration wait = std::min(deadline - now, kMaxLeaderWait);
+  // `end` must be fixed first: a repeated request would skip the picks saved in between.
+  call.mutable_read_picks()->set_wait_ns(call.read_picks().has_after() ? wait.count() : 0);
+  auto handle_response = [&ledger, deadline, call, callback = std::move(callback)](
+                             BrainTime response_time,
+                             const proto::LedgerResponse& response) mutable {
+    if (!is_ok(response)) {
+      callback(response_time, make_problem_response(response));
+    } else if (!response.pick_page().picks().empty() || response_time >= deadline) {
+      callback(response_time, render_pick_page(response.pick_page()));
+    } else {
+      *call.mutable_read_picks()->mutable_after() = response.pick_page().next();
+      poll_picks(ledger, response_time, deadline, std::move(call), std::move(callback));
+    }
+  };
+  ledger.submit_request(now, std::move(call), wait + kLedgerTimeout, std::move(handle_response));
+}
+
+Result<> read_picks(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  proto::LedgerRequest call = make_site_request(request);
+  proto::ReadPicksRequest& read = *call.mutable_read_picks();
+  RETURN_IF_ERROR(parse_cursor(find_parameter(request, "after").value_or("0"), read));
+  const auto limit = read_integer_parameter(request, "limit", 1, SiteHistory::kMaxPageSize);
+  RETURN_IF_ERROR(limit);
+  read.set_limit(limit->value_or(kDefaultPageSize));
+  const auto wait = read_number_parameter(request, "wait", 0, kMaxWaitSeconds);
+  RETURN_IF_ERROR(wait);
+  poll_picks(api.get_ledger(), request.now, request.now + from_seconds(wait->value_or(0)),
+             std::move(call), std::move(callback));
+  return {};
+}
+
+Result<> read_counts(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  const Result<std::uint32_t> first_day = read_day_parameter(request, "from", 0);
+  RETURN_IF_ERROR(first_day);
+  const Result<std::uint32_t> last_day =
+      read_day_parameter(request, "to", std::numeric_limits<std::uint32_t>::max());
+  RETURN_IF_ERROR(last_day);
+  if (*first_day > *last_day) {
+    return Error{
+        fmt::format("from={} is after to={}", format_day(*first_day), format_day(*last_day))};
+  }
+  proto::LedgerRequest call = make_site_request(request);
+  call.mutable_read_counts()->set_first_day(*first_day);
+  call.mutable_read_counts()->set_last_day(*last_day);
+  api.call_ledger(request.now, std::move(call), std::move(callback), render_counts);
+  return {};
+}
+
+}  // namespace
+
+void add_pick_routes(ApiHandler& api) {
+  api.add_route({"GET",
+                 "/v1/sites/{site}/picks",
+                 ApiRole::kRead,
+                 {"after", "limit", "wait"},
+                 bind_api(api, read_picks)});
+  api.add_route({"GET",
+                 "/v1/sites/{site}/counts",
+                 ApiRole::kRead,
+                 {"from", "to"},
+                 bind_api(api, read_counts)});
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <array>
+#include <string_view>
+
+#include "proto/site_status.pb.h"
+
+namespace fleetbrain {
+
+// Indexed by proto::RobotMode.
+inline constexpr std::array<std::string_view, proto::RobotMode_ARRAYSIZE> kRobotModeNames = {
+    "unknown", "cloud", "starting", "no_reply", "refused", "offline", "disabled"};
+
+}  // namespace fleetbrain

@@ -1,0 +1,188 @@
+#include <limits>
+
+#include "api/json_writer.h"
+#include "api/request_input.h"
+#include "api/robot_names.h"
+#include "api/routes.h"
+#include "common/check.h"
+#include "ledger/fleet_monitor.h"
+#include "ledger/responses.h"
+
+namespace fleetbrain {
+namespace {
+
+using enum proto::RobotMode;
+
+constexpr std::uint32_t kDefaultPageSize = 100;
+constexpr std::uint32_t kMaxRobotId = std::numeric_limits<std::uint32_t>::max();
+
+// Each is indexed by its enumeration's values.
+constexpr std::array<std::string_view, proto::RobotEvent::Kind_ARRAYSIZE> kEventNames = {
+    "booted", "owner_granted", "standby_adopted", "mode_changed"};
+constexpr std::array<std::string_view, 8> kRefusalReasons = {
+    "its brain refuses its requests",
+    "its brain cannot deliver chunks by their start time",
+    "its brain is overloaded and has sent it local",
+    "its brain's policy has failed",
+    "its brain is draining",
+    "its brain rejects its grant",
+    "its brain rejects its requests as invalid",
+    "its joints differ from the policy's"};
+
+// Why the robot is not under cloud control; empty if it is.
+std::string_view get_local_reason(proto::RobotMode mode, proto::GoLocal::Reason reason) {
+  switch (mode) {
+    case ROBOT_MODE_CLOUD:
+      return "";
+    case ROBOT_MODE_STARTING:
+      return "it has booted and waits for its first chunk";
+    case ROBOT_MODE_NO_REPLY:
+      return "it reaches the ledger, but its brain does not answer";
+    case ROBOT_MODE_REFUSED:
+      return get_enum_name(kRefusalReasons, reason);
+    case ROBOT_MODE_OFFLINE:
+      return "it does not report to the ledger: it is powered off or has lost its link";
+    case ROBOT_MODE_DISABLED:
+      return "an operator has disabled it";
+    default:
+      return "it has not reported to the current leader yet";
+  }
+}
+
+// Epochs are strings, because they exceed 2^53 after enough restores.
+void write_lease(JsonWriter& writer, std::string_view key, const proto::Lease& lease) {
+  if (lease.epoch() == 0) {
+    writer.add_null(key);
+    return;
+  }
+  writer.begin_object(key)
+      .add_number("brain", lease.brain_id())
+      .add_string("epoch", std::to_string(lease.epoch()))
+      .end_object();
+}
+
+void write_robot_fields(JsonWriter& writer, const proto::RobotStatus& robot) {
+  writer.add_number("id", robot.robot_id())
+      .add_string("mode", get_enum_name(kRobotModeNames, robot.mode()))
+      .add_string_or_null("reason", get_local_reason(robot.mode(), robot.go_local_reason()))
+      .add_string("access_point", robot.access_point())
+      .add_number("boot_count", robot.boot_count())
+      .add_number("key_generation", robot.key_generation());
+  write_lease(writer, "owner", robot.owner());
+  write_lease(writer, "standby", robot.standby());
+  writer.add_string_or_null("task_id", robot.task_id())
+      .add_number_or_null("sync_age_ms", robot.has_sync_age_ms(), robot.sync_age_ms())
+      .add_number_or_null("turnaround_ms", robot.turnaround_us() > 0, robot.turnaround_us() / 1e3);
+}
+
+void write_event(JsonWriter& writer, const proto::RobotEvent& event) {
+  const bool has_mode = event.kind() == proto::RobotEvent::KIND_MODE_CHANGED;
+  writer.begin_object()
+      .add_time("time", event.time_ms())
+      .add_string("event", get_enum_name(kEventNames, event.kind()))
+      .add_string_or_null("mode", has_mode ? get_enum_name(kRobotModeNames, event.mode()) : "")
+      .add_string_or_null("reason",
+                          has_mode ? get_local_reason(event.mode(), event.go_local_reason()) : "");
+  write_lease(writer, "owner", event.owner());
+  writer.end_object();
+}
+
+HttpResponse render_robot(const proto::LedgerResponse& response) {
+  JsonWriter writer;
+  write_robot_fields(writer.begin_object(), response.robot());
+  writer.begin_array("timeline");
+  for (const proto::RobotEvent& event : response.robot().events()) {
+    write_event(writer, event);
+  }
+  return make_json_response(200, writer.end_array().end_object().finish_text());
+}
+
+HttpResponse render_robot_page(const proto::LedgerResponse& response) {
+  const proto::RobotPage& page = response.robot_page();
+  JsonWriter writer;
+  writer.begin_object().begin_array("robots");
+  for (const proto::RobotStatus& robot : page.robots()) {
+    write_robot_fields(writer.begin_object(), robot);
+    writer.end_object();
+  }
+  writer.end_array().add_number_or_null("next", page.has_next_robot_id(), page.next_robot_id());
+  return make_json_response(200, writer.end_object().finish_text());
+}
+
+Result<> parse_mode_filter(std::string_view text, proto::ListRobotsRequest& list) {
+  std::vector<std::string_view> filters(kRobotModeNames.begin(), kRobotModeNames.end());
+  filters.emplace_back("local");
+  const Result<std::size_t> index = parse_keyword("mode", text, filters);
+  RETURN_IF_ERROR(index);
+  if (*index < kRobotModeNames.size()) {
+    list.add_modes(static_cast<proto::RobotMode>(*index));
+  } else {
+    list.mutable_modes()->Add(kLocalModes.begin(), kLocalModes.end());
+  }
+  return {};
+}
+
+Result<> list_robots(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  proto::LedgerRequest call = make_site_request(request);
+  proto::ListRobotsRequest& list = *call.mutable_list_robots();
+  const auto limit = read_integer_parameter(request, "limit", 1, FleetMonitor::kMaxPageSize);
+  RETURN_IF_ERROR(limit);
+  list.set_limit(limit->value_or(kDefaultPageSize));
+  const auto after = read_integer_parameter(request, "after", 0, kMaxRobotId);
+  RETURN_IF_ERROR(after);
+  if (*after) {
+    list.set_after_robot_id(**after);
+  }
+  if (const auto mode = find_parameter(request, "mode")) {
+    RETURN_IF_ERROR(parse_mode_filter(*mode, list));
+  }
+  if (const auto access_point = find_parameter(request, "access_point")) {
+    list.set_access_point(std::string(*access_point));
+  }
+  api.call_ledger(request.now, std::move(call), std::move(callback), render_robot_page);
+  return {};
+}
+
+Result<> get_robot(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  const auto robot_id = read_integer_parameter(request, "robot", 0, kMaxRobotId);
+  RETURN_IF_ERROR(robot_id);
+  proto::LedgerRequest call = make_site_request(request);
+  call.mutable_get_robot()->set_robot_id(**robot_id);
+  api.call_ledger(request.now, std::move(call), std::move(callback), render_robot);
+  return {};
+}
+
+template <bool IsDisabled>
+Result<> set_robot_access(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  const auto robot_id = read_integer_parameter(request, "robot", 0, kMaxRobotId);
+  RETURN_IF_ERROR(robot_id);
+  proto::LedgerRequest call = make_site_request(request);
+  call.mutable_set_robot_access()->set_robot_id(**robot_id);
+  call.mutable_set_robot_access()->set_is_disabled(IsDisabled);
+  api.call_ledger(request.now, std::move(call), std::move(callback), render_robot);
+  return {};
+}
+
+}  // namespace
+
+void add_robot_routes(ApiHandler& api) {
+  const std::string robots = "/v1/sites/{site}/robots";
+  api.add_route({"GET",
+                 robots,
+                 ApiRole::kRead,
+                 {"mode", "access_point", "after", "limit"},
+                 bind_api(api, list_robots)});
+  api.add_route({"GET", robots + "/{robot}", ApiRole::kRead, {}, bind_api(api, get_robot)});
+  api.add_route({"POST",
+                 robots + "/{robot}/enroll",
+                 ApiRole::kAdmin,
+                 {},
+                 bind_api(api, set_robot_access<false>)});
+  api.add_route({"POST",
+                 robots + "/{robot}/disable",
+                 ApiRole::kAdmin,
+                 {},
+                 bind_api(api, set_robot_access<true>)});
+}
+
+}  // namespace fleetbrain

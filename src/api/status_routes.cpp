@@ -1,0 +1,121 @@
+#include "api/json_writer.h"
+#include "api/request_input.h"
+#include "api/robot_names.h"
+#include "api/routes.h"
+#include "common/check.h"
+#include "ledger/fleet_monitor.h"
+#include "ledger/responses.h"
+
+namespace fleetbrain {
+namespace {
+
+void write_counts(JsonWriter& writer, std::string_view key, std::span<const std::string_view> names,
+                  const auto& counts) {
+  writer.begin_object(key);
+  for (int index = 0; index < std::ssize(names); ++index) {
+    writer.add_number(names[index], index < counts.size() ? counts[index] : 0);
+  }
+  writer.end_object();
+}
+
+std::string_view get_brain_state(const proto::BrainSummary& brain) {
+  if (brain.is_lost()) {
+    return "lost";
+  }
+  if (brain.report().is_draining()) {
+    return "draining";
+  }
+  return brain.report().can_serve() ? "serving" : "not_ready";
+}
+
+void write_brain(JsonWriter& writer, const proto::BrainSummary& brain, double nominal_rate_hz) {
+  const proto::LoadReport& report = brain.report();
+  writer.begin_object()
+      .add_number("id", report.brain_id())
+      .add_string("state", get_brain_state(brain))
+      .add_number("robots", report.robot_count())
+      .add_number("site_robots", report.site_robot_count())
+      .add_number("shed_robots", report.shed_robot_count())
+      .add_number("capacity_hz", report.capacity_hz())
+      .add_number_or_null("load", report.capacity_hz() > 0,
+                          report.robot_count() * nominal_rate_hz / report.capacity_hz())
+      .add_number("rate_hz", report.rate_hz())
+      .add_number("hold_time_p99_ms", report.hold_time_p99_ms())
+      .end_object();
+}
+
+void write_sample(JsonWriter& writer, const proto::FleetSample& sample) {
+  writer.begin_object()
+      .add_time("time", sample.time_ms())
+      .add_number("cloud_robots", sample.cloud_robot_count())
+      .add_number("local_robots", sample.local_robot_count())
+      .add_number("ticks", sample.tick_count())
+      .add_number("fallback_ticks", sample.fallback_tick_count())
+      .add_number("turnaround_p50_ms", sample.turnaround_p50_us() / 1e3)
+      .add_number("turnaround_p99_ms", sample.turnaround_p99_us() / 1e3)
+      .end_object();
+}
+
+HttpResponse render_status(const std::string& site_name, double nominal_rate_hz,
+                           const proto::LedgerResponse& response) {
+  const proto::SiteStatus& status = response.site_status();
+  JsonWriter writer;
+  writer.begin_object().add_string("site", site_name).add_number("generation", status.generation());
+  write_counts(writer, "tasks", kTaskStateNames, status.task_counts());
+  writer.add_number("alarms", status.alarm_count());
+  write_counts(writer, "robots", kRobotModeNames, status.robot_counts());
+  writer.begin_array("access_points");
+  for (const proto::AccessPointStatus& access_point : status.access_points()) {
+    writer.begin_object().add_string("name", access_point.name());
+    write_counts(writer, "robots", kRobotModeNames, access_point.robot_counts());
+    writer.end_object();
+  }
+  writer.end_array().begin_array("brains");
+  for (const proto::BrainSummary& brain : status.brains()) {
+    write_brain(writer, brain, nominal_rate_hz);
+  }
+  writer.end_array().begin_array("history");
+  for (const proto::FleetSample& sample : status.history()) {
+    write_sample(writer, sample);
+  }
+  return make_json_response(200, writer.end_array().end_object().finish_text());
+}
+
+Result<> get_site_status(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  const auto sample_count =
+      read_integer_parameter(request, "history", 0, FleetMonitor::kMaxSampleCount);
+  RETURN_IF_ERROR(sample_count);
+  proto::LedgerRequest call = make_site_request(request);
+  call.mutable_get_site_status()->set_sample_count(sample_count->value_or(0));
+  api.call_ledger(
+      request.now, std::move(call), std::move(callback),
+      std::bind_front(render_status, request.site->name, api.get_config().control.rate_hz));
+  return {};
+}
+
+Result<> list_sites(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  JsonWriter writer;
+  writer.begin_object().begin_array("sites");
+  for (const SiteConfig& site : api.get_config().sites) {
+    writer.begin_object()
+        .add_string("name", site.name)
+        .add_number("id", site.id.value)
+        .end_object();
+  }
+  writer.end_array().end_object();
+  std::exchange(callback, {})(request.now, make_json_response(200, writer.finish_text()));
+  return {};
+}
+
+}  // namespace
+
+void add_status_routes(ApiHandler& api) {
+  api.add_route({"GET", "/v1/sites", ApiRole::kRead, {}, bind_api(api, list_sites)});
+  api.add_route({"GET",
+                 "/v1/sites/{site}/status",
+                 ApiRole::kRead,
+                 {"history"},
+                 bind_api(api, get_site_status)});
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,129 @@
+#include "api/request_input.h"
+#include "api/routes.h"
+#include "api/task_json.h"
+#include "common/check.h"
+#include "ledger/responses.h"
+#include "ledger/task_table.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr std::uint32_t kDefaultPageSize = 100;
+
+HttpResponse render_task(const proto::LedgerResponse& response) {
+  JsonWriter writer;
+  write_task(writer, response.task());
+  return make_json_response(200, writer.finish_text());
+}
+
+HttpResponse render_task_page(const proto::LedgerResponse& response) {
+  JsonWriter writer;
+  writer.begin_object().begin_array("tasks");
+  for (const proto::Task& task : response.task_page().tasks()) {
+    write_task(writer, task);
+  }
+  writer.end_array().add_string_or_null("next", response.task_page().next_id()).end_object();
+  return make_json_response(200, writer.finish_text());
+}
+
+HttpResponse render_submit_result(std::string_view task_id, const proto::SubmitResult& result) {
+  if (!result.error_message().empty()) {
+    return make_problem_response(get_http_status(result), result.error_message());
+  }
+  JsonWriter writer;
+  write_submit_result(writer, task_id, result);
+  return make_json_response(get_http_status(result), writer.finish_text());
+}
+
+HttpResponse render_submit_results(const std::vector<std::string>& task_ids,
+                                   const proto::SubmitReply& reply) {
+  JsonWriter writer;
+  writer.begin_object().begin_array("results");
+  for (int index = 0; index < reply.results_size(); ++index) {
+    write_submit_result(writer, task_ids[index], reply.results(index));
+  }
+  return make_json_response(200, writer.end_array().end_object().finish_text());
+}
+
+Result<> submit_tasks(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  Result<Submission> submission = parse_submission(request.http.body);
+  RETURN_IF_ERROR(submission);
+  std::vector<std::string> task_ids;
+  for (const proto::Task& task : submission->request.tasks()) {
+    task_ids.push_back(task.id());
+  }
+  proto::LedgerRequest call = make_site_request(request);
+  *call.mutable_submit_tasks() = std::move(submission->request);
+  api.call_ledger(request.now, std::move(call), std::move(callback),
+                  [task_ids = std::move(task_ids),
+                   is_bulk = submission->is_bulk](const proto::LedgerResponse& response) {
+                    const proto::SubmitReply& reply = response.submit_reply();
+                    if (reply.results_size() != std::ssize(task_ids)) {
+                      return make_problem_response(503, "the leader's reply is incomplete");
+                    }
+                    return is_bulk ? render_submit_results(task_ids, reply)
+                                   : render_submit_result(task_ids[0], reply.results(0));
+                  });
+  return {};
+}
+
+Result<> get_task(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  proto::LedgerRequest call = make_site_request(request);
+  call.mutable_get_task()->set_id(request.parameters.at("id"));
+  api.call_ledger(request.now, std::move(call), std::move(callback), render_task);
+  return {};
+}
+
+Result<> list_tasks(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  proto::LedgerRequest call = make_site_request(request);
+  proto::ListTasksRequest& list = *call.mutable_list_tasks();
+  if (const std::optional<std::string_view> state = find_parameter(request, "state")) {
+    std::vector<std::string_view> filters(kTaskStateNames.begin(), kTaskStateNames.end());
+    filters.emplace_back("alarm");
+    const Result<std::size_t> index = parse_keyword("state", *state, filters);
+    RETURN_IF_ERROR(index);
+    if (*index < kTaskStateNames.size()) {
+      list.set_state(static_cast<proto::TaskState>(*index));
+    } else {
+      list.set_has_alarm(true);
+    }
+  }
+  const auto limit = read_integer_parameter(request, "limit", 1, TaskTable::kMaxPageSize);
+  RETURN_IF_ERROR(limit);
+  list.set_limit(limit->value_or(kDefaultPageSize));
+  list.set_after_id(std::string(find_parameter(request, "after").value_or("")));
+  api.call_ledger(request.now, std::move(call), std::move(callback), render_task_page);
+  return {};
+}
+
+Result<> cancel_task(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  proto::LedgerRequest call = make_site_request(request);
+  call.mutable_cancel_task()->set_id(request.parameters.at("id"));
+  api.call_ledger(request.now, std::move(call), std::move(callback), render_task);
+  return {};
+}
+
+Result<> resolve_task(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  Result<proto::ResolveRequest> resolution = parse_resolution(request.http.body);
+  RETURN_IF_ERROR(resolution);
+  resolution->set_id(request.parameters.at("id"));
+  proto::LedgerRequest call = make_site_request(request);
+  *call.mutable_resolve_task() = std::move(*resolution);
+  api.call_ledger(request.now, std::move(call), std::move(callback), render_task);
+  return {};
+}
+
+}  // namespace
+
+void add_task_routes(ApiHandler& api) {
+  const std::string tasks = "/v1/sites/{site}/tasks";
+  api.add_route({"POST", tasks, ApiRole::kSubmit, {}, bind_api(api, submit_tasks)});
+  api.add_route(
+      {"GET", tasks, ApiRole::kRead, {"state", "after", "limit"}, bind_api(api, list_tasks)});
+  api.add_route({"GET", tasks + "/{id}", ApiRole::kRead, {}, bind_api(api, get_task)});
+  api.add_route({"POST", tasks + "/{id}/cancel", ApiRole::kSubmit, {}, bind_api(api, cancel_task)});
+  api.add_route(
+      {"POST", tasks + "/{id}/resolve", ApiRole::kAdmin, {}, bind_api(api, resolve_task)});
+}
+
+}  // namespace fleetbrain

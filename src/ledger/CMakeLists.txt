@@ -1,0 +1,1 @@
+fleetbrain_add_library(ledger fleetbrain::placement fleetbrain::proto fleetbrain::protocol fmt::fmt)

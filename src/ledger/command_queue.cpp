@@ -1,0 +1,96 @@
+#include "ledger/command_queue.h"
+
+#include "ledger/responses.h"
+#include "ledger/state_records.h"
+
+namespace fleetbrain {
+namespace {
+
+// A command ends with the operation that exceeds this size.
+constexpr std::size_t kCommandTargetBytes = 64 << 10;
+constexpr std::size_t kMaxPendingBytes = 32 << 20;
+constexpr std::size_t kMaxPendingCount = 100'000;
+
+}  // namespace
+
+void CommandQueue::submit_operation(proto::Operation operation, LedgerCallback callback) {
+  if (batches_.empty() || batches_.back().byte_count >= kCommandTargetBytes) {
+    batches_.emplace_back();
+  }
+  Batch& batch = batches_.back();
+  const std::size_t byte_count = operation.ByteSizeLong();
+  batch.byte_count += byte_count;
+  *batch.command.add_operations() = std::move(operation);
+  batch.callbacks.push_back(std::move(callback));
+  pending_bytes_ += byte_count;
+  ++pending_count_;
+}
+
+void CommandQueue::confirm_read(LedgerCallback callback) {
+  reads_.push_back(std::move(callback));
+  ++pending_count_;
+}
+
+bool CommandQueue::is_full() const {
+  return pending_bytes_ >= kMaxPendingBytes || pending_count_ >= kMaxPendingCount;
+}
+
+void CommandQueue::flush_requests(const TaskConfig& config) {
+  const auto register_batch = [this](Batch batch) {
+    sent_batches_.emplace(next_batch_id_, std::move(batch));
+    return [self = std::weak_ptr(self_), batch_id = next_batch_id_++](
+               BrainTime now, const std::optional<std::string>& result) {
+      if (const auto queue = self.lock()) {
+        (*queue)->complete_batch(now, batch_id, result);
+      }
+    };
+  };
+  for (Batch& batch : std::exchange(batches_, {})) {
+    proto::Command command = std::move(batch.command);
+    command.set_format_version(kLedgerFormatVersion);
+    command.set_time_ms(to_unix_milliseconds(host_.get_wall_time()));
+    command.set_max_attempts(config.max_attempts);
+    command.set_max_queued_tasks(config.max_queued_tasks);
+    host_.propose_command(command.SerializeAsString(), register_batch(std::move(batch)));
+  }
+  if (!reads_.empty()) {
+    host_.confirm_read([complete = register_batch({.callbacks = std::exchange(reads_, {})})](
+                           BrainTime now, bool is_leader) {
+      complete(now, is_leader ? std::optional<std::string>(std::in_place) : std::nullopt);
+    });
+  }
+}
+
+void CommandQueue::fail_requests(BrainTime now) {
+  batches_.push_back({.callbacks = std::exchange(reads_, {})});
+  for (Batch& batch : std::exchange(batches_, {})) {
+    sent_batches_.emplace(next_batch_id_++, std::move(batch));
+  }
+  while (!sent_batches_.empty()) {
+    complete_batch(now, sent_batches_.begin()->first, std::nullopt);
+  }
+}
+
+void CommandQueue::complete_batch(BrainTime now, std::uint64_t batch_id,
+                                  const std::optional<std::string>& result) {
+  const auto node = sent_batches_.extract(batch_id);
+  if (node.empty()) {
+    return;
+  }
+  const Batch& batch = node.mapped();
+  pending_bytes_ -= batch.byte_count;
+  pending_count_ -= batch.callbacks.size();
+  auto parsed = result ? parse_record<proto::CommandResult>(*result) : proto::CommandResult{};
+  int index = 0;
+  for (const LedgerCallback& callback : batch.callbacks) {
+    if (!result) {
+      callback(now, make_not_leader_response());
+    } else if (index < parsed.responses_size()) {
+      callback(now, std::move(*parsed.mutable_responses(index++)));
+    } else {
+      callback(now, {});
+    }
+  }
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <vector>
+
+#include "config/cluster_config.h"
+#include "ledger/ledger_client.h"
+#include "ledger/site_host.h"
+#include "proto/site_state.pb.h"
+
+namespace fleetbrain {
+
+// A leader's access to the log for one term. It packs the operations of one round of events into
+// one command. Each callback runs once, with STATUS_UNAVAILABLE if the term ends first.
+class CommandQueue {
+ public:
+  explicit CommandQueue(SiteHost& host) : host_(host) {}
+
+  // `callback` gets the operation's response after it has been applied.
+  void submit_operation(proto::Operation operation, LedgerCallback callback);
+  // `callback` gets STATUS_OK once the state includes everything committed before this call.
+  void confirm_read(LedgerCallback callback);
+
+  [[nodiscard]] bool has_unsent_requests() const { return !batches_.empty() || !reads_.empty(); }
+  // Clients are refused while this holds. Robots are bounded by their number instead.
+  [[nodiscard]] bool is_full() const;
+  void flush_requests(const TaskConfig& config);
+  // Ends the term.
+  void fail_requests(BrainTime now);
+
+ private:
+  struct Batch {
+    proto::Command command;
+    std::vector<LedgerCallback> callbacks;
+    std::size_t byte_count = 0;
+  };
+
+  // `result` is a serialized proto::CommandResult, which is empty for reads.
+  void complete_batch(BrainTime now, std::uint64_t batch_id,
+                      const std::optional<std::string>& result);
+
+  SiteHost& host_;
+  std::vector<Batch> batches_;
+  std::vector<LedgerCallback> reads_;
+  std::map<std::uint64_t, Batch> sent_batches_;
+  std::uint64_t next_batch_id_ = 0;
+  std::size_t pending_count_ = 0;
+  std::size_t pending_bytes_ = 0;
+  // The host can call back after this object's destruction.
+  std::shared_ptr<CommandQueue*> self_ = std::make_shared<CommandQueue*>(this);
+};
+
+}  // namespace fleetbrain

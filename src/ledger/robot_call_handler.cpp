@@ -1,0 +1,283 @@
+#include "ledger/robot_call_handler.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "ledger/lease_planning.h"
+#include "ledger/responses.h"
+#include "ledger/state_records.h"
+
+namespace fleetbrain {
+namespace {
+
+using proto::LedgerResponse;
+using proto::SyncReply;
+
+constexpr std::size_t kNonceBytes = 16;
+constexpr std::size_t kMaxWaitingCallCount = 4;
+constexpr int kMaxOutcomeCount = 256;
+
+std::uint32_t get_sync_boot_count(const proto::SyncRequest& sync) {
+  return get_boot_count(PlanSequence{sync.sync_id()}).value;
+}
+
+bool has_outcome(const proto::SyncRequest& sync, const proto::AttemptKey& key) {
+  return std::ranges::any_of(sync.outcomes(), [&](const proto::Outcome& outcome) {
+    return outcome.key().attempt() == key.attempt() && outcome.key().task_id() == key.task_id();
+  });
+}
+
+bool is_well_formed(const proto::RobotCall& call) {
+  if (call.has_boot_request()) {
+    return call.boot_request().nonce().size() == kNonceBytes;
+  }
+  const proto::SyncRequest& sync = call.sync_request();
+  return get_sync_boot_count(sync) != 0 && sync.outcomes_size() <= kMaxOutcomeCount &&
+         std::ranges::all_of(sync.outcomes(), [](const proto::Outcome& outcome) {
+           const std::size_t size = outcome.key().task_id().size();
+           return size > 0 && size <= kMaxTaskIdBytes;
+         });
+}
+
+bool has_change(const proto::RobotOperation& operation) {
+  return !operation.outcomes().empty() || operation.has_lease_change() ||
+         operation.has_started_attempt() || operation.has_release() || operation.claims_task();
+}
+
+void plan_release(const proto::Task& task, proto::RobotOperation& operation) {
+  proto::AttemptRelease& release = *operation.mutable_release();
+  *release.mutable_key() = get_attempt_key(task);
+  release.set_expected_state(task.state());
+  release.set_doubt_reason(proto::DOUBT_REASON_ROBOT_RESTARTED);
+}
+
+}  // namespace
+
+RobotCallHandler::RobotCallHandler(LeaderContext& context, AttemptTimers& timers,
+                                   FleetMonitor& monitor)
+    : context_(context), timers_(timers), monitor_(monitor) {
+  for (const auto& entry : context.state.get_robots().get_robots()) {
+    mirror_leases(context.start_time, context, entry.first);
+  }
+}
+
+void RobotCallHandler::handle_call(BrainTime now, const proto::RobotCall& call,
+                                   LedgerCallback callback) {
+  const RobotId robot_id{call.robot_id()};
+  if (!is_valid_key(context_.state.get_robots().get_robot(robot_id), call.key_generation())) {
+    return callback(now, make_error_response(LedgerResponse::STATUS_DENIED,
+                                             fmt::format("key_generation={} of robot={} is revoked",
+                                                         call.key_generation(), robot_id.value)));
+  }
+  if (!is_well_formed(call)) {
+    return callback(
+        now, make_error_response(LedgerResponse::STATUS_INVALID,
+                                 fmt::format("malformed call from robot={}", robot_id.value)));
+  }
+  Session& session = sessions_[robot_id];
+  if (session.is_busy) {
+    session.waiting_calls.push_back({call, std::move(callback)});
+    if (session.waiting_calls.size() > kMaxWaitingCallCount) {
+      const LedgerCallback oldest = std::move(session.waiting_calls.front().callback);
+      session.waiting_calls.erase(session.waiting_calls.begin());
+      oldest(now, make_error_response(LedgerResponse::STATUS_OVERLOADED,
+                                      "newer calls of the robot have displaced this one"));
+    }
+  } else if (call.has_boot_request()) {
+    handle_boot(now, call, std::move(callback));
+  } else {
+    handle_sync(now, call, std::move(callback));
+  }
+}
+
+void RobotCallHandler::handle_boot(BrainTime now, const proto::RobotCall& call,
+                                   LedgerCallback callback) {
+  const RobotId robot_id{call.robot_id()};
+  const proto::RobotRecord& robot = context_.state.get_robots().get_robot(robot_id);
+  if (robot.boot_nonce() == call.boot_request().nonce() ||
+      robot.boot_count() != call.boot_request().expected_boot_count()) {
+    return callback(now, make_boot_response(call));
+  }
+  proto::Operation operation;
+  proto::BootOperation& boot = *operation.mutable_boot_robot();
+  boot.set_robot_id(robot_id.value);
+  boot.set_key_generation(call.key_generation());
+  *boot.mutable_request() = call.boot_request();
+  *boot.mutable_lease_change() = plan_boot_leases(now, context_, robot_id);
+  context_.commands.submit_operation(std::move(operation),
+                                     defer_reply(call, {}, false, std::move(callback)));
+}
+
+void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
+                                   LedgerCallback callback) {
+  const RobotId robot_id{call.robot_id()};
+  const proto::SyncRequest& sync = call.sync_request();
+  proto::RobotOperation plan;
+  plan.set_robot_id(robot_id.value);
+  plan.set_boot_count(get_sync_boot_count(sync));
+  for (const proto::Outcome& outcome : sync.outcomes()) {
+    if (is_new_outcome(context_.state.get_tasks(), context_.state.get_generation(), robot_id,
+                       outcome)) {
+      *plan.add_outcomes() = outcome;
+    }
+  }
+  const bool is_current_boot = get_boot_status(call) == SyncReply::BOOT_STATUS_CURRENT;
+  bool moves_to_standby = false;
+  if (std::uint64_t& sync_id = sessions_[robot_id].sync_id;
+      is_current_boot && sync.leader_term() == context_.term && sync.sync_id() > sync_id) {
+    sync_id = sync.sync_id();
+    monitor_.record_sync(now, robot_id, sync);
+    moves_to_standby = plan_sync_leases(now, context_, sync, plan);
+    plan_attempt(now, sync, plan);
+  }
+  if (has_change(plan)) {
+    LedgerCallback reply = defer_reply(call, plan, moves_to_standby, std::move(callback));
+    proto::Operation operation;
+    *operation.mutable_update_robot() = std::move(plan);
+    context_.commands.submit_operation(std::move(operation), std::move(reply));
+  } else if (!sync.outcomes().empty() || !is_current_boot) {
+    // A deposed leader may not know the attempt or the boot, and these answers are irrevocable.
+    context_.commands.confirm_read(defer_reply(call, plan, moves_to_standby, std::move(callback)));
+  } else {
+    callback(now, make_sync_response(call, moves_to_standby));
+  }
+}
+
+void RobotCallHandler::plan_attempt(BrainTime now, const proto::SyncRequest& sync,
+                                    proto::RobotOperation& operation) {
+  const RobotId robot_id{operation.robot_id()};
+  const bool is_cloud = sync.control_state() == proto::SyncRequest::CONTROL_STATE_CLOUD;
+  const proto::Task* task = context_.state.get_tasks().find_robot_task(robot_id);
+  bool is_free = task == nullptr || has_outcome(sync, get_attempt_key(*task));
+  if (!is_free) {
+    const bool is_started = task->state() == proto::TASK_STATE_STARTED;
+    if (task->boot_count() != operation.boot_count()) {
+      // Only the journal can tell what an earlier boot did with its permit.
+      is_free = !sync.has_more_outcomes();
+    } else if (!is_same_attempt(*task, sync.current_attempt())) {
+      is_free = !is_started && !sync.accepts_task();
+    } else if (is_started || is_cloud || sync.requests_permit()) {
+      timers_.refresh_attempt(now, robot_id);
+      if (!is_started && sync.requests_permit()) {
+        timers_.record_permit(now, task->id());
+        *operation.mutable_started_attempt() = sync.current_attempt();
+      }
+    }
+    if (is_free) {
+      plan_release(*task, operation);
+    }
+  }
+  const bool is_idle = !sync.has_current_attempt() || has_outcome(sync, sync.current_attempt());
+  operation.set_claims_task(is_free && is_idle && is_cloud && sync.accepts_task() &&
+                            has_unclaimed_task(robot_id));
+}
+
+bool RobotCallHandler::has_unclaimed_task(RobotId robot_id) const {
+  const TaskTable& tasks = context_.state.get_tasks();
+  return tasks.get_shared_queue_size() > pending_claim_count_ ||
+         tasks.get_pinned_queue_size(robot_id) > 0;
+}
+
+LedgerCallback RobotCallHandler::defer_reply(const proto::RobotCall& call,
+                                             const proto::RobotOperation& plan,
+                                             bool moves_to_standby, LedgerCallback callback) {
+  sessions_[RobotId{call.robot_id()}].is_busy = true;
+  pending_claim_count_ += plan.claims_task() ? 1 : 0;
+  return [this, call, moves_to_standby, claims_task = plan.claims_task(),
+          changes_lease = plan.has_lease_change() || call.has_boot_request(),
+          callback = std::move(callback)](BrainTime now, const LedgerResponse& result) {
+    const RobotId robot_id{call.robot_id()};
+    if (claims_task) {
+      --pending_claim_count_;
+      timers_.refresh_attempt(now, robot_id);
+    }
+    if (changes_lease) {
+      mirror_leases(now, context_, robot_id);
+    }
+    if (!is_ok(result)) {
+      callback(now, result);
+    } else {
+      callback(now, call.has_boot_request() ? make_boot_response(call)
+                                            : make_sync_response(call, moves_to_standby));
+    }
+    resume_session(now, robot_id, result);
+  };
+}
+
+void RobotCallHandler::resume_session(BrainTime now, RobotId robot_id,
+                                      const LedgerResponse& result) {
+  Session& session = sessions_[robot_id];
+  session.is_busy = false;
+  for (WaitingCall& waiting : std::exchange(session.waiting_calls, {})) {
+    if (is_ok(result)) {
+      handle_call(now, waiting.call, std::move(waiting.callback));
+    } else {
+      waiting.callback(now, result);
+    }
+  }
+}
+
+SyncReply::BootStatus RobotCallHandler::get_boot_status(const proto::RobotCall& call) const {
+  const std::uint32_t boot_count = get_sync_boot_count(call.sync_request());
+  const std::uint32_t current_boot_count =
+      context_.state.get_robots().get_robot(RobotId{call.robot_id()}).boot_count();
+  if (boot_count < current_boot_count) {
+    return SyncReply::BOOT_STATUS_FENCED;
+  }
+  // A boot from before a restore can hold epochs that the ledger has no record of.
+  return boot_count == current_boot_count &&
+                 boot_count >> kBootCounterBits == context_.state.get_generation()
+             ? SyncReply::BOOT_STATUS_CURRENT
+             : SyncReply::BOOT_STATUS_UNKNOWN;
+}
+
+LedgerResponse RobotCallHandler::make_boot_response(const proto::RobotCall& call) const {
+  const RobotId robot_id{call.robot_id()};
+  const proto::RobotRecord& robot = context_.state.get_robots().get_robot(robot_id);
+  LedgerResponse response;
+  proto::BootReply& reply = *response.mutable_boot_reply();
+  reply.set_nonce(call.boot_request().nonce());
+  reply.set_accepted(robot.boot_nonce() == call.boot_request().nonce());
+  reply.set_boot_count(robot.boot_count());
+  reply.set_leader_term(context_.term);
+  if (reply.accepted()) {
+    add_grants(context_, robot_id, reply);
+  }
+  return response;
+}
+
+LedgerResponse RobotCallHandler::make_sync_response(const proto::RobotCall& call,
+                                                    bool moves_to_standby) const {
+  const RobotId robot_id{call.robot_id()};
+  const proto::SyncRequest& sync = call.sync_request();
+  LedgerResponse response;
+  SyncReply& reply = *response.mutable_sync_reply();
+  reply.set_sync_id(sync.sync_id());
+  reply.set_leader_term(context_.term);
+  reply.set_boot_status(get_boot_status(call));
+  for (const proto::Outcome& outcome : sync.outcomes()) {
+    *reply.add_saved_outcomes() = outcome.key();
+  }
+  if (reply.boot_status() != SyncReply::BOOT_STATUS_CURRENT) {
+    return response;
+  }
+  add_grants(context_, robot_id, sync, reply);
+  reply.set_move_to_standby(moves_to_standby);
+  const proto::Task* task = context_.state.get_tasks().find_robot_task(robot_id);
+  if (task == nullptr || task->boot_count() != get_sync_boot_count(sync)) {
+    return response;
+  }
+  const bool is_started = task->state() == proto::TASK_STATE_STARTED;
+  if (is_same_attempt(*task, sync.current_attempt())) {
+    *reply.mutable_assignment()->mutable_key() = sync.current_attempt();
+    reply.set_permit_duration_ns(is_started ? context_.config->tasks.permit_duration.count() : 0);
+  } else if (!is_started) {
+    // A started attempt is never offered again: a robot that has dropped it could run it twice.
+    *reply.mutable_assignment()->mutable_key() = get_attempt_key(*task);
+    reply.mutable_assignment()->set_payload(task->payload());
+  }
+  return response;
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,139 @@
+#include "ledger/robot_registry.h"
+
+#include "ledger/state_records.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr int kMaxStoredEventCount = 8;
+
+void add_event(proto::RobotRecord& robot, proto::RobotEvent::Kind kind, std::int64_t time_ms) {
+  if (robot.events_size() == kMaxStoredEventCount) {
+    robot.mutable_events()->DeleteSubrange(0, 1);
+  }
+  proto::RobotEvent& event = *robot.add_events();
+  event.set_time_ms(time_ms);
+  event.set_kind(kind);
+  *event.mutable_owner() = robot.owner();
+}
+
+void clear_leases(proto::RobotRecord& robot) {
+  robot.clear_owner();
+  robot.clear_standby();
+  robot.clear_replaced_standby();
+}
+
+// The standby's epoch is allocated last, so that it is the higher.
+void allocate_epochs(proto::RobotRecord& robot, const proto::LeaseChange& change,
+                     std::uint32_t generation) {
+  const auto allocate_epoch = [&](proto::Lease& lease, std::uint32_t brain_id) {
+    robot.set_last_epoch(get_next_number(robot.last_epoch(), generation, kEpochCounterBits));
+    lease.set_epoch(robot.last_epoch());
+    lease.set_brain_id(brain_id);
+  };
+  if (change.has_new_owner_id()) {
+    clear_leases(robot);
+    allocate_epoch(*robot.mutable_owner(), change.new_owner_id());
+  }
+  if (change.has_new_standby_id()) {
+    if (robot.has_standby()) {
+      *robot.mutable_replaced_standby() = robot.standby();
+    }
+    allocate_epoch(*robot.mutable_standby(), change.new_standby_id());
+  }
+}
+
+}  // namespace
+
+const proto::Lease* find_standby_lease(const proto::RobotRecord& robot, std::uint64_t epoch) {
+  for (const proto::Lease* lease : {&robot.standby(), &robot.replaced_standby()}) {
+    if (lease->epoch() == epoch && epoch > robot.owner().epoch()) {
+      return lease;
+    }
+  }
+  return nullptr;
+}
+
+bool is_valid_key(const proto::RobotRecord& robot, std::uint32_t key_generation) {
+  return !robot.is_disabled() && key_generation >= robot.min_key_generation();
+}
+
+RobotRegistry::RobotRegistry(StateStore& store) : store_(store) {
+  scan_prefix(store_, make_key(KeyPrefix::kRobot),
+              [this](std::string_view key, std::string_view value) {
+                const RobotId robot_id{static_cast<std::uint32_t>(get_key_number(key))};
+                const auto& robot = robots_[robot_id] = parse_record<proto::RobotRecord>(value);
+                if (robot.min_key_generation() > 0) {
+                  revocations_[robot_id] = robot.min_key_generation();
+                }
+                return true;
+              });
+}
+
+const proto::RobotRecord& RobotRegistry::get_robot(RobotId robot_id) const {
+  const auto entry = robots_.find(robot_id);
+  return entry != robots_.end() ? entry->second : proto::RobotRecord::default_instance();
+}
+
+bool RobotRegistry::boot_robot(const proto::BootOperation& operation, std::uint32_t generation,
+                               std::int64_t time_ms) {
+  const RobotId robot_id{operation.robot_id()};
+  const proto::RobotRecord& current = get_robot(robot_id);
+  const std::uint64_t boot_count =
+      get_next_number(current.boot_count(), generation, kBootCounterBits);
+  if (!is_valid_key(current, operation.key_generation()) ||
+      current.boot_count() != operation.request().expected_boot_count() ||
+      current.boot_nonce() == operation.request().nonce() ||
+      boot_count >> kBootCounterBits != generation) {
+    return false;
+  }
+  proto::RobotRecord& robot = robots_[robot_id];
+  robot.set_boot_count(static_cast<std::uint32_t>(boot_count));
+  robot.set_boot_nonce(operation.request().nonce());
+  robot.set_boot_key_generation(std::max(robot.boot_key_generation(), operation.key_generation()));
+  clear_leases(robot);
+  allocate_epochs(robot, operation.lease_change(), generation);
+  add_event(robot, proto::RobotEvent::KIND_BOOTED, time_ms);
+  write_robot(robot_id);
+  return true;
+}
+
+void RobotRegistry::change_lease(RobotId robot_id, const proto::LeaseChange& change,
+                                 std::uint32_t generation, std::int64_t time_ms) {
+  proto::RobotRecord& robot = robots_[robot_id];
+  if (const proto::Lease* adopted = find_standby_lease(robot, change.adopted_epoch())) {
+    *robot.mutable_owner() = *adopted;
+    robot.clear_replaced_standby();
+    if (robot.standby().epoch() == robot.owner().epoch()) {
+      robot.clear_standby();
+    }
+    add_event(robot, proto::RobotEvent::KIND_STANDBY_ADOPTED, time_ms);
+  }
+  allocate_epochs(robot, change, generation);
+  if (change.has_new_owner_id()) {
+    add_event(robot, proto::RobotEvent::KIND_OWNER_GRANTED, time_ms);
+  }
+  write_robot(robot_id);
+}
+
+bool RobotRegistry::set_robot_access(const proto::RobotAccessRequest& request) {
+  const RobotId robot_id{request.robot_id()};
+  proto::RobotRecord& robot = robots_[robot_id];
+  const bool revokes_key = request.is_disabled() && !robot.is_disabled();
+  if (revokes_key) {
+    robot.set_min_key_generation(std::max(robot.min_key_generation(), robot.boot_key_generation()) +
+                                 1);
+    revocations_[robot_id] = robot.min_key_generation();
+    clear_leases(robot);
+  }
+  robot.set_is_disabled(request.is_disabled());
+  write_robot(robot_id);
+  return revokes_key;
+}
+
+void RobotRegistry::write_robot(RobotId robot_id) {
+  store_.put_value(make_key(KeyPrefix::kRobot, robot_id.value),
+                   robots_[robot_id].SerializeAsString());
+}
+
+}  // namespace fleetbrain

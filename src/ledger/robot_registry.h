@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "fleetbrain/identifiers.h"
+#include "ledger/site_host.h"
+#include "proto/site_state.pb.h"
+
+namespace fleetbrain {
+
+// The standby grant of `robot` that has `epoch` and is newer than the owner's, or nullptr.
+const proto::Lease* find_standby_lease(const proto::RobotRecord& robot, std::uint64_t epoch);
+
+bool is_valid_key(const proto::RobotRecord& robot, std::uint32_t key_generation);
+
+// The boots, leases and key generations of a site's robots.
+class RobotRegistry {
+ public:
+  explicit RobotRegistry(StateStore& store);
+
+  // An unknown robot has the default record.
+  [[nodiscard]] const proto::RobotRecord& get_robot(RobotId robot_id) const;
+  [[nodiscard]] const std::map<RobotId, proto::RobotRecord>& get_robots() const { return robots_; }
+  // The lowest valid key generation of each robot that has a revoked key.
+  [[nodiscard]] const std::map<RobotId, std::uint32_t>& get_revocations() const {
+    return revocations_;
+  }
+
+  // The remaining methods may be called only while a command is applied.
+  // Returns false if the compare-and-swap fails.
+  bool boot_robot(const proto::BootOperation& operation, std::uint32_t generation,
+                  std::int64_t time_ms);
+  void change_lease(RobotId robot_id, const proto::LeaseChange& change, std::uint32_t generation,
+                    std::int64_t time_ms);
+  // Disabling revokes the robot's key. Returns true if it did.
+  bool set_robot_access(const proto::RobotAccessRequest& request);
+
+ private:
+  void write_robot(RobotId robot_id);
+
+  StateStore& store_;
+  std::map<RobotId, proto::RobotRecord> robots_;
+  std::map<RobotId, std::uint32_t> revocations_;
+};
+
+}  // namespace fleetbrain

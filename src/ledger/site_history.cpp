@@ -1,0 +1,122 @@
+#include "ledger/site_history.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+
+#include "ledger/state_records.h"
+
+namespace fleetbrain {
+
+SiteHistory::SiteHistory(StateStore& store) : store_(store), record_(read_site_record(store)) {}
+
+Result<proto::PickPage> SiteHistory::read_picks(const proto::ReadPicksRequest& request) const {
+  const Result<std::uint64_t> position =
+      request.has_after() ? find_position(request.after()) : record_.pick_count();
+  RETURN_IF_ERROR(position);
+  const std::uint64_t last_sequence =
+      std::min(record_.pick_count(), *position + std::clamp(request.limit(), 1U, kMaxPageSize));
+  proto::PickPage page;
+  *page.mutable_next() = make_cursor(last_sequence);
+  if (last_sequence > *position) {
+    store_.scan_range(make_key(KeyPrefix::kPick, *position + 1),
+                      make_key(KeyPrefix::kPick, last_sequence + 1),
+                      [&](std::string_view key, std::string_view value) {
+                        proto::Pick& pick = *page.add_picks() = parse_record<proto::Pick>(value);
+                        *pick.mutable_cursor() = make_cursor(get_key_number(key));
+                        return true;
+                      });
+  }
+  return page;
+}
+
+proto::CountsReply SiteHistory::read_counts(const proto::ReadCountsRequest& request) const {
+  std::map<std::uint32_t, proto::DayCounts> days;
+  scan_prefix(store_, make_key(KeyPrefix::kDay, request.first_day()),
+              [&](std::string_view, std::string_view value) {
+                const auto counts = parse_record<proto::DayCounts>(value);
+                days[counts.day()] = counts;
+                return counts.day() < request.last_day();
+              });
+  if (record_.has_current_day()) {
+    days[record_.current_day().day()] = record_.current_day();
+  }
+  proto::CountsReply reply;
+  for (auto& [day, counts] : days) {
+    if (day >= request.first_day() && day <= request.last_day()) {
+      *reply.add_days() = std::move(counts);
+    }
+  }
+  return reply;
+}
+
+proto::SiteRecord& SiteHistory::modify_record() {
+  is_modified_ = true;
+  return record_;
+}
+
+proto::DayCounts& SiteHistory::modify_day_counts(std::int64_t time_ms) {
+  const auto day = static_cast<std::uint32_t>(
+      std::chrono::milliseconds(std::max<std::int64_t>(time_ms, 0)) / std::chrono::days(1));
+  const bool has_counts = record_.has_current_day();
+  proto::DayCounts& counts = *modify_record().mutable_current_day();
+  if (!has_counts || counts.day() != day) {
+    if (has_counts) {
+      store_.put_value(make_key(KeyPrefix::kDay, counts.day()), counts.SerializeAsString());
+    }
+    // The day has a record already if the wall clock has stepped back.
+    counts = read_record<proto::DayCounts>(store_, make_key(KeyPrefix::kDay, day))
+                 .value_or(proto::DayCounts{});
+    counts.set_day(day);
+  }
+  return counts;
+}
+
+std::uint64_t SiteHistory::append_pick(const proto::Pick& pick) {
+  proto::DayCounts& counts = modify_day_counts(pick.save_time_ms());
+  counts.set_picked_count(counts.picked_count() + 1);
+  record_.set_pick_count(record_.pick_count() + 1);
+  store_.put_value(make_key(KeyPrefix::kPick, record_.pick_count()), pick.SerializeAsString());
+  return record_.pick_count();
+}
+
+void SiteHistory::raise_generation(std::uint32_t generation) {
+  proto::FeedCursor& start = *modify_record().add_generation_starts();
+  start.set_generation(generation);
+  start.set_sequence(record_.pick_count());
+  record_.set_generation(generation);
+}
+
+void SiteHistory::flush_record() {
+  if (std::exchange(is_modified_, false)) {
+    store_.put_value(make_key(KeyPrefix::kSite), record_.SerializeAsString());
+  }
+}
+
+proto::FeedCursor SiteHistory::make_cursor(std::uint64_t sequence) const {
+  proto::FeedCursor cursor;
+  cursor.set_sequence(sequence);
+  for (const proto::FeedCursor& start : record_.generation_starts()) {
+    if (sequence > start.sequence()) {
+      cursor.set_generation(start.generation());
+    }
+  }
+  return cursor;
+}
+
+Result<std::uint64_t> SiteHistory::find_position(const proto::FeedCursor& cursor) const {
+  // A cursor of an earlier generation can name picks that the backup did not hold.
+  for (const proto::FeedCursor& start : record_.generation_starts()) {
+    if (start.generation() > cursor.generation()) {
+      return std::min(cursor.sequence(), start.sequence());
+    }
+  }
+  if (cursor.generation() > get_generation() || cursor.sequence() > record_.pick_count()) {
+    return Error{fmt::format("after={}-{} is past the end of the feed, {}-{}", cursor.generation(),
+                             cursor.sequence(), get_generation(), record_.pick_count())};
+  }
+  return cursor.sequence();
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,91 @@
+#include "ledger/site_state.h"
+
+#include "ledger/state_records.h"
+
+namespace fleetbrain {
+
+std::string SiteState::apply_command(std::string_view bytes) {
+  auto command = parse_record<proto::Command>(bytes);
+  // A replica that skipped a command of a newer version would diverge from the others.
+  CHECK(command.format_version() <= kLedgerFormatVersion);
+  TaskStateMachine machine(tasks_, history_, command);
+  proto::CommandResult result;
+  for (proto::Operation& operation : *command.mutable_operations()) {
+    *result.add_responses() = apply_operation(machine, operation, command.time_ms());
+  }
+  history_.flush_record();
+  return result.SerializeAsString();
+}
+
+proto::LedgerResponse SiteState::apply_operation(TaskStateMachine& machine,
+                                                 proto::Operation& operation,
+                                                 std::int64_t time_ms) {
+  CHECK(operation.body_case() != proto::Operation::BODY_NOT_SET);
+  proto::LedgerResponse response;
+  switch (operation.body_case()) {
+    case proto::Operation::kSubmitTasks:
+      for (proto::Task& task : *operation.mutable_submit_tasks()->mutable_tasks()) {
+        *response.mutable_submit_reply()->add_results() = machine.submit_task(std::move(task));
+      }
+      break;
+    case proto::Operation::kCancelTask:
+      return machine.cancel_task(operation.cancel_task().id());
+    case proto::Operation::kResolveTask:
+      return machine.resolve_task(operation.resolve_task());
+    case proto::Operation::kBootRobot:
+      if (robots_.boot_robot(operation.boot_robot(), get_generation(), time_ms)) {
+        machine.withdraw_assignment(RobotId{operation.boot_robot().robot_id()});
+      }
+      break;
+    case proto::Operation::kUpdateRobot:
+      update_robot(machine, operation.update_robot(), time_ms);
+      break;
+    case proto::Operation::kSetRobotAccess:
+      if (robots_.set_robot_access(operation.set_robot_access())) {
+        machine.withdraw_assignment(RobotId{operation.set_robot_access().robot_id()});
+        raise_revocation_version();
+      }
+      break;
+    case proto::Operation::kRaiseGeneration:
+      if (operation.raise_generation() > get_generation()) {
+        history_.raise_generation(operation.raise_generation());
+        machine.doubt_open_tasks();
+        raise_revocation_version();
+      }
+      break;
+    case proto::Operation::BODY_NOT_SET:
+      break;
+  }
+  return response;
+}
+
+void SiteState::update_robot(TaskStateMachine& machine, const proto::RobotOperation& operation,
+                             std::int64_t time_ms) {
+  const RobotId robot_id{operation.robot_id()};
+  for (const proto::Outcome& outcome : operation.outcomes()) {
+    machine.record_outcome(robot_id, outcome);
+  }
+  const proto::RobotRecord& robot = robots_.get_robot(robot_id);
+  const BootCount boot_count{operation.boot_count()};
+  const bool is_current = robot.boot_count() == boot_count.value && !robot.is_disabled();
+  if (is_current && operation.has_lease_change()) {
+    robots_.change_lease(robot_id, operation.lease_change(), get_generation(), time_ms);
+  }
+  if (is_current && operation.has_started_attempt()) {
+    machine.start_attempt(robot_id, boot_count, operation.started_attempt());
+  }
+  if (operation.has_release()) {
+    machine.release_attempt(robot_id, operation.release());
+  }
+  if (is_current && operation.claims_task()) {
+    machine.assign_next_task(robot_id, boot_count);
+  }
+}
+
+void SiteState::raise_revocation_version() {
+  proto::SiteRecord& record = history_.modify_record();
+  record.set_revocation_version(
+      get_next_number(record.revocation_version(), get_generation(), kEpochCounterBits));
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "ledger/robot_registry.h"
+#include "ledger/site_history.h"
+#include "ledger/task_state_machine.h"
+#include "ledger/task_table.h"
+
+namespace fleetbrain {
+
+// The replicated state of one site. It changes only by committed commands, identically on every
+// replica.
+class SiteState {
+ public:
+  explicit SiteState(StateStore& store) : history_(store), tasks_(store), robots_(store) {}
+
+  // Takes a serialized proto::Command and returns a serialized proto::CommandResult.
+  std::string apply_command(std::string_view bytes);
+
+  [[nodiscard]] const SiteHistory& get_history() const { return history_; }
+  [[nodiscard]] const TaskTable& get_tasks() const { return tasks_; }
+  [[nodiscard]] const RobotRegistry& get_robots() const { return robots_; }
+  [[nodiscard]] std::uint32_t get_generation() const { return history_.get_generation(); }
+
+ private:
+  proto::LedgerResponse apply_operation(TaskStateMachine& machine, proto::Operation& operation,
+                                        std::int64_t time_ms);
+  void update_robot(TaskStateMachine& machine, const proto::RobotOperation& operation,
+                    std::int64_t time_ms);
+  void raise_revocation_version();
+
+  SiteHistory history_;
+  TaskTable tasks_;
+  RobotRegistry robots_;
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "common/check.h"
+#include "ledger/site_host.h"
+#include "proto/site_state.pb.h"
+
+// The layout of a site's StateStore.
+namespace fleetbrain {
+
+// Of the stored records and the log commands.
+inline constexpr std::uint32_t kLedgerFormatVersion = 1;
+
+// The first byte of a key. Numbers in keys are big-endian, so they sort in numeric order.
+enum class KeyPrefix : char {
+  kAlarmIndex = 'a',      // Task id -> nothing.
+  kCancelledIndex = 'c',  // Task id -> nothing.
+  kDay = 'd',             // Day -> DayCounts.
+  kFailedIndex = 'f',     // Task id -> nothing.
+  // Slot -> Task. Slots are reused, so the deletion markers that a restart must skip are bounded
+  // by the longest queue and not by the history.
+  kOpenTask = 'o',
+  kPick = 'p',        // Sequence -> Pick.
+  kRobot = 'r',       // Robot id -> RobotRecord.
+  kSite = 's',        // SiteRecord.
+  kClosedTask = 't',  // Task id -> Task.
+};
+
+std::string make_key(KeyPrefix prefix, std::string_view suffix = {});
+std::string make_key(KeyPrefix prefix, std::uint64_t number);
+std::uint64_t get_key_number(std::string_view key);
+
+// Visits the keys from `begin_key` on that share its prefix.
+void scan_prefix(StateStore& store, std::string_view begin_key, const StateStore::Visitor& visitor);
+
+// The store verifies checksums, so a record that does not parse is a bug.
+template <typename Record>
+Record parse_record(std::string_view bytes) {
+  Record record;
+  CHECK(record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
+  return record;
+}
+
+template <typename Record>
+std::optional<Record> read_record(StateStore& store, std::string_view key) {
+  const std::optional<std::string> bytes = store.get_value(key);
+  return bytes ? std::optional(parse_record<Record>(*bytes)) : std::nullopt;
+}
+
+// Returns the initial record if the store is empty.
+proto::SiteRecord read_site_record(StateStore& store);
+
+inline std::int64_t to_unix_milliseconds(WallTime time) {
+  return std::chrono::floor<std::chrono::milliseconds>(time.time_since_epoch()).count();
+}
+
+// The number of low bits below the generation.
+inline constexpr int kEpochCounterBits = 48;
+inline constexpr int kAttemptCounterBits = 32;
+inline constexpr int kBootCounterBits = 20;
+
+// The successor of `previous` in a series whose high bits are the ledger's generation.
+constexpr std::uint64_t get_next_number(std::uint64_t previous, std::uint32_t generation,
+                                        int counter_bits) {
+  return std::max(previous, std::uint64_t{generation} << counter_bits) + 1;
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,224 @@
+#include "ledger/task_table.h"
+
+#include <algorithm>
+
+#include "ledger/state_records.h"
+
+namespace fleetbrain {
+namespace {
+
+// Picked tasks need no index: they are nearly all of the closed ones.
+std::optional<KeyPrefix> get_index_prefix(proto::TaskState state) {
+  switch (state) {
+    case proto::TASK_STATE_FAILED:
+      return KeyPrefix::kFailedIndex;
+    case proto::TASK_STATE_CANCELLED:
+      return KeyPrefix::kCancelledIndex;
+    default:
+      return std::nullopt;
+  }
+}
+
+proto::Task parse_closed_task(std::string_view task_id, std::string_view value) {
+  auto task = parse_record<proto::Task>(value);
+  task.set_id(task_id.data(), task_id.size());
+  return task;
+}
+
+// Appends the first `limit` closed tasks after `after_id` in the table or index `prefix`.
+void collect_closed_tasks(StateStore& store, KeyPrefix prefix, std::string_view after_id,
+                          std::size_t limit, std::vector<proto::Task>& tasks) {
+  std::vector<std::pair<std::string, std::string>> records;
+  scan_prefix(store, make_key(prefix, after_id) + '\0',
+              [&](std::string_view key, std::string_view value) {
+                records.emplace_back(key.substr(1), value);
+                return records.size() < limit;
+              });
+  for (auto& [task_id, value] : records) {
+    if (prefix != KeyPrefix::kClosedTask) {
+      value = store.get_value(make_key(KeyPrefix::kClosedTask, task_id)).value();
+    }
+    tasks.push_back(parse_closed_task(task_id, value));
+  }
+}
+
+}  // namespace
+
+TaskTable::TaskTable(StateStore& store) : store_(store) {
+  scan_prefix(store_, make_key(KeyPrefix::kOpenTask),
+              [this](std::string_view key, std::string_view value) {
+                const std::uint64_t slot = get_key_number(key);
+                while (slot_count_ < slot) {
+                  free_slots_.push(slot_count_++);
+                }
+                insert_open_task(parse_record<proto::Task>(value), slot_count_++);
+                return true;
+              });
+}
+
+std::optional<proto::Task> TaskTable::find_task(std::string_view task_id) const {
+  for (const auto& tasks : open_tasks_) {
+    if (const auto entry = tasks.find(task_id); entry != tasks.end()) {
+      return entry->second.task;
+    }
+  }
+  const auto value = store_.get_value(make_key(KeyPrefix::kClosedTask, task_id));
+  return value ? std::optional(parse_closed_task(task_id, *value)) : std::nullopt;
+}
+
+const proto::Task* TaskTable::find_robot_task(RobotId robot_id) const {
+  const auto entry = robot_tasks_.find(robot_id);
+  return entry != robot_tasks_.end() ? entry->second : nullptr;
+}
+
+const proto::Task* TaskTable::find_next_task(RobotId robot_id) const {
+  const auto pinned = pinned_queues_.find(robot_id);
+  if (pinned == pinned_queues_.end()) {
+    return shared_queue_.empty() ? nullptr : shared_queue_.begin()->second;
+  }
+  const auto& [key, task] = *pinned->second.begin();
+  return shared_queue_.empty() || key < shared_queue_.begin()->first
+             ? task
+             : shared_queue_.begin()->second;
+}
+
+proto::TaskPage TaskTable::list_tasks(const proto::ListTasksRequest& request) const {
+  const std::size_t limit = std::clamp(request.limit(), 1U, kMaxPageSize);
+  const std::string& after_id = request.after_id();
+  // One more candidate than `limit` shows whether another page exists.
+  std::vector<proto::Task> tasks;
+  if (request.has_alarm()) {
+    collect_closed_tasks(store_, KeyPrefix::kAlarmIndex, after_id, limit + 1, tasks);
+  } else if (!request.has_state()) {
+    collect_closed_tasks(store_, KeyPrefix::kClosedTask, after_id, limit + 1, tasks);
+    for (std::size_t state = 0; state < open_tasks_.size(); ++state) {
+      collect_open_tasks(static_cast<proto::TaskState>(state), after_id, limit + 1, tasks);
+    }
+    std::ranges::sort(tasks, {}, &proto::Task::id);
+  } else if (is_open(request.state())) {
+    collect_open_tasks(request.state(), after_id, limit + 1, tasks);
+  } else {
+    collect_closed_tasks(store_, get_index_prefix(request.state()).value_or(KeyPrefix::kClosedTask),
+                         after_id, limit + 1, tasks);
+  }
+  proto::TaskPage page;
+  if (tasks.size() > limit) {
+    tasks.resize(limit);
+    page.set_next_id(tasks.back().id());
+  }
+  for (proto::Task& task : tasks) {
+    if (!request.has_state() || task.state() == request.state()) {
+      *page.add_tasks() = std::move(task);
+    }
+  }
+  return page;
+}
+
+std::vector<std::string> TaskTable::get_open_task_ids() const {
+  std::vector<std::string> task_ids;
+  for (const auto& tasks : open_tasks_) {
+    for (const auto& entry : tasks) {
+      task_ids.push_back(entry.first);
+    }
+  }
+  return task_ids;
+}
+
+std::size_t TaskTable::get_pinned_queue_size(RobotId robot_id) const {
+  const auto queue = pinned_queues_.find(robot_id);
+  return queue != pinned_queues_.end() ? queue->second.size() : 0;
+}
+
+void TaskTable::store_task(proto::Task task, std::optional<proto::TaskState> previous_state) {
+  std::optional<std::uint64_t> slot;
+  if (previous_state && is_open(*previous_state)) {
+    slot = remove_open_task(*previous_state, task.id());
+  } else if (previous_state) {
+    CHECK(!is_open(task.state()));
+    if (const auto prefix = get_index_prefix(*previous_state)) {
+      store_.erase_value(make_key(*prefix, task.id()));
+    }
+  }
+  if (is_open(task.state())) {
+    slot = slot ? *slot : allocate_slot();
+    store_.put_value(make_key(KeyPrefix::kOpenTask, *slot), task.SerializeAsString());
+    insert_open_task(std::move(task), *slot);
+    return;
+  }
+  if (slot) {
+    store_.erase_value(make_key(KeyPrefix::kOpenTask, *slot));
+    free_slots_.push(*slot);
+  }
+  write_closed_task(std::move(task));
+}
+
+std::uint64_t TaskTable::allocate_slot() {
+  if (free_slots_.empty()) {
+    return slot_count_++;
+  }
+  const std::uint64_t slot = free_slots_.top();
+  free_slots_.pop();
+  return slot;
+}
+
+void TaskTable::insert_open_task(proto::Task task, std::uint64_t slot) {
+  OpenTask& entry = open_tasks_.at(task.state())[task.id()];
+  entry = {std::move(task), slot};
+  const proto::Task& stored = entry.task;
+  payload_bytes_ += stored.payload().size();
+  if (stored.state() == proto::TASK_STATE_QUEUED) {
+    Queue& queue = stored.has_pinned_robot_id() ? pinned_queues_[RobotId{stored.pinned_robot_id()}]
+                                                : shared_queue_;
+    // Most tasks go to the end.
+    queue.emplace_hint(queue.end(), QueueKey{-stored.priority(), stored.queue_order()}, &stored);
+  } else if (stored.state() != proto::TASK_STATE_IN_DOUBT) {
+    CHECK(robot_tasks_.emplace(RobotId{stored.robot_id()}, &stored).second);
+  }
+}
+
+std::uint64_t TaskTable::remove_open_task(proto::TaskState state, std::string_view task_id) {
+  const auto entry = open_tasks_[state].find(task_id);
+  CHECK(entry != open_tasks_[state].end());
+  const proto::Task& task = entry->second.task;
+  const QueueKey key{-task.priority(), task.queue_order()};
+  if (state == proto::TASK_STATE_QUEUED && task.has_pinned_robot_id()) {
+    const auto queue = pinned_queues_.find(RobotId{task.pinned_robot_id()});
+    queue->second.erase(key);
+    if (queue->second.empty()) {
+      pinned_queues_.erase(queue);
+    }
+  } else if (state == proto::TASK_STATE_QUEUED) {
+    shared_queue_.erase(key);
+  } else if (state != proto::TASK_STATE_IN_DOUBT) {
+    robot_tasks_.erase(RobotId{task.robot_id()});
+  }
+  payload_bytes_ -= task.payload().size();
+  const std::uint64_t slot = entry->second.slot;
+  open_tasks_[state].erase(entry);
+  return slot;
+}
+
+void TaskTable::write_closed_task(proto::Task task) {
+  if (const auto prefix = get_index_prefix(task.state())) {
+    store_.put_value(make_key(*prefix, task.id()), {});
+  }
+  if (task.alarm() != proto::ALARM_NONE) {
+    store_.put_value(make_key(KeyPrefix::kAlarmIndex, task.id()), {});
+  }
+  const std::string key = make_key(KeyPrefix::kClosedTask, task.id());
+  task.clear_id();
+  task.clear_boot_count();
+  task.clear_queue_order();
+  store_.put_value(key, task.SerializeAsString());
+}
+
+void TaskTable::collect_open_tasks(proto::TaskState state, std::string_view after_id,
+                                   std::size_t limit, std::vector<proto::Task>& tasks) const {
+  const auto& open_tasks = open_tasks_.at(state);
+  auto entry = open_tasks.upper_bound(after_id);
+  for (std::size_t count = 0; count < limit && entry != open_tasks.end(); ++count, ++entry) {
+    tasks.push_back(entry->second.task);
+  }
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <queue>
+#include <string>
+#include <string_view>
+#include <unordered_map>
+#include <vector>
+
+#include "fleetbrain/identifiers.h"
+#include "ledger/site_host.h"
+#include "proto/task.pb.h"
+
+namespace fleetbrain {
+
+inline constexpr std::size_t kMaxTaskIdBytes = 128;
+
+constexpr bool is_open(proto::TaskState state) { return state <= proto::TASK_STATE_IN_DOUBT; }
+
+// Stores and indexes a site's tasks; TaskStateMachine decides their transitions. Open tasks are
+// also in memory. A returned pointer is valid until the next write.
+class TaskTable {
+ public:
+  static constexpr std::uint32_t kMaxPageSize = 1000;
+
+  // Loads the open tasks.
+  explicit TaskTable(StateStore& store);
+
+  [[nodiscard]] std::optional<proto::Task> find_task(std::string_view task_id) const;
+  // The task that is assigned to the robot, or started by it and not in doubt.
+  [[nodiscard]] const proto::Task* find_robot_task(RobotId robot_id) const;
+  // The queued task that the robot should run next: by priority, then by submission order.
+  [[nodiscard]] const proto::Task* find_next_task(RobotId robot_id) const;
+  [[nodiscard]] proto::TaskPage list_tasks(const proto::ListTasksRequest& request) const;
+  [[nodiscard]] std::vector<std::string> get_open_task_ids() const;
+
+  // Requires is_open(state).
+  [[nodiscard]] std::size_t get_task_count(proto::TaskState state) const {
+    return open_tasks_[state].size();
+  }
+  [[nodiscard]] std::size_t get_shared_queue_size() const { return shared_queue_.size(); }
+  [[nodiscard]] std::size_t get_pinned_queue_size(RobotId robot_id) const;
+  // Of all open tasks.
+  [[nodiscard]] std::size_t get_payload_bytes() const { return payload_bytes_; }
+
+  // `previous_state` is std::nullopt for a new task. A closed task never reopens.
+  void store_task(proto::Task task, std::optional<proto::TaskState> previous_state);
+
+ private:
+  struct OpenTask {
+    proto::Task task;
+    std::uint64_t slot = 0;
+  };
+  // Negated priority, and queue_order.
+  using QueueKey = std::pair<std::int32_t, std::uint64_t>;
+  using Queue = std::map<QueueKey, const proto::Task*>;
+
+  std::uint64_t allocate_slot();
+  void insert_open_task(proto::Task task, std::uint64_t slot);
+  // Returns the task's slot.
+  std::uint64_t remove_open_task(proto::TaskState state, std::string_view task_id);
+  void write_closed_task(proto::Task task);
+  void collect_open_tasks(proto::TaskState state, std::string_view after_id, std::size_t limit,
+                          std::vector<proto::Task>& tasks) const;
+
+  StateStore& store_;
+  std::array<std::map<std::string, OpenTask, std::less<>>, proto::TASK_STATE_IN_DOUBT + 1>
+      open_tasks_;
+  Queue shared_queue_;
+  std::unordered_map<RobotId, Queue> pinned_queues_;
+  std::unordered_map<RobotId, const proto::Task*> robot_tasks_;
+  // The lowest free slot is used first, so a restarted replica chooses like the others.
+  std::priority_queue<std::uint64_t, std::vector<std::uint64_t>, std::greater<>> free_slots_;
+  std::uint64_t slot_count_ = 0;
+  std::size_t payload_bytes_ = 0;
+};
+
+}  // namespace fleetbrain
