@@ -1,0 +1,58 @@
+#include <fmt/format.h>
+
+#include <limits>
+
+#include "common/check.h"
+#include "sim/cli/commands.h"
+#include "sim/cli/run_directory.h"
+#include "sim/history/history.h"
+#include "sim/scenario/scenario_file.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+struct RunArguments {
+  std::filesystem::path scenario_path;
+  std::filesystem::path output_directory;
+  std::optional<std::int64_t> seed;
+  bool is_virtual = false;
+  unsigned thread_count = count_usable_cores();
+};
+
+Result<ExitStatus> run_in_virtual_time(const Scenario& scenario, const RunArguments& arguments) {
+  RETURN_IF_ERROR(prepare_run_directory(arguments.output_directory, scenario));
+  return Error{"virtual time is not linked yet"};
+}
+
+Result<ExitStatus> run_in_real_time(const Scenario& scenario, const RunArguments& arguments) {
+  for (const Fault& fault : scenario.faults) {
+    if (requires_virtual_time(fault)) {
+      return Error{fmt::format("fault kind {} needs --virtual", get_fault_name(fault.kind))};
+    }
+  }
+  RETURN_IF_ERROR(prepare_run_directory(arguments.output_directory, scenario));
+  return Error{"real time is not linked yet"};
+}
+
+}  // namespace
+
+Command define_run_command(CLI::App& app) {
+  auto arguments = std::make_shared<RunArguments>();
+  app.add_option("FILE", arguments->scenario_path, "Scenario file")->required();
+  app.add_option("--output", arguments->output_directory, "Directory for the history and reports")
+      ->required();
+  app.add_option("--seed", arguments->seed, "Replaces the scenario's seed")
+      ->check(CLI::Range(std::int64_t{0}, std::numeric_limits<std::int64_t>::max()));
+  app.add_flag("--virtual", arguments->is_virtual, "Run the cores in virtual time, in one process");
+  app.add_option("--threads", arguments->thread_count, "Threads of virtual time and of the checker")
+      ->check(CLI::Range(1, 1024));
+  return [arguments]() -> Result<ExitStatus> {
+    Result<Scenario> scenario = load_scenario(arguments->scenario_path);
+    RETURN_IF_ERROR(scenario);
+    scenario->seed = arguments->seed.value_or(scenario->seed);
+    return arguments->is_virtual ? run_in_virtual_time(*scenario, *arguments)
+                                 : run_in_real_time(*scenario, *arguments);
+  };
+}
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,83 @@
+#include "sim/cli/run_directory.h"
+
+#include <fmt/format.h>
+#include <sched.h>
+
+#include <iostream>
+
+#include "common/check.h"
+#include "common/file.h"
+#include "sim/checker/checker.h"
+#include "sim/report/report_output.h"
+#include "sim/scenario/scenario_file.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path get_scenario_path(const fs::path& directory) {
+  return directory / "history" / "scenario.toml";
+}
+
+Result<> create_directory(const fs::path& directory) {
+  std::error_code error;
+  fs::create_directories(directory, error);
+  if (error) {
+    return Error{fmt::format("cannot create {}: {}", directory.string(), error.message())};
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> prepare_run_directory(const fs::path& directory, const Scenario& scenario) {
+  RETURN_IF_ERROR(sim::create_directory(directory / "history"));
+  for (const fs::directory_entry& entry : fs::directory_iterator(directory / "history")) {
+    if (entry.path().extension() == ".events") {
+      fs::remove(entry.path());
+    }
+  }
+  fs::remove(directory / "report.json");
+  fs::remove(directory / "report.html");
+  return replace_file(get_scenario_path(directory), render_scenario(scenario));
+}
+
+Result<Scenario> load_recorded_scenario(const std::vector<fs::path>& directories) {
+  Result<Scenario> first = load_scenario(get_scenario_path(directories.front()));
+  RETURN_IF_ERROR(first);
+  for (const fs::path& directory : directories) {
+    const Result<Scenario> other = load_scenario(get_scenario_path(directory));
+    RETURN_IF_ERROR(other);
+    if (render_scenario(*other) != render_scenario(*first)) {
+      return Error{fmt::format("{} and {} hold different scenarios or seeds",
+                               directories.front().string(), directory.string())};
+    }
+  }
+  return first;
+}
+
+Result<ExitStatus> check_run_directories(const std::vector<fs::path>& directories,
+                                         const fs::path& output_directory, unsigned thread_count) {
+  const Result<Scenario> scenario = load_recorded_scenario(directories);
+  RETURN_IF_ERROR(scenario);
+  const Result<std::unique_ptr<HistorySource>> history = open_file_source(directories);
+  RETURN_IF_ERROR(history);
+  const Result<Report> report = check_history(*scenario, **history, thread_count);
+  RETURN_IF_ERROR(report);
+  RETURN_IF_ERROR(sim::create_directory(output_directory));
+  const fs::path html_path = output_directory / "report.html";
+  RETURN_IF_ERROR(
+      replace_file(output_directory / "report.json", render_report_json(*scenario, *report)));
+  RETURN_IF_ERROR(replace_file(html_path, render_report_html(*scenario, *report)));
+  std::cout << "Report: " << html_path.string() << '\n'
+            << render_summary(*scenario, *report) << std::flush;
+  return report->get_exit_status();
+}
+
+unsigned count_usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof(cores), &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,2 @@
+fleetbrain_add_library(sim_report fleetbrain::sim_checker)
+target_link_libraries(fleetbrain_sim_report PRIVATE nlohmann_json::nlohmann_json)
