@@ -6,6 +6,7 @@
 #include "ledger/ledger_client.h"
 #include "protocol/keys.h"
 #include "replica/ledger_environment.h"
+#include "replica/ledger_options.h"
 #include "replica/ledger_status.h"
 #include "storage/key_value_store.h"
 
@@ -24,7 +25,7 @@ class LedgerNode : public LedgerClient {
   // replica. `random_seed` must differ at each start: recovery nonces are drawn from it.
   LedgerNode(BrainTime now, std::shared_ptr<const ClusterConfig> config, BrainId brain_id,
              const SecretKey& cluster_secret, std::uint64_t random_seed, Disk& disk,
-             LedgerEnvironment& environment);
+             LedgerEnvironment& environment, const LedgerOptions& options = {});
   // Closes the stores without a sync. Pending callbacks are destroyed without being run.
   ~LedgerNode() override;
 

@@ -19,7 +19,9 @@ struct ReplicaStatus {
   SiteId site_id;
   ReplicaRole role = ReplicaRole::kStopped;
   std::optional<BrainId> leader_id;
-  std::vector<BrainId> members;
+  std::vector<BrainId> members;         // The voters.
+  std::vector<BrainId> target_members;  // The voters once a membership change has ended.
+  bool is_changing_members = false;
   std::uint64_t term = 0;
   std::uint64_t last_index = 0;
   std::uint64_t commit_index = 0;

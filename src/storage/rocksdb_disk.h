@@ -13,7 +13,7 @@ using SyncListener = std::function<void(SyncCompletion completion)>;
 
 // Keeps the store of site N in the RocksDB database `data_directory`/site-N. Creates no file and no
 // thread until a store is opened. `listener` may be empty if start_sync is never called.
-std::unique_ptr<Disk> make_rocksdb_disk(std::filesystem::path data_directory,
+std::unique_ptr<Disk> make_rocksdb_disk(const std::filesystem::path& data_directory,
                                         SyncListener listener = {});
 
 }  // namespace fleetbrain

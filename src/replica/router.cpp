@@ -1,0 +1,289 @@
+#include "replica/router.h"
+
+#include <fmt/format.h>
+
+#include "ledger/responses.h"
+
+namespace fleetbrain {
+namespace {
+
+using Response = proto::LedgerResponse;
+
+// A leader that is silent this long is queried. An unanswered query costs only more queries:
+// requests keep going to that leader until a member names another.
+constexpr Duration kSilenceTimeout = 80ms;
+constexpr Duration kQueryInterval = 40ms;
+constexpr Duration kRefusalRetryInterval = 20ms;
+// Repairs a lost message. A change of leader resends at once.
+constexpr Duration kLossRetryInterval = 500ms;
+constexpr Duration kRetryDelayPerByte = 200ns;
+
+Duration compute_backoff(Duration interval, int attempt_count) {
+  constexpr int kMaxDoublingCount = 3;
+  return interval * (1 << std::min(attempt_count, kMaxDoublingCount));
+}
+
+// Returns the brain that an operator's request names instead of the leader.
+std::optional<BrainId> get_fixed_receiver(const proto::LedgerRequest& request) {
+  if (request.has_admin_request() && request.admin_request().has_brain_id()) {
+    return BrainId{request.admin_request().brain_id()};
+  }
+  return std::nullopt;
+}
+
+std::optional<Response> check_destination(const ClusterConfig& config,
+                                          const proto::LedgerRequest& request) {
+  if (config.find_site(SiteId{request.site_id()}) == nullptr) {
+    return make_error_response(Response::STATUS_NOT_FOUND,
+                               fmt::format("site_id={} is not configured", request.site_id()));
+  }
+  const std::optional<BrainId> receiver_id = get_fixed_receiver(request);
+  if (receiver_id && config.find_brain(*receiver_id) == nullptr) {
+    return make_error_response(Response::STATUS_NOT_FOUND,
+                               fmt::format("brain {} is not configured", receiver_id->value));
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void Router::Route::confirm_leader(BrainTime now) {
+  query_count = 0;
+  query_time = now + kSilenceTimeout;
+}
+
+void Router::Route::forget_leader(BrainTime now, BrainId brain_id) {
+  if (leader_id == brain_id) {
+    leader_id.reset();
+    // Members can name a dead leader again, so only the first query skips the interval.
+    query_time = query_count == 0 ? now : query_time;
+  }
+}
+
+Router::Router(NodeContext& context, LocalHandler local_handler)
+    : context_(context),
+      local_handler_(std::move(local_handler)),
+      next_request_id_(context.random() >> 1) {}
+
+void Router::submit_request(BrainTime now, proto::LedgerRequest request, Duration timeout,
+                            LedgerCallback callback) {
+  ++context_.counters.request_count;
+  if (std::optional<Response> refusal = check_destination(*context_.config, request)) {
+    callback(now, std::move(*refusal));
+    return;
+  }
+  const std::size_t byte_count = request.ByteSizeLong();
+  if (requests_.size() >= context_.options.max_pending_request_count ||
+      pending_byte_count_ + byte_count > context_.options.max_pending_request_bytes) {
+    callback(now, make_error_response(Response::STATUS_OVERLOADED,
+                                      fmt::format("{} ledger requests of {} bytes are pending",
+                                                  requests_.size(), pending_byte_count_)));
+    return;
+  }
+  Route& route = routes_[SiteId{request.site_id()}];
+  if (route.pending_count++ == 0 && route.leader_id && route.query_count == 0) {
+    route.query_time = now + kSilenceTimeout;
+  }
+  pending_byte_count_ += byte_count;
+  const std::uint64_t request_id = next_request_id_++;
+  requests_.emplace(
+      request_id,
+      PendingRequest{.request = std::make_shared<const proto::LedgerRequest>(std::move(request)),
+                     .callback = std::move(callback),
+                     .byte_count = byte_count,
+                     .expiry_time = now + timeout,
+                     .wake_time = now});
+  timers_.emplace(now, request_id);
+}
+
+void Router::handle_response(BrainTime now, BrainId sender_id, std::uint64_t request_id,
+                             Response response) {
+  const auto entry = requests_.find(request_id);
+  if (entry == requests_.end()) {
+    return;
+  }
+  PendingRequest& pending = entry->second;
+  Route& route = routes_.at(SiteId{pending.request->site_id()});
+  if (response.status() == Response::STATUS_UNAVAILABLE) {
+    if (sender_id != context_.brain_id) {
+      route.forget_leader(now, sender_id);
+    }
+    if (pending.receiver_id == sender_id) {
+      pending.receiver_id.reset();
+      schedule_request(request_id, pending,
+                       now + compute_backoff(kRefusalRetryInterval, pending.attempt_count - 1));
+    }
+    return;
+  }
+  if (route.leader_id == sender_id) {
+    route.confirm_leader(now);
+  }
+  complete_request(now, request_id, std::move(response));
+}
+
+void Router::handle_leader_info(BrainTime now, BrainId sender_id, SiteId site_id,
+                                const proto::LeaderInfo& info) {
+  Route& route = routes_[site_id];
+  const std::optional<BrainId> leader_id =
+      info.has_leader_id() ? std::optional(BrainId{info.leader_id()}) : std::nullopt;
+  const bool is_from_leader = leader_id == sender_id;
+  if (!is_from_leader) {
+    route.forget_leader(now, sender_id);
+  }
+  // A term that no leader reached must not hide a live leader for good.
+  if (info.term() < route.term && !(is_from_leader && !route.leader_id)) {
+    return;
+  }
+  if (!info.members().empty()) {
+    route.members.clear();
+    for (const std::uint32_t member_id : info.members()) {
+      route.members.push_back(BrainId{member_id});
+    }
+  }
+  // Only this brain's own replica can say that it leads.
+  if (!leader_id || (leader_id == context_.brain_id && !is_from_leader)) {
+    return;
+  }
+  if (is_from_leader) {
+    route.confirm_leader(now);
+  }
+  if (route.leader_id != leader_id || route.term != info.term()) {
+    route.leader_id = leader_id;
+    route.term = info.term();
+    resend_requests(now, site_id);
+  }
+}
+
+void Router::handle_disconnect(BrainTime now, BrainId peer_id) {
+  for (auto& [site_id, route] : routes_) {
+    route.forget_leader(now, peer_id);
+  }
+}
+
+void Router::handle_timeout(BrainTime now) {
+  // Requests that callbacks submit wait for the next call.
+  for (std::size_t count = timers_.size(); count > 0 && !timers_.empty(); --count) {
+    const auto [wake_time, request_id] = *timers_.begin();
+    if (wake_time > now) {
+      break;
+    }
+    PendingRequest& pending = requests_.at(request_id);
+    if (pending.expiry_time <= now) {
+      expire_request(now, request_id, pending);
+    } else {
+      send_request(now, request_id, pending);
+    }
+  }
+  for (auto& [site_id, route] : routes_) {
+    if (get_query_deadline(route) <= now) {
+      query_leader(now, site_id, route);
+    }
+  }
+}
+
+BrainTime Router::get_next_deadline() const {
+  BrainTime deadline = timers_.empty() ? BrainTime::max() : timers_.begin()->first;
+  for (const auto& [site_id, route] : routes_) {
+    deadline = std::min(deadline, get_query_deadline(route));
+  }
+  return deadline;
+}
+
+proto::LeaderInfo Router::get_member_hint(SiteId site_id) const {
+  proto::LeaderInfo info;
+  if (const auto route = routes_.find(site_id); route != routes_.end()) {
+    info.set_term(route->second.term);
+    for (const BrainId member_id : route->second.members) {
+      info.add_members(member_id.value);
+    }
+  }
+  return info;
+}
+
+void Router::send_request(BrainTime now, std::uint64_t request_id, PendingRequest& pending) {
+  const std::shared_ptr<const proto::LedgerRequest> request = pending.request;
+  const SiteId site_id{request->site_id()};
+  const std::optional<BrainId> fixed_receiver_id = get_fixed_receiver(*request);
+  pending.receiver_id = fixed_receiver_id ? fixed_receiver_id : routes_.at(site_id).leader_id;
+  if (!pending.receiver_id) {
+    schedule_request(request_id, pending, pending.expiry_time);
+    return;
+  }
+  const int earlier_attempt_count = pending.attempt_count++;
+  if (pending.receiver_id == context_.brain_id) {
+    schedule_request(request_id, pending, pending.expiry_time);
+    local_handler_(now, *request, [this, request_id](BrainTime time, Response response) {
+      handle_response(time, context_.brain_id, request_id, std::move(response));
+    });
+    return;
+  }
+  schedule_request(request_id, pending,
+                   now + compute_backoff(kLossRetryInterval, earlier_attempt_count) +
+                       kRetryDelayPerByte * static_cast<std::int64_t>(pending.byte_count));
+  proto::ForwardedRequest& forwarded =
+      *context_.outbox.add_item(*pending.receiver_id, site_id).mutable_forwarded_request();
+  forwarded.set_request_id(request_id);
+  *forwarded.mutable_request() = *request;
+  ++context_.counters.forwarded_request_count;
+}
+
+void Router::schedule_request(std::uint64_t request_id, PendingRequest& pending, BrainTime time) {
+  auto timer = timers_.extract({pending.wake_time, request_id});
+  timer.value().first = pending.wake_time = std::min(time, pending.expiry_time);
+  timers_.insert(std::move(timer));
+}
+
+void Router::complete_request(BrainTime now, std::uint64_t request_id, Response response) {
+  const auto entry = requests_.extract(request_id);
+  const PendingRequest& pending = entry.mapped();
+  timers_.erase({pending.wake_time, request_id});
+  pending_byte_count_ -= pending.byte_count;
+  --routes_.at(SiteId{pending.request->site_id()}).pending_count;
+  pending.callback(now, std::move(response));
+}
+
+void Router::expire_request(BrainTime now, std::uint64_t request_id,
+                            const PendingRequest& pending) {
+  ++context_.counters.unavailable_request_count;
+  const std::optional<BrainId> receiver_id = get_fixed_receiver(*pending.request);
+  std::string message = receiver_id
+                            ? fmt::format("brain {} did not answer in time", receiver_id->value)
+                            : "no leader of the site's ledger answered in time";
+  complete_request(now, request_id,
+                   make_error_response(Response::STATUS_UNAVAILABLE, std::move(message)));
+}
+
+void Router::resend_requests(BrainTime now, SiteId site_id) {
+  // `timers_` orders the requests by id, so the order of this loop has no effect.
+  for (auto& [request_id, pending] : requests_) {
+    if (pending.request->site_id() == site_id.value && !get_fixed_receiver(*pending.request)) {
+      pending.attempt_count = 0;
+      schedule_request(request_id, pending, now);
+    }
+  }
+}
+
+void Router::query_leader(BrainTime now, SiteId site_id, Route& route) {
+  std::set<BrainId> receiver_ids;
+  if (route.leader_id) {
+    receiver_ids.insert(*route.leader_id);
+  }
+  if (!route.leader_id || route.query_count > 0) {
+    receiver_ids.insert(route.members.begin(), route.members.end());
+    if (const SiteConfig* site = context_.config->find_site(site_id)) {
+      receiver_ids.insert(site->replicas.begin(), site->replicas.end());
+    }
+  }
+  receiver_ids.erase(context_.brain_id);
+  for (const BrainId receiver_id : receiver_ids) {
+    context_.outbox.add_item(receiver_id, site_id).mutable_leader_query();
+  }
+  route.query_time = now + compute_backoff(kQueryInterval, route.query_count++);
+}
+
+BrainTime Router::get_query_deadline(const Route& route) const {
+  return route.pending_count > 0 && route.leader_id != context_.brain_id ? route.query_time
+                                                                         : BrainTime::max();
+}
+
+}  // namespace fleetbrain

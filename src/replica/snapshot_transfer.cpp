@@ -1,0 +1,131 @@
+#include "replica/snapshot_transfer.h"
+
+#include <fmt/format.h>
+
+namespace fleetbrain {
+namespace {
+
+constexpr std::size_t kMaxTransferCount = 16;
+constexpr Duration kIdleTransferTimeout = 60s;
+// Kept after the last chunk, in case that is lost.
+constexpr Duration kFinishedTransferTimeout = 5s;
+constexpr Duration kRetryIntervalStep = 200ms;
+// With the interval growing by one step each time, a silent source is abandoned after 11 s.
+constexpr int kMaxTimeoutCount = 10;
+// A transfer with this many timeouts in a row gives way to one from another source.
+constexpr int kStalledTimeoutCount = 2;
+
+}  // namespace
+
+proto::SnapshotChunk SnapshotSender::read_chunk(BrainTime now,
+                                                const proto::SnapshotRequest& request) {
+  proto::SnapshotChunk chunk;
+  chunk.set_transfer_id(request.transfer_id());
+  chunk.set_begin_key(request.begin_key());
+  auto transfer = transfers_.find(request.transfer_id());
+  if (transfer == transfers_.end()) {
+    if (!request.begin_key().empty() || store_.get_applied().position().index() == 0) {
+      chunk.set_is_unavailable(true);
+      return chunk;
+    }
+    if (transfers_.size() == kMaxTransferCount) {
+      transfers_.erase(std::ranges::min_element(
+          transfers_, {}, [](const auto& entry) { return entry.second.expiry_time; }));
+    }
+    transfer = transfers_.emplace(request.transfer_id(), Transfer{store_.create_snapshot()}).first;
+    ++context_.counters.sent_snapshot_count;
+  }
+  read_snapshot_chunk(transfer->second.snapshot, request.begin_key(),
+                      context_.options.snapshot_chunk_bytes, chunk);
+  transfer->second.expiry_time =
+      now + (chunk.next_key().empty() ? kFinishedTransferTimeout : kIdleTransferTimeout);
+  return chunk;
+}
+
+void SnapshotSender::release_idle_snapshots(BrainTime now) {
+  std::erase_if(transfers_, [&](const auto& entry) { return entry.second.expiry_time <= now; });
+}
+
+void SnapshotReceiver::start_transfer(BrainTime now, BrainId source_id) {
+  if (transfer_) {
+    if (transfer_->source_id == source_id || transfer_->timeout_count < kStalledTimeoutCount) {
+      return;
+    }
+    abandon_transfer();
+  }
+  context_.environment.log_event(LedgerEnvironment::Severity::kInfo, site_id_,
+                                 fmt::format("copying a snapshot from brain {}", source_id.value));
+  transfer_ = Transfer{.source_id = source_id, .id = context_.random()};
+  request_chunk(now);
+}
+
+std::optional<raft::SnapshotMetadata> SnapshotReceiver::handle_chunk(
+    BrainTime now, const proto::SnapshotChunk& chunk) {
+  if (!transfer_ || chunk.transfer_id() != transfer_->id ||
+      chunk.begin_key() != transfer_->next_key) {
+    return std::nullopt;
+  }
+  const raft::LogPosition position = raft::decode_position(chunk.metadata().position());
+  if (chunk.begin_key().empty()) {
+    transfer_->position = position;
+  }
+  // A delayed copy of the first request makes a restarted source take a new snapshot under this id.
+  if (chunk.is_unavailable() || position != transfer_->position) {
+    abandon_transfer();
+    return std::nullopt;
+  }
+  transfer_->next_key = chunk.next_key();
+  transfer_->byte_count += chunk.records().size();
+  transfer_->timeout_count = 0;
+  const bool is_last = chunk.next_key().empty();
+  if (!is_last) {
+    // The source reads the next chunk while this one is written.
+    request_chunk(now);
+    context_.outbox.send_messages();
+  }
+  if (!store_.stage_records(chunk.records())) {
+    abandon_transfer();
+    return std::nullopt;
+  }
+  if (!is_last) {
+    return std::nullopt;
+  }
+  transfer_.reset();
+  return chunk.metadata();
+}
+
+void SnapshotReceiver::handle_timeout(BrainTime now) {
+  if (now < get_next_deadline()) {
+    return;
+  }
+  if (++transfer_->timeout_count < kMaxTimeoutCount) {
+    request_chunk(now);
+  } else {
+    abandon_transfer();
+  }
+}
+
+BrainTime SnapshotReceiver::get_next_deadline() const {
+  return transfer_ ? transfer_->retry_time : BrainTime::max();
+}
+
+std::string SnapshotReceiver::describe_progress() const {
+  return transfer_ ? fmt::format("copying a snapshot from brain {}: {} MiB received",
+                                 transfer_->source_id.value, transfer_->byte_count >> 20)
+                   : std::string();
+}
+
+void SnapshotReceiver::request_chunk(BrainTime now) {
+  proto::SnapshotRequest& request =
+      *context_.outbox.add_item(transfer_->source_id, site_id_).mutable_snapshot_request();
+  request.set_transfer_id(transfer_->id);
+  request.set_begin_key(transfer_->next_key);
+  transfer_->retry_time = now + kRetryIntervalStep * (transfer_->timeout_count + 1);
+}
+
+void SnapshotReceiver::abandon_transfer() {
+  transfer_.reset();
+  store_.discard_staged_records();
+}
+
+}  // namespace fleetbrain

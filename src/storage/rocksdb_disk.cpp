@@ -1,0 +1,114 @@
+#include "storage/rocksdb_disk.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <charconv>
+
+#include "common/file.h"
+#include "storage/rocksdb_store.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr std::string_view kStorePrefix = "site-";
+
+void check_error(const std::error_code& error, std::string_view operation,
+                 const std::filesystem::path& path) {
+  if (error) {
+    throw StorageFailure(
+        StorageFailure::Kind::kInputOutput,
+        fmt::format("cannot {} {}: {}", operation, path.string(), error.message()));
+  }
+}
+
+void sync_directory(const std::filesystem::path& path) {
+  const FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!directory || fsync(directory.get()) != 0) {
+    check_error({errno, std::generic_category()}, "sync", path);
+  }
+}
+
+// Creates `path` and its missing parents, and syncs each new directory entry.
+void create_durable_directory(const std::filesystem::path& path) {
+  std::error_code error;
+  if (std::filesystem::is_directory(path, error)) {
+    return;
+  }
+  create_durable_directory(path.parent_path());
+  std::filesystem::create_directory(path, error);
+  check_error(error, "create directory", path);
+  sync_directory(path.parent_path());
+}
+
+std::optional<SiteId> parse_store_name(std::string_view name) {
+  if (!name.starts_with(kStorePrefix)) {
+    return std::nullopt;
+  }
+  SiteId site_id;
+  const auto [end, error] =
+      std::from_chars(name.begin() + kStorePrefix.size(), name.end(), site_id.value);
+  return error == std::errc{} && end == name.end() ? std::optional(site_id) : std::nullopt;
+}
+
+class RocksdbDisk : public Disk {
+ public:
+  RocksdbDisk(const std::filesystem::path& data_directory, SyncListener listener)
+      : data_directory_(std::filesystem::absolute(data_directory)),
+        listener_(std::move(listener)) {}
+
+  std::vector<SiteId> list_stores() override {
+    std::vector<SiteId> site_ids;
+    std::error_code error;
+    for (const auto& entry : std::filesystem::directory_iterator(data_directory_, error)) {
+      if (const auto site_id = parse_store_name(entry.path().filename().string())) {
+        site_ids.push_back(*site_id);
+      }
+    }
+    if (error != std::errc::no_such_file_or_directory) {
+      check_error(error, "list", data_directory_);
+    }
+    std::ranges::sort(site_ids);
+    return site_ids;
+  }
+
+  std::unique_ptr<KeyValueStore> open_store(SiteId site_id) override {
+    if (!cache_) {
+      cache_ = make_block_cache();
+    }
+    create_durable_directory(get_store_path(site_id));
+    return open_rocksdb_store(get_store_path(site_id), site_id, cache_, listener_);
+  }
+
+  void quarantine_store(SiteId site_id) override {
+    const std::filesystem::path path = get_store_path(site_id);
+    std::error_code error;
+    std::filesystem::path destination;
+    for (int number = 1; destination.empty() || std::filesystem::exists(destination, error);
+         ++number) {
+      destination = fmt::format("{}.quarantined-{}", path.string(), number);
+    }
+    std::filesystem::rename(path, destination, error);
+    check_error(error, "rename", path);
+    sync_directory(data_directory_);
+  }
+
+ private:
+  [[nodiscard]] std::filesystem::path get_store_path(SiteId site_id) const {
+    return data_directory_ / fmt::format("{}{}", kStorePrefix, site_id.value);
+  }
+
+  std::filesystem::path data_directory_;
+  SyncListener listener_;
+  std::shared_ptr<rocksdb::Cache> cache_;
+};
+
+}  // namespace
+
+std::unique_ptr<Disk> make_rocksdb_disk(const std::filesystem::path& data_directory,
+                                        SyncListener listener) {
+  return std::make_unique<RocksdbDisk>(data_directory, std::move(listener));
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,232 @@
+#include "storage/rocksdb_store.h"
+
+#include <fmt/format.h>
+#include <pthread.h>
+#include <rocksdb/cache.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+#include <rocksdb/write_batch.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "common/check.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr std::size_t kBlockCacheBytes = 128 << 20;
+constexpr int kBlockCacheShardBits = 2;
+constexpr double kBloomBitsPerKey = 10;
+
+// Indexes and filters are partitioned and live in the block cache, so memory does not grow with
+// the history.
+rocksdb::BlockBasedTableOptions make_table_options(const std::shared_ptr<rocksdb::Cache>& cache) {
+  rocksdb::BlockBasedTableOptions options;
+  options.block_cache = cache;
+  options.block_size = 8 << 10;
+  options.filter_policy.reset(rocksdb::NewBloomFilterPolicy(kBloomBitsPerKey));
+  options.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  options.partition_filters = true;
+  options.cache_index_and_filter_blocks = true;
+  options.pin_top_level_index_and_filter = true;
+  options.pin_l0_filter_and_index_blocks_in_cache = true;
+  return options;
+}
+
+rocksdb::Options make_options(const std::shared_ptr<rocksdb::Cache>& cache) {
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(cache)));
+  options.compression = rocksdb::kLZ4Compression;
+  options.level_compaction_dynamic_level_bytes = true;
+
+  // A write only copies to a buffer; the sync thread makes the system calls.
+  options.manual_wal_flush = true;
+  // Recovery keeps the batches before the first damaged one. The replica treats every disk as
+  // possibly old, so it need not tell a torn write from later damage.
+  options.wal_recovery_mode = rocksdb::WALRecoveryMode::kPointInTimeRecovery;
+  // Recovered batches may be only in the page cache; the flush makes them durable.
+  options.avoid_flush_during_recovery = false;
+  options.max_bgerror_resume_count = 0;
+
+  // Bounds the memory, and the write-ahead log that a restart replays.
+  options.write_buffer_size = 16 << 20;
+  options.max_write_buffer_number = 6;
+  options.memtable_whole_key_filtering = true;
+  options.memtable_prefix_bloom_size_ratio = 0.02;
+  options.allow_concurrent_memtable_write = false;
+  // A write stall blocks the ledger thread, so it starts only when compaction is far behind.
+  options.level0_slowdown_writes_trigger = 64;
+  options.level0_stop_writes_trigger = 96;
+  // Spreads the write-back of table files, which would otherwise delay a log sync.
+  options.bytes_per_sync = 1 << 20;
+
+  options.max_file_opening_threads = 4;
+  options.manifest_preallocation_size = 64 << 10;
+  options.info_log_level = rocksdb::InfoLogLevel::WARN_LEVEL;
+  options.keep_log_file_num = 2;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  return options;
+}
+
+void check_status(const rocksdb::Status& status, std::string_view operation) {
+  if (status.ok()) {
+    return;
+  }
+  // A damaged or missing CURRENT, manifest or table file is reported under any of these codes.
+  const bool is_damaged = status.IsCorruption() || status.IsNotFound() || status.IsPathNotFound() ||
+                          status.IsInvalidArgument() || status.IsNotSupported();
+  throw StorageFailure(
+      is_damaged ? StorageFailure::Kind::kCorruption : StorageFailure::Kind::kInputOutput,
+      fmt::format("{} failed: {}", operation, status.ToString()));
+}
+
+std::optional<std::string> read_value(rocksdb::DB& database, const rocksdb::ReadOptions& options,
+                                      std::string_view key) {
+  std::string value;
+  const rocksdb::Status status = database.Get(options, key, &value);
+  if (status.IsNotFound()) {
+    return std::nullopt;
+  }
+  check_status(status, "read");
+  return value;
+}
+
+void read_range(rocksdb::DB& database, rocksdb::ReadOptions options, std::string_view begin_key,
+                std::string_view end_key, const KeyValueReader::Visitor& visitor) {
+  const rocksdb::Slice upper_bound(end_key);
+  options.iterate_upper_bound = &upper_bound;
+  const std::unique_ptr<rocksdb::Iterator> iterator(database.NewIterator(options));
+  iterator->Seek(begin_key);
+  while (iterator->Valid() &&
+         visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) {
+    iterator->Next();
+  }
+  check_status(iterator->status(), "scan");
+}
+
+class RocksdbSnapshot : public KeyValueReader {
+ public:
+  explicit RocksdbSnapshot(rocksdb::DB& database) : database_(database) {
+    options_.snapshot = database.GetSnapshot();
+    // A transfer reads each block once, and must not evict the working set.
+    options_.fill_cache = false;
+  }
+  RocksdbSnapshot(const RocksdbSnapshot&) = delete;
+  RocksdbSnapshot& operator=(const RocksdbSnapshot&) = delete;
+  ~RocksdbSnapshot() override { database_.ReleaseSnapshot(options_.snapshot); }
+
+  std::optional<std::string> get_value(std::string_view key) override {
+    return read_value(database_, options_, key);
+  }
+  void scan_range(std::string_view begin_key, std::string_view end_key,
+                  const Visitor& visitor) override {
+    read_range(database_, options_, begin_key, end_key, visitor);
+  }
+
+ private:
+  rocksdb::DB& database_;
+  rocksdb::ReadOptions options_;
+};
+
+class RocksdbStore : public KeyValueStore {
+ public:
+  RocksdbStore(std::unique_ptr<rocksdb::DB> database, SiteId site_id, SyncListener listener)
+      : database_(std::move(database)), site_id_(site_id), listener_(std::move(listener)) {}
+
+  std::optional<std::string> get_value(std::string_view key) override {
+    return read_value(*database_, {}, key);
+  }
+  void scan_range(std::string_view begin_key, std::string_view end_key,
+                  const Visitor& visitor) override {
+    read_range(*database_, {}, begin_key, end_key, visitor);
+  }
+
+  void write_batch(WriteBatch batch) override {
+    rocksdb::WriteBatch encoded_batch;
+    for (const WriteBatch::Operation& operation : batch.operations) {
+      check_status(encode_operation(operation, encoded_batch), "write");
+    }
+    rocksdb::WriteOptions options;
+    check_status(database_->Write(options, &encoded_batch), "write");
+  }
+
+  void start_sync(SyncId sync_id) override {
+    if (!sync_thread_.joinable()) {
+      sync_thread_ = std::jthread([this](const std::stop_token& token) { run_syncs(token); });
+    }
+    {
+      const std::lock_guard lock(mutex_);
+      CHECK(!requested_sync_id_);
+      requested_sync_id_ = sync_id;
+    }
+    sync_requested_.notify_one();
+  }
+
+  void sync_now() override { check_status(database_->FlushWAL(/*sync=*/true), "sync"); }
+
+  std::unique_ptr<KeyValueReader> create_snapshot() override {
+    return std::make_unique<RocksdbSnapshot>(*database_);
+  }
+
+ private:
+  static rocksdb::Status encode_operation(const WriteBatch::Operation& operation,
+                                          rocksdb::WriteBatch& output) {
+    using enum WriteBatch::Operation::Kind;
+    if (operation.kind == kPut) {
+      return output.Put(operation.key, operation.value);
+    }
+    return operation.kind == kErase ? output.Delete(operation.key)
+                                    : output.DeleteRange(operation.key, operation.value);
+  }
+
+  std::optional<SyncId> wait_for_request(const std::stop_token& stop_token) {
+    std::unique_lock lock(mutex_);
+    sync_requested_.wait(lock, stop_token, [&] { return requested_sync_id_.has_value(); });
+    return std::exchange(requested_sync_id_, std::nullopt);
+  }
+
+  void run_syncs(const std::stop_token& stop_token) {
+    pthread_setname_np(pthread_self(), "ledger-sync");
+    while (const std::optional<SyncId> sync_id = wait_for_request(stop_token)) {
+      SyncCompletion completion{site_id_, *sync_id, {}};
+      try {
+        sync_now();
+      } catch (const StorageFailure& failure) {
+        completion.error_message = failure.what();
+      }
+      listener_(std::move(completion));
+    }
+  }
+
+  std::unique_ptr<rocksdb::DB> database_;
+  SiteId site_id_;
+  SyncListener listener_;
+  std::mutex mutex_;
+  std::condition_variable_any sync_requested_;
+  std::optional<SyncId> requested_sync_id_;
+  std::jthread sync_thread_;  // Last, so that it is joined before the database closes.
+};
+
+}  // namespace
+
+std::shared_ptr<rocksdb::Cache> make_block_cache() {
+  return rocksdb::NewLRUCache(kBlockCacheBytes, kBlockCacheShardBits);
+}
+
+std::unique_ptr<KeyValueStore> open_rocksdb_store(const std::filesystem::path& directory,
+                                                  SiteId site_id,
+                                                  const std::shared_ptr<rocksdb::Cache>& cache,
+                                                  SyncListener listener) {
+  rocksdb::DB* database = nullptr;
+  check_status(rocksdb::DB::Open(make_options(cache), directory, &database),
+               fmt::format("opening {}", directory.string()));
+  return std::make_unique<RocksdbStore>(std::unique_ptr<rocksdb::DB>(database), site_id,
+                                        std::move(listener));
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,197 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <fstream>
+#include <future>
+
+#include "sim/disk/memory_disk.h"
+#include "storage/rocksdb_disk.h"
+#include "support/temporary_directory.h"
+
+namespace fleetbrain {
+namespace {
+
+using sim::DiskImage;
+using testing::ElementsAre;
+using Table = DiskImage::Table;
+
+constexpr SiteId kSiteId{7};
+
+Table read_table(KeyValueReader& reader, std::string_view begin_key = "",
+                 std::string_view end_key = "~") {
+  Table table;
+  reader.scan_range(begin_key, end_key, [&](std::string_view key, std::string_view value) {
+    table.emplace(key, value);
+    return true;
+  });
+  return table;
+}
+
+void put_value(KeyValueStore& store, std::string key, std::string value) {
+  WriteBatch batch;
+  batch.put_value(std::move(key), std::move(value));
+  store.write_batch(std::move(batch));
+}
+
+// Returns the kind of the StorageFailure that `function` throws.
+std::optional<StorageFailure::Kind> catch_failure(const std::function<void()>& function) {
+  try {
+    function();
+  } catch (const StorageFailure& failure) {
+    return failure.get_kind();
+  }
+  return std::nullopt;
+}
+
+class DiskContractTest : public testing::TestWithParam<std::string> {
+ protected:
+  TemporaryDirectory directory;
+  std::unique_ptr<Disk> disk = GetParam() == "rocksdb"
+                                   ? make_rocksdb_disk(directory.get_path() / "new" / "data")
+                                   : std::make_unique<sim::MemoryDisk>(1, nullptr);
+};
+
+INSTANTIATE_TEST_SUITE_P(Disks, DiskContractTest, testing::Values("rocksdb", "memory"),
+                         [](const auto& parameter) { return parameter.param; });
+
+TEST_P(DiskContractTest, MatchesReferenceModelAcrossReopens) {
+  Random random(3);
+  const auto draw_key = [&] { return std::to_string(100 + random.draw_index(60)); };
+  Table expected;
+  for (int round = 0; round < 4; ++round) {
+    const auto store = disk->open_store(kSiteId);
+    for (int step = 0; step < 200; ++step) {
+      WriteBatch batch;
+      const std::string put_key = draw_key();
+      batch.put_value(put_key, expected[put_key] = std::to_string(random()));
+      const std::string erased_key = draw_key();
+      batch.erase_value(erased_key);
+      expected.erase(erased_key);
+      const auto [begin_key, end_key] = std::minmax({draw_key(), draw_key()});
+      if (step % 40 == 0 && begin_key < end_key) {
+        batch.erase_range(begin_key, end_key);
+        expected.erase(expected.lower_bound(begin_key), expected.lower_bound(end_key));
+      }
+      store->write_batch(std::move(batch));
+      ASSERT_EQ(read_table(*store, begin_key, end_key),
+                Table(expected.lower_bound(begin_key), expected.lower_bound(end_key)));
+      ASSERT_EQ(store->get_value(put_key).has_value(), expected.contains(put_key));
+    }
+    store->sync_now();
+  }
+  EXPECT_EQ(read_table(*disk->open_store(kSiteId)), expected);
+}
+
+TEST_P(DiskContractTest, SnapshotIgnoresLaterWrites) {
+  const auto store = disk->open_store(kSiteId);
+  put_value(*store, "a", "1");
+  const auto snapshot = store->create_snapshot();
+  put_value(*store, "a", "2");
+  put_value(*store, "b", "3");
+  EXPECT_EQ(snapshot->get_value("a"), "1");
+  EXPECT_EQ(read_table(*snapshot), (Table{{"a", "1"}}));
+}
+
+TEST_P(DiskContractTest, QuarantinedStoreIsUnlistedAndReopensEmpty) {
+  EXPECT_THAT(disk->list_stores(), ElementsAre());
+  put_value(*disk->open_store(SiteId{10}), "a", "1");
+  for (int round = 0; round < 2; ++round) {
+    put_value(*disk->open_store(kSiteId), "a", "1");
+    EXPECT_THAT(disk->list_stores(), ElementsAre(kSiteId, SiteId{10}));
+    disk->quarantine_store(kSiteId);
+    EXPECT_THAT(disk->list_stores(), ElementsAre(SiteId{10}));
+    EXPECT_EQ(read_table(*disk->open_store(kSiteId)), Table{});
+  }
+}
+
+TEST(RocksdbDiskTest, CompletedSyncIsInTheFiles) {
+  const TemporaryDirectory directory;
+  std::promise<SyncCompletion> promise;
+  const auto disk = make_rocksdb_disk(directory.get_path() / "live", [&](SyncCompletion result) {
+    promise.set_value(std::move(result));
+  });
+  const auto store = disk->open_store(kSiteId);
+  put_value(*store, "a", "1");
+  store->start_sync(SyncId{42});
+  const SyncCompletion completion = promise.get_future().get();
+  EXPECT_EQ(completion.site_id, kSiteId);
+  EXPECT_EQ(completion.sync_id, SyncId{42});
+  EXPECT_EQ(completion.error_message, "");
+  // The copy is what a killed process leaves behind.
+  std::filesystem::copy(directory.get_path() / "live", directory.get_path() / "copy",
+                        std::filesystem::copy_options::recursive);
+  EXPECT_EQ(make_rocksdb_disk(directory.get_path() / "copy")->open_store(kSiteId)->get_value("a"),
+            "1");
+}
+
+TEST(RocksdbDiskTest, StoreInUseIsNotReportedAsCorrupt) {
+  const TemporaryDirectory directory;
+  const auto disk = make_rocksdb_disk(directory.get_path());
+  const auto store = disk->open_store(kSiteId);
+  EXPECT_EQ(catch_failure([&] { make_rocksdb_disk(directory.get_path())->open_store(kSiteId); }),
+            StorageFailure::Kind::kInputOutput);
+}
+
+TEST(RocksdbDiskTest, DamagedOrMissingFileIsReportedAsCorrupt) {
+  for (const std::string name_part : {"CURRENT", "MANIFEST", ".sst"}) {
+    for (const bool removes_file : {false, true}) {
+      const TemporaryDirectory directory;
+      const auto disk = make_rocksdb_disk(directory.get_path());
+      put_value(*disk->open_store(kSiteId), "a", "1");
+      disk->open_store(kSiteId);  // Turns the write-ahead log into a table file.
+      for (const auto& file :
+           std::filesystem::directory_iterator(directory.get_path() / "site-7")) {
+        if (file.path().filename().string().find(name_part) == std::string::npos) {
+          continue;
+        }
+        const std::string garbage(file.file_size(), 'x');
+        std::ofstream(file.path()) << garbage;
+        if (removes_file) {
+          std::filesystem::remove(file.path());
+        }
+      }
+      EXPECT_EQ(catch_failure([&] { disk->open_store(kSiteId)->get_value("a"); }),
+                StorageFailure::Kind::kCorruption)
+          << name_part << " removes_file=" << removes_file;
+    }
+  }
+}
+
+void ignore_sync(Duration /*delay*/, SiteId /*site_id*/, SyncId /*sync_id*/) {}
+
+TEST(MemoryDiskTest, PowerLossKeepsSyncedBatchesAndAPrefixOfTheRest) {
+  std::set<std::size_t> sizes;
+  for (std::uint64_t seed = 0; seed < 30; ++seed) {
+    sim::MemoryDisk disk(seed, ignore_sync);
+    auto store = disk.open_store(kSiteId);
+    put_value(*store, "0", "synced");
+    store->start_sync(SyncId{1});
+    put_value(*store, "1", "unsynced");
+    put_value(*store, "2", "unsynced");
+    EXPECT_EQ(disk.get_durable_value(kSiteId, "0"), std::nullopt);
+    ASSERT_TRUE(disk.finish_sync(kSiteId, SyncId{1}));
+    EXPECT_EQ(disk.get_durable_value(kSiteId, "0"), "synced");
+    EXPECT_EQ(disk.copy_durable_image().tables.at(kSiteId), (Table{{"0", "synced"}}));
+    store.reset();
+    disk.lose_power();
+    const Table table = read_table(*disk.open_store(kSiteId));
+    EXPECT_EQ(table.rbegin()->first, std::to_string(table.size() - 1));
+    sizes.insert(table.size());
+  }
+  EXPECT_THAT(sizes, ElementsAre(1, 2, 3));
+}
+
+TEST(MemoryDiskTest, FullDiskFailsWritesAndSyncs) {
+  sim::MemoryDisk disk(1, ignore_sync);
+  const auto store = disk.open_store(kSiteId);
+  put_value(*store, "a", "1");
+  store->start_sync(SyncId{1});
+  disk.set_conditions({.is_full = true});
+  EXPECT_NE(disk.finish_sync(kSiteId, SyncId{1})->error_message, "");
+  EXPECT_EQ(disk.get_durable_value(kSiteId, "a"), std::nullopt);
+  EXPECT_EQ(catch_failure([&] { put_value(*store, "b", "2"); }),
+            StorageFailure::Kind::kInputOutput);
+}
+
+}  // namespace
+}  // namespace fleetbrain
