@@ -13,6 +13,13 @@ using Role = ApiRole;
 // The valid bearer tokens. To revoke one, give the ApiHandler a new set without it.
 class TokenSet {
  public:
+  TokenSet() = default;
+  explicit TokenSet(const std::vector<ApiToken>& tokens) {
+    for (const ApiToken& token : tokens) {
+      add_token_hash(token.hash, token.role);
+    }
+  }
+
   void add_token_hash(const TokenHash& hash, ApiRole role) { roles_[hash] = role; }
   void add_token(std::string_view token, ApiRole role) {
     add_token_hash(hash_api_token(token), role);

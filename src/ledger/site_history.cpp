@@ -73,6 +73,13 @@ proto::DayCounts& SiteHistory::modify_day_counts(std::int64_t time_ms) {
   return counts;
 }
 
+std::uint64_t SiteHistory::count_submission(std::int64_t time_ms) {
+  proto::DayCounts& counts = modify_day_counts(time_ms);
+  counts.set_submitted_count(counts.submitted_count() + 1);
+  record_.set_submitted_count(record_.submitted_count() + 1);
+  return record_.submitted_count();
+}
+
 std::uint64_t SiteHistory::append_pick(const proto::Pick& pick) {
   proto::DayCounts& counts = modify_day_counts(pick.save_time_ms());
   counts.set_picked_count(counts.picked_count() + 1);

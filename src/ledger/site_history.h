@@ -24,6 +24,8 @@ class SiteHistory {
   // The remaining methods may be called only while a command is applied.
   proto::SiteRecord& modify_record();
   proto::DayCounts& modify_day_counts(std::int64_t time_ms);
+  // Returns the number of tasks submitted so far.
+  std::uint64_t count_submission(std::int64_t time_ms);
   // Returns the pick's sequence.
   std::uint64_t append_pick(const proto::Pick& pick);
   void raise_generation(std::uint32_t generation);

@@ -144,11 +144,7 @@ proto::SubmitResult TaskStateMachine::submit_task(proto::Task task) {
     result.set_error_message(std::move(*limit));
     return result;
   }
-  proto::DayCounts& counts = history_.modify_day_counts(command_.time_ms());
-  counts.set_submitted_count(counts.submitted_count() + 1);
-  proto::SiteRecord& record = history_.modify_record();
-  record.set_submitted_count(record.submitted_count() + 1);
-  task.set_queue_order(record.submitted_count());
+  task.set_queue_order(history_.count_submission(command_.time_ms()));
   task.set_submit_time_ms(command_.time_ms());
   tasks_.store_task(std::move(task), std::nullopt);
   return result;
@@ -298,8 +294,9 @@ void TaskStateMachine::record_late_outcome(proto::Task task, RobotId robot_id,
   const bool is_picked = outcome.kind() == Outcome::KIND_PICKED;
   std::optional<proto::TaskState> resolution =
       take_unreported_attempt(task, outcome.key().attempt());
-  if (!resolution) {
-    resolution = take_restored_attempts(task);
+  if (is_picked && precedes_restore(task, outcome.key().attempt())) {
+    const std::optional<proto::TaskState> restored_resolution = take_restored_attempts(task);
+    resolution = resolution == TASK_STATE_PICKED ? resolution : restored_resolution;
   }
   if (!is_picked || state == TASK_STATE_PICKED) {
     // The report changes no state, but it can contradict the pick that the feed holds.
