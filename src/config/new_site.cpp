@@ -34,11 +34,11 @@ std::vector<BrainId> choose_replicas(const ClusterConfig& cluster, std::size_t r
   return replicas;
 }
 
-}  // namespace
-
 std::size_t get_default_replica_count(std::size_t brain_count) {
   return brain_count >= 5 ? 5 : (brain_count >= 3 ? 3 : 1);
 }
+
+}  // namespace
 
 Result<SiteConfig> make_new_site(const ClusterConfig& cluster, const std::string& name,
                                  std::uint32_t expected_robot_count, std::size_t replica_count) {
@@ -49,6 +49,9 @@ Result<SiteConfig> make_new_site(const ClusterConfig& cluster, const std::string
   if (replica_count > cluster.brains.size()) {
     return Error{fmt::format("{} replicas need as many brains, but there are {}", replica_count,
                              cluster.brains.size())};
+  }
+  if (replica_count == 0) {
+    replica_count = get_default_replica_count(cluster.brains.size());
   }
   SiteId id{};
   for (const SiteConfig& site : cluster.sites) {

@@ -1,0 +1,2 @@
+fleetbrain_add_executable(fleetbrain fleetbrain::server fleetbrain::robot CLI11::CLI11
+                          nlohmann_json::nlohmann_json)

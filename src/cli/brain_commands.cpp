@@ -1,0 +1,115 @@
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "cli/api_client.h"
+#include "cli/brain_query.h"
+#include "cli/command.h"
+#include "common/check.h"
+#include "server/brain_server.h"
+
+namespace fleetbrain {
+namespace {
+
+struct RunArguments {
+  BrainOptions brain;
+  std::string data_directory;
+  std::string robot_address;
+  std::string peer_address;
+  std::string api_address;
+};
+
+Result<> resolve_override(const std::string& address, std::optional<Endpoint>& result) {
+  if (!address.empty()) {
+    const auto endpoint = resolve_endpoint(address);
+    RETURN_IF_ERROR(endpoint);
+    result = *endpoint;
+  }
+  return {};
+}
+
+Result<> run_brain(const GlobalOptions& options, RunArguments arguments) {
+  BrainOptions& brain = arguments.brain;
+  brain.config_path = get_config_path(options);
+  brain.data_directory = arguments.data_directory;
+  RETURN_IF_ERROR(resolve_override(arguments.robot_address, brain.robot_listen_endpoint));
+  RETURN_IF_ERROR(resolve_override(arguments.peer_address, brain.peer_listen_endpoint));
+  RETURN_IF_ERROR(resolve_override(arguments.api_address, brain.api_listen_endpoint));
+  return run_brain_server(brain);
+}
+
+Result<> run_list(const GlobalOptions& options) {
+  const auto config = load_config(options);
+  RETURN_IF_ERROR(config);
+  const auto rows = query_brains(options, *config);
+  RETURN_IF_ERROR(rows);
+  print_rows(options, *rows,
+             {"id", "rack", "api", "state", "robots", "shed_robots", "load", "version", "ledgers",
+              "detail"});
+  return {};
+}
+
+Result<> run_set_draining(const GlobalOptions& options, BrainId brain_id, bool is_draining) {
+  const auto config = load_config(options);
+  RETURN_IF_ERROR(config);
+  const auto brain = find_brain(*config, brain_id);
+  RETURN_IF_ERROR(brain);
+  const auto client = ApiClient::create_client(options, *config);
+  RETURN_IF_ERROR(client);
+  const BrainTime deadline = read_brain_clock() + config->server.drain_timeout;
+  Result<Json> status = client->call_brains(
+      {*brain}, "POST", is_draining ? "/v1/brain/drain" : "/v1/brain/resume")[0];
+  for (Progress progress; status && is_draining && status->at("robots") > 0;) {
+    const std::string text = fmt::format("brain {} still has {} robots", brain_id.value,
+                                         format_cell(status->at("robots")));
+    if (read_brain_clock() >= deadline) {
+      return Error{text + " after drain_timeout_s, and keeps draining; do other brains have room?"};
+    }
+    progress.update_text(text);
+    std::this_thread::sleep_for(100ms);
+    status = client->call_brains({*brain}, "GET", "/v1/brain")[0];
+  }
+  RETURN_IF_ERROR(status);
+  print_outcome(options, *status,
+                fmt::format("Brain {} {}.", brain_id.value,
+                            is_draining ? "has no robot, and takes none until `brain resume` or a "
+                                          "restart"
+                                        : "takes robots again"));
+  return {};
+}
+
+void add_draining_command(CLI::App& command, const GlobalOptions& options, bool is_draining) {
+  const auto brain_id = std::make_shared<BrainId>();
+  command.add_option("brain", brain_id->value, "The brain's id")->required();
+  set_action(command, [&options, brain_id, is_draining] {
+    return run_set_draining(options, *brain_id, is_draining);
+  });
+}
+
+}  // namespace
+
+void add_brain_commands(CLI::App& app, const GlobalOptions& options) {
+  const auto arguments = std::make_shared<RunArguments>();
+  CLI::App& brain = *app.add_subcommand("brain", "Run a brain, or list, drain and resume brains");
+  brain.require_subcommand(0, 1);
+  const CLI::Option* id = brain.add_option("--id", arguments->brain.brain_id.value, "Brain to run");
+  brain.add_option("--data-directory", arguments->data_directory, "Where it keeps its replicas");
+  brain.add_option("--listen-robot", arguments->robot_address, "In place of robot_address");
+  brain.add_option("--listen-peer", arguments->peer_address, "In place of peer_address");
+  brain.add_option("--listen-api", arguments->api_address, "In place of api_address");
+  set_action(brain, [&options, arguments, id] {
+    if (id->empty() || arguments->data_directory.empty()) {
+      throw CLI::RequiredError("To run a brain, each of --id and --data-directory");
+    }
+    return run_brain(options, *arguments);
+  });
+
+  set_action(*brain.add_subcommand("list", "Show each brain's state and load"),
+             [&options] { return run_list(options); });
+  add_draining_command(*brain.add_subcommand("drain", "Hand a brain's robots over to other brains"),
+                       options, true);
+  add_draining_command(*brain.add_subcommand("resume", "Let a drained brain take robots again"),
+                       options, false);
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,43 @@
+#include "cli/brain_query.h"
+
+#include <fmt/format.h>
+
+#include "cli/api_client.h"
+#include "common/check.h"
+
+namespace fleetbrain {
+namespace {
+
+Json make_row(const BrainConfig& brain, const Result<Json>& status) {
+  Json row = {{"id", brain.id.value},
+              {"rack", brain.rack},
+              {"api", format_origin(make_origin(brain.api_endpoint))},
+              {"state", "down"}};
+  if (!status) {
+    row["detail"] = status.error().message;
+    return row;
+  }
+  row.update(*status);
+  row["state"] = row["ready"] ? "ready" : (row["draining"] ? "draining" : "unready");
+  std::vector<std::string> ledgers;
+  for (const Json& replica : row["replicas"]) {
+    ledgers.push_back(format_cell(replica.at("site")) + ":" + format_cell(replica.at("role")));
+  }
+  row["ledgers"] = fmt::format("{}", fmt::join(ledgers, ","));
+  return row;
+}
+
+}  // namespace
+
+Result<Json> query_brains(const GlobalOptions& options, const ConfigFile& config) {
+  const auto client = ApiClient::create_client(options, config);
+  RETURN_IF_ERROR(client);
+  const auto statuses = client->call_brains(config.cluster.brains, "GET", "/v1/brain");
+  Json rows = Json::array();
+  for (std::size_t index = 0; index < statuses.size(); ++index) {
+    rows.push_back(make_row(config.cluster.brains[index], statuses[index]));
+  }
+  return Result<Json>(std::move(rows));
+}
+
+}  // namespace fleetbrain

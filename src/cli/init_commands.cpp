@@ -1,0 +1,212 @@
+#include <fmt/format.h>
+
+#include <charconv>
+#include <map>
+
+#include "cli/command.h"
+#include "cli/output.h"
+#include "common/check.h"
+#include "config/new_site.h"
+#include "config/secrets.h"
+#include "replica/offline.h"
+#include "server/data_directory.h"
+#include "storage/rocksdb_disk.h"
+
+namespace fleetbrain {
+namespace {
+
+struct InitArguments {
+  std::string directory;
+  std::size_t brain_count = 3;
+  std::vector<std::string> hosts;
+  std::vector<std::string> sites = {"main"};
+  std::size_t replica_count = 0;  // 0 selects the default.
+  std::uint32_t rack_count = 5;
+  std::uint32_t base_port = 7400;
+};
+
+struct BootstrapArguments {
+  BrainId brain_id;
+  std::string data_directory;
+  std::vector<std::string> sites;
+};
+
+// Splits "text<separator>number". Without the separator the number is `default_number`.
+Result<std::pair<std::string, std::uint32_t>> split_number(const std::string& text, char separator,
+                                                           std::uint32_t default_number) {
+  const std::size_t position = text.find(separator);
+  std::uint32_t number = default_number;
+  if (position != std::string::npos) {
+    const char* end = text.data() + text.size();
+    const auto parsed = std::from_chars(text.data() + position + 1, end, number);
+    if (parsed.ec != std::errc{} || parsed.ptr != end) {
+      return Error{fmt::format(R"("{}": expected a number after "{}")", text, separator)};
+    }
+  }
+  return std::pair{text.substr(0, position), number};
+}
+
+// Also returns the host names, for the certificate.
+Result<std::vector<std::string>> add_brains(const InitArguments& arguments,
+                                            ClusterConfig& cluster) {
+  const std::vector<std::string> entries =
+      arguments.hosts.empty() ? std::vector<std::string>(arguments.brain_count, "127.0.0.1")
+                              : arguments.hosts;
+  std::vector<std::string> hosts;
+  std::map<Endpoint, std::uint32_t> brain_counts;
+  for (std::uint32_t index = 0; index < entries.size(); ++index) {
+    const auto entry = split_number(entries[index], '@', index % arguments.rack_count);
+    RETURN_IF_ERROR(entry);
+    const auto endpoint = resolve_endpoint(entry->first + ":0");
+    RETURN_IF_ERROR(endpoint);
+    const std::uint32_t port = arguments.base_port + 3 * brain_counts[*endpoint]++;
+    if (port + 2 > UINT16_MAX) {
+      return Error{fmt::format("--base-port {} leaves too few ports", arguments.base_port)};
+    }
+    const auto make_endpoint = [&](std::uint32_t offset) {
+      return Endpoint{endpoint->address, static_cast<std::uint16_t>(port + offset)};
+    };
+    cluster.brains.push_back({BrainId{index}, entry->second, /*worker_count=*/1, make_endpoint(0),
+                              make_endpoint(1), make_endpoint(2)});
+    hosts.push_back(entry->first);
+  }
+  return hosts;
+}
+
+Result<> add_sites(const InitArguments& arguments, ClusterConfig& cluster) {
+  for (const std::string& text : arguments.sites) {
+    const auto entry = split_number(text, ':', 0);
+    RETURN_IF_ERROR(entry);
+    const auto site = make_new_site(cluster, entry->first, entry->second, arguments.replica_count);
+    RETURN_IF_ERROR(site);
+    cluster.sites.push_back(*site);
+  }
+  return {};
+}
+
+bool has_replica(const SiteConfig& site, BrainId brain_id) {
+  return std::ranges::find(site.replicas, brain_id) != site.replicas.end();
+}
+
+// Returns the names of the bootstrapped sites: those of `sites` with a replica on the brain.
+Result<std::vector<std::string>> bootstrap_brain(const std::vector<SiteConfig>& sites,
+                                                 BrainId brain_id,
+                                                 const std::filesystem::path& data_directory) {
+  const auto lock = lock_data_directory(data_directory, brain_id);
+  RETURN_IF_ERROR(lock);
+  const std::unique_ptr<Disk> disk = make_rocksdb_disk(data_directory);
+  std::vector<std::string> names;
+  for (const SiteConfig& site : sites) {
+    if (has_replica(site, brain_id)) {
+      RETURN_IF_ERROR(bootstrap_replica(*disk, site));
+      names.push_back(site.name);
+    }
+  }
+  return names;
+}
+
+std::string describe_next_steps(const ConfigFile& config, bool is_local) {
+  const std::string path = config.path.string();
+  const std::string text =
+      fmt::format("Created {} and {}.\n", path, config.get_secrets_directory().string());
+  if (is_local) {
+    return text + fmt::format(
+                      "Start brain N, for N from 0 to {}, with:\n  fleetbrain brain "
+                      "--config {} --id N --data-directory {}/N",
+                      config.cluster.brains.size() - 1, path,
+                      (config.path.parent_path() / "data").string());
+  }
+  return text +
+         "Copy both to each host. There, run `fleetbrain bootstrap` once, then `fleetbrain brain`.";
+}
+
+Result<> run_init(const GlobalOptions& options, const InitArguments& arguments) {
+  const std::filesystem::path directory = arguments.directory;
+  ConfigFile config{.path = directory / "fleetbrain.toml"};
+  const auto hosts = add_brains(arguments, config.cluster);
+  RETURN_IF_ERROR(hosts);
+  RETURN_IF_ERROR(add_sites(arguments, config.cluster));
+  const std::string text = render_config_file(config);
+  RETURN_IF_ERROR(parse_config_file(text, config.path));
+  for (const auto& path : {config.path, config.get_secrets_directory(), directory / "data"}) {
+    if (std::filesystem::exists(path)) {
+      return Error{path.string() + " already exists; init never overwrites a cluster"};
+    }
+  }
+  std::filesystem::create_directories(directory);
+  RETURN_IF_ERROR(create_secrets(config.get_secrets_directory(), *hosts));
+  RETURN_IF_ERROR(replace_file(config.path, text));
+  const bool is_local = arguments.hosts.empty();
+  for (std::uint32_t id = 0; is_local && id < config.cluster.brains.size(); ++id) {
+    RETURN_IF_ERROR(bootstrap_brain(config.cluster.sites, BrainId{id},
+                                    directory / "data" / std::to_string(id)));
+  }
+  print_outcome(options, {{"config", config.path.string()}, {"bootstrapped", is_local}},
+                describe_next_steps(config, is_local));
+  return {};
+}
+
+Result<> run_bootstrap(const GlobalOptions& options, const BootstrapArguments& arguments) {
+  const auto config = load_config(options);
+  RETURN_IF_ERROR(config);
+  RETURN_IF_ERROR(find_brain(*config, arguments.brain_id));
+  std::vector<SiteConfig> sites;
+  for (const std::string& name : arguments.sites) {
+    const auto site = find_site(*config, name);
+    RETURN_IF_ERROR(site);
+    sites.push_back(*site);
+  }
+  const auto names = bootstrap_brain(sites.empty() ? config->cluster.sites : sites,
+                                     arguments.brain_id, arguments.data_directory);
+  RETURN_IF_ERROR(names);
+  print_outcome(options, {{"sites", *names}},
+                names->empty() ? "This brain hosts no replica, so there is nothing to bootstrap."
+                               : fmt::format("Bootstrapped: {}.", fmt::join(*names, ", ")));
+  return {};
+}
+
+void add_init_command(CLI::App& app, const GlobalOptions& options) {
+  const auto arguments = std::make_shared<InitArguments>();
+  CLI::App& command = *app.add_subcommand("init", "Create a cluster's configuration and secrets");
+  command.add_option("directory", arguments->directory, "Where to write them")->required();
+  CLI::Option* brains =
+      command.add_option("--brains", arguments->brain_count, "Brains on 127.0.0.1")
+          ->check(CLI::Range(1, 10'000))
+          ->capture_default_str();
+  command.add_option("--hosts", arguments->hosts, "One HOST or HOST@RACK for each brain")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->excludes(brains);
+  command.add_option("--site", arguments->sites, "NAME or NAME:EXPECTED_ROBOTS; repeatable [main]")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  command
+      .add_option("--replicas", arguments->replica_count, "Ledger replicas per site [5, 3 or 1]")
+      ->check(CLI::Range(1, 9));
+  command.add_option("--racks", arguments->rack_count, "Racks that brains are assigned to in turn")
+      ->check(CLI::Range(1, 10'000))
+      ->capture_default_str();
+  command.add_option("--base-port", arguments->base_port, "Each brain takes 3 ports from here on")
+      ->check(CLI::Range(1, 65'533))
+      ->capture_default_str();
+  set_action(command, [&options, arguments] { return run_init(options, *arguments); });
+}
+
+void add_bootstrap_command(CLI::App& app, const GlobalOptions& options) {
+  const auto arguments = std::make_shared<BootstrapArguments>();
+  CLI::App& command = *app.add_subcommand(
+      "bootstrap", "Create a brain's ledger replicas for a new cluster; never for a replaced disk");
+  command.add_option("--id", arguments->brain_id.value, "The brain's id")->required();
+  command.add_option("--data-directory", arguments->data_directory, "The brain's data")->required();
+  command.add_option("--site", arguments->sites, "Only this site; repeatable");
+  set_action(command, [&options, arguments] { return run_bootstrap(options, *arguments); });
+}
+
+}  // namespace
+
+void add_init_commands(CLI::App& app, const GlobalOptions& options) {
+  add_init_command(app, options);
+  add_bootstrap_command(app, options);
+}
+
+}  // namespace fleetbrain

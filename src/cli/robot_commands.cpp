@@ -1,0 +1,178 @@
+#include <fmt/format.h>
+
+#include <charconv>
+#include <map>
+
+#include "cli/api_client.h"
+#include "cli/command.h"
+#include "common/check.h"
+#include "common/file.h"
+#include "config/secrets.h"
+#include "robot/credentials.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr std::size_t kSeedCount = 8;
+constexpr std::uint32_t kMaxEnrollCount = 100'000;
+
+struct RobotArguments {
+  std::string site;
+  std::uint32_t robot = 0;
+  std::string range;
+  std::string output_directory = ".";
+  std::string mode;
+  std::string access_point;
+
+  [[nodiscard]] std::string get_robot_path(std::uint64_t robot_id) const {
+    return fmt::format("{}/robots/{}", get_site_path(site), robot_id);
+  }
+};
+
+// Parses "N" or "FIRST-LAST".
+Result<std::pair<std::uint32_t, std::uint32_t>> parse_range(std::string_view text) {
+  std::uint32_t first = 0;
+  auto parsed = std::from_chars(text.begin(), text.end(), first);
+  std::uint32_t last = first;
+  if (parsed.ec == std::errc{} && parsed.ptr != text.end() && *parsed.ptr == '-') {
+    parsed = std::from_chars(parsed.ptr + 1, text.end(), last);
+  }
+  if (parsed.ec != std::errc{} || parsed.ptr != text.end() || last < first ||
+      last - first >= kMaxEnrollCount) {
+    return Error{fmt::format("robots: expected N or FIRST-LAST of at most {} robots, found \"{}\"",
+                             kMaxEnrollCount, text)};
+  }
+  return std::pair{first, last};
+}
+
+// Takes brains from the racks in turn. Each robot starts elsewhere, which spreads the boot calls.
+std::vector<Endpoint> choose_seed_endpoints(const ClusterConfig& cluster, std::uint32_t robot_id) {
+  std::map<std::uint32_t, std::size_t> rack_counts;
+  std::multimap<std::size_t, Endpoint> endpoints_by_rank;
+  for (std::size_t offset = 0; offset < cluster.brains.size(); ++offset) {
+    const BrainConfig& brain = cluster.brains[(robot_id + offset) % cluster.brains.size()];
+    endpoints_by_rank.emplace(rack_counts[brain.rack]++, brain.robot_endpoint);
+  }
+  std::vector<Endpoint> endpoints;
+  for (const auto& [rank, endpoint] : endpoints_by_rank) {
+    if (endpoints.size() < kSeedCount) {
+      endpoints.push_back(endpoint);
+    }
+  }
+  return endpoints;
+}
+
+Result<> run_enroll(const GlobalOptions& options, const RobotArguments& arguments) {
+  const auto range = parse_range(arguments.range);
+  RETURN_IF_ERROR(range);
+  const auto config = load_config(options);
+  RETURN_IF_ERROR(config);
+  const auto site = find_site(*config, arguments.site);
+  RETURN_IF_ERROR(site);
+  const auto secret = load_cluster_secret(config->get_secrets_directory());
+  RETURN_IF_ERROR(secret);
+  auto client = ApiClient::create_client(options, *config);
+  RETURN_IF_ERROR(client);
+  const std::filesystem::path directory = arguments.output_directory;
+  std::filesystem::create_directories(directory);
+  Json rows = Json::array();
+  for (Progress progress; rows.size() <= range->second - range->first;) {
+    const auto robot_id = static_cast<std::uint32_t>(range->first + rows.size());
+    progress.update_text(fmt::format("enrolling robot {} of {}", robot_id, arguments.range));
+    const auto robot = client->post_json(arguments.get_robot_path(robot_id) + "/enroll");
+    RETURN_IF_ERROR(robot);
+    const RobotIdentity identity{site->id, RobotId{robot_id}, robot->at("key_generation")};
+    const std::filesystem::path path = directory / fmt::format("{}-{}.toml", site->name, robot_id);
+    const RobotCredentials credentials{identity, derive_robot_key(*secret, identity),
+                                       choose_seed_endpoints(config->cluster, robot_id)};
+    RETURN_IF_ERROR(replace_file(path, format_robot_credentials(credentials), 0600));
+    rows.push_back({{"id", robot_id},
+                    {"key_generation", identity.key_generation},
+                    {"credentials", path.string()}});
+  }
+  print_rows(options, rows, {"id", "key_generation", "credentials"});
+  return {};
+}
+
+// Replaces each lease object by text for a table.
+Json flatten_leases(Json row) {
+  for (const char* key : {"owner", "standby"}) {
+    if (row.contains(key) && row[key].is_object()) {
+      row[key] = fmt::format("brain {} epoch {}", format_cell(row[key].at("brain")),
+                             format_cell(row[key].at("epoch")));
+    }
+  }
+  return row;
+}
+
+Result<> run_list(const GlobalOptions& options, const RobotArguments& arguments) {
+  auto client = ApiClient::create_client(options);
+  RETURN_IF_ERROR(client);
+  Json rows = Json::array();
+  for (std::string after; after != "null";) {
+    const auto page = client->get_json(make_target(get_site_path(arguments.site) + "/robots",
+                                                   {{"mode", arguments.mode},
+                                                    {"access_point", arguments.access_point},
+                                                    {"after", after},
+                                                    {"limit", "1000"}}));
+    RETURN_IF_ERROR(page);
+    for (const Json& robot : page->at("robots")) {
+      rows.push_back(options.is_json ? robot : flatten_leases(robot));
+    }
+    after = format_json(page->at("next"));
+  }
+  print_rows(
+      options, rows,
+      {"id", "mode", "access_point", "owner", "standby", "turnaround_ms", "task_id", "reason"});
+  return {};
+}
+
+Result<> run_show(const GlobalOptions& options, const RobotArguments& arguments) {
+  auto robot = get_json(options, arguments.get_robot_path(arguments.robot));
+  RETURN_IF_ERROR(robot);
+  if (options.is_json) {
+    print_json(*robot);
+    return {};
+  }
+  Json timeline = Json::array();
+  std::ranges::transform(robot->at("timeline"), std::back_inserter(timeline), flatten_leases);
+  robot->erase("timeline");
+  print_fields(flatten_leases(*robot));
+  fmt::print("\n");
+  print_table(timeline, {"time", "event", "owner", "mode", "reason"});
+  return {};
+}
+
+Result<> run_disable(const GlobalOptions& options, const RobotArguments& arguments) {
+  const auto robot = post_json(options, arguments.get_robot_path(arguments.robot) + "/disable");
+  RETURN_IF_ERROR(robot);
+  print_outcome(options, *robot,
+                fmt::format("Robot {} is disabled, and its key is revoked. `robot enroll` issues a "
+                            "new key.",
+                            arguments.robot));
+  return {};
+}
+
+}  // namespace
+
+void add_robot_commands(CLI::App& app, const GlobalOptions& options) {
+  const SiteCommandGroup<RobotArguments> group(app, options, "robot",
+                                               "Enroll, inspect and disable robots");
+  RobotArguments& arguments = group.get_arguments();
+
+  CLI::App& enroll = group.add_command("enroll", "Write robots' credentials files", run_enroll);
+  enroll.add_option("robots", arguments.range, "A robot's number, or FIRST-LAST")->required();
+  enroll.add_option("--output-directory", arguments.output_directory, "Gets SITE-NUMBER.toml [.]");
+
+  CLI::App& list = group.add_command("list", "List a site's robots", run_list);
+  list.add_option("--mode", arguments.mode, "Only this mode; `local` is any without cloud control");
+  list.add_option("--access-point", arguments.access_point, "Only robots on this access point");
+
+  CLI::App& show = group.add_command("show", "Show a robot, and why it is local", run_show);
+  CLI::App& disable = group.add_command("disable", "Revoke a robot's key", run_disable);
+  for (CLI::App* command : {&show, &disable}) {
+    command->add_option("robot", arguments.robot, "The robot's number")->required();
+  }
+}
+
+}  // namespace fleetbrain

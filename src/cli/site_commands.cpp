@@ -1,0 +1,59 @@
+#include <fmt/format.h>
+
+#include "cli/command.h"
+#include "cli/output.h"
+#include "common/check.h"
+#include "common/file.h"
+#include "config/new_site.h"
+
+namespace fleetbrain {
+namespace {
+
+struct SiteArguments {
+  std::string site;
+  std::uint32_t expected_robot_count = 0;
+  std::size_t replica_count = 0;  // 0 selects the default.
+};
+
+// Appends to the file's text, which keeps the operator's comments.
+Result<> append_site(const std::filesystem::path& path, const SiteConfig& site) {
+  auto text = read_file(path);
+  RETURN_IF_ERROR(text);
+  *text += (text->ends_with('\n') ? "" : "\n") + render_site(site);
+  RETURN_IF_ERROR(parse_config_file(*text, path));
+  return replace_file(std::filesystem::canonical(path), *text,
+                      static_cast<mode_t>(std::filesystem::status(path).permissions()));
+}
+
+Result<> run_add(const GlobalOptions& options, const SiteArguments& arguments) {
+  const auto config = load_config(options);
+  RETURN_IF_ERROR(config);
+  const auto site = make_new_site(config->cluster, arguments.site, arguments.expected_robot_count,
+                                  arguments.replica_count);
+  RETURN_IF_ERROR(site);
+  RETURN_IF_ERROR(append_site(config->path, *site));
+  Json replicas = Json::array();
+  for (const BrainId id : site->replicas) {
+    replicas.push_back(id.value);
+  }
+  print_outcome(
+      options, {{"name", site->name}, {"id", site->id.value}, {"replicas", replicas}},
+      fmt::format("Added {0} to {1}, with replicas on the brains {2}.\nCopy the file to "
+                  "every brain, then run:\n  fleetbrain config reload\n  fleetbrain ledger "
+                  "bootstrap {0}",
+                  site->name, config->path.string(), format_json(replicas)));
+  return {};
+}
+
+}  // namespace
+
+void add_site_commands(CLI::App& app, const GlobalOptions& options) {
+  const SiteCommandGroup<SiteArguments> group(app, options, "site", "Add a site");
+  CLI::App& add = group.add_command("add", "Add a site to the configuration file", run_add);
+  add.add_option("--expected-robots", group.get_arguments().expected_robot_count,
+                 "An estimate that sizes the site's share of the pool");
+  add.add_option("--replicas", group.get_arguments().replica_count, "Ledger replicas [5, 3 or 1]")
+      ->check(CLI::Range(1, 9));
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,118 @@
+#include <fmt/format.h>
+
+#include <future>
+
+#include "cli/api_client.h"
+#include "cli/brain_query.h"
+#include "cli/command.h"
+#include "common/check.h"
+
+namespace fleetbrain {
+namespace {
+
+Json summarize_pool(const Json& brains) {
+  Json states = {{"ready", 0}, {"unready", 0}, {"draining", 0}, {"down", 0}};
+  double demand_hz = 0;
+  double capacity_hz = 0;
+  for (const Json& brain : brains) {
+    Json& count = states[brain.at("state").get<std::string>()];
+    count = count.get<int>() + 1;
+    demand_hz += brain.value("load", 0.0) * brain.value("capacity_hz", 0.0);
+    capacity_hz += brain.value("draining", true) ? 0 : brain.value("capacity_hz", 0.0);
+  }
+  return {{"brains", states}, {"load", capacity_hz > 0 ? Json(demand_hz / capacity_hz) : Json()}};
+}
+
+// Finds the leader of the highest term, and counts the replicas that have caught up.
+Json summarize_ledger(const SiteConfig& site, const Json& brains) {
+  Json leader_id;
+  std::uint64_t leader_term = 0;
+  std::size_t working_count = 0;
+  std::size_t member_count = site.replicas.size();
+  for (const Json& brain : brains) {
+    for (const Json& replica : brain.value("replicas", Json::array())) {
+      const std::string role = replica.at("site") == site.name ? replica.at("role") : "";
+      working_count += role == "leader" || role == "follower" || role == "candidate" ? 1 : 0;
+      if (role == "leader" && replica.at("term") >= leader_term) {
+        leader_id = brain.at("id");
+        leader_term = replica.at("term");
+        member_count = replica.at("members").size();
+      }
+    }
+  }
+  return {{"site", site.name},
+          {"leader", leader_id},
+          {"replicas", fmt::format("{}/{}", working_count, member_count)}};
+}
+
+Json query_site(GlobalOptions options, const ConfigFile& config, Json row, const Json& brains) {
+  if (row.at("leader").is_null()) {
+    row["detail"] = "no leader answers; see `fleetbrain ledger status`";
+    return row;
+  }
+  options.api_url = std::ranges::find_if(brains, [&](const Json& brain) {
+                      return brain.at("id") == row.at("leader");
+                    })->at("api");
+  options.timeout_s = std::min(options.timeout_s, 3.0);
+  auto client = ApiClient::create_client(options, config);
+  const auto status =
+      client ? client->get_json(get_site_path(row.at("site").get<std::string>()) + "/status")
+             : client.error();
+  if (!status) {
+    row["detail"] = status.error().message;
+    return row;
+  }
+  const Json& robots = status->at("robots");
+  row["cloud"] = robots.at("cloud");
+  row["local"] = robots.at("starting").get<int>() + robots.at("no_reply").get<int>() +
+                 robots.at("refused").get<int>();
+  row["offline"] = robots.at("offline");
+  row.update(status->at("tasks"));
+  row["alarms"] = status->at("alarms");
+  return row;
+}
+
+Result<> run_status(const GlobalOptions& options) {
+  const auto config = load_config(options);
+  RETURN_IF_ERROR(config);
+  const auto brains = query_brains(options, *config);
+  RETURN_IF_ERROR(brains);
+  std::vector<std::future<Json>> queries;
+  for (const SiteConfig& site : config->cluster.sites) {
+    queries.push_back(std::async(std::launch::async, [&] {
+      return query_site(options, *config, summarize_ledger(site, *brains), *brains);
+    }));
+  }
+  Json status = summarize_pool(*brains);
+  Json& sites = status["sites"] = Json::array();
+  for (std::future<Json>& query : queries) {
+    sites.push_back(query.get());
+  }
+  std::vector<std::string> counts;
+  for (const auto& [state, count] : status["brains"].items()) {
+    counts.push_back(fmt::format("{} {}", format_cell(count), state));
+  }
+  print_outcome(
+      options, status,
+      fmt::format("Brains: {}. Load: {}.\n", fmt::join(counts, ", "), format_cell(status["load"])));
+  if (!options.is_json) {
+    print_table(sites, {"site", "leader", "replicas", "cloud", "local", "offline", "queued",
+                        "started", "in_doubt", "picked", "failed", "alarms", "detail"});
+  }
+  if (status["brains"]["down"] == brains->size()) {
+    return Error{"no brain answers: " + format_cell(brains->front().at("detail"))};
+  }
+  if (std::ranges::any_of(sites, [](const Json& site) { return site.contains("detail"); })) {
+    return Error{"a site's ledger is unavailable"};
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& app, const GlobalOptions& options) {
+  set_action(*app.add_subcommand("status", "Summarize the pool and each site"),
+             [&options] { return run_status(options); });
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,196 @@
+#include <fmt/format.h>
+
+#include "cli/api_client.h"
+#include "cli/command.h"
+#include "cli/task_file.h"
+#include "common/check.h"
+
+namespace fleetbrain {
+namespace {
+
+// 1,000 tasks with the largest payload fit the API's limit on a body.
+constexpr std::size_t kPageSize = 1000;
+
+struct TaskArguments {
+  std::string site;
+  std::string id;
+  std::string file;
+  std::int64_t robot = -1;
+  int priority = 0;
+  std::string payload = "null";
+  std::string state;
+  std::string after;
+  std::size_t limit = 100;
+  std::string resolution;
+  std::int64_t attempt = -1;
+
+  [[nodiscard]] std::string get_tasks_path() const { return get_site_path(site) + "/tasks"; }
+  [[nodiscard]] std::string get_task_path() const {
+    return get_tasks_path() + "/" + encode_url_component(id);
+  }
+};
+
+Result<> print_task(const GlobalOptions& options, const Result<Json>& task) {
+  RETURN_IF_ERROR(task);
+  print_object(options, *task);
+  return {};
+}
+
+Result<> submit_one_task(const GlobalOptions& options, const TaskArguments& arguments) {
+  const auto payload = parse_json(arguments.payload);
+  if (!payload) {
+    return Error{"--payload: " + payload.error().message};
+  }
+  const auto result = post_json(options, arguments.get_tasks_path(),
+                                {{"id", arguments.id},
+                                 {"robot", arguments.robot < 0 ? Json() : Json(arguments.robot)},
+                                 {"priority", arguments.priority},
+                                 {"payload", *payload}});
+  RETURN_IF_ERROR(result);
+  print_outcome(options, *result,
+                fmt::format("Task {} {} {}.", format_cell(arguments.id),
+                            result->at("status") == 201 ? "is" : "already exists, and is",
+                            format_cell(result->at("state"))));
+  return {};
+}
+
+Result<> print_results(const GlobalOptions& options, const Json& results) {
+  Json refusals = Json::array();
+  std::size_t new_count = 0;
+  for (const Json& result : results) {
+    new_count += result.at("status") == 201 ? 1 : 0;
+    if (result.at("status") >= 400) {
+      refusals.push_back(result);
+    }
+  }
+  print_outcome(options, results,
+                fmt::format("{} new, {} already submitted, {} refused.", new_count,
+                            results.size() - new_count - refusals.size(), refusals.size()));
+  if (refusals.empty()) {
+    return {};
+  }
+  if (!options.is_json) {
+    print_table(refusals, {"id", "status", "detail"});
+  }
+  return Error{fmt::format("{} of the tasks were refused", refusals.size())};
+}
+
+Result<> submit_task_file(const GlobalOptions& options, const TaskArguments& arguments) {
+  const auto tasks = read_task_file(arguments.file);
+  RETURN_IF_ERROR(tasks);
+  auto client = ApiClient::create_client(options);
+  RETURN_IF_ERROR(client);
+  Json results = Json::array();
+  for (Progress progress; results.size() < tasks->size();) {
+    const std::size_t offset = results.size();
+    progress.update_text(fmt::format("submitted {} of {} tasks", offset, tasks->size()));
+    const auto page =
+        std::span(*tasks).subspan(offset, std::min(kPageSize, tasks->size() - offset));
+    const auto response = client->post_json(arguments.get_tasks_path(),
+                                            {{"tasks", Json::array_t(page.begin(), page.end())}});
+    if (!response) {
+      return Error{fmt::format("{}: after the first {} tasks: {}; it is safe to submit it again",
+                               arguments.file, offset, response.error().message)};
+    }
+    results.insert(results.end(), response->at("results").begin(), response->at("results").end());
+  }
+  return print_results(options, results);
+}
+
+Result<> run_submit(const GlobalOptions& options, const TaskArguments& arguments) {
+  if (arguments.id.empty() && arguments.file.empty()) {
+    throw CLI::RequiredError("A task id or --file");
+  }
+  return arguments.file.empty() ? submit_one_task(options, arguments)
+                                : submit_task_file(options, arguments);
+}
+
+Result<> run_list(const GlobalOptions& options, const TaskArguments& arguments) {
+  auto client = ApiClient::create_client(options);
+  RETURN_IF_ERROR(client);
+  Json tasks = Json::array();
+  Json next = arguments.after;
+  for (Progress progress; !next.is_null() && tasks.size() < arguments.limit;) {
+    progress.update_text(fmt::format("read {} tasks", tasks.size()));
+    const auto page = client->get_json(make_target(
+        arguments.get_tasks_path(),
+        {{"state", arguments.state},
+         {"after", next.get<std::string>()},
+         {"limit", std::to_string(std::min(kPageSize, arguments.limit - tasks.size()))}}));
+    RETURN_IF_ERROR(page);
+    tasks.insert(tasks.end(), page->at("tasks").begin(), page->at("tasks").end());
+    next = page->at("next");
+  }
+  print_rows(options, tasks,
+             {"id", "state", "priority", "robot", "attempt", "assigned_robot", "updated_at",
+              "doubt_reason", "alarm"});
+  if (!next.is_null()) {
+    std::fflush(stdout);
+    fmt::print(stderr, "More tasks can follow: raise --limit, or pass --after {}\n",
+               format_cell(next));
+  }
+  return {};
+}
+
+Result<> run_show(const GlobalOptions& options, const TaskArguments& arguments) {
+  return print_task(options, get_json(options, arguments.get_task_path()));
+}
+
+Result<> run_cancel(const GlobalOptions& options, const TaskArguments& arguments) {
+  return print_task(options, post_json(options, arguments.get_task_path() + "/cancel"));
+}
+
+Result<> run_resolve(const GlobalOptions& options, const TaskArguments& arguments) {
+  Json attempt = arguments.attempt;
+  if (arguments.attempt < 0) {
+    const auto task = get_json(options, arguments.get_task_path());
+    RETURN_IF_ERROR(task);
+    attempt = task->at("attempt");
+  }
+  return print_task(options,
+                    post_json(options, arguments.get_task_path() + "/resolve",
+                              {{"resolution", arguments.resolution}, {"attempt", attempt}}));
+}
+
+void add_submit_options(CLI::App& command, TaskArguments& arguments) {
+  CLI::Option* file = command.add_option("--file", arguments.file,
+                                         "Tasks as JSON Lines or a JSON array; - is stdin");
+  command.add_option("id", arguments.id, "Unique within the site")->excludes(file);
+  command.add_option("--robot", arguments.robot, "The only robot that may run it")
+      ->check(CLI::Range(0U, UINT32_MAX))
+      ->excludes(file);
+  command.add_option("--priority", arguments.priority, "Higher runs first [0]")->excludes(file);
+  command.add_option("--payload", arguments.payload, "A JSON value for the policy")->excludes(file);
+}
+
+}  // namespace
+
+void add_task_commands(CLI::App& app, const GlobalOptions& options) {
+  const SiteCommandGroup<TaskArguments> group(app, options, "task",
+                                              "Submit, inspect, cancel and resolve tasks");
+  TaskArguments& arguments = group.get_arguments();
+  add_submit_options(group.add_command("submit", "Submit one task, or a file of tasks", run_submit),
+                     arguments);
+
+  CLI::App& list = group.add_command("list", "List tasks in the order of their ids", run_list);
+  list.add_option("--state", arguments.state, "Only tasks in this state, or with an alarm");
+  list.add_option("--after", arguments.after, "Start after this id");
+  list.add_option("--limit", arguments.limit, "At most this many")
+      ->check(CLI::Range(1, 10'000'000))
+      ->capture_default_str();
+
+  CLI::App& show = group.add_command("show", "Show one task", run_show);
+  CLI::App& cancel = group.add_command("cancel", "Cancel a task that has not started", run_cancel);
+  CLI::App& resolve =
+      group.add_command("resolve", "Record what became of a task in doubt", run_resolve);
+  for (CLI::App* command : {&show, &cancel, &resolve}) {
+    command->add_option("id", arguments.id, "The task's id")->required();
+  }
+  resolve.add_option("resolution", arguments.resolution, "What you found")
+      ->transform(CLI::IsMember({"picked", "queued", "failed"}, CLI::ignore_case))
+      ->required();
+  resolve.add_option("--attempt", arguments.attempt, "The attempt that you inspected [the newest]")
+      ->check(CLI::Range(0U, UINT32_MAX));
+}
+
+}  // namespace fleetbrain

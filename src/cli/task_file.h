@@ -1,0 +1,17 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "cli/output.h"
+
+namespace fleetbrain {
+
+// Parses one JSON value of at most 64 levels. An Error says where the syntax is wrong.
+Result<Json> parse_json(std::string_view text);
+
+// Reads tasks from JSON Lines, from a JSON array, or from {"tasks": [...]}. "-" is stdin.
+Result<std::vector<Json>> read_task_file(const std::string& path);
+
+}  // namespace fleetbrain

@@ -1,0 +1,98 @@
+#include <fmt/format.h>
+
+#include "cli/command.h"
+#include "cli/output.h"
+#include "common/check.h"
+#include "config/secrets.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr std::string_view kReloadHint =
+    "It takes effect once each brain has the new tokens.toml and `fleetbrain config reload` has "
+    "run.";
+
+struct TokenArguments {
+  std::string name;
+  std::string role = "read";
+};
+
+struct TokenFile {
+  std::filesystem::path directory;
+  std::vector<ApiToken> tokens;
+};
+
+Result<TokenFile> load_token_file(const GlobalOptions& options) {
+  const auto config = load_config(options);
+  RETURN_IF_ERROR(config);
+  auto tokens = load_api_tokens(config->get_secrets_directory());
+  RETURN_IF_ERROR(tokens);
+  return TokenFile{config->get_secrets_directory(), *std::move(tokens)};
+}
+
+Result<> run_create(const GlobalOptions& options, const TokenArguments& arguments) {
+  RETURN_IF_ERROR(validate_name(arguments.name));
+  auto file = load_token_file(options);
+  RETURN_IF_ERROR(file);
+  if (std::ranges::find(file->tokens, arguments.name, &ApiToken::name) != file->tokens.end()) {
+    return Error{fmt::format("a token named \"{}\" already exists", arguments.name)};
+  }
+  const auto& roles = get_api_role_names();
+  const auto role = static_cast<ApiRole>(std::ranges::find(roles, arguments.role) - roles.begin());
+  const std::string token = generate_api_token();
+  file->tokens.push_back({arguments.name, role, hash_api_token(token)});
+  RETURN_IF_ERROR(save_api_tokens(file->directory, file->tokens));
+  print_outcome(options, {{"name", arguments.name}, {"role", arguments.role}, {"token", token}},
+                token);
+  std::fflush(stdout);
+  fmt::print(stderr, "The token is shown only now. {}\n", kReloadHint);
+  return {};
+}
+
+Result<> run_list(const GlobalOptions& options) {
+  const auto file = load_token_file(options);
+  RETURN_IF_ERROR(file);
+  Json rows = Json::array();
+  for (const ApiToken& token : file->tokens) {
+    rows.push_back({{"name", token.name},
+                    {"role", get_api_role_names().at(static_cast<std::size_t>(token.role))}});
+  }
+  print_rows(options, rows, {"name", "role"});
+  return {};
+}
+
+Result<> run_revoke(const GlobalOptions& options, const std::string& name) {
+  auto file = load_token_file(options);
+  RETURN_IF_ERROR(file);
+  if (std::erase_if(file->tokens, [&](const ApiToken& token) { return token.name == name; }) == 0) {
+    return Error{fmt::format("no token is named \"{}\"", name)};
+  }
+  RETURN_IF_ERROR(save_api_tokens(file->directory, file->tokens));
+  print_outcome(options, {{"name", name}}, fmt::format("Revoked {}. {}", name, kReloadHint));
+  return {};
+}
+
+}  // namespace
+
+void add_token_commands(CLI::App& app, const GlobalOptions& options) {
+  const auto arguments = std::make_shared<TokenArguments>();
+  CLI::App& group = add_command_group(app, "token", "Create, list and revoke API tokens");
+
+  CLI::App& create = *group.add_subcommand("create", "Create a token and print it");
+  create.add_option("name", arguments->name, "A name for its holder")->required();
+  const auto& roles = get_api_role_names();
+  create.add_option("--role", arguments->role, "Each role includes the ones before it")
+      ->transform(
+          CLI::IsMember(std::vector<std::string>(roles.begin(), roles.end()), CLI::ignore_case))
+      ->capture_default_str();
+  set_action(create, [&options, arguments] { return run_create(options, *arguments); });
+
+  set_action(*group.add_subcommand("list", "List the tokens' names and roles"),
+             [&options] { return run_list(options); });
+
+  CLI::App& revoke = *group.add_subcommand("revoke", "Revoke a token");
+  revoke.add_option("name", arguments->name, "The token's name")->required();
+  set_action(revoke, [&options, arguments] { return run_revoke(options, arguments->name); });
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,1 @@
+fleetbrain_add_library(http fleetbrain::api fleetbrain::net OpenSSL::SSL)

@@ -1,0 +1,267 @@
+#include "http/http_session.h"
+
+#include <fmt/format.h>
+
+#include <boost/asio/ssl/stream.hpp>
+#include <boost/asio/write.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/parser.hpp>
+#include <boost/beast/http/string_body.hpp>
+#include <optional>
+
+namespace fleetbrain {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using TlsStream = asio::ssl::stream<TcpSocket>;
+using RequestParser = http::request_parser<http::string_body>;
+
+constexpr std::size_t kMaxHeaderBytes = 16 << 10;
+constexpr std::size_t kMinReadBytes = 2 << 10;
+constexpr std::size_t kMaxReadBytes = 64 << 10;
+// Bodies above kSmallBodyBytes share one budget, so that they cannot block the small ones.
+constexpr std::size_t kSmallBodyBytes = 16 << 10;
+constexpr std::size_t kMaxReservedBodyBytes = 16 * kMaxHttpBodyBytes;
+
+HttpResponse make_parse_problem(ErrorCode error) {
+  if (error == http::error::body_limit) {
+    return make_problem_response(413, fmt::format("the body exceeds {} bytes", kMaxHttpBodyBytes));
+  }
+  if (error == http::error::header_limit) {
+    return make_problem_response(431, fmt::format("the header exceeds {} bytes", kMaxHeaderBytes));
+  }
+  return make_problem_response(400, "the request is not valid HTTP: " + error.message());
+}
+
+void convert_request(RequestParser::value_type& message, HttpRequest& request) {
+  request.method = message.method_string();
+  request.target = message.target();
+  request.body = std::move(message.body());
+  // Assigning to the previous request's strings reuses their memory.
+  request.headers.resize(std::distance(message.begin(), message.end()));
+  auto header = request.headers.begin();
+  for (const auto& field : message) {
+    header->name.assign(field.name_string().data(), field.name_string().size());
+    header->value.assign(field.value().data(), field.value().size());
+    ++header;
+  }
+}
+
+void format_response_header(const HttpResponse& response, bool keeps_alive, std::string& output) {
+  const auto reason = http::obsolete_reason(http::int_to_status(response.status));
+  output.clear();
+  fmt::format_to(std::back_inserter(output), "HTTP/1.1 {} {}\r\nContent-Length: {}\r\n",
+                 response.status, std::string_view(reason), response.body.size());
+  for (const HttpHeader& header : response.headers) {
+    output.append(header.name).append(": ").append(header.value).append("\r\n");
+  }
+  output += keeps_alive ? "Connection: keep-alive\r\n\r\n" : "Connection: close\r\n\r\n";
+}
+
+template <typename Stream>
+class Session final : public HttpSession, public std::enable_shared_from_this<Session<Stream>> {
+ public:
+  Session(std::shared_ptr<HttpServerState> state, Stream stream)
+      : state_(std::move(state)), stream_(std::move(stream)) {
+    state_->sessions.insert(this);
+    ++state_->counters.connection_count;
+  }
+
+  ~Session() override {
+    finish_request();
+    state_->sessions.erase(this);
+    --state_->counters.connection_count;
+  }
+
+  void start_session() {
+    set_timeout(state_->settings.request_timeout);
+    if constexpr (std::is_same_v<Stream, TlsStream>) {
+      stream_.async_handshake(TlsStream::server,
+                              [self = this->shared_from_this()](ErrorCode error) {
+                                if (!error) {
+                                  self->start_request();
+                                }
+                              });
+    } else {
+      start_request();
+    }
+  }
+
+  void close_if_expired(BrainTime now) override {
+    if (now >= deadline_) {
+      close_socket(get_socket());
+    }
+  }
+
+ private:
+  TcpSocket& get_socket() {
+    if constexpr (std::is_same_v<Stream, TlsStream>) {
+      return stream_.next_layer();
+    } else {
+      return stream_;
+    }
+  }
+
+  void set_timeout(Duration timeout) { deadline_ = read_brain_clock() + timeout; }
+
+  void start_request() {
+    parser_.emplace();
+    parser_->header_limit(kMaxHeaderBytes);
+    parser_->body_limit(kMaxHttpBodyBytes);
+    is_idle_ = true;
+    parse_input();
+  }
+
+  void read_input() {
+    const std::size_t read_bytes = reserved_body_bytes_ > 0 ? kMaxReadBytes : kMinReadBytes;
+    stream_.async_read_some(input_.prepare(read_bytes),
+                            [self = this->shared_from_this()](ErrorCode error, std::size_t size) {
+                              if (!error) {
+                                self->input_.commit(size);
+                                self->parse_input();
+                              }
+                            });
+  }
+
+  void parse_input() {
+    if (input_.size() > 0 && std::exchange(is_idle_, false)) {
+      set_timeout(state_->settings.request_timeout);
+    }
+    while (input_.size() > 0 && !parser_->is_done()) {
+      const bool had_header = parser_->is_header_done();
+      ErrorCode error;
+      input_.consume(parser_->put(input_.data(), error));
+      if (error == http::error::need_more) {
+        // Beast does not limit the size of a chunk's header or of the trailer.
+        if (input_.size() <= kMaxHeaderBytes) {
+          break;
+        }
+        error = http::error::header_limit;
+      }
+      if (error) {
+        send_response(make_parse_problem(error), /*keeps_alive=*/false);
+        return;
+      }
+      if (!had_header && !parser_->is_done() && !prepare_body()) {
+        return;
+      }
+    }
+    parser_->is_done() ? dispatch_request() : read_input();
+  }
+
+  // Returns false if it has started a write.
+  bool prepare_body() {
+    if (const std::size_t size = parser_->content_length().value_or(kMaxHttpBodyBytes);
+        size > kSmallBodyBytes) {
+      if (state_->reserved_body_bytes + size > kMaxReservedBodyBytes) {
+        send_response(make_problem_response(429, "too many large requests are in progress"),
+                      /*keeps_alive=*/false);
+        return false;
+      }
+      reserved_body_bytes_ = size;
+      state_->reserved_body_bytes += size;
+    }
+    if (!boost::beast::iequals(parser_->get()[http::field::expect], "100-continue")) {
+      return true;
+    }
+    output_header_ = "HTTP/1.1 100 Continue\r\n\r\n";
+    asio::async_write(stream_, asio::buffer(output_header_),
+                      [self = this->shared_from_this()](ErrorCode error, std::size_t) {
+                        if (!error) {
+                          self->parse_input();
+                        }
+                      });
+    return false;
+  }
+
+  void dispatch_request() {
+    convert_request(parser_->get(), request_);
+    deadline_ = BrainTime::max();
+    is_active_ = true;
+    ++state_->counters.active_request_count;
+    state_->handler(read_brain_clock(), request_,
+                    [self = this->shared_from_this()](BrainTime, HttpResponse response) {
+                      self->send_response(std::move(response), self->parser_->keep_alive());
+                    });
+  }
+
+  void send_response(HttpResponse response, bool keeps_alive) {
+    ++state_->counters.response_counts[response.status];
+    set_timeout(state_->settings.request_timeout);
+    format_response_header(response, keeps_alive, output_header_);
+    if (parser_->get().method() == http::verb::head) {
+      response.body.clear();
+    } else if (response.body.size() <= kSmallBodyBytes) {
+      // TLS would send two buffers as two records, in two system calls.
+      output_header_ += std::exchange(response.body, {});
+    }
+    output_body_ = std::move(response.body);
+    asio::async_write(stream_, std::array{asio::buffer(output_header_), asio::buffer(output_body_)},
+                      [self = this->shared_from_this(), keeps_alive](ErrorCode error, std::size_t) {
+                        self->finish_request();
+                        if (!error) {
+                          keeps_alive ? self->wait_for_request() : self->start_closing();
+                        }
+                      });
+  }
+
+  void finish_request() {
+    state_->counters.active_request_count -= std::exchange(is_active_, false) ? 1 : 0;
+    state_->reserved_body_bytes -= reserved_body_bytes_;
+    if (std::exchange(reserved_body_bytes_, 0) > 0) {
+      input_.shrink_to_fit();
+    }
+    std::string().swap(request_.body);
+    std::string().swap(output_body_);
+    parser_.reset();
+  }
+
+  void wait_for_request() {
+    set_timeout(state_->settings.idle_timeout);
+    start_request();
+  }
+
+  // Closing a socket with unread input resets the connection, and the client could lose the
+  // response. So the input is discarded until the client closes or the deadline passes.
+  void start_closing() {
+    ErrorCode ignored_error;
+    get_socket().shutdown(TcpSocket::shutdown_send, ignored_error);
+    discard_input();
+  }
+
+  void discard_input() {
+    get_socket().async_read_some(input_.prepare(kMaxHeaderBytes),
+                                 [self = this->shared_from_this()](ErrorCode error, std::size_t) {
+                                   if (!error) {
+                                     self->discard_input();
+                                   }
+                                 });
+  }
+
+  std::shared_ptr<HttpServerState> state_;
+  Stream stream_;
+  BrainTime deadline_;
+  boost::beast::flat_buffer input_;
+  std::optional<RequestParser> parser_;
+  HttpRequest request_;
+  std::string output_header_;
+  std::string output_body_;
+  std::size_t reserved_body_bytes_ = 0;
+  bool is_idle_ = true;  // No byte of the next request has arrived.
+  bool is_active_ = false;
+};
+
+}  // namespace
+
+void start_http_session(std::shared_ptr<HttpServerState> state, TcpSocket socket) {
+  if (state->tls_context) {
+    // The stream holds its own reference to the OpenSSL context, so a reload can replace it.
+    TlsStream stream(std::move(socket), *state->tls_context);
+    std::make_shared<Session<TlsStream>>(std::move(state), std::move(stream))->start_session();
+  } else {
+    std::make_shared<Session<TcpSocket>>(std::move(state), std::move(socket))->start_session();
+  }
+}
+
+}  // namespace fleetbrain

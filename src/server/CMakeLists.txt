@@ -1,0 +1,5 @@
+find_package(prometheus-cpp REQUIRED)
+fleetbrain_add_library(server fleetbrain::brain fleetbrain::http fleetbrain::policy
+                       fleetbrain::replica fleetbrain::storage)
+target_link_libraries(fleetbrain_server PRIVATE prometheus-cpp::core nlohmann_json::nlohmann_json)
+target_compile_definitions(fleetbrain_server PUBLIC FLEETBRAIN_VERSION="${PROJECT_VERSION}")

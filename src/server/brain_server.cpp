@@ -1,0 +1,262 @@
+#include "server/brain_server.h"
+
+#include <fmt/format.h>
+#include <malloc.h>
+#include <sys/resource.h>
+
+#include <atomic>
+#include <boost/asio/post.hpp>
+#include <boost/asio/signal_set.hpp>
+
+#include "api/api_handler.h"
+#include "common/check.h"
+#include "config/secrets.h"
+#include "logging/log.h"
+#include "server/chunk_service.h"
+#include "server/data_directory.h"
+#include "server/ledger_service.h"
+#include "server/monitoring_routes.h"
+#include "server/policy_factory.h"
+#include "server/server_config.h"
+#include "server/server_status.h"
+
+namespace fleetbrain {
+namespace {
+
+// Robots repeat their calls, so one that is dropped or has timed out costs only time.
+constexpr std::size_t kMaxPostedRequestCount = 65'536;
+constexpr Duration kRobotCallTimeout = 1s;
+constexpr Duration kStopPollPeriod = 20ms;
+// How long answers that are in progress may delay the exit. A long poll is not waited for.
+constexpr Duration kMaxAnswerDelay = 500ms;
+
+// A site's leader accepts a connection from each brain and API client.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// Connects the chunk service, the ledger and the API. All but `chunks_` run on `loop_`.
+class BrainServer {
+ public:
+  BrainServer(BrainOptions options, ServerConfig config)
+      : options_(std::move(options)),
+        config_(std::move(config)),
+        cluster_(std::make_shared<const ClusterConfig>(config_.file.cluster)),
+        ledger_(loop_, cluster_, config_.file.server.peer_timeout, options_.brain_id,
+                config_.cluster_secret, options_.data_directory),
+        api_(cluster_, config_.tokens, ledger_),
+        http_(loop_, config_.file.server.api,
+              [this](BrainTime now, const HttpRequest& request, HttpCallback callback) {
+                api_.handle_request(now, request, std::move(callback));
+              }) {}
+
+  Result<> run_server() {
+    const BrainConfig& brain = *cluster_->find_brain(options_.brain_id);
+    api_endpoint_ = options_.api_listen_endpoint.value_or(brain.api_endpoint);
+    RETURN_IF_ERROR(load_certificate(config_.file));
+    RETURN_IF_ERROR(
+        ledger_.start_listening(options_.peer_listen_endpoint.value_or(brain.peer_endpoint)));
+    RETURN_IF_ERROR(http_.start_listening(api_endpoint_));
+    RETURN_IF_ERROR(start_chunk_service(brain));
+    add_routes();
+    wait_for_signal();
+    log_event(LogLevel::kInfo, "started",
+              {{"brain_id", options_.brain_id.value},
+               {"version", FLEETBRAIN_VERSION},
+               {"api_address", format_endpoint(api_endpoint_)}});
+    malloc_trim(0);  // Returns the memory that parsing the configuration has used.
+    loop_.run();
+    log_event(LogLevel::kInfo, "stopped");
+    return {};
+  }
+
+ private:
+  enum class Phase { kServing, kDrainingRobots, kTransferringLeadership, kFinishingAnswers };
+
+  Result<> load_certificate(const ConfigFile& file) {
+    const std::filesystem::path directory = file.get_secrets_directory();
+    return is_loopback(api_endpoint_) ? Result<>()
+                                      : http_.load_certificate(directory / kCertificateFileName,
+                                                               directory / kPrivateKeyFileName);
+  }
+
+  Result<> start_chunk_service(const BrainConfig& brain) {
+    auto socket =
+        DatagramSocket::open_socket(options_.robot_listen_endpoint.value_or(brain.robot_endpoint));
+    RETURN_IF_ERROR(socket);
+    ChunkServiceOptions options{cluster_, brain.id, config_.cluster_secret, *std::move(socket)};
+    for (std::size_t index = 0; index < brain.worker_count; ++index) {
+      auto policy = create_policy(config_.file, brain.id, index);
+      RETURN_IF_ERROR(policy);
+      options.policies.push_back(*std::move(policy));
+    }
+    options.submit_ledger_request = std::bind_front(&BrainServer::post_ledger_request, this);
+    chunks_.emplace(std::move(options));
+    return {};
+  }
+
+  // Runs on the chunk service's threads.
+  void post_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) {
+    if (posted_request_count_ >= kMaxPostedRequestCount) {
+      return;
+    }
+    ++posted_request_count_;
+    boost::asio::post(loop_, [this, request_id, request = std::move(request)]() mutable {
+      --posted_request_count_;
+      ledger_.submit_request(read_brain_clock(), std::move(request), kRobotCallTimeout,
+                             [this, request_id](BrainTime, proto::LedgerResponse response) {
+                               chunks_->post_ledger_response(request_id, std::move(response));
+                             });
+    });
+  }
+
+  void add_routes() {
+    add_monitoring_routes(api_, [this] { return get_status(); });
+    const auto add_action = [this](const std::string& name,
+                                   const std::function<Result<>()>& action) {
+      add_immediate_route(api_, "POST", "/v1/brain/" + name, ApiRole::kAdmin, [this, action] {
+        const Result<> result = action();
+        return result ? render_server_status(get_status(), *cluster_)
+                      : make_problem_response(409, result.error().message);
+      });
+    };
+    add_action("drain", [this] { return set_draining(true); });
+    add_action("resume", [this] { return set_draining(false); });
+    add_action("reload", [this] { return reload_config(); });
+  }
+
+  ServerStatus get_status() {
+    std::error_code error;
+    const auto space = std::filesystem::space(options_.data_directory, error);
+    return {.brain_id = options_.brain_id,
+            .uptime = read_brain_clock() - start_time_,
+            .has_failed_reload = has_failed_reload_,
+            .available_disk_bytes = error ? 0 : space.available,
+            .brain = chunks_->get_status(),
+            .ledger = ledger_.get_node().get_status(),
+            .http = http_.get_counters(),
+            .peer_sender = ledger_.get_sender().get_counters(),
+            .peer_receiver = ledger_.get_receiver().get_counters()};
+  }
+
+  void wait_for_signal() {
+    signals_.async_wait([this](ErrorCode, int signal_number) {
+      if (signal_number == SIGHUP) {
+        static_cast<void>(reload_config());
+      } else if (phase_ == Phase::kServing) {
+        start_stopping();
+      } else {
+        loop_.stop();
+      }
+      wait_for_signal();
+    });
+  }
+
+  Result<> reload_config() {
+    Result<> result = apply_config_file();
+    has_failed_reload_ = !result;
+    if (result) {
+      log_event(LogLevel::kInfo, "reloaded");
+    } else {
+      log_event(LogLevel::kError, "reload_failed", {{"error", result.error().message}});
+    }
+    malloc_trim(0);
+    return result;
+  }
+
+  Result<> apply_config_file() {
+    auto config = load_server_config(options_.config_path);
+    RETURN_IF_ERROR(config);
+    RETURN_IF_ERROR(check_reloadable(config_, *config, options_.brain_id));
+    RETURN_IF_ERROR(load_certificate(config->file));
+    config_ = *std::move(config);
+    cluster_ = std::make_shared<const ClusterConfig>(config_.file.cluster);
+    set_log_level(config_.file.server.log_level);
+    ledger_.update_config(cluster_, config_.file.server.peer_timeout);
+    chunks_->update_config(cluster_);
+    api_.update_config(cluster_);
+    api_.update_tokens(config_.tokens);
+    http_.update_settings(config_.file.server.api);
+    return {};
+  }
+
+  Result<> set_draining(bool is_draining) {
+    if (!is_draining && phase_ != Phase::kServing) {
+      return Error{"the brain has received SIGTERM and is stopping"};
+    }
+    chunks_->set_draining(is_draining);
+    log_event(LogLevel::kInfo, is_draining ? "draining" : "resumed",
+              {{"robot_count", static_cast<std::int64_t>(chunks_->get_status().robot_count)}});
+    return {};
+  }
+
+  void start_stopping() {
+    CHECK(set_draining(true));
+    phase_ = Phase::kDrainingRobots;
+    stop_deadline_ = read_brain_clock() + config_.file.server.drain_timeout;
+    continue_stopping(read_brain_clock());
+  }
+
+  // Robots go first, because their handover needs a ledger with a steady leader.
+  void continue_stopping(BrainTime now) {
+    if (phase_ == Phase::kDrainingRobots) {
+      const auto robot_count = static_cast<std::int64_t>(chunks_->get_status().robot_count);
+      if (robot_count > 0 && now >= stop_deadline_) {
+        log_event(LogLevel::kWarning, "drain_timed_out", {{"robot_count", robot_count}});
+      }
+      if (robot_count == 0 || now >= stop_deadline_) {
+        phase_ = Phase::kTransferringLeadership;
+        ledger_.begin_graceful_stop();
+      }
+    } else if (phase_ == Phase::kTransferringLeadership && ledger_.get_node().is_stopped()) {
+      phase_ = Phase::kFinishingAnswers;
+      stop_deadline_ = now + kMaxAnswerDelay;
+    } else if (phase_ == Phase::kFinishingAnswers &&
+               (http_.get_counters().active_request_count == 0 || now >= stop_deadline_)) {
+      loop_.stop();
+    }
+    stop_timer_.schedule_by(now + kStopPollPeriod);
+  }
+
+  BrainOptions options_;
+  ServerConfig config_;
+  std::shared_ptr<const ClusterConfig> cluster_;
+  Endpoint api_endpoint_;
+  BrainTime start_time_ = read_brain_clock();
+  bool has_failed_reload_ = false;
+  Phase phase_ = Phase::kServing;
+  BrainTime stop_deadline_;
+  std::atomic<std::size_t> posted_request_count_ = 0;
+
+  EventLoop loop_{/*concurrency_hint=*/1};
+  // Installed before the stores are opened, so that an early SIGHUP does not end the process.
+  boost::asio::signal_set signals_{loop_, SIGHUP, SIGTERM, SIGINT};
+  LoopTimer stop_timer_{loop_, [this](BrainTime now) { continue_stopping(now); }};
+  LedgerService ledger_;
+  ApiHandler api_;
+  HttpServer http_;
+  std::optional<ChunkService> chunks_;  // Last, so that its threads stop first.
+};
+
+}  // namespace
+
+Result<> run_brain_server(const BrainOptions& options) {
+  std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGHUP, SIG_IGN);
+  raise_descriptor_limit();
+  auto config = load_server_config(options.config_path);
+  RETURN_IF_ERROR(config);
+  if (config->file.cluster.find_brain(options.brain_id) == nullptr) {
+    return Error{fmt::format("{}: no [[brains]] table has id={}", options.config_path.string(),
+                             options.brain_id.value)};
+  }
+  set_log_level(config->file.server.log_level);
+  const auto lock = lock_data_directory(options.data_directory, options.brain_id);
+  RETURN_IF_ERROR(lock);
+  return BrainServer(options, *std::move(config)).run_server();
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,27 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+#include "common/endpoint.h"
+#include "fleetbrain/identifiers.h"
+#include "fleetbrain/result.h"
+
+namespace fleetbrain {
+
+struct BrainOptions {
+  std::filesystem::path config_path;
+  BrainId brain_id;
+  std::filesystem::path data_directory;
+  // Each replaces the configured address as the one to listen on.
+  std::optional<Endpoint> robot_listen_endpoint;
+  std::optional<Endpoint> peer_listen_endpoint;
+  std::optional<Endpoint> api_listen_endpoint;
+};
+
+// Runs one brain, with the calling thread as the ledger thread, until SIGTERM or SIGINT has drained
+// it. Returns an Error if it cannot start.
+Result<> run_brain_server(const BrainOptions& options);
+
+}  // namespace fleetbrain

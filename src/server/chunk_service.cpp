@@ -1,0 +1,212 @@
+#include "server/chunk_service.h"
+
+#include <pthread.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+
+#include "common/check.h"
+#include "logging/log.h"
+#include "server/policy_factory.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr Duration kWarmUpRetryDelay = 200ms;
+// Ends a drain of the socket, so that a flood of packets cannot starve timeouts and workers.
+constexpr Duration kMaxDrainDuration = 10ms;
+
+// Edge-triggered, so the timerfd and the eventfd need no read call.
+void watch_descriptor(int epoll_descriptor, int descriptor, std::uint32_t flags = EPOLLET) {
+  epoll_event event{.events = EPOLLIN | flags};
+  CHECK(epoll_ctl(epoll_descriptor, EPOLL_CTL_ADD, descriptor, &event) == 0);
+}
+
+Result<std::vector<Trajectory>> compute_chunks(Policy& policy,
+                                               const std::vector<PolicyInput>& inputs) {
+  std::vector<Trajectory> chunks(inputs.size());
+  RETURN_IF_ERROR(policy.compute_chunks(inputs, chunks));
+  return chunks;
+}
+
+}  // namespace
+
+ChunkService::ChunkService(ChunkServiceOptions options)
+    : options_(std::move(options)),
+      workers_(options_.policies.size()),
+      core_(read_brain_clock(), options_.config, options_.brain_id, options_.cluster_secret,
+            generate_secret_key(), *this),
+      wakeup_descriptor_(eventfd(1, EFD_NONBLOCK | EFD_CLOEXEC)),
+      epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
+  watch_descriptor(epoll_descriptor_.get(), options_.socket->get_descriptor(), /*flags=*/0);
+  watch_descriptor(epoll_descriptor_.get(), timer_.get_descriptor());
+  watch_descriptor(epoll_descriptor_.get(), wakeup_descriptor_.get());
+  for (std::size_t index = 0; index < workers_.size(); ++index) {
+    workers_[index].policy = std::move(options_.policies[index]);
+    workers_[index].thread = std::thread([this, index] { run_worker(index); });
+  }
+  chunk_thread_ = std::thread([this] { run_chunk_thread(); });
+}
+
+ChunkService::~ChunkService() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+  }
+  wake_chunk_thread();
+  chunk_thread_.join();
+  for (Worker& worker : workers_) {
+    worker.wakeup.notify_one();
+    worker.policy->cancel();
+  }
+  for (Worker& worker : workers_) {
+    worker.thread.join();
+  }
+}
+
+void ChunkService::post_ledger_response(std::uint64_t request_id, proto::LedgerResponse response) {
+  std::unique_lock lock(response_mutex_);
+  responses_.emplace_back(request_id, std::move(response));
+  if (responses_.size() == 1) {
+    lock.unlock();
+    wake_chunk_thread();
+  }
+}
+
+void ChunkService::update_config(const std::shared_ptr<const ClusterConfig>& config) {
+  const std::lock_guard lock(mutex_);
+  for (Worker& worker : workers_) {
+    update_policy(*worker.policy, *config);
+  }
+  core_.update_config(read_brain_clock(), config);
+  wake_chunk_thread();
+}
+
+void ChunkService::set_draining(bool is_draining) {
+  const std::lock_guard lock(mutex_);
+  core_.set_draining(read_brain_clock(), is_draining);
+  wake_chunk_thread();
+}
+
+BrainStatus ChunkService::get_status() {
+  const std::lock_guard lock(mutex_);
+  return core_.get_status(read_brain_clock());
+}
+
+void ChunkService::send_datagram(const Endpoint& destination, std::string_view packet) {
+  options_.socket->send_datagram(destination, packet);
+}
+
+void ChunkService::start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) {
+  Worker& worker = workers_.at(worker_index);
+  worker.batch = std::move(inputs);
+  worker.wakeup.notify_one();
+}
+
+void ChunkService::submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) {
+  options_.submit_ledger_request(request_id, std::move(request));
+}
+
+void ChunkService::wake_chunk_thread() { eventfd_write(wakeup_descriptor_.get(), 1); }
+
+void ChunkService::run_chunk_thread() {
+  pthread_setname_np(pthread_self(), "chunk");
+  while (true) {
+    std::array<epoll_event, 3> events{};
+    epoll_wait(epoll_descriptor_.get(), events.data(), events.size(), -1);
+    const std::lock_guard lock(mutex_);
+    if (is_stopping_) {
+      return;
+    }
+    receive_datagrams();
+    deliver_ledger_responses();
+    finish_events();
+  }
+}
+
+void ChunkService::run_worker(std::size_t worker_index) {
+  pthread_setname_np(pthread_self(), "worker");
+  Worker& worker = workers_[worker_index];
+  while (true) {
+    Result<> result = worker.policy->warm_up();
+    if (result) {
+      result = compute_batches(worker_index);
+    }
+    std::unique_lock lock(mutex_);
+    if (is_stopping_) {
+      return;
+    }
+    lock.unlock();
+    log_event(LogLevel::kError, "policy_failed",
+              {{"worker_index", static_cast<std::int64_t>(worker_index)},
+               {"error", result.error().message}});
+    lock.lock();
+    if (worker.wakeup.wait_for(lock, kWarmUpRetryDelay, [this] { return is_stopping_; })) {
+      return;
+    }
+  }
+}
+
+Result<> ChunkService::compute_batches(std::size_t worker_index) {
+  Worker& worker = workers_[worker_index];
+  std::unique_lock lock(mutex_);
+  core_.handle_worker_ready(read_brain_clock(), worker_index);
+  finish_events();
+  while (true) {
+    worker.wakeup.wait(lock, [&] { return worker.batch || is_stopping_; });
+    if (is_stopping_) {
+      return {};
+    }
+    const std::vector<PolicyInput> inputs = *std::exchange(worker.batch, std::nullopt);
+    lock.unlock();
+    const auto chunks = compute_chunks(*worker.policy, inputs);
+    lock.lock();
+    core_.handle_batch_completion(read_brain_clock(), worker_index, chunks);
+    if (core_.get_next_deadline() <= read_brain_clock()) {
+      receive_datagrams();
+    }
+    finish_events();
+    RETURN_IF_ERROR(chunks);
+  }
+}
+
+void ChunkService::receive_datagrams() {
+  const BrainTime end_time = read_brain_clock() + kMaxDrainDuration;
+  while (true) {
+    const auto datagrams = options_.socket->receive_batch();
+    const BrainTime now = read_brain_clock();
+    for (const ReceivedDatagram& datagram : datagrams) {
+      core_.handle_datagram(now, datagram.arrival_time, datagram.source, datagram.packet);
+    }
+    if (datagrams.size() < DatagramSocket::kBatchSize || now >= end_time) {
+      return;
+    }
+  }
+}
+
+void ChunkService::deliver_ledger_responses() {
+  LedgerResponses responses;
+  {
+    const std::lock_guard lock(response_mutex_);
+    responses.swap(responses_);
+  }
+  for (const auto& [request_id, response] : responses) {
+    core_.handle_ledger_response(read_brain_clock(), request_id, response);
+  }
+}
+
+void ChunkService::finish_events() {
+  BrainTime now = read_brain_clock();
+  BrainTime deadline = core_.get_next_deadline();
+  if (deadline <= now) {
+    core_.handle_timeout(now);
+    deadline = core_.get_next_deadline();
+  }
+  options_.socket->flush_batch();
+  now = read_brain_clock();
+  // An expired edge-triggered timer does not fire again until it is set.
+  if (deadline != timer_.get_deadline() || deadline <= now) {
+    timer_.set_deadline(now, deadline);
+  }
+}
+
+}  // namespace fleetbrain

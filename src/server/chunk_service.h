@@ -1,0 +1,83 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <thread>
+#include <vector>
+
+#include "brain/brain_core.h"
+#include "net/datagram_socket.h"
+#include "net/timer_descriptor.h"
+
+namespace fleetbrain {
+
+struct ChunkServiceOptions {
+  std::shared_ptr<const ClusterConfig> config;
+  BrainId brain_id;
+  SecretKey cluster_secret{};
+  std::unique_ptr<DatagramSocket> socket;
+  std::vector<std::unique_ptr<Policy>> policies;  // One per worker.
+  // Called on any of the service's threads, with its lock held. It must not block.
+  std::function<void(std::uint64_t request_id, proto::LedgerRequest request)> submit_ledger_request;
+};
+
+// Drives a BrainCore with a chunk thread, which waits for packets and deadlines, and one thread per
+// worker. One mutex guards the core. A worker takes it to send its own results and to fetch its
+// next batch, which saves two thread switches per batch. All methods are thread-safe.
+class ChunkService final : private BrainEnvironment {
+ public:
+  explicit ChunkService(ChunkServiceOptions options);
+  // Cancels the policies and joins the threads.
+  ~ChunkService() override;
+
+  // Never waits for the core's mutex.
+  void post_ledger_response(std::uint64_t request_id, proto::LedgerResponse response);
+  void update_config(const std::shared_ptr<const ClusterConfig>& config);
+  void set_draining(bool is_draining);
+  [[nodiscard]] BrainStatus get_status();
+
+ private:
+  struct Worker {
+    std::unique_ptr<Policy> policy;
+    std::condition_variable wakeup;
+    std::optional<std::vector<PolicyInput>> batch;
+    std::thread thread;
+  };
+  using LedgerResponses = std::vector<std::pair<std::uint64_t, proto::LedgerResponse>>;
+
+  void send_datagram(const Endpoint& destination, std::string_view packet) override;
+  void start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) override;
+  void submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) override;
+
+  void run_chunk_thread();
+  void run_worker(std::size_t worker_index);
+  // Returns when the policy fails or the service stops.
+  Result<> compute_batches(std::size_t worker_index);
+  void wake_chunk_thread();
+
+  // These require `mutex_`.
+  void receive_datagrams();
+  void deliver_ledger_responses();
+  // Runs due timeouts, sends the queued packets and sets the timer.
+  void finish_events();
+
+  ChunkServiceOptions options_;
+  std::mutex mutex_;
+  bool is_stopping_ = false;
+  std::deque<Worker> workers_;
+  TimerDescriptor timer_;
+  BrainCore core_;
+
+  std::mutex response_mutex_;
+  LedgerResponses responses_;
+
+  FileDescriptor wakeup_descriptor_;
+  FileDescriptor epoll_descriptor_;
+  std::thread chunk_thread_;
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <filesystem>
+
+#include "common/file.h"
+#include "config/cluster_config.h"
+
+namespace fleetbrain {
+
+// Creates `data_directory` if it is absent, and locks it against other processes until the
+// descriptor is closed. Fails if another brain id has used it: a replica that ran on a peer's disk
+// would count that peer's votes and acknowledgements twice.
+Result<FileDescriptor> lock_data_directory(const std::filesystem::path& data_directory,
+                                           BrainId brain_id);
+
+}  // namespace fleetbrain

@@ -1,0 +1,108 @@
+#include "server/ledger_service.h"
+
+#include <boost/asio/post.hpp>
+
+#include "logging/log.h"
+#include "server/server_status.h"
+#include "storage/rocksdb_disk.h"
+
+namespace fleetbrain {
+
+static_assert(kMaxPeerMessageBytes < kMaxPeerQueueBytes);
+
+LedgerService::LedgerService(EventLoop& loop, const std::shared_ptr<const ClusterConfig>& config,
+                             Duration peer_timeout, BrainId brain_id,
+                             const SecretKey& cluster_secret,
+                             const std::filesystem::path& data_directory)
+    : loop_(loop),
+      config_(config),
+      sender_(loop, brain_id, cluster_secret,
+              [this](BrainId peer_id) {
+                node_.handle_peer_disconnect(read_brain_clock(), peer_id);
+                schedule_timeout();
+              }),
+      receiver_(loop, brain_id, cluster_secret,
+                [this](BrainId sender_id, std::string_view bytes) {
+                  handle_peer_message(sender_id, bytes);
+                }),
+      timer_(loop, [this](BrainTime) { schedule_timeout(); }),
+      disk_(make_rocksdb_disk(
+          data_directory,
+          [this](SyncCompletion completion) { post_sync_completion(std::move(completion)); })),
+      node_(read_brain_clock(), config, brain_id, cluster_secret,
+            SecureRandom(generate_secret_key()).draw_integer(), *disk_, *this) {
+  sender_.update_config(config, peer_timeout);
+  schedule_timeout();
+}
+
+void LedgerService::submit_request(BrainTime now, proto::LedgerRequest request, Duration timeout,
+                                   LedgerCallback callback) {
+  node_.submit_request(now, std::move(request), timeout, std::move(callback));
+  schedule_timeout();
+}
+
+void LedgerService::update_config(const std::shared_ptr<const ClusterConfig>& config,
+                                  Duration peer_timeout) {
+  config_ = config;
+  sender_.update_config(config, peer_timeout);
+  node_.update_config(read_brain_clock(), config);
+  schedule_timeout();
+}
+
+void LedgerService::begin_graceful_stop() {
+  node_.begin_graceful_stop(read_brain_clock());
+  schedule_timeout();
+}
+
+void LedgerService::send_peer_message(BrainId receiver_id, proto::PeerMessage message) {
+  message.SerializeToString(&message_buffer_);
+  sender_.send_message(receiver_id, message_buffer_);
+}
+
+WallTime LedgerService::get_wall_time() { return std::chrono::system_clock::now(); }
+
+void LedgerService::log_event(Severity severity, SiteId site_id, std::string_view message) {
+  constexpr std::array kLevels = {LogLevel::kInfo, LogLevel::kWarning, LogLevel::kError};
+  // Separate events have separate rate limits, so routine lines cannot suppress an error.
+  constexpr std::array kEvents = {"ledger_changed", "ledger_degraded", "ledger_failed"};
+  const auto index = static_cast<std::size_t>(severity);
+  fleetbrain::log_event(kLevels.at(index), kEvents.at(index),
+                        {{"site", get_site_label(*config_, site_id)}, {"message", message}});
+}
+
+void LedgerService::handle_peer_message(BrainId sender_id, std::string_view bytes) {
+  proto::PeerMessage message;
+  if (message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    node_.handle_peer_message(read_brain_clock(), sender_id, std::move(message));
+    schedule_timeout();
+  }
+}
+
+void LedgerService::post_sync_completion(SyncCompletion completion) {
+  boost::asio::post(loop_, [this, completion = std::move(completion)] {
+    node_.handle_sync_completion(read_brain_clock(), completion);
+    schedule_timeout();
+  });
+}
+
+void LedgerService::schedule_timeout() {
+  if (is_timeout_posted_) {
+    return;
+  }
+  if (const BrainTime deadline = node_.get_next_deadline(); deadline > read_brain_clock()) {
+    timer_.schedule_by(deadline);
+    return;
+  }
+  // A posted handler runs after the input that is already waiting. So that input shares one sync,
+  // and a heartbeat that arrived during a pause is seen before the election timeout.
+  is_timeout_posted_ = true;
+  boost::asio::post(loop_, [this] { run_timeout(); });
+}
+
+void LedgerService::run_timeout() {
+  node_.handle_timeout(read_brain_clock());
+  is_timeout_posted_ = false;
+  schedule_timeout();
+}
+
+}  // namespace fleetbrain

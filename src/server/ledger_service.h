@@ -1,0 +1,53 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "config/config_file.h"
+#include "net/peer_receiver.h"
+#include "net/peer_sender.h"
+#include "replica/ledger_node.h"
+
+namespace fleetbrain {
+
+// Drives a LedgerNode with an event loop, the peer connections and a RocksDB data directory.
+class LedgerService final : public LedgerClient, private LedgerEnvironment {
+ public:
+  LedgerService(EventLoop& loop, const std::shared_ptr<const ClusterConfig>& config,
+                Duration peer_timeout, BrainId brain_id, const SecretKey& cluster_secret,
+                const std::filesystem::path& data_directory);
+
+  Result<> start_listening(const Endpoint& endpoint) { return receiver_.start_listening(endpoint); }
+  void submit_request(BrainTime now, proto::LedgerRequest request, Duration timeout,
+                      LedgerCallback callback) override;
+  void update_config(const std::shared_ptr<const ClusterConfig>& config, Duration peer_timeout);
+  void begin_graceful_stop();
+
+  [[nodiscard]] const LedgerNode& get_node() const { return node_; }
+  [[nodiscard]] const PeerSender& get_sender() const { return sender_; }
+  [[nodiscard]] const PeerReceiver& get_receiver() const { return receiver_; }
+
+ private:
+  void send_peer_message(BrainId receiver_id, proto::PeerMessage message) override;
+  WallTime get_wall_time() override;
+  void log_event(Severity severity, SiteId site_id, std::string_view message) override;
+
+  void handle_peer_message(BrainId sender_id, std::string_view bytes);
+  void post_sync_completion(SyncCompletion completion);
+  // Call it after each input to the node.
+  void schedule_timeout();
+  void run_timeout();
+
+  EventLoop& loop_;
+  std::shared_ptr<const ClusterConfig> config_;
+  PeerSender sender_;
+  PeerReceiver receiver_;
+  LoopTimer timer_;
+  bool is_timeout_posted_ = false;
+  std::string message_buffer_;
+  std::unique_ptr<Disk> disk_;
+  LedgerNode node_;
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,196 @@
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+
+#include <fstream>
+#include <sstream>
+
+#include "api/robot_names.h"
+#include "ledger/responses.h"
+#include "server/server_status.h"
+
+namespace fleetbrain {
+namespace {
+
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+class MetricList {
+ public:
+  // A name that ends in "_total" is a counter, and any other is a gauge.
+  template <typename Value>
+  void add_metric(const std::string& name, std::string_view help, Value value, Labels labels = {}) {
+    auto family = std::ranges::find(families_, name, &prometheus::MetricFamily::name);
+    if (family == families_.end()) {
+      const auto type = name.ends_with("_total") ? prometheus::MetricType::Counter
+                                                 : prometheus::MetricType::Gauge;
+      family = families_.insert(family, {name, std::string(help), type});
+    }
+    prometheus::ClientMetric& metric = family->metric.emplace_back();
+    metric.label = std::move(labels);
+    metric.counter.value = metric.gauge.value = static_cast<double>(value);
+  }
+
+  [[nodiscard]] std::string serialize_metrics() const {
+    std::ostringstream stream;
+    prometheus::TextSerializer().Serialize(stream, families_);
+    return stream.str();
+  }
+
+ private:
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+void add_brain_metrics(const BrainStatus& brain, MetricList& list) {
+  list.add_metric("fleetbrain_can_serve", "1 if a policy worker is ready.", brain.can_serve);
+  list.add_metric("fleetbrain_draining", "1 while robots are handed over.", brain.is_draining);
+  list.add_metric("fleetbrain_robots", "Robots on this brain.", brain.robot_count);
+  list.add_metric("fleetbrain_shed_robots", "Robots sent local for overload.",
+                  brain.shed_robot_count);
+  list.add_metric("fleetbrain_capacity_hertz", "Measured chunks per second at full batches.",
+                  brain.capacity_hz);
+  list.add_metric("fleetbrain_load_ratio", "Demand at the nominal rate over capacity.", brain.load);
+  list.add_metric("fleetbrain_rate_hertz", "Request rate announced to robots.", brain.rate_hz);
+  list.add_metric("fleetbrain_hold_time_p99_seconds",
+                  "Recent 99th percentile from a request's arrival to its chunk.",
+                  to_seconds(brain.hold_time_p99));
+  const BrainCounters& counters = brain.counters;
+  list.add_metric("fleetbrain_chunk_requests_total", "Chunk requests.", counters.request_count);
+  list.add_metric("fleetbrain_chunks_total", "Chunks sent.", counters.chunk_count);
+  list.add_metric("fleetbrain_batches_total", "Policy batches.", counters.batch_count);
+  list.add_metric("fleetbrain_go_local_total", "Requests answered with go_local.",
+                  counters.go_local_count);
+  list.add_metric("fleetbrain_late_results_total", "Chunks computed too late to send.",
+                  counters.late_result_count);
+  list.add_metric("fleetbrain_probes_total", "Probes from robots.", counters.probe_count);
+  list.add_metric("fleetbrain_rejected_packets_total", "Malformed or unauthentic robot packets.",
+                  counters.rejected_packet_count);
+  list.add_metric("fleetbrain_policy_failures_total", "Batches that the policy failed.",
+                  counters.policy_failure_count);
+}
+
+void add_replica_metrics(const ReplicaStatus& replica, const Labels& labels, MetricList& list) {
+  list.add_metric("fleetbrain_replica_leader", "1 if this replica leads its site.",
+                  replica.role == ReplicaRole::kLeader, labels);
+  list.add_metric("fleetbrain_replica_recovering", "1 until a restarted replica has caught up.",
+                  replica.role == ReplicaRole::kRecovering, labels);
+  list.add_metric("fleetbrain_replica_stopped", "1 if the replica has stopped.",
+                  replica.role == ReplicaRole::kStopped, labels);
+  list.add_metric("fleetbrain_replica_members", "Members of the site's ledger.",
+                  replica.members.size(), labels);
+  list.add_metric("fleetbrain_replica_term", "Consensus term.", replica.term, labels);
+  list.add_metric("fleetbrain_replica_commit_index", "Newest committed log entry.",
+                  replica.commit_index, labels);
+  list.add_metric("fleetbrain_replica_applied_index", "Newest applied log entry.",
+                  replica.applied_index, labels);
+}
+
+void add_site_metrics(const proto::SiteStatus& site, const std::string& name, MetricList& list) {
+  for (int state = 0; state < std::ssize(kTaskStateNames); ++state) {
+    list.add_metric("fleetbrain_site_tasks", "Tasks by state.",
+                    state < site.task_counts_size() ? site.task_counts(state) : 0,
+                    {{"site", name}, {"state", std::string(kTaskStateNames.at(state))}});
+  }
+  for (int mode = 0; mode < std::ssize(kRobotModeNames); ++mode) {
+    list.add_metric("fleetbrain_site_robots", "Robots by mode.",
+                    mode < site.robot_counts_size() ? site.robot_counts(mode) : 0,
+                    {{"site", name}, {"mode", std::string(kRobotModeNames.at(mode))}});
+  }
+  list.add_metric("fleetbrain_site_task_alarms", "Tasks with an alarm.", site.alarm_count(),
+                  {{"site", name}});
+  if (!site.history().empty() && site.history(0).tick_count() > 0) {
+    const proto::FleetSample& sample = site.history(0);
+    list.add_metric("fleetbrain_site_fallback_ratio", "Share of recent ticks in fallback.",
+                    static_cast<double>(sample.fallback_tick_count()) /
+                        static_cast<double>(sample.tick_count()),
+                    {{"site", name}});
+    list.add_metric("fleetbrain_site_turnaround_p99_seconds",
+                    "99th percentile over robots of the time from observation to chunk.",
+                    sample.turnaround_p99_us() / 1e6, {{"site", name}});
+  }
+}
+
+void add_ledger_metrics(const LedgerStatus& ledger, MetricList& list) {
+  const LedgerCounters& counters = ledger.counters;
+  list.add_metric("fleetbrain_ledger_pending_requests", "Requests that wait for a leader's answer.",
+                  ledger.pending_request_count);
+  list.add_metric("fleetbrain_ledger_requests_total", "Ledger requests submitted on this brain.",
+                  counters.request_count);
+  list.add_metric("fleetbrain_ledger_unavailable_requests_total",
+                  "Ledger requests that no leader answered in time.",
+                  counters.unavailable_request_count);
+  list.add_metric("fleetbrain_ledger_applied_commands_total", "Applied log entries.",
+                  counters.applied_command_count);
+  list.add_metric("fleetbrain_ledger_syncs_total", "Disk syncs.", counters.sync_count);
+  list.add_metric("fleetbrain_ledger_sync_seconds_total", "Time spent in disk syncs.",
+                  to_seconds(Duration(counters.sync_time_ns)));
+  list.add_metric("fleetbrain_ledger_elections_won_total", "Elections won.",
+                  counters.won_election_count);
+  list.add_metric("fleetbrain_ledger_snapshots_sent_total", "Snapshots sent.",
+                  counters.sent_snapshot_count);
+  list.add_metric("fleetbrain_ledger_snapshots_installed_total", "Snapshots installed.",
+                  counters.installed_snapshot_count);
+  list.add_metric("fleetbrain_ledger_storage_failures_total", "Failed reads, writes and syncs.",
+                  counters.storage_failure_count);
+}
+
+void add_network_metrics(const ServerStatus& status, MetricList& list) {
+  for (const auto& [code, count] : status.http.response_counts) {
+    list.add_metric("fleetbrain_http_responses_total", "API responses.", count,
+                    {{"code", std::to_string(code)}});
+  }
+  list.add_metric("fleetbrain_http_connections", "Open API connections.",
+                  status.http.connection_count);
+  list.add_metric("fleetbrain_http_refused_connections_total",
+                  "API connections closed at max_connections.",
+                  status.http.refused_connection_count);
+  list.add_metric("fleetbrain_peer_sent_bytes_total", "Bytes sent to other brains.",
+                  status.peer_sender.sent_bytes);
+  list.add_metric("fleetbrain_peer_received_bytes_total", "Bytes received from other brains.",
+                  status.peer_receiver.received_bytes);
+  list.add_metric("fleetbrain_peer_dropped_messages_total", "Messages dropped before sending.",
+                  status.peer_sender.dropped_message_count);
+  list.add_metric("fleetbrain_peer_connection_failures_total", "Failed connections to brains.",
+                  status.peer_sender.connection_failure_count);
+  list.add_metric("fleetbrain_peer_rejected_frames_total", "Malformed or unauthentic peer frames.",
+                  status.peer_receiver.rejected_frame_count);
+}
+
+void add_process_metrics(const ServerStatus& status, MetricList& list) {
+  list.add_metric(
+      "fleetbrain_build_info", "Always 1.", 1,
+      {{"version", FLEETBRAIN_VERSION}, {"brain", std::to_string(status.brain_id.value)}});
+  list.add_metric("fleetbrain_uptime_seconds", "Time since the process started.",
+                  to_seconds(status.uptime));
+  list.add_metric("fleetbrain_config_reload_failed", "1 if the last reload was refused.",
+                  status.has_failed_reload);
+  list.add_metric("fleetbrain_data_available_bytes", "Free space of the data directory.",
+                  status.available_disk_bytes);
+  timespec cpu_time{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &cpu_time);
+  list.add_metric("process_cpu_seconds_total", "User and system CPU time.",
+                  to_seconds(std::chrono::seconds(cpu_time.tv_sec) + Duration(cpu_time.tv_nsec)));
+  long virtual_pages = 0;
+  long resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> virtual_pages >> resident_pages;
+  list.add_metric("process_resident_memory_bytes", "Resident memory.",
+                  resident_pages * sysconf(_SC_PAGESIZE));
+}
+
+}  // namespace
+
+HttpResponse render_metrics(const ServerStatus& status, const ClusterConfig& config) {
+  MetricList list;
+  add_brain_metrics(status.brain, list);
+  for (const ReplicaStatus& replica : status.ledger.replicas) {
+    add_replica_metrics(replica, {{"site", get_site_label(config, replica.site_id)}}, list);
+  }
+  for (const auto& [site_id, site] : status.led_sites) {
+    add_site_metrics(site, get_site_label(config, site_id), list);
+  }
+  add_ledger_metrics(status.ledger, list);
+  add_network_metrics(status, list);
+  add_process_metrics(status, list);
+  return {.headers = {{"Content-Type", "text/plain; version=0.0.4; charset=utf-8"}},
+          .body = list.serialize_metrics()};
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+#include "config/config_file.h"
+#include "fleetbrain/policy.h"
+
+namespace fleetbrain {
+
+// Creates the policy of one worker. Does not block: Policy::warm_up makes any connection.
+Result<std::unique_ptr<Policy>> create_policy(const ConfigFile& config, BrainId brain_id,
+                                              std::size_t worker_index);
+
+// Applies the reloadable settings of `config`. May be called while the policy computes.
+void update_policy(Policy& policy, const ClusterConfig& config);
+
+}  // namespace fleetbrain

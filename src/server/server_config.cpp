@@ -1,0 +1,49 @@
+#include "server/server_config.h"
+
+#include <fmt/format.h>
+
+#include "common/check.h"
+#include "config/secrets.h"
+#include "policy/toy_arm.h"
+
+namespace fleetbrain {
+
+Result<ServerConfig> load_server_config(const std::filesystem::path& config_path) {
+  auto file = load_config_file(config_path);
+  RETURN_IF_ERROR(file);
+  const auto cluster_secret = load_cluster_secret(file->get_secrets_directory());
+  RETURN_IF_ERROR(cluster_secret);
+  const auto tokens = load_api_tokens(file->get_secrets_directory());
+  RETURN_IF_ERROR(tokens);
+
+  ServerConfig config{*std::move(file), *cluster_secret};
+  if (config.file.cluster.policy.joints.empty()) {
+    config.file.cluster.policy.joints = toy_arm::get_joints();
+  }
+  for (const ApiToken& token : *tokens) {
+    config.tokens.add_token_hash(token.hash, token.role);
+  }
+  return config;
+}
+
+Result<> check_reloadable(const ServerConfig& old_config, const ServerConfig& new_config,
+                          BrainId brain_id) {
+  const BrainConfig& old_brain = *old_config.file.cluster.find_brain(brain_id);
+  const BrainConfig* new_brain = new_config.file.cluster.find_brain(brain_id);
+  if (new_brain == nullptr) {
+    return Error{fmt::format("brain {} has been removed; stop it with SIGTERM", brain_id.value)};
+  }
+  if (new_brain->worker_count != old_brain.worker_count ||
+      new_brain->robot_endpoint != old_brain.robot_endpoint ||
+      new_brain->peer_endpoint != old_brain.peer_endpoint ||
+      new_brain->api_endpoint != old_brain.api_endpoint) {
+    return Error{fmt::format("a change to the workers or addresses of brain {} needs a restart",
+                             brain_id.value)};
+  }
+  if (new_config.cluster_secret != old_config.cluster_secret) {
+    return Error{"a change to the cluster secret needs a restart"};
+  }
+  return {};
+}
+
+}  // namespace fleetbrain

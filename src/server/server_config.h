@@ -1,0 +1,25 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "api/token_set.h"
+#include "config/config_file.h"
+#include "protocol/keys.h"
+
+namespace fleetbrain {
+
+// Everything that a brain reads at its start and on SIGHUP.
+struct ServerConfig {
+  ConfigFile file;  // With the default joints filled in.
+  SecretKey cluster_secret{};
+  TokenSet tokens;
+};
+
+Result<ServerConfig> load_server_config(const std::filesystem::path& config_path);
+
+// Fails if a running brain cannot change from `old_config` to `new_config`.
+Result<> check_reloadable(const ServerConfig& old_config, const ServerConfig& new_config,
+                          BrainId brain_id);
+
+}  // namespace fleetbrain

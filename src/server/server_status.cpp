@@ -1,0 +1,71 @@
+#include "server/server_status.h"
+
+#include <nlohmann/json.hpp>
+
+namespace fleetbrain {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// Returns an empty string if the brain is ready.
+std::string_view get_unready_reason(const ServerStatus& status) {
+  if (status.brain.is_draining) {
+    return "the brain is draining";
+  }
+  if (!status.brain.can_serve) {
+    return "no policy worker is ready";
+  }
+  return status.ledger.is_ready ? "" : "a ledger replica has not caught up or has no leader";
+}
+
+Json render_replica(const ReplicaStatus& replica, const ClusterConfig& config) {
+  Json members = Json::array();
+  for (const BrainId member : replica.members) {
+    members.push_back(member.value);
+  }
+  return {{"site", get_site_label(config, replica.site_id)},
+          {"role", get_role_name(replica.role)},
+          {"leader", replica.leader_id ? Json(replica.leader_id->value) : Json()},
+          {"members", members},
+          {"term", replica.term},
+          {"commit_index", replica.commit_index},
+          {"applied_index", replica.applied_index},
+          {"detail", replica.detail}};
+}
+
+}  // namespace
+
+std::string get_site_label(const ClusterConfig& config, SiteId site_id) {
+  const SiteConfig* site = config.find_site(site_id);
+  return site != nullptr ? site->name : std::to_string(site_id.value);
+}
+
+HttpResponse render_readiness(const ServerStatus& status) {
+  const std::string_view reason = get_unready_reason(status);
+  return reason.empty() ? make_json_response(200, R"({"status":"ready"})")
+                        : make_problem_response(503, reason);
+}
+
+HttpResponse render_server_status(const ServerStatus& status, const ClusterConfig& config) {
+  Json replicas = Json::array();
+  for (const ReplicaStatus& replica : status.ledger.replicas) {
+    replicas.push_back(render_replica(replica, config));
+  }
+  const Json body = {{"id", status.brain_id.value},
+                     {"version", FLEETBRAIN_VERSION},
+                     {"uptime_s", status.uptime / 1s},
+                     {"ready", get_unready_reason(status).empty()},
+                     {"draining", status.brain.is_draining},
+                     {"detail", get_unready_reason(status)},
+                     {"robots", status.brain.robot_count},
+                     {"shed_robots", status.brain.shed_robot_count},
+                     {"capacity_hz", status.brain.capacity_hz},
+                     {"load", status.brain.load},
+                     {"rate_hz", status.brain.rate_hz},
+                     {"hold_time_p99_ms", to_milliseconds(status.brain.hold_time_p99)},
+                     {"chunks", status.brain.counters.chunk_count},
+                     {"replicas", replicas}};
+  return make_json_response(200, body.dump(-1, ' ', false, Json::error_handler_t::replace));
+}
+
+}  // namespace fleetbrain

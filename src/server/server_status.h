@@ -1,0 +1,40 @@
+#pragma once
+
+#include <string>
+
+#include "api/http.h"
+#include "brain/brain_status.h"
+#include "config/cluster_config.h"
+#include "http/http_server.h"
+#include "net/peer_receiver.h"
+#include "net/peer_sender.h"
+#include "proto/site_status.pb.h"
+#include "replica/ledger_status.h"
+
+namespace fleetbrain {
+
+// A snapshot of one brain process.
+struct ServerStatus {
+  BrainId brain_id;
+  Duration uptime{};
+  bool has_failed_reload = false;
+  std::uintmax_t available_disk_bytes = 0;
+  BrainStatus brain;
+  LedgerStatus ledger;
+  HttpCounters http;
+  PeerSenderCounters peer_sender;
+  PeerReceiverCounters peer_receiver;
+  std::map<SiteId, proto::SiteStatus> led_sites;  // Only for render_metrics.
+};
+
+// GET /readyz: 200, or 503 with the reason.
+HttpResponse render_readiness(const ServerStatus& status);
+// GET /v1/brain.
+HttpResponse render_server_status(const ServerStatus& status, const ClusterConfig& config);
+// GET /metrics, in Prometheus's text format.
+HttpResponse render_metrics(const ServerStatus& status, const ClusterConfig& config);
+
+// Returns the site's name, or its id if the configuration no longer lists it.
+std::string get_site_label(const ClusterConfig& config, SiteId site_id);
+
+}  // namespace fleetbrain

@@ -1,0 +1,148 @@
+#include <gmock/gmock.h>
+
+#include <boost/asio/read.hpp>
+#include <boost/asio/read_until.hpp>
+#include <boost/asio/write.hpp>
+#include <thread>
+
+#include "config/secrets.h"
+#include "http/http_client.h"
+#include "http/http_server.h"
+#include "support/temporary_directory.h"
+
+namespace fleetbrain {
+namespace {
+
+namespace asio = boost::asio;
+using testing::EndsWith;
+using testing::HasSubstr;
+using testing::StartsWith;
+
+constexpr Duration kTimeout = 60s;
+
+// The server echoes each request's target and body.
+class HttpTest : public testing::Test {
+ protected:
+  void start_server(const ApiSettings& settings = {}) {
+    server.update_settings(settings);
+    ASSERT_TRUE(server.start_listening(make_ipv4_endpoint(INADDR_LOOPBACK, 0)));
+    endpoint = server.get_endpoint();
+    thread = std::jthread([this] { loop.run(); });
+  }
+  void TearDown() override { loop.stop(); }
+
+  TcpSocket send_bytes(std::string_view bytes) {
+    TcpSocket socket(client_loop);
+    socket.connect(to_tcp_endpoint(endpoint));
+    asio::write(socket, asio::buffer(bytes));
+    return socket;
+  }
+
+  static std::string read_until_closed(TcpSocket socket) {
+    std::string text;
+    ErrorCode ignored_error;
+    asio::read(socket, asio::dynamic_buffer(text), ignored_error);
+    return text;
+  }
+
+  EventLoop loop;
+  EventLoop client_loop;
+  HttpServer server{
+      loop, {}, [](BrainTime now, const HttpRequest& request, const HttpCallback& reply) {
+        reply(now, {.body = request.target + request.body});
+      }};
+  Endpoint endpoint;
+  std::jthread thread;
+};
+
+TEST_F(HttpTest, ServesBodiesUpToTheLimitOnOneConnection) {
+  start_server({.max_connections = 1});
+  HttpClient client(make_origin(endpoint), {});
+  for (const std::size_t size : {std::size_t{0}, kMaxHttpBodyBytes, std::size_t{10}}) {
+    const std::string body(size, 'x');
+    const auto response = client.send_request({"POST", "/a", {}, body}, kTimeout);
+    ASSERT_TRUE(response) << response.error().message;
+    EXPECT_TRUE(response->body == "/a" + body);
+  }
+  EXPECT_EQ(read_until_closed(send_bytes("")), "");
+  const std::string oversized_body(kMaxHttpBodyBytes + 1, 'x');
+  EXPECT_EQ(client.send_request({"POST", "/a", {}, oversized_body}, kTimeout)->status, 413);
+}
+
+TEST_F(HttpTest, AnswersPipelinedAndChunkedRequestsInOrder) {
+  start_server();
+  const std::string text = read_until_closed(send_bytes(
+      "GET /first HTTP/1.1\r\n\r\nHEAD /hidden HTTP/1.1\r\n\r\nPOST /last HTTP/1.1\r\n"
+      "Connection: close\r\nTransfer-Encoding: chunked\r\n\r\n2\r\nab\r\n1\r\nc\r\n0\r\n\r\n"));
+  EXPECT_THAT(text, HasSubstr("/firstHTTP/1.1 200"));
+  EXPECT_THAT(text, testing::Not(HasSubstr("/hidden")));
+  EXPECT_THAT(text, EndsWith("/lastabc"));
+}
+
+TEST_F(HttpTest, RefusesMalformedAndOversizedRequests) {
+  start_server();
+  const std::string chunked = "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+  const std::pair<std::string, std::string> cases[] = {
+      {"not http\r\n\r\n", "HTTP/1.1 400"},
+      {"POST / HTTP/1.1\r\nContent-Length: -1\r\n\r\n", "HTTP/1.1 400"},
+      {"GET / HTTP/1.1\r\nName: " + std::string(20'000, 'x') + "\r\n\r\n", "HTTP/1.1 431"},
+      {"POST / HTTP/1.1\r\nContent-Length: 99999999999\r\n\r\n", "HTTP/1.1 413"},
+      {chunked + "fffffff\r\n", "HTTP/1.1 413"},
+      {chunked + "1;" + std::string(100'000, 'x'), "HTTP/1.1 431"},
+  };
+  for (const auto& [request, expected_prefix] : cases) {
+    EXPECT_THAT(read_until_closed(send_bytes(request)), StartsWith(expected_prefix));
+  }
+}
+
+TEST_F(HttpTest, LimitsTheMemoryOfLargeBodiesWithoutBlockingSmallOnes) {
+  start_server({.request_timeout = kTimeout});
+  const std::string request = "POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: " +
+                              std::to_string(kMaxHttpBodyBytes) + "\r\n\r\n";
+  std::vector<TcpSocket> sockets;
+  for (int index = 0; index < 16; ++index) {
+    std::string text;
+    asio::read_until(sockets.emplace_back(send_bytes(request)), asio::dynamic_buffer(text), '\n');
+    ASSERT_THAT(text, StartsWith("HTTP/1.1 100"));
+  }
+  EXPECT_THAT(read_until_closed(send_bytes(request)), StartsWith("HTTP/1.1 429"));
+  HttpClient client(make_origin(endpoint), {});
+  EXPECT_EQ(client.send_request({"POST", "/a", {}, "small"}, kTimeout)->status, 200);
+}
+
+TEST_F(HttpTest, ClosesSilentAndUnfinishedConnections) {
+  start_server({.request_timeout = 100ms, .idle_timeout = 24h});
+  for (const char* bytes : {"", "GET / HT", "POST / HTTP/1.1\r\nContent-Length: 5\r\n\r\nab"}) {
+    EXPECT_EQ(read_until_closed(send_bytes(bytes)), "");
+  }
+}
+
+TEST_F(HttpTest, RequiresTlsOffLoopback) {
+  EXPECT_THAT(server.start_listening(make_ipv4_endpoint(INADDR_ANY, 0)).error().message,
+              HasSubstr("needs a TLS certificate"));
+  EXPECT_THAT(parse_origin("http://192.0.2.1:7402").error().message, HasSubstr("needs https"));
+}
+
+TEST_F(HttpTest, ClientVerifiesTheCertificate) {
+  const TemporaryDirectory directory;
+  const auto own = directory.get_path() / "own";
+  const auto other = directory.get_path() / "other";
+  ASSERT_TRUE(create_secrets(own));
+  ASSERT_TRUE(create_secrets(other));
+  EXPECT_FALSE(server.load_certificate(own / kCertificateFileName, other / kPrivateKeyFileName));
+  ASSERT_TRUE(server.load_certificate(own / kCertificateFileName, own / kPrivateKeyFileName));
+  start_server();
+
+  const auto send_request = [&](const HttpOrigin& origin, const std::filesystem::path& ca_path) {
+    return HttpClient(origin, ca_path).send_request({"GET", "/a"}, kTimeout);
+  };
+  const HttpOrigin origin{endpoint, "127.0.0.1", /*uses_tls=*/true};
+  EXPECT_EQ(send_request(origin, own / kCertificateFileName)->body, "/a");
+  EXPECT_TRUE(send_request({endpoint, "added-later", true}, own / kCertificateFileName));
+  EXPECT_FALSE(send_request(origin, other / kCertificateFileName));
+  EXPECT_FALSE(send_request(origin, {}));
+  EXPECT_FALSE(send_request(make_origin(endpoint), {}));
+}
+
+}  // namespace
+}  // namespace fleetbrain

@@ -1,0 +1,172 @@
+"""A cluster of real `fleetbrain brain` processes on a loopback address of its own."""
+
+import ctypes
+import http.client
+import json
+import os
+import random
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeVar
+
+SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
+BINARY_DIRECTORY = Path(
+    os.environ.get("FLEETBRAIN_BINARY_DIRECTORY", SOURCE_DIRECTORY / "build/release/bin"))
+TIMEOUT_S = 60.0
+PR_SET_PDEATHSIG = 1
+
+Value = TypeVar("Value")
+
+
+def wait_until(get_value: Callable[[], Value | None], timeout_s: float = TIMEOUT_S) -> Value:
+    """Returns the first true result of get_value. A connection error counts as false."""
+    deadline = time.monotonic() + timeout_s
+    while True:
+        last_error = None
+        try:
+            if value := get_value():
+                return value
+        except (OSError, http.client.HTTPException) as error:
+            last_error = error
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"the condition is false after {timeout_s} s") from last_error
+        time.sleep(0.05)
+
+
+def start_process(arguments: Sequence[object], log_path: Path,
+                  environment: dict[str, str] | None = None) -> "subprocess.Popen[bytes]":
+    """Starts a process that appends its output to log_path, and dies with the calling thread."""
+    prctl = ctypes.CDLL(None).prctl
+    with log_path.open("ab") as log:
+        return subprocess.Popen(
+            [str(argument) for argument in arguments], stdin=subprocess.DEVNULL, stdout=log,
+            stderr=log, env={**os.environ, **(environment or {})},
+            preexec_fn=lambda: prctl(PR_SET_PDEATHSIG, signal.SIGKILL))
+
+
+def run_fleetbrain(*arguments: object, expected_status: int = 0,
+                   input_text: str = "") -> "subprocess.CompletedProcess[str]":
+    """Runs the CLI and asserts its exit status."""
+    result = subprocess.run([str(BINARY_DIRECTORY / "fleetbrain"), *map(str, arguments)],
+                            input=input_text, capture_output=True, text=True, timeout=300)
+    assert result.returncode == expected_status, result.stdout + result.stderr
+    return result
+
+
+@dataclass
+class Response:
+    status: int
+    headers: http.client.HTTPMessage
+    text: str
+
+    def parse_json(self) -> Any:
+        return json.loads(self.text)
+
+
+class LocalCluster:
+    """Runs `fleetbrain init` in `directory`. Then call bootstrap_brains and start_brains."""
+
+    def __init__(self, directory: Path, brain_count: int = 3, sites: Sequence[str] = ("north",),
+                 replica_count: int = 3) -> None:
+        # All of 127.0.0.0/8 is local, so concurrent clusters do not compete for ports.
+        generator = random.SystemRandom()
+        self.host = "127." + ".".join(str(generator.randint(2, 254)) for _ in range(3))
+        self.base_port = generator.randint(10_000, 28_000)
+        self.directory = directory
+        self.brain_count = brain_count
+        self.config_path = directory / "fleetbrain.toml"
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        run_fleetbrain("init", directory, "--hosts", ",".join([self.host] * brain_count),
+                       "--site", ",".join(sites), "--replicas", min(replica_count, brain_count),
+                       "--base-port", self.base_port)
+        self.token = (directory / "secrets/admin.token").read_text().strip()
+
+    def bootstrap_brains(self) -> None:
+        for brain_id in range(self.brain_count):
+            self.run_command("bootstrap", "--id", brain_id,
+                             "--data-directory", self.get_data_directory(brain_id))
+
+    def get_data_directory(self, brain_id: int) -> Path:
+        return self.directory / "data" / str(brain_id)
+
+    def get_log_path(self, brain_id: int) -> Path:
+        return self.directory / f"brain-{brain_id}.log"
+
+    def get_api_address(self, brain_id: int = 0) -> str:
+        return f"{self.host}:{self.base_port + 3 * brain_id + 2}"
+
+    def get_api_url(self, brain_id: int = 0) -> str:
+        return "http://" + self.get_api_address(brain_id)
+
+    def edit_config(self, old_text: str, new_text: str) -> None:
+        text = self.config_path.read_text()
+        assert old_text in text
+        self.config_path.write_text(text.replace(old_text, new_text))
+
+    def start_brain(self, brain_id: int, environment: dict[str, str] | None = None) -> None:
+        """Returns once the brain answers /healthz."""
+        process = self.processes[brain_id] = start_process(
+            [BINARY_DIRECTORY / "fleetbrain", "brain", "--config", self.config_path,
+             "--id", brain_id, "--data-directory", self.get_data_directory(brain_id)],
+            self.get_log_path(brain_id), environment)
+        wait_until(lambda: process.poll() is not None or
+                   self.send_request("GET", "/healthz", brain_id=brain_id).status == 200)
+        assert process.poll() is None, self.get_log_path(brain_id).read_text()
+
+    def start_brains(self) -> None:
+        """Starts every brain that is not running, and waits until all are ready."""
+        for brain_id in range(self.brain_count):
+            if brain_id not in self.processes:
+                self.start_brain(brain_id)
+        self.wait_until_ready()
+
+    def wait_until_ready(self) -> None:
+        wait_until(lambda: all(self.send_request("GET", "/readyz", brain_id=brain_id).status == 200
+                               for brain_id in self.processes))
+
+    def stop_brain(self, brain_id: int, signal_number: int = signal.SIGKILL) -> int:
+        """Sends the signal, waits for the exit, and returns the exit status."""
+        self.processes[brain_id].send_signal(signal_number)
+        status = self.processes[brain_id].wait(TIMEOUT_S)
+        del self.processes[brain_id]
+        return status
+
+    def stop_brains(self) -> None:
+        """Kills the brains, and asserts that none had exited by itself."""
+        statuses = {brain_id: self.stop_brain(brain_id) for brain_id in list(self.processes)}
+        for brain_id, status in statuses.items():
+            assert status == -signal.SIGKILL, self.get_log_path(brain_id).read_text()
+
+    def send_request(self, method: str, target: str, body: Any = None, brain_id: int | None = None,
+                     token: str | None = None) -> Response:
+        """Sends one request, without retries, by default to the lowest running brain."""
+        connection = http.client.HTTPConnection(
+            self.get_api_address(min(self.processes) if brain_id is None else brain_id),
+            timeout=TIMEOUT_S)
+        try:
+            connection.request(
+                method, target, body if isinstance(body, bytes | None) else json.dumps(body),
+                {"Authorization": f"Bearer {self.token if token is None else token}"})
+            response = connection.getresponse()
+            return Response(response.status, response.headers, response.read().decode())
+        finally:
+            connection.close()
+
+    def run_command(self, *arguments: object, expected_status: int = 0,
+                    input_text: str = "") -> "subprocess.CompletedProcess[str]":
+        return run_fleetbrain("--config", self.config_path, *arguments,
+                              expected_status=expected_status, input_text=input_text)
+
+    def run_json_command(self, *arguments: object) -> Any:
+        return json.loads(self.run_command(*arguments, "--json").stdout)
+
+    def find_leader(self, site: str = "north") -> int:
+        """Waits for a running brain that leads `site`, and returns its id."""
+        return wait_until(lambda: [
+            brain_id for brain_id in self.processes
+            for replica in self.send_request("GET", "/v1/brain", brain_id=brain_id)
+            .parse_json()["replicas"] if (replica["site"], replica["role"]) == (site, "leader")])[0]

@@ -1,0 +1,74 @@
+"""The operator's commands, against real brains."""
+
+import json
+from pathlib import Path
+
+from local_cluster import LocalCluster, run_fleetbrain
+
+
+def test_task_life_cycle(cluster: LocalCluster) -> None:
+    task_id = "order 7/a?b=%41"
+    submit = ["task", "submit", "north", task_id, "--robot", 3, "--payload", '{"bin": "A"}']
+    assert "is queued" in cluster.run_command(*submit).stdout
+    assert "already exists" in cluster.run_command(*submit).stdout
+    assert "HTTP 409" in cluster.run_command(*submit, "--priority=-1", expected_status=1).stderr
+
+    task = cluster.run_json_command("task", "show", "north", task_id)
+    assert (task["id"], task["robot"], task["payload"]) == (task_id, 3, {"bin": "A"})
+    resolve = ["task", "resolve", "north", task_id, "PICKED", "--attempt", 1]
+    assert "HTTP 409" in cluster.run_command(*resolve, expected_status=1).stderr
+    assert cluster.run_json_command("task", "cancel", "north", task_id)["state"] == "cancelled"
+
+    heading, row = cluster.run_command("task", "list", "north").stdout.splitlines()
+    assert heading.index("STATE") == row.index("cancelled")
+    assert "HTTP 404" in cluster.run_command("task", "show", "south", "t", expected_status=1).stderr
+    assert cluster.run_command("picks", "north", "--json").stdout == ""
+
+
+def test_task_files_in_each_form(cluster: LocalCluster, tmp_path: Path) -> None:
+    tasks = [{"id": f"t{index:04}"} for index in range(2500)]
+    path = tmp_path / "tasks.json"
+    path.write_bytes(("\ufeff" + "\r\n\r\n".join(map(json.dumps, tasks))).encode())
+    submit = ["task", "submit", "north", "--file"]
+    assert "2500 new" in cluster.run_command(*submit, path).stdout
+    for text in [json.dumps(tasks), json.dumps({"tasks": tasks}, indent=2)]:
+        assert "2500 already" in cluster.run_command(*submit, "-", input_text=text).stdout
+
+    for text, expected_text in [('{"id": "a"}\n{"id": }', "-:2:"), ("[" * 100_000, "nested"),
+                                ('{"id": "t0001", "priority": 1}', "refused")]:
+        result = cluster.run_command(*submit, "-", input_text=text, expected_status=1)
+        assert expected_text in result.stderr
+
+    listed = cluster.run_json_command("task", "list", "north", "--limit", 2400, "--after", "t0009")
+    assert [task["id"] for task in listed] == [task["id"] for task in tasks[10:2410]]
+
+
+def test_brain_list_drain_and_resume(cluster: LocalCluster) -> None:
+    def get_states() -> list[str]:
+        return [brain["state"] for brain in cluster.run_json_command("brain", "list")]
+
+    cluster.run_command("brain", "drain", 1)
+    assert cluster.send_request("GET", "/readyz", brain_id=1).status == 503
+    cluster.stop_brain(2)
+    assert get_states()[1:] == ["draining", "down"]
+    cluster.run_command("brain", "resume", 1)
+    cluster.start_brains()
+    assert "draining" not in get_states()
+
+
+def test_config_check_names_file_line_and_key(tmp_path: Path) -> None:
+    run_fleetbrain("init", tmp_path, "--hosts", "127.0.0.1@0,127.0.0.2@0,127.0.0.3@1")
+    path = tmp_path / "fleetbrain.toml"
+    check = ["config", "check", "--config", path]
+    assert "loses its quorum if rack 0 fails" in run_fleetbrain(*check).stdout
+
+    text = path.read_text()
+    path.write_text(text.replace("horizon_ms", "horizon"))
+    line_number = text[:text.index("horizon_ms")].count("\n") + 1
+    expected_error = f"error: {path}:{line_number}: control.horizon: unknown key\n"
+    assert run_fleetbrain(*check, expected_status=1).stderr == expected_error
+
+
+def test_usage_errors_exit_with_status_2() -> None:
+    for arguments in [[], ["task"], ["brain"], ["task", "submit", "north"], ["init"], ["unknown"]]:
+        assert run_fleetbrain(*arguments, expected_status=2).stderr
