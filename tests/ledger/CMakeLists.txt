@@ -1,0 +1,1 @@
+fleetbrain_add_test(ledger fleetbrain::sim_preload fleetbrain::site_fixture)
