@@ -29,6 +29,8 @@ void Election::record_deposed_leader_contact(BrainTime now, Term term) {
 }
 
 void Election::conclude_campaign(BrainTime now) {
+  // The only estimate until heartbeats are answered.
+  state_.timing.record_round_trip(now, now - election_start_time_);
   reset_timeout(now);
   failed_election_count_ = 0;
 }
@@ -192,6 +194,7 @@ void Election::start_election(BrainTime now) {
   deadline_ = now + draw_campaign_timeout(now);
   ++failed_election_count_;
   ++election_count_;
+  election_start_time_ = now;
   send_vote_requests(now);
 }
 

@@ -65,6 +65,7 @@ class Election {
 
   std::set<MemberId> votes_;
   WriteId vote_write_id_ = 0;
+  BrainTime election_start_time_;
   bool has_yielded_ = false;
   int failed_election_count_ = 0;
   std::uint64_t election_count_ = 0;

@@ -1,0 +1,141 @@
+#include <algorithm>
+
+#include "raft/group_fixture.h"
+
+namespace fleetbrain::raft {
+namespace {
+
+class ElectionTest : public GroupFixture {
+ protected:
+  // Virtual time from the leader's crash until its successor has applied an entry.
+  Duration measure_median_failover(GroupSettings settings, bool closes_connections) {
+    std::vector<Duration> pauses;
+    for (settings.seed = 1; settings.seed <= 41; ++settings.seed) {
+      start_group(settings);
+      group->run_for(group->random.draw_duration(2s, 3s));
+      const BrainTime crash_time = group->now;
+      group->stop_member(get_leader(), closes_connections);
+      EXPECT_TRUE(wait_for_leader());
+      pauses.push_back(group->now - crash_time);
+    }
+    std::ranges::sort(pauses);
+    const Duration median = pauses[pauses.size() / 2];
+    RecordProperty("median_ms_" + std::to_string(++measurement_count_),
+                   std::to_string(to_milliseconds(median)));
+    return median;
+  }
+
+ private:
+  int measurement_count_ = 0;
+};
+
+TEST_F(ElectionTest, ElectsSoonAfterTheLastMemberOfANewGroupStarts) {
+  group.emplace(GroupSettings{.voter_count = 5});
+  for (SimulatedMember& member : group->members) {
+    group->run_for(3s);
+    group->start_member(member);
+  }
+  EXPECT_TRUE(wait_for_convergence(100ms));
+}
+
+TEST_F(ElectionTest, ElectsASoleVoter) {
+  start_group({.voter_count = 1});
+  EXPECT_EQ(commit_commands(3), 5U);
+}
+
+TEST_F(ElectionTest, ReplacesASilentLeaderWithinTheMedianLimit) {
+  EXPECT_LT(measure_median_failover({.voter_count = 3}, false), 200ms);
+  EXPECT_LT(measure_median_failover({.voter_count = 5}, false), 200ms);
+}
+
+TEST_F(ElectionTest, ReplacesALeaderWhoseConnectionsCloseWithoutTheTimeout) {
+  EXPECT_LT(measure_median_failover({.voter_count = 5}, true), 30ms);
+  EXPECT_LT(measure_median_failover({.voter_count = 5, .min_delay = 30ms, .max_delay = 32ms}, true),
+            300ms);
+}
+
+TEST_F(ElectionTest, ElectsOverLinksAndDisksSlowerThanTheElectionTimeout) {
+  start_group(
+      {.min_delay = 200ms, .max_delay = 220ms, .min_sync_delay = 200ms, .max_sync_delay = 300ms});
+  const Term term = get_leader().node->get_term();
+  group->run_for(10s);
+  EXPECT_EQ(get_leader().node->get_term(), term);
+}
+
+TEST_F(ElectionTest, KeepsTheLeaderWhenTheWholeHostStalls) {
+  start_group({.voter_count = 5});
+  const Term term = get_leader().node->get_term();
+  for (Duration stall = 50ms; stall < 3s; stall += 70ms) {
+    for (SimulatedMember& member : group->members) {
+      group->pause_member(member, stall + group->random.draw_duration({}, 20ms));
+    }
+    group->run_for(stall + 500ms);
+  }
+  EXPECT_EQ(get_leader().node->get_term(), term);
+}
+
+TEST_F(ElectionTest, AdaptsToRecurringStallsOfTheLeader) {
+  start_group({.voter_count = 5});
+  const Term term = get_leader().node->get_term();
+  for (int stall_count = 0; stall_count < 50; ++stall_count) {
+    group->pause_member(get_leader(), 250ms);
+    group->run_for(1s);
+  }
+  EXPECT_LE(get_leader().node->get_term(), term + 2);
+  group->run_for(40s);
+  EXPECT_EQ(group->get_status(get_follower(1)).election_timeout, 150ms);
+}
+
+TEST_F(ElectionTest, KeepsTheLeaderWhenAnIsolatedFollowerReturns) {
+  start_group({});
+  const Term term = get_leader().node->get_term();
+  group->isolate_member(get_follower(1).id);
+  group->run_for(5s);
+  group->cut_links.clear();
+  group->run_for(1s);
+  EXPECT_EQ(get_leader().node->get_term(), term);
+}
+
+TEST_F(ElectionTest, ReplacesALeaderThatCanSendButNotReceive) {
+  start_group({});
+  SimulatedMember& old_leader = get_leader();
+  group->cut_links = {{get_follower(1).id, old_leader.id}, {get_follower(2).id, old_leader.id}};
+  ASSERT_TRUE(group->request_read(old_leader));
+  group->run_for(1s);
+  EXPECT_NE(get_leader().id, old_leader.id);
+  EXPECT_TRUE(old_leader.pending_reads.empty());
+  EXPECT_EQ(group->confirmed_read_count, 0U);
+}
+
+TEST_F(ElectionTest, TransfersLeadershipWithoutATimeout) {
+  start_group({.voter_count = 5});
+  SimulatedMember& old_leader = get_leader();
+  SimulatedMember& successor = get_follower(2);
+  group->propose_command(old_leader, 100);
+  ASSERT_TRUE(old_leader.node->transfer_leadership(group->now, successor.id));
+  EXPECT_FALSE(group->propose_command(old_leader));
+  group->run_for(10ms);
+  EXPECT_EQ(get_leader().id, successor.id);
+}
+
+TEST_F(ElectionTest, AcceptsProposalsAgainAfterAFailedTransfer) {
+  start_group({});
+  SimulatedMember& successor = get_follower(1);
+  group->stop_member(successor);
+  ASSERT_TRUE(get_leader().node->transfer_leadership(group->now, successor.id));
+  group->run_for(1s);
+  EXPECT_TRUE(group->propose_command(get_leader()));
+  EXPECT_FALSE(get_leader().node->transfer_leadership(group->now, successor.id));
+}
+
+TEST_F(ElectionTest, ReplacesALeaderWhoseDiskStalls) {
+  start_group({});
+  SimulatedMember& old_leader = get_leader();
+  old_leader.extra_sync_delay = 1min;
+  group->propose_command(old_leader);
+  group->run_for(1500ms);
+  EXPECT_NE(get_leader().id, old_leader.id);
+}
+
+}  // namespace
+}  // namespace fleetbrain::raft

@@ -1,0 +1,43 @@
+#include <gtest/gtest.h>
+
+#include <cstdlib>
+#include <string>
+
+#include "raft/random_schedule.h"
+
+namespace fleetbrain::raft {
+namespace {
+
+std::uint64_t read_environment_number(const char* name, std::uint64_t default_value) {
+  const char* text = std::getenv(name);
+  return text != nullptr ? std::stoull(text) : default_value;
+}
+
+// RAFT_FIRST_SEED and RAFT_LAST_SEED select other seeds, for a sweep or a replay.
+TEST(RaftSimulationTest, IsSafeAndConvergesUnderRandomFaults) {
+  const std::uint64_t first_seed = read_environment_number("RAFT_FIRST_SEED", 1);
+  const std::uint64_t last_seed = read_environment_number("RAFT_LAST_SEED", first_seed + 199);
+  for (std::uint64_t seed = first_seed; seed <= last_seed; ++seed) {
+    ASSERT_EQ(run_random_schedule(seed).failure, "") << "seed=" << seed;
+  }
+}
+
+TEST(RaftSimulationTest, MakesProgressDuringFaults) {
+  ScheduleResult total;
+  for (std::uint64_t seed = 1; seed <= 30; ++seed) {
+    const ScheduleResult result = run_random_schedule(seed);
+    total.applied_index += result.applied_index;
+    total.confirmed_read_count += result.confirmed_read_count;
+    total.installed_snapshot_count += result.installed_snapshot_count;
+  }
+  EXPECT_GT(total.applied_index, 2000U);
+  EXPECT_GT(total.confirmed_read_count, 1000U);
+  EXPECT_GT(total.installed_snapshot_count, 50U);
+}
+
+TEST(RaftSimulationTest, RepeatsARunFromItsSeed) {
+  EXPECT_EQ(run_random_schedule(7).message_count, run_random_schedule(7).message_count);
+}
+
+}  // namespace
+}  // namespace fleetbrain::raft
