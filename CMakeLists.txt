@@ -16,6 +16,8 @@ include(cmake/targets.cmake)
 
 add_subdirectory(proto)
 fleetbrain_add_subdirectories(src)
+add_subdirectory(python)
+include(cmake/install_sdk.cmake)
 
 include(CTest)
 if(BUILD_TESTING)

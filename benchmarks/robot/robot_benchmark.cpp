@@ -1,0 +1,138 @@
+// Times RobotRuntime::compute_command while the toy arm runs a live cluster's chunks, and measures
+// the runtime's CPU and memory. run.py starts the cluster.
+// Usage: robot_benchmark CREDENTIALS JOURNAL SECONDS OBSERVATION_BYTES
+
+#include <algorithm>
+#include <cmath>
+#include <cstdio>
+#include <ctime>
+
+#include "common/check.h"
+#include "common/file.h"
+#include "fleetbrain/robot.h"
+#include "policy/toy_scene.h"
+#include "robot/allocation_counter.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr std::size_t kUnpacedTickCount = 2'000'000;
+
+double read_cpu_seconds(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return to_seconds(std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec));
+}
+
+double read_peak_resident_mib() {
+  const std::string status = *read_file("/proc/self/status");
+  return std::stod(status.substr(status.find("VmHWM:") + 6)) / 1024;
+}
+
+// Carries an item toward a bin that changes sides every two seconds, so the arm never rests.
+void capture_scene(std::size_t observation_bytes, std::vector<Tensor>& tensors) {
+  const double side = read_boot_clock() / 2s % 2 == 0 ? 3 : -3;
+  tensors.resize(2);
+  toy_arm::encode_scene({.bin = {1, side, 0.6}, .is_holding = true}, tensors[0]);
+  tensors[1].name = "camera";
+  tensors[1].data.resize(observation_bytes);
+}
+
+class TickMeter {
+ public:
+  explicit TickMeter(RobotRuntime& runtime) : runtime_(runtime) {}
+
+  // Returns the duration of the call, including one clock reading.
+  Duration run_tick() {
+    const std::size_t previous_allocation_count = get_allocation_count();
+    const RobotTime now = read_robot_clock();
+    const TickOutput output = runtime_.compute_command(now, {positions_, velocities_});
+    const Duration duration = read_robot_clock() - now;
+    allocation_count += get_allocation_count() - previous_allocation_count;
+    chunk_tick_count += output.source == CommandSource::kChunk ? 1 : 0;
+    for (std::size_t joint = 0; joint < toy_arm::kJointCount; ++joint) {
+      CHECK(std::abs(output.command.velocities[joint]) <=
+            toy_arm::get_joints()[joint].max_velocity);
+      distance += std::abs(output.command.positions[joint] - positions_[joint]);
+      positions_[joint] = output.command.positions[joint];
+      velocities_[joint] = output.command.velocities[joint];
+    }
+    return duration;
+  }
+
+  std::size_t allocation_count = 0;
+  std::size_t chunk_tick_count = 0;
+  double distance = 0;
+
+ private:
+  RobotRuntime& runtime_;
+  toy_arm::JointVector positions_ = *toy_arm::solve_pose({1, 0, 0.6});
+  toy_arm::JointVector velocities_{};
+};
+
+void print_quantiles(const char* label, std::vector<Duration>& durations) {
+  std::ranges::sort(durations);
+  const auto get_quantile = [&](std::size_t permille) {
+    return durations[(durations.size() - 1) * permille / 1000].count();
+  };
+  std::printf("%s: %zu ticks, p50 %ld ns, p99 %ld ns, p99.9 %ld ns\n", label, durations.size(),
+              get_quantile(500), get_quantile(990), get_quantile(999));
+}
+
+void measure_paced_ticks(TickMeter& meter, TickTimer& timer, std::size_t tick_count) {
+  std::vector<Duration> durations(tick_count);
+  const RobotTime start_time = read_robot_clock();
+  const double start_process_cpu = read_cpu_seconds(CLOCK_PROCESS_CPUTIME_ID);
+  const double start_thread_cpu = read_cpu_seconds(CLOCK_THREAD_CPUTIME_ID);
+  for (Duration& duration : durations) {
+    timer.wait_for_next_tick();
+    duration = meter.run_tick();
+  }
+  const double percent_factor = 100 / to_seconds(read_robot_clock() - start_time);
+  const double thread_cpu = read_cpu_seconds(CLOCK_THREAD_CPUTIME_ID) - start_thread_cpu;
+  const double process_cpu = read_cpu_seconds(CLOCK_PROCESS_CPUTIME_ID) - start_process_cpu;
+  print_quantiles("every 5 ms", durations);
+  std::printf("CPU: session %.3f%% of a core, control loop with its sleeps %.3f%%; peak %.1f MiB\n",
+              (process_cpu - thread_cpu) * percent_factor, thread_cpu * percent_factor,
+              read_peak_resident_mib());
+}
+
+int run_benchmark(char** arguments) {
+  const RobotOptions options{.joints = toy_arm::get_joints()};
+  const std::size_t paced_tick_count = from_seconds(std::stod(arguments[3])) / options.tick_period;
+  const auto runtime = RobotRuntime::start_runtime(
+      options,
+      {arguments[1], arguments[2], std::bind_front(capture_scene, std::stoul(arguments[4]))});
+  if (!runtime) {
+    std::fprintf(stderr, "%s\n", runtime.error().message.c_str());
+    return 2;
+  }
+  TickMeter meter(**runtime);
+  TickTimer timer(options.tick_period);
+  for (const RobotTime deadline = read_robot_clock() + 30s; meter.chunk_tick_count == 0;) {
+    CHECK(read_robot_clock() < deadline);
+    timer.wait_for_next_tick();
+    meter.run_tick();
+  }
+  measure_paced_ticks(meter, timer, paced_tick_count);
+  std::vector<Duration> durations(kUnpacedTickCount);
+  std::ranges::generate(durations, [&] { return meter.run_tick(); });
+  print_quantiles("back to back", durations);
+
+  const std::size_t fallback_count =
+      1 + paced_tick_count + kUnpacedTickCount - meter.chunk_tick_count;
+  std::printf("allocations %zu, fallback ticks %zu, joint travel %.1f\n", meter.allocation_count,
+              fallback_count, meter.distance);
+  return meter.allocation_count == 0 && fallback_count == 0 && meter.distance > 0 ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace fleetbrain
+
+int main(int argc, char** argv) {
+  if (argc != 5) {
+    std::fputs("usage: robot_benchmark CREDENTIALS JOURNAL SECONDS OBSERVATION_BYTES\n", stderr);
+    return 2;
+  }
+  return fleetbrain::run_benchmark(argv);
+}

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <pybind11/numpy.h>
+#include <pybind11/pybind11.h>
+
+#include <memory>
+#include <mutex>
+#include <optional>
+
+#include "fleetbrain/robot.h"
+
+namespace fleetbrain {
+
+using JointArray = pybind11::array_t<double, pybind11::array::c_style | pybind11::array::forcecast>;
+
+// A TickOutput that owns its data.
+struct PythonTickOutput {
+  JointArray positions;
+  JointArray velocities;
+  CommandSource source = CommandSource::kFallback;
+  std::uint64_t epoch = 0;
+  std::uint64_t sequence = 0;
+  PickState pick_state = PickState::kIdle;
+  std::optional<RobotTask> task;
+};
+
+// A RobotRuntime for Python; see python/fleetbrain/robot.pyi. Every function requires the GIL,
+// which makes its callers one tick thread. The session thread never takes the GIL.
+class PythonRuntime final : private Fallback {
+ public:
+  PythonRuntime(RobotOptions robot_options, RuntimeOptions runtime_options,
+                pybind11::object fallback);
+
+  PythonTickOutput compute_command(const JointArray& positions, const JointArray& velocities);
+  void set_observation(const pybind11::dict& values);
+  // Raises RuntimeError after close_runtime, and inside the fallback function.
+  RobotRuntime& get_runtime();
+  void close_runtime();
+
+ private:
+  void compute_target(RobotTime now, const JointState& measured_state,
+                      const JointTarget& target) noexcept override;
+  void call_fallback(const JointState& measured_state, const JointTarget& target);
+  [[nodiscard]] std::span<const double> get_values(const JointArray& array, const char* name) const;
+
+  std::size_t joint_count_;
+  pybind11::object fallback_;
+  bool is_in_fallback_ = false;
+  std::mutex observation_mutex_;
+  std::optional<std::vector<Tensor>> new_observation_;
+  std::unique_ptr<RobotRuntime> runtime_;  // Last, because its thread reads the members above.
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,163 @@
+// The extension module fleetbrain.robot. python/fleetbrain/robot.pyi documents it.
+#include <pybind11/stl.h>
+#include <pybind11/stl/filesystem.h>
+
+#include "python_runtime.h"
+
+namespace fleetbrain {
+namespace {
+
+namespace py = pybind11;
+using namespace py::literals;
+
+Duration convert_seconds(double seconds, const char* name) {
+  if (!(seconds > 0 && seconds <= 3600)) {
+    throw py::value_error(std::string(name) + "=" + std::to_string(seconds) +
+                          ", expected more than 0 and at most 3600");
+  }
+  return from_seconds(seconds);
+}
+
+void bind_enumerations(py::module_& module) {
+  py::enum_<JointType>(module, "JointType")
+      .value("REVOLUTE", JointType::kRevolute)
+      .value("PRISMATIC", JointType::kPrismatic)
+      .value("GRIPPER", JointType::kGripper);
+  py::enum_<CommandSource>(module, "CommandSource")
+      .value("CHUNK", CommandSource::kChunk)
+      .value("FALLBACK", CommandSource::kFallback);
+  py::enum_<PickState>(module, "PickState")
+      .value("IDLE", PickState::kIdle)
+      .value("ASSIGNED", PickState::kAssigned)
+      .value("PERMIT_REQUESTED", PickState::kPermitRequested)
+      .value("PERMITTED", PickState::kPermitted)
+      .value("GRASPING", PickState::kGrasping)
+      .value("PERMIT_SPENT", PickState::kPermitSpent);
+  py::enum_<PickOutcome>(module, "PickOutcome")
+      .value("PICKED", PickOutcome::kPicked)
+      .value("FAILED", PickOutcome::kFailed)
+      .value("UNKNOWN", PickOutcome::kUnknown);
+  py::enum_<SessionState>(module, "SessionState")
+      .value("BOOTING", SessionState::kBooting)
+      .value("STARTING", SessionState::kStarting)
+      .value("CLOUD", SessionState::kCloud)
+      .value("NO_REPLY", SessionState::kNoReply)
+      .value("REFUSED", SessionState::kRefused)
+      .value("FENCED", SessionState::kFenced);
+}
+
+void bind_values(py::module_& module) {
+  py::class_<JointSpecification>(module, "Joint")
+      .def(py::init<std::string, JointType, double, double, double, double>(), "name"_a, "type"_a,
+           "min_position"_a, "max_position"_a, "max_velocity"_a, "max_acceleration"_a)
+      .def_readonly("name", &JointSpecification::name)
+      .def_readonly("type", &JointSpecification::type)
+      .def_readonly("min_position", &JointSpecification::min_position)
+      .def_readonly("max_position", &JointSpecification::max_position)
+      .def_readonly("max_velocity", &JointSpecification::max_velocity)
+      .def_readonly("max_acceleration", &JointSpecification::max_acceleration);
+  py::class_<RobotTask>(module, "Task")
+      .def_readonly("id", &RobotTask::id)
+      .def_readonly("attempt", &RobotTask::attempt)
+      .def_readonly("payload", &RobotTask::payload);
+  py::class_<PythonTickOutput>(module, "TickOutput")
+      .def_readonly("positions", &PythonTickOutput::positions)
+      .def_readonly("velocities", &PythonTickOutput::velocities)
+      .def_readonly("source", &PythonTickOutput::source)
+      .def_readonly("epoch", &PythonTickOutput::epoch)
+      .def_readonly("sequence", &PythonTickOutput::sequence)
+      .def_readonly("pick_state", &PythonTickOutput::pick_state)
+      .def_readonly("task", &PythonTickOutput::task);
+}
+
+void bind_status(py::module_& module) {
+  py::class_<RobotCounters>(module, "Counters")
+      .def_readonly("request_count", &RobotCounters::request_count)
+      .def_readonly("accepted_chunk_count", &RobotCounters::accepted_chunk_count)
+      .def_readonly("late_chunk_count", &RobotCounters::late_chunk_count)
+      .def_readonly("fenced_chunk_count", &RobotCounters::fenced_chunk_count)
+      .def_readonly("invalid_chunk_count", &RobotCounters::invalid_chunk_count)
+      .def_readonly("go_local_count", &RobotCounters::go_local_count)
+      .def_readonly("owner_change_count", &RobotCounters::owner_change_count)
+      .def_readonly("rejected_packet_count", &RobotCounters::rejected_packet_count)
+      .def_readonly("saved_outcome_count", &RobotCounters::saved_outcome_count);
+  using Status = const RobotStatus&;
+  py::class_<RobotStatus>(module, "Status")
+      .def_readonly("state", &RobotStatus::state)
+      .def_readonly("refusal", &RobotStatus::refusal)
+      .def_property_readonly("boot_count", [](Status status) { return status.boot_count.value; })
+      .def_property_readonly("epoch", [](Status status) { return status.epoch.value; })
+      .def_property_readonly("owner_id", [](Status status) { return status.owner_id.value; })
+      .def_property_readonly("standby_epoch",
+                             [](Status status) { return status.standby_epoch.value; })
+      .def_property_readonly("standby_id", [](Status status) { return status.standby_id.value; })
+      .def_property_readonly("delay_s", [](Status status) { return to_seconds(status.delay); })
+      .def_property_readonly("period_s", [](Status status) { return to_seconds(status.period); })
+      .def_readonly("tick_count", &RobotStatus::tick_count)
+      .def_readonly("fallback_tick_count", &RobotStatus::fallback_tick_count)
+      .def_readonly("unsaved_outcome_count", &RobotStatus::unsaved_outcome_count)
+      .def_readonly("has_journal_failed", &RobotStatus::has_journal_failed)
+      .def_readonly("counters", &RobotStatus::counters);
+}
+
+std::unique_ptr<PythonRuntime> create_runtime(std::vector<JointSpecification> joints,
+                                              std::filesystem::path credentials_path,
+                                              std::filesystem::path journal_path,
+                                              double tick_period_s, double rate_hz,
+                                              double horizon_s, std::string access_point,
+                                              py::object fallback) {
+  return std::make_unique<PythonRuntime>(
+      RobotOptions{std::move(joints), convert_seconds(tick_period_s, "tick_period_s"), rate_hz,
+                   convert_seconds(horizon_s, "horizon_s"), std::move(access_point)},
+      RuntimeOptions{std::move(credentials_path), std::move(journal_path)}, std::move(fallback));
+}
+
+// Makes a function of RobotRuntime a method of PythonRuntime.
+template <typename Value, typename... Arguments>
+auto forward_method(Value (RobotRuntime::*method)(Arguments...) noexcept) {
+  return [method](PythonRuntime& self, Arguments... arguments) {
+    return (self.get_runtime().*method)(arguments...);
+  };
+}
+
+void bind_runtime(py::module_& module) {
+  const RobotOptions defaults;
+  py::class_<PythonRuntime>(module, "RobotRuntime")
+      .def(py::init(&create_runtime), "joints"_a, "credentials_path"_a, "journal_path"_a,
+           py::kw_only(), "tick_period_s"_a = to_seconds(defaults.tick_period),
+           "rate_hz"_a = defaults.rate_hz, "horizon_s"_a = to_seconds(defaults.horizon),
+           "access_point"_a = "", "fallback"_a = py::none())
+      .def("compute_command", &PythonRuntime::compute_command, "positions"_a, "velocities"_a)
+      .def("set_observation", &PythonRuntime::set_observation, "tensors"_a)
+      .def("reset_motion", forward_method(&RobotRuntime::reset_motion))
+      .def("request_permit", forward_method(&RobotRuntime::request_permit))
+      .def("use_permit",
+           [](PythonRuntime& self) { return self.get_runtime().use_permit(read_robot_clock()); })
+      .def("report_outcome", forward_method(&RobotRuntime::report_outcome), "outcome"_a)
+      .def("notify_scene_change", forward_method(&RobotRuntime::notify_scene_change))
+      .def("set_accepting_tasks", forward_method(&RobotRuntime::set_accepting_tasks),
+           "is_accepting"_a)
+      .def("get_status", [](PythonRuntime& self) { return self.get_runtime().get_status(); })
+      .def("close", &PythonRuntime::close_runtime)
+      .def("__enter__", [](py::object self) { return self; })
+      .def("__exit__", [](PythonRuntime& self, const py::args&) { self.close_runtime(); });
+  py::class_<TickTimer>(module, "TickTimer")
+      .def(py::init([](double period_s) {
+             return TickTimer(std::max<Duration>(convert_seconds(period_s, "period_s"), 1ns));
+           }),
+           "period_s"_a)
+      .def("wait_for_next_tick", &TickTimer::wait_for_next_tick,
+           py::call_guard<py::gil_scoped_release>())
+      .def_property_readonly("skipped_tick_count", &TickTimer::get_skipped_tick_count);
+}
+
+}  // namespace
+}  // namespace fleetbrain
+
+PYBIND11_MODULE(robot, module) {
+  module.doc() = "Connects a Python control loop to a fleetbrain cluster.";
+  fleetbrain::bind_enumerations(module);
+  fleetbrain::bind_values(module);
+  fleetbrain::bind_status(module);
+  fleetbrain::bind_runtime(module);
+}

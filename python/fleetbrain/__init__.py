@@ -1,0 +1,1 @@
+"""Python interfaces of fleetbrain: the modules client, policy and robot."""

@@ -1,0 +1,155 @@
+"""Connects a Python control loop to a fleetbrain cluster. See docs/robot_integration.md."""
+
+from collections.abc import Callable, Sequence
+from os import PathLike
+from typing import Any, ClassVar, Final, TypeAlias
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+_JointArray: TypeAlias = NDArray[np.float64]
+_Fallback: TypeAlias = Callable[[_JointArray, _JointArray], tuple[ArrayLike, ArrayLike]]
+
+
+class _Enumeration:
+    """Compare members with ==, because they are not singletons."""
+    name: Final[str]
+    value: Final[int]
+
+
+class JointType(_Enumeration):
+    REVOLUTE: ClassVar[JointType]
+    PRISMATIC: ClassVar[JointType]
+    GRIPPER: ClassVar[JointType]
+
+
+class CommandSource(_Enumeration):
+    CHUNK: ClassVar[CommandSource]
+    FALLBACK: ClassVar[CommandSource]
+
+
+class PickState(_Enumeration):
+    IDLE: ClassVar[PickState]
+    ASSIGNED: ClassVar[PickState]
+    PERMIT_REQUESTED: ClassVar[PickState]
+    PERMITTED: ClassVar[PickState]
+    GRASPING: ClassVar[PickState]
+    PERMIT_SPENT: ClassVar[PickState]
+
+
+class PickOutcome(_Enumeration):
+    PICKED: ClassVar[PickOutcome]
+    FAILED: ClassVar[PickOutcome]
+    UNKNOWN: ClassVar[PickOutcome]
+
+
+class SessionState(_Enumeration):
+    BOOTING: ClassVar[SessionState]
+    STARTING: ClassVar[SessionState]
+    CLOUD: ClassVar[SessionState]
+    NO_REPLY: ClassVar[SessionState]
+    REFUSED: ClassVar[SessionState]
+    FENCED: ClassVar[SessionState]
+
+
+class Joint:
+    """Positions are in radians for REVOLUTE, and in metres otherwise."""
+    name: Final[str]
+    type: Final[JointType]
+    min_position: Final[float]
+    max_position: Final[float]
+    max_velocity: Final[float]
+    max_acceleration: Final[float]
+
+    def __init__(self, name: str, type: JointType, min_position: float, max_position: float,
+                 max_velocity: float, max_acceleration: float) -> None: ...
+
+
+class Task:
+    """`payload` is the JSON text of the warehouse system's value."""
+    id: Final[str]
+    attempt: Final[int]
+    payload: Final[str]
+
+
+class TickOutput:
+    """`epoch` and `sequence` are 0 for the fallback."""
+    positions: Final[_JointArray]
+    velocities: Final[_JointArray]
+    source: Final[CommandSource]
+    epoch: Final[int]
+    sequence: Final[int]
+    pick_state: Final[PickState]
+    task: Final[Task | None]
+
+
+class Counters:
+    request_count: Final[int]
+    accepted_chunk_count: Final[int]
+    late_chunk_count: Final[int]
+    fenced_chunk_count: Final[int]
+    invalid_chunk_count: Final[int]
+    go_local_count: Final[int]
+    owner_change_count: Final[int]
+    rejected_packet_count: Final[int]
+    saved_outcome_count: Final[int]
+
+
+class Status:
+    """`refusal` says why the newest request produced no chunk."""
+    state: Final[SessionState]
+    refusal: Final[str]
+    boot_count: Final[int]
+    epoch: Final[int]
+    owner_id: Final[int]
+    standby_epoch: Final[int]
+    standby_id: Final[int]
+    delay_s: Final[float]
+    period_s: Final[float]
+    tick_count: Final[int]
+    fallback_tick_count: Final[int]
+    unsaved_outcome_count: Final[int]
+    has_journal_failed: Final[bool]
+    counters: Final[Counters]
+
+
+class RobotRuntime:
+    """The methods have the contracts of their namesakes in <fleetbrain/robot.h>."""
+
+    def __init__(self, joints: Sequence[Joint], credentials_path: str | PathLike[str],
+                 journal_path: str | PathLike[str], *, tick_period_s: float = 0.005,
+                 rate_hz: float = 10, horizon_s: float = 0.8, access_point: str = "",
+                 fallback: _Fallback | None = None) -> None:
+        """Raises ValueError for an invalid option or file.
+
+        `fallback` maps measured positions and velocities to target ones, on each tick without a
+        chunk. If it raises an exception, the arm brakes and sys.unraisablehook is called.
+        """
+
+    def compute_command(self, positions: ArrayLike, velocities: ArrayLike) -> TickOutput:
+        """Reads the clock, and returns the command for this tick."""
+
+    def set_observation(self, tensors: dict[str, NDArray[Any] | bytes]) -> None:
+        """Copies the sensor data, at most 1 MiB, that requests carry from now on."""
+
+    def reset_motion(self) -> None: ...
+    def request_permit(self) -> bool: ...
+    def use_permit(self) -> bool: ...
+    def report_outcome(self, outcome: PickOutcome) -> bool: ...
+    def notify_scene_change(self) -> None: ...
+    def set_accepting_tasks(self, is_accepting: bool) -> None: ...
+    def get_status(self) -> Status: ...
+
+    def close(self) -> None:
+        """Waits until every reported outcome is in the journal, and stops the runtime."""
+
+    def __enter__(self) -> RobotRuntime: ...
+    def __exit__(self, *exception_info: object) -> None: ...
+
+
+class TickTimer:
+    """Paces a loop by absolute deadlines, and skips the ticks that it misses."""
+    skipped_tick_count: Final[int]
+
+    def __init__(self, period_s: float) -> None: ...
+    def wait_for_next_tick(self) -> None: ...
