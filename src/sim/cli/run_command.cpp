@@ -7,6 +7,7 @@
 #include "sim/cli/run_directory.h"
 #include "sim/history/history.h"
 #include "sim/scenario/scenario_file.h"
+#include "sim/virtual/virtual_run.h"
 
 namespace fleetbrain::sim {
 namespace {
@@ -16,12 +17,16 @@ struct RunArguments {
   std::filesystem::path output_directory;
   std::optional<std::int64_t> seed;
   bool is_virtual = false;
+  bool prints_trace = false;
   unsigned thread_count = count_usable_cores();
 };
 
 Result<ExitStatus> run_in_virtual_time(const Scenario& scenario, const RunArguments& arguments) {
   RETURN_IF_ERROR(prepare_run_directory(arguments.output_directory, scenario));
-  return Error{"virtual time is not linked yet"};
+  const std::filesystem::path& directory = arguments.output_directory;
+  RETURN_IF_ERROR(run_virtual(scenario, *create_file_sink(directory), arguments.thread_count,
+                              arguments.prints_trace ? stderr : nullptr));
+  return check_run_directories({directory}, directory, arguments.thread_count);
 }
 
 Result<ExitStatus> run_in_real_time(const Scenario& scenario, const RunArguments& arguments) {
@@ -44,6 +49,8 @@ Command define_run_command(CLI::App& app) {
   app.add_option("--seed", arguments->seed, "Replaces the scenario's seed")
       ->check(CLI::Range(std::int64_t{0}, std::numeric_limits<std::int64_t>::max()));
   app.add_flag("--virtual", arguments->is_virtual, "Run the cores in virtual time, in one process");
+  app.add_flag("--trace", arguments->prints_trace, "Print the faults and the ledgers' log")
+      ->needs("--virtual");
   app.add_option("--threads", arguments->thread_count, "Threads of virtual time and of the checker")
       ->check(CLI::Range(1, 1024));
   return [arguments]() -> Result<ExitStatus> {

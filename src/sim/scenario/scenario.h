@@ -52,6 +52,20 @@ struct TaskSettings {
 // The [virtual] table: conditions that only virtual time can produce.
 struct VirtualSettings {
   double clock_drift_ppm = 0;  // Each monotonic clock's rate is off by at most this much.
+  // Per message between brains, until the measured time ends.
+  double peer_loss = 0;
+  double peer_duplicate = 0;
+  double peer_straggler_fraction = 0;  // Delayed by up to 3 s.
+  Duration peer_jitter{};              // Mean of an exponential extra delay.
+  // Per packet between a robot and a brain.
+  double replay_fraction = 0;
+  double forgery_fraction = 0;
+  double journal_failure_fraction = 0;  // Per write to a robot's journal.
+  bool reports_disconnects = true;      // Otherwise a killed brain's peers get no TCP reset.
+  // Skip a fault without a live target, and keep a disk whose loss would exceed a site's tolerance.
+  bool skips_infeasible_faults = false;
+  // It is a violation unless every robot, replica and queue has recovered by the end of the drain.
+  bool requires_full_recovery = false;
 };
 
 struct SiteSettings {

@@ -82,6 +82,16 @@ void visit_keys(Keys& keys, TaskSettings& tasks) {
 template <typename Keys>
 void visit_keys(Keys& keys, VirtualSettings& settings) {
   keys.visit_number("clock_drift_ppm", settings.clock_drift_ppm, 0, 10'000);
+  keys.visit_number("peer_loss", settings.peer_loss, 0, 1);
+  keys.visit_number("peer_duplicate", settings.peer_duplicate, 0, 1);
+  keys.visit_number("peer_straggler_fraction", settings.peer_straggler_fraction, 0, 1);
+  keys.visit_number("peer_jitter_ms", settings.peer_jitter, 0, 10'000);
+  keys.visit_number("replay_fraction", settings.replay_fraction, 0, 1);
+  keys.visit_number("forgery_fraction", settings.forgery_fraction, 0, 1);
+  keys.visit_number("journal_failure_fraction", settings.journal_failure_fraction, 0, 1);
+  keys.visit_boolean("reports_disconnects", settings.reports_disconnects);
+  keys.visit_boolean("skips_infeasible_faults", settings.skips_infeasible_faults);
+  keys.visit_boolean("requires_full_recovery", settings.requires_full_recovery);
 }
 
 // Calls `visit(table_name, settings)` for each table that occurs once.

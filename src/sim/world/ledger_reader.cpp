@@ -31,10 +31,9 @@ LedgerReader::LedgerReader(const Scenario& scenario, std::uint32_t site, Random 
       random_(random),
       caller_(caller),
       history_(history),
-      start_of_feed_{fmt::format("0-{}", scenario.tasks.preloaded_picks),
-                     scenario.tasks.preloaded_picks},
-      polled_feed_(start_of_feed_),
-      final_feed_(start_of_feed_),
+      polled_feed_{fmt::format("0-{}", scenario.tasks.preloaded_picks),
+                   scenario.tasks.preloaded_picks},
+      final_feed_(polled_feed_),
       last_listed_task_id_(kTaskIdPrefix) {}
 
 void LedgerReader::start_polling(Duration now) {

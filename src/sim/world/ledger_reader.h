@@ -25,10 +25,6 @@ class LedgerReader {
   void handle_timeout(Duration now);
   [[nodiscard]] Duration get_next_deadline() const;
 
-  // Without the preloaded ones.
-  [[nodiscard]] std::uint64_t get_seen_pick_count() const {
-    return polled_feed_.position - start_of_feed_.position;
-  }
   [[nodiscard]] bool is_finished() const { return stage_ == Stage::kFinished; }
 
  private:
@@ -54,7 +50,6 @@ class LedgerReader {
   HistoryWriter& history_;
   Stage stage_ = Stage::kPolling;
   std::size_t task_count_ = 0;
-  FeedCursor start_of_feed_;
   FeedCursor polled_feed_;
   FeedCursor final_feed_;
   std::string last_listed_task_id_;

@@ -38,6 +38,7 @@ std::string format_task_id(std::size_t task_index) {
 
 void TaskSubmitter::add_task(Duration now, const FeedTask& task) {
   due_tasks_.emplace(now, tasks_.size());
+  unaccepted_tasks_.insert(tasks_.size());
   tasks_.push_back(task);
 }
 
@@ -92,6 +93,7 @@ void TaskSubmitter::handle_result(const ApiReply& reply, std::size_t task_index,
   } else if (result == SubmitResult::kRefused) {
     delay = kRefusedRetryDelay;
   } else {
+    unaccepted_tasks_.erase(task_index);
     delay = std::exchange(task.resubmit_delay, std::nullopt);
   }
   if (delay && !is_stopped_) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -31,6 +32,7 @@ class TaskSubmitter {
   [[nodiscard]] Duration get_next_deadline() const;
 
   [[nodiscard]] std::size_t get_task_count() const { return tasks_.size(); }
+  [[nodiscard]] bool has_unaccepted_tasks() const { return !unaccepted_tasks_.empty(); }
   [[nodiscard]] bool has_requests_in_flight() const { return in_flight_count_ > 0; }
 
  private:
@@ -42,6 +44,7 @@ class TaskSubmitter {
   HistoryWriter& history_;
   std::vector<FeedTask> tasks_;
   std::multimap<Duration, std::size_t> due_tasks_;
+  std::set<std::size_t> unaccepted_tasks_;
   std::size_t in_flight_count_ = 0;
   bool is_stopped_ = false;
 };

@@ -22,6 +22,8 @@ void WarehouseClient::start_phase(Duration now, Phase phase) {
   has_arrivals_ = phase == Phase::kWarmup || phase == Phase::kMeasurement;
   if (phase == Phase::kWarmup) {
     reader_.start_polling(now);
+  } else if (phase == Phase::kDrain) {
+    next_status_time_ = now;
   } else if (phase == Phase::kFinalRead) {
     submitter_.stop_submitting();
     is_final_read_due_ = true;
@@ -64,18 +66,34 @@ void WarehouseClient::handle_timeout(Duration now) {
     reader_.start_final_read(now);
   }
   reader_.handle_timeout(now);
+  if (next_status_time_ <= now) {
+    poll_open_tasks(now);
+  }
 }
 
 Duration WarehouseClient::get_next_deadline() const {
   if (is_final_read_due_ && !submitter_.has_requests_in_flight()) {
     return Duration{};
   }
-  return std::min({next_arrival_time_, caller_.get_next_deadline(), submitter_.get_next_deadline(),
-                   reader_.get_next_deadline()});
+  return std::min({next_arrival_time_, next_status_time_, caller_.get_next_deadline(),
+                   submitter_.get_next_deadline(), reader_.get_next_deadline()});
 }
 
-bool WarehouseClient::is_drained() const {
-  return reader_.get_seen_pick_count() >= submitter_.get_task_count();
+void WarehouseClient::poll_open_tasks(Duration now) {
+  constexpr Duration kStatusInterval = 200ms;
+  if (submitter_.has_unaccepted_tasks()) {
+    next_status_time_ = now + kStatusInterval;
+    return;
+  }
+  next_status_time_ = Duration::max();
+  caller_.call_api(now, "/status", {}, [this, kStatusInterval](const ApiReply& reply) {
+    if (reply.status == 200) {
+      const nlohmann::json& counts = reply.body.at("tasks");
+      is_drained_ =
+          counts.at("queued") == 0 && counts.at("assigned") == 0 && counts.at("started") == 0;
+    }
+    next_status_time_ = reply.get_time() + kStatusInterval;
+  });
 }
 
 void WarehouseClient::add_task(Duration now) {

@@ -33,12 +33,13 @@ class WarehouseClient {
   // Duration::max() if there is none.
   [[nodiscard]] Duration get_next_deadline() const;
 
-  // True if the feed has shown a pick for every task, so that the drain can end early.
-  [[nodiscard]] bool is_drained() const;
+  // True if, in the drain, every task is accepted and none is queued, assigned or started.
+  [[nodiscard]] bool is_drained() const { return is_drained_; }
   // True once the final read has ended.
   [[nodiscard]] bool is_finished() const { return reader_.is_finished(); }
 
  private:
+  void poll_open_tasks(Duration now);
   void add_task(Duration now);
   void schedule_arrival(Duration previous_time);
 
@@ -49,6 +50,8 @@ class WarehouseClient {
   TaskSubmitter submitter_;
   LedgerReader reader_;
   Duration next_arrival_time_ = Duration::max();
+  Duration next_status_time_ = Duration::max();
+  bool is_drained_ = false;
   bool has_arrivals_ = false;
   // The final read waits for the submissions in flight, so that each is in the history.
   bool is_final_read_due_ = false;

@@ -1,0 +1,281 @@
+#include "sim/virtual/brain_pool.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "replica/offline.h"
+#include "sim/world/random_streams.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+constexpr Duration kDrainTimeout = 20s;  // The server's default.
+
+bool is_serving(const ReplicaStatus& replica) {
+  return replica.role != ReplicaRole::kStopped && replica.role != ReplicaRole::kRecovering;
+}
+
+}  // namespace
+
+BrainPool::BrainPool(VirtualContext& context, LedgerShard& ledger)
+    : context_(context),
+      ledger_(ledger),
+      random_(make_random(context.scenario.seed, RandomStream::kClock, 0)),
+      machines_(context.network.brain_queues.size()) {
+  for (std::uint32_t machine = 0; machine < machines_.size(); ++machine) {
+    shards_.emplace_back(context, machine);
+  }
+}
+
+Result<> BrainPool::start_cluster() {
+  for (const SiteConfig& site : context_.config->sites) {
+    for (const BrainId brain_id : site.replicas) {
+      RETURN_IF_ERROR(bootstrap_replica(ledger_.get_disk(brain_id.value), site));
+    }
+  }
+  for (std::uint32_t brain = 0; brain < context_.scenario.brains.count; ++brain) {
+    start_process(brain);
+  }
+  return {};
+}
+
+void BrainPool::save_stale_images() {
+  if (std::ranges::count(context_.scenario.faults, DiskState::kStale, &Fault::disk) > 0) {
+    for (std::uint32_t brain = 0; brain < context_.scenario.brains.count; ++brain) {
+      machines_[brain].stale_image = ledger_.get_disk(brain).copy_durable_image();
+    }
+  }
+}
+
+void BrainPool::start_fault(std::uint32_t fault_index, const std::vector<std::uint32_t>& brains) {
+  const Fault& fault = context_.scenario.faults[fault_index];
+  active_faults_[fault_index] = brains;
+  if (fault.kind == FaultKind::kPartition) {
+    ledger_.get_partitions().add_partition(fault_index, fault, brains);
+  }
+  for (const std::uint32_t brain : brains) {
+    switch (fault.kind) {
+      case FaultKind::kBrainPause:
+      case FaultKind::kBrainZombie:
+        machines_[brain].pause_faults.insert(fault_index);
+        update_pause(brain);
+        break;
+      case FaultKind::kBrainKill:
+        kill_process(brain, fault.disk);
+        break;
+      case FaultKind::kBrainDrain:
+        drains_.try_emplace(brain, Drain{ledger_.get_time() + kDrainTimeout});
+        break;
+      case FaultKind::kClockJump:
+        ledger_.step_wall_clock(brain, fault.offset);
+        break;
+      case FaultKind::kBrainClone:
+        start_clone(fault_index, brain);
+        break;
+      default:
+        update_conditions(brain);
+    }
+  }
+}
+
+void BrainPool::end_pause(std::uint32_t fault_index) {
+  for (const std::uint32_t brain : active_faults_.at(fault_index)) {
+    if (machines_[brain].pause_faults.erase(fault_index) > 0) {
+      update_pause(brain);
+    }
+  }
+}
+
+bool BrainPool::end_fault(std::uint32_t fault_index) {
+  const FaultKind kind = context_.scenario.faults[fault_index].kind;
+  const std::vector<std::uint32_t> brains = active_faults_.at(fault_index);
+  if (kind == FaultKind::kBrainDrain &&
+      std::ranges::any_of(brains, [&](std::uint32_t brain) { return drains_.contains(brain); })) {
+    return false;
+  }
+  end_pause(fault_index);
+  active_faults_.erase(fault_index);
+  ledger_.get_partitions().remove_partition(fault_index);
+  for (const std::uint32_t brain : brains) {
+    update_conditions(brain);
+    if (kind == FaultKind::kBrainClone) {
+      stop_clone(fault_index, brain);
+    } else if ((kind == FaultKind::kBrainKill || kind == FaultKind::kBrainDrain) &&
+               ledger_.find_process(brain) == nullptr) {
+      start_process(brain);
+    }
+  }
+  return true;
+}
+
+void BrainPool::poll_processes() {
+  for (auto entry = drains_.begin(); entry != drains_.end();) {
+    auto& [brain, drain] = *entry++;
+    if (advance_drain(brain, drain)) {
+      stop_process(brain);
+    }
+  }
+  for (auto entry = damaged_brains_.begin(); entry != damaged_brains_.end();) {
+    const std::uint32_t brain = *entry++;
+    if (has_recovered(brain)) {
+      damaged_brains_.erase(brain);
+      ledger_.get_auditor().forget_lost_images(brain);
+    }
+  }
+}
+
+std::string BrainPool::describe_unrecovered_replica() {
+  std::map<SiteId, std::uint64_t> applied_indices;
+  for (std::uint32_t brain = 0; brain < context_.scenario.brains.count; ++brain) {
+    LedgerProcess* process = ledger_.find_process(brain);
+    if (process == nullptr) {
+      continue;
+    }
+    for (const ReplicaStatus& replica : process->get_node().get_status().replicas) {
+      const std::uint64_t expected_index =
+          applied_indices.try_emplace(replica.site_id, replica.applied_index).first->second;
+      if (!is_serving(replica) || !replica.leader_id || replica.applied_index != expected_index) {
+        return fmt::format(
+            "the replica of site={} on brain={} has role={} applied_index={} "
+            "(another has {}) detail=\"{}\"",
+            replica.site_id.value, brain, get_role_name(replica.role), replica.applied_index,
+            expected_index, replica.detail);
+      }
+    }
+  }
+  return {};
+}
+
+void BrainPool::start_process(std::uint32_t machine) {
+  const Duration now = ledger_.get_time();
+  const BrainClock clock{draw_boot_clock(context_.scenario, now, random_)};
+  const std::uint32_t start_count = ++machines_[machine].start_count;
+  ledger_.start_process(machine, start_count, clock);
+  shards_[machine].start_process(now, start_count, clock);
+}
+
+void BrainPool::stop_process(std::uint32_t machine) {
+  context_.write_trace(ledger_.get_time(), fmt::format("machine={} stops", machine));
+  shards_[machine].stop_process();
+  ledger_.stop_process(machine);
+  machines_[machine].pause_faults.clear();
+  drains_.erase(machine);
+}
+
+void BrainPool::kill_process(std::uint32_t brain, DiskState disk_state) {
+  stop_process(brain);
+  MemoryDisk& disk = ledger_.get_disk(brain);
+  disk.lose_power();
+  if (disk_state == DiskState::kKeep || !tolerates_disk_loss(brain)) {
+    return;
+  }
+  context_.write_trace(ledger_.get_time(), fmt::format("machine={} loses its disk", brain));
+  damaged_brains_.insert(brain);
+  ledger_.get_auditor().add_lost_image(brain, disk.copy_durable_image());
+  if (disk_state == DiskState::kCorrupt) {
+    disk.corrupt_stores();
+  } else {
+    disk.restore_image(disk_state == DiskState::kStale ? machines_[brain].stale_image
+                                                       : DiskImage{});
+  }
+}
+
+// What the clone acknowledges is lost with its disk, so a clone counts as a lost disk.
+void BrainPool::start_clone(std::uint32_t fault_index, std::uint32_t brain) {
+  if (!tolerates_disk_loss(brain) || !clone_faults_.emplace(brain, fault_index).second) {
+    return;
+  }
+  const std::uint32_t clone = brain + context_.scenario.brains.count;
+  damaged_brains_.insert(brain);
+  ledger_.get_disk(clone).restore_image(ledger_.get_disk(brain).copy_durable_image());
+  context_.network.has_clone[brain] = true;
+  start_process(clone);
+}
+
+void BrainPool::stop_clone(std::uint32_t fault_index, std::uint32_t brain) {
+  const auto entry = clone_faults_.find(brain);
+  if (entry == clone_faults_.end() || entry->second != fault_index) {
+    return;
+  }
+  clone_faults_.erase(entry);
+  const std::uint32_t clone = brain + context_.scenario.brains.count;
+  stop_process(clone);
+  context_.network.has_clone[brain] = false;
+  ledger_.get_auditor().add_lost_image(brain, ledger_.get_disk(clone).copy_durable_image());
+  ledger_.get_disk(clone).restore_image({});
+}
+
+void BrainPool::update_pause(std::uint32_t brain) {
+  const bool is_paused = !machines_[brain].pause_faults.empty();
+  shards_[brain].set_paused(ledger_.get_time(), is_paused);
+  ledger_.set_paused(brain, is_paused);
+}
+
+void BrainPool::update_conditions(std::uint32_t brain) {
+  double batch_time_factor = 1;
+  DiskConditions conditions;
+  for (const auto& [fault_index, brains] : active_faults_) {
+    const Fault& fault = context_.scenario.faults[fault_index];
+    if (!std::ranges::binary_search(brains, brain)) {
+      continue;
+    }
+    batch_time_factor *= fault.kind == FaultKind::kBrainSlow ? fault.factor : 1;
+    conditions.is_full |= fault.kind == FaultKind::kDiskFull;
+    if (fault.kind == FaultKind::kDiskSlow) {
+      const DiskConditions normal;
+      conditions.min_sync_latency = scale_duration(normal.min_sync_latency, fault.factor);
+      conditions.max_sync_latency = scale_duration(normal.max_sync_latency, fault.factor);
+    }
+  }
+  shards_[brain].set_batch_time_factor(batch_time_factor);
+  ledger_.get_disk(brain).set_conditions(conditions);
+}
+
+// As in the server, the robots leave first and the leaderships afterwards.
+bool BrainPool::advance_drain(std::uint32_t brain, Drain& drain) {
+  const Duration now = ledger_.get_time();
+  LedgerProcess& process = *ledger_.find_process(brain);
+  if (!machines_[brain].pause_faults.empty()) {
+    return false;
+  }
+  if (!std::exchange(drain.has_started, true)) {
+    shards_[brain].start_draining(now);
+  } else if (drain.has_released_robots) {
+    return process.get_node().is_stopped();
+  } else if (shards_[brain].get_status(now).robot_count == 0 || now >= drain.deadline) {
+    drain.has_released_robots = true;
+    process.get_node().begin_graceful_stop(process.get_time());
+    process.schedule_timeout();
+  }
+  return false;
+}
+
+bool BrainPool::tolerates_disk_loss(std::uint32_t brain) const {
+  if (!context_.scenario.virtual_time.skips_infeasible_faults) {
+    return true;
+  }
+  return std::ranges::all_of(ledger_.get_view().members, [&](const auto& members) {
+    const std::size_t loss_count = std::ranges::count_if(members, [&](std::uint32_t member) {
+      return member == brain || damaged_brains_.contains(member);
+    });
+    return 2 * loss_count < members.size();
+  });
+}
+
+// A superseded original can believe for a while that it is still a member in good standing, so the
+// test is that it has caught up with a leader.
+bool BrainPool::has_recovered(std::uint32_t brain) {
+  LedgerProcess* process = ledger_.find_process(brain);
+  if (process == nullptr || clone_faults_.contains(brain)) {
+    return false;
+  }
+  return std::ranges::all_of(
+      process->get_node().get_status().replicas, [&](const ReplicaStatus& replica) {
+        return is_serving(replica) &&
+               replica.commit_index >= ledger_.get_auditor().get_commit_index(replica.site_id);
+      });
+}
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,163 @@
+#include "sim/virtual/brain_shard.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "policy/batch_delay.h"
+#include "policy/toy_planner.h"
+#include "sim/virtual/ledger_process.h"
+#include "sim/world/random_streams.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+// Linux's default limit, and what it charges for a packet beyond the payload.
+constexpr std::size_t kSocketBufferBytes = 2 * 212'992;
+constexpr std::size_t kPacketBookkeepingBytes = 768;
+
+}  // namespace
+
+BrainShard::BrainShard(VirtualContext& context, std::uint32_t machine)
+    : context_(context),
+      machine_(machine),
+      queue_(context.network.brain_queues[machine]),
+      random_(make_random(context.scenario.seed, RandomStream::kBrain, machine)),
+      batch_delay_(context.scenario.policy.delay),
+      worker_results_(context.scenario.brains.worker_count, std::vector<Trajectory>{}) {}
+
+void BrainShard::run_window() {
+  queue_.collect_posted_events();
+  const Duration window_end = context_.network.window_end;
+  while (std::min(queue_.get_next_time(), deadline_) < window_end) {
+    if (queue_.get_next_time() <= deadline_) {
+      now_ = queue_.get_next_time();
+      receive_event(queue_.pop_event());
+    } else {
+      now_ = std::exchange(deadline_, Duration::max());
+      core_->handle_timeout(clock_.to_brain_time(now_));
+    }
+    update_deadline();
+  }
+}
+
+void BrainShard::start_process(Duration now, std::uint32_t start_count, const BrainClock& clock) {
+  now_ = now;
+  clock_ = clock;
+  start_count_ = start_count;
+  const SecretKey random_seed =
+      derive_key(context_.cluster_secret, "brain", fmt::format("{} {}", machine_, start_count));
+  core_.emplace(clock_.to_brain_time(now), context_.config,
+                BrainId{machine_ % context_.scenario.brains.count}, context_.cluster_secret,
+                random_seed, static_cast<BrainEnvironment&>(*this));
+  for (std::size_t worker = 0; worker < worker_results_.size(); ++worker) {
+    core_->handle_worker_ready(clock_.to_brain_time(now), worker);
+  }
+  update_deadline();
+}
+
+void BrainShard::stop_process() {
+  core_.reset();
+  is_paused_ = false;
+  deferred_events_.clear();
+  socket_bytes_ = 0;
+  update_deadline();
+}
+
+void BrainShard::set_paused(Duration now, bool is_paused) {
+  now_ = now;
+  is_paused_ = is_paused;
+  if (!is_paused) {
+    for (const DeferredEvent& deferred : std::exchange(deferred_events_, {})) {
+      handle_event(deferred.arrival_time, deferred.event);
+    }
+    socket_bytes_ = 0;
+  }
+  update_deadline();
+}
+
+void BrainShard::set_batch_time_factor(double factor) {
+  batch_delay_ = scale_batch_delay(context_.scenario.policy.delay, factor);
+}
+
+void BrainShard::start_draining(Duration now) {
+  now_ = now;
+  core_->set_draining(clock_.to_brain_time(now), true);
+  update_deadline();
+}
+
+BrainStatus BrainShard::get_status(Duration now) const {
+  return core_->get_status(clock_.to_brain_time(now));
+}
+
+void BrainShard::send_datagram(const Endpoint& destination, std::string_view packet) {
+  Network& network = context_.network;
+  const std::uint32_t robot = get_endpoint_index(destination);
+  if (robot < network.robot_addresses.size()) {
+    const RobotAddress& address = network.robot_addresses[robot];
+    network.robot_queues[address.shard].post_event(
+        now_, {machine_, next_serial_++},
+        {RobotEvent::Kind::kLinkEntry, address.arm_index, machine_ % context_.scenario.brains.count,
+         std::string(packet)});
+  }
+}
+
+void BrainShard::start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) {
+  std::vector<Trajectory>& chunks = *worker_results_[worker_index];
+  chunks.resize(inputs.size());
+  for (std::size_t index = 0; index < inputs.size(); ++index) {
+    toy_arm::plan_chunk(inputs[index], chunks[index]);
+  }
+  queue_.push_event(now_ + draw_batch_delay(batch_delay_, inputs.size(), random_),
+                    {BrainEvent::Kind::kBatchCompletion, start_count_, worker_index});
+}
+
+void BrainShard::submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) {
+  context_.network.ledger_queue.post_event(
+      now_, {machine_, next_serial_++},
+      {machine_, start_count_,
+       [request_id, request = std::move(request)](LedgerProcess& process) mutable {
+         process.submit_brain_request(request_id, std::move(request));
+       }});
+}
+
+void BrainShard::receive_event(BrainEvent event) {
+  const bool is_datagram = event.kind == BrainEvent::Kind::kDatagram;
+  if (!core_ || (!is_datagram && event.start_count != start_count_)) {
+    return;
+  }
+  if (!is_paused_) {
+    handle_event(now_, event);
+  } else if (!is_datagram || socket_bytes_ < kSocketBufferBytes) {
+    socket_bytes_ += is_datagram ? event.packet.size() + kPacketBookkeepingBytes : 0;
+    deferred_events_.push_back({now_, std::move(event)});
+  }
+}
+
+void BrainShard::handle_event(Duration arrival_time, const BrainEvent& event) {
+  const BrainTime now = clock_.to_brain_time(now_);
+  switch (event.kind) {
+    case BrainEvent::Kind::kDatagram:
+      core_->handle_datagram(
+          now, clock_.to_brain_time(arrival_time),
+          make_virtual_endpoint(static_cast<std::uint32_t>(event.subject), kRobotPort),
+          event.packet);
+      break;
+    case BrainEvent::Kind::kBatchCompletion:
+      // The core starts the worker's next batch while it still reads this result.
+      std::swap(finished_result_, worker_results_[event.subject]);
+      core_->handle_batch_completion(now, event.subject, finished_result_);
+      break;
+    case BrainEvent::Kind::kLedgerResponse:
+      core_->handle_ledger_response(now, event.subject, *event.response);
+      break;
+  }
+}
+
+void BrainShard::update_deadline() {
+  deadline_ = core_ && !is_paused_ ? std::max(clock_.to_run_time(core_->get_next_deadline()),
+                                              std::min(deadline_, now_ + kMinTimeoutDelay))
+                                   : Duration::max();
+}
+
+}  // namespace fleetbrain::sim

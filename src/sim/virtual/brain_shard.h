@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "brain/brain_core.h"
+#include "sim/virtual/virtual_context.h"
+
+namespace fleetbrain::sim {
+
+// The chunk service of one machine: a BrainCore, its socket and its simulated accelerators. All
+// methods but run_window are called between windows.
+class BrainShard final : private BrainEnvironment {
+ public:
+  BrainShard(VirtualContext& context, std::uint32_t machine);
+
+  void run_window();
+
+  void start_process(Duration now, std::uint32_t start_count, const BrainClock& clock);
+  void stop_process();
+  void set_paused(Duration now, bool is_paused);
+  void set_batch_time_factor(double factor);
+  // Both require a process.
+  void start_draining(Duration now);
+  [[nodiscard]] BrainStatus get_status(Duration now) const;
+
+ private:
+  struct DeferredEvent {
+    Duration arrival_time;
+    BrainEvent event;
+  };
+
+  void send_datagram(const Endpoint& destination, std::string_view packet) override;
+  void start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) override;
+  void submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) override;
+
+  void receive_event(BrainEvent event);
+  void handle_event(Duration arrival_time, const BrainEvent& event);
+  void update_deadline();
+
+  VirtualContext& context_;
+  std::uint32_t machine_;
+  EventQueue<BrainEvent>& queue_;
+  Duration deadline_ = Duration::max();
+  Duration now_{};
+  std::uint64_t next_serial_ = 0;
+  Random random_;
+  SimulatedPolicyConfig batch_delay_;
+  BrainClock clock_;
+  std::uint32_t start_count_ = 0;
+  std::optional<BrainCore> core_;
+  std::vector<Result<std::vector<Trajectory>>> worker_results_;
+  Result<std::vector<Trajectory>> finished_result_ = std::vector<Trajectory>{};
+  bool is_paused_ = false;
+  std::vector<DeferredEvent> deferred_events_;
+  std::size_t socket_bytes_ = 0;
+};
+
+}  // namespace fleetbrain::sim

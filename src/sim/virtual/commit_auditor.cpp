@@ -1,0 +1,76 @@
+#include "sim/virtual/commit_auditor.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "replica/offline.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+std::optional<std::string> read_image(const DiskImage& image, SiteId site_id,
+                                      std::string_view key) {
+  const auto table = image.tables.find(site_id);
+  if (table == image.tables.end()) {
+    return std::nullopt;
+  }
+  const auto entry = table->second.find(key);
+  return entry == table->second.end() ? std::nullopt : std::optional(entry->second);
+}
+
+}  // namespace
+
+void CommitAuditor::add_disk(std::uint32_t brain, const MemoryDisk& disk) {
+  disks_.emplace(brain, &disk);
+}
+
+void CommitAuditor::add_lost_image(std::uint32_t brain, DiskImage image) {
+  lost_images_.emplace(brain, std::move(image));
+}
+
+Result<> CommitAuditor::check_commit(const CommitEvent& event) {
+  const std::size_t holder_count = std::ranges::count_if(
+      event.voters, [&](BrainId voter) { return holds_entry(voter.value, event); });
+  if (2 * holder_count <= event.voters.size()) {
+    return Error{fmt::format("site={} committed index={} term={} while {} of {} disks held it",
+                             event.site_id.value, event.index, event.term, holder_count,
+                             event.voters.size())};
+  }
+  auto& ranges = committed_ranges_[event.site_id];
+  const auto entry = ranges.try_emplace(event.term, IndexRange{event.index, event.index}).first;
+  IndexRange& range = entry->second;
+  range = {std::min(range.first, event.index), std::max(range.last, event.index)};
+  if ((entry != ranges.begin() && std::prev(entry)->second.last >= range.first) ||
+      (std::next(entry) != ranges.end() && std::next(entry)->second.first <= range.last)) {
+    return Error{
+        fmt::format("site={} committed index={} in term={}, which overlaps the committed "
+                    "entries of another term",
+                    event.site_id.value, event.index, event.term)};
+  }
+  return {};
+}
+
+std::uint64_t CommitAuditor::get_commit_index(SiteId site_id) const {
+  const auto ranges = committed_ranges_.find(site_id);
+  return ranges == committed_ranges_.end() ? 0 : ranges->second.rbegin()->second.last;
+}
+
+bool CommitAuditor::holds_entry(std::uint32_t brain, const CommitEvent& event) const {
+  const auto [first_disk, disks_end] = disks_.equal_range(brain);
+  const auto [first_image, images_end] = lost_images_.equal_range(brain);
+  const auto is_on_disk = [&](const auto& disk) {
+    return holds_log_entry(
+        [&](std::string_view key) { return disk.second->get_durable_value(event.site_id, key); },
+        event.index, event.term);
+  };
+  const auto is_in_image = [&](const auto& image) {
+    return holds_log_entry(
+        [&](std::string_view key) { return read_image(image.second, event.site_id, key); },
+        event.index, event.term);
+  };
+  return std::any_of(first_disk, disks_end, is_on_disk) ||
+         std::any_of(first_image, images_end, is_in_image);
+}
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "fleetbrain/result.h"
+#include "replica/ledger_environment.h"
+#include "sim/disk/memory_disk.h"
+
+namespace fleetbrain::sim {
+
+// Checks each commit against the disks, before any client learns of it.
+class CommitAuditor {
+ public:
+  // The disk of `brain`, or of its clone; it must outlive the auditor.
+  void add_disk(std::uint32_t brain, const MemoryDisk& disk);
+
+  // A fault has destroyed `image`. An acknowledgement that the brain sent earlier can still be
+  // counted, so the image stands for the brain's disk until the brain has recovered.
+  void add_lost_image(std::uint32_t brain, DiskImage image);
+  void forget_lost_images(std::uint32_t brain) { lost_images_.erase(brain); }
+
+  // Returns an Error unless a majority of the voters has synced the entry, and its term fits those
+  // of all earlier commits.
+  Result<> check_commit(const CommitEvent& event);
+  // The highest index that any leader of the site has committed.
+  [[nodiscard]] std::uint64_t get_commit_index(SiteId site_id) const;
+
+ private:
+  [[nodiscard]] bool holds_entry(std::uint32_t brain, const CommitEvent& event) const;
+
+  struct IndexRange {
+    std::uint64_t first;
+    std::uint64_t last;
+  };
+  std::multimap<std::uint32_t, const MemoryDisk*> disks_;
+  std::multimap<std::uint32_t, DiskImage> lost_images_;
+  std::map<SiteId, std::map<std::uint64_t, IndexRange>> committed_ranges_;  // By term.
+};
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,177 @@
+#include "sim/virtual/fleet.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+bool limits_airtime(const Scenario& scenario) {
+  return scenario.wifi.access_point_mbit_s > 0 ||
+         std::ranges::any_of(scenario.faults, [](const Fault& fault) {
+           return fault.kind == FaultKind::kWifiDegrade && fault.wifi.access_point_mbit_s > 0;
+         });
+}
+
+}  // namespace
+
+Fleet::Fleet(VirtualContext& context, std::vector<std::vector<std::uint32_t>> fault_robots)
+    : context_(context),
+      fault_robots_(std::move(fault_robots)),
+      locations_(list_robots(context.scenario)),
+      original_count_(locations_.size()) {
+  for (std::uint32_t fault = 0; fault < fault_robots_.size(); ++fault) {
+    if (context.scenario.faults[fault].kind == FaultKind::kRobotClone) {
+      for (const std::uint32_t robot : fault_robots_[fault]) {
+        clones_[{fault, robot}] = static_cast<std::uint32_t>(locations_.size());
+        locations_.push_back(locations_[robot]);
+      }
+    }
+  }
+}
+
+Result<> Fleet::create_shards(HistorySink& history) {
+  Network& network = context_.network;
+  network.robot_addresses.resize(locations_.size());
+  for (const std::vector<ShardRobot>& robots : divide_robots()) {
+    const auto shard = static_cast<std::uint32_t>(shards_.size());
+    for (std::uint32_t index = 0; index < robots.size(); ++index) {
+      network.robot_addresses[robots[index].robot] = {shard, index};
+    }
+    auto writer = history.open_writer(fmt::format("robots-{}", shard));
+    RETURN_IF_ERROR(writer);
+    writers_.push_back(*std::move(writer));
+    network.robot_queues.emplace_back();
+    shards_.emplace_back(context_, shard, robots, *writers_.back());
+  }
+  return {};
+}
+
+// Enough shards to balance many threads, and few enough to keep their history files open.
+std::vector<std::vector<ShardRobot>> Fleet::divide_robots() const {
+  constexpr std::size_t kMinShardSize = 64;
+  constexpr std::size_t kMaxShardCount = 256;
+  const std::size_t shard_size = std::max(kMinShardSize, locations_.size() / kMaxShardCount);
+  const bool keeps_access_points_whole = limits_airtime(context_.scenario);
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::vector<ShardRobot>> access_points;
+  for (std::uint32_t robot = 0; robot < locations_.size(); ++robot) {
+    const RobotLocation& location = locations_[robot];
+    access_points[{location.site, location.access_point}].push_back({robot, location});
+  }
+  std::vector<std::vector<ShardRobot>> shards;
+  for (const auto& [key, robots] : access_points) {
+    for (const ShardRobot& robot : robots) {
+      const bool may_split = !keeps_access_points_whole || &robot == &robots.front();
+      if (shards.empty() || (may_split && shards.back().size() >= shard_size)) {
+        shards.emplace_back();
+      }
+      shards.back().push_back(robot);
+    }
+  }
+  return shards;
+}
+
+void Fleet::start_phase(Duration now, Phase phase) {
+  for (std::uint32_t robot = 0; robot < original_count_; ++robot) {
+    if (phase == Phase::kWarmup && !locations_[robot].join_fault) {
+      power_on(now, robot);
+    } else if (phase == Phase::kMeasurement) {
+      get_disk(robot).save_stale_copy();
+    }
+  }
+}
+
+void Fleet::start_fault(Duration now, std::uint32_t fault_index,
+                        const std::vector<std::uint32_t>& brains) {
+  for (RobotShard& shard : shards_) {
+    shard.start_fault(now, fault_index, brains);
+  }
+  const Fault& fault = context_.scenario.faults[fault_index];
+  for (const std::uint32_t robot : fault_robots_[fault_index]) {
+    if (fault.kind == FaultKind::kRobotJoin) {
+      power_on(now, robot);
+    } else if (fault.kind == FaultKind::kRobotRestart) {
+      power_off(now, robot, fault.disk);
+    } else if (fault.kind == FaultKind::kRobotPause) {
+      set_paused(now, robot, true);
+    } else if (fault.kind == FaultKind::kRobotClone) {
+      const std::uint32_t clone = clones_.at({fault_index, robot});
+      get_disk(clone) = get_disk(robot);
+      get_disk(clone).finish_write();
+      power_on(now, clone);
+    }
+  }
+}
+
+void Fleet::end_fault(Duration now, std::uint32_t fault_index) {
+  for (RobotShard& shard : shards_) {
+    shard.end_fault(now, fault_index);
+  }
+  const FaultKind kind = context_.scenario.faults[fault_index].kind;
+  for (const std::uint32_t robot : fault_robots_[fault_index]) {
+    if (kind == FaultKind::kRobotPause) {
+      set_paused(now, robot, false);
+      continue;
+    }
+    if (kind == FaultKind::kRobotClone) {
+      // The clone's boot has fenced the original for good, so the operator restarts it.
+      power_off(now, clones_.at({fault_index, robot}), DiskState::kKeep);
+      power_off(now, robot, DiskState::kKeep);
+    }
+    power_on(now, robot);
+  }
+}
+
+std::string Fleet::describe_unrecovered_robot(Duration now) const {
+  for (std::uint32_t robot = 0; robot < original_count_; ++robot) {
+    const RobotAddress& address = context_.network.robot_addresses[robot];
+    const SimulatedArm& arm = shards_[address.shard].get_arm(address.arm_index);
+    if (!arm.is_powered_on()) {
+      continue;
+    }
+    const RobotStatus status = arm.get_status(now);
+    if (!arm.is_under_cloud_control() || arm.get_pick_state() != PickState::kIdle ||
+        status.unsaved_outcome_count > 0) {
+      return fmt::format(
+          "site={} robot={} has session_state={} refusal=\"{}\" owner={} pick_state={} "
+          "unsaved_outcome_count={}",
+          locations_[robot].site, locations_[robot].robot_id, static_cast<int>(status.state),
+          status.refusal, status.owner_id.value, static_cast<int>(arm.get_pick_state()),
+          status.unsaved_outcome_count);
+    }
+  }
+  return {};
+}
+
+Result<> Fleet::finish_run(Duration now) {
+  for (std::size_t shard = 0; shard < shards_.size(); ++shard) {
+    shards_[shard].finish_run(now);
+    RETURN_IF_ERROR(writers_[shard]->close_output());
+  }
+  return {};
+}
+
+void Fleet::power_on(Duration now, std::uint32_t robot) {
+  const RobotAddress& address = context_.network.robot_addresses[robot];
+  shards_[address.shard].power_on(now, address.arm_index);
+}
+
+void Fleet::power_off(Duration now, std::uint32_t robot, DiskState disk) {
+  const RobotAddress& address = context_.network.robot_addresses[robot];
+  shards_[address.shard].power_off(now, address.arm_index, disk);
+}
+
+void Fleet::set_paused(Duration now, std::uint32_t robot, bool is_paused) {
+  const RobotAddress& address = context_.network.robot_addresses[robot];
+  shards_[address.shard].set_paused(now, address.arm_index, is_paused);
+}
+
+JournalDisk& Fleet::get_disk(std::uint32_t robot) {
+  const RobotAddress& address = context_.network.robot_addresses[robot];
+  return shards_[address.shard].get_disk(address.arm_index);
+}
+
+}  // namespace fleetbrain::sim

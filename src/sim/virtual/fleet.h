@@ -1,0 +1,56 @@
+#pragma once
+
+#include <cstdint>
+#include <deque>
+#include <map>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "sim/virtual/robot_shard.h"
+
+namespace fleetbrain::sim {
+
+// All robots of a virtual run, in shards that depend only on the scenario. Called between windows,
+// except for RobotShard::run_window.
+class Fleet {
+ public:
+  // `fault_robots` is the result of plan_fault_robots.
+  Fleet(VirtualContext& context, std::vector<std::vector<std::uint32_t>> fault_robots);
+
+  // Opens one writer for each shard.
+  Result<> create_shards(HistorySink& history);
+  std::deque<RobotShard>& get_shards() { return shards_; }
+
+  void start_phase(Duration now, Phase phase);
+  // Both accept every fault.
+  void start_fault(Duration now, std::uint32_t fault_index,
+                   const std::vector<std::uint32_t>& brains);
+  void end_fault(Duration now, std::uint32_t fault_index);
+  [[nodiscard]] const std::vector<std::uint32_t>& get_fault_robots(
+      std::uint32_t fault_index) const {
+    return fault_robots_[fault_index];
+  }
+
+  // Describes the first powered-on robot that is not under cloud control, or that has a task or an
+  // unsaved outcome. Returns an empty string if there is none.
+  [[nodiscard]] std::string describe_unrecovered_robot(Duration now) const;
+  Result<> finish_run(Duration now);
+
+ private:
+  [[nodiscard]] std::vector<std::vector<ShardRobot>> divide_robots() const;
+  void power_on(Duration now, std::uint32_t robot);
+  void power_off(Duration now, std::uint32_t robot, DiskState disk);
+  void set_paused(Duration now, std::uint32_t robot, bool is_paused);
+  JournalDisk& get_disk(std::uint32_t robot);
+
+  VirtualContext& context_;
+  std::vector<std::vector<std::uint32_t>> fault_robots_;
+  std::vector<RobotLocation> locations_;  // list_robots, and then the clones.
+  std::size_t original_count_;
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::uint32_t> clones_;  // By (fault, robot).
+  std::vector<std::unique_ptr<HistoryWriter>> writers_;
+  std::deque<RobotShard> shards_;
+};
+
+}  // namespace fleetbrain::sim

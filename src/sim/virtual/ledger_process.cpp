@@ -1,0 +1,84 @@
+#include "sim/virtual/ledger_process.h"
+
+#include <fmt/core.h>
+
+#include "sim/virtual/ledger_shard.h"
+#include "sim/world/random_streams.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+constexpr Duration kBrainRequestTimeout = 1s;
+
+TokenSet make_token_set() {
+  TokenSet tokens;
+  tokens.add_token(kVirtualApiToken, ApiRole::kAdmin);
+  return tokens;
+}
+
+}  // namespace
+
+LedgerProcess::LedgerProcess(LedgerShard& shard, std::uint32_t machine, std::uint32_t start_count,
+                             const BrainClock& clock)
+    : shard_(shard),
+      machine_(machine),
+      start_count_(start_count),
+      clock_(clock),
+      node_(get_time(), shard.get_context().config, BrainId{shard.get_brain(machine)},
+            shard.get_context().cluster_secret,
+            make_random(shard.get_context().scenario.seed, RandomStream::kLedger,
+                        std::uint64_t{start_count} << 32 | machine)(),
+            shard.get_disk(machine), *this),
+      api_(shard.get_context().config, make_token_set(), node_) {}
+
+void LedgerProcess::submit_brain_request(std::uint64_t request_id, proto::LedgerRequest request) {
+  node_.submit_request(get_time(), std::move(request), kBrainRequestTimeout,
+                       [this, request_id](BrainTime /*now*/, proto::LedgerResponse response) {
+                         shard_.post_to_brain(
+                             machine_,
+                             {BrainEvent::Kind::kLedgerResponse,
+                              start_count_,
+                              request_id,
+                              {},
+                              std::make_unique<proto::LedgerResponse>(std::move(response))});
+                       });
+}
+
+void LedgerProcess::schedule_timeout() {
+  const Duration deadline =
+      std::max(clock_.to_run_time(node_.get_next_deadline()), shard_.get_time() + kMinTimeoutDelay);
+  if (deadline < timeout_time_) {
+    timeout_time_ = deadline;
+    shard_.get_context().network.ledger_queue.push_event(
+        deadline, {machine_, start_count_,
+                   [deadline](LedgerProcess& process) { process.handle_timeout(deadline); }});
+  }
+}
+
+BrainTime LedgerProcess::get_time() const { return clock_.to_brain_time(shard_.get_time()); }
+
+void LedgerProcess::send_peer_message(BrainId receiver_id, proto::PeerMessage message) {
+  shard_.send_peer_message(machine_, receiver_id.value, std::move(message));
+}
+
+WallTime LedgerProcess::get_wall_time() { return shard_.get_wall_time(machine_); }
+
+void LedgerProcess::log_event(Severity /*severity*/, SiteId site_id, std::string_view message) {
+  shard_.get_context().write_trace(
+      shard_.get_time(), fmt::format("machine={} site={} {}", machine_, site_id.value, message));
+}
+
+void LedgerProcess::observe_commit(const CommitEvent& event) {
+  shard_.observe_commit(machine_, event);
+}
+
+void LedgerProcess::handle_timeout(Duration timeout_time) {
+  if (timeout_time == timeout_time_) {
+    timeout_time_ = Duration::max();
+    if (node_.get_next_deadline() <= get_time()) {
+      node_.handle_timeout(get_time());
+    }
+  }
+}
+
+}  // namespace fleetbrain::sim

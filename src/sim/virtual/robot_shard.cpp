@@ -1,0 +1,302 @@
+#include "sim/virtual/robot_shard.h"
+
+#include <algorithm>
+
+#include "sim/world/layout.h"
+#include "sim/world/random_streams.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+constexpr std::size_t kMaxDeferredEventCount = 256;  // The socket buffer of a paused robot.
+constexpr std::uint32_t kUnusedRobotAddress = (1U << 24) - 1;
+
+}  // namespace
+
+struct RobotShard::Arm final : ArmEnvironment {
+  struct ActiveZombie {
+    ActiveZombie(const VirtualContext& context, const RobotLocation& location, std::uint32_t fault,
+                 std::uint32_t brain, Duration start_time)
+        : fault_index(fault),
+          zombie(context.cluster_secret, get_identity(location), BrainId{brain}, start_time) {}
+    std::uint32_t fault_index;
+    Zombie zombie;
+  };
+
+  Arm(RobotShard& owner, const ShardRobot& shard_robot, std::shared_ptr<const RobotOptions> options)
+      : shard(owner),
+        index(static_cast<std::uint32_t>(owner.arms_.size())),
+        simulated(owner.arm_context_, shard_robot.robot, shard_robot.location, std::move(options),
+                  make_credentials(*owner.context_.config, owner.context_.cluster_secret,
+                                   shard_robot.location),
+                  *this),
+        identity(shard_robot) {}
+
+  void send_datagram(const Endpoint& destination, std::string_view packet) override {
+    shard.transmit_uplink(*this, get_endpoint_index(destination), packet);
+  }
+  void write_journal(JournalWriteMode mode, std::string_view bytes) override {
+    shard.write_journal(*this, mode, bytes);
+  }
+
+  RobotShard& shard;
+  std::uint32_t index;
+  bool is_paused = false;
+  Duration timeout_time = Duration::max();  // Of the one kTimeout event that counts.
+  SimulatedArm simulated;
+  ShardRobot identity;
+  std::uint32_t boot_count = 0;
+  JournalDisk disk;
+  std::vector<RobotEvent> deferred_events;
+  std::list<ActiveZombie> zombies;
+};
+
+RobotShard::RobotShard(VirtualContext& context, std::uint32_t shard_index,
+                       std::span<const ShardRobot> robots, HistoryWriter& history)
+    : context_(context),
+      queue_(context.network.robot_queues[shard_index]),
+      origin_{shard_index + 1},
+      random_(make_random(context.scenario.seed, RandomStream::kRobotHost, shard_index)),
+      replay_random_(random_()),
+      forgery_random_(random_()),
+      secure_random_(derive_key(context.cluster_secret, "robots", std::to_string(shard_index))),
+      arm_context_{context.scenario, history, secure_random_},
+      links_(context.scenario, history),
+      tick_spacing_(kTickPeriod / robots.size()) {
+  std::shared_ptr<const RobotOptions> options;
+  for (const ShardRobot& robot : robots) {
+    if (!options || robot.location.access_point != arms_.back()->identity.location.access_point) {
+      options = make_robot_options(context.scenario, robot.location.access_point);
+    }
+    links_.add_link(now_, robot.robot, robot.location);
+    arms_.push_back(std::make_unique<Arm>(*this, robot, options));
+  }
+}
+
+RobotShard::~RobotShard() = default;
+
+void RobotShard::run_window() {
+  queue_.collect_posted_events();
+  const Duration window_end = context_.network.window_end;
+  while (true) {
+    const Duration tick_time =
+        tick_round_start_ + tick_spacing_ * static_cast<std::int64_t>(next_tick_arm_);
+    const Duration next_time = std::min(tick_time, queue_.get_next_time());
+    if (next_time >= window_end) {
+      return;
+    }
+    now_ = next_time;
+    if (now_ == tick_time) {
+      run_tick();
+    } else {
+      handle_event(queue_.pop_event());
+    }
+  }
+}
+
+void RobotShard::power_on(Duration now, std::uint32_t arm_index) {
+  now_ = now;
+  Arm& arm = *arms_[arm_index];
+  ++arm.boot_count;
+  arm.simulated.power_on(now, arm.disk.get_content(),
+                         draw_boot_clock(context_.scenario, now, random_));
+  schedule_timeout(arm);
+}
+
+void RobotShard::power_off(Duration now, std::uint32_t arm_index, DiskState disk) {
+  Arm& arm = *arms_[arm_index];
+  arm.simulated.power_off(now);
+  arm.disk.interrupt_write(random_);
+  arm.disk.apply_disk_state(disk, random_);
+}
+
+void RobotShard::set_paused(Duration now, std::uint32_t arm_index, bool is_paused) {
+  now_ = now;
+  Arm& arm = *arms_[arm_index];
+  arm.is_paused = is_paused;
+  for (RobotEvent& event : std::exchange(arm.deferred_events, {})) {
+    // Either the tick or the session can be the first to run again.
+    queue_.push_event(now + (arm.boot_count + arm_index) % 2 * kTickPeriod, std::move(event));
+  }
+  arm.timeout_time = Duration::max();
+  schedule_timeout(arm);
+}
+
+JournalDisk& RobotShard::get_disk(std::uint32_t arm_index) { return arms_[arm_index]->disk; }
+
+const SimulatedArm& RobotShard::get_arm(std::uint32_t arm_index) const {
+  return arms_[arm_index]->simulated;
+}
+
+void RobotShard::start_fault(Duration now, std::uint32_t fault_index,
+                             const std::vector<std::uint32_t>& brains) {
+  links_.start_fault(now, fault_index, brains);
+  if (context_.scenario.faults[fault_index].kind != FaultKind::kBrainZombie) {
+    return;
+  }
+  for (const auto& arm : arms_) {
+    if (arm->simulated.is_powered_on()) {
+      const std::uint32_t owner = arm->simulated.get_status(now).owner_id.value;
+      if (std::ranges::binary_search(brains, owner)) {
+        arm->zombies.emplace_back(context_, arm->identity.location, fault_index, owner,
+                                  now + kZombiePause);
+      }
+    }
+  }
+}
+
+void RobotShard::end_fault(Duration now, std::uint32_t fault_index) {
+  links_.end_fault(now, fault_index);
+  for (const auto& arm : arms_) {
+    arm->zombies.remove_if([&](const auto& active) { return active.fault_index == fault_index; });
+  }
+}
+
+void RobotShard::finish_run(Duration now) {
+  links_.flush_history(now);
+  for (const auto& arm : arms_) {
+    arm->simulated.power_off(now);
+  }
+}
+
+void RobotShard::run_tick() {
+  Arm& arm = *arms_[next_tick_arm_];
+  if (++next_tick_arm_ == arms_.size()) {
+    next_tick_arm_ = 0;
+    tick_round_start_ += kTickPeriod;
+  }
+  if (!arm.is_paused && arm.simulated.run_tick(now_, now_)) {
+    schedule_timeout(arm);
+  }
+}
+
+void RobotShard::handle_event(RobotEvent event) {
+  Arm& arm = *arms_[event.arm_index];
+  if (event.kind == RobotEvent::Kind::kLinkEntry) {
+    transmit_downlink(arm, event.subject, std::move(event.packet));
+    return;
+  }
+  if (arm.is_paused) {
+    if (event.kind == RobotEvent::Kind::kJournalCompletion ||
+        arm.deferred_events.size() < kMaxDeferredEventCount) {
+      arm.deferred_events.push_back(std::move(event));
+    }
+    return;
+  }
+  if (event.kind == RobotEvent::Kind::kDatagram) {
+    arm.simulated.handle_datagram(now_, make_virtual_endpoint(event.subject, kBrainPort),
+                                  event.packet);
+  } else if (event.kind == RobotEvent::Kind::kJournalCompletion) {
+    if (event.subject == arm.boot_count && arm.simulated.is_powered_on()) {
+      finish_journal_write(arm);
+    }
+  } else if (arm.timeout_time == now_) {
+    arm.timeout_time = Duration::max();
+    if (arm.simulated.get_next_deadline() <= now_) {
+      arm.simulated.handle_timeout(now_);
+    }
+  } else {
+    return;
+  }
+  schedule_timeout(arm);
+}
+
+void RobotShard::schedule_timeout(Arm& arm) {
+  const Duration deadline = std::max(arm.simulated.get_next_deadline(), now_ + kMinTimeoutDelay);
+  if (deadline < arm.timeout_time) {
+    arm.timeout_time = deadline;
+    queue_.push_event(deadline, {RobotEvent::Kind::kTimeout, arm.index});
+  }
+}
+
+void RobotShard::write_journal(Arm& arm, JournalWriteMode mode, std::string_view bytes) {
+  arm.disk.start_write(mode, bytes);
+  queue_.push_event(now_ + random_.draw_duration(500us, 5ms),
+                    {RobotEvent::Kind::kJournalCompletion, arm.index, arm.boot_count});
+}
+
+void RobotShard::finish_journal_write(Arm& arm) {
+  const bool has_failed =
+      context_.injects_errors &&
+      random_.draw_bernoulli(context_.scenario.virtual_time.journal_failure_fraction);
+  if (has_failed) {
+    arm.disk.interrupt_write(random_);
+  } else {
+    arm.disk.finish_write();
+  }
+  arm.simulated.handle_journal_completion(now_, !has_failed);
+}
+
+void RobotShard::transmit_uplink(Arm& arm, std::uint32_t brain, std::string_view packet) {
+  for (const Duration delay :
+       links_.transmit_packet(now_, arm.index, LinkDirection::kUplink, brain, packet.size())) {
+    post_uplink(delay, arm.identity.robot, brain, std::string(packet), random_);
+  }
+  for (Arm::ActiveZombie& active : arm.zombies) {
+    if (auto reply = active.zombie.forge_reply(now_, packet)) {
+      queue_.push_event(now_, {RobotEvent::Kind::kLinkEntry, arm.index,
+                               active.zombie.get_brain_id().value, *std::move(reply)});
+    }
+  }
+  tamper_with_packet(arm, LinkDirection::kUplink, brain, packet);
+}
+
+void RobotShard::transmit_downlink(Arm& arm, std::uint32_t brain, std::string packet) {
+  arm.simulated.count_downlink_bytes(packet.size());
+  tamper_with_packet(arm, LinkDirection::kDownlink, brain, packet);
+  const PacketDelays delays =
+      links_.transmit_packet(now_, arm.index, LinkDirection::kDownlink, brain, packet.size());
+  if (delays.size() > 1) {
+    queue_.push_event(now_ + delays[1], {RobotEvent::Kind::kDatagram, arm.index, brain, packet});
+  }
+  if (!delays.empty()) {
+    queue_.push_event(now_ + delays[0],
+                      {RobotEvent::Kind::kDatagram, arm.index, brain, std::move(packet)});
+  }
+}
+
+void RobotShard::post_uplink(Duration delay, std::uint32_t robot, std::uint32_t brain,
+                             std::string packet, Random& routing_random) {
+  Network& network = context_.network;
+  const auto machines = network.route_to_brain(brain, routing_random);
+  const auto post_packet = [&](std::uint32_t machine, std::string bytes) {
+    ++origin_.serial;
+    network.post_to_brain(machine, now_ + delay, origin_,
+                          {BrainEvent::Kind::kDatagram, 0, robot, std::move(bytes)});
+  };
+  if (machines.size() > 1) {
+    post_packet(machines[1], packet);
+  }
+  post_packet(machines[0], std::move(packet));
+}
+
+void RobotShard::tamper_with_packet(const Arm& arm, LinkDirection direction, std::uint32_t brain,
+                                    std::string_view packet) {
+  const VirtualSettings& settings = context_.scenario.virtual_time;
+  if (auto replay = draw_replay(settings, packet, replay_random_)) {
+    inject_packet(arm, direction, brain, *std::move(replay), replay_random_);
+  }
+  if (auto forgery = draw_forgery(settings, packet, forgery_random_)) {
+    inject_packet(arm, direction, brain, *std::move(forgery), forgery_random_);
+  }
+}
+
+void RobotShard::inject_packet(const Arm& arm, LinkDirection direction, std::uint32_t brain,
+                               TamperedPacket packet, Random& random) {
+  using enum TamperedPacket::Route;
+  const auto other_brain =
+      static_cast<std::uint32_t>(random.draw_index(context_.scenario.brains.count));
+  if ((direction == LinkDirection::kUplink) != (packet.route == kReflected)) {
+    post_uplink(
+        packet.delay, packet.route == kOtherSource ? kUnusedRobotAddress : arm.identity.robot,
+        packet.route == kOtherReceiver ? other_brain : brain, std::move(packet.bytes), random);
+    return;
+  }
+  const auto other_arm = static_cast<std::uint32_t>(random.draw_index(arms_.size()));
+  queue_.push_event(
+      now_ + packet.delay,
+      {RobotEvent::Kind::kDatagram, packet.route == kOtherReceiver ? other_arm : arm.index,
+       packet.route == kOtherSource ? other_brain : brain, std::move(packet.bytes)});
+}
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <list>
+#include <memory>
+#include <span>
+#include <vector>
+
+#include "sim/arm/simulated_arm.h"
+#include "sim/virtual/journal_disk.h"
+#include "sim/virtual/packet_tamperer.h"
+#include "sim/virtual/virtual_context.h"
+#include "sim/world/link_emulator.h"
+#include "sim/world/zombie.h"
+
+namespace fleetbrain::sim {
+
+struct ShardRobot {
+  std::uint32_t robot = 0;  // The index in the history.
+  RobotLocation location;
+};
+
+// Some arms with their links and disks. All methods but run_window are called between windows.
+// `arm_index` is an index into the constructor's `robots`.
+class RobotShard {
+ public:
+  // `robots` is not empty, and the arms start powered off.
+  RobotShard(VirtualContext& context, std::uint32_t shard_index, std::span<const ShardRobot> robots,
+             HistoryWriter& history);
+  ~RobotShard();
+
+  void run_window();
+
+  void power_on(Duration now, std::uint32_t arm_index);
+  void power_off(Duration now, std::uint32_t arm_index, DiskState disk);
+  void set_paused(Duration now, std::uint32_t arm_index, bool is_paused);
+  JournalDisk& get_disk(std::uint32_t arm_index);
+  [[nodiscard]] const SimulatedArm& get_arm(std::uint32_t arm_index) const;
+
+  // Both accept every fault, and act on those of links and on brain_zombie.
+  void start_fault(Duration now, std::uint32_t fault_index,
+                   const std::vector<std::uint32_t>& brains);
+  void end_fault(Duration now, std::uint32_t fault_index);
+  void finish_run(Duration now);
+
+ private:
+  struct Arm;
+
+  void run_tick();
+  void handle_event(RobotEvent event);
+  void schedule_timeout(Arm& arm);
+  void write_journal(Arm& arm, JournalWriteMode mode, std::string_view bytes);
+  void finish_journal_write(Arm& arm);
+  void transmit_uplink(Arm& arm, std::uint32_t brain, std::string_view packet);
+  void transmit_downlink(Arm& arm, std::uint32_t brain, std::string packet);
+  void post_uplink(Duration delay, std::uint32_t robot, std::uint32_t brain, std::string packet,
+                   Random& routing_random);
+  void tamper_with_packet(const Arm& arm, LinkDirection direction, std::uint32_t brain,
+                          std::string_view packet);
+  void inject_packet(const Arm& arm, LinkDirection direction, std::uint32_t brain,
+                     TamperedPacket packet, Random& random);
+
+  VirtualContext& context_;
+  EventQueue<RobotEvent>& queue_;
+  EventOrigin origin_;
+  Random random_;
+  // Separate streams, so that forgeries can be shown to leave a history unchanged.
+  Random replay_random_;
+  Random forgery_random_;
+  SecureRandom secure_random_;
+  ArmContext arm_context_;
+  LinkEmulator links_;
+  std::vector<std::unique_ptr<Arm>> arms_;
+  Duration now_{};
+  // The arms tick in turn, evenly spread over kTickPeriod.
+  std::size_t next_tick_arm_ = 0;
+  Duration tick_round_start_{};
+  Duration tick_spacing_;
+};
+
+}  // namespace fleetbrain::sim

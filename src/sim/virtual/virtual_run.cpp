@@ -1,0 +1,226 @@
+#include "sim/virtual/virtual_run.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <deque>
+#include <set>
+
+#include "common/check.h"
+#include "sim/scenario/scenario_file.h"
+#include "sim/virtual/brain_pool.h"
+#include "sim/virtual/fleet.h"
+#include "sim/virtual/thread_pool.h"
+#include "sim/virtual/warehouse.h"
+#include "sim/world/layout.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+// With a shorter link delay than kMinWindow, an uplink packet can take that long instead.
+constexpr Duration kMinWindow = 500us;
+constexpr Duration kMaxWindow = 5ms;
+constexpr Duration kElectionTimeout = 60s;
+constexpr Duration kDrainPollInterval = 100ms;
+
+void create_cluster(VirtualContext& context) {
+  const Scenario& scenario = context.scenario;
+  ClusterConfig config = make_cluster_config(scenario);
+  for (BrainConfig& brain : config.brains) {
+    brain.robot_endpoint = make_virtual_endpoint(brain.id.value, kBrainPort);
+  }
+  context.config = std::make_shared<const ClusterConfig>(std::move(config));
+  context.cluster_secret = derive_key({}, "virtual cluster", std::to_string(scenario.seed));
+  const bool has_clones =
+      std::ranges::count(scenario.faults, FaultKind::kBrainClone, &Fault::kind) > 0;
+  context.network.brain_queues.resize(scenario.brains.count * (has_clones ? 2 : 1));
+  context.network.has_clone.resize(scenario.brains.count);
+}
+
+// Advances the shards window by window, and applies the phases and the faults in between.
+class Simulation {
+ public:
+  Simulation(VirtualContext& context, Fleet& fleet, HistoryWriter& history,
+             std::size_t thread_count)
+      : context_(context),
+        scenario_(context.scenario),
+        fleet_(fleet),
+        history_(history),
+        ledger_(context, history),
+        brains_(context, ledger_),
+        warehouse_(ledger_, history),
+        threads_(thread_count),
+        window_(std::clamp(get_min_link_delay(scenario_), kMinWindow, kMaxWindow)) {}
+
+  Result<> run_phases() {
+    RETURN_IF_ERROR(brains_.start_cluster());
+    while (!std::ranges::all_of(ledger_.get_view().leaders,
+                                &std::optional<std::uint32_t>::has_value)) {
+      if (get_time() > kElectionTimeout) {
+        return Error{fmt::format("a site has no leader after {} s", to_seconds(kElectionTimeout))};
+      }
+      run_until(get_time() + window_);
+    }
+    start_phase(Phase::kWarmup);
+    run_until(get_time() + scenario_.warmup);
+    start_phase(Phase::kMeasurement);
+    run_until(get_time() + scenario_.duration);
+    start_phase(Phase::kDrain);
+    run_drain();
+    start_phase(Phase::kFinalRead);
+    while (!warehouse_.is_finished()) {
+      run_until(get_time() + window_);
+    }
+    return fleet_.finish_run(get_time());
+  }
+
+ private:
+  [[nodiscard]] Duration get_time() const { return ledger_.get_time(); }
+
+  void start_phase(Phase phase) {
+    context_.write_trace(get_time(), fmt::format("phase={}", static_cast<int>(phase)));
+    history_.record_event(PhaseEvent{get_time(), phase});
+    context_.injects_errors = phase == Phase::kMeasurement;
+    if (phase == Phase::kMeasurement) {
+      brains_.save_stale_images();
+      for (FaultStep step : plan_fault_steps(scenario_)) {
+        step.at += get_time();
+        steps_.push_back(step);
+      }
+    }
+    fleet_.start_phase(get_time(), phase);
+    warehouse_.start_phase(phase);
+  }
+
+  void run_drain() {
+    const Duration end_time = get_time() + scenario_.drain;
+    const bool requires_recovery = scenario_.virtual_time.requires_full_recovery;
+    std::string obstacle;
+    while (get_time() < end_time) {
+      run_until(std::min(get_time() + kDrainPollInterval, end_time));
+      obstacle = requires_recovery ? describe_unrecovered_part() : "";
+      if (obstacle.empty() && warehouse_.is_drained()) {
+        return;
+      }
+    }
+    if (!obstacle.empty()) {
+      history_.record_event(
+          ViolationEvent{get_time(), "P4", "no recovery after the faults: " + obstacle});
+    }
+  }
+
+  std::string describe_unrecovered_part() {
+    if (!steps_.empty() || !delayed_ends_.empty()) {
+      return "a fault has not ended";
+    }
+    std::string description = brains_.describe_unrecovered_replica();
+    if (description.empty()) {
+      description = fleet_.describe_unrecovered_robot(get_time());
+    }
+    return description.empty() && !warehouse_.is_drained() ? "a task is still open" : description;
+  }
+
+  void run_until(Duration end_time) {
+    const std::function<void(std::size_t)> run_brain = [this](std::size_t index) {
+      brains_.get_shards()[index].run_window();
+    };
+    // The ledger shard is the longest task, so it starts first.
+    const std::function<void(std::size_t)> run_ledger_or_robots = [this](std::size_t index) {
+      index == 0 ? ledger_.run_window() : fleet_.get_shards()[index - 1].run_window();
+    };
+    while (get_time() < end_time) {
+      apply_due_steps();
+      context_.network.window_end =
+          std::min({get_time() + window_, end_time, steps_.empty() ? end_time : steps_.front().at});
+      threads_.run_loop(brains_.get_shards().size(), run_brain);
+      threads_.run_loop(fleet_.get_shards().size() + 1, run_ledger_or_robots);
+      brains_.poll_processes();
+    }
+  }
+
+  void apply_due_steps() {
+    for (const std::uint32_t fault_index : std::exchange(delayed_ends_, {})) {
+      end_fault(fault_index);
+    }
+    for (; !steps_.empty() && steps_.front().at <= get_time(); steps_.pop_front()) {
+      const FaultStep& step = steps_.front();
+      if (step.kind == FaultStep::Kind::kStart) {
+        start_fault(step.fault);
+      } else if (skipped_faults_.contains(step.fault)) {
+        continue;
+      } else if (step.kind == FaultStep::Kind::kResume) {
+        brains_.end_pause(step.fault);
+      } else {
+        end_fault(step.fault);
+      }
+    }
+  }
+
+  void start_fault(std::uint32_t fault_index) {
+    const Fault& fault = scenario_.faults[fault_index];
+    const auto brains = targets_brains(fault)
+                            ? resolve_target(scenario_, fault_index, ledger_.get_view())
+                            : std::vector<std::uint32_t>{};
+    if (!brains) {
+      skipped_faults_.insert(fault_index);
+      if (!scenario_.virtual_time.skips_infeasible_faults) {
+        history_.record_event(RunErrorEvent{get_time(), brains.error().message});
+      }
+      return;
+    }
+    const std::vector<std::uint32_t>& robots = fleet_.get_fault_robots(fault_index);
+    context_.write_trace(get_time(), fmt::format("fault={} starts: {} brains=[{}] robots=[{}]",
+                                                 fault_index, describe_fault(scenario_, fault),
+                                                 fmt::join(*brains, ","), fmt::join(robots, ",")));
+    history_.record_event(FaultStartEvent{get_time(), fault_index, *brains, robots});
+    brains_.start_fault(fault_index, *brains);
+    fleet_.start_fault(get_time(), fault_index, *brains);
+    warehouse_.start_fault(fault);
+  }
+
+  void end_fault(std::uint32_t fault_index) {
+    if (!brains_.end_fault(fault_index)) {
+      delayed_ends_.push_back(fault_index);
+      return;
+    }
+    context_.write_trace(get_time(), fmt::format("fault={} ends", fault_index));
+    history_.record_event(FaultEndEvent{get_time(), fault_index});
+    fleet_.end_fault(get_time(), fault_index);
+  }
+
+  VirtualContext& context_;
+  const Scenario& scenario_;
+  Fleet& fleet_;
+  HistoryWriter& history_;
+  LedgerShard ledger_;
+  BrainPool brains_;
+  Warehouse warehouse_;
+  ThreadPool threads_;
+  Duration window_;
+  std::deque<FaultStep> steps_;  // Their times are on the run's timeline.
+  std::vector<std::uint32_t> delayed_ends_;
+  std::set<std::uint32_t> skipped_faults_;
+};
+
+}  // namespace
+
+Result<> run_virtual(const Scenario& scenario, HistorySink& history, unsigned thread_count,
+                     std::FILE* trace) {
+  auto fault_robots = plan_fault_robots(scenario);
+  RETURN_IF_ERROR(fault_robots);
+  auto writer = history.open_writer("cluster");
+  RETURN_IF_ERROR(writer);
+  VirtualContext context{.scenario = scenario, .trace = trace};
+  create_cluster(context);
+  Fleet fleet(context, *std::move(fault_robots));
+  RETURN_IF_ERROR(fleet.create_shards(history));
+  // A thread pays for its synchronization only if it has a few shards to run.
+  constexpr std::size_t kMinShardsPerThread = 4;
+  Simulation simulation(
+      context, fleet, **writer,
+      std::min<std::size_t>(thread_count, fleet.get_shards().size() / kMinShardsPerThread));
+  RETURN_IF_ERROR(simulation.run_phases());
+  return (*writer)->close_output();
+}
+
+}  // namespace fleetbrain::sim

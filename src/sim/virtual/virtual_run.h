@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstdio>
+
+#include "fleetbrain/result.h"
+#include "sim/history/history.h"
+#include "sim/scenario/scenario.h"
+
+namespace fleetbrain::sim {
+
+// Runs the scenario on the production cores in virtual time. The history depends only on
+// `scenario`. `thread_count` is an upper bound; a small scenario uses one thread. If `trace` is not
+// null, the applied faults and the ledgers' log are written to it.
+Result<> run_virtual(const Scenario& scenario, HistorySink& history, unsigned thread_count,
+                     std::FILE* trace = nullptr);
+
+}  // namespace fleetbrain::sim
