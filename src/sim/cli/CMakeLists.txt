@@ -1,5 +1,8 @@
 fleetbrain_add_executable(fleetsim
+  fleetbrain::sim_real
   fleetbrain::sim_report
   fleetbrain::sim_virtual
   CLI11::CLI11
   nlohmann_json::nlohmann_json)
+# A run starts the program that lies beside this one.
+add_dependencies(fleetsim fleetbrain)

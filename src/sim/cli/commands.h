@@ -15,5 +15,6 @@ using Command = std::function<Result<ExitStatus>()>;
 Command define_run_command(CLI::App& app);
 Command define_check_command(CLI::App& app);
 Command define_export_command(CLI::App& app);
+Command define_robot_host_command(CLI::App& app);
 
 }  // namespace fleetbrain::sim

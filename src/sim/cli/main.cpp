@@ -23,6 +23,8 @@ ExitStatus run_program(int argument_count, char** arguments) {
   add_command("run", "Run a scenario, record its history and check it", define_run_command);
   add_command("check", "Recompute the report from recorded histories", define_check_command);
   add_command("export", "Print a recorded history as JSON Lines", define_export_command);
+  add_command("robot-host", "Run a share of the arms; started by `run`", define_robot_host_command)
+      ->group("");
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {

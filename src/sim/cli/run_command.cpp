@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "sim/cli/commands.h"
+#include "sim/cli/real_options.h"
 #include "sim/cli/run_directory.h"
 #include "sim/history/history.h"
 #include "sim/scenario/scenario_file.h"
@@ -29,16 +30,6 @@ Result<ExitStatus> run_in_virtual_time(const Scenario& scenario, const RunArgume
   return check_run_directories({directory}, directory, arguments.thread_count);
 }
 
-Result<ExitStatus> run_in_real_time(const Scenario& scenario, const RunArguments& arguments) {
-  for (const Fault& fault : scenario.faults) {
-    if (requires_virtual_time(fault)) {
-      return Error{fmt::format("fault kind {} needs --virtual", get_fault_name(fault.kind))};
-    }
-  }
-  RETURN_IF_ERROR(prepare_run_directory(arguments.output_directory, scenario));
-  return Error{"real time is not linked yet"};
-}
-
 }  // namespace
 
 Command define_run_command(CLI::App& app) {
@@ -48,17 +39,20 @@ Command define_run_command(CLI::App& app) {
       ->required();
   app.add_option("--seed", arguments->seed, "Replaces the scenario's seed")
       ->check(CLI::Range(std::int64_t{0}, std::numeric_limits<std::int64_t>::max()));
-  app.add_flag("--virtual", arguments->is_virtual, "Run the cores in virtual time, in one process");
+  CLI::Option* virtual_flag = app.add_flag("--virtual", arguments->is_virtual,
+                                           "Run the cores in virtual time, in one process");
   app.add_flag("--trace", arguments->prints_trace, "Print the faults and the ledgers' log")
       ->needs("--virtual");
   app.add_option("--threads", arguments->thread_count, "Threads of virtual time and of the checker")
       ->check(CLI::Range(1, 1024));
-  return [arguments]() -> Result<ExitStatus> {
+  return [arguments,
+          run_in_real_time = define_real_options(app, virtual_flag)]() -> Result<ExitStatus> {
     Result<Scenario> scenario = load_scenario(arguments->scenario_path);
     RETURN_IF_ERROR(scenario);
     scenario->seed = arguments->seed.value_or(scenario->seed);
-    return arguments->is_virtual ? run_in_virtual_time(*scenario, *arguments)
-                                 : run_in_real_time(*scenario, *arguments);
+    return arguments->is_virtual
+               ? run_in_virtual_time(*scenario, *arguments)
+               : run_in_real_time(*scenario, arguments->output_directory, arguments->thread_count);
   };
 }
 

@@ -133,6 +133,9 @@ struct Fault {
   bool one_way = false;
   Duration offset{};
   WifiSettings wifi;  // Scenario::wifi with the fault's overrides applied.
+  // Someone else cuts the power or the network of the targets' machines, at `at` or later. A run on
+  // several machines records when they fall silent and return; virtual time applies it as usual.
+  bool is_external = false;
 };
 
 // A limit on a numeric key of report.json.

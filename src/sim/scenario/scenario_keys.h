@@ -145,6 +145,9 @@ void visit_keys(Keys& keys, Fault& fault) {
   } else if (!is_kind(fault, kClockJump, kRobotJoin, kTaskBurst)) {
     keys.require_key("duration_s").visit_number("duration_s", fault.duration, 0, kMaxSeconds);
   }
+  if (is_kind(fault, kBrainKill, kPartition)) {
+    keys.visit_boolean("external", fault.is_external);
+  }
   if (is_kind(fault, kBrainKill, kRobotRestart)) {
     keys.visit_keyword("disk", fault.disk, kDiskNames);
   } else if (is_kind(fault, kBrainSlow, kDiskSlow)) {

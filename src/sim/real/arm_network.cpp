@@ -1,0 +1,148 @@
+#include "sim/real/arm_network.h"
+
+#include <sys/epoll.h>
+
+#include <algorithm>
+#include <array>
+#include <functional>
+#include <limits>
+
+#include "sim/real/control_channel.h"
+
+namespace fleetbrain::sim {
+
+ArmNetwork::ArmNetwork(const Scenario& scenario, const ClusterConfig& config,
+                       const SecretKey& cluster_secret, HistoryWriter& history, Receiver& receiver)
+    : scenario_(scenario),
+      config_(config),
+      cluster_secret_(cluster_secret),
+      receiver_(receiver),
+      emulator_(scenario, history),
+      epoll_(epoll_create1(EPOLL_CLOEXEC)) {
+  for (const BrainConfig& brain : config.brains) {
+    brains_by_endpoint_[brain.robot_endpoint] = brain.id.value;
+  }
+}
+
+Result<> ArmNetwork::add_arm(std::uint32_t robot, const RobotLocation& location,
+                             const RobotIdentity& identity) {
+  const SocketAddress address =
+      to_socket_address(get_client_endpoint(config_.brains.front().robot_endpoint));
+  FileDescriptor descriptor(
+      socket(address.storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  epoll_event event{.events = EPOLLIN, .data = {.u64 = arms_.size()}};
+  if (!descriptor || bind(descriptor.get(), address.get_pointer(), address.size) != 0 ||
+      epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor.get(), &event) != 0) {
+    return make_system_error("cannot open the UDP socket of robot=" + std::to_string(robot));
+  }
+  arms_.push_back({std::move(descriptor), robot, location, identity});
+  return {};
+}
+
+void ArmNetwork::start_links(Duration now) {
+  for (const Arm& arm : arms_) {
+    emulator_.add_link(now, arm.robot, arm.location);
+  }
+}
+
+void ArmNetwork::send_packet(Duration now, std::size_t arm_index, const Endpoint& destination,
+                             std::string_view packet) {
+  enter_link(now, 0ns, arm_index, LinkDirection::kUplink, destination, packet);
+}
+
+void ArmNetwork::receive_packets(Duration now, Duration arrival_time) {
+  // The events are level-triggered, so one read per event suffices. The bound keeps ticks running.
+  constexpr int kMaxPollCount = 8;
+  std::array<epoll_event, 256> events;
+  std::array<char, kMaxPacketBytes> buffer;
+  for (int poll_index = 0; poll_index < kMaxPollCount; ++poll_index) {
+    const int event_count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
+    if (event_count <= 0) {
+      return;
+    }
+    for (const epoll_event& event : std::span(events).first(event_count)) {
+      const std::size_t arm_index = event.data.u64;
+      SocketAddress source;
+      const ssize_t size = recvfrom(arms_[arm_index].socket.get(), buffer.data(), buffer.size(), 0,
+                                    source.get_pointer(), &source.size);
+      if (size > 0) {
+        enter_link(now, now - arrival_time, arm_index, LinkDirection::kDownlink,
+                   to_endpoint(*source.get_pointer()),
+                   {buffer.data(), static_cast<std::size_t>(size)});
+      }
+    }
+  }
+}
+
+void ArmNetwork::enter_link(Duration now, Duration age, std::size_t arm_index,
+                            LinkDirection direction, const Endpoint& brain_endpoint,
+                            std::string_view packet) {
+  now_ = std::max(now_, now);
+  if (direction == LinkDirection::kDownlink) {
+    receiver_.count_packet(arm_index, packet.size());
+  }
+  // A brain that was added to a running cluster is unknown, and is in no partition.
+  const auto entry = brains_by_endpoint_.find(brain_endpoint);
+  const std::uint32_t brain = entry != brains_by_endpoint_.end()
+                                  ? entry->second
+                                  : std::numeric_limits<std::uint32_t>::max();
+  for (const Duration delay :
+       emulator_.transmit_packet(now_, arm_index, direction, brain, packet.size())) {
+    delayed_packets_.push_back(
+        {now_ - age + delay, arm_index, direction, brain_endpoint, std::string(packet)});
+    std::ranges::push_heap(delayed_packets_, std::greater(), &DelayedPacket::due_time);
+  }
+}
+
+void ArmNetwork::release_packets(Duration time) {
+  while (!delayed_packets_.empty() && delayed_packets_.front().due_time <= time) {
+    std::ranges::pop_heap(delayed_packets_, std::greater(), &DelayedPacket::due_time);
+    const DelayedPacket packet = std::move(delayed_packets_.back());
+    delayed_packets_.pop_back();
+    if (packet.direction == LinkDirection::kUplink) {
+      write_packet(packet);
+    } else {
+      receiver_.deliver_packet(packet.arm_index, packet.brain_endpoint, packet.bytes);
+    }
+  }
+}
+
+void ArmNetwork::write_packet(const DelayedPacket& packet) {
+  Arm& arm = arms_[packet.arm_index];
+  const SocketAddress address = to_socket_address(packet.brain_endpoint);
+  // A failure is one more lost packet.
+  sendto(arm.socket.get(), packet.bytes.data(), packet.bytes.size(), 0, address.get_pointer(),
+         address.size);
+  for (auto& [fault_index, zombie] : arm.zombies) {
+    if (const auto reply = zombie.forge_reply(packet.due_time, packet.bytes)) {
+      enter_link(now_, 0ns, packet.arm_index, LinkDirection::kDownlink,
+                 config_.find_brain(zombie.get_brain_id())->robot_endpoint, *reply);
+    }
+  }
+}
+
+void ArmNetwork::start_fault(Duration now, const FaultStartEvent& event) {
+  now_ = std::max(now_, now);
+  const Fault& fault = scenario_.faults[event.fault];
+  emulator_.start_fault(now_, event.fault, event.brains);
+  if (fault.kind != FaultKind::kBrainZombie) {
+    return;
+  }
+  for (Arm& arm : arms_) {
+    for (const std::uint32_t brain : event.brains) {
+      arm.zombies.emplace(
+          std::piecewise_construct, std::tuple(event.fault),
+          std::tuple(cluster_secret_, arm.identity, BrainId{brain}, event.time + kZombiePause));
+    }
+  }
+}
+
+void ArmNetwork::end_fault(Duration now, std::uint32_t fault_index) {
+  now_ = std::max(now_, now);
+  emulator_.end_fault(now_, fault_index);
+  for (Arm& arm : arms_) {
+    arm.zombies.erase(fault_index);
+  }
+}
+
+}  // namespace fleetbrain::sim

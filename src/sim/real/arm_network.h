@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/file.h"
+#include "config/cluster_config.h"
+#include "sim/world/link_emulator.h"
+#include "sim/world/zombie.h"
+
+namespace fleetbrain::sim {
+
+// The UDP sockets of one robot host's arms, one each, with the link emulator between every arm and
+// its socket. Not thread-safe.
+class ArmNetwork {
+ public:
+  class Receiver {
+   public:
+    virtual ~Receiver() = default;
+    // Sees each packet for the arm, before the link can drop it.
+    virtual void count_packet(std::size_t arm_index, std::size_t size) = 0;
+    virtual void deliver_packet(std::size_t arm_index, const Endpoint& source,
+                                std::string_view packet) = 0;
+  };
+
+  // The references must outlive the network.
+  ArmNetwork(const Scenario& scenario, const ClusterConfig& config, const SecretKey& cluster_secret,
+             HistoryWriter& history, Receiver& receiver);
+
+  // Arms have consecutive indices from 0.
+  Result<> add_arm(std::uint32_t robot, const RobotLocation& location,
+                   const RobotIdentity& identity);
+  // Call it once, after the last add_arm. Roaming gaps begin at `now`.
+  void start_links(Duration now);
+
+  void send_packet(Duration now, std::size_t arm_index, const Endpoint& destination,
+                   std::string_view packet);
+  // Reads the sockets. The packets count as having arrived at `arrival_time`.
+  void receive_packets(Duration now, Duration arrival_time);
+  // Sends or delivers the packets that leave the link by `time`.
+  void release_packets(Duration time);
+
+  void start_fault(Duration now, const FaultStartEvent& event);
+  void end_fault(Duration now, std::uint32_t fault_index);
+  void flush_history(Duration now) { emulator_.flush_history(now); }
+
+ private:
+  struct Arm {
+    FileDescriptor socket;
+    std::uint32_t robot;
+    RobotLocation location;
+    RobotIdentity identity;
+    std::multimap<std::uint32_t, Zombie> zombies;  // By fault index.
+  };
+  struct DelayedPacket {
+    Duration due_time;
+    std::size_t arm_index;
+    LinkDirection direction;
+    Endpoint brain_endpoint;
+    std::string bytes;
+  };
+
+  // `age` is the part of the packet's delay that has already elapsed.
+  void enter_link(Duration now, Duration age, std::size_t arm_index, LinkDirection direction,
+                  const Endpoint& brain_endpoint, std::string_view packet);
+  void write_packet(const DelayedPacket& packet);
+
+  const Scenario& scenario_;
+  const ClusterConfig& config_;
+  SecretKey cluster_secret_;
+  Receiver& receiver_;
+  LinkEmulator emulator_;
+  FileDescriptor epoll_;
+  std::map<Endpoint, std::uint32_t> brains_by_endpoint_;
+  std::vector<Arm> arms_;
+  std::vector<DelayedPacket> delayed_packets_;  // A heap with the earliest due_time on top.
+  Duration now_{};                              // Of the last packet that entered a link.
+};
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,229 @@
+#include "sim/real/brain_process.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "common/check.h"
+#include "common/file.h"
+#include "policy/batch_delay.h"
+#include "sim/real/brain_disk.h"
+#include "sim/real/wall_clock_offset.h"
+#include "sim/world/fault_plan.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+namespace fs = std::filesystem;
+
+// SIGHUP would end a process that has not installed its handler yet.
+constexpr Duration kMinAgeForReload = 500ms;
+
+// Whether the fault can resolve to `brain`, whichever brains lead and live by then.
+bool may_target_brain(const Scenario& scenario, const ClusterConfig& config, const Fault& fault,
+                      std::uint32_t brain) {
+  switch (fault.target.kind) {
+    case TargetKind::kBrains:
+      return brain >= fault.target.first && brain <= fault.target.last;
+    case TargetKind::kRack:
+      return get_rack(scenario.brains, brain) == fault.target.first;
+    case TargetKind::kRandom:
+      return true;
+    case TargetKind::kRobots:
+      return false;
+    default:
+      return std::ranges::count(config.sites[fault.target.site].replicas, BrainId{brain}) > 0;
+  }
+}
+
+}  // namespace
+
+BrainProcess::BrainProcess(const Scenario& scenario, const Deployment& deployment,
+                           std::uint32_t brain)
+    : scenario_(scenario),
+      deployment_(deployment),
+      brain_(brain),
+      config_path_(deployment.cluster_directory / fmt::format("brain-{}.toml", brain)),
+      clock_offset_path_(deployment.cluster_directory / fmt::format("brain-{}.clock", brain)),
+      data_directory_(deployment.disk_directory / fmt::format("brain-{}", brain)),
+      stale_directory_(deployment.disk_directory / fmt::format("brain-{}-stale", brain)),
+      log_path_(deployment.log_directory / fmt::format("brain-{}.log", brain)) {}
+
+Result<> BrainProcess::create_files() const {
+  // brain_slow replaces the link with a file of the brain's own.
+  if (symlink(deployment_.config.path.filename().c_str(), config_path_.c_str()) != 0) {
+    return make_system_error("cannot create " + config_path_.string());
+  }
+  if (may_suffer_fault([](const Fault& fault) { return fault.kind == FaultKind::kClockJump; })) {
+    RETURN_IF_ERROR(write_wall_clock_offset(clock_offset_path_, 0ns));
+  }
+  if (deployment_.is_resuming) {
+    return {};
+  }
+  return bootstrap_disk(deployment_.config.cluster, BrainId{brain_},
+                        scenario_.tasks.preloaded_picks, data_directory_);
+}
+
+Result<> BrainProcess::start_process() {
+  ProcessOptions options{
+      .arguments = {deployment_.program_directory / "fleetbrain", "brain", "--config", config_path_,
+                    "--id", std::to_string(brain_), "--data-directory", data_directory_,
+                    "--listen-peer",
+                    format_endpoint(deployment_.brains[brain_].peer_listen_endpoint)},
+      .log_path = log_path_};
+  if (fs::exists(clock_offset_path_)) {
+    const auto environment = make_faketime_environment(clock_offset_path_);
+    RETURN_IF_ERROR(environment);
+    options.environment = *environment;
+  }
+  Result<ChildProcess> process = ChildProcess::start(options);
+  RETURN_IF_ERROR(process);
+  process_ = *std::move(process);
+  process_start_time_ = read_boot_clock();
+  is_restart_due_ = false;
+  is_reload_due_ = false;
+  return {};
+}
+
+Result<> BrainProcess::start_fault(Duration time, std::uint32_t fault_index) {
+  const Fault& fault = scenario_.faults[fault_index];
+  switch (fault.kind) {
+    case FaultKind::kBrainPause:
+    case FaultKind::kBrainZombie:
+      pauses_[fault_index] =
+          fault.kind == FaultKind::kBrainZombie ? time + kZombiePause : Duration::max();
+      send_signal(SIGSTOP);
+      return {};
+    case FaultKind::kBrainKill:
+      return kill_process(fault.disk);
+    case FaultKind::kBrainDrain:
+      is_draining_ = process_.has_value();
+      is_restart_due_ = false;
+      send_signal(SIGTERM);
+      return {};
+    case FaultKind::kBrainSlow:
+      slow_faults_.insert(fault_index);
+      return write_slowed_config();
+    case FaultKind::kClockJump:
+      clock_offset_ += fault.offset;
+      return write_wall_clock_offset(clock_offset_path_, clock_offset_);
+    default:
+      return {};
+  }
+}
+
+Result<> BrainProcess::end_fault(std::uint32_t fault_index) {
+  const FaultKind kind = scenario_.faults[fault_index].kind;
+  end_pause(fault_index);
+  if (slow_faults_.erase(fault_index) > 0) {
+    return write_slowed_config();
+  }
+  if (kind == FaultKind::kBrainKill || kind == FaultKind::kBrainDrain) {
+    is_restart_due_ = !process_ || is_draining_;
+    return process_ ? Result<>() : start_process();
+  }
+  return {};
+}
+
+Result<> BrainProcess::poll_process(Duration now) {
+  for (const auto& [fault_index, end_time] : std::map(pauses_)) {
+    if (end_time <= now) {
+      end_pause(fault_index);
+    }
+  }
+  if (is_reload_due_ && read_boot_clock() - process_start_time_ >= kMinAgeForReload) {
+    is_reload_due_ = false;
+    send_signal(SIGHUP);
+  }
+  if (is_draining_) {
+    sample_usage();
+  }
+  const std::optional<int> wait_status = process_ ? process_->poll_exit() : std::nullopt;
+  if (!wait_status) {
+    return {};
+  }
+  // SIGTERM itself ends a process that is still starting.
+  const bool is_expected = is_draining_ && (*wait_status == 0 || *wait_status == SIGTERM);
+  forget_process();
+  if (!is_expected) {
+    return Error{fmt::format("brain={} ended unexpectedly with {}; see {}", brain_,
+                             describe_wait_status(*wait_status), log_path_.string())};
+  }
+  return is_restart_due_ ? start_process() : Result<>();
+}
+
+Result<> BrainProcess::start_measurement() {
+  sample_usage();
+  usage_.cpu_time = 0ns;
+  if (!process_ || !may_suffer_fault([](const Fault& fault) {
+        return fault.kind == FaultKind::kBrainKill && fault.disk == DiskState::kStale;
+      })) {
+    return {};
+  }
+  // The copy of a stopped process's files is a state that a crash could have left.
+  process_->stop_and_wait();
+  Result<> result = copy_disk(data_directory_, stale_directory_);
+  send_signal(SIGCONT);
+  return result;
+}
+
+ResourceUsage BrainProcess::finish_measurement() {
+  sample_usage();
+  return usage_;
+}
+
+Result<> BrainProcess::kill_process(DiskState disk) {
+  sample_usage();
+  forget_process();
+  is_restart_due_ = false;
+  if (disk == DiskState::kKeep) {
+    return {};
+  }
+  RETURN_IF_ERROR(erase_disk(data_directory_));
+  return disk == DiskState::kStale ? copy_disk(stale_directory_, data_directory_) : Result<>();
+}
+
+void BrainProcess::forget_process() {
+  process_.reset();
+  pauses_.clear();
+  is_draining_ = false;
+  sampled_cpu_time_ = 0ns;
+}
+
+void BrainProcess::send_signal(int signal_number) const {
+  if (process_) {
+    process_->send_signal(signal_number);
+  }
+}
+
+void BrainProcess::end_pause(std::uint32_t fault_index) {
+  if (pauses_.erase(fault_index) > 0 && pauses_.empty()) {
+    send_signal(SIGCONT);
+  }
+}
+
+Result<> BrainProcess::write_slowed_config() {
+  ConfigFile config = deployment_.config;
+  SimulatedPolicyConfig& delay = config.cluster.policy.simulated;
+  for (const std::uint32_t fault_index : slow_faults_) {
+    delay = scale_batch_delay(delay, scenario_.faults[fault_index].factor);
+  }
+  is_reload_due_ = true;
+  return replace_file(config_path_, render_config_file(config));
+}
+
+void BrainProcess::sample_usage() {
+  if (const auto usage = process_ ? process_->read_usage() : std::nullopt) {
+    usage_.cpu_time += usage->cpu_time - std::exchange(sampled_cpu_time_, usage->cpu_time);
+    usage_.peak_resident_bytes = std::max(usage_.peak_resident_bytes, usage->peak_resident_bytes);
+  }
+}
+
+bool BrainProcess::may_suffer_fault(bool (*matches)(const Fault& fault)) const {
+  return std::ranges::any_of(scenario_.faults, [&](const Fault& fault) {
+    return matches(fault) && may_target_brain(scenario_, deployment_.config.cluster, fault, brain_);
+  });
+}
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,252 @@
+#include "sim/real/deployment.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "common/check.h"
+#include "common/file.h"
+#include "config/secrets.h"
+#include "sim/scenario/scenario_file.h"
+#include "sim/world/fault_plan.h"
+#include "sim/world/layout.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A machine's first port is the director's. Each of its brains then has these.
+enum BrainPort : std::uint32_t { kRobotPort, kPeerPort, kApiPort, kRelayedPort, kPortsPerBrain };
+constexpr std::uint16_t kDefaultFirstPort = 7400;
+
+// The machines' first ports.
+struct Machines {
+  std::vector<Endpoint> brain_machines;
+  std::vector<Endpoint> robot_machines;
+  Endpoint local_machine;
+};
+
+bool can_bind(const Endpoint& endpoint, int type) {
+  const SocketAddress address = to_socket_address(endpoint);
+  const FileDescriptor descriptor(socket(address.storage.ss_family, type | SOCK_CLOEXEC, 0));
+  return descriptor && bind(descriptor.get(), address.get_pointer(), address.size) == 0;
+}
+
+Endpoint add_to_port(Endpoint endpoint, std::uint32_t offset) {
+  endpoint.port = static_cast<std::uint16_t>(endpoint.port + offset);
+  return endpoint;
+}
+
+// The ports lie below the kernel's ephemeral range, so that no outgoing connection takes the port
+// of a brain that is down.
+Result<Endpoint> choose_loopback_ports(std::uint32_t port_count) {
+  constexpr std::uint32_t kLowestPort = 10000;
+  constexpr std::uint32_t kPortRange = 32768 - kLowestPort;
+  constexpr int kMaxAttemptCount = 50;
+  SecureRandom random(generate_secret_key());
+  for (int attempt = 0; attempt < kMaxAttemptCount && port_count < kPortRange; ++attempt) {
+    const auto network = static_cast<std::uint32_t>(0x7f0100 + random.draw_integer() % 0xfe00);
+    const auto port = kLowestPort + random.draw_integer() % (kPortRange - port_count);
+    const Endpoint first = make_ipv4_endpoint(network << 8 | 1, static_cast<std::uint16_t>(port));
+    std::uint32_t free_count = 0;
+    while (free_count < port_count && can_bind(add_to_port(first, free_count), SOCK_STREAM) &&
+           can_bind(add_to_port(first, free_count), SOCK_DGRAM)) {
+      ++free_count;
+    }
+    if (free_count == port_count) {
+      return first;
+    }
+  }
+  return Error{fmt::format("found no {} free ports on a loopback address", port_count)};
+}
+
+Result<Endpoint> resolve_host(const std::string& host) {
+  const bool has_port = host.find(':') != std::string::npos && !host.ends_with(']');
+  return resolve_endpoint(has_port ? host : fmt::format("{}:{}", host, kDefaultFirstPort));
+}
+
+Result<std::vector<Endpoint>> resolve_hosts(const std::vector<std::string>& hosts) {
+  std::vector<Endpoint> endpoints;
+  for (const std::string& host : hosts) {
+    const Result<Endpoint> endpoint = resolve_host(host);
+    RETURN_IF_ERROR(endpoint);
+    if (std::ranges::count(endpoints, *endpoint) > 0) {
+      return Error{fmt::format("host={} is listed twice", host)};
+    }
+    endpoints.push_back(*endpoint);
+  }
+  return endpoints;
+}
+
+Result<Machines> find_machines(const Scenario& scenario, const RealOptions& options) {
+  if (!options.hosts) {
+    const Result<Endpoint> first =
+        choose_loopback_ports(1 + scenario.brains.count * kPortsPerBrain);
+    RETURN_IF_ERROR(first);
+    return Machines{{*first}, {*first}, *first};
+  }
+  const HostList& hosts = *options.hosts;
+  if (hosts.robot_hosts.empty() || hosts.brain_hosts.empty() ||
+      hosts.brain_hosts.size() > scenario.brains.count) {
+    return Error{fmt::format("a run needs a robot host and 1 to {} brain hosts, got {} and {}",
+                             scenario.brains.count, hosts.robot_hosts.size(),
+                             hosts.brain_hosts.size())};
+  }
+  if (std::ranges::count(hosts.brain_hosts, hosts.local_host) == 0 &&
+      std::ranges::count(hosts.robot_hosts, hosts.local_host) == 0) {
+    return Error{fmt::format("host={} is neither a brain host nor a robot host", hosts.local_host)};
+  }
+  const auto brain_machines = resolve_hosts(hosts.brain_hosts);
+  RETURN_IF_ERROR(brain_machines);
+  const auto robot_machines = resolve_hosts(hosts.robot_hosts);
+  RETURN_IF_ERROR(robot_machines);
+  const Result<Endpoint> local_machine = resolve_host(hosts.local_host);
+  RETURN_IF_ERROR(local_machine);
+  return Machines{*brain_machines, *robot_machines, *local_machine};
+}
+
+bool needs_relay(const Scenario& scenario) {
+  return scenario.brains.peer_delay > 0ns ||
+         std::ranges::any_of(scenario.faults, [](const Fault& fault) {
+           return fault.kind == FaultKind::kPartition && fault.peers != PartitionPeers::kRobots &&
+                  !fault.is_external;
+         });
+}
+
+void list_machines(const Machines& machines, Deployment& deployment) {
+  std::vector<Endpoint> endpoints = machines.brain_machines;
+  for (const Endpoint& machine : machines.robot_machines) {
+    if (std::ranges::count(endpoints, machine) == 0) {
+      endpoints.push_back(machine);
+    }
+  }
+  std::ranges::transform(endpoints, std::back_inserter(deployment.machine_names), format_endpoint);
+  deployment.local_machine = static_cast<std::uint32_t>(
+      std::ranges::find(endpoints, machines.local_machine) - endpoints.begin());
+}
+
+void place_brains(const Scenario& scenario, const Machines& machines, Deployment& deployment) {
+  deployment.config.cluster = make_cluster_config(scenario);
+  deployment.has_relay = needs_relay(scenario);
+  const auto machine_count = static_cast<std::uint32_t>(machines.brain_machines.size());
+  std::vector<std::uint32_t> brain_counts(machine_count);
+  for (BrainConfig& brain : deployment.config.cluster.brains) {
+    // The same division as that into racks, so that equal counts make each machine a rack.
+    const std::uint32_t machine_index =
+        get_rack({.count = scenario.brains.count, .rack_count = machine_count}, brain.id.value);
+    const Endpoint& machine = machines.brain_machines[machine_index];
+    const Endpoint first = add_to_port(machine, 1 + brain_counts[machine_index]++ * kPortsPerBrain);
+    brain.robot_endpoint = add_to_port(first, kRobotPort);
+    brain.peer_endpoint = add_to_port(first, kPeerPort);
+    brain.api_endpoint = add_to_port(first, kApiPort);
+    deployment.brains.push_back(
+        {machine_index, machine == machines.local_machine,
+         add_to_port(first, deployment.has_relay ? kRelayedPort : kPeerPort)});
+  }
+}
+
+void place_robots(const Scenario& scenario, const Machines& machines, Deployment& deployment) {
+  deployment.shares = divide_robots(scenario);
+  const auto share_machines = assign_shares(deployment.shares, machines.robot_machines.size());
+  for (std::uint32_t share = 0; share < share_machines.size(); ++share) {
+    if (machines.robot_machines[share_machines[share]] == machines.local_machine) {
+      deployment.local_shares.push_back(share);
+    }
+  }
+  deployment.director_endpoint = machines.robot_machines.front();
+  deployment.is_director = deployment.director_endpoint == machines.local_machine;
+}
+
+// Removes what an earlier run left in them. Throws fs::filesystem_error.
+void create_directories(const RealOptions& options, Deployment& deployment) {
+  deployment.output_directory = fs::absolute(options.output_directory);
+  deployment.program_directory = options.program_directory.empty()
+                                     ? fs::read_symlink("/proc/self/exe").parent_path()
+                                     : fs::absolute(options.program_directory);
+  deployment.cluster_directory = deployment.output_directory / "fleetsim-cluster";
+  deployment.log_directory = deployment.output_directory / "fleetsim-logs";
+  deployment.disk_directory =
+      fs::absolute(options.data_directory.empty() ? options.output_directory
+                                                  : options.data_directory) /
+      "fleetsim-disks";
+  fs::remove_all(deployment.cluster_directory);
+  if (!deployment.is_resuming) {
+    fs::remove_all(deployment.log_directory);
+    fs::remove_all(deployment.disk_directory);
+  }
+  for (const fs::path& directory :
+       {deployment.cluster_directory, deployment.log_directory, deployment.disk_directory}) {
+    fs::create_directories(directory);
+  }
+}
+
+Result<> write_cluster_files(const RealOptions& options, Deployment& deployment) {
+  ConfigFile& config = deployment.config;
+  config.path = deployment.cluster_directory / "fleetbrain.toml";
+  if (options.hosts) {
+    config.server.secrets_directory = fs::absolute(options.hosts->secrets_directory);
+  } else {
+    RETURN_IF_ERROR(create_secrets(config.get_secrets_directory()));
+  }
+  return replace_file(config.path, render_config_file(config));
+}
+
+Result<> load_existing_cluster(const Scenario& scenario, const fs::path& path,
+                               Deployment& deployment) {
+  Result<ConfigFile> config = load_config_file(fs::absolute(path));
+  RETURN_IF_ERROR(config);
+  for (const SiteSettings& site : scenario.sites) {
+    if (config->cluster.find_site(site.name) == nullptr) {
+      return Error{fmt::format("{} has no site with name={}", path.string(), site.name)};
+    }
+  }
+  for (const Fault& fault : scenario.faults) {
+    if (targets_brains(fault)) {
+      return Error{
+          fmt::format("the fault {} cannot be applied to brains that the run did not start",
+                      describe_fault(scenario, fault))};
+    }
+  }
+  deployment.config = *std::move(config);
+  return {};
+}
+
+Result<> load_secrets(Deployment& deployment) {
+  const fs::path directory = deployment.config.get_secrets_directory();
+  const Result<SecretKey> cluster_secret = load_cluster_secret(directory);
+  RETURN_IF_ERROR(cluster_secret);
+  const Result<std::string> token = read_secret_file(directory / kAdminTokenFileName);
+  RETURN_IF_ERROR(token);
+  deployment.cluster_secret = *cluster_secret;
+  deployment.api_token = *token;
+  return {};
+}
+
+}  // namespace
+
+Result<Deployment> prepare_deployment(const Scenario& scenario, const RealOptions& options) {
+  Deployment deployment{.is_resuming = options.hosts && options.hosts->is_resuming};
+  const Result<Machines> machines = find_machines(scenario, options);
+  RETURN_IF_ERROR(machines);
+  list_machines(*machines, deployment);
+  place_robots(scenario, *machines, deployment);
+  if (deployment.is_resuming && (deployment.is_director || !deployment.local_shares.empty())) {
+    return Error{"a robot host cannot resume a run, because its history is lost"};
+  }
+  try {
+    create_directories(options, deployment);
+  } catch (const fs::filesystem_error& error) {
+    return Error{error.what()};
+  }
+  if (options.cluster_config_path.empty()) {
+    place_brains(scenario, *machines, deployment);
+    RETURN_IF_ERROR(write_cluster_files(options, deployment));
+  } else {
+    RETURN_IF_ERROR(load_existing_cluster(scenario, options.cluster_config_path, deployment));
+  }
+  RETURN_IF_ERROR(load_secrets(deployment));
+  return deployment;
+}
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "config/config_file.h"
+#include "protocol/keys.h"
+#include "sim/real/real_run.h"
+#include "sim/real/robot_shares.h"
+
+namespace fleetbrain::sim {
+
+struct BrainPlacement {
+  std::uint32_t machine_index = 0;
+  bool is_local = false;
+  // Where the process listens for peers: behind the relay, if there is one.
+  Endpoint peer_listen_endpoint;
+};
+
+// Where the processes, ports and files of a run are, as one machine sees it.
+struct Deployment {
+  ConfigFile config;  // Also on disk, at config.path.
+  SecretKey cluster_secret{};
+  std::string api_token;
+
+  std::vector<BrainPlacement> brains;  // Empty for a cluster that the run did not start.
+  // The brain hosts, and then the robot hosts that are not among them.
+  std::vector<std::string> machine_names;
+  std::uint32_t local_machine = 0;
+  bool has_relay = false;
+  bool is_resuming = false;
+
+  std::vector<RobotShare> shares;
+  std::vector<std::uint32_t> local_shares;
+
+  Endpoint director_endpoint;
+  bool is_director = false;
+
+  std::filesystem::path output_directory;
+  std::filesystem::path program_directory;
+  std::filesystem::path cluster_directory;  // Configuration files and clock offsets.
+  std::filesystem::path log_directory;
+  std::filesystem::path disk_directory;
+};
+
+// Chooses the addresses, and creates the directories, the secrets and the configuration file. On
+// one machine each run has a random loopback address of its own, so concurrent runs do not collide.
+Result<Deployment> prepare_deployment(const Scenario& scenario, const RealOptions& options);
+
+// A robot host's subscriber id is the index of its share.
+constexpr std::uint32_t get_machine_subscriber_id(std::uint32_t machine_index) {
+  return 0x80000000 + machine_index;
+}
+
+}  // namespace fleetbrain::sim

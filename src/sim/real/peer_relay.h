@@ -1,0 +1,35 @@
+#pragma once
+
+#include <functional>
+
+#include "fleetbrain/time.h"
+#include "net/event_loop.h"
+
+namespace fleetbrain::sim {
+
+// Stands between the brains that connect to one brain and that brain's peer port, and delays or
+// drops whole frames (docs/configuration.md). It belongs to the thread of its loop, and is
+// destroyed only after the loop has stopped.
+class PeerRelay {
+ public:
+  // Returns whether a frame from brain `sender` to brain `receiver` is lost.
+  using DropPredicate = std::function<bool(std::uint32_t sender, std::uint32_t receiver)>;
+
+  struct Options {
+    std::uint32_t brain = 0;
+    Endpoint brain_endpoint;  // Where the brain really listens.
+    Duration delay{};         // One way.
+    DropPredicate should_drop;
+  };
+
+  PeerRelay(EventLoop& loop, Options options);
+
+  Result<> start_listening(const Endpoint& endpoint) { return listener_.start_listening(endpoint); }
+  [[nodiscard]] Endpoint get_endpoint() const { return listener_.get_endpoint(); }
+
+ private:
+  Options options_;
+  TcpListener listener_;
+};
+
+}  // namespace fleetbrain::sim

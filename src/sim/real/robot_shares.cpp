@@ -1,0 +1,74 @@
+#include "sim/real/robot_shares.h"
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+#include <numeric>
+
+#include "protocol/datagram.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+// Sealing and sending packets is most of a robot host's work. This is 400 arms at 10 Hz with small
+// observations, or about a quarter of a core.
+constexpr double kMaxPacketsPerSecond = 8000;
+constexpr double kMaxArmsPerShare = 400;
+
+bool has_limited_airtime(const Scenario& scenario) {
+  return scenario.wifi.access_point_mbit_s > 0 ||
+         std::ranges::any_of(scenario.faults, [](const Fault& fault) {
+           return fault.kind == FaultKind::kWifiDegrade && fault.wifi.access_point_mbit_s > 0;
+         });
+}
+
+double get_max_share_size(const Scenario& scenario) {
+  const std::size_t packets_per_chunk = scenario.control.observation_bytes / kMaxPacketBytes + 2;
+  const double packet_rate = scenario.control.rate_hz * static_cast<double>(packets_per_chunk);
+  return std::clamp(kMaxPacketsPerSecond / packet_rate, 1.0, kMaxArmsPerShare);
+}
+
+}  // namespace
+
+std::vector<RobotShare> divide_robots(const Scenario& scenario) {
+  const std::vector<RobotLocation> robots = list_robots(scenario);
+  std::vector<std::vector<std::uint32_t>> site_robots(scenario.sites.size());
+  for (std::uint32_t robot = 0; robot < robots.size(); ++robot) {
+    site_robots[robots[robot].site].push_back(robot);
+  }
+  const bool keeps_access_points = has_limited_airtime(scenario);
+  std::vector<RobotShare> shares;
+  for (std::uint32_t site = 0; site < site_robots.size(); ++site) {
+    const auto robot_count = static_cast<double>(site_robots[site].size());
+    const double share_size = robot_count / std::ceil(robot_count / get_max_share_size(scenario));
+    for (const std::uint32_t robot : site_robots[site]) {
+      if (shares.empty() || shares.back().site != site ||
+          (static_cast<double>(shares.back().robots.size()) >= share_size &&
+           (!keeps_access_points ||
+            robots[shares.back().robots.back()].access_point != robots[robot].access_point))) {
+        shares.push_back({site});
+      }
+      shares.back().robots.push_back(robot);
+    }
+  }
+  return shares;
+}
+
+std::vector<std::size_t> assign_shares(const std::vector<RobotShare>& shares,
+                                       std::size_t machine_count) {
+  std::vector<std::size_t> order(shares.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, std::greater(),
+                           [&](std::size_t index) { return shares[index].robots.size(); });
+  std::vector<std::size_t> arm_counts(machine_count);
+  std::vector<std::size_t> machines(shares.size());
+  for (const std::size_t index : order) {
+    // The first machine also runs the director, so it is the last choice.
+    const auto least_loaded = std::min_element(arm_counts.rbegin(), arm_counts.rend());
+    *least_loaded += shares[index].robots.size();
+    machines[index] = arm_counts.rend() - least_loaded - 1;
+  }
+  return machines;
+}
+
+}  // namespace fleetbrain::sim

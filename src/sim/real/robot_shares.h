@@ -1,0 +1,24 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "sim/scenario/scenario.h"
+
+namespace fleetbrain::sim {
+
+// The arms of one robot-host process. They are of one site, so that they can share a wall clock.
+struct RobotShare {
+  std::uint32_t site = 0;
+  std::vector<std::uint32_t> robots;  // Indices into list_robots().
+};
+
+// Divides the robots into shares that each keep one core mostly idle. An access point whose airtime
+// is limited stays whole, because its arms share one queue.
+std::vector<RobotShare> divide_robots(const Scenario& scenario);
+
+// Returns the machine index of each share, such that the machines have about equally many arms.
+std::vector<std::size_t> assign_shares(const std::vector<RobotShare>& shares,
+                                       std::size_t machine_count);
+
+}  // namespace fleetbrain::sim
