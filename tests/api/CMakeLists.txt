@@ -1,0 +1,1 @@
+fleetbrain_add_test(api fleetbrain::api fleetbrain::site_fixture)

@@ -1,0 +1,75 @@
+#include "api/api_fixture.h"
+
+namespace fleetbrain {
+namespace {
+
+using StatusRoutesTest = ApiFixture;
+
+TEST_F(StatusRoutesTest, CountsRobotsByModeAndAccessPoint) {
+  ScriptedRobot shed_robot(site, 2);
+  shed_robot.boot();
+  ScriptedRobot(site, 3).boot();
+  robot.state.set_access_point("dock");
+  robot.state.set_turnaround_us(61'500);
+  shed_robot.state.set_access_point("dock");
+  shed_robot.state.set_control_state(proto::SyncRequest::CONTROL_STATE_REFUSED);
+  for (int second = 1; second <= 4; ++second) {
+    shed_robot.state.set_tick_count(200 * second);
+    shed_robot.state.set_fallback_tick_count(50 * second);
+    robot.sync();
+    shed_robot.sync();
+    site.advance_time(1s);
+  }
+  const json status = get_json(kSitePath + "/status?history=1");
+  EXPECT_EQ(status["robots"], json::parse(R"({"unknown": 0, "cloud": 1, "starting": 0,
+      "no_reply": 0, "refused": 1, "offline": 1, "disabled": 0})"));
+  EXPECT_EQ(status["access_points"][1]["name"], "dock");
+  EXPECT_EQ(status["access_points"][1]["robots"]["refused"], 1);
+  EXPECT_EQ(status["history"], json::parse(R"([{"time": "2027-01-08T00:00:04.000Z",
+      "cloud_robots": 1, "local_robots": 2, "ticks": 200, "fallback_ticks": 50,
+      "turnaround_p50_ms": 61.5, "turnaround_p99_ms": 61.5}])"));
+
+  json page = get_json(kSitePath + "/robots?mode=local&limit=1");
+  EXPECT_EQ(page["robots"][0]["id"], 2);
+  page = get_json(kSitePath + "/robots?mode=local&after=" + page["next"].dump());
+  EXPECT_EQ(page["robots"][0]["mode"], "offline");
+  EXPECT_EQ(page["next"], nullptr);
+  EXPECT_EQ(get_json(kSitePath + "/robots?access_point=dock")["robots"].size(), 2);
+}
+
+TEST_F(StatusRoutesTest, ReportsASilentBrainAsLost) {
+  site.reporting_brains.pop_back();
+  site.advance_time(10s);
+  const json brains = get_json(kSitePath + "/status")["brains"];
+  EXPECT_EQ(brains[0]["state"], "serving");
+  EXPECT_EQ(brains[3]["state"], "lost");
+}
+
+TEST_F(StatusRoutesTest, RobotShowsWhyItIsLocalAndItsOwnersOnANewLeader) {
+  site.advance_time(1s);
+  robot.state.set_active_epoch(robot.state.standby_epoch());
+  robot.sync();
+  site.crash_leader();
+  site.advance_time(1s);
+  robot.state.set_control_state(proto::SyncRequest::CONTROL_STATE_REFUSED);
+  robot.state.set_go_local_reason(proto::GoLocal::REASON_JOINT_MISMATCH);
+  robot.sync();
+  const json shown = get_json(kSitePath + "/robots/1");
+  EXPECT_EQ(shown["reason"], "its joints differ from the policy's");
+  std::vector<std::string> events;
+  for (const json& event : shown["timeline"]) {
+    events.push_back(event.value("event", "") + " " + event["owner"].value("epoch", ""));
+  }
+  EXPECT_THAT(events, testing::ElementsAre("booted 1", "standby_adopted 2", "mode_changed 2"));
+}
+
+TEST_F(StatusRoutesTest, EnrollsAndDisablesRobots) {
+  EXPECT_EQ(post_json(kSitePath + "/robots/5/enroll", "")["key_generation"], 0);
+  const json disabled = post_json(kSitePath + "/robots/1/disable", "");
+  EXPECT_EQ(disabled["mode"], "disabled");
+  EXPECT_EQ(disabled["owner"], nullptr);
+  EXPECT_EQ(post_json(kSitePath + "/robots/1/enroll", "")["key_generation"], 1);
+}
+
+}  // namespace
+}  // namespace fleetbrain
