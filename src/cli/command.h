@@ -55,6 +55,7 @@ void add_token_commands(CLI::App& app, const GlobalOptions& options);
 void add_task_commands(CLI::App& app, const GlobalOptions& options);
 void add_status_command(CLI::App& app, const GlobalOptions& options);
 void add_robot_commands(CLI::App& app, const GlobalOptions& options);
+void add_ledger_commands(CLI::App& app, const GlobalOptions& options);
 void add_site_commands(CLI::App& app, const GlobalOptions& options);
 void add_picks_command(CLI::App& app, const GlobalOptions& options);
 

@@ -30,9 +30,10 @@ int run_command_line(int argument_count, char** arguments) {
   app.footer("`fleetbrain --help` lists the options that every command accepts.");
   GlobalOptions options;
   add_global_options(app, options);
-  for (const auto add_commands : {add_init_commands, add_brain_commands, add_status_command,
-                                  add_task_commands, add_picks_command, add_robot_commands,
-                                  add_site_commands, add_config_commands, add_token_commands}) {
+  for (const auto add_commands :
+       {add_init_commands, add_brain_commands, add_status_command, add_task_commands,
+        add_picks_command, add_robot_commands, add_site_commands, add_ledger_commands,
+        add_config_commands, add_token_commands}) {
     add_commands(app, options);
   }
   try {

@@ -59,10 +59,13 @@ Result<> replace_file(const std::filesystem::path& path, std::string_view conten
     unlink(temporary_path.c_str());
     return error;
   }
-  const std::filesystem::path parent = path.has_parent_path() ? path.parent_path() : ".";
-  const FileDescriptor directory(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return sync_directory(path.has_parent_path() ? path.parent_path() : ".");
+}
+
+Result<> sync_directory(const std::filesystem::path& path) {
+  const FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!directory || fsync(directory.get()) != 0) {
-    return make_system_error("cannot sync directory " + parent.string());
+    return make_system_error("cannot sync directory " + path.string());
   }
   return {};
 }

@@ -43,6 +43,9 @@ Result<std::string> read_file(const std::filesystem::path& path, std::size_t max
 // Writes all of `bytes`, continuing after short writes and interruptions.
 Result<> write_all(int descriptor, std::string_view bytes);
 
+// Makes the creations, renames and removals in the directory `path` durable.
+Result<> sync_directory(const std::filesystem::path& path);
+
 // Replaces `path` atomically and durably: after a crash it holds the old or the new content.
 Result<> replace_file(const std::filesystem::path& path, std::string_view content,
                       mode_t mode = 0644);

@@ -22,6 +22,7 @@ void encode_report(BrainId brain_id, const ReplicaStatus& status, proto::Replica
   }
   report.set_is_changing_members(status.is_changing_members);
   report.set_term(status.term);
+  report.set_generation(raft::get_generation(status.term));
   report.set_last_index(status.last_index);
   report.set_commit_index(status.commit_index);
   report.set_applied_index(status.applied_index);

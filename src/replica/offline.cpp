@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "common/check.h"
+#include "ledger/recovery.h"
 #include "raft/node.h"
 #include "replica/replica_store.h"
 #include "replica/store_layout.h"
@@ -59,6 +61,31 @@ Result<> bootstrap_replica(Disk& disk, const SiteConfig& site, const StatePreloa
     store.initialize_group(raft::make_bootstrap_state(site.replicas),
                            /*uses_staged_records=*/false);
     return {};
+  });
+}
+
+Result<> restore_replica(Disk& disk, const SiteConfig& site, std::uint32_t generation,
+                         const ChunkSource& read_chunk) {
+  return create_replica(disk, site, [&](ReplicaStore& store) -> Result<> {
+    while (true) {
+      const Result<proto::SnapshotChunk> chunk = read_chunk();
+      RETURN_IF_ERROR(chunk);
+      const raft::LogPosition position = raft::decode_position(chunk->metadata().position());
+      const std::uint32_t old_generation = raft::get_generation(position.term);
+      if (generation <= old_generation || generation > kMaxGeneration) {
+        return Error{fmt::format("generation must be from {} to {}, got {}", old_generation + 1,
+                                 kMaxGeneration, generation)};
+      }
+      if (position.index == 0 || !store.stage_records(chunk->records())) {
+        return Error{"the snapshot is malformed"};
+      }
+      if (chunk->next_key().empty()) {
+        store.initialize_group(
+            raft::make_bootstrap_state(site.replicas, generation, position.index),
+            /*uses_staged_records=*/true);
+        return {};
+      }
+    }
   });
 }
 

@@ -5,6 +5,7 @@
 #include "config/cluster_config.h"
 #include "fleetbrain/result.h"
 #include "ledger/site_host.h"
+#include "proto/storage.pb.h"
 #include "storage/key_value_store.h"
 
 // Operations on a Disk that no LedgerNode is using.
@@ -17,6 +18,15 @@ using StatePreloader = std::function<void(StateStore& state)>;
 // of each brain in site.replicas. Fails if the disk already holds data of this site.
 Result<> bootstrap_replica(Disk& disk, const SiteConfig& site,
                            const StatePreloader& preloader = {});
+
+// Returns the chunks of one snapshot in order.
+using ChunkSource = std::function<Result<proto::SnapshotChunk>()>;
+
+// As bootstrap_replica, but the group starts from a snapshot, in `generation`, which must exceed
+// every generation that the site has used and be the same on each member. After a failure the disk
+// holds no data of this site.
+Result<> restore_replica(Disk& disk, const SiteConfig& site, std::uint32_t generation,
+                         const ChunkSource& read_chunk);
 
 using ValueReader = std::function<std::optional<std::string>(std::string_view key)>;
 

@@ -1,6 +1,5 @@
 #include "storage/rocksdb_disk.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -23,10 +22,9 @@ void check_error(const std::error_code& error, std::string_view operation,
   }
 }
 
-void sync_directory(const std::filesystem::path& path) {
-  const FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!directory || fsync(directory.get()) != 0) {
-    check_error({errno, std::generic_category()}, "sync", path);
+void require_synced_directory(const std::filesystem::path& path) {
+  if (const Result<> result = sync_directory(path); !result) {
+    throw StorageFailure(StorageFailure::Kind::kInputOutput, result.error().message);
   }
 }
 
@@ -39,7 +37,7 @@ void create_durable_directory(const std::filesystem::path& path) {
   create_durable_directory(path.parent_path());
   std::filesystem::create_directory(path, error);
   check_error(error, "create directory", path);
-  sync_directory(path.parent_path());
+  require_synced_directory(path.parent_path());
 }
 
 std::optional<SiteId> parse_store_name(std::string_view name) {
@@ -91,7 +89,7 @@ class RocksdbDisk : public Disk {
     }
     std::filesystem::rename(path, destination, error);
     check_error(error, "rename", path);
-    sync_directory(data_directory_);
+    require_synced_directory(data_directory_);
   }
 
  private:

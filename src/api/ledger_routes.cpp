@@ -1,0 +1,242 @@
+#include <limits>
+
+#include "api/json_writer.h"
+#include "api/ledger_survey.h"
+#include "api/request_input.h"
+#include "api/routes.h"
+#include "common/check.h"
+#include "ledger/recovery.h"
+#include "ledger/responses.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr std::uint32_t kMaxIdentifier = std::numeric_limits<std::uint32_t>::max();
+
+proto::AdminRequest make_status_request() {
+  proto::AdminRequest request;
+  request.mutable_get_status();
+  return request;
+}
+
+void write_brain_ids(JsonWriter& writer, std::string_view key,
+                     const google::protobuf::RepeatedField<std::uint32_t>& brain_ids) {
+  writer.begin_array(key);
+  for (const std::uint32_t brain_id : brain_ids) {
+    writer.add_number({}, brain_id);
+  }
+  writer.end_array();
+}
+
+void write_membership(JsonWriter& writer, const proto::ReplicaReport& report) {
+  writer.add_number("generation", report.generation());
+  write_brain_ids(writer, "members", report.members());
+  write_brain_ids(writer, "target_members", report.target_members());
+  writer.add_boolean("changing_members", report.is_changing_members());
+}
+
+HttpResponse render_accepted_change(const proto::LedgerResponse& response) {
+  JsonWriter writer;
+  write_membership(writer.begin_object(), response.admin_reply().report());
+  return make_json_response(202, writer.end_object().finish_text());
+}
+
+void write_replica(JsonWriter& writer, BrainId brain_id, const proto::LedgerResponse& response) {
+  const proto::ReplicaReport& report = response.admin_reply().report();
+  const bool has_report = is_ok(response);
+  const bool is_absent = response.status() == proto::LedgerResponse::STATUS_NOT_FOUND;
+  const std::string_view failure_role = is_absent ? "absent" : "unreachable";
+  writer.begin_object()
+      .add_number("brain", brain_id.value)
+      .add_string("role", has_report ? report.role() : failure_role)
+      .add_number_or_null("term", has_report, report.term())
+      .add_number_or_null("last_index", has_report, report.last_index())
+      .add_number_or_null("commit_index", has_report, report.commit_index())
+      .add_number_or_null("applied_index", has_report, report.applied_index())
+      .add_string_or_null("detail", has_report ? report.detail() : response.error_message())
+      .end_object();
+}
+
+HttpResponse render_survey(int status, const LedgerSurvey& survey) {
+  const proto::ReplicaReport* newest = survey.find_newest_report();
+  const proto::ReplicaReport& report = newest ? *newest : proto::ReplicaReport::default_instance();
+  JsonWriter writer;
+  writer.begin_object().add_number_or_null("leader", survey.find_leader_report() != nullptr,
+                                           report.brain_id());
+  write_membership(writer, report);
+  writer.begin_array("replicas");
+  for (const auto& [brain_id, response] : survey.responses) {
+    write_replica(writer, brain_id, response);
+  }
+  return make_json_response(status, writer.end_array().end_object().finish_text());
+}
+
+Result<> get_ledger_status(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  survey_replicas(request.now, api.get_ledger(), *request.site, make_status_request(),
+                  [callback = std::move(callback)](BrainTime now, const LedgerSurvey& survey) {
+                    callback(now, render_survey(200, survey));
+                  });
+  return {};
+}
+
+// A replica that does not answer could hold the only data of an existing group.
+std::optional<HttpResponse> find_unanswered_replica(const LedgerSurvey& survey) {
+  for (const auto& [brain_id, response] : survey.responses) {
+    if (!is_ok(response) || response.admin_reply().report().role() == "stopped") {
+      return make_problem_response(
+          503, fmt::format("a bootstrap needs every replica to run with the site in its "
+                           "configuration; brain {}: {}{}",
+                           brain_id.value, response.error_message(),
+                           response.admin_reply().report().detail()));
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<HttpResponse> check_bootstrap(const LedgerSurvey& survey) {
+  for (const proto::ReplicaReport* report : survey.get_reports()) {
+    // A bootstrap stores term 1, and the first election raises it.
+    if (report->term() > 1) {
+      return make_problem_response(
+          409, fmt::format("the ledger already exists: brain {} has term={}", report->brain_id(),
+                           report->term()));
+    }
+  }
+  return find_unanswered_replica(survey);
+}
+
+Result<> bootstrap_ledger(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  const auto create_group = [&api, site = *request.site, callback = std::move(callback)](
+                                BrainTime now, const LedgerSurvey& survey) {
+    if (std::optional<HttpResponse> refusal = check_bootstrap(survey)) {
+      return callback(now, std::move(*refusal));
+    }
+    proto::AdminRequest bootstrap;
+    bootstrap.mutable_bootstrap();
+    survey_replicas(now, api.get_ledger(), site, bootstrap,
+                    [callback](BrainTime time, const LedgerSurvey& results) {
+                      callback(time, render_survey(202, results));
+                    });
+  };
+  survey_replicas(request.now, api.get_ledger(), *request.site, make_status_request(),
+                  create_group);
+  return {};
+}
+
+Result<> change_members(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  const Result<nlohmann::json> body = parse_json_body(request.http.body);
+  RETURN_IF_ERROR(body);
+  RETURN_IF_ERROR(check_fields(*body, {}, {"members"}));
+  const nlohmann::json members = body->value("members", nlohmann::json());
+  if (!members.is_array() || members.empty()) {
+    return Error{
+        fmt::format("members must be an array of brain ids, got {}", quote_value(members))};
+  }
+  proto::LedgerRequest call = make_site_request(request);
+  auto& change = *call.mutable_admin_request()->mutable_change_members();
+  for (const nlohmann::json& member : members) {
+    const auto brain_id =
+        read_integer_field({{"members", member}}, {}, "members", 0, kMaxIdentifier);
+    RETURN_IF_ERROR(brain_id);
+    if (!*brain_id || std::ranges::count(change.members(), **brain_id) > 0 ||
+        api.get_config().find_brain(BrainId{static_cast<std::uint32_t>(**brain_id)}) == nullptr) {
+      return Error{
+          fmt::format("members must be distinct configured brains, got {}", quote_value(member))};
+    }
+    change.add_members(static_cast<std::uint32_t>(**brain_id));
+  }
+  api.call_ledger(request.now, std::move(call), std::move(callback), render_accepted_change);
+  return {};
+}
+
+// Returns the replica that must force the recovery. A repeated request selects the same one.
+Result<BrainId> select_survivor(const LedgerSurvey& survey, std::uint32_t generation) {
+  if (const proto::ReplicaReport* leader = survey.find_leader_report()) {
+    return Error{fmt::format("the ledger has a leader, brain {}, in generation {}",
+                             leader->brain_id(), leader->generation())};
+  }
+  const proto::ReplicaReport* newest = survey.find_newest_report();
+  if (newest == nullptr || newest->last_index() == 0) {
+    return Error{"no reachable replica holds data; restore a backup"};
+  }
+  if (newest->generation() != generation) {
+    return Error{fmt::format("generation={} is not the ledger's generation, {}", generation,
+                             newest->generation())};
+  }
+  const auto reports = survey.get_reports();
+  const auto survivor = std::ranges::find_if(reports, [&](const proto::ReplicaReport* report) {
+    return report->last_index() > 0 && report->generation() == generation &&
+           std::ranges::count(newest->members(), report->brain_id()) > 0;
+  });
+  return BrainId{(survivor == reports.end() ? newest : *survivor)->brain_id()};
+}
+
+Result<> force_recovery(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  const Result<nlohmann::json> body = parse_json_body(request.http.body);
+  RETURN_IF_ERROR(body);
+  RETURN_IF_ERROR(check_fields(*body, {}, {"accept_data_loss", "generation"}));
+  const auto generation = read_integer_field(*body, {}, "generation", 0, kMaxGeneration);
+  RETURN_IF_ERROR(generation);
+  if (body->value("accept_data_loss", nlohmann::json()) != true || !*generation) {
+    return Error{"accept_data_loss must be true, and generation must be the ledger's current one"};
+  }
+  proto::LedgerRequest call = make_site_request(request);
+  call.mutable_admin_request()->mutable_force_recovery()->set_current_generation(
+      static_cast<std::uint32_t>(**generation));
+  survey_replicas(
+      request.now, api.get_ledger(), *request.site, make_status_request(),
+      [&api, call, callback = std::move(callback)](BrainTime now,
+                                                   const LedgerSurvey& survey) mutable {
+        const Result<BrainId> survivor_id =
+            select_survivor(survey, call.admin_request().force_recovery().current_generation());
+        if (!survivor_id) {
+          return callback(now, make_problem_response(409, survivor_id.error().message));
+        }
+        call.mutable_admin_request()->set_brain_id(survivor_id->value);
+        api.call_ledger(now, std::move(call), std::move(callback), render_accepted_change);
+      });
+  return {};
+}
+
+Result<> read_snapshot(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  proto::LedgerRequest call = make_site_request(request);
+  proto::AdminRequest& admin = *call.mutable_admin_request();
+  const auto brain_id = read_integer_parameter(request, "brain", 0, kMaxIdentifier);
+  RETURN_IF_ERROR(brain_id);
+  if (*brain_id) {
+    admin.set_brain_id(**brain_id);
+  }
+  const auto transfer_id = read_integer_parameter(request, "transfer", 0, kMaxIdentifier);
+  RETURN_IF_ERROR(transfer_id);
+  if (!*transfer_id) {
+    return Error{"parameter transfer is missing"};
+  }
+  admin.mutable_read_snapshot()->set_transfer_id(**transfer_id);
+  admin.mutable_read_snapshot()->set_begin_key(
+      std::string(find_parameter(request, "key").value_or("")));
+  api.call_ledger(request.now, std::move(call), std::move(callback),
+                  [](const proto::LedgerResponse& response) {
+                    return HttpResponse{200,
+                                        {{"Content-Type", "application/octet-stream"}},
+                                        response.admin_reply().SerializeAsString()};
+                  });
+  return {};
+}
+
+}  // namespace
+
+void add_ledger_routes(ApiHandler& api) {
+  const std::string ledger = "/v1/sites/{site}/ledger";
+  constexpr ApiRole kAdmin = ApiRole::kAdmin;
+  api.add_route({"GET", ledger, ApiRole::kRead, {}, bind_api(api, get_ledger_status)});
+  api.add_route({"POST", ledger + "/bootstrap", kAdmin, {}, bind_api(api, bootstrap_ledger)});
+  api.add_route({"POST", ledger + "/members", kAdmin, {}, bind_api(api, change_members)});
+  api.add_route({"POST", ledger + "/force-recover", kAdmin, {}, bind_api(api, force_recovery)});
+  api.add_route({"GET",
+                 ledger + "/snapshot",
+                 kAdmin,
+                 {"brain", "transfer", "key"},
+                 bind_api(api, read_snapshot)});
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,163 @@
+#include <fmt/format.h>
+
+#include <random>
+
+#include "cli/api_client.h"
+#include "cli/backup_file.h"
+#include "cli/ledger_commands.h"
+#include "common/check.h"
+#include "proto/admin.pb.h"
+#include "raft/types.h"
+#include "replica/offline.h"
+#include "server/data_directory.h"
+#include "storage/rocksdb_disk.h"
+
+namespace fleetbrain {
+namespace {
+
+// Reads one snapshot through the API, chunk by chunk.
+class SnapshotDownload {
+ public:
+  // Without `brain_id`, the leader's snapshot.
+  SnapshotDownload(ApiClient& client, const std::string& site_name,
+                   std::optional<std::uint32_t> brain_id)
+      : client_(client),
+        path_(get_site_path(site_name) + "/ledger/snapshot"),
+        brain_id_(brain_id) {}
+
+  Result<proto::SnapshotChunk> read_chunk() {
+    const auto response = client_.send_request(
+        {"GET", make_target(path_, {{"brain", brain_id_ ? std::to_string(*brain_id_) : ""},
+                                    {"transfer", transfer_id_},
+                                    {"key", next_key_}})});
+    RETURN_IF_ERROR(response);
+    proto::AdminReply reply;
+    if (!reply.ParseFromString(response->body)) {
+      return Error{"the response is not a snapshot chunk"};
+    }
+    brain_id_ = reply.report().brain_id();
+    proto::SnapshotChunk& chunk = *reply.mutable_snapshot_chunk();
+    const raft::LogPosition position = raft::decode_position(chunk.metadata().position());
+    position_ = next_key_.empty() ? position : position_;
+    if (chunk.is_unavailable() || position != position_) {
+      return Error{fmt::format("brain {} has no data or restarted during the backup", *brain_id_)};
+    }
+    next_key_ = chunk.next_key();
+    return std::move(chunk);
+  }
+
+  [[nodiscard]] raft::LogPosition get_position() const { return position_; }
+
+ private:
+  ApiClient& client_;
+  std::string path_;
+  std::optional<std::uint32_t> brain_id_;
+  std::string transfer_id_ = std::to_string(std::random_device()());
+  std::string next_key_;
+  raft::LogPosition position_;
+};
+
+Result<proto::BackupHeader> make_backup_header(ApiClient& client, const std::string& site_name) {
+  const Result<Json> sites = client.get_json("/v1/sites");
+  RETURN_IF_ERROR(sites);
+  for (const Json& site : sites->at("sites")) {
+    if (site.at("name") == site_name) {
+      proto::BackupHeader header;
+      header.set_site_id(site.at("id"));
+      header.set_site_name(site_name);
+      header.set_time_ms(std::chrono::system_clock::now().time_since_epoch() / 1ms);
+      return header;
+    }
+  }
+  return Error{fmt::format("site \"{}\" does not exist", site_name)};
+}
+
+Result<> check_restore_target(const SiteConfig& site, BrainId brain_id,
+                              const proto::BackupHeader& header) {
+  // Robot keys are derived from the site's id.
+  if (header.site_id() != site.id.value || header.site_name() != site.name) {
+    return Error{fmt::format("the backup is of site {} with id={}, not of site {} with id={}",
+                             format_cell(header.site_name()), header.site_id(), site.name,
+                             site.id.value)};
+  }
+  if (std::ranges::count(site.replicas, brain_id) == 0) {
+    return Error{
+        fmt::format("brain {} is not in the replicas of site {}", brain_id.value, site.name)};
+  }
+  return {};
+}
+
+Result<> restore_backup(const GlobalOptions& options, const LedgerArguments& arguments,
+                        const SiteConfig& site, BackupReader& reader) {
+  const Result<proto::SnapshotChunk> first_chunk = reader.read_chunk();
+  RETURN_IF_ERROR(first_chunk);
+  const proto::RaftPosition& position = first_chunk->metadata().position();
+  const std::uint32_t generation =
+      arguments.generation.value_or(raft::get_generation(position.term()) + 1);
+  const auto lock = lock_data_directory(arguments.data_directory, arguments.brain_id);
+  RETURN_IF_ERROR(lock);
+  {
+    Progress progress;
+    std::uint64_t byte_count = 0;
+    bool is_first = true;
+    RETURN_IF_ERROR(
+        restore_replica(*make_rocksdb_disk(arguments.data_directory), site, generation, [&] {
+          auto chunk = std::exchange(is_first, false) ? first_chunk : reader.read_chunk();
+          byte_count += chunk ? chunk->records().size() : 0;
+          progress.update_text(fmt::format("{} MiB restored", byte_count >> 20));
+          return chunk;
+        }));
+  }
+  print_outcome(
+      options, {{"index", position.index()}, {"generation", generation}},
+      fmt::format("Restored {0} to index {1}, as generation {2}. Do the same on each "
+                  "replica.\nTasks that were open are now in doubt. To restore this backup "
+                  "again after the site has run, pass --generation {3} or higher.",
+                  site.name, position.index(), generation, generation + 1));
+  return {};
+}
+
+}  // namespace
+
+Result<> run_ledger_backup(const GlobalOptions& options, const LedgerArguments& arguments) {
+  auto client = ApiClient::create_client(options);
+  RETURN_IF_ERROR(client);
+  const auto header = make_backup_header(*client, arguments.site);
+  RETURN_IF_ERROR(header);
+  const auto writer = BackupWriter::create_file(arguments.backup_path, *header);
+  RETURN_IF_ERROR(writer);
+  SnapshotDownload download(*client, arguments.site, arguments.source_brain_id);
+  std::uint64_t byte_count = 0;
+  for (Progress progress;;) {
+    const Result<proto::SnapshotChunk> chunk = download.read_chunk();
+    RETURN_IF_ERROR(chunk);
+    RETURN_IF_ERROR((*writer)->write_frame(*chunk));
+    byte_count += chunk->records().size();
+    progress.update_text(fmt::format("{} MiB saved", byte_count >> 20));
+    if (chunk->next_key().empty()) {
+      break;
+    }
+  }
+  RETURN_IF_ERROR((*writer)->finish_file());
+  const raft::LogPosition position = download.get_position();
+  print_outcome(options,
+                {{"file", arguments.backup_path},
+                 {"index", position.index},
+                 {"generation", raft::get_generation(position.term)}},
+                fmt::format("Saved {} at index {} to {}.", arguments.site, position.index,
+                            arguments.backup_path));
+  return {};
+}
+
+Result<> run_ledger_restore(const GlobalOptions& options, const LedgerArguments& arguments) {
+  const auto config = load_config(options);
+  RETURN_IF_ERROR(config);
+  const auto site = find_site(*config, arguments.site);
+  RETURN_IF_ERROR(site);
+  auto reader = BackupReader::open_file(arguments.backup_path);
+  RETURN_IF_ERROR(reader);
+  RETURN_IF_ERROR(check_restore_target(*site, arguments.brain_id, reader->get_header()));
+  return restore_backup(options, arguments, *site, *reader);
+}
+
+}  // namespace fleetbrain

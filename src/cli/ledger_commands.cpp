@@ -1,0 +1,217 @@
+#include "cli/ledger_commands.h"
+
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "cli/api_client.h"
+#include "cli/command.h"
+#include "common/check.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+constexpr std::string_view kForcedRecoveryRisk =
+    "a forced recovery loses every task and pick that only the missing replicas hold, puts all "
+    "open "
+    "tasks in doubt and makes every robot boot again. The missing replicas must be stopped for "
+    "good. "
+    "Pass --accept-data-loss to proceed";
+
+// One command's connection to one site's ledger.
+struct LedgerSession {
+  ApiClient client;
+  std::string path;
+  Duration timeout;
+  Json status;  // The last one read.
+
+  Result<> read_status() {
+    Result<Json> response = client.get_json(path);
+    RETURN_IF_ERROR(response);
+    status = std::move(*response);
+    return {};
+  }
+
+  // Describes the replicas that are catching up or waiting.
+  [[nodiscard]] std::string describe_progress() const {
+    std::string text;
+    for (const Json& replica : status.at("replicas")) {
+      if (!replica.at("detail").is_null()) {
+        text += fmt::format("{}brain {}: {}", text.empty() ? "" : "; ",
+                            format_cell(replica.at("brain")), format_cell(replica.at("detail")));
+      }
+    }
+    return text.empty() ? "waiting for the ledger" : text;
+  }
+
+  // Polls until there is a leader and `is_done` holds. Fails after `timeout` without progress.
+  Result<> wait_for_leader(const std::function<bool()>& is_done) {
+    Progress progress;
+    std::string last_text;
+    BrainTime deadline;
+    while (true) {
+      RETURN_IF_ERROR(read_status());
+      if (!status.at("leader").is_null() && is_done()) {
+        return {};
+      }
+      const std::string text = describe_progress();
+      if (std::exchange(last_text, text) != text) {
+        deadline = read_brain_clock() + timeout;
+      } else if (read_brain_clock() >= deadline) {
+        return Error{fmt::format("no progress for {} s; the change stays requested: {}",
+                                 to_seconds(timeout), text)};
+      }
+      progress.update_text(text);
+      std::this_thread::sleep_for(kPollInterval);
+    }
+  }
+};
+
+Result<LedgerSession> open_session(const GlobalOptions& options, const LedgerArguments& arguments) {
+  auto client = ApiClient::create_client(options);
+  RETURN_IF_ERROR(client);
+  LedgerSession session{std::move(*client),
+                        get_site_path(arguments.site) + "/ledger",
+                        from_seconds(options.timeout_s),
+                        {}};
+  RETURN_IF_ERROR(session.read_status());
+  return session;
+}
+
+void print_status(const GlobalOptions& options, Json status) {
+  if (options.is_json) {
+    print_json(status);
+    return;
+  }
+  const Json replicas = status.at("replicas");
+  status.erase("replicas");
+  print_fields(status);
+  fmt::print("\n");
+  print_table(replicas,
+              {"brain", "role", "term", "last_index", "commit_index", "applied_index", "detail"});
+}
+
+void print_new_members(const GlobalOptions& options, const Json& status) {
+  print_status(options, status);
+  if (!options.is_json) {
+    fmt::print("\nSet `replicas = {}` for this site in the configuration file of every brain.\n",
+               format_json(status.at("members")));
+  }
+}
+
+Result<> run_status(const GlobalOptions& options, const LedgerArguments& arguments) {
+  const auto session = open_session(options, arguments);
+  RETURN_IF_ERROR(session);
+  print_status(options, session->status);
+  return {};
+}
+
+Result<> run_bootstrap(const GlobalOptions& options, const LedgerArguments& arguments) {
+  auto session = open_session(options, arguments);
+  RETURN_IF_ERROR(session);
+  RETURN_IF_ERROR(session->client.post_json(session->path + "/bootstrap"));
+  RETURN_IF_ERROR(session->wait_for_leader([] { return true; }));
+  print_status(options, session->status);
+  return {};
+}
+
+Result<> change_members(const GlobalOptions& options, LedgerSession& session,
+                        std::vector<std::uint32_t> member_ids) {
+  std::ranges::sort(member_ids);
+  const Json members = member_ids;
+  RETURN_IF_ERROR(session.client.post_json(session.path + "/members", {{"members", members}}));
+  RETURN_IF_ERROR(session.wait_for_leader([&] {
+    return session.status.at("changing_members") == false ||
+           session.status.at("target_members") != members;
+  }));
+  if (session.status.at("members") != members) {
+    return Error{fmt::format("the change was interrupted; the target members are {}",
+                             format_json(session.status.at("target_members")))};
+  }
+  print_new_members(options, session.status);
+  return {};
+}
+
+Result<> run_set_members(const GlobalOptions& options, const LedgerArguments& arguments) {
+  auto session = open_session(options, arguments);
+  RETURN_IF_ERROR(session);
+  return change_members(options, *session, arguments.member_ids);
+}
+
+Result<> run_replace(const GlobalOptions& options, const LedgerArguments& arguments) {
+  auto session = open_session(options, arguments);
+  RETURN_IF_ERROR(session);
+  RETURN_IF_ERROR(session->wait_for_leader([] { return true; }));
+  std::vector<std::uint32_t> member_ids = session->status.at("target_members");
+  const bool has_old = std::ranges::count(member_ids, arguments.old_brain_id) > 0;
+  const bool has_new = std::ranges::count(member_ids, arguments.new_brain_id) > 0;
+  // With only the new brain there, this command repeats an earlier one and waits for it.
+  if (has_old == has_new) {
+    return Error{fmt::format("brain {} must be a member and brain {} must not; the members are {}",
+                             arguments.old_brain_id, arguments.new_brain_id,
+                             fmt::join(member_ids, ", "))};
+  }
+  std::ranges::replace(member_ids, arguments.old_brain_id, arguments.new_brain_id);
+  return change_members(options, *session, std::move(member_ids));
+}
+
+Result<> run_force_recover(const GlobalOptions& options, const LedgerArguments& arguments) {
+  if (!arguments.accepts_data_loss) {
+    return Error{std::string(kForcedRecoveryRisk)};
+  }
+  auto session = open_session(options, arguments);
+  RETURN_IF_ERROR(session);
+  RETURN_IF_ERROR(session->client.post_json(
+      session->path + "/force-recover",
+      {{"accept_data_loss", true}, {"generation", session->status.at("generation")}}));
+  RETURN_IF_ERROR(
+      session->wait_for_leader([&] { return session->status.at("changing_members") == false; }));
+  print_new_members(options, session->status);
+  return {};
+}
+
+void add_backup_commands(const SiteCommandGroup<LedgerArguments>& group) {
+  LedgerArguments& arguments = group.get_arguments();
+  CLI::App& backup =
+      group.add_command("backup", "Save a consistent copy while the site works", run_ledger_backup);
+  backup.add_option("file", arguments.backup_path, "The new backup file")->required();
+  backup.add_option("--from", arguments.source_brain_id,
+                    "Copy this brain's replica, which may lag, in place of the leader's");
+
+  CLI::App& restore = group.add_command(
+      "restore", "Create a stopped brain's replica from a backup; run it on each replica",
+      run_ledger_restore);
+  restore.add_option("file", arguments.backup_path, "The backup file")->required();
+  restore.add_option("--id", arguments.brain_id.value, "The brain's id")->required();
+  restore.add_option("--data-directory", arguments.data_directory, "The brain's data")->required();
+  restore.add_option("--generation", arguments.generation,
+                     "Higher than any that the site has used [the backup's plus 1]");
+}
+
+}  // namespace
+
+void add_ledger_commands(CLI::App& app, const GlobalOptions& options) {
+  const SiteCommandGroup<LedgerArguments> group(
+      app, options, "ledger", "Inspect, change, back up or recover a site's ledger");
+  LedgerArguments& arguments = group.get_arguments();
+  group.add_command("status", "Show each replica; works without a quorum", run_status);
+  group.add_command("bootstrap", "Create a new site's ledger on its running brains", run_bootstrap);
+
+  CLI::App& replace = group.add_command("replace", "Move a replica to another brain", run_replace);
+  replace.add_option("old", arguments.old_brain_id, "The brain that leaves")->required();
+  replace.add_option("new", arguments.new_brain_id, "The brain that joins")->required();
+
+  group.add_command("set-members", "Add or remove replicas", run_set_members)
+      .add_option("brains", arguments.member_ids, "All members after the change")
+      ->delimiter(',')
+      ->required();
+  group
+      .add_command("force-recover", "Continue without replicas that are lost for good",
+                   run_force_recover)
+      .add_flag("--accept-data-loss", arguments.accepts_data_loss,
+                "Accept the loss of what only the missing replicas hold");
+  add_backup_commands(group);
+}
+
+}  // namespace fleetbrain

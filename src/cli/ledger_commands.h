@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "cli/global_options.h"
+
+namespace fleetbrain {
+
+// The arguments of all `fleetbrain ledger` commands.
+struct LedgerArguments {
+  std::string site;
+  std::uint32_t old_brain_id = 0;
+  std::uint32_t new_brain_id = 0;
+  std::vector<std::uint32_t> member_ids;
+  bool accepts_data_loss = false;
+  std::string backup_path;
+  std::optional<std::uint32_t> source_brain_id;
+  BrainId brain_id;
+  std::string data_directory;
+  std::optional<std::uint32_t> generation;
+};
+
+Result<> run_ledger_backup(const GlobalOptions& options, const LedgerArguments& arguments);
+Result<> run_ledger_restore(const GlobalOptions& options, const LedgerArguments& arguments);
+
+}  // namespace fleetbrain
