@@ -27,6 +27,9 @@ namespace {
 constexpr std::size_t kMaxPostedRequestCount = 65'536;
 constexpr Duration kRobotCallTimeout = 1s;
 constexpr Duration kStopPollPeriod = 20ms;
+// Even a brain without robots drains for this long: its load report has to reach the leaders, and
+// each robot that has it as standby has to sync once to get another.
+constexpr Duration kMinDrainTime = 1500ms;
 // How long answers that are in progress may delay the exit. A long poll is not waited for.
 constexpr Duration kMaxAnswerDelay = 500ms;
 
@@ -188,6 +191,8 @@ class BrainServer {
       return Error{"the brain has received SIGTERM and is stopping"};
     }
     chunks_->set_draining(is_draining);
+    drain_start_time_ =
+        is_draining ? std::optional(drain_start_time_.value_or(read_brain_clock())) : std::nullopt;
     log_event(LogLevel::kInfo, is_draining ? "draining" : "resumed",
               {{"robot_count", static_cast<std::int64_t>(chunks_->get_status().robot_count)}});
     return {};
@@ -207,7 +212,8 @@ class BrainServer {
       if (robot_count > 0 && now >= stop_deadline_) {
         log_event(LogLevel::kWarning, "drain_timed_out", {{"robot_count", robot_count}});
       }
-      if (robot_count == 0 || now >= stop_deadline_) {
+      if ((robot_count == 0 && now >= *drain_start_time_ + kMinDrainTime) ||
+          now >= stop_deadline_) {
         phase_ = Phase::kTransferringLeadership;
         ledger_.begin_graceful_stop();
       }
@@ -228,6 +234,7 @@ class BrainServer {
   BrainTime start_time_ = read_brain_clock();
   bool has_failed_reload_ = false;
   Phase phase_ = Phase::kServing;
+  std::optional<BrainTime> drain_start_time_;
   BrainTime stop_deadline_;
   std::atomic<std::size_t> posted_request_count_ = 0;
 

@@ -5,6 +5,7 @@ import http.client
 import json
 import os
 import random
+import re
 import signal
 import subprocess
 import time
@@ -106,6 +107,13 @@ class LocalCluster:
         text = self.config_path.read_text()
         assert old_text in text
         self.config_path.write_text(text.replace(old_text, new_text))
+
+    def remove_brain_table(self, brain_id: int) -> str:
+        """Removes the brain from the configuration file, and returns its table."""
+        table: str = re.findall(rf"\n\[\[brains\]\]\nid = {brain_id}\n(?:.+\n)+",
+                                self.config_path.read_text())[0]
+        self.edit_config(table, "")
+        return table
 
     def start_brain(self, brain_id: int, environment: dict[str, str] | None = None) -> None:
         """Returns once the brain answers /healthz."""

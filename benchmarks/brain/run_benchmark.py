@@ -1,0 +1,99 @@
+#!/usr/bin/python3
+"""Measures real brain processes under simulated arms, with the checker on.
+
+  capacity  One brain with an instant policy and the site's only replica, pinned to one core.
+  usual     Brains at 27 arms each with the default policy; CPU per chunk and resident memory.
+"""
+
+import argparse
+import os
+import sys
+import tempfile
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests/system"))
+from fleet_run import FleetRun  # noqa: E402
+from local_cluster import LocalCluster  # noqa: E402
+
+USUAL_ARM_COUNT = 27
+INSTANT_POLICY = {"batch_base_ms = 8": "batch_base_ms = 0", "per_robot_ms = 2": "per_robot_ms = 0",
+                  "stall_probability = 0.001": "stall_probability = 0",
+                  "max_batch = 8": "max_batch = 64"}
+
+
+@dataclass
+class Sample:
+    time_s: float
+    cpu_s: float
+    chunk_count: float
+    resident_mib: float
+    has_replica: bool
+
+
+def read_sample(cluster: LocalCluster, brain_id: int) -> Sample:
+    lines = cluster.send_request("GET", "/metrics", brain_id=brain_id).text.splitlines()
+    values = {line.split()[0]: float(line.split()[1]) for line in lines if line[0] != "#"}
+    return Sample(time.monotonic(), values["process_cpu_seconds_total"],
+                  values["fleetbrain_chunks_total"],
+                  values["process_resident_memory_bytes"] / 2**20,
+                  any(name.startswith("fleetbrain_replica_") for name in values))
+
+
+def print_usage(label: str, intervals: list[tuple[Sample, Sample]]) -> None:
+    cpu_s = sum(end.cpu_s - start.cpu_s for start, end in intervals)
+    chunk_count = sum(end.chunk_count - start.chunk_count for start, end in intervals)
+    elapsed_s = sum(end.time_s - start.time_s for start, end in intervals)
+    print(f"{label}: {cpu_s / chunk_count * 1e6:.1f} us per chunk, {cpu_s / elapsed_s:.1%} of a "
+          f"core, at most {max(end.resident_mib for _, end in intervals):.1f} MiB resident")
+
+
+def pin_process(process_id: int, core: int) -> None:
+    """Gives `core` to the process alone: this process and its later children take the others."""
+    for thread_id in os.listdir(f"/proc/{process_id}/task"):
+        os.sched_setaffinity(int(thread_id), {core})
+    os.sched_setaffinity(0, os.sched_getaffinity(0) - {core})
+
+
+def measure_cluster(cluster: LocalCluster, arm_count: int, duration_s: float) -> None:
+    with FleetRun(cluster, "north", arm_count, duration_s) as run:
+        run.wait_for_phase("measuring")
+        starts = [read_sample(cluster, brain_id) for brain_id in cluster.processes]
+        time.sleep(duration_s - 2)
+        ends = [read_sample(cluster, brain_id) for brain_id in cluster.processes]
+        report = run.wait_for_report()
+    print(f"{arm_count} arms, load average {os.getloadavg()[0]:.0f}:", ", ".join(
+        f"{key} {report[key]:.4g}" for key in ["chunk_rate_hz", "latency_p99_ms", "picks_saved",
+                                               "avoidable_fallback_ppm", "late_tick_fraction"]))
+    for has_replica, label in [(True, "with a replica"), (False, "without a replica")]:
+        if intervals := [pair for pair in zip(starts, ends) if pair[1].has_replica == has_replica]:
+            print_usage(label, intervals)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("mode", choices=["capacity", "usual"])
+    parser.add_argument("--arms", type=int, default=5000, help="for capacity (default 5000)")
+    parser.add_argument("--brains", type=int, default=10, help="for usual (default 10)")
+    parser.add_argument("--seconds", type=float, default=15, help="measured time (default 15)")
+    arguments = parser.parse_args()
+    is_capacity = arguments.mode == "capacity"
+    with tempfile.TemporaryDirectory() as directory:
+        cluster = LocalCluster(Path(directory), 1 if is_capacity else arguments.brains)
+        for old_text, new_text in INSTANT_POLICY.items() if is_capacity else []:
+            cluster.edit_config(old_text, new_text)
+        cluster.bootstrap_brains()
+        try:
+            cluster.start_brains()
+            if is_capacity:
+                pin_process(cluster.processes[0].pid, max(os.sched_getaffinity(0)))
+            arm_count = arguments.arms if is_capacity else USUAL_ARM_COUNT * arguments.brains
+            measure_cluster(cluster, arm_count, arguments.seconds)
+        finally:
+            cluster.stop_brains()
+
+
+if __name__ == "__main__":
+    main()
