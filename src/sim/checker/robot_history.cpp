@@ -55,8 +55,9 @@ const Exchange* RobotHistory::find_exchange(std::uint64_t sequence) const {
 
 Duration RobotHistory::get_scene_end(const RequestEvent& request) const {
   const auto change = std::ranges::partition_point(events.scene_changes, [&](const auto& event) {
-    return std::tie(event.time, event.scene_version) <=
-           std::tie(request.time, request.scene_version);
+    // A slow clock reads the same in two consecutive nanoseconds, and the request has the first.
+    return event.time < request.time ||
+           (event.time <= request.time + 1ns && event.scene_version <= request.scene_version);
   });
   return change == events.scene_changes.end() ? kEndOfTime : change->time;
 }

@@ -55,6 +55,9 @@ class RunEventCollector {
     for (std::uint32_t index = 0; index < scenario.faults.size(); ++index) {
       const Fault& fault = scenario.faults[index];
       const FaultRecord& record = faults_[index];
+      if (!record.start && scenario.virtual_time.skips_infeasible_faults) {
+        continue;
+      }
       if (!record.start) {
         context_.errors.push_back(
             fmt::format("fault {} ({}) was not applied", index, describe_fault(scenario, fault)));

@@ -1,5 +1,6 @@
 fleetbrain_add_executable(fleetsim
   fleetbrain::sim_real
+  fleetbrain::sim_fuzz
   fleetbrain::sim_report
   fleetbrain::sim_virtual
   CLI11::CLI11

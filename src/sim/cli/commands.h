@@ -16,5 +16,6 @@ Command define_run_command(CLI::App& app);
 Command define_check_command(CLI::App& app);
 Command define_export_command(CLI::App& app);
 Command define_robot_host_command(CLI::App& app);
+Command define_fuzz_command(CLI::App& app);
 
 }  // namespace fleetbrain::sim

@@ -25,6 +25,7 @@ ExitStatus run_program(int argument_count, char** arguments) {
   add_command("export", "Print a recorded history as JSON Lines", define_export_command);
   add_command("robot-host", "Run a share of the arms; started by `run`", define_robot_host_command)
       ->group("");
+  add_command("fuzz", "Check random fault schedules in virtual time", define_fuzz_command);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {

@@ -61,7 +61,10 @@ struct VirtualSettings {
   double replay_fraction = 0;
   double forgery_fraction = 0;
   double journal_failure_fraction = 0;  // Per write to a robot's journal.
-  bool reports_disconnects = true;      // Otherwise a killed brain's peers get no TCP reset.
+  // As in LedgerOptions, whose defaults apply for 0.
+  std::uint32_t compaction_entry_count = 0;
+  std::uint32_t snapshot_chunk_bytes = 0;
+  bool reports_disconnects = true;  // Otherwise a killed brain's peers get no TCP reset.
   // Skip a fault without a live target, and keep a disk whose loss would exceed a site's tolerance.
   bool skips_infeasible_faults = false;
   // It is a violation unless every robot, replica and queue has recovered by the end of the drain.

@@ -89,6 +89,8 @@ void visit_keys(Keys& keys, VirtualSettings& settings) {
   keys.visit_number("replay_fraction", settings.replay_fraction, 0, 1);
   keys.visit_number("forgery_fraction", settings.forgery_fraction, 0, 1);
   keys.visit_number("journal_failure_fraction", settings.journal_failure_fraction, 0, 1);
+  keys.visit_number("compaction_entry_count", settings.compaction_entry_count, 0, 1e9);
+  keys.visit_number("snapshot_chunk_bytes", settings.snapshot_chunk_bytes, 0, 1 << 20);
   keys.visit_boolean("reports_disconnects", settings.reports_disconnects);
   keys.visit_boolean("skips_infeasible_faults", settings.skips_infeasible_faults);
   keys.visit_boolean("requires_full_recovery", settings.requires_full_recovery);

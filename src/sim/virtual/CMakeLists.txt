@@ -1,2 +1,2 @@
 fleetbrain_add_library(sim_virtual fleetbrain::sim_world fleetbrain::sim_arm fleetbrain::sim_disk
-  fleetbrain::brain fleetbrain::replica fleetbrain::api Threads::Threads)
+  fleetbrain::sim_preload fleetbrain::brain fleetbrain::replica fleetbrain::api Threads::Threads)

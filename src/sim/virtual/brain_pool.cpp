@@ -6,6 +6,7 @@
 
 #include "common/check.h"
 #include "replica/offline.h"
+#include "sim/preload/preload.h"
 #include "sim/world/random_streams.h"
 
 namespace fleetbrain::sim {
@@ -30,9 +31,12 @@ BrainPool::BrainPool(VirtualContext& context, LedgerShard& ledger)
 }
 
 Result<> BrainPool::start_cluster() {
+  const auto preload = [this](StateStore& state) {
+    preload_picks(state, context_.scenario.tasks.preloaded_picks);
+  };
   for (const SiteConfig& site : context_.config->sites) {
     for (const BrainId brain_id : site.replicas) {
-      RETURN_IF_ERROR(bootstrap_replica(ledger_.get_disk(brain_id.value), site));
+      RETURN_IF_ERROR(bootstrap_replica(ledger_.get_disk(brain_id.value), site, preload));
     }
   }
   for (std::uint32_t brain = 0; brain < context_.scenario.brains.count; ++brain) {

@@ -10,6 +10,17 @@ namespace {
 
 constexpr Duration kBrainRequestTimeout = 1s;
 
+LedgerOptions make_options(const VirtualSettings& settings) {
+  LedgerOptions options;
+  if (settings.compaction_entry_count > 0) {
+    options.compaction_entry_count = settings.compaction_entry_count;
+  }
+  if (settings.snapshot_chunk_bytes > 0) {
+    options.snapshot_chunk_bytes = settings.snapshot_chunk_bytes;
+  }
+  return options;
+}
+
 TokenSet make_token_set() {
   TokenSet tokens;
   tokens.add_token(kVirtualApiToken, ApiRole::kAdmin);
@@ -28,7 +39,8 @@ LedgerProcess::LedgerProcess(LedgerShard& shard, std::uint32_t machine, std::uin
             shard.get_context().cluster_secret,
             make_random(shard.get_context().scenario.seed, RandomStream::kLedger,
                         std::uint64_t{start_count} << 32 | machine)(),
-            shard.get_disk(machine), *this),
+            shard.get_disk(machine), *this,
+            make_options(shard.get_context().scenario.virtual_time)),
       api_(shard.get_context().config, make_token_set(), node_) {}
 
 void LedgerProcess::submit_brain_request(std::uint64_t request_id, proto::LedgerRequest request) {

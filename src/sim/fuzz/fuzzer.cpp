@@ -1,0 +1,150 @@
+#include "sim/fuzz/fuzzer.h"
+
+#include <fmt/core.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/time.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <atomic>
+#include <charconv>
+#include <csignal>
+#include <cstring>
+#include <map>
+#include <memory>
+
+#include "common/check.h"
+#include "common/file.h"
+#include "sim/checker/checker.h"
+#include "sim/report/report_output.h"
+#include "sim/virtual/virtual_run.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+constexpr unsigned kMaxProcessCount = 1024;
+
+// In memory that all processes share.
+struct SharedProgress {
+  std::atomic<std::uint64_t> next_seed;
+  std::atomic<std::uint64_t> seed_count;
+  std::atomic<std::uint64_t> failure_count;
+  std::array<std::atomic<std::uint64_t>, kMaxProcessCount> current_seeds;
+};
+
+using FailureCallback = std::function<void(std::uint64_t seed, const std::string& failure)>;
+
+bool parse_seed(std::string_view text, std::uint64_t& seed) {
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), seed);
+  return error == std::errc{} && end == text.end() && seed <= INT64_MAX;
+}
+
+[[noreturn]] void run_worker(const FuzzOptions& options, const SeedTest& test,
+                             const FailureCallback& report_failure, SharedProgress& progress,
+                             unsigned worker_index) noexcept {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  const auto timeout_us = options.cpu_timeout / 1us;
+  const itimerval timer{.it_value = {timeout_us / 1'000'000, timeout_us % 1'000'000}};
+  while (progress.failure_count < options.max_failure_count) {
+    const std::uint64_t seed = progress.next_seed++;
+    if (seed > options.seeds.last) {
+      break;
+    }
+    progress.current_seeds[worker_index] = seed;
+    ++progress.seed_count;
+    setitimer(ITIMER_VIRTUAL, &timer, nullptr);
+    if (const std::string failure = test(seed); !failure.empty()) {
+      ++progress.failure_count;
+      report_failure(seed, failure);
+    }
+  }
+  _exit(0);
+}
+
+std::string describe_exit(int status) {
+  if (!WIFSIGNALED(status)) {
+    return fmt::format("the process exited with status {}", WEXITSTATUS(status));
+  }
+  return WTERMSIG(status) == SIGVTALRM
+             ? "the seed exceeded its CPU time limit"
+             : fmt::format("the process ended with SIG{}", sigabbrev_np(WTERMSIG(status)));
+}
+
+}  // namespace
+
+Result<SeedRange> parse_seed_range(std::string_view text) {
+  const std::size_t dash = text.find('-');
+  SeedRange range;
+  if (!parse_seed(text.substr(0, dash), range.first) ||
+      !parse_seed(dash == std::string_view::npos ? text : text.substr(dash + 1), range.last) ||
+      range.last < range.first) {
+    return Error{fmt::format("seeds must be A or A-B with 0 <= A <= B < 2^63, got \"{}\"", text)};
+  }
+  return range;
+}
+
+Result<Report> simulate_and_check(const Scenario& scenario) {
+  MemoryHistory history;
+  RETURN_IF_ERROR(run_virtual(scenario, history, /*thread_count=*/1));
+  return check_history(scenario, history);
+}
+
+std::string describe_failure(const Result<Report>& report) {
+  if (!report) {
+    return report.error().message;
+  }
+  if (!report->violations.empty()) {
+    // A breach of safety matters more than a slow recovery that precedes it.
+    const auto violation = std::ranges::find_if(
+        report->violations, [](const Violation& other) { return other.promise != "P4"; });
+    return format_violation(violation != report->violations.end() ? *violation
+                                                                  : report->violations.front());
+  }
+  if (!report->errors.empty()) {
+    return report->errors.front();
+  }
+  const auto missed = std::ranges::find(report->expectations, false, &ExpectationResult::is_met);
+  return missed != report->expectations.end() ? format_expectation(*missed) : "";
+}
+
+Result<FuzzSummary> fuzz_seeds(const FuzzOptions& options, const SeedTest& test,
+                               const FailureCallback& report_failure) {
+  CHECK(options.process_count >= 1 && options.process_count <= kMaxProcessCount);
+  void* memory = mmap(nullptr, sizeof(SharedProgress), PROT_READ | PROT_WRITE,
+                      MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) {
+    return make_system_error("cannot map the fuzzer's shared memory");
+  }
+  const auto unmap = [](SharedProgress* mapped) { munmap(mapped, sizeof(SharedProgress)); };
+  const std::unique_ptr<SharedProgress, decltype(unmap)> progress(
+      new (memory) SharedProgress{options.seeds.first}, unmap);
+  std::map<pid_t, unsigned> worker_indices;
+  const auto start_worker = [&](unsigned worker_index) -> Result<> {
+    std::fflush(nullptr);
+    const pid_t process_id = fork();
+    if (process_id == 0) {
+      run_worker(options, test, report_failure, *progress, worker_index);
+    }
+    worker_indices[process_id] = worker_index;
+    return process_id < 0 ? make_system_error("cannot start a fuzzer process") : Result<>{};
+  };
+  for (unsigned worker_index = 0; worker_index < options.process_count; ++worker_index) {
+    RETURN_IF_ERROR(start_worker(worker_index));
+  }
+  while (!worker_indices.empty()) {
+    int status = 0;
+    const pid_t process_id = wait(&status);
+    if (process_id < 0 && errno != EINTR) {
+      return make_system_error("cannot wait for a fuzzer process");
+    }
+    if (const auto worker = worker_indices.extract(process_id); worker && status != 0) {
+      ++progress->failure_count;
+      report_failure(progress->current_seeds[worker.mapped()], describe_exit(status));
+      RETURN_IF_ERROR(start_worker(worker.mapped()));
+    }
+  }
+  return FuzzSummary{progress->seed_count, progress->failure_count};
+}
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,236 @@
+#include "sim/fuzz/scenario_generator.h"
+
+#include <algorithm>
+#include <initializer_list>
+#include <string>
+
+#include "common/random.h"
+#include "sim/world/fault_plan.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+using enum FaultKind;
+
+constexpr double kMaxLoad = 0.7;
+
+// Each seed enables a random subset of the disturbances (swarm testing), because one that is always
+// present hides the states that the others can reach.
+class ScenarioGenerator {
+ public:
+  explicit ScenarioGenerator(std::uint64_t seed) : random_(seed, 0x66757a7a) {
+    scenario_.name = "fuzz";
+    scenario_.seed = seed;
+  }
+
+  Scenario generate_scenario() {
+    scenario_.warmup = draw_choice<Duration>({0s, 500ms, 1500ms});
+    scenario_.duration = draw_milliseconds(5'000, 12'000);
+    scenario_.drain = 120s;
+    draw_cluster();
+    draw_policy();
+    draw_workload();
+    draw_virtual_settings();
+    draw_faults();
+    // The margin covers the clock drift.
+    scenario_.expectations = {{"position_jump_ratio", true, 1.01},
+                              {"acceleration_ratio", true, 1.01},
+                              {"tasks_unfinished", true, 0},
+                              {"tasks_refused", true, 0}};
+    return scenario_;
+  }
+
+ private:
+  template <typename Value>
+  Value draw_choice(std::initializer_list<Value> values) {
+    return values.begin()[random_.draw_index(values.size())];
+  }
+  // Both bounds are inclusive.
+  std::uint32_t draw_integer(std::size_t low, std::size_t high) {
+    return static_cast<std::uint32_t>(low + random_.draw_index(high - low + 1));
+  }
+  Duration draw_milliseconds(std::uint32_t low, std::uint32_t high) {
+    return draw_integer(1000 * low, 1000 * high) * 1us;
+  }
+
+  void draw_cluster() {
+    BrainSettings& brains = scenario_.brains;
+    brains.replica_count = draw_choice({1, 2, 3, 3, 3, 3, 3, 3, 4, 5, 5, 5, 5});
+    brains.count = brains.replica_count + draw_integer(0, 3);
+    brains.rack_count = draw_integer(1, brains.count);
+    brains.worker_count = draw_choice({1, 1, 1, 2});
+    brains.peer_delay = draw_choice<Duration>({0ms, 0ms, 1ms, 5ms, 15ms});
+    const std::uint32_t site_count = draw_choice({1, 1, 2});
+    for (std::uint32_t site = 0; site < site_count; ++site) {
+      scenario_.sites.push_back({"site" + std::to_string(site), draw_integer(1, 6 / site_count),
+                                 draw_integer(1, 4),
+                                 draw_choice<Duration>({2ms, 2ms, 10ms, 25ms})});
+    }
+  }
+
+  // With short batches of one or two, a few robots load a brain and a few faults overload the pool.
+  void draw_policy() {
+    scenario_.control.horizon = draw_choice<Duration>({500ms, 800ms, 1000ms});
+    scenario_.control.observation_bytes = draw_choice({64, 64, 64, 64, 256, 256, 256, 3000});
+    PolicySettings& policy = scenario_.policy;
+    policy.max_batch = draw_choice({1, 2, 8});
+    policy.delay.batch_base = draw_choice<Duration>({2ms, 8ms, 25ms});
+    policy.delay.jitter_sigma = draw_choice({0.0, 0.1, 0.3});
+    policy.delay.stall_probability = draw_choice({0.0, 0.001, 0.02});
+    const double demand_hz = static_cast<double>(list_robots(scenario_).size() + kMaxJoinCount) *
+                             scenario_.control.rate_hz;
+    while (demand_hz > kMaxLoad * scenario_.brains.count * get_brain_capacity_hz(scenario_)) {
+      policy.delay.batch_base /= 2;
+    }
+  }
+
+  void draw_workload() {
+    WifiSettings& wifi = scenario_.wifi;
+    wifi.jitter = draw_choice<Duration>({0ms, 2ms, 8ms});
+    wifi.loss = draw_choice({0.0, 0.005, 0.05});
+    wifi.duplicate = draw_choice({0.0, 0.02, 0.3});
+    wifi.burst_interval = draw_choice<Duration>({0s, 60s, 5s});
+    TaskSettings& tasks = scenario_.tasks;
+    tasks.per_robot_hour = draw_choice({600.0, 1500.0, 2500.0});
+    tasks.pinned_fraction = draw_choice({0.0, 0.1, 0.4});
+    tasks.resubmit_fraction = draw_choice({0.0, 0.5});
+    tasks.pick_duration = draw_choice<Duration>({500ms, 1s, 2s});
+    tasks.failure_fraction = draw_choice({0.0, 0.1, 0.4});
+    tasks.scene_changes_per_robot_hour = draw_choice({0.0, 30.0, 1800.0});
+    tasks.preloaded_picks = draw_choice({0, 0, 0, 20});
+  }
+
+  void draw_virtual_settings() {
+    VirtualSettings& settings = scenario_.virtual_time;
+    settings.clock_drift_ppm = draw_choice({0.0, 100.0, 2000.0});
+    settings.peer_loss = draw_choice({0.0, 0.0, 0.02, 0.2});
+    settings.peer_duplicate = draw_choice({0.0, 0.0, 0.2});
+    settings.peer_straggler_fraction = draw_choice({0.0, 0.0, 0.02, 0.15});
+    settings.peer_jitter = draw_choice<Duration>({0ms, 0ms, 1ms, 20ms});
+    settings.replay_fraction = draw_choice({0.0, 0.0, 0.02, 0.2});
+    settings.forgery_fraction = draw_choice({0.0, 0.0, 0.05});
+    settings.journal_failure_fraction = draw_choice({0.0, 0.0, 0.3});
+    settings.compaction_entry_count = draw_choice({2, 8, 40, 10'000});
+    settings.snapshot_chunk_bytes = draw_choice({200, 2000, 256 << 10});
+    settings.reports_disconnects = random_.draw_bernoulli(0.5);
+    settings.skips_infeasible_faults = true;
+    settings.requires_full_recovery = true;
+  }
+
+  void draw_faults() {
+    std::vector<FaultKind> kinds = {kBrainKill};
+    for (const FaultKind kind :
+         {kApOutage,  kWifiDegrade, kBrainPause,   kBrainPause,   kBrainKill, kBrainKill,
+          kBrainKill, kBrainSlow,   kBrainZombie,  kBrainDrain,   kPartition, kPartition,
+          kPartition, kClockJump,   kRobotRestart, kRobotRestart, kRobotJoin, kTaskBurst,
+          kDiskSlow,  kDiskFull,    kBrainClone,   kRobotClone,   kRobotPause}) {
+      if (random_.draw_bernoulli(0.4)) {
+        kinds.push_back(kind);
+      }
+    }
+    const std::uint32_t fault_count = draw_integer(2, draw_choice({6, 14, 30}));
+    std::uint32_t join_count = 0;
+    for (std::uint32_t index = 0; index < fault_count; ++index) {
+      scenario_.faults.push_back(draw_fault(kinds[random_.draw_index(kinds.size())]));
+      const bool is_join = scenario_.faults.back().kind == kRobotJoin;
+      if ((is_join && ++join_count > kMaxJoinCount) || !plan_fault_robots(scenario_)) {
+        scenario_.faults.pop_back();
+      }
+    }
+  }
+
+  Fault draw_fault(FaultKind kind) {
+    Fault fault{.at = draw_fault_time(), .kind = kind, .wifi = scenario_.wifi};
+    const Duration length = draw_milliseconds(1, draw_choice({30, 400, 1500, 4000}));
+    if (kind == kBrainKill || kind == kBrainDrain) {
+      fault.restart_after = length;
+    } else if (kind != kClockJump && kind != kRobotJoin && kind != kTaskBurst) {
+      fault.duration = length;
+    }
+    if (targets_brains(fault)) {
+      fault.target = draw_target(kind);
+    } else {
+      fault.site = draw_integer(0, scenario_.sites.size() - 1);
+    }
+    draw_parameters(fault);
+    return fault;
+  }
+
+  // Half of the faults fire while the cluster is still reacting to an earlier one.
+  Duration draw_fault_time() {
+    if (scenario_.faults.empty() || random_.draw_bernoulli(0.5)) {
+      return random_.draw_duration(0s, scenario_.duration);
+    }
+    const Fault& earlier = scenario_.faults[random_.draw_index(scenario_.faults.size())];
+    const Duration length = earlier.restart_after.value_or(earlier.duration);
+    const Duration reference = earlier.at + (random_.draw_bernoulli(0.5) ? length : 0s);
+    return std::min(reference + draw_milliseconds(0, draw_choice({3, 30, 300})),
+                    scenario_.duration);
+  }
+
+  FaultTarget draw_target(FaultKind fault_kind) {
+    using enum TargetKind;
+    const BrainSettings& brains = scenario_.brains;
+    FaultTarget target{fault_kind == kBrainClone
+                           ? draw_choice({kLeader, kBrains})
+                           : draw_choice({kLeader, kLeader, kLeader, kFollowers, kFollowers,
+                                          kBrains, kBrains, kRandom, kRack, kReplicas})};
+    if (target.kind == kBrains) {
+      target.first = target.last = draw_integer(0, brains.count - 1);
+    } else if (target.kind == kRack) {
+      target.first = draw_integer(0, brains.rack_count - 1);
+    } else if (target.kind != kRandom) {
+      target.site = draw_integer(0, scenario_.sites.size() - 1);
+    }
+    if (target.kind == kFollowers && brains.replica_count == 1) {
+      target.kind = kLeader;
+    } else if (target.kind == kFollowers || target.kind == kRandom) {
+      target.count = draw_integer(1, (brains.replica_count + 1) / 2);
+    }
+    return target;
+  }
+
+  void draw_parameters(Fault& fault) {
+    using enum DiskState;
+    const SiteSettings& site = scenario_.sites[fault.site];
+    const FaultKind kind = fault.kind;
+    if (kind == kApOutage || kind == kWifiDegrade) {
+      fault.access_point = draw_integer(0, (site.robot_count - 1) / site.robots_per_access_point);
+    } else if (kind == kRobotRestart || kind == kRobotClone || kind == kRobotPause) {
+      fault.count = draw_integer(1, site.robot_count);
+    } else if (kind == kRobotJoin || kind == kTaskBurst) {
+      fault.count = kind == kRobotJoin ? 1 : draw_integer(2, 2 + site.robot_count);
+    }
+    if (kind == kBrainKill || kind == kRobotRestart) {
+      fault.disk = draw_choice({kKeep, kKeep, kEmpty, kStale, kCorrupt});
+    } else if (kind == kBrainSlow) {
+      fault.factor = draw_choice({2.0, 5.0, 30.0, 300.0});
+    } else if (kind == kDiskSlow) {
+      fault.factor = draw_choice({10.0, 100.0, 2000.0});
+    } else if (kind == kPartition) {
+      fault.peers = draw_choice({PartitionPeers::kBrains, PartitionPeers::kBrains,
+                                 PartitionPeers::kRobots, PartitionPeers::kAll});
+      fault.one_way = random_.draw_bernoulli(0.4);
+    } else if (kind == kClockJump) {
+      fault.offset = draw_choice<Duration>({-8760h, -1h, -2s, 2s, 1h, 8760h});
+    } else if (kind == kWifiDegrade) {
+      fault.wifi.base_delay = draw_choice<Duration>({3ms, 60ms, 400ms});
+      fault.wifi.jitter = draw_choice<Duration>({2ms, 50ms, 300ms});
+      fault.wifi.loss = draw_choice({0.0, 0.3, 0.8});
+      fault.wifi.access_point_mbit_s = draw_choice({0.0, 0.0, 0.1});
+    }
+  }
+
+  static constexpr std::uint32_t kMaxJoinCount = 2;
+
+  Random random_;
+  Scenario scenario_;
+};
+
+}  // namespace
+
+Scenario generate_scenario(std::uint64_t seed) {
+  return ScenarioGenerator(seed).generate_scenario();
+}
+
+}  // namespace fleetbrain::sim
