@@ -1,0 +1,54 @@
+#!/usr/bin/env bash
+# Checks formatting, file sizes, Python, shell and, with clang-tidy, all C++.
+# Usage: lint.sh [--no-clang-tidy]
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+scripts/install_packages.sh scripts/packages.txt scripts/ci_packages.txt
+readonly max_file_lines=500
+
+# Prints the files that match the patterns, with new ones and without deleted ones.
+list_files() {
+  git ls-files --cached --others --exclude-standard -- "$@" |
+    while IFS= read -r path; do [[ ! -f $path ]] || echo "$path"; done
+}
+
+check_format() { list_files '*.cpp' '*.h' | xargs clang-format-14 --dry-run --Werror; }
+
+check_file_sizes() {
+  list_files '*.cpp' '*.h' '*.py' '*.js' '*.sh' '*.proto' '*.pml' | xargs wc --lines |
+    awk -v limit="$max_file_lines" '$2 != "total" && $1 > limit {
+      print $2 ": " $1 " lines exceed the limit of " limit; status = 1 } END { exit status }'
+}
+
+check_shell() { list_files '*.sh' .ci/run | xargs shellcheck --external-sources; }
+
+check_python_style() { list_files '*.py' '*.pyi' | xargs /usr/bin/python3 -m flake8; }
+
+# Programs in different directories may share a module name, so each directory is checked alone.
+check_python_types() {
+  local directory status=0
+  while IFS= read -r directory; do
+    list_files ":(glob)$directory/*.py" | xargs /usr/bin/python3 -m mypy || status=1
+  done < <(list_files '*.py' ':!:tests/*' ':!:*/tests/*' | xargs dirname | sort --unique)
+  return "$status"
+}
+
+check_clang_tidy() {
+  scripts/build.sh all >/dev/null || return  # For the generated headers.
+  # Largest first, so that no long job starts last.
+  list_files '*.cpp' | xargs ls -S |
+    xargs --max-procs="$(scripts/job_count.sh)" --max-args=1 clang-tidy-16 -p build/release \
+      --quiet --extra-arg=-Wno-unknown-warning-option 2>&1 |
+    { grep --invert-match ' generated\.$' || true; }
+}
+
+failures=()
+check_format || failures+=(clang-format)
+check_file_sizes || failures+=(file-size)
+check_shell || failures+=(shellcheck)
+check_python_style || failures+=(flake8)
+check_python_types || failures+=(mypy)
+[[ ${1:-} == --no-clang-tidy ]] || check_clang_tidy || failures+=(clang-tidy)
+echo "lint.sh: failed checks: ${failures[*]:-none}"
+((${#failures[@]} == 0))

@@ -1,0 +1,117 @@
+#include "checker_fixture.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+using enum FaultKind;
+
+class RecoveryTest : public CheckerTest {
+ protected:
+  [[nodiscard]] double get_recovery_ms() const { return make_report().metrics.recovery_max_ms; }
+};
+
+TEST_F(RecoveryTest, AcceptsRecoveryInExactlyTwoSeconds) {
+  add_fault({.kind = kApOutage}, 1s, 3s);
+  add_run_with_fallback(1100ms, 5s);
+  expect_no_violation();
+  EXPECT_EQ(get_recovery_ms(), 2000);
+}
+
+TEST_F(RecoveryTest, DetectsRecoveryOneTickLater) {
+  add_fault({.kind = kApOutage}, 1s, 3s);
+  add_run_with_fallback(1100ms, 5005ms);
+  expect_violation("P4: still in fallback 2005 ms");
+}
+
+TEST_F(RecoveryTest, DetectsRobotThatNeverRecovers) {
+  add_fault({.kind = kBrainPause}, 1s, 3s, {1});
+  add_boot_until(1s);
+  add_fallback(1s, 10s);
+  expect_violation("P4: still in fallback 7000 ms");
+}
+
+TEST_F(RecoveryTest, CountsFromAKillThatPrecedesTheFallback) {
+  add_fault({.kind = kBrainKill}, 1s, std::nullopt, {1});
+  add_boot_until(1s);
+  add_chunk(1s, 1700ms);
+  add_fallback(1700ms, 2500ms);
+  add_cloud_control(2500ms, 10s, 2);
+  EXPECT_EQ(get_recovery_ms(), 1500);
+}
+
+TEST_F(RecoveryTest, IgnoresFaultThatTheRobotHasSurvived) {
+  add_fault({.kind = kBrainKill}, 1s, std::nullopt, {3});
+  add_run_with_fallback(1500ms, 4s);
+  expect_no_violation();
+  EXPECT_EQ(get_recovery_ms(), 0);
+  EXPECT_EQ(make_report().metrics.unexcused_fallback_max_ms, 2500);
+}
+
+TEST_F(RecoveryTest, RestartsAtARoamingGap) {
+  add_fault({.kind = kApOutage}, 1s, 3s);
+  add_event(RoamingGapEvent{4s, 0, 500ms});
+  add_run_with_fallback(1100ms, 6s);
+  expect_no_violation();
+  EXPECT_EQ(get_recovery_ms(), 1500);
+}
+
+TEST_F(RecoveryTest, IsSuspendedWhileCapacityIsBelowDemand) {
+  add_fault({.kind = kBrainKill}, 1s, std::nullopt, {1});
+  add_fault({.kind = kBrainSlow, .factor = 200}, 1s, 6s, {0, 2, 3, 4});  // 6.7 Hz in all.
+  add_run_with_fallback(1s, 8s);
+  expect_no_violation();
+}
+
+TEST_F(RecoveryTest, IsNotSuspendedWhileCapacityCoversDemand) {
+  add_fault({.kind = kBrainKill}, 1s, std::nullopt, {1});
+  add_fault({.kind = kBrainSlow, .factor = 100}, 1s, 6s, {0, 2, 3, 4});  // 13.3 Hz in all.
+  add_run_with_fallback(1s, 8s);
+  expect_violation("P4");
+}
+
+TEST_F(RecoveryTest, IsSuspendedWhileTheRobotNeedsAGrantAndTheLedgerHasNoQuorum) {
+  add_event(GrantEvent{-4500ms, 0, 2, 2});
+  add_fault({.kind = kBrainKill}, 1s, 6s, {1, 2, 3});
+  add_run_with_fallback(1s, 8s);
+  expect_no_violation();
+}
+
+TEST_F(RecoveryTest, IsNotSuspendedWhileTheStandbyIsUsable) {
+  add_event(GrantEvent{-4500ms, 0, 4, 4});
+  add_fault({.kind = kBrainKill}, 1s, 6s, {1, 2, 3});
+  add_run_with_fallback(1s, 8s);
+  expect_violation("P4");
+}
+
+TEST_F(RecoveryTest, IsNotSuspendedWhileTheLedgerHasAQuorum) {
+  add_event(GrantEvent{-4500ms, 0, 2, 2});
+  add_fault({.kind = kBrainKill}, 1s, 6s, {1, 2});
+  add_run_with_fallback(1s, 8s);
+  expect_violation("P4");
+}
+
+TEST_F(RecoveryTest, RestartedReplicaCannotCompleteAQuorumAlone) {
+  add_fault({.kind = kBrainKill}, 1s, std::nullopt, {1, 2});
+  add_fault({.kind = kBrainKill}, 1s, 2s, {3});
+  add_run_with_fallback(1s, 10s);
+  expect_no_violation();
+}
+
+TEST_F(RecoveryTest, PartitionOfAMajorityIntoTwoGroupsRemovesTheQuorum) {
+  add_fault({.kind = kBrainKill}, 1s, std::nullopt, {1});
+  add_fault({.kind = kPartition, .peers = PartitionPeers::kBrains}, 1s, 6s, {2, 3});
+  add_run_with_fallback(1s, 8005ms);
+  expect_violation("P4: still in fallback 2005 ms");
+}
+
+TEST_F(RecoveryTest, ColdStartIsMeasuredAndIsNoRecovery) {
+  add_event(RoamingGapEvent{-4900ms, 0, 100ms});
+  power_on(-5s);
+  add_fallback(-5s, -1s);
+  add_cloud_control(-1s, 10s);
+  expect_no_violation();
+  EXPECT_EQ(make_report().metrics.cold_start_ms, 4000);
+}
+
+}  // namespace
+}  // namespace fleetbrain::sim

@@ -1,0 +1,1 @@
+fleetbrain_add_test(sim_scenario fleetbrain::sim_scenario)
