@@ -14,7 +14,8 @@ using toy_arm::kGripper;
 
 // Distances in metres.
 constexpr toy_arm::Point kBinPosition{0.5, 0, 0.6};
-constexpr double kToolTolerance = 0.03;
+constexpr double kGraspRadius = 0.03;
+constexpr double kBinRadius = 0.25;
 constexpr double kMinItemDistance = 0.1;
 constexpr double kMaxItemDistance = 1.2;
 constexpr double kMaxDisplacement = 0.04;
@@ -45,7 +46,8 @@ WorkCell::Event WorkCell::move_joints(const JointState& command) {
 }
 
 WorkCell::Event WorkCell::close_gripper() {
-  if (!has_item_ || !is_tool_at(scene_.item) || random_.draw_bernoulli(failure_fraction_)) {
+  if (!has_item_ || get_tool_distance(scene_.item) > kGraspRadius ||
+      random_.draw_bernoulli(failure_fraction_)) {
     return Event::kFailedGrasp;
   }
   has_item_ = false;
@@ -59,7 +61,7 @@ WorkCell::Event WorkCell::open_gripper() {
     return Event::kNone;
   }
   scene_.is_holding = false;
-  return is_tool_at(scene_.bin) ? Event::kPlace : Event::kDrop;
+  return get_tool_distance(scene_.bin) <= kBinRadius ? Event::kPlace : Event::kDrop;
 }
 
 void WorkCell::present_item() {
@@ -114,9 +116,8 @@ void WorkCell::set_target(const toy_arm::Point& target) {
       kMinTypicalFraction * toy_arm::compute_speed_fraction(bin_pose, item_pose, move_duration_));
 }
 
-bool WorkCell::is_tool_at(const toy_arm::Point& point) const {
-  return toy_arm::compute_distance(toy_arm::compute_tool_position(positions_), point) <=
-         kToolTolerance;
+double WorkCell::get_tool_distance(const toy_arm::Point& point) const {
+  return toy_arm::compute_distance(toy_arm::compute_tool_position(positions_), point);
 }
 
 }  // namespace fleetbrain::sim

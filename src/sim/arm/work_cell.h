@@ -41,7 +41,7 @@ class WorkCell {
   Event close_gripper();
   Event open_gripper();
   void set_target(const toy_arm::Point& target);
-  [[nodiscard]] bool is_tool_at(const toy_arm::Point& point) const;
+  [[nodiscard]] double get_tool_distance(const toy_arm::Point& point) const;
 
   toy_arm::JointVector positions_{};
   toy_arm::JointVector velocities_{};
