@@ -1,5 +1,7 @@
 #include "net/datagram_socket.h"
 
+#include <linux/filter.h>
+
 #include <algorithm>
 #include <cstring>
 
@@ -24,9 +26,7 @@ Duration get_timestamp(const msghdr& header) {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
-}  // namespace
-
-Result<std::unique_ptr<DatagramSocket>> DatagramSocket::open_socket(const Endpoint& endpoint) {
+Result<std::unique_ptr<DatagramSocket>> bind_socket(const Endpoint& endpoint, bool shares_port) {
   const SocketAddress address = to_socket_address(endpoint);
   FileDescriptor descriptor(
       socket(address.storage.ss_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -34,10 +34,36 @@ Result<std::unique_ptr<DatagramSocket>> DatagramSocket::open_socket(const Endpoi
   if (!descriptor || !set_option(descriptor.get(), SO_RCVBUF, kSocketBufferBytes) ||
       !set_option(descriptor.get(), SO_SNDBUF, kSocketBufferBytes) ||
       !set_option(descriptor.get(), SO_TIMESTAMPNS, 1) ||
+      !set_option(descriptor.get(), SO_REUSEPORT, shares_port ? 1 : 0) ||
       bind(descriptor.get(), address.get_pointer(), address.size) != 0) {
     return make_system_error("cannot listen on UDP " + format_endpoint(endpoint));
   }
   return std::make_unique<DatagramSocket>(std::move(descriptor));
+}
+
+}  // namespace
+
+Result<std::unique_ptr<DatagramSocket>> DatagramSocket::open_socket(const Endpoint& endpoint) {
+  return bind_socket(endpoint, /*shares_port=*/false);
+}
+
+// The first socket was bound without SO_REUSEPORT, so that a port in use is still an error.
+Result<std::unique_ptr<DatagramSocket>> DatagramSocket::split_by_size(std::uint32_t min_bytes,
+                                                                      std::uint32_t max_bytes) {
+  set_option(descriptor_.get(), SO_REUSEPORT, 1);
+  auto second_socket = bind_socket(get_endpoint(), /*shares_port=*/true);
+  RETURN_IF_ERROR(second_socket);
+  // The program sees the UDP payload, and returns a socket's index in the order of binding.
+  std::array<sock_filter, 5> instructions = {
+      {BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0), BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, min_bytes, 0, 2),
+       BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, max_bytes, 1, 0), BPF_STMT(BPF_RET | BPF_K, 1),
+       BPF_STMT(BPF_RET | BPF_K, 0)}};
+  const sock_fprog program{instructions.size(), instructions.data()};
+  if (setsockopt(descriptor_.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program,
+                 sizeof(program)) != 0) {
+    return make_system_error("cannot steer packets by size");
+  }
+  return second_socket;
 }
 
 DatagramSocket::DatagramSocket(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {

@@ -28,6 +28,11 @@ class DatagramSocket final : public DatagramSink {
   static Result<std::unique_ptr<DatagramSocket>> open_socket(const Endpoint& endpoint);
   explicit DatagramSocket(FileDescriptor descriptor);
 
+  // Opens a second socket on the same port. From then on it receives the packets of `min_bytes` to
+  // `max_bytes`, and this socket receives all others. Call it at most once.
+  Result<std::unique_ptr<DatagramSocket>> split_by_size(std::uint32_t min_bytes,
+                                                        std::uint32_t max_bytes);
+
   // Fewer than kBatchSize results mean that the socket is empty. They are valid until the next
   // call. A packet above kMaxPacketBytes is returned empty.
   std::span<const ReceivedDatagram> receive_batch();

@@ -26,7 +26,11 @@ LoopTimer::LoopTimer(EventLoop& loop, std::function<void(BrainTime now)> callbac
 LoopTimer::~LoopTimer() { watcher_.release(); }
 
 void LoopTimer::schedule_by(BrainTime deadline) {
-  if (deadline >= timer_.get_deadline()) {
+  set_deadline(std::min(deadline, timer_.get_deadline()));
+}
+
+void LoopTimer::set_deadline(BrainTime deadline) {
+  if (deadline == timer_.get_deadline()) {
     return;
   }
   timer_.set_deadline(read_brain_clock(), deadline);

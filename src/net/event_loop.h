@@ -31,6 +31,8 @@ class LoopTimer {
   // Makes the callback run no later than `deadline`. Only the earliest deadline is kept, so the
   // callback schedules its remaining work again.
   void schedule_by(BrainTime deadline);
+  // Replaces the deadline. That costs a system call, but saves the wake-up for an earlier one.
+  void set_deadline(BrainTime deadline);
 
  private:
   TimerDescriptor timer_;

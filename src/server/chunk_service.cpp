@@ -6,6 +6,7 @@
 
 #include "common/check.h"
 #include "logging/log.h"
+#include "protocol/packet_cipher.h"
 #include "server/policy_factory.h"
 
 namespace fleetbrain {
@@ -15,10 +16,16 @@ constexpr Duration kWarmUpRetryDelay = 200ms;
 // Ends a drain of the socket, so that a flood of packets cannot starve timeouts and workers.
 constexpr Duration kMaxDrainDuration = 10ms;
 
-// Edge-triggered, so the timerfd and the eventfd need no read call.
-void watch_descriptor(int epoll_descriptor, int descriptor, std::uint32_t flags = EPOLLET) {
-  epoll_event event{.events = EPOLLIN | flags};
-  CHECK(epoll_ctl(epoll_descriptor, EPOLL_CTL_ADD, descriptor, &event) == 0);
+// The longest that input waits for a worker to finish.
+constexpr Duration kMaxDeferral = 40ms;
+// Probes and repair requests are smaller, and fragments are larger.
+constexpr std::uint32_t kMinDeferrableBytes = kPacketOverheadBytes + 32;
+constexpr std::uint32_t kMaxDeferrableBytes = kMaxPacketBytes - 100;
+
+void set_epoll_events(const FileDescriptor& epoll_descriptor, int operation, int descriptor,
+                      std::uint32_t events) {
+  epoll_event event{.events = events};
+  CHECK(epoll_ctl(epoll_descriptor.get(), operation, descriptor, &event) == 0);
 }
 
 Result<std::vector<Trajectory>> compute_chunks(Policy& policy,
@@ -37,9 +44,18 @@ ChunkService::ChunkService(ChunkServiceOptions options)
             generate_secret_key(), *this),
       wakeup_descriptor_(eventfd(1, EFD_NONBLOCK | EFD_CLOEXEC)),
       epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
-  watch_descriptor(epoll_descriptor_.get(), options_.socket->get_descriptor(), /*flags=*/0);
-  watch_descriptor(epoll_descriptor_.get(), timer_.get_descriptor());
-  watch_descriptor(epoll_descriptor_.get(), wakeup_descriptor_.get());
+  if (auto socket = options_.socket->split_by_size(kMinDeferrableBytes, kMaxDeferrableBytes)) {
+    deferrable_socket_ = *std::move(socket);
+    set_epoll_events(epoll_descriptor_, EPOLL_CTL_ADD, deferrable_socket_->get_descriptor(),
+                     EPOLLIN);
+  } else {
+    log_event(LogLevel::kWarning, "packet_steering_failed", {{"error", socket.error().message}});
+  }
+  set_epoll_events(epoll_descriptor_, EPOLL_CTL_ADD, options_.socket->get_descriptor(), EPOLLIN);
+  // These are edge-triggered, so they need no read call.
+  for (const int descriptor : {timer_.get_descriptor(), wakeup_descriptor_.get()}) {
+    set_epoll_events(epoll_descriptor_, EPOLL_CTL_ADD, descriptor, EPOLLIN | EPOLLET);
+  }
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     workers_[index].policy = std::move(options_.policies[index]);
     workers_[index].thread = std::thread([this, index] { run_worker(index); });
@@ -66,7 +82,7 @@ ChunkService::~ChunkService() {
 void ChunkService::post_ledger_response(std::uint64_t request_id, proto::LedgerResponse response) {
   std::unique_lock lock(response_mutex_);
   responses_.emplace_back(request_id, std::move(response));
-  if (responses_.size() == 1) {
+  if (responses_.size() == 1 && !is_deferring_) {
     lock.unlock();
     wake_chunk_thread();
   }
@@ -99,6 +115,7 @@ void ChunkService::send_datagram(const Endpoint& destination, std::string_view p
 void ChunkService::start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) {
   Worker& worker = workers_.at(worker_index);
   worker.batch = std::move(inputs);
+  worker.is_busy = true;
   worker.wakeup.notify_one();
 }
 
@@ -111,14 +128,13 @@ void ChunkService::wake_chunk_thread() { eventfd_write(wakeup_descriptor_.get(),
 void ChunkService::run_chunk_thread() {
   pthread_setname_np(pthread_self(), "chunk");
   while (true) {
-    std::array<epoll_event, 3> events{};
+    std::array<epoll_event, 4> events{};
     epoll_wait(epoll_descriptor_.get(), events.data(), events.size(), -1);
     const std::lock_guard lock(mutex_);
     if (is_stopping_) {
       return;
     }
-    receive_datagrams();
-    deliver_ledger_responses();
+    receive_input();
     finish_events();
   }
 }
@@ -160,19 +176,26 @@ Result<> ChunkService::compute_batches(std::size_t worker_index) {
     lock.unlock();
     const auto chunks = compute_chunks(*worker.policy, inputs);
     lock.lock();
+    receive_input();
+    worker.is_busy = false;
     core_.handle_batch_completion(read_brain_clock(), worker_index, chunks);
-    if (core_.get_next_deadline() <= read_brain_clock()) {
-      receive_datagrams();
-    }
     finish_events();
     RETURN_IF_ERROR(chunks);
   }
 }
 
-void ChunkService::receive_datagrams() {
+void ChunkService::receive_input() {
+  receive_datagrams(*options_.socket);
+  if (deferrable_socket_) {
+    receive_datagrams(*deferrable_socket_);
+  }
+  deliver_ledger_responses();
+}
+
+void ChunkService::receive_datagrams(DatagramSocket& socket) {
   const BrainTime end_time = read_brain_clock() + kMaxDrainDuration;
   while (true) {
-    const auto datagrams = options_.socket->receive_batch();
+    const auto datagrams = socket.receive_batch();
     const BrainTime now = read_brain_clock();
     for (const ReceivedDatagram& datagram : datagrams) {
       core_.handle_datagram(now, datagram.arrival_time, datagram.source, datagram.packet);
@@ -202,10 +225,25 @@ void ChunkService::finish_events() {
     deadline = core_.get_next_deadline();
   }
   options_.socket->flush_batch();
+  set_deferring(deferrable_socket_ && std::ranges::all_of(workers_, &Worker::is_busy));
   now = read_brain_clock();
+  deadline = is_deferring_ ? std::min(deadline, now + kMaxDeferral) : deadline;
   // An expired edge-triggered timer does not fire again until it is set.
   if (deadline != timer_.get_deadline() || deadline <= now) {
     timer_.set_deadline(now, deadline);
+  }
+}
+
+void ChunkService::set_deferring(bool is_deferring) {
+  if (is_deferring == is_deferring_) {
+    return;
+  }
+  set_epoll_events(epoll_descriptor_, EPOLL_CTL_MOD, deferrable_socket_->get_descriptor(),
+                   is_deferring ? 0U : EPOLLIN);
+  const std::lock_guard lock(response_mutex_);
+  is_deferring_ = is_deferring;
+  if (!is_deferring && !responses_.empty()) {
+    wake_chunk_thread();
   }
 }
 

@@ -28,6 +28,11 @@ struct ChunkServiceOptions {
 // Drives a BrainCore with a chunk thread, which waits for packets and deadlines, and one thread per
 // worker. One mutex guards the core. A worker takes it to send its own results and to fetch its
 // next batch, which saves two thread switches per batch. All methods are thread-safe.
+//
+// A wake-up costs more CPU time than a chunk does. So while every worker is busy, requests and
+// ledger responses wake nobody: the next worker to finish reads them, before which no batch could
+// start. Probes and fragments arrive on a socket of their own, which always wakes the chunk thread.
+// See journal/brain-wakeups.md.
 class ChunkService final : private BrainEnvironment {
  public:
   explicit ChunkService(ChunkServiceOptions options);
@@ -45,6 +50,7 @@ class ChunkService final : private BrainEnvironment {
     std::unique_ptr<Policy> policy;
     std::condition_variable wakeup;
     std::optional<std::vector<PolicyInput>> batch;
+    bool is_busy = false;
     std::thread thread;
   };
   using LedgerResponses = std::vector<std::pair<std::uint64_t, proto::LedgerResponse>>;
@@ -60,12 +66,15 @@ class ChunkService final : private BrainEnvironment {
   void wake_chunk_thread();
 
   // These require `mutex_`.
-  void receive_datagrams();
+  void receive_input();
+  void receive_datagrams(DatagramSocket& socket);
   void deliver_ledger_responses();
   // Runs due timeouts, sends the queued packets and sets the timer.
   void finish_events();
+  void set_deferring(bool is_deferring);
 
   ChunkServiceOptions options_;
+  std::unique_ptr<DatagramSocket> deferrable_socket_;  // nullptr if the kernel cannot steer.
   std::mutex mutex_;
   bool is_stopping_ = false;
   std::deque<Worker> workers_;
@@ -74,6 +83,7 @@ class ChunkService final : private BrainEnvironment {
 
   std::mutex response_mutex_;
   LedgerResponses responses_;
+  bool is_deferring_ = false;  // Written with both mutexes held.
 
   FileDescriptor wakeup_descriptor_;
   FileDescriptor epoll_descriptor_;

@@ -90,7 +90,7 @@ void LedgerService::schedule_timeout() {
     return;
   }
   if (const BrainTime deadline = node_.get_next_deadline(); deadline > read_brain_clock()) {
-    timer_.schedule_by(deadline);
+    timer_.set_deadline(deadline);
     return;
   }
   // A posted handler runs after the input that is already waiting. So that input shares one sync,

@@ -70,6 +70,18 @@ TEST_F(DatagramSocketTest, ReturnsAnOversizedPacketEmpty) {
   EXPECT_EQ(receive_packets(1), std::vector<std::string>{""});
 }
 
+TEST_F(DatagramSocketTest, SteersPacketsBySize) {
+  auto second_socket = *receiver->split_by_size(2, 3);
+  for (const char* packet : {"1", "22", "333", "4444"}) {
+    sender->send_datagram(receiver->get_endpoint(), packet);
+  }
+  sender->flush_batch();
+  EXPECT_EQ(receive_packets(2), (std::vector<std::string>{"1", "4444"}));
+  receiver.swap(second_socket);
+  EXPECT_EQ(receive_packets(2), (std::vector<std::string>{"22", "333"}));
+  EXPECT_FALSE(DatagramSocket::open_socket(receiver->get_endpoint()));
+}
+
 TEST_F(DatagramSocketTest, RefusesAnAddressInUse) {
   EXPECT_FALSE(DatagramSocket::open_socket(receiver->get_endpoint()));
 }
