@@ -29,10 +29,24 @@ void SampleWindow::add_sample(Duration sample) {
   high_quantile_ = 1us * (sample_count_ == 1 ? largest : second_largest);
 }
 
+Duration SampleWindow::get_recent_maximum() const {
+  const auto get_sample = [this](std::uint64_t age) {
+    return microseconds_[(sample_count_ + kCapacity - age) % kCapacity];
+  };
+  return 1us * std::max({get_sample(1), get_sample(2), get_sample(3)});
+}
+
 DelayEstimator::DelayEstimator(Duration nominal_period, Duration horizon)
     : min_delay_(std::min(scale_duration(nominal_period, kMinDelayShare), horizon / 8)),
       initial_delay_(std::min(nominal_period, horizon / 4)),
       max_delay_(horizon / 2) {}
+
+// A brain refuses what the round trip leaves no time for. Once the link has recovered, samples of a
+// bad period must therefore not claim most of the longest delay until they leave the window.
+Duration DelayEstimator::get_round_trip() const {
+  return std::min(round_trips_.get_high_quantile(),
+                  std::max(max_delay_ / 2, round_trips_.get_recent_maximum()));
+}
 
 Duration DelayEstimator::get_delay() const {
   const Duration measured_delay =

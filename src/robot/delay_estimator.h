@@ -16,6 +16,8 @@ class SampleWindow {
   // The second largest sample, so that one outlier has no effect: the 94th percentile of a full
   // window. The only sample if there is one, and 0 if there is none.
   [[nodiscard]] Duration get_high_quantile() const { return high_quantile_; }
+  // The largest of the newest three samples.
+  [[nodiscard]] Duration get_recent_maximum() const;
   [[nodiscard]] bool is_full() const { return sample_count_ >= kCapacity; }
 
  private:
@@ -33,7 +35,7 @@ class DelayEstimator {
   [[nodiscard]] Duration get_delay() const;
   // High quantiles; 0 if unknown.
   [[nodiscard]] Duration get_turnaround() const { return turnarounds_.get_high_quantile(); }
-  [[nodiscard]] Duration get_round_trip() const { return round_trips_.get_high_quantile(); }
+  [[nodiscard]] Duration get_round_trip() const;
 
   // From the observation to the arrival of a chunk, late ones included.
   void add_turnaround(Duration turnaround);

@@ -267,11 +267,11 @@ Endpoint LedgerSession::select_destination() {
 }
 
 Duration LedgerSession::draw_retry_interval() {
-  const Duration first_interval =
-      std::max(kMinRetryInterval, 2 * chunks_.get_delay_estimator().get_round_trip());
+  const Duration first_interval = std::clamp(2 * chunks_.get_delay_estimator().get_round_trip(),
+                                             kMinRetryInterval, kMaxRetryInterval);
   const Duration interval =
       std::min(scale_duration(first_interval, std::pow(kRetryGrowthFactor, retry_count_)),
-               std::max(first_interval, kMaxRetryInterval));
+               kMaxRetryInterval);
   retry_count_ += interval < kMaxRetryInterval ? 1 : 0;
   return scale_duration(interval, random_.draw_uniform(1 - kJitter, 1 + kJitter));
 }

@@ -233,7 +233,7 @@ void BrainPool::update_conditions(std::uint32_t brain) {
       conditions.max_sync_latency = scale_duration(normal.max_sync_latency, fault.factor);
     }
   }
-  shards_[brain].set_batch_time_factor(batch_time_factor);
+  shards_[brain].set_batch_time_factor(ledger_.get_time(), batch_time_factor);
   ledger_.get_disk(brain).set_conditions(conditions);
 }
 

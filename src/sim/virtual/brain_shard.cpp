@@ -23,8 +23,8 @@ BrainShard::BrainShard(VirtualContext& context, std::uint32_t machine)
       machine_(machine),
       queue_(context.network.brain_queues[machine]),
       random_(make_random(context.scenario.seed, RandomStream::kBrain, machine)),
-      batch_delay_(context.scenario.policy.delay),
-      worker_results_(context.scenario.brains.worker_count, std::vector<Trajectory>{}) {}
+      worker_results_(context.scenario.brains.worker_count, std::vector<Trajectory>{}),
+      completion_times_(worker_results_.size(), Duration::max()) {}
 
 void BrainShard::run_window() {
   queue_.collect_posted_events();
@@ -58,6 +58,7 @@ void BrainShard::start_process(Duration now, std::uint32_t start_count, const Br
 
 void BrainShard::stop_process() {
   core_.reset();
+  std::ranges::fill(completion_times_, Duration::max());
   is_paused_ = false;
   deferred_events_.clear();
   socket_bytes_ = 0;
@@ -76,8 +77,14 @@ void BrainShard::set_paused(Duration now, bool is_paused) {
   update_deadline();
 }
 
-void BrainShard::set_batch_time_factor(double factor) {
-  batch_delay_ = scale_batch_delay(context_.scenario.policy.delay, factor);
+void BrainShard::set_batch_time_factor(Duration now, double factor) {
+  now_ = now;
+  const double change = factor / std::exchange(batch_time_factor_, factor);
+  for (std::size_t worker = 0; change != 1 && worker < completion_times_.size(); ++worker) {
+    if (completion_times_[worker] != Duration::max()) {
+      schedule_completion(worker, scale_duration(completion_times_[worker] - now, change));
+    }
+  }
 }
 
 void BrainShard::start_draining(Duration now) {
@@ -108,8 +115,13 @@ void BrainShard::start_batch(std::size_t worker_index, std::vector<PolicyInput> 
   for (std::size_t index = 0; index < inputs.size(); ++index) {
     toy_arm::plan_chunk(inputs[index], chunks[index]);
   }
-  queue_.push_event(now_ + draw_batch_delay(batch_delay_, inputs.size(), random_),
-                    {BrainEvent::Kind::kBatchCompletion, start_count_, worker_index});
+  const Duration delay = draw_batch_delay(context_.scenario.policy.delay, inputs.size(), random_);
+  schedule_completion(worker_index, scale_duration(delay, batch_time_factor_));
+}
+
+void BrainShard::schedule_completion(std::size_t worker_index, Duration delay) {
+  completion_times_[worker_index] = now_ + delay;
+  queue_.push_event(now_ + delay, {BrainEvent::Kind::kBatchCompletion, start_count_, worker_index});
 }
 
 void BrainShard::submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) {
@@ -125,6 +137,12 @@ void BrainShard::receive_event(BrainEvent event) {
   const bool is_datagram = event.kind == BrainEvent::Kind::kDatagram;
   if (!core_ || (!is_datagram && event.start_count != start_count_)) {
     return;
+  }
+  if (event.kind == BrainEvent::Kind::kBatchCompletion) {
+    if (completion_times_[event.subject] != now_) {
+      return;
+    }
+    completion_times_[event.subject] = Duration::max();
   }
   if (!is_paused_) {
     handle_event(now_, event);

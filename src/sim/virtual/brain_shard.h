@@ -20,7 +20,8 @@ class BrainShard final : private BrainEnvironment {
   void start_process(Duration now, std::uint32_t start_count, const BrainClock& clock);
   void stop_process();
   void set_paused(Duration now, bool is_paused);
-  void set_batch_time_factor(double factor);
+  // The factor is a speed, so it also applies to the remainder of the running batches.
+  void set_batch_time_factor(Duration now, double factor);
   // Both require a process.
   void start_draining(Duration now);
   [[nodiscard]] BrainStatus get_status(Duration now) const;
@@ -35,6 +36,7 @@ class BrainShard final : private BrainEnvironment {
   void start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) override;
   void submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) override;
 
+  void schedule_completion(std::size_t worker_index, Duration delay);
   void receive_event(BrainEvent event);
   void handle_event(Duration arrival_time, const BrainEvent& event);
   void update_deadline();
@@ -46,11 +48,13 @@ class BrainShard final : private BrainEnvironment {
   Duration now_{};
   std::uint64_t next_serial_ = 0;
   Random random_;
-  SimulatedPolicyConfig batch_delay_;
+  double batch_time_factor_ = 1;
   BrainClock clock_;
   std::uint32_t start_count_ = 0;
   std::optional<BrainCore> core_;
   std::vector<Result<std::vector<Trajectory>>> worker_results_;
+  // Per worker, of the one completion event that counts; Duration::max() while it is idle.
+  std::vector<Duration> completion_times_;
   Result<std::vector<Trajectory>> finished_result_ = std::vector<Trajectory>{};
   bool is_paused_ = false;
   std::vector<DeferredEvent> deferred_events_;
