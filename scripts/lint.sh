@@ -34,6 +34,9 @@ check_python_types() {
   return "$status"
 }
 
+# Debian's ESLint needs NODE_PATH under a Node.js from another source.
+check_javascript() { tsc --project web && NODE_PATH=/usr/share/nodejs eslint --format unix web; }
+
 check_clang_tidy() {
   scripts/build.sh all >/dev/null || return  # For the generated headers.
   # Largest first, so that no long job starts last.
@@ -49,6 +52,7 @@ check_file_sizes || failures+=(file-size)
 check_shell || failures+=(shellcheck)
 check_python_style || failures+=(flake8)
 check_python_types || failures+=(mypy)
+check_javascript || failures+=(javascript)
 [[ ${1:-} == --no-clang-tidy ]] || check_clang_tidy || failures+=(clang-tidy)
 echo "lint.sh: failed checks: ${failures[*]:-none}"
 ((${#failures[@]} == 0))

@@ -11,6 +11,7 @@ void add_task_routes(ApiHandler& api);
 void add_pick_routes(ApiHandler& api);
 void add_status_routes(ApiHandler& api);
 void add_robot_routes(ApiHandler& api);
+void add_dashboard_routes(ApiHandler& api);
 void add_ledger_routes(ApiHandler& api);
 
 inline RouteHandler bind_api(ApiHandler& api,

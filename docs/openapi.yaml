@@ -1,0 +1,488 @@
+openapi: 3.1.0
+info:
+  title: fleetbrain
+  version: "1"
+  description: >
+    The warehouse API of every brain; api.md explains it. Every request is idempotent. `x-role` is
+    the lowest role that may call an operation: read, submit or admin. The endpoints for operating
+    brains and ledgers are not part of this file.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+security:
+  - token: []
+
+paths:
+  /v1/sites:
+    get:
+      operationId: listSites
+      summary: List the sites in the brain's configuration
+      x-role: read
+      responses:
+        "200":
+          description: The sites
+          content: {application/json: {schema: {$ref: "#/components/schemas/SiteList"}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/tasks:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    post:
+      operationId: submitTasks
+      summary: Submit one task or many
+      x-role: submit
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              oneOf:
+                - $ref: "#/components/schemas/NewTask"
+                - $ref: "#/components/schemas/NewTasks"
+      responses:
+        "200":
+          description: The task was accepted before; or the result for each of many tasks
+          content:
+            application/json:
+              schema:
+                oneOf:
+                  - $ref: "#/components/schemas/AcceptedTask"
+                  - $ref: "#/components/schemas/SubmitResults"
+        "201":
+          description: The task is new
+          content: {application/json: {schema: {$ref: "#/components/schemas/AcceptedTask"}}}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+    get:
+      operationId: listTasks
+      summary: List tasks in byte order of their ids
+      x-role: read
+      parameters:
+        - name: state
+          in: query
+          description: A state, or `alarm` for tasks with an alarm
+          schema:
+            enum: [queued, assigned, started, in_doubt, picked, failed, cancelled, alarm]
+        - {name: after, in: query, description: The previous page's `next`, schema: {type: string}}
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page, which can be short or empty before the end
+          content: {application/json: {schema: {$ref: "#/components/schemas/TaskPage"}}}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/tasks/{id}:
+    parameters: [{$ref: "#/components/parameters/site"}, {$ref: "#/components/parameters/id"}]
+    get:
+      operationId: getTask
+      summary: Read a task
+      x-role: read
+      responses:
+        "200": {$ref: "#/components/responses/Task"}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/tasks/{id}/cancel:
+    parameters: [{$ref: "#/components/parameters/site"}, {$ref: "#/components/parameters/id"}]
+    post:
+      operationId: cancelTask
+      summary: Cancel a task that has not started
+      x-role: submit
+      responses:
+        "200": {$ref: "#/components/responses/Task"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/tasks/{id}/resolve:
+    parameters: [{$ref: "#/components/parameters/site"}, {$ref: "#/components/parameters/id"}]
+    post:
+      operationId: resolveTask
+      summary: Resolve a task that is in doubt
+      description: The resolution `queued` gets 429 until the attempt's permit has expired.
+      x-role: admin
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Resolution"}}}
+      responses:
+        "200": {$ref: "#/components/responses/Task"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/picks:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    get:
+      operationId: readPicks
+      summary: Read the gapless feed of saved picks
+      x-role: read
+      parameters:
+        - name: after
+          in: query
+          description: A cursor; `0` is the start, and `end` the current end
+          schema: {type: string, default: "0"}
+        - name: limit
+          in: query
+          schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}
+        - name: wait
+          in: query
+          description: If there is no pick yet, the seconds to wait for one
+          schema: {type: number, minimum: 0, maximum: 60, default: 0}
+      responses:
+        "200":
+          description: A page, which is empty only at the end of the feed
+          content: {application/json: {schema: {$ref: "#/components/schemas/PickPage"}}}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/counts:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    get:
+      operationId: readCounts
+      summary: Count transitions per UTC day, in an inclusive range
+      x-role: read
+      parameters:
+        - {name: from, in: query, schema: {type: string, format: date}}
+        - {name: to, in: query, schema: {type: string, format: date}}
+      responses:
+        "200":
+          description: The days with activity
+          content: {application/json: {schema: {$ref: "#/components/schemas/Counts"}}}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/status:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    get:
+      operationId: getSiteStatus
+      summary: Count tasks by state and robots by mode, and report the load of brains
+      x-role: read
+      parameters:
+        - name: history
+          in: query
+          description: How many of the newest one-second samples to return
+          schema: {type: integer, minimum: 0, maximum: 600, default: 0}
+      responses:
+        "200":
+          description: The status
+          content: {application/json: {schema: {$ref: "#/components/schemas/SiteStatus"}}}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/robots:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    get:
+      operationId: listRobots
+      summary: List robots in order of number
+      x-role: read
+      parameters:
+        - name: mode
+          in: query
+          description: A mode, or `local` for starting, no_reply, refused and offline together
+          schema:
+            enum: [unknown, cloud, starting, no_reply, refused, offline, disabled, local]
+        - {name: access_point, in: query, schema: {type: string}}
+        - name: after
+          in: query
+          description: The previous page's `next`
+          schema: {$ref: "#/components/schemas/RobotNumber"}
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page, which can be short or empty before the end
+          content: {application/json: {schema: {$ref: "#/components/schemas/RobotPage"}}}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/robots/{robot}:
+    parameters: [{$ref: "#/components/parameters/site"}, {$ref: "#/components/parameters/robot"}]
+    get:
+      operationId: getRobot
+      summary: Read a robot and its timeline
+      x-role: read
+      responses: &robot_responses
+        "200":
+          description: The robot, with `timeline`
+          content: {application/json: {schema: {$ref: "#/components/schemas/Robot"}}}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/robots/{robot}/enroll:
+    parameters: [{$ref: "#/components/parameters/site"}, {$ref: "#/components/parameters/robot"}]
+    post:
+      operationId: enrollRobot
+      summary: Record a robot, or allow a disabled one again
+      x-role: admin
+      responses: *robot_responses
+
+  /v1/sites/{site}/robots/{robot}/disable:
+    parameters: [{$ref: "#/components/parameters/site"}, {$ref: "#/components/parameters/robot"}]
+    post:
+      operationId: disableRobot
+      summary: Revoke a robot's key, its grants and its unstarted task
+      x-role: admin
+      responses: *robot_responses
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+
+  parameters:
+    site: {name: site, in: path, required: true, schema: {type: string}}
+    id: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/TaskId"}}
+    robot:
+      {name: robot, in: path, required: true, schema: {$ref: "#/components/schemas/RobotNumber"}}
+    limit:
+      {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+
+  responses:
+    Task:
+      description: The task
+      content: {application/json: {schema: {$ref: "#/components/schemas/Task"}}}
+    Refused:
+      description: >
+        Nothing changed. 400: malformed; 401: no valid token; 403: the role is too low; 404: no such
+        site, task or robot; 413: the body exceeds 8 MiB
+      content: &problem
+        application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
+    Conflict:
+      description: The request conflicts with the task's content or state. Nothing changed
+      content: *problem
+    Full:
+      description: A queue is full, or it is too early. Nothing changed
+      headers: &retry_after
+        Retry-After: {required: true, schema: {type: integer}}
+      content: *problem
+    Unavailable:
+      description: No leader answered, so the outcome is unknown. Send the same request again
+      headers: *retry_after
+      content: *problem
+
+  schemas:
+    Count: {type: integer, minimum: 0}
+    Time: {type: string, format: date-time}
+    RobotNumber: {type: integer, minimum: 0, maximum: 4294967295}
+    OptionalRobotNumber: {type: [integer, "null"], minimum: 0, maximum: 4294967295}
+    TaskId:
+      type: string
+      description: At most 128 bytes of UTF-8, without control characters
+      minLength: 1
+      maxLength: 128
+      not: {enum: [".", ".."]}
+    TaskState: {enum: [queued, assigned, started, in_doubt, picked, failed, cancelled]}
+    Problem:
+      type: object
+      required: [title, status, detail]
+      properties:
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+    SiteList:
+      type: object
+      required: [sites]
+      properties:
+        sites:
+          type: array
+          items:
+            type: object
+            required: [name, id]
+            properties: {name: {type: string}, id: {type: integer}}
+
+    NewTask:
+      type: object
+      required: [id]
+      additionalProperties: false
+      properties:
+        id: {$ref: "#/components/schemas/TaskId"}
+        robot: {$ref: "#/components/schemas/OptionalRobotNumber"}
+        priority: {type: [integer, "null"], minimum: -1000, maximum: 1000, default: 0}
+        payload: {description: "Any JSON value of at most 4,096 bytes and 32 levels"}
+    NewTasks:
+      type: object
+      required: [tasks]
+      additionalProperties: false
+      properties:
+        tasks:
+          {type: array, minItems: 1, maxItems: 10000, items: {$ref: "#/components/schemas/NewTask"}}
+    AcceptedTask:
+      type: object
+      required: [id, status, state]
+      properties:
+        id: {$ref: "#/components/schemas/TaskId"}
+        status: {enum: [200, 201]}
+        state: {$ref: "#/components/schemas/TaskState"}
+    RefusedTask:
+      type: object
+      required: [id, status, detail]
+      properties:
+        id: {$ref: "#/components/schemas/TaskId"}
+        status: {enum: [409, 429]}
+        detail: {type: string}
+    SubmitResults:
+      type: object
+      required: [results]
+      properties:
+        results:
+          type: array
+          items:
+            oneOf:
+              - $ref: "#/components/schemas/AcceptedTask"
+              - $ref: "#/components/schemas/RefusedTask"
+    Resolution:
+      type: object
+      required: [resolution, attempt]
+      additionalProperties: false
+      properties:
+        resolution: {enum: [picked, queued, failed]}
+        attempt: {type: integer, minimum: 1, description: The task's `attempt` as it was read}
+    Task:
+      type: object
+      required: [id, state, robot, priority, payload, attempt, assigned_robot, failed_attempts,
+                 pick_sequence, doubt_reason, alarm, submitted_at, updated_at]
+      properties:
+        id: {$ref: "#/components/schemas/TaskId"}
+        state: {$ref: "#/components/schemas/TaskState"}
+        robot: {$ref: "#/components/schemas/OptionalRobotNumber"}
+        priority: {type: integer}
+        payload: {}
+        attempt: {$ref: "#/components/schemas/Count"}
+        assigned_robot: {$ref: "#/components/schemas/OptionalRobotNumber"}
+        failed_attempts: {$ref: "#/components/schemas/Count"}
+        pick_sequence: {type: [integer, "null"], minimum: 1}
+        doubt_reason: {enum: [null, robot_silent, robot_restarted, robot_unsure, ledger_restored]}
+        alarm:
+          enum: [null, picked_twice, picked_after_restart, picked_after_close, not_picked,
+                 unknown_task]
+        submitted_at: {$ref: "#/components/schemas/Time"}
+        updated_at: {$ref: "#/components/schemas/Time"}
+    TaskPage:
+      type: object
+      required: [tasks, next]
+      properties:
+        tasks: {type: array, items: {$ref: "#/components/schemas/Task"}}
+        next: {type: [string, "null"]}
+
+    Pick:
+      type: object
+      required: [sequence, cursor, task_id, robot, attempt, resolved_by_operator, saved_at]
+      properties:
+        sequence: {type: integer, minimum: 1}
+        cursor: {type: string}
+        task_id: {$ref: "#/components/schemas/TaskId"}
+        robot: {$ref: "#/components/schemas/OptionalRobotNumber"}
+        attempt: {$ref: "#/components/schemas/Count"}
+        resolved_by_operator: {type: boolean}
+        saved_at: {$ref: "#/components/schemas/Time"}
+    PickPage:
+      type: object
+      required: [picks, next]
+      properties:
+        picks: {type: array, items: {$ref: "#/components/schemas/Pick"}}
+        next: {type: string}
+    Counts:
+      type: object
+      required: [days]
+      properties:
+        days:
+          type: array
+          items:
+            type: object
+            required: [day, submitted, picked, failed, cancelled]
+            properties: {day: {type: string, format: date}}
+            additionalProperties: {$ref: "#/components/schemas/Count"}
+
+    ModeCounts:
+      type: object
+      required: [unknown, cloud, starting, no_reply, refused, offline, disabled]
+      additionalProperties: {$ref: "#/components/schemas/Count"}
+    Brain:
+      type: object
+      required: [id, state, robots, site_robots, shed_robots, capacity_hz, load, rate_hz,
+                 hold_time_p99_ms]
+      properties:
+        id: {type: integer}
+        state: {enum: [serving, not_ready, draining, lost]}
+        robots: {$ref: "#/components/schemas/Count"}
+        site_robots: {$ref: "#/components/schemas/Count"}
+        shed_robots: {$ref: "#/components/schemas/Count"}
+        capacity_hz: {type: number}
+        load: {type: [number, "null"]}
+        rate_hz: {type: number}
+        hold_time_p99_ms: {type: number}
+    Sample:
+      type: object
+      required: [time, cloud_robots, local_robots, ticks, fallback_ticks, turnaround_p50_ms,
+                 turnaround_p99_ms]
+      properties:
+        time: {$ref: "#/components/schemas/Time"}
+        turnaround_p50_ms: {type: number}
+        turnaround_p99_ms: {type: number}
+      additionalProperties: {$ref: "#/components/schemas/Count"}
+    SiteStatus:
+      type: object
+      required: [site, generation, tasks, alarms, robots, access_points, brains, history]
+      properties:
+        site: {type: string}
+        generation: {$ref: "#/components/schemas/Count"}
+        tasks:
+          type: object
+          required: [queued, assigned, started, in_doubt, picked, failed, cancelled]
+          additionalProperties: {$ref: "#/components/schemas/Count"}
+        alarms: {$ref: "#/components/schemas/Count"}
+        robots: {$ref: "#/components/schemas/ModeCounts"}
+        access_points:
+          type: array
+          items:
+            type: object
+            required: [name, robots]
+            properties: {name: {type: string}, robots: {$ref: "#/components/schemas/ModeCounts"}}
+        brains: {type: array, items: {$ref: "#/components/schemas/Brain"}}
+        history: {type: array, items: {$ref: "#/components/schemas/Sample"}}
+
+    Lease:
+      type: [object, "null"]
+      required: [brain, epoch]
+      properties:
+        brain: {type: integer}
+        epoch: {type: string, pattern: "^[0-9]+$"}
+    RobotEvent:
+      type: object
+      required: [time, event, mode, reason, owner]
+      properties:
+        time: {$ref: "#/components/schemas/Time"}
+        event: {enum: [booted, owner_granted, standby_adopted, mode_changed]}
+        mode: {enum: [null, unknown, cloud, starting, no_reply, refused, offline, disabled]}
+        reason: {type: [string, "null"]}
+        owner: {$ref: "#/components/schemas/Lease"}
+    Robot:
+      type: object
+      required: [id, mode, reason, access_point, boot_count, key_generation, owner, standby,
+                 task_id, sync_age_ms, turnaround_ms]
+      properties:
+        id: {$ref: "#/components/schemas/RobotNumber"}
+        mode: {enum: [unknown, cloud, starting, no_reply, refused, offline, disabled]}
+        reason: {type: [string, "null"], description: Why the robot is not under cloud control}
+        access_point: {type: string}
+        boot_count: {$ref: "#/components/schemas/Count"}
+        key_generation: {$ref: "#/components/schemas/Count"}
+        owner: {$ref: "#/components/schemas/Lease"}
+        standby: {$ref: "#/components/schemas/Lease"}
+        task_id: {type: [string, "null"]}
+        sync_age_ms: {type: [integer, "null"]}
+        turnaround_ms: {type: [number, "null"]}
+        timeline: {type: array, items: {$ref: "#/components/schemas/RobotEvent"}}
+    RobotPage:
+      type: object
+      required: [robots, next]
+      properties:
+        robots: {type: array, items: {$ref: "#/components/schemas/Robot"}}
+        next: {$ref: "#/components/schemas/OptionalRobotNumber"}

@@ -1,0 +1,277 @@
+"""A typed client of the warehouse API (docs/api.md). It needs only the standard library."""
+
+from __future__ import annotations
+
+import dataclasses
+import http.client
+import json
+import random
+import ssl
+import time
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from datetime import date, datetime
+from typing import Any, Literal, TypeVar
+from urllib.parse import quote, urlencode, urlsplit
+
+TaskState = Literal["queued", "assigned", "started", "in_doubt", "picked", "failed", "cancelled"]
+Resolution = Literal["picked", "queued", "failed"]
+
+_BULK_SIZE = 1000  # Of the largest tasks, this many fit in one request.
+_RESPONSE_TIMEOUT_S = 10.0
+_FIRST_BACKOFF_S = 0.05
+_MAX_BACKOFF_S = 1.0
+
+_Record = TypeVar("_Record")
+
+
+class ApiError(Exception):
+    """The request was refused and changed nothing. `status` is its HTTP status."""
+
+    def __init__(self, status: int, detail: str) -> None:
+        super().__init__(status, detail)
+        self.status = status
+        self.detail = detail
+
+    def __str__(self) -> str:
+        return f"HTTP {self.status}: {self.detail}"
+
+
+class UnavailableError(Exception):
+    """No attempt had a definite answer in time. The request may have taken effect: repeat it."""
+
+
+@dataclass(frozen=True)
+class NewTask:
+    id: str
+    robot: int | None = None
+    priority: int = 0
+    payload: Any = None
+
+
+@dataclass(frozen=True)
+class SubmitResult:
+    id: str
+    status: int  # 201: new; 200: accepted before; 409: other content; 429: the queue is full.
+    state: TaskState | None
+    detail: str | None
+
+    @property
+    def is_accepted(self) -> bool:
+        return self.status in (200, 201)
+
+
+@dataclass(frozen=True)
+class Task:
+    id: str
+    state: TaskState
+    robot: int | None
+    priority: int
+    payload: Any
+    attempt: int
+    assigned_robot: int | None
+    failed_attempts: int
+    pick_sequence: int | None
+    doubt_reason: str | None
+    alarm: str | None
+    submitted_at: datetime
+    updated_at: datetime
+
+
+@dataclass(frozen=True)
+class Pick:
+    sequence: int
+    cursor: str
+    task_id: str
+    robot: int | None
+    attempt: int
+    resolved_by_operator: bool
+    saved_at: datetime
+
+
+@dataclass(frozen=True)
+class PickPage:
+    picks: list[Pick]
+    next: str
+
+
+@dataclass(frozen=True)
+class DayCounts:
+    day: date
+    submitted: int
+    picked: int
+    failed: int
+    cancelled: int
+
+
+def _parse_record(record_type: type[_Record], values: Mapping[str, Any]) -> _Record:
+    """Ignores the fields that a newer server adds."""
+    arguments = {}
+    for name, annotation in record_type.__annotations__.items():
+        value = values.get(name)
+        if annotation == "datetime":
+            value = datetime.fromisoformat(values[name].replace("Z", "+00:00"))
+        elif annotation == "date":
+            value = date.fromisoformat(values[name])
+        arguments[name] = value
+    return record_type(**arguments)
+
+
+def _create_connection(url: str, ca_file: str | None) -> http.client.HTTPConnection:
+    parts = urlsplit(url)
+    if parts.scheme not in ("http", "https") or not parts.hostname or parts.path.strip("/"):
+        raise ValueError(f"url must have the form https://HOST:PORT, got {url!r}")
+    if parts.scheme == "http":
+        return http.client.HTTPConnection(parts.netloc)
+    return http.client.HTTPSConnection(parts.netloc,
+                                       context=ssl.create_default_context(cafile=ca_file))
+
+
+def _read_detail(body: bytes) -> str:
+    try:
+        return str(json.loads(body)["detail"])
+    except (ValueError, KeyError, TypeError):  # A proxy's own error page.
+        return body[:200].decode(errors="replace")
+
+
+class Client:
+    """Calls one site through any of `urls`. Not thread-safe.
+
+    After a timeout, a broken connection, 429 or 5xx, a call repeats the same request on the next
+    brain, for up to `retry_timeout_s`. Every request is idempotent, so no task is created twice.
+    """
+
+    def __init__(self, urls: str | Sequence[str], token: str, site: str, *,
+                 ca_file: str | None = None, retry_timeout_s: float = 60.0) -> None:
+        url_list = [urls] if isinstance(urls, str) else urls
+        if not url_list:
+            raise ValueError("urls must name at least one brain")
+        self._connections = [_create_connection(url, ca_file) for url in url_list]
+        self._connection_index = random.randrange(len(url_list))
+        self._headers = {"Authorization": f"Bearer {token.strip()}",
+                         "Content-Type": "application/json"}
+        self._site_path = f"/v1/sites/{quote(site, safe='')}"
+        self._retry_timeout_s = retry_timeout_s
+
+    def __enter__(self) -> Client:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        for connection in self._connections:
+            connection.close()
+
+    def submit_task(self, task_id: str, *, robot: int | None = None, priority: int = 0,
+                    payload: Any = None) -> SubmitResult:
+        """Returns once the task is accepted. Raises ApiError if the id has other content."""
+        task = NewTask(task_id, robot, priority, payload)
+        return _parse_record(SubmitResult, self._call("POST", "/tasks", body=vars(task)))
+
+    def submit_tasks(self, tasks: Iterable[NewTask]) -> list[SubmitResult]:
+        """Returns a result for each task, in order. The caller resubmits those with status 429.
+
+        Tasks are sent 1,000 at a time, so some may have been accepted if this raises.
+        """
+        values = [dataclasses.asdict(task) for task in tasks]
+        results: list[SubmitResult] = []
+        for start in range(0, len(values), _BULK_SIZE):
+            reply = self._call("POST", "/tasks", body={"tasks": values[start:start + _BULK_SIZE]})
+            results.extend(_parse_record(SubmitResult, result) for result in reply["results"])
+        return results
+
+    def get_task(self, task_id: str) -> Task:
+        return self._call_task("GET", task_id)
+
+    def list_tasks(self, state: TaskState | Literal["alarm"] | None = None) -> Iterator[Task]:
+        """Yields the tasks in order of id, reading a page at a time."""
+        after = ""
+        while after is not None:
+            page = self._call("GET", "/tasks", {"state": state, "after": after, "limit": 1000})
+            yield from (_parse_record(Task, task) for task in page["tasks"])
+            after = page["next"]
+
+    def cancel_task(self, task_id: str) -> Task:
+        return self._call_task("POST", task_id, "/cancel")
+
+    def resolve_task(self, task: Task, resolution: Resolution) -> Task:
+        """Resolves the doubt that `task` shows, and no later one."""
+        return self._call_task("POST", task.id, "/resolve",
+                               {"resolution": resolution, "attempt": task.attempt})
+
+    def read_picks(self, after: str = "0", *, limit: int = 1000, wait_s: float = 0) -> PickPage:
+        """If there is no pick after the cursor `after`, waits up to `wait_s` for one."""
+        if after == "end":  # A retry with "end" would skip the picks saved in between.
+            after = self._call("GET", "/picks", {"after": after})["next"]
+        page = self._call("GET", "/picks", {"after": after, "limit": limit, "wait": wait_s},
+                          wait_s=wait_s)
+        return PickPage([_parse_record(Pick, pick) for pick in page["picks"]], page["next"])
+
+    def follow_picks(self, after: str = "0") -> Iterator[Pick]:
+        """Yields every pick after the cursor `after`, without end."""
+        while True:
+            page = self.read_picks(after, wait_s=30)
+            yield from page.picks
+            after = page.next
+
+    def get_counts(self, first_day: date | None = None,
+                   last_day: date | None = None) -> list[DayCounts]:
+        reply = self._call("GET", "/counts", {"from": first_day, "to": last_day})
+        return [_parse_record(DayCounts, day) for day in reply["days"]]
+
+    def _call_task(self, method: str, task_id: str, action: str = "", body: Any = None) -> Task:
+        if not task_id:
+            raise ValueError("task_id must not be empty")
+        path = f"/tasks/{quote(task_id, safe='')}{action}"
+        return _parse_record(Task, self._call(method, path, body=body))
+
+    def _call(self, method: str, path: str, query: Mapping[str, object] | None = None, *,
+              body: Any = None, wait_s: float = 0) -> Any:
+        parameters = {name: value for name, value in (query or {}).items() if value is not None}
+        target = self._site_path + path + ("?" + urlencode(parameters) if parameters else "")
+        content = None if body is None else json.dumps(body, allow_nan=False).encode()
+        deadline = time.monotonic() + self._retry_timeout_s + wait_s
+        backoff_s = _FIRST_BACKOFF_S
+        is_outcome_unknown = False
+        while True:
+            failure: Exception
+            retry_after = ""
+            try:
+                response, reply = self._send_request(method, target, content, wait_s)
+                if response.status < 300:
+                    return json.loads(reply)
+                failure = ApiError(response.status, _read_detail(reply))
+                if response.status < 500 and response.status != 429:
+                    raise failure
+                retry_after = response.getheader("Retry-After", "")
+                is_outcome_unknown |= response.status != 429
+            except ssl.SSLCertVerificationError:
+                raise
+            except (OSError, http.client.HTTPException) as error:
+                failure = error
+                is_outcome_unknown = True
+            self._connections[self._connection_index].close()
+            self._connection_index = (self._connection_index + 1) % len(self._connections)
+            delay_s = (int(retry_after) if retry_after.isdecimal() else 0) + \
+                random.uniform(0, backoff_s)
+            if time.monotonic() + delay_s > deadline:
+                if is_outcome_unknown:
+                    raise UnavailableError(f"{method} {target}: {failure}") from failure
+                raise failure
+            time.sleep(delay_s)
+            backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
+
+    def _send_request(self, method: str, target: str, content: bytes | None,
+                      wait_s: float) -> tuple[http.client.HTTPResponse, bytes]:
+        connection = self._connections[self._connection_index]
+        connection.timeout = _RESPONSE_TIMEOUT_S
+        try:
+            connection.request(method, target, content, self._headers)
+            if connection.sock is not None:
+                connection.sock.settimeout(_RESPONSE_TIMEOUT_S + wait_s)
+            response = connection.getresponse()
+            return response, response.read()
+        except BaseException:  # After an interrupt, the next call must not read this response.
+            connection.close()
+            raise

@@ -1,0 +1,132 @@
+"""python/fleetbrain/client.py and the SQLite example, on a real cluster."""
+
+import http.server
+import random
+import sqlite3
+import subprocess
+import sys
+import threading
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
+from pathlib import Path
+
+import pytest
+
+from fleet_run import FleetRun
+from local_cluster import SOURCE_DIRECTORY, LocalCluster, start_process, wait_until
+
+sys.path.insert(0, str(SOURCE_DIRECTORY / "python"))
+from fleetbrain.client import ApiError, Client, NewTask, UnavailableError  # noqa: E402
+
+
+def get_urls(cluster: LocalCluster) -> list[str]:
+    return [cluster.get_api_url(brain_id) for brain_id in range(cluster.brain_count)]
+
+
+@contextmanager
+def start_lossy_proxy(cluster: LocalCluster, bodies: list[bytes]) -> Iterator[str]:
+    """Forwards each POST and appends its body to `bodies`. It drops the first two responses."""
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self) -> None:
+            bodies.append(self.rfile.read(int(self.headers["Content-Length"])))
+            response = cluster.send_request("POST", self.path, bodies[-1])
+            if len(bodies) > 2:
+                self.send_response(response.status)
+                self.end_headers()
+                self.wfile.write(response.text.encode())
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever).start()
+        try:
+            yield f"http://127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()
+
+
+def test_task_calls_return_typed_records(cluster: LocalCluster) -> None:
+    task_id = "order 7/ä?&%"
+    with Client(get_urls(cluster), cluster.token, "north") as client:
+        assert client.submit_task(task_id, robot=3, payload={"bin": 1}).is_accepted
+        with pytest.raises(ApiError, match="HTTP 409.*different content"):
+            client.submit_task(task_id)
+        task = client.get_task(task_id)
+        assert (task.state, task.robot, task.payload) == ("queued", 3, {"bin": 1})
+
+        results = client.submit_tasks(NewTask(f"{index:04} &") for index in range(2500))
+        assert [result.id for result in results if result.is_accepted] == [
+            listed.id for listed in client.list_tasks("queued")][:-1]
+        assert len(results) == 2500
+        assert client.cancel_task(task_id).state == "cancelled"
+        days = client.get_counts(first_day=task.submitted_at.date())
+        assert sum(day.submitted for day in days) == 2501
+        assert client.read_picks("end", wait_s=0.1).picks == []
+
+
+def test_lost_response_is_retried_with_the_same_id(cluster: LocalCluster) -> None:
+    bodies: list[bytes] = []
+    with start_lossy_proxy(cluster, bodies) as url, Client(url, cluster.token, "north") as client:
+        assert client.submit_task("a", payload=[1]).status == 200
+    assert len(bodies) == 3 and len(set(bodies)) == 1
+    assert len(cluster.run_json_command("task", "list", "north")) == 1
+
+
+def test_calls_outlive_a_leader_and_report_a_lost_quorum(cluster: LocalCluster) -> None:
+    with Client(get_urls(cluster), cluster.token, "north") as client:
+        for index in range(20):
+            if index == 10:
+                cluster.stop_brain(cluster.find_leader())
+            client.submit_task(str(index))
+        assert len(list(client.list_tasks())) == 20
+    cluster.stop_brain(cluster.find_leader())
+    with Client(get_urls(cluster), cluster.token, "north", retry_timeout_s=0.5) as client:
+        with pytest.raises(UnavailableError):
+            client.submit_task("late")
+
+
+def read_stored_ids(database_path: Path) -> list[str]:
+    with closing(sqlite3.connect(database_path)) as database:
+        has_table = database.execute("SELECT 1 FROM sqlite_master WHERE name = 'picks'").fetchall()
+        rows = database.execute("SELECT task_id FROM picks ORDER BY rowid") if has_table else []
+        return [row[0] for row in rows]
+
+
+def test_feed_example_stores_each_pick_once_across_crashes(cluster: LocalCluster) -> None:
+    database_path = cluster.directory / "picks.db"
+    log_path = cluster.directory / "consumer.log"
+    generator = random.Random(1)
+
+    def start_consumer() -> "subprocess.Popen[bytes]":
+        return start_process(
+            [sys.executable, "-B", SOURCE_DIRECTORY / "examples/pick_feed/pick_feed_to_sqlite.py",
+             database_path, "north", *get_urls(cluster)], log_path,
+            {"FLEETBRAIN_TOKEN": cluster.token, "PYTHONPATH": str(SOURCE_DIRECTORY / "python")})
+
+    def consume_until(pick_count: int) -> None:
+        """Two copies run at once, and are killed."""
+        consumers = [start_consumer(), start_consumer()]
+        try:
+            wait_until(lambda: len(read_stored_ids(database_path)) >= pick_count)
+        finally:
+            for consumer in consumers:
+                consumer.kill()
+                consumer.wait()
+
+    with FleetRun(cluster, "north", robot_count=30, duration_s=120, tasks_per_robot_hour=1500):
+        for _ in range(6):
+            consume_until(len(read_stored_ids(database_path)) + generator.randint(1, 4))
+
+        # This run fails inside its transaction, after it has moved the cursor.
+        with closing(sqlite3.connect(database_path)) as database:
+            database.execute("CREATE TRIGGER crash AFTER INSERT ON picks "
+                             "BEGIN SELECT RAISE(FAIL, 'crash'); END")
+            assert start_consumer().wait(60) == 1
+            database.execute("DROP TRIGGER crash")
+        cluster.stop_brain(cluster.find_leader())
+        consume_until(len(read_stored_ids(database_path)) + 5)
+
+    with Client(get_urls(cluster), cluster.token, "north") as client:
+        expected_ids = [pick.task_id for pick in client.read_picks().picks]
+    consume_until(len(expected_ids))
+    stored_ids = read_stored_ids(database_path)
+    assert stored_ids[:len(expected_ids)] == expected_ids
+    assert len(set(stored_ids)) == len(stored_ids)

@@ -1,0 +1,142 @@
+"""Holds a real cluster to docs/openapi.yaml, and the file to the cluster."""
+
+import re
+from collections.abc import Callable, Iterator
+from typing import Any
+from urllib.parse import urlencode
+
+import jsonschema
+import yaml
+
+from fleet_run import FleetRun
+from local_cluster import SOURCE_DIRECTORY, LocalCluster, wait_until
+
+SPECIFICATION = yaml.safe_load((SOURCE_DIRECTORY / "docs/openapi.yaml").read_text())
+ROLES = ["read", "submit", "admin"]
+PATH_VALUES = {"site": "north", "id": "missing", "robot": 999}
+
+
+def expand_references(value: Any) -> Any:
+    """Also closes each object schema, so that an undocumented field fails validation."""
+    if isinstance(value, list):
+        return [expand_references(item) for item in value]
+    if not isinstance(value, dict):
+        return value
+    if "$ref" in value:
+        _, _, section, name = value["$ref"].split("/")
+        return expand_references(SPECIFICATION["components"][section][name])
+    defaults = {"additionalProperties": False} if "properties" in value else {}
+    return defaults | {key: expand_references(item) for key, item in value.items()}
+
+
+def list_operations() -> Iterator[dict[str, Any]]:
+    for path, item in expand_references(SPECIFICATION["paths"]).items():
+        for method in item.keys() - {"parameters"}:
+            yield {"parameters": [], "method": method.upper(), "path": path} | item[method]
+
+
+OPERATIONS = {operation["operationId"]: operation for operation in list_operations()}
+
+
+def validate(value: Any, schema: dict[str, Any]) -> None:
+    jsonschema.validate(value, schema, jsonschema.Draft202012Validator)
+
+
+class CheckedClient:
+    """Validates each request and response against its operation."""
+
+    def __init__(self, cluster: LocalCluster) -> None:
+        self.cluster = cluster
+        self.statuses: set[tuple[str, int]] = set()
+
+    def send_request(self, name: str, body: Any = None, token: str | None = None,
+                     **parameters: Any) -> tuple[int, Any]:
+        operation = OPERATIONS[name]
+        path = operation["path"].format_map(PATH_VALUES | parameters)
+        query = {key: value for key, value in parameters.items() if key not in PATH_VALUES}
+        response = self.cluster.send_request(
+            operation["method"], f"{path}?{urlencode(query)}", body, token=token)
+        responses = operation["responses"]
+        is_refusal = response.status in (400, 401, 403, 404, 413)
+        expected = responses["4XX" if is_refusal else str(response.status)]
+        content = expected["content"][response.headers["Content-Type"]]
+        validate(response.parse_json(), content["schema"])
+        for header_name, header in expected.get("headers", {}).items():
+            validate(int(response.headers[header_name]), header["schema"])
+        if body is not None and response.status != 400:
+            validate(body, operation["requestBody"]["content"]["application/json"]["schema"])
+        self.statuses.add((name, response.status))
+        return response.status, response.parse_json()
+
+    def call(self, name: str, body: Any = None, expected_status: int = 200,
+             **parameters: Any) -> Any:
+        status, value = self.send_request(name, body, **parameters)
+        assert status == expected_status, value
+        return value
+
+
+def test_roles_and_parameters_are_the_documented_ones(cluster: LocalCluster) -> None:
+    tokens = {role: cluster.run_json_command("token", "create", f"{role}-test", "--role", role)
+              for role in ROLES}
+    cluster.run_command("config", "reload")
+    client = CheckedClient(cluster)
+    for name, operation in OPERATIONS.items():
+        assert client.send_request(name, token="unknown")[0] == 401
+        for index, role in enumerate(ROLES):
+            status, _ = client.send_request(name, token=tokens[role]["token"], unknown=1)
+            assert status == (403 if index < ROLES.index(operation["x-role"]) else 400), name
+
+        detail = client.call(name, expected_status=400, unknown=1)["detail"]
+        documented_names = {parameter["name"] for parameter in operation["parameters"]}
+        assert set(re.findall(r"\w+", detail.split("expected")[1])) == documented_names or (
+            not documented_names and detail.endswith("none"))
+        for parameter in operation["parameters"]:
+            schema = parameter["schema"]
+            bounds = [schema[key] for key in ("minimum", "maximum") if key in schema]
+            for value in schema.get("enum", []) + (bounds if parameter["name"] != "wait" else []):
+                client.call(name, **{parameter["name"]: value})
+            for value in [bounds[0] - 1, bounds[1] + 1] if bounds else []:
+                client.call(name, expected_status=400, **{parameter["name"]: value})
+
+
+def call_task_operations(client: CheckedClient) -> None:
+    pinned = {"id": "a", "robot": 999, "priority": 3, "payload": {"bin": [1, None]}}
+    client.call("submitTasks", pinned, 201)
+    client.call("submitTasks", pinned)
+    client.call("submitTasks", {"id": "a"}, 409)
+    client.call("submitTasks", {"id": 5}, 400)
+    results = client.call("submitTasks", {"tasks": [pinned, {"id": "a"}] + [
+        {"id": f"b{index}", "robot": 999} for index in range(10)]})["results"]
+    assert {result["status"] for result in results} == {200, 201, 409, 429}
+    client.call("submitTasks", {"id": "c", "robot": 999}, 429)
+    client.call("cancelTask", id="a")
+    client.call("getTask", id="a")
+    client.call("getTask", expected_status=404)
+
+
+def test_every_operation_matches_its_schemas(create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster()
+    cluster.edit_config("max_queued_tasks = 200000", "max_queued_tasks = 100")
+    cluster.bootstrap_brains()
+    cluster.start_brains()
+    client = CheckedClient(cluster)
+    with FleetRun(cluster, "north", robot_count=12, duration_s=120, tasks_per_robot_hour=1500):
+        wait_until(lambda: client.call("readPicks", wait=1)["picks"])
+        call_task_operations(client)
+        status = client.call("getSiteStatus", history=5)
+        assert status["access_points"] and status["brains"] and status["history"]
+        assert client.call("getRobot", robot=0)["timeline"]
+        assert client.call("listRobots", limit=5)["next"] == 4
+        wait_until(lambda: len(client.call("listTasks", state="started")["tasks"]) >= 3)
+
+    task = wait_until(lambda: client.call("listTasks", state="in_doubt")["tasks"])[0]
+    client.call("cancelTask", expected_status=409, id=task["id"])
+    client.call("resolveTask", {"resolution": "failed", "attempt": 99}, 409, id=task["id"])
+    client.call("resolveTask", {"resolution": "picked", "attempt": task["attempt"]}, id=task["id"])
+    for name in ("listSites", "readCounts", "enrollRobot", "disableRobot"):
+        client.call(name)
+    assert {name for name, status in client.statuses if status == 200} == OPERATIONS.keys()
+
+    cluster.stop_brain(1)
+    cluster.stop_brain(2)
+    client.call("submitTasks", {"id": "d"}, 503)

@@ -1,0 +1,110 @@
+// SVG charts with a value axis that starts at 0.
+
+import { createElement, createLabel, createRow, formatClock } from "./dom.js";
+
+const WIDTH = 440;
+const HEIGHT = 150;
+const LEFT = 46;
+const TOP = 8;
+const BOTTOM = HEIGHT - 18;
+const MIN_TIME_SPAN_MS = 30000;
+const MAX_BAR_PITCH = 40;
+
+/**
+ * The smallest of 1, 2, 4, 6, 8 or 10 times a power of ten that is at least `value`.
+ * @param {number} value Positive.
+ */
+function roundUpLimit(value) {
+  const magnitude = 10 ** Math.floor(Math.log10(value));
+  return magnitude * ([1, 2, 4, 6, 8].find((factor) => factor * magnitude >= value) || 10);
+}
+
+/**
+ * @param {number} value
+ * @param {number} limit
+ */
+function getY(value, limit) {
+  return BOTTOM - (BOTTOM - TOP) * value / limit;
+}
+
+/**
+ * @param {string} description
+ * @param {number} limit The top of the value axis.
+ * @param {string} unit
+ * @param {string[]} endLabels Of the horizontal axis.
+ * @param {Element[]} marks
+ */
+function createChart(description, limit, unit, endLabels, marks) {
+  const grid = [0, limit / 2, limit].flatMap((value) => [
+    createElement("line", { x1: LEFT, x2: WIDTH, y1: getY(value, limit), y2: getY(value, limit) }),
+    createElement("text", { x: LEFT - 5, y: getY(value, limit) + 3, "text-anchor": "end" },
+      `${Number(value.toPrecision(3))}${unit}`),
+  ]);
+  return createElement("svg",
+    { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": description }, ...grid,
+    createElement("text", { x: LEFT, y: HEIGHT - 3 }, endLabels[0]),
+    createElement("text", { x: WIDTH, y: HEIGHT - 3, "text-anchor": "end" }, endLabels[1]),
+    ...marks);
+}
+
+/**
+ * Returns the chart and its legend, which shows the newest values.
+ * @param {Series[]} allSeries Each has the same, non-empty, times.
+ * @param {string} unit
+ * @param {number} minLimit
+ */
+export function createLineChart(allSeries, unit, minLimit) {
+  const times = allSeries[0].points.map((point) => point.time);
+  const endTime = Math.max(...times);
+  const startTime = Math.min(...times, endTime - MIN_TIME_SPAN_MS);
+  const limit = roundUpLimit(Math.max(minLimit,
+    ...allSeries.flatMap((series) => series.points.map((point) => point.value || 0))));
+  const paths = allSeries.map(({ tone, points }) => {
+    const steps = points.map(({ time, value }, index) => {
+      const x = LEFT + (WIDTH - LEFT) * (time - startTime) / (endTime - startTime);
+      const command = index > 0 && points[index - 1].value !== null ? "L" : "M";
+      return value === null ? "" : `${command}${x.toFixed(1)} ${getY(value, limit).toFixed(1)}`;
+    });
+    return createElement("path", { class: tone, d: steps.join("") });
+  });
+  const legend = allSeries.map(({ name, tone, points }) => {
+    const { value } = points[points.length - 1];
+    return createLabel(tone,
+      value === null ? name : `${name} ${Number(value.toPrecision(3))}${unit}`);
+  });
+  return [
+    createChart(`${allSeries.map((series) => series.name).join(" and ")} over time`, limit, unit,
+      [formatClock(startTime), formatClock(endTime)], paths),
+    createRow(legend),
+  ];
+}
+
+/**
+ * @param {string} description
+ * @param {{name: string, percent: number, tone: string, detail: string}[]} bars Not empty.
+ */
+export function createBarChart(description, bars) {
+  const maxPercent = Math.max(...bars.map((bar) => bar.percent));
+  const limit = maxPercent <= 100 ? 100 : roundUpLimit(maxPercent);
+  const pitch = (WIDTH - LEFT) / bars.length;
+  const width = 0.8 * Math.min(pitch, MAX_BAR_PITCH);
+  const marks = bars.map(({ name, percent, tone, detail }, index) => {
+    const y = Math.min(getY(percent, limit), BOTTOM - 2);
+    return createElement("rect",
+      { class: tone, x: LEFT + pitch * (index + 0.5) - width / 2, width, y, height: BOTTOM - y },
+      createElement("title", {}, `${name}: ${detail}`));
+  });
+  return createChart(description, limit, "%", [bars[0].name, bars[bars.length - 1].name], marks);
+}
+
+/** @param {{tone: string, count: number, detail: string}[]} parts Their sum is positive. */
+export function createStackedBar(parts) {
+  let total = 0;
+  const marks = parts.map(({ tone, count, detail }) => {
+    total += count;
+    return createElement("rect", { class: tone, x: total - count, width: count, height: 1 },
+      createElement("title", {}, detail));
+  });
+  return createElement("svg",
+    { class: "stacked-bar", viewBox: `0 0 ${total} 1`, preserveAspectRatio: "none" }, ...marks);
+}

@@ -1,0 +1,196 @@
+// The panels that show a whole site. Each function returns the children of its panel.
+
+import { createBarChart, createLineChart, createStackedBar } from "./charts.js";
+import {
+  createElement, createLabel, createNote, createRow, createTable, createTime, formatName,
+  formatNumber,
+} from "./dom.js";
+import { createLink } from "./selection.js";
+
+/** @type {Mode[]} */
+export const LOCAL_MODES = ["starting", "no_reply", "refused", "offline"];
+/** @type {Mode[]} */
+const MODES = ["cloud", ...LOCAL_MODES, "disabled", "unknown"];
+const BRAIN_TONES = {
+  serving: "accent", overloaded: "warning", draining: "other", "not ready": "unknown", lost: "bad",
+};
+const NAME_ORDER = new Intl.Collator("en", { numeric: true });
+
+/**
+ * @param {ModeCounts} counts
+ * @param {Mode[]} modes
+ */
+function countRobots(counts, modes = MODES) {
+  return modes.reduce((sum, mode) => sum + counts[mode], 0);
+}
+
+/** @param {ModeCounts} counts */
+function formatCloudShare(counts) {
+  return `${formatNumber(counts.cloud)} / ${formatNumber(countRobots(counts))}`;
+}
+
+/**
+ * @param {string} site
+ * @param {SiteStatus | null | undefined} status null if the site does not answer.
+ * @param {boolean} isCurrent
+ */
+export function renderSiteLink(site, status, isCurrent) {
+  const link = createElement("a",
+    { href: `#${new URLSearchParams({ site })}`, "aria-current": isCurrent ? "true" : null },
+    createElement("b", {}, site), " ");
+  if (status === null) {
+    link.append(createLabel("bad", "no answer"));
+  } else if (status !== undefined) {
+    const hasProblem = countRobots(status.robots, LOCAL_MODES) + status.tasks.in_doubt > 0;
+    link.append(createLabel(hasProblem ? "warning" : "good", formatCloudShare(status.robots)));
+  }
+  return link;
+}
+
+/** @param {SiteStatus} status */
+export function renderSummary({ robots, tasks, alarms }) {
+  /** @type {(name: string, text: string, tone?: string | null) => Element} */
+  const createTile = (name, text, tone = null) => createElement("div", {},
+    createElement("small", {}, name), createElement("strong", { class: tone }, text));
+  /** @type {(name: string, count: number, tone: string) => Element} */
+  const createProblemTile = (name, count, tone) =>
+    createTile(name, formatNumber(count), count > 0 ? tone : null);
+  return [
+    createTile("Under cloud control", formatCloudShare(robots)),
+    createProblemTile("Local or offline", countRobots(robots, LOCAL_MODES), "warning"),
+    createTile("Tasks queued", formatNumber(tasks.queued)),
+    createTile("Tasks running", formatNumber(tasks.assigned + tasks.started)),
+    createTile("Picks saved", formatNumber(tasks.picked)),
+    createProblemTile("Tasks in doubt", tasks.in_doubt, "warning"),
+    createProblemTile("Alarms", alarms, "bad"),
+  ];
+}
+
+/**
+ * @param {Sample[]} history
+ * @param {(sample: Sample) => number | null} getValue
+ */
+function makePoints(history, getValue) {
+  return history.map((sample) => ({ time: Date.parse(sample.time), value: getValue(sample) }));
+}
+
+/** @param {SiteStatus} status */
+export function renderFallback({ history }) {
+  const points = makePoints(history,
+    (sample) => sample.ticks > 0 ? 100 * sample.fallback_ticks / sample.ticks : null);
+  return points.some((point) => point.value !== null)
+    ? createLineChart([{ name: "fallback", tone: "warning", points }], "%", 1)
+    : [createNote("No arm has reported yet.")];
+}
+
+/** @param {SiteStatus} status */
+export function renderLatency({ history }) {
+  /** @type {(field: "turnaround_p50_ms" | "turnaround_p99_ms") => Series["points"]} */
+  const getPoints = (field) => makePoints(history, (sample) => sample[field] || null);
+  return history.some((sample) => sample.cloud_robots > 0)
+    ? createLineChart([
+      { name: "median", tone: "accent", points: getPoints("turnaround_p50_ms") },
+      { name: "p99", tone: "other", points: getPoints("turnaround_p99_ms") },
+    ], " ms", 10)
+    : [createNote("No arm is under cloud control.")];
+}
+
+/**
+ * @param {Brain} brain
+ * @returns {keyof BRAIN_TONES}
+ */
+function getBrainCondition({ state, load, shed_robots: shedCount }) {
+  if (state === "serving" && ((load || 0) > 1 || shedCount > 0)) {
+    return "overloaded";
+  }
+  return state === "not_ready" ? "not ready" : state;
+}
+
+/** @param {SiteStatus} status */
+export function renderBrains({ brains }) {
+  if (brains.length === 0) {
+    return [createNote("No brain has reported yet.")];
+  }
+  const bars = brains.map((brain) => {
+    const percent = 100 * (brain.load || 0);
+    const condition = getBrainCondition(brain);
+    return {
+      name: `brain ${brain.id}`,
+      percent,
+      tone: BRAIN_TONES[condition],
+      detail: `${condition}, load ${Math.round(percent)}%, ${brain.robots} arms at ` +
+        `${formatNumber(brain.rate_hz)} Hz, ${brain.shed_robots} sent local`,
+    };
+  });
+  const legend = Object.entries(BRAIN_TONES).flatMap(([condition, tone]) => {
+    const count = bars.filter((bar) => bar.tone === tone).length;
+    return count > 0 ? [createLabel(tone, `${count} ${condition}`)] : [];
+  });
+  return [createBarChart("Load of each brain", bars), createRow(legend)];
+}
+
+/** @param {SiteStatus} status */
+export function renderAccessPoints({ robots, access_points: accessPoints }) {
+  if (accessPoints.length === 0) {
+    return [createNote("No arm is enrolled.")];
+  }
+  /** @type {(counts: ModeCounts) => {tone: Mode, count: number, detail: string}[]} */
+  const getParts = (counts) => MODES.filter((mode) => counts[mode] > 0).map((mode) => (
+    { tone: mode, count: counts[mode], detail: `${formatNumber(counts[mode])} ${formatName(mode)}` }
+  ));
+  /** @type {(counts: ModeCounts) => number} */
+  const getRank = (counts) => countRobots(counts, LOCAL_MODES) > 0 ? 0 : 1;
+  const rows = [...accessPoints]
+    .sort((left, right) => getRank(left.robots) - getRank(right.robots) ||
+      NAME_ORDER.compare(left.name, right.name))
+    .map(({ name, robots: counts }) => [
+      name === "" ? "unknown" : createLink({ access_point: name, after: null }, name),
+      createStackedBar(getParts(counts)),
+      formatCloudShare(counts),
+    ]);
+  return [
+    createRow(getParts(robots).map(({ tone, detail }) => createLabel(tone, detail))),
+    createTable(["Access point", "Modes", "Cloud"], rows),
+  ];
+}
+
+/** @param {LedgerStatus} status */
+export function renderLedger({ leader, generation, changing_members: isChanging, replicas }) {
+  /** @type {(role: string) => boolean} */
+  const isReady = (role) => role === "leader" || role === "follower";
+  const readyCount = replicas.filter((replica) => isReady(replica.role)).length;
+  const tone = readyCount === replicas.length ? "good" : "warning";
+  return [
+    createRow([
+      leader === null
+        ? createLabel("bad", "no leader")
+        : createLabel(tone, `${readyCount} of ${replicas.length} replicas ready`),
+      createElement("small", {},
+        `generation ${generation}${isChanging ? ", members are changing" : ""}`),
+    ]),
+    createTable(["Brain", "Role", "Applied index"], replicas.map((replica) => [
+      String(replica.brain),
+      createElement("span", { title: replica.detail },
+        createLabel(isReady(replica.role) ? "good" : "bad", replica.role)),
+      replica.applied_index === null ? "" : formatNumber(replica.applied_index),
+    ])),
+  ];
+}
+
+/** @param {TaskPage} page */
+export function renderDoubts({ tasks, next }) {
+  if (tasks.length === 0) {
+    return [createNote("None.")];
+  }
+  return [
+    createTable(["Task", "Arm", "Reason", "Since"], tasks.map((task) => [
+      task.id,
+      task.assigned_robot === null
+        ? "" : createLink({ robot: task.assigned_robot }, String(task.assigned_robot)),
+      formatName(task.doubt_reason),
+      createTime(task.updated_at),
+    ])),
+    createNote(next === null ? "" : `These are the first ${tasks.length}. `,
+      "Inspect the cell, then run ", createElement("code", {}, "fleetbrain task resolve"), "."),
+  ];
+}

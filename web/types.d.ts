@@ -1,0 +1,72 @@
+// The responses that the dashboard reads. docs/openapi.yaml defines them.
+
+type Mode = "unknown" | "cloud" | "starting" | "no_reply" | "refused" | "offline" | "disabled";
+type ModeCounts = Record<Mode, number>;
+type Content = Node | string;
+
+interface Lease { brain: number; epoch: string }
+
+interface Brain {
+  id: number;
+  state: "serving" | "not_ready" | "draining" | "lost";
+  robots: number;
+  shed_robots: number;
+  load: number | null;
+  rate_hz: number;
+}
+
+interface Sample {
+  time: string;
+  cloud_robots: number;
+  ticks: number;
+  fallback_ticks: number;
+  turnaround_p50_ms: number;
+  turnaround_p99_ms: number;
+}
+
+interface SiteStatus {
+  tasks: Record<"queued" | "assigned" | "started" | "in_doubt" | "picked" | "failed", number>;
+  alarms: number;
+  robots: ModeCounts;
+  access_points: { name: string; robots: ModeCounts }[];
+  brains: Brain[];
+  history: Sample[];
+}
+
+interface LedgerStatus {
+  leader: number | null;
+  generation: number;
+  changing_members: boolean;
+  replicas: { brain: number; role: string; applied_index: number | null; detail: string | null }[];
+}
+
+interface TaskPage {
+  tasks: { id: string; assigned_robot: number | null; doubt_reason: string; updated_at: string }[];
+  next: string | null;
+}
+
+interface RobotEvent {
+  time: string;
+  event: "booted" | "owner_granted" | "standby_adopted" | "mode_changed";
+  mode: Mode | null;
+  reason: string | null;
+  owner: Lease | null;
+}
+
+interface Robot {
+  id: number;
+  mode: Mode;
+  reason: string | null;
+  access_point: string;
+  boot_count: number;
+  owner: Lease | null;
+  standby: Lease | null;
+  task_id: string | null;
+  turnaround_ms: number | null;
+  timeline: RobotEvent[];
+}
+
+interface RobotPage { robots: Robot[]; next: number | null }
+
+// A point without a value breaks the line.
+interface Series { name: string; tone: string; points: { time: number; value: number | null }[] }
