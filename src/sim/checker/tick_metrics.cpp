@@ -62,7 +62,9 @@ class TickClassifier {
       if (span.exchange != nullptr) {
         totals_.plan_age.add_sample(time - span.exchange->request.time);
       } else if (!span.is_cloud) {
-        count_fallback(boot, time, follows_cloud && time == span.start, counters);
+        // The cause of a fallback can lie between a tick's scheduled time and its clock reading.
+        const Duration lag = time == span.start && span.run != nullptr ? span.run->first_lag : 0ns;
+        count_fallback(boot, time + lag, follows_cloud && time == span.start, counters);
       }
     }
   }
