@@ -1,12 +1,15 @@
 #include "sim/cli/real_options.h"
 
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <iostream>
 
 #include "common/check.h"
+#include "config/secrets.h"
 #include "sim/cli/commands.h"
 #include "sim/cli/run_directory.h"
+#include "sim/real/deployment.h"
 #include "sim/real/real_run.h"
 #include "sim/real/robot_host.h"
 
@@ -42,6 +45,33 @@ void add_host_options(CLI::App& group, HostList& hosts) {
   local_host->excludes("--cluster", "--keep-running");
 }
 
+std::string quote_for_shell(const std::filesystem::path& path) {
+  std::string quoted = "'";
+  for (const char character : path.string()) {
+    quoted += character == '\'' ? "'\\''" : std::string(1, character);
+  }
+  return quoted + "'";
+}
+
+std::string describe_running_cluster(const ConfigFile& config) {
+  const std::string url = format_api_url(config.cluster.brains.back());
+  return fmt::format(
+      R"(
+The cluster keeps running until Ctrl-C. Its dashboard is at {url}/
+In another terminal:
+  TOKEN=$(cat {token_path})
+  SITE={url}/v1/sites/{site}
+  curl -s -H "Authorization: Bearer $TOKEN" -d '{{"id": "my-task"}}' "$SITE/tasks"
+  curl -s -H "Authorization: Bearer $TOKEN" "$SITE/picks?after=end&wait=30"
+  curl -s -H "Authorization: Bearer $TOKEN" "$SITE/tasks/my-task"
+  {program} --config {config_path} status
+)",
+      fmt::arg("url", url), fmt::arg("site", config.cluster.sites.front().name),
+      fmt::arg("token_path", quote_for_shell(config.get_secrets_directory() / kAdminTokenFileName)),
+      fmt::arg("program", quote_for_shell(get_program_directory() / "fleetbrain")),
+      fmt::arg("config_path", quote_for_shell(config.path)));
+}
+
 Result<ExitStatus> run_in_real_time(const Scenario& scenario, const RealArguments& arguments,
                                     const std::filesystem::path& directory, unsigned thread_count) {
   RealOptions options = arguments.options;
@@ -57,9 +87,9 @@ Result<ExitStatus> run_in_real_time(const Scenario& scenario, const RealArgument
   }
   std::optional<Result<ExitStatus>> status;
   if (arguments.keeps_running) {
-    options.keep_running = [&](const std::filesystem::path& config_path) {
+    options.keep_running = [&](const ConfigFile& config) {
       status = check_run_directories({directory}, directory, thread_count);
-      std::cout << "The cluster keeps running until Ctrl-C: " << config_path.string() << std::endl;
+      std::cout << describe_running_cluster(config) << std::flush;
     };
   }
   RETURN_IF_ERROR(prepare_run_directory(directory, scenario));

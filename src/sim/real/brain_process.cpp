@@ -67,7 +67,7 @@ Result<> BrainProcess::create_files() const {
 
 Result<> BrainProcess::start_process() {
   ProcessOptions options{
-      .arguments = {deployment_.program_directory / "fleetbrain", "brain", "--config", config_path_,
+      .arguments = {get_program_directory() / "fleetbrain", "brain", "--config", config_path_,
                     "--id", std::to_string(brain_), "--data-directory", data_directory_,
                     "--listen-peer",
                     format_endpoint(deployment_.brains[brain_].peer_listen_endpoint)},

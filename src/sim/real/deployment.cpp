@@ -161,9 +161,6 @@ void place_robots(const Scenario& scenario, const Machines& machines, Deployment
 // Removes what an earlier run left in them. Throws fs::filesystem_error.
 void create_directories(const RealOptions& options, Deployment& deployment) {
   deployment.output_directory = fs::absolute(options.output_directory);
-  deployment.program_directory = options.program_directory.empty()
-                                     ? fs::read_symlink("/proc/self/exe").parent_path()
-                                     : fs::absolute(options.program_directory);
   deployment.cluster_directory = deployment.output_directory / "fleetsim-cluster";
   deployment.log_directory = deployment.output_directory / "fleetsim-logs";
   deployment.disk_directory =
@@ -224,6 +221,13 @@ Result<> load_secrets(Deployment& deployment) {
 }
 
 }  // namespace
+
+fs::path get_program_directory() { return fs::read_symlink("/proc/self/exe").parent_path(); }
+
+std::string format_api_url(const BrainConfig& brain) {
+  return fmt::format("{}://{}", is_loopback(brain.api_endpoint) ? "http" : "https",
+                     format_endpoint(brain.api_endpoint));
+}
 
 Result<Deployment> prepare_deployment(const Scenario& scenario, const RealOptions& options) {
   Deployment deployment{.is_resuming = options.hosts && options.hosts->is_resuming};

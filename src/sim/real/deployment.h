@@ -38,7 +38,6 @@ struct Deployment {
   bool is_director = false;
 
   std::filesystem::path output_directory;
-  std::filesystem::path program_directory;
   std::filesystem::path cluster_directory;  // Configuration files and clock offsets.
   std::filesystem::path log_directory;
   std::filesystem::path disk_directory;
@@ -47,6 +46,12 @@ struct Deployment {
 // Chooses the addresses, and creates the directories, the secrets and the configuration file. On
 // one machine each run has a random loopback address of its own, so concurrent runs do not collide.
 Result<Deployment> prepare_deployment(const Scenario& scenario, const RealOptions& options);
+
+// The directory of this program, which also holds fleetbrain.
+std::filesystem::path get_program_directory();
+
+// Returns "http://ADDRESS" or "https://ADDRESS".
+std::string format_api_url(const BrainConfig& brain);
 
 // A robot host's subscriber id is the index of its share.
 constexpr std::uint32_t get_machine_subscriber_id(std::uint32_t machine_index) {

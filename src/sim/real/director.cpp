@@ -74,6 +74,7 @@ class Director {
       for (std::uint32_t site = 0; site < monitor_.get_members().size(); ++site) {
         context_.history.record_event(ReplicasEvent{now, site, monitor_.get_members()[site]});
       }
+      print_address();
       start_phase(now, Phase::kWarmup, context_.scenario.warmup);
       faults_.expect_measurement(phase_end_time_);
     } else if (now > phase_end_time_ + get_startup_timeout()) {
@@ -165,6 +166,13 @@ class Director {
       }
     }
     return {};
+  }
+
+  void print_address() const {
+    const ConfigFile& config = context_.deployment.config;
+    context_.print_progress(fmt::format(
+        "API and dashboard: {}/ (token in {})", format_api_url(config.cluster.brains.back()),
+        (config.get_secrets_directory() / kAdminTokenFileName).string()));
   }
 
   void print_status(Duration now) {

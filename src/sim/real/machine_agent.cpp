@@ -55,7 +55,7 @@ Result<> MachineAgent::start_brains() {
 
 Result<> MachineAgent::start_robot_host(std::uint32_t share_index) {
   ProcessOptions options{
-      .arguments = {deployment_.program_directory / "fleetsim", "robot-host", "--output",
+      .arguments = {get_program_directory() / "fleetsim", "robot-host", "--output",
                     deployment_.output_directory, "--config", deployment_.config.path,
                     "--journal-directory", deployment_.disk_directory, "--director",
                     format_endpoint(deployment_.director_endpoint), "--share",

@@ -95,7 +95,7 @@ Result<> run_machine(const Scenario& scenario, const Deployment& deployment,
     RETURN_IF_ERROR(agent.poll_events());
   }
   if (options.keep_running) {
-    options.keep_running(deployment.config.path);
+    options.keep_running(deployment.config);
     while (!is_interrupted) {
       RETURN_IF_ERROR(agent.poll_events());
     }

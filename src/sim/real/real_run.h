@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "config/config_file.h"
 #include "fleetbrain/result.h"
 #include "sim/scenario/scenario.h"
 
@@ -27,8 +28,6 @@ struct RealOptions {
   std::filesystem::path output_directory;
   // The parent of the brains' and robots' disks; empty for output_directory.
   std::filesystem::path data_directory;
-  // Holds the programs fleetbrain and fleetsim; empty for the directory of this program.
-  std::filesystem::path program_directory;
   // The arms do not power on before this time.
   std::optional<WallTime> start_time;
   std::optional<HostList> hosts;
@@ -37,8 +36,8 @@ struct RealOptions {
   // Receives a line for each phase and fault, and for each second. Called on another thread.
   std::function<void(const std::string& line)> print_progress = [](const std::string&) {};
   // If set, it is called once the history is complete, and the cluster and the arms then keep
-  // running, unrecorded, until SIGINT or SIGTERM. Its argument is the cluster's configuration file.
-  std::function<void(const std::filesystem::path& config_path)> keep_running;
+  // running, unrecorded, until SIGINT or SIGTERM.
+  std::function<void(const ConfigFile& config)> keep_running;
 };
 
 // Runs this machine's share of the scenario with real processes, and writes its history. Every
