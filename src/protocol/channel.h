@@ -7,14 +7,13 @@
 #include <string_view>
 
 #include "fleetbrain/time.h"
+#include "protocol/channel_options.h"
 #include "protocol/datagram.h"
+#include "protocol/fragment.h"
 #include "protocol/keys.h"
 #include "protocol/packet_cipher.h"
 
 namespace fleetbrain {
-
-// The largest encoded message: a 1 MiB observation and the rest of its request.
-inline constexpr std::size_t kMaxMessageBytes = (1 << 20) + (64 << 10);
 
 // One end of the traffic under one robot key: encodes, fragments and seals messages, and repairs
 // the loss of fragments. A robot has one Channel for all brains; a brain has one for each robot.
@@ -29,7 +28,7 @@ class Channel {
 
   // `random` and `sink` must outlive the Channel.
   Channel(ChannelRole role, const RobotIdentity& identity, const SecretKey& robot_key,
-          SecureRandom& random, DatagramSink& sink);
+          SecureRandom& random, DatagramSink& sink, const ChannelOptions& options = {});
   Channel(Channel&& other) noexcept;
   Channel& operator=(Channel&& other) noexcept;
   ~Channel();
@@ -39,7 +38,7 @@ class Channel {
   bool send_message(Duration now, const Endpoint& destination,
                     const google::protobuf::MessageLite& message, Duration lifetime = 250ms);
 
-  // A replayed packet can complete a message again: the receiver deduplicates by sequence.
+  // A replayed packet can deliver its message again: the receiver deduplicates by sequence.
   ReceiveStatus receive_packet(Duration now, const Endpoint& source, std::string_view packet,
                                google::protobuf::MessageLite& message);
 

@@ -1,0 +1,100 @@
+#include "protocol/fragment_sender.h"
+
+#include <algorithm>
+
+#include "common/bytes.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr std::size_t kMaxTransferCount = 4;
+// About one Wi-Fi aggregate, and a fifth of a default socket buffer.
+constexpr std::size_t kMaxBurstPacketCount = 32;
+
+}  // namespace
+
+void FragmentSender::send_message(Duration now, const Endpoint& destination, std::string bytes,
+                                  Duration expiry) {
+  const FragmentLayout layout(static_cast<std::uint32_t>(bytes.size()), options_.parity_group_size);
+  bytes.resize(layout.get_buffer_bytes());
+  for (std::size_t index = layout.data_count; index < layout.get_fragment_count(); ++index) {
+    layout.compute_fragment(bytes, index);
+  }
+  if (transfers_.size() == kMaxTransferCount) {
+    transfers_.erase(transfers_.begin());
+  }
+  // Heavier loss means congestion, which more resends would worsen.
+  const std::size_t resend_budget = layout.data_count / 4 + 4;
+  transfers_.push_back(
+      {next_message_id_++, destination, expiry, layout, std::move(bytes), resend_budget});
+  handle_timeout(now);
+}
+
+bool FragmentSender::handle_resend_request(Duration now, std::string_view body) {
+  std::uint64_t message_id = 0;
+  if (!consume_fields(body, message_id)) {
+    return false;
+  }
+  const auto transfer = std::ranges::find(transfers_, message_id, &Transfer::message_id);
+  if (transfer == transfers_.end()) {
+    return true;
+  }
+  std::vector<std::uint16_t> indices;
+  for (std::size_t index = 0; index < std::min(transfer->sent_count, 8 * body.size()); ++index) {
+    if ((get_bytes(body)[index / 8] >> index % 8 & 1) != 0) {
+      indices.push_back(static_cast<std::uint16_t>(index));
+    }
+  }
+  // A part of the missing fragments would not complete the message.
+  if (indices.size() <= transfer->resend_budget) {
+    transfer->resend_budget -= indices.size();
+    transfer->resend_indices = std::move(indices);
+    handle_timeout(now);
+  }
+  return true;
+}
+
+void FragmentSender::handle_timeout(Duration now) {
+  std::erase_if(transfers_, [&](const Transfer& transfer) { return transfer.expiry < now; });
+  const Duration burst_end = now + get_send_time(kMaxBurstPacketCount);
+  std::string frame;
+  for (Transfer& transfer : transfers_) {
+    while (transfer.has_unsent_fragment() && link_idle_time_ < burst_end) {
+      send_next_fragment(now, transfer, frame);
+    }
+  }
+}
+
+Duration FragmentSender::get_next_deadline() const {
+  Duration deadline = Duration::max();
+  for (const Transfer& transfer : transfers_) {
+    deadline = std::min(deadline, transfer.expiry + 1ns);
+    if (transfer.has_unsent_fragment()) {
+      deadline = std::min(deadline, link_idle_time_);
+    }
+  }
+  return deadline;
+}
+
+void FragmentSender::send_next_fragment(Duration now, Transfer& transfer, std::string& frame) {
+  std::uint16_t index = 0;
+  if (transfer.resend_indices.empty()) {
+    index = static_cast<std::uint16_t>(transfer.sent_count++);
+  } else {
+    index = transfer.resend_indices.back();
+    transfer.resend_indices.pop_back();
+  }
+  const std::size_t size = transfer.layout.fragment_bytes;
+  encode_fragment({transfer.message_id, transfer.layout, index,
+                   std::string_view(transfer.buffer).substr(index * size, size)},
+                  frame);
+  sink_.send_frame(transfer.destination, frame);
+  link_idle_time_ = std::max(link_idle_time_, now) + get_send_time(1);
+}
+
+Duration FragmentSender::get_send_time(std::size_t packet_count) const {
+  return from_seconds(kMaxPacketBytes / options_.pacing_bytes_per_s) *
+         static_cast<std::int64_t>(packet_count);
+}
+
+}  // namespace fleetbrain
