@@ -24,6 +24,7 @@ struct Tensor {
   ElementType element_type = ElementType::kOpaque;
   std::vector<std::uint32_t> shape;
   std::string data;  // Row-major and little-endian.
+  friend bool operator==(const Tensor&, const Tensor&) = default;
 };
 
 }  // namespace fleetbrain

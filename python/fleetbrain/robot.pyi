@@ -18,38 +18,38 @@ class _Enumeration:
 
 
 class JointType(_Enumeration):
-    REVOLUTE: ClassVar[JointType]
-    PRISMATIC: ClassVar[JointType]
-    GRIPPER: ClassVar[JointType]
+    REVOLUTE: ClassVar["JointType"]
+    PRISMATIC: ClassVar["JointType"]
+    GRIPPER: ClassVar["JointType"]
 
 
 class CommandSource(_Enumeration):
-    CHUNK: ClassVar[CommandSource]
-    FALLBACK: ClassVar[CommandSource]
+    CHUNK: ClassVar["CommandSource"]
+    FALLBACK: ClassVar["CommandSource"]
 
 
 class PickState(_Enumeration):
-    IDLE: ClassVar[PickState]
-    ASSIGNED: ClassVar[PickState]
-    PERMIT_REQUESTED: ClassVar[PickState]
-    PERMITTED: ClassVar[PickState]
-    GRASPING: ClassVar[PickState]
-    PERMIT_SPENT: ClassVar[PickState]
+    IDLE: ClassVar["PickState"]
+    ASSIGNED: ClassVar["PickState"]
+    PERMIT_REQUESTED: ClassVar["PickState"]
+    PERMITTED: ClassVar["PickState"]
+    GRASPING: ClassVar["PickState"]
+    PERMIT_SPENT: ClassVar["PickState"]
 
 
 class PickOutcome(_Enumeration):
-    PICKED: ClassVar[PickOutcome]
-    FAILED: ClassVar[PickOutcome]
-    UNKNOWN: ClassVar[PickOutcome]
+    PICKED: ClassVar["PickOutcome"]
+    FAILED: ClassVar["PickOutcome"]
+    UNKNOWN: ClassVar["PickOutcome"]
 
 
 class SessionState(_Enumeration):
-    BOOTING: ClassVar[SessionState]
-    STARTING: ClassVar[SessionState]
-    CLOUD: ClassVar[SessionState]
-    NO_REPLY: ClassVar[SessionState]
-    REFUSED: ClassVar[SessionState]
-    FENCED: ClassVar[SessionState]
+    BOOTING: ClassVar["SessionState"]
+    STARTING: ClassVar["SessionState"]
+    CLOUD: ClassVar["SessionState"]
+    NO_REPLY: ClassVar["SessionState"]
+    REFUSED: ClassVar["SessionState"]
+    FENCED: ClassVar["SessionState"]
 
 
 class Joint:
@@ -143,7 +143,7 @@ class RobotRuntime:
     def close(self) -> None:
         """Waits until every reported outcome is in the journal, and stops the runtime."""
 
-    def __enter__(self) -> RobotRuntime: ...
+    def __enter__(self) -> "RobotRuntime": ...
     def __exit__(self, *exception_info: object) -> None: ...
 
 

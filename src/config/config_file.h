@@ -6,6 +6,7 @@
 #include <string>
 #include <string_view>
 
+#include "config/adapter_settings.h"
 #include "config/cluster_config.h"
 #include "fleetbrain/result.h"
 
@@ -37,6 +38,7 @@ struct ConfigFile {
   // With empty cluster.policy.joints, the server uses the joints of the simulated arm.
   ClusterConfig cluster;
   ServerSettings server;
+  AdapterSettings adapter;
   // Where the file was loaded from.
   std::filesystem::path path;
 
@@ -52,7 +54,7 @@ Result<ConfigFile> parse_config_file(std::string_view text, const std::filesyste
 // Checks the name of a site or a token. A valid name needs no escaping in a URL or a metric label.
 Result<> validate_name(std::string_view name);
 
-// Returns commented TOML that parse_config_file reads back as `config`.
+// Returns commented TOML that parse_config_file reads back as `config`, but for its `adapter`.
 std::string render_config_file(const ConfigFile& config);
 // Returns one [[sites]] table, which can be appended to a configuration file.
 std::string render_site(const SiteConfig& site);

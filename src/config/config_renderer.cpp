@@ -66,6 +66,7 @@ std::string render_policy(const PolicyConfig& policy) {
   const SimulatedPolicyConfig& simulated = policy.simulated;
   std::string text = fmt::format(R"(
 [policy]
+kind = "simulated"  # Or python or openpi; see docs/policies.md.
 max_batch = {}  # Robots in one call of the policy.
 
 # Batch time = (batch_base_ms + per_robot_ms * size) * lognormal jitter, plus occasional stalls.

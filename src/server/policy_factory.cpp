@@ -1,14 +1,52 @@
 #include "server/policy_factory.h"
 
+#include "logging/log.h"
+#include "openpi_policy/openpi_policy.h"
 #include "policy/simulated_policy.h"
 #include "protocol/keys.h"
+#include "python_policy/python_policy.h"
 
 namespace fleetbrain {
+namespace {
 
-Result<std::unique_ptr<Policy>> create_policy(const ConfigFile& config, BrainId /*brain_id*/,
-                                              std::size_t /*worker_index*/) {
+void log_refusal(const PolicyInput& input, const Error& error) {
+  log_event(LogLevel::kWarning, "policy_refused_request",
+            {{"site_id", input.site_id.value},
+             {"robot_id", input.robot_id.value},
+             {"error", error.message}});
+}
+
+// Without the servers of other brains.
+AdapterSettings select_own_settings(AdapterSettings settings, BrainId brain_id) {
+  std::erase_if(settings.openpi.servers,
+                [&](const auto& entry) { return entry.first != brain_id; });
+  return settings;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Policy>> create_policy(const ConfigFile& config, BrainId brain_id,
+                                              std::size_t worker_index) {
+  const AdapterSettings& adapter = config.adapter;
+  if (adapter.kind == PolicyKind::kPython) {
+    return {std::make_unique<PythonPolicy>(adapter.python, config.cluster,
+                                           config.path.parent_path(), brain_id, worker_index)};
+  }
+  if (adapter.kind == PolicyKind::kOpenpi) {
+    return {std::make_unique<OpenpiPolicy>(adapter.openpi,
+                                           adapter.openpi.servers.at(brain_id).at(worker_index),
+                                           config.cluster.policy.joints.size(), log_refusal)};
+  }
   const std::uint64_t random_seed = SecureRandom(generate_secret_key()).draw_integer();
   return {std::make_unique<SimulatedPolicy>(config.cluster.policy.simulated, random_seed)};
+}
+
+bool can_update_policy(const ConfigFile& old_config, const ConfigFile& new_config,
+                       BrainId brain_id) {
+  return select_own_settings(old_config.adapter, brain_id) ==
+             select_own_settings(new_config.adapter, brain_id) &&
+         (old_config.adapter.kind == PolicyKind::kSimulated ||
+          old_config.cluster.policy.joints == new_config.cluster.policy.joints);
 }
 
 void update_policy(Policy& policy, const ClusterConfig& config) {

@@ -12,6 +12,10 @@ namespace fleetbrain {
 Result<std::unique_ptr<Policy>> create_policy(const ConfigFile& config, BrainId brain_id,
                                               std::size_t worker_index);
 
+// False if the policies that were created for `old_config` would have to be replaced.
+bool can_update_policy(const ConfigFile& old_config, const ConfigFile& new_config,
+                       BrainId brain_id);
+
 // Applies the reloadable settings of `config`. May be called while the policy computes.
 void update_policy(Policy& policy, const ClusterConfig& config);
 

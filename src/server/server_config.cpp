@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "config/secrets.h"
 #include "policy/toy_arm.h"
+#include "server/policy_factory.h"
 
 namespace fleetbrain {
 
@@ -39,6 +40,9 @@ Result<> check_reloadable(const ServerConfig& old_config, const ServerConfig& ne
       new_brain->api_endpoint != old_brain.api_endpoint) {
     return Error{fmt::format("a change to the workers or addresses of brain {} needs a restart",
                              brain_id.value)};
+  }
+  if (!can_update_policy(old_config.file, new_config.file, brain_id)) {
+    return Error{"a change to the kind, settings, servers or joints of the policy needs a restart"};
   }
   if (new_config.cluster_secret != old_config.cluster_secret) {
     return Error{"a change to the cluster secret needs a restart"};

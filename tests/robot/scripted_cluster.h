@@ -90,6 +90,7 @@ class ScriptedCluster final : private RobotEnvironment {
   std::vector<SentMessage> sent_messages;
   std::vector<TickRecord> ticks;
   std::vector<proto::Outcome> saved_outcomes;
+  std::size_t uplink_bytes = 0;
   std::size_t tick_allocation_count = 0;
 
  private:
@@ -102,7 +103,9 @@ class ScriptedCluster final : private RobotEnvironment {
     Duration delay{};
   };
 
-  void send_datagram(const Endpoint& /*destination*/, std::string_view /*packet*/) override {}
+  void send_datagram(const Endpoint& /*destination*/, std::string_view packet) override {
+    uplink_bytes += packet.size();
+  }
   void write_journal(JournalWriteMode mode, std::string_view bytes) override;
   Result<> capture_observation(RobotTime now,
                                google::protobuf::RepeatedPtrField<proto::Tensor>& tensors) override;

@@ -8,3 +8,5 @@ foreach(test_file IN LISTS test_files)
   set_tests_properties(system.${name} PROPERTIES LABELS system TIMEOUT 600
     ENVIRONMENT FLEETBRAIN_BINARY_DIRECTORY=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()
+
+add_subdirectory(sdk)

@@ -1,0 +1,1 @@
+fleetbrain_add_executable(record_demonstrations fleetbrain::policy)

@@ -1,0 +1,70 @@
+"""The arguments and the results of a policy function."""
+
+import json
+from dataclasses import dataclass
+from typing import Any
+
+import numpy as np
+from numpy.typing import ArrayLike, NDArray
+
+
+@dataclass(frozen=True)
+class Joint:
+    """`type` is "revolute" (radians), "prismatic" or "gripper" (metres)."""
+
+    name: str
+    type: str
+    min_position: float
+    max_position: float
+    max_velocity: float
+    max_acceleration: float
+
+
+@dataclass(slots=True)
+class Task:
+    """Without `has_permit`, the robot keeps its gripper from closing."""
+
+    id: str
+    payload_text: str
+    has_permit: bool
+
+    def parse_payload(self) -> Any:
+        """Returns the warehouse system's JSON value, or None if it gave none."""
+        return json.loads(self.payload_text or "null")
+
+
+@dataclass(slots=True)
+class Observation:
+    """One robot's request. Joint values are in the order of `joints`; times are in seconds.
+
+    The chunk starts `delay_s` after the observation, and expires `horizon_s` after it. Until it
+    starts, the robot runs the committed motion, whose rows are `committed_step_s` apart: the first
+    is at the observation, and the last is where the chunk must begin. An opaque tensor, such as a
+    JPEG image, is `bytes`.
+    """
+
+    site_id: int
+    robot_id: int
+    joints: tuple[Joint, ...]
+    joint_positions: NDArray[np.float32]
+    joint_velocities: NDArray[np.float32]
+    tensors: dict[str, Any]
+    task: Task | None
+    delay_s: float
+    horizon_s: float
+    committed_step_s: float
+    committed_positions: NDArray[np.float32]
+    committed_velocities: NDArray[np.float32]
+
+
+@dataclass(slots=True)
+class Chunk:
+    """1 to 256 waypoints of shape (waypoint_count, joint_count), the first at the chunk's start.
+
+    Without `velocities` the robot estimates them. A chunk that ends in motion expires at its last
+    waypoint, so it should span horizon_s - delay_s.
+    """
+
+    positions: ArrayLike
+    step_s: float
+    velocities: ArrayLike | None = None

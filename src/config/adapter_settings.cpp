@@ -1,0 +1,207 @@
+#include "config/adapter_settings.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+#include <span>
+
+#include "common/numpy_types.h"
+#include "toml_reader/toml_reader.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr std::int64_t kMaxTensorBytes = 1 << 20;
+constexpr std::string_view kUrlScheme = "ws://";
+constexpr std::string_view kDefaultOpenpiPort = ":8000";
+
+PythonSettings read_python(const TomlTable& table) {
+  PythonSettings settings{.command = table.get_strings("command")};
+  if (settings.command.empty()) {
+    table.report_error("command", R"(expected a list such as ["python3", "policy.py"])");
+  }
+  settings.batch_timeout = table.get_duration("batch_timeout_ms", settings.batch_timeout, 1, 6e5);
+  settings.warm_up_timeout =
+      table.get_duration("warm_up_timeout_s", settings.warm_up_timeout, 0.1, 86'400);
+  return settings;
+}
+
+std::size_t find_joint_index(const TomlTable& table, std::string_view key, const std::string& name,
+                             const PolicyConfig& policy) {
+  const auto joint = std::ranges::find(policy.joints, name, &JointSpecification::name);
+  if (joint == policy.joints.end()) {
+    table.report_error(key, "no [[policy.joints]] table has name=" + quote_toml_string(name));
+  }
+  return joint - policy.joints.begin();
+}
+
+std::vector<OpenpiJoint> read_action_joints(const TomlTable& openpi, const PolicyConfig& policy) {
+  std::vector<OpenpiJoint> joints;
+  std::set<std::size_t> used_indices;
+  for (const TomlTable& table : openpi.get_tables("actions")) {
+    table.require_keys({"joint"});
+    const OpenpiJoint& joint = joints.emplace_back(OpenpiJoint{
+        find_joint_index(table, "joint", table.get_string("joint"), policy),
+        table.get_keyword("kind", ActionKind::kPosition, {"position", "delta", "velocity"}),
+        table.get_number("scale", 1), table.get_number("offset", 0)});
+    if (joint.scale == 0) {
+      table.report_error("scale", "expected a value other than 0");
+    }
+    if (!used_indices.insert(joint.joint_index).second) {
+      table.report_error("joint", "the joint is already used by an earlier entry");
+    }
+  }
+  for (std::size_t index = 0; used_indices.empty() && index < policy.joints.size(); ++index) {
+    joints.push_back({index});
+  }
+  return joints;
+}
+
+Tensor read_expected_tensor(const TomlTable& table) {
+  table.require_keys({"tensor", "shape"});
+  std::vector<std::string_view> type_names;
+  for (const NumpyType& type : std::span(kNumpyTypes).subspan(1)) {
+    type_names.push_back(type.name);
+  }
+  Tensor tensor{table.get_string("tensor"),
+                static_cast<ElementType>(1 + table.get_keyword_index("type", 0, type_names))};
+  auto byte_count = static_cast<double>(get_numpy_type(tensor.element_type).element_bytes);
+  for (const std::int64_t extent : table.get_integers("shape", 1, kMaxTensorBytes)) {
+    tensor.shape.push_back(static_cast<std::uint32_t>(extent));
+    byte_count *= static_cast<double>(extent);
+  }
+  if (byte_count > kMaxTensorBytes) {
+    table.report_error("shape", fmt::format("the tensor has {} bytes, and a request at most {}",
+                                            byte_count, kMaxTensorBytes));
+  }
+  return tensor;
+}
+
+OpenpiInput read_input(const TomlTable& table, const PolicyConfig& policy,
+                       const std::vector<OpenpiJoint>& action_joints) {
+  table.require_keys({"key"});
+  OpenpiInput input{table.get_string("key"), table.get_string("parent")};
+  for (const std::string& name : table.get_strings("joints")) {
+    const std::size_t index = find_joint_index(table, "joints", name, policy);
+    const auto joint = std::ranges::find(action_joints, index, &OpenpiJoint::joint_index);
+    input.joints.push_back(joint != action_joints.end() ? *joint : OpenpiJoint{index});
+  }
+  if (input.joints.empty()) {
+    input.tensor = read_expected_tensor(table);
+  }
+  return input;
+}
+
+std::vector<OpenpiInput> read_inputs(const TomlTable& openpi, const PolicyConfig& policy,
+                                     const std::vector<OpenpiJoint>& action_joints) {
+  std::vector<OpenpiInput> inputs;
+  // Pairs of parent and key. A nested map uses its key at the top level.
+  std::set<std::pair<std::string, std::string>> used_keys{{"", "prompt"}};
+  std::set<std::string> parent_keys{""};
+  for (const TomlTable& table : openpi.get_tables("inputs")) {
+    const OpenpiInput& input = inputs.emplace_back(read_input(table, policy, action_joints));
+    if (parent_keys.insert(input.parent_key).second &&
+        !used_keys.emplace("", input.parent_key).second) {
+      table.report_error("parent", "the observation already has this key");
+    }
+    if (!used_keys.emplace(input.parent_key, input.key).second) {
+      table.report_error("key", "the observation already has this key");
+    }
+  }
+  if (inputs.empty()) {
+    openpi.report_error("inputs", "required key is missing");
+  }
+  return inputs;
+}
+
+Result<OpenpiServer> parse_server(const std::string& url) {
+  const auto is_same_letter = [](char expected, unsigned char actual) {
+    return expected == std::tolower(actual);
+  };
+  if (!std::ranges::equal(kUrlScheme, url.substr(0, kUrlScheme.size()), is_same_letter)) {
+    return Error{R"(expected "ws://HOST:PORT", found )" + quote_toml_string(url)};
+  }
+  const std::size_t target_offset = url.find('/', kUrlScheme.size());
+  OpenpiServer server{.url = url, .host = url.substr(0, target_offset).substr(kUrlScheme.size())};
+  if (target_offset != std::string::npos) {
+    server.target = url.substr(target_offset);
+  }
+  if (server.host.ends_with(']') || server.host.find(':') == std::string::npos) {
+    server.host += kDefaultOpenpiPort;
+  }
+  const Result<Endpoint> endpoint = resolve_endpoint(server.host);
+  if (!endpoint) {
+    return endpoint.error();
+  }
+  server.endpoint = *endpoint;
+  return server;
+}
+
+std::vector<OpenpiServer> read_servers(const TomlTable& table, const BrainConfig& brain) {
+  const std::vector<std::string> urls = table.get_strings("openpi_servers");
+  if (urls.size() != brain.worker_count) {
+    table.report_error("openpi_servers",
+                       fmt::format("expected one URL for each of workers={}, found {}",
+                                   brain.worker_count, urls.size()));
+  }
+  std::vector<OpenpiServer> servers;
+  // The resolver can block for seconds on each name, so the first error ends the loop.
+  for (auto url = urls.begin(); url != urls.end() && !table.has_error(); ++url) {
+    if (const Result<OpenpiServer> server = parse_server(*url)) {
+      servers.push_back(*server);
+    } else {
+      table.report_error("openpi_servers", server.error().message);
+    }
+  }
+  return servers;
+}
+
+OpenpiSettings read_openpi(const TomlTable& root, const ClusterConfig& cluster) {
+  const TomlTable policy = root.get_table("policy");
+  const TomlTable table = policy.get_table("openpi");
+  if (cluster.policy.joints.empty()) {
+    policy.report_error("joints", R"(required for kind = "openpi")");
+  }
+  table.require_keys({"action_rate_hz"});
+  OpenpiSettings settings{from_seconds(1 / table.get_number("action_rate_hz", 1, 0.1, 1000)),
+                          read_action_joints(table, cluster.policy)};
+  settings.inputs = read_inputs(table, cluster.policy, settings.action_joints);
+  settings.default_prompt = table.get_string("prompt");
+  settings.request_timeout =
+      table.get_duration("request_timeout_ms", settings.request_timeout, 1, 6e5);
+  settings.warm_up_timeout =
+      table.get_duration("warm_up_timeout_s", settings.warm_up_timeout, 0.1, 86'400);
+  for (const TomlTable& brain_table : root.get_tables("brains")) {
+    const BrainId id{brain_table.get_integer("id", 0U, 0, UINT32_MAX)};
+    if (const BrainConfig* brain = cluster.find_brain(id)) {
+      settings.servers[id] = read_servers(brain_table, *brain);
+    }
+  }
+  return settings;
+}
+
+}  // namespace
+
+AdapterSettings read_adapter_settings(const TomlTable& root, ClusterConfig& cluster) {
+  const TomlTable policy = root.get_table("policy");
+  AdapterSettings settings{
+      policy.get_keyword("kind", PolicyKind::kSimulated, {"simulated", "python", "openpi"})};
+  for (const auto& [kind, name] :
+       {std::pair{PolicyKind::kPython, "python"}, std::pair{PolicyKind::kOpenpi, "openpi"}}) {
+    if (settings.kind != kind && policy.has_key(name)) {
+      policy.report_error(name,
+                          fmt::format(R"(this table requires kind = "{}" in [policy])", name));
+    }
+  }
+  if (settings.kind == PolicyKind::kPython) {
+    settings.python = read_python(policy.get_table("python"));
+  } else if (settings.kind == PolicyKind::kOpenpi) {
+    settings.openpi = read_openpi(root, cluster);
+    // The protocol has no batches, so a larger one would only hold back its first results.
+    cluster.policy.max_batch = 1;
+  }
+  return settings;
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "common/endpoint.h"
+#include "config/cluster_config.h"
+#include "fleetbrain/tensor.h"
+
+// Which policy a brain's workers run, and how they reach it. See docs/policies.md.
+namespace fleetbrain {
+
+class TomlTable;
+
+enum class PolicyKind : std::uint8_t { kSimulated, kPython, kOpenpi };
+
+struct PythonSettings {
+  std::vector<std::string> command;
+  Duration batch_timeout = 2s;
+  Duration warm_up_timeout = 300s;
+  bool operator==(const PythonSettings&) const = default;
+};
+
+// The meaning of a column of an openpi server's actions.
+enum class ActionKind : std::uint8_t {
+  kPosition,
+  kDelta,  // From the position in the observation.
+  kVelocity,
+};
+
+// One joint as the model sees it: model value = scale * position + offset.
+struct OpenpiJoint {
+  std::size_t joint_index = 0;
+  ActionKind action_kind = ActionKind::kPosition;
+  double scale = 1;
+  double offset = 0;
+  bool operator==(const OpenpiJoint&) const = default;
+};
+
+// One key of the observation map. It holds either joint positions or one of the robot's tensors.
+struct OpenpiInput {
+  std::string key;
+  std::string parent_key;  // Of the nested map that holds the key; empty for the top level.
+  std::vector<OpenpiJoint> joints;
+  Tensor tensor;  // The expected name, type and shape, without data.
+  bool operator==(const OpenpiInput&) const = default;
+};
+
+struct OpenpiServer {
+  std::string url;
+  Endpoint endpoint;
+  std::string host;  // With the port, as written in the URL.
+  std::string target = "/";
+  bool operator==(const OpenpiServer&) const = default;
+};
+
+struct OpenpiSettings {
+  Duration action_step{};
+  std::vector<OpenpiJoint> action_joints;  // In column order.
+  std::vector<OpenpiInput> inputs;
+  std::string default_prompt;
+  Duration request_timeout = 2s;
+  Duration warm_up_timeout = 300s;
+  std::map<BrainId, std::vector<OpenpiServer>> servers;  // One per worker.
+  bool operator==(const OpenpiSettings&) const = default;
+};
+
+struct AdapterSettings {
+  PolicyKind kind = PolicyKind::kSimulated;
+  PythonSettings python;
+  OpenpiSettings openpi;
+  bool operator==(const AdapterSettings&) const = default;
+};
+
+// Reads policy.kind, [policy.python], [policy.openpi] and each brain's openpi_servers. Requires the
+// rest of `cluster`, and sets its max_batch to 1 for openpi.
+AdapterSettings read_adapter_settings(const TomlTable& root, ClusterConfig& cluster);
+
+}  // namespace fleetbrain

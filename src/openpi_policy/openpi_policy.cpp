@@ -1,0 +1,119 @@
+#include "openpi_policy/openpi_policy.h"
+
+#include <numeric>
+
+#include "common/check.h"
+#include "common/numpy_types.h"
+#include "openpi_policy/action_resampler.h"
+
+namespace fleetbrain {
+namespace {
+
+// The server pings every 20 s, and closes the connection if no pong follows within 20 s. Pings are
+// answered only during a call, so an idle connection is replaced before it is used.
+constexpr Duration kMaxIdleTime = 10s;
+// The end of a traceback names the exception.
+constexpr std::size_t kMaxTracebackBytes = 1000;
+
+PolicyInput make_blank_input(const OpenpiSettings& settings, std::size_t joint_count) {
+  PolicyInput input{.joint_positions = std::vector<float>(joint_count)};
+  for (const OpenpiInput& mapping : settings.inputs) {
+    if (mapping.joints.empty()) {
+      Tensor& tensor = input.tensors.emplace_back(mapping.tensor);
+      tensor.data.resize(std::accumulate(tensor.shape.begin(), tensor.shape.end(),
+                                         get_numpy_type(tensor.element_type).element_bytes,
+                                         std::multiplies<>()));
+    }
+  }
+  return input;
+}
+
+}  // namespace
+
+OpenpiPolicy::OpenpiPolicy(OpenpiSettings settings, OpenpiServer server, std::size_t joint_count,
+                           RefusalHandler handle_refusal)
+    : settings_(std::move(settings)),
+      server_(std::move(server)),
+      joint_count_(joint_count),
+      handle_refusal_(std::move(handle_refusal)) {}
+
+// The server speaks first, with metadata that holds nothing that the adapter needs.
+Result<> OpenpiPolicy::connect_server(BrainTime deadline) {
+  RETURN_IF_ERROR(client_.open_connection(server_, deadline));
+  RETURN_IF_ERROR(client_.receive_message(deadline));
+  return {};
+}
+
+Result<ActionMatrix> OpenpiPolicy::request_actions(BrainTime deadline) {
+  RETURN_IF_ERROR(client_.send_message(request_, deadline));
+  const Result<WebsocketClient::Message> reply = client_.receive_message(deadline);
+  RETURN_IF_ERROR(reply);
+  if (reply->is_text) {
+    const std::size_t size = std::min(reply->bytes.size(), kMaxTracebackBytes);
+    return Error{"the server failed: " +
+                 std::string(reply->bytes.substr(reply->bytes.size() - size))};
+  }
+  last_reply_time_ = read_brain_clock();
+  Result<ActionMatrix> actions = decode_openpi_actions(reply->bytes);
+  if (actions && actions->column_count < settings_.action_joints.size()) {
+    return Error{"\"actions\" has " + std::to_string(actions->column_count) +
+                 " columns, expected at least " + std::to_string(settings_.action_joints.size())};
+  }
+  return actions;
+}
+
+Result<> OpenpiPolicy::finish_call(const Result<>& result) {
+  if (result) {
+    return {};
+  }
+  client_.close_connection();
+  last_reply_time_.reset();
+  return Error{"openpi server " + server_.url + ": " + result.error().message};
+}
+
+Result<> OpenpiPolicy::warm_up() { return finish_call(run_warm_up()); }
+
+// The first call may compile the model. The second shows that the server is up to speed.
+Result<> OpenpiPolicy::run_warm_up() {
+  RETURN_IF_ERROR(connect_server(read_brain_clock() + settings_.request_timeout));
+  RETURN_IF_ERROR(
+      encode_openpi_observation(settings_, make_blank_input(settings_, joint_count_), request_));
+  RETURN_IF_ERROR(request_actions(read_brain_clock() + settings_.warm_up_timeout));
+  RETURN_IF_ERROR(request_actions(read_brain_clock() + settings_.request_timeout));
+  return {};
+}
+
+Result<> OpenpiPolicy::compute_chunks(std::span<const PolicyInput> inputs,
+                                      std::span<Trajectory> chunks) {
+  for (std::size_t index = 0; index < inputs.size(); ++index) {
+    RETURN_IF_ERROR(finish_call(compute_chunk(inputs[index], chunks[index])));
+  }
+  return {};
+}
+
+Result<> OpenpiPolicy::compute_chunk(const PolicyInput& input, Trajectory& chunk) {
+  chunk = {};
+  if (const Result<> result = encode_openpi_observation(settings_, input, request_); !result) {
+    handle_refusal_(input, result.error());
+    return {};
+  }
+  const BrainTime now = read_brain_clock();
+  if (!last_reply_time_ || now - *last_reply_time_ > kMaxIdleTime) {
+    RETURN_IF_ERROR(connect_server(now + settings_.request_timeout));
+  }
+  const Result<ActionMatrix> actions = request_actions(now + settings_.request_timeout);
+  RETURN_IF_ERROR(actions);
+  if (!input.task) {
+    plan_hold(input, chunk);
+    return {};
+  }
+  resample_actions(settings_, input, *actions, chunk);
+  if (chunk.positions.empty()) {
+    handle_refusal_(input, Error{std::to_string(actions->row_count) +
+                                 " actions do not reach one step beyond the delay of " +
+                                 std::to_string(input.delay / 1ms) + " ms"});
+  }
+  return {};
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,2 @@
+fleetbrain_add_test(openpi_policy fleetbrain::openpi_policy fleetbrain::python_policy
+                    fleetbrain::config)

@@ -1,0 +1,119 @@
+#include "openpi_policy/openpi_policy.h"
+
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "openpi_policy/stand_in_server.h"
+#include "support/policy_input.h"
+
+namespace fleetbrain {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class OpenpiPolicyTest : public testing::Test {
+ protected:
+  void start_policy() {
+    policy.emplace(settings, server.address, /*joint_count=*/2,
+                   [this](const PolicyInput&, const Error& error) { refusal = error.message; });
+    ASSERT_EQ(get_error(policy->warm_up()), "");
+  }
+
+  static std::string get_error(const Result<>& result) {
+    return result ? "" : result.error().message;
+  }
+
+  // The stand-in's actions grow by pixel / 100 a row.
+  static PolicyInput make_input(const std::string& prompt, char pixel = 25) {
+    PolicyInput input = make_policy_input(0, "t1", R"({"prompt": ")" + prompt + R"("})");
+    input.tensors = {
+        {"camera", ElementType::kUint8, {224, 224, 3}, std::string(224 * 224 * 3, pixel)}};
+    return input;
+  }
+
+  std::string run_input(const PolicyInput& input) {
+    return get_error(policy->compute_chunks({&input, 1}, {&chunk, 1}));
+  }
+
+  StandInServer server;
+  OpenpiSettings settings = make_stand_in_settings({224, 224, 3});
+  std::optional<OpenpiPolicy> policy;
+  Trajectory chunk;
+  std::string refusal;
+};
+
+TEST_F(OpenpiPolicyTest, SkipsElapsedActionsAndStartsAtTheCommittedMotion) {
+  start_policy();
+  for (const char* prompt : {"pick", "float32"}) {
+    ASSERT_EQ(run_input(make_input(prompt)), "");
+    EXPECT_EQ(chunk.step, 125ms);
+    EXPECT_THAT(chunk.positions, ElementsAre(1.0625, 0.0625, 1.5, 0.5625, 1.75, 0.8125, 2, 1.0625));
+  }
+  PolicyInput idle_input = make_input("");
+  idle_input.task.reset();
+  ASSERT_EQ(run_input(idle_input), "");
+  EXPECT_THAT(chunk.velocities, ElementsAre(0.25, 0, 0, 0));
+}
+
+TEST_F(OpenpiPolicyTest, MapsJointOrderAndUnits) {
+  settings.action_joints = settings.inputs[0].joints = {
+      {.joint_index = 1, .scale = -16, .offset = 2}, {.joint_index = 0, .scale = 2}};
+  start_policy();
+  ASSERT_EQ(run_input(make_input("pick")), "");
+  EXPECT_EQ(chunk.positions[2], 1 + 0.5 / 2);
+  EXPECT_EQ(chunk.positions[3], 0.0625 - 0.5 / 16);
+}
+
+TEST_F(OpenpiPolicyTest, RefusesOneRobotAndKeepsServing) {
+  start_policy();
+  PolicyInput input = make_input("pick");
+  input.tensors[0].shape = {3, 224, 224};
+  EXPECT_EQ(run_input(input), "");
+  EXPECT_TRUE(chunk.positions.empty());
+  EXPECT_THAT(refusal, HasSubstr("no tensor \"camera\""));
+  EXPECT_EQ(run_input(make_input("short")), "");
+  EXPECT_TRUE(chunk.positions.empty());
+  EXPECT_THAT(refusal, HasSubstr("beyond the delay of 125 ms"));
+}
+
+TEST_F(OpenpiPolicyTest, ReportsServerErrorsAndReconnects) {
+  start_policy();
+  for (const auto& [prompt, expected_error] :
+       {std::pair{"raise", "RuntimeError: out of accelerator memory"},
+        std::pair{"narrow", "has 1 columns, expected at least 2"},
+        std::pair{"flat", "no two-dimensional array"}, std::pair{"integer", "dtype \"<i4\""}}) {
+    EXPECT_THAT(run_input(make_input(prompt)), HasSubstr(expected_error));
+    ASSERT_EQ(get_error(policy->warm_up()), "");
+    EXPECT_EQ(run_input(make_input("pick")), "");
+  }
+}
+
+TEST_F(OpenpiPolicyTest, LateReplyIsNotTakenForTheNextRobots) {
+  settings.request_timeout = 1s;  // Below the stand-in's SLOW_CALL_S.
+  start_policy();
+  EXPECT_THAT(run_input(make_input("slow", 100)), HasSubstr("timed out"));
+  // The server accepts no connection until its slow call returns.
+  const BrainTime deadline = read_brain_clock() + 60s;
+  while (!run_input(make_input("pick", 25)).empty()) {
+    ASSERT_LT(read_brain_clock(), deadline);
+  }
+  EXPECT_EQ(chunk.positions[2], 1.5);
+}
+
+TEST_F(OpenpiPolicyTest, DeadServerFailsTheWorker) {
+  start_policy();
+  server.process.reset();
+  EXPECT_THAT(run_input(make_input("pick")), HasSubstr(server.address.url));
+}
+
+TEST_F(OpenpiPolicyTest, CancelEndsABlockedCall) {
+  start_policy();
+  auto call = std::async(std::launch::async, [&] { return run_input(make_input("slow")); });
+  policy->cancel();
+  EXPECT_THAT(call.get(), HasSubstr("cancelled"));
+}
+
+}  // namespace
+}  // namespace fleetbrain

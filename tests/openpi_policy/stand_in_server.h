@@ -1,0 +1,41 @@
+#pragma once
+
+#include <array>
+#include <cstdlib>
+
+#include "common/check.h"
+#include "config/adapter_settings.h"
+#include "python_policy/worker_process.h"
+
+namespace fleetbrain {
+
+// Runs openpi_stand_in.py, or the program that FLEETBRAIN_OPENPI_SERVER names, which lets the same
+// tests check openpi's own server.
+struct StandInServer {
+  StandInServer() {
+    WorkerCommand command{{"/usr/bin/python3", "-B", "openpi_stand_in.py"},
+                          FLEETBRAIN_SOURCE_DIRECTORY "/tests/openpi_policy"};
+    if (const char* program = std::getenv("FLEETBRAIN_OPENPI_SERVER")) {
+      command.arguments = {program};
+    }
+    process = *WorkerProcess::start_process(command, /*cancel_descriptor=*/-1);
+    std::string port(5, '0');
+    CHECK(process->receive_bytes(port, read_brain_clock() + 60s));
+    const std::string host = "127.0.0.1:" + std::to_string(std::stoi(port));
+    address = {"ws://" + host, *resolve_endpoint(host), host};
+  }
+
+  std::unique_ptr<WorkerProcess> process;
+  OpenpiServer address;
+};
+
+// For the stand-in model, with two joints in the robot's order.
+inline OpenpiSettings make_stand_in_settings(const std::vector<std::uint32_t>& image_shape) {
+  return {.action_step = 125ms,
+          .action_joints = {{0}, {1}},
+          .inputs = {{.key = "state", .joints = {{0}, {1}}},
+                     {"wrist", "images", {}, {"camera", ElementType::kUint8, image_shape}}},
+          .request_timeout = 60s};
+}
+
+}  // namespace fleetbrain

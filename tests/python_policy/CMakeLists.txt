@@ -1,0 +1,1 @@
+fleetbrain_add_test(python_policy fleetbrain::python_policy)
