@@ -20,13 +20,14 @@ std::string get_preloaded_task_id(std::uint64_t sequence) {
   return fmt::format("preloaded-{:09}", sequence);
 }
 
-void preload_picks(StateStore& store, std::uint64_t pick_count) {
+void preload_picks(StateStore& store, std::uint64_t pick_count,
+                   std::string (*make_task_id)(std::uint64_t sequence)) {
   SiteHistory history(store);
   TaskTable tasks(store);
   Random random(pick_count);
   for (std::uint64_t index = 0; index < pick_count; ++index) {
     proto::Pick pick;
-    pick.set_task_id(get_preloaded_task_id(history.get_record().pick_count() + 1));
+    pick.set_task_id(make_task_id(history.get_record().pick_count() + 1));
     pick.set_robot_id(static_cast<std::uint32_t>(random.draw_index(kRobotCount)));
     pick.set_attempt(1);
     pick.set_save_time_ms(to_unix_milliseconds(kStartDay) +
