@@ -25,8 +25,10 @@ def scale_robot_counts(scenario_text: str, factor: float) -> str:
                   lambda match: f"robots = {round(int(match[1]) * factor)}", scenario_text)
 
 
-def run_scenario(fleetsim: Path, scenario_text: str, options: list[str]) -> dict[str, Any]:
-    """Returns the run's report, with the added key `exit_status`."""
+def run_scenario(fleetsim: Path, scenario_text: str, options: list[str],
+                 expected_statuses: tuple[int, ...] = (0, 1)) -> dict[str, Any]:
+    """Returns the run's report, with the added key `exit_status`. Prints the end of the output
+    after any other status than `expected_statuses`."""
     with tempfile.TemporaryDirectory(prefix="fleetsim-") as directory:
         scenario_path = Path(directory, "scenario.toml")
         scenario_path.write_text(scenario_text, encoding="utf-8")
@@ -34,7 +36,7 @@ def run_scenario(fleetsim: Path, scenario_text: str, options: list[str]) -> dict
         process = subprocess.run(
             [fleetsim, "run", scenario_path, "--output", report_path.parent, *options],
             stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True, check=False)
-        if process.returncode not in (0, 1):
+        if process.returncode not in expected_statuses:
             print(process.stdout[-2000:], file=sys.stderr)
         report = json.loads(report_path.read_bytes()) if report_path.exists() else {}
         return {**report, "exit_status": process.returncode}

@@ -1,4 +1,5 @@
 fleetbrain_add_executable(fleetsim
+  fleetbrain::sim_conventional
   fleetbrain::sim_real
   fleetbrain::sim_fuzz
   fleetbrain::sim_report

@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "sim/cli/commands.h"
+#include "sim/cli/conventional_options.h"
 #include "sim/cli/real_options.h"
 #include "sim/cli/run_directory.h"
 #include "sim/history/history.h"
@@ -19,14 +20,18 @@ struct RunArguments {
   std::optional<std::int64_t> seed;
   bool is_virtual = false;
   bool prints_trace = false;
+  std::optional<ConventionalSettings> conventional;
   unsigned thread_count = count_usable_cores();
 };
 
 Result<ExitStatus> run_in_virtual_time(const Scenario& scenario, const RunArguments& arguments) {
   RETURN_IF_ERROR(prepare_run_directory(arguments.output_directory, scenario));
   const std::filesystem::path& directory = arguments.output_directory;
-  RETURN_IF_ERROR(run_virtual(scenario, *create_file_sink(directory), arguments.thread_count,
-                              arguments.prints_trace ? stderr : nullptr));
+  RETURN_IF_ERROR(
+      arguments.conventional
+          ? run_conventional(scenario, *arguments.conventional, *create_file_sink(directory))
+          : run_virtual(scenario, *create_file_sink(directory), arguments.thread_count,
+                        arguments.prints_trace ? stderr : nullptr));
   return check_run_directories({directory}, directory, arguments.thread_count);
 }
 
@@ -45,6 +50,7 @@ Command define_run_command(CLI::App& app) {
       ->needs("--virtual");
   app.add_option("--threads", arguments->thread_count, "Threads of virtual time and of the checker")
       ->check(CLI::Range(1, 1024));
+  define_conventional_options(app, virtual_flag, arguments->conventional);
   return [arguments,
           run_in_real_time = define_real_options(app, virtual_flag)]() -> Result<ExitStatus> {
     Result<Scenario> scenario = load_scenario(arguments->scenario_path);

@@ -1,0 +1,1 @@
+fleetbrain_add_library(sim_conventional fleetbrain::sim_virtual)

@@ -1,0 +1,1 @@
+fleetbrain_add_test(sim_conventional fleetbrain::sim_conventional fleetbrain::sim_fuzz)
