@@ -17,6 +17,7 @@ include(cmake/targets.cmake)
 add_subdirectory(proto)
 fleetbrain_add_subdirectories(src)
 add_subdirectory(python)
+add_subdirectory(examples/control_loop)
 add_subdirectory(examples/learned_policy)
 include(cmake/install_sdk.cmake)
 

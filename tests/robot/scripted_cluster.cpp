@@ -95,6 +95,9 @@ void ScriptedCluster::run_next_event() {
 
 void ScriptedCluster::run_tick() {
   next_tick_time_ += options_->tick_period;
+  if (!runs_ticks) {
+    return;
+  }
   const std::size_t allocation_count = get_allocation_count();
   const TickOutput output = core_->compute_command(now_, {positions_, velocities_});
   tick_allocation_count += get_allocation_count() - allocation_count;
