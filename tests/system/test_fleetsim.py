@@ -1,0 +1,123 @@
+"""The commands, files and exit statuses of fleetsim."""
+
+import json
+import shutil
+import subprocess
+from collections import Counter
+from pathlib import Path
+
+import pytest
+
+from local_cluster import BINARY_DIRECTORY, SOURCE_DIRECTORY
+
+SCENARIO = """
+duration_s = 4
+warmup_s = 2
+[brains]
+count = 3
+[tasks]
+per_robot_hour = 900
+pick_duration_s = 1
+[[sites]]
+name = "north"
+robots = 12
+[[faults]]
+at_s = 1
+kind = "brain_pause"
+target = "leader:north"
+duration_s = 1
+"""
+
+
+def run_fleetsim(*arguments):
+    return subprocess.run([BINARY_DIRECTORY / "fleetsim", *arguments], capture_output=True,
+                          text=True, check=False)
+
+
+def run_scenario(directory, text, *options):
+    directory.mkdir(exist_ok=True)
+    (directory / "input.toml").write_text(text)
+    return run_fleetsim("run", directory / "input.toml", "--output", directory, "--virtual",
+                        *options)
+
+
+def read_report(directory):
+    return json.loads((directory / "report.json").read_text())
+
+
+@pytest.fixture
+def run_directory(tmp_path) -> Path:
+    process = run_scenario(tmp_path / "run", SCENARIO)
+    assert process.returncode == 0, process.stdout + process.stderr
+    return tmp_path / "run"
+
+
+def test_check_reproduces_both_reports(run_directory, tmp_path):
+    assert run_fleetsim("check", run_directory, "--output", tmp_path / "copy").returncode == 0
+    for name in ("report.json", "report.html"):
+        assert (tmp_path / "copy" / name).read_text() == (run_directory / name).read_text()
+
+
+def test_seed_decides_the_history_and_a_rerun_replaces_it(run_directory):
+    expected_hash = read_report(run_directory)["history_hash"]
+    run_scenario(run_directory, SCENARIO, "--seed", "2")
+    assert read_report(run_directory)["seed"] == 2
+    assert read_report(run_directory)["history_hash"] != expected_hash
+    run_scenario(run_directory, SCENARIO, "--seed", "1")
+    assert read_report(run_directory)["history_hash"] == expected_hash
+
+
+def test_export_agrees_with_the_report_and_its_reference(run_directory):
+    header, *events = map(json.loads, run_fleetsim("export", run_directory).stdout.splitlines())
+    assert header["version"] == 1
+    steps = Counter(event["step"] for event in events if event["type"] == "pick")
+    assert steps["place"] == read_report(run_directory)["picks_physical"] > 0
+    reference = (SOURCE_DIRECTORY / "docs/history_format.md").read_text()
+    for name in {name for event in events for name in (event["type"], *event)}:
+        assert f"`{name}`" in reference
+
+
+def test_every_report_key_is_documented(run_directory):
+    reference = (SOURCE_DIRECTORY / "docs/scenarios.md").read_text()
+    for key in read_report(run_directory):
+        for prefix in ("chunk_boundary_", "handover_", "fallback_entry_"):
+            key = key.removeprefix(prefix)
+        assert f"`{key}`" in reference
+
+
+def test_missed_limit_exits_1(tmp_path):
+    process = run_scenario(tmp_path, SCENARIO + "[expect]\nmin_chunk_rate_hz = 11\n")
+    assert process.returncode == 1
+    assert "missed: chunk_rate_hz" in process.stdout
+
+
+def test_unknown_key_exits_2_and_names_its_line(tmp_path):
+    process = run_scenario(tmp_path, "seed = 1\nspeed = 2\n" + SCENARIO)
+    assert process.returncode == 2
+    assert "input.toml:2:" in process.stderr and "speed" in process.stderr
+
+
+@pytest.mark.parametrize("arguments", [[], ["run"], ["check", "absent"], ["export", "absent"]])
+def test_bad_arguments_exit_2(arguments):
+    assert run_fleetsim(*arguments).returncode == 2
+
+
+def test_violation_exits_3(run_directory):
+    """Against a shorter horizon than the robots had, the recorded chunks run past their expiry."""
+    path = run_directory / "history/scenario.toml"
+    path.write_text(path.read_text().replace("horizon_ms = 800", "horizon_ms = 50"))
+    process = run_fleetsim("check", run_directory)
+    assert process.returncode == 3
+    assert "violation: P1" in process.stdout
+
+
+def test_check_merges_directories_of_one_scenario_only(run_directory, tmp_path):
+    expected = read_report(run_directory)
+    other = tmp_path / "other"
+    (other / "history").mkdir(parents=True)
+    shutil.copy(run_directory / "history/scenario.toml", other / "history")
+    shutil.move(next((run_directory / "history").glob("*.events")), other / "history")
+    assert run_fleetsim("check", run_directory, other).returncode == 0
+    assert read_report(run_directory) == expected
+    run_scenario(other, SCENARIO, "--seed", "2")
+    assert "different scenarios" in run_fleetsim("check", run_directory, other).stderr
