@@ -22,8 +22,10 @@ struct Point {
   double z = 0;
 };
 
-// Gripper widths in metres. The fingers touch an item at kItemWidth and squeeze to kClosedWidth.
+// Gripper widths in metres. The fingers grip an item at kItemWidth and squeeze to kClosedWidth.
+// They hook under it, so it is released only at kReleaseWidth.
 inline constexpr double kOpenWidth = 0.08;
+inline constexpr double kReleaseWidth = 0.075;
 inline constexpr double kItemWidth = 0.05;
 inline constexpr double kClosedWidth = 0.03;
 

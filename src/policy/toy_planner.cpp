@@ -88,6 +88,10 @@ std::optional<Goal> choose_goal(const PolicyInput& input, const ArmState& state,
     goal.pose[kGripper] = kClosedWidth;
   } else if (input.task->has_permit) {
     goal.final_gripper_width = kClosedWidth;
+    // The fingers may reach the item before this chunk starts, so a grasp is never called off.
+    if (state.positions[kGripper] < kOpenWidth - kArrivalTolerance) {
+      goal.pose[kGripper] = kClosedWidth;
+    }
   }
   return goal;
 }

@@ -38,11 +38,10 @@ WorkCell::Event WorkCell::move_joints(const JointState& command) {
   const bool was_open = positions_[kGripper] > toy_arm::kItemWidth;
   std::copy_n(command.positions.begin(), toy_arm::kJointCount, positions_.begin());
   std::copy_n(command.velocities.begin(), toy_arm::kJointCount, velocities_.begin());
-  const bool is_open = positions_[kGripper] > toy_arm::kItemWidth;
-  if (is_open == was_open) {
-    return Event::kNone;
+  if (scene_.is_holding) {
+    return positions_[kGripper] >= toy_arm::kReleaseWidth ? release_item() : Event::kNone;
   }
-  return is_open ? open_gripper() : close_gripper();
+  return was_open && positions_[kGripper] <= toy_arm::kItemWidth ? close_gripper() : Event::kNone;
 }
 
 WorkCell::Event WorkCell::close_gripper() {
@@ -56,10 +55,7 @@ WorkCell::Event WorkCell::close_gripper() {
   return Event::kGrasp;
 }
 
-WorkCell::Event WorkCell::open_gripper() {
-  if (!scene_.is_holding) {
-    return Event::kNone;
-  }
+WorkCell::Event WorkCell::release_item() {
   scene_.is_holding = false;
   return get_tool_distance(scene_.bin) <= kBinRadius ? Event::kPlace : Event::kDrop;
 }
@@ -102,7 +98,8 @@ bool WorkCell::is_near_item(Duration lead_time) const {
       return false;
     }
   }
-  return has_item_ && positions_[kGripper] > toy_arm::kItemWidth && velocities_[kGripper] > -1e-3;
+  return has_item_ && positions_[kGripper] >= toy_arm::kReleaseWidth &&
+         velocities_[kGripper] > -1e-3;
 }
 
 void WorkCell::set_target(const toy_arm::Point& target) {

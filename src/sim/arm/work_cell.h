@@ -39,7 +39,7 @@ class WorkCell {
 
  private:
   Event close_gripper();
-  Event open_gripper();
+  Event release_item();
   void set_target(const toy_arm::Point& target);
   [[nodiscard]] double get_tool_distance(const toy_arm::Point& point) const;
 
