@@ -57,10 +57,9 @@ LedgerSession::LedgerSession(const SessionContext& context, ChunkSession& chunks
     : context_(context),
       chunks_(chunks),
       journal_(journal),
-      seed_endpoints_(std::move(seed_endpoints)),
       secure_random_(secure_random),
       random_(secure_random.draw_integer()),
-      seed_index_(random_.draw_index(seed_endpoints_.size())) {
+      seeds_(std::move(seed_endpoints), random_()) {
   start_boot({}, {});
 }
 
@@ -245,17 +244,32 @@ void LedgerSession::encode_sync_request(RobotTime now, proto::SyncRequest& reque
 
 void LedgerSession::send_call(RobotTime now, const proto::UplinkMessage& message) {
   if (now >= timeout_time_) {
-    timeout_time_ = RobotTime::max();
-    route_index_ = (route_index_ + 1) % kRouteCount;
-    detour_call_count_ = 0;
-    seed_index_ = (seed_index_ + 1) % seed_endpoints_.size();
+    change_route(now);
   }
   next_call_time_ = now + draw_retry_interval();
   timeout_time_ = std::min(timeout_time_, next_call_time_);
   context_.messenger.send_message(now, select_destination(), message, next_call_time_ - now);
 }
 
-Endpoint LedgerSession::select_destination() {
+// Trying one brain per timeout takes seconds if few are reachable, so a robot without cloud control
+// also probes the seeds. Probes, unlike more calls, add no load to a ledger that is merely slow.
+void LedgerSession::change_route(RobotTime now) {
+  timeout_time_ = RobotTime::max();
+  route_index_ = (route_index_ + 1) % kRouteCount;
+  detour_call_count_ = 0;
+  if (select_destination() == seeds_.get_endpoint()) {
+    seeds_.select_next_seed(now);
+  }
+  if (get_state(now) != SessionState::kCloud) {
+    proto::UplinkMessage message;
+    message.mutable_probe();  // The id 0 belongs to no round of the FailoverDetector.
+    for (const Endpoint& endpoint : seeds_.list_probe_targets()) {
+      context_.messenger.send_message(now, endpoint, message, kMinRetryInterval);
+    }
+  }
+}
+
+Endpoint LedgerSession::select_destination() const {
   const auto& owner = context_.leases.get_active_grant();
   if (route_index_ == 0 && owner && !context_.leases.get_detector().is_owner_silent()) {
     return owner->endpoint;
@@ -263,7 +277,7 @@ Endpoint LedgerSession::select_destination() {
   if (const auto& standby = context_.leases.get_standby_grant(); route_index_ == 1 && standby) {
     return standby->endpoint;
   }
-  return seed_endpoints_[seed_index_];
+  return seeds_.get_endpoint();
 }
 
 Duration LedgerSession::draw_retry_interval() {

@@ -4,6 +4,7 @@
 
 #include "common/random.h"
 #include "robot/chunk_session.h"
+#include "robot/seed_selector.h"
 
 namespace fleetbrain {
 
@@ -16,6 +17,9 @@ class LedgerSession {
 
   void handle_boot_reply(RobotTime now, const proto::BootReply& reply);
   void handle_sync_reply(RobotTime now, const Endpoint& source, const proto::SyncReply& reply);
+  void handle_probe_reply(RobotTime now, const Endpoint& source) {
+    seeds_.record_answer(now, source);
+  }
   // Sends the call that is due, or a sync if the state has changed.
   void handle_timeout(RobotTime now);
   [[nodiscard]] RobotTime get_next_deadline() const { return next_call_time_; }
@@ -41,7 +45,8 @@ class LedgerSession {
   [[nodiscard]] ReportedState collect_state(RobotTime now) const;
   void encode_sync_request(RobotTime now, proto::SyncRequest& request);
   void send_call(RobotTime now, const proto::UplinkMessage& message);
-  Endpoint select_destination();
+  void change_route(RobotTime now);
+  [[nodiscard]] Endpoint select_destination() const;
   // True if the robot is waiting for the ledger to do something.
   [[nodiscard]] bool has_pending_work() const;
   Duration draw_retry_interval();
@@ -49,9 +54,9 @@ class LedgerSession {
   SessionContext context_;
   ChunkSession& chunks_;
   OutcomeJournal& journal_;
-  std::vector<Endpoint> seed_endpoints_;
   SecureRandom& secure_random_;
   Random random_;
+  SeedSelector seeds_;
 
   std::string boot_nonce_;  // Empty unless a boot request is in progress.
   BootCount expected_boot_count_;
@@ -66,7 +71,6 @@ class LedgerSession {
   int retry_count_ = 0;                        // Since the last change or progress.
   std::uint32_t route_index_ = 0;              // 0 is the owner.
   int detour_call_count_ = 0;                  // Answered calls since route_index_ left 0.
-  std::size_t seed_index_;
 };
 
 }  // namespace fleetbrain

@@ -27,11 +27,18 @@ PermitGate::PermitGate(const RobotOptions& options, SharedState& shared) : share
   }
 }
 
-void PermitGate::update_state(RobotTime now) noexcept {
+void PermitGate::update_state(RobotTime now, const JointState& command) noexcept {
   if (shared_.offers.fetch_value()) {
     accept_offer(shared_.offers.get_read_buffer());
   }
   apply_expiry(now);
+  const auto is_closing = [&](const Gripper& gripper) {
+    return command.velocities[gripper.joint] < 0;
+  };
+  if (state_ == PickState::kGrasping && is_braking_ &&
+      std::ranges::none_of(grippers_, is_closing)) {
+    state_ = PickState::kPermitSpent;
+  }
 }
 
 void PermitGate::accept_offer(const AttemptOffer& offer) noexcept {
@@ -41,6 +48,7 @@ void PermitGate::accept_offer(const AttemptOffer& offer) noexcept {
   }
   if (state_ == PickState::kPermitRequested && offer.permit_expiry) {
     state_ = PickState::kPermitted;
+    is_braking_ = false;
     closing_deadline_ = *offer.permit_expiry - stopping_time_;
   }
 }
@@ -50,9 +58,7 @@ void PermitGate::apply_expiry(RobotTime now) noexcept {
       (now < closing_deadline_ && !shared_.is_boot_fenced.load(std::memory_order_relaxed))) {
     return;
   }
-  if (state_ == PickState::kGrasping) {
-    state_ = PickState::kPermitSpent;
-  }
+  is_braking_ = true;
   return_unused_permit();
 }
 
@@ -81,7 +87,7 @@ bool PermitGate::authorize_closing(const ChunkHeader& chunk, const JointState& c
       gripper.widest_position = gripper.narrowest_position = command.positions[gripper.joint];
     }
   }
-  return state_ == PickState::kGrasping;
+  return state_ == PickState::kGrasping && !is_braking_;
 }
 
 bool PermitGate::detect_reopening(const JointState& command) noexcept {

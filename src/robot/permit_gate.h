@@ -12,8 +12,9 @@ class PermitGate {
  public:
   PermitGate(const RobotOptions& options, SharedState& shared);
 
-  // Takes over the session's newest offer, and applies the permit's expiry.
-  void update_state(RobotTime now) noexcept;
+  // Takes over the session's newest offer, and applies the permit's expiry. `command` is that of
+  // the previous tick.
+  void update_state(RobotTime now, const JointState& command) noexcept;
   // Returns true if `chunk` may move the grippers from `command` toward `target` in the closing
   // direction. The first closing motion uses the permit.
   bool authorize_closing(const ChunkHeader& chunk, const JointState& command,
@@ -49,6 +50,9 @@ class PermitGate {
   AttemptNumber number_;
   // The permit's expiry, less the time that a closing gripper needs to stop.
   RobotTime closing_deadline_;
+  // The permit has ended during the grasp. The state stays kGrasping until the grippers have
+  // stopped, because they can still take the item while they brake.
+  bool is_braking_ = false;
   Duration stopping_time_{};
   std::vector<Gripper> grippers_;
 };

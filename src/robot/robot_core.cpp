@@ -52,6 +52,7 @@ struct RobotCore::Implementation {
       case proto::DownlinkMessage::kGoLocal:
         return chunks.handle_go_local(now, message.go_local());
       case proto::DownlinkMessage::kProbeReply:
+        ledger.handle_probe_reply(now, source);
         return chunks.handle_lease_change(now,
                                           leases.handle_probe_reply(now, message.probe_reply()));
       case proto::DownlinkMessage::kBootReply:

@@ -37,7 +37,7 @@ TickExecutor::TickExecutor(const RobotOptions& options, SharedState& shared, Fal
 TickOutput TickExecutor::compute_command(RobotTime now, const JointState& measured_state) noexcept {
   CHECK(measured_state.positions.size() == options_.joints.size() &&
         measured_state.velocities.size() == options_.joints.size());
-  permit_gate_.update_state(now);
+  permit_gate_.update_state(now, limiter_.get_command());
   const bool is_measurement_finite = is_finite(measured_state);
   const bool is_first_tick = !previous_tick_time_;
   if (is_first_tick) {

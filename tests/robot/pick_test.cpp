@@ -101,6 +101,17 @@ TEST_F(PickTest, ClosingStopsBeforeThePermitExpires) {
   EXPECT_TRUE(cluster.saved_outcomes.empty());
 }
 
+// A caller that holds no item at kPermitSpent reports kFailed, and the ledger requeues the task.
+TEST_F(PickTest, PermitIsSpentOnlyOnceTheGripperHasStopped) {
+  cluster.permit_duration = 500ms;
+  cluster.gripper_goal = 0;
+  obtain_permit();
+  ASSERT_TRUE(cluster.run_until(PickState::kPermitSpent));
+  const double width = cluster.ticks.back().gripper_width;
+  EXPECT_GT(width, 0.001);
+  EXPECT_EQ(move_gripper(0), width);
+}
+
 TEST_F(PickTest, ExternalToolUsesThePermitOnce) {
   obtain_permit();
   EXPECT_TRUE(cluster.get_core().use_permit(cluster.get_time()));
