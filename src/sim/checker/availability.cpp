@@ -11,13 +11,20 @@ using enum FaultKind;
 
 // A restarted replica counts as caught up once it has had a quorum for this long.
 constexpr Duration kCatchUpTime = 2s;
+// A sync then takes about a second, and a boot needs several in a row.
+constexpr double kStalledDiskFactor = 1000;
+// Brains that lose or withhold this share of their messages are not connected in the sense of P4:
+// no election or commit has a bounded duration.
+constexpr double kDisconnectedErrorFraction = 0.1;
 
 void apply_fault(const AppliedFault& applied, Duration time, BrainState& brain) {
   const Fault& fault = *applied.fault;
   brain.is_stopped |= fault.kind == kBrainKill || fault.kind == kBrainDrain;
   brain.is_paused |= fault.kind == kBrainPause ||
                      (fault.kind == kBrainZombie && time < applied.interval.start + kZombiePause);
-  brain.is_disk_full |= fault.kind == kDiskFull;
+  // Two copies of a member keep superseding each other, and each then has to recover.
+  brain.is_replica_stalled |= fault.kind == kDiskFull || fault.kind == kBrainClone ||
+                              (fault.kind == kDiskSlow && fault.factor >= kStalledDiskFactor);
   brain.slow_factor *= fault.kind == kBrainSlow ? fault.factor : 1;
   if (fault.kind == kPartition) {
     brain.is_cut_from_robots |= fault.peers != PartitionPeers::kBrains;
@@ -94,7 +101,7 @@ class QuorumModel {
 
   static bool is_connected(const BrainState& brain,
                            const std::vector<const AppliedFault*>& partitions) {
-    return brain.is_running() && !brain.is_disk_full && brain.partitions == partitions;
+    return brain.is_running() && !brain.is_replica_stalled && brain.partitions == partitions;
   }
 
   void update_members(Duration time, const std::vector<BrainState>& brains) {
@@ -111,7 +118,7 @@ class QuorumModel {
     for (const std::uint32_t brain : *member_brains) {
       if (brain < brains.size()) {
         Member& member = members[brain] = members_[brain];
-        member.is_recovering |= brains[brain].is_stopped || brains[brain].is_disk_full;
+        member.is_recovering |= brains[brain].is_stopped || brains[brain].is_replica_stalled;
         member.has_lost_disk |= std::ranges::any_of(context_.faults, [&](const auto& applied) {
           const DiskState disk = applied.fault->disk;
           return (disk == DiskState::kEmpty || disk == DiskState::kCorrupt) &&
@@ -144,8 +151,18 @@ class QuorumModel {
   std::map<std::uint32_t, Member> members_;
 };
 
+Interval get_unreliable_peer_time(const RunContext& context) {
+  const VirtualSettings& settings = context.scenario->virtual_time;
+  if (settings.peer_loss + settings.peer_straggler_fraction < kDisconnectedErrorFraction) {
+    return {kEndOfTime, kEndOfTime};
+  }
+  return {context.measured.start,
+          context.measured.end + (settings.peer_straggler_fraction > 0 ? kMaxStragglerDelay : 0s)};
+}
+
 std::set<Duration> list_change_times(const RunContext& context) {
-  std::set<Duration> times{-kEndOfTime, kEndOfTime};
+  const Interval unreliable_time = get_unreliable_peer_time(context);
+  std::set<Duration> times{-kEndOfTime, unreliable_time.start, unreliable_time.end, kEndOfTime};
   for (const AppliedFault& applied : context.faults) {
     times.insert({applied.interval.start, applied.interval.end});
     if (applied.fault->kind == kBrainZombie) {
@@ -183,6 +200,7 @@ Availability::Availability(const RunContext& context)
     ledgers.emplace_back(context, site);
   }
   const double brain_capacity_hz = get_brain_capacity_hz(*context.scenario);
+  const Interval unreliable_time = get_unreliable_peer_time(context);
   const std::set<Duration> times = list_change_times(context);
   for (auto end = std::next(times.begin()); end != times.end(); ++end) {
     Segment& segment = segments_.emplace_back(Segment{.interval = {*std::prev(end), *end}});
@@ -195,7 +213,8 @@ Availability::Availability(const RunContext& context)
     }
     segment.is_overloaded = reachable_capacity_hz < get_demand_hz(context, segment.interval.start);
     for (QuorumModel& ledger : ledgers) {
-      segment.site_quorums.push_back(ledger.advance_through(segment.interval, brains));
+      segment.site_quorums.push_back(ledger.advance_through(segment.interval, brains) &&
+                                     !unreliable_time.contains_time(segment.interval.start));
     }
   }
 }

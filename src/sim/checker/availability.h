@@ -28,7 +28,7 @@ class Availability {
   struct BrainState {
     bool is_stopped = false;
     bool is_paused = false;
-    bool is_disk_full = false;
+    bool is_replica_stalled = false;
     bool is_cut_from_robots = false;
     double slow_factor = 1;
     // Two brains are connected if the same partitions include them.

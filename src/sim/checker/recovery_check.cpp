@@ -121,8 +121,11 @@ class RecoveryCheck {
   [[nodiscard]] bool has_usable_grant(const Boot& boot, Duration time) const {
     const std::vector<RequestEvent>& requests = robot_.events.requests;
     const auto next_request = std::ranges::upper_bound(requests, time, {}, &RequestEvent::time);
-    if (next_request != requests.begin() && next_request[-1].time >= boot.interval.start &&
-        availability_.is_brain_usable(next_request[-1].brain, time)) {
+    // Before its first request, a boot has seen only replayed grants of earlier boots.
+    if (next_request == requests.begin() || next_request[-1].time < boot.interval.start) {
+      return false;
+    }
+    if (availability_.is_brain_usable(next_request[-1].brain, time)) {
       return true;
     }
     const GrantEvent* highest = nullptr;

@@ -49,13 +49,15 @@ struct TaskSettings {
   std::uint64_t preloaded_picks = 0;
 };
 
+inline constexpr Duration kMaxStragglerDelay = 3s;
+
 // The [virtual] table: conditions that only virtual time can produce.
 struct VirtualSettings {
   double clock_drift_ppm = 0;  // Each monotonic clock's rate is off by at most this much.
   // Per message between brains, until the measured time ends.
   double peer_loss = 0;
   double peer_duplicate = 0;
-  double peer_straggler_fraction = 0;  // Delayed by up to 3 s.
+  double peer_straggler_fraction = 0;  // Delayed by up to kMaxStragglerDelay.
   Duration peer_jitter{};              // Mean of an exponential extra delay.
   // Per packet between a robot and a brain.
   double replay_fraction = 0;

@@ -163,7 +163,6 @@ void LedgerShard::report_disconnect(std::uint32_t machine, std::uint32_t stopped
 }
 
 Duration LedgerShard::draw_peer_delay() {
-  constexpr Duration kMaxStragglerDelay = 3s;
   const VirtualSettings& settings = context_.scenario.virtual_time;
   Duration delay = kLocalNetworkDelay + context_.scenario.brains.peer_delay;
   if (context_.injects_errors && settings.peer_jitter > Duration{}) {

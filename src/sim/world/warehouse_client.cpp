@@ -51,6 +51,7 @@ void WarehouseClient::handle_response(Duration now, std::uint64_t request_id,
   } catch (const nlohmann::json::exception& error) {
     history_.record_event(
         RunErrorEvent{now, std::string("an API response is malformed: ") + error.what()});
+    has_failed_ = true;
   }
 }
 

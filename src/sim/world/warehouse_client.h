@@ -35,8 +35,8 @@ class WarehouseClient {
 
   // True if, in the drain, every task is accepted and none is queued, assigned or started.
   [[nodiscard]] bool is_drained() const { return is_drained_; }
-  // True once the final read has ended.
-  [[nodiscard]] bool is_finished() const { return reader_.is_finished(); }
+  // True once the final read has ended, or a malformed response has made it impossible.
+  [[nodiscard]] bool is_finished() const { return has_failed_ || reader_.is_finished(); }
 
  private:
   void poll_open_tasks(Duration now);
@@ -52,6 +52,7 @@ class WarehouseClient {
   Duration next_arrival_time_ = Duration::max();
   Duration next_status_time_ = Duration::max();
   bool is_drained_ = false;
+  bool has_failed_ = false;
   bool has_arrivals_ = false;
   // The final read waits for the submissions in flight, so that each is in the history.
   bool is_final_read_due_ = false;

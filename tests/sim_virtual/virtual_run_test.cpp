@@ -1,0 +1,129 @@
+#include <gmock/gmock.h>
+
+#include "sim/checker/checker.h"
+#include "sim/fuzz/fuzzer.h"
+#include "sim/scenario/scenario_file.h"
+#include "sim/virtual/virtual_run.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+// Twelve robots on five brains, without roaming gaps or scene changes.
+Scenario make_scenario(const std::string& fault_keys = {}) {
+  const std::string fault = fault_keys.empty() ? "" : "faults = [{at_s = 1, " + fault_keys + "}]";
+  Result<Scenario> scenario = parse_scenario(fault + R"(
+duration_s = 6
+warmup_s = 1
+brains = {count = 5, replicas = 3}
+wifi = {burst_interval_s = 0}
+tasks = {per_robot_hour = 1500, pick_duration_s = 1, scene_changes_per_robot_hour = 0}
+virtual = {requires_full_recovery = true}
+sites = [{name = "a", robots = 12, robots_per_access_point = 6}]
+)",
+                                             "test.toml");
+  EXPECT_TRUE(scenario) << scenario.error().message;
+  return *std::move(scenario);
+}
+
+Report run_to_success(const Scenario& scenario) {
+  Result<Report> report = simulate_and_check(scenario);
+  EXPECT_EQ(describe_failure(report), "");
+  return *std::move(report);
+}
+
+TEST(VirtualRunTest, HistoryDependsOnlyOnTheSeed) {
+  Scenario scenario = make_scenario(R"(kind = "brain_kill", target = "leader:a")");
+  const std::uint64_t hash = run_to_success(scenario).history_hash;
+  EXPECT_EQ(run_to_success(scenario).history_hash, hash);
+  ++scenario.seed;
+  EXPECT_NE(run_to_success(scenario).history_hash, hash);
+}
+
+TEST(VirtualRunTest, HistoryDoesNotDependOnTheThreadCount) {
+  Scenario scenario = make_scenario(R"(kind = "brain_kill", target = "leader:a")");
+  scenario.warmup = 0s;
+  scenario.duration = 1500ms;
+  scenario.drain = 0s;
+  scenario.brains.count = 40;
+  scenario.sites[0].robot_count = 800;
+  MemoryHistory history;
+  ASSERT_TRUE(run_virtual(scenario, history, /*thread_count=*/3));
+  EXPECT_EQ(check_history(scenario, history)->history_hash,
+            simulate_and_check(scenario)->history_hash);
+}
+
+TEST(VirtualRunTest, ForgedPacketsLeaveTheHistoryUnchanged) {
+  Scenario scenario = make_scenario(R"(kind = "brain_kill", target = "leader:a")");
+  const std::uint64_t hash = run_to_success(scenario).history_hash;
+  scenario.virtual_time.forgery_fraction = 1;
+  EXPECT_EQ(run_to_success(scenario).history_hash, hash);
+}
+
+TEST(VirtualRunTest, ReplayedPacketsCostNoTickAndNoOwnerChange) {
+  Scenario scenario = make_scenario();
+  const ReportMetrics expected = run_to_success(scenario).metrics;
+  scenario.virtual_time.replay_fraction = 1;
+  const ReportMetrics metrics = run_to_success(scenario).metrics;
+  EXPECT_EQ(metrics.fallback_ppm, 0);
+  EXPECT_EQ(metrics.owner_changes_per_robot, expected.owner_changes_per_robot);
+  EXPECT_EQ(metrics.picks_saved, expected.picks_saved);
+}
+
+// A positive minimum is missed without the fault, so it shows that the fault took effect.
+TEST(VirtualRunTest, EveryFaultTakesEffectAndBreaksNoPromise) {
+  const std::string all_brains = R"(target = "brains:0-4", duration_s = 2)";
+  const std::string link = R"(site = "a", access_point = 1, duration_s = 2)";
+  const std::string robots = R"(site = "a", count = 6, duration_s = 2)";
+  const struct {
+    std::string kind;
+    std::string keys;
+    std::string report_key;
+    double minimum;
+  } cases[] = {
+      {"ap_outage", link, "link_fallback_ppm", 50'000},
+      {"wifi_degrade", link + ", base_delay_ms = 40", "latency_p99_ms", 80},
+      {"brain_pause", all_brains, "fallback_ppm", 100'000},
+      {"brain_kill", R"(target = "rack:1", restart_after_s = 1, disk = "empty")",
+       "owner_changes_per_robot", 0.1},
+      {"brain_kill", R"(target = "replicas:a", restart_after_s = 2)", "pick_save_p99_ms", 500},
+      {"brain_slow", all_brains + ", factor = 5", "latency_p99_ms", 60},
+      {"brain_zombie", R"(target = "random:1", duration_s = 2)", "fenced_chunk_count", 20},
+      {"brain_drain", R"(target = "leader:a", restart_after_s = 1)", "owner_changes_per_robot",
+       0.1},
+      {"partition", all_brains + R"(, peers = "robots")", "fallback_ppm", 100'000},
+      {"partition", R"(target = "followers:a:2", duration_s = 2, peers = "brains", one_way = true)",
+       "fallback_ppm", 0},
+      {"clock_jump", R"(target = "leader:a", offset_ms = -3600000)", "fallback_ppm", 0},
+      {"robot_restart", robots + R"(, disk = "stale")", "power_on_fallback_ppm", 1000},
+      {"robot_join", R"(site = "a", count = 3)", "robot_count", 15},
+      {"task_burst", R"(site = "a", count = 30)", "picks_saved", 55},
+      {"disk_slow", all_brains + ", factor = 500", "pick_save_p99_ms", 200},
+      {"disk_full", all_brains, "pick_save_p99_ms", 500},
+      {"brain_clone", R"(target = "leader:a", duration_s = 2)", "fallback_ppm", 0},
+      {"robot_clone", robots, "fallback_ppm", 50'000},
+      {"robot_pause", robots, "late_tick_fraction", 0.1},
+  };
+  for (const auto& [kind, keys, report_key, minimum] : cases) {
+    SCOPED_TRACE(kind);
+    Scenario scenario =
+        make_scenario(std::string("kind = '").append(kind).append("', ").append(keys));
+    scenario.expectations = {{report_key, /*is_maximum=*/false, minimum}};
+    EXPECT_GT(run_to_success(scenario).metrics.picks_saved, 20);
+  }
+}
+
+TEST(VirtualRunTest, FaultWithoutALiveTargetIsAnError) {
+  Scenario scenario = make_scenario(R"(kind = "brain_kill", target = "brain:4")");
+  scenario.faults.push_back(scenario.faults[0]);
+  const Result<Report> report = simulate_and_check(scenario);
+  EXPECT_EQ(report->get_exit_status(), ExitStatus::kError);
+  EXPECT_THAT(report->errors, testing::Contains(testing::HasSubstr("faults[1]")));
+}
+
+TEST(VirtualRunTest, MissingRecoveryIsAViolation) {
+  const Scenario scenario = make_scenario(R"(kind = "brain_kill", target = "followers:a:2")");
+  EXPECT_THAT(describe_failure(simulate_and_check(scenario)), testing::HasSubstr("no recovery"));
+}
+
+}  // namespace
+}  // namespace fleetbrain::sim

@@ -1,0 +1,1 @@
+fleetbrain_add_test(sim_world fleetbrain::sim_world)
