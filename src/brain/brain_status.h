@@ -25,8 +25,9 @@ struct BrainStatus {
   std::size_t robot_count = 0;
   std::size_t shed_robot_count = 0;
   double capacity_hz = 0;
-  double load = 0;     // Demand at the nominal rate over capacity.
-  double rate_hz = 0;  // The announced request rate.
+  double capacity_error = 0;  // Relative standard error of capacity_hz.
+  double load = 0;            // Demand at the nominal rate over capacity.
+  double rate_hz = 0;         // The announced request rate.
   Duration hold_time_p99{};
   BrainCounters counters;
 };

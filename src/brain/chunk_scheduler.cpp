@@ -30,9 +30,31 @@ ReplyTicket make_ticket(BrainTime arrival_time, const Endpoint& source, RobotEnt
           .source = source,
           .sequence = sequence,
           .epoch = Epoch{request.grant().epoch()},
+          .scene_version = request.scene_version(),
+          .received_sequence = PlanSequence{request.sequence() - request.chunk_gap()},
+          .robot_observation_time = RobotTime{observation_time},
+          .start_time = RobotTime{observation_time + delay},
+          .round_trip = round_trip,
           .arrival_time = arrival_time,
           .observation_time = local_time,
           .deadline = local_time + delay - round_trip};
+}
+
+// Whether the chunk was on its way, rather than received or lost, when the request was written.
+bool was_in_flight(const SentChunk& chunk, const ReplyTicket& ticket) {
+  return chunk.sequence > ticket.received_sequence && chunk.scene_version == ticket.scene_version &&
+         get_boot_count(chunk.sequence) == get_boot_count(ticket.sequence) &&
+         chunk.send_time + ticket.round_trip > ticket.observation_time;
+}
+
+// Reuses the memory of `output`.
+void record_sent_chunk(BrainTime now, const ReplyTicket& ticket, const Trajectory& trajectory,
+                       SentChunk& output) {
+  output.sequence = ticket.sequence;
+  output.scene_version = ticket.scene_version;
+  output.start_time = ticket.start_time;
+  output.send_time = now;
+  output.trajectory = trajectory;
 }
 
 }  // namespace
@@ -160,11 +182,22 @@ void ChunkScheduler::handle_batch_completion(BrainTime now, std::size_t worker_i
                                              const Result<std::vector<Trajectory>>& chunks) {
   const std::vector<ReplyTicket> tickets = workers_.finish_batch(now, worker_index, !chunks);
   counters_.policy_failure_count += chunks ? 0 : 1;
+  const auto has_chunk = [&](std::size_t index) {
+    return chunks && index < chunks->size() && !(*chunks)[index].positions.empty();
+  };
+  for (std::size_t index = 0; index < tickets.size(); ++index) {
+    const ReplyTicket& ticket = tickets[index];
+    RobotEntry* robot = robots_.find_robot(ticket.robot_key);
+    if (robot != nullptr && has_chunk(index) && now <= ticket.deadline &&
+        ticket.sequence > robot->sent_chunk.sequence) {
+      record_sent_chunk(now, ticket, (*chunks)[index], robot->sent_chunk);
+    }
+  }
   // The worker gets its next batch before the answers are sealed and sent.
   start_batches(now);
   for (std::size_t index = 0; index < tickets.size(); ++index) {
     const ReplyTicket& ticket = tickets[index];
-    if (!chunks || index >= chunks->size() || (*chunks)[index].positions.empty()) {
+    if (!has_chunk(index)) {
       send_go_local(now, ticket, proto::GoLocal::REASON_POLICY_FAILURE);
     } else if (now > ticket.deadline) {
       ++counters_.late_result_count;
@@ -172,6 +205,11 @@ void ChunkScheduler::handle_batch_completion(BrainTime now, std::size_t worker_i
     } else {
       send_chunk(now, ticket, (*chunks)[index]);
     }
+  }
+  // A brain that holds back although its policy has become faster measures it without a pause.
+  if (workers_.get_cost_model().is_overestimating() &&
+      (admission_.get_load() > 1 || !can_serve(now))) {
+    start_calibration(now);
   }
 }
 
@@ -219,6 +257,10 @@ void ChunkScheduler::start_batches(BrainTime now) {
     tickets.reserve(batch.size());
     inputs.reserve(batch.size());
     for (QueuedRequest& request : batch) {
+      RobotEntry* robot = robots_.find_robot(request.ticket.robot_key);
+      if (robot != nullptr && was_in_flight(robot->sent_chunk, request.ticket)) {
+        splice_chunk(robot->sent_chunk, request.ticket.robot_observation_time, request.input);
+      }
       tickets.push_back(request.ticket);
       inputs.push_back(std::move(request.input));
     }
@@ -309,6 +351,8 @@ BrainStatus ChunkScheduler::get_status(BrainTime now) const {
                      .robot_count = robot_count,
                      .shed_robot_count = robot_count - admission_.get_served_count(),
                      .capacity_hz = workers_.compute_capacity_hz(now),
+                     .capacity_error = workers_.get_cost_model().compute_relative_error(
+                         workers_.get_max_batch_size()),
                      .load = admission_.get_load(),
                      .rate_hz = admission_.get_rate_hz(),
                      .hold_time_p99 = robot_count > 0 ? *quantile : Duration{},

@@ -6,26 +6,32 @@
 namespace fleetbrain {
 namespace {
 
-constexpr double kMaxWeight = 400;  // The number of batches that the fit remembers.
-constexpr double kWeightAfterShift = 24;
-constexpr double kDeviationWeight = 100;
+// The numbers of batches that the estimates remember.
+constexpr double kMaxWeight = 600;
+constexpr double kWeightAfterShift = 6;
+constexpr double kMaxDeviationWeight = 200;
+constexpr double kStallWeight = 1000;
+
 constexpr double kMinDeviation = 0.05;
+constexpr double kMaxDeviation = 0.6;
 // Until batches of several sizes have run, one more robot is assumed to cost this share of a batch
 // of one. It is optimistic for most policies, and load corrects it by forming larger batches.
 constexpr double kPriorRobotShare = 0.15;
 constexpr double kPriorStrength = 1;
-// CUSUM parameters, in standard deviations. A large shift is detected in three batches, and a false
-// alarm occurs about once in 40,000.
-constexpr double kMaxScoreStep = 3;
-constexpr double kScoreDrift = 0.75;
-constexpr double kScoreThreshold = 6;
+// CUSUM parameters, in standard deviations. A large shift is detected in three batches. Time beyond
+// kMaxScoreStep is a stall.
+constexpr double kMaxScoreStep = 3.5;
+constexpr double kScoreDrift = 0.7;
+constexpr double kScoreThreshold = 8;
+// One stall counts as at most this many batches, so that a single hang is soon forgotten.
+constexpr double kMaxStallRatio = 8;
 // Differences below the scheduling noise of a host say nothing about the policy.
 constexpr double kNoiseSeconds = 0.0005;
 
 }  // namespace
 
 double CostModel::get_deviation() const {
-  return std::max(kMinDeviation, std::sqrt(log_variance_));
+  return std::clamp(std::sqrt(log_variance_), kMinDeviation, kMaxDeviation);
 }
 
 Duration CostModel::predict_time(std::size_t batch_size) const {
@@ -37,33 +43,58 @@ Duration CostModel::predict_upper_time(std::size_t batch_size, double deviation_
   return scale_duration(predict_time(batch_size), 1 + deviation_count * get_deviation());
 }
 
+Duration CostModel::predict_mean_time(std::size_t batch_size) const {
+  return scale_duration(predict_time(batch_size), 1 + stall_share_);
+}
+
+double CostModel::compute_relative_error(std::size_t batch_size) const {
+  if (!has_samples()) {
+    return 0;
+  }
+  const double distance = static_cast<double>(batch_size) - mean_size_;
+  const double leverage =
+      1 / weight_ + distance * distance / (weight_ * size_variance_ + kPriorStrength);
+  return get_deviation() * std::sqrt(leverage) * mean_seconds_ /
+         to_seconds(predict_time(batch_size));
+}
+
+bool CostModel::is_overestimating() const { return recent_log_ratios_.back() < std::log(0.7); }
+
 void CostModel::record_batch(std::size_t batch_size, Duration batch_time) {
   double seconds = std::max(to_seconds(batch_time), 1e-6);
   if (has_samples()) {
-    const double predicted = to_seconds(predict_time(batch_size));
-    const double log_ratio = std::log((seconds + kNoiseSeconds) / (predicted + kNoiseSeconds));
+    const double predicted = to_seconds(predict_time(batch_size)) + kNoiseSeconds;
+    const double log_ratio = std::log((seconds + kNoiseSeconds) / predicted);
     if (detect_shift(log_ratio)) {
       return;
     }
     const double limit = kMaxScoreStep * get_deviation();
+    deviation_weight_ = std::min(deviation_weight_ + 1, kMaxDeviationWeight);
     log_variance_ +=
-        (std::min(log_ratio * log_ratio, limit * limit) - log_variance_) / kDeviationWeight;
-    // One stall must not dominate a young fit, but frequent stalls must lower the capacity.
-    seconds = std::min(seconds, (predicted + kNoiseSeconds) * (2 + weight_ / 50));
+        (std::min(log_ratio * log_ratio, limit * limit) - log_variance_) / deviation_weight_;
+    const double max_seconds =
+        predicted * std::exp(limit + kMaxScoreStep * compute_relative_error(batch_size));
+    const double stall_ratio = std::clamp((seconds - max_seconds) / predicted, 0.0, kMaxStallRatio);
+    stall_share_ += (stall_ratio - stall_share_) / kStallWeight;
+    seconds = std::min(seconds, max_seconds);
   }
   update_fit(static_cast<double>(batch_size), seconds);
 }
 
 bool CostModel::detect_shift(double log_ratio) {
-  const double step = std::clamp(log_ratio / get_deviation(), -kMaxScoreStep, kMaxScoreStep);
+  // The logarithm of a lognormal ratio of mean 1 has the mean -deviation^2 / 2.
+  const double deviation = get_deviation();
+  const double step =
+      std::clamp(log_ratio / deviation + deviation / 2, -kMaxScoreStep, kMaxScoreStep);
   slowdown_score_ = std::max(0.0, slowdown_score_ + step - kScoreDrift);
   speedup_score_ = std::max(0.0, speedup_score_ - step - kScoreDrift);
   recent_log_ratios_ = {recent_log_ratios_[1], recent_log_ratios_[2], log_ratio};
   if (std::max(slowdown_score_, speedup_score_) <= kScoreThreshold) {
     return false;
   }
-  std::ranges::sort(recent_log_ratios_);
-  const double factor = std::exp(recent_log_ratios_[1]);
+  auto sorted_log_ratios = recent_log_ratios_;
+  std::ranges::sort(sorted_log_ratios);
+  const double factor = std::exp(sorted_log_ratios[1]);
   mean_seconds_ *= factor;
   covariance_ *= factor;
   seconds_per_robot_ *= factor;

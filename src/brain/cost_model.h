@@ -9,15 +9,23 @@ namespace fleetbrain {
 
 // Learns the batch time as base + per_robot * size, by exponentially weighted least squares. A
 // change detector (CUSUM) rescales the fit within a few batches when the policy changes speed.
+// Stalls are kept out of the fit, and averaged over a longer time.
 class CostModel {
  public:
   void record_batch(std::size_t batch_size, Duration batch_time);
 
   [[nodiscard]] bool has_samples() const { return weight_ > 0; }
-  // The expected batch time; zero before the first sample.
+  // The expected time of a batch that does not stall; zero before the first sample.
   [[nodiscard]] Duration predict_time(std::size_t batch_size) const;
-  // The batch time that lies `deviation_count` standard deviations above the prediction.
+  // The batch time that lies `deviation_count` standard deviations above that prediction.
   [[nodiscard]] Duration predict_upper_time(std::size_t batch_size, double deviation_count) const;
+  // The expected time including stalls, which decides the throughput.
+  [[nodiscard]] Duration predict_mean_time(std::size_t batch_size) const;
+  // The standard error of predict_time, over predict_time. It grows with the distance from the
+  // batch sizes that have run.
+  [[nodiscard]] double compute_relative_error(std::size_t batch_size) const;
+  // The newest batch was much faster than predicted.
+  [[nodiscard]] bool is_overestimating() const;
 
  private:
   [[nodiscard]] double get_deviation() const;
@@ -31,8 +39,12 @@ class CostModel {
   double size_variance_ = 0;
   double covariance_ = 0;
   double seconds_per_robot_ = 0;
-  double log_variance_ = 0.15 * 0.15;  // Of measured over predicted time.
-  std::array<double, 3> recent_log_ratios_{};
+  double stall_share_ = 0;  // Time in stalls, over the rest of the batch time.
+
+  // Of the logarithm of measured over predicted time.
+  double log_variance_ = 0.15 * 0.15;
+  double deviation_weight_ = 4;
+  std::array<double, 3> recent_log_ratios_{};  // The newest is last.
   double slowdown_score_ = 0;
   double speedup_score_ = 0;
 };

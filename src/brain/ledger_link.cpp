@@ -70,6 +70,7 @@ void LedgerLink::send_load_reports(BrainTime now, const BrainStatus& status,
     proto::LoadReport& report = *request.mutable_load_report();
     report.set_brain_id(brain_id_.value);
     report.set_capacity_hz(static_cast<float>(status.capacity_hz));
+    report.set_capacity_error(static_cast<float>(status.capacity_error));
     report.set_robot_count(static_cast<std::uint32_t>(status.robot_count));
     report.set_site_robot_count(site.active_robot_count);
     report.set_other_site_robot_count(total_count - site.get_robot_count(now));

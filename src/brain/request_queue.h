@@ -24,6 +24,11 @@ struct ReplyTicket {
   Endpoint source;
   PlanSequence sequence;
   Epoch epoch;
+  std::uint64_t scene_version = 0;
+  PlanSequence received_sequence;  // Of the newest chunk that the robot held.
+  RobotTime robot_observation_time;
+  RobotTime start_time;
+  Duration round_trip{};
   BrainTime arrival_time;
   BrainTime observation_time;  // When a request sent at that time would have arrived.
   BrainTime deadline;          // The last time at which the chunk can be sent.

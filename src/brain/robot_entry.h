@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "fleetbrain/policy.h"
+#include "brain/sent_chunk.h"
 #include "protocol/channel.h"
 
 namespace fleetbrain {
@@ -65,6 +65,7 @@ struct RobotEntry {
   Epoch verified_epoch;  // The newest grant whose MAC was checked.
   ClockOffsetEstimator clock;
   std::optional<BrainTime> last_answer_time;
+  SentChunk sent_chunk;
   RobotService service;
 };
 

@@ -76,7 +76,7 @@ double WorkerPool::compute_capacity_hz(BrainTime now) const {
     return 0;
   }
   return static_cast<double>(count_usable_workers(now) * max_batch_size_) /
-         to_seconds(cost_model_.predict_time(max_batch_size_));
+         to_seconds(cost_model_.predict_mean_time(max_batch_size_));
 }
 
 // A request waits for the next worker to finish, then for its own batch.

@@ -179,7 +179,8 @@ class Placement::Implementation {
     return {.new_owner = owner, .new_standby = standby};
   }
 
-  // Spreads the orphans of the owner, and of its whole rack, evenly over the other racks.
+  // Spreads the orphans of the owner, and of its whole rack, evenly over the other racks. The
+  // site's replicas are a failure domain too: without them, a robot can get no further grant.
   std::optional<BrainId> choose_standby(BrainTime now, BrainId owner_id,
                                         std::optional<BrainId> excluded) {
     const BrainView& owner = pool_.get_brain(now, owner_id);
@@ -192,7 +193,7 @@ class Placement::Implementation {
       const double share = (rack_orphan_count + 0.5) / std::max(brain.weight, 0.25);
       const bool is_doubtful =
           health != BrainHealth::kHealthy && (brain.report || excluded.has_value());
-      return std::tuple(is_doubtful, brain.rack == owner.rack,
+      return std::tuple(is_doubtful, owner.is_replica && brain.is_replica, brain.rack == owner.rack,
                         (share + 2 * owner_orphan_count) * brain.load_per_robot);
     };
     const std::optional<std::size_t> index = choose_brain(now, {owner_id, excluded}, compute_score);

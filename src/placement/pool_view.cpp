@@ -10,9 +10,11 @@ namespace {
 constexpr Duration kSuspectTimeout = kLoadReportInterval * 3 / 2;
 constexpr Duration kLostTimeout = kLoadReportInterval * 4;
 constexpr Duration kRefreshInterval = kLoadReportInterval / 5;
-// A capacity this close to the median counts as the median. Otherwise the measurement noise of
-// equal machines would move robots back and forth.
-constexpr double kCapacityTolerance = 0.1;
+// A capacity this close to the median, plus some standard errors, counts as the median. Otherwise
+// the measurement noise of equal machines would move robots back and forth.
+constexpr double kCapacityTolerance = 0.04;
+constexpr double kStandardErrorCount = 3;
+constexpr double kMaxCapacityTolerance = 0.5;
 // Used until any brain has measured its capacity; only ratios matter then.
 constexpr double kAssumedWorkerCapacityHz = 1000;
 
@@ -24,9 +26,11 @@ void PoolView::update_config(BrainTime now, const ClusterConfig& config, SiteId 
     brain.is_configured = false;
     brain.weight = 0;
   }
+  const SiteConfig* site = config.find_site(site_id);
   for (const BrainConfig& configured : config.brains) {
     BrainView& brain = get_brain(now, configured.id);
     brain.is_configured = true;
+    brain.is_replica = site != nullptr && std::ranges::count(site->replicas, brain.id) > 0;
     brain.rack = configured.rack;
     brain.worker_count = configured.worker_count;
   }
@@ -92,7 +96,10 @@ bool PoolView::refresh_loads(BrainTime now) {
   for (BrainView& brain : brains_) {
     const double typical = median_capacity * brain.worker_count;
     const double measured = brain.report ? brain.report->capacity_hz() : 0;
-    const bool is_typical = measured <= 0 || std::abs(measured / typical - 1) < kCapacityTolerance;
+    const double error = brain.report ? brain.report->capacity_error() : 0;
+    const double tolerance =
+        std::min(kMaxCapacityTolerance, kCapacityTolerance + kStandardErrorCount * error);
+    const bool is_typical = measured <= 0 || std::abs(std::log(measured / typical)) < tolerance;
     brain.load_per_robot = rate_hz_ / (is_typical ? typical : measured);
   }
   double robot_count = 0;

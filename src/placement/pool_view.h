@@ -24,7 +24,8 @@ struct BrainView {
   std::uint32_t rack = 0;
   std::uint32_t worker_count = 1;
   bool is_configured = false;
-  double weight = 0;  // See SubsetMember.
+  bool is_replica = false;  // Of this site's ledger.
+  double weight = 0;        // See SubsetMember.
 
   std::optional<proto::LoadReport> report;
   BrainTime report_time;  // Until the first report, the time at which the brain became known.

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "common/interpolation.h"
 #include "protocol/conversion.h"
-#include "robot/interpolation.h"
 
 namespace fleetbrain {
 namespace {
@@ -128,6 +128,7 @@ Result<> ChunkSession::encode_request(const ChunkHeader& header, const MotionSna
   request.set_coverage_ns(std::max(coverage_end_ - now, Duration{}).count());
   request.set_round_trip_ns(delay_estimator_.get_round_trip().count());
   request.set_is_orphan(is_orphan_);
+  request.set_chunk_gap(header.sequence.value - newest_chunk_sequence_.value);
 
   // The joints were measured at the newest tick, and are extrapolated to the observation time.
   const double age =

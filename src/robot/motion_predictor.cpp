@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "robot/interpolation.h"
+#include "common/interpolation.h"
 
 namespace fleetbrain {
 namespace {

@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "common/check.h"
-#include "robot/interpolation.h"
+#include "common/interpolation.h"
 
 namespace fleetbrain {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <cmath>
 
+#include "common/interpolation.h"
 #include "common/random.h"
-#include "robot/interpolation.h"
 #include "robot/motion_limiter.h"
 
 namespace fleetbrain {

@@ -1,4 +1,4 @@
-#include "robot/interpolation.h"
+#include "common/interpolation.h"
 
 #include <algorithm>
 #include <cmath>
