@@ -20,7 +20,7 @@ from local_cluster import LocalCluster  # noqa: E402
 USUAL_ARM_COUNT = 27
 INSTANT_POLICY = {"batch_base_ms = 8": "batch_base_ms = 0", "per_robot_ms = 2": "per_robot_ms = 0",
                   "stall_probability = 0.001": "stall_probability = 0",
-                  "max_batch = 8": "max_batch = 64"}
+                  "max_batch = 8": "max_batch = 256"}
 
 
 @dataclass

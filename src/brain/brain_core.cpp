@@ -91,9 +91,10 @@ void BrainCore::handle_worker_ready(BrainTime now, std::size_t worker_index) {
 }
 
 void BrainCore::handle_batch_completion(BrainTime now, std::size_t worker_index,
-                                        const Result<std::vector<Trajectory>>& chunks) {
+                                        const Result<std::vector<Trajectory>>& chunks,
+                                        Duration delivery_delay) {
   implementation_->detect_pause(now);
-  implementation_->scheduler.handle_batch_completion(now, worker_index, chunks);
+  implementation_->scheduler.handle_batch_completion(now, worker_index, chunks, delivery_delay);
 }
 
 void BrainCore::handle_ledger_response(BrainTime now, std::uint64_t request_id,

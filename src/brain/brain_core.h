@@ -26,9 +26,11 @@ class BrainCore {
                        std::string_view packet);
   // The worker's Policy::warm_up has succeeded. Workers start as not ready.
   void handle_worker_ready(BrainTime now, std::size_t worker_index);
-  // After an Error the worker is not ready until the next handle_worker_ready.
+  // After an Error the worker is not ready until the next handle_worker_ready. `delivery_delay`
+  // is the time since the policy returned, which does not count as batch time.
   void handle_batch_completion(BrainTime now, std::size_t worker_index,
-                               const Result<std::vector<Trajectory>>& chunks);
+                               const Result<std::vector<Trajectory>>& chunks,
+                               Duration delivery_delay = {});
   void handle_ledger_response(BrainTime now, std::uint64_t request_id,
                               const proto::LedgerResponse& response);
   void handle_timeout(BrainTime now);

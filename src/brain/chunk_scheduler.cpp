@@ -179,8 +179,10 @@ void ChunkScheduler::handle_probe(BrainTime now, const Endpoint& source, const R
 }
 
 void ChunkScheduler::handle_batch_completion(BrainTime now, std::size_t worker_index,
-                                             const Result<std::vector<Trajectory>>& chunks) {
-  const std::vector<ReplyTicket> tickets = workers_.finish_batch(now, worker_index, !chunks);
+                                             const Result<std::vector<Trajectory>>& chunks,
+                                             Duration delivery_delay) {
+  const std::vector<ReplyTicket> tickets =
+      workers_.finish_batch(now - delivery_delay, worker_index, !chunks);
   counters_.policy_failure_count += chunks ? 0 : 1;
   const auto has_chunk = [&](std::size_t index) {
     return chunks && index < chunks->size() && !(*chunks)[index].positions.empty();

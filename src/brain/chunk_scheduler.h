@@ -31,7 +31,8 @@ class ChunkScheduler {
                     const proto::Probe& probe);
   void handle_worker_ready(std::size_t worker_index) { workers_.mark_ready(worker_index); }
   void handle_batch_completion(BrainTime now, std::size_t worker_index,
-                               const Result<std::vector<Trajectory>>& chunks);
+                               const Result<std::vector<Trajectory>>& chunks,
+                               Duration delivery_delay);
   // Refuses the requests that can no longer be met, and starts batches on the idle workers.
   void handle_timeout(BrainTime now);
   [[nodiscard]] BrainTime get_next_deadline() const;

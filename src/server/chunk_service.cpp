@@ -16,8 +16,6 @@ constexpr Duration kWarmUpRetryDelay = 200ms;
 // Ends a drain of the socket, so that a flood of packets cannot starve timeouts and workers.
 constexpr Duration kMaxDrainDuration = 10ms;
 
-// The longest that input waits for a worker to finish.
-constexpr Duration kMaxDeferral = 40ms;
 // Probes and repair requests are smaller, and fragments are larger.
 constexpr std::uint32_t kMinDeferrableBytes = kPacketOverheadBytes + 32;
 constexpr std::uint32_t kMaxDeferrableBytes = kMaxPacketBytes - 100;
@@ -40,6 +38,7 @@ Result<std::vector<Trajectory>> compute_chunks(Policy& policy,
 ChunkService::ChunkService(ChunkServiceOptions options)
     : options_(std::move(options)),
       workers_(options_.policies.size()),
+      pacer_(options_.config->policy.max_batch),
       core_(read_brain_clock(), options_.config, options_.brain_id, options_.cluster_secret,
             generate_secret_key(), *this),
       wakeup_descriptor_(eventfd(1, EFD_NONBLOCK | EFD_CLOEXEC)),
@@ -134,7 +133,8 @@ void ChunkService::run_chunk_thread() {
     if (is_stopping_) {
       return;
     }
-    receive_input();
+    // A timeout needs the newest input, and so does an idle worker.
+    receive_input(!is_deferring_ || read_brain_clock() >= timer_.get_deadline());
     finish_events();
   }
 }
@@ -175,33 +175,49 @@ Result<> ChunkService::compute_batches(std::size_t worker_index) {
     const std::vector<PolicyInput> inputs = *std::exchange(worker.batch, std::nullopt);
     lock.unlock();
     const auto chunks = compute_chunks(*worker.policy, inputs);
+    const BrainTime finish_time = read_brain_clock();
     lock.lock();
-    receive_input();
+    if (pacer_.should_read_after_batch(finish_time)) {
+      receive_input(/*includes_deferrable=*/true);
+    }
     worker.is_busy = false;
-    core_.handle_batch_completion(read_brain_clock(), worker_index, chunks);
+    const BrainTime now = read_brain_clock();
+    core_.handle_batch_completion(now, worker_index, chunks, now - finish_time);
     finish_events();
     RETURN_IF_ERROR(chunks);
   }
 }
 
-void ChunkService::receive_input() {
-  receive_datagrams(*options_.socket);
+void ChunkService::receive_input(bool includes_deferrable) {
+  const ReadLimits limits = pacer_.get_limits(read_brain_clock());
+  receive_datagrams(*options_.socket, limits.urgent_packet_count, limits.age);
+  if (!includes_deferrable) {
+    return;
+  }
   if (deferrable_socket_) {
-    receive_datagrams(*deferrable_socket_);
+    const DrainResult result =
+        receive_datagrams(*deferrable_socket_, limits.deferrable_packet_count, limits.age);
+    pacer_.record_read(read_brain_clock(), result.packet_count, result.is_empty);
   }
   deliver_ledger_responses();
 }
 
-void ChunkService::receive_datagrams(DatagramSocket& socket) {
+ChunkService::DrainResult ChunkService::receive_datagrams(DatagramSocket& socket,
+                                                          std::size_t packet_limit,
+                                                          Duration age_limit) {
   const BrainTime end_time = read_brain_clock() + kMaxDrainDuration;
-  while (true) {
+  for (DrainResult result;;) {
     const auto datagrams = socket.receive_batch();
     const BrainTime now = read_brain_clock();
     for (const ReceivedDatagram& datagram : datagrams) {
-      core_.handle_datagram(now, datagram.arrival_time, datagram.source, datagram.packet);
+      if (now - datagram.arrival_time <= age_limit) {
+        core_.handle_datagram(now, datagram.arrival_time, datagram.source, datagram.packet);
+        ++result.packet_count;
+      }
     }
-    if (datagrams.size() < DatagramSocket::kBatchSize || now >= end_time) {
-      return;
+    result.is_empty = datagrams.size() < DatagramSocket::kBatchSize;
+    if (result.is_empty || result.packet_count >= packet_limit || now >= end_time) {
+      return result;
     }
   }
 }
@@ -225,9 +241,16 @@ void ChunkService::finish_events() {
     deadline = core_.get_next_deadline();
   }
   options_.socket->flush_batch();
-  set_deferring(deferrable_socket_ && std::ranges::all_of(workers_, &Worker::is_busy));
   now = read_brain_clock();
-  deadline = is_deferring_ ? std::min(deadline, now + kMaxDeferral) : deadline;
+  const std::optional<BrainTime> read_time =
+      pacer_.get_next_read_time(now, std::ranges::all_of(workers_, &Worker::is_busy));
+  set_deferring(deferrable_socket_ && read_time);
+  if (const bool is_rate_high = is_deferring_ && pacer_.is_rate_high(now);
+      is_rate_high != std::exchange(is_deferring_urgent_, is_rate_high)) {
+    set_epoll_events(epoll_descriptor_, EPOLL_CTL_MOD, options_.socket->get_descriptor(),
+                     is_rate_high ? 0U : EPOLLIN);
+  }
+  deadline = is_deferring_ ? std::min(deadline, *read_time) : deadline;
   // An expired edge-triggered timer does not fire again until it is set.
   if (deadline != timer_.get_deadline() || deadline <= now) {
     timer_.set_deadline(now, deadline);

@@ -12,6 +12,7 @@
 #include "brain/brain_core.h"
 #include "net/datagram_socket.h"
 #include "net/timer_descriptor.h"
+#include "server/read_pacer.h"
 
 namespace fleetbrain {
 
@@ -29,10 +30,8 @@ struct ChunkServiceOptions {
 // worker. One mutex guards the core. A worker takes it to send its own results and to fetch its
 // next batch, which saves two thread switches per batch. All methods are thread-safe.
 //
-// A wake-up costs more CPU time than a chunk does. So while every worker is busy, requests and
-// ledger responses wake nobody: the next worker to finish reads them, before which no batch could
-// start. Probes and fragments arrive on a socket of their own, which always wakes the chunk thread.
-// See journal/brain-wakeups.md.
+// A ReadPacer decides when requests and ledger responses are read. Probes and fragments arrive on a
+// socket of their own, which wakes the chunk thread at once unless the packet rate is high.
 class ChunkService final : private BrainEnvironment {
  public:
   explicit ChunkService(ChunkServiceOptions options);
@@ -53,6 +52,10 @@ class ChunkService final : private BrainEnvironment {
     bool is_busy = false;
     std::thread thread;
   };
+  struct DrainResult {
+    std::size_t packet_count = 0;
+    bool is_empty = false;
+  };
   using LedgerResponses = std::vector<std::pair<std::uint64_t, proto::LedgerResponse>>;
 
   void send_datagram(const Endpoint& destination, std::string_view packet) override;
@@ -66,8 +69,10 @@ class ChunkService final : private BrainEnvironment {
   void wake_chunk_thread();
 
   // These require `mutex_`.
-  void receive_input();
-  void receive_datagrams(DatagramSocket& socket);
+  void receive_input(bool includes_deferrable);
+  // Discards the packets older than `age_limit`, and does not count them.
+  DrainResult receive_datagrams(DatagramSocket& socket, std::size_t packet_limit,
+                                Duration age_limit);
   void deliver_ledger_responses();
   // Runs due timeouts, sends the queued packets and sets the timer.
   void finish_events();
@@ -78,6 +83,8 @@ class ChunkService final : private BrainEnvironment {
   std::mutex mutex_;
   bool is_stopping_ = false;
   std::deque<Worker> workers_;
+  ReadPacer pacer_;
+  bool is_deferring_urgent_ = false;
   TimerDescriptor timer_;
   BrainCore core_;
 
