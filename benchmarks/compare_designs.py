@@ -18,7 +18,7 @@ from typing import Any
 from run_scenarios import DEFAULT_FLEETSIM, format_value, run_scenario, scale_robot_counts
 
 REPOSITORY = Path(__file__).resolve().parent.parent
-DESIGN_OPTIONS = {
+DESIGN_OPTIONS: dict[str, list[str]] = {
     "fleetbrain": [],
     "conventional": ["--conventional"],
     "conventional, newest request kept": ["--conventional", "--replace-queued"],

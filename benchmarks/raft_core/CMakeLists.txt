@@ -1,0 +1,1 @@
+fleetbrain_add_executable(raft_core_benchmark fleetbrain::raft)
