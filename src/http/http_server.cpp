@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <boost/asio/post.hpp>
+
 #include "http/http_session.h"
 #include "logging/log.h"
 
@@ -13,14 +15,68 @@ Duration get_check_period(const ApiSettings& settings) {
   return std::min(settings.request_timeout, settings.idle_timeout) / 4;
 }
 
+// A further worker is used for each this many connections, so a quiet server wakes one thread.
+constexpr std::size_t kConnectionsPerWorker = 8;
+
 }  // namespace
 
+// The connections of one event loop. The public methods may be called on any thread.
+class HttpServer::Worker {
+ public:
+  Worker(EventLoop& loop, HttpServerState state)
+      : loop_(loop),
+        state_(std::make_shared<HttpServerState>(std::move(state))),
+        timer_(loop, [this](BrainTime now) { close_expired_sessions(now); }) {}
+
+  void adopt_connection(TcpSocket socket, boost::asio::ip::tcp protocol,
+                        std::shared_ptr<boost::asio::ssl::context> tls_context) {
+    ErrorCode error;
+    TcpSocket own_socket(loop_);
+    const int descriptor = socket.release(error);
+    if (own_socket.assign(protocol, descriptor, error)) {
+      close(descriptor);
+      return;
+    }
+    ++state_->totals->connection_count;
+    boost::asio::post(loop_, [this, own_socket = std::move(own_socket),
+                              tls_context = std::move(tls_context)]() mutable {
+      start_http_session(state_, std::move(own_socket), tls_context.get());
+      timer_.schedule_by(read_brain_clock() + get_check_period(state_->settings));
+    });
+  }
+
+  void update_settings(const ApiSettings& settings) {
+    boost::asio::post(loop_, [this, settings] { state_->settings = settings; });
+  }
+
+ private:
+  void close_expired_sessions(BrainTime now) {
+    for (HttpSession* session : state_->sessions) {
+      session->close_if_expired(now);
+    }
+    if (!state_->sessions.empty()) {
+      timer_.schedule_by(now + get_check_period(state_->settings));
+    }
+  }
+
+  EventLoop& loop_;
+  std::shared_ptr<HttpServerState> state_;
+  LoopTimer timer_;
+};
+
 HttpServer::HttpServer(EventLoop& loop, const ApiSettings& settings, HttpHandler handler)
-    : state_(std::make_shared<HttpServerState>(HttpServerState{settings, std::move(handler)})),
-      timer_(loop, [this](BrainTime now) { close_expired_sessions(now); }),
-      listener_(loop, [this](TcpSocket socket) { accept_connection(std::move(socket)); }) {}
+    : settings_(settings),
+      totals_(std::make_shared<HttpTotals>()),
+      listener_(loop, [this](TcpSocket socket) { accept_connection(std::move(socket)); }) {
+  add_worker(loop, std::move(handler));
+}
 
 HttpServer::~HttpServer() = default;
+
+void HttpServer::add_worker(EventLoop& loop, HttpHandler handler) {
+  workers_.push_back(
+      std::make_unique<Worker>(loop, HttpServerState{settings_, std::move(handler), totals_}));
+}
 
 Result<> HttpServer::load_certificate(const std::filesystem::path& certificate_path,
                                       const std::filesystem::path& private_key_path) {
@@ -35,39 +91,54 @@ Result<> HttpServer::load_certificate(const std::filesystem::path& certificate_p
                              certificate_path.string(), private_key_path.string(),
                              error.code().message())};
   }
-  state_->tls_context = context;
+  tls_context_ = context;
   return {};
 }
 
 Result<> HttpServer::start_listening(const Endpoint& endpoint) {
-  if (!is_loopback(endpoint) && !state_->tls_context) {
+  if (!is_loopback(endpoint) && !tls_context_) {
     return Error{"the API needs a TLS certificate to listen on " + format_endpoint(endpoint)};
   }
   return listener_.start_listening(endpoint);
 }
 
-void HttpServer::update_settings(const ApiSettings& settings) { state_->settings = settings; }
-
-const HttpCounters& HttpServer::get_counters() const { return state_->counters; }
-
-void HttpServer::accept_connection(TcpSocket socket) {
-  if (state_->sessions.size() >= state_->settings.max_connections) {
-    ++state_->counters.refused_connection_count;
-    log_event(LogLevel::kWarning, "api_connection_refused",
-              {{"max_connections", static_cast<std::int64_t>(state_->settings.max_connections)}});
-    return;
+void HttpServer::update_settings(const ApiSettings& settings) {
+  settings_ = settings;
+  for (const auto& worker : workers_) {
+    worker->update_settings(settings);
   }
-  start_http_session(state_, std::move(socket));
-  timer_.schedule_by(read_brain_clock() + get_check_period(state_->settings));
 }
 
-void HttpServer::close_expired_sessions(BrainTime now) {
-  for (HttpSession* session : state_->sessions) {
-    session->close_if_expired(now);
+HttpCounters HttpServer::get_counters() const {
+  HttpCounters counters{.refused_connection_count = refused_connection_count_,
+                        .connection_count = totals_->connection_count,
+                        .active_request_count = totals_->active_request_count};
+  for (int status = 0; status < std::ssize(totals_->response_counts); ++status) {
+    if (const std::uint64_t count = totals_->response_counts[status]; count > 0) {
+      counters.response_counts[status] = count;
+    }
   }
-  if (!state_->sessions.empty()) {
-    timer_.schedule_by(now + get_check_period(state_->settings));
+  return counters;
+}
+
+void HttpServer::accept_connection(TcpSocket socket) {
+  if (totals_->connection_count >= settings_.max_connections) {
+    ++refused_connection_count_;
+    log_event(LogLevel::kWarning, "api_connection_refused",
+              {{"max_connections", static_cast<std::int64_t>(settings_.max_connections)}});
+    return;
   }
+  select_worker().adopt_connection(std::move(socket), to_tcp_endpoint(get_endpoint()).protocol(),
+                                   tls_context_);
+}
+
+HttpServer::Worker& HttpServer::select_worker() {
+  if (workers_.size() == 1) {
+    return *workers_.front();
+  }
+  const std::size_t worker_count =
+      std::min(workers_.size() - 1, 1 + totals_->connection_count / kConnectionsPerWorker);
+  return *workers_[1 + accepted_connection_count_++ % worker_count];
 }
 
 }  // namespace fleetbrain

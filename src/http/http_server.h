@@ -5,14 +5,19 @@
 #include <functional>
 #include <map>
 #include <memory>
+#include <vector>
 
 #include "api/http.h"
 #include "config/config_file.h"
 #include "net/event_loop.h"
 
+namespace boost::asio::ssl {
+class context;
+}
+
 namespace fleetbrain {
 
-// Must call `callback` exactly once, on the server's event loop.
+// Must call `callback` exactly once, on the event loop that called the handler.
 using HttpHandler =
     std::function<void(BrainTime now, const HttpRequest& request, HttpCallback callback)>;
 
@@ -23,13 +28,17 @@ struct HttpCounters {
   std::size_t active_request_count = 0;  // Received, and not yet answered in full.
 };
 
-struct HttpServerState;
+struct HttpTotals;
 
 // An HTTP/1.1 server with keep-alive, and with limits on connections, sizes and times.
 class HttpServer {
  public:
   HttpServer(EventLoop& loop, const ApiSettings& settings, HttpHandler handler);
   ~HttpServer();
+
+  // From now on connections are served on the added loops, and only accepted on the first. The
+  // thread of `loop` must not have started, and must stop before the server is destroyed.
+  void add_worker(EventLoop& loop, HttpHandler handler);
 
   // Later connections use TLS with this certificate chain. On an error the old one stays.
   Result<> load_certificate(const std::filesystem::path& certificate_path,
@@ -39,15 +48,20 @@ class HttpServer {
   void update_settings(const ApiSettings& settings);
 
   [[nodiscard]] Endpoint get_endpoint() const { return listener_.get_endpoint(); }
-  [[nodiscard]] const HttpCounters& get_counters() const;
+  [[nodiscard]] HttpCounters get_counters() const;
 
  private:
-  void accept_connection(TcpSocket socket);
-  void close_expired_sessions(BrainTime now);
+  class Worker;
 
-  // Shared with the sessions, which the event loop can destroy after the server.
-  std::shared_ptr<HttpServerState> state_;
-  LoopTimer timer_;
+  void accept_connection(TcpSocket socket);
+  Worker& select_worker();
+
+  ApiSettings settings_;
+  std::shared_ptr<boost::asio::ssl::context> tls_context_;  // nullptr for plain HTTP.
+  std::shared_ptr<HttpTotals> totals_;
+  std::vector<std::unique_ptr<Worker>> workers_;  // The first is on the server's own loop.
+  std::size_t accepted_connection_count_ = 0;
+  std::uint64_t refused_connection_count_ = 0;
   TcpListener listener_;
 };
 

@@ -65,13 +65,12 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   Session(std::shared_ptr<HttpServerState> state, Stream stream)
       : state_(std::move(state)), stream_(std::move(stream)) {
     state_->sessions.insert(this);
-    ++state_->counters.connection_count;
   }
 
   ~Session() override {
     finish_request();
     state_->sessions.erase(this);
-    --state_->counters.connection_count;
+    --state_->totals->connection_count;
   }
 
   void start_session() {
@@ -154,13 +153,13 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   bool prepare_body() {
     if (const std::size_t size = parser_->content_length().value_or(kMaxHttpBodyBytes);
         size > kSmallBodyBytes) {
-      if (state_->reserved_body_bytes + size > kMaxReservedBodyBytes) {
+      if ((state_->totals->reserved_body_bytes += size) > kMaxReservedBodyBytes) {
+        state_->totals->reserved_body_bytes -= size;
         send_response(make_problem_response(429, "too many large requests are in progress"),
                       /*keeps_alive=*/false);
         return false;
       }
       reserved_body_bytes_ = size;
-      state_->reserved_body_bytes += size;
     }
     if (!boost::beast::iequals(parser_->get()[http::field::expect], "100-continue")) {
       return true;
@@ -179,7 +178,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
     convert_request(parser_->get(), request_);
     deadline_ = BrainTime::max();
     is_active_ = true;
-    ++state_->counters.active_request_count;
+    ++state_->totals->active_request_count;
     state_->handler(read_brain_clock(), request_,
                     [self = this->shared_from_this()](BrainTime, HttpResponse response) {
                       self->send_response(std::move(response), self->parser_->keep_alive());
@@ -187,7 +186,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   }
 
   void send_response(HttpResponse response, bool keeps_alive) {
-    ++state_->counters.response_counts[response.status];
+    ++state_->totals->response_counts.at(response.status);
     set_timeout(state_->settings.request_timeout);
     format_response_header(response, keeps_alive, output_header_);
     if (parser_->get().method() == http::verb::head) {
@@ -207,8 +206,8 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   }
 
   void finish_request() {
-    state_->counters.active_request_count -= std::exchange(is_active_, false) ? 1 : 0;
-    state_->reserved_body_bytes -= reserved_body_bytes_;
+    state_->totals->active_request_count -= std::exchange(is_active_, false) ? 1 : 0;
+    state_->totals->reserved_body_bytes -= reserved_body_bytes_;
     if (std::exchange(reserved_body_bytes_, 0) > 0) {
       input_.shrink_to_fit();
     }
@@ -254,10 +253,11 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
 
 }  // namespace
 
-void start_http_session(std::shared_ptr<HttpServerState> state, TcpSocket socket) {
-  if (state->tls_context) {
+void start_http_session(std::shared_ptr<HttpServerState> state, TcpSocket socket,
+                        asio::ssl::context* tls_context) {
+  if (tls_context != nullptr) {
     // The stream holds its own reference to the OpenSSL context, so a reload can replace it.
-    TlsStream stream(std::move(socket), *state->tls_context);
+    TlsStream stream(std::move(socket), *tls_context);
     std::make_shared<Session<TlsStream>>(std::move(state), std::move(stream))->start_session();
   } else {
     std::make_shared<Session<TcpSocket>>(std::move(state), std::move(socket))->start_session();

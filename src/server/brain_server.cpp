@@ -12,6 +12,7 @@
 #include "common/check.h"
 #include "config/secrets.h"
 #include "logging/log.h"
+#include "server/api_threads.h"
 #include "server/chunk_service.h"
 #include "server/data_directory.h"
 #include "server/ledger_service.h"
@@ -41,7 +42,8 @@ void raise_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-// Connects the chunk service, the ledger and the API. All but `chunks_` run on `loop_`.
+// Connects the chunk service, the ledger and the API. All but `chunks_` and `api_threads_` run on
+// `loop_`.
 class BrainServer {
  public:
   BrainServer(BrainOptions options, ServerConfig config)
@@ -56,6 +58,8 @@ class BrainServer {
                 api_.handle_request(now, request, std::move(callback));
               }) {}
 
+  ~BrainServer() { api_threads_.stop_threads(); }
+
   Result<> run_server() {
     const BrainConfig& brain = *cluster_->find_brain(options_.brain_id);
     api_endpoint_ = options_.api_listen_endpoint.value_or(brain.api_endpoint);
@@ -65,6 +69,7 @@ class BrainServer {
     RETURN_IF_ERROR(http_.start_listening(api_endpoint_));
     RETURN_IF_ERROR(start_chunk_service(brain));
     add_routes();
+    api_threads_.start_threads(loop_, ledger_, api_, http_, cluster_, config_.tokens);
     wait_for_signal();
     log_event(LogLevel::kInfo, "started",
               {{"brain_id", options_.brain_id.value},
@@ -182,6 +187,7 @@ class BrainServer {
     chunks_->update_config(cluster_);
     api_.update_config(cluster_);
     api_.update_tokens(config_.tokens);
+    api_threads_.update_config(cluster_, config_.tokens);
     http_.update_settings(config_.file.server.api);
     return {};
   }
@@ -238,6 +244,7 @@ class BrainServer {
   BrainTime stop_deadline_;
   std::atomic<std::size_t> posted_request_count_ = 0;
 
+  ApiThreads api_threads_;
   EventLoop loop_{/*concurrency_hint=*/1};
   // Installed before the stores are opened, so that an early SIGHUP does not end the process.
   boost::asio::signal_set signals_{loop_, SIGHUP, SIGTERM, SIGINT};
