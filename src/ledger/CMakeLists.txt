@@ -1,1 +1,3 @@
+find_package(absl REQUIRED)
 fleetbrain_add_library(ledger fleetbrain::placement fleetbrain::proto fleetbrain::protocol fmt::fmt)
+target_link_libraries(fleetbrain_ledger PUBLIC absl::btree)

@@ -44,6 +44,12 @@ void collect_closed_tasks(StateStore& store, KeyPrefix prefix, std::string_view 
 
 }  // namespace
 
+TaskTable::IdKey::IdKey(std::string_view task_id) : id(task_id) {
+  for (std::size_t index = 0; index < sizeof(prefix); ++index) {
+    prefix = prefix << 8 | (index < id.size() ? static_cast<std::uint8_t>(id[index]) : 0);
+  }
+}
+
 TaskTable::TaskTable(StateStore& store) : store_(store) {
   scan_prefix(store_, make_key(KeyPrefix::kOpenTask),
               [this](std::string_view key, std::string_view value) {
@@ -57,9 +63,10 @@ TaskTable::TaskTable(StateStore& store) : store_(store) {
 }
 
 std::optional<proto::Task> TaskTable::find_task(std::string_view task_id) const {
+  const IdKey key(task_id);
   for (const auto& tasks : open_tasks_) {
-    if (const auto entry = tasks.find(task_id); entry != tasks.end()) {
-      return entry->second.task;
+    if (const auto entry = tasks.find(key); entry != tasks.end()) {
+      return entry->second->task;
     }
   }
   const auto value = store_.get_value(make_key(KeyPrefix::kClosedTask, task_id));
@@ -118,7 +125,7 @@ std::vector<std::string> TaskTable::get_open_task_ids() const {
   std::vector<std::string> task_ids;
   for (const auto& tasks : open_tasks_) {
     for (const auto& entry : tasks) {
-      task_ids.push_back(entry.first);
+      task_ids.emplace_back(entry.first.id);
     }
   }
   return task_ids;
@@ -162,9 +169,9 @@ std::uint64_t TaskTable::allocate_slot() {
 }
 
 void TaskTable::insert_open_task(proto::Task task, std::uint64_t slot) {
-  OpenTask& entry = open_tasks_.at(task.state())[task.id()];
-  entry = {std::move(task), slot};
-  const proto::Task& stored = entry.task;
+  auto entry = std::make_unique<OpenTask>(OpenTask{std::move(task), slot});
+  const proto::Task& stored = entry->task;
+  CHECK(open_tasks_.at(stored.state()).emplace(IdKey(stored.id()), std::move(entry)).second);
   payload_bytes_ += stored.payload().size();
   if (stored.state() == proto::TASK_STATE_QUEUED) {
     Queue& queue = stored.has_pinned_robot_id() ? pinned_queues_[RobotId{stored.pinned_robot_id()}]
@@ -177,9 +184,9 @@ void TaskTable::insert_open_task(proto::Task task, std::uint64_t slot) {
 }
 
 std::uint64_t TaskTable::remove_open_task(proto::TaskState state, std::string_view task_id) {
-  const auto entry = open_tasks_[state].find(task_id);
+  const auto entry = open_tasks_[state].find(IdKey(task_id));
   CHECK(entry != open_tasks_[state].end());
-  const proto::Task& task = entry->second.task;
+  const proto::Task& task = entry->second->task;
   const QueueKey key{-task.priority(), task.queue_order()};
   if (state == proto::TASK_STATE_QUEUED && task.has_pinned_robot_id()) {
     const auto queue = pinned_queues_.find(RobotId{task.pinned_robot_id()});
@@ -193,7 +200,7 @@ std::uint64_t TaskTable::remove_open_task(proto::TaskState state, std::string_vi
     robot_tasks_.erase(RobotId{task.robot_id()});
   }
   payload_bytes_ -= task.payload().size();
-  const std::uint64_t slot = entry->second.slot;
+  const std::uint64_t slot = entry->second->slot;
   open_tasks_[state].erase(entry);
   return slot;
 }
@@ -215,9 +222,9 @@ void TaskTable::write_closed_task(proto::Task task) {
 void TaskTable::collect_open_tasks(proto::TaskState state, std::string_view after_id,
                                    std::size_t limit, std::vector<proto::Task>& tasks) const {
   const auto& open_tasks = open_tasks_.at(state);
-  auto entry = open_tasks.upper_bound(after_id);
+  auto entry = open_tasks.upper_bound(IdKey(after_id));
   for (std::size_t count = 0; count < limit && entry != open_tasks.end(); ++count, ++entry) {
-    tasks.push_back(entry->second.task);
+    tasks.push_back(entry->second->task);
   }
 }
 

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <array>
 #include <cstdint>
 #include <map>
+#include <memory>
 #include <optional>
 #include <queue>
 #include <string>
@@ -54,6 +57,15 @@ class TaskTable {
     proto::Task task;
     std::uint64_t slot = 0;
   };
+  // Orders as the id does. Most comparisons end at `prefix`, without a cache miss on the id.
+  struct IdKey {
+    explicit IdKey(std::string_view task_id);
+    friend auto operator<=>(const IdKey&, const IdKey&) = default;
+
+    std::uint64_t prefix = 0;  // The first 8 bytes, big-endian.
+    std::string_view id;       // In an index, it points into the OpenTask.
+  };
+  using IdIndex = absl::btree_map<IdKey, std::unique_ptr<OpenTask>>;
   // Negated priority, and queue_order.
   using QueueKey = std::pair<std::int32_t, std::uint64_t>;
   using Queue = std::map<QueueKey, const proto::Task*>;
@@ -67,8 +79,7 @@ class TaskTable {
                           std::vector<proto::Task>& tasks) const;
 
   StateStore& store_;
-  std::array<std::map<std::string, OpenTask, std::less<>>, proto::TASK_STATE_IN_DOUBT + 1>
-      open_tasks_;
+  std::array<IdIndex, proto::TASK_STATE_IN_DOUBT + 1> open_tasks_;
   Queue shared_queue_;
   std::unordered_map<RobotId, Queue> pinned_queues_;
   std::unordered_map<RobotId, const proto::Task*> robot_tasks_;

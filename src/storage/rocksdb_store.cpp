@@ -64,6 +64,8 @@ rocksdb::Options make_options(const std::shared_ptr<rocksdb::Cache>& cache) {
   // Spreads the write-back of table files, which would otherwise delay a log sync.
   options.bytes_per_sync = 1 << 20;
 
+  // One flush, and further compactions only while they are behind.
+  options.max_background_jobs = 4;
   options.max_file_opening_threads = 4;
   options.manifest_preallocation_size = 64 << 10;
   options.info_log_level = rocksdb::InfoLogLevel::WARN_LEVEL;
