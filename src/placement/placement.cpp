@@ -1,6 +1,5 @@
 #include "placement/placement.h"
 
-#include <deque>
 #include <tuple>
 #include <unordered_map>
 
@@ -14,15 +13,15 @@ namespace {
 // A robot stays on a brain at least this long before it is rebalanced. It covers the time that the
 // other sites' placements take to show in the reports.
 constexpr Duration kMinResidence = kLoadReportInterval * 5;
-constexpr Duration kMoveTimeout = 1500ms;
+// The share of a brain's excess robots that leave per sync of all its robots, about once a second.
+// Below 1, so that leaders acting on the same delayed reports do not overshoot together.
+constexpr double kRebalancingGain = 0.7;
 constexpr Duration kComplaintDuration = 3s;
 
 struct RobotRecord {
   RobotBrains brains;
   std::uint32_t owner_rack = 0;  // As counted in the standby's standby_counts_by_rack.
   BrainTime next_move_time;
-  // Set while the robot has been advised to move from its owner to its standby.
-  std::optional<BrainTime> move_deadline;
 };
 
 // The load difference that justifies a handover. Imbalance costs latency only near saturation, and
@@ -48,7 +47,7 @@ class Placement::Implementation {
   std::uint32_t handle_load_report(BrainTime now, const proto::LoadReport& report) {
     pool_.record_report(now, report);
     const BrainView& brain = pool_.get_brain(now, BrainId{report.brain_id()});
-    return std::max(0, brain.placed_count + brain.moving_count);
+    return brain.placed_count;
   }
 
   void set_robot_brains(BrainTime now, RobotId robot_id, const RobotBrains& brains) {
@@ -56,7 +55,6 @@ class Placement::Implementation {
     if (robot.brains == brains) {
       return;
     }
-    end_move(now, robot);
     count_robot(now, robot, -1);
     if (robot.brains.owner != brains.owner) {
       robot.next_move_time = now + kMinResidence;
@@ -67,10 +65,7 @@ class Placement::Implementation {
   }
 
   PlacementAdvice advise_robot(BrainTime now, RobotId robot_id, const RobotComplaint& complaint) {
-    if (pool_.refresh_loads(now)) {
-      expire_moves(now);
-      lightest_index_ = find_lightest_brain(now, {});
-    }
+    pool_.refresh_loads(now);
     const RobotBrains brains = robots_[robot_id].brains;
     const bool needs_standby = is_unusable(now, brains.standby, complaint.standby_unusable);
     const bool has_failed_owner =
@@ -200,79 +195,46 @@ class Placement::Implementation {
     return index ? std::optional(pool_.get_brains()[*index].id) : std::nullopt;
   }
 
-  static bool is_worth_moving(BrainTime now, const BrainView& source, const BrainView& target) {
-    return PoolView::get_health(now, target) == BrainHealth::kHealthy &&
-           now >= target.next_arrival_time &&
-           source.get_load() - target.get_load(1) > compute_min_gain(source);
+  // Draws a healthy brain in proportion to the number of robots that it lacks to reach the mean.
+  const BrainView* draw_target(BrainTime now) {
+    const BrainView* target = nullptr;
+    double total_deficit = 0;
+    for (const std::size_t index : pool_.get_subset()) {
+      const BrainView& brain = pool_.get_brains()[index];
+      const double deficit = (pool_.get_mean_load() - brain.get_load()) / brain.load_per_robot;
+      if (deficit > 0 && PoolView::get_health(now, brain) == BrainHealth::kHealthy) {
+        total_deficit += deficit;
+        target = random_.draw_bernoulli(deficit / total_deficit) ? &brain : target;
+      }
+    }
+    return target;
   }
 
+  // Each robot decides independently, so the flows out of a brain and into a brain are proportional
+  // to their distances from the mean, however many sites share them.
   PlacementAdvice rebalance_robot(BrainTime now, RobotId robot_id) {
     RobotRecord& robot = robots_[robot_id];
     const BrainView& source = pool_.get_brain(now, *robot.brains.owner);
-    if (robot.move_deadline || now < robot.next_move_time || now < source.next_departure_time ||
-        source.get_load() <= pool_.get_mean_load() + source.load_per_robot / 8 ||
-        !lightest_index_ || !is_worth_moving(now, source, pool_.get_brains()[*lightest_index_])) {
+    const double excess_share = 1 - pool_.get_mean_load() / source.get_load();
+    if (now < robot.next_move_time || !random_.draw_bernoulli(kRebalancingGain * excess_share)) {
       return {};
     }
-    // Leaders break ties differently, so that they rarely choose one target together.
-    const BrainView& lightest = pool_.get_brains()[*lightest_index_];
-    const BrainView& standby = pool_.get_brain(now, *robot.brains.standby);
-    PlacementAdvice advice{.move_to_standby = true};
-    if (standby.get_load(1) > lightest.get_load(1) || !is_worth_moving(now, source, standby)) {
-      advice.new_standby = lightest.id;
-      set_robot_brains(now, robot_id, {source.id, lightest.id});
+    const BrainView* target = draw_target(now);
+    if (target == nullptr || source.get_load() - target->get_load(1) <= compute_min_gain(source)) {
+      return {};
     }
-    start_move(now, robot_id, robot);
-    lightest_index_ = choose_brain(now, {}, [&](const BrainView& brain, BrainHealth health) {
-      return std::tuple(health, now < brain.next_arrival_time, brain.get_load(1));
-    });
-    return advice;
-  }
-
-  // Other leaders may act on the same imbalance until it shows in the reports, so each limits its
-  // rate in proportion to the brain's distance from the mean.
-  [[nodiscard]] Duration compute_move_interval(const BrainView& brain) const {
-    const double distance = std::abs(brain.get_load() - pool_.get_mean_load());
-    return scale_duration(kLoadReportInterval * 6,
-                          1 / std::max(1.0, distance / brain.load_per_robot));
-  }
-
-  void start_move(BrainTime now, RobotId robot_id, RobotRecord& robot) {
-    BrainView& source = pool_.get_brain(now, *robot.brains.owner);
-    BrainView& target = pool_.get_brain(now, *robot.brains.standby);
-    source.next_departure_time = now + compute_move_interval(source);
-    target.next_arrival_time = now + compute_move_interval(target);
-    --source.moving_count;
-    ++target.moving_count;
-    robot.move_deadline = now + kMoveTimeout;
-    robot.next_move_time = now + kMoveTimeout + kMinResidence;
-    moving_robots_.emplace_back(now + kMoveTimeout, robot_id);
-  }
-
-  void end_move(BrainTime now, RobotRecord& robot) {
-    if (robot.move_deadline) {
-      robot.move_deadline.reset();
-      ++pool_.get_brain(now, *robot.brains.owner).moving_count;
-      --pool_.get_brain(now, *robot.brains.standby).moving_count;
+    robot.next_move_time = now + kMinResidence;
+    if (target->id == robot.brains.standby) {
+      return {.move_to_standby = true};
     }
-  }
-
-  void expire_moves(BrainTime now) {
-    for (; !moving_robots_.empty() && moving_robots_.front().first <= now;
-         moving_robots_.pop_front()) {
-      RobotRecord& robot = robots_[moving_robots_.front().second];
-      if (robot.move_deadline == moving_robots_.front().first) {
-        end_move(now, robot);
-      }
-    }
+    set_robot_brains(now, robot_id, {source.id, target->id});
+    return {.new_standby = target->id, .move_to_standby = true};
   }
 
   SiteId site_id_;
   Random random_;
   PoolView pool_;
   std::unordered_map<RobotId, RobotRecord> robots_;
-  std::deque<std::pair<BrainTime, RobotId>> moving_robots_;  // By move_deadline.
-  std::optional<std::size_t> lightest_index_;
   int expected_robot_count_ = 0;
   int placed_robot_count_ = 0;
 };

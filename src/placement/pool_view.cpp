@@ -87,9 +87,9 @@ double PoolView::compute_median_worker_capacity(BrainTime now) const {
   return *median;
 }
 
-bool PoolView::refresh_loads(BrainTime now) {
+void PoolView::refresh_loads(BrainTime now) {
   if (now < next_refresh_time_) {
-    return false;
+    return;
   }
   next_refresh_time_ = now + kRefreshInterval;
   const double median_capacity = compute_median_worker_capacity(now);
@@ -111,7 +111,6 @@ bool PoolView::refresh_loads(BrainTime now) {
     }
   }
   mean_load_ = slot_count > 0 ? robot_count / slot_count : 0;
-  return true;
 }
 
 }  // namespace fleetbrain

@@ -33,9 +33,6 @@ struct BrainView {
   double load_per_robot = 0;
 
   int placed_count = 0;  // This site's robots that the brain owns.
-  int moving_count = 0;  // Robots advised to move here, less those advised to move away.
-  BrainTime next_departure_time;
-  BrainTime next_arrival_time;
   // This site's standby grants on the brain, by the owner's rack.
   std::map<std::uint32_t, int> standby_counts_by_rack;
   // Standby grants of the robots that the brain owns, by the standby's index.
@@ -43,7 +40,7 @@ struct BrainView {
 
   [[nodiscard]] double get_load(int extra_robot_count = 0) const {
     const int other_count = report ? static_cast<int>(report->other_site_robot_count()) : 0;
-    return (placed_count + moving_count + other_count + extra_robot_count) * load_per_robot;
+    return (placed_count + other_count + extra_robot_count) * load_per_robot;
   }
 };
 
@@ -52,8 +49,8 @@ class PoolView {
  public:
   void update_config(BrainTime now, const ClusterConfig& config, SiteId site_id);
   void record_report(BrainTime now, const proto::LoadReport& report);
-  // Recomputes capacities and the mean load, at a bounded rate. Returns true if it did.
-  bool refresh_loads(BrainTime now);
+  // Recomputes capacities and the mean load, at a bounded rate.
+  void refresh_loads(BrainTime now);
 
   // Adds the brain if it is unknown, which invalidates references to other brains.
   BrainView& get_brain(BrainTime now, BrainId brain_id);

@@ -11,9 +11,13 @@ constexpr double kPeriodMargin = 0.15;
 // The lower bound of the delay, as a share of the period. Plans are on average half a period old
 // anyway, so a shorter delay would gain little.
 constexpr double kMinDelayShare = 0.6;
-// A missed deadline raises the delay by this factor; each later chunk lowers that floor again.
+// A missed deadline raises the delay by this factor; each later chunk lowers that floor again. The
+// slow decay balances at about 1% of missed deadlines. The fast one applies while the floor exceeds
+// the measured turnaround by kStaleFloorRatio, as it does after an overload.
 constexpr double kMissedDeadlineFactor = 1.15;
-constexpr double kFloorDecayFactor = 0.985;
+constexpr double kSlowDecayFactor = 0.9985;
+constexpr double kFastDecayFactor = 0.97;
+constexpr double kStaleFloorRatio = 1.7;
 
 }  // namespace
 
@@ -59,7 +63,9 @@ Duration DelayEstimator::get_delay() const {
 
 void DelayEstimator::add_turnaround(Duration turnaround) {
   turnarounds_.add_sample(turnaround);
-  missed_deadline_floor_ = scale_duration(missed_deadline_floor_, kFloorDecayFactor);
+  const bool is_stale = missed_deadline_floor_ > scale_duration(get_turnaround(), kStaleFloorRatio);
+  missed_deadline_floor_ =
+      scale_duration(missed_deadline_floor_, is_stale ? kFastDecayFactor : kSlowDecayFactor);
 }
 
 void DelayEstimator::handle_missed_deadline(Duration delay) {

@@ -17,15 +17,19 @@ constexpr int kUnusableRoundCount = 5;
 constexpr int kRoundsPerHorizon = 25;
 // After this many horizons of silence, rounds slow down to one per period.
 constexpr int kFastProbingHorizonCount = 2;
-// An owner that is alive but fails this many requests in a row is left if the standby has room.
-constexpr int kMaxFailedRequestCount = 3;
+// An owner that is alive but fails requests in a row is left, if the standby has room, once this
+// many periods of the horizon remain. An earlier move would mostly react to packet loss.
+constexpr int kRemainingPeriodCount = 3;
+constexpr int kMinFailedRequestCount = 3;
 // What a robot reports as the load of such an owner.
 constexpr float kFailingOwnerLoad = 100;
 
 }  // namespace
 
 bool FailoverDetector::has_failed_repeatedly() const {
-  return owner_.failed_request_count >= kMaxFailedRequestCount;
+  return owner_.failed_request_count >=
+         std::max<std::int64_t>(kMinFailedRequestCount,
+                                horizon_ / nominal_period_ - kRemainingPeriodCount);
 }
 
 void FailoverDetector::handle_overdue_request(RobotTime now, RobotTime send_time) {
