@@ -39,6 +39,6 @@ function(fleetbrain_add_test name)
   target_compile_definitions(${name}_test PRIVATE
     FLEETBRAIN_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
     FLEETBRAIN_BINARY_DIRECTORY="${CMAKE_RUNTIME_OUTPUT_DIRECTORY}")
-  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60
+  gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
                        PROPERTIES LABELS ${name} TIMEOUT 600)
 endfunction()

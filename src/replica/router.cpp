@@ -20,7 +20,7 @@ constexpr Duration kRetryDelayPerByte = 200ns;
 
 Duration compute_backoff(Duration interval, int attempt_count) {
   constexpr int kMaxDoublingCount = 3;
-  return interval * (1 << std::min(attempt_count, kMaxDoublingCount));
+  return interval * (1 << std::clamp(attempt_count, 0, kMaxDoublingCount));
 }
 
 // Returns the brain that an operator's request names instead of the leader.

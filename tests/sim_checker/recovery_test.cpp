@@ -104,6 +104,24 @@ TEST_F(RecoveryTest, PartitionOfAMajorityIntoTwoGroupsRemovesTheQuorum) {
   expect_violation("P4: still in fallback 2005 ms");
 }
 
+TEST_F(RecoveryTest, OnlyHeavyLossBetweenBrainsRemovesTheQuorum) {
+  add_fault({.kind = kBrainKill}, 1s, std::nullopt, {1});
+  add_run_with_fallback(1s, 8s);
+  scenario.virtual_time.peer_loss = 0.099;
+  expect_violation("P4");
+  scenario.virtual_time.peer_loss = 0.1;
+  expect_no_violation();
+}
+
+TEST_F(RecoveryTest, OnlyStalledDisksRemoveTheQuorum) {
+  add_fault({.kind = kDiskSlow, .factor = 999}, 1s, 7s, {2, 3});
+  add_fault({.kind = kBrainKill}, 1s, 7s, {1});
+  add_run_with_fallback(1s, 8s);
+  expect_violation("P4");
+  scenario.faults[0].factor = 1000;
+  expect_no_violation();
+}
+
 TEST_F(RecoveryTest, ColdStartIsMeasuredAndIsNoRecovery) {
   add_event(RoamingGapEvent{-4900ms, 0, 100ms});
   power_on(-5s);
