@@ -18,6 +18,8 @@ set(FLEETBRAIN_WARNINGS -Wall -Wextra -Wpedantic -Wshadow -Wconversion -Wnon-vir
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   # g++ 12 reports false positives inside std::string (GCC bug 105651) and std::optional (80635).
   list(APPEND FLEETBRAIN_WARNINGS -Wno-restrict -Wno-maybe-uninitialized)
+  # Asio uses std::atomic_thread_fence, which ThreadSanitizer does not model.
+  list(APPEND FLEETBRAIN_WARNINGS -Wno-tsan)
 endif()
 
 set(FLEETBRAIN_SANITIZERS "" CACHE STRING "Value of -fsanitize=; empty for none")

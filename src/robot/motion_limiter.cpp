@@ -84,6 +84,15 @@ void MotionLimiter::sanitize_fallback_target(Duration step) noexcept {
   }
 }
 
+void MotionLimiter::brake_grippers(Duration duration) noexcept {
+  for (std::size_t joint = 0; joint < joints_.size(); ++joint) {
+    double& velocity = get_block(kVelocities)[joint];
+    if (joints_[joint].type == JointType::kGripper && velocity < 0) {
+      velocity = std::min(0.0, velocity + joints_[joint].max_acceleration * to_seconds(duration));
+    }
+  }
+}
+
 bool MotionLimiter::advance_command(Duration step_duration, bool may_close_gripper) noexcept {
   const double step = to_seconds(step_duration);
   const double half_step = step / 2;

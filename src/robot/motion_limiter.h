@@ -30,6 +30,9 @@ class MotionLimiter {
   // Sets the target of the gripper joints, and of joints whose target is not finite, as above.
   void sanitize_fallback_target(Duration step) noexcept;
 
+  // Slows each closing gripper as if it had braked for `duration`, without moving it.
+  void brake_grippers(Duration duration) noexcept;
+
   // Advances the command by `step` > 0. Unless `may_close_gripper`, a gripper never accelerates in
   // the closing direction, and brakes if it is closing. Returns true if the command has reached
   // the target.

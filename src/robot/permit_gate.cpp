@@ -72,7 +72,7 @@ void PermitGate::return_unused_permit() noexcept {
 bool PermitGate::authorize_closing(const ChunkHeader& chunk, const JointState& command,
                                    const JointTarget& target) noexcept {
   if (state_ == PickState::kGrasping && detect_reopening(command)) {
-    state_ = PickState::kPermitSpent;
+    is_braking_ = true;
   }
   if (chunk.permitted_attempt != number_) {
     return false;

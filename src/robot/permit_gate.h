@@ -26,6 +26,9 @@ class PermitGate {
   // Ends the attempt if its permit has been requested and not used.
   void return_unused_permit() noexcept;
 
+  [[nodiscard]] bool is_braking() const noexcept {
+    return state_ == PickState::kGrasping && is_braking_;
+  }
   [[nodiscard]] PickState get_state() const noexcept { return state_; }
   [[nodiscard]] const RobotTask* get_task() const noexcept {
     return state_ == PickState::kIdle ? nullptr : &shared_.offers.get_read_buffer().task;

@@ -49,6 +49,11 @@ TickOutput TickExecutor::compute_command(RobotTime now, const JointState& measur
   }
   const Duration step = std::clamp<Duration>(now - *previous_tick_time_, 1us,
                                              kMaxStepTickCount * options_.tick_period);
+  // Skipped ticks must not postpone the end of a grasp beyond the permit's expiry.
+  if (const Duration skipped_time = now - *previous_tick_time_ - step;
+      skipped_time > 0ns && permit_gate_.is_braking()) {
+    limiter_.brake_grippers(skipped_time);
+  }
   previous_tick_time_ = now;
 
   increment_counter(shared_.tick_count);

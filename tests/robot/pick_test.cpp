@@ -112,6 +112,20 @@ TEST_F(PickTest, PermitIsSpentOnlyOnceTheGripperHasStopped) {
   EXPECT_EQ(move_gripper(0), width);
 }
 
+TEST_F(PickTest, GripperDoesNotCloseFurtherAfterAPauseBeyondTheExpiry) {
+  cluster.gripper_goal = 0;
+  cluster.arm_goal = cluster.ticks.back().arm_position;
+  cluster.run_for(1s);
+  obtain_permit();
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.ticks.back().gripper_width < 0.06; }));
+  const double width = cluster.ticks.back().gripper_width;
+  cluster.runs_ticks = false;
+  cluster.run_for(cluster.permit_duration);
+  cluster.runs_ticks = true;
+  EXPECT_EQ(move_gripper(0), width);
+  EXPECT_EQ(cluster.ticks.back().pick_state, PickState::kPermitSpent);
+}
+
 TEST_F(PickTest, ExternalToolUsesThePermitOnce) {
   obtain_permit();
   EXPECT_TRUE(cluster.get_core().use_permit(cluster.get_time()));

@@ -73,7 +73,7 @@ class ScriptedCluster final : private RobotEnvironment {
 
   // The script.
   std::array<ScriptedBrain, 4> brains;
-  bool runs_ticks = true;  // False if the test has a tick thread of its own.
+  bool runs_ticks = true;  // False pauses the tick thread, or leaves it to the test.
   bool is_link_up = true;
   bool is_ledger_available = true;
   bool is_disk_working = true;
