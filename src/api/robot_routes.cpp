@@ -37,7 +37,7 @@ std::string_view get_local_reason(proto::RobotMode mode, proto::GoLocal::Reason 
     case ROBOT_MODE_STARTING:
       return "it has booted and waits for its first chunk";
     case ROBOT_MODE_NO_REPLY:
-      return "it reaches the ledger, but its brain does not answer";
+      return "it gets no answer from its brain";
     case ROBOT_MODE_REFUSED:
       return get_enum_name(kRefusalReasons, reason);
     case ROBOT_MODE_OFFLINE:

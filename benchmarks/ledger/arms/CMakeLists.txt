@@ -1,0 +1,1 @@
+fleetbrain_add_executable(ledger_arms fleetbrain::config fleetbrain::net fleetbrain::proto CLI11::CLI11)
