@@ -6,23 +6,44 @@ namespace fleetbrain {
 namespace {
 
 constexpr Duration kRequestTimeout = 2s;
-constexpr std::size_t kMaxPendingCallCount = 1 << 16;
 
 }  // namespace
 
 void LedgerLink::update_config(const ClusterConfig& config) {
   std::erase_if(sites_, [&](const auto& site) { return config.find_site(site.first) == nullptr; });
   for (const SiteConfig& site : config.sites) {
-    sites_[site.id].uses_brain = std::ranges::binary_search(compute_site_subset(config, site.id),
-                                                            brain_id_, {}, &SubsetMember::brain_id);
+    const std::vector<SubsetMember> subset = compute_site_subset(config, site.id);
+    sites_[site.id].uses_brain =
+        std::ranges::binary_search(subset, brain_id_, {}, &SubsetMember::brain_id);
+    sites_[site.id].calls.set_brain_count(subset.size());
+  }
+}
+
+void LedgerLink::expire_requests(BrainTime now) {
+  while (!pending_requests_.empty() && pending_requests_.begin()->second.expiry <= now) {
+    end_call(now, pending_requests_.extract(pending_requests_.begin()).mapped());
+  }
+}
+
+void LedgerLink::start_calls(BrainTime now, SiteId site_id, Site& site) {
+  while (std::optional<CallWindow::Call> call = site.calls.start_call(now)) {
+    const RobotId robot_id{call->message.robot_id()};
+    proto::LedgerRequest request;
+    *request.mutable_robot_call() = std::move(call->message);
+    submit_request(now, {.site_id = site_id, .robot_id = robot_id, .source = call->source},
+                   std::move(request));
+  }
+}
+
+void LedgerLink::end_call(BrainTime now, const PendingRequest& pending) {
+  if (const auto site = sites_.find(pending.site_id); site != sites_.end() && pending.robot_id) {
+    site->second.calls.end_call();
+    start_calls(now, site->first, site->second);
   }
 }
 
 void LedgerLink::submit_request(BrainTime now, PendingRequest pending,
                                 proto::LedgerRequest request) {
-  while (!pending_requests_.empty() && pending_requests_.begin()->second.expiry <= now) {
-    pending_requests_.erase(pending_requests_.begin());
-  }
   pending.expiry = now + kRequestTimeout;
   pending_requests_.emplace_hint(pending_requests_.end(), ++last_request_id_, pending);
   request.set_site_id(pending.site_id.value);
@@ -31,11 +52,11 @@ void LedgerLink::submit_request(BrainTime now, PendingRequest pending,
 
 void LedgerLink::forward_call(BrainTime now, const RobotIdentity& identity, const Endpoint& source,
                               proto::UplinkMessage& message) {
-  if (pending_requests_.size() >= kMaxPendingCallCount || !sites_.contains(identity.site_id)) {
+  const auto site = sites_.find(identity.site_id);
+  if (site == sites_.end()) {
     return;
   }
-  proto::LedgerRequest request;
-  proto::RobotCall& call = *request.mutable_robot_call();
+  proto::RobotCall call;
   call.set_robot_id(identity.robot_id.value);
   call.set_key_generation(identity.key_generation);
   if (message.has_boot_request()) {
@@ -43,13 +64,13 @@ void LedgerLink::forward_call(BrainTime now, const RobotIdentity& identity, cons
   } else {
     call.set_allocated_sync_request(message.release_sync_request());
   }
-  submit_request(now,
-                 {.site_id = identity.site_id, .robot_id = identity.robot_id, .source = source},
-                 std::move(request));
+  site->second.calls.add_call({now, source, std::move(call)});
+  start_calls(now, site->first, site->second);
 }
 
 void LedgerLink::send_load_reports(BrainTime now, const BrainStatus& status,
                                    const std::vector<RobotService*>& robots) {
+  expire_requests(now);
   for (auto& [site_id, site] : sites_) {
     site.active_robot_count = 0;
   }
@@ -87,10 +108,14 @@ void LedgerLink::send_load_reports(BrainTime now, const BrainStatus& status,
 void LedgerLink::handle_response(BrainTime now, std::uint64_t request_id,
                                  const proto::LedgerResponse& response) {
   const auto node = pending_requests_.extract(request_id);
-  if (node.empty() || response.status() != proto::LedgerResponse::STATUS_OK) {
+  if (node.empty()) {
     return;
   }
   const PendingRequest& pending = node.mapped();
+  end_call(now, pending);
+  if (response.status() != proto::LedgerResponse::STATUS_OK) {
+    return;
+  }
   proto::DownlinkMessage message;
   if (response.has_boot_reply()) {
     *message.mutable_boot_reply() = response.boot_reply();
@@ -100,8 +125,8 @@ void LedgerLink::handle_response(BrainTime now, std::uint64_t request_id,
     handle_report_reply(now, request_id, pending.site_id, response.load_report_reply());
     return;
   }
-  robots_.send_message(now, make_robot_key(pending.site_id, pending.robot_id), pending.source,
-                       message, kRequestTimeout / 4);
+  robots_.send_message(now, make_robot_key(pending.site_id, pending.robot_id.value_or(RobotId{})),
+                       pending.source, message, kRequestTimeout / 4);
 }
 
 void LedgerLink::handle_report_reply(BrainTime now, std::uint64_t request_id, SiteId site_id,

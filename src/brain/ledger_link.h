@@ -4,6 +4,7 @@
 
 #include "brain/brain_environment.h"
 #include "brain/brain_status.h"
+#include "brain/call_window.h"
 #include "brain/robot_table.h"
 #include "config/cluster_config.h"
 
@@ -33,6 +34,7 @@ class LedgerLink {
     std::uint32_t placed_robot_count = 0;  // According to the site's leader.
     BrainTime placed_count_expiry = BrainTime::min();
     std::uint64_t last_answered_report_id = 0;
+    CallWindow calls;
 
     [[nodiscard]] std::uint32_t get_robot_count(BrainTime now) const {
       return now < placed_count_expiry ? placed_robot_count : active_robot_count;
@@ -41,10 +43,13 @@ class LedgerLink {
   struct PendingRequest {
     BrainTime expiry;
     SiteId site_id;
-    RobotId robot_id;
+    std::optional<RobotId> robot_id;  // Absent for a load report.
     Endpoint source;
   };
 
+  void expire_requests(BrainTime now);
+  void start_calls(BrainTime now, SiteId site_id, Site& site);
+  void end_call(BrainTime now, const PendingRequest& pending);
   void submit_request(BrainTime now, PendingRequest pending, proto::LedgerRequest request);
   void handle_report_reply(BrainTime now, std::uint64_t request_id, SiteId site_id,
                            const proto::LoadReportReply& reply);

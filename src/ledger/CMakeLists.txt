@@ -1,3 +1,4 @@
 find_package(absl REQUIRED)
-fleetbrain_add_library(ledger fleetbrain::placement fleetbrain::proto fleetbrain::protocol fmt::fmt)
+fleetbrain_add_library(ledger fleetbrain::placement fleetbrain::proto fleetbrain::protocol
+                       Boost::headers fmt::fmt)
 target_link_libraries(fleetbrain_ledger PUBLIC absl::btree)

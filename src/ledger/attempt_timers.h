@@ -2,6 +2,7 @@
 
 #include <map>
 #include <string>
+#include <unordered_map>
 
 #include "ledger/leader_context.h"
 
@@ -31,7 +32,7 @@ class AttemptTimers {
   void release_attempt(RobotId robot_id, const proto::Task& task);
 
   LeaderContext& context_;
-  std::map<RobotId, BrainTime> refresh_times_;
+  std::unordered_map<RobotId, BrainTime> refresh_times_;
   std::map<std::string, BrainTime, std::less<>> permit_expiries_;
   BrainTime inherited_permit_expiry_;
   BrainTime sweep_time_;

@@ -53,7 +53,9 @@ std::uint64_t get_increase(std::uint64_t previous, std::uint64_t current) {
 void FleetMonitor::record_sync(BrainTime now, RobotId robot_id, const proto::SyncRequest& sync) {
   RobotView& view = views_[robot_id];
   const BootCount boot_count = get_boot_count(PlanSequence{sync.sync_id()});
-  if (std::exchange(view.boot_count, boot_count) == boot_count) {
+  // Fallback ticks between power-on and the first chunk are expected, and are not counted.
+  if (std::exchange(view.boot_count, boot_count) == boot_count &&
+      view.mode != ROBOT_MODE_STARTING) {
     next_sample_.set_tick_count(next_sample_.tick_count() +
                                 get_increase(view.tick_count, sync.tick_count()));
     next_sample_.set_fallback_tick_count(
@@ -74,14 +76,9 @@ void FleetMonitor::sample_fleet(BrainTime now) {
   site_counts_ = {};
   access_point_counts_.clear();
   std::vector<std::uint32_t> turnarounds;
-  // views_ has a subset of the table's keys, so one merging pass pairs the two.
-  auto view_entry = views_.begin();
   auto counts = access_point_counts_.end();
   for (const auto& [robot_id, robot] : context_.state.get_robots().get_robots()) {
-    if (view_entry == views_.end() || view_entry->first != robot_id) {
-      view_entry = views_.try_emplace(view_entry, robot_id);
-    }
-    RobotView& view = (view_entry++)->second;
+    RobotView& view = views_[robot_id];
     const proto::RobotMode mode = get_mode(now, robot, view);
     if (mode != view.mode) {
       set_mode(robot_id, view, mode, {});

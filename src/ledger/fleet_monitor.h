@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <unordered_map>
 #include <vector>
 
 #include "ledger/leader_context.h"
@@ -64,7 +65,7 @@ class FleetMonitor {
                                                   const proto::RobotRecord& robot) const;
 
   const LeaderContext& context_;
-  std::map<RobotId, RobotView> views_;
+  std::unordered_map<RobotId, RobotView> views_;
   ModeCounts site_counts_{};
   std::map<std::string, ModeCounts> access_point_counts_;
   proto::FleetSample next_sample_;

@@ -59,20 +59,20 @@ bool is_valid_key(const proto::RobotRecord& robot, std::uint32_t key_generation)
 }
 
 RobotRegistry::RobotRegistry(StateStore& store) : store_(store) {
-  scan_prefix(store_, make_key(KeyPrefix::kRobot),
-              [this](std::string_view key, std::string_view value) {
-                const RobotId robot_id{static_cast<std::uint32_t>(get_key_number(key))};
-                const auto& robot = robots_[robot_id] = parse_record<proto::RobotRecord>(value);
-                if (robot.min_key_generation() > 0) {
-                  revocations_[robot_id] = robot.min_key_generation();
-                }
-                return true;
-              });
+  scan_prefix(
+      store_, make_key(KeyPrefix::kRobot), [this](std::string_view key, std::string_view value) {
+        const RobotId robot_id{static_cast<std::uint32_t>(get_key_number(key))};
+        const auto& robot = modify_robot(robot_id) = parse_record<proto::RobotRecord>(value);
+        if (robot.min_key_generation() > 0) {
+          revocations_[robot_id] = robot.min_key_generation();
+        }
+        return true;
+      });
 }
 
 const proto::RobotRecord& RobotRegistry::get_robot(RobotId robot_id) const {
-  const auto entry = robots_.find(robot_id);
-  return entry != robots_.end() ? entry->second : proto::RobotRecord::default_instance();
+  const auto entry = index_.find(robot_id.value);
+  return entry != index_.end() ? *entry->second : proto::RobotRecord::default_instance();
 }
 
 bool RobotRegistry::boot_robot(const proto::BootOperation& operation, std::uint32_t generation,
@@ -87,7 +87,7 @@ bool RobotRegistry::boot_robot(const proto::BootOperation& operation, std::uint3
       boot_count >> kBootCounterBits != generation) {
     return false;
   }
-  proto::RobotRecord& robot = robots_[robot_id];
+  proto::RobotRecord& robot = modify_robot(robot_id);
   robot.set_boot_count(static_cast<std::uint32_t>(boot_count));
   robot.set_boot_nonce(operation.request().nonce());
   robot.set_boot_key_generation(std::max(robot.boot_key_generation(), operation.key_generation()));
@@ -100,7 +100,7 @@ bool RobotRegistry::boot_robot(const proto::BootOperation& operation, std::uint3
 
 void RobotRegistry::change_lease(RobotId robot_id, const proto::LeaseChange& change,
                                  std::uint32_t generation, std::int64_t time_ms) {
-  proto::RobotRecord& robot = robots_[robot_id];
+  proto::RobotRecord& robot = modify_robot(robot_id);
   if (const proto::Lease* adopted = find_standby_lease(robot, change.adopted_epoch())) {
     *robot.mutable_owner() = *adopted;
     robot.clear_replaced_standby();
@@ -118,7 +118,7 @@ void RobotRegistry::change_lease(RobotId robot_id, const proto::LeaseChange& cha
 
 bool RobotRegistry::set_robot_access(const proto::RobotAccessRequest& request) {
   const RobotId robot_id{request.robot_id()};
-  proto::RobotRecord& robot = robots_[robot_id];
+  proto::RobotRecord& robot = modify_robot(robot_id);
   const bool revokes_key = request.is_disabled() && !robot.is_disabled();
   if (revokes_key) {
     robot.set_min_key_generation(std::max(robot.min_key_generation(), robot.boot_key_generation()) +
@@ -131,9 +131,15 @@ bool RobotRegistry::set_robot_access(const proto::RobotAccessRequest& request) {
   return revokes_key;
 }
 
+proto::RobotRecord& RobotRegistry::modify_robot(RobotId robot_id) {
+  proto::RobotRecord& robot = robots_[robot_id];
+  index_[robot_id.value] = &robot;
+  return robot;
+}
+
 void RobotRegistry::write_robot(RobotId robot_id) {
   store_.put_value(make_key(KeyPrefix::kRobot, robot_id.value),
-                   robots_[robot_id].SerializeAsString());
+                   get_robot(robot_id).SerializeAsString());
 }
 
 }  // namespace fleetbrain

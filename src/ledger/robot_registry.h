@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <cstdint>
 #include <map>
 
@@ -37,10 +38,13 @@ class RobotRegistry {
   bool set_robot_access(const proto::RobotAccessRequest& request);
 
  private:
+  proto::RobotRecord& modify_robot(RobotId robot_id);
   void write_robot(RobotId robot_id);
 
   StateStore& store_;
   std::map<RobotId, proto::RobotRecord> robots_;
+  // Every sync looks its robot up several times, and a search of `robots_` misses the cache often.
+  boost::unordered_flat_map<std::uint32_t, const proto::RobotRecord*> index_;
   std::map<RobotId, std::uint32_t> revocations_;
 };
 
