@@ -91,10 +91,21 @@ void measure_paced_ticks(TickMeter& meter, TickTimer& timer, std::size_t tick_co
   const double percent_factor = 100 / to_seconds(read_robot_clock() - start_time);
   const double thread_cpu = read_cpu_seconds(CLOCK_THREAD_CPUTIME_ID) - start_thread_cpu;
   const double process_cpu = read_cpu_seconds(CLOCK_PROCESS_CPUTIME_ID) - start_process_cpu;
-  print_quantiles("every 5 ms", durations);
+  print_quantiles("every 5 ms, sleeping in between", durations);
   std::printf("CPU: session %.3f%% of a core, control loop with its sleeps %.3f%%; peak %.1f MiB\n",
               (process_cpu - thread_cpu) * percent_factor, thread_cpu * percent_factor,
               read_peak_resident_mib());
+}
+
+// The core keeps its caches, as one that is reserved for a control loop does.
+void measure_spinning_ticks(TickMeter& meter, Duration period, std::size_t tick_count) {
+  std::vector<Duration> durations(tick_count);
+  for (Duration& duration : durations) {
+    for (const RobotTime deadline = read_robot_clock() + period; read_robot_clock() < deadline;) {
+    }
+    duration = meter.run_tick();
+  }
+  print_quantiles("every 5 ms, spinning in between", durations);
 }
 
 int run_benchmark(char** arguments) {
@@ -115,12 +126,13 @@ int run_benchmark(char** arguments) {
     meter.run_tick();
   }
   measure_paced_ticks(meter, timer, paced_tick_count);
+  measure_spinning_ticks(meter, options.tick_period, paced_tick_count);
   std::vector<Duration> durations(kUnpacedTickCount);
   std::ranges::generate(durations, [&] { return meter.run_tick(); });
   print_quantiles("back to back", durations);
 
   const std::size_t fallback_count =
-      1 + paced_tick_count + kUnpacedTickCount - meter.chunk_tick_count;
+      1 + 2 * paced_tick_count + kUnpacedTickCount - meter.chunk_tick_count;
   std::printf("allocations %zu, fallback ticks %zu, joint travel %.1f\n", meter.allocation_count,
               fallback_count, meter.distance);
   return meter.allocation_count == 0 && fallback_count == 0 && meter.distance > 0 ? 0 : 1;
