@@ -1,7 +1,8 @@
 #!/usr/bin/python3
 """Measures real brain processes under simulated arms, with the checker on.
 
-  capacity  One brain with an instant policy and the site's only replica, pinned to one core.
+  capacity  One brain with an instant policy, pinned to one core. A second, drained brain holds the
+            site's ledger, unless --with-replica puts that on the same core.
   usual     Brains at 27 arms each with the default policy; CPU per chunk and resident memory.
 """
 
@@ -49,11 +50,21 @@ def print_usage(label: str, intervals: list[tuple[Sample, Sample]]) -> None:
           f"core, at most {max(end.resident_mib for _, end in intervals):.1f} MiB resident")
 
 
-def pin_process(process_id: int, core: int) -> None:
-    """Gives `core` to the process alone: this process and its later children take the others."""
+def pin_process(process_id: int, cores: set[int]) -> None:
     for thread_id in os.listdir(f"/proc/{process_id}/task"):
-        os.sched_setaffinity(int(thread_id), {core})
-    os.sched_setaffinity(0, os.sched_getaffinity(0) - {core})
+        os.sched_setaffinity(int(thread_id), cores)
+
+
+def isolate_last_brain(cluster: LocalCluster) -> None:
+    """Makes the last brain serve every arm, on a core that nothing else of this run uses."""
+    *other_ids, last_id = cluster.processes
+    core = max(os.sched_getaffinity(0))
+    other_cores = os.sched_getaffinity(0) - {core}
+    os.sched_setaffinity(0, other_cores)
+    pin_process(cluster.processes[last_id].pid, {core})
+    for brain_id in other_ids:
+        pin_process(cluster.processes[brain_id].pid, other_cores)
+        cluster.run_command("brain", "drain", brain_id)
 
 
 def measure_cluster(cluster: LocalCluster, arm_count: int, duration_s: float) -> None:
@@ -67,7 +78,9 @@ def measure_cluster(cluster: LocalCluster, arm_count: int, duration_s: float) ->
         f"{key} {report[key]:.4g}" for key in ["chunk_rate_hz", "latency_p99_ms", "picks_saved",
                                                "avoidable_fallback_ppm", "late_tick_fraction"]))
     for has_replica, label in [(True, "with a replica"), (False, "without a replica")]:
-        if intervals := [pair for pair in zip(starts, ends) if pair[1].has_replica == has_replica]:
+        intervals = [(start, end) for start, end in zip(starts, ends)
+                     if end.has_replica == has_replica and end.chunk_count > start.chunk_count]
+        if intervals:
             print_usage(label, intervals)
 
 
@@ -76,19 +89,22 @@ def main() -> None:
                                      formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("mode", choices=["capacity", "usual"])
     parser.add_argument("--arms", type=int, default=5000, help="for capacity (default 5000)")
+    parser.add_argument("--with-replica", action="store_true", help="for capacity")
     parser.add_argument("--brains", type=int, default=10, help="for usual (default 10)")
     parser.add_argument("--seconds", type=float, default=15, help="measured time (default 15)")
     arguments = parser.parse_args()
     is_capacity = arguments.mode == "capacity"
     with tempfile.TemporaryDirectory() as directory:
-        cluster = LocalCluster(Path(directory), 1 if is_capacity else arguments.brains)
+        brain_count = 1 if arguments.with_replica else 2
+        cluster = (LocalCluster(Path(directory), brain_count, replica_count=1)
+                   if is_capacity else LocalCluster(Path(directory), arguments.brains))
         for old_text, new_text in INSTANT_POLICY.items() if is_capacity else []:
             cluster.edit_config(old_text, new_text)
         cluster.bootstrap_brains()
         try:
             cluster.start_brains()
             if is_capacity:
-                pin_process(cluster.processes[0].pid, max(os.sched_getaffinity(0)))
+                isolate_last_brain(cluster)
             arm_count = arguments.arms if is_capacity else USUAL_ARM_COUNT * arguments.brains
             measure_cluster(cluster, arm_count, arguments.seconds)
         finally:
