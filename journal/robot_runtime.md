@@ -1,0 +1,52 @@
+# Robot runtime: a tick that never waits, and a permit that cannot grasp twice
+
+## Problem
+
+The tick must check epoch, sequence, expiry and scene on every call without a lock, an allocation or a
+system call, while another thread talks to the network. The simulator runs 40,000 of the same cores in
+one process, so nothing may poll.
+
+## Decisions
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Chunks to the tick | A pool of buffers with one atomic bit each. The tick checks every published chunk on every call. | A queue. Chunks start out of arrival order when `d` shrinks, and the session must read them too, to predict the committed motion. |
+| Pick events to the session | State, not events: one 8-byte atomic, and a triple buffer the other way | A queue, which needs a policy for overflow. An attempt with a permit is not replaced until its outcome has been read, so one slot cannot lose anything. |
+| Waking the session | `eventfd` from `request_permit`, `report_outcome` and `notify_scene_change`; never from `compute_command` | Polling each tick, which is 200 wake-ups a second and 8 million events a simulated second |
+| Limiter | Constant acceleration within a tick, and a deadbeat correction of the position error | Clamping differences of positions, which lags and overshoots. Ours follows a feasible sine within 1e-5 rad. |
+| Committed motion | Samples of the held chunks while the limiter passes them through; otherwise the limiter simulated tick by tick | Always simulating, which would double the simulator's tick work. The prediction is within 2e-4 rad in `CommittedMotionEqualsTheCommandedMotion`, braking included. |
+| Outcome report | Sent at once, in parallel with the journal's sync | After the sync. An outcome is true whether or not the disk has it, so a slow or full disk must not hold it back. |
+| A record of intent before the grasp | None | It could prove "not grasped" after a crash, but a stale disk would prove the same thing falsely. |
+
+The alternatives in the last column were reasoned about, not built.
+
+## What went wrong
+
+1. **A roaming gap moved a robot off a healthy brain.** Two overdue requests, each followed by an
+   answered probe, counted as "alive but unable to serve". A 130 ms gap produces exactly that. A request
+   now counts against the owner only if it was sent after a probe that the owner answered, and three are
+   needed. The cost: an owner that answers only probes causes up to 5 fallback ticks at a 500 ms horizon.
+2. **A double pick.** When a permit expired during the grasp, the state became `kPermitSpent` at once,
+   while the gripper was still braking. The arm saw no item, reported a failure, and then the gripper took
+   the item. The unit test had checked only that closing ended before the expiry. The fuzzer found it
+   (seeds 5393, 6806, 7368), and so did an overloaded real run. The state now waits until the gripper stops.
+3. **The same through a pause**, found by reading the code after 2. One command covers at most four ticks,
+   so after a pause beyond the permit the gripper still travelled its braking distance (1.25 mm in the
+   test). Skipped time now counts as braking time.
+
+## Cost of a tick
+
+Back to back, a tick of the 6-joint arm takes about 0.2 us. The wrong guess was that this is the figure
+that matters. Called every 5 ms on a shared virtual machine, it takes 5 us after a sleep, and 3 us even
+if the thread spins in between. The work is the same, so we attribute the difference to cache and TLB
+misses; we did not confirm that with hardware counters.
+
+Tried: all tick functions in one linker section (6 pages of code become 2), and no `memmove` call into
+libc. Both versions ran at the same time, three times, at load average 35. Median ns:
+
+| | Sleeping | Spinning |
+|---|---|---|
+| As committed | 5368, 5148, 5158 | 3135, 3606, 3055 |
+| One section | 5118, 4657, 5067 | 2864, 2975, 5007 |
+
+A gain of 2-10% does not pay for an attribute on ten functions, so it was dropped.
