@@ -115,7 +115,7 @@ class Director {
     phase_end_time_ = time + duration;
     if (phase == Phase::kWarmup) {
       measurement_start_time_ = phase_end_time_;
-      next_status_time_ = time;
+      last_status_time_ = phase_end_time_ - std::chrono::ceil<std::chrono::seconds>(duration);
     }
     control_.publish_event(PhaseEvent{time, phase});
     context_.history.record_event(PhaseEvent{time, phase});
@@ -176,10 +176,10 @@ class Director {
   }
 
   void print_status(Duration now) {
-    if (now < next_status_time_ + 1s) {
+    if (now < last_status_time_ + 1s) {
       return;
     }
-    next_status_time_ += 1s;
+    last_status_time_ += 1s;
     ArmCounts total;
     for (const auto& [subscriber_id, state] : control_.get_subscribers()) {
       total.powered_count += state.arms.powered_count;
@@ -189,7 +189,7 @@ class Director {
     constexpr std::array kPhaseNames = {"warmup", "measuring", "draining", "final read"};
     context_.print_progress(
         fmt::format("{:>4.0f} s  {:<10}  {}/{} arms under cloud control, {} picks",
-                    to_seconds(next_status_time_ - measurement_start_time_),
+                    to_seconds(last_status_time_ - measurement_start_time_),
                     kPhaseNames.at(static_cast<std::size_t>(*phase_)), total.cloud_count,
                     total.powered_count, total.placed_item_count));
   }
@@ -213,7 +213,7 @@ class Director {
   std::optional<Phase> phase_;  // None until the cluster is ready.
   Duration phase_end_time_;
   Duration measurement_start_time_{};
-  Duration next_status_time_{};
+  Duration last_status_time_{};
   bool has_ended_ = false;
   Result<> result_ = Error{"the run was interrupted"};
 };

@@ -80,7 +80,8 @@ Result<> MachineAgent::poll_events() {
   pollfd descriptor{.fd = control_.get_descriptor(), .events = POLLIN};
   poll(&descriptor, 1, static_cast<int>(kPollInterval.count()));
   for (const Event& event : control_.receive_events()) {
-    RETURN_IF_ERROR(std::visit([this](const auto& value) { return handle_event(value); }, event));
+    const auto dispatch_event = [this](const auto& value) { return this->handle_event(value); };
+    RETURN_IF_ERROR(std::visit(dispatch_event, event));
     next_poll_time_ = 0ns;
   }
   if (read_boot_clock() < next_poll_time_) {
@@ -150,6 +151,8 @@ Result<> MachineAgent::handle_event(const EndOfRunEvent& /*event*/) {
   has_ended_ = true;
   return {};
 }
+
+Result<> MachineAgent::handle_event(const RunErrorEvent& event) { return Error{event.message}; }
 
 Result<> MachineAgent::poll_brains() {
   for (auto& [brain, process] : brains_) {

@@ -32,7 +32,7 @@ class MachineAgent {
   Result<> handle_event(const FaultStartEvent& event);
   Result<> handle_event(const FaultEndEvent& event);
   Result<> handle_event(const EndOfRunEvent& event);
-  static Result<> handle_event(const RunErrorEvent& event) { return Error{event.message}; }
+  Result<> handle_event(const RunErrorEvent& event);
   static Result<> handle_event(const auto& /*event*/) { return {}; }
   Result<> poll_brains();
   Result<> poll_robot_hosts();

@@ -1,0 +1,1 @@
+fleetbrain_add_test(sim_arm fleetbrain::sim_arm)

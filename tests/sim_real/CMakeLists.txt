@@ -1,0 +1,1 @@
+fleetbrain_add_test(sim_real fleetbrain::sim_real)
