@@ -20,6 +20,7 @@ add_subdirectory(python)
 add_subdirectory(examples/control_loop)
 add_subdirectory(examples/learned_policy)
 include(cmake/install_sdk.cmake)
+include(cmake/packaging.cmake)
 
 include(CTest)
 if(BUILD_TESTING)
