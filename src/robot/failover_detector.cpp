@@ -41,7 +41,8 @@ void FailoverDetector::handle_overdue_request(RobotTime now, RobotTime send_time
   owner_.suspicion_time = now;
   owner_.was_reachable = send_time >= owner_.reachable_time;
   owner_.first_round = round_ + 1;
-  owner_.witness_round.reset();
+  owner_.witness_count = 0;
+  standby_.missed_witness_count = 0;
   standby_.streak_length = 0;
   standby_.unanswered_round_count = 0;
 }
@@ -80,12 +81,12 @@ std::uint32_t FailoverDetector::start_round(RobotTime now, Duration round_trip) 
   if (owner_.handover == kHandoverIfRoom && round_ > owner_.handover_round + kUnusableRoundCount) {
     owner_.handover = kNoHandover;
   }
-  const bool is_long_wait = owner_.is_suspected
-                                ? now - owner_.suspicion_time > kFastProbingHorizonCount * horizon_
-                                : standby_.unanswered_round_count > kUnusableRoundCount;
-  const Duration interval =
-      std::max(horizon_ / kRoundsPerHorizon, std::min(round_trip / 2, horizon_ / 10));
-  next_round_time_ = now + (is_long_wait ? std::max(interval, nominal_period_) : interval);
+  is_long_wait_ = owner_.is_suspected
+                      ? now - owner_.suspicion_time > kFastProbingHorizonCount * horizon_
+                      : standby_.unanswered_round_count > kUnusableRoundCount;
+  round_interval_ = std::max(horizon_ / kRoundsPerHorizon, std::min(round_trip / 2, horizon_ / 10));
+  next_round_time_ =
+      now + (is_long_wait_ ? std::max(round_interval_, nominal_period_) : round_interval_);
   return round_;
 }
 
@@ -124,6 +125,7 @@ FailoverDetector::Decision FailoverDetector::handle_standby_reply(std::uint32_t 
   }
   standby_.answered_round = round;
   standby_.unanswered_round_count = 0;
+  standby_.missed_witness_count = 0;
   standby_.can_serve = reply.can_serve();
 
   const Handover handover = round >= owner_.handover_round ? owner_.handover : kNoHandover;
@@ -141,10 +143,20 @@ FailoverDetector::Decision FailoverDetector::handle_standby_reply(std::uint32_t 
 }
 
 void FailoverDetector::handle_other_answer() {
-  if (owner_.is_suspected && !owner_.witness_round) {
+  if (owner_.is_suspected && owner_.witness_round != round_) {
     owner_.witness_round = round_;
-    standby_.unanswered_round_count = 0;
+    ++owner_.witness_count;
+    ++standby_.missed_witness_count;
+    // The link is back after a long outage, and the owner may have failed meanwhile.
+    if (owner_.witness_count < kUnusableRoundCount) {
+      next_round_time_ = std::min(next_round_time_, round_time_ + round_interval_);
+    }
   }
+}
+
+bool FailoverDetector::needs_witness() const {
+  return owner_.is_suspected && standby_.unanswered_round_count > 1 &&
+         (!is_long_wait_ || owner_.witness_round + 1 == round_);
 }
 
 bool FailoverDetector::is_owner_silent() const {
@@ -153,16 +165,17 @@ bool FailoverDetector::is_owner_silent() const {
 
 bool FailoverDetector::is_owner_unusable() const {
   if (owner_.is_suspected) {
-    return owner_.witness_round && round_ >= *owner_.witness_round + kUnusableRoundCount;
+    return owner_.witness_count >= kDecisionRoundCount;
   }
   return owner_.handover == kHandoverRequired &&
          round_ >= owner_.handover_round + kUnusableRoundCount;
 }
 
 bool FailoverDetector::is_standby_unusable() const {
-  const bool is_link_up = !owner_.is_suspected || owner_.witness_round;
-  return is_probing() && is_link_up &&
-         (!standby_.can_serve || standby_.unanswered_round_count > kUnusableRoundCount);
+  const bool is_silent = owner_.is_suspected
+                             ? standby_.missed_witness_count >= kDecisionRoundCount
+                             : standby_.unanswered_round_count > kUnusableRoundCount;
+  return is_probing() && (!standby_.can_serve || is_silent);
 }
 
 }  // namespace fleetbrain

@@ -39,6 +39,8 @@ class FailoverDetector {
   // Returns the number of the new round, in which each probe carries get_offered_load().
   std::uint32_t start_round(RobotTime now, Duration round_trip);
   [[nodiscard]] bool should_probe_owner() const { return owner_.is_suspected; }
+  // Owner and standby are silent: only a third brain can tell whether the link works.
+  [[nodiscard]] bool needs_witness() const;
   // Set if the standby should reserve room for this robot.
   [[nodiscard]] std::optional<float> get_offered_load() const;
 
@@ -60,8 +62,9 @@ class FailoverDetector {
     // The overdue request was sent after that, so no link gap before that probe explains it.
     bool was_reachable = false;
     std::uint32_t first_round = 0;  // Of the current suspicion.
-    // The round in progress when another brain first answered during the suspicion.
-    std::optional<std::uint32_t> witness_round;
+    // Rounds of the suspicion during which another brain answered, and the newest of them.
+    int witness_count = 0;
+    std::uint32_t witness_round = 0;
     int failed_request_count = 0;  // Consecutive.
     Handover handover = proto::ServiceTerms::HANDOVER_NONE;
     std::uint32_t handover_round = 0;
@@ -71,6 +74,7 @@ class FailoverDetector {
     std::uint32_t answered_round = 0;
     int streak_length = 0;  // Answered rounds in the current suspicion, with at most short gaps.
     int unanswered_round_count = 0;
+    int missed_witness_count = 0;  // Rounds since its last answer in which another brain answered.
     bool can_serve = true;
   };
 
@@ -83,6 +87,8 @@ class FailoverDetector {
   Duration horizon_;
   std::uint32_t round_ = 0;
   RobotTime round_time_;
+  Duration round_interval_{};
+  bool is_long_wait_ = false;
   RobotTime next_round_time_;
   RobotTime next_offer_time_;
   OwnerState owner_;

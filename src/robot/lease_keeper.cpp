@@ -57,9 +57,9 @@ LeaseKeeper::Change LeaseKeeper::accept_grants(const proto::Grant& active_grant,
 
 // A probe id is boot_count << 32 | round << 1 | is_for_standby. The last bit tells the two replies
 // apart when both grants name one brain.
-void LeaseKeeper::send_due_probes(RobotTime now, Duration round_trip) {
+bool LeaseKeeper::send_due_probes(RobotTime now, Duration round_trip) {
   if (now < detector_.get_next_round_time()) {
-    return;
+    return false;
   }
   const std::uint32_t round = detector_.start_round(now, round_trip);
   proto::UplinkMessage message;
@@ -75,6 +75,7 @@ void LeaseKeeper::send_due_probes(RobotTime now, Duration round_trip) {
     }
     messenger_.send_message(now, standby_->endpoint, message, round_trip);
   }
+  return true;
 }
 
 LeaseKeeper::Change LeaseKeeper::handle_probe_reply(RobotTime now, const proto::ProbeReply& reply) {

@@ -41,7 +41,8 @@ class LeaseKeeper {
   Change accept_grants(const proto::Grant& active_grant, const proto::Grant& standby_grant);
 
   Change handle_probe_reply(RobotTime now, const proto::ProbeReply& reply);
-  void send_due_probes(RobotTime now, Duration round_trip);
+  // Returns true if it started a round.
+  bool send_due_probes(RobotTime now, Duration round_trip);
   [[nodiscard]] RobotTime get_next_deadline() const { return detector_.get_next_round_time(); }
 
  private:

@@ -128,9 +128,7 @@ void LedgerSession::handle_sync_reply(RobotTime now, const Endpoint& source,
   if (route_index_ != 0 && ++detour_call_count_ >= kMaxDetourCallCount) {
     route_index_ = 0;
   }
-  if (const auto& owner = context_.leases.get_active_grant(); owner && owner->endpoint != source) {
-    context_.leases.get_detector().handle_other_answer();
-  }
+  record_witness(source);
   // A new leader acts on the rest of a sync only once the sync echoes its term.
   const bool has_new_leader =
       std::exchange(leader_term_, reply.leader_term()) != reply.leader_term();
@@ -195,7 +193,9 @@ void LedgerSession::handle_timeout(RobotTime now) {
     start_boot(now, context_.leases.get_boot_count());
   }
   if (const ReportedState state = collect_state(now); !is_booting() && state != reported_state_) {
-    if (state.active_epoch != reported_state_.active_epoch) {
+    // A complaint about both brains goes straight to the seed that has answered.
+    if (state.active_epoch != reported_state_.active_epoch ||
+        (state.is_standby_unusable && !reported_state_.is_standby_unusable)) {
       route_index_ = 0;
       timeout_time_ = RobotTime::max();
     }
@@ -261,11 +261,32 @@ void LedgerSession::change_route(RobotTime now) {
     seeds_.select_next_seed(now);
   }
   if (get_state(now) != SessionState::kCloud) {
-    proto::UplinkMessage message;
-    message.mutable_probe();  // The id 0 belongs to no round of the FailoverDetector.
     for (const Endpoint& endpoint : seeds_.list_probe_targets()) {
-      context_.messenger.send_message(now, endpoint, message, kMinRetryInterval);
+      send_probe(now, endpoint);
     }
+  }
+}
+
+void LedgerSession::send_probe(RobotTime now, const Endpoint& endpoint) {
+  proto::UplinkMessage message;
+  message.mutable_probe();  // The id 0 belongs to no round of the FailoverDetector.
+  context_.messenger.send_message(now, endpoint, message, kMinRetryInterval);
+}
+
+void LedgerSession::probe_next_seed(RobotTime now) {
+  seeds_.select_next_seed(now);
+  send_probe(now, seeds_.get_endpoint());
+}
+
+void LedgerSession::handle_probe_reply(RobotTime now, const Endpoint& source) {
+  if (seeds_.record_answer(now, source)) {
+    record_witness(source);
+  }
+}
+
+void LedgerSession::record_witness(const Endpoint& source) {
+  if (const auto& owner = context_.leases.get_active_grant(); owner && owner->endpoint != source) {
+    context_.leases.get_detector().handle_other_answer();
   }
 }
 

@@ -17,9 +17,8 @@ class LedgerSession {
 
   void handle_boot_reply(RobotTime now, const proto::BootReply& reply);
   void handle_sync_reply(RobotTime now, const Endpoint& source, const proto::SyncReply& reply);
-  void handle_probe_reply(RobotTime now, const Endpoint& source) {
-    seeds_.record_answer(now, source);
-  }
+  void handle_probe_reply(RobotTime now, const Endpoint& source);
+  void probe_next_seed(RobotTime now);
   // Sends the call that is due, or a sync if the state has changed.
   void handle_timeout(RobotTime now);
   [[nodiscard]] RobotTime get_next_deadline() const { return next_call_time_; }
@@ -45,6 +44,8 @@ class LedgerSession {
   [[nodiscard]] ReportedState collect_state(RobotTime now) const;
   void encode_sync_request(RobotTime now, proto::SyncRequest& request);
   void send_call(RobotTime now, const proto::UplinkMessage& message);
+  void send_probe(RobotTime now, const Endpoint& endpoint);
+  void record_witness(const Endpoint& source);
   void change_route(RobotTime now);
   [[nodiscard]] Endpoint select_destination() const;
   // True if the robot is waiting for the ledger to do something.

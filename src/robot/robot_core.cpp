@@ -66,7 +66,10 @@ struct RobotCore::Implementation {
 
   void run_due_work(RobotTime now) {
     chunks.handle_timeout(now);
-    leases.send_due_probes(now, chunks.get_delay_estimator().get_round_trip());
+    if (leases.send_due_probes(now, chunks.get_delay_estimator().get_round_trip()) &&
+        leases.get_detector().needs_witness()) {
+      ledger.probe_next_seed(now);
+    }
     journal.flush_records(now);
     ledger.handle_timeout(now);
     messenger.handle_timeout(now);

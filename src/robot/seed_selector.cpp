@@ -34,10 +34,14 @@ std::vector<Endpoint> SeedSelector::list_probe_targets() const {
   return targets;
 }
 
-void SeedSelector::record_answer(RobotTime now, const Endpoint& source) {
-  if (const auto seed = std::ranges::find(endpoints_, source); seed != endpoints_.end()) {
-    answer_expiries_[seed - endpoints_.begin()] = now + kAnswerLifetime;
+bool SeedSelector::record_answer(RobotTime now, const Endpoint& source) {
+  const auto seed = std::ranges::find(endpoints_, source);
+  if (seed == endpoints_.end()) {
+    return false;
   }
+  index_ = seed - endpoints_.begin();
+  answer_expiries_[index_] = now + kAnswerLifetime;
+  return true;
 }
 
 }  // namespace fleetbrain

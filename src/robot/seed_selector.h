@@ -18,8 +18,8 @@ class SeedSelector {
   void select_next_seed(RobotTime now);
   // The selected seed and the next few.
   [[nodiscard]] std::vector<Endpoint> list_probe_targets() const;
-  // Does nothing unless `source` is a seed.
-  void record_answer(RobotTime now, const Endpoint& source);
+  // Selects `source`. Returns false, and does nothing, unless it is a seed.
+  bool record_answer(RobotTime now, const Endpoint& source);
 
  private:
   std::vector<Endpoint> endpoints_;
