@@ -15,6 +15,7 @@ namespace fleetbrain::toy_arm {
 namespace {
 
 constexpr int kRecordCount = 40'000;
+constexpr float kMinGripperSpeed = 1e-3F;
 
 // Errors span several orders of magnitude, so that the last millimetres are learned too.
 PolicyInput draw_input(const Scene& scene, const JointVector& goal, Random& random) {
@@ -27,8 +28,7 @@ PolicyInput draw_input(const Scene& scene, const JointVector& goal, Random& rand
         static_cast<float>(goal[joint] + random.draw_uniform(-scale, scale)));
     input.joint_velocities.push_back(static_cast<float>(random.draw_uniform(-speed, speed)));
   }
-  // From here one step shows whether the planner opens or closes the gripper.
-  input.joint_positions.push_back(static_cast<float>(kItemWidth));
+  input.joint_positions.push_back(static_cast<float>(scene.is_holding ? kItemWidth : kOpenWidth));
   input.joint_velocities.push_back(0);
   encode_scene(scene, input.tensors.emplace_back());
   return input;
@@ -49,7 +49,9 @@ std::vector<float> draw_record(Random& random) {
                                input.task->has_permit ? 1.0 : 0.0});
   record.insert(record.end(), input.joint_positions.begin(), input.joint_positions.end());
   record.insert(record.end(), chunk.velocities.begin(), chunk.velocities.begin() + 2 * kJointCount);
-  record.push_back(chunk.velocities[kJointCount + kGripper] < 0 ? kClosedWidth : kOpenWidth);
+  // The gripper starts at rest, so its first step shows where the planner moves it.
+  record.push_back(chunk.velocities[kJointCount + kGripper] < -kMinGripperSpeed ? kClosedWidth
+                                                                                : kOpenWidth);
   return {record.begin(), record.end()};
 }
 
