@@ -59,6 +59,7 @@ void LedgerLink::forward_call(BrainTime now, const RobotIdentity& identity, cons
   proto::RobotCall call;
   call.set_robot_id(identity.robot_id.value);
   call.set_key_generation(identity.key_generation);
+  call.set_brain_id(brain_id_.value);
   if (message.has_boot_request()) {
     call.set_allocated_boot_request(message.release_boot_request());
   } else {

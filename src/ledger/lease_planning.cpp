@@ -61,8 +61,9 @@ proto::LeaseChange plan_boot_leases(BrainTime now, LeaderContext& context, Robot
   return change;
 }
 
-bool plan_sync_leases(BrainTime now, LeaderContext& context, const proto::SyncRequest& sync,
+bool plan_sync_leases(BrainTime now, LeaderContext& context, const proto::RobotCall& call,
                       proto::RobotOperation& operation) {
+  const proto::SyncRequest& sync = call.sync_request();
   const RobotId robot_id{operation.robot_id()};
   const proto::RobotRecord& robot = context.state.get_robots().get_robot(robot_id);
   const std::uint64_t active_epoch = get_active_epoch(sync);
@@ -86,7 +87,9 @@ bool plan_sync_leases(BrainTime now, LeaderContext& context, const proto::SyncRe
       {.owner_unusable = sync.owner_unusable(),
        .standby_unusable = sync.standby_unusable(),
        .is_unanswered = sync.control_state() == proto::SyncRequest::CONTROL_STATE_NO_REPLY ||
-                        sync.control_state() == proto::SyncRequest::CONTROL_STATE_STARTING});
+                        sync.control_state() == proto::SyncRequest::CONTROL_STATE_STARTING,
+       .forwarding_brain =
+           call.has_brain_id() ? std::optional(BrainId{call.brain_id()}) : std::nullopt});
   if (advice.new_owner || advice.new_standby) {
     copy_advice(advice, *operation.mutable_lease_change());
   }

@@ -12,7 +12,7 @@ proto::LeaseChange plan_boot_leases(BrainTime now, LeaderContext& context, Robot
 
 // Sets operation.lease_change if the sync calls for one. Returns whether the robot should move to
 // its standby.
-bool plan_sync_leases(BrainTime now, LeaderContext& context, const proto::SyncRequest& sync,
+bool plan_sync_leases(BrainTime now, LeaderContext& context, const proto::RobotCall& call,
                       proto::RobotOperation& operation);
 
 // Each adds the committed grants that the robot lacks.

@@ -128,7 +128,7 @@ void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
       is_current_boot && sync.leader_term() == context_.term && sync.sync_id() > sync_id) {
     sync_id = sync.sync_id();
     monitor_.record_sync(now, robot_id, sync);
-    moves_to_standby = plan_sync_leases(now, context_, sync, plan);
+    moves_to_standby = plan_sync_leases(now, context_, call, plan);
     plan_attempt(now, sync, plan);
   }
   if (has_change(plan)) {

@@ -72,7 +72,7 @@ class Placement::Implementation {
         (complaint.owner_unusable || complaint.is_unanswered || !brains.owner) &&
         is_unusable(now, brains.owner, complaint.owner_unusable);
     if (!brains.owner || (has_failed_owner && needs_standby)) {
-      return replace_owner(now, robot_id, brains);
+      return replace_owner(now, robot_id, brains, complaint.forwarding_brain);
     }
     if (needs_standby) {
       const std::optional<BrainId> standby = choose_standby(now, *brains.owner, brains.standby);
@@ -161,7 +161,8 @@ class Placement::Implementation {
     });
   }
 
-  PlacementAdvice replace_owner(BrainTime now, RobotId robot_id, const RobotBrains& failed) {
+  PlacementAdvice replace_owner(BrainTime now, RobotId robot_id, const RobotBrains& failed,
+                                std::optional<BrainId> reachable) {
     const bool is_site_starting = !failed.owner && placed_robot_count_ < expected_robot_count_;
     const std::optional<std::size_t> index =
         is_site_starting ? find_starting_brain(now, failed) : find_lightest_brain(now, failed);
@@ -169,7 +170,12 @@ class Placement::Implementation {
       return {};
     }
     const BrainId owner = pool_.get_brains()[*index].id;
-    const std::optional<BrainId> standby = choose_standby(now, owner, failed.owner);
+    // Brains that the robots cannot reach look healthy from here. A robot that has lost both of its
+    // brains therefore gets one that it is known to reach.
+    const bool uses_reachable = failed.owner && reachable != owner && reachable != failed.owner &&
+                                reachable != failed.standby && !is_unusable(now, reachable, false);
+    const std::optional<BrainId> standby =
+        uses_reachable ? reachable : choose_standby(now, owner, failed.owner);
     set_robot_brains(now, robot_id, {owner, standby});
     return {.new_owner = owner, .new_standby = standby};
   }

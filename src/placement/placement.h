@@ -21,6 +21,7 @@ struct RobotComplaint {
   bool owner_unusable = false;
   bool standby_unusable = false;
   bool is_unanswered = false;  // The robot gets no answer, and its own link may be the cause.
+  std::optional<BrainId> forwarding_brain;  // The brain through which the report came.
 };
 
 struct PlacementAdvice {

@@ -112,6 +112,7 @@ void ReplicaSupervisor::stop_replica(BrainTime now, const std::string& reason,
     try {
       disk_.quarantine_store(site_.id);
       stop_reason_ += "; the store was moved aside and the replica restarts empty";
+      reopen_time_ = now + context_.options.reopen_delay / 10;  // The cause of the failure is gone.
     } catch (const StorageFailure& failure) {
       stop_reason_ += fmt::format("; {}", failure.what());
     }

@@ -46,6 +46,23 @@ std::vector<BrainState> get_brain_states(const RunContext& context, Duration tim
   return brains;
 }
 
+// A chunk starts at most half a horizon after its observation, and a request waits for one batch
+// before its own. A slowed brain can use only the batch sizes that fit.
+double get_timely_capacity_hz(const Scenario& scenario, double slow_factor) {
+  if (slow_factor <= 1) {
+    return get_brain_capacity_hz(scenario) / slow_factor;
+  }
+  const SimulatedPolicyConfig& delay = scenario.policy.delay;
+  for (std::uint32_t size = scenario.policy.max_batch; size > 0; --size) {
+    const Duration batch_time =
+        scale_duration(delay.batch_base + delay.per_robot * size, slow_factor);
+    if (batch_time <= scenario.control.horizon / (size > 1 ? 4 : 2)) {
+      return scenario.brains.worker_count * size / to_seconds(std::max<Duration>(batch_time, 1us));
+    }
+  }
+  return 0;
+}
+
 double get_demand_hz(const RunContext& context, Duration time) {
   double robot_count = 0;
   for (const SiteSettings& site : context.scenario->sites) {
@@ -208,7 +225,8 @@ Availability::Availability(const RunContext& context)
     double reachable_capacity_hz = 0;
     for (const BrainState& brain : brains) {
       segment.capacity_hz += brain.is_running() ? brain_capacity_hz / brain.slow_factor : 0;
-      reachable_capacity_hz += brain.is_reachable() ? brain_capacity_hz / brain.slow_factor : 0;
+      reachable_capacity_hz +=
+          brain.is_reachable() ? get_timely_capacity_hz(*context.scenario, brain.slow_factor) : 0;
       segment.usable_brains.push_back(brain.is_reachable() && brain.slow_factor <= 1);
     }
     segment.is_overloaded = reachable_capacity_hz < get_demand_hz(context, segment.interval.start);
