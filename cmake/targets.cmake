@@ -32,6 +32,16 @@ function(fleetbrain_add_executable name)
   fleetbrain_configure_target(${name} ${ARGN})
 endfunction()
 
+# glibc's allocator takes 12% of a loaded brain's CPU time (journal/brain-wakeups.md), and as much of
+# a virtual run's. A sanitizer brings its own.
+function(fleetbrain_use_mimalloc target)
+  if(NOT FLEETBRAIN_SANITIZERS)
+    find_library(MIMALLOC_LIBRARY mimalloc REQUIRED)
+    target_link_options(${target} PRIVATE
+                        LINKER:--push-state,--no-as-needed,${MIMALLOC_LIBRARY},--pop-state)
+  endif()
+endfunction()
+
 # Defines the GoogleTest program bin/<name>_test, linked to ARGN, with the CTest label <name>.
 function(fleetbrain_add_test name)
   fleetbrain_add_executable(${name}_test ${ARGN} GTest::gmock GTest::gtest_main)

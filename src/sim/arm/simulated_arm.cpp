@@ -53,6 +53,7 @@ void SimulatedArm::power_on(Duration now, std::string_view journal, const RobotC
   core_.emplace(options_, credentials_, journal, context_.secure_random,
                 static_cast<RobotEnvironment&>(*this));
   last_tick_time_ = now;
+  has_session_news_ = true;
   traffic_ = {.time = now, .robot = robot_};
   schedule_scene_change(now);
   context_.history.record_event(
@@ -70,7 +71,7 @@ void SimulatedArm::power_off(Duration now) {
   context_.history.record_event(PowerOffEvent{now, robot_});
   cell_.reset_after_power_loss();
   item_task_ = {};
-  epoch_ = {};
+  epoch_ = unadopted_epoch_ = {};
   sequence_ = {};
   pick_state_ = PickState::kIdle;
 }
@@ -87,6 +88,8 @@ bool SimulatedArm::run_tick(Duration scheduled_time, Duration now) {
   tick_recorder_.record_tick(scheduled_time, now, output.epoch.value, output.sequence.value);
   measure_motion(now, output);
   pick_state_ = output.pick_state;
+  has_session_news_ = false;
+  unadopted_epoch_ = output.epoch < unadopted_epoch_ ? unadopted_epoch_ : Epoch{};
   if (const WorkCell::Event event = cell_.move_joints(output.command);
       event != WorkCell::Event::kNone) {
     handle_cell_event(now, event);
@@ -101,6 +104,24 @@ bool SimulatedArm::run_tick(Duration scheduled_time, Duration now) {
   }
   core_->handle_timeout(robot_time);
   return true;
+}
+
+Duration SimulatedArm::get_next_event_tick_time() const {
+  if (!core_) {
+    return Duration::max();
+  }
+  if (has_session_news_ || unadopted_epoch_ != Epoch{}) {
+    return last_tick_time_;
+  }
+  if (pick_state_ == PickState::kIdle) {
+    return next_scene_change_time_;
+  }
+  if (pick_state_ != PickState::kAssigned && !cell_.get_scene().is_holding) {
+    return last_tick_time_;
+  }
+  // Half of the estimate, because the arm exceeds the planned speed when it corrects its path.
+  const Duration quiet_time = (cell_.estimate_travel_time() - permit_lead_time_) / 2;
+  return std::min(next_scene_change_time_, last_tick_time_ + quiet_time);
 }
 
 void SimulatedArm::handle_datagram(Duration now, const Endpoint& source, std::string_view packet) {
@@ -159,6 +180,10 @@ void SimulatedArm::observe_uplink(RobotTime /*now*/, const Endpoint& /*destinati
 
 void SimulatedArm::observe_downlink(RobotTime now, const Endpoint& /*source*/,
                                     const proto::DownlinkMessage& message) {
+  has_session_news_ |= message.has_sync_reply();
+  if (const Epoch epoch{message.chunk().epoch()}; epoch > epoch_) {
+    unadopted_epoch_ = std::max(unadopted_epoch_, epoch);
+  }
   record_downlink(message, clock_.to_run_time(now), robot_, location_, context_.history);
 }
 

@@ -53,6 +53,10 @@ class SimulatedArm final : private RobotEnvironment {
   // the ticks that it misses. Returns true if the tick may have changed get_next_deadline().
   bool run_tick(Duration scheduled_time, Duration now);
 
+  // No tick before this time is expected to leave work for the session. A driver in virtual time
+  // may postpone those ticks, provided that it runs them before any other call.
+  [[nodiscard]] Duration get_next_event_tick_time() const;
+
   // Each of these can change get_next_deadline().
   void handle_datagram(Duration now, const Endpoint& source, std::string_view packet);
   void handle_timeout(Duration now);
@@ -95,6 +99,8 @@ class SimulatedArm final : private RobotEnvironment {
   Epoch epoch_;  // Of the last tick; 0 for the fallback.
   PlanSequence sequence_;
   PickState pick_state_ = PickState::kIdle;
+  bool has_session_news_ = false;  // The next tick can act on a boot or a sync reply.
+  Epoch unadopted_epoch_;          // Of a chunk that has arrived and may yet start; 0 for none.
   TickRecorder tick_recorder_;
   TrafficEvent traffic_;
   MotionMonitor motion_monitor_;

@@ -102,6 +102,17 @@ bool WorkCell::is_near_item(Duration lead_time) const {
          velocities_[kGripper] > -1e-3;
 }
 
+Duration WorkCell::estimate_travel_time() const {
+  const std::vector<JointSpecification>& joints = toy_arm::get_joints();
+  double seconds = 0;
+  for (std::size_t index = 0; index < kGripper; ++index) {
+    const double distance =
+        std::abs(target_pose_[index] - positions_[index]) - kMaxDisplacement / 4;
+    seconds = std::max(seconds, distance / joints[index].max_velocity);
+  }
+  return from_seconds(seconds / std::max(scene_.speed_fraction, 1e-3));
+}
+
 void WorkCell::set_target(const toy_arm::Point& target) {
   // The lower bound applies when the arm happens to start near the target.
   constexpr double kMinTypicalFraction = 0.5;

@@ -34,6 +34,8 @@ class WorkCell {
 
   // True once the open gripper is within `lead_time` of the item at the planned speed.
   [[nodiscard]] bool is_near_item(Duration lead_time) const;
+  // The time that the joints need to reach the item, or the bin, at the planned speed.
+  [[nodiscard]] Duration estimate_travel_time() const;
   [[nodiscard]] JointState get_joint_state() const { return {positions_, velocities_}; }
   [[nodiscard]] const toy_arm::Scene& get_scene() const { return scene_; }
 

@@ -8,3 +8,4 @@ fleetbrain_add_executable(fleetsim
   nlohmann_json::nlohmann_json)
 # A run starts the program that lies beside this one.
 add_dependencies(fleetsim fleetbrain)
+fleetbrain_use_mimalloc(fleetsim)

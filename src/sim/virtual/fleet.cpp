@@ -125,10 +125,10 @@ void Fleet::end_fault(Duration now, std::uint32_t fault_index) {
   }
 }
 
-std::string Fleet::describe_unrecovered_robot(Duration now) const {
+std::string Fleet::describe_unrecovered_robot(Duration now) {
   for (std::uint32_t robot = 0; robot < original_count_; ++robot) {
     const RobotAddress& address = context_.network.robot_addresses[robot];
-    const SimulatedArm& arm = shards_[address.shard].get_arm(address.arm_index);
+    const SimulatedArm& arm = shards_[address.shard].get_arm(now, address.arm_index);
     if (!arm.is_powered_on()) {
       continue;
     }

@@ -34,7 +34,7 @@ class Fleet {
 
   // Describes the first powered-on robot that is not under cloud control, or that has a task or an
   // unsaved outcome. Returns an empty string if there is none.
-  [[nodiscard]] std::string describe_unrecovered_robot(Duration now) const;
+  std::string describe_unrecovered_robot(Duration now);
   Result<> finish_run(Duration now);
 
  private:

@@ -42,7 +42,6 @@ struct RobotShard::Arm final : ArmEnvironment {
   RobotShard& shard;
   std::uint32_t index;
   bool is_paused = false;
-  Duration timeout_time = Duration::max();  // Of the one kTimeout event that counts.
   SimulatedArm simulated;
   ShardRobot identity;
   std::uint32_t boot_count = 0;
@@ -69,6 +68,7 @@ RobotShard::RobotShard(VirtualContext& context, std::uint32_t shard_index,
       options = make_robot_options(context.scenario, robot.location.access_point);
     }
     links_.add_link(now_, robot.robot, robot.location);
+    schedules_.push_back({tick_spacing_ * std::ssize(arms_)});
     arms_.push_back(std::make_unique<Arm>(*this, robot, options));
   }
 }
@@ -87,7 +87,7 @@ void RobotShard::run_window() {
     }
     now_ = next_time;
     if (now_ == tick_time) {
-      run_tick();
+      visit_next_arm();
     } else {
       handle_event(queue_.pop_event());
     }
@@ -96,15 +96,16 @@ void RobotShard::run_window() {
 
 void RobotShard::power_on(Duration now, std::uint32_t arm_index) {
   now_ = now;
-  Arm& arm = *arms_[arm_index];
+  Arm& arm = run_ticks(arm_index, now);
   ++arm.boot_count;
   arm.simulated.power_on(now, arm.disk.get_content(),
                          draw_boot_clock(context_.scenario, now, random_));
-  schedule_timeout(arm);
+  update_schedule(arm);
 }
 
 void RobotShard::power_off(Duration now, std::uint32_t arm_index, DiskState disk) {
-  Arm& arm = *arms_[arm_index];
+  now_ = now;
+  Arm& arm = run_ticks(arm_index, now);
   arm.simulated.power_off(now);
   arm.disk.interrupt_write(random_);
   arm.disk.apply_disk_state(disk, random_);
@@ -112,20 +113,21 @@ void RobotShard::power_off(Duration now, std::uint32_t arm_index, DiskState disk
 
 void RobotShard::set_paused(Duration now, std::uint32_t arm_index, bool is_paused) {
   now_ = now;
-  Arm& arm = *arms_[arm_index];
+  Arm& arm = run_ticks(arm_index, now);
   arm.is_paused = is_paused;
   for (RobotEvent& event : std::exchange(arm.deferred_events, {})) {
     // Either the tick or the session can be the first to run again.
     queue_.push_event(now + (arm.boot_count + arm_index) % 2 * kTickPeriod, std::move(event));
   }
-  arm.timeout_time = Duration::max();
-  schedule_timeout(arm);
+  update_schedule(arm);
+  schedules_[arm_index].event_tick_time = now;
 }
 
 JournalDisk& RobotShard::get_disk(std::uint32_t arm_index) { return arms_[arm_index]->disk; }
 
-const SimulatedArm& RobotShard::get_arm(std::uint32_t arm_index) const {
-  return arms_[arm_index]->simulated;
+const SimulatedArm& RobotShard::get_arm(Duration now, std::uint32_t arm_index) {
+  now_ = now;
+  return run_ticks(arm_index, now).simulated;
 }
 
 void RobotShard::start_fault(Duration now, std::uint32_t fault_index,
@@ -153,59 +155,90 @@ void RobotShard::end_fault(Duration now, std::uint32_t fault_index) {
 }
 
 void RobotShard::finish_run(Duration now) {
-  links_.flush_history(now);
   for (const auto& arm : arms_) {
-    arm->simulated.power_off(now);
+    power_off(now, arm->index, DiskState::kKeep);
   }
+  links_.flush_history(now);
 }
 
-void RobotShard::run_tick() {
-  Arm& arm = *arms_[next_tick_arm_];
+void RobotShard::visit_next_arm() {
+  const auto arm_index = static_cast<std::uint32_t>(next_tick_arm_);
   if (++next_tick_arm_ == arms_.size()) {
     next_tick_arm_ = 0;
     tick_round_start_ += kTickPeriod;
   }
-  if (!arm.is_paused && arm.simulated.run_tick(now_, now_)) {
-    schedule_timeout(arm);
+  if (schedules_[arm_index].event_tick_time <= now_) {
+    run_ticks(arm_index, now_ + 1ns);
   }
+}
+
+RobotShard::Arm& RobotShard::run_ticks(std::uint32_t arm_index, Duration end_time) {
+  Arm& arm = *arms_[arm_index];
+  bool has_session_run = false;
+  for (Duration& time = schedules_[arm_index].next_tick_time; time < end_time;
+       time += kTickPeriod) {
+    has_session_run |= !arm.is_paused && arm.simulated.run_tick(time, time);
+  }
+  if (has_session_run) {
+    schedules_[arm_index].deadline = arm.simulated.get_next_deadline();
+    schedule_timeout(arm_index);
+  }
+  schedules_[arm_index].event_tick_time = arm.simulated.get_next_event_tick_time();
+  return arm;
 }
 
 void RobotShard::handle_event(RobotEvent event) {
-  Arm& arm = *arms_[event.arm_index];
   if (event.kind == RobotEvent::Kind::kLinkEntry) {
-    transmit_downlink(arm, event.subject, std::move(event.packet));
+    transmit_downlink(*arms_[event.arm_index], event.subject, std::move(event.packet));
     return;
   }
+  if (event.kind == RobotEvent::Kind::kTimeout) {
+    handle_timeout(event.arm_index);
+    return;
+  }
+  Arm& arm = run_ticks(event.arm_index, now_ + 1ns);
+  const bool is_datagram = event.kind == RobotEvent::Kind::kDatagram;
   if (arm.is_paused) {
-    if (event.kind == RobotEvent::Kind::kJournalCompletion ||
-        arm.deferred_events.size() < kMaxDeferredEventCount) {
+    if (!is_datagram || arm.deferred_events.size() < kMaxDeferredEventCount) {
       arm.deferred_events.push_back(std::move(event));
     }
-    return;
-  }
-  if (event.kind == RobotEvent::Kind::kDatagram) {
+  } else if (is_datagram) {
     arm.simulated.handle_datagram(now_, make_virtual_endpoint(event.subject, kBrainPort),
                                   event.packet);
-  } else if (event.kind == RobotEvent::Kind::kJournalCompletion) {
-    if (event.subject == arm.boot_count && arm.simulated.is_powered_on()) {
-      finish_journal_write(arm);
-    }
-  } else if (arm.timeout_time == now_) {
-    arm.timeout_time = Duration::max();
-    if (arm.simulated.get_next_deadline() <= now_) {
-      arm.simulated.handle_timeout(now_);
-    }
-  } else {
-    return;
+  } else if (event.subject == arm.boot_count && arm.simulated.is_powered_on()) {
+    finish_journal_write(arm);
   }
-  schedule_timeout(arm);
+  update_schedule(arm);
 }
 
-void RobotShard::schedule_timeout(Arm& arm) {
-  const Duration deadline = std::max(arm.simulated.get_next_deadline(), now_ + kMinTimeoutDelay);
-  if (deadline < arm.timeout_time) {
-    arm.timeout_time = deadline;
-    queue_.push_event(deadline, {RobotEvent::Kind::kTimeout, arm.index});
+void RobotShard::handle_timeout(std::uint32_t arm_index) {
+  Schedule& schedule = schedules_[arm_index];
+  if (schedule.timeout_time != now_) {
+    return;
+  }
+  schedule.timeout_time = Duration::max();
+  if (schedule.deadline > now_) {
+    schedule_timeout(arm_index);
+    return;
+  }
+  Arm& arm = run_ticks(arm_index, now_ + 1ns);
+  arm.simulated.handle_timeout(now_);
+  update_schedule(arm);
+}
+
+void RobotShard::update_schedule(const Arm& arm) {
+  Schedule& schedule = schedules_[arm.index];
+  schedule.event_tick_time = arm.simulated.get_next_event_tick_time();
+  schedule.deadline = arm.is_paused ? Duration::max() : arm.simulated.get_next_deadline();
+  schedule_timeout(arm.index);
+}
+
+void RobotShard::schedule_timeout(std::uint32_t arm_index) {
+  Schedule& schedule = schedules_[arm_index];
+  const Duration time = std::max(schedule.deadline, now_ + kMinTimeoutDelay);
+  if (time < schedule.timeout_time) {
+    schedule.timeout_time = time;
+    queue_.push_event(time, {RobotEvent::Kind::kTimeout, arm_index});
   }
 }
 

@@ -22,6 +22,9 @@ struct ShardRobot {
 
 // Some arms with their links and disks. All methods but run_window are called between windows.
 // `arm_index` is an index into the constructor's `robots`.
+//
+// A fleet does not fit the cache, so an arm's ticks run in bursts: when a packet or a timeout needs
+// the arm's state, or when a tick is expected to concern the session. Every tick still runs.
 class RobotShard {
  public:
   // `robots` is not empty, and the arms start powered off.
@@ -35,7 +38,7 @@ class RobotShard {
   void power_off(Duration now, std::uint32_t arm_index, DiskState disk);
   void set_paused(Duration now, std::uint32_t arm_index, bool is_paused);
   JournalDisk& get_disk(std::uint32_t arm_index);
-  [[nodiscard]] const SimulatedArm& get_arm(std::uint32_t arm_index) const;
+  const SimulatedArm& get_arm(Duration now, std::uint32_t arm_index);
 
   // Both accept every fault, and act on those of links and on brain_zombie.
   void start_fault(Duration now, std::uint32_t fault_index,
@@ -45,10 +48,21 @@ class RobotShard {
 
  private:
   struct Arm;
+  // Apart from the arms, so that checking it does not load an arm into the cache.
+  struct Schedule {
+    Duration next_tick_time{};                   // Of the first tick that has not run.
+    Duration event_tick_time = Duration::max();  // SimulatedArm::get_next_event_tick_time.
+    Duration deadline = Duration::max();         // SimulatedArm::get_next_deadline.
+    Duration timeout_time = Duration::max();     // Of the one kTimeout event that counts.
+  };
 
-  void run_tick();
+  void visit_next_arm();
+  // Returns the arm, after running its ticks before `end_time`.
+  Arm& run_ticks(std::uint32_t arm_index, Duration end_time);
+  void handle_timeout(std::uint32_t arm_index);
+  void update_schedule(const Arm& arm);
   void handle_event(RobotEvent event);
-  void schedule_timeout(Arm& arm);
+  void schedule_timeout(std::uint32_t arm_index);
   void write_journal(Arm& arm, JournalWriteMode mode, std::string_view bytes);
   void finish_journal_write(Arm& arm);
   void transmit_uplink(Arm& arm, std::uint32_t brain, std::string_view packet);
@@ -71,6 +85,7 @@ class RobotShard {
   ArmContext arm_context_;
   LinkEmulator links_;
   std::vector<std::unique_ptr<Arm>> arms_;
+  std::vector<Schedule> schedules_;
   Duration now_{};
   // The arms tick in turn, evenly spread over kTickPeriod.
   std::size_t next_tick_arm_ = 0;
