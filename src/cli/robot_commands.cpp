@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <future>
 #include <map>
 
 #include "cli/api_client.h"
@@ -14,6 +15,8 @@ namespace fleetbrain {
 namespace {
 
 constexpr std::size_t kSeedCount = 8;
+// Concurrent enrollments share the syncs of the ledger and of the local disk.
+constexpr std::size_t kParallelEnrollCount = 32;
 constexpr std::uint32_t kMaxEnrollCount = 100'000;
 
 struct RobotArguments {
@@ -62,6 +65,28 @@ std::vector<Endpoint> choose_seed_endpoints(const ClusterConfig& cluster, std::u
   return endpoints;
 }
 
+struct Enrollment {
+  const RobotArguments& arguments;
+  const ClusterConfig& cluster;
+  SiteId site_id;
+  SecretKey cluster_secret;
+};
+
+Result<Json> enroll_robot(const Enrollment& enrollment, ApiClient& client, std::uint32_t robot_id) {
+  const RobotArguments& arguments = enrollment.arguments;
+  const auto robot = client.post_json(arguments.get_robot_path(robot_id) + "/enroll");
+  RETURN_IF_ERROR(robot);
+  const RobotIdentity identity{enrollment.site_id, RobotId{robot_id}, robot->at("key_generation")};
+  const RobotCredentials credentials{identity,
+                                     derive_robot_key(enrollment.cluster_secret, identity),
+                                     choose_seed_endpoints(enrollment.cluster, robot_id)};
+  const std::string path =
+      fmt::format("{}/{}-{}.toml", arguments.output_directory, arguments.site, robot_id);
+  RETURN_IF_ERROR(replace_file(path, format_robot_credentials(credentials), 0600));
+  return Json(
+      {{"id", robot_id}, {"key_generation", identity.key_generation}, {"credentials", path}});
+}
+
 Result<> run_enroll(const GlobalOptions& options, const RobotArguments& arguments) {
   const auto range = parse_range(arguments.range);
   RETURN_IF_ERROR(range);
@@ -71,24 +96,30 @@ Result<> run_enroll(const GlobalOptions& options, const RobotArguments& argument
   RETURN_IF_ERROR(site);
   const auto secret = load_cluster_secret(config->get_secrets_directory());
   RETURN_IF_ERROR(secret);
-  auto client = ApiClient::create_client(options, *config);
-  RETURN_IF_ERROR(client);
-  const std::filesystem::path directory = arguments.output_directory;
-  std::filesystem::create_directories(directory);
+  const std::size_t robot_count = std::size_t{range->second} - range->first + 1;
+  std::vector<ApiClient> clients;
+  while (clients.size() < std::min(robot_count, kParallelEnrollCount)) {
+    auto client = ApiClient::create_client(options, *config);
+    RETURN_IF_ERROR(client);
+    clients.push_back(*std::move(client));
+  }
+  std::filesystem::create_directories(arguments.output_directory);
+  const Enrollment enrollment{arguments, config->cluster, site->id, *secret};
   Json rows = Json::array();
-  for (Progress progress; rows.size() <= range->second - range->first;) {
-    const auto robot_id = static_cast<std::uint32_t>(range->first + rows.size());
-    progress.update_text(fmt::format("enrolling robot {} of {}", robot_id, arguments.range));
-    const auto robot = client->post_json(arguments.get_robot_path(robot_id) + "/enroll");
-    RETURN_IF_ERROR(robot);
-    const RobotIdentity identity{site->id, RobotId{robot_id}, robot->at("key_generation")};
-    const std::filesystem::path path = directory / fmt::format("{}-{}.toml", site->name, robot_id);
-    const RobotCredentials credentials{identity, derive_robot_key(*secret, identity),
-                                       choose_seed_endpoints(config->cluster, robot_id)};
-    RETURN_IF_ERROR(replace_file(path, format_robot_credentials(credentials), 0600));
-    rows.push_back({{"id", robot_id},
-                    {"key_generation", identity.key_generation},
-                    {"credentials", path.string()}});
+  for (Progress progress; rows.size() < robot_count;) {
+    progress.update_text(fmt::format("enrolled {} of {} robots", rows.size(), robot_count));
+    std::vector<std::future<Result<Json>>> results;
+    for (std::size_t index = 0; index < std::min(clients.size(), robot_count - rows.size());
+         ++index) {
+      results.push_back(std::async(std::launch::async, enroll_robot, std::cref(enrollment),
+                                   std::ref(clients[index]),
+                                   static_cast<std::uint32_t>(range->first + rows.size() + index)));
+    }
+    for (std::future<Result<Json>>& result : results) {
+      const Result<Json> row = result.get();
+      RETURN_IF_ERROR(row);
+      rows.push_back(*row);
+    }
   }
   print_rows(options, rows, {"id", "key_generation", "credentials"});
   return {};

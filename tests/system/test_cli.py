@@ -3,7 +3,8 @@
 import json
 from pathlib import Path
 
-from local_cluster import LocalCluster, run_fleetbrain
+from fleet_run import FleetRun
+from local_cluster import LocalCluster, run_fleetbrain, wait_until
 
 
 def test_task_life_cycle(cluster: LocalCluster) -> None:
@@ -54,6 +55,37 @@ def test_brain_list_drain_and_resume(cluster: LocalCluster) -> None:
     cluster.run_command("brain", "resume", 1)
     cluster.start_brains()
     assert "draining" not in get_states()
+
+
+def test_picks_and_robots_of_a_working_fleet(cluster: LocalCluster, tmp_path: Path) -> None:
+    def count_served_robots() -> int:
+        return sum(brain["robots"] for brain in cluster.run_json_command("brain", "list"))
+
+    with FleetRun(cluster, "north", robot_count=3, duration_s=300, tasks_per_robot_hour=0):
+        cluster.run_command("task", "submit", "north", "t1", "--robot", 1)
+        pick = cluster.run_json_command("picks", "north", "--follow", "--limit", 1)
+        assert (pick["task_id"], pick["robot"]) == ("t1", 1)
+        assert cluster.run_command("picks", "north").stdout.split()[-1] == "t1"
+        wait_until(lambda: cluster.run_json_command("status")["sites"][0]["cloud"] == 3)
+        assert "booted" in cluster.run_command("robot", "show", "north", 1).stdout
+
+        cluster.run_command("robot", "disable", "north", 1)
+        wait_until(lambda: count_served_robots() == 2)
+        assert "has disabled it" in cluster.run_command("robot", "show", "north", 1).stdout
+        assert "epoch" in cluster.run_command("robot", "list", "north", "--mode", "cloud").stdout
+
+        robots = cluster.run_json_command("robot", "enroll", "north", "0-1",
+                                          "--output-directory", tmp_path)
+        assert [robot["key_generation"] for robot in robots] == [0, 1]
+        assert (tmp_path / "north-1.toml").stat().st_mode & 0o777 == 0o600
+
+
+def test_status_fails_without_a_quorum(cluster: LocalCluster) -> None:
+    leader_id = cluster.find_leader()
+    cluster.stop_brain(leader_id)
+    cluster.stop_brain((leader_id + 1) % 3)
+    result = cluster.run_command("status", expected_status=1)
+    assert "2 down" in result.stdout and "no leader" in result.stdout
 
 
 def test_config_check_names_file_line_and_key(tmp_path: Path) -> None:

@@ -37,7 +37,8 @@ def test_metrics_need_a_token_and_cover_the_rules(cluster: LocalCluster) -> None
     text = get_leader_metrics(cluster)
     names = set(re.findall(r"^fleetbrain_\w+", text, re.MULTILINE))
     assert set(re.findall(r"fleetbrain_\w+", RULES_PATH.read_text())) <= names
-    assert set(re.findall(r'(\w+)="', text)) == {"site", "state", "mode", "code", "version", "brain"}
+    labels = set(re.findall(r'(\w+)="', text))
+    assert labels == {"site", "state", "mode", "code", "version", "brain"}
 
 
 @needs_prometheus
