@@ -17,7 +17,7 @@ constexpr Duration kOfflineTimeout = 3s;
 constexpr std::size_t kMaxAccessPointBytes = 64;
 constexpr std::size_t kMaxModeChangeCount = 16;
 // A filtered page ends early after this many robots.
-constexpr std::size_t kMaxScannedRobotCount = 5000;
+constexpr std::size_t kMaxScannedRobotCount = 2000;
 
 proto::RobotMode get_reported_mode(const proto::SyncRequest& sync) {
   switch (sync.control_state()) {
@@ -48,10 +48,33 @@ std::uint64_t get_increase(std::uint64_t previous, std::uint64_t current) {
   return current - std::min(previous, current);
 }
 
+RobotId get_robot_id(RobotId robot_id) { return robot_id; }
+RobotId get_robot_id(const std::pair<const RobotId, proto::RobotRecord>& entry) {
+  return entry.first;
+}
+
+// Calls add_match(robot_id, page) for the candidates after the request's position, in order.
+proto::RobotPage fill_page(const auto& candidates, const proto::ListRobotsRequest& request,
+                           const auto& add_match) {
+  const auto limit = static_cast<int>(std::clamp(request.limit(), 1U, FleetMonitor::kMaxPageSize));
+  auto entry = request.has_after_robot_id()
+                   ? candidates.upper_bound(RobotId{request.after_robot_id()})
+                   : candidates.begin();
+  proto::RobotPage page;
+  for (std::size_t scanned_count = 0; entry != candidates.end(); ++entry, ++scanned_count) {
+    if (page.robots_size() == limit || scanned_count == kMaxScannedRobotCount) {
+      page.set_next_robot_id(get_robot_id(*std::prev(entry)).value);
+      break;
+    }
+    add_match(get_robot_id(*entry), page);
+  }
+  return page;
+}
+
 }  // namespace
 
 void FleetMonitor::record_sync(BrainTime now, RobotId robot_id, const proto::SyncRequest& sync) {
-  RobotView& view = views_[robot_id];
+  RobotView& view = modify_view(robot_id);
   const BootCount boot_count = get_boot_count(PlanSequence{sync.sync_id()});
   // Fallback ticks between power-on and the first chunk are expected, and are not counted.
   if (std::exchange(view.boot_count, boot_count) == boot_count &&
@@ -72,17 +95,18 @@ void FleetMonitor::record_sync(BrainTime now, RobotId robot_id, const proto::Syn
            mode == ROBOT_MODE_REFUSED ? sync.go_local_reason() : proto::GoLocal::Reason{});
 }
 
+void FleetMonitor::refresh_robot(BrainTime now, RobotId robot_id) {
+  refresh_view(now, robot_id, context_.state.get_robots().get_robot(robot_id));
+}
+
 void FleetMonitor::sample_fleet(BrainTime now) {
   site_counts_ = {};
   access_point_counts_.clear();
   std::vector<std::uint32_t> turnarounds;
   auto counts = access_point_counts_.end();
   for (const auto& [robot_id, robot] : context_.state.get_robots().get_robots()) {
-    RobotView& view = views_[robot_id];
-    const proto::RobotMode mode = get_mode(now, robot, view);
-    if (mode != view.mode) {
-      set_mode(robot_id, view, mode, {});
-    }
+    const RobotView& view = refresh_view(now, robot_id, robot);
+    const proto::RobotMode mode = view.mode;
     if (counts == access_point_counts_.end() || counts->first != view.access_point) {
       counts = access_point_counts_.try_emplace(view.access_point).first;
     }
@@ -163,24 +187,37 @@ proto::LedgerResponse FleetMonitor::get_robot_status(BrainTime now, RobotId robo
 
 proto::RobotPage FleetMonitor::list_robots(BrainTime now,
                                            const proto::ListRobotsRequest& request) const {
-  const auto& robots = context_.state.get_robots().get_robots();
-  const auto limit = static_cast<int>(std::clamp(request.limit(), 1U, kMaxPageSize));
-  auto entry = request.has_after_robot_id() ? robots.upper_bound(RobotId{request.after_robot_id()})
-                                            : robots.begin();
-  proto::RobotPage page;
-  for (std::size_t scanned_count = 0; entry != robots.end(); ++entry, ++scanned_count) {
-    if (page.robots_size() == limit || scanned_count == kMaxScannedRobotCount) {
-      page.set_next_robot_id(std::prev(entry)->first.value);
-      break;
-    }
-    const RobotView& view = get_view(entry->first);
-    const int mode = get_mode(now, entry->second, view);
+  const RobotRegistry& robots = context_.state.get_robots();
+  const auto add_match = [&](RobotId robot_id, proto::RobotPage& page) {
+    const proto::RobotRecord& robot = robots.get_robot(robot_id);
+    const RobotView& view = get_view(robot_id);
+    const int mode = get_mode(now, robot, view);
     if ((request.modes().empty() || std::ranges::count(request.modes(), mode) > 0) &&
         (!request.has_access_point() || request.access_point() == view.access_point)) {
-      *page.add_robots() = describe_robot(now, entry->first, entry->second);
+      *page.add_robots() = describe_robot(now, robot_id, robot);
     }
+  };
+  const bool includes_cloud =
+      request.modes().empty() || std::ranges::count(request.modes(), int{ROBOT_MODE_CLOUD}) > 0;
+  return includes_cloud ? fill_page(robots.get_robots(), request, add_match)
+                        : fill_page(exceptional_robot_ids_, request, add_match);
+}
+
+FleetMonitor::RobotView& FleetMonitor::modify_view(RobotId robot_id) {
+  const auto [entry, is_new] = views_.try_emplace(robot_id);
+  if (is_new) {
+    exceptional_robot_ids_.insert(robot_id);
   }
-  return page;
+  return entry->second;
+}
+
+FleetMonitor::RobotView& FleetMonitor::refresh_view(BrainTime now, RobotId robot_id,
+                                                    const proto::RobotRecord& robot) {
+  RobotView& view = modify_view(robot_id);
+  if (const proto::RobotMode mode = get_mode(now, robot, view); mode != view.mode) {
+    set_mode(robot_id, view, mode, {});
+  }
+  return view;
 }
 
 void FleetMonitor::set_mode(RobotId robot_id, RobotView& view, proto::RobotMode mode,
@@ -190,6 +227,11 @@ void FleetMonitor::set_mode(RobotId robot_id, RobotView& view, proto::RobotMode 
   }
   view.mode = mode;
   view.reason = reason;
+  if (mode == ROBOT_MODE_CLOUD) {
+    exceptional_robot_ids_.erase(robot_id);
+  } else {
+    exceptional_robot_ids_.insert(robot_id);
+  }
   if (view.mode_changes.size() == kMaxModeChangeCount) {
     view.mode_changes.erase(view.mode_changes.begin());
   }

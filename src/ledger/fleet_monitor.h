@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <unordered_map>
 #include <vector>
@@ -27,6 +28,8 @@ class FleetMonitor {
 
   // Requires a sync of the current boot that is newer than all earlier ones.
   void record_sync(BrainTime now, RobotId robot_id, const proto::SyncRequest& sync);
+  // Call it after an operator has enrolled or disabled the robot.
+  void refresh_robot(BrainTime now, RobotId robot_id);
   // Counts the robots by mode. Call it about once a second; get_site_status reads the result.
   void sample_fleet(BrainTime now);
 
@@ -56,6 +59,8 @@ class FleetMonitor {
     std::vector<ModeChange> mode_changes;
   };
 
+  RobotView& modify_view(RobotId robot_id);
+  RobotView& refresh_view(BrainTime now, RobotId robot_id, const proto::RobotRecord& robot);
   void set_mode(RobotId robot_id, RobotView& view, proto::RobotMode mode,
                 proto::GoLocal::Reason reason);
   [[nodiscard]] const RobotView& get_view(RobotId robot_id) const;
@@ -66,6 +71,8 @@ class FleetMonitor {
 
   const LeaderContext& context_;
   std::unordered_map<RobotId, RobotView> views_;
+  // The views in any other mode than cloud. They are few, and are the ones that operators list.
+  std::set<RobotId> exceptional_robot_ids_;
   ModeCounts site_counts_{};
   std::map<std::string, ModeCounts> access_point_counts_;
   proto::FleetSample next_sample_;

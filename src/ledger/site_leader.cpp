@@ -156,8 +156,12 @@ void SiteLeader::set_robot_access(const proto::RobotAccessRequest& request,
       std::move(operation),
       [this, robot_id = RobotId{request.robot_id()}, callback = std::move(callback)](
           BrainTime now, const LedgerResponse& result) {
+        if (!is_ok(result)) {
+          return callback(now, result);
+        }
         mirror_leases(now, context_, robot_id);
-        callback(now, is_ok(result) ? monitor_.get_robot_status(now, robot_id) : result);
+        monitor_.refresh_robot(now, robot_id);
+        callback(now, monitor_.get_robot_status(now, robot_id));
       });
 }
 

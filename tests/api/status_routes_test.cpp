@@ -37,6 +37,21 @@ TEST_F(StatusRoutesTest, CountsRobotsByModeAndAccessPoint) {
   EXPECT_EQ(get_json(kSitePath + "/robots?access_point=dock")["robots"].size(), 2);
 }
 
+TEST_F(StatusRoutesTest, FilteredPageHasBoundedWork) {
+  std::deque<ScriptedRobot> robots;
+  for (std::uint32_t robot_id = 2; robot_id <= 2500; ++robot_id) {
+    robots.emplace_back(site, robot_id).boot();
+    robots.back().sync();
+  }
+  robots.back().state.set_access_point("far");
+  robots.back().state.set_control_state(proto::SyncRequest::CONTROL_STATE_NO_REPLY);
+  robots.back().sync();
+  EXPECT_EQ(get_json(kSitePath + "/robots?mode=local")["robots"][0]["id"], 2500);
+  EXPECT_EQ(get_json(kSitePath + "/robots?access_point=far"),
+            json::parse(R"({"robots": [], "next": 2000})"));
+  EXPECT_EQ(get_json(kSitePath + "/robots?access_point=far&after=2000")["robots"].size(), 1);
+}
+
 TEST_F(StatusRoutesTest, ReportsASilentBrainAsLost) {
   site.reporting_brains.pop_back();
   site.advance_time(10s);
@@ -68,6 +83,7 @@ TEST_F(StatusRoutesTest, EnrollsAndDisablesRobots) {
   const json disabled = post_json(kSitePath + "/robots/1/disable", "");
   EXPECT_EQ(disabled["mode"], "disabled");
   EXPECT_EQ(disabled["owner"], nullptr);
+  EXPECT_EQ(get_json(kSitePath + "/robots?mode=disabled")["robots"][0]["id"], 1);
   EXPECT_EQ(post_json(kSitePath + "/robots/1/enroll", "")["key_generation"], 1);
 }
 
