@@ -39,3 +39,6 @@ A grasp needs the tool within 3 cm. Rather than one network from state to chunk,
 of 48 hidden units: target to pose (RMS training error 0.0007), one joint's error to its next velocity
 (0.018 of the limit), and the gripper's decision. The motion network is evaluated as `(f(x) - f(-x)) / 2`,
 which is zero at the goal, so its error causes no offset. The single network was not tried.
+It completed 200 of 200 random picks in an offline rollout. That fell to 64 when the planner stopped
+calling off a grasp that has begun: the demonstrations had probed the decision with a half-closed
+gripper. They now probe it with an open one.
