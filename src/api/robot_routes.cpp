@@ -20,7 +20,7 @@ constexpr std::uint32_t kMaxRobotId = std::numeric_limits<std::uint32_t>::max();
 constexpr std::array<std::string_view, proto::RobotEvent::Kind_ARRAYSIZE> kEventNames = {
     "booted", "owner_granted", "standby_adopted", "mode_changed"};
 constexpr std::array<std::string_view, 8> kRefusalReasons = {
-    "its brain refuses its requests",
+    "its latest request produced no usable chunk",
     "its brain cannot deliver chunks by their start time",
     "its brain is overloaded and has sent it local",
     "its brain's policy has failed",

@@ -77,8 +77,7 @@ void FleetMonitor::record_sync(BrainTime now, RobotId robot_id, const proto::Syn
   RobotView& view = modify_view(robot_id);
   const BootCount boot_count = get_boot_count(PlanSequence{sync.sync_id()});
   // Fallback ticks between power-on and the first chunk are expected, and are not counted.
-  if (std::exchange(view.boot_count, boot_count) == boot_count &&
-      view.mode != ROBOT_MODE_STARTING) {
+  if (std::exchange(view.boot_count, boot_count) == boot_count && view.has_run_chunk) {
     next_sample_.set_tick_count(next_sample_.tick_count() +
                                 get_increase(view.tick_count, sync.tick_count()));
     next_sample_.set_fallback_tick_count(
@@ -86,6 +85,7 @@ void FleetMonitor::record_sync(BrainTime now, RobotId robot_id, const proto::Syn
         get_increase(view.fallback_tick_count, sync.fallback_tick_count()));
   }
   view.sync_time = now;
+  view.has_run_chunk = sync.adopted_epoch() != 0;
   view.tick_count = sync.tick_count();
   view.fallback_tick_count = sync.fallback_tick_count();
   view.turnaround_us = sync.turnaround_us();

@@ -50,6 +50,7 @@ class FleetMonitor {
   struct RobotView {
     std::optional<BrainTime> sync_time;
     BootCount boot_count;
+    bool has_run_chunk = false;
     std::uint64_t tick_count = 0;
     std::uint64_t fallback_tick_count = 0;
     std::uint32_t turnaround_us = 0;
