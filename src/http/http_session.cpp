@@ -153,7 +153,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   bool prepare_body() {
     if (const std::size_t size = parser_->content_length().value_or(kMaxHttpBodyBytes);
         size > kSmallBodyBytes) {
-      if ((state_->totals->reserved_body_bytes += size) > kMaxReservedBodyBytes) {
+      if (state_->totals->reserved_body_bytes.fetch_add(size) + size > kMaxReservedBodyBytes) {
         state_->totals->reserved_body_bytes -= size;
         send_response(make_problem_response(429, "too many large requests are in progress"),
                       /*keeps_alive=*/false);
