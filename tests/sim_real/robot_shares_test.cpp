@@ -19,7 +19,7 @@ TEST(RobotSharesTest, DividesEachSiteEvenlyWithItsJoiningRobots) {
   Scenario scenario{.sites = {{"north", 900}, {"empty", 0}, {"south", 10}}};
   scenario.faults.push_back({.kind = FaultKind::kRobotJoin, .site = 2, .count = 5});
   EXPECT_THAT(get_share_sizes(scenario), ElementsAre(300, 300, 300, 15));
-  EXPECT_THAT(assign_shares(divide_robots(scenario), 2), ElementsAre(1, 0, 1, 0));
+  EXPECT_THAT(assign_shares(scenario, divide_robots(scenario), 2), ElementsAre(1, 0, 1, 0));
 }
 
 TEST(RobotSharesTest, KeepsAnAccessPointWithLimitedAirtimeWhole) {

@@ -148,7 +148,8 @@ void place_brains(const Scenario& scenario, const Machines& machines, Deployment
 
 void place_robots(const Scenario& scenario, const Machines& machines, Deployment& deployment) {
   deployment.shares = divide_robots(scenario);
-  const auto share_machines = assign_shares(deployment.shares, machines.robot_machines.size());
+  const auto share_machines =
+      assign_shares(scenario, deployment.shares, machines.robot_machines.size());
   for (std::uint32_t share = 0; share < share_machines.size(); ++share) {
     if (machines.robot_machines[share_machines[share]] == machines.local_machine) {
       deployment.local_shares.push_back(share);

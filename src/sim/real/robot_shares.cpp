@@ -54,19 +54,23 @@ std::vector<RobotShare> divide_robots(const Scenario& scenario) {
   return shares;
 }
 
-std::vector<std::size_t> assign_shares(const std::vector<RobotShare>& shares,
+std::vector<std::size_t> assign_shares(const Scenario& scenario,
+                                       const std::vector<RobotShare>& shares,
                                        std::size_t machine_count) {
   std::vector<std::size_t> order(shares.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, std::greater(),
                            [&](std::size_t index) { return shares[index].robots.size(); });
-  std::vector<std::size_t> arm_counts(machine_count);
+  // A task's request and response cost about as much as two chunks.
+  const double task_rate_per_arm = scenario.tasks.per_robot_hour / 3600;
+  std::vector<double> arm_counts(machine_count);
+  arm_counts[0] = static_cast<double>(list_robots(scenario).size()) * 2 * task_rate_per_arm /
+                  scenario.control.rate_hz;
   std::vector<std::size_t> machines(shares.size());
   for (const std::size_t index : order) {
-    // The first machine also runs the director, so it is the last choice.
-    const auto least_loaded = std::min_element(arm_counts.rbegin(), arm_counts.rend());
-    *least_loaded += shares[index].robots.size();
-    machines[index] = arm_counts.rend() - least_loaded - 1;
+    const auto least_loaded = std::ranges::min_element(arm_counts);
+    *least_loaded += static_cast<double>(shares[index].robots.size());
+    machines[index] = least_loaded - arm_counts.begin();
   }
   return machines;
 }

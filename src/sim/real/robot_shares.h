@@ -17,8 +17,10 @@ struct RobotShare {
 // is limited stays whole, because its arms share one queue.
 std::vector<RobotShare> divide_robots(const Scenario& scenario);
 
-// Returns the machine index of each share, such that the machines have about equally many arms.
-std::vector<std::size_t> assign_shares(const std::vector<RobotShare>& shares,
+// Returns the machine index of each share, such that the machines carry about equal traffic.
+// Machine 0 also submits the tasks.
+std::vector<std::size_t> assign_shares(const Scenario& scenario,
+                                       const std::vector<RobotShare>& shares,
                                        std::size_t machine_count);
 
 }  // namespace fleetbrain::sim
