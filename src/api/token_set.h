@@ -8,22 +8,17 @@
 
 namespace fleetbrain {
 
-using Role = ApiRole;
-
 // The valid bearer tokens. To revoke one, give the ApiHandler a new set without it.
 class TokenSet {
  public:
   TokenSet() = default;
   explicit TokenSet(const std::vector<ApiToken>& tokens) {
     for (const ApiToken& token : tokens) {
-      add_token_hash(token.hash, token.role);
+      roles_[token.hash] = token.role;
     }
   }
 
-  void add_token_hash(const TokenHash& hash, ApiRole role) { roles_[hash] = role; }
-  void add_token(std::string_view token, ApiRole role) {
-    add_token_hash(hash_api_token(token), role);
-  }
+  void add_token(std::string_view token, ApiRole role) { roles_[hash_api_token(token)] = role; }
   // Only hashes are compared, so the time taken reveals nothing about a token.
   [[nodiscard]] std::optional<ApiRole> find_role(std::string_view token) const {
     const auto entry = roles_.find(hash_api_token(token));

@@ -16,7 +16,7 @@ class AttemptTimers {
 
   // The robot has shown that it works on its attempt, or is about to be given one.
   void refresh_attempt(BrainTime now, RobotId robot_id) { refresh_times_[robot_id] = now; }
-  // Call it before `started` is proposed: the robot counts its permit from an earlier moment.
+  // Call it on each request for a permit: the robot counts its permit from an earlier moment.
   void record_permit(BrainTime now, const std::string& task_id);
   // How long a permit for the task may still be valid; zero if it has certainly expired.
   [[nodiscard]] Duration get_permit_remainder(BrainTime now, std::string_view task_id) const;

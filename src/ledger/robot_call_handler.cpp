@@ -159,8 +159,10 @@ void RobotCallHandler::plan_attempt(BrainTime now, const proto::SyncRequest& syn
       is_free = !is_started && !sync.accepts_task();
     } else if (is_started || is_cloud || sync.requests_permit()) {
       timers_.refresh_attempt(now, robot_id);
-      if (!is_started && sync.requests_permit()) {
+      if (sync.requests_permit()) {
         timers_.record_permit(now, task->id());
+      }
+      if (sync.requests_permit() && !is_started) {
         *operation.mutable_started_attempt() = sync.current_attempt();
       }
     }

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 
 #include "ledger/responses.h"
 #include "ledger/state_records.h"
@@ -23,10 +24,18 @@ std::uint64_t get_attempt_generation(std::uint64_t attempt) {
   return attempt >> kAttemptCounterBits;
 }
 
+// The texts are canonical except for numbers: 2 and 2.0 reach the policy as they were written.
+bool is_same_payload(const std::string& left, const std::string& right) {
+  const auto parse_payload = [](const std::string& text) {
+    return nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
+  };
+  return left == right || parse_payload(left) == parse_payload(right);
+}
+
 bool has_same_content(const proto::Task& left, const proto::Task& right) {
   return left.has_pinned_robot_id() == right.has_pinned_robot_id() &&
          left.pinned_robot_id() == right.pinned_robot_id() && left.priority() == right.priority() &&
-         left.payload() == right.payload();
+         is_same_payload(left.payload(), right.payload());
 }
 
 auto find_unreported_attempt(const proto::Task& task, std::uint64_t attempt) {

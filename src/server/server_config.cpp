@@ -21,9 +21,7 @@ Result<ServerConfig> load_server_config(const std::filesystem::path& config_path
   if (config.file.cluster.policy.joints.empty()) {
     config.file.cluster.policy.joints = toy_arm::get_joints();
   }
-  for (const ApiToken& token : *tokens) {
-    config.tokens.add_token_hash(token.hash, token.role);
-  }
+  config.tokens = TokenSet(*tokens);
   return config;
 }
 

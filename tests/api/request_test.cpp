@@ -67,7 +67,7 @@ TEST_F(RequestTest, AcceptsInputAtEachLimit) {
 TEST_F(RequestTest, SpellingOfABodyDoesNotChangeItsContent) {
   post_json(kTasksPath, R"({"id":"a","robot":5,"payload":{"x":1,"y":"é"}})", 201);
   post_json(kTasksPath,
-            "\xEF\xBB\xBF{\r\n\"payload\": {\"y\": \"\\u00e9\", \"x\": 1},\r\n\"robot\": 5.0,"
+            "\xEF\xBB\xBF{\r\n\"payload\": {\"y\": \"\\u00e9\", \"x\": 1.0},\r\n\"robot\": 5.0,"
             "\"priority\": null, \"id\": \"a\"}\r\n",
             200);
 }
