@@ -72,9 +72,8 @@ void PeerSender::send_message(BrainId receiver_id, std::string_view message) {
 
   if (!peer.connection) {
     check_deadline(read_brain_clock(), peer);
-  } else if (peer.connection->cipher && !std::exchange(peer.connection->is_writing, true)) {
-    asio::post(loop_,
-               [this, &peer, connection = peer.connection] { write_queue(peer, connection); });
+  } else if (peer.connection->cipher && !peer.connection->is_writing) {
+    write_queue(peer, peer.connection);
   }
 }
 

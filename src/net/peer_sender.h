@@ -32,7 +32,8 @@ class PeerSender {
 
   // A connection is replaced if its handshake or an acknowledgement takes more than `timeout`.
   void update_config(std::shared_ptr<const ClusterConfig> config, Duration timeout);
-  // The messages of one event loop iteration share a frame and a system call.
+  // Writes at once if the connection is idle, so that the peer works while the caller does.
+  // Messages that queue behind a write share a frame and a system call.
   void send_message(BrainId receiver_id, std::string_view message);
   [[nodiscard]] const PeerSenderCounters& get_counters() const { return counters_; }
 

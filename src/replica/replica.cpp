@@ -5,6 +5,10 @@
 namespace fleetbrain {
 namespace {
 
+// A command could not be synced before the current sync ends, so until then requests collect in
+// one command. The limit keeps a slow disk from delaying reads.
+constexpr Duration kMaxBatchDelay = 2ms;
+
 raft::Options make_raft_options(const NodeContext& context, const SiteConfig& site) {
   return {.group_id = site.group_id, .member_id = context.brain_id, .seed_members = site.replicas};
 }
@@ -81,7 +85,9 @@ void Replica::handle_timeout(BrainTime now) {
   raft_.handle_timeout(now);
   snapshot_sender_.release_idle_snapshots(now);
   snapshot_receiver_.handle_timeout(now);
-  service_host_->submit_work(now);
+  if (now >= get_batch_deadline()) {
+    service_host_->submit_work(now);
+  }
   process_output(now);
 }
 
@@ -89,8 +95,13 @@ BrainTime Replica::get_next_deadline() const {
   if (has_output_) {
     return BrainTime::min();
   }
-  return std::min({raft_.get_next_deadline(), service_host_->get_next_deadline(),
+  return std::min({raft_.get_next_deadline(),
+                   std::max(service_host_->get_next_deadline(), get_batch_deadline()),
                    snapshot_receiver_.get_next_deadline()});
+}
+
+BrainTime Replica::get_batch_deadline() const {
+  return sync_ ? sync_->start_time + kMaxBatchDelay : BrainTime::min();
 }
 
 raft::Node& Replica::modify_raft() {
@@ -136,9 +147,7 @@ void Replica::process_output(BrainTime now) {
   }
   if (!output_.committed_entries.empty()) {
     report_commit(now);
-    if (!output_.messages.empty()) {
-      context_.outbox.send_messages();  // The other members work while this one applies.
-    }
+    context_.outbox.send_messages();  // The other members work while this one applies.
   }
   service_host_->apply_output(now, output_);
   compact_log(now);

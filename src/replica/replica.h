@@ -42,6 +42,8 @@ class Replica {
     BrainTime start_time;
   };
 
+  // The time before which the service's commands and reads are not passed to Raft.
+  [[nodiscard]] BrainTime get_batch_deadline() const;
   void process_output(BrainTime now);
   void start_sync(BrainTime now);
   void install_snapshot(BrainTime now, const raft::SnapshotMetadata& metadata);

@@ -4,6 +4,7 @@ Never edit a directory under fixtures/. For a new format, add one: test_data_for
 """
 
 import json
+import os
 import re
 import shutil
 import sys
@@ -60,7 +61,7 @@ def select_fields(records: list[Any], expected_records: list[Any]) -> list[Any]:
     return [{key: record[key] for key in expected_records[0]} for record in records]
 
 
-@pytest.mark.parametrize("directory", FIXTURE_DIRECTORIES, ids=lambda path: path.name)
+@pytest.mark.parametrize("directory", FIXTURE_DIRECTORIES, ids=os.path.basename)
 def test_data_directory_opens(create_cluster: Callable[..., LocalCluster], directory: Path) -> None:
     expected = json.loads((directory / "expected.json").read_text())
     cluster = create_cluster(brain_count=1)
@@ -76,7 +77,7 @@ def test_data_directory_opens(create_cluster: Callable[..., LocalCluster], direc
     assert cluster.send_request("POST", f"{SITE}/tasks", {"id": "new"}).status == 201
 
 
-@pytest.mark.parametrize("directory", FIXTURE_DIRECTORIES, ids=lambda path: path.name)
+@pytest.mark.parametrize("directory", FIXTURE_DIRECTORIES, ids=os.path.basename)
 def test_backup_restores(create_cluster: Callable[..., LocalCluster], directory: Path) -> None:
     expected = json.loads((directory / "expected.json").read_text())["records"]
     cluster = create_cluster(brain_count=1)

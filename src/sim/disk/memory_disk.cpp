@@ -234,8 +234,8 @@ void MemoryDisk::restore_image(DiskImage image) {
     CHECK(!state->is_open);
   }
   stores_.clear();
-  for (auto& [site_id, table] : image.tables) {
-    stores_[site_id] = std::make_unique<StoreState>(StoreState{.table = std::move(table)});
+  for (auto& entry : image.tables) {
+    stores_[entry.first] = std::make_unique<StoreState>(StoreState{std::move(entry.second)});
   }
 }
 
