@@ -144,7 +144,8 @@ ApiHandler::ApiHandler(std::shared_ptr<const ClusterConfig> config, TokenSet tok
   add_ledger_routes(*this);
 }
 
-void ApiHandler::handle_request(BrainTime now, const HttpRequest& request, HttpCallback callback) {
+void ApiHandler::handle_request(BrainTime now, const HttpRequest& request,
+                                const HttpCallback& callback) {
   std::string_view query = request.target;
   const std::string_view path = take_token(query, '?');
   const auto route = std::ranges::find_if(routes_, [&](const Route& candidate) {

@@ -48,7 +48,7 @@ class ApiHandler {
   ApiHandler& operator=(const ApiHandler&) = delete;
 
   // `callback` runs exactly once, possibly inside this call, and within 65 s.
-  void handle_request(BrainTime now, const HttpRequest& request, HttpCallback callback);
+  void handle_request(BrainTime now, const HttpRequest& request, const HttpCallback& callback);
   void update_config(std::shared_ptr<const ClusterConfig> config) { config_ = std::move(config); }
   void update_tokens(TokenSet tokens) { tokens_ = std::move(tokens); }
 
