@@ -81,6 +81,7 @@ void Router::submit_request(BrainTime now, proto::LedgerRequest request, Duratio
     return;
   }
   Route& route = routes_[SiteId{request.site_id()}];
+  busy_routes_.emplace(SiteId{request.site_id()}, &route);
   if (route.pending_count++ == 0 && route.leader_id && route.query_count == 0) {
     route.query_time = now + kSilenceTimeout;
   }
@@ -174,17 +175,17 @@ void Router::handle_timeout(BrainTime now) {
       send_request(now, request_id, pending);
     }
   }
-  for (auto& [site_id, route] : routes_) {
-    if (get_query_deadline(route) <= now) {
-      query_leader(now, site_id, route);
+  for (const auto& [site_id, route] : busy_routes_) {
+    if (get_query_deadline(*route) <= now) {
+      query_leader(now, site_id, *route);
     }
   }
 }
 
 BrainTime Router::get_next_deadline() const {
   BrainTime deadline = timers_.empty() ? BrainTime::max() : timers_.begin()->first;
-  for (const auto& [site_id, route] : routes_) {
-    deadline = std::min(deadline, get_query_deadline(route));
+  for (const auto& [site_id, route] : busy_routes_) {
+    deadline = std::min(deadline, get_query_deadline(*route));
   }
   return deadline;
 }
@@ -238,7 +239,9 @@ void Router::complete_request(BrainTime now, std::uint64_t request_id, Response 
   const PendingRequest& pending = entry.mapped();
   timers_.erase({pending.wake_time, request_id});
   pending_byte_count_ -= pending.byte_count;
-  --routes_.at(SiteId{pending.request->site_id()}).pending_count;
+  if (const SiteId site_id{pending.request->site_id()}; --routes_.at(site_id).pending_count == 0) {
+    busy_routes_.erase(site_id);
+  }
   pending.callback(now, std::move(response));
 }
 
@@ -282,8 +285,7 @@ void Router::query_leader(BrainTime now, SiteId site_id, Route& route) {
 }
 
 BrainTime Router::get_query_deadline(const Route& route) const {
-  return route.pending_count > 0 && route.leader_id != context_.brain_id ? route.query_time
-                                                                         : BrainTime::max();
+  return route.leader_id != context_.brain_id ? route.query_time : BrainTime::max();
 }
 
 }  // namespace fleetbrain

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/flat_map.hpp>
 #include <functional>
 #include <map>
 #include <memory>
@@ -75,6 +76,8 @@ class Router {
   NodeContext& context_;
   LocalHandler local_handler_;
   std::map<SiteId, Route> routes_;
+  // Those with a pending request. Deadlines are read after every input, so idle ones are skipped.
+  boost::container::flat_map<SiteId, Route*> busy_routes_;
   std::unordered_map<std::uint64_t, PendingRequest> requests_;
   std::set<std::pair<BrainTime, std::uint64_t>> timers_;
   // Starts at a random value, so that a response to an earlier process matches no request.

@@ -44,7 +44,7 @@ TEST(VirtualRunTest, HistoryDoesNotDependOnTheThreadCount) {
   scenario.warmup = 0s;
   scenario.duration = 1500ms;
   scenario.drain = 0s;
-  scenario.brains.count = 40;
+  scenario.brains.count = 300;  // Enough for several ledger lanes.
   scenario.sites[0].robot_count = 800;
   MemoryHistory history;
   ASSERT_TRUE(run_virtual(scenario, history, /*thread_count=*/3));

@@ -1,1 +1,2 @@
-fleetbrain_add_library(sim_disk fleetbrain::common)
+find_package(absl REQUIRED)
+fleetbrain_add_library(sim_disk fleetbrain::common absl::btree)

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <functional>
 #include <map>
 #include <memory>
@@ -14,7 +16,7 @@ namespace fleetbrain::sim {
 // The durable content of a disk. A default-constructed image is an empty disk, and an earlier copy
 // is a stale one.
 struct DiskImage {
-  using Table = std::map<std::string, std::string, std::less<>>;
+  using Table = absl::btree_map<std::string, std::string, std::less<>>;
   std::map<SiteId, Table> tables;
 };
 

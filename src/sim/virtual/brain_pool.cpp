@@ -219,6 +219,7 @@ void BrainPool::update_pause(std::uint32_t brain) {
 
 void BrainPool::update_conditions(std::uint32_t brain) {
   double batch_time_factor = 1;
+  double sync_time_factor = 1;
   DiskConditions conditions;
   for (const auto& [fault_index, brains] : active_faults_) {
     const Fault& fault = context_.scenario.faults[fault_index];
@@ -227,13 +228,10 @@ void BrainPool::update_conditions(std::uint32_t brain) {
     }
     batch_time_factor *= fault.kind == FaultKind::kBrainSlow ? fault.factor : 1;
     conditions.is_full |= fault.kind == FaultKind::kDiskFull;
-    if (fault.kind == FaultKind::kDiskSlow) {
-      const DiskConditions normal;
-      conditions.min_sync_latency = scale_duration(normal.min_sync_latency, fault.factor);
-      conditions.max_sync_latency = scale_duration(normal.max_sync_latency, fault.factor);
-    }
+    sync_time_factor = fault.kind == FaultKind::kDiskSlow ? fault.factor : sync_time_factor;
   }
   shards_[brain].set_batch_time_factor(ledger_.get_time(), batch_time_factor);
+  ledger_.set_sync_time_factor(brain, sync_time_factor);
   ledger_.get_disk(brain).set_conditions(conditions);
 }
 

@@ -125,7 +125,8 @@ void BrainShard::schedule_completion(std::size_t worker_index, Duration delay) {
 }
 
 void BrainShard::submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) {
-  context_.network.ledger_queue.post_event(
+  Network& network = context_.network;
+  network.ledger_queues[network.get_ledger_lane(machine_)].post_event(
       now_, {machine_, next_serial_++},
       {machine_, start_count_,
        [request_id, request = std::move(request)](LedgerProcess& process) mutable {

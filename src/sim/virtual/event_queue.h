@@ -33,8 +33,8 @@ class EventQueue {
     posted_.push_back({time, origin, std::move(event)});
   }
 
-  // Must not run concurrently with post_event.
   void collect_posted_events() {
+    const std::lock_guard lock(mutex_);
     for (PostedEvent& posted : posted_) {
       insert_event(posted.time, posted.origin, std::move(posted.event));
     }

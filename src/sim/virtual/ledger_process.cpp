@@ -57,17 +57,20 @@ void LedgerProcess::submit_brain_request(std::uint64_t request_id, proto::Ledger
 }
 
 void LedgerProcess::schedule_timeout() {
-  const Duration deadline =
-      std::max(clock_.to_run_time(node_.get_next_deadline()), shard_.get_time() + kMinTimeoutDelay);
+  const Duration deadline = std::max(clock_.to_run_time(node_.get_next_deadline()),
+                                     shard_.get_time(machine_) + kMinTimeoutDelay);
   if (deadline < timeout_time_) {
     timeout_time_ = deadline;
-    shard_.get_context().network.ledger_queue.push_event(
-        deadline, {machine_, start_count_,
-                   [deadline](LedgerProcess& process) { process.handle_timeout(deadline); }});
+    shard_.schedule_event(machine_, deadline - shard_.get_time(machine_),
+                          {machine_, start_count_, [deadline](LedgerProcess& process) {
+                             process.handle_timeout(deadline);
+                           }});
   }
 }
 
-BrainTime LedgerProcess::get_time() const { return clock_.to_brain_time(shard_.get_time()); }
+BrainTime LedgerProcess::get_time() const {
+  return clock_.to_brain_time(shard_.get_time(machine_));
+}
 
 void LedgerProcess::send_peer_message(BrainId receiver_id, proto::PeerMessage message) {
   shard_.send_peer_message(machine_, receiver_id.value, std::move(message));
@@ -77,7 +80,8 @@ WallTime LedgerProcess::get_wall_time() { return shard_.get_wall_time(machine_);
 
 void LedgerProcess::log_event(Severity /*severity*/, SiteId site_id, std::string_view message) {
   shard_.get_context().write_trace(
-      shard_.get_time(), fmt::format("machine={} site={} {}", machine_, site_id.value, message));
+      shard_.get_time(machine_),
+      fmt::format("machine={} site={} {}", machine_, site_id.value, message));
 }
 
 void LedgerProcess::observe_commit(const CommitEvent& event) {

@@ -6,35 +6,66 @@
 #include "sim/world/random_streams.h"
 
 namespace fleetbrain::sim {
+namespace {
+
+// Above the EventOrigin::source of every BrainShard and RobotShard.
+constexpr std::uint32_t kFirstLedgerSource = 1U << 24;
+
+}  // namespace
 
 LedgerShard::LedgerShard(VirtualContext& context, HistoryWriter& history)
     : context_(context),
       history_(history),
-      random_(make_random(context.scenario.seed, RandomStream::kPeerNetwork, 0)),
       machines_(context.network.brain_queues.size()),
       view_{std::vector<bool>(context.scenario.brains.count), place_replicas(context.scenario),
             std::vector<std::optional<std::uint32_t>>(context.scenario.sites.size())},
       leader_terms_(context.scenario.sites.size()) {
+  for (std::size_t lane = 0; lane < context.network.ledger_queues.size(); ++lane) {
+    lanes_.push_back({make_random(context.scenario.seed, RandomStream::kPeerNetwork, 2 * lane)});
+  }
   for (std::uint32_t machine = 0; machine < machines_.size(); ++machine) {
     machines_[machine].disk = std::make_unique<MemoryDisk>(
-        random_(), [this, machine](Duration delay, SiteId site_id, SyncId sync_id) {
+        get_lane(machine).random(),
+        [this, machine](Duration delay, SiteId site_id, SyncId sync_id) {
           schedule_sync(machine, delay, site_id, sync_id);
         });
     auditor_.add_disk(get_brain(machine), get_disk(machine));
   }
   for (std::uint32_t site = 0; site < view_.members.size(); ++site) {
-    history_.record_event(ReplicasEvent{now_, site, view_.members[site]});
+    history_.record_event(ReplicasEvent{get_time(), site, view_.members[site]});
   }
 }
 
-void LedgerShard::run_window() {
-  EventQueue<LedgerEvent>& queue = context_.network.ledger_queue;
+void LedgerShard::run_window(ThreadPool& threads) {
+  const Duration window_end = context_.network.window_end;
+  if (lanes_.size() == 1) {
+    run_lane(0, window_end);
+    return;
+  }
+  Duration step_end = get_time();
+  const std::function<void(std::size_t)> run_step = [&](std::size_t lane_index) {
+    run_lane(lane_index, step_end);
+  };
+  while (step_end < window_end) {
+    step_end = std::min(step_end + kLocalNetworkDelay, window_end);
+    threads.run_loop(lanes_.size(), run_step);
+    for (Lane& lane : lanes_) {
+      for (const auto& [machine, event] : lane.commits) {
+        audit_commit(machine, event);
+      }
+      lane.commits.clear();
+    }
+  }
+}
+
+void LedgerShard::run_lane(std::size_t lane_index, Duration end_time) {
+  EventQueue<LedgerEvent>& queue = context_.network.ledger_queues[lane_index];
   queue.collect_posted_events();
-  while (queue.get_next_time() < context_.network.window_end) {
-    now_ = queue.get_next_time();
+  while (queue.get_next_time() < end_time) {
+    lanes_[lane_index].now = queue.get_next_time();
     dispatch_event(queue.pop_event());
   }
-  now_ = context_.network.window_end;
+  lanes_[lane_index].now = end_time;
 }
 
 void LedgerShard::start_process(std::uint32_t machine, std::uint32_t start_count,
@@ -53,7 +84,7 @@ void LedgerShard::stop_process(std::uint32_t machine) {
   if (machine == get_brain(machine)) {
     view_.is_live[machine] = false;
     for (std::uint32_t peer = 0; peer < machines_.size(); ++peer) {
-      report_disconnect(peer, machine);
+      report_disconnect(machine, peer);
     }
   }
 }
@@ -71,35 +102,55 @@ void LedgerShard::step_wall_clock(std::uint32_t machine, Duration offset) {
 
 WallTime LedgerShard::get_wall_time(std::uint32_t machine) const {
   constexpr WallTime kStartOfRun = std::chrono::sys_days{std::chrono::January / 1 / 2030};
-  return kStartOfRun + now_ + machines_[machine].wall_clock_offset;
+  return kStartOfRun + get_time(machine) + machines_[machine].wall_clock_offset;
 }
 
-void LedgerShard::schedule_event(Duration delay, LedgerEvent event) {
-  context_.network.ledger_queue.push_event(now_ + delay, std::move(event));
+void LedgerShard::schedule_event(std::uint32_t machine, Duration delay, LedgerEvent event) {
+  Lane& lane = get_lane(machine);
+  const std::uint32_t receiver_lane = context_.network.get_ledger_lane(event.machine);
+  EventQueue<LedgerEvent>& queue = context_.network.ledger_queues[receiver_lane];
+  if (&lane == &lanes_[receiver_lane]) {
+    queue.push_event(lane.now + delay, std::move(event));
+  } else {
+    queue.post_event(lane.now + delay, {kFirstLedgerSource + machine, lane.next_serial++},
+                     std::move(event));
+  }
 }
 
 void LedgerShard::post_to_brain(std::uint32_t machine, BrainEvent event) {
-  context_.network.post_to_brain(machine, now_, {0, next_serial_++}, std::move(event));
+  Lane& lane = get_lane(machine);
+  context_.network.post_to_brain(machine, lane.now, {kFirstLedgerSource, lane.next_serial++},
+                                 std::move(event));
 }
 
 void LedgerShard::send_peer_message(std::uint32_t machine, std::uint32_t receiver,
                                     proto::PeerMessage message) {
+  Random& random = get_lane(machine).random;
   const VirtualSettings& settings = context_.scenario.virtual_time;
   if (partitions_.blocks_peer_message(get_brain(machine), receiver) ||
-      (context_.injects_errors && random_.draw_bernoulli(settings.peer_loss))) {
+      (context_.injects_errors && random.draw_bernoulli(settings.peer_loss))) {
     return;
   }
-  const auto receiver_machines = context_.network.route_to_brain(receiver, random_);
+  const auto receiver_machines = context_.network.route_to_brain(receiver, random);
   if (receiver_machines.size() > 1 ||
-      (context_.injects_errors && random_.draw_bernoulli(settings.peer_duplicate))) {
+      (context_.injects_errors && random.draw_bernoulli(settings.peer_duplicate))) {
     deliver_peer_message(machine, receiver_machines.back(), message);
   }
   deliver_peer_message(machine, receiver_machines.front(), std::move(message));
 }
 
+// With several lanes, the other disks can be read only at the end of the step.
 void LedgerShard::observe_commit(std::uint32_t machine, const CommitEvent& event) {
+  if (lanes_.size() == 1) {
+    audit_commit(machine, event);
+  } else {
+    get_lane(machine).commits.emplace_back(machine, event);
+  }
+}
+
+void LedgerShard::audit_commit(std::uint32_t machine, const CommitEvent& event) {
   if (const Result<> result = auditor_.check_commit(event); !result) {
-    history_.record_event(ViolationEvent{now_, "P3", result.error().message});
+    history_.record_event(ViolationEvent{get_time(), "P3", result.error().message});
   }
   const std::uint32_t site = event.site_id.value;
   if (event.term > leader_terms_[site]) {
@@ -127,17 +178,23 @@ void LedgerShard::dispatch_event(LedgerEvent event) {
 // The disk finishes a sync even while the process is paused.
 void LedgerShard::schedule_sync(std::uint32_t machine, Duration delay, SiteId site_id,
                                 SyncId sync_id) {
-  const auto finish_sync = [=, this, start_count = machines_[machine].start_count] {
+  constexpr Duration kMaxStep = 20ms;  // A change of the factor takes effect within this time.
+  const double factor = machines_[machine].sync_time_factor;
+  const Duration step = std::min(delay, scale_duration(kMaxStep, 1 / factor) + 1ns);
+  const auto continue_sync = [=, this, start_count = machines_[machine].start_count] {
     if (machines_[machine].start_count != start_count) {
       return;
     }
-    if (auto completion = get_disk(machine).finish_sync(site_id, sync_id)) {
+    if (step < delay) {
+      schedule_sync(machine, delay - step, site_id, sync_id);
+    } else if (auto completion = get_disk(machine).finish_sync(site_id, sync_id)) {
       dispatch_event({machine, start_count, [result = *completion](LedgerProcess& process) {
                         process.get_node().handle_sync_completion(process.get_time(), result);
                       }});
     }
   };
-  schedule_event(delay, {.fall_back = finish_sync});
+  schedule_event(machine, scale_duration(step, factor),
+                 {.machine = machine, .fall_back = continue_sync});
 }
 
 void LedgerShard::deliver_peer_message(std::uint32_t machine, std::uint32_t receiver_machine,
@@ -146,30 +203,33 @@ void LedgerShard::deliver_peer_message(std::uint32_t machine, std::uint32_t rece
                   message = std::move(message)](LedgerProcess& process) mutable {
     process.get_node().handle_peer_message(process.get_time(), sender_id, std::move(message));
   };
-  schedule_event(draw_peer_delay(),
+  schedule_event(machine, draw_peer_delay(machine),
                  {receiver_machine, 0, std::move(deliver), [this, machine, receiver_machine] {
-                    report_disconnect(machine, get_brain(receiver_machine));
+                    report_disconnect(receiver_machine, machine);
                   }});
 }
 
-void LedgerShard::report_disconnect(std::uint32_t machine, std::uint32_t stopped_brain) {
-  if (context_.scenario.virtual_time.reports_disconnects && get_brain(machine) != stopped_brain &&
-      !partitions_.blocks_peer_message(stopped_brain, get_brain(machine))) {
-    schedule_event(draw_peer_delay(), {machine, 0, [stopped_brain](LedgerProcess& process) {
-                                         process.get_node().handle_peer_disconnect(
-                                             process.get_time(), BrainId{stopped_brain});
-                                       }});
+void LedgerShard::report_disconnect(std::uint32_t stopped_machine, std::uint32_t peer_machine) {
+  const std::uint32_t stopped_brain = get_brain(stopped_machine);
+  if (context_.scenario.virtual_time.reports_disconnects &&
+      get_brain(peer_machine) != stopped_brain &&
+      !partitions_.blocks_peer_message(stopped_brain, get_brain(peer_machine))) {
+    const auto deliver = [stopped_brain](LedgerProcess& process) {
+      process.get_node().handle_peer_disconnect(process.get_time(), BrainId{stopped_brain});
+    };
+    schedule_event(stopped_machine, draw_peer_delay(stopped_machine), {peer_machine, 0, deliver});
   }
 }
 
-Duration LedgerShard::draw_peer_delay() {
+Duration LedgerShard::draw_peer_delay(std::uint32_t machine) {
+  Random& random = get_lane(machine).random;
   const VirtualSettings& settings = context_.scenario.virtual_time;
   Duration delay = kLocalNetworkDelay + context_.scenario.brains.peer_delay;
   if (context_.injects_errors && settings.peer_jitter > Duration{}) {
-    delay += scale_duration(settings.peer_jitter, random_.draw_exponential(1));
+    delay += scale_duration(settings.peer_jitter, random.draw_exponential(1));
   }
-  if (context_.injects_errors && random_.draw_bernoulli(settings.peer_straggler_fraction)) {
-    delay += random_.draw_duration(0s, kMaxStragglerDelay);
+  if (context_.injects_errors && random.draw_bernoulli(settings.peer_straggler_fraction)) {
+    delay += random.draw_duration(0s, kMaxStragglerDelay);
   }
   return delay;
 }

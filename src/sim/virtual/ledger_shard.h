@@ -11,24 +11,31 @@
 #include "sim/history/history.h"
 #include "sim/virtual/commit_auditor.h"
 #include "sim/virtual/ledger_process.h"
+#include "sim/virtual/thread_pool.h"
 #include "sim/world/fault_plan.h"
 #include "sim/world/partition_set.h"
 
 namespace fleetbrain::sim {
 
-// The ledger threads and the disks of all machines, and the network between them. They share one
-// shard because a message between brains can be far faster than a window is long.
+// The ledger threads and the disks of all machines, and the network between them. A message between
+// brains is far faster than a window is long, so the machines are divided among lanes that advance
+// together in steps of one such message's delay. A small cluster has a single lane.
 class LedgerShard {
  public:
   LedgerShard(VirtualContext& context, HistoryWriter& history);
 
-  void run_window();
+  // Uses `threads` only if there are several lanes.
+  void run_window(ThreadPool& threads);
 
   // For faults, between windows.
   void start_process(std::uint32_t machine, std::uint32_t start_count, const BrainClock& clock);
   void stop_process(std::uint32_t machine);
   void set_paused(std::uint32_t machine, bool is_paused);
   void step_wall_clock(std::uint32_t machine, Duration offset);
+  // The factor is a speed, so it also applies to the remainder of the syncs in progress.
+  void set_sync_time_factor(std::uint32_t machine, double factor) {
+    machines_[machine].sync_time_factor = factor;
+  }
   PartitionSet& get_partitions() { return partitions_; }
   CommitAuditor& get_auditor() { return auditor_; }
   // nullptr if the machine runs none.
@@ -36,15 +43,18 @@ class LedgerShard {
   // The leaders are those of the newest commits.
   [[nodiscard]] const ClusterView& get_view() const { return view_; }
 
-  // For the processes and the warehouse.
+  // For the processes and the warehouse. `machine` is the caller's, which selects its lane.
   VirtualContext& get_context() { return context_; }
-  [[nodiscard]] Duration get_time() const { return now_; }
+  [[nodiscard]] Duration get_time(std::uint32_t machine = 0) const {
+    return lanes_[context_.network.get_ledger_lane(machine)].now;
+  }
   [[nodiscard]] WallTime get_wall_time(std::uint32_t machine) const;
   [[nodiscard]] std::uint32_t get_brain(std::uint32_t machine) const {
     return machine % context_.scenario.brains.count;
   }
   MemoryDisk& get_disk(std::uint32_t machine) { return *machines_[machine].disk; }
-  void schedule_event(Duration delay, LedgerEvent event);
+  // An event for another machine needs a delay of at least kLocalNetworkDelay.
+  void schedule_event(std::uint32_t machine, Duration delay, LedgerEvent event);
   void post_to_brain(std::uint32_t machine, BrainEvent event);
   void send_peer_message(std::uint32_t machine, std::uint32_t receiver, proto::PeerMessage message);
   void observe_commit(std::uint32_t machine, const CommitEvent& event);
@@ -55,22 +65,33 @@ class LedgerShard {
     std::unique_ptr<LedgerProcess> process;
     std::uint32_t start_count = 0;
     Duration wall_clock_offset{};
+    double sync_time_factor = 1;
     bool is_paused = false;
     std::vector<LedgerEvent> deferred_events;
   };
 
+  struct alignas(64) Lane {
+    Random random;
+    Duration now{};
+    std::uint64_t next_serial = 0;
+    std::vector<std::pair<std::uint32_t, CommitEvent>> commits;  // By machine; not yet audited.
+  };
+
+  Lane& get_lane(std::uint32_t machine) {
+    return lanes_[context_.network.get_ledger_lane(machine)];
+  }
+  void run_lane(std::size_t lane_index, Duration end_time);
+  void audit_commit(std::uint32_t machine, const CommitEvent& event);
   void dispatch_event(LedgerEvent event);
   void schedule_sync(std::uint32_t machine, Duration delay, SiteId site_id, SyncId sync_id);
   void deliver_peer_message(std::uint32_t machine, std::uint32_t receiver_machine,
                             proto::PeerMessage message);
-  void report_disconnect(std::uint32_t machine, std::uint32_t stopped_brain);
-  Duration draw_peer_delay();
+  void report_disconnect(std::uint32_t stopped_machine, std::uint32_t peer_machine);
+  Duration draw_peer_delay(std::uint32_t machine);
 
   VirtualContext& context_;
   HistoryWriter& history_;
-  Random random_;
-  Duration now_{};
-  std::uint64_t next_serial_ = 0;
+  std::vector<Lane> lanes_;
   std::vector<Machine> machines_;
   PartitionSet partitions_;
   CommitAuditor auditor_;

@@ -48,7 +48,7 @@ struct LedgerEvent {
   std::uint32_t start_count = 0;  // Of the process that is addressed; 0 for whichever runs.
   // Runs if that process exists, as soon as it is not paused.
   std::function<void(LedgerProcess& process)> deliver;
-  // Runs instead if there is no such process or no `deliver`. May be empty.
+  // Runs instead, in the lane of `machine`, if there is no such process or no `deliver`. Optional.
   std::function<void()> fall_back;
 };
 
@@ -73,15 +73,20 @@ struct Network {
     return {choice == 1 ? brain : clone};
   }
 
+  // The warehouse, which has no machine, runs in the lane of machine 0.
+  [[nodiscard]] std::uint32_t get_ledger_lane(std::uint32_t machine) const {
+    return static_cast<std::uint32_t>(machine % ledger_queues.size());
+  }
+
   void post_to_brain(std::uint32_t machine, Duration time, EventOrigin origin, BrainEvent event) {
     brain_queues[machine].post_event(std::max(time, window_end), origin, std::move(event));
   }
 
-  std::deque<EventQueue<BrainEvent>> brain_queues;  // Per machine.
-  std::deque<EventQueue<RobotEvent>> robot_queues;  // Per shard.
-  EventQueue<LedgerEvent> ledger_queue;
-  std::vector<RobotAddress> robot_addresses;  // Per robot, clones included.
-  std::vector<bool> has_clone;                // Per brain.
+  std::deque<EventQueue<BrainEvent>> brain_queues;    // Per machine.
+  std::deque<EventQueue<RobotEvent>> robot_queues;    // Per shard.
+  std::deque<EventQueue<LedgerEvent>> ledger_queues;  // Per lane.
+  std::vector<RobotAddress> robot_addresses;          // Per robot, clones included.
+  std::vector<bool> has_clone;                        // Per brain.
   Duration window_end{};
 };
 

@@ -22,7 +22,7 @@ struct VirtualContext {
   bool injects_errors = false;
   Network network;
 
-  // Writes one line to `trace`, if there is one. Only for the ledger shard, or between windows.
+  // Writes one line to `trace`, if there is one.
   void write_trace(Duration now, const std::string& text) const {
     if (trace != nullptr) {
       std::fprintf(trace, "%10.6f %s\n", to_seconds(now), text.c_str());

@@ -20,6 +20,9 @@ namespace {
 // With a shorter link delay than kMinWindow, an uplink packet can take that long instead.
 constexpr Duration kMinWindow = 500us;
 constexpr Duration kMaxWindow = 5ms;
+// In a smaller cluster, a step of the ledger lanes holds too few events to pay for its barrier.
+constexpr std::uint32_t kMinBrainCountForLanes = 300;
+constexpr std::size_t kLedgerLaneCount = 31;  // A prime, so that no rack size maps onto few lanes.
 constexpr Duration kElectionTimeout = 60s;
 constexpr Duration kDrainPollInterval = 100ms;
 
@@ -34,6 +37,8 @@ void create_cluster(VirtualContext& context) {
   const bool has_clones =
       std::ranges::count(scenario.faults, FaultKind::kBrainClone, &Fault::kind) > 0;
   context.network.brain_queues.resize(scenario.brains.count * (has_clones ? 2 : 1));
+  const bool is_large = scenario.brains.count >= kMinBrainCountForLanes;
+  context.network.ledger_queues.resize(is_large ? kLedgerLaneCount : 1);
   context.network.has_clone.resize(scenario.brains.count);
 }
 
@@ -124,9 +129,14 @@ class Simulation {
     const std::function<void(std::size_t)> run_brain = [this](std::size_t index) {
       brains_.get_shards()[index].run_window();
     };
-    // The ledger shard is the longest task, so it starts first.
-    const std::function<void(std::size_t)> run_ledger_or_robots = [this](std::size_t index) {
-      index == 0 ? ledger_.run_window() : fleet_.get_shards()[index - 1].run_window();
+    // A single ledger lane is the longest task, so it starts first; several need all threads.
+    const bool has_one_lane = context_.network.ledger_queues.size() == 1;
+    const std::function<void(std::size_t)> run_ledger_or_robots = [&](std::size_t index) {
+      if (index > 0) {
+        fleet_.get_shards()[index - 1].run_window();
+      } else if (has_one_lane) {
+        ledger_.run_window(threads_);
+      }
     };
     while (get_time() < end_time) {
       apply_due_steps();
@@ -134,6 +144,9 @@ class Simulation {
           std::min({get_time() + window_, end_time, steps_.empty() ? end_time : steps_.front().at});
       threads_.run_loop(brains_.get_shards().size(), run_brain);
       threads_.run_loop(fleet_.get_shards().size() + 1, run_ledger_or_robots);
+      if (!has_one_lane) {
+        ledger_.run_window(threads_);
+      }
       brains_.poll_processes();
     }
   }

@@ -38,21 +38,21 @@ bool Warehouse::is_finished() const {
 
 void Warehouse::send_request(std::uint32_t site, std::uint64_t request_id, std::uint32_t brain,
                              HttpRequest request) {
+  const std::uint32_t machine = shard_.get_context().network.route_to_brain(brain, random_).back();
   auto deliver = [=, this, request = std::move(request)](LedgerProcess& process) {
-    process.get_api().handle_request(process.get_time(), request,
-                                     [=, this](BrainTime /*now*/, HttpResponse response) {
-                                       send_response(site, request_id, std::move(response));
-                                     });
+    process.get_api().handle_request(
+        process.get_time(), request, [=, this](BrainTime /*now*/, HttpResponse response) {
+          send_response(machine, site, request_id, std::move(response));
+        });
   };
-  shard_.schedule_event(
-      kLocalNetworkDelay,
-      {shard_.get_context().network.route_to_brain(brain, random_).back(), 0, std::move(deliver),
-       [=, this] { send_response(site, request_id, std::nullopt); }});
+  shard_.schedule_event(0, kLocalNetworkDelay,
+                        {machine, 0, std::move(deliver),
+                         [=, this] { send_response(machine, site, request_id, std::nullopt); }});
 }
 
-void Warehouse::send_response(std::uint32_t site, std::uint64_t request_id,
+void Warehouse::send_response(std::uint32_t machine, std::uint32_t site, std::uint64_t request_id,
                               std::optional<HttpResponse> response) {
-  shard_.schedule_event(kLocalNetworkDelay,
+  shard_.schedule_event(machine, kLocalNetworkDelay,
                         {.fall_back = [=, this, response = std::move(response)] {
                           clients_[site].handle_response(shard_.get_time(), request_id, response);
                           schedule_timeout(site);
@@ -66,7 +66,7 @@ void Warehouse::schedule_timeout(std::uint32_t site) {
     return;
   }
   timeout_times_[site] = deadline;
-  shard_.schedule_event(deadline - now, {.fall_back = [this, site] {
+  shard_.schedule_event(0, deadline - now, {.fall_back = [this, site] {
                           if (timeout_times_[site] == shard_.get_time()) {
                             timeout_times_[site] = Duration::max();
                             clients_[site].handle_timeout(shard_.get_time());

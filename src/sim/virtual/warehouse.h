@@ -8,8 +8,8 @@
 
 namespace fleetbrain::sim {
 
-// The warehouse clients of all sites, and their connections to the brains. They run in the ledger
-// shard; the public methods are called between windows.
+// The warehouse clients of all sites, and their connections to the brains. They run in lane 0 of
+// the ledger shard; the public methods are called between windows.
 class Warehouse final : private HttpTransport {
  public:
   Warehouse(LedgerShard& shard, HistoryWriter& history);
@@ -22,7 +22,7 @@ class Warehouse final : private HttpTransport {
  private:
   void send_request(std::uint32_t site, std::uint64_t request_id, std::uint32_t brain,
                     HttpRequest request) override;
-  void send_response(std::uint32_t site, std::uint64_t request_id,
+  void send_response(std::uint32_t machine, std::uint32_t site, std::uint64_t request_id,
                      std::optional<HttpResponse> response);
   void schedule_timeout(std::uint32_t site);
 
