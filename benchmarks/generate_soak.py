@@ -99,7 +99,7 @@ def generate_scenario(seed: int, duration_s: float) -> str:
                                      "robots_per_access_point": ROBOTS_PER_ACCESS_POINT})
           for name, robot_count in SITES.items()),
         *(format_table("[[faults]]", fault)
-          for fault in sorted(faults, key=lambda fault: fault["at_s"])),
+          for fault in sorted(faults, key=lambda fault: float(fault["at_s"]))),
         format_table("[expect]", {"min_task_completion_fraction": 0.96}),
     ]
     return "\n\n".join(tables)
