@@ -1,12 +1,15 @@
 #include <gtest/gtest.h>
 
 #include <cstdlib>
+#include <iostream>
 #include <string>
 
 #include "raft/random_schedule.h"
 
 namespace fleetbrain::raft {
 namespace {
+
+constexpr int kMaxFailureCount = 20;
 
 std::uint64_t read_environment_number(const char* name, std::uint64_t default_value) {
   const char* text = std::getenv(name);
@@ -17,8 +20,13 @@ std::uint64_t read_environment_number(const char* name, std::uint64_t default_va
 TEST(RaftSimulationTest, IsSafeAndConvergesUnderRandomFaults) {
   const std::uint64_t first_seed = read_environment_number("RAFT_FIRST_SEED", 1);
   const std::uint64_t last_seed = read_environment_number("RAFT_LAST_SEED", first_seed + 199);
-  for (std::uint64_t seed = first_seed; seed <= last_seed; ++seed) {
-    ASSERT_EQ(run_random_schedule(seed).failure, "") << "seed=" << seed;
+  int failure_count = 0;
+  for (std::uint64_t seed = first_seed; seed <= last_seed && failure_count < kMaxFailureCount;
+       ++seed) {
+    std::cout << "seed=" << seed << '\n' << std::flush;  // Names the seed of an abort.
+    const std::string failure = run_random_schedule(seed).failure;
+    EXPECT_TRUE(failure.empty()) << "failure=" << failure;
+    failure_count += failure.empty() ? 0 : 1;
   }
 }
 

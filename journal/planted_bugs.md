@@ -1,0 +1,29 @@
+# Planted bugs
+
+## Problem
+
+The simulations passed thousands of seeds, and nothing showed that they could fail.
+
+## Form of a bug
+
+| Option | Verdict |
+|---|---|
+| Compile-time switches in the source | Rejected: the product would contain its own faults |
+| Unified diffs | Rejected: their context lines were being edited every few minutes |
+| One short `find` text that must match once, white space ignored | Chosen. All edits applied unchanged after 20 minutes of other commits |
+
+## What the first runs showed
+
+- **A catch can be for the wrong reason.** In the first run, four Raft bugs were "caught" only because the
+  cluster did not recover. That shows nothing about the safety checks, so such failures no longer count.
+  With that rule the core's simulation still finds a breach of safety for all four, by seed 12.
+- **The whole-system fuzzer is weak for consensus.** In 1,000 seeds it showed no breach of safety for three
+  of those four, and it needed 720 seeds for the fourth. It also missed the commit of an earlier term's
+  entry in 600. It sees only outcomes, whereas the core's simulation checks each vote and commit. Both are
+  needed.
+- **Two recovery bugs are caught only by scripted tests.** For the superseded acknowledgement, the random
+  simulation gave 20 failures to converge before any wrong commit. Spin finds both.
+- **Late chunks were hard to cause.** With deadlines and shedding removed, `overload_300` still had no
+  violation. With deadlines removed and every batch 8 times slower, only 3.7% of chunks were late, below
+  the checker's 25% in a window. It shows at once when the round trip is the cause: 200 ms of WAN and a 60 ms
+  batch, at a 500 ms horizon.
