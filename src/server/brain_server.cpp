@@ -101,23 +101,25 @@ class BrainServer {
       RETURN_IF_ERROR(policy);
       options.policies.push_back(*std::move(policy));
     }
-    options.submit_ledger_request = std::bind_front(&BrainServer::post_ledger_request, this);
+    options.submit_ledger_requests = std::bind_front(&BrainServer::post_ledger_requests, this);
     chunks_.emplace(std::move(options));
     return {};
   }
 
   // Runs on the chunk service's threads.
-  void post_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) {
+  void post_ledger_requests(LedgerRequests requests) {
     if (posted_request_count_ >= kMaxPostedRequestCount) {
       return;
     }
-    ++posted_request_count_;
-    boost::asio::post(loop_, [this, request_id, request = std::move(request)]() mutable {
-      --posted_request_count_;
-      ledger_.submit_request(read_brain_clock(), std::move(request), kRobotCallTimeout,
-                             [this, request_id](BrainTime, proto::LedgerResponse response) {
-                               chunks_->post_ledger_response(request_id, std::move(response));
-                             });
+    posted_request_count_ += requests.size();
+    boost::asio::post(loop_, [this, requests = std::move(requests)]() mutable {
+      posted_request_count_ -= requests.size();
+      for (auto& [request_id, request] : requests) {
+        ledger_.submit_request(read_brain_clock(), std::move(request), kRobotCallTimeout,
+                               [this, id = request_id](BrainTime, proto::LedgerResponse response) {
+                                 chunks_->post_ledger_response(id, std::move(response));
+                               });
+      }
     });
   }
 

@@ -119,7 +119,7 @@ void ChunkService::start_batch(std::size_t worker_index, std::vector<PolicyInput
 }
 
 void ChunkService::submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) {
-  options_.submit_ledger_request(request_id, std::move(request));
+  requests_.emplace_back(request_id, std::move(request));
 }
 
 void ChunkService::wake_chunk_thread() { eventfd_write(wakeup_descriptor_.get(), 1); }
@@ -241,6 +241,9 @@ void ChunkService::finish_events() {
     deadline = core_.get_next_deadline();
   }
   options_.socket->flush_batch();
+  if (!requests_.empty()) {
+    options_.submit_ledger_requests(std::exchange(requests_, {}));
+  }
   now = read_brain_clock();
   const std::optional<BrainTime> read_time =
       pacer_.get_next_read_time(now, std::ranges::all_of(workers_, &Worker::is_busy));

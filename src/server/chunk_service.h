@@ -16,6 +16,9 @@
 
 namespace fleetbrain {
 
+// Each with its request id.
+using LedgerRequests = std::vector<std::pair<std::uint64_t, proto::LedgerRequest>>;
+
 struct ChunkServiceOptions {
   std::shared_ptr<const ClusterConfig> config;
   BrainId brain_id;
@@ -23,7 +26,7 @@ struct ChunkServiceOptions {
   std::unique_ptr<DatagramSocket> socket;
   std::vector<std::unique_ptr<Policy>> policies;  // One per worker.
   // Called on any of the service's threads, with its lock held. It must not block.
-  std::function<void(std::uint64_t request_id, proto::LedgerRequest request)> submit_ledger_request;
+  std::function<void(LedgerRequests requests)> submit_ledger_requests;
 };
 
 // Drives a BrainCore with a chunk thread, which waits for packets and deadlines, and one thread per
@@ -74,7 +77,7 @@ class ChunkService final : private BrainEnvironment {
   DrainResult receive_datagrams(DatagramSocket& socket, std::size_t packet_limit,
                                 Duration age_limit);
   void deliver_ledger_responses();
-  // Runs due timeouts, sends the queued packets and sets the timer.
+  // Runs due timeouts, sends the queued packets and ledger requests, and sets the timer.
   void finish_events();
   void set_deferring(bool is_deferring);
 
@@ -86,6 +89,7 @@ class ChunkService final : private BrainEnvironment {
   ReadPacer pacer_;
   bool is_deferring_urgent_ = false;
   TimerDescriptor timer_;
+  LedgerRequests requests_;  // Submitted together, so that the ledger thread wakes once.
   BrainCore core_;
 
   std::mutex response_mutex_;
