@@ -11,6 +11,8 @@ namespace {
 
 constexpr Point kBin{0.5, 0, 0.5};
 constexpr Point kItem{1.1, 0.6, 0.9};
+// The gripper passes its target by a little, and never reverses to correct that.
+constexpr double kMaxOvershoot = 0.004;
 
 // Replans every `period` from the state that the previous chunk has reached.
 class ToyPlannerTest : public testing::Test {
@@ -73,7 +75,7 @@ TEST_F(ToyPlannerTest, ClosesTheGripperOnlyAtTheItemAndWithThePermit) {
   EXPECT_NEAR(input.joint_positions[kGripper], kOpenWidth, 1e-4);
   input.task->has_permit = true;
   run_motion(400ms);
-  EXPECT_NEAR(input.joint_positions[kGripper], kClosedWidth, 2e-3);
+  EXPECT_NEAR(input.joint_positions[kGripper], kClosedWidth - kMaxOvershoot / 2, kMaxOvershoot / 2);
 }
 
 TEST_F(ToyPlannerTest, CarriesAHeldItemAndReleasesItAtTheBin) {
@@ -85,7 +87,7 @@ TEST_F(ToyPlannerTest, CarriesAHeldItemAndReleasesItAtTheBin) {
     run_motion(70ms);
   }
   run_motion(500ms);
-  EXPECT_NEAR(input.joint_positions[kGripper], kOpenWidth, 2e-3);
+  EXPECT_NEAR(input.joint_positions[kGripper], kOpenWidth + kMaxOvershoot / 2, kMaxOvershoot / 2);
 }
 
 TEST_F(ToyPlannerTest, MoveTakesTheRequestedDuration) {

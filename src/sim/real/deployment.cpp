@@ -71,9 +71,6 @@ Result<std::vector<Endpoint>> resolve_hosts(const std::vector<std::string>& host
   for (const std::string& host : hosts) {
     const Result<Endpoint> endpoint = resolve_host(host);
     RETURN_IF_ERROR(endpoint);
-    if (std::ranges::count(endpoints, *endpoint) > 0) {
-      return Error{fmt::format("host={} is listed twice", host)};
-    }
     endpoints.push_back(*endpoint);
   }
   return endpoints;
@@ -115,10 +112,12 @@ bool needs_relay(const Scenario& scenario) {
 }
 
 void list_machines(const Machines& machines, Deployment& deployment) {
-  std::vector<Endpoint> endpoints = machines.brain_machines;
-  for (const Endpoint& machine : machines.robot_machines) {
-    if (std::ranges::count(endpoints, machine) == 0) {
-      endpoints.push_back(machine);
+  std::vector<Endpoint> endpoints;
+  for (const auto* list : {&machines.brain_machines, &machines.robot_machines}) {
+    for (const Endpoint& machine : *list) {
+      if (std::ranges::count(endpoints, machine) == 0) {
+        endpoints.push_back(machine);
+      }
     }
   }
   std::ranges::transform(endpoints, std::back_inserter(deployment.machine_names), format_endpoint);
@@ -129,13 +128,15 @@ void list_machines(const Machines& machines, Deployment& deployment) {
 void place_brains(const Scenario& scenario, const Machines& machines, Deployment& deployment) {
   deployment.config.cluster = make_cluster_config(scenario);
   deployment.has_relay = needs_relay(scenario);
-  const auto machine_count = static_cast<std::uint32_t>(machines.brain_machines.size());
-  std::vector<std::uint32_t> brain_counts(machine_count);
+  const auto range_count = static_cast<std::uint32_t>(machines.brain_machines.size());
+  std::vector<std::uint32_t> brain_counts(deployment.machine_names.size());
   for (BrainConfig& brain : deployment.config.cluster.brains) {
     // The same division as that into racks, so that equal counts make each machine a rack.
-    const std::uint32_t machine_index =
-        get_rack({.count = scenario.brains.count, .rack_count = machine_count}, brain.id.value);
-    const Endpoint& machine = machines.brain_machines[machine_index];
+    const Endpoint& machine = machines.brain_machines[get_rack(
+        {.count = scenario.brains.count, .rack_count = range_count}, brain.id.value)];
+    const auto machine_index = static_cast<std::uint32_t>(
+        std::ranges::find(deployment.machine_names, format_endpoint(machine)) -
+        deployment.machine_names.begin());
     const Endpoint first = add_to_port(machine, 1 + brain_counts[machine_index]++ * kPortsPerBrain);
     brain.robot_endpoint = add_to_port(first, kRobotPort);
     brain.peer_endpoint = add_to_port(first, kPeerPort);

@@ -25,7 +25,7 @@ struct Deployment {
   std::string api_token;
 
   std::vector<BrainPlacement> brains;  // Empty for a cluster that the run did not start.
-  // The brain hosts, and then the robot hosts that are not among them.
+  // The brain hosts and then the robot hosts, each once.
   std::vector<std::string> machine_names;
   std::uint32_t local_machine = 0;
   bool has_relay = false;

@@ -15,7 +15,7 @@ namespace fleetbrain::sim {
 // A run on several machines. Each is given the same lists, and its own `local_host`. A host is
 // NAME or NAME:PORT, where PORT is the first of the ports that the run uses there.
 struct HostList {
-  std::vector<std::string> brain_hosts;  // Each runs an equal, contiguous range of brains.
+  std::vector<std::string> brain_hosts;  // Each entry runs an equal, contiguous range of brains.
   std::vector<std::string> robot_hosts;  // The first also directs the run and submits the tasks.
   std::string local_host;
   std::filesystem::path secrets_directory;  // With the same content on every machine.

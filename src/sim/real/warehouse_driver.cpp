@@ -47,6 +47,10 @@ void WarehouseDriver::send_request(std::uint32_t site, std::uint64_t request_id,
 }
 
 void WarehouseDriver::run_due_clients() {
+  // A client submits all of its due tasks in one request, so this bounds the requests of all sites
+  // to what one thread can send over TLS.
+  constexpr Duration kMinRequestInterval = 1ms;
+  next_run_time_ = context_.control.get_time() + kMinRequestInterval * std::ssize(clients_);
   for (WarehouseClient& client : clients_) {
     if (const Duration now = context_.control.get_time(); client.get_next_deadline() <= now) {
       client.handle_timeout(now);
@@ -57,7 +61,7 @@ void WarehouseDriver::run_due_clients() {
 
 void WarehouseDriver::schedule_client(const WarehouseClient& client) {
   if (const Duration deadline = client.get_next_deadline(); deadline != Duration::max()) {
-    timer_.schedule_by(context_.control.to_local_time(deadline));
+    timer_.schedule_by(context_.control.to_local_time(std::max(deadline, next_run_time_)));
   }
 }
 

@@ -25,6 +25,7 @@ class WarehouseDriver final : private HttpTransport {
 
   const DirectorContext& context_;
   std::deque<WarehouseClient> clients_;
+  Duration next_run_time_{};
   LoopTimer timer_;
 };
 
