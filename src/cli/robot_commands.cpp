@@ -9,6 +9,7 @@
 #include "common/check.h"
 #include "common/file.h"
 #include "config/secrets.h"
+#include "placement/site_subset.h"
 #include "robot/credentials.h"
 
 namespace fleetbrain {
@@ -49,11 +50,16 @@ Result<std::pair<std::uint32_t, std::uint32_t>> parse_range(std::string_view tex
 }
 
 // Takes brains from the racks in turn. Each robot starts elsewhere, which spreads the boot calls.
-std::vector<Endpoint> choose_seed_endpoints(const ClusterConfig& cluster, std::uint32_t robot_id) {
+// Only the site's subset qualifies: a boot through any other brain opens new connections to the
+// site's replicas, and a cold start of the fleet would open them from every brain.
+std::vector<Endpoint> choose_seed_endpoints(const ClusterConfig& cluster, SiteId site_id,
+                                            std::uint32_t robot_id) {
+  const std::vector<SubsetMember> subset = compute_site_subset(cluster, site_id);
   std::map<std::uint32_t, std::size_t> rack_counts;
   std::multimap<std::size_t, Endpoint> endpoints_by_rank;
-  for (std::size_t offset = 0; offset < cluster.brains.size(); ++offset) {
-    const BrainConfig& brain = cluster.brains[(robot_id + offset) % cluster.brains.size()];
+  for (std::size_t offset = 0; offset < subset.size(); ++offset) {
+    const BrainConfig& brain =
+        *cluster.find_brain(subset[(robot_id + offset) % subset.size()].brain_id);
     endpoints_by_rank.emplace(rack_counts[brain.rack]++, brain.robot_endpoint);
   }
   std::vector<Endpoint> endpoints;
@@ -77,9 +83,9 @@ Result<Json> enroll_robot(const Enrollment& enrollment, ApiClient& client, std::
   const auto robot = client.post_json(arguments.get_robot_path(robot_id) + "/enroll");
   RETURN_IF_ERROR(robot);
   const RobotIdentity identity{enrollment.site_id, RobotId{robot_id}, robot->at("key_generation")};
-  const RobotCredentials credentials{identity,
-                                     derive_robot_key(enrollment.cluster_secret, identity),
-                                     choose_seed_endpoints(enrollment.cluster, robot_id)};
+  const RobotCredentials credentials{
+      identity, derive_robot_key(enrollment.cluster_secret, identity),
+      choose_seed_endpoints(enrollment.cluster, enrollment.site_id, robot_id)};
   const std::string path =
       fmt::format("{}/{}-{}.toml", arguments.output_directory, arguments.site, robot_id);
   RETURN_IF_ERROR(replace_file(path, format_robot_credentials(credentials), 0600));

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include "placement/site_subset.h"
 #include "policy/toy_arm.h"
 #include "sim/world/random_streams.h"
 
@@ -67,13 +68,14 @@ RobotCredentials make_credentials(const ClusterConfig& config, const SecretKey& 
   constexpr std::size_t kMaxSeedCount = 8;
   RobotCredentials credentials{get_identity(robot),
                                derive_robot_key(cluster_secret, get_identity(robot))};
-  const std::size_t brain_count = config.brains.size();
+  const std::vector<SubsetMember> subset = compute_site_subset(config, SiteId{robot.site});
+  const std::size_t brain_count = subset.size();
   const std::size_t seed_count = std::min(kMaxSeedCount, brain_count);
   const std::size_t first_brain =
       make_random(robot.site, RandomStream::kSeedBrains, robot.robot_id).draw_index(brain_count);
   for (std::size_t index = 0; index < seed_count; ++index) {
     const std::size_t brain = (first_brain + index * brain_count / seed_count) % brain_count;
-    credentials.seed_endpoints.push_back(config.brains[brain].robot_endpoint);
+    credentials.seed_endpoints.push_back(config.find_brain(subset[brain].brain_id)->robot_endpoint);
   }
   return credentials;
 }
