@@ -12,7 +12,7 @@ constexpr BootCount kBootCount{3};
 // The robots' clock is unrelated to the brain's.
 constexpr Duration kRobotClockOffset = -777s;
 
-Trajectory make_trajectory() { return {1, 100ms, {0, 0}, {0, 0}}; }
+Trajectory make_trajectory(float position) { return {1, 100ms, {position, position}, {0, 0}}; }
 
 }  // namespace
 
@@ -55,7 +55,7 @@ proto::UplinkMessage BrainHarness::make_request(Robot& robot) {
   request.set_round_trip_ns(1);
   request.add_joint_positions(0);
   request.add_joint_velocities(0);
-  encode_trajectory(make_trajectory(), *request.mutable_committed_motion());
+  encode_trajectory(make_trajectory(0), *request.mutable_committed_motion());
   request.set_joint_fingerprint(compute_joint_fingerprint(config_->policy.joints));
   if (robot.chunk_count > 0) {
     request.set_coverage_ns(Duration{700ms}.count());
@@ -109,7 +109,8 @@ void BrainHarness::run_for(Duration duration) {
     }
     if (batch_end_time_ <= now) {
       batch_end_time_ = BrainTime::max();
-      core->handle_batch_completion(now, 0, std::vector(batch_sizes.back(), make_trajectory()));
+      core->handle_batch_completion(
+          now, 0, std::vector(batch_sizes.back(), make_trajectory(kPlannedPosition)));
     }
     core->handle_timeout(now);
   }
@@ -154,6 +155,7 @@ void BrainHarness::apply_terms(Robot& robot, std::uint64_t sequence,
 }
 
 void BrainHarness::start_batch(std::size_t /*worker_index*/, std::vector<PolicyInput> inputs) {
+  newest_input = inputs.back();
   batch_sizes.push_back(inputs.size());
   batch_end_time_ = now + batch_base + per_robot * std::ssize(inputs);
 }

@@ -29,6 +29,7 @@ class BrainHarness : public BrainEnvironment {
   };
 
   static constexpr Duration kDelay = 120ms;
+  static constexpr float kPlannedPosition = 0.5F;  // Of every waypoint of every chunk.
 
   BrainHarness();
 
@@ -52,6 +53,7 @@ class BrainHarness : public BrainEnvironment {
   Duration per_robot = 2ms;
   std::deque<Robot> robots;
   std::vector<std::size_t> batch_sizes;
+  PolicyInput newest_input;
   std::map<std::uint64_t, proto::LedgerRequest> ledger_requests;
   std::unique_ptr<BrainCore> core;
 

@@ -87,6 +87,32 @@ TEST_F(RequestHandlingTest, WithholdsResultThatHasBecomeLate) {
   EXPECT_EQ(core->get_status(now).counters.late_result_count, 1);
 }
 
+TEST_F(RequestHandlingTest, AddsOnlyChunkInFlightToCommittedMotion) {
+  const struct {
+    const char* name;
+    std::uint64_t chunk_gap;
+    Duration round_trip;
+    std::uint64_t scene_version;
+    float expected_position;
+  } cases[] = {{"in flight", 2, 60ms, 0, kPlannedPosition},
+               {"received", 1, 60ms, 0, 0},
+               {"lost", 2, 10ms, 0, 0},
+               {"planned for another scene", 2, 60ms, 1, 0}};
+  for (const auto& [name, chunk_gap, round_trip, scene_version, expected_position] : cases) {
+    send_message(robot, make_request(robot));
+    run_for(50ms);
+    proto::UplinkMessage message = make_request(robot);
+    message.mutable_chunk_request()->set_chunk_gap(chunk_gap);
+    message.mutable_chunk_request()->set_round_trip_ns(round_trip.count());
+    message.mutable_chunk_request()->set_scene_version(scene_version);
+    send_message(robot, message);
+    run_for(200ms);
+    // The previous chunk starts between the two waypoints.
+    EXPECT_EQ(newest_input.committed_motion.positions, (std::vector<float>{0, expected_position}))
+        << name;
+  }
+}
+
 TEST_F(RequestHandlingTest, ReportsHungWorkerAndRecovers) {
   start_robots(3);
   run_for(1s);

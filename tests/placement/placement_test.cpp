@@ -17,7 +17,9 @@ ClusterConfig make_config(std::uint32_t brain_count, std::uint32_t rack_count,
     config.brains.push_back({.id = BrainId{index}, .rack = index * rack_count / brain_count});
   }
   for (std::uint32_t index = 0; index < site_sizes.size(); ++index) {
-    config.sites.push_back({.id = SiteId{index}, .expected_robot_count = site_sizes[index]});
+    config.sites.push_back({.id = SiteId{index},
+                            .replicas = {BrainId{0}, BrainId{5}, BrainId{10}, BrainId{15}},
+                            .expected_robot_count = site_sizes[index]});
   }
   return config;
 }
@@ -119,6 +121,12 @@ TEST_F(PlacementTest, SpreadsStandbysOverOtherRacks) {
     EXPECT_NE(owner->value / 5, standby->value / 5);
     EXPECT_LE((++counts_by_brain[{*owner, *standby}]), 2);
     EXPECT_LE((++counts_by_rack[{owner->value / 5, *standby}]), 7);
+  }
+}
+
+TEST_F(PlacementTest, NeverGivesRobotTwoReplicasOfItsSite) {
+  for (const auto& [owner, standby] : robots) {
+    EXPECT_FALSE(owner->value % 5 == 0 && standby->value % 5 == 0);
   }
 }
 

@@ -1,0 +1,53 @@
+# Placement without a global master
+
+## Problem
+
+At 90% load a brain has room for 3.3 more robots, so the pool must be even to about one robot. Six to
+forty leaders place robots on it at the same time, with reports that are up to 500 ms old.
+
+## Subsets and the first grant
+
+| Option | Verdict |
+|---|---|
+| Every site uses every brain | 40 leaders would each hear 960 brains. Not built. |
+| Disjoint ranges by demand | The smallest site gets 6 brains, and the 27 orphans of one would overload the other 5. Not built. |
+| Least loaded by the reports, on overlapping subsets | The first site to start fills its subset evenly, the next avoids the overlap, and a site whose subset is then full is overloaded. Not built. |
+| Arcs that wind five times around a ring, with weights | Each brain's weights add up to 5, so no report is needed at a cold start. Chosen. |
+
+With random first grants and no rebalancing, `peak_500` has p99 73.4 ms instead of 69.2 and a rate of
+9.78 Hz instead of 9.85. The queueing model in the design predicted far worse (21% of chunks over
+100 ms at 80% load); rate reduction and the brains' own move requests hide most of the imbalance.
+
+## Rebalancing
+
+The first version moved a robot from any brain above the mean to the lightest brain, with a rate
+limit per leader and brain that was proportional to the distance from the mean. It counted advised
+moves as done. `fleet` had 0.155 owner changes per robot without any fault.
+
+**Wrong guess:** noise in the measured capacities. Keeping stalls out of the cost fit and reporting a
+standard error changed the figure from 0.155 to 0.138 (the latter at a third of the size).
+
+A trace showed 2,789 advised moves of which 227 happened, and loads in the leaders' views swinging
+between 0.60 and 0.93 around a true 0.80. Six leaders each corrected the whole imbalance, a loop gain
+of about 2.4, and moves that the target refused were reported to the others as load.
+
+Now each robot draws independently at its sync, with probability 0.7 times its brain's relative
+excess, and the target is drawn in proportion to its deficit. The total flow is then the same however
+many sites share a brain, and the code lost its pending-move state.
+
+| Owner changes per robot, a third of the size | Before | After |
+|---|---|---|
+| `fleet` | 0.138 | 0.0015 |
+| `peak_500` | 0.355 | 0.147 |
+| `rack_failure` | 0.602 | 0.400, the minimum for leaving and returning |
+| `extra/load_waves`, avoidable ppm | 762 | 14 |
+
+Without rebalancing, `peak_500` has 0.47 ppm instead of 0.03 and `rack_failure` a p99 of 69.2 ms
+instead of 65.7, at half the handovers. It stays on because a restarted brain would otherwise stay
+empty, and the next failure would find less room.
+
+## Standbys
+
+`ledger_faults` missed its recovery limit (2,149 ms): 13 robots had both grants on replicas of their
+own site, so the power cut of that group left them without a brain and without a quorum. The site's
+replicas now count as a failure domain: 1,050 ms, and 829 ppm became 12.

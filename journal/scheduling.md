@@ -1,0 +1,105 @@
+# Scheduling and failover: what each mechanism gains
+
+Method: `benchmarks/mechanisms/compare_variants.py --seed 7` at `b0078a8`, virtual time, one run
+per row. One tick is 0.03 ppm in `peak_500` and 0.09 ppm in the 50-brain scenarios, so differences
+under about 2 ppm are one or two unlucky robots.
+
+| scenario | variant | avoidable_fallback_ppm | latency_p99_ms | plan_age_p99_ms | chunk_rate_hz | mode_switches_per_robot_minute | owner_changes_per_robot | recovery_max_ms | task_completion_fraction | violation_count |
+|---|---|---|---|---|---|---|---|---|---|---|
+| extra/bad_wifi | default | 110 | 108 | 426 | 8.69 | 0.0394 | 0.17 | 511 | 1 | 0 |
+| extra/bad_wifi | early_resend | 54.4 | 112 | 392 | 9.44 | 0.0213 | 0.132 | 435 | 1 | 0 |
+| extra/bad_wifi | no_request_on_link_return | 120 | 109 | 426 | 8.69 | 0.0489 | 0.153 | 745 | 1 | 0 |
+| extra/bad_wifi | fixed_delay | 54754 | 92.5 | 690 | 6.1 | 3.71 | 5.55 | 10943 | 1 | 191 |
+| extra/grey_failures | default | 2.13 | 69.2 | 231 | 9.84 | 0.00213 | 0.177 | 717 | 1 | 0 |
+| extra/grey_failures | no_seed_witness | 1.42 | 69.1 | 229 | 9.84 | 0.00213 | 0.177 | 702 | 1 | 0 |
+| extra/grey_failures | no_priorities | 0.443 | 69.4 | 231 | 9.84 | 0 | 0.174 | 247 | 1 | 0 |
+| extra/grey_failures | no_refusal_before_compute | 0.177 | 69 | 238 | 9.82 | 0 | 0.224 | 237 | 1 | 0 |
+| extra/grey_failures | no_rate_reduction | 1.24 | 69.4 | 231 | 9.84 | 0.00106 | 0.177 | 712 | 1 | 0 |
+| extra/grey_failures | no_rebalancing | 0.443 | 72.5 | 232 | 9.83 | 0 | 0.0844 | 242 | 1 | 0 |
+| extra/heavy_tail | default | 14.1 | 122 | 347 | 9.22 | 0.00338 | 0.157 | 660 | 1 | 0 |
+| extra/heavy_tail | no_phases | 14 | 124 | 350 | 9.23 | 0.00564 | 0.158 | 521 | 1 | 0 |
+| extra/heavy_tail | early_resend | 38.2 | 123 | 368 | 9.41 | 0.0147 | 0.179 | 531 | 1 | 0 |
+| extra/heavy_tail | fixed_delay | 11.6 | 87.5 | 362 | 8.85 | 0 | 0.316 | 359 | 1 | 0 |
+| extra/heavy_tail | no_priorities | 127 | 136 | 371 | 9.38 | 0.0395 | 0.166 | 925 | 1 | 0 |
+| extra/heavy_tail | no_refusal_before_compute | 17.4 | 121 | 349 | 9.18 | 0.00564 | 0.189 | 391 | 1 | 0 |
+| extra/large_batch | default | 70.2 | 206 | 393 | 9.79 | 0.00507 | 0.253 | 748 | 1 | 0 |
+| extra/large_batch | no_splicing | 66 | 206 | 393 | 9.79 | 0.00507 | 0.253 | 626 | 1 | 0 |
+| extra/long_wan | default | 1.06 | 168 | 316 | 9.84 | 0 | 0.13 | 300 | 1 | 0 |
+| extra/long_wan | fixed_delay | 399277 | 96.3 | 441 | 4.59 | 0.0202 | 0.299 | 55174 | 0.602 | 565 |
+| extra/long_wan | no_splicing | 1.51 | 168 | 316 | 9.84 | 0 | 0.126 | 300 | 1 | 0 |
+| overload_150 | default | 0.917 | 72.3 | 304 | 6.33 | 0 | 0.000667 | 128 | 1 | 0 |
+| overload_150 | no_phases | 3.25 | 122 | 330 | 6.32 | 0.001 | 0 | 391 | 1 | 0 |
+| overload_150 | early_resend | 1.08 | 79.8 | 276 | 6.4 | 0.001 | 0 | 154 | 1 | 0 |
+| overload_150 | no_rate_reduction | 18134 | 142 | 383 | 6.6 | 0.198 | 0.00133 | 40393 | 0.999 | 0 |
+| overload_300 | default | 353708 | 77.4 | 439 | 3.18 | 0.574 | 0.00167 | 31257 | 1 | 0 |
+| overload_300 | no_refusal_before_compute | 355043 | 82 | 462 | 3.16 | 0.578 | 0.00467 | 29820 | 1 | 0 |
+| overload_300 | no_shedding | 17920 | 137 | 698 | 3.3 | 1.48 | 0.001 | 47685 | 0.999 | 0 |
+| peak_500 | default | 0.0278 | 69.2 | 225 | 9.85 | 0.000333 | 0.0449 | 289 | 1 | 0 |
+| peak_500 | no_phases | 0.167 | 76.9 | 230 | 9.84 | 0.000333 | 0.0476 | 274 | 1 | 0 |
+| peak_500 | no_standby | 0.0278 | 69.2 | 226 | 9.84 | 0.000333 | 0.02 | 376 | 1 | 0 |
+| peak_500 | early_resend | 0.0556 | 69.4 | 216 | 9.85 | 0.000333 | 0.0487 | 294 | 1 | 0 |
+| peak_500 | no_request_on_link_return | 0.861 | 69.2 | 226 | 9.84 | 0 | 0.0478 | 311 | 1 | 0 |
+| peak_500 | fixed_delay | 0 | 70.1 | 234 | 9.85 | 0 | 0.0431 | 294 | 1 | 0 |
+| peak_500 | no_priorities | 0.0556 | 69.4 | 224 | 9.85 | 0.000333 | 0.048 | 266 | 1 | 0 |
+| peak_500 | no_refusal_before_compute | 0.361 | 69.1 | 233 | 9.83 | 0.000333 | 0.0653 | 326 | 1 | 0 |
+| peak_500 | no_rate_reduction | 0.278 | 69.2 | 226 | 9.85 | 0.000667 | 0.046 | 260 | 1 | 0 |
+| peak_500 | no_rebalancing | 0.472 | 70.7 | 227 | 9.84 | 0.000333 | 0.0229 | 266 | 1 | 0 |
+| peak_500 | random_placement | 0.278 | 73.4 | 229 | 9.78 | 0.001 | 0.0322 | 256 | 1 | 0 |
+| rack_failure | default | 0.278 | 65.7 | 225 | 9.84 | 0 | 0.408 | 242 | 1 | 0 |
+| rack_failure | no_standby | 2.12 | 69.9 | 231 | 9.74 | 0.000833 | 0.2 | 793 | 1 | 0 |
+| rack_failure | no_priorities | 0.174 | 65.8 | 224 | 9.84 | 0 | 0.409 | 206 | 1 | 0 |
+| rack_failure | no_rebalancing | 0.139 | 69.2 | 227 | 9.83 | 0 | 0.2 | 212 | 1 | 0 |
+
+`extra/double_failure`, same seed: default 0.09 ppm, `no_standby` 17 ppm, `no_seed_witness` 339 ppm.
+
+## Choices
+
+- **Phases against plain deadline batching.** Evenly spaced arrivals cut p99 from 77 to 69 ms at 90%
+  load and from 122 to 72 ms at 150%. They gain nothing under heavy tails. On. Aligning groups of
+  robots to batch starts was not built: it needs a guard time for Wi-Fi jitter and idles the worker.
+- **Standby grants against a ledger round.** We expected a large gain on one crash and found none:
+  the ledger round takes about 90 ms more (376 against 289 ms to recover), which fits a 500 ms
+  horizon. The standby pays when the failure also takes the ledger's leader or the seeds: 2.1 against
+  0.3 ppm for a rack, 17 against 0.1 for five brains. It is also the only failover without a quorum.
+  On.
+- **Early resend against waiting.** Resending at the start time lowers the plan age by 9 ms, and
+  halves fallback on bad Wi-Fi (110 to 54 ppm). Under heavy tails it nearly triples it (14 to 38),
+  because a stalled brain gets extra requests when it can least serve them, and at 150% load p99
+  rises by 7 ms. Off; it is kept as a variant. A request is sent early only when a probe shows that
+  the link is back and the chunk is about to expire, which gains 0.8 ppm in `peak_500`.
+- **Adaptive delay.** A fixed 100 ms is as good on the required scenarios and fails completely on a
+  long WAN or bad Wi-Fi. The floor that a missed deadline raises first decayed by 1.5% per chunk,
+  which balances at 10% missed deadlines; 0.15% halved the refusals under heavy tails (33,957 to
+  18,107) and cut them by two thirds on bad Wi-Fi.
+- **Priorities.** No effect on the required scenarios; 14 against 127 ppm under heavy tails. On.
+- **Refusal before compute.** 8 ms of plan age and a third fewer handovers at 90% load. On.
+- **Rate reduction.** 0.9 against 18,134 ppm at 150% load. On.
+- **Shedding.** Without it the rate at 300% load sinks to 3.3 Hz for all, and fallback is 20 times
+  lower (17,920 against 353,708 ppm). It stays on because `min_rate_hz` is the operator's statement
+  of the lowest useful rate; without it plans are 698 ms old, mode switches are 2.6 times as frequent
+  and some robots starve for 48 s.
+- **Seed witness.** A robot that lost both brains at first waited for its periodic sync to find a
+  live route: 85 ppm at a 500 ms horizon and 64 at 800 ms. Probing a seed from the second silent
+  round gives 4 and 0. Probing twice a period in long outages was tried and reverted: it raised the
+  packets sent into a dead link by 60% and gained 2 ppm in one scenario.
+- **Leaving an owner that fails requests.** After three failures in a row this caused 0.5 owner changes
+  per robot on bad Wi-Fi, where no brain is at fault. The threshold is now the horizon less three
+  periods: 0.16.
+- **Splicing the chunk in flight.** Task completion was 0.88 with large batches and 0.945 on a long
+  WAN, and 1.0 after this change. **We credited the wrong change:** the toy gripper became tolerant of
+  a brief reversal in the same merge, and the variant without splicing also completes every task. Its
+  own gain is the largest step at a chunk boundary, 0.88 of the velocity limit instead of 0.99. It
+  stays because the committed motion that a policy is given should be true.
+
+## Further scenarios
+
+First results, in the order of fixing: `load_waves` 736 ppm and `heavy_tail` 2.2 owner changes per
+robot (both the rebalancing loop, see `placement.md`); `bad_wifi` 0.19% late chunks (the delay
+floor); `overlapping_faults` 61 ppm (a robot that returned from an outage to a dead owner still
+probed at the slow rate). `slow_policy` was written at 160% load by mistake, and was halved.
+
+Two miss the limits that we guessed for them, and we left the limits as they were:
+
+- `large_batch`, about 70 ppm. A batch takes 90 ms, so `d` is about 250 ms, the whole time that a
+  scene change is excused. Only preempting a batch could help.
+- `heavy_tail`, 9.2 Hz against 9.3. About 3% of requests fall into a stall and are refused.
