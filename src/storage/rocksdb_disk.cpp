@@ -40,6 +40,23 @@ void create_durable_directory(const std::filesystem::path& path) {
   require_synced_directory(path.parent_path());
 }
 
+// Opening a store turns its write-ahead log into a table file. On a full disk, each retry would
+// block the ledger thread for the whole replay before it fails.
+void check_free_space(const std::filesystem::path& path) {
+  std::uintmax_t needed_bytes = 1 << 20;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(path, error)) {
+    const std::uintmax_t size = entry.file_size(error);
+    needed_bytes += !error && entry.path().extension() == ".log" ? size : 0;
+  }
+  const std::uintmax_t available_bytes = std::filesystem::space(path, error).available;
+  if (!error && available_bytes < needed_bytes) {
+    throw StorageFailure(StorageFailure::Kind::kInputOutput,
+                         fmt::format("opening {} needs {} bytes of disk space, and {} are free",
+                                     path.string(), needed_bytes, available_bytes));
+  }
+}
+
 std::optional<SiteId> parse_store_name(std::string_view name) {
   if (!name.starts_with(kStorePrefix)) {
     return std::nullopt;
@@ -76,6 +93,7 @@ class RocksdbDisk : public Disk {
       cache_ = make_block_cache();
     }
     create_durable_directory(get_store_path(site_id));
+    check_free_space(get_store_path(site_id));
     return open_rocksdb_store(get_store_path(site_id), site_id, cache_, listener_);
   }
 

@@ -13,6 +13,7 @@
 #include <thread>
 
 #include "common/check.h"
+#include "storage/log_failure_latch.h"
 
 namespace fleetbrain {
 namespace {
@@ -20,6 +21,14 @@ namespace {
 constexpr std::size_t kBlockCacheBytes = 128 << 20;
 constexpr int kBlockCacheShardBits = 2;
 constexpr double kBloomBitsPerKey = 10;
+
+// RocksDB's own LOG file fails the assertion that LogFailureLatch describes when the disk is full.
+// Errors still reach the brain's log, through the status of the next write.
+class DiscardingLogger : public rocksdb::Logger {
+ public:
+  using Logger::Logv;
+  void Logv(const char* /*format*/, va_list /*arguments*/) override {}
+};
 
 // Indexes and filters are partitioned and live in the block cache, so memory does not grow with
 // the history.
@@ -68,8 +77,7 @@ rocksdb::Options make_options(const std::shared_ptr<rocksdb::Cache>& cache) {
   options.max_background_jobs = 4;
   options.max_file_opening_threads = 4;
   options.manifest_preallocation_size = 64 << 10;
-  options.info_log_level = rocksdb::InfoLogLevel::WARN_LEVEL;
-  options.keep_log_file_num = 2;
+  options.info_log = std::make_shared<DiscardingLogger>();
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   return options;
@@ -137,8 +145,15 @@ class RocksdbSnapshot : public KeyValueReader {
 
 class RocksdbStore : public KeyValueStore {
  public:
-  RocksdbStore(std::unique_ptr<rocksdb::DB> database, SiteId site_id, SyncListener listener)
-      : database_(std::move(database)), site_id_(site_id), listener_(std::move(listener)) {}
+  RocksdbStore(const std::filesystem::path& directory, rocksdb::Options options, SiteId site_id,
+               SyncListener listener)
+      : site_id_(site_id), listener_(std::move(listener)) {
+    options.env = log_latch_.get_env();
+    rocksdb::DB* database = nullptr;
+    check_status(rocksdb::DB::Open(options, directory, &database),
+                 fmt::format("opening {}", directory.string()));
+    database_.reset(database);
+  }
 
   std::optional<std::string> get_value(std::string_view key) override {
     return read_value(*database_, {}, key);
@@ -155,6 +170,7 @@ class RocksdbStore : public KeyValueStore {
     }
     rocksdb::WriteOptions options;
     check_status(database_->Write(options, &encoded_batch), "write");
+    check_status(log_latch_.get_status(), "write");
   }
 
   void start_sync(SyncId sync_id) override {
@@ -169,7 +185,10 @@ class RocksdbStore : public KeyValueStore {
     sync_requested_.notify_one();
   }
 
-  void sync_now() override { check_status(database_->FlushWAL(/*sync=*/true), "sync"); }
+  void sync_now() override {
+    check_status(database_->FlushWAL(/*sync=*/true), "sync");
+    check_status(log_latch_.get_status(), "sync");
+  }
 
   std::unique_ptr<KeyValueReader> create_snapshot() override {
     return std::make_unique<RocksdbSnapshot>(*database_);
@@ -205,6 +224,7 @@ class RocksdbStore : public KeyValueStore {
     }
   }
 
+  LogFailureLatch log_latch_;
   std::unique_ptr<rocksdb::DB> database_;
   SiteId site_id_;
   SyncListener listener_;
@@ -224,10 +244,7 @@ std::unique_ptr<KeyValueStore> open_rocksdb_store(const std::filesystem::path& d
                                                   SiteId site_id,
                                                   const std::shared_ptr<rocksdb::Cache>& cache,
                                                   SyncListener listener) {
-  rocksdb::DB* database = nullptr;
-  check_status(rocksdb::DB::Open(make_options(cache), directory, &database),
-               fmt::format("opening {}", directory.string()));
-  return std::make_unique<RocksdbStore>(std::unique_ptr<rocksdb::DB>(database), site_id,
+  return std::make_unique<RocksdbStore>(directory, make_options(cache), site_id,
                                         std::move(listener));
 }
 

@@ -1,6 +1,9 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <sys/resource.h>
+
+#include <csignal>
 #include <fstream>
 #include <future>
 
@@ -154,6 +157,60 @@ TEST(RocksdbDiskTest, DamagedOrMissingFileIsReportedAsCorrupt) {
                 StorageFailure::Kind::kCorruption)
           << name_part << " removes_file=" << removes_file;
     }
+  }
+}
+
+// Makes each write beyond `byte_count` of any file fail, as a full disk does.
+class FileSizeLimit {
+ public:
+  explicit FileSizeLimit(rlim_t byte_count) {
+    getrlimit(RLIMIT_FSIZE, &old_limit_);
+    const rlimit limit{byte_count, old_limit_.rlim_max};
+    setrlimit(RLIMIT_FSIZE, &limit);
+  }
+  ~FileSizeLimit() {
+    setrlimit(RLIMIT_FSIZE, &old_limit_);
+    std::signal(SIGXFSZ, old_handler_);
+  }
+
+ private:
+  rlimit old_limit_{};
+  sighandler_t old_handler_ = std::signal(SIGXFSZ, SIG_IGN);
+};
+
+TEST(RocksdbDiskTest, FailedLogWriteIsReportedAndKeepsSyncedBatches) {
+  const TemporaryDirectory directory;
+  const auto disk = make_rocksdb_disk(directory.get_path());
+  auto store = disk->open_store(kSiteId);
+  put_value(*store, "a", "synced");
+  store->sync_now();
+  std::vector<std::optional<StorageFailure::Kind>> failures;
+  {
+    const FileSizeLimit limit(100);
+    put_value(*store, "b", std::string(1000, 'x'));
+    failures.push_back(catch_failure([&] { store->sync_now(); }));
+    failures.push_back(catch_failure([&] { put_value(*store, "c", "later"); }));
+    store.reset();
+    failures.push_back(catch_failure([&] { disk->open_store(kSiteId); }));
+  }
+  EXPECT_THAT(failures, testing::Each(StorageFailure::Kind::kInputOutput));
+  EXPECT_EQ(read_table(*disk->open_store(kSiteId)), (Table{{"a", "synced"}}));
+}
+
+TEST(RocksdbDiskTest, WritesThatRaceWithAFailingSyncDoNotAbort) {
+  for (int round = 0; round < 20; ++round) {
+    const TemporaryDirectory directory;
+    const auto disk = make_rocksdb_disk(directory.get_path(), [](const SyncCompletion&) {});
+    const auto store = disk->open_store(kSiteId);
+    const FileSizeLimit limit(100);
+    put_value(*store, "a", std::string(1000, 'x'));
+    store->start_sync(SyncId{1});
+    const auto failure = catch_failure([&] {
+      while (true) {
+        put_value(*store, "b", "later");
+      }
+    });
+    ASSERT_EQ(failure, StorageFailure::Kind::kInputOutput);
   }
 }
 
