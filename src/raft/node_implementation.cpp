@@ -167,7 +167,8 @@ void Node::Implementation::handle_disconnection(BrainTime now, MemberId member_i
 // An input that arrives well after the deadline shows that this process did not run.
 void Node::Implementation::detect_stall(BrainTime now) {
   const Duration lateness = now - std::max(get_timer_deadline(), last_input_time_);
-  if (lateness > state.options.heartbeat_interval / 4) {
+  // Opening the store and catching up are not load, and must not slow the next failover.
+  if (!recovery && lateness > state.options.heartbeat_interval / 4) {
     state.timing.record_silence(now, lateness);
     election.record_stall(lateness);
   }
