@@ -152,14 +152,32 @@ Result<> get_robot(ApiHandler& api, const RouteRequest& request, HttpCallback ca
   return {};
 }
 
+// Reads the key generation, then writes with a compare-and-swap on it. The comparison fails only if
+// the robot has been disabled since the read, and the request then counts as ordered before that.
 template <bool IsDisabled>
 Result<> set_robot_access(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
   const auto robot_id = read_integer_parameter(request, "robot", 0, kMaxRobotId);
   RETURN_IF_ERROR(robot_id);
-  proto::LedgerRequest call = make_site_request(request);
-  call.mutable_set_robot_access()->set_robot_id(**robot_id);
-  call.mutable_set_robot_access()->set_is_disabled(IsDisabled);
-  api.call_ledger(request.now, std::move(call), std::move(callback), render_robot);
+  proto::LedgerRequest read = make_site_request(request);
+  read.mutable_get_robot()->set_robot_id(**robot_id);
+  proto::LedgerRequest write = make_site_request(request);
+  write.mutable_set_robot_access()->set_robot_id(**robot_id);
+  write.mutable_set_robot_access()->set_is_disabled(IsDisabled);
+  api.get_ledger().submit_request(
+      request.now, std::move(read), kLedgerTimeout,
+      [&api, write = std::move(write), callback = std::move(callback)](
+          BrainTime now, const proto::LedgerResponse& current) mutable {
+        if (!is_ok(current) && current.status() != proto::LedgerResponse::STATUS_NOT_FOUND) {
+          return callback(now, make_problem_response(current));
+        }
+        // Enrolling keeps the generation, so a duplicate of this write would still match after it.
+        if (IsDisabled && current.robot().mode() == ROBOT_MODE_DISABLED) {
+          return callback(now, render_robot(current));
+        }
+        write.mutable_set_robot_access()->set_expected_key_generation(
+            current.robot().key_generation());
+        api.call_ledger(now, std::move(write), std::move(callback), render_robot);
+      });
   return {};
 }
 

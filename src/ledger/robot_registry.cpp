@@ -118,6 +118,10 @@ void RobotRegistry::change_lease(RobotId robot_id, const proto::LeaseChange& cha
 
 bool RobotRegistry::set_robot_access(const proto::RobotAccessRequest& request) {
   const RobotId robot_id{request.robot_id()};
+  if (request.has_expected_key_generation() &&
+      request.expected_key_generation() != get_robot(robot_id).min_key_generation()) {
+    return false;
+  }
   proto::RobotRecord& robot = modify_robot(robot_id);
   const bool revokes_key = request.is_disabled() && !robot.is_disabled();
   if (revokes_key) {

@@ -87,5 +87,39 @@ TEST_F(StatusRoutesTest, EnrollsAndDisablesRobots) {
   EXPECT_EQ(post_json(kSitePath + "/robots/1/enroll", "")["key_generation"], 1);
 }
 
+// Keeps a copy of each request, to deliver it again later.
+struct RecordingLedger : LedgerClient {
+  explicit RecordingLedger(TestSite& test_site) : site(test_site) {}
+  void submit_request(BrainTime now, proto::LedgerRequest request, Duration timeout,
+                      LedgerCallback callback) override {
+    requests.push_back(request);
+    site.submit_request(now, std::move(request), timeout, std::move(callback));
+  }
+  TestSite& site;
+  std::vector<proto::LedgerRequest> requests;
+};
+
+TEST_F(StatusRoutesTest, DelayedDuplicateOfEnrollOrDisableChangesNothing) {
+  RecordingLedger ledger(site);
+  TokenSet tokens;
+  tokens.add_token("admin", ApiRole::kAdmin);
+  ApiHandler recorded_api(site.config, tokens, ledger);
+  const std::string robot_path = kSitePath + "/robots/5";
+  for (const std::string action :
+       {"/enroll", "/disable", "/disable", "/enroll", "/enroll", "/disable", "/enroll"}) {
+    recorded_api.handle_request(
+        site.now, make_request("POST", robot_path + action),
+        [](BrainTime, const HttpResponse& response) { EXPECT_EQ(response.status, 200); });
+    site.settle();
+    const json expected_robot = get_json(robot_path);
+    EXPECT_EQ(expected_robot["mode"] == "disabled", action == "/disable");
+    for (const proto::LedgerRequest& request : ledger.requests) {
+      site.call(request);
+      EXPECT_EQ(get_json(robot_path), expected_robot) << action;
+    }
+  }
+  EXPECT_EQ(get_json(robot_path)["key_generation"], 2);
+}
+
 }  // namespace
 }  // namespace fleetbrain
