@@ -130,10 +130,12 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
     while (input_.size() > 0 && !parser_->is_done()) {
       const bool had_header = parser_->is_header_done();
       ErrorCode error;
-      input_.consume(parser_->put(input_.data(), error));
+      // Beast does not limit the size of a chunk's header or of the trailer, and it throws if a
+      // trailer field exceeds 64 KiB. So it gets at most kMaxHeaderBytes at a time.
+      const bool gets_all_input = input_.size() <= kMaxHeaderBytes;
+      input_.consume(parser_->put(asio::buffer(input_.data(), kMaxHeaderBytes), error));
       if (error == http::error::need_more) {
-        // Beast does not limit the size of a chunk's header or of the trailer.
-        if (input_.size() <= kMaxHeaderBytes) {
+        if (gets_all_input) {
           break;
         }
         error = http::error::header_limit;

@@ -3,6 +3,7 @@
 #include <boost/asio/read.hpp>
 #include <boost/asio/read_until.hpp>
 #include <boost/asio/write.hpp>
+#include <sstream>
 #include <thread>
 
 #include "config/secrets.h"
@@ -92,6 +93,19 @@ TEST_F(HttpTest, RefusesMalformedAndOversizedRequests) {
   };
   for (const auto& [request, expected_prefix] : cases) {
     EXPECT_THAT(read_until_closed(send_bytes(request)), StartsWith(expected_prefix));
+  }
+}
+
+TEST_F(HttpTest, RefusesAnOversizedTrailerThatArrivesInOneRead) {
+  start_server();
+  // The body opens the TCP window. Its sizes put the trailer at different offsets of a read.
+  for (std::size_t body_size = 512 << 10; body_size < 640 << 10; body_size += 4 << 10) {
+    std::ostringstream request;
+    request << "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\nConnection: close\r\n\r\n"
+            << std::hex << body_size << "\r\n"
+            << std::string(body_size, 'x') << "\r\n0\r\nName: " << std::string(66'000, 'x')
+            << "\r\n\r\n";
+    EXPECT_THAT(read_until_closed(send_bytes(request.str())), StartsWith("HTTP/1.1 431"));
   }
 }
 
