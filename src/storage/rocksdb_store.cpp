@@ -6,12 +6,14 @@
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
+#include <rocksdb/wal_filter.h>
 #include <rocksdb/write_batch.h>
 
 #include <condition_variable>
 #include <mutex>
 #include <thread>
 
+#include "common/bytes.h"
 #include "common/check.h"
 #include "storage/log_failure_latch.h"
 
@@ -83,6 +85,39 @@ rocksdb::Options make_options(const std::shared_ptr<rocksdb::Cache>& cache) {
   return options;
 }
 
+// RocksDB starts a new log file without syncing the previous one. A power loss can therefore drop
+// the last batches of one file and keep the next file, and kPointInTimeRecovery would replay across
+// the gap. This filter stops the replay there. No batch after a gap has been reported as synced,
+// because a sync covers the files in order.
+class LogGapFilter : public rocksdb::WalFilter {
+ public:
+  [[nodiscard]] const char* Name() const override { return "LogGapFilter"; }
+
+  WalProcessingOption LogRecordFound(unsigned long long log_number,  // NOLINT(google-runtime-int)
+                                     const std::string& /*log_file_name*/,
+                                     const rocksdb::WriteBatch& batch,
+                                     rocksdb::WriteBatch* /*new_batch*/,
+                                     bool* /*batch_changed*/) override {
+    if (batch.Count() == 0) {
+      return WalProcessingOption::kContinueProcessing;
+    }
+    // A batch starts with the little-endian sequence number of its first operation.
+    std::string_view bytes = batch.Data();
+    std::uint64_t sequence = 0;
+    CHECK(consume_fields(bytes, sequence));
+    if (next_sequence_ != 0 && log_number != log_number_ && sequence > next_sequence_) {
+      return WalProcessingOption::kStopReplay;
+    }
+    log_number_ = log_number;
+    next_sequence_ = sequence + batch.Count();
+    return WalProcessingOption::kContinueProcessing;
+  }
+
+ private:
+  std::uint64_t log_number_ = 0;
+  std::uint64_t next_sequence_ = 0;  // 0 before the first batch.
+};
+
 void check_status(const rocksdb::Status& status, std::string_view operation) {
   if (status.ok()) {
     return;
@@ -149,6 +184,7 @@ class RocksdbStore : public KeyValueStore {
                SyncListener listener)
       : site_id_(site_id), listener_(std::move(listener)) {
     options.env = log_latch_.get_env();
+    options.wal_filter = &log_gap_filter_;
     rocksdb::DB* database = nullptr;
     check_status(rocksdb::DB::Open(options, directory, &database),
                  fmt::format("opening {}", directory.string()));
@@ -225,6 +261,7 @@ class RocksdbStore : public KeyValueStore {
   }
 
   LogFailureLatch log_latch_;
+  LogGapFilter log_gap_filter_;
   std::unique_ptr<rocksdb::DB> database_;
   SiteId site_id_;
   SyncListener listener_;

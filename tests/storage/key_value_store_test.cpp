@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <rocksdb/db.h>
 
 #include <sys/resource.h>
 
@@ -211,6 +212,48 @@ TEST(RocksdbDiskTest, WritesThatRaceWithAFailingSyncDoNotAbort) {
       }
     });
     ASSERT_EQ(failure, StorageFailure::Kind::kInputOutput);
+  }
+}
+
+// Leaves the keys a and b in one write-ahead log file, and c in the next. Returns the first file,
+// and its size before b.
+std::pair<std::filesystem::path, std::uint64_t> write_two_log_files(
+    const std::filesystem::path& directory) {
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  rocksdb::DB* database = nullptr;
+  EXPECT_TRUE(rocksdb::DB::Open(options, directory, &database).ok());
+  const std::unique_ptr<rocksdb::DB> owner(database);
+  EXPECT_TRUE(database->PauseBackgroundWork().ok());
+  EXPECT_TRUE(database->Put({}, "a", "1").ok());
+  std::unique_ptr<rocksdb::LogFile> log_file;
+  EXPECT_TRUE(database->GetCurrentWalFile(&log_file).ok());
+  EXPECT_TRUE(database->Put({}, "b", "2").ok());
+  rocksdb::FlushOptions flush_options;
+  flush_options.wait = false;
+  flush_options.allow_write_stall = true;
+  EXPECT_TRUE(database->Flush(flush_options).ok());
+  EXPECT_TRUE(database->Put({}, "c", "3").ok());
+  return {directory.string() + log_file->PathName(), log_file->SizeFileBytes()};
+}
+
+TEST(RocksdbDiskTest, RecoveryStopsAtAGapBetweenLogFiles) {
+  for (const bool has_gap : {false, true}) {
+    const TemporaryDirectory directory;
+    const auto [log_path, size_before_b] = write_two_log_files(directory.get_path() / "site-7");
+    Table expected_table = {{"a", "1"}, {"b", "2"}, {"c", "3"}};
+    if (has_gap) {
+      std::filesystem::resize_file(log_path, size_before_b);
+      expected_table = {{"a", "1"}};
+    }
+    const auto disk = make_rocksdb_disk(directory.get_path());
+    for (const std::string key : {"d", "e", "f"}) {
+      const auto store = disk->open_store(kSiteId);
+      EXPECT_EQ(read_table(*store), expected_table);
+      put_value(*store, key, "4");
+      store->sync_now();
+      expected_table[key] = "4";
+    }
   }
 }
 
