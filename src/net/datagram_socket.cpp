@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "common/check.h"
+#include "net/control_message.h"
 
 namespace fleetbrain {
 namespace {
@@ -18,11 +19,9 @@ bool set_option(int descriptor, int option, int value) {
   return setsockopt(descriptor, SOL_SOCKET, option, &value, sizeof(value)) == 0;
 }
 
-Duration get_timestamp(const msghdr& header) {
-  timespec time{};
-  if (const cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr) {
-    std::memcpy(&time, CMSG_DATA(control), sizeof(time));
-  }
+Duration get_timestamp(msghdr& header) {
+  const auto time =
+      find_control_message<timespec>(header, SOL_SOCKET, SCM_TIMESTAMPNS).value_or(timespec{});
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
 }
 
@@ -35,6 +34,7 @@ Result<std::unique_ptr<DatagramSocket>> bind_socket(const Endpoint& endpoint, bo
       !set_option(descriptor.get(), SO_SNDBUF, kSocketBufferBytes) ||
       !set_option(descriptor.get(), SO_TIMESTAMPNS, 1) ||
       !set_option(descriptor.get(), SO_REUSEPORT, shares_port ? 1 : 0) ||
+      !request_local_addresses(descriptor.get(), endpoint) ||
       bind(descriptor.get(), address.get_pointer(), address.size) != 0) {
     return make_system_error("cannot listen on UDP " + format_endpoint(endpoint));
   }
@@ -53,6 +53,7 @@ Result<std::unique_ptr<DatagramSocket>> DatagramSocket::split_by_size(std::uint3
   set_option(descriptor_.get(), SO_REUSEPORT, 1);
   auto second_socket = bind_socket(get_endpoint(), /*shares_port=*/true);
   RETURN_IF_ERROR(second_socket);
+  (*second_socket)->local_addresses_ = local_addresses_;
   // The program sees the UDP payload, and returns a socket's index in the order of binding.
   std::array<sock_filter, 5> instructions = {
       {BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0), BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, min_bytes, 0, 2),
@@ -88,13 +89,14 @@ std::span<const ReceivedDatagram> DatagramSocket::receive_batch() {
       std::max(0, recvmmsg(descriptor_.get(), input_.headers.data(), kBatchSize, 0, nullptr));
   const BrainTime now = read_brain_clock();
   for (std::size_t index = input_.size; index-- > 0;) {
-    const mmsghdr& header = input_.headers[index];
+    mmsghdr& header = input_.headers[index];
     const Slot& slot = input_.slots[index];
     const bool is_truncated = (header.msg_hdr.msg_flags & MSG_TRUNC) != 0;
     received_[index] = {
         arrival_clock_.convert_timestamp(get_timestamp(header.msg_hdr), empty_time_, now),
         to_endpoint(*slot.address.get_pointer()),
         {slot.packet.data(), is_truncated ? 0 : header.msg_len}};
+    local_addresses_->record_packet(received_[index].source, header.msg_hdr);
   }
   if (input_.size < kBatchSize) {
     empty_time_ = start_time;
@@ -112,7 +114,9 @@ void DatagramSocket::send_datagram(const Endpoint& destination, std::string_view
   output_.headers[output_.size].msg_hdr = {.msg_name = slot.address.get_pointer(),
                                            .msg_namelen = slot.address.size,
                                            .msg_iov = &slot.vector,
-                                           .msg_iovlen = 1};
+                                           .msg_iovlen = 1,
+                                           .msg_control = slot.control.data()};
+  local_addresses_->set_source_address(destination, output_.headers[output_.size].msg_hdr);
   if (++output_.size == kBatchSize) {
     flush_batch();
   }

@@ -10,6 +10,7 @@
 
 #include "common/file.h"
 #include "net/arrival_clock.h"
+#include "net/local_address_table.h"
 #include "protocol/datagram.h"
 
 namespace fleetbrain {
@@ -29,7 +30,8 @@ class DatagramSocket final : public DatagramSink {
   explicit DatagramSocket(FileDescriptor descriptor);
 
   // Opens a second socket on the same port. From then on it receives the packets of `min_bytes` to
-  // `max_bytes`, and this socket receives all others. Call it at most once.
+  // `max_bytes`, and this socket receives all others. Call it at most once, and never use the two
+  // sockets concurrently.
   Result<std::unique_ptr<DatagramSocket>> split_by_size(std::uint32_t min_bytes,
                                                         std::uint32_t max_bytes);
 
@@ -47,7 +49,8 @@ class DatagramSocket final : public DatagramSink {
   struct Slot {
     SocketAddress address;
     iovec vector;
-    alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec))> control;
+    alignas(
+        cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec)) + kLocalAddressControlBytes> control;
     std::array<char, kMaxPacketBytes> packet;
   };
   struct Batch {
@@ -61,6 +64,8 @@ class DatagramSocket final : public DatagramSink {
   Batch output_;
   std::array<ReceivedDatagram, kBatchSize> received_;
   ArrivalClock arrival_clock_;
+  // Shared by the two sockets of a port.
+  std::shared_ptr<LocalAddressTable> local_addresses_ = std::make_shared<LocalAddressTable>();
   BrainTime empty_time_ = read_brain_clock();
 };
 

@@ -31,6 +31,14 @@ TEST(ArrivalClockTest, FollowsAStepOfTheWallClock) {
   }
 }
 
+// Returns the source of the next packet.
+Endpoint wait_for_source(DatagramSocket& socket) {
+  pollfd readable{.fd = socket.get_descriptor(), .events = POLLIN};
+  EXPECT_EQ(poll(&readable, 1, 30'000), 1);
+  const auto datagrams = socket.receive_batch();
+  return datagrams.empty() ? Endpoint{} : datagrams.front().source;
+}
+
 class DatagramSocketTest : public testing::Test {
  protected:
   std::vector<std::string> receive_packets(std::size_t count) {
@@ -80,6 +88,23 @@ TEST_F(DatagramSocketTest, SteersPacketsBySize) {
   receiver.swap(second_socket);
   EXPECT_EQ(receive_packets(2), (std::vector<std::string>{"22", "333"}));
   EXPECT_FALSE(DatagramSocket::open_socket(receiver->get_endpoint()));
+}
+
+TEST_F(DatagramSocketTest, WildcardSocketRepliesFromTheAddressThatTheRequestWasSentTo) {
+  for (const Endpoint& wildcard : {make_ipv4_endpoint(INADDR_ANY, 0), Endpoint{}}) {
+    const auto server = DatagramSocket::open_socket(wildcard);
+    if (!server && !is_ipv4(wildcard)) {
+      GTEST_SKIP() << server.error().message;
+    }
+    const auto second_socket = *(*server)->split_by_size(1, kMaxPacketBytes);
+    const Endpoint address =
+        make_ipv4_endpoint(INADDR_LOOPBACK + 1, (*server)->get_endpoint().port);
+    sender->send_datagram(address, "request");
+    sender->flush_batch();
+    (*server)->send_datagram(wait_for_source(*second_socket), "reply");
+    (*server)->flush_batch();
+    EXPECT_EQ(format_endpoint(wait_for_source(*sender)), format_endpoint(address));
+  }
 }
 
 TEST_F(DatagramSocketTest, RefusesAnAddressInUse) {

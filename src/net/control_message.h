@@ -1,0 +1,35 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <cstring>
+#include <optional>
+
+// The ancillary data of recvmsg and sendmsg.
+namespace fleetbrain {
+
+template <typename Value>
+std::optional<Value> find_control_message(msghdr& header, int level, int type) {
+  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control != nullptr;
+       control = CMSG_NXTHDR(&header, control)) {
+    if (control->cmsg_level == level && control->cmsg_type == type) {
+      Value value;
+      std::memcpy(&value, CMSG_DATA(control), sizeof(value));
+      return value;
+    }
+  }
+  return std::nullopt;
+}
+
+// `header.msg_control` must have room for CMSG_SPACE(sizeof(Value)) bytes.
+template <typename Value>
+void set_control_message(msghdr& header, int level, int type, const Value& value) {
+  header.msg_controllen = CMSG_SPACE(sizeof(value));
+  auto* control = static_cast<cmsghdr*>(header.msg_control);
+  control->cmsg_len = CMSG_LEN(sizeof(value));
+  control->cmsg_level = level;
+  control->cmsg_type = type;
+  std::memcpy(CMSG_DATA(control), &value, sizeof(value));
+}
+
+}  // namespace fleetbrain
