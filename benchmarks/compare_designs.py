@@ -21,7 +21,8 @@ REPOSITORY = Path(__file__).resolve().parent.parent
 DESIGN_OPTIONS: dict[str, list[str]] = {
     "fleetbrain": [],
     "conventional": ["--conventional"],
-    "conventional, newest request kept": ["--conventional", "--replace-queued"],
+    "conventional, set for overload": [
+        "--conventional", "--replace-queued", "--resync-slots=0", "--lease-timeout-ms=800"],
 }
 SCENARIO_NAMES = ["access_point_reboot", "fleet", "paused_brain", "peak_800", "peak_500"]
 LOAD_PERCENTS = [50, 60, 70, 80, 90, 100, 125, 150, 200, 250, 300]
@@ -109,7 +110,7 @@ def draw_plot(reports: Reports, output_path: Path) -> None:
             axes.set_yscale("symlog", linthresh=1)
         axes.set(title=title, xlabel="Load (% of the pool's capacity at 10 Hz)", ylim=(0, None))
         axes.grid(alpha=0.3)
-    plot.axes[1].legend(loc="upper left")
+    plot.axes[0].legend(loc="lower right", fontsize="small")
     output_path.parent.mkdir(parents=True, exist_ok=True)
     plot.savefig(output_path, metadata={"Date": None} if output_path.suffix == ".svg" else None)
 

@@ -14,8 +14,8 @@ The simulations passed thousands of seeds, and nothing showed that they could fa
 
 ## What the first runs showed
 
-- **A catch can be for the wrong reason.** In the first run, four Raft bugs were "caught" only because the
-  cluster did not recover. That shows nothing about the safety checks, so such failures no longer count.
+- **A catch can be for the wrong reason.** In the first run, `fleetsim fuzz` "caught" four Raft bugs only
+  because the cluster did not recover. That shows nothing about the safety checks, so such failures no longer count.
   With that rule the core's simulation still finds a breach of safety for all four, by seed 12.
 - **The whole-system fuzzer is weak for consensus.** In 1,000 seeds it showed no breach of safety for three
   of those four, and it needed 720 seeds for the fourth. It also missed the commit of an earlier term's
