@@ -67,6 +67,14 @@ TEST_F(WarehouseClientTest, FinalReadRecordsATaskThatTheLedgerLacks) {
                           Field(&TaskReadEvent::state, TaskState::kMissing)));
 }
 
+TEST_F(WarehouseClientTest, FinalReadEncodesTheIdOfAnotherClientsTask) {
+  client.start_phase(now, Phase::kFinalRead);
+  run_next_timeout();
+  answer_last_request(200, R"({"tasks":[],"next":"task-a b&c"})");
+  run_next_timeout();
+  EXPECT_EQ(requests.back().target, "/v1/sites/north/tasks?limit=1000&after=task-a%20b%26c");
+}
+
 TEST_F(WarehouseClientTest, FinalReadWithoutAnAnswerEndsWithAnError) {
   client.start_phase(now, Phase::kFinalRead);
   while (!client.is_finished() && now < 60s) {

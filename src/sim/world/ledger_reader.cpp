@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "http/http_client.h"
 #include "sim/world/task_submitter.h"
 
 namespace fleetbrain::sim {
@@ -95,9 +96,10 @@ void LedgerReader::sample_task(Duration now) {
 
 void LedgerReader::request_final_page(Duration now) {
   next_final_page_time_ = Duration::max();
-  const std::string path = stage_ == Stage::kListingTasks
-                               ? "/tasks?limit=1000&after=" + last_listed_task_id_
-                               : "/picks?limit=10000&after=" + final_feed_.text;
+  const std::string path =
+      stage_ == Stage::kListingTasks
+          ? "/tasks?limit=1000&after=" + encode_url_component(last_listed_task_id_)
+          : "/picks?limit=10000&after=" + final_feed_.text;
   caller_.call_api(now, path, {}, [this](const ApiReply& reply) { handle_final_page(reply); });
 }
 
