@@ -1,0 +1,77 @@
+"""P1, P2, P6 and P7, which each robot's own events decide, and P5's rule on late chunks."""
+
+import itertools
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from boot import Boot
+from history import (SECOND_NS, Event, Finding, contains_time, get_first_tick_time,
+                     get_last_tick_time, get_run_end)
+
+
+def check_chunk_runs(boot: Boot) -> Iterator[Finding]:
+    for run in boot.chunk_runs:
+        request = boot.requests.get(run["sequence"])
+        chunk = boot.chunks.get((run["sequence"], run["epoch"]))
+        if request is None or request["epoch"] != run["epoch"]:
+            yield Finding("P1.unrequested", str(run))
+            continue
+        first_time, last_time = get_first_tick_time(run), get_last_tick_time(run)
+        start_time = request["time_ns"] + request["delay_ns"]
+        if chunk is None or chunk["time_ns"] > first_time:
+            yield Finding("P1.not_arrived", f"{run} {chunk}")
+        elif chunk["time_ns"] > start_time:
+            yield Finding("P7.late_chunk", f"{run} {request} {chunk}")
+        if last_time > request["time_ns"] + boot.environment.horizon_ns:
+            yield Finding("P1.expired", f"{run} {request}")
+        if first_time < start_time:
+            yield Finding("P2.before_start", f"{run} {request}")
+        if last_time >= boot.find_scene_end(request):
+            yield Finding("P7.old_scene", f"{run} {request}")
+
+
+def check_order(boots: list[Boot]) -> Iterator[Finding]:
+    for earlier, later in itertools.pairwise(run for boot in boots for run in boot.chunk_runs):
+        if later["epoch"] < earlier["epoch"]:
+            yield Finding("P1.fenced_epoch", f"{earlier} {later}")
+        if later["sequence"] < earlier["sequence"]:
+            yield Finding("P2.run_order", f"{earlier} {later}")
+    requests = (request for boot in boots for request in boot.events["request"])
+    for earlier, later in itertools.pairwise(requests):
+        if later["sequence"] <= earlier["sequence"]:
+            yield Finding("P2.request_order", f"{earlier} {later}")
+
+
+def check_ownership(events: list[Event]) -> Iterator[Finding]:
+    """With epochs that never decrease, one brain per epoch implies that no owners interleave."""
+    owners: dict[int, int] = {}
+    for event in events:
+        if event["type"] in ("grant", "request") or event.get("is_chunk"):
+            if owners.setdefault(event["epoch"], event["brain"]) != event["brain"]:
+                yield Finding("P6.two_brains", f"{event} brain={owners[event['epoch']]}")
+
+
+class LateChunkCounter:
+    """Counts chunks per brain and 5 s window, over all robots."""
+
+    def __init__(self) -> None:
+        self._counts: dict[tuple[int, int], Counter[bool]] = defaultdict(Counter)
+
+    def add_boot(self, boot: Boot) -> None:
+        degradations = boot.environment.get_link_faults(boot.power_on, "wifi_degrade")
+        stalls = [*boot.find_skipped_intervals(),
+                  *((run["time_ns"], get_run_end(run)) for run in boot.runs if run["late_count"])]
+        for (sequence, _), chunk in boot.chunks.items():
+            request = boot.requests.get(sequence)
+            if request is None or contains_time(degradations, request["time_ns"]):
+                continue
+            is_late = chunk["time_ns"] > request["time_ns"] + request["delay_ns"]
+            if not (is_late and any(start <= chunk["time_ns"] and end >= request["time_ns"]
+                                    for start, end in [*stalls, *degradations])):
+                self._counts[chunk["brain"], chunk["time_ns"] // (5 * SECOND_NS)][is_late] += 1
+
+    def check_windows(self) -> Iterator[Finding]:
+        for (brain, window), counts in self._counts.items():
+            if counts.total() >= 100 and counts[True] > counts.total() / 4:
+                yield Finding("P5.late_chunks", f"brain={brain} time_s={5 * window}: "
+                                                f"{counts[True]} of {counts.total()} are late")

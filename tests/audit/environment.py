@@ -1,0 +1,138 @@
+"""The scenario and the faults as applied: what was running and reachable at each time."""
+
+import itertools
+import math
+from collections import defaultdict
+from dataclasses import dataclass
+from operator import itemgetter
+from typing import Any
+
+from history import MILLISECOND_NS, SECOND_NS, Event, Interval
+
+STOP_KINDS = ("brain_kill", "brain_drain")
+BRAIN_KINDS = (*STOP_KINDS, "brain_pause", "brain_zombie", "brain_slow", "partition")
+LINK_KINDS = ("ap_outage", "wifi_degrade")
+OTHER_KINDS = ("clock_jump", "robot_restart", "robot_join", "task_burst")
+
+
+@dataclass
+class Fault:
+    settings: dict[str, Any]
+    brains: set[int]
+    start: float
+    end: float
+
+    @property
+    def kind(self) -> str:
+        return str(self.settings["kind"])
+
+
+@dataclass
+class Segment:
+    """An interval within which no brain fault starts or ends."""
+
+    start: float
+    end: float
+    # For each brain that runs and that robots can reach, the fraction of its full speed.
+    speeds: dict[int, float]
+    sites_with_quorum: set[int]
+
+
+class Environment:
+    """Raises ValueError for the faults of virtual time only, which the audit does not model."""
+
+    def __init__(self, scenario: dict[str, Any], run_events: list[Event]) -> None:
+        self.scenario = scenario
+        self.horizon_ns = scenario["control"]["horizon_ms"] * MILLISECOND_NS
+        self.rate_hz = scenario["control"]["rate_hz"]
+        self.grace_ns = 2.5 * SECOND_NS / self.rate_hz
+        policy = scenario["policy"]
+        self.brain_capacity_hz = scenario["brains"]["workers"] * policy["max_batch"] * 1000 / (
+            policy["batch_base_ms"] + policy["per_robot_ms"] * policy["max_batch"])
+        events: dict[str, list[Event]] = defaultdict(list)
+        for event in sorted(run_events, key=itemgetter("time_ns")):
+            events[event["type"]].append(event)
+        self.phases = {event["phase"]: event["time_ns"] for event in reversed(events["phase"])}
+        self.replicas = {event["site"]: set(event["brains"]) for event in events["replicas"]}
+        self.faults = self._merge_faults(events["fault_start"], events["fault_end"])
+        self.brain_faults = [fault for fault in self.faults if fault.kind in BRAIN_KINDS]
+        self.segments = self._compute_segments()
+
+    def get_link_faults(self, power_on: Event, kind: str) -> list[Interval]:
+        key = (kind, self.scenario["sites"][power_on["site"]]["name"], power_on["access_point"])
+        return [(fault.start, fault.end) for fault in self.faults if key == (
+            fault.kind, fault.settings.get("site"), fault.settings.get("access_point"))]
+
+    def get_brain_recovery_times(self) -> list[float]:
+        return [fault.end for fault in self.brain_faults] + [
+            fault.start for fault in self.brain_faults if fault.kind in STOP_KINDS]
+
+    def _merge_faults(self, starts: list[Event], ends: list[Event]) -> list[Fault]:
+        end_times = {event["fault"]: event["time_ns"] for event in ends}
+        faults: dict[int, Fault] = {}
+        for event in starts:
+            index = event["fault"]
+            fault = faults.setdefault(index, Fault(self.scenario["faults"][index], set(),
+                                                   event["time_ns"],
+                                                   end_times.get(index, math.inf)))
+            if fault.kind not in (*BRAIN_KINDS, *LINK_KINDS, *OTHER_KINDS):
+                raise ValueError(f"the audit does not support fault kind={fault.kind}")
+            fault.brains.update(event["brains"])
+        pauses = [Fault({"kind": "brain_pause"}, fault.brains, fault.start,
+                        fault.start + 2 * SECOND_NS)
+                  for fault in faults.values() if fault.kind == "brain_zombie"]
+        return [*faults.values(), *pauses]
+
+    def _compute_segments(self) -> list[Segment]:
+        edges = {time + delay for fault in self.brain_faults for time in (fault.start, fault.end)
+                 for delay in (0, 2 * SECOND_NS)}
+        segments = []
+        for start, end in itertools.pairwise(sorted({-math.inf, math.inf, *edges})):
+            speeds = dict.fromkeys(self._find_running_brains(start), 1.0)
+            for fault in self._find_active_faults(start):
+                for brain in fault.brains & speeds.keys():
+                    if fault.kind == "brain_slow":
+                        speeds[brain] /= fault.settings["factor"]
+                    elif fault.kind == "partition" and fault.settings["peers"] != "brains":
+                        del speeds[brain]
+            segments.append(Segment(start, end, speeds, set()))
+        for site in self.replicas:
+            self._mark_quorum(site, segments)
+        return segments
+
+    def _find_active_faults(self, time_ns: float) -> list[Fault]:
+        return [fault for fault in self.brain_faults if fault.start <= time_ns < fault.end]
+
+    def _find_running_brains(self, time_ns: float) -> set[int]:
+        return set(range(self.scenario["brains"]["count"])).difference(*(
+            fault.brains for fault in self._find_active_faults(time_ns)
+            if fault.kind in (*STOP_KINDS, "brain_pause")))
+
+    def _find_connected_groups(self, members: set[int], time_ns: float) -> list[set[int]]:
+        groups = [members & self._find_running_brains(time_ns)]
+        for fault in self._find_active_faults(time_ns):
+            if fault.kind == "partition" and fault.settings["peers"] != "robots":
+                groups = [part for group in groups
+                          for part in (group & fault.brains, group - fault.brains)]
+        return groups
+
+    def _mark_quorum(self, site: int, segments: list[Segment]) -> None:
+        members = self.replicas[site]
+        restart_times: dict[int, float] = {}
+        disk_losses: set[int] = set()
+        quorum_start = -math.inf
+        for segment in segments:
+            for fault in self.brain_faults:
+                if fault.kind in STOP_KINDS and fault.end == segment.start:
+                    restart_times.update(dict.fromkeys(fault.brains, fault.end))
+                    if fault.settings.get("disk", "keep") != "keep":
+                        disk_losses |= fault.brains
+            if not any(2 * len(group - restart_times.keys()) > len(members) or
+                       (group == members and 2 * len(group - disk_losses) > len(members))
+                       for group in self._find_connected_groups(members, segment.start)):
+                quorum_start = segment.end
+                continue
+            segment.sites_with_quorum.add(site)
+            restart_times = {brain: time for brain, time in restart_times.items()
+                             if max(time, quorum_start) + 2 * SECOND_NS > segment.end}
+            disk_losses &= restart_times.keys()

@@ -1,0 +1,50 @@
+"""Types and interval arithmetic for the JSON Lines of docs/history_format.md."""
+
+import math
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Any
+
+Event = dict[str, Any]
+Interval = tuple[float, float]
+
+MILLISECOND_NS = 1_000_000
+SECOND_NS = 1_000_000_000
+TICK_NS = 5 * MILLISECOND_NS
+
+
+@dataclass(frozen=True)
+class Finding:
+    """One breach. `check` is the promise and the rule, such as `P1.expired`."""
+
+    check: str
+    detail: str
+
+
+def get_first_tick_time(run: Event) -> int:
+    """Returns the clock reading at the first tick of a `tick_run` event."""
+    return int(run["time_ns"] + run["first_lag_ns"])
+
+
+def get_last_tick_time(run: Event) -> int:
+    """Returns the clock reading at the last tick of a `tick_run` event."""
+    return int(get_run_end(run) - TICK_NS + run["last_lag_ns"])
+
+
+def get_run_end(run: Event) -> int:
+    """Returns the scheduled time of the tick that follows a `tick_run` event."""
+    return int(run["time_ns"] + run["tick_count"] * TICK_NS)
+
+
+def contains_time(intervals: Iterable[Interval], time_ns: float) -> bool:
+    """Both ends of each interval are included."""
+    return any(start <= time_ns <= end for start, end in intervals)
+
+
+def find_longest_gap(intervals: Iterable[Interval], start: float, end: float) -> float:
+    """Returns the length of the longest part of [start, end] that no interval covers."""
+    longest = 0.0
+    for interval_start, interval_end in [*sorted(intervals), (math.inf, math.inf)]:
+        longest = max(longest, min(interval_start, end) - start)
+        start = max(start, interval_end)
+    return longest

@@ -1,0 +1,100 @@
+"""Checks an exported history in one pass, holding the events of one site or robot at a time.
+
+Written from docs/history_format.md and docs/scenarios.md alone. It shares no code with fleetsim.
+"""
+
+import itertools
+import json
+import subprocess
+import tomllib
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+
+from boot import find_outages, split_boots
+from chunk_checks import LateChunkCounter, check_chunk_runs, check_order, check_ownership
+from environment import Environment
+from fallback_checks import FallbackPeriod, check_recovery, count_ticks, find_long_fallbacks
+from history import Event, Finding, Interval
+from site_checks import Site, find_unconfirmed_picks
+
+
+def export_history(fleetsim: Path, directories: Sequence[Path]) -> Iterator[Event]:
+    with subprocess.Popen([fleetsim, "export", *directories], stdout=subprocess.PIPE) as process:
+        yield from map(json.loads, process.stdout or ())
+    if process.returncode:
+        raise subprocess.CalledProcessError(process.returncode, process.args)
+
+
+def get_group_key(event: Event) -> tuple[str, int]:
+    if "robot" in event:
+        return "robot", event["robot"]
+    return ("site", event["site"]) if "site" in event and "brains" not in event else ("run", 0)
+
+
+class HistoryAudit:
+    """The constructor consumes `events`, and leaves the result in the public attributes."""
+
+    def __init__(self, events: Iterable[Event]) -> None:
+        self.findings: list[Finding] = []
+        self.tick_count = 0
+        self.avoidable_tick_count = 0
+        # By site name: the final feed by position, and the ids of tasks whose item was moved.
+        self.final_feeds: dict[str, dict[int, Event]] = {}
+        self.grasped_task_ids: dict[str, set[str]] = {}
+        self._late_chunks = LateChunkCounter()
+        self._long_fallbacks: list[FallbackPeriod] = []
+        self._boot_intervals: dict[tuple[int, int], list[Interval]] = defaultdict(list)
+        self._unconfirmed_picks: list[tuple[Event, Event]] = []
+        for (kind, index), group in itertools.groupby(events, get_group_key):
+            if kind == "run":
+                self._read_run(*group)
+            elif kind == "site":
+                self._check_site(index, list(group))
+            else:
+                self._check_robot(list(group))
+        self._check_totals()
+
+    def get_avoidable_fallback_ppm(self) -> float:
+        return 1e6 * self.avoidable_tick_count / self.tick_count
+
+    def _read_run(self, header: Event, *events: Event) -> None:
+        if header["version"] != 1:
+            raise ValueError(f"history version={header['version']} is not supported")
+        self._environment = Environment(tomllib.loads(header["scenario"]), list(events))
+        self.findings += [Finding("run." + event["type"], event["message"])
+                          for event in events if "message" in event]
+
+    def _check_site(self, index: int, events: list[Event]) -> None:
+        scenario = self._environment.scenario
+        final_read_time = self._environment.phases["final_read"]
+        site = Site(events, scenario["tasks"]["preloaded_picks"] + 1)
+        self.findings += [*site.check_feed(), *site.check_tasks(final_read_time)]
+        self._unconfirmed_picks += find_unconfirmed_picks(site, final_read_time)
+        name = scenario["sites"][index]["name"]
+        self.final_feeds[name] = site.final_feed
+        self.grasped_task_ids[name] = {key for key, task in site.tasks.items() if task["grasp"]}
+
+    def _check_robot(self, events: list[Event]) -> None:
+        boots = split_boots(events, self._environment)
+        self.findings += [*check_order(boots), *check_ownership(events)]
+        for boot in boots:
+            self.findings += check_chunk_runs(boot)
+            outages = find_outages(events, boot)
+            tick_count, avoidable_tick_count = count_ticks(boot, outages)
+            self.tick_count += tick_count
+            self.avoidable_tick_count += avoidable_tick_count
+            self._late_chunks.add_boot(boot)
+            self._long_fallbacks += find_long_fallbacks(boot, outages)
+            self._boot_intervals[boot.power_on["site"], boot.power_on["robot_id"]].append(
+                (boot.start, boot.end))
+
+    def _check_totals(self) -> None:
+        self.findings += self._late_chunks.check_windows()
+        powered_on = list(itertools.chain(*self._boot_intervals.values()))
+        self.findings += check_recovery(self._long_fallbacks, powered_on, self._environment)
+        for place, saved in self._unconfirmed_picks:
+            # After a reboot, `saved` can acknowledge the outcome "unknown" instead.
+            if any(start <= place["time_ns"] and saved["time_ns"] <= end
+                   for start, end in self._boot_intervals[place["site"], place["robot_id"]]):
+                self.findings.append(Finding("P3.saved_pick_lost", f"{place} {saved}"))

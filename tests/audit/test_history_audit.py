@@ -1,0 +1,145 @@
+"""The audit accepts a virtual run, and each of its checks rejects a mutation of that history."""
+
+import json
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from history import SECOND_NS, Event
+from history_audit import HistoryAudit, export_history
+from run_audit import AUDIT_DIRECTORY, FLEETSIM, audit_run, compare_report, run_virtual
+
+Events = list[Event]
+
+
+@pytest.fixture(scope="module")
+def output_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    directory = tmp_path_factory.mktemp("virtual")
+    run_virtual(AUDIT_DIRECTORY / "scenarios/short.toml", directory, seed=31337)
+    return directory
+
+
+@pytest.fixture(scope="module")
+def history_json(output_directory: Path) -> str:
+    return json.dumps(list(export_history(FLEETSIM, [output_directory])))
+
+
+def find_events(events: Events, **fields: Any) -> Events:
+    return [event for event in events if fields.items() <= event.items()]
+
+
+def find_run(events: Events, index: int = 10) -> Event:
+    return [run for run in find_events(events, type="tick_run") if run["sequence"]][index]
+
+
+def find_message(events: Events, event_type: str) -> Event:
+    """Returns the request or the reply of find_run's chunk."""
+    run = find_run(events)
+    return find_events(events, type=event_type, robot=run["robot"], sequence=run["sequence"])[0]
+
+
+def find_feed(events: Events) -> Events:
+    return list(find_events(events, type="feed_page", is_final=True)[0]["entries"])
+
+
+def find_task_event(events: Events, **fields: Any) -> Event:
+    """Returns the last matching event of the first saved task."""
+    return find_events(events, task_id=find_feed(events)[0]["task_id"], **fields)[-1]
+
+
+def insert_copy(events: Events, event: Event, **changes: Any) -> None:
+    events.insert(events.index(event) + 1, event | changes)
+
+
+def shift_time(event: Event, offset_ns: int) -> None:
+    event["time_ns"] += offset_ns
+
+
+def change_scene(events: Events) -> None:
+    insert_copy(events, find_run(events), type="scene_change", scene_version=1000)
+
+
+def stay_in_fallback(events: Events) -> None:
+    for run in find_events(events, type="tick_run", robot=17):
+        run.update(sequence=0, epoch=0)
+
+
+def delay_chunks(events: Events) -> None:
+    for reply in find_events(events, type="reply"):
+        shift_time(reply, SECOND_NS)
+
+
+def lose_pick(events: Events) -> None:
+    find_task_event(events, is_final=True)["state"] = "queued"
+
+
+def repeat_grasp(events: Events) -> None:
+    grasp = find_task_event(events, step="grasp")
+    insert_copy(events, grasp, time_ns=grasp["time_ns"] + 1)
+
+
+def repeat_creation(events: Events) -> None:
+    insert_copy(events, find_events(events, result="created")[0])
+
+
+def revert_pick(events: Events) -> None:
+    read = find_task_event(events, is_final=True)
+    insert_copy(events, read, time_ns=read["time_ns"] + SECOND_NS, state="started", is_final=False)
+
+
+MUTATIONS: dict[str, Callable[[Events], object]] = {
+    "P1.unrequested": lambda events: events.remove(find_message(events, "request")),
+    "P1.not_arrived": lambda events: events.remove(find_message(events, "reply")),
+    "P1.expired": lambda events: find_run(events).update(last_lag_ns=SECOND_NS),
+    "P1.fenced_epoch": lambda events: find_run(events).update(epoch=2**60),
+    "P2.run_order": lambda events: find_run(events).update(sequence=1),
+    "P2.before_start": lambda events: find_message(events, "request").update(delay_ns=SECOND_NS),
+    "P2.request_order": lambda events: insert_copy(events, find_message(events, "request")),
+    "P3.no_permit": lambda events: find_task_event(events, step="grasp").update(attempt=99),
+    "P3.wrong_robot": lambda events: find_task_event(events, type="submit").update(
+        pinned_robot_id=999),
+    "P3.executed_twice": repeat_grasp,
+    "P3.permit_reused": repeat_grasp,
+    "P3.place_without_grasp": lambda events: events.remove(find_task_event(events, step="grasp")),
+    "P3.saved_without_pick": lambda events: events.remove(find_task_event(events, step="place")),
+    "P3.feed_gap": lambda events: find_feed(events)[1].update(position=999),
+    "P3.feed_changed": lambda events: find_feed(events)[0].update(attempt=99),
+    "P3.counted_twice": lambda events: find_feed(events)[1].update(
+        task_id=find_feed(events)[0]["task_id"]),
+    "P3.picked_not_in_feed": lambda events: find_feed(events)[0].update(task_id="other"),
+    "P3.picked_reverted": revert_pick,
+    "P3.moved_item_unaccounted": lose_pick,
+    "P3.saved_pick_lost": lose_pick,
+    "P4.slow_recovery": stay_in_fallback,
+    "P5.task_lost": lambda events: events.remove(find_task_event(events, is_final=True)),
+    "P5.created_twice": repeat_creation,
+    "P5.rejected": lambda events: find_task_event(events, type="submit").update(result="rejected"),
+    "P5.late_chunks": delay_chunks,
+    "P6.two_brains": lambda events: find_message(events, "reply").update(brain=99),
+    "P7.late_chunk": lambda events: find_message(events, "request").update(delay_ns=0),
+    "P7.old_scene": change_scene,
+    "run.no_final_feed": lambda events: events.remove(
+        find_events(events, type="feed_page", is_final=True)[-1]),
+    "run.violation": lambda events: events.insert(
+        1, {"type": "violation", "time_ns": 0, "promise": 3, "message": "not synced"}),
+}
+
+
+def test_virtual_run_has_no_finding(output_directory: Path) -> None:
+    assert audit_run([output_directory], []) == []
+
+
+@pytest.mark.parametrize("check", MUTATIONS)
+def test_check_rejects_mutation(history_json: str, check: str) -> None:
+    events = json.loads(history_json)
+    MUTATIONS[check](events)
+    assert check in {finding.check for finding in HistoryAudit(events).findings}
+
+
+def test_headline_differs_after_mutation(history_json: str, output_directory: Path) -> None:
+    events = json.loads(history_json)
+    stay_in_fallback(events)
+    findings = compare_report(HistoryAudit(events), output_directory / "report.json")
+    assert [finding.check for finding in findings] == ["report.headline"]
