@@ -54,8 +54,8 @@ class BrainServer {
                 config_.cluster_secret, options_.data_directory),
         api_(cluster_, config_.tokens, ledger_),
         http_(loop_, config_.file.server.api,
-              [this](BrainTime now, const HttpRequest& request, HttpCallback callback) {
-                api_.handle_request(now, request, std::move(callback));
+              [this](BrainTime now, const HttpRequest& request, const HttpCallback& callback) {
+                api_.handle_request(now, request, callback);
               }) {}
 
   ~BrainServer() { api_threads_.stop_threads(); }
