@@ -56,17 +56,19 @@ TEST_F(RecoveryTest, RestartsAtARoamingGap) {
 }
 
 TEST_F(RecoveryTest, IsSuspendedWhileCapacityIsBelowDemand) {
-  add_fault({.kind = kBrainKill}, 1s, std::nullopt, {1});
-  add_fault({.kind = kBrainSlow, .factor = 200}, 1s, 6s, {0, 2, 3, 4});  // 6.7 Hz in all.
+  add_fault({.kind = kBrainKill}, 1s, std::nullopt, {0, 1});
+  add_fault({.kind = kBrainSlow, .factor = 40}, 1s, 6s, {2, 3, 4});  // 7.5 Hz in all.
   add_run_with_fallback(1s, 8s);
   expect_no_violation();
 }
 
 TEST_F(RecoveryTest, IsNotSuspendedWhileCapacityCoversDemand) {
   add_fault({.kind = kBrainKill}, 1s, std::nullopt, {1});
-  add_fault({.kind = kBrainSlow, .factor = 100}, 1s, 6s, {0, 2, 3, 4});  // 13.3 Hz in all.
+  add_fault({.kind = kBrainSlow, .factor = 40}, 1s, 6s, {0, 2, 3, 4});  // 10 Hz in all.
   add_run_with_fallback(1s, 8s);
   expect_violation("P4");
+  scenario.faults[1].factor = 41;  // A batch of one now takes more than half a horizon.
+  expect_no_violation();
 }
 
 TEST_F(RecoveryTest, IsSuspendedWhileTheRobotNeedsAGrantAndTheLedgerHasNoQuorum) {
