@@ -1,0 +1,69 @@
+# Real runs: one director, and what separate machines showed
+
+## Who decides a fault
+
+A target such as `leader:north` resolves when the fault fires, and the machines that own the brains,
+the relays and the robots' links must all agree on the result.
+
+| Option | Verdict |
+|---|---|
+| Each machine resolves it from its own status polls, on the wall clock | Not built. A slow machine sees the next leader and kills that one too, and wall clocks differ by tens of milliseconds against a grace of 250 ms |
+| One director publishes over TCP | Not built. After a real partition, TCP's backoff hides the return for seconds, and the return is what P4 counts from |
+| One director; a log that the others read by offset over sealed UDP | Built. The same packets are the heartbeat, the clock synchronisation and the catch-up after a restart |
+
+The heartbeats also date a real power cut (`external = true`) to within 50 ms. A schedule could not:
+the first planned cuts came a minute late, and the run rightly exited 2.
+
+As a control for the power cuts, one run had `fdatasync` replaced by a no-op. After cutting all five
+machines, no ledger answered again and the run exited 2. So the cuts do drop unsynced writes. With
+syncs, the same cut lost none of 10,330 picks.
+
+## The robot host
+
+A host wakes every 0.5 ms and runs a tenth of its arms, instead of waking for each packet and tick.
+400 arms take 25% of a core on the development machine and up to 50% on the virtual machines.
+
+`fleet.toml` first had 29% late ticks and 630 P4 violations, beside eight compilers. `nice -15` left
+10%. The wrong guess was that history writes blocked on the ext4 journal. The cause was the kernel's
+autogroup scheduling, under which `nice` acts only within a session. Raising the session's own weight
+gave 0.4% and no violation.
+
+That run showed 40 avoidable ticks per million, at 0.48 mode switches per robot-minute, which is the
+rate of scene changes. A change fell between a tick's scheduled time and its clock reading, and the
+checker classified the tick by the former. The same history gives 0.2 by the latter.
+
+## The toy world
+
+| Symptom | Cause | Change |
+|---|---|---|
+| 38 tasks in doubt on a starved host, with no fault | After skipped ticks the gripper catches up before the base, and opened outside a 3 cm bin | The bin has a radius of 25 cm |
+| One item dropped right after its grasp in `camera.toml` | With `d` above the period, consecutive chunks disagreed on when the gripper closes | The planner never calls off a grasp, and the fingers release only when nearly open |
+
+## The design point collapsed at cold start
+
+All runs had 960 brains on 192 virtual machines and 40,000 arms on 63 more, at MTU 1,500. The network
+is a user-space tunnel that costs each machine up to a core.
+
+The first run never recovered: half of the arms had cloud control after 11 s, 21 of 40 ledgers
+failed the final read, and one group reached term 24. There were 15,423 violations (P5 among the
+first), and no lost task. The same scenario passed in virtual time, which has no
+cost per connection. The logs had 65,000 reconnections. There were three causes:
+
+1. A robot's seed brains came from the whole pool, and an unanswered boot moves to the next seed
+   within 300 ms. So every brain connected to every site's replicas, in both directions. That
+   saturated the replicas' machines, handshakes passed their 750 ms timeout, and the reconnections
+   kept them saturated. Seeds now come from the site's subset, whose brains are connected already.
+2. Contiguous ranges put five replicas of the largest sites on each of 24 machines. The host list can
+   now spread them, one or two to a machine.
+3. The director's thread was saturated by 6,667 requests a second over TLS. It now batches tasks to
+   at most 1,000 requests a second.
+
+The three changed together, because each run costs about 25 core-hours, so their separate gains are
+unknown. Cold start went from 117 s to 2.9 s, with no violation.
+
+The collapse is still reachable in principle: a handshake that times out is retried at once. A
+backoff would lengthen the recovery from a partition, which P4 bounds, and was not tried.
+
+Replicas also decided the smaller runs. With five of them on a two-core machine, `peak_800.toml`
+had a p99 of 103 ms and the 150-brain design point 128 ms. With four cores for those machines they
+had 77 and 73 ms. The first pair of peak runs also differs by a round of scheduler tuning.
