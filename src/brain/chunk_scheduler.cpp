@@ -20,8 +20,7 @@ ReplyTicket make_ticket(BrainTime arrival_time, const Endpoint& source, RobotEnt
   }
   const Duration observation_time{request.observation_time_ns()};
   const Duration delay{request.delay_ns()};
-  robot.clock.record_sample(arrival_time.time_since_epoch() - observation_time -
-                            Duration{request.send_delay_ns()});
+  robot.clock.record_sample(arrival_time.time_since_epoch() - observation_time);
   const BrainTime local_time{observation_time + robot.clock.get_offset()};
   // The offset includes the uplink delay, so subtracting a round trip leaves the downlink delay.
   const Duration round_trip =

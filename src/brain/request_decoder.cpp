@@ -34,7 +34,6 @@ bool has_valid_times(const proto::ChunkRequest& request) {
   return is_within(request.observation_time_ns(), kMaxClockValue) && request.delay_ns() > 0 &&
          request.delay_ns() < request.horizon_ns() &&
          is_within(request.horizon_ns(), kMaxInterval) &&
-         is_within(request.send_delay_ns(), kMaxInterval) &&
          is_within(request.coverage_ns(), kMaxInterval) &&
          is_within(request.round_trip_ns(), kMaxInterval);
 }

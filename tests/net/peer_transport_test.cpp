@@ -83,9 +83,10 @@ TEST_F(PeerTransportTest, DeliversMessagesOfAllSizesInOrder) {
 }
 
 TEST_F(PeerTransportTest, RefusesASenderWithAnotherSecret) {
-  PeerSender stranger(loop, kSenderId, generate_secret_key(), [&](BrainId) { ++disconnect_count; });
-  set_receiver_endpoint(stranger, receiver.get_endpoint());
-  stranger.send_message(kReceiverId, "message");
+  PeerSender unauthorized_sender(loop, kSenderId, generate_secret_key(),
+                                 [&](BrainId) { ++disconnect_count; });
+  set_receiver_endpoint(unauthorized_sender, receiver.get_endpoint());
+  unauthorized_sender.send_message(kReceiverId, "message");
   ASSERT_TRUE(wait_until([&] { return disconnect_count == 1; }));
   EXPECT_EQ(receiver.get_counters().rejected_frame_count, 1);
   EXPECT_THAT(messages, testing::IsEmpty());

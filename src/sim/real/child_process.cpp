@@ -96,7 +96,7 @@ Result<ChildProcess> ChildProcess::start(const ProcessOptions& options) {
 
 ChildProcess::~ChildProcess() {
   send_signal(SIGKILL);
-  reap(0);
+  reap_child(0);
 }
 
 void ChildProcess::send_signal(int signal_number) const {
@@ -114,16 +114,16 @@ void ChildProcess::stop_and_wait() const {
 }
 
 std::optional<int> ChildProcess::poll_exit() {
-  reap(WNOHANG);
+  reap_child(WNOHANG);
   return pid_ == 0 ? std::optional(wait_status_) : std::nullopt;
 }
 
 int ChildProcess::wait_for_exit() {
-  reap(0);
+  reap_child(0);
   return wait_status_;
 }
 
-void ChildProcess::reap(int wait_options) {
+void ChildProcess::reap_child(int wait_options) {
   if (pid_ != 0 && TEMP_FAILURE_RETRY(waitpid(pid_, &wait_status_, wait_options)) != 0) {
     remove_faketime_objects(pid_);
     pid_ = 0;

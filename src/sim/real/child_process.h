@@ -51,7 +51,7 @@ class ChildProcess {
 
  private:
   explicit ChildProcess(pid_t pid) : pid_(pid) {}
-  void reap(int wait_options);
+  void reap_child(int wait_options);
 
   pid_t pid_;  // 0 once reaped.
   int wait_status_ = 0;
