@@ -3,9 +3,9 @@ info:
   title: fleetbrain
   version: "1"
   description: >
-    The warehouse API of every brain; api.md explains it. Every request is idempotent. `x-role` is
-    the lowest role that may call an operation: read, submit or admin. The endpoints for operating
-    brains and ledgers are not part of this file.
+    The API of every brain; api.md explains it. Every request is idempotent. `x-role` is the lowest
+    role that may call an operation: read, submit or admin. The operations tagged `cluster` are
+    explained in ledger_operations.md and monitoring.md. The dashboard's files are not listed.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 security:
   - token: []
@@ -232,6 +232,166 @@ paths:
       x-role: admin
       responses: *robot_responses
 
+  /v1/sites/{site}/ledger:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    get:
+      operationId: getLedgerStatus
+      tags: [cluster]
+      summary: Ask every replica of the site for its state
+      x-role: read
+      responses:
+        "200": &ledger_status
+          description: The ledger's members and replicas
+          content: {application/json: {schema: {$ref: "#/components/schemas/LedgerStatus"}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/ledger/bootstrap:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    post:
+      operationId: bootstrapLedger
+      tags: [cluster]
+      summary: Create the ledger of a new site
+      x-role: admin
+      responses:
+        "202": *ledger_status
+        "409": {$ref: "#/components/responses/Conflict"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/ledger/members:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    post:
+      operationId: changeLedgerMembers
+      tags: [cluster]
+      summary: Start to move the ledger to these brains
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [members]
+              properties:
+                members: {type: array, minItems: 1, uniqueItems: true, items: {type: integer}}
+      responses: &membership_responses
+        "202":
+          description: The change has started
+          content: {application/json: {schema: {$ref: "#/components/schemas/Membership"}}}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/ledger/force-recover:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    post:
+      operationId: forceLedgerRecovery
+      tags: [cluster]
+      summary: Continue from one surviving replica, in the next generation
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [accept_data_loss, generation]
+              properties:
+                accept_data_loss: {const: true}
+                generation: {type: integer, minimum: 0, description: The current generation}
+      responses: *membership_responses
+
+  /v1/sites/{site}/ledger/snapshot:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    get:
+      operationId: readLedgerSnapshot
+      tags: [cluster]
+      summary: Read one chunk of a backup
+      x-role: admin
+      parameters:
+        - {name: transfer, in: query, required: true, schema: {type: integer}}
+        - {name: brain, in: query, schema: {type: integer}}
+        - {name: key, in: query, schema: {type: string}}
+      responses:
+        "200":
+          description: The Protobuf message AdminReply
+          content: {application/octet-stream: {}}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/brain:
+    get:
+      operationId: getBrain
+      tags: [cluster]
+      summary: Read the load and the replicas of the brain that answers
+      x-role: read
+      responses: &brain_responses
+        "200":
+          description: The brain
+          content: {application/json: {schema: {$ref: "#/components/schemas/BrainStatus"}}}
+        "409": {$ref: "#/components/responses/Conflict"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/brain/drain:
+    post:
+      operationId: drainBrain
+      tags: [cluster]
+      summary: Hand the brain's robots over to other brains
+      x-role: admin
+      responses: *brain_responses
+
+  /v1/brain/resume:
+    post:
+      operationId: resumeBrain
+      tags: [cluster]
+      summary: End a drain
+      x-role: admin
+      responses: *brain_responses
+
+  /v1/brain/reload:
+    post:
+      operationId: reloadBrain
+      tags: [cluster]
+      summary: Read the configuration, the tokens and the certificate again
+      x-role: admin
+      responses: *brain_responses
+
+  /metrics:
+    get:
+      operationId: getMetrics
+      tags: [cluster]
+      summary: Read the brain's metrics
+      x-role: read
+      responses:
+        "200": {description: Prometheus's text format, content: {text/plain: {}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /healthz:
+    get:
+      operationId: checkHealth
+      tags: [cluster]
+      summary: Check that the process answers
+      security: []
+      responses:
+        "200": &probe_response
+          description: The check has passed
+          content:
+            application/json:
+              schema: {type: object, required: [status], properties: {status: {enum: [ok, ready]}}}
+
+  /readyz:
+    get:
+      operationId: checkReadiness
+      tags: [cluster]
+      summary: Check that the brain can serve robots and that its replicas have caught up
+      security: []
+      responses:
+        "200": *probe_response
+        "503":
+          description: The brain is not ready; `detail` has the reason
+          content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+
 components:
   securitySchemes:
     token: {type: http, scheme: bearer}
@@ -255,7 +415,7 @@ components:
       content: &problem
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
     Conflict:
-      description: The request conflicts with the task's content or state. Nothing changed
+      description: The request conflicts with the current content or state. Nothing changed
       content: *problem
     Full:
       description: A queue is full, or it is too early. Nothing changed
@@ -486,3 +646,67 @@ components:
       properties:
         robots: {type: array, items: {$ref: "#/components/schemas/Robot"}}
         next: {$ref: "#/components/schemas/OptionalRobotNumber"}
+
+    BrainIds: {type: array, items: {type: integer}}
+    OptionalCount: {type: [integer, "null"], minimum: 0}
+    Membership:
+      type: object
+      required: [generation, members, target_members, changing_members]
+      properties:
+        generation: {$ref: "#/components/schemas/Count"}
+        members: {$ref: "#/components/schemas/BrainIds"}
+        target_members: {$ref: "#/components/schemas/BrainIds"}
+        changing_members: {type: boolean}
+    LedgerStatus:
+      type: object
+      required: [leader, generation, members, target_members, changing_members, replicas]
+      properties:
+        generation: {$ref: "#/components/schemas/Count"}
+        members: {$ref: "#/components/schemas/BrainIds"}
+        target_members: {$ref: "#/components/schemas/BrainIds"}
+        changing_members: {type: boolean}
+        leader: {$ref: "#/components/schemas/OptionalCount"}
+        replicas:
+          type: array
+          items:
+            type: object
+            required: [brain, role, term, last_index, commit_index, applied_index, detail]
+            properties:
+              brain: {type: integer}
+              role: {enum: [stopped, recovering, follower, candidate, leader, absent, unreachable]}
+              term: {$ref: "#/components/schemas/OptionalCount"}
+              last_index: {$ref: "#/components/schemas/OptionalCount"}
+              commit_index: {$ref: "#/components/schemas/OptionalCount"}
+              applied_index: {$ref: "#/components/schemas/OptionalCount"}
+              detail: {type: [string, "null"]}
+    BrainStatus:
+      type: object
+      required: [id, version, ready, draining, replicas]
+      properties:
+        id: {type: integer}
+        version: {type: string}
+        uptime_s: {$ref: "#/components/schemas/Count"}
+        ready: {type: boolean}
+        draining: {type: boolean}
+        detail: {type: string}
+        robots: {$ref: "#/components/schemas/Count"}
+        shed_robots: {$ref: "#/components/schemas/Count"}
+        capacity_hz: {type: number}
+        load: {type: number}
+        rate_hz: {type: number}
+        hold_time_p99_ms: {type: number}
+        chunks: {$ref: "#/components/schemas/Count"}
+        replicas:
+          type: array
+          items:
+            type: object
+            required: [site, role, leader, members]
+            properties:
+              site: {type: string}
+              role: {enum: [stopped, recovering, follower, candidate, leader]}
+              leader: {$ref: "#/components/schemas/OptionalCount"}
+              members: {$ref: "#/components/schemas/BrainIds"}
+              term: {$ref: "#/components/schemas/Count"}
+              commit_index: {$ref: "#/components/schemas/Count"}
+              applied_index: {$ref: "#/components/schemas/Count"}
+              detail: {type: string}

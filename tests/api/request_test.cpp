@@ -1,4 +1,5 @@
 #include "api/api_fixture.h"
+#include "common/file.h"
 
 namespace fleetbrain {
 namespace {
@@ -106,6 +107,15 @@ TEST_F(RequestTest, UnknownPathSiteAndMethod) {
   const HttpResponse response = send_request(make_request("DELETE", kTasksPath));
   parse_response(response, 405);
   EXPECT_EQ(find_header(response.headers, "Allow"), "POST, GET");
+}
+
+TEST_F(RequestTest, EveryApiRouteIsInTheOpenapiFile) {
+  const auto text = read_file(FLEETBRAIN_SOURCE_DIRECTORY "/docs/openapi.yaml", 1 << 20);
+  ASSERT_TRUE(text);
+  for (const Route& route : api.get_routes()) {
+    const bool is_listed = text->find("\n  " + route.pattern + ":\n") != std::string::npos;
+    EXPECT_EQ(is_listed, route.pattern.starts_with("/v1")) << route.pattern;
+  }
 }
 
 TEST_F(RequestTest, EveryApiRouteChecksItsRole) {

@@ -160,7 +160,8 @@ class LocalCluster:
                 method, target, body if isinstance(body, bytes | None) else json.dumps(body),
                 {"Authorization": f"Bearer {self.token if token is None else token}"})
             response = connection.getresponse()
-            return Response(response.status, response.headers, response.read().decode())
+            return Response(response.status, response.headers,
+                            response.read().decode(errors="replace"))
         finally:
             connection.close()
 

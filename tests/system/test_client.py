@@ -2,18 +2,20 @@
 
 import http.server
 import random
+import socket
 import sqlite3
+import ssl
 import subprocess
 import sys
 import threading
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
 
 import pytest
 
 from fleet_run import FleetRun
-from local_cluster import SOURCE_DIRECTORY, LocalCluster, start_process, wait_until
+from local_cluster import BINARY_DIRECTORY, SOURCE_DIRECTORY, LocalCluster, start_process, wait_until
 
 sys.path.insert(0, str(SOURCE_DIRECTORY / "python"))
 from fleetbrain.client import ApiError, Client, NewTask, UnavailableError  # noqa: E402
@@ -60,6 +62,33 @@ def test_task_calls_return_typed_records(cluster: LocalCluster) -> None:
         days = client.get_counts(first_day=task.submitted_at.date())
         assert sum(day.submitted for day in days) == 2501
         assert client.read_picks("end", wait_s=0.1).picks == []
+
+
+def test_https_needs_the_certificate_of_the_cluster(
+        create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster(brain_count=1)
+    cluster.bootstrap_brains()
+    with socket.create_server(("", 0)) as reservation:
+        port = reservation.getsockname()[1]
+    # A brain uses TLS on every address but loopback.
+    cluster.processes[0] = start_process(
+        [BINARY_DIRECTORY / "fleetbrain", "brain", "--config", cluster.config_path, "--id", 0,
+         "--data-directory", cluster.get_data_directory(0), "--listen-api", f"0.0.0.0:{port}"],
+        cluster.get_log_path(0))
+    url = f"https://{cluster.host}:{port}"
+    ca_file = str(cluster.directory / "secrets/tls.crt")
+    with Client(url, cluster.token, "north", ca_file=ca_file) as client:
+        assert all(result.is_accepted for result in client.submit_tasks(
+            NewTask(str(index), payload="x" * 500) for index in range(1000)))
+        assert len(list(client.list_tasks())) == 1000
+        assert client.read_picks("end", wait_s=0.1).picks == []
+
+    other_ca_file = str(create_cluster().directory / "secrets/tls.crt")
+    for refused_url, refused_ca_file in [(url, None), (url, other_ca_file),
+                                         (f"https://127.0.0.2:{port}", ca_file)]:
+        with (Client(refused_url, cluster.token, "north", ca_file=refused_ca_file) as client,
+              pytest.raises(ssl.SSLCertVerificationError)):
+            client.get_task("0")
 
 
 def test_lost_response_is_retried_with_the_same_id(cluster: LocalCluster) -> None:

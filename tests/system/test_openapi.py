@@ -36,6 +36,8 @@ def list_operations() -> Iterator[dict[str, Any]]:
 
 
 OPERATIONS = {operation["operationId"]: operation for operation in list_operations()}
+CLUSTER_OPERATION_NAMES = {name for name, operation in OPERATIONS.items()
+                           if "cluster" in operation.get("tags", [])}
 
 
 def validate(value: Any, schema: dict[str, Any]) -> None:
@@ -59,13 +61,15 @@ class CheckedClient:
         responses = operation["responses"]
         is_refusal = response.status in (400, 401, 403, 404, 413)
         expected = responses["4XX" if is_refusal else str(response.status)]
-        content = expected["content"][response.headers["Content-Type"]]
+        content = expected["content"][response.headers.get_content_type()]
+        self.statuses.add((name, response.status))
+        if "schema" not in content:
+            return response.status, response.text
         validate(response.parse_json(), content["schema"])
         for header_name, header in expected.get("headers", {}).items():
             validate(int(response.headers[header_name]), header["schema"])
         if body is not None and response.status != 400:
             validate(body, operation["requestBody"]["content"]["application/json"]["schema"])
-        self.statuses.add((name, response.status))
         return response.status, response.parse_json()
 
     def call(self, name: str, body: Any = None, expected_status: int = 200,
@@ -81,6 +85,9 @@ def test_roles_and_parameters_are_the_documented_ones(cluster: LocalCluster) -> 
     cluster.run_command("config", "reload")
     client = CheckedClient(cluster)
     for name, operation in OPERATIONS.items():
+        if "x-role" not in operation:
+            client.call(name, token="unknown")
+            continue
         assert client.send_request(name, token="unknown")[0] == 401
         for index, role in enumerate(ROLES):
             status, _ = client.send_request(name, token=tokens[role]["token"], unknown=1)
@@ -135,8 +142,24 @@ def test_every_operation_matches_its_schemas(create_cluster: Callable[..., Local
     client.call("resolveTask", {"resolution": "picked", "attempt": task["attempt"]}, id=task["id"])
     for name in ("listSites", "readCounts", "enrollRobot", "disableRobot"):
         client.call(name)
-    assert {name for name, status in client.statuses if status == 200} == OPERATIONS.keys()
+    assert {name for name, status in client.statuses
+            if status == 200} == OPERATIONS.keys() - CLUSTER_OPERATION_NAMES
 
     cluster.stop_brain(1)
     cluster.stop_brain(2)
     client.call("submitTasks", {"id": "d"}, 503)
+
+
+def test_cluster_operations_match_their_schemas(cluster: LocalCluster) -> None:
+    client = CheckedClient(cluster)
+    for name in ("checkHealth", "checkReadiness", "getMetrics", "getBrain", "reloadBrain"):
+        client.call(name)
+    wait_until(lambda: client.call("getLedgerStatus")["leader"] is not None)
+    client.call("bootstrapLedger", expected_status=409)
+    client.call("forceLedgerRecovery", {"accept_data_loss": True, "generation": 1}, 409)
+    client.call("changeLedgerMembers", {"members": [0, 1, 2]}, 202)
+    client.call("readLedgerSnapshot", transfer=1)
+    assert client.call("drainBrain")["draining"]
+    client.call("checkReadiness", expected_status=503)
+    assert not client.call("resumeBrain")["draining"]
+    assert {name for name, _ in client.statuses} == CLUSTER_OPERATION_NAMES
