@@ -103,3 +103,25 @@ Two miss the limits that we guessed for them, and we left the limits as they wer
 - `large_batch`, about 70 ppm. A batch takes 90 ms, so `d` is about 250 ms, the whole time that a
   scene change is excused. Only preempting a batch could help.
 - `heavy_tail`, 9.2 Hz against 9.3. About 3% of requests fall into a stall and are refused.
+
+## Sudden slowdowns and long links at a 500 ms horizon
+
+Fourteen more configurations (25 brains, 84-90% load, seed 3) showed three weak cases. Traces showed
+that a refused robot raised `d` by only 15% a period while its chunk ran out, that it carried the
+slow owner's expected hold time to the new owner, and that probing began only at the start time.
+
+| Avoidable ppm | Before | Long `d` after any two missed chunks, short `d` in fallback | Long `d` after one refusal | Chosen (seeds 3, 4) |
+|---|---|---|---|---|
+| Two brains 5-8 times slower | 289 | 84 | 190 | 40, 70 |
+| A rack 3 times slower | 105 | 0 | 9 | 0, 0 |
+| 20-35 ms WAN, crash and pause | 77 | 51 | 20 | 32, 17 |
+| 2% loss | 30 | 49 | 21 | 36, 30 |
+| `extra/bad_wifi` | 95 | 367 | 120 | 119, 115 |
+| `extra/large_batch` | 71 | 129 | 128 | not rerun |
+| `peak_500` plan age p99, ms | 229 | 233 | 249 | 229, 230 |
+
+Shortening `d` for a robot in fallback failed: the extra missed deadlines cost more than the earlier
+start gained. A long `d` after one refusal made every stall age the plans. The chosen rule gives the
+brain the rest of the running chunk only when a deadline was missed and at most half the horizon is
+left, and lets two refusals in a row count as three failures. It costs about 20 ppm on bad Wi-Fi, and
+0.2 more handovers per robot under heavy tails.

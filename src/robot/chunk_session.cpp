@@ -46,7 +46,7 @@ void ChunkSession::handle_timeout(RobotTime now) {
     pacer_.schedule_extra_request();
   }
   for (PendingRequest& request : pending_requests_) {
-    if (request.is_awaited && now >= request.header.start_time) {
+    if (request.is_awaited && now >= request.overdue_time) {
       request.is_awaited = false;
       context_.leases.get_detector().handle_overdue_request(now, request.header.observation_time);
     }
@@ -63,7 +63,7 @@ RobotTime ChunkSession::get_next_deadline() const {
       context_.leases.get_active_grant() ? pacer_.get_next_request_time() : RobotTime::max();
   for (const PendingRequest& request : pending_requests_) {
     if (request.is_awaited) {
-      deadline = std::min(deadline, request.header.start_time);
+      deadline = std::min(deadline, request.overdue_time);
     }
   }
   return deadline;
@@ -85,7 +85,7 @@ void ChunkSession::send_request(RobotTime now) {
   }
 
   const HeldGrant& grant = *context_.leases.get_active_grant();
-  const Duration delay = delay_estimator_.get_delay();
+  const Duration delay = delay_estimator_.choose_delay(coverage_end_ - now, pacer_.get_period());
   newest_sequence_ =
       std::max(newest_sequence_, make_plan_sequence(context_.leases.get_boot_count(), 0));
   ++newest_sequence_.value;
@@ -112,7 +112,8 @@ void ChunkSession::send_request(RobotTime now) {
   ++context_.counters.request_count;
   std::erase_if(pending_requests_,
                 [&](const PendingRequest& request) { return request.header.expiry_time < now; });
-  pending_requests_.push_back({header});
+  pending_requests_.push_back(
+      {header, now + std::min(delay, delay_estimator_.get_overdue_timeout())});
 }
 
 Result<> ChunkSession::encode_request(const ChunkHeader& header, const MotionSnapshot& snapshot,
@@ -279,6 +280,7 @@ void ChunkSession::handle_lease_change(RobotTime now, LeaseKeeper::Change change
     return;
   }
   context_.counters.owner_change_count += newest_sequence_ != PlanSequence{} ? 1 : 0;
+  delay_estimator_.set_expected_hold_time({});
   is_orphan_ = change == Change::kNewOwnerAsOrphan;
   for (PendingRequest& request : pending_requests_) {
     request.is_awaited = false;

@@ -47,6 +47,7 @@ class ChunkSession {
  private:
   struct PendingRequest {
     ChunkHeader header;
+    RobotTime overdue_time;
     // Cleared once the request is overdue, or once a later answer shows that the owner is alive.
     bool is_awaited = true;
   };

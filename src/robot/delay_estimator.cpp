@@ -8,6 +8,8 @@ namespace {
 // The margin above the turnaround quantile, as shares of the quantile and of the period.
 constexpr double kRelativeMargin = 0.15;
 constexpr double kPeriodMargin = 0.15;
+// A chunk should start this share of the period before the previous one expires.
+constexpr double kCoverageMargin = 0.05;
 // The lower bound of the delay, as a share of the period. Plans are on average half a period old
 // anyway, so a shorter delay would gain little.
 constexpr double kMinDelayShare = 0.6;
@@ -61,16 +63,32 @@ Duration DelayEstimator::get_delay() const {
                             expected_hold_time_ + get_round_trip(), missed_deadline_floor_}));
 }
 
+// When the chunk is running out after a missed deadline, the brain has probably become slow. It
+// then gets all the time that causes no fallback.
+Duration DelayEstimator::choose_delay(Duration coverage, Duration period) const {
+  const Duration longest_delay = coverage - scale_duration(period, kCoverageMargin);
+  return has_missed_deadline_ && longest_delay <= max_delay_ ? std::max(get_delay(), longest_delay)
+                                                             : get_delay();
+}
+
+Duration DelayEstimator::get_overdue_timeout() const {
+  return turnarounds_.is_full()
+             ? std::max(scale_duration(get_turnaround(), 1 + kRelativeMargin), get_delay() * 3 / 4)
+             : get_delay();
+}
+
 void DelayEstimator::add_turnaround(Duration turnaround) {
   turnarounds_.add_sample(turnaround);
+  has_missed_deadline_ = false;
   const bool is_stale = missed_deadline_floor_ > scale_duration(get_turnaround(), kStaleFloorRatio);
   missed_deadline_floor_ =
       scale_duration(missed_deadline_floor_, is_stale ? kFastDecayFactor : kSlowDecayFactor);
 }
 
 void DelayEstimator::handle_missed_deadline(Duration delay) {
-  missed_deadline_floor_ =
-      std::max(missed_deadline_floor_, scale_duration(delay, kMissedDeadlineFactor));
+  has_missed_deadline_ = true;
+  missed_deadline_floor_ = std::max(
+      missed_deadline_floor_, scale_duration(std::min(delay, get_delay()), kMissedDeadlineFactor));
 }
 
 }  // namespace fleetbrain

@@ -32,7 +32,12 @@ class DelayEstimator {
  public:
   DelayEstimator(Duration nominal_period, Duration horizon);
 
+  // The delay of a robot that has missed no chunk.
   [[nodiscard]] Duration get_delay() const;
+  // The delay of the next request, given the time until the robot's newest chunk expires.
+  [[nodiscard]] Duration choose_delay(Duration coverage, Duration period) const;
+  // After this long without an answer, the robot starts to probe.
+  [[nodiscard]] Duration get_overdue_timeout() const;
   // High quantiles; 0 if unknown.
   [[nodiscard]] Duration get_turnaround() const { return turnarounds_.get_high_quantile(); }
   [[nodiscard]] Duration get_round_trip() const;
@@ -52,6 +57,7 @@ class DelayEstimator {
   SampleWindow round_trips_;
   Duration expected_hold_time_{};
   Duration missed_deadline_floor_{};
+  bool has_missed_deadline_ = false;  // Since the last chunk.
 };
 
 }  // namespace fleetbrain

@@ -21,13 +21,14 @@ constexpr int kFastProbingHorizonCount = 2;
 // many periods of the horizon remain. An earlier move would mostly react to packet loss.
 constexpr int kRemainingPeriodCount = 3;
 constexpr int kMinFailedRequestCount = 3;
-// What a robot reports as the load of such an owner.
-constexpr float kFailingOwnerLoad = 100;
+// The least load that a robot reports for such an owner. An overloaded standby still refuses it.
+constexpr float kFailingOwnerLoad = 1.5;
 
 }  // namespace
 
 bool FailoverDetector::has_failed_repeatedly() const {
-  return owner_.failed_request_count >=
+  // A refusal, unlike silence, cannot be packet loss.
+  return owner_.failed_request_count + (owner_.refusal_count > 1 ? 1 : 0) >=
          std::max<std::int64_t>(kMinFailedRequestCount,
                                 horizon_ / nominal_period_ - kRemainingPeriodCount);
 }
@@ -50,6 +51,7 @@ void FailoverDetector::handle_overdue_request(RobotTime now, RobotTime send_time
 void FailoverDetector::handle_answer(bool has_failed, float load) {
   owner_.is_suspected = false;
   owner_.failed_request_count = has_failed ? owner_.failed_request_count + 1 : 0;
+  owner_.refusal_count = has_failed ? owner_.refusal_count + 1 : 0;
   owner_.load = load;
   if (owner_.handover == kHandoverRequired && !has_failed) {
     owner_.handover = kNoHandover;  // An owner that still wants it says so in every answer.
@@ -70,11 +72,13 @@ void FailoverDetector::request_handover(RobotTime now, Handover handover) {
   next_offer_time_ = now + nominal_period_ / 2;
 }
 
+Duration FailoverDetector::get_round_interval() const { return horizon_ / kRoundsPerHorizon; }
+
 RobotTime FailoverDetector::get_next_round_time() const {
   return is_probing() ? next_round_time_ : RobotTime::max();
 }
 
-std::uint32_t FailoverDetector::start_round(RobotTime now, Duration round_trip) {
+std::uint32_t FailoverDetector::start_round(RobotTime now) {
   ++round_;
   round_time_ = now;
   ++standby_.unanswered_round_count;
@@ -84,9 +88,8 @@ std::uint32_t FailoverDetector::start_round(RobotTime now, Duration round_trip) 
   is_long_wait_ = owner_.is_suspected
                       ? now - owner_.suspicion_time > kFastProbingHorizonCount * horizon_
                       : standby_.unanswered_round_count > kUnusableRoundCount;
-  round_interval_ = std::max(horizon_ / kRoundsPerHorizon, std::min(round_trip / 2, horizon_ / 10));
-  next_round_time_ =
-      now + (is_long_wait_ ? std::max(round_interval_, nominal_period_) : round_interval_);
+  next_round_time_ = now + (is_long_wait_ ? std::max(get_round_interval(), nominal_period_)
+                                          : get_round_interval());
   return round_;
 }
 
@@ -94,7 +97,7 @@ std::optional<float> FailoverDetector::get_offered_load() const {
   if (owner_.handover != kHandoverIfRoom) {
     return std::nullopt;
   }
-  return has_failed_repeatedly() ? kFailingOwnerLoad : owner_.load;
+  return has_failed_repeatedly() ? std::max(kFailingOwnerLoad, owner_.load) : owner_.load;
 }
 
 FailoverDetector::Decision FailoverDetector::handle_owner_reply(RobotTime now, std::uint32_t round,
@@ -149,7 +152,7 @@ void FailoverDetector::handle_other_answer() {
     ++standby_.missed_witness_count;
     // The link is back after a long outage, and the owner may have failed meanwhile.
     if (owner_.witness_count < kUnusableRoundCount) {
-      next_round_time_ = std::min(next_round_time_, round_time_ + round_interval_);
+      next_round_time_ = std::min(next_round_time_, round_time_ + get_round_interval());
     }
   }
 }

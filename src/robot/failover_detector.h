@@ -37,7 +37,7 @@ class FailoverDetector {
   // RobotTime::max() while there is no reason to probe.
   [[nodiscard]] RobotTime get_next_round_time() const;
   // Returns the number of the new round, in which each probe carries get_offered_load().
-  std::uint32_t start_round(RobotTime now, Duration round_trip);
+  std::uint32_t start_round(RobotTime now);
   [[nodiscard]] bool should_probe_owner() const { return owner_.is_suspected; }
   // Owner and standby are silent: only a third brain can tell whether the link works.
   [[nodiscard]] bool needs_witness() const;
@@ -66,6 +66,7 @@ class FailoverDetector {
     int witness_count = 0;
     std::uint32_t witness_round = 0;
     int failed_request_count = 0;  // Consecutive.
+    int refusal_count = 0;         // Those of them that were answered.
     Handover handover = proto::ServiceTerms::HANDOVER_NONE;
     std::uint32_t handover_round = 0;
     float load = 0;
@@ -82,12 +83,12 @@ class FailoverDetector {
     return owner_.is_suspected || owner_.handover != proto::ServiceTerms::HANDOVER_NONE;
   }
   [[nodiscard]] bool has_failed_repeatedly() const;
+  [[nodiscard]] Duration get_round_interval() const;
 
   Duration nominal_period_;
   Duration horizon_;
   std::uint32_t round_ = 0;
   RobotTime round_time_;
-  Duration round_interval_{};
   bool is_long_wait_ = false;
   RobotTime next_round_time_;
   RobotTime next_offer_time_;

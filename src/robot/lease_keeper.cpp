@@ -61,7 +61,7 @@ bool LeaseKeeper::send_due_probes(RobotTime now, Duration round_trip) {
   if (now < detector_.get_next_round_time()) {
     return false;
   }
-  const std::uint32_t round = detector_.start_round(now, round_trip);
+  const std::uint32_t round = detector_.start_round(now);
   proto::UplinkMessage message;
   proto::Probe& probe = *message.mutable_probe();
   probe.set_probe_id(make_plan_sequence(boot_count_, round << 1).value);
