@@ -15,7 +15,8 @@ from pathlib import Path
 import pytest
 
 from fleet_run import FleetRun
-from local_cluster import BINARY_DIRECTORY, SOURCE_DIRECTORY, LocalCluster, start_process, wait_until
+from local_cluster import (
+    BINARY_DIRECTORY, SOURCE_DIRECTORY, LocalCluster, start_process, wait_until)
 
 sys.path.insert(0, str(SOURCE_DIRECTORY / "python"))
 from fleetbrain.client import ApiError, Client, NewTask, UnavailableError  # noqa: E402
