@@ -1,0 +1,64 @@
+# When the brain reads its socket
+
+The targets were 150 us of CPU per chunk at 27 arms, and 5,000 arms on one core with an instant
+policy. The first is met without a replica. The second is not: one core holds 3,500.
+
+"Quiet" figures are three alternating runs of `benchmarks/brain/run_benchmark.py` on an otherwise idle
+32-core machine. "Shared" ones are single runs at a load average of 35 to 80, where everything costs
+about 1.5 times as much.
+
+## 27 arms: wake-ups are the cost
+
+The first version woke the chunk thread for every packet, 410 times a second. Shared, that thread
+took 140 us per chunk, and its profile was flat: cold caches after each sleep, no hot function. From
+the start a worker sent its own results under the core's mutex, which avoids two switches per batch
+but leaves the accelerator idle while the replies are sealed.
+
+At 80% load the worker is always busy, so reading a request early gains nothing. Options:
+
+| Option | Result |
+|---|---|
+| Read everything at the end of each batch | Not built: a probe would wait up to one batch, inside the failover budget |
+| The same, but stay awake after a probe | Not built: at 0.5% loss some robot is probing almost always |
+| Steer by size to two sockets (`SO_REUSEPORT` and five BPF instructions); probes and fragments wake, requests wait | Chosen. Chunk thread: 410 to 16 wake-ups a second |
+
+Quiet, without a replica: 100-105 us per chunk before, 59-64 after, with the same p99 of 58 ms. With a
+replica: 244-250 before, 203-222 after; the ledger and its sync thread dominate there. That change also made
+the ledger's timer exact, so that it no longer wakes for cancelled deadlines; the
+two were not measured apart. Syncs and their replies now wait for the batch too, at most 40 ms each.
+
+## 5,000 arms: congestion collapse
+
+The first run (shared) delivered 0.02 chunks a second per arm on a full core. Each step, shared, with
+the replica on the same core:
+
+| Step | Chunks a second, of 50,000 | What the counters showed |
+|---|---|---|
+| Start | about 100 | Capacity was measured as 300 Hz, so 4,900 arms were shed, and sent 22,000 probes and 22,000 syncs a second |
+| Batch time excludes reading input; reads every 4 ms | about 200 | **Wrong guess** that the estimate was the cause. It was now right, but the 8 MiB socket buffer held 375 ms of requests, and all of them were decrypted and then refused |
+| Read about one batch at a time; discard packets older than 60 ms unopened | about 6,000 | 35,000 probes a second took most of the core |
+| Probes get a quarter of each read | about 6,000 | Probes fell to 4,500 a second; the host was busier, so no gain is shown |
+
+Quiet, all together: 2.5-3.9 Hz per arm before and 3.5-4.8 after, p99 159-197 ms before and 102-113
+after. These limits apply only above 3,200 packets a second, which an ordinary brain reaches only in
+the backlog after a pause.
+
+These overloaded runs also exposed a second grasp of one task, twice in about ten runs. The robot
+runtime's handling of a closing gripper was changed afterwards, and twelve later quiet runs showed no violation.
+
+## Cost per chunk
+
+A profile at 2,000 arms: `sendmmsg` 23% (on loopback it includes delivery to, and waking of, the
+robot), context switches 12%, glibc's allocator 12%, libsodium 10%, `recvmmsg` 5%.
+
+- Handing ledger requests over once per read, not one by one: the ledger thread's kernel time fell
+  from 15% to 7% of the samples (shared).
+- mimalloc: the allocator's share fell from 12% to 8% (shared), for about 1 MiB more resident memory.
+
+Quiet, without a replica, before and after those two and the other changes of that half hour: 21.5-31.6
+and 21.7-23.5 us per chunk at 3,500 arms; 4.8-5.7 and 5.3-8.3 Hz at 5,000 arms. The ranges
+overlap, so neither gain is proven alone.
+
+5,000 arms need under 20 us. About half of the 22 us is in the kernel. Not tried: reusing the
+`PolicyInput` vectors, a flat robot table (3% in cache misses), and robots on another machine, which
+takes their delivery off the brain's core.
