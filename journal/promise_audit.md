@@ -36,7 +36,7 @@ faults. The machine had 32 shared cores and a load average of 50 to 100.
 
 | Runs | Result |
 |---|---|
-| Virtual time: both scenarios, at least 6 seeds each | No promise violated |
+| Virtual time: both scenarios, at least 5 seeds each | No promise violated |
 | Real processes with the HTTP client: both scenarios, 2 seeds each, 34,613 calls | No promise violated. Avoidable fallback: 23.0 and 17.4 ppm in `ledger_faults`; 9,764 and 9,950 ppm in `control_faults`, which has 35% loss on one access point and loses a rack |
 | 5 brain machines and 1 robot machine: both scenarios, and an earlier history with real power cuts | No promise violated. Histories only: the audit's HTTP client did not run there |
 | 9 runs with SIGSTOP of the robot hosts, and 3 on one core (one is both): about 24,000 picks | No grasp without a permit and no double pick. P4 fails there, as it assumes CPU time |
