@@ -24,10 +24,9 @@ with `a` and `c`. In a replica that is an applied index ahead of the state, and 
 
 Test: `RocksdbDiskTest.RecoveryStopsAtAGapBetweenLogFiles`, which fails without the filter.
 
-Still open: the filter has nothing to compare with if the oldest live file has lost every byte. That
-needs a whole memtable without a sync, which only a snapshot transfer writes, and the kernel must
-write back the newer file first, before that memtable's flush ends. A sync between staged chunks, at
-least once per memtable, would exclude it.
+The filter has nothing to compare with if the oldest live file has lost every byte. That needs a
+whole memtable without a sync, which only a snapshot transfer writes. The store therefore syncs by
+itself after an eighth of a memtable. This case was reasoned about, not reproduced.
 
 ### Beast 1.81 throws on a large trailer
 

@@ -9,6 +9,7 @@
 #include <rocksdb/wal_filter.h>
 #include <rocksdb/write_batch.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -23,6 +24,10 @@ namespace {
 constexpr std::size_t kBlockCacheBytes = 128 << 20;
 constexpr int kBlockCacheShardBits = 2;
 constexpr double kBloomBitsPerKey = 10;
+constexpr std::size_t kMemtableBytes = 16 << 20;
+// LogGapFilter needs the first batch of each log file but the newest, so each is synced at least
+// once. Only a snapshot transfer writes this much without a sync of its own.
+constexpr std::size_t kMaxUnsyncedBytes = kMemtableBytes / 8;
 
 // RocksDB's own LOG file fails the assertion that LogFailureLatch describes when the disk is full.
 // Errors still reach the brain's log, through the status of the next write.
@@ -64,7 +69,7 @@ rocksdb::Options make_options(const std::shared_ptr<rocksdb::Cache>& cache) {
   options.max_bgerror_resume_count = 0;
 
   // Bounds the memory, and the write-ahead log that a restart replays.
-  options.write_buffer_size = 16 << 20;
+  options.write_buffer_size = kMemtableBytes;
   options.max_write_buffer_number = 6;
   options.memtable_whole_key_filtering = true;
   options.memtable_prefix_bloom_size_ratio = 0.02;
@@ -207,6 +212,9 @@ class RocksdbStore : public KeyValueStore {
     rocksdb::WriteOptions options;
     check_status(database_->Write(options, &encoded_batch), "write");
     check_status(log_latch_.get_status(), "write");
+    if ((unsynced_bytes_ += encoded_batch.GetDataSize()) > kMaxUnsyncedBytes) {
+      sync_now();
+    }
   }
 
   void start_sync(SyncId sync_id) override {
@@ -222,6 +230,7 @@ class RocksdbStore : public KeyValueStore {
   }
 
   void sync_now() override {
+    unsynced_bytes_ = 0;
     check_status(database_->FlushWAL(/*sync=*/true), "sync");
     check_status(log_latch_.get_status(), "sync");
   }
@@ -262,6 +271,7 @@ class RocksdbStore : public KeyValueStore {
 
   LogFailureLatch log_latch_;
   LogGapFilter log_gap_filter_;
+  std::atomic<std::size_t> unsynced_bytes_ = 0;  // Written since the newest sync started.
   std::unique_ptr<rocksdb::DB> database_;
   SiteId site_id_;
   SyncListener listener_;
