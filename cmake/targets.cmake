@@ -52,3 +52,10 @@ function(fleetbrain_add_test name)
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
                        PROPERTIES LABELS ${name} TIMEOUT 600)
 endfunction()
+
+# Marks the CTest tests in ARGN as judging processes against the wall clock, so that CTest leaves
+# them idle cores. See scripts/test.sh for sanitizer builds.
+function(fleetbrain_mark_real_time_tests)
+  set_property(TEST ${ARGN} APPEND PROPERTY LABELS real_time)
+  set_property(TEST ${ARGN} PROPERTY PROCESSORS 6)
+endfunction()
