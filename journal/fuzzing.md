@@ -24,6 +24,17 @@ The first 5,000 seeds had 94 failures, apart from the ones about skipped faults.
 | 644, 3654 | P4 | With most brains unreachable, the robot tried one seed brain per 300 ms, and its rotation skipped some seeds for good | It probes the seeds, and calls those that answer |
 | 13441, 25094 | P4 | Brains that are cut from the robots look healthy to the ledger, so it granted two more of them | A robot that lost both brains gets the brain that forwarded its call as standby |
 | 26641 | P4 | A full disk that was also corrupt cost two reopen delays of 1 s | A quarantined store reopens after 100 ms |
+| 19227, 53888, 79849 | P4 | Each probe reply selected its seed, so without jitter every call went to one seed, which was cut from the ledger | A reply selects its seed only if the selected one is silent |
+| 22783, 55646 | P4 | Delayed heartbeats of a dead leader kept resetting the election timer | An overtaken request is no contact |
+| 1034 | P4 | A pause of 0.9 s was measured as a round trip, and the next election waited 2.1 s | The round trip and the spread are each limited to an eighth of the longest election timeout |
+| 38615 | P4 | The robot ignored the newer standby grant in a repeated boot reply, and then lost its owner and the quorum | It accepts that grant |
+| 65938 | P4 | Six of seven brains hung or died, and the robot went through three hung ones that had never run a batch: 2,749 ms | Four steps; see below |
+
+Seed 65938 came down in steps: 2,484 ms once a brain that never reported was a doubtful standby (with other
+changes to failover), 2,254 ms with a shorter hang timeout for a first batch, 2,089 ms once one hung first
+batch disqualifies all workers, and below 2 s once a new standby is probed at once. Ignoring an overtaken
+load report gained nothing on it. The margin is thin: an idle brain cannot tell that its policy has hung,
+so each such brain in a row costs a robot 0.42 of the horizon.
 
 The double pick needed a permit that ends within the few ticks in which the fingers close: 3 of 8,000
 seeds. It is not a simulator artifact. A real run on a starved brain showed the same symptom before the
@@ -40,12 +51,12 @@ These changed the simulator or the checker. None changed the generator.
 | 40, 103765 | A batch or sync that started under a factor of 300 or 2,000 ran for seconds after the fault's recorded end | The factor is a speed, and applies to the remainder |
 | 28732 | Capacity counted batches that take longer than the horizon | A slowed brain counts only with batch sizes that fit |
 | 3695, 7440 | Two copies of a member keep superseding each other, and the checker assumed a quorum | A cloned member counts as stopped |
-| 2224, 5202 and 10 more | With 15 to 35% of the messages between brains lost or delayed by seconds, a robot that needed a grant waited 2.0 to 3.7 s | No quorum is assumed at 10% or more, nor from a disk that is 1,000 times slower |
+| 2224, 5202 and 11 more | With 15 to 35% of the messages between brains lost or delayed by seconds, a robot that needed a grant waited 2.0 to 3.7 s | No quorum is assumed at 10% or more, nor from a disk that is 1,000 times slower |
 
 The last row is a judgement. It narrows the 2 s check for robots that need a new grant in 7 of 16 seeds,
 until 3 s after the measured time at the latest. Robots that hold a usable grant, all safety checks and the full
 recovery afterwards are still checked there. The other option was to excuse whatever time the ledger
-actually committed nothing, which would also excuse a ledger that is stuck by its own fault. Of the ten
+actually committed nothing, which would also excuse a ledger that is stuck by its own fault. Of the 11
 further seeds I read only the settings and the fault kinds, not the histories.
 
 A wrong guess: I expected the first failures in consensus. The commit check has reported nothing; the

@@ -91,6 +91,7 @@ void LedgerLink::send_load_reports(BrainTime now, const BrainStatus& status,
     proto::LedgerRequest request;
     proto::LoadReport& report = *request.mutable_load_report();
     report.set_brain_id(brain_id_.value);
+    report.set_send_time_ns(to_nanoseconds(now));
     report.set_capacity_hz(static_cast<float>(status.capacity_hz));
     report.set_capacity_error(static_cast<float>(status.capacity_error));
     report.set_robot_count(static_cast<std::uint32_t>(status.robot_count));

@@ -29,8 +29,11 @@ std::optional<std::size_t> WorkerPool::find_idle_worker() const {
 
 void WorkerPool::start_batch(BrainTime now, std::size_t worker_index, std::size_t batch_size,
                              std::vector<ReplyTicket> tickets) {
+  // The first batch counts as hung once it has taken longer than any usable batch may.
   const Duration expected_time =
-      cost_model_.has_samples() ? cost_model_.predict_upper_time(batch_size, 3) : horizon_ / 2;
+      cost_model_.has_samples()
+          ? cost_model_.predict_upper_time(batch_size, 3)
+          : scale_duration(horizon_, kMaxHoldShareOfHorizon - kHangShareOfHorizon);
   workers_[worker_index].batch =
       Batch{.size = batch_size,
             .start_time = now,
@@ -65,10 +68,15 @@ std::size_t WorkerPool::count_usable_workers(BrainTime now) const {
   if (cost_model_.predict_time(1) > scale_duration(horizon_, kMaxHoldShareOfHorizon)) {
     return 0;
   }
-  return std::ranges::count_if(workers_, [&](const Worker& worker) {
-    return worker.is_ready &&
-           (!worker.batch || now - worker.batch->start_time < worker.batch->hang_timeout);
-  });
+  const auto is_hung = [&](const Worker& worker) {
+    return worker.batch && now - worker.batch->start_time >= worker.batch->hang_timeout;
+  };
+  // Until a batch has completed, nothing suggests that the other workers would do better.
+  if (!cost_model_.has_samples() && std::ranges::any_of(workers_, is_hung)) {
+    return 0;
+  }
+  return std::ranges::count_if(
+      workers_, [&](const Worker& worker) { return worker.is_ready && !is_hung(worker); });
 }
 
 double WorkerPool::compute_capacity_hz(BrainTime now) const {

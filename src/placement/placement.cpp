@@ -192,8 +192,9 @@ class Placement::Implementation {
       const int rack_orphan_count =
           rack_entry != brain.standby_counts_by_rack.end() ? rack_entry->second : 0;
       const double share = (rack_orphan_count + 0.5) / std::max(brain.weight, 0.25);
-      const bool is_doubtful =
-          health != BrainHealth::kHealthy && (brain.report || excluded.has_value());
+      const bool is_doubtful = health != BrainHealth::kHealthy &&
+                               (brain.report || excluded.has_value() ||
+                                now - brain.report_time > kLoadReportInterval * 3 / 2);
       return std::tuple(is_doubtful, owner.is_replica && brain.is_replica, brain.rack == owner.rack,
                         (share + 2 * owner_orphan_count) * brain.load_per_robot);
     };

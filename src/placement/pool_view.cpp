@@ -55,6 +55,13 @@ BrainView& PoolView::get_brain(BrainTime now, BrainId brain_id) {
 
 void PoolView::record_report(BrainTime now, const proto::LoadReport& report) {
   BrainView& brain = get_brain(now, BrainId{report.brain_id()});
+  // A retry can arrive after a newer report. A larger step back means that the machine has
+  // rebooted.
+  if (brain.report && report.send_time_ns() < brain.report->send_time_ns() &&
+      brain.report->send_time_ns() - report.send_time_ns() <
+          static_cast<std::uint64_t>(kLostTimeout.count())) {
+    return;
+  }
   brain.report = report;
   brain.report_time = now;
 }

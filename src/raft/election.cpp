@@ -48,7 +48,8 @@ void Election::reset_timeout(BrainTime now) {
   const Duration timeout = state_.timing.get_election_timeout(now);
   // The spread exceeds a round trip, so that the first pre-vote usually arrives before a second
   // one starts.
-  const Duration spread = timeout / 2 + 2 * state_.timing.get_round_trip(now);
+  const Duration spread = std::min(timeout / 2, state_.options.max_election_timeout / 8) +
+                          2 * state_.timing.get_round_trip(now);
   role_ = Role::kFollower;
   leader_id_.reset();
   leader_expiry_time_ = {};

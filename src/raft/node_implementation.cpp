@@ -135,11 +135,16 @@ void Node::Implementation::handle_append_request(BrainTime now, Message& message
   const MemberId leader_id{message.sender_id()};
   proto::RaftAppendRequest& request = *message.mutable_append_request();
   state.timing.record_round_trip(now, Duration{request.round_trip_ns()});
-  election.record_leader_contact(now, leader_id);
   is_removed = false;
   if (!follower || follower_term_ != state.get_term()) {
     follower.emplace(state, leader_id);
     follower_term_ = state.get_term();
+    newest_send_time_ns_ = request.send_time_ns();
+  }
+  // An overtaken request does not show that the leader is still alive.
+  if (request.send_time_ns() >= newest_send_time_ns_) {
+    newest_send_time_ns_ = request.send_time_ns();
+    election.record_leader_contact(now, leader_id);
   }
   follower->handle_append_request(request);
 }

@@ -56,6 +56,7 @@ class Node::Implementation {
 
   BrainTime last_input_time_;
   Term follower_term_ = 0;
+  std::int64_t newest_send_time_ns_ = 0;  // Of the append requests of follower_term_.
 };
 
 }  // namespace fleetbrain::raft

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "raft/types.h"
 
 namespace fleetbrain::raft {
@@ -24,7 +26,10 @@ class Timing {
   // A stall of this process, or an interval between two messages of a live leader.
   void record_silence(BrainTime now, Duration duration) { record_delay(silence_, now, duration); }
   void record_round_trip(BrainTime now, Duration duration) {
-    record_delay(round_trip_, now, duration);
+    // A pause looks like a long round trip, and several round trips are added to each timeout.
+    if (duration <= options_.max_election_timeout) {
+      round_trip_.record_sample(now, std::min(duration, options_.max_election_timeout / 8));
+    }
   }
   void record_sync(BrainTime now, Duration duration) { record_delay(sync_, now, duration); }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -25,7 +26,11 @@ class FailoverDetector {
 
   // Forgets all evidence about the previous owner or standby.
   void reset_owner() { owner_ = {}; }
-  void reset_standby() { standby_ = {}; }
+  // A robot that is waiting to move probes its new standby without the slow rounds' delay.
+  void reset_standby() {
+    standby_ = {};
+    next_round_time_ = std::min(next_round_time_, round_time_ + get_round_interval());
+  }
 
   void handle_overdue_request(RobotTime now, RobotTime send_time);
   // The owner has answered its newest answered request. `has_failed` means that it could not serve

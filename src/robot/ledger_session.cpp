@@ -91,6 +91,10 @@ SessionState LedgerSession::get_state(RobotTime now) const {
 }
 
 void LedgerSession::handle_boot_reply(RobotTime now, const proto::BootReply& reply) {
+  // The answer to a repeated request can hold a newer standby than the first answer did.
+  if (!is_booting() && !is_fenced() && reply.accepted()) {
+    context_.leases.accept_grants({}, reply.standby_grant());
+  }
   if (!is_booting() || reply.nonce() != boot_nonce_) {
     return;
   }

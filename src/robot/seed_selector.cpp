@@ -39,8 +39,10 @@ bool SeedSelector::record_answer(RobotTime now, const Endpoint& source) {
   if (seed == endpoints_.end()) {
     return false;
   }
-  index_ = seed - endpoints_.begin();
-  answer_expiries_[index_] = now + kAnswerLifetime;
+  const std::size_t index = seed - endpoints_.begin();
+  answer_expiries_[index] = now + kAnswerLifetime;
+  // Following every answer would undo the rotation, and could keep to a seed without a ledger.
+  index_ = now < answer_expiries_[index_] ? index_ : index;
   return true;
 }
 

@@ -18,7 +18,7 @@ class SeedSelector {
   void select_next_seed(RobotTime now);
   // The selected seed and the next few.
   [[nodiscard]] std::vector<Endpoint> list_probe_targets() const;
-  // Selects `source`. Returns false, and does nothing, unless it is a seed.
+  // Selects `source` if the selected seed is silent. Returns false unless `source` is a seed.
   bool record_answer(RobotTime now, const Endpoint& source);
 
  private:
