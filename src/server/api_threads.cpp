@@ -69,7 +69,7 @@ class ApiThreads::Worker : public LedgerClient {
  private:
   void handle_request(BrainTime now, const HttpRequest& request, HttpCallback callback) {
     if (request.target.starts_with("/v1/sites/")) {
-      api_.handle_request(now, request, std::move(callback));
+      api_.handle_request(now, request, callback);
       return;
     }
     // ApiHandler copies its callback, and no copy may keep the connection on the ledger thread.

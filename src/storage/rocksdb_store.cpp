@@ -212,7 +212,8 @@ class RocksdbStore : public KeyValueStore {
     rocksdb::WriteOptions options;
     check_status(database_->Write(options, &encoded_batch), "write");
     check_status(log_latch_.get_status(), "write");
-    if ((unsynced_bytes_ += encoded_batch.GetDataSize()) > kMaxUnsyncedBytes) {
+    unsynced_bytes_ += encoded_batch.GetDataSize();
+    if (unsynced_bytes_ > kMaxUnsyncedBytes) {
       sync_now();
     }
   }
