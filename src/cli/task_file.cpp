@@ -54,7 +54,9 @@ Result<std::vector<Json>> read_task_file(const std::string& path) {
   // In JSON Lines the first line is a whole task; a document of several lines starts with a part.
   const std::size_t start = std::min(text->find_first_of("[{"), text->size());
   const auto first_line = parse_json(text->substr(start, text->find('\n', start) - start));
-  if (start == text->size() || (first_line && first_line->contains("id"))) {
+  const bool is_json_lines =
+      first_line && first_line->is_object() && !first_line->contains("tasks");
+  if (start == text->size() || is_json_lines) {
     return parse_task_lines(path, *text);
   }
   auto document = parse_json(*text);

@@ -36,6 +36,7 @@ def test_task_files_in_each_form(cluster: LocalCluster, tmp_path: Path) -> None:
         assert "2500 already" in cluster.run_command(*submit, "-", input_text=text).stdout
 
     for text, expected_text in [('{"id": "a"}\n{"id": }', "-:2:"), ("[" * 100_000, "nested"),
+                                ('{"task_id": "a"}\n{"task_id": "b"}', "task_id"),
                                 ('{"id": "t0001", "priority": 1}', "refused")]:
         result = cluster.run_command(*submit, "-", input_text=text, expected_status=1)
         assert expected_text in result.stderr
