@@ -61,3 +61,17 @@ further seeds I read only the settings and the fault kinds, not the histories.
 
 A wrong guess: I expected the first failures in consensus. The commit check has reported nothing; the
 bugs were in the robot, and in the placement's view of reachability.
+
+## Runs of seeds 1-100,000
+
+| Code | Failed seeds | Wall time on 10 cores of a busy machine |
+|---|---|---|
+| Before the last five rows of the first table | 7, all P4 | 860 s |
+| With them | 2, both P4: 43048 and 89945 | 531 s |
+
+Any change of behaviour reshuffles the histories, so each run finds other seeds.
+
+- 43048 (2,245 ms): the reply that carried new grants waited for its commit and was overtaken by the reply
+  to a later sync, so the robot dropped it. The ledger then lost its quorum.
+- 89945 (2,099 ms): after bad Wi-Fi, `d` stayed at half the horizon for 32 samples. Each of several scene
+  changes in a row then voided the chunks before they could start.
