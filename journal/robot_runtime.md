@@ -50,3 +50,23 @@ libc. Both versions ran at the same time, three times, at load average 35. Media
 | One section | 5118, 4657, 5067 | 2864, 2975, 5007 |
 
 A gain of 2-10% does not pay for an attribute on ten functions, so it was dropped.
+
+### A control shows the host's share
+
+The benchmark now times four dependent loads from separate pages before each paced tick. Ranges in us
+over three runs of 2,000 ticks, at load average 28-30:
+
+| Pace | Tick p50 | Control p50 | Tick p99.9 | Control p99.9 |
+|---|---|---|---|---|
+| Sleeping | 4.0-4.5 | 1.4-2.0 | 13-106 | 22-42 |
+| Spinning | 1.9-2.8 | 0.5-0.6 | 6.5-34 | 2.6-3.7 |
+| Sleeping, pinned, SCHED_FIFO | 3.3-4.6 | 1.1-2.1 | 9-34 | 2.9-11 |
+| Spinning, pinned, SCHED_FIFO | 2.8-3.4 | 0.9-1.3 | 16-57 | 4.1-67 |
+
+A separate pinned program (one run, load average 20) took 0.3-0.6 us at p99.9 for two clock readings
+alone, and a median of 0.9 us (spinning) or 2.1 us (sleeping) for 16 loads. So the clock is not the
+cause, and spinning does not keep the caches warm, as we had assumed: after 5 ms, one load costs this
+virtual machine 0.1-0.5 us. Four loads exceed 2 us at p99 in every run, and a tick needs more than four:
+its state, the chunk, the joint limits, the snapshot and its code. The tick makes no system call and
+wakes no thread. Packing its data could lower the median but cannot meet the target on this host, so
+the tick is unchanged.

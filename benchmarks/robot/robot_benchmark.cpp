@@ -3,6 +3,7 @@
 // Usage: robot_benchmark CREDENTIALS JOURNAL SECONDS OBSERVATION_BYTES
 
 #include <algorithm>
+#include <array>
 #include <cmath>
 #include <cstdio>
 #include <ctime>
@@ -70,6 +71,33 @@ class TickMeter {
   toy_arm::JointVector velocities_{};
 };
 
+// Shows what the host alone costs at the tick's pace: four dependent loads from separate pages, far
+// less than a tick needs.
+class ControlMeter {
+ public:
+  ControlMeter() {
+    for (std::size_t index = 0; index + 1 < nodes_.size(); ++index) {
+      nodes_[index].next = &nodes_[index + 1];
+    }
+  }
+
+  [[nodiscard]] Duration run_loads() const {
+    const Node* node = nodes_.data();
+    const RobotTime start_time = read_robot_clock();
+    while (node != nullptr) {
+      node = node->next;
+    }
+    return read_robot_clock() - start_time;
+  }
+
+ private:
+  struct alignas(64) Node {
+    const Node* volatile next = nullptr;
+    std::array<char, 4096> padding{};
+  };
+  std::vector<Node> nodes_ = std::vector<Node>(4);
+};
+
 void print_quantiles(const char* label, std::vector<Duration>& durations) {
   std::ranges::sort(durations);
   const auto get_quantile = [&](std::size_t permille) {
@@ -81,31 +109,41 @@ void print_quantiles(const char* label, std::vector<Duration>& durations) {
 
 void measure_paced_ticks(TickMeter& meter, TickTimer& timer, std::size_t tick_count) {
   std::vector<Duration> durations(tick_count);
+  std::vector<Duration> control_durations;
+  control_durations.reserve(tick_count);
+  const ControlMeter control;
   const RobotTime start_time = read_robot_clock();
   const double start_process_cpu = read_cpu_seconds(CLOCK_PROCESS_CPUTIME_ID);
   const double start_thread_cpu = read_cpu_seconds(CLOCK_THREAD_CPUTIME_ID);
   for (Duration& duration : durations) {
     timer.wait_for_next_tick();
+    control_durations.push_back(control.run_loads());
     duration = meter.run_tick();
   }
   const double percent_factor = 100 / to_seconds(read_robot_clock() - start_time);
   const double thread_cpu = read_cpu_seconds(CLOCK_THREAD_CPUTIME_ID) - start_thread_cpu;
   const double process_cpu = read_cpu_seconds(CLOCK_PROCESS_CPUTIME_ID) - start_process_cpu;
   print_quantiles("every 5 ms, sleeping in between", durations);
+  print_quantiles("  control, four loads before each tick", control_durations);
   std::printf("CPU: session %.3f%% of a core, control loop with its sleeps %.3f%%; peak %.1f MiB\n",
               (process_cpu - thread_cpu) * percent_factor, thread_cpu * percent_factor,
               read_peak_resident_mib());
 }
 
-// The core keeps its caches, as one that is reserved for a control loop does.
+// The core never idles, as one that is reserved for a control loop.
 void measure_spinning_ticks(TickMeter& meter, Duration period, std::size_t tick_count) {
   std::vector<Duration> durations(tick_count);
+  std::vector<Duration> control_durations;
+  control_durations.reserve(tick_count);
+  const ControlMeter control;
   for (Duration& duration : durations) {
     for (const RobotTime deadline = read_robot_clock() + period; read_robot_clock() < deadline;) {
     }
+    control_durations.push_back(control.run_loads());
     duration = meter.run_tick();
   }
   print_quantiles("every 5 ms, spinning in between", durations);
+  print_quantiles("  control, four loads before each tick", control_durations);
 }
 
 int run_benchmark(char** arguments) {
