@@ -68,8 +68,7 @@ void AttemptTimers::release_attempt(RobotId robot_id, const proto::Task& task) {
   *release.mutable_key() = get_attempt_key(task);
   release.set_expected_state(task.state());
   release.set_doubt_reason(proto::DOUBT_REASON_ROBOT_SILENT);
-  context_.commands.submit_operation(std::move(operation),
-                                     [](BrainTime, const proto::LedgerResponse&) {});
+  context_.commands.submit_operation(operation, [](BrainTime, const proto::LedgerResponse&) {});
 }
 
 }  // namespace fleetbrain

@@ -1,5 +1,9 @@
 #include "ledger/command_queue.h"
 
+#include <google/protobuf/io/coded_stream.h>
+
+#include <array>
+
 #include "ledger/responses.h"
 #include "ledger/state_records.h"
 
@@ -11,16 +15,27 @@ constexpr std::size_t kCommandTargetBytes = 64 << 10;
 constexpr std::size_t kMaxPendingBytes = 32 << 20;
 constexpr std::size_t kMaxPendingCount = 100'000;
 
+// Appends one element of Command.operations to `output`. Returns the size of `operation`.
+std::size_t append_operation(const proto::Operation& operation, std::string& output) {
+  constexpr std::uint8_t kLengthDelimitedWireType = 2;
+  std::array<std::uint8_t, 1 + 10> header = {proto::Command::kOperationsFieldNumber << 3 |
+                                             kLengthDelimitedWireType};
+  const std::size_t byte_count = operation.ByteSizeLong();
+  output.append(header.data(), google::protobuf::io::CodedOutputStream::WriteVarint64ToArray(
+                                   byte_count, &header[1]));
+  operation.AppendToString(&output);
+  return byte_count;
+}
+
 }  // namespace
 
-void CommandQueue::submit_operation(proto::Operation operation, LedgerCallback callback) {
+void CommandQueue::submit_operation(const proto::Operation& operation, LedgerCallback callback) {
   if (batches_.empty() || batches_.back().byte_count >= kCommandTargetBytes) {
     batches_.emplace_back();
   }
   Batch& batch = batches_.back();
-  const std::size_t byte_count = operation.ByteSizeLong();
+  const std::size_t byte_count = append_operation(operation, batch.operations);
   batch.byte_count += byte_count;
-  *batch.command.add_operations() = std::move(operation);
   batch.callbacks.push_back(std::move(callback));
   pending_bytes_ += byte_count;
   ++pending_count_;
@@ -46,12 +61,13 @@ void CommandQueue::flush_requests(const TaskConfig& config) {
     };
   };
   for (Batch& batch : std::exchange(batches_, {})) {
-    proto::Command command = std::move(batch.command);
+    proto::Command command;
     command.set_format_version(kLedgerFormatVersion);
     command.set_time_ms(to_unix_milliseconds(host_.get_wall_time()));
     command.set_max_attempts(config.max_attempts);
     command.set_max_queued_tasks(config.max_queued_tasks);
-    host_.propose_command(command.SerializeAsString(), register_batch(std::move(batch)));
+    std::string bytes = command.SerializeAsString() + std::exchange(batch.operations, {});
+    host_.propose_command(std::move(bytes), register_batch(std::move(batch)));
   }
   if (!reads_.empty()) {
     host_.confirm_read([complete = register_batch({.callbacks = std::exchange(reads_, {})})](

@@ -19,7 +19,7 @@ class CommandQueue {
   explicit CommandQueue(SiteHost& host) : host_(host) {}
 
   // `callback` gets the operation's response after it has been applied.
-  void submit_operation(proto::Operation operation, LedgerCallback callback);
+  void submit_operation(const proto::Operation& operation, LedgerCallback callback);
   // `callback` gets STATUS_OK once the state includes everything committed before this call.
   void confirm_read(LedgerCallback callback);
 
@@ -32,7 +32,7 @@ class CommandQueue {
 
  private:
   struct Batch {
-    proto::Command command;
+    std::string operations;  // A serialized proto::Command that has no other field.
     std::vector<LedgerCallback> callbacks;
     std::size_t byte_count = 0;
   };

@@ -105,8 +105,7 @@ void RobotCallHandler::handle_boot(BrainTime now, const proto::RobotCall& call,
   boot.set_key_generation(call.key_generation());
   *boot.mutable_request() = call.boot_request();
   *boot.mutable_lease_change() = plan_boot_leases(now, context_, robot_id);
-  context_.commands.submit_operation(std::move(operation),
-                                     defer_reply(call, {}, false, std::move(callback)));
+  context_.commands.submit_operation(operation, defer_reply(call, {}, false, std::move(callback)));
 }
 
 void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
@@ -135,7 +134,7 @@ void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
     LedgerCallback reply = defer_reply(call, plan, moves_to_standby, std::move(callback));
     proto::Operation operation;
     *operation.mutable_update_robot() = std::move(plan);
-    context_.commands.submit_operation(std::move(operation), std::move(reply));
+    context_.commands.submit_operation(operation, std::move(reply));
   } else if (!sync.outcomes().empty() || !is_current_boot) {
     // A deposed leader may not know the attempt or the boot, and these answers are irrevocable.
     context_.commands.confirm_read(defer_reply(call, plan, moves_to_standby, std::move(callback)));

@@ -95,7 +95,7 @@ void SiteLeader::handle_client_request(BrainTime now, const LedgerRequest& reque
     case LedgerRequest::kCancelTask: {
       proto::Operation operation;
       *operation.mutable_cancel_task() = request.cancel_task();
-      return context_.commands.submit_operation(std::move(operation), std::move(callback));
+      return context_.commands.submit_operation(operation, std::move(callback));
     }
     case LedgerRequest::kResolveTask:
       return resolve_task(now, request.resolve_task(), std::move(callback));
@@ -107,8 +107,8 @@ void SiteLeader::handle_client_request(BrainTime now, const LedgerRequest& reque
 }
 
 void SiteLeader::submit_tasks(const proto::SubmitRequest& request, LedgerCallback callback) {
-  proto::Operation operation;
-  proto::SubmitRequest& submission = *operation.mutable_submit_tasks();
+  proto::SubmitRequest& submission = *submit_operation_.mutable_submit_tasks();
+  submission.Clear();
   for (const proto::Task& source : request.tasks()) {
     proto::Task& task = *submission.add_tasks();
     task.set_id(source.id());
@@ -118,7 +118,7 @@ void SiteLeader::submit_tasks(const proto::SubmitRequest& request, LedgerCallbac
       task.set_pinned_robot_id(source.pinned_robot_id());
     }
   }
-  context_.commands.submit_operation(std::move(operation), std::move(callback));
+  context_.commands.submit_operation(submit_operation_, std::move(callback));
 }
 
 void SiteLeader::resolve_task(BrainTime now, const proto::ResolveRequest& request,
@@ -145,7 +145,7 @@ void SiteLeader::resolve_task(BrainTime now, const proto::ResolveRequest& reques
   }
   proto::Operation operation;
   *operation.mutable_resolve_task() = request;
-  context_.commands.submit_operation(std::move(operation), std::move(callback));
+  context_.commands.submit_operation(operation, std::move(callback));
 }
 
 void SiteLeader::set_robot_access(const proto::RobotAccessRequest& request,
@@ -153,9 +153,8 @@ void SiteLeader::set_robot_access(const proto::RobotAccessRequest& request,
   proto::Operation operation;
   *operation.mutable_set_robot_access() = request;
   context_.commands.submit_operation(
-      std::move(operation),
-      [this, robot_id = RobotId{request.robot_id()}, callback = std::move(callback)](
-          BrainTime now, const LedgerResponse& result) {
+      operation, [this, robot_id = RobotId{request.robot_id()}, callback = std::move(callback)](
+                     BrainTime now, const LedgerResponse& result) {
         if (!is_ok(result)) {
           return callback(now, result);
         }

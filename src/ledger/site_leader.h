@@ -39,6 +39,7 @@ class SiteLeader {
   RobotCallHandler robots_;
   FeedReader feed_reader_;
   BrainTime sweep_time_;
+  proto::Operation submit_operation_;  // Reused, so that a submission allocates no task.
 };
 
 }  // namespace fleetbrain

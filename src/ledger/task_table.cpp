@@ -66,7 +66,7 @@ std::optional<proto::Task> TaskTable::find_task(std::string_view task_id) const 
   const IdKey key(task_id);
   for (const auto& tasks : open_tasks_) {
     if (const auto entry = tasks.find(key); entry != tasks.end()) {
-      return entry->second->task;
+      return entry->open_task->task;
     }
   }
   const auto value = store_.get_value(make_key(KeyPrefix::kClosedTask, task_id));
@@ -125,7 +125,7 @@ std::vector<std::string> TaskTable::get_open_task_ids() const {
   std::vector<std::string> task_ids;
   for (const auto& tasks : open_tasks_) {
     for (const auto& entry : tasks) {
-      task_ids.emplace_back(entry.first.id);
+      task_ids.emplace_back(entry.get_id());
     }
   }
   return task_ids;
@@ -171,7 +171,8 @@ std::uint64_t TaskTable::allocate_slot() {
 void TaskTable::insert_open_task(proto::Task task, std::uint64_t slot) {
   auto entry = std::make_unique<OpenTask>(OpenTask{std::move(task), slot});
   const proto::Task& stored = entry->task;
-  CHECK(open_tasks_.at(stored.state()).emplace(IdKey(stored.id()), std::move(entry)).second);
+  CHECK(
+      open_tasks_.at(stored.state()).insert({IdKey(stored.id()).prefix, std::move(entry)}).second);
   payload_bytes_ += stored.payload().size();
   if (stored.state() == proto::TASK_STATE_QUEUED) {
     Queue& queue = stored.has_pinned_robot_id() ? pinned_queues_[RobotId{stored.pinned_robot_id()}]
@@ -186,7 +187,7 @@ void TaskTable::insert_open_task(proto::Task task, std::uint64_t slot) {
 std::uint64_t TaskTable::remove_open_task(proto::TaskState state, std::string_view task_id) {
   const auto entry = open_tasks_[state].find(IdKey(task_id));
   CHECK(entry != open_tasks_[state].end());
-  const proto::Task& task = entry->second->task;
+  const proto::Task& task = entry->open_task->task;
   const QueueKey key{-task.priority(), task.queue_order()};
   if (state == proto::TASK_STATE_QUEUED && task.has_pinned_robot_id()) {
     const auto queue = pinned_queues_.find(RobotId{task.pinned_robot_id()});
@@ -200,7 +201,7 @@ std::uint64_t TaskTable::remove_open_task(proto::TaskState state, std::string_vi
     robot_tasks_.erase(RobotId{task.robot_id()});
   }
   payload_bytes_ -= task.payload().size();
-  const std::uint64_t slot = entry->second->slot;
+  const std::uint64_t slot = entry->open_task->slot;
   open_tasks_[state].erase(entry);
   return slot;
 }
@@ -224,7 +225,7 @@ void TaskTable::collect_open_tasks(proto::TaskState state, std::string_view afte
   const auto& open_tasks = open_tasks_.at(state);
   auto entry = open_tasks.upper_bound(IdKey(after_id));
   for (std::size_t count = 0; count < limit && entry != open_tasks.end(); ++count, ++entry) {
-    tasks.push_back(entry->second->task);
+    tasks.push_back(entry->open_task->task);
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <array>
 #include <cstdint>
@@ -60,12 +60,26 @@ class TaskTable {
   // Orders as the id does. Most comparisons end at `prefix`, without a cache miss on the id.
   struct IdKey {
     explicit IdKey(std::string_view task_id);
-    friend auto operator<=>(const IdKey&, const IdKey&) = default;
+    [[nodiscard]] std::string_view get_id() const { return id; }
 
     std::uint64_t prefix = 0;  // The first 8 bytes, big-endian.
-    std::string_view id;       // In an index, it points into the OpenTask.
+    std::string_view id;
   };
-  using IdIndex = absl::btree_map<IdKey, std::unique_ptr<OpenTask>>;
+  // 16 bytes, so that a B-tree node holds 15 entries and a lookup visits few nodes.
+  struct IdEntry {
+    [[nodiscard]] std::string_view get_id() const { return open_task->task.id(); }
+
+    std::uint64_t prefix = 0;  // As in IdKey.
+    std::unique_ptr<OpenTask> open_task;
+  };
+  struct IdLess {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    bool operator()(const auto& left, const auto& right) const {
+      return left.prefix != right.prefix ? left.prefix < right.prefix
+                                         : left.get_id() < right.get_id();
+    }
+  };
+  using IdIndex = absl::btree_set<IdEntry, IdLess>;
   // Negated priority, and queue_order.
   using QueueKey = std::pair<std::int32_t, std::uint64_t>;
   using Queue = std::map<QueueKey, const proto::Task*>;

@@ -24,10 +24,15 @@ namespace {
 constexpr std::size_t kBlockCacheBytes = 128 << 20;
 constexpr int kBlockCacheShardBits = 2;
 constexpr double kBloomBitsPerKey = 10;
+<<<<<<< Updated upstream
 constexpr std::size_t kMemtableBytes = 16 << 20;
 // LogGapFilter needs the first batch of each log file but the newest, so each is synced at least
 // once. Only a snapshot transfer writes this much without a sync of its own.
 constexpr std::size_t kMaxUnsyncedBytes = kMemtableBytes / 8;
+=======
+// An estimate of the tag, the lengths and the share of the batch's header.
+constexpr std::size_t kOperationOverheadBytes = 16;
+>>>>>>> Stashed changes
 
 // RocksDB's own LOG file fails the assertion that LogFailureLatch describes when the disk is full.
 // Errors still reach the brain's log, through the status of the next write.
@@ -205,7 +210,11 @@ class RocksdbStore : public KeyValueStore {
   }
 
   void write_batch(WriteBatch batch) override {
-    rocksdb::WriteBatch encoded_batch;
+    std::size_t byte_count = 0;
+    for (const WriteBatch::Operation& operation : batch.operations) {
+      byte_count += operation.key.size() + operation.value.size() + kOperationOverheadBytes;
+    }
+    rocksdb::WriteBatch encoded_batch(byte_count);
     for (const WriteBatch::Operation& operation : batch.operations) {
       check_status(encode_operation(operation, encoded_batch), "write");
     }
