@@ -24,15 +24,12 @@ namespace {
 constexpr std::size_t kBlockCacheBytes = 128 << 20;
 constexpr int kBlockCacheShardBits = 2;
 constexpr double kBloomBitsPerKey = 10;
-<<<<<<< Updated upstream
 constexpr std::size_t kMemtableBytes = 16 << 20;
 // LogGapFilter needs the first batch of each log file but the newest, so each is synced at least
 // once. Only a snapshot transfer writes this much without a sync of its own.
 constexpr std::size_t kMaxUnsyncedBytes = kMemtableBytes / 8;
-=======
 // An estimate of the tag, the lengths and the share of the batch's header.
 constexpr std::size_t kOperationOverheadBytes = 16;
->>>>>>> Stashed changes
 
 // RocksDB's own LOG file fails the assertion that LogFailureLatch describes when the disk is full.
 // Errors still reach the brain's log, through the status of the next write.
