@@ -71,7 +71,16 @@ void ControlPublisher::answer_heartbeats() {
 }
 
 void ControlPublisher::publish_event(const Event& event) {
-  append_event(log_, event);
+  queue_event(event);
+  flush_events();
+}
+
+void ControlPublisher::queue_event(const Event& event) { append_event(log_, event); }
+
+void ControlPublisher::flush_events() {
+  if (std::exchange(flushed_size_, log_.size()) == log_.size()) {
+    return;
+  }
   for (const auto& [subscriber_id, state] : subscribers_) {
     send_log(state, 0ns);
   }

@@ -73,6 +73,10 @@ class ControlPublisher {
   // Call it when the descriptor is readable.
   void answer_heartbeats();
   void publish_event(const Event& event);
+  // Events of one instant share a packet. One each would queue up before hundreds of subscribers,
+  // and the last would take effect long after its recorded time.
+  void queue_event(const Event& event);
+  void flush_events();
 
   // By subscriber id; only those that have been heard.
   [[nodiscard]] const std::map<std::uint32_t, SubscriberState>& get_subscribers() const {
@@ -85,6 +89,7 @@ class ControlPublisher {
   ControlSocket socket_;
   Duration origin_ = read_boot_clock();
   std::string log_;
+  std::size_t flushed_size_ = 0;
   std::map<std::uint32_t, SubscriberState> subscribers_;
 };
 

@@ -59,6 +59,7 @@ void FaultDriver::poll_cluster() {
   for (const auto& [machine, state] : machine_states_) {
     poll_machine(machine);
   }
+  context_.control.flush_events();
 }
 
 void FaultDriver::stop_faults() {
@@ -76,10 +77,11 @@ void FaultDriver::fire_due_steps() {
     const Duration time = *measurement_start_time_ + steps_[next_step_index_].at;
     if (time > context_.control.get_time()) {
       timer_.schedule_by(context_.control.to_local_time(time));
-      return;
+      break;
     }
     fire_step(steps_[next_step_index_]);
   }
+  context_.control.flush_events();
 }
 
 void FaultDriver::fire_step(const FaultStep& step) {
@@ -114,7 +116,7 @@ void FaultDriver::start_fault(Duration time, std::uint32_t fault_index,
                               std::vector<std::uint32_t> brains) {
   const Fault& fault = context_.scenario.faults[fault_index];
   const FaultStartEvent event{time, fault_index, brains, fault_robots_[fault_index]};
-  context_.control.publish_event(event);
+  context_.control.queue_event(event);
   context_.history.record_event(event);
   warehouse_.start_fault(fault);
   context_.print_progress(fmt::format(
@@ -134,7 +136,7 @@ void FaultDriver::end_fault(Duration time, std::uint32_t fault_index) {
     return;
   }
   const Fault& fault = context_.scenario.faults[fault_index];
-  context_.control.publish_event(FaultEndEvent{time, fault_index});
+  context_.control.queue_event(FaultEndEvent{time, fault_index});
   context_.history.record_event(FaultEndEvent{time, fault_index});
   context_.print_progress("fault ends: " + describe_fault(context_.scenario, fault));
   for (const std::uint32_t brain : entry.mapped()) {
