@@ -75,3 +75,6 @@ Any change of behaviour reshuffles the histories, so each run finds other seeds.
   to a later sync, so the robot dropped it. The ledger then lost its quorum.
 - 89945 (2,099 ms): after bad Wi-Fi, `d` stayed at half the horizon for 32 samples. Each of several scene
   changes in a row then voided the chunks before they could start.
+
+The robot now takes the grants of an overtaken reply, and uses a shorter `d` while it holds no chunk and
+its newest answers were fast.

@@ -66,6 +66,12 @@ Duration DelayEstimator::get_delay() const {
 // When the chunk is running out after a missed deadline, the brain has probably become slow. It
 // then gets all the time that causes no fallback.
 Duration DelayEstimator::choose_delay(Duration coverage, Duration period) const {
+  // Without a chunk, a long delay costs fallback time, so past slow answers must not decide it.
+  if (coverage <= 0ns && !has_missed_deadline_) {
+    const Duration needed_delay = std::max(turnarounds_.get_recent_maximum(),
+                                           expected_hold_time_ + round_trips_.get_recent_maximum());
+    return std::min(get_delay(), std::max(max_delay_ * 2 / 3, 2 * needed_delay));
+  }
   const Duration longest_delay = coverage - scale_duration(period, kCoverageMargin);
   return has_missed_deadline_ && longest_delay <= max_delay_ ? std::max(get_delay(), longest_delay)
                                                              : get_delay();

@@ -123,8 +123,15 @@ void LedgerSession::handle_boot_reply(RobotTime now, const proto::BootReply& rep
 
 void LedgerSession::handle_sync_reply(RobotTime now, const Endpoint& source,
                                       const proto::SyncReply& reply) {
-  if (is_booting() || reply.sync_id() <= answered_sync_id_ || reply.sync_id() > newest_sync_id_ ||
-      reply.leader_term() < leader_term_) {
+  if (is_booting() || reply.sync_id() > newest_sync_id_ || reply.leader_term() < leader_term_) {
+    return;
+  }
+  // A reply that waited for its commit can be overtaken. Its grants stay valid, and only rise.
+  if (!is_fenced() && reply.boot_status() == proto::SyncReply::BOOT_STATUS_CURRENT) {
+    chunks_.handle_lease_change(
+        now, context_.leases.accept_grants(reply.active_grant(), reply.standby_grant()));
+  }
+  if (reply.sync_id() <= answered_sync_id_) {
     return;
   }
   answered_sync_id_ = reply.sync_id();
@@ -150,8 +157,6 @@ void LedgerSession::handle_sync_reply(RobotTime now, const Endpoint& source,
     start_boot(now, {});
     return;
   } else if (!is_fenced()) {
-    chunks_.handle_lease_change(
-        now, context_.leases.accept_grants(reply.active_grant(), reply.standby_grant()));
     if (reply.move_to_standby()) {
       context_.leases.get_detector().request_handover(now, proto::ServiceTerms::HANDOVER_IF_ROOM);
     }
