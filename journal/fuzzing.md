@@ -53,11 +53,10 @@ These changed the simulator or the checker. None changed the generator.
 | 3695, 7440 | Two copies of a member keep superseding each other, and the checker assumed a quorum | A cloned member counts as stopped |
 | 2224, 5202 and 11 more | With 15 to 35% of the messages between brains lost or delayed by seconds, a robot that needed a grant waited 2.0 to 3.7 s | No quorum is assumed at 10% or more, nor from a disk that is 1,000 times slower |
 
-The last row is a judgement. It narrows the 2 s check for robots that need a new grant in 7 of 16 seeds,
-until 3 s after the measured time at the latest. Robots that hold a usable grant, all safety checks and the full
-recovery afterwards are still checked there. The other option was to excuse whatever time the ledger
-actually committed nothing, which would also excuse a ledger that is stuck by its own fault. Of the 11
-further seeds I read only the settings and the fault kinds, not the histories.
+The rule for lost messages in the last row was a judgement, and an independent review rejected it: a
+majority still commits, so P4 applies. It is removed. The review also tightened two others: a member
+with a slow disk no longer counts as restarted, and a slowed brain with several workers waits less than a
+whole batch.
 
 A wrong guess: I expected the first failures in consensus. The commit check has reported nothing; the
 bugs were in the robot, and in the placement's view of reachability.

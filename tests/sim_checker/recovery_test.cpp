@@ -106,13 +106,18 @@ TEST_F(RecoveryTest, PartitionOfAMajorityIntoTwoGroupsRemovesTheQuorum) {
   expect_violation("P4: still in fallback 2005 ms");
 }
 
-TEST_F(RecoveryTest, OnlyHeavyLossBetweenBrainsRemovesTheQuorum) {
+TEST_F(RecoveryTest, LossBetweenBrainsDoesNotRemoveTheQuorum) {
   add_fault({.kind = kBrainKill}, 1s, std::nullopt, {1});
   add_run_with_fallback(1s, 8s);
-  scenario.virtual_time.peer_loss = 0.099;
+  scenario.virtual_time.peer_loss = 0.2;
   expect_violation("P4");
-  scenario.virtual_time.peer_loss = 0.1;
-  expect_no_violation();
+}
+
+TEST_F(RecoveryTest, QuorumReturnsWithStalledDisks) {
+  add_fault({.kind = kDiskSlow, .factor = 1000}, 1s, 3s, {2, 3});
+  add_fault({.kind = kBrainKill}, 1s, std::nullopt, {1});
+  add_run_with_fallback(1s, 8s);
+  expect_violation("P4");
 }
 
 TEST_F(RecoveryTest, OnlyStalledDisksRemoveTheQuorum) {

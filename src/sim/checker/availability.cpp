@@ -13,9 +13,6 @@ using enum FaultKind;
 constexpr Duration kCatchUpTime = 2s;
 // A sync then takes about a second, and a boot needs several in a row.
 constexpr double kStalledDiskFactor = 1000;
-// Brains that lose or withhold this share of their messages are not connected in the sense of P4:
-// no election or commit has a bounded duration.
-constexpr double kDisconnectedErrorFraction = 0.1;
 
 void apply_fault(const AppliedFault& applied, Duration time, BrainState& brain) {
   const Fault& fault = *applied.fault;
@@ -23,8 +20,9 @@ void apply_fault(const AppliedFault& applied, Duration time, BrainState& brain) 
   brain.is_paused |= fault.kind == kBrainPause ||
                      (fault.kind == kBrainZombie && time < applied.interval.start + kZombiePause);
   // Two copies of a member keep superseding each other, and each then has to recover.
-  brain.is_replica_stalled |= fault.kind == kDiskFull || fault.kind == kBrainClone ||
-                              (fault.kind == kDiskSlow && fault.factor >= kStalledDiskFactor);
+  brain.is_replica_failed |= fault.kind == kDiskFull || fault.kind == kBrainClone;
+  brain.is_replica_stalled |=
+      brain.is_replica_failed || (fault.kind == kDiskSlow && fault.factor >= kStalledDiskFactor);
   brain.slow_factor *= fault.kind == kBrainSlow ? fault.factor : 1;
   if (fault.kind == kPartition) {
     brain.is_cut_from_robots |= fault.peers != PartitionPeers::kBrains;
@@ -46,8 +44,8 @@ std::vector<BrainState> get_brain_states(const RunContext& context, Duration tim
   return brains;
 }
 
-// A chunk starts at most half a horizon after its observation, and a request waits for one batch
-// before its own. A slowed brain can use only the batch sizes that fit.
+// A chunk starts at most half a horizon after its observation, and a request waits for the next
+// worker to finish. A slowed brain can use only the batch sizes that fit.
 double get_timely_capacity_hz(const Scenario& scenario, double slow_factor) {
   if (slow_factor <= 1) {
     return get_brain_capacity_hz(scenario) / slow_factor;
@@ -56,7 +54,8 @@ double get_timely_capacity_hz(const Scenario& scenario, double slow_factor) {
   for (std::uint32_t size = scenario.policy.max_batch; size > 0; --size) {
     const Duration batch_time =
         scale_duration(delay.batch_base + delay.per_robot * size, slow_factor);
-    if (batch_time <= scenario.control.horizon / (size > 1 ? 4 : 2)) {
+    const Duration wait_time = size > 1 ? batch_time / scenario.brains.worker_count : Duration{};
+    if (wait_time + batch_time <= scenario.control.horizon / 2) {
       return scenario.brains.worker_count * size / to_seconds(std::max<Duration>(batch_time, 1us));
     }
   }
@@ -135,7 +134,7 @@ class QuorumModel {
     for (const std::uint32_t brain : *member_brains) {
       if (brain < brains.size()) {
         Member& member = members[brain] = members_[brain];
-        member.is_recovering |= brains[brain].is_stopped || brains[brain].is_replica_stalled;
+        member.is_recovering |= brains[brain].is_stopped || brains[brain].is_replica_failed;
         member.has_lost_disk |= std::ranges::any_of(context_.faults, [&](const auto& applied) {
           const DiskState disk = applied.fault->disk;
           return (disk == DiskState::kEmpty || disk == DiskState::kCorrupt) &&
@@ -168,18 +167,8 @@ class QuorumModel {
   std::map<std::uint32_t, Member> members_;
 };
 
-Interval get_unreliable_peer_time(const RunContext& context) {
-  const VirtualSettings& settings = context.scenario->virtual_time;
-  if (settings.peer_loss + settings.peer_straggler_fraction < kDisconnectedErrorFraction) {
-    return {kEndOfTime, kEndOfTime};
-  }
-  return {context.measured.start,
-          context.measured.end + (settings.peer_straggler_fraction > 0 ? kMaxStragglerDelay : 0s)};
-}
-
 std::set<Duration> list_change_times(const RunContext& context) {
-  const Interval unreliable_time = get_unreliable_peer_time(context);
-  std::set<Duration> times{-kEndOfTime, unreliable_time.start, unreliable_time.end, kEndOfTime};
+  std::set<Duration> times{-kEndOfTime, kEndOfTime};
   for (const AppliedFault& applied : context.faults) {
     times.insert({applied.interval.start, applied.interval.end});
     if (applied.fault->kind == kBrainZombie) {
@@ -217,7 +206,6 @@ Availability::Availability(const RunContext& context)
     ledgers.emplace_back(context, site);
   }
   const double brain_capacity_hz = get_brain_capacity_hz(*context.scenario);
-  const Interval unreliable_time = get_unreliable_peer_time(context);
   const std::set<Duration> times = list_change_times(context);
   for (auto end = std::next(times.begin()); end != times.end(); ++end) {
     Segment& segment = segments_.emplace_back(Segment{.interval = {*std::prev(end), *end}});
@@ -231,8 +219,7 @@ Availability::Availability(const RunContext& context)
     }
     segment.is_overloaded = reachable_capacity_hz < get_demand_hz(context, segment.interval.start);
     for (QuorumModel& ledger : ledgers) {
-      segment.site_quorums.push_back(ledger.advance_through(segment.interval, brains) &&
-                                     !unreliable_time.contains_time(segment.interval.start));
+      segment.site_quorums.push_back(ledger.advance_through(segment.interval, brains));
     }
   }
 }

@@ -29,6 +29,7 @@ class Availability {
     bool is_stopped = false;
     bool is_paused = false;
     bool is_replica_stalled = false;
+    bool is_replica_failed = false;  // Stalled, and it has to recover afterwards.
     bool is_cut_from_robots = false;
     double slow_factor = 1;
     // Two brains are connected if the same partitions include them.
