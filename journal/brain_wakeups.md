@@ -60,5 +60,35 @@ and 21.7-23.5 us per chunk at 3,500 arms; 4.8-5.7 and 5.3-8.3 Hz at 5,000 arms. 
 overlap, so neither gain is proven alone.
 
 5,000 arms need under 20 us. About half of the 22 us is in the kernel. Not tried: reusing the
-`PolicyInput` vectors, a flat robot table (3% in cache misses), and robots on another machine, which
+`PolicyInput` vectors, and robots on another machine, which
 takes their delivery off the brain's core.
+
+## The limit at 5,000 arms is CPU time, not admission
+
+One run of `run_benchmark.py capacity --seconds 5`, shared (load average 40), with counters over 3 s:
+99% of the core, a commanded rate of 10 Hz, no robot shed and no `go_local`. Each second the brain
+handled 28,500 requests, 8,400 probes and 3,500 ledger requests; robots saw 6.1 Hz at a p99 of 104 ms.
+At 3,000 arms the same counter showed 0 to 2 probes in 3 s. So overload adds about 30% more exchanges.
+
+Admission does not see this overload. It estimates capacity from batch time (54,000-69,000 Hz here,
+230,000-690,000 Hz at 3,000 arms), which leaves out reading packets. `ReadPacer` limits the reads and
+discards the stale excess, and the rate is never lowered. Not tried: limiting capacity by CPU time per
+request. That should prevent the probes, but it would not reach 10 Hz.
+
+Samples at 3,000 arms: kernel 50-53%, fleetbrain 19-21%, libsodium 14-16%, mimalloc 9-11%. The largest
+symbol is `_raw_spin_unlock_irqrestore` (8-9%), probably the wake-up of a robot's thread; no call
+graph was recorded.
+
+Two changes were tried at 3,000 arms, shared (load average 35 to 55), under `perf record`. **Neither
+was kept,** because neither lowered the CPU time per chunk measurably.
+
+| Version | us per chunk, by run | mimalloc | Protobuf | Robot lookup |
+|---|---|---|---|---|
+| Unchanged | 25.6, 31.4, 23.6, 27.4, 29.0 | 8.6-11.4% | 1.6-2.5% | 3.2-4.1% |
+| `UplinkMessage` on a 4 KiB stack arena, alternating with the above | 29.6, 28.8, 25.8, 28.1, 28.6, 42.6 | 6.4-8.5% | 2.7-3.1% | 2.9-4.0% |
+| The arena, and `absl::node_hash_map` in `RobotTable` | 26.8, 27.8 | 7.8-7.9% | 2.9-3.3% | 2.8-3.0% |
+
+The run of 42.6 us was overloaded (8.1 Hz, 61% kernel); its shares are left out, and it has no
+unchanged partner. Lookup shares cover the first three runs. Parsing frees the members of a `oneof`, so
+the reused message allocates on every request. The arena removes that, but Protobuf's own share takes
+back about a third of the gain. Both changes together are worth 2-3% at most, and runs differ by 30%.
