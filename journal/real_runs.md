@@ -67,3 +67,22 @@ backoff would lengthen the recovery from a partition, which P4 bounds, and was n
 Replicas also decided the smaller runs. With five of them on a two-core machine, `peak_800.toml`
 had a p99 of 103 ms and the 150-brain design point 128 ms. With four cores for those machines they
 had 77 and 73 ms. The first pair of peak runs also differs by a round of scheduler tuning.
+
+## The design point still misses
+
+| Run | Change | Avoidable ppm | Plan age p99 | Recovery | Other |
+|---|---|---|---|---|---|
+| 2 | The three fixes above; 144 of 192 brain machines have 2 cores | 338 | 309 ms | 1,439 ms | p99 113 ms; one robot machine stalled for up to 165 ms |
+| 3 | 144 brain machines with 4 or 6 cores; newer code | 33 | 252 ms | 718 ms | Two leaders on one machine; 28% of its replies took over 100 ms, and 1.3% of tasks were unfinished |
+| 4 | The largest site's replicas alone on their machines | 51 | 262 ms | 1,291 ms | |
+| 5 | Simultaneous faults published in one packet | 89 | 265 ms | 971 ms | One P5 violation, at the largest site's leader |
+
+Run 3 had only 21 avoidable mode switches, so most of its avoidable ticks were the tail of the return
+from the outage. The guess was that ten outage ends, published one by one to 326 subscribers, reached
+the robots late. Run 5 removed that delay and was worse, so the guess is unconfirmed: the variation
+between runs on shared hosts (up to 41% steal) is larger than the effect. The runs stopped there
+instead of repeating until one passed.
+
+The bottleneck that showed most often is the machine of the 5,448-arm site's leader. It exchanges
+small TCP segments with about 650 brains, and its own arms' chunks queue behind them. Not tried: giving
+a busy leader no arms, and holding forwarded calls and their replies for a few milliseconds to batch them.
