@@ -77,3 +77,16 @@ Any change of behaviour reshuffles the histories, so each run finds other seeds.
 
 The robot now takes the grants of an overtaken reply, and uses a shorter `d` while it holds no chunk and
 its newest answers were fast.
+
+With those two fixes all 100,000 seeds passed (`2fba835`). With the checker as the review tightened it
+(`fb7841e`), six fail P4 by 18 to 395 ms, and none fails a safety check:
+
+| Seeds | Conditions | Observed |
+|---|---|---|
+| 70475, 77273, 70461 | 20% loss between brains, and a leader lost | The next leader came after 1.4 to 1.9 s. Lost heartbeats probably raise the adaptive election timeout toward its 1 s limit |
+| 29236, 72391, 65785 | Heavy loss or delay between brains, and slowed brains | In the first two the robot went from one slow brain to the next, refused by each, although by the checker's ideal model the pool had capacity. The third was not traced |
+
+Tried: repeating a forwarded boot or failover call after 60 ms instead of 500 ms. Five of the same six
+seeds still failed, so the lost call is not the cause, and the change was dropped. Not tried: counting
+only delay, not loss, toward the election timeout. The six seeds belong in `regression_seeds.txt` once
+they pass.

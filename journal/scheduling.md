@@ -98,11 +98,13 @@ robot (both the rebalancing loop, see `placement.md`); `bad_wifi` 0.19% late chu
 floor); `overlapping_faults` 61 ppm (a robot that returned from an outage to a dead owner still
 probed at the slow rate). `slow_policy` was written at 160% load by mistake, and was halved.
 
-Two miss the limits that we guessed for them, and we left the limits as they were:
+Three miss the limits that we guessed for them, and we left the limits as they were:
 
 - `large_batch`, about 70 ppm. A batch takes 90 ms, so `d` is about 250 ms, the whole time that a
   scene change is excused. Only preempting a batch could help.
 - `heavy_tail`, 9.2 Hz against 9.3. About 3% of requests fall into a stall and are refused.
+- `load_waves`, 11 to 45 ppm by seed against 25. Its pool briefly runs at 180% load; the fallback was
+  not traced.
 
 ## Sudden slowdowns and long links at a 500 ms horizon
 
