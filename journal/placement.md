@@ -51,3 +51,8 @@ empty, and the next failure would find less room.
 `ledger_faults` missed its recovery limit (2,149 ms): 13 robots had both grants on replicas of their
 own site, so the power cut of that group left them without a brain and without a quorum. The site's
 replicas now count as a failure domain: 1,050 ms, and 829 ppm became 12.
+
+Open: with real processes at `b9608a8`, `ledger_faults` again took 2,196 ms (61 ppm), although an earlier
+real run and every virtual run since the fix have passed. The history was not kept. A likely cause:
+`rebalance_robot` retargets the standby without the replica and rack rules, and leaves it there when
+the target refuses the move.
