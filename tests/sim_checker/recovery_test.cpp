@@ -60,6 +60,8 @@ TEST_F(RecoveryTest, IsSuspendedWhileCapacityIsBelowDemand) {
   add_fault({.kind = kBrainSlow, .factor = 40}, 1s, 6s, {2, 3, 4});  // 7.5 Hz in all.
   add_run_with_fallback(1s, 8s);
   expect_no_violation();
+  EXPECT_EQ(get_recovery_ms(), 7000);
+  EXPECT_EQ(make_report().metrics.promised_recovery_max_ms, 2000);
 }
 
 TEST_F(RecoveryTest, IsNotSuspendedWhileCapacityCoversDemand) {

@@ -102,6 +102,7 @@ class RecoveryCheck {
       time = next_time;
     }
     totals_.max_recovery = std::max(totals_.max_recovery, recovery.max_elapsed);
+    totals_.max_promised_recovery = std::max(totals_.max_promised_recovery, promise.max_elapsed);
     totals_.max_unexcused_fallback =
         std::max(totals_.max_unexcused_fallback, unexcused.max_elapsed);
     if (promise.max_elapsed > kRecoveryLimit) {

@@ -38,6 +38,7 @@ void set_tick_metrics(const Counters& sum, const Totals& totals, ReportMetrics& 
   metrics.late_tick_fraction = get_ratio(sum.late_ticks, sum.ticks);
   metrics.owner_changes_per_robot = get_ratio(sum.adoptions, totals.fleet.robots);
   metrics.recovery_max_ms = to_milliseconds(totals.max_recovery);
+  metrics.promised_recovery_max_ms = to_milliseconds(totals.max_promised_recovery);
   metrics.unexcused_fallback_max_ms = to_milliseconds(totals.max_unexcused_fallback);
   metrics.cold_start_ms = to_milliseconds(totals.cold_start);
 }

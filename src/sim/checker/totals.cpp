@@ -74,6 +74,7 @@ void Totals::merge_from(const Totals& other) {
     lateness[key].late_count += counts.late_count;
   }
   max_recovery = std::max(max_recovery, other.max_recovery);
+  max_promised_recovery = std::max(max_promised_recovery, other.max_promised_recovery);
   max_unexcused_fallback = std::max(max_unexcused_fallback, other.max_unexcused_fallback);
   cold_start = std::max(cold_start, other.cold_start);
   append_elements(avoidable_ticks_by_robot, other.avoidable_ticks_by_robot);

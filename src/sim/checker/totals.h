@@ -111,6 +111,7 @@ class Totals {
   std::array<MotionPeaks, 5> motion;         // Indexed by Transition.
   std::map<std::pair<std::uint32_t, std::int64_t>, Lateness> lateness;  // By brain and window.
   Duration max_recovery{};
+  Duration max_promised_recovery{};
   Duration max_unexcused_fallback{};
   Duration cold_start{};
   std::vector<std::pair<std::uint64_t, std::string>> avoidable_ticks_by_robot;

@@ -16,6 +16,7 @@ struct FuzzArguments {
   std::string seeds;
   std::filesystem::path output_directory;
   FuzzOptions options{.process_count = count_usable_cores(), .max_failure_count = 10};
+  double slow_recovery_ms = 1800;
 };
 
 // Runs in this process, so that a debugger sees an abort.
@@ -35,12 +36,23 @@ void print_failure(std::uint64_t seed, const std::string& failure) {
   std::fflush(stdout);
 }
 
-Result<ExitStatus> run_fuzzer(const FuzzOptions& options) {
+// Slow recoveries are far more frequent than violations of P4, and have the same causes.
+std::string test_seed(std::uint64_t seed, double slow_recovery_ms) {
+  const Result<Report> report = simulate_and_check(generate_scenario(seed));
+  if (report && report->metrics.promised_recovery_max_ms > slow_recovery_ms) {
+    fmt::print("seed {} has a recovery of {:.0f} ms\n", seed,
+               report->metrics.promised_recovery_max_ms);
+    std::fflush(stdout);
+  }
+  return describe_failure(report);
+}
+
+Result<ExitStatus> run_fuzzer(const FuzzArguments& arguments) {
   const Duration start_time = read_boot_clock();
-  const auto test_seed = [](std::uint64_t seed) {
-    return describe_failure(simulate_and_check(generate_scenario(seed)));
-  };
-  const Result<FuzzSummary> summary = fuzz_seeds(options, test_seed, print_failure);
+  const Result<FuzzSummary> summary = fuzz_seeds(
+      arguments.options,
+      [&](std::uint64_t seed) { return test_seed(seed, arguments.slow_recovery_ms); },
+      print_failure);
   RETURN_IF_ERROR(summary);
   fmt::print("{}: {} of {} seeds failed in {:.1f} s\n",
              summary->failure_count == 0 ? "PASS" : "FAIL", summary->failure_count,
@@ -61,11 +73,16 @@ Command define_fuzz_command(CLI::App& app) {
                  "Stop after this many failed seeds")
       ->check(CLI::Range(std::int64_t{1}, INT64_MAX))
       ->capture_default_str();
+  app.add_option("--slow-recovery-ms", arguments->slow_recovery_ms,
+                 "List the seeds whose longest recovery under P4 exceeds this; they still pass "
+                 "up to 2000")
+      ->check(CLI::NonNegativeNumber)
+      ->capture_default_str();
   return [arguments]() -> Result<ExitStatus> {
     const Result<SeedRange> seeds = parse_seed_range(arguments->seeds);
     RETURN_IF_ERROR(seeds);
     arguments->options.seeds = *seeds;
-    return arguments->output_directory.empty() ? run_fuzzer(arguments->options)
+    return arguments->output_directory.empty() ? run_fuzzer(*arguments)
                                                : replay_seed(*seeds, arguments->output_directory);
   };
 }

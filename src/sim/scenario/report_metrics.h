@@ -61,6 +61,8 @@ struct ReportMetrics {
   double fallback_entry_acceleration_ratio = 0;
   // From the start of the warmup until the last initial robot has run a chunk.
   double cold_start_ms = 0;
+  // The longest recovery without the time in which P4 was suspended. P4 limits it to 2 s.
+  double promised_recovery_max_ms = 0;
   // The longest fallback during which P4 was not suspended and the link was up.
   double unexcused_fallback_max_ms = 0;
   // Queued, assigned or started at the final read.
@@ -79,7 +81,7 @@ BOOST_DESCRIBE_STRUCT(
      brain_rss_max_mib, position_jump_ratio, acceleration_ratio, chunk_boundary_position_jump_ratio,
      chunk_boundary_acceleration_ratio, handover_position_jump_ratio, handover_acceleration_ratio,
      fallback_entry_position_jump_ratio, fallback_entry_acceleration_ratio, cold_start_ms,
-     unexcused_fallback_max_ms, tasks_unfinished))
+     promised_recovery_max_ms, unexcused_fallback_max_ms, tasks_unfinished))
 
 // Calls `visit(key, value)` for each member, in order.
 template <typename Visitor>
