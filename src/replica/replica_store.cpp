@@ -224,17 +224,11 @@ bool ReplicaStore::stage_records(std::string_view records) {
 
 void ReplicaStore::discard_staged_records() { discard_slot(get_next_slot(bounds_.state_slot())); }
 
+// It does not look for keys first, because a scan of an erased slot takes as long as a full one.
 void ReplicaStore::discard_slot(std::uint32_t slot) {
-  const std::string begin_key = make_state_key(slot, {});
-  const std::string end_key = make_state_end_key(slot);
   WriteBatch batch;
-  store_->scan_range(begin_key, end_key, [&](std::string_view /*key*/, std::string_view /*value*/) {
-    batch.erase_range(begin_key, end_key);
-    return false;
-  });
-  if (!batch.operations.empty()) {
-    store_->write_batch(std::move(batch));
-  }
+  batch.erase_range(make_state_key(slot, {}), make_state_end_key(slot));
+  store_->write_batch(std::move(batch));
 }
 
 void ReplicaStore::initialize_group(const raft::StoredState& state, bool uses_staged_records) {

@@ -56,6 +56,7 @@ class KeyValueReader {
   virtual ~KeyValueReader() = default;
   virtual std::optional<std::string> get_value(std::string_view key) = 0;
   // Visits the keys in [begin_key, end_key) in ascending byte order. `visitor` must not write.
+  // Keys that erase_range has removed can take as long as those that are visited.
   virtual void scan_range(std::string_view begin_key, std::string_view end_key,
                           const Visitor& visitor) = 0;
 };

@@ -11,6 +11,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <fstream>
 #include <mutex>
 #include <thread>
 
@@ -92,17 +93,25 @@ rocksdb::Options make_options(const std::shared_ptr<rocksdb::Cache>& cache) {
   return options;
 }
 
-// RocksDB starts a new log file without syncing the previous one. A power loss can therefore drop
-// the last batches of one file and keep the next file, and kPointInTimeRecovery would replay across
-// the gap. This filter stops the replay there. No batch after a gap has been reported as synced,
-// because a sync covers the files in order.
+// A file whose first block was never written starts with a record header of zeros.
+bool has_zeroed_first_record(const std::string& log_path) {
+  constexpr std::size_t kRecordHeaderBytes = 7;
+  std::string header(kRecordHeaderBytes, '\xff');
+  std::ifstream(log_path).read(header.data(), kRecordHeaderBytes);
+  return header == std::string(kRecordHeaderBytes, '\0');
+}
+
+// A power loss can drop unsynced batches and keep later ones, and kPointInTimeRecovery replays
+// across two such gaps: the missing end of a log file, because RocksDB starts the next file without
+// a sync, and a block of zeros, which its reader skips as preallocated space. This filter stops the
+// replay there. No batch after a gap has been reported as synced, because a sync covers all earlier
+// ones. It requires consecutive sequence numbers: no write may bypass the log.
 class LogGapFilter : public rocksdb::WalFilter {
  public:
   [[nodiscard]] const char* Name() const override { return "LogGapFilter"; }
 
-  WalProcessingOption LogRecordFound(unsigned long long log_number,  // NOLINT(google-runtime-int)
-                                     const std::string& /*log_file_name*/,
-                                     const rocksdb::WriteBatch& batch,
+  WalProcessingOption LogRecordFound(unsigned long long /*number*/,  // NOLINT(google-runtime-int)
+                                     const std::string& log_path, const rocksdb::WriteBatch& batch,
                                      rocksdb::WriteBatch* /*new_batch*/,
                                      bool* /*batch_changed*/) override {
     if (batch.Count() == 0) {
@@ -112,16 +121,14 @@ class LogGapFilter : public rocksdb::WalFilter {
     std::string_view bytes = batch.Data();
     std::uint64_t sequence = 0;
     CHECK(consume_fields(bytes, sequence));
-    if (next_sequence_ != 0 && log_number != log_number_ && sequence > next_sequence_) {
+    if (next_sequence_ == 0 ? has_zeroed_first_record(log_path) : sequence > next_sequence_) {
       return WalProcessingOption::kStopReplay;
     }
-    log_number_ = log_number;
     next_sequence_ = sequence + batch.Count();
     return WalProcessingOption::kContinueProcessing;
   }
 
  private:
-  std::uint64_t log_number_ = 0;
   std::uint64_t next_sequence_ = 0;  // 0 before the first batch.
 };
 
@@ -148,17 +155,32 @@ std::optional<std::string> read_value(rocksdb::DB& database, const rocksdb::Read
   return value;
 }
 
+// An iterator of RocksDB 7.8 that applies range deletions can lose a read error, and then skips the
+// rest of a level with an OK status (fixed upstream by pull requests 11782 and 11785). The scan
+// therefore follows an iterator that ignores them, and reports every error. A key that the other
+// iterator omits counts as erased only if a point read agrees. So each key of an erased range
+// costs one read until a compaction removes it.
 void read_range(rocksdb::DB& database, rocksdb::ReadOptions options, std::string_view begin_key,
                 std::string_view end_key, const KeyValueReader::Visitor& visitor) {
   const rocksdb::Slice upper_bound(end_key);
   options.iterate_upper_bound = &upper_bound;
-  const std::unique_ptr<rocksdb::Iterator> iterator(database.NewIterator(options));
-  iterator->Seek(begin_key);
-  while (iterator->Valid() &&
-         visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) {
-    iterator->Next();
+  rocksdb::ReadOptions unfiltered_options = options;
+  unfiltered_options.ignore_range_deletions = true;
+  const std::unique_ptr<rocksdb::Iterator> filtered(database.NewIterator(options));
+  const std::unique_ptr<rocksdb::Iterator> unfiltered(database.NewIterator(unfiltered_options));
+  filtered->Seek(begin_key);
+  for (unfiltered->Seek(begin_key); unfiltered->Valid(); unfiltered->Next()) {
+    const std::string_view key = unfiltered->key().ToStringView();
+    if (filtered->Valid() && filtered->key() == unfiltered->key()) {
+      filtered->Next();
+    } else if (!read_value(database, options, key)) {
+      continue;
+    }
+    if (!visitor(key, unfiltered->value().ToStringView())) {
+      return;
+    }
   }
-  check_status(iterator->status(), "scan");
+  check_status(unfiltered->status(), "scan");
 }
 
 class RocksdbSnapshot : public KeyValueReader {

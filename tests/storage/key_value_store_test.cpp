@@ -257,6 +257,82 @@ TEST(RocksdbDiskTest, RecoveryStopsAtAGapBetweenLogFiles) {
   }
 }
 
+void write_zeros(const std::filesystem::path& path, std::size_t offset, std::size_t byte_count) {
+  std::fstream(path).seekp(static_cast<std::streamoff>(offset)) << std::string(byte_count, '\0');
+}
+
+// In ascending order of their numbers.
+std::vector<std::filesystem::path> list_files(const std::filesystem::path& directory,
+                                              std::string_view extension) {
+  std::vector<std::filesystem::path> paths;
+  for (const auto& file : std::filesystem::directory_iterator(directory)) {
+    if (file.path().extension() == extension) {
+      paths.push_back(file.path());
+    }
+  }
+  std::ranges::sort(paths);
+  return paths;
+}
+
+TEST(RocksdbDiskTest, RecoveryStopsAtAZeroedBlockOfALogFile) {
+  constexpr std::size_t kLogBlockBytes = 32 << 10;
+  // With its record header, batch header, tag, key and lengths, each batch fills one block.
+  const std::string value(kLogBlockBytes - 7 - 12 - 6, 'x');
+  for (const std::size_t block_index : {0, 1}) {
+    const TemporaryDirectory directory;
+    const auto disk = make_rocksdb_disk(directory.get_path());
+    auto store = disk->open_store(kSiteId);
+    for (const std::string key : {"a", "b", "c"}) {
+      put_value(*store, key, value);
+    }
+    store.reset();
+    const std::filesystem::path log_path = list_files(directory.get_path() / "site-7", ".log")[0];
+    ASSERT_EQ(std::filesystem::file_size(log_path), 3 * kLogBlockBytes);
+    write_zeros(log_path, block_index * kLogBlockBytes, kLogBlockBytes);
+    const Table table = read_table(*disk->open_store(kSiteId));
+    EXPECT_FALSE(table.contains("c")) << "block_index=" << block_index;
+    EXPECT_EQ(table.size(), block_index);
+  }
+}
+
+TEST(RocksdbDiskTest, LargeUnsyncedWriteIsSyncedByTheStore) {
+  const TemporaryDirectory directory;
+  const auto disk = make_rocksdb_disk(directory.get_path() / "live");
+  const auto store = disk->open_store(kSiteId);
+  put_value(*store, "a", std::string(2500 << 10, 'x'));
+  std::filesystem::copy(directory.get_path() / "live", directory.get_path() / "copy",
+                        std::filesystem::copy_options::recursive);
+  EXPECT_TRUE(
+      make_rocksdb_disk(directory.get_path() / "copy")->open_store(kSiteId)->get_value("a"));
+}
+
+// Leaves the keys a, b and c in one table file each, all in the last level.
+void write_three_table_files(const std::filesystem::path& directory) {
+  rocksdb::Options options;
+  options.create_if_missing = true;
+  options.level_compaction_dynamic_level_bytes = true;
+  rocksdb::DB* database = nullptr;
+  ASSERT_TRUE(rocksdb::DB::Open(options, directory, &database).ok());
+  const std::unique_ptr<rocksdb::DB> owner(database);
+  for (const std::string key : {"a", "b", "c"}) {
+    ASSERT_TRUE(database->Put({}, key, "1").ok());
+    ASSERT_TRUE(database->CompactRange({}, nullptr, nullptr).ok());
+  }
+}
+
+TEST(RocksdbDiskTest, ScanReportsADamagedFirstBlockOfALaterTableFile) {
+  const TemporaryDirectory directory;
+  write_three_table_files(directory.get_path() / "site-7");
+  const auto table_paths = list_files(directory.get_path() / "site-7", ".sst");
+  ASSERT_EQ(table_paths.size(), 3);
+  write_zeros(table_paths[1], 0, 8);
+  const auto disk = make_rocksdb_disk(directory.get_path());
+  const auto store = disk->open_store(kSiteId);
+  EXPECT_EQ(catch_failure([&] { read_table(*store); }), StorageFailure::Kind::kCorruption);
+  EXPECT_EQ(catch_failure([&] { read_table(*store->create_snapshot()); }),
+            StorageFailure::Kind::kCorruption);
+}
+
 void ignore_sync(Duration /*delay*/, SiteId /*site_id*/, SyncId /*sync_id*/) {}
 
 TEST(MemoryDiskTest, PowerLossKeepsSyncedBatchesAndAPrefixOfTheRest) {
