@@ -52,7 +52,14 @@ empty, and the next failure would find less room.
 own site, so the power cut of that group left them without a brain and without a quorum. The site's
 replicas now count as a failure domain: 1,050 ms, and 829 ppm became 12.
 
-Open: with real processes at `b9608a8`, `ledger_faults` again took 2,196 ms (61 ppm), although an earlier
-real run and every virtual run since the fix have passed. The history was not kept. A likely cause:
-`rebalance_robot` retargets the standby without the replica and rack rules, and leaves it there when
-the target refuses the move.
+That rule lived only where a standby is first chosen. With real processes at `b9608a8`, `ledger_faults`
+again took 2,196 ms. **Wrong guess:** that only real time showed it. Only seed 1 had been run in virtual
+time, and 4 of seeds 1-24 failed the same way (2,074 to 2,091 ms). A standby could share a domain with
+the owner in three ways: as the target of a refused move, as the brain that forwarded a call, or because
+all better brains were doubtful at that moment.
+
+| Option | Verdict |
+|---|---|
+| Apply the rule at each of the three places | Not built. Two of them have no better brain at that moment, and a ban on moves between replicas leaves an imbalance between two of them in a small pool for good |
+| Check at every sync whether a better standby exists | Not built. A pool with one rack would scan its subset at every sync of every robot |
+| Check one random brain at every sync, and give a move's target in a shared domain a fiftieth of its weight | Chosen. 0 of 150 seeds fail, and the longest recovery is 862 ms. The two parts were not measured apart |

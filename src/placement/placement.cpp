@@ -17,6 +17,9 @@ constexpr Duration kMinResidence = kLoadReportInterval * 5;
 // Below 1, so that leaders acting on the same delayed reports do not overshoot together.
 constexpr double kRebalancingGain = 0.7;
 constexpr Duration kComplaintDuration = 3s;
+// Scales the chance of a rebalancing target that shares a failure domain with the owner, because
+// the target is the standby during the move. Above 0, so that every imbalance can be corrected.
+constexpr double kSharedDomainWeight = 0.02;
 
 struct RobotRecord {
   RobotBrains brains;
@@ -29,6 +32,12 @@ struct RobotRecord {
 double compute_min_gain(const BrainView& source) {
   const double load = source.get_load();
   return source.load_per_robot / 2 + std::max(0.25 * (1 - load), 0.15 * (load - 1));
+}
+
+// How likely one failure takes both of a robot's brains; 0 is best. The site's replicas are the
+// worst domain to share: without them, a robot can get no further grant.
+int rank_shared_domains(const BrainView& owner, const BrainView& standby) {
+  return (owner.is_replica && standby.is_replica ? 2 : 0) + (owner.rack == standby.rack ? 1 : 0);
 }
 
 }  // namespace
@@ -74,7 +83,7 @@ class Placement::Implementation {
     if (!brains.owner || (has_failed_owner && needs_standby)) {
       return replace_owner(now, robot_id, brains, complaint.forwarding_brain);
     }
-    if (needs_standby) {
+    if (needs_standby || (complaint.is_empty() && has_better_standby(now, robots_[robot_id]))) {
       const std::optional<BrainId> standby = choose_standby(now, *brains.owner, brains.standby);
       if (standby) {
         set_robot_brains(now, robot_id, {brains.owner, standby});
@@ -180,8 +189,22 @@ class Placement::Implementation {
     return {.new_owner = owner, .new_standby = standby};
   }
 
-  // Spreads the orphans of the owner, and of its whole rack, evenly over the other racks. The
-  // site's replicas are a failure domain too: without them, a robot can get no further grant.
+  // A standby shares a failure domain with the owner after a refused move, or if no other brain was
+  // healthy or reachable when it was chosen. One sample a call keeps the cost constant in a pool
+  // that has no alternative.
+  bool has_better_standby(BrainTime now, const RobotRecord& robot) {
+    const int rank = rank_shared_domains(pool_.get_brain(now, *robot.brains.owner),
+                                         pool_.get_brain(now, *robot.brains.standby));
+    const std::vector<std::size_t>& subset = pool_.get_subset();
+    if (rank == 0 || now < robot.next_move_time || subset.empty()) {
+      return false;
+    }
+    const BrainView& sample = pool_.get_brains()[subset[random_.draw_index(subset.size())]];
+    return PoolView::get_health(now, sample) == BrainHealth::kHealthy &&
+           rank_shared_domains(pool_.get_brain(now, *robot.brains.owner), sample) < rank;
+  }
+
+  // Spreads the orphans of the owner, and of its whole rack, evenly over the other racks.
   std::optional<BrainId> choose_standby(BrainTime now, BrainId owner_id,
                                         std::optional<BrainId> excluded) {
     const BrainView& owner = pool_.get_brain(now, owner_id);
@@ -195,7 +218,7 @@ class Placement::Implementation {
       const bool is_doubtful = health != BrainHealth::kHealthy &&
                                (brain.report || excluded.has_value() ||
                                 now - brain.report_time > kLoadReportInterval * 3 / 2);
-      return std::tuple(is_doubtful, owner.is_replica && brain.is_replica, brain.rack == owner.rack,
+      return std::tuple(is_doubtful, rank_shared_domains(owner, brain),
                         (share + 2 * owner_orphan_count) * brain.load_per_robot);
     };
     const std::optional<std::size_t> index = choose_brain(now, {owner_id, excluded}, compute_score);
@@ -203,15 +226,17 @@ class Placement::Implementation {
   }
 
   // Draws a healthy brain in proportion to the number of robots that it lacks to reach the mean.
-  const BrainView* draw_target(BrainTime now) {
+  const BrainView* draw_target(BrainTime now, const BrainView& source) {
     const BrainView* target = nullptr;
-    double total_deficit = 0;
+    double total_weight = 0;
     for (const std::size_t index : pool_.get_subset()) {
       const BrainView& brain = pool_.get_brains()[index];
       const double deficit = (pool_.get_mean_load() - brain.get_load()) / brain.load_per_robot;
       if (deficit > 0 && PoolView::get_health(now, brain) == BrainHealth::kHealthy) {
-        total_deficit += deficit;
-        target = random_.draw_bernoulli(deficit / total_deficit) ? &brain : target;
+        const double weight =
+            deficit * (rank_shared_domains(source, brain) > 0 ? kSharedDomainWeight : 1);
+        total_weight += weight;
+        target = random_.draw_bernoulli(weight / total_weight) ? &brain : target;
       }
     }
     return target;
@@ -226,7 +251,7 @@ class Placement::Implementation {
     if (now < robot.next_move_time || !random_.draw_bernoulli(kRebalancingGain * excess_share)) {
       return {};
     }
-    const BrainView* target = draw_target(now);
+    const BrainView* target = draw_target(now, source);
     if (target == nullptr || source.get_load() - target->get_load(1) <= compute_min_gain(source)) {
       return {};
     }

@@ -22,6 +22,10 @@ struct RobotComplaint {
   bool standby_unusable = false;
   bool is_unanswered = false;  // The robot gets no answer, and its own link may be the cause.
   std::optional<BrainId> forwarding_brain;  // The brain through which the report came.
+
+  [[nodiscard]] bool is_empty() const {
+    return !owner_unusable && !standby_unusable && !is_unanswered;
+  }
 };
 
 struct PlacementAdvice {

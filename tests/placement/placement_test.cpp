@@ -70,7 +70,7 @@ class PlacementTest : public testing::Test {
     const PlacementAdvice advice = placement.advise_robot(now, RobotId{index}, complaint);
     brains = {advice.new_owner ? advice.new_owner : brains.owner,
               advice.new_standby ? advice.new_standby : brains.standby};
-    if (advice.move_to_standby) {
+    if (advice.move_to_standby && accepts_moves) {
       ++move_count;
       brains = {brains.standby, std::nullopt};
     }
@@ -92,6 +92,15 @@ class PlacementTest : public testing::Test {
     return static_cast<int>(std::ranges::count(robots, owner, &RobotBrains::owner));
   }
 
+  // Counts the robots with both grants in one rack, or both on replicas.
+  int count_shared_domains() const {
+    return static_cast<int>(std::ranges::count_if(robots, [](const RobotBrains& brains) {
+      const std::uint32_t owner = brains.owner->value;
+      const std::uint32_t standby = brains.standby->value;
+      return owner / 5 == standby / 5 || (owner % 5 == 0 && standby % 5 == 0);
+    }));
+  }
+
   std::map<BrainId, float> capacities = [] {
     std::map<BrainId, float> result;
     for (std::uint32_t index = 0; index < kBrainCount; ++index) {
@@ -104,6 +113,7 @@ class PlacementTest : public testing::Test {
                       SiteId{0}, 1};
   std::vector<RobotBrains> robots{400};
   int move_count = 0;
+  bool accepts_moves = true;
 };
 
 TEST_F(PlacementTest, PlacesEvenlyAndStaysStill) {
@@ -128,6 +138,28 @@ TEST_F(PlacementTest, NeverGivesRobotTwoReplicasOfItsSite) {
   for (const auto& [owner, standby] : robots) {
     EXPECT_FALSE(owner->value % 5 == 0 && standby->value % 5 == 0);
   }
+}
+
+TEST_F(PlacementTest, SeparatesFailureDomainsAfterRefusedMoves) {
+  accepts_moves = false;
+  const std::map<BrainId, float> original_capacities = capacities;
+  capacities[BrainId{0}] = 110;
+  capacities[BrainId{5}] = 4000;
+  run_for(5s);
+  ASSERT_GT(count_shared_domains(), 0);
+  capacities = original_capacities;
+  run_for(10s);
+  EXPECT_EQ(count_shared_domains(), 0);
+}
+
+TEST_F(PlacementTest, SeparatesFailureDomainsAfterOtherRacksReturn) {
+  const std::map<BrainId, float> original_capacities = capacities;
+  std::erase_if(capacities, [](const auto& entry) { return entry.first.value >= 5; });
+  run_for(3s);
+  ASSERT_GE(count_shared_domains(), 100);
+  capacities = original_capacities;
+  run_for(10s);
+  EXPECT_EQ(count_shared_domains(), 0);
 }
 
 TEST_F(PlacementTest, MovesRobotsInProportionToMeasuredCapacity) {
