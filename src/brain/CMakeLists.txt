@@ -1,1 +1,1 @@
-fleetbrain_add_library(brain fleetbrain::protocol fleetbrain::placement)
+fleetbrain_add_library(brain fleetbrain::protocol fleetbrain::placement Boost::headers)

@@ -84,6 +84,10 @@ void BrainCore::handle_datagram(BrainTime now, BrainTime arrival_time, const End
   }
 }
 
+void BrainCore::prefetch_sender(std::string_view packet) const {
+  implementation_->robots.prefetch_sender(packet);
+}
+
 void BrainCore::handle_worker_ready(BrainTime now, std::size_t worker_index) {
   implementation_->detect_pause(now);
   implementation_->scheduler.handle_worker_ready(worker_index);
@@ -95,6 +99,10 @@ void BrainCore::handle_batch_completion(BrainTime now, std::size_t worker_index,
                                         Duration delivery_delay) {
   implementation_->detect_pause(now);
   implementation_->scheduler.handle_batch_completion(now, worker_index, chunks, delivery_delay);
+}
+
+void BrainCore::recycle_inputs(std::vector<PolicyInput> inputs) {
+  implementation_->scheduler.recycle_inputs(std::move(inputs));
 }
 
 void BrainCore::handle_ledger_response(BrainTime now, std::uint64_t request_id,

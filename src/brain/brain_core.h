@@ -24,6 +24,9 @@ class BrainCore {
   // start in handle_timeout, so drain the socket first.
   void handle_datagram(BrainTime now, BrainTime arrival_time, const Endpoint& source,
                        std::string_view packet);
+  // Starts to load the state of the packet's sender into the CPU's cache, and changes nothing. Call
+  // it for a group of packets before handling them, so that their cache misses overlap.
+  void prefetch_sender(std::string_view packet) const;
   // The worker's Policy::warm_up has succeeded. Workers start as not ready.
   void handle_worker_ready(BrainTime now, std::size_t worker_index);
   // After an Error the worker is not ready until the next handle_worker_ready. `delivery_delay`
@@ -31,6 +34,8 @@ class BrainCore {
   void handle_batch_completion(BrainTime now, std::size_t worker_index,
                                const Result<std::vector<Trajectory>>& chunks,
                                Duration delivery_delay = {});
+  // Optional: returns the argument of BrainEnvironment::start_batch, so that its memory is reused.
+  void recycle_inputs(std::vector<PolicyInput> inputs);
   void handle_ledger_response(BrainTime now, std::uint64_t request_id,
                               const proto::LedgerResponse& response);
   void handle_timeout(BrainTime now);

@@ -129,20 +129,20 @@ void ChunkScheduler::handle_request(BrainTime now, BrainTime arrival_time, const
 
 void ChunkScheduler::admit_request(BrainTime now, const ReplyTicket& ticket, RobotEntry& robot,
                                    proto::ChunkRequest& request) {
-  Result<PolicyInput> input = decode_request(request, joint_count_);
-  if (!input) {
-    send_go_local(now, ticket, proto::GoLocal::REASON_INVALID_REQUEST, input.error().message);
+  PolicyInput input = input_pool_.take_input();
+  if (const Result<> result = decode_request(request, joint_count_, input); !result) {
+    send_go_local(now, ticket, proto::GoLocal::REASON_INVALID_REQUEST, result.error().message);
     return;
   }
-  input->site_id = robot.identity.site_id;
-  input->robot_id = robot.identity.robot_id;
+  input.site_id = robot.identity.site_id;
+  input.robot_id = robot.identity.robot_id;
   admission_.record_request(now, ticket.observation_time, request.has_task(), robot.service);
   if (workers_.count_usable_workers(now) == 0) {
     send_go_local(now, ticket, proto::GoLocal::REASON_POLICY_FAILURE);
   } else if (robot.service.state == ServiceState::kShed) {
     send_go_local(now, ticket, proto::GoLocal::REASON_SHED);
   } else {
-    queue_.insert_request(choose_priority(now, robot, request), {ticket, *std::move(input)});
+    queue_.insert_request(choose_priority(now, robot, request), ticket, std::move(input));
   }
 }
 
@@ -248,29 +248,24 @@ void ChunkScheduler::update_plan(BrainTime now) {
 
 void ChunkScheduler::start_batches(BrainTime now) {
   while (const std::optional<std::size_t> worker_index = workers_.find_idle_worker()) {
-    std::vector<QueuedRequest> batch =
+    auto [tickets, inputs] =
         queue_.take_batch(now, workers_.get_max_batch_size(), workers_.get_cost_model());
-    if (batch.empty()) {
+    if (tickets.empty()) {
       return;
     }
-    std::vector<ReplyTicket> tickets;
-    std::vector<PolicyInput> inputs;
-    tickets.reserve(batch.size());
-    inputs.reserve(batch.size());
-    for (QueuedRequest& request : batch) {
-      RobotEntry* robot = robots_.find_robot(request.ticket.robot_key);
-      if (robot != nullptr && was_in_flight(robot->sent_chunk, request.ticket)) {
-        splice_chunk(robot->sent_chunk, request.ticket.robot_observation_time, request.input);
+    for (std::size_t index = 0; index < tickets.size(); ++index) {
+      const ReplyTicket& ticket = tickets[index];
+      RobotEntry* robot = robots_.find_robot(ticket.robot_key);
+      if (robot != nullptr && was_in_flight(robot->sent_chunk, ticket)) {
+        splice_chunk(robot->sent_chunk, ticket.robot_observation_time, inputs[index]);
       }
-      tickets.push_back(request.ticket);
-      inputs.push_back(std::move(request.input));
     }
     if (!calibration_input_) {
       calibration_input_ = inputs.front();
     }
     ++counters_.batch_count;
     last_batch_time_ = now;
-    workers_.start_batch(now, *worker_index, batch.size(), std::move(tickets));
+    workers_.start_batch(now, *worker_index, inputs.size(), std::move(tickets));
     environment_.start_batch(*worker_index, std::move(inputs));
   }
 }

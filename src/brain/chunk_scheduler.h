@@ -5,6 +5,7 @@
 #include "brain/admission.h"
 #include "brain/brain_environment.h"
 #include "brain/brain_status.h"
+#include "brain/input_pool.h"
 #include "brain/request_queue.h"
 #include "brain/robot_table.h"
 #include "brain/worker_pool.h"
@@ -33,6 +34,9 @@ class ChunkScheduler {
   void handle_batch_completion(BrainTime now, std::size_t worker_index,
                                const Result<std::vector<Trajectory>>& chunks,
                                Duration delivery_delay);
+  void recycle_inputs(std::vector<PolicyInput> inputs) {
+    input_pool_.add_inputs(std::move(inputs));
+  }
   // Refuses the requests that can no longer be met, and starts batches on the idle workers.
   void handle_timeout(BrainTime now);
   [[nodiscard]] BrainTime get_next_deadline() const;
@@ -62,6 +66,7 @@ class ChunkScheduler {
   Admission admission_;
   WorkerPool workers_;
   RequestQueue queue_;
+  InputPool input_pool_;
 
   std::size_t joint_count_ = 0;
   std::uint64_t joint_fingerprint_ = 0;

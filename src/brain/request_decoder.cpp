@@ -38,9 +38,9 @@ bool has_valid_times(const proto::ChunkRequest& request) {
          is_within(request.round_trip_ns(), kMaxInterval);
 }
 
-Result<PolicyInput> decode_request(proto::ChunkRequest& request, std::size_t joint_count) {
-  PolicyInput input{.delay = Duration{request.delay_ns()},
-                    .horizon = Duration{request.horizon_ns()}};
+Result<> decode_request(proto::ChunkRequest& request, std::size_t joint_count, PolicyInput& input) {
+  input.delay = Duration{request.delay_ns()};
+  input.horizon = Duration{request.horizon_ns()};
   RETURN_IF_ERROR(decode_joint_values(request.joint_positions(), "joint_positions", joint_count,
                                       input.joint_positions));
   RETURN_IF_ERROR(decode_joint_values(request.joint_velocities(), "joint_velocities", joint_count,
@@ -54,14 +54,19 @@ Result<PolicyInput> decode_request(proto::ChunkRequest& request, std::size_t joi
     return Error{"request has " + std::to_string(request.tensors_size()) +
                  " tensors; the limit is " + std::to_string(kMaxTensorCount)};
   }
-  input.tensors.reserve(request.tensors_size());
-  for (proto::Tensor& tensor : *request.mutable_tensors()) {
-    RETURN_IF_ERROR(decode_tensor(tensor, input.tensors.emplace_back()));
+  input.tensors.resize(request.tensors_size());
+  for (int index = 0; index < request.tensors_size(); ++index) {
+    RETURN_IF_ERROR(decode_tensor(*request.mutable_tensors(index), input.tensors[index]));
   }
-  if (request.has_task()) {
-    input.task = {request.task().task_id(), request.task().payload(), request.task().has_permit()};
+  if (!request.has_task()) {
+    input.task.reset();
+    return {};
   }
-  return input;
+  PolicyTask& task = input.task ? *input.task : input.task.emplace();
+  task.id = request.task().task_id();
+  task.payload = request.task().payload();
+  task.has_permit = request.task().has_permit();
+  return {};
 }
 
 }  // namespace fleetbrain

@@ -2,19 +2,29 @@
 
 namespace fleetbrain {
 
-void RequestQueue::insert_request(RequestPriority priority, QueuedRequest request) {
-  const auto [position, is_new] = positions_.try_emplace(request.ticket.robot_key);
+void RequestQueue::insert_request(RequestPriority priority, const ReplyTicket& ticket,
+                                  PolicyInput&& input) {
+  const auto [position, is_new] = positions_.try_emplace(ticket.robot_key);
   if (!is_new) {
     position->second.lane->erase(position->second.entry);
   }
   Lane& lane = lanes_[static_cast<std::size_t>(priority)];
-  const BrainTime deadline = request.ticket.deadline;
-  position->second = {&lane, lane.emplace(deadline, std::move(request))};
+  if (spare_nodes_.empty()) {
+    position->second = {&lane,
+                        lane.emplace(ticket.deadline, QueuedRequest{ticket, std::move(input)})};
+    return;
+  }
+  Lane::node_type node = std::move(spare_nodes_.back());
+  spare_nodes_.pop_back();
+  node.key() = ticket.deadline;
+  node.mapped().ticket = ticket;
+  node.mapped().input = std::move(input);
+  position->second = {&lane, lane.insert(std::move(node))};
 }
 
-QueuedRequest RequestQueue::take_request(Lane& lane, Lane::iterator entry) {
+RequestQueue::QueuedRequest& RequestQueue::take_request(Lane& lane, Lane::iterator entry) {
   positions_.erase(entry->second.ticket.robot_key);
-  return std::move(lane.extract(entry).mapped());
+  return spare_nodes_.emplace_back(lane.extract(entry)).mapped();
 }
 
 bool RequestQueue::has_requests(std::size_t count, BrainTime min_deadline) const {
@@ -26,18 +36,21 @@ bool RequestQueue::has_requests(std::size_t count, BrainTime min_deadline) const
   return count == 0;
 }
 
-std::vector<QueuedRequest> RequestQueue::take_batch(BrainTime now, std::size_t max_size,
-                                                    const CostModel& cost_model) {
+RequestBatch RequestQueue::take_batch(BrainTime now, std::size_t max_size,
+                                      const CostModel& cost_model) {
   std::size_t size = std::min(max_size, positions_.size());
   while (size > 0 && !has_requests(size, now + predict_required_time(cost_model, size))) {
     --size;
   }
-  std::vector<QueuedRequest> batch;
-  batch.reserve(size);
+  RequestBatch batch;
+  batch.tickets.reserve(size);
+  batch.inputs.reserve(size);
   for (Lane& lane : lanes_) {
     auto entry = lane.lower_bound(now + predict_required_time(cost_model, size));
-    while (entry != lane.end() && batch.size() < size) {
-      batch.push_back(take_request(lane, entry++));
+    while (entry != lane.end() && batch.tickets.size() < size) {
+      QueuedRequest& request = take_request(lane, entry++);
+      batch.tickets.push_back(request.ticket);
+      batch.inputs.push_back(std::move(request.input));
     }
   }
   return batch;
@@ -46,7 +59,9 @@ std::vector<QueuedRequest> RequestQueue::take_batch(BrainTime now, std::size_t m
 std::optional<ReplyTicket> RequestQueue::take_expired_request(BrainTime time) {
   for (Lane& lane : lanes_) {
     if (!lane.empty() && lane.begin()->first < time) {
-      return take_request(lane, lane.begin()).ticket;
+      QueuedRequest& request = take_request(lane, lane.begin());
+      request.input = {};
+      return request.ticket;
     }
   }
   return std::nullopt;

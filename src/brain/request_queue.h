@@ -1,9 +1,9 @@
 #pragma once
 
 #include <array>
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
 #include <optional>
-#include <unordered_map>
 #include <vector>
 
 #include "brain/cost_model.h"
@@ -34,21 +34,21 @@ struct ReplyTicket {
   BrainTime deadline;          // The last time at which the chunk can be sent.
 };
 
-struct QueuedRequest {
-  ReplyTicket ticket;
-  PolicyInput input;
+// Element i of both vectors belongs to one request.
+struct RequestBatch {
+  std::vector<ReplyTicket> tickets;
+  std::vector<PolicyInput> inputs;
 };
 
 // The newest waiting request of each robot.
 class RequestQueue {
  public:
   // Replaces the robot's waiting request, if there is one.
-  void insert_request(RequestPriority priority, QueuedRequest request);
+  void insert_request(RequestPriority priority, const ReplyTicket& ticket, PolicyInput&& input);
 
   // Removes the largest batch, of at most `max_size`, that is predicted to meet the deadline of
   // each of its requests. It is empty if no request can meet its deadline.
-  std::vector<QueuedRequest> take_batch(BrainTime now, std::size_t max_size,
-                                        const CostModel& cost_model);
+  RequestBatch take_batch(BrainTime now, std::size_t max_size, const CostModel& cost_model);
   // Removes one request whose deadline is before `time`.
   std::optional<ReplyTicket> take_expired_request(BrainTime time);
 
@@ -57,6 +57,10 @@ class RequestQueue {
   [[nodiscard]] BrainTime get_earliest_deadline() const;
 
  private:
+  struct QueuedRequest {
+    ReplyTicket ticket;
+    PolicyInput input;
+  };
   using Lane = std::multimap<BrainTime, QueuedRequest>;  // By deadline.
   struct Position {
     Lane* lane;
@@ -64,10 +68,12 @@ class RequestQueue {
   };
 
   [[nodiscard]] bool has_requests(std::size_t count, BrainTime min_deadline) const;
-  QueuedRequest take_request(Lane& lane, Lane::iterator entry);
+  // The result is valid until the next insertion.
+  QueuedRequest& take_request(Lane& lane, Lane::iterator entry);
 
   std::array<Lane, 3> lanes_;  // By RequestPriority.
-  std::unordered_map<RobotKey, Position> positions_;
+  boost::unordered_flat_map<RobotKey, Position> positions_;
+  std::vector<Lane::node_type> spare_nodes_;  // At most as many as requests have waited at once.
 };
 
 // The batch time that refusal is based on. A result that is late all the same is not sent.

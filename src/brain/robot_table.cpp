@@ -1,5 +1,7 @@
 #include "brain/robot_table.h"
 
+#include "common/prefetch.h"
+
 namespace fleetbrain {
 namespace {
 
@@ -34,7 +36,8 @@ RobotEntry* RobotTable::receive_packet(BrainTime now, const Endpoint& source,
     return nullptr;
   }
   if (robot == nullptr) {
-    robot = &robots_.emplace(key, RobotEntry{*identity, std::move(*new_channel)}).first->second;
+    auto entry = std::make_unique<RobotEntry>(RobotEntry{*identity, std::move(*new_channel)});
+    robot = robots_.emplace(key, std::move(entry)).first->second.get();
     robot->service = {.key = key, .site_id = identity->site_id};
   } else if (new_channel) {
     robot->identity = *identity;
@@ -43,6 +46,19 @@ RobotEntry* RobotTable::receive_packet(BrainTime now, const Endpoint& source,
   robot->last_packet_time = now;
   track_transfer(key, *robot);
   return status == Channel::ReceiveStatus::kComplete ? robot : nullptr;
+}
+
+void RobotTable::prefetch_sender(std::string_view packet) const {
+  const RobotIdentity identity = parse_packet_identity(packet).value_or(RobotIdentity{});
+  const auto entry = robots_.find(make_robot_key(identity.site_id, identity.robot_id));
+  if (entry == robots_.end()) {
+    return;
+  }
+  const RobotEntry& robot = *entry->second;
+  prefetch_object(robot);
+  robot.channel.prefetch_state();
+  prefetch_elements(robot.sent_chunk.trajectory.positions);
+  prefetch_elements(robot.sent_chunk.trajectory.velocities);
 }
 
 void RobotTable::send_message(BrainTime now, RobotKey key, const Endpoint& destination,
@@ -61,7 +77,7 @@ void RobotTable::track_transfer(RobotKey key, const RobotEntry& robot) {
 
 RobotEntry* RobotTable::find_robot(RobotKey key) {
   const auto entry = robots_.find(key);
-  return entry != robots_.end() ? &entry->second : nullptr;
+  return entry != robots_.end() ? entry->second.get() : nullptr;
 }
 
 void RobotTable::set_revocations(SiteId site_id, const proto::LoadReportReply& reply) {
@@ -75,8 +91,8 @@ void RobotTable::set_revocations(SiteId site_id, const proto::LoadReportReply& r
 }
 
 void RobotTable::erase_idle_robots(BrainTime now) {
-  std::erase_if(robots_, [&](const auto& entry) {
-    const RobotEntry& robot = entry.second;
+  erase_if(robots_, [&](const auto& entry) {
+    const RobotEntry& robot = *entry.second;
     return robot.service.state == ServiceState::kAbsent &&
            now - robot.last_packet_time > kEntryLifetime &&
            !transferring_robots_.contains(entry.first);
@@ -85,7 +101,7 @@ void RobotTable::erase_idle_robots(BrainTime now) {
 
 void RobotTable::handle_timeout(BrainTime now) {
   std::erase_if(transferring_robots_, [&](RobotKey key) {
-    Channel& channel = robots_.at(key).channel;
+    Channel& channel = robots_.at(key)->channel;
     if (channel.get_next_deadline() <= now.time_since_epoch()) {
       channel.handle_timeout(now.time_since_epoch());
     }
@@ -96,7 +112,7 @@ void RobotTable::handle_timeout(BrainTime now) {
 BrainTime RobotTable::get_next_deadline() const {
   Duration deadline = Duration::max();
   for (const RobotKey key : transferring_robots_) {
-    deadline = std::min(deadline, robots_.at(key).channel.get_next_deadline());
+    deadline = std::min(deadline, robots_.at(key)->channel.get_next_deadline());
   }
   return BrainTime{deadline};
 }

@@ -1,8 +1,9 @@
 #pragma once
 
+#include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <memory>
 #include <set>
-#include <unordered_map>
 
 #include "brain/robot_entry.h"
 #include "proto/load.pb.h"
@@ -20,6 +21,7 @@ class RobotTable {
   // not authentic allocates no entry and gets no reply.
   RobotEntry* receive_packet(BrainTime now, const Endpoint& source, std::string_view packet,
                              proto::UplinkMessage& message);
+  void prefetch_sender(std::string_view packet) const;
   // Does nothing if the robot's entry is gone.
   void send_message(BrainTime now, RobotKey key, const Endpoint& destination,
                     const proto::DownlinkMessage& message, Duration lifetime);
@@ -43,8 +45,8 @@ class RobotTable {
   SecretKey cluster_secret_;
   SecureRandom random_;
   DatagramSink& sink_;
-  std::unordered_map<RobotKey, RobotEntry> robots_;  // References to entries are stable.
-  std::set<RobotKey> transferring_robots_;           // Their channels have a deadline.
+  boost::unordered_flat_map<RobotKey, std::unique_ptr<RobotEntry>> robots_;
+  std::set<RobotKey> transferring_robots_;  // Their channels have a deadline.
   std::map<RobotKey, std::uint32_t> min_key_generations_;
   std::uint64_t rejected_packet_count_ = 0;
 };

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/bytes.h"
+#include "common/prefetch.h"
 #include "protocol/fragment_sender.h"
 #include "protocol/reassembler.h"
 
@@ -116,6 +117,8 @@ Channel::ReceiveStatus Channel::receive_packet(Duration now, const Endpoint& sou
                                                google::protobuf::MessageLite& message) {
   return implementation_->receive_packet(now, source, packet, message);
 }
+
+void Channel::prefetch_state() const { prefetch_object(*implementation_); }
 
 void Channel::handle_timeout(Duration now) { implementation_->handle_timeout(now); }
 

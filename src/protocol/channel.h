@@ -42,6 +42,9 @@ class Channel {
   ReceiveStatus receive_packet(Duration now, const Endpoint& source, std::string_view packet,
                                google::protobuf::MessageLite& message);
 
+  // Starts to load the keys and the transfer state into the CPU's cache.
+  void prefetch_state() const;
+
   void handle_timeout(Duration now);
   // Duration::max() while no fragmented message is in progress.
   [[nodiscard]] Duration get_next_deadline() const;

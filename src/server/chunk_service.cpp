@@ -26,11 +26,27 @@ void set_epoll_events(const FileDescriptor& epoll_descriptor, int operation, int
   CHECK(epoll_ctl(epoll_descriptor.get(), operation, descriptor, &event) == 0);
 }
 
-Result<std::vector<Trajectory>> compute_chunks(Policy& policy,
-                                               const std::vector<PolicyInput>& inputs) {
-  std::vector<Trajectory> chunks(inputs.size());
-  RETURN_IF_ERROR(policy.compute_chunks(inputs, chunks));
-  return chunks;
+// A socket in an epoll set runs a callback for each packet, sent or received, even with no events.
+void set_polling(const FileDescriptor& epoll_descriptor, const DatagramSocket& socket,
+                 bool is_polling) {
+  set_epoll_events(epoll_descriptor, is_polling ? EPOLL_CTL_ADD : EPOLL_CTL_DEL,
+                   socket.get_descriptor(), EPOLLIN);
+}
+
+// Reuses the memory of `chunks`, which can have more elements than `inputs` afterwards.
+void compute_chunks(Policy& policy, const std::vector<PolicyInput>& inputs,
+                    Result<std::vector<Trajectory>>& chunks) {
+  chunks->resize(std::max(chunks->size(), inputs.size()));
+  const std::span outputs(chunks->data(), inputs.size());
+  for (Trajectory& output : outputs) {
+    output.joint_count = 0;
+    output.step = {};
+    output.positions.clear();
+    output.velocities.clear();
+  }
+  if (const Result<> result = policy.compute_chunks(inputs, outputs); !result) {
+    chunks = result.error();
+  }
 }
 
 }  // namespace
@@ -45,12 +61,11 @@ ChunkService::ChunkService(ChunkServiceOptions options)
       epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
   if (auto socket = options_.socket->split_by_size(kMinDeferrableBytes, kMaxDeferrableBytes)) {
     deferrable_socket_ = *std::move(socket);
-    set_epoll_events(epoll_descriptor_, EPOLL_CTL_ADD, deferrable_socket_->get_descriptor(),
-                     EPOLLIN);
+    set_polling(epoll_descriptor_, *deferrable_socket_, true);
   } else {
     log_event(LogLevel::kWarning, "packet_steering_failed", {{"error", socket.error().message}});
   }
-  set_epoll_events(epoll_descriptor_, EPOLL_CTL_ADD, options_.socket->get_descriptor(), EPOLLIN);
+  set_polling(epoll_descriptor_, *options_.socket, true);
   // These are edge-triggered, so they need no read call.
   for (const int descriptor : {timer_.get_descriptor(), wakeup_descriptor_.get()}) {
     set_epoll_events(epoll_descriptor_, EPOLL_CTL_ADD, descriptor, EPOLLIN | EPOLLET);
@@ -167,16 +182,18 @@ Result<> ChunkService::compute_batches(std::size_t worker_index) {
   std::unique_lock lock(mutex_);
   core_.handle_worker_ready(read_brain_clock(), worker_index);
   finish_events();
+  Result<std::vector<Trajectory>> chunks = std::vector<Trajectory>();
   while (true) {
     worker.wakeup.wait(lock, [&] { return worker.batch || is_stopping_; });
     if (is_stopping_) {
       return {};
     }
-    const std::vector<PolicyInput> inputs = *std::exchange(worker.batch, std::nullopt);
+    std::vector<PolicyInput> inputs = *std::exchange(worker.batch, std::nullopt);
     lock.unlock();
-    const auto chunks = compute_chunks(*worker.policy, inputs);
+    compute_chunks(*worker.policy, inputs, chunks);
     const BrainTime finish_time = read_brain_clock();
     lock.lock();
+    core_.recycle_inputs(std::move(inputs));
     if (pacer_.should_read_after_batch(finish_time)) {
       receive_input(/*includes_deferrable=*/true);
     }
@@ -209,6 +226,9 @@ ChunkService::DrainResult ChunkService::receive_datagrams(DatagramSocket& socket
   for (DrainResult result;;) {
     const auto datagrams = socket.receive_batch();
     const BrainTime now = read_brain_clock();
+    for (const ReceivedDatagram& datagram : datagrams) {
+      core_.prefetch_sender(datagram.packet);
+    }
     for (const ReceivedDatagram& datagram : datagrams) {
       if (now - datagram.arrival_time <= age_limit) {
         core_.handle_datagram(now, datagram.arrival_time, datagram.source, datagram.packet);
@@ -250,8 +270,7 @@ void ChunkService::finish_events() {
   set_deferring(deferrable_socket_ && read_time);
   if (const bool is_rate_high = is_deferring_ && pacer_.is_rate_high(now);
       is_rate_high != std::exchange(is_deferring_urgent_, is_rate_high)) {
-    set_epoll_events(epoll_descriptor_, EPOLL_CTL_MOD, options_.socket->get_descriptor(),
-                     is_rate_high ? 0U : EPOLLIN);
+    set_polling(epoll_descriptor_, *options_.socket, !is_rate_high);
   }
   deadline = is_deferring_ ? std::min(deadline, *read_time) : deadline;
   // An expired edge-triggered timer does not fire again until it is set.
@@ -264,8 +283,7 @@ void ChunkService::set_deferring(bool is_deferring) {
   if (is_deferring == is_deferring_) {
     return;
   }
-  set_epoll_events(epoll_descriptor_, EPOLL_CTL_MOD, deferrable_socket_->get_descriptor(),
-                   is_deferring ? 0U : EPOLLIN);
+  set_polling(epoll_descriptor_, *deferrable_socket_, !is_deferring);
   const std::lock_guard lock(response_mutex_);
   is_deferring_ = is_deferring;
   if (!is_deferring && !responses_.empty()) {

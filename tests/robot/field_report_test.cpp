@@ -93,7 +93,7 @@ TEST_F(FieldReportTest, RoamsAndLongDropsNeedNoNewSession) {
     EXPECT_EQ(cluster.ticks.back().epoch, Epoch{1});
     cluster.run_for(1s);
   }
-  EXPECT_TRUE(cluster.find_messages(proto::UplinkMessage::kBootRequest, start_time).empty());
+  EXPECT_TRUE(cluster.find_messages(&proto::UplinkMessage::has_boot_request, start_time).empty());
 }
 
 }  // namespace

@@ -8,9 +8,9 @@
 
 namespace fleetbrain {
 
-inline constexpr auto kRequestCase = proto::UplinkMessage::kChunkRequest;
-inline constexpr auto kProbeCase = proto::UplinkMessage::kProbe;
-inline constexpr auto kSyncCase = proto::UplinkMessage::kSyncRequest;
+inline constexpr auto kRequestCase = &proto::UplinkMessage::has_chunk_request;
+inline constexpr auto kProbeCase = &proto::UplinkMessage::has_probe;
+inline constexpr auto kSyncCase = &proto::UplinkMessage::has_sync_request;
 
 // Turns a chunk into a refusal of the same request.
 inline void refuse_request(proto::DownlinkMessage& answer, proto::GoLocal::Reason reason,

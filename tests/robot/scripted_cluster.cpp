@@ -113,11 +113,11 @@ std::size_t ScriptedCluster::count_fallback_ticks(RobotTime start_time) const {
   });
 }
 
-std::vector<SentMessage> ScriptedCluster::find_messages(proto::UplinkMessage::BodyCase body_case,
+std::vector<SentMessage> ScriptedCluster::find_messages(MessageFilter has_body,
                                                         RobotTime start_time) const {
   std::vector<SentMessage> matches;
   std::ranges::copy_if(sent_messages, std::back_inserter(matches), [&](const SentMessage& sent) {
-    return sent.time >= start_time && sent.message.body_case() == body_case;
+    return sent.time >= start_time && (sent.message.*has_body)();
   });
   return matches;
 }

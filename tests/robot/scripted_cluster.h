@@ -26,6 +26,8 @@ struct ScriptedBrain {
   std::function<void(const proto::ChunkRequest&, proto::DownlinkMessage&)> modify_answer;
 };
 
+using MessageFilter = bool (proto::UplinkMessage::*)() const;
+
 struct SentMessage {
   RobotTime time;
   std::uint32_t brain_index = 0;
@@ -68,7 +70,7 @@ class ScriptedCluster final : private RobotEnvironment {
   [[nodiscard]] RobotTime get_time() const { return now_; }
   [[nodiscard]] RobotStatus get_status() const { return core_->get_status(now_); }
   [[nodiscard]] std::size_t count_fallback_ticks(RobotTime start_time) const;
-  [[nodiscard]] std::vector<SentMessage> find_messages(proto::UplinkMessage::BodyCase body_case,
+  [[nodiscard]] std::vector<SentMessage> find_messages(MessageFilter has_body,
                                                        RobotTime start_time = {}) const;
 
   // The script.

@@ -78,6 +78,7 @@ void LedgerArm::handle_boot_reply(RobotTime now, const proto::BootReply& reply) 
     return;
   }
   group_.records.push_back({"boot", wait_start_time_, now});
+  message_.clear_boot_request();
   proto::SyncRequest& sync = *message_.mutable_sync_request();
   sync.set_sync_id(make_plan_sequence(BootCount{reply.boot_count()}, 0).value);
   sync.set_leader_term(reply.leader_term());
