@@ -61,6 +61,17 @@ TEST_F(TaskTest, CountsTasksAndPicks) {
   EXPECT_EQ(metrics.pick_save_p99_ms, 100);
 }
 
+TEST_F(CheckerTest, ChecksOnlyTheRunsOwnTasksInASharedSite) {
+  add_boot_until(10s);
+  const std::vector<FeedEntry> feed = {{1, "task-0", 1, 5}, {2, "task-7-0", 1, 0}};
+  add_event(FeedPageEvent{21s, 0, 10ms, 0, feed, true});
+  add_event(FeedPageEvent{22s, 0, 10ms, 2, {}, true});
+  EXPECT_EQ(make_report().violations.size(), 2);
+  scenario.tasks.run_id = 7;
+  expect_violation("P3: robot=0 did not physically pick");
+  EXPECT_EQ(make_report().violations.size(), 1);
+}
+
 TEST_F(TaskTest, DetectsLostTask) {
   add_final_read(TaskState::kMissing);
   expect_violation("P5: the task was accepted and is not in the final read");

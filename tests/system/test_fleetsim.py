@@ -8,7 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import BINARY_DIRECTORY, SOURCE_DIRECTORY
+from fleet_run import FleetRun
+from local_cluster import BINARY_DIRECTORY, SOURCE_DIRECTORY, LocalCluster
 
 SCENARIO = """
 duration_s = 4
@@ -121,3 +122,18 @@ def test_check_merges_directories_of_one_scenario_only(run_directory, tmp_path):
     assert read_report(run_directory) == expected
     run_scenario(other, SCENARIO, "--seed", "2")
     assert "different scenarios" in run_fleetsim("check", run_directory, other).stderr
+
+
+def test_other_clients_tasks_in_a_running_cluster_are_not_violations(cluster: LocalCluster) -> None:
+    """The second run also finds the tasks and picks of the first."""
+    for run_index in range(2):
+        task_path = f"/v1/sites/north/tasks/order-{run_index}"
+        response = cluster.send_request("POST", "/v1/sites/north/tasks",
+                                        {"id": f"order-{run_index}"})
+        assert response.status == 201
+        with FleetRun(cluster, "north", robot_count=12, duration_s=1,
+                      tasks_per_robot_hour=900) as run:
+            report = run.wait_for_report()
+        assert report["picks_saved"] == report["picks_physical"] <= report["tasks_accepted"]
+        assert report["picks_saved"] > 0
+        assert cluster.send_request("GET", task_path).parse_json()["state"] == "picked"

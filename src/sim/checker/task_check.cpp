@@ -222,7 +222,13 @@ void check_site(const RunContext& context, std::uint32_t site, SiteEvents& event
     totals.errors.push_back(fmt::format("the final read of {} is incomplete",
                                         qualify_name(*context.scenario, site, "picks")));
   }
+  const bool is_shared = context.scenario->tasks.run_id != 0;
+  const std::string id_prefix = get_task_id_prefix(context.scenario->tasks);
   for (auto& [task_id, task] : events.tasks) {
+    // The history holds only a part of the life of another client's task.
+    if (is_shared && !task_id.starts_with(id_prefix)) {
+      continue;
+    }
     TaskCheck check(context, site, task_id, task, totals);
     check.check_submits();
     check.check_reads();

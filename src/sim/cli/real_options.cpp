@@ -72,12 +72,15 @@ In another terminal:
       fmt::arg("config_path", quote_for_shell(config.path)));
 }
 
-Result<ExitStatus> run_in_real_time(const Scenario& scenario, const RealArguments& arguments,
+Result<ExitStatus> run_in_real_time(Scenario scenario, const RealArguments& arguments,
                                     const std::filesystem::path& directory, unsigned thread_count) {
   RealOptions options = arguments.options;
   options.output_directory = directory;
   if (!arguments.hosts.local_host.empty()) {
     options.hosts = arguments.hosts;
+  }
+  if (!options.cluster_config_path.empty() && scenario.tasks.run_id == 0) {
+    scenario.tasks.run_id = std::chrono::system_clock::now().time_since_epoch() / 1ms;
   }
   if (arguments.start_time_s) {
     options.start_time = WallTime{from_seconds(*arguments.start_time_s)};

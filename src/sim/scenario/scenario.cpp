@@ -37,6 +37,10 @@ double get_brain_capacity_hz(const Scenario& scenario) {
          to_seconds(std::max<Duration>(batch_time, 1us));
 }
 
+std::string get_task_id_prefix(const TaskSettings& tasks) {
+  return tasks.run_id == 0 ? "task-" : "task-" + std::to_string(tasks.run_id) + "-";
+}
+
 bool requires_virtual_time(const Fault& fault) { return fault.kind >= FaultKind::kDiskSlow; }
 
 }  // namespace fleetbrain::sim

@@ -47,6 +47,8 @@ struct TaskSettings {
   double failure_fraction = 0;
   double scene_changes_per_robot_hour = 30;
   std::uint64_t preloaded_picks = 0;
+  // Unless 0, it is part of each task id, and the sites may hold other clients' tasks.
+  std::uint64_t run_id = 0;
 };
 
 inline constexpr Duration kMaxStragglerDelay = 3s;
@@ -185,6 +187,9 @@ std::uint32_t get_rack(const BrainSettings& brains, std::uint32_t brain);
 
 // Chunks per second of one brain at full batches.
 double get_brain_capacity_hz(const Scenario& scenario);
+
+// The id of each task that the run submits starts with the result.
+std::string get_task_id_prefix(const TaskSettings& tasks);
 
 bool requires_virtual_time(const Fault& fault);
 

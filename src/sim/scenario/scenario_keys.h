@@ -77,6 +77,7 @@ void visit_keys(Keys& keys, TaskSettings& tasks) {
   keys.visit_number("failure_fraction", tasks.failure_fraction, 0, 1);
   keys.visit_number("scene_changes_per_robot_hour", tasks.scene_changes_per_robot_hour, 0, 1e6);
   keys.visit_number("preloaded_picks", tasks.preloaded_picks, 0, 1e10);
+  keys.visit_number("run_id", tasks.run_id, 0, 1e15);
 }
 
 template <typename Keys>

@@ -29,13 +29,14 @@ LedgerReader::LedgerReader(const Scenario& scenario, std::uint32_t site, Random 
                            ApiCaller& caller, HistoryWriter& history)
     : site_(site),
       site_name_(scenario.sites[site].name),
+      id_prefix_(get_task_id_prefix(scenario.tasks)),
       random_(random),
       caller_(caller),
       history_(history),
       polled_feed_{fmt::format("0-{}", scenario.tasks.preloaded_picks),
                    scenario.tasks.preloaded_picks},
       final_feed_(polled_feed_),
-      last_listed_task_id_(kTaskIdPrefix) {}
+      last_listed_task_id_(id_prefix_) {}
 
 void LedgerReader::start_polling(Duration now) {
   next_poll_time_ = now;
@@ -84,7 +85,7 @@ void LedgerReader::sample_task(Duration now) {
   // The newest tasks change most, so a stale read shows there.
   const double age_fraction = std::pow(random_.draw_fraction(), 3);
   const auto age = static_cast<std::size_t>(age_fraction * static_cast<double>(task_count_));
-  const std::string task_id = format_task_id(task_count_ - 1 - age);
+  const std::string task_id = format_task_id(id_prefix_, task_count_ - 1 - age);
   caller_.call_api(now, "/tasks/" + task_id, {}, [this, task_id](const ApiReply& reply) {
     if (reply.status == 200 || reply.status == 404) {
       record_task(reply, task_id,
@@ -126,18 +127,19 @@ void LedgerReader::handle_final_page(const ApiReply& reply) {
 void LedgerReader::record_task_page(const ApiReply& reply) {
   for (const nlohmann::json& task : reply.body.at("tasks")) {
     const auto task_id = task.at("id").get<std::string>();
-    if (task_id.starts_with(kTaskIdPrefix)) {
+    if (task_id.starts_with(id_prefix_)) {
       listed_task_ids_.insert(task_id);
       record_task(reply, task_id, parse_task_state(task), /*is_final=*/true);
     }
   }
   const nlohmann::json& next = reply.body.at("next");
   last_listed_task_id_ = next.is_null() ? "" : next.get<std::string>();
-  if (last_listed_task_id_.starts_with(kTaskIdPrefix)) {
+  if (last_listed_task_id_.starts_with(id_prefix_)) {
     return;
   }
   for (std::size_t task_index = 0; task_index < task_count_; ++task_index) {
-    if (std::string task_id = format_task_id(task_index); !listed_task_ids_.contains(task_id)) {
+    if (std::string task_id = format_task_id(id_prefix_, task_index);
+        !listed_task_ids_.contains(task_id)) {
       record_task(reply, std::move(task_id), TaskState::kMissing, /*is_final=*/true);
     }
   }

@@ -45,6 +45,7 @@ class LedgerReader {
 
   std::uint32_t site_;
   std::string site_name_;
+  std::string id_prefix_;
   Random random_;
   ApiCaller& caller_;
   HistoryWriter& history_;

@@ -32,8 +32,8 @@ int get_task_status(const ApiReply& reply, std::size_t batch_size, std::size_t i
 
 }  // namespace
 
-std::string format_task_id(std::size_t task_index) {
-  return std::string(kTaskIdPrefix) + std::to_string(task_index);
+std::string format_task_id(const std::string& id_prefix, std::size_t task_index) {
+  return id_prefix + std::to_string(task_index);
 }
 
 void TaskSubmitter::add_task(Duration now, const FeedTask& task) {
@@ -66,7 +66,7 @@ void TaskSubmitter::send_batch(Duration now, const std::vector<std::size_t>& bat
   nlohmann::json tasks = nlohmann::json::array();
   for (const std::size_t task_index : batch) {
     nlohmann::json& task = tasks.emplace_back();
-    task["id"] = format_task_id(task_index);
+    task["id"] = format_task_id(id_prefix_, task_index);
     if (const auto robot_id = tasks_[task_index].pinned_robot_id) {
       task["robot"] = *robot_id;
     }
@@ -86,7 +86,7 @@ void TaskSubmitter::handle_result(const ApiReply& reply, std::size_t task_index,
   const SubmitResult result = classify_status(status);
   const std::int64_t robot_id = task.pinned_robot_id ? std::int64_t{*task.pinned_robot_id} : -1;
   history_.record_event(SubmitEvent{reply.request_time, site_, reply.latency,
-                                    format_task_id(task_index), robot_id, result});
+                                    format_task_id(id_prefix_, task_index), robot_id, result});
   std::optional<Duration> delay;
   if (result == SubmitResult::kUnknown) {
     delay = kUnknownRetryDelay;

@@ -4,7 +4,7 @@
 #include <map>
 #include <set>
 #include <string>
-#include <string_view>
+#include <utility>
 #include <vector>
 
 #include "sim/history/history.h"
@@ -13,17 +13,16 @@
 
 namespace fleetbrain::sim {
 
-inline constexpr std::string_view kTaskIdPrefix = "task-";
-
 // A site's tasks are numbered from 0 in the order of their arrival.
-std::string format_task_id(std::size_t task_index);
+std::string format_task_id(const std::string& id_prefix, std::size_t task_index);
 
 // Submits one site's tasks until each is accepted, and records each SubmitEvent. It sends one task
 // a request, or many if more than one is due.
 class TaskSubmitter {
  public:
-  TaskSubmitter(std::uint32_t site, ApiCaller& caller, HistoryWriter& history)
-      : site_(site), caller_(caller), history_(history) {}
+  TaskSubmitter(std::uint32_t site, std::string id_prefix, ApiCaller& caller,
+                HistoryWriter& history)
+      : site_(site), id_prefix_(std::move(id_prefix)), caller_(caller), history_(history) {}
 
   void add_task(Duration now, const FeedTask& task);
   // Abandons the tasks that are not yet accepted. Requests in flight still complete.
@@ -40,6 +39,7 @@ class TaskSubmitter {
   void handle_result(const ApiReply& reply, std::size_t task_index, int status);
 
   std::uint32_t site_;
+  std::string id_prefix_;
   ApiCaller& caller_;
   HistoryWriter& history_;
   std::vector<FeedTask> tasks_;
