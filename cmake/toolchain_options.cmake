@@ -28,7 +28,3 @@ if(FLEETBRAIN_SANITIZERS)
                       -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${FLEETBRAIN_SANITIZERS})
 endif()
-if(FLEETBRAIN_SANITIZERS STREQUAL "thread" AND CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
-  # Asio's handlers contain fences, which ThreadSanitizer ignores; its mutexes order them too.
-  list(APPEND FLEETBRAIN_WARNINGS -Wno-tsan)
-endif()

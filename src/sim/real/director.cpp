@@ -119,7 +119,7 @@ class Director {
     }
     control_.publish_event(PhaseEvent{time, phase});
     context_.history.record_event(PhaseEvent{time, phase});
-    warehouse_.start_phase(phase);
+    warehouse_.start_phase(control_.get_time(), phase);
   }
 
   // A machine that an external fault has taken away for good has no history to write.
@@ -206,7 +206,7 @@ class Director {
   const DirectorContext& context_;
   ControlPublisher& control_;
   ClusterMonitor monitor_;
-  WarehouseDriver warehouse_;
+  RealWarehouse warehouse_;
   FaultDriver faults_;
   boost::asio::posix::stream_descriptor control_watcher_;
   LoopTimer timer_;

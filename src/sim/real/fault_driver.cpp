@@ -27,7 +27,7 @@ bool stops_process(const Fault& fault) {
 
 FaultDriver::FaultDriver(const DirectorContext& context,
                          std::vector<std::vector<std::uint32_t>> fault_robots,
-                         ClusterMonitor& monitor, WarehouseDriver& warehouse)
+                         ClusterMonitor& monitor, RealWarehouse& warehouse)
     : context_(context),
       monitor_(monitor),
       warehouse_(warehouse),
@@ -118,7 +118,7 @@ void FaultDriver::start_fault(Duration time, std::uint32_t fault_index,
   const FaultStartEvent event{time, fault_index, brains, fault_robots_[fault_index]};
   context_.control.queue_event(event);
   context_.history.record_event(event);
-  warehouse_.start_fault(fault);
+  warehouse_.start_fault(context_.control.get_time(), fault);
   context_.print_progress(fmt::format(
       "fault begins: {}{}", describe_fault(context_.scenario, fault),
       brains.empty() || brains.size() > 8 ? ""

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "sim/real/cluster_monitor.h"
-#include "sim/real/warehouse_driver.h"
+#include "sim/real/real_warehouse.h"
 #include "sim/world/fault_plan.h"
 
 namespace fleetbrain::sim {
@@ -16,7 +16,7 @@ class FaultDriver {
  public:
   // `fault_robots` is the result of plan_fault_robots.
   FaultDriver(const DirectorContext& context, std::vector<std::vector<std::uint32_t>> fault_robots,
-              ClusterMonitor& monitor, WarehouseDriver& warehouse);
+              ClusterMonitor& monitor, RealWarehouse& warehouse);
 
   // Call it when the warmup starts.
   void expect_measurement(Duration start_time) { measurement_start_time_ = start_time; }
@@ -51,7 +51,7 @@ class FaultDriver {
 
   const DirectorContext& context_;
   ClusterMonitor& monitor_;
-  WarehouseDriver& warehouse_;
+  RealWarehouse& warehouse_;
   std::vector<FaultStep> steps_;
   std::size_t next_step_index_ = 0;
   std::vector<std::vector<std::uint32_t>> fault_robots_;

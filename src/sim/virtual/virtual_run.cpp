@@ -11,7 +11,7 @@
 #include "sim/virtual/brain_pool.h"
 #include "sim/virtual/fleet.h"
 #include "sim/virtual/thread_pool.h"
-#include "sim/virtual/warehouse.h"
+#include "sim/virtual/virtual_warehouse.h"
 #include "sim/world/layout.h"
 
 namespace fleetbrain::sim {
@@ -94,7 +94,7 @@ class Simulation {
       }
     }
     fleet_.start_phase(get_time(), phase);
-    warehouse_.start_phase(phase);
+    warehouse_.start_phase(get_time(), phase);
   }
 
   void run_drain() {
@@ -188,7 +188,7 @@ class Simulation {
     history_.record_event(FaultStartEvent{get_time(), fault_index, *brains, robots});
     brains_.start_fault(fault_index, *brains);
     fleet_.start_fault(get_time(), fault_index, *brains);
-    warehouse_.start_fault(fault);
+    warehouse_.start_fault(get_time(), fault);
   }
 
   void end_fault(std::uint32_t fault_index) {
@@ -207,7 +207,7 @@ class Simulation {
   HistoryWriter& history_;
   LedgerShard ledger_;
   BrainPool brains_;
-  Warehouse warehouse_;
+  VirtualWarehouse warehouse_;
   ThreadPool threads_;
   Duration window_;
   std::deque<FaultStep> steps_;  // Their times are on the run's timeline.

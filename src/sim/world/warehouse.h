@@ -1,0 +1,32 @@
+#pragma once
+
+#include <deque>
+#include <string>
+
+#include "sim/world/warehouse_client.h"
+
+namespace fleetbrain::sim {
+
+// The warehouse clients of all sites. Each run mode derives from it to supply connections and
+// timers. Not thread-safe.
+class Warehouse : protected HttpTransport {
+ public:
+  void start_phase(Duration now, Phase phase);
+  // Accepts every fault.
+  void start_fault(Duration now, const Fault& fault);
+  [[nodiscard]] bool is_drained() const;
+  [[nodiscard]] bool is_finished() const;
+
+ protected:
+  // `scenario` and `history` must outlive the warehouse.
+  Warehouse(const Scenario& scenario, const std::string& token, HistoryWriter& history);
+
+  WarehouseClient& get_client(std::uint32_t site) { return clients_[site]; }
+  // Arranges a call of the handle_timeout of the site's client at its next deadline.
+  virtual void schedule_timeout(std::uint32_t site) = 0;
+
+ private:
+  std::deque<WarehouseClient> clients_;
+};
+
+}  // namespace fleetbrain::sim
