@@ -29,8 +29,6 @@ void Election::record_deposed_leader_contact(BrainTime now, Term term) {
 }
 
 void Election::conclude_campaign(BrainTime now) {
-  // The only estimate until heartbeats are answered.
-  state_.timing.record_round_trip(now, now - election_start_time_);
   reset_timeout(now);
   failed_election_count_ = 0;
 }
@@ -121,6 +119,10 @@ void Election::handle_vote_reply(BrainTime now, const Message& message) {
   const bool is_pre_vote = message.vote_reply().is_pre_vote();
   if (role_ != (is_pre_vote ? Role::kPreCandidate : Role::kCandidate)) {
     return;
+  }
+  if (!is_pre_vote && votes_.size() == 1) {
+    // The only estimate until heartbeats are answered. Later votes include more retries.
+    state_.timing.record_round_trip(now, now - election_start_time_);
   }
   votes_.insert(MemberId{message.sender_id()});
   if (is_pre_vote && has_vote_majority()) {

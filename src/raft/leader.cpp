@@ -51,14 +51,25 @@ void Leader::handle_restart(MemberId member_id) {
   }
 }
 
+BrainTime Leader::get_next_deadline() const {
+  BrainTime deadline = heartbeat_deadline_;
+  for (const auto& [member_id, stream] : streams_) {
+    deadline = std::min(deadline, stream.get_retry_time());
+  }
+  return deadline;
+}
+
 bool Leader::handle_timeout(BrainTime now) {
+  for (auto& [member_id, stream] : streams_) {
+    stream.handle_timeout(now);
+  }
   if (now < heartbeat_deadline_) {
     return true;
   }
   heartbeat_deadline_ = now + state_.options.heartbeat_interval;
   is_heartbeat_due_ = true;
   for (auto& [member_id, stream] : streams_) {
-    stream.count_heartbeat_interval();
+    stream.start_heartbeat_interval();
   }
   if (transfer_) {
     transfer_->is_order_due = true;

@@ -26,7 +26,7 @@ class Leader {
   void notify_if_removed(MemberId member_id);
   // Returns false if no majority answers, in which case the leadership must end.
   bool handle_timeout(BrainTime now);
-  [[nodiscard]] BrainTime get_next_deadline() const { return heartbeat_deadline_; }
+  [[nodiscard]] BrainTime get_next_deadline() const;
 
   // Advances the commit index and sends what is due.
   void flush_messages(BrainTime now);

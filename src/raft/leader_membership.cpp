@@ -105,9 +105,11 @@ void Leader::notify_if_removed(MemberId member_id) {
 std::optional<MemberId> Leader::choose_successor(BrainTime now) const {
   const Configuration& configuration = state_.log.get_configuration();
   std::optional<MemberId> successor_id;
-  std::pair<bool, LogIndex> best_rank;
+  std::tuple<bool, LogIndex, std::uint64_t> best_rank;
   for (const auto& [member_id, stream] : streams_) {
-    const std::pair rank(is_target_voter(configuration, member_id), stream.get_counted_index());
+    // The sequence shows who answered last. A member that has just stopped still counts as active.
+    const std::tuple rank(is_target_voter(configuration, member_id), stream.get_counted_index(),
+                          stream.get_counted_sequence());
     if (is_voter(configuration, member_id) && stream.is_active(now) && rank > best_rank) {
       successor_id = member_id;
       best_rank = rank;

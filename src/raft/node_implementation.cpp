@@ -189,7 +189,7 @@ BrainTime Node::Implementation::get_timer_deadline() const {
   }
   // The early wake-up lets detect_stall see a stall that ends near the election deadline.
   return std::min(election.get_next_deadline(),
-                  last_input_time_ + state.timing.get_retry_interval());
+                  last_input_time_ + 2 * state.options.heartbeat_interval);
 }
 
 BrainTime Node::Implementation::get_next_deadline() const {

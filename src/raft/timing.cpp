@@ -20,9 +20,24 @@ Duration DecayingPeak::get_value(BrainTime now) const {
   return scale_duration(value, 1 - 0.5 * to_seconds(age % kHalfLife) / to_seconds(kHalfLife));
 }
 
+// One long silence is more likely a fault than load, and must not slow the failover after the next
+// fault. Each silence therefore raises the peak by a bounded factor.
+void Timing::record_silence(BrainTime now, Duration duration) {
+  // A stall of this process is seen again as a gap between the leader's messages.
+  if (duration > options_.max_election_timeout || now - duration < limited_silence_end_) {
+    return;
+  }
+  const Duration limit = std::max(options_.min_election_timeout, silence_.get_value(now) * 3 / 2);
+  if (duration > limit) {
+    limited_silence_end_ = now;
+  }
+  silence_.record_sample(now, std::min(duration, limit));
+}
+
+// A pause looks like a long round trip or sync, and several of those are added to each timeout.
 void Timing::record_delay(DecayingPeak& peak, BrainTime now, Duration duration) const {
   if (duration <= options_.max_election_timeout) {
-    peak.record_sample(now, duration);
+    peak.record_sample(now, std::min(duration, options_.max_election_timeout / 8));
   }
 }
 

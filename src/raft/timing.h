@@ -24,12 +24,9 @@ class Timing {
   explicit Timing(const Options& options) : options_(options) {}
 
   // A stall of this process, or an interval between two messages of a live leader.
-  void record_silence(BrainTime now, Duration duration) { record_delay(silence_, now, duration); }
+  void record_silence(BrainTime now, Duration duration);
   void record_round_trip(BrainTime now, Duration duration) {
-    // A pause looks like a long round trip, and several round trips are added to each timeout.
-    if (duration <= options_.max_election_timeout) {
-      round_trip_.record_sample(now, std::min(duration, options_.max_election_timeout / 8));
-    }
+    record_delay(round_trip_, now, duration);
   }
   void record_sync(BrainTime now, Duration duration) { record_delay(sync_, now, duration); }
 
@@ -41,13 +38,14 @@ class Timing {
     return round_trip_.get_value(now) + sync_.get_value(now);
   }
   // The interval at which unanswered requests are repeated.
-  [[nodiscard]] Duration get_retry_interval() const { return 2 * options_.heartbeat_interval; }
+  [[nodiscard]] Duration get_retry_interval() const { return options_.heartbeat_interval; }
 
  private:
   void record_delay(DecayingPeak& peak, BrainTime now, Duration duration) const;
 
   const Options& options_;
   DecayingPeak silence_;
+  BrainTime limited_silence_end_ = BrainTime::min();  // Of the last sample that was cut short.
   DecayingPeak round_trip_;
   DecayingPeak sync_;
 };

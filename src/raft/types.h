@@ -62,7 +62,7 @@ struct Options {
   Duration min_election_timeout = 150ms;
   Duration max_election_timeout = 1s;
   // A leader hands over if its own disk lags the commit index this long without progress.
-  Duration max_sync_delay = 1s;
+  Duration max_sync_delay = 400ms;
 
   std::size_t max_append_bytes = 256 << 10;  // Per message; a larger entry is sent alone.
   std::size_t max_inflight_bytes = 4 << 20;  // Per follower.

@@ -86,6 +86,48 @@ TEST_F(ElectionTest, AdaptsToRecurringStallsOfTheLeader) {
   EXPECT_EQ(group->get_status(get_follower(1)).election_timeout, 150ms);
 }
 
+TEST_F(ElectionTest, OneLongStallDoesNotRaiseTheTimeoutToItsMaximum) {
+  start_group({.voter_count = 5});
+  SimulatedMember& follower = get_follower(1);
+  group->pause_member(follower, 800ms);
+  group->run_for(1s);
+  EXPECT_LE(group->get_status(follower).election_timeout, 300ms);
+}
+
+TEST_F(ElectionTest, AdaptsInStepsToRecurringLongStallsOfTheLeader) {
+  start_group({.voter_count = 5});
+  Term term = 0;
+  for (int stall_count = 0; stall_count < 50; ++stall_count) {
+    term = stall_count == 8 ? get_leader().node->get_term() : term;
+    group->pause_member(get_leader(), 600ms);
+    group->run_for(2s);
+  }
+  EXPECT_EQ(get_leader().node->get_term(), term);
+}
+
+TEST_F(ElectionTest, KeepsTheLeaderOfABareMajorityUnderHeavyLoss) {
+  start_group({});
+  const Term term = get_leader().node->get_term();
+  group->stop_member(get_follower(1));
+  group->settings.loss_probability = 0.3;
+  group->run_for(120s);
+  EXPECT_EQ(get_leader().node->get_term(), term);
+}
+
+TEST_F(ElectionTest, TransfersLeadershipToTheFollowerThatAnsweredLast) {
+  for (const std::uint32_t offset : {1, 2}) {
+    start_group({});
+    SimulatedMember& successor = get_follower(3 - offset);
+    group->stop_member(get_follower(offset));
+    group->run_for(100ms);
+    SimulatedMember& old_leader = get_leader();
+    ASSERT_TRUE(old_leader.node->transfer_leadership(group->now));
+    group->process_output(old_leader);
+    group->run_for(20ms);
+    EXPECT_EQ(get_leader().id, successor.id);
+  }
+}
+
 TEST_F(ElectionTest, KeepsTheLeaderWhenAnIsolatedFollowerReturns) {
   start_group({});
   const Term term = get_leader().node->get_term();

@@ -126,5 +126,20 @@ TEST_F(MembershipTest, RefusesAnEmptyOrRepeatingTarget) {
   EXPECT_EQ(result.error().message, "target_voters=[1, 1] must name 1 to 9 distinct members");
 }
 
+TEST_F(ReplicationTest, RepairsALostAppendWithoutARejection) {
+  start_group({});
+  group->message_filter = [](const Message&) { return false; };
+  ASSERT_TRUE(group->propose_command(get_leader()));
+  group->run_for(1ms);
+  int rejection_count = 0;
+  group->message_filter = [&](const Message& message) {
+    rejection_count += message.append_reply().has_rejection_hint() ? 1 : 0;
+    return true;
+  };
+  EXPECT_TRUE(wait_for_convergence(100ms));
+  EXPECT_EQ(rejection_count, 0);
+  group->message_filter = nullptr;
+}
+
 }  // namespace
 }  // namespace fleetbrain::raft
