@@ -15,8 +15,9 @@ struct LedgerOptions {
   std::size_t compaction_bytes = 32 << 20;
   // Reading or writing one chunk occupies the ledger thread for a few milliseconds.
   std::size_t snapshot_chunk_bytes = 256 << 10;
-  // How long a replica stays stopped after a storage failure before it reopens its store.
-  Duration reopen_delay = 1s;
+  // After a storage failure a replica stays stopped for a tenth of this, and for up to all of it
+  // while the failures continue.
+  Duration max_reopen_delay = 1s;
   // Requests beyond either limit get STATUS_OVERLOADED.
   std::size_t max_pending_request_count = 1 << 16;
   std::size_t max_pending_request_bytes = 256 << 20;

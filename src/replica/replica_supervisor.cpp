@@ -12,6 +12,7 @@ using Severity = LedgerEnvironment::Severity;
 // Longer than the longest interval between a waiting router's queries.
 constexpr Duration kQueryLifetime = 1s;
 constexpr Duration kHandoverRetryInterval = 300ms;
+constexpr int kFaultDurationPerReopenDelay = 20;
 
 }  // namespace
 
@@ -106,13 +107,19 @@ void ReplicaSupervisor::stop_replica(BrainTime now, const std::string& reason,
                                      bool quarantines_store) {
   replica_.reset();
   stop_reason_ = reason;
-  // Reopening is a restart: the replica recovers before it votes or acknowledges again.
-  reopen_time_ = now + context_.options.reopen_delay;
+  // Reopening is a restart: the replica recovers before it votes or acknowledges again. The delay
+  // grows with the duration of the fault, so that a short fault is followed by a short outage.
+  const Duration max_delay = context_.options.max_reopen_delay;
+  if (!first_failure_time_ || now > reopen_time_ + max_delay) {
+    first_failure_time_ = now;
+  }
+  reopen_time_ = now + std::clamp((now - *first_failure_time_) / kFaultDurationPerReopenDelay,
+                                  max_delay / 10, max_delay);
   if (quarantines_store) {
     try {
       disk_.quarantine_store(site_.id);
       stop_reason_ += "; the store was moved aside and the replica restarts empty";
-      reopen_time_ = now + context_.options.reopen_delay / 10;  // The cause of the failure is gone.
+      reopen_time_ = now + max_delay / 10;  // The cause of the failure is gone.
     } catch (const StorageFailure& failure) {
       stop_reason_ += fmt::format("; {}", failure.what());
     }

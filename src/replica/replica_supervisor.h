@@ -69,6 +69,7 @@ class ReplicaSupervisor {
   std::unique_ptr<Replica> replica_;
   std::string stop_reason_;
   BrainTime reopen_time_;
+  std::optional<BrainTime> first_failure_time_;  // Of the newest series of storage failures.
   BrainTime handover_time_ = BrainTime::max();
   Announcement announcement_;
   raft::Term announced_term_ = 0;

@@ -13,10 +13,25 @@ using Response = proto::LedgerResponse;
 // requests keep going to that leader until a member names another.
 constexpr Duration kSilenceTimeout = 80ms;
 constexpr Duration kQueryInterval = 40ms;
+// An election ends well within this many queries. A longer outage is polled less often.
+constexpr int kFastQueryCount = 25;
+constexpr Duration kSlowQueryInterval = 100ms;
 constexpr Duration kRefusalRetryInterval = 20ms;
 // Repairs a lost message. A change of leader resends at once.
 constexpr Duration kLossRetryInterval = 500ms;
 constexpr Duration kRetryDelayPerByte = 200ns;
+// A robot that waits for a grant has no time for kLossRetryInterval, so its call is first repeated
+// at a short interval. A token bucket per site keeps that from adding to a leader's overload.
+constexpr Duration kEarlyRetryInterval = 30ms;
+constexpr int kMaxEarlyRetryCount = 4;
+constexpr Duration kEarlyRetryTokenInterval = 8ms;
+constexpr int kMaxEarlyRetryTokenCount = 32;
+
+bool is_waiting_for_grant(const proto::LedgerRequest& request) {
+  const proto::SyncRequest& sync = request.robot_call().sync_request();
+  return request.robot_call().has_boot_request() || sync.owner_unusable() ||
+         sync.standby_unusable() || (sync.active_epoch() != 0 && sync.standby_epoch() == 0);
+}
 
 Duration compute_backoff(Duration interval, int attempt_count) {
   constexpr int kMaxDoublingCount = 3;
@@ -58,6 +73,15 @@ void Router::Route::forget_leader(BrainTime now, BrainId brain_id) {
     // Members can name a dead leader again, so only the first query skips the interval.
     query_time = query_count == 0 ? now : query_time;
   }
+}
+
+bool Router::Route::take_early_retry_token(BrainTime now) {
+  const BrainTime time = std::max(token_refill_time, now) + kEarlyRetryTokenInterval;
+  if (time > now + kEarlyRetryTokenInterval * kMaxEarlyRetryTokenCount) {
+    return false;
+  }
+  token_refill_time = time;
+  return true;
 }
 
 Router::Router(NodeContext& context, LocalHandler local_handler)
@@ -118,6 +142,10 @@ void Router::handle_response(BrainTime now, BrainId sender_id, std::uint64_t req
   }
   if (route.leader_id == sender_id) {
     route.confirm_leader(now);
+  }
+  // The leader keeps few calls of one robot waiting. It may still answer another copy of this one.
+  if (response.status() == Response::STATUS_OVERLOADED && pending.early_retry_count > 1) {
+    return;
   }
   complete_request(now, request_id, std::move(response));
 }
@@ -210,22 +238,30 @@ void Router::send_request(BrainTime now, std::uint64_t request_id, PendingReques
     schedule_request(request_id, pending, pending.expiry_time);
     return;
   }
-  const int earlier_attempt_count = pending.attempt_count++;
   if (pending.receiver_id == context_.brain_id) {
+    ++pending.attempt_count;
     schedule_request(request_id, pending, pending.expiry_time);
     local_handler_(now, *request, [this, request_id](BrainTime time, Response response) {
       handle_response(time, context_.brain_id, request_id, std::move(response));
     });
     return;
   }
-  schedule_request(request_id, pending,
-                   now + compute_backoff(kLossRetryInterval, earlier_attempt_count) +
-                       kRetryDelayPerByte * static_cast<std::int64_t>(pending.byte_count));
+  schedule_request(request_id, pending, now + choose_retry_interval(now, pending));
   proto::ForwardedRequest& forwarded =
       *context_.outbox.add_item(*pending.receiver_id, site_id).mutable_forwarded_request();
   forwarded.set_request_id(request_id);
   *forwarded.mutable_request() = *request;
   ++context_.counters.forwarded_request_count;
+}
+
+Duration Router::choose_retry_interval(BrainTime now, PendingRequest& pending) {
+  if (pending.early_retry_count < kMaxEarlyRetryCount && is_waiting_for_grant(*pending.request) &&
+      routes_.at(SiteId{pending.request->site_id()}).take_early_retry_token(now)) {
+    ++pending.early_retry_count;
+    return kEarlyRetryInterval;
+  }
+  return compute_backoff(kLossRetryInterval, pending.attempt_count++) +
+         kRetryDelayPerByte * static_cast<std::int64_t>(pending.byte_count);
 }
 
 void Router::schedule_request(std::uint64_t request_id, PendingRequest& pending, BrainTime time) {
@@ -260,7 +296,7 @@ void Router::resend_requests(BrainTime now, SiteId site_id) {
   // `timers_` orders the requests by id, so the order of this loop has no effect.
   for (auto& [request_id, pending] : requests_) {
     if (pending.request->site_id() == site_id.value && !get_fixed_receiver(*pending.request)) {
-      pending.attempt_count = 0;
+      pending.attempt_count = pending.early_retry_count = 0;
       schedule_request(request_id, pending, now);
     }
   }
@@ -281,7 +317,8 @@ void Router::query_leader(BrainTime now, SiteId site_id, Route& route) {
   for (const BrainId receiver_id : receiver_ids) {
     context_.outbox.add_item(receiver_id, site_id).mutable_leader_query();
   }
-  route.query_time = now + compute_backoff(kQueryInterval, route.query_count++);
+  route.query_time =
+      now + (route.query_count++ < kFastQueryCount ? kQueryInterval : kSlowQueryInterval);
 }
 
 BrainTime Router::get_query_deadline(const Route& route) const {

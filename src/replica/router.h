@@ -49,7 +49,9 @@ class Router {
     // Queries since the leader was last heard. They are sent only while requests are pending.
     int query_count = 0;
     BrainTime query_time;
+    BrainTime token_refill_time;  // When the bucket of early retries is full again.
 
+    bool take_early_retry_token(BrainTime now);
     void confirm_leader(BrainTime now);
     // No-op unless `brain_id` is the leader.
     void forget_leader(BrainTime now, BrainId brain_id);
@@ -62,10 +64,12 @@ class Router {
     BrainTime expiry_time;
     BrainTime wake_time;  // Its key in `timers_`.
     std::optional<BrainId> receiver_id;
-    int attempt_count = 0;
+    int attempt_count = 0;  // Without those that scheduled an early retry.
+    int early_retry_count = 0;
   };
 
   void send_request(BrainTime now, std::uint64_t request_id, PendingRequest& pending);
+  Duration choose_retry_interval(BrainTime now, PendingRequest& pending);
   void schedule_request(std::uint64_t request_id, PendingRequest& pending, BrainTime time);
   void complete_request(BrainTime now, std::uint64_t request_id, proto::LedgerResponse response);
   void expire_request(BrainTime now, std::uint64_t request_id, const PendingRequest& pending);

@@ -9,11 +9,13 @@ constexpr std::size_t kMaxTransferCount = 16;
 constexpr Duration kIdleTransferTimeout = 60s;
 // Kept after the last chunk, in case that is lost.
 constexpr Duration kFinishedTransferTimeout = 5s;
-constexpr Duration kRetryIntervalStep = 200ms;
-// With the interval growing by one step each time, a silent source is abandoned after 11 s.
-constexpr int kMaxTimeoutCount = 10;
-// A transfer with this many timeouts in a row gives way to one from another source.
-constexpr int kStalledTimeoutCount = 2;
+// A request is first repeated after the time that a link of about 10 Mbit/s takes for the previous
+// chunk. The interval then grows with the silence.
+constexpr Duration kMinRetryInterval = 20ms;
+constexpr Duration kRetryDelayPerByte = 700ns;
+// A source that is silent this long gives way to another one, and is then abandoned.
+constexpr Duration kStallTimeout = 400ms;
+constexpr Duration kAbandonTimeout = 10s;
 
 }  // namespace
 
@@ -48,14 +50,17 @@ void SnapshotSender::release_idle_snapshots(BrainTime now) {
 
 void SnapshotReceiver::start_transfer(BrainTime now, BrainId source_id) {
   if (transfer_) {
-    if (transfer_->source_id == source_id || transfer_->timeout_count < kStalledTimeoutCount) {
+    if (transfer_->source_id == source_id || now - transfer_->progress_time < kStallTimeout) {
       return;
     }
     abandon_transfer();
   }
   context_.environment.log_event(LedgerEnvironment::Severity::kInfo, site_id_,
                                  fmt::format("copying a snapshot from brain {}", source_id.value));
-  transfer_ = Transfer{.source_id = source_id, .id = context_.random()};
+  transfer_ = Transfer{.source_id = source_id,
+                       .id = context_.random(),
+                       .progress_time = now,
+                       .retry_interval = kMinRetryInterval};
   request_chunk(now);
 }
 
@@ -76,7 +81,8 @@ std::optional<raft::SnapshotMetadata> SnapshotReceiver::handle_chunk(
   }
   transfer_->next_key = chunk.next_key();
   transfer_->byte_count += chunk.records().size();
-  transfer_->timeout_count = 0;
+  transfer_->progress_time = now;
+  transfer_->retry_interval = kMinRetryInterval + kRetryDelayPerByte * std::ssize(chunk.records());
   const bool is_last = chunk.next_key().empty();
   if (!is_last) {
     // The source reads the next chunk while this one is written.
@@ -98,7 +104,7 @@ void SnapshotReceiver::handle_timeout(BrainTime now) {
   if (now < get_next_deadline()) {
     return;
   }
-  if (++transfer_->timeout_count < kMaxTimeoutCount) {
+  if (now - transfer_->progress_time < kAbandonTimeout) {
     request_chunk(now);
   } else {
     abandon_transfer();
@@ -120,7 +126,7 @@ void SnapshotReceiver::request_chunk(BrainTime now) {
       *context_.outbox.add_item(transfer_->source_id, site_id_).mutable_snapshot_request();
   request.set_transfer_id(transfer_->id);
   request.set_begin_key(transfer_->next_key);
-  transfer_->retry_time = now + kRetryIntervalStep * (transfer_->timeout_count + 1);
+  transfer_->retry_time = now + transfer_->retry_interval + (now - transfer_->progress_time) / 4;
 }
 
 void SnapshotReceiver::abandon_transfer() {

@@ -53,7 +53,8 @@ class SnapshotReceiver {
     std::string next_key;
     raft::LogPosition position;  // Of the first chunk.
     std::uint64_t byte_count = 0;
-    int timeout_count = 0;  // Since the last chunk.
+    BrainTime progress_time;  // When the current chunk was first requested.
+    Duration retry_interval{};
     BrainTime retry_time;
   };
 

@@ -169,7 +169,23 @@ TEST(FullDiskTest, LeaderStopsAndRejoinsOnceThereIsSpace) {
   EXPECT_EQ(cluster.get_status(leader).role, ReplicaRole::kStopped);
   EXPECT_THAT(cluster.get_status(leader).detail, HasSubstr("no space"));
   cluster.get_memory_disk(leader).set_conditions({});
-  EXPECT_TRUE(cluster.run_until([&] { return cluster.is_converged(); }));
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.is_converged(); }, 300ms));
+}
+
+TEST(FullDiskTest, ALastingFailureIsRetriedOnceASecond) {
+  TestCluster cluster({});
+  cluster.bootstrap_disks();
+  cluster.start_brains();
+  submit_tasks(cluster, kClient, "a", 1);
+  cluster.get_memory_disk(0).set_conditions({.is_full = true});
+  submit_tasks(cluster, kClient, "b", 1);
+  const auto count_failures = [&] {
+    return cluster.get_node(0).get_status().counters.storage_failure_count;
+  };
+  cluster.run_for(30s);
+  const std::uint64_t failure_count = count_failures();
+  cluster.run_for(10s);
+  EXPECT_THAT(count_failures() - failure_count, testing::AnyOf(9, 10));
 }
 
 // Damages at most one disk between two convergences, which the promises allow.

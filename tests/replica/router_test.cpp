@@ -115,5 +115,28 @@ TEST_F(RouterTest, ConcurrentRequestsShareOneSync) {
   EXPECT_EQ(count_syncs() - initial_count, 1);
 }
 
+proto::LedgerRequest make_boot_request(std::uint32_t robot_id) {
+  proto::LedgerRequest request;
+  request.set_site_id(TestCluster::kSiteId.value);
+  request.mutable_robot_call()->set_robot_id(robot_id);
+  request.mutable_robot_call()->mutable_boot_request()->set_nonce(std::string(16, 'n'));
+  return request;
+}
+
+TEST_F(RouterTest, RepeatsALimitedNumberOfLostBootCallsEarly) {
+  cluster.isolated_indices = {kClient};
+  int response_count = 0;
+  for (std::uint32_t robot_id = 0; robot_id < 90; ++robot_id) {
+    cluster.submit_request(kClient, make_boot_request(robot_id), 5s,
+                           [&](const Response&) { ++response_count; });
+  }
+  cluster.run_for(10ms);
+  cluster.isolated_indices.clear();
+  cluster.run_for(100ms);
+  EXPECT_EQ(response_count, 32);
+  cluster.run_for(500ms);
+  EXPECT_EQ(response_count, 90);
+}
+
 }  // namespace
 }  // namespace fleetbrain
