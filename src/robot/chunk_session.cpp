@@ -85,7 +85,8 @@ void ChunkSession::send_request(RobotTime now) {
   }
 
   const HeldGrant& grant = *context_.leases.get_active_grant();
-  const Duration delay = delay_estimator_.choose_delay(coverage_end_ - now, pacer_.get_period());
+  const Duration coverage = now < gap_end_ ? Duration{} : coverage_end_ - now;
+  const Duration delay = delay_estimator_.choose_delay(coverage, pacer_.get_period());
   newest_sequence_ =
       std::max(newest_sequence_, make_plan_sequence(context_.leases.get_boot_count(), 0));
   ++newest_sequence_.value;
@@ -127,7 +128,7 @@ Result<> ChunkSession::encode_request(const ChunkHeader& header, const MotionSna
   request.set_scene_version(header.scene_version);
   request.set_joint_fingerprint(joint_fingerprint_);
   request.set_coverage_ns(std::max(coverage_end_ - now, Duration{}).count());
-  request.set_round_trip_ns(delay_estimator_.get_round_trip().count());
+  request.set_round_trip_ns(delay_estimator_.choose_round_trip(header.start_time - now).count());
   request.set_is_orphan(is_orphan_);
   request.set_chunk_gap(header.sequence.value - newest_chunk_sequence_.value);
 
@@ -186,6 +187,10 @@ void ChunkSession::handle_chunk(RobotTime now, const proto::Chunk& message) {
   }
   if (accept_terms(now, *header, message.terms(), /*has_failed=*/!result)) {
     pacer_.suspend_until({});
+    // A chunk with a shorter delay can end the fallback sooner.
+    if (result && now + delay_estimator_.get_recent_delay() < gap_end_) {
+      pacer_.schedule_extra_request();
+    }
     is_orphan_ = is_orphan_ && !result;
     refusal_reason_ = Reason::REASON_UNSPECIFIED;
     refusal_ = result ? std::string() : result.error().message;
@@ -209,6 +214,8 @@ Result<> ChunkSession::publish_chunk(const ChunkHeader& header,
                                                            get_valid_duration(chunk->trajectory));
   if (header.scene_version == scene_version_ && header.sequence > newest_chunk_sequence_) {
     newest_chunk_sequence_ = header.sequence;
+    gap_end_ = coverage_end_ < header.start_time ? header.start_time
+                                                 : std::min(gap_end_, header.start_time);
     coverage_end_ = chunk->header.expiry_time;
   }
   context_.shared.chunks.publish_chunk(*chunk);
@@ -232,6 +239,8 @@ void ChunkSession::handle_go_local(RobotTime now, const proto::GoLocal& message)
   }
   if (reason == Reason::REASON_DEADLINE) {
     delay_estimator_.handle_missed_deadline(header->start_time - header->observation_time);
+  } else if (reason == Reason::REASON_SHED || reason == Reason::REASON_POLICY_FAILURE) {
+    delay_estimator_.handle_refusal();
   }
   if (requires_handover) {
     context_.leases.get_detector().request_handover(now, proto::ServiceTerms::HANDOVER_REQUIRED);
@@ -280,7 +289,7 @@ void ChunkSession::handle_lease_change(RobotTime now, LeaseKeeper::Change change
     return;
   }
   context_.counters.owner_change_count += newest_sequence_ != PlanSequence{} ? 1 : 0;
-  delay_estimator_.set_expected_hold_time({});
+  delay_estimator_.handle_owner_change();
   is_orphan_ = change == Change::kNewOwnerAsOrphan;
   for (PendingRequest& request : pending_requests_) {
     request.is_awaited = false;

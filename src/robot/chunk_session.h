@@ -75,6 +75,7 @@ class ChunkSession {
   PlanSequence newest_chunk_sequence_;
   std::uint64_t scene_version_ = 0;
   RobotTime coverage_end_;  // The expiry of the newest chunk.
+  RobotTime gap_end_;       // The start of the newest chunk that follows a time without one.
   RobotTime newest_answer_time_;
   bool is_orphan_ = false;
   bool is_request_fragmented_ = false;

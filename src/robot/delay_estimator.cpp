@@ -20,12 +20,16 @@ constexpr double kMissedDeadlineFactor = 1.15;
 constexpr double kSlowDecayFactor = 0.9985;
 constexpr double kFastDecayFactor = 0.97;
 constexpr double kStaleFloorRatio = 1.7;
+// A sample this many times shorter than the ones before it shows that their cause has ended.
+constexpr int kStepRatio = 3;
+constexpr int kRepeatedRefusalCount = 2;
 
 }  // namespace
 
 void SampleWindow::add_sample(Duration sample) {
   microseconds_[sample_count_++ % kCapacity] =
       static_cast<std::uint32_t>(std::clamp<Duration>(sample, 0ns, 1h) / 1us);
+  ++recent_count_;
   std::uint32_t largest = 0;
   std::uint32_t second_largest = 0;
   for (const std::uint32_t value : microseconds_) {
@@ -37,9 +41,10 @@ void SampleWindow::add_sample(Duration sample) {
 
 Duration SampleWindow::get_recent_maximum() const {
   const auto get_sample = [this](std::uint64_t age) {
-    return microseconds_[(sample_count_ + kCapacity - age) % kCapacity];
+    return 1us * (age <= recent_count_ ? microseconds_[(sample_count_ - age) % kCapacity] : 0);
   };
-  return 1us * std::max({get_sample(1), get_sample(2), get_sample(3)});
+  const Duration maximum = std::max({get_sample(1), get_sample(2), get_sample(3)});
+  return maximum > kStepRatio * get_sample(1) ? get_sample(1) : maximum;
 }
 
 DelayEstimator::DelayEstimator(Duration nominal_period, Duration horizon)
@@ -63,36 +68,75 @@ Duration DelayEstimator::get_delay() const {
                             expected_hold_time_ + get_round_trip(), missed_deadline_floor_}));
 }
 
-// When the chunk is running out after a missed deadline, the brain has probably become slow. It
-// then gets all the time that causes no fallback.
-Duration DelayEstimator::choose_delay(Duration coverage, Duration period) const {
-  // Without a chunk, a long delay costs fallback time, so past slow answers must not decide it.
-  if (coverage <= 0ns && !has_missed_deadline_) {
-    const Duration needed_delay = std::max(turnarounds_.get_recent_maximum(),
-                                           expected_hold_time_ + round_trips_.get_recent_maximum());
-    return std::min(get_delay(), std::max(max_delay_ * 2 / 3, 2 * needed_delay));
+// A brain refuses a request whose delay is too short for the reported round trip. Older samples
+// therefore do not count when the delay rests on the newest ones, or has not sufficed.
+Duration DelayEstimator::choose_round_trip(Duration delay) const {
+  if (refusal_count_ < kRepeatedRefusalCount && delay >= get_delay()) {
+    return get_round_trip();
   }
-  const Duration longest_delay = coverage - scale_duration(period, kCoverageMargin);
-  return has_missed_deadline_ && longest_delay <= max_delay_ ? std::max(get_delay(), longest_delay)
-                                                             : get_delay();
+  const Duration recent = round_trips_.get_recent_maximum();
+  return std::min(get_round_trip(), recent > 0ns ? recent : initial_delay_ / 2);
 }
 
-Duration DelayEstimator::get_overdue_timeout() const {
-  return turnarounds_.is_full()
-             ? std::max(scale_duration(get_turnaround(), 1 + kRelativeMargin), get_delay() * 3 / 4)
+Duration DelayEstimator::choose_delay(Duration coverage, Duration period) const {
+  if (refusal_count_ == 0) {
+    // Without a chunk, a long delay costs fallback time, so past slow answers must not decide it.
+    return coverage <= 0ns ? std::min(get_delay(), get_recent_delay()) : get_delay();
+  }
+  // Fallback is certain. Raising the delay in steps would cost a refused request for each step.
+  if (coverage <= get_delay()) {
+    return max_delay_;
+  }
+  // When the chunk is running out or refusals repeat, the brain has probably become slow. It then
+  // gets all the time that causes no fallback.
+  const Duration longest_delay = coverage - scale_duration(period, kCoverageMargin);
+  return longest_delay <= max_delay_ || refusal_count_ >= kRepeatedRefusalCount
+             ? std::clamp(longest_delay, get_delay(), max_delay_)
              : get_delay();
 }
 
+Duration DelayEstimator::get_overdue_timeout() const {
+  const Duration timeout =
+      turnarounds_.is_full()
+          ? std::max(scale_duration(get_turnaround(), 1 + kRelativeMargin), get_delay() * 3 / 4)
+          : get_delay();
+  // The slow answers of an earlier fault must not delay the detection of the next one.
+  return std::min(timeout, get_recent_delay());
+}
+
+Duration DelayEstimator::get_recent_delay() const {
+  const Duration needed_delay = std::max(turnarounds_.get_recent_maximum(),
+                                         expected_hold_time_ + round_trips_.get_recent_maximum());
+  return std::max(initial_delay_ * 3 / 2, 2 * needed_delay);
+}
+
+void DelayEstimator::handle_owner_change() {
+  expected_hold_time_ = {};
+  turnarounds_.discard_recent_samples();
+  round_trips_.discard_recent_samples();
+}
+
+// A sample above the horizon measures an outage, or a pause of this process.
+void DelayEstimator::add_sample(SampleWindow& window, Duration sample) const {
+  if (sample <= 2 * max_delay_) {
+    window.add_sample(sample);
+  }
+}
+
 void DelayEstimator::add_turnaround(Duration turnaround) {
-  turnarounds_.add_sample(turnaround);
-  has_missed_deadline_ = false;
+  add_sample(turnarounds_, turnaround);
+  refusal_count_ = 0;
   const bool is_stale = missed_deadline_floor_ > scale_duration(get_turnaround(), kStaleFloorRatio);
   missed_deadline_floor_ =
       scale_duration(missed_deadline_floor_, is_stale ? kFastDecayFactor : kSlowDecayFactor);
 }
 
+void DelayEstimator::handle_refusal() {
+  refusal_count_ = std::min(refusal_count_ + 1, kRepeatedRefusalCount);
+}
+
 void DelayEstimator::handle_missed_deadline(Duration delay) {
-  has_missed_deadline_ = true;
+  handle_refusal();
   missed_deadline_floor_ = std::max(
       missed_deadline_floor_, scale_duration(std::min(delay, get_delay()), kMissedDeadlineFactor));
 }

@@ -166,6 +166,10 @@ bool FailoverDetector::is_owner_silent() const {
   return owner_.is_suspected && round_ + 1 >= owner_.first_round + kDecisionRoundCount;
 }
 
+bool FailoverDetector::is_standby_silent() const {
+  return is_probing() && standby_.unanswered_round_count >= kDecisionRoundCount;
+}
+
 bool FailoverDetector::is_owner_unusable() const {
   if (owner_.is_suspected) {
     return owner_.witness_count >= kDecisionRoundCount;

@@ -54,8 +54,9 @@ class FailoverDetector {
   // A brain other than the owner has answered, so the link works.
   void handle_other_answer();
 
-  // The owner has answered none of several rounds.
+  // The brain has answered none of several rounds.
   [[nodiscard]] bool is_owner_silent() const;
+  [[nodiscard]] bool is_standby_silent() const;
   [[nodiscard]] bool is_owner_unusable() const;
   [[nodiscard]] bool is_standby_unusable() const;
 

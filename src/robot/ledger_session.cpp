@@ -9,13 +9,19 @@ namespace fleetbrain {
 namespace {
 
 constexpr Duration kSyncInterval = 1s;
+// The first syncs after a refusal. Lasting overload adds no load to the ledger.
+constexpr Duration kRefusedSyncInterval = 200ms;
+constexpr int kMaxRefusedSyncCount = 8;
 // Calls are repeated at an interval that grows between these bounds, so a robot finds a recovered
 // ledger through a live brain well within the 2 s of promise P4.
 constexpr Duration kMinRetryInterval = 80ms;
 constexpr Duration kMaxRetryInterval = 300ms;
+// The upper bound while the robot has no usable brain.
+constexpr Duration kMaxUrgentRetryInterval = 180ms;
 constexpr double kRetryGrowthFactor = 1.25;
 constexpr double kJitter = 0.25;
-// An unanswered call moves on to the next route: owner, standby, then two seed brains.
+// An unanswered call moves on to the next route: owner, standby, then two seed brains. A seed also
+// replaces an owner or standby that answers no probes.
 constexpr std::uint32_t kRouteCount = 4;
 // After this many answered calls on another route, the owner is tried again.
 constexpr int kMaxDetourCallCount = 16;
@@ -90,7 +96,8 @@ SessionState LedgerSession::get_state(RobotTime now) const {
   return context_.leases.get_active_grant() ? chunks_.get_state(now) : SessionState::kBooting;
 }
 
-void LedgerSession::handle_boot_reply(RobotTime now, const proto::BootReply& reply) {
+void LedgerSession::handle_boot_reply(RobotTime now, const Endpoint& source,
+                                      const proto::BootReply& reply) {
   // The answer to a repeated request can hold a newer standby than the first answer did.
   if (!is_booting() && !is_fenced() && reply.accepted()) {
     context_.leases.accept_grants({}, reply.standby_grant());
@@ -98,7 +105,7 @@ void LedgerSession::handle_boot_reply(RobotTime now, const proto::BootReply& rep
   if (!is_booting() || reply.nonce() != boot_nonce_) {
     return;
   }
-  timeout_time_ = RobotTime::max();
+  record_route(now, source);
   const BootCount boot_count{reply.boot_count()};
   if (!reply.accepted() && boot_count == expected_boot_count_) {
     return;
@@ -117,6 +124,8 @@ void LedgerSession::handle_boot_reply(RobotTime now, const proto::BootReply& rep
   // The first sync normally follows the first chunk. It is not sent now, which would double the
   // ledger's load in a cold start of the fleet.
   reported_state_ = collect_state(now);
+  route_index_ = 0;
+  detour_.reset();
   retry_count_ = 0;
   next_call_time_ = now + (has_pending_work() ? draw_retry_interval() : kMaxRetryInterval);
 }
@@ -135,11 +144,7 @@ void LedgerSession::handle_sync_reply(RobotTime now, const Endpoint& source,
     return;
   }
   answered_sync_id_ = reply.sync_id();
-  timeout_time_ = RobotTime::max();
-  if (route_index_ != 0 && ++detour_call_count_ >= kMaxDetourCallCount) {
-    route_index_ = 0;
-  }
-  record_witness(source);
+  record_route(now, source);
   // A new leader acts on the rest of a sync only once the sync echoes its term.
   const bool has_new_leader =
       std::exchange(leader_term_, reply.leader_term()) != reply.leader_term();
@@ -168,8 +173,22 @@ void LedgerSession::handle_sync_reply(RobotTime now, const Endpoint& source,
   } else if (answered_sync_id_ == newest_sync_id_ && !has_pending_work()) {
     retry_count_ = 0;
     const double factor = random_.draw_uniform(1 - kJitter, 1 + kJitter);
-    next_call_time_ = is_fenced() ? RobotTime::max() : now + scale_duration(kSyncInterval, factor);
+    const Duration interval = choose_sync_interval();
+    next_call_time_ = is_fenced() ? RobotTime::max() : now + scale_duration(interval, factor);
   }
+}
+
+// The ledger can name a brain with room only once the load reports show why the owner refuses.
+Duration LedgerSession::choose_sync_interval() {
+  if (reported_state_.session_state == SessionState::kCloud) {
+    refused_sync_count_ = 0;
+  }
+  if (reported_state_.session_state != SessionState::kRefused ||
+      refused_sync_count_ == kMaxRefusedSyncCount) {
+    return kSyncInterval;
+  }
+  ++refused_sync_count_;
+  return kRefusedSyncInterval;
 }
 
 bool LedgerSession::has_pending_work() const {
@@ -202,11 +221,13 @@ void LedgerSession::handle_timeout(RobotTime now) {
     start_boot(now, context_.leases.get_boot_count());
   }
   if (const ReportedState state = collect_state(now); !is_booting() && state != reported_state_) {
-    // A complaint about both brains goes straight to the seed that has answered.
-    if (state.active_epoch != reported_state_.active_epoch ||
-        (state.is_standby_unusable && !reported_state_.is_standby_unusable)) {
+    if (state.active_epoch != reported_state_.active_epoch) {
       route_index_ = 0;
+      detour_.reset();
       timeout_time_ = RobotTime::max();
+    } else if (state.is_standby_unusable && !reported_state_.is_standby_unusable &&
+               timeout_time_ != RobotTime::max()) {
+      timeout_time_ = now;  // A complaint about both brains goes to a seed that has answered.
     }
     reported_state_ = state;
     retry_count_ = 0;
@@ -252,27 +273,59 @@ void LedgerSession::encode_sync_request(RobotTime now, proto::SyncRequest& reque
 }
 
 void LedgerSession::send_call(RobotTime now, const proto::UplinkMessage& message) {
-  if (now >= timeout_time_) {
+  if (now >= timeout_time_ || (!detour_ && !is_owner_reachable())) {
     change_route(now);
   }
   next_call_time_ = now + draw_retry_interval();
   timeout_time_ = std::min(timeout_time_, next_call_time_);
-  context_.messenger.send_message(now, select_destination(), message, next_call_time_ - now);
+  context_.messenger.send_message(now,
+                                  detour_ ? *detour_ : context_.leases.get_active_grant()->endpoint,
+                                  message, next_call_time_ - now);
 }
 
-// Trying one brain per timeout takes seconds if few are reachable, so a robot without cloud control
-// also probes the seeds. Probes, unlike more calls, add no load to a ledger that is merely slow.
+// Trying one brain per timeout takes seconds if few are reachable, so a robot without a usable
+// brain also probes the seeds. Probes, unlike more calls, add no load to a ledger that is slow.
 void LedgerSession::change_route(RobotTime now) {
+  const auto& owner = context_.leases.get_active_grant();
+  const auto& standby = context_.leases.get_standby_grant();
+  const bool is_standby_silent = context_.leases.get_detector().is_standby_silent();
+  const bool is_first_call = !owner && !detour_;
+  if (owner && !is_owner_reachable()) {
+    seeds_.record_silence(owner->endpoint);
+  }
+  if (standby && is_standby_silent) {
+    seeds_.record_silence(standby->endpoint);
+  }
   timeout_time_ = RobotTime::max();
   route_index_ = (route_index_ + 1) % kRouteCount;
   detour_call_count_ = 0;
-  if (select_destination() == seeds_.get_endpoint()) {
-    seeds_.select_next_seed(now);
+  if (route_index_ == 0 && is_owner_reachable()) {
+    detour_.reset();
+  } else if (route_index_ == 1 && standby && !is_standby_silent) {
+    detour_ = standby->endpoint;
+  } else {
+    detour_ = seeds_.select_call_target();
   }
-  if (get_state(now) != SessionState::kCloud) {
-    for (const Endpoint& endpoint : seeds_.list_probe_targets()) {
-      send_probe(now, endpoint);
-    }
+  if (!is_first_call && (get_state(now) != SessionState::kCloud || !is_owner_reachable())) {
+    probe_seeds(now);
+  }
+}
+
+// A brain that has relayed an answer reaches the ledger, even if the robot has since moved on.
+void LedgerSession::record_route(RobotTime now, const Endpoint& source) {
+  timeout_time_ = RobotTime::max();
+  seeds_.record_answer(now, source);
+  record_witness(source);
+  if (!detour_) {
+    return;
+  }
+  const auto& owner = context_.leases.get_active_grant();
+  if (is_owner_reachable() &&
+      (owner->endpoint == source || ++detour_call_count_ >= kMaxDetourCallCount)) {
+    route_index_ = 0;
+    detour_.reset();
+  } else {
+    detour_ = source;
   }
 }
 
@@ -282,9 +335,18 @@ void LedgerSession::send_probe(RobotTime now, const Endpoint& endpoint) {
   context_.messenger.send_message(now, endpoint, message, kMinRetryInterval);
 }
 
-void LedgerSession::probe_next_seed(RobotTime now) {
-  seeds_.select_next_seed(now);
-  send_probe(now, seeds_.get_endpoint());
+bool LedgerSession::probe_seeds(RobotTime now) {
+  const std::vector<Endpoint> targets = seeds_.select_probe_targets(now);
+  for (const Endpoint& endpoint : targets) {
+    send_probe(now, endpoint);
+  }
+  return !targets.empty();
+}
+
+void LedgerSession::probe_witnesses(RobotTime now) {
+  if (!probe_seeds(now)) {
+    send_probe(now, seeds_.get_witness());
+  }
 }
 
 void LedgerSession::handle_probe_reply(RobotTime now, const Endpoint& source) {
@@ -299,24 +361,19 @@ void LedgerSession::record_witness(const Endpoint& source) {
   }
 }
 
-Endpoint LedgerSession::select_destination() const {
-  const auto& owner = context_.leases.get_active_grant();
-  if (route_index_ == 0 && owner && !context_.leases.get_detector().is_owner_silent()) {
-    return owner->endpoint;
-  }
-  if (const auto& standby = context_.leases.get_standby_grant(); route_index_ == 1 && standby) {
-    return standby->endpoint;
-  }
-  return seeds_.get_endpoint();
+bool LedgerSession::is_owner_reachable() const {
+  return context_.leases.get_active_grant() && !context_.leases.get_detector().is_owner_silent();
 }
 
 Duration LedgerSession::draw_retry_interval() {
-  const Duration first_interval = std::clamp(2 * chunks_.get_delay_estimator().get_round_trip(),
-                                             kMinRetryInterval, kMaxRetryInterval);
-  const Duration interval =
-      std::min(scale_duration(first_interval, std::pow(kRetryGrowthFactor, retry_count_)),
-               kMaxRetryInterval);
-  retry_count_ += interval < kMaxRetryInterval ? 1 : 0;
+  const Duration max_interval = is_booting() || reported_state_.is_owner_unusable
+                                    ? kMaxUrgentRetryInterval
+                                    : kMaxRetryInterval;
+  const Duration first_interval =
+      std::max(2 * chunks_.get_delay_estimator().get_round_trip(), kMinRetryInterval);
+  const Duration interval = std::min(
+      scale_duration(first_interval, std::pow(kRetryGrowthFactor, retry_count_)), max_interval);
+  retry_count_ += interval < max_interval ? 1 : 0;
   return scale_duration(interval, random_.draw_uniform(1 - kJitter, 1 + kJitter));
 }
 

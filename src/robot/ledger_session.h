@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "common/random.h"
@@ -15,10 +16,10 @@ class LedgerSession {
   LedgerSession(const SessionContext& context, ChunkSession& chunks, OutcomeJournal& journal,
                 std::vector<Endpoint> seed_endpoints, SecureRandom& secure_random);
 
-  void handle_boot_reply(RobotTime now, const proto::BootReply& reply);
+  void handle_boot_reply(RobotTime now, const Endpoint& source, const proto::BootReply& reply);
   void handle_sync_reply(RobotTime now, const Endpoint& source, const proto::SyncReply& reply);
   void handle_probe_reply(RobotTime now, const Endpoint& source);
-  void probe_next_seed(RobotTime now);
+  void probe_witnesses(RobotTime now);
   // Sends the call that is due, or a sync if the state has changed.
   void handle_timeout(RobotTime now);
   [[nodiscard]] RobotTime get_next_deadline() const { return next_call_time_; }
@@ -45,11 +46,15 @@ class LedgerSession {
   void encode_sync_request(RobotTime now, proto::SyncRequest& request);
   void send_call(RobotTime now, const proto::UplinkMessage& message);
   void send_probe(RobotTime now, const Endpoint& endpoint);
+  // Returns false if no round of probes is due.
+  bool probe_seeds(RobotTime now);
   void record_witness(const Endpoint& source);
   void change_route(RobotTime now);
-  [[nodiscard]] Endpoint select_destination() const;
+  void record_route(RobotTime now, const Endpoint& source);
+  [[nodiscard]] bool is_owner_reachable() const;
   // True if the robot is waiting for the ledger to do something.
   [[nodiscard]] bool has_pending_work() const;
+  Duration choose_sync_interval();
   Duration draw_retry_interval();
 
   SessionContext context_;
@@ -70,7 +75,9 @@ class LedgerSession {
   RobotTime next_call_time_;
   RobotTime timeout_time_ = RobotTime::max();  // Of the oldest unanswered call on this route.
   int retry_count_ = 0;                        // Since the last change or progress.
+  int refused_sync_count_ = 0;                 // Since the last sync under cloud control.
   std::uint32_t route_index_ = 0;              // 0 is the owner.
+  std::optional<Endpoint> detour_;             // Receives the calls instead of the owner.
   int detour_call_count_ = 0;                  // Answered calls since route_index_ left 0.
 };
 

@@ -56,7 +56,7 @@ struct RobotCore::Implementation {
         return chunks.handle_lease_change(now,
                                           leases.handle_probe_reply(now, message.probe_reply()));
       case proto::DownlinkMessage::kBootReply:
-        return ledger.handle_boot_reply(now, message.boot_reply());
+        return ledger.handle_boot_reply(now, source, message.boot_reply());
       case proto::DownlinkMessage::kSyncReply:
         return ledger.handle_sync_reply(now, source, message.sync_reply());
       case proto::DownlinkMessage::BODY_NOT_SET:
@@ -68,7 +68,7 @@ struct RobotCore::Implementation {
     chunks.handle_timeout(now);
     if (leases.send_due_probes(now, chunks.get_delay_estimator().get_round_trip()) &&
         leases.get_detector().needs_witness()) {
-      ledger.probe_next_seed(now);
+      ledger.probe_witnesses(now);
     }
     journal.flush_records(now);
     ledger.handle_timeout(now);

@@ -1,49 +1,66 @@
 #include "robot/seed_selector.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace fleetbrain {
 namespace {
 
 constexpr std::size_t kMaxProbeTargetCount = 8;
-constexpr Duration kAnswerLifetime = 700ms;  // Two rounds of probes.
+constexpr Duration kMinProbeInterval = 150ms;
+// A seed counts as silent once another one has answered this much later. Two rounds of probes.
+constexpr Duration kMaxAnswerLag = 400ms;
 
 }  // namespace
 
-SeedSelector::SeedSelector(std::vector<Endpoint> endpoints, std::uint64_t first_index)
-    : endpoints_(std::move(endpoints)),
-      answer_expiries_(endpoints_.size(), RobotTime::min()),
-      index_(first_index % endpoints_.size()) {}
-
-void SeedSelector::select_next_seed(RobotTime now) {
-  for (std::size_t distance = 1; distance <= endpoints_.size(); ++distance) {
-    if (const std::size_t index = (index_ + distance) % endpoints_.size();
-        now < answer_expiries_[index]) {
-      index_ = index;
-      return;
-    }
+SeedSelector::SeedSelector(std::vector<Endpoint> endpoints, std::uint64_t first_index) {
+  std::ranges::rotate(
+      endpoints, endpoints.begin() + static_cast<std::ptrdiff_t>(first_index % endpoints.size()));
+  seeds_.reserve(endpoints.size());
+  for (const Endpoint& endpoint : endpoints) {
+    seeds_.push_back({endpoint});
   }
-  index_ = (index_ + 1) % endpoints_.size();
 }
 
-std::vector<Endpoint> SeedSelector::list_probe_targets() const {
-  std::vector<Endpoint> targets(std::min(endpoints_.size(), kMaxProbeTargetCount));
-  for (std::size_t distance = 0; distance < targets.size(); ++distance) {
-    targets[distance] = endpoints_[(index_ + distance) % endpoints_.size()];
+const Endpoint& SeedSelector::select_call_target() {
+  const RobotTime newest_time = find_witness().answer_time;
+  Seed& target = *std::ranges::min_element(seeds_, {}, [&](const Seed& seed) {
+    return std::pair(seed.answer_time + kMaxAnswerLag < newest_time, seed.call_number);
+  });
+  target.call_number = ++call_count_;
+  return target.endpoint;
+}
+
+std::vector<Endpoint> SeedSelector::select_probe_targets(RobotTime now) {
+  if (now < next_probe_time_) {
+    return {};
+  }
+  next_probe_time_ = now + kMinProbeInterval;
+  std::vector<Endpoint> targets(std::min(seeds_.size(), kMaxProbeTargetCount));
+  for (Endpoint& target : targets) {
+    target = seeds_[probe_index_++ % seeds_.size()].endpoint;
   }
   return targets;
 }
 
+const SeedSelector::Seed& SeedSelector::find_witness() const {
+  return *std::ranges::max_element(seeds_, {}, &Seed::answer_time);
+}
+
 bool SeedSelector::record_answer(RobotTime now, const Endpoint& source) {
-  const auto seed = std::ranges::find(endpoints_, source);
-  if (seed == endpoints_.end()) {
+  const auto seed = std::ranges::find(seeds_, source, &Seed::endpoint);
+  if (seed == seeds_.end()) {
     return false;
   }
-  const std::size_t index = seed - endpoints_.begin();
-  answer_expiries_[index] = now + kAnswerLifetime;
-  // Following every answer would undo the rotation, and could keep to a seed without a ledger.
-  index_ = now < answer_expiries_[index_] ? index_ : index;
+  seed->answer_time = now;
   return true;
+}
+
+void SeedSelector::record_silence(const Endpoint& endpoint) {
+  if (const auto seed = std::ranges::find(seeds_, endpoint, &Seed::endpoint);
+      seed != seeds_.end()) {
+    seed->answer_time = RobotTime::min();
+  }
 }
 
 }  // namespace fleetbrain

@@ -8,23 +8,37 @@
 
 namespace fleetbrain {
 
-// Rotates through the seed brains, and skips those that are silent while others answer probes.
+// Chooses the seed brains that a robot probes and calls. Probes find the seeds that the robot can
+// reach. Calls rotate through those, because one of them may be cut off from the ledger.
 class SeedSelector {
  public:
   // `endpoints` is not empty.
   SeedSelector(std::vector<Endpoint> endpoints, std::uint64_t first_index);
 
-  [[nodiscard]] const Endpoint& get_endpoint() const { return endpoints_[index_]; }
-  void select_next_seed(RobotTime now);
-  // The selected seed and the next few.
-  [[nodiscard]] std::vector<Endpoint> list_probe_targets() const;
-  // Selects `source` if the selected seed is silent. Returns false unless `source` is a seed.
+  // The seed that was called least recently, of those that answer.
+  const Endpoint& select_call_target();
+  // Starts a round of probes. Returns the next few seeds, or none if the last round is recent.
+  std::vector<Endpoint> select_probe_targets(RobotTime now);
+  // The seed that answered last.
+  [[nodiscard]] const Endpoint& get_witness() const { return find_witness().endpoint; }
+  // Returns false unless `source` is a seed.
   bool record_answer(RobotTime now, const Endpoint& source);
+  // Discards the brain's earlier answers.
+  void record_silence(const Endpoint& endpoint);
 
  private:
-  std::vector<Endpoint> endpoints_;
-  std::vector<RobotTime> answer_expiries_;
-  std::size_t index_;
+  struct Seed {
+    Endpoint endpoint;
+    RobotTime answer_time = RobotTime::min();
+    std::uint64_t call_number = 0;
+  };
+
+  [[nodiscard]] const Seed& find_witness() const;
+
+  std::vector<Seed> seeds_;
+  std::uint64_t call_count_ = 0;
+  std::size_t probe_index_ = 0;
+  RobotTime next_probe_time_ = RobotTime::min();
 };
 
 }  // namespace fleetbrain

@@ -11,9 +11,40 @@ TEST(DelayEstimatorTest, UsesRemainingCoverageOnlyAfterMissedDeadline) {
   estimator.handle_missed_deadline(100ms);
   EXPECT_EQ(estimator.choose_delay(300ms, 100ms), 115ms);
   EXPECT_EQ(estimator.choose_delay(200ms, 100ms), 195ms);
-  EXPECT_EQ(estimator.choose_delay(50ms, 100ms), 115ms);
+  EXPECT_EQ(estimator.choose_delay(50ms, 100ms), 250ms);
   estimator.add_turnaround(50ms);
   EXPECT_LT(estimator.choose_delay(200ms, 100ms), 115ms);
+}
+
+TEST(DelayEstimatorTest, UsesTheLongestDelayAfterRepeatedRefusals) {
+  DelayEstimator estimator(100ms, 1s);
+  estimator.handle_refusal();
+  EXPECT_EQ(estimator.choose_delay(800ms, 100ms), 100ms);
+  estimator.handle_refusal();
+  EXPECT_EQ(estimator.choose_delay(800ms, 100ms), 500ms);
+}
+
+TEST(DelayEstimatorTest, IgnoresAnswersThatWaitedThroughAPause) {
+  DelayEstimator estimator(100ms, 500ms);
+  estimator.add_round_trip(10ms);
+  estimator.add_round_trip(10ms);
+  for (int count = 0; count < 3; ++count) {
+    estimator.add_round_trip(3s);
+    estimator.add_turnaround(3s);
+  }
+  EXPECT_EQ(estimator.get_round_trip(), 10ms);
+  EXPECT_EQ(estimator.get_delay(), 100ms);
+}
+
+TEST(DelayEstimatorTest, OneFastAnswerEndsTheEffectOfASlowLinkOnFallback) {
+  DelayEstimator estimator(100ms, 1s);
+  for (const Duration round_trip : {800ms, 800ms, 800ms, 10ms}) {
+    estimator.add_round_trip(round_trip);
+    estimator.add_turnaround(round_trip + 5ms);
+  }
+  EXPECT_EQ(estimator.choose_delay(0ms, 100ms), 150ms);
+  EXPECT_EQ(estimator.choose_round_trip(150ms), 10ms);
+  EXPECT_EQ(estimator.get_overdue_timeout(), 150ms);
 }
 
 TEST(DelayEstimatorTest, ForgetsOverloadWithinTenSeconds) {

@@ -160,5 +160,20 @@ TEST_F(FailoverTest, BootsAgainWithoutStoppingWhenTheLedgerWasRestored) {
   EXPECT_EQ(cluster.count_fallback_ticks(start_time), 0);
 }
 
+TEST_F(FailoverTest, ComplaintsGoOnlyToTheSeedThatAnswers) {
+  cluster.run_for(1s);
+  cluster.is_ledger_available = false;
+  cluster.brains[0].is_silent = cluster.brains[1].is_silent = cluster.brains[2].is_silent = true;
+  cluster.run_for(300ms);
+  const RobotTime detection_time = cluster.get_time();
+  cluster.run_for(2s);
+  const std::vector<SentMessage> syncs = cluster.find_messages(kSyncCase, detection_time);
+  EXPECT_GE(syncs.size(), 10);
+  for (const SentMessage& sent : syncs) {
+    EXPECT_EQ(sent.brain_index, 3);
+    EXPECT_TRUE(sent.message.sync_request().owner_unusable());
+  }
+}
+
 }  // namespace
 }  // namespace fleetbrain

@@ -1,27 +1,55 @@
 #include "robot/seed_selector.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include <set>
 
 namespace fleetbrain {
 namespace {
 
-TEST(SeedSelectorTest, RotatesThroughExactlyTheSeedsThatAnswer) {
+std::vector<Endpoint> make_seeds(std::uint16_t seed_count) {
   std::vector<Endpoint> seeds;
-  for (std::uint16_t port = 1; port <= 5; ++port) {
+  for (std::uint16_t port = 1; port <= seed_count; ++port) {
     seeds.push_back({.port = port});
   }
+  return seeds;
+}
+
+TEST(SeedSelectorTest, RotatesThroughExactlyTheSeedsThatAnswer) {
+  const std::vector<Endpoint> seeds = make_seeds(5);
   SeedSelector selector(seeds, 0);
+  selector.record_answer(RobotTime{-1s}, seeds[0]);
   std::set<std::uint16_t> selected_ports;
   for (RobotTime now; now < RobotTime{1s}; now += 300ms) {
     for (const std::size_t index : {1, 2, 4}) {
       EXPECT_TRUE(selector.record_answer(now, seeds[index]));
     }
-    selector.select_next_seed(now);
-    selected_ports.insert(selector.get_endpoint().port);
+    selected_ports.insert(selector.select_call_target().port);
   }
-  EXPECT_EQ(selected_ports, (std::set<std::uint16_t>{2, 3, 5}));
+  EXPECT_THAT(selected_ports, testing::ElementsAre(2, 3, 5));
+}
+
+TEST(SeedSelectorTest, SkipsASeedThatFellSilentAfterItsAnswer) {
+  const std::vector<Endpoint> seeds = make_seeds(3);
+  SeedSelector selector(seeds, 0);
+  selector.record_answer(RobotTime{1ms}, seeds[2]);
+  selector.record_answer(RobotTime{2ms}, seeds[0]);
+  selector.record_silence(seeds[0]);
+  EXPECT_EQ(selector.get_witness(), seeds[2]);
+  EXPECT_EQ(selector.select_call_target(), seeds[2]);
+  EXPECT_EQ(selector.select_call_target(), seeds[2]);
+}
+
+TEST(SeedSelectorTest, ProbesEverySeedAtALimitedRate) {
+  SeedSelector selector(make_seeds(20), 7);
+  std::multiset<std::uint16_t> probed_ports;
+  for (RobotTime now; now < RobotTime{400ms}; now += 10ms) {
+    for (const Endpoint& target : selector.select_probe_targets(now)) {
+      probed_ports.insert(target.port);
+    }
+  }
+  EXPECT_EQ(probed_ports.size(), 24);
+  EXPECT_EQ(std::set(probed_ports.begin(), probed_ports.end()).size(), 20);
 }
 
 }  // namespace
