@@ -58,13 +58,14 @@ double CostModel::compute_relative_error(std::size_t batch_size) const {
          to_seconds(predict_time(batch_size));
 }
 
-bool CostModel::is_overestimating() const { return recent_log_ratios_.back() < std::log(0.7); }
+bool CostModel::is_overestimating() const { return newest_log_ratio_ < std::log(0.7); }
 
 void CostModel::record_batch(std::size_t batch_size, Duration batch_time) {
   double seconds = std::max(to_seconds(batch_time), 1e-6);
+  recent_batches_ = {recent_batches_[1], recent_batches_[2], {batch_size, seconds, log_variance_}};
   if (has_samples()) {
     const double predicted = to_seconds(predict_time(batch_size)) + kNoiseSeconds;
-    const double log_ratio = std::log((seconds + kNoiseSeconds) / predicted);
+    const double log_ratio = newest_log_ratio_ = compute_log_ratio(recent_batches_.back());
     if (detect_shift(log_ratio)) {
       return;
     }
@@ -81,6 +82,11 @@ void CostModel::record_batch(std::size_t batch_size, Duration batch_time) {
   update_fit(static_cast<double>(batch_size), seconds);
 }
 
+double CostModel::compute_log_ratio(const Batch& batch) const {
+  return std::log((batch.seconds + kNoiseSeconds) /
+                  (to_seconds(predict_time(batch.size)) + kNoiseSeconds));
+}
+
 bool CostModel::detect_shift(double log_ratio) {
   // The logarithm of a lognormal ratio of mean 1 has the mean -deviation^2 / 2.
   const double deviation = get_deviation();
@@ -88,11 +94,14 @@ bool CostModel::detect_shift(double log_ratio) {
       std::clamp(log_ratio / deviation + deviation / 2, -kMaxScoreStep, kMaxScoreStep);
   slowdown_score_ = std::max(0.0, slowdown_score_ + step - kScoreDrift);
   speedup_score_ = std::max(0.0, speedup_score_ - step - kScoreDrift);
-  recent_log_ratios_ = {recent_log_ratios_[1], recent_log_ratios_[2], log_ratio};
   if (std::max(slowdown_score_, speedup_score_) <= kScoreThreshold) {
     return false;
   }
-  auto sorted_log_ratios = recent_log_ratios_;
+  // The first batches after the shift have already moved the fit, and widened the deviation.
+  log_variance_ = std::min(log_variance_, recent_batches_.front().earlier_log_variance);
+  std::array<double, 3> sorted_log_ratios{};
+  std::ranges::transform(recent_batches_, sorted_log_ratios.begin(),
+                         [this](const Batch& batch) { return compute_log_ratio(batch); });
   std::ranges::sort(sorted_log_ratios);
   const double factor = std::exp(sorted_log_ratios[1]);
   mean_seconds_ *= factor;

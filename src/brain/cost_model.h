@@ -28,6 +28,14 @@ class CostModel {
   [[nodiscard]] bool is_overestimating() const;
 
  private:
+  struct Batch {
+    std::size_t size = 0;
+    double seconds = 0;
+    double earlier_log_variance = 0;
+  };
+
+  // Of the measured over the predicted time.
+  [[nodiscard]] double compute_log_ratio(const Batch& batch) const;
   [[nodiscard]] double get_deviation() const;
   // Returns true if the fit was rescaled.
   bool detect_shift(double log_ratio);
@@ -44,7 +52,8 @@ class CostModel {
   // Of the logarithm of measured over predicted time.
   double log_variance_ = 0.15 * 0.15;
   double deviation_weight_ = 4;
-  std::array<double, 3> recent_log_ratios_{};  // The newest is last.
+  double newest_log_ratio_ = 0;
+  std::array<Batch, 3> recent_batches_{};  // The newest is last.
   double slowdown_score_ = 0;
   double speedup_score_ = 0;
 };

@@ -29,6 +29,15 @@ TEST(CostModelTest, IgnoresOneStall) {
   EXPECT_NEAR(to_milliseconds(model.predict_time(4)), 75, 4);
 }
 
+TEST(CostModelTest, DoesNotOvershootAShiftOfAYoungFit) {
+  CostModel model;
+  for (int index = 0; index < 8; ++index) {
+    model.record_batch(1, index < 4 ? 27ms : 135ms);
+  }
+  EXPECT_NEAR(to_milliseconds(model.predict_time(1)), 135, 5);
+  EXPECT_LT(model.predict_upper_time(1, 1), 165ms);
+}
+
 TEST(CostModelTest, FollowsShiftWithinFourBatches) {
   for (const double factor : {0.25, 4.0}) {
     CostModel model;
