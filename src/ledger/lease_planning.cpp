@@ -88,6 +88,7 @@ bool plan_sync_leases(BrainTime now, LeaderContext& context, const proto::RobotC
        .standby_unusable = sync.standby_unusable(),
        .is_unanswered = sync.control_state() == proto::SyncRequest::CONTROL_STATE_NO_REPLY ||
                         sync.control_state() == proto::SyncRequest::CONTROL_STATE_STARTING,
+       .is_refused = sync.control_state() == proto::SyncRequest::CONTROL_STATE_REFUSED,
        .forwarding_brain =
            call.has_brain_id() ? std::optional(BrainId{call.brain_id()}) : std::nullopt});
   if (advice.new_owner || advice.new_standby) {

@@ -83,6 +83,12 @@ class Placement::Implementation {
     if (!brains.owner || (has_failed_owner && needs_standby)) {
       return replace_owner(now, robot_id, brains, complaint.forwarding_brain);
     }
+    if (const std::optional<BrainId> target = complaint.is_refused
+                                                  ? find_brain_with_room(now, brains, needs_standby)
+                                                  : std::nullopt) {
+      set_robot_brains(now, robot_id, {brains.owner, target});
+      return {.new_standby = target, .move_to_standby = true};
+    }
     if (needs_standby || (complaint.is_empty() && has_better_standby(now, robots_[robot_id]))) {
       const std::optional<BrainId> standby = choose_standby(now, *brains.owner, brains.standby);
       if (standby) {
@@ -158,6 +164,23 @@ class Placement::Implementation {
     return choose_brain(now, excluded, [](const BrainView& brain, BrainHealth health) {
       return std::tuple(health, brain.get_load(1));
     });
+  }
+
+  // A robot that an overloaded owner refuses cannot wait for its turn in rebalancing. Returns a
+  // random brain with room, unless the standby has room itself.
+  std::optional<BrainId> find_brain_with_room(BrainTime now, const RobotBrains& brains,
+                                              bool needs_standby) {
+    if (pool_.get_brain(now, *brains.owner).get_load() <= 1 ||
+        (!needs_standby && pool_.get_brain(now, *brains.standby).get_load(1) <= 1)) {
+      return std::nullopt;
+    }
+    const std::optional<std::size_t> index =
+        choose_brain(now, brains, [](const BrainView& brain, BrainHealth health) {
+          return std::tuple(brain.get_load(1) > 1, health);
+        });
+    return index && pool_.get_brains()[*index].get_load(1) <= 1
+               ? std::optional(pool_.get_brains()[*index].id)
+               : std::nullopt;
   }
 
   // While a site starts, the reports lack the robots that other sites are placing at the same time,

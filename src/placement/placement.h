@@ -21,10 +21,11 @@ struct RobotComplaint {
   bool owner_unusable = false;
   bool standby_unusable = false;
   bool is_unanswered = false;  // The robot gets no answer, and its own link may be the cause.
+  bool is_refused = false;     // The owner answers with go_local.
   std::optional<BrainId> forwarding_brain;  // The brain through which the report came.
 
   [[nodiscard]] bool is_empty() const {
-    return !owner_unusable && !standby_unusable && !is_unanswered;
+    return !owner_unusable && !standby_unusable && !is_unanswered && !is_refused;
   }
 };
 

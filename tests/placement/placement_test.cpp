@@ -190,5 +190,25 @@ TEST_F(PlacementTest, ReplacesOwnerOnlyWhenBothBrainsAreUnusable) {
   EXPECT_TRUE(robots[0].standby.has_value());
 }
 
+TEST_F(PlacementTest, GivesARefusedRobotAStandbyWithRoomAtOnce) {
+  const RobotBrains brains = robots[0];
+  for (auto& [brain_id, capacity_hz] : capacities) {
+    capacity_hz = 50;
+  }
+  send_reports();
+  now += 100ms;
+  EXPECT_FALSE(placement.advise_robot(now, RobotId{0}, {.is_refused = true}).new_standby);
+
+  const BrainId target = std::ranges::find_if(capacities, [&](const auto& entry) {
+                           return entry.first != brains.owner && entry.first != brains.standby;
+                         })->first;
+  capacities[target] = 220;
+  send_reports();
+  now += 100ms;
+  const PlacementAdvice advice = placement.advise_robot(now, RobotId{0}, {.is_refused = true});
+  EXPECT_EQ(advice.new_standby, target);
+  EXPECT_TRUE(advice.move_to_standby);
+}
+
 }  // namespace
 }  // namespace fleetbrain
