@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
 #include <set>
 #include <span>
 
@@ -13,8 +14,8 @@ namespace fleetbrain {
 namespace {
 
 constexpr std::int64_t kMaxTensorBytes = 1 << 20;
-constexpr std::string_view kUrlScheme = "ws://";
 constexpr std::string_view kDefaultOpenpiPort = ":8000";
+constexpr std::string_view kDefaultTlsPort = ":443";
 
 PythonSettings read_python(const TomlTable& table) {
   PythonSettings settings{.command = table.get_strings("command")};
@@ -116,19 +117,20 @@ std::vector<OpenpiInput> read_inputs(const TomlTable& openpi, const PolicyConfig
 }
 
 Result<OpenpiServer> parse_server(const std::string& url) {
-  const auto is_same_letter = [](char expected, unsigned char actual) {
-    return expected == std::tolower(actual);
-  };
-  if (!std::ranges::equal(kUrlScheme, url.substr(0, kUrlScheme.size()), is_same_letter)) {
-    return Error{R"(expected "ws://HOST:PORT", found )" + quote_toml_string(url)};
+  const bool uses_tls = boost::istarts_with(url, "wss://");
+  if (!uses_tls && !boost::istarts_with(url, "ws://")) {
+    return Error{R"(expected "ws://HOST:PORT" or "wss://HOST:PORT", found )" +
+                 quote_toml_string(url)};
   }
-  const std::size_t target_offset = url.find('/', kUrlScheme.size());
-  OpenpiServer server{.url = url, .host = url.substr(0, target_offset).substr(kUrlScheme.size())};
+  const std::size_t host_offset = url.find("//") + 2;
+  const std::size_t target_offset = url.find('/', host_offset);
+  OpenpiServer server{
+      .url = url, .host = url.substr(0, target_offset).substr(host_offset), .uses_tls = uses_tls};
   if (target_offset != std::string::npos) {
     server.target = url.substr(target_offset);
   }
   if (server.host.ends_with(']') || server.host.find(':') == std::string::npos) {
-    server.host += kDefaultOpenpiPort;
+    server.host += uses_tls ? kDefaultTlsPort : kDefaultOpenpiPort;
   }
   const Result<Endpoint> endpoint = resolve_endpoint(server.host);
   if (!endpoint) {
@@ -157,7 +159,14 @@ std::vector<OpenpiServer> read_servers(const TomlTable& table, const BrainConfig
   return servers;
 }
 
-OpenpiSettings read_openpi(const TomlTable& root, const ClusterConfig& cluster) {
+std::filesystem::path read_optional_path(const TomlTable& table, std::string_view key,
+                                         const std::filesystem::path& directory) {
+  const std::string path = table.get_string(key);
+  return path.empty() ? std::filesystem::path() : directory / path;
+}
+
+OpenpiSettings read_openpi(const TomlTable& root, const std::filesystem::path& directory,
+                           const ClusterConfig& cluster) {
   const TomlTable policy = root.get_table("policy");
   const TomlTable table = policy.get_table("openpi");
   if (cluster.policy.joints.empty()) {
@@ -172,6 +181,8 @@ OpenpiSettings read_openpi(const TomlTable& root, const ClusterConfig& cluster) 
       table.get_duration("request_timeout_ms", settings.request_timeout, 1, 6e5);
   settings.warm_up_timeout =
       table.get_duration("warm_up_timeout_s", settings.warm_up_timeout, 0.1, 86'400);
+  settings.api_key_path = read_optional_path(table, "api_key_file", directory);
+  settings.ca_path = read_optional_path(table, "ca_file", directory);
   for (const TomlTable& brain_table : root.get_tables("brains")) {
     const BrainId id{brain_table.get_integer("id", 0U, 0, UINT32_MAX)};
     if (const BrainConfig* brain = cluster.find_brain(id)) {
@@ -183,7 +194,8 @@ OpenpiSettings read_openpi(const TomlTable& root, const ClusterConfig& cluster) 
 
 }  // namespace
 
-AdapterSettings read_adapter_settings(const TomlTable& root, ClusterConfig& cluster) {
+AdapterSettings read_adapter_settings(const TomlTable& root, const std::filesystem::path& directory,
+                                      ClusterConfig& cluster) {
   const TomlTable policy = root.get_table("policy");
   AdapterSettings settings{
       policy.get_keyword("kind", PolicyKind::kSimulated, {"simulated", "python", "openpi"})};
@@ -197,7 +209,7 @@ AdapterSettings read_adapter_settings(const TomlTable& root, ClusterConfig& clus
   if (settings.kind == PolicyKind::kPython) {
     settings.python = read_python(policy.get_table("python"));
   } else if (settings.kind == PolicyKind::kOpenpi) {
-    settings.openpi = read_openpi(root, cluster);
+    settings.openpi = read_openpi(root, directory, cluster);
     // The protocol has no batches, so a larger one would only hold back its first results.
     cluster.policy.max_batch = 1;
   }

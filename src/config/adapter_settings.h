@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <map>
 #include <string>
 #include <vector>
@@ -53,6 +54,7 @@ struct OpenpiServer {
   Endpoint endpoint;
   std::string host;  // With the port, as written in the URL.
   std::string target = "/";
+  bool uses_tls = false;
   bool operator==(const OpenpiServer&) const = default;
 };
 
@@ -63,6 +65,8 @@ struct OpenpiSettings {
   std::string default_prompt;
   Duration request_timeout = 2s;
   Duration warm_up_timeout = 300s;
+  std::filesystem::path api_key_path;                    // Empty for no key.
+  std::filesystem::path ca_path;                         // Empty for the system's authorities.
   std::map<BrainId, std::vector<OpenpiServer>> servers;  // One per worker.
   bool operator==(const OpenpiSettings&) const = default;
 };
@@ -75,7 +79,8 @@ struct AdapterSettings {
 };
 
 // Reads policy.kind, [policy.python], [policy.openpi] and each brain's openpi_servers. Requires the
-// rest of `cluster`, and sets its max_batch to 1 for openpi.
-AdapterSettings read_adapter_settings(const TomlTable& root, ClusterConfig& cluster);
+// rest of `cluster`, and sets its max_batch to 1 for openpi. Paths are relative to `directory`.
+AdapterSettings read_adapter_settings(const TomlTable& root, const std::filesystem::path& directory,
+                                      ClusterConfig& cluster);
 
 }  // namespace fleetbrain

@@ -191,7 +191,7 @@ void read_config(const TomlTable& root, ConfigFile& config) {
   read_policy(root.get_table("policy"), config.cluster.policy);
   read_brains(root, config.cluster);
   read_sites(root, config.cluster);
-  config.adapter = read_adapter_settings(root, config.cluster);
+  config.adapter = read_adapter_settings(root, config.path.parent_path(), config.cluster);
 }
 
 }  // namespace

@@ -1,1 +1,1 @@
-fleetbrain_add_library(http fleetbrain::api fleetbrain::net OpenSSL::SSL)
+fleetbrain_add_library(http fleetbrain::api fleetbrain::net fleetbrain::tls OpenSSL::SSL)

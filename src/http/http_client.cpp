@@ -13,6 +13,7 @@
 #include "common/check.h"
 #include "config/certificate.h"
 #include "net/event_loop.h"
+#include "tls/tls_client.h"
 
 namespace fleetbrain {
 namespace {
@@ -22,11 +23,6 @@ namespace http = boost::beast::http;
 
 constexpr std::size_t kMaxResponseBytes = 256 << 20;
 constexpr Duration kMaxConnectTimeout = 2s;
-
-std::string get_host(std::string_view address) {
-  const std::string_view host = address.substr(0, address.rfind(':'));
-  return std::string(host.starts_with('[') ? host.substr(1, host.size() - 2) : host);
-}
 
 }  // namespace
 
@@ -105,13 +101,9 @@ class HttpClient::Connection {
   };
 
   void start_tls(const std::string& host, const std::filesystem::path& ca_path) {
-    asio::ssl::context context(asio::ssl::context::tls_client);
-    ca_path.empty() ? context.set_default_verify_paths() : context.load_verify_file(ca_path);
-    // Lets the file hold the server's own certificate, without its authority.
-    X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context.native_handle()),
-                                X509_V_FLAG_PARTIAL_CHAIN);
+    asio::ssl::context context = make_tls_client_context(ca_path);
     tls_stream_.emplace(socket_, context);
-    tls_stream_->set_verify_mode(asio::ssl::verify_peer);
+    set_tls_server_name(tls_stream_->native_handle(), host);
     tls_stream_->set_verify_callback(
         [host, has_ca_file = !ca_path.empty()](bool is_valid, asio::ssl::verify_context& chain) {
           using Verification = asio::ssl::host_name_verification;
@@ -152,7 +144,10 @@ HttpClient::~HttpClient() = default;
 Result<HttpResponse> HttpClient::send_request(const HttpRequest& request, Duration timeout) {
   http::request<http::string_body> message(http::string_to_verb(request.method), request.target,
                                            /*version=*/11, request.body);
-  message.set(http::field::host, format_endpoint(origin_.endpoint));
+  const bool is_ipv6_address = origin_.host.find(':') != std::string::npos;
+  message.set(http::field::host, is_ipv6_address
+                                     ? format_endpoint(origin_.endpoint)
+                                     : fmt::format("{}:{}", origin_.host, origin_.endpoint.port));
   for (const HttpHeader& header : request.headers) {
     message.set(header.name, header.value);
   }

@@ -1,9 +1,11 @@
 #include "openpi_policy/openpi_policy.h"
 
+#include <algorithm>
 #include <numeric>
 
 #include "common/check.h"
 #include "common/numpy_types.h"
+#include "config/secrets.h"
 #include "openpi_policy/action_resampler.h"
 
 namespace fleetbrain {
@@ -28,6 +30,19 @@ PolicyInput make_blank_input(const OpenpiSettings& settings, std::size_t joint_c
   return input;
 }
 
+// The header that openpi's own client sends. Empty if `api_key_path` is empty.
+Result<std::string> read_authorization(const std::filesystem::path& api_key_path) {
+  if (api_key_path.empty()) {
+    return std::string();
+  }
+  const Result<std::string> key = read_secret_file(api_key_path);
+  RETURN_IF_ERROR(key);
+  if (key->empty() || std::ranges::any_of(*key, [](unsigned char byte) { return byte < ' '; })) {
+    return Error{api_key_path.string() + ": expected an API key on one line"};
+  }
+  return "Api-Key " + *key;
+}
+
 }  // namespace
 
 OpenpiPolicy::OpenpiPolicy(OpenpiSettings settings, OpenpiServer server, std::size_t joint_count,
@@ -39,7 +54,9 @@ OpenpiPolicy::OpenpiPolicy(OpenpiSettings settings, OpenpiServer server, std::si
 
 // The server speaks first, with metadata that holds nothing that the adapter needs.
 Result<> OpenpiPolicy::connect_server(BrainTime deadline) {
-  RETURN_IF_ERROR(client_.open_connection(server_, deadline));
+  const Result<std::string> authorization = read_authorization(settings_.api_key_path);
+  RETURN_IF_ERROR(authorization);
+  RETURN_IF_ERROR(client_.open_connection(server_, *authorization, settings_.ca_path, deadline));
   RETURN_IF_ERROR(client_.receive_message(deadline));
   return {};
 }

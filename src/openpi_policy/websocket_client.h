@@ -19,8 +19,10 @@ class WebsocketClient {
   WebsocketClient();
   ~WebsocketClient();
 
-  // Replaces any previous connection.
-  Result<> open_connection(const OpenpiServer& server, BrainTime deadline);
+  // Replaces any previous connection. An empty `authorization` sends no such header, and an empty
+  // `ca_path` trusts the system's authorities.
+  Result<> open_connection(const OpenpiServer& server, const std::string& authorization,
+                           const std::filesystem::path& ca_path, BrainTime deadline);
   void close_connection();
   // Each requires an open connection.
   Result<> send_message(std::string_view bytes, BrainTime deadline);

@@ -92,13 +92,14 @@ action_rate_hz = 50
 actions = [{joint = "grip", kind = "delta", scale = -10, offset = 1}]
 inputs = [{key = "state", joints = ["grip"]},
           {parent = "images", key = "top", tensor = "camera", shape = [3, 224, 224]}]
+api_key_file = "secrets/openpi.key"
 [[brains]]
 id = 4
 workers = 2
 robot_address = "127.0.0.1:1"
 peer_address = "127.0.0.1:2"
 api_address = "127.0.0.1:3"
-openpi_servers = ["ws://127.0.0.1", "WS://[::1]:9/v1/x"]
+openpi_servers = ["ws://127.0.0.1", "WSS://[::1]/v1/x"]
 [[policy.joints]]
 name = "grip"
 type = "gripper"
@@ -109,7 +110,7 @@ max_acceleration = 1
 )";
 
 TEST(AdapterSettingsTest, ReadsTheOpenpiMapping) {
-  const auto config = parse_config_file(kConfig, "c.toml");
+  const auto config = parse_config_file(kConfig, "/etc/c.toml");
   ASSERT_TRUE(config) << config.error().message;
   const OpenpiSettings& settings = config->adapter.openpi;
   EXPECT_EQ(config->cluster.policy.max_batch, 1);
@@ -118,12 +119,16 @@ TEST(AdapterSettingsTest, ReadsTheOpenpiMapping) {
   EXPECT_EQ(settings.inputs[1].tensor, (Tensor{"camera", ElementType::kUint8, {3, 224, 224}}));
   EXPECT_EQ(settings.servers.at(BrainId{4})[0].endpoint.port, 8000);
   EXPECT_EQ(settings.servers.at(BrainId{4})[1].target, "/v1/x");
+  EXPECT_EQ(settings.servers.at(BrainId{4})[1].endpoint.port, 443);
+  EXPECT_TRUE(settings.servers.at(BrainId{4})[1].uses_tls);
+  EXPECT_EQ(settings.api_key_path, "/etc/secrets/openpi.key");
+  EXPECT_EQ(settings.ca_path, "");
 }
 
 TEST(AdapterSettingsTest, ErrorNamesLineAndKey) {
   const std::array<std::string_view, 3> cases[] = {
-      {"workers = 2", "workers = 3", "c.toml:14: brains[0].openpi_servers: expected one URL"},
-      {"ws://127", "wss://127", "expected \"ws://HOST:PORT\""},
+      {"workers = 2", "workers = 3", "c.toml:15: brains[0].openpi_servers: expected one URL"},
+      {"ws://127", "http://127", "expected \"ws://HOST:PORT\""},
       {"joint = \"grip\"", "joint = \"hand\"", "no [[policy.joints]] table has name=\"hand\""},
       {"scale = -10", "scale = 0", "c.toml:5: policy.openpi.actions[0].scale"},
       {"key = \"state\"", "key = \"images\"", "the observation already has this key"},

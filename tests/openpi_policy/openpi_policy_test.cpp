@@ -4,8 +4,11 @@
 
 #include <future>
 
+#include "common/file.h"
+#include "config/secrets.h"
 #include "openpi_policy/stand_in_server.h"
 #include "support/policy_input.h"
+#include "support/temporary_directory.h"
 
 namespace fleetbrain {
 namespace {
@@ -113,6 +116,44 @@ TEST_F(OpenpiPolicyTest, CancelEndsABlockedCall) {
   auto call = std::async(std::launch::async, [&] { return run_input(make_input("slow")); });
   policy->cancel();
   EXPECT_THAT(call.get(), HasSubstr("cancelled"));
+}
+
+TEST(OpenpiTlsTest, SendsTheApiKeyOnlyToAVerifiedServer) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path& path = directory.get_path();
+  ASSERT_TRUE(create_secrets(path / "server") && create_secrets(path / "other"));
+  const StandInServer server({"--secrets-directory", path / "server"});
+  const struct {
+    const char* host;
+    const char* ca_file;
+    const char* api_key;
+    const char* expected_error;
+  } cases[] = {
+      {"localhost:1", "server/tls.crt", "\xEF\xBB\xBFstand-in-key\r\n", nullptr},
+      {"localhost:1", "server/tls.crt", "other-key", "HTTP status 401"},
+      {"localhost:1", "server/tls.crt", "stand-in-key\nX: y", "expected an API key on one line"},
+      {"localhost:1", "other/tls.crt", "stand-in-key", "certificate verify failed"},
+      {"other.invalid:1", "server/tls.crt", "stand-in-key", "certificate verify failed"},
+      {"localhost:1", "absent.crt", "stand-in-key", "cannot load ca_file"},
+  };
+  for (const auto& [host, ca_file, api_key, expected_error] : cases) {
+    OpenpiSettings settings = make_stand_in_settings({224, 224, 3});
+    settings.ca_path = path / ca_file;
+    settings.api_key_path = path / "openpi.key";
+    ASSERT_TRUE(replace_file(settings.api_key_path, api_key));
+    OpenpiPolicy policy(settings, {"url", server.address.endpoint, host, "/", /*uses_tls=*/true},
+                        /*joint_count=*/2, nullptr);
+    // The second round replaces the connection.
+    for (int round = 0; round < 2; ++round) {
+      const Result<> result = policy.warm_up();
+      if (expected_error == nullptr) {
+        EXPECT_TRUE(result) << result.error().message;
+      } else {
+        ASSERT_FALSE(result) << expected_error;
+        EXPECT_THAT(result.error().message, HasSubstr(expected_error));
+      }
+    }
+  }
 }
 
 }  // namespace

@@ -1,23 +1,28 @@
 """A server that speaks openpi's protocol, with a model whose behaviour the prompt chooses.
 
-Usage: openpi_stand_in.py [HOST PORT]
-Without arguments it takes a free loopback port, and writes it as five digits to descriptor 3.
+Usage: openpi_stand_in.py [--secrets-directory DIRECTORY] [HOST PORT]
+With that option it uses TLS, and requires API_KEY as a proxy in front of openpi would.
+Without a port it takes a free loopback port, and writes it as five digits to descriptor 3.
 """
 
+import argparse
 import asyncio
 import os
-import sys
+import ssl
 import time
 import traceback
+from http import HTTPStatus
 from typing import Any
 
 import msgpack  # type: ignore
 import numpy as np
+from websockets.datastructures import Headers
 from websockets.exceptions import ConnectionClosed
 from websockets.legacy.server import WebSocketServerProtocol, serve
 
 ROW_COUNT = 16
 SLOW_CALL_S = 1.5
+API_KEY = "stand-in-key"
 
 
 class StandInModel:
@@ -64,10 +69,30 @@ async def handle_connection(connection: WebSocketServerProtocol) -> None:
         await connection.close(1011)
 
 
+async def check_api_key(_path: str, headers: Headers) -> tuple[HTTPStatus, Headers, bytes] | None:
+    is_valid = headers.get("Authorization") == f"Api-Key {API_KEY}"
+    return None if is_valid else (HTTPStatus.UNAUTHORIZED, Headers(), b"")
+
+
+def make_tls_options(secrets_directory: str) -> dict[str, Any]:
+    """Like a proxy that serves several names, it refuses a client that sends no server name."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(f"{secrets_directory}/tls.crt", f"{secrets_directory}/tls.key")
+    context.set_servername_callback(
+        lambda _socket, name, _context: None if name else ssl.ALERT_DESCRIPTION_UNRECOGNIZED_NAME)
+    return {"ssl": context, "process_request": check_api_key}
+
+
 async def run_server() -> None:
-    host, port = sys.argv[1:] or ("127.0.0.1", "0")
-    async with serve(handle_connection, host, int(port), compression=None, max_size=None) as server:
-        if port == "0":
+    parser = argparse.ArgumentParser()
+    parser.add_argument("--secrets-directory")
+    parser.add_argument("host", nargs="?", default="127.0.0.1")
+    parser.add_argument("port", nargs="?", type=int, default=0)
+    arguments = parser.parse_args()
+    options = make_tls_options(arguments.secrets_directory) if arguments.secrets_directory else {}
+    async with serve(handle_connection, arguments.host, arguments.port, compression=None,
+                     max_size=None, **options) as server:
+        if arguments.port == 0:
             os.write(3, b"%05d" % next(iter(server.sockets)).getsockname()[1])
         await asyncio.Future()
 

@@ -12,12 +12,13 @@ namespace fleetbrain {
 // Runs openpi_stand_in.py, or the program that FLEETBRAIN_OPENPI_SERVER names, which lets the same
 // tests check openpi's own server.
 struct StandInServer {
-  StandInServer() {
+  explicit StandInServer(const std::vector<std::string>& options = {}) {
     WorkerCommand command{{"/usr/bin/python3", "-B", "openpi_stand_in.py"},
                           FLEETBRAIN_SOURCE_DIRECTORY "/tests/openpi_policy"};
     if (const char* program = std::getenv("FLEETBRAIN_OPENPI_SERVER")) {
       command.arguments = {program};
     }
+    command.arguments.insert(command.arguments.end(), options.begin(), options.end());
     process = *WorkerProcess::start_process(command, /*cancel_descriptor=*/-1);
     std::string port(5, '0');
     CHECK(process->receive_bytes(port, read_brain_clock() + 60s));

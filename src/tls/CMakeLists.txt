@@ -1,0 +1,1 @@
+fleetbrain_add_library(tls Boost::headers OpenSSL::SSL)
