@@ -106,6 +106,22 @@ Three miss the limits that we guessed for them, and we left the limits as they w
 - `load_waves`, 11 to 45 ppm by seed against 25. Its pool briefly runs at 180% load; the fallback was
   not traced.
 
+## Two of those misses had a cause in the brain
+
+**Wrong guess:** that only preemption could help `large_batch`. The histories showed that the request
+after a scene change waited up to 90 ms for a batch, and the next periodic request replaced it
+meanwhile, with a later start time. In `load_waves`, robots moved to brains that had not yet noticed
+their own slowdown. Those brains shed at once, and the gap between shedding at 99% and readmitting at
+94.5% kept the robots local for the whole 6 s.
+
+| Avoidable ppm | `load_waves`, seeds 1-4 | `large_batch`, seeds 1-2 |
+|---|---|---|
+| Before | 342, 48, 16, 8 | 73, 92 |
+| A standby that fits a robot at `min_rate_hz` takes it from a shedding owner | 139, 109, 36, 8 | |
+| **Kept:** up to 125%, shed only after one horizon | 6, 5, 2, 8 | |
+| Both, and the next row | 4, 8, 6, 10, with half as many handovers again | |
+| **Kept:** a robot in fallback keeps its waiting request if the next batch meets its deadline | | 20, 39 |
+
 ## Sudden slowdowns and long links at a 500 ms horizon
 
 Fourteen more configurations (25 brains, 84-90% load, seed 3) showed three weak cases. Traces showed

@@ -14,6 +14,9 @@ constexpr double kTargetUtilization = 0.965;
 // measured capacity does not change the shed subset.
 constexpr double kAdmitUtilization = 0.945;
 constexpr double kShedUtilization = 0.99;
+// For one horizon, the running chunks cover the refusals that this much overload causes. By then
+// moves, or a corrected capacity, have often removed it.
+constexpr double kBriefShedUtilization = 1.25;
 // A saturated brain takes a robot only from an owner whose load is higher by this factor, so that
 // fleet-wide overload causes no handovers.
 constexpr double kSaturatedMoveRatio = 1.3;
@@ -39,6 +42,11 @@ std::size_t Admission::compute_served_limit(double utilization) const {
       1, static_cast<std::size_t>(utilization * capacity_hz_ / control_.min_rate_hz));
 }
 
+std::size_t Admission::compute_shed_limit(BrainTime now) const {
+  const bool is_sustained = overload_time_ && now - *overload_time_ >= control_.horizon;
+  return compute_served_limit(is_sustained ? kShedUtilization : kBriefShedUtilization);
+}
+
 void Admission::record_request(BrainTime now, BrainTime observation_time, bool has_task,
                                RobotService& robot) {
   robot.last_request_time = now;
@@ -47,7 +55,7 @@ void Admission::record_request(BrainTime now, BrainTime observation_time, bool h
     return;
   }
   // A robot with a task is admitted above the limit; the next plan sheds an idle one for it.
-  const bool is_admitted = has_task || served_count_ < compute_served_limit(kShedUtilization);
+  const bool is_admitted = has_task || served_count_ < compute_shed_limit(now);
   robot.state = is_admitted ? ServiceState::kServed : ServiceState::kShed;
   robot.state_time = now;
   robot.phase = phase_plan_.get_phase(observation_time);
@@ -97,7 +105,9 @@ void Admission::remove_absent_robots(BrainTime now) {
 }
 
 void Admission::update_shedding(BrainTime now) {
-  const std::size_t shed_limit = compute_served_limit(kShedUtilization);
+  const bool is_overloaded = robots_.size() > compute_served_limit(kShedUtilization);
+  overload_time_ = is_overloaded ? std::optional(overload_time_.value_or(now)) : std::nullopt;
+  const std::size_t shed_limit = compute_shed_limit(now);
   if (served_count_ == robots_.size() && served_count_ <= shed_limit) {
     return;
   }

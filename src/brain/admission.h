@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "brain/phase_plan.h"
@@ -42,6 +43,8 @@ class Admission {
   [[nodiscard]] double compute_load(std::size_t robot_count) const;
   // The number of robots that fit at the minimum rate and the given utilization.
   [[nodiscard]] std::size_t compute_served_limit(double utilization) const;
+  // The number of served robots above which the brain sheds.
+  [[nodiscard]] std::size_t compute_shed_limit(BrainTime now) const;
   void remove_absent_robots(BrainTime now);
   void update_shedding(BrainTime now);
   void update_period(BrainTime now);
@@ -52,6 +55,7 @@ class Admission {
   double capacity_hz_ = 0;
   std::vector<RobotService*> robots_;
   std::size_t served_count_ = 0;
+  std::optional<BrainTime> overload_time_;  // Since when the robots do not fit at the minimum rate.
   bool has_membership_changed_ = false;
   std::map<RobotKey, BrainTime> reservations_;  // The value is the expiry.
   BrainTime next_move_time_;

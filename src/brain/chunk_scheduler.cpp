@@ -141,9 +141,23 @@ void ChunkScheduler::admit_request(BrainTime now, const ReplyTicket& ticket, Rob
     send_go_local(now, ticket, proto::GoLocal::REASON_POLICY_FAILURE);
   } else if (robot.service.state == ServiceState::kShed) {
     send_go_local(now, ticket, proto::GoLocal::REASON_SHED);
-  } else {
+  } else if (!prefers_waiting_request(now, ticket, request)) {
     queue_.insert_request(choose_priority(now, robot, request), ticket, std::move(input));
   }
+}
+
+// A newer request has a later start time. Replacing the waiting one would then lengthen the
+// fallback of a robot whose chunk does not last until that time.
+bool ChunkScheduler::prefers_waiting_request(BrainTime now, const ReplyTicket& ticket,
+                                             const proto::ChunkRequest& request) const {
+  if (request.coverage_ns() >= request.delay_ns()) {
+    return false;
+  }
+  const ReplyTicket* waiting = queue_.find_request(ticket.robot_key);
+  return waiting != nullptr && waiting->epoch == ticket.epoch && waiting->source == ticket.source &&
+         waiting->scene_version == ticket.scene_version &&
+         waiting->start_time < ticket.start_time &&
+         waiting->deadline >= workers_.predict_next_finish_time(now);
 }
 
 RequestPriority ChunkScheduler::choose_priority(BrainTime now, const RobotEntry& robot,

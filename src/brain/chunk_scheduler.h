@@ -49,6 +49,8 @@ class ChunkScheduler {
   bool verify_grant(RobotEntry& robot, const proto::ChunkRequest& request) const;
   [[nodiscard]] RequestPriority choose_priority(BrainTime now, const RobotEntry& robot,
                                                 const proto::ChunkRequest& request) const;
+  [[nodiscard]] bool prefers_waiting_request(BrainTime now, const ReplyTicket& ticket,
+                                             const proto::ChunkRequest& request) const;
   void admit_request(BrainTime now, const ReplyTicket& ticket, RobotEntry& robot,
                      proto::ChunkRequest& request);
   void update_plan(BrainTime now);

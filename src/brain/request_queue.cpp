@@ -22,6 +22,11 @@ void RequestQueue::insert_request(RequestPriority priority, const ReplyTicket& t
   position->second = {&lane, lane.insert(std::move(node))};
 }
 
+const ReplyTicket* RequestQueue::find_request(RobotKey robot_key) const {
+  const auto position = positions_.find(robot_key);
+  return position != positions_.end() ? &position->second.entry->second.ticket : nullptr;
+}
+
 RequestQueue::QueuedRequest& RequestQueue::take_request(Lane& lane, Lane::iterator entry) {
   positions_.erase(entry->second.ticket.robot_key);
   return spare_nodes_.emplace_back(lane.extract(entry)).mapped();

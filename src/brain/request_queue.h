@@ -40,7 +40,7 @@ struct RequestBatch {
   std::vector<PolicyInput> inputs;
 };
 
-// The newest waiting request of each robot.
+// At most one waiting request of each robot.
 class RequestQueue {
  public:
   // Replaces the robot's waiting request, if there is one.
@@ -52,6 +52,8 @@ class RequestQueue {
   // Removes one request whose deadline is before `time`.
   std::optional<ReplyTicket> take_expired_request(BrainTime time);
 
+  // The robot's waiting request, or nullptr.
+  [[nodiscard]] const ReplyTicket* find_request(RobotKey robot_key) const;
   [[nodiscard]] bool is_empty() const { return positions_.empty(); }
   // BrainTime::max() if the queue is empty.
   [[nodiscard]] BrainTime get_earliest_deadline() const;

@@ -103,6 +103,21 @@ Duration WorkerPool::predict_hold_time(double demand_hz) const {
   return predict_batch_hold_time(size);
 }
 
+BrainTime WorkerPool::predict_next_finish_time(BrainTime now) const {
+  BrainTime finish_time = BrainTime::max();
+  for (const Worker& worker : workers_) {
+    const BrainTime free_time =
+        worker.batch
+            ? worker.batch->start_time + cost_model_.predict_upper_time(worker.batch->size, 1)
+            : now;
+    if (worker.is_ready && free_time >= now) {
+      finish_time =
+          std::min(finish_time, free_time + predict_required_time(cost_model_, max_batch_size_));
+    }
+  }
+  return finish_time;
+}
+
 void WorkerPool::update_max_batch_size() {
   max_batch_size_ = configured_batch_size_;
   while (max_batch_size_ > 1 && predict_batch_hold_time(max_batch_size_) >

@@ -33,6 +33,9 @@ class WorkerPool {
   [[nodiscard]] std::size_t get_max_batch_size() const { return max_batch_size_; }
   // A high quantile of the time from arrival to answer, at `demand_hz` evenly spaced requests.
   [[nodiscard]] Duration predict_hold_time(double demand_hz) const;
+  // When a full batch that starts on the next free worker will have finished. BrainTime::max() if
+  // every worker is overdue or not ready.
+  [[nodiscard]] BrainTime predict_next_finish_time(BrainTime now) const;
   [[nodiscard]] const CostModel& get_cost_model() const { return cost_model_; }
 
  private:

@@ -64,6 +64,16 @@ TEST_F(OverloadTest, ShedsStableSubsetFairlyAndKeepsRobotsWithTasks) {
   EXPECT_GE(robots[99].chunk_count, 49);
 }
 
+TEST_F(OverloadTest, ShedsSlightExcessOnlyAfterOneHorizon) {
+  start_robots(60);
+  run_for(3s);
+  start_robots(12);
+  run_for(400ms);
+  EXPECT_EQ(core->get_status(now).shed_robot_count, 0);
+  run_for(1s);
+  EXPECT_NEAR(static_cast<int>(core->get_status(now).shed_robot_count), 7, 2);
+}
+
 TEST_F(OverloadTest, RotatesShedRobotsSlowly) {
   start_robots(80);
   measure_steady_state(35s);

@@ -87,6 +87,38 @@ TEST_F(RequestHandlingTest, WithholdsResultThatHasBecomeLate) {
   EXPECT_EQ(core->get_status(now).counters.late_result_count, 1);
 }
 
+TEST_F(RequestHandlingTest, KeepsWaitingRequestOnlyIfThatShortensFallback) {
+  const struct {
+    const char* name;
+    Duration coverage;
+    std::uint64_t scene_version;
+    Duration first_delay;
+    bool keeps_first;
+  } cases[] = {{"in fallback", 0ms, 0, kDelay, true},
+               {"running a chunk", 700ms, 0, kDelay, false},
+               {"the first would be late", 0ms, 0, 14ms, false},
+               {"the scene has changed", 0ms, 1, kDelay, false}};
+  Robot& other_robot = add_robot();
+  send_message(robot, make_request(robot));
+  run_for(100ms);
+  for (const auto& [name, coverage, scene_version, first_delay, keeps_first] : cases) {
+    send_message(other_robot, make_request(other_robot));  // Occupies the worker.
+    run_for(1ms);
+    proto::UplinkMessage first = make_request(robot);
+    first.mutable_chunk_request()->set_delay_ns(first_delay.count());
+    send_message(robot, first);
+    run_for(1ms);
+    proto::UplinkMessage second = make_request(robot);
+    second.mutable_chunk_request()->set_coverage_ns(coverage.count());
+    second.mutable_chunk_request()->set_scene_version(scene_version);
+    send_message(robot, second);
+    run_for(100ms);
+    EXPECT_EQ(robot.replies.back().chunk().sequence(),
+              (keeps_first ? first : second).chunk_request().sequence())
+        << name;
+  }
+}
+
 TEST_F(RequestHandlingTest, AddsOnlyChunkInFlightToCommittedMotion) {
   const struct {
     const char* name;
