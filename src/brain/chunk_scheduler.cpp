@@ -77,6 +77,7 @@ void ChunkScheduler::update_config(const ClusterConfig& config) {
   workers_.update_config(config);
   joint_count_ = config.policy.joints.size();
   joint_fingerprint_ = compute_joint_fingerprint(config.policy.joints);
+  joint_descriptions_ = describe_joints(config.policy.joints);
 }
 
 void ChunkScheduler::exclude_pause(Duration duration) {
@@ -342,6 +343,9 @@ void ChunkScheduler::send_go_local(BrainTime now, const ReplyTicket& ticket,
   go_local.set_brain_id(brain_id_.value);
   go_local.set_reason(reason);
   go_local.set_detail(detail);
+  if (reason == proto::GoLocal::REASON_JOINT_MISMATCH) {
+    go_local.mutable_policy_joints()->Add(joint_descriptions_.begin(), joint_descriptions_.end());
+  }
   if (reason == proto::GoLocal::REASON_SHED) {
     go_local.set_retry_after_ns(Admission::kShedRetryTime.count());
   } else if (reason >= proto::GoLocal::REASON_INVALID_GRANT) {

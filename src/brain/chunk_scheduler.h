@@ -72,6 +72,7 @@ class ChunkScheduler {
 
   std::size_t joint_count_ = 0;
   std::uint64_t joint_fingerprint_ = 0;
+  std::vector<std::string> joint_descriptions_;
   bool is_draining_ = false;
   BrainTime next_plan_time_;
   Duration expected_hold_time_{};

@@ -1,6 +1,8 @@
 #include "protocol/conversion.h"
 
 #include <algorithm>
+#include <array>
+#include <charconv>
 #include <cmath>
 
 #include "common/bytes.h"
@@ -34,6 +36,15 @@ std::size_t get_element_bytes(ElementType type) {
       return 8;
   }
   return 0;
+}
+
+// Limits are compared in single precision, so that 3.14159265 equals std::numbers::pi. Adding zero
+// turns -0.0 into 0.0.
+float round_limit(double limit) { return static_cast<float>(limit) + 0.0F; }
+
+std::string format_limit(double limit) {
+  std::array<char, 32> text{};
+  return {text.data(), std::to_chars(text.begin(), text.end(), round_limit(limit)).ptr};
 }
 
 }  // namespace
@@ -120,9 +131,6 @@ Result<> decode_tensor(proto::Tensor& message, Tensor& output) {
 std::uint64_t compute_joint_fingerprint(std::span<const JointSpecification> joints) {
   std::string content;
   for (const JointSpecification& joint : joints) {
-    // Limits are compared in single precision, so that 3.14159265 equals std::numbers::pi. Adding
-    // zero turns -0.0 into 0.0.
-    const auto round_limit = [](double limit) { return static_cast<float>(limit) + 0.0F; };
     append_fields(content, static_cast<std::uint32_t>(joint.name.size()),
                   static_cast<std::uint8_t>(joint.type), round_limit(joint.min_position),
                   round_limit(joint.max_position), round_limit(joint.max_velocity),
@@ -132,6 +140,20 @@ std::uint64_t compute_joint_fingerprint(std::span<const JointSpecification> join
   std::uint64_t fingerprint = 0;
   std::memcpy(&fingerprint, derive_key({}, "joints", content).data(), sizeof(fingerprint));
   return fingerprint;
+}
+
+std::vector<std::string> describe_joints(std::span<const JointSpecification> joints) {
+  constexpr std::array kTypeNames = {"revolute", "prismatic", "gripper"};
+  std::vector<std::string> descriptions;
+  for (const JointSpecification& joint : joints) {
+    descriptions.push_back("name=" + joint.name +
+                           " type=" + kTypeNames.at(static_cast<std::size_t>(joint.type)) +
+                           " min_position=" + format_limit(joint.min_position) +
+                           " max_position=" + format_limit(joint.max_position) +
+                           " max_velocity=" + format_limit(joint.max_velocity) +
+                           " max_acceleration=" + format_limit(joint.max_acceleration));
+  }
+  return descriptions;
 }
 
 }  // namespace fleetbrain

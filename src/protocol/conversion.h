@@ -27,5 +27,7 @@ Result<> decode_tensor(proto::Tensor& message, Tensor& output);
 
 // Hash of the joints' names, order, types and limits.
 std::uint64_t compute_joint_fingerprint(std::span<const JointSpecification> joints);
+// One line for each joint, with all that the fingerprint covers.
+std::vector<std::string> describe_joints(std::span<const JointSpecification> joints);
 
 }  // namespace fleetbrain

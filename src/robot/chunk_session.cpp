@@ -12,19 +12,40 @@ using Reason = proto::GoLocal;
 
 // Bounds what a faulty brain can ask for.
 constexpr Duration kMaxRetryDelay = 5s;
-constexpr std::size_t kMaxRefusalBytes = 400;
+constexpr std::size_t kMaxRefusalBytes = 600;
 constexpr std::uint32_t kSequenceCounterLimit = 0xF000'0000;
 
 Duration clamp_nanoseconds(std::int64_t nanoseconds, Duration min_value, Duration max_value) {
   return std::clamp(Duration{nanoseconds}, min_value, max_value);
 }
 
-std::string describe_refusal(const proto::GoLocal& message) {
+// Names the first difference. Empty if there is none.
+std::string describe_joint_mismatch(const proto::GoLocal& message,
+                                    std::span<const JointSpecification> joints) {
+  const std::vector<std::string> robot_joints = describe_joints(joints);
+  const auto& policy_joints = message.policy_joints();
+  const auto [robot_joint, policy_joint] = std::ranges::mismatch(robot_joints, policy_joints);
+  const bool has_robot_joint = robot_joint != robot_joints.end();
+  const bool has_policy_joint = policy_joint != policy_joints.end();
+  if (!has_robot_joint && !has_policy_joint) {
+    return {};
+  }
+  return "the robot has " + std::to_string(robot_joints.size()) + " joints, and policy.joints " +
+         std::to_string(policy_joints.size()) + "; at index " +
+         std::to_string(robot_joint - robot_joints.begin()) + " the robot has " +
+         (has_robot_joint ? *robot_joint : "no joint") + ", and the policy has " +
+         (has_policy_joint ? *policy_joint : "no joint");
+}
+
+std::string describe_refusal(const proto::GoLocal& message,
+                             std::span<const JointSpecification> joints) {
   std::string text = Reason::Reason_IsValid(message.reason())
                          ? Reason::Reason_Name(message.reason())
                          : "reason " + std::to_string(message.reason());
-  if (!message.detail().empty()) {
-    text += ": " + message.detail().substr(0, kMaxRefusalBytes);
+  const std::string detail =
+      message.policy_joints().empty() ? message.detail() : describe_joint_mismatch(message, joints);
+  if (!detail.empty()) {
+    text += ": " + detail.substr(0, kMaxRefusalBytes);
   }
   return text;
 }
@@ -247,7 +268,7 @@ void ChunkSession::handle_go_local(RobotTime now, const proto::GoLocal& message)
   }
   pacer_.suspend_until(now + clamp_nanoseconds(message.retry_after_ns(), {}, kMaxRetryDelay));
   refusal_reason_ = reason;
-  refusal_ = describe_refusal(message);
+  refusal_ = describe_refusal(message, context_.options.joints);
 }
 
 bool ChunkSession::accept_terms(RobotTime now, const ChunkHeader& request,

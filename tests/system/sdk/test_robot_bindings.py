@@ -75,15 +75,31 @@ def test_arm_resumes_after_every_brain_was_silent(cluster: LocalCluster) -> None
 
 def test_other_joints_than_the_policys_cause_no_motion(cluster: LocalCluster) -> None:
     submit_task(cluster, "t1")
-    for joints in ([JOINTS[1], JOINTS[0], *JOINTS[2:]],
-                   [Joint("base_x", JointType.REVOLUTE, -5, 5, 1.5, 8), *JOINTS[1:]],
-                   [Joint("base_x", JointType.PRISMATIC, -5, 5, 1.4, 8), *JOINTS[1:]]):
+    for joints, expected_text in [
+        ([JOINTS[1], JOINTS[0], *JOINTS[2:]], "at index 0 the robot has name=base_y type="),
+        ([Joint("base_x", JointType.REVOLUTE, -5, 5, 1.5, 8), *JOINTS[1:]], "x type=revolute"),
+        ([Joint("base_x", JointType.PRISMATIC, -5, 5, 1.4, 8), *JOINTS[1:]],
+         "max_velocity=1.4 max_acceleration=8, and the policy has name=base_x type=prismatic "
+         "min_position=-5 max_position=5 max_velocity=1.5 "),
+    ]:
         with start_runtime(cluster, joints) as runtime:
             arm = ToyArm(runtime)
             start_positions = arm.positions
             run_until(arm, lambda _: "REASON_JOINT_MISMATCH" in runtime.get_status().refusal)
+            assert expected_text in runtime.get_status().refusal
             assert runtime.get_status().counters.accepted_chunk_count == 0
             assert np.array_equal(arm.positions, start_positions)
+
+
+def test_refusal_names_the_joint_counts(cluster: LocalCluster) -> None:
+    with start_runtime(cluster, JOINTS[:2]) as runtime:
+        def is_refused() -> bool:
+            runtime.compute_command(np.zeros(2), np.zeros(2))
+            return "REASON_JOINT_MISMATCH" in runtime.get_status().refusal
+
+        wait_until(is_refused)
+        assert ("the robot has 2 joints, and policy.joints 6; at index 2 the robot has no joint, "
+                f"and the policy has name={JOINTS[2].name} ") in runtime.get_status().refusal
 
 
 def test_custom_fallback_drives_any_number_of_joints(cluster: LocalCluster) -> None:
