@@ -106,6 +106,13 @@ Result<Submission> parse_submission(std::string_view body) {
   return submission;
 }
 
+Result<> validate_task(std::string_view body) {
+  const Result<json> root = parse_json_body(body);
+  RETURN_IF_ERROR(root);
+  proto::Task task;
+  return parse_task(*root, "task", task);
+}
+
 Result<proto::ResolveRequest> parse_resolution(std::string_view body) {
   static constexpr std::array kStates = {proto::TASK_STATE_PICKED, proto::TASK_STATE_QUEUED,
                                          proto::TASK_STATE_FAILED};

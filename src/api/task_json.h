@@ -15,6 +15,8 @@ struct Submission {
 };
 
 Result<Submission> parse_submission(std::string_view body);
+// Fails if the API would refuse `body` as a single task.
+Result<> validate_task(std::string_view body);
 // Leaves the id unset.
 Result<proto::ResolveRequest> parse_resolution(std::string_view body);
 

@@ -2,8 +2,12 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <functional>
+#include <set>
 #include <sstream>
 
+#include "api/task_json.h"
 #include "common/check.h"
 #include "common/file.h"
 
@@ -14,6 +18,70 @@ constexpr std::size_t kMaxTaskFileBytes = 1 << 30;
 // Copying and printing a value recurse, so its depth is limited.
 constexpr int kMaxDepth = 64;
 
+// Receives the depth of each value that starts.
+using ValueListener = std::function<void(int depth)>;
+
+Result<Json> parse_json_stream(std::istream& stream, const ValueListener& handle_value) {
+  using Event = Json::parse_event_t;
+  std::vector<std::set<std::string>> keys;  // Of each open object.
+  const auto check_event = [&](int depth, Event event, Json& value) {
+    if (depth > kMaxDepth) {
+      throw std::length_error(fmt::format("JSON is nested more than {} levels deep", kMaxDepth));
+    }
+    if (event == Event::object_start) {
+      keys.emplace_back();
+    } else if (event == Event::object_end) {
+      keys.pop_back();
+    } else if (event == Event::key && !keys.back().insert(value.get<std::string>()).second) {
+      throw std::invalid_argument(
+          fmt::format("field {} appears twice in one object", value.dump()));
+    }
+    if (event == Event::object_start || event == Event::array_start || event == Event::value) {
+      handle_value(depth);
+    }
+    return true;
+  };
+  try {
+    return Result<Json>(Json::parse(stream, check_event));
+  } catch (const std::exception& error) {
+    const std::string_view message = error.what();
+    return Error{std::string(message.substr(message.starts_with('[') ? message.find(' ') + 1 : 0))};
+  }
+}
+
+Result<std::vector<Json>> parse_task_document(const std::string& path, const std::string& text) {
+  std::istringstream stream(text);
+  const auto get_offset = [&] {
+    return stream.rdbuf()->pubseekoff(0, std::ios::cur, std::ios::in);
+  };
+  const auto make_error = [&](std::streamoff offset, const Error& error) {
+    // The last character read can be the line break that ends a number.
+    const auto end = text.begin() + std::max<std::streamoff>(offset - 1, 0);
+    return Error{
+        fmt::format("{}:{}: {}", path, 1 + std::count(text.begin(), end, '\n'), error.message)};
+  };
+  std::array<std::vector<std::streamoff>, 3> offsets;  // Of the values at each depth.
+  auto document = parse_json_stream(stream, [&](int depth) {
+    if (depth < std::ssize(offsets)) {
+      offsets.at(depth).push_back(get_offset());
+    }
+  });
+  if (!document) {
+    return make_error(get_offset(), document.error());
+  }
+  const bool is_wrapped = document->size() == 1 && document->contains("tasks");
+  Json& content = is_wrapped ? document->at("tasks") : *document;
+  const int depth = (is_wrapped ? 1 : 0) + (content.is_array() ? 1 : 0);
+  std::vector<Json> tasks = content.is_array() ? std::move(content.get_ref<Json::array_t&>())
+                                               : std::vector<Json>(1, content);
+  for (std::size_t index = 0; index < tasks.size(); ++index) {
+    if (const Result<> result = validate_task(tasks[index].dump()); !result) {
+      return make_error(offsets.at(depth).at(index), result.error());
+    }
+  }
+  return tasks;
+}
+
 Result<std::vector<Json>> parse_task_lines(const std::string& path, const std::string& text) {
   std::vector<Json> tasks;
   std::istringstream stream(text);
@@ -23,9 +91,8 @@ Result<std::vector<Json>> parse_task_lines(const std::string& path, const std::s
       continue;
     }
     auto task = parse_json(line);
-    if (!task || !task->is_object()) {
-      return Error{fmt::format("{}:{}: {}", path, line_number,
-                               task ? "expected a JSON object" : task.error().message)};
+    if (const Result<> result = task ? validate_task(line) : Result<>(task.error()); !result) {
+      return Error{fmt::format("{}:{}: {}", path, line_number, result.error().message)};
     }
     tasks.push_back(*std::move(task));
   }
@@ -35,17 +102,8 @@ Result<std::vector<Json>> parse_task_lines(const std::string& path, const std::s
 }  // namespace
 
 Result<Json> parse_json(std::string_view text) {
-  try {
-    return Result<Json>(Json::parse(text, [](int depth, Json::parse_event_t, Json&) {
-      if (depth > kMaxDepth) {
-        throw std::length_error(fmt::format("JSON is nested more than {} levels deep", kMaxDepth));
-      }
-      return true;
-    }));
-  } catch (const std::exception& error) {
-    const std::string_view message = error.what();
-    return Error{std::string(message.substr(message.starts_with('[') ? message.find(' ') + 1 : 0))};
-  }
+  std::istringstream stream{std::string(text)};
+  return parse_json_stream(stream, [](int /*depth*/) {});
 }
 
 Result<std::vector<Json>> read_task_file(const std::string& path) {
@@ -56,16 +114,8 @@ Result<std::vector<Json>> read_task_file(const std::string& path) {
   const auto first_line = parse_json(text->substr(start, text->find('\n', start) - start));
   const bool is_json_lines =
       first_line && first_line->is_object() && !first_line->contains("tasks");
-  if (start == text->size() || is_json_lines) {
-    return parse_task_lines(path, *text);
-  }
-  auto document = parse_json(*text);
-  if (!document) {
-    return Error{path + ": " + document.error().message};
-  }
-  Json& tasks = document->contains("tasks") ? document->at("tasks") : *document;
-  return tasks.is_array() ? std::move(tasks.get_ref<Json::array_t&>())
-                          : std::vector<Json>(1, tasks);
+  return start == text->size() || is_json_lines ? parse_task_lines(path, *text)
+                                                : parse_task_document(path, *text);
 }
 
 }  // namespace fleetbrain

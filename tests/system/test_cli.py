@@ -35,11 +35,20 @@ def test_task_files_in_each_form(cluster: LocalCluster, tmp_path: Path) -> None:
     for text in [json.dumps(tasks), json.dumps({"tasks": tasks}, indent=2)]:
         assert "2500 already" in cluster.run_command(*submit, "-", input_text=text).stdout
 
-    for text, expected_text in [('{"id": "a"}\n{"id": }', "-:2:"), ("[" * 100_000, "nested"),
-                                ('{"task_id": "a"}\n{"task_id": "b"}', "task_id"),
-                                ('{"id": "t0001", "priority": 1}', "refused")]:
+    invalid_tasks = [{"id": "a", "payload": [[1]]}, {"id": "b", "priority": "high"}]
+    for text, expected_text in [
+        ('{"id": "a"}\n{"id": }', "-:2:"), ("[" * 100_000, "nested"),
+        ('{"task_id": "a"}\n{"task_id": "b"}', "task_id"),
+        ("\n\n".join(map(json.dumps, invalid_tasks)), "-:3: task.priority must be an integer"),
+        (json.dumps(invalid_tasks, indent=1), "-:10: task.priority must be an integer"),
+        (json.dumps({"tasks": invalid_tasks}, indent=1), "-:11: task.priority must be an integer"),
+        ('[{"id": "a"},\n7\n]', "-:2: task must be an object"),
+        ('[{"id": "a"},\n{"id": "b", "id": "c"}]', '-:2: field "id" appears twice'),
+        ('{"id": "t0001", "priority": 1}', "refused"),
+    ]:
         result = cluster.run_command(*submit, "-", input_text=text, expected_status=1)
         assert expected_text in result.stderr
+    cluster.run_command("task", "show", "north", "a", expected_status=1)
 
     listed = cluster.run_json_command("task", "list", "north", "--limit", 2400, "--after", "t0009")
     assert [task["id"] for task in listed] == [task["id"] for task in tasks[10:2410]]
