@@ -29,7 +29,8 @@ class BrainCore::Implementation {
   }
 
   [[nodiscard]] BrainTime get_next_deadline() const {
-    return std::min({scheduler.get_next_deadline(), robots.get_next_deadline(), next_report_time});
+    return std::min({scheduler.get_next_deadline(), robots.get_next_deadline(),
+                     ledger_link.get_next_deadline(), next_report_time});
   }
 
   // Call it first for every event.
@@ -116,6 +117,7 @@ void BrainCore::handle_timeout(BrainTime now) {
   core.detect_pause(now);
   core.scheduler.handle_timeout(now);
   core.robots.handle_timeout(now);
+  core.ledger_link.handle_timeout(now);
   if (now >= core.next_report_time) {
     core.next_report_time = now + kLoadReportInterval;
     core.ledger_link.send_load_reports(now, get_status(now),

@@ -1,11 +1,13 @@
 #include "brain/ledger_link.h"
 
 #include "placement/site_subset.h"
+#include "protocol/sync_delays.h"
 
 namespace fleetbrain {
 namespace {
 
 constexpr Duration kRequestTimeout = 2s;
+constexpr std::size_t kMaxDelayedCallCount = 64;  // Of one site.
 
 }  // namespace
 
@@ -32,6 +34,27 @@ void LedgerLink::start_calls(BrainTime now, SiteId site_id, Site& site) {
     *request.mutable_robot_call() = std::move(call->message);
     submit_request(now, {.site_id = site_id, .robot_id = robot_id, .source = call->source},
                    std::move(request));
+  }
+}
+
+void LedgerLink::forward_site_calls(BrainTime now, SiteId site_id, Site& site) {
+  for (CallWindow::Call& call : site.delayed_calls) {
+    site.calls.add_call(std::move(call));
+  }
+  site.delayed_calls.clear();
+  start_calls(now, site_id, site);
+}
+
+void LedgerLink::forward_delayed_calls(BrainTime now) {
+  forwarding_deadline_ = BrainTime::max();
+  for (auto& [site_id, site] : sites_) {
+    forward_site_calls(now, site_id, site);
+  }
+}
+
+void LedgerLink::handle_timeout(BrainTime now) {
+  if (now >= forwarding_deadline_) {
+    forward_delayed_calls(now);
   }
 }
 
@@ -65,13 +88,20 @@ void LedgerLink::forward_call(BrainTime now, const RobotIdentity& identity, cons
   } else {
     call.set_allocated_sync_request(message.release_sync_request());
   }
-  site->second.calls.add_call({now, source, std::move(call)});
-  start_calls(now, site->first, site->second);
+  const bool is_periodic = call.sync_request().is_periodic();
+  std::vector<CallWindow::Call>& delayed_calls = site->second.delayed_calls;
+  delayed_calls.push_back({now, source, std::move(call)});
+  if (is_periodic && delayed_calls.size() < kMaxDelayedCallCount) {
+    forwarding_deadline_ = std::min(forwarding_deadline_, now + kMaxSyncForwardingDelay);
+  } else {
+    forward_site_calls(now, site->first, site->second);
+  }
 }
 
 void LedgerLink::send_load_reports(BrainTime now, const BrainStatus& status,
                                    const std::vector<RobotService*>& robots) {
   expire_requests(now);
+  forward_delayed_calls(now);
   for (auto& [site_id, site] : sites_) {
     site.active_robot_count = 0;
   }

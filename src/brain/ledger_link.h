@@ -17,7 +17,8 @@ class LedgerLink {
       : brain_id_(brain_id), robots_(robots), environment_(environment) {}
 
   void update_config(const ClusterConfig& config);
-  // Takes the boot or sync request out of `message`.
+  // Takes the boot or sync request out of `message`. A periodic sync waits for the next other
+  // request to its site, or for kMaxSyncForwardingDelay.
   void forward_call(BrainTime now, const RobotIdentity& identity, const Endpoint& source,
                     proto::UplinkMessage& message);
   // Reports to each site that uses this brain or has a robot in `robots`.
@@ -25,6 +26,8 @@ class LedgerLink {
                          const std::vector<RobotService*>& robots);
   void handle_response(BrainTime now, std::uint64_t request_id,
                        const proto::LedgerResponse& response);
+  void handle_timeout(BrainTime now);
+  [[nodiscard]] BrainTime get_next_deadline() const { return forwarding_deadline_; }
 
  private:
   struct Site {
@@ -35,6 +38,7 @@ class LedgerLink {
     BrainTime placed_count_expiry = BrainTime::min();
     std::uint64_t last_answered_report_id = 0;
     CallWindow calls;
+    std::vector<CallWindow::Call> delayed_calls;
 
     [[nodiscard]] std::uint32_t get_robot_count(BrainTime now) const {
       return now < placed_count_expiry ? placed_robot_count : active_robot_count;
@@ -48,6 +52,8 @@ class LedgerLink {
   };
 
   void expire_requests(BrainTime now);
+  void forward_delayed_calls(BrainTime now);
+  void forward_site_calls(BrainTime now, SiteId site_id, Site& site);
   void start_calls(BrainTime now, SiteId site_id, Site& site);
   void end_call(BrainTime now, const PendingRequest& pending);
   void submit_request(BrainTime now, PendingRequest pending, proto::LedgerRequest request);
@@ -60,6 +66,7 @@ class LedgerLink {
   std::map<SiteId, Site> sites_;
   std::map<std::uint64_t, PendingRequest> pending_requests_;  // By id, and so by expiry.
   std::uint64_t last_request_id_ = 0;
+  BrainTime forwarding_deadline_ = BrainTime::max();  // Of the delayed calls of all sites.
 };
 
 }  // namespace fleetbrain

@@ -29,7 +29,9 @@ std::size_t append_operation(const proto::Operation& operation, std::string& out
 
 }  // namespace
 
-void CommandQueue::submit_operation(const proto::Operation& operation, LedgerCallback callback) {
+void CommandQueue::submit_operation(const proto::Operation& operation, LedgerCallback callback,
+                                    BrainTime flush_deadline) {
+  flush_deadline_ = std::min(flush_deadline_, flush_deadline);
   if (batches_.empty() || batches_.back().byte_count >= kCommandTargetBytes) {
     batches_.emplace_back();
   }
@@ -42,6 +44,7 @@ void CommandQueue::submit_operation(const proto::Operation& operation, LedgerCal
 }
 
 void CommandQueue::confirm_read(LedgerCallback callback) {
+  flush_deadline_ = BrainTime::min();
   reads_.push_back(std::move(callback));
   ++pending_count_;
 }
@@ -51,6 +54,7 @@ bool CommandQueue::is_full() const {
 }
 
 void CommandQueue::flush_requests(const TaskConfig& config) {
+  flush_deadline_ = BrainTime::max();
   const auto register_batch = [this](Batch batch) {
     sent_batches_.emplace(next_batch_id_, std::move(batch));
     return [self = std::weak_ptr(self_), batch_id = next_batch_id_++](

@@ -18,12 +18,15 @@ class CommandQueue {
  public:
   explicit CommandQueue(SiteHost& host) : host_(host) {}
 
-  // `callback` gets the operation's response after it has been applied.
-  void submit_operation(const proto::Operation& operation, LedgerCallback callback);
+  // `callback` gets the operation's response after it has been applied. The operation can wait for
+  // others until `flush_deadline`.
+  void submit_operation(const proto::Operation& operation, LedgerCallback callback,
+                        BrainTime flush_deadline = BrainTime::min());
   // `callback` gets STATUS_OK once the state includes everything committed before this call.
   void confirm_read(LedgerCallback callback);
 
-  [[nodiscard]] bool has_unsent_requests() const { return !batches_.empty() || !reads_.empty(); }
+  // When to call flush_requests; BrainTime::max() if no request is unsent.
+  [[nodiscard]] BrainTime get_flush_deadline() const { return flush_deadline_; }
   // Clients are refused while this holds. Robots are bounded by their number instead.
   [[nodiscard]] bool is_full() const;
   void flush_requests(const TaskConfig& config);
@@ -44,6 +47,7 @@ class CommandQueue {
   SiteHost& host_;
   std::vector<Batch> batches_;
   std::vector<LedgerCallback> reads_;
+  BrainTime flush_deadline_ = BrainTime::max();
   std::map<std::uint64_t, Batch> sent_batches_;
   std::uint64_t next_batch_id_ = 0;
   std::size_t pending_count_ = 0;

@@ -7,6 +7,7 @@
 #include "ledger/lease_planning.h"
 #include "ledger/responses.h"
 #include "ledger/state_records.h"
+#include "protocol/sync_delays.h"
 
 namespace fleetbrain {
 namespace {
@@ -132,9 +133,13 @@ void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
   }
   if (has_change(plan)) {
     LedgerCallback reply = defer_reply(call, plan, moves_to_standby, std::move(callback));
+    const BrainTime deadline =
+        plan.has_lease_change()
+            ? now
+            : std::min(now + kMaxSyncProposalDelay, context_.host.get_next_send_time());
     proto::Operation operation;
     *operation.mutable_update_robot() = std::move(plan);
-    context_.commands.submit_operation(operation, std::move(reply));
+    context_.commands.submit_operation(operation, std::move(reply), deadline);
   } else if (!sync.outcomes().empty() || !is_current_boot) {
     // A deposed leader may not know the attempt or the boot, and these answers are irrevocable.
     context_.commands.confirm_read(defer_reply(call, plan, moves_to_standby, std::move(callback)));

@@ -38,6 +38,8 @@ class SiteHost {
   virtual ~SiteHost() = default;
   virtual StateStore& get_state_store() = 0;
   virtual WallTime get_wall_time() = 0;
+  // When this leader next sends to its followers even without a command. It can be in the past.
+  [[nodiscard]] virtual BrainTime get_next_send_time() const = 0;
   virtual void propose_command(std::string command, CommitCallback callback) = 0;
   virtual void confirm_read(ReadCallback callback) = 0;
 };

@@ -50,14 +50,17 @@ void SiteLeader::handle_timeout(BrainTime now) {
     monitor_.sample_fleet(now);
   }
   feed_reader_.release_requests(now);
-  context_.commands.flush_requests(context_.config->tasks);
+  if (now >= context_.commands.get_flush_deadline()) {
+    context_.commands.flush_requests(context_.config->tasks);
+  }
 }
 
 BrainTime SiteLeader::get_next_deadline() const {
-  if (context_.commands.has_unsent_requests() || feed_reader_.has_new_picks()) {
+  if (feed_reader_.has_new_picks()) {
     return context_.start_time;
   }
-  return std::min(sweep_time_, feed_reader_.get_next_deadline());
+  return std::min({sweep_time_, feed_reader_.get_next_deadline(),
+                   std::max(context_.commands.get_flush_deadline(), context_.start_time)});
 }
 
 void SiteLeader::update_config(BrainTime now, std::shared_ptr<const ClusterConfig> config) {

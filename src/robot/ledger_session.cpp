@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "common/bytes.h"
+#include "protocol/sync_delays.h"
 
 namespace fleetbrain {
 namespace {
@@ -41,6 +42,17 @@ proto::SyncRequest::ControlState to_control_state(SessionState state) {
     default:
       return proto::SyncRequest::CONTROL_STATE_NO_REPLY;
   }
+}
+
+// Without cloud control, an early retry is worth more than a saved one.
+Duration get_batching_delay(const proto::UplinkMessage& message) {
+  const proto::SyncRequest& sync = message.sync_request();
+  if (!message.has_sync_request() ||
+      sync.control_state() != proto::SyncRequest::CONTROL_STATE_CLOUD || sync.owner_unusable() ||
+      sync.standby_unusable()) {
+    return 0ns;
+  }
+  return kMaxSyncProposalDelay + (sync.is_periodic() ? kMaxSyncForwardingDelay : 0ns);
 }
 
 void encode_outcomes(std::span<const proto::Outcome> outcomes, proto::SyncRequest& request) {
@@ -168,10 +180,12 @@ void LedgerSession::handle_sync_reply(RobotTime now, const Endpoint& source,
     // The reply to a sync that reported an attempt omits its payload.
     context_.attempts.handle_sync_reply(reply, reply.sync_id() > attempt_sync_id_);
   }
+  is_next_call_periodic_ = false;
   if (has_new_leader) {
     next_call_time_ = now;
   } else if (answered_sync_id_ == newest_sync_id_ && !has_pending_work()) {
     retry_count_ = 0;
+    is_next_call_periodic_ = true;
     const double factor = random_.draw_uniform(1 - kJitter, 1 + kJitter);
     const Duration interval = choose_sync_interval();
     next_call_time_ = is_fenced() ? RobotTime::max() : now + scale_duration(interval, factor);
@@ -230,6 +244,7 @@ void LedgerSession::handle_timeout(RobotTime now) {
       timeout_time_ = now;  // A complaint about both brains goes to a seed that has answered.
     }
     reported_state_ = state;
+    is_next_call_periodic_ = false;
     retry_count_ = 0;
     next_call_time_ = now;
   }
@@ -259,6 +274,8 @@ void LedgerSession::encode_sync_request(RobotTime now, proto::SyncRequest& reque
     request.set_go_local_reason(chunks_.get_refusal_reason());
   }
   request.set_accepts_task(reported_state_.accepts_task);
+  request.set_is_periodic(is_next_call_periodic_ &&
+                          reported_state_.session_state == SessionState::kCloud);
   request.set_access_point(context_.options.access_point);
   context_.attempts.fill_sync_request(now, request);
   if (request.has_current_attempt()) {
@@ -276,7 +293,8 @@ void LedgerSession::send_call(RobotTime now, const proto::UplinkMessage& message
   if (now >= timeout_time_ || (!detour_ && !is_owner_reachable())) {
     change_route(now);
   }
-  next_call_time_ = now + draw_retry_interval();
+  is_next_call_periodic_ = false;
+  next_call_time_ = now + draw_retry_interval() + get_batching_delay(message);
   timeout_time_ = std::min(timeout_time_, next_call_time_);
   context_.messenger.send_message(now,
                                   detour_ ? *detour_ : context_.leases.get_active_grant()->endpoint,

@@ -73,6 +73,7 @@ class LedgerSession {
   ReportedState reported_state_;
 
   RobotTime next_call_time_;
+  bool is_next_call_periodic_ = false;
   RobotTime timeout_time_ = RobotTime::max();  // Of the oldest unanswered call on this route.
   int retry_count_ = 0;                        // Since the last change or progress.
   int refused_sync_count_ = 0;                 // Since the last sync under cloud control.

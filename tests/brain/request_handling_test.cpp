@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "brain/brain_harness.h"
+#include "protocol/sync_delays.h"
 
 namespace fleetbrain {
 namespace {
@@ -192,6 +193,27 @@ TEST_F(RequestHandlingTest, ForwardsSyncAndRelaysReply) {
   core->handle_ledger_response(now, request_id, response);
   ASSERT_EQ(robot.replies.size(), 1);
   EXPECT_EQ(robot.replies[0].sync_reply().sync_id(), 9);
+}
+
+TEST_F(RequestHandlingTest, DelaysPeriodicSyncUntilItsDeadlineOrAnotherCall) {
+  const auto count_calls = [&] {
+    return std::ranges::count_if(ledger_requests,
+                                 [](const auto& entry) { return entry.second.has_robot_call(); });
+  };
+  run_for(1ms);  // Sends the first load report.
+  proto::UplinkMessage message;
+  message.mutable_sync_request()->set_is_periodic(true);
+  send_message(robot, message);
+  run_for(kMaxSyncForwardingDelay - 1ms);
+  EXPECT_EQ(count_calls(), 0);
+  run_for(2ms);
+  EXPECT_EQ(count_calls(), 1);
+
+  send_message(robot, message);
+  EXPECT_EQ(count_calls(), 1);
+  message.mutable_sync_request()->set_is_periodic(false);
+  send_message(add_robot(), message);
+  EXPECT_EQ(count_calls(), 3);
 }
 
 TEST_F(RequestHandlingTest, StopsAnsweringRevokedKey) {

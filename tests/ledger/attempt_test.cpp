@@ -35,6 +35,34 @@ TEST_F(AttemptTest, PermitFollowsTheCommitOfStarted) {
   EXPECT_EQ(get_task("a").state(), TASK_STATE_STARTED);
 }
 
+TEST_F(AttemptTest, RobotOperationsShareTheCommandOfTheNextHeartbeat) {
+  submit_task("b");
+  robot.sync();
+  other_robot.sync();
+  robot.state.set_accepts_task(true);
+  other_robot.state.set_accepts_task(true);
+  const std::size_t log_size = site.get_log_size();
+  site.next_send_time = site.now + 10ms;
+  const auto first = start_request(robot.make_sync_request());
+  site.advance_time(9ms);
+  const auto second = start_request(other_robot.make_sync_request());
+  EXPECT_FALSE(first->has_value() || second->has_value());
+  site.advance_time(1ms);
+  EXPECT_TRUE(first->value().sync_reply().has_assignment());
+  EXPECT_TRUE(second->value().sync_reply().has_assignment());
+  EXPECT_EQ(site.get_log_size(), log_size + 1);
+}
+
+TEST_F(AttemptTest, ClientCommandIsNotDelayedAndIncludesWaitingRobotOperations) {
+  robot.sync();
+  robot.state.set_accepts_task(true);
+  site.next_send_time = site.now + 10ms;
+  const auto response = start_request(robot.make_sync_request());
+  EXPECT_FALSE(response->has_value());
+  submit_task("b");
+  EXPECT_TRUE(response->value().sync_reply().has_assignment());
+}
+
 TEST_F(AttemptTest, FailsAfterMaxAttemptsAndIgnoresUnusedPermits) {
   for (int attempt = 1; attempt <= 6; ++attempt) {
     ASSERT_EQ(get_task("a").state(), TASK_STATE_QUEUED);

@@ -45,6 +45,7 @@ class TestSite : public SiteHost, public LedgerClient {
 
   StateStore& get_state_store() override { return store; }
   WallTime get_wall_time() override { return wall_start + now.time_since_epoch(); }
+  [[nodiscard]] BrainTime get_next_send_time() const override { return next_send_time; }
   void propose_command(std::string command, CommitCallback callback) override;
   void confirm_read(ReadCallback callback) override { reads_.push_back(std::move(callback)); }
 
@@ -52,6 +53,7 @@ class TestSite : public SiteHost, public LedgerClient {
   MemoryStateStore store;
   BrainTime now;
   WallTime wall_start = std::chrono::sys_days(std::chrono::year(2027) / 1 / 8);
+  BrainTime next_send_time = BrainTime::min();
   std::uint64_t term = 0;
   bool is_log_stalled = false;
   // The brains that send a load report with each step of advance_time; all of them at first.

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "fleetbrain/time.h"
+
+// How long a robot's sync may wait for others, so that they share a wake-up, a peer message and a
+// disk sync (journal/brain_wakeups.md). A robot under cloud control adds both to its timeout.
+namespace fleetbrain {
+
+// In the brain, for a sync with is_periodic.
+inline constexpr Duration kMaxSyncForwardingDelay = 125ms;
+// In the site's leader, for the operation of a sync that changes no lease. It waits for the next
+// heartbeat or command.
+inline constexpr Duration kMaxSyncProposalDelay = 30ms;
+
+}  // namespace fleetbrain

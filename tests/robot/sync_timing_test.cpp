@@ -1,0 +1,28 @@
+#include "protocol/sync_delays.h"
+#include "robot/robot_fixture.h"
+
+namespace fleetbrain {
+namespace {
+
+using SyncTimingTest = RobotFixture;
+
+TEST_F(SyncTimingTest, RetryOfPeriodicSyncAllowsForBatchingAndIsNotPeriodic) {
+  cluster.is_ledger_available = false;
+  cluster.run_for(2s);
+  const std::vector<SentMessage> syncs = cluster.find_messages(kSyncCase, start_time);
+  ASSERT_GE(syncs.size(), 2);
+  EXPECT_TRUE(syncs[0].message.sync_request().is_periodic());
+  EXPECT_GT(syncs[1].time - syncs[0].time, kMaxSyncForwardingDelay + kMaxSyncProposalDelay);
+  EXPECT_FALSE(syncs[1].message.sync_request().is_periodic());
+}
+
+TEST_F(SyncTimingTest, SyncAfterAChangeIsNotPeriodic) {
+  cluster.get_core().set_accepting_tasks(false);
+  cluster.run_for(10ms);
+  const std::vector<SentMessage> syncs = cluster.find_messages(kSyncCase, start_time);
+  ASSERT_EQ(syncs.size(), 1);
+  EXPECT_FALSE(syncs[0].message.sync_request().is_periodic());
+}
+
+}  // namespace
+}  // namespace fleetbrain
