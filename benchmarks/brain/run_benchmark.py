@@ -11,6 +11,7 @@ import os
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -31,6 +32,15 @@ class Sample:
     chunk_count: float
     resident_mib: float
     has_replica: bool
+    is_leader: bool
+
+
+BRAIN_GROUPS: dict[str, Callable[[Sample], bool]] = {
+    "without a replica": lambda sample: not sample.has_replica,
+    "with a replica": lambda sample: sample.has_replica,
+    "  followers": lambda sample: sample.has_replica and not sample.is_leader,
+    "  leader": lambda sample: sample.is_leader,
+}
 
 
 def read_sample(cluster: LocalCluster, brain_id: int) -> Sample:
@@ -39,7 +49,9 @@ def read_sample(cluster: LocalCluster, brain_id: int) -> Sample:
     return Sample(time.monotonic(), values["process_cpu_seconds_total"],
                   values["fleetbrain_chunks_total"],
                   values["process_resident_memory_bytes"] / 2**20,
-                  any(name.startswith("fleetbrain_replica_") for name in values))
+                  any(name.startswith("fleetbrain_replica_") for name in values),
+                  any(name.startswith("fleetbrain_replica_leader") and value == 1
+                      for name, value in values.items()))
 
 
 def print_usage(label: str, intervals: list[tuple[Sample, Sample]]) -> None:
@@ -77,9 +89,9 @@ def measure_cluster(cluster: LocalCluster, arm_count: int, duration_s: float) ->
     print(f"{arm_count} arms, load average {os.getloadavg()[0]:.0f}:", ", ".join(
         f"{key} {report[key]:.4g}" for key in ["chunk_rate_hz", "latency_p99_ms", "picks_saved",
                                                "avoidable_fallback_ppm", "late_tick_fraction"]))
-    for has_replica, label in [(True, "with a replica"), (False, "without a replica")]:
+    for label, is_in_group in BRAIN_GROUPS.items():
         intervals = [(start, end) for start, end in zip(starts, ends)
-                     if end.has_replica == has_replica and end.chunk_count > start.chunk_count]
+                     if is_in_group(end) and end.chunk_count > start.chunk_count]
         if intervals:
             print_usage(label, intervals)
 

@@ -145,6 +145,10 @@ void BrainCore::set_draining(BrainTime now, bool is_draining) {
   implementation_->next_report_time = now;
 }
 
+void BrainCore::set_capacity_limit(double limit_hz) {
+  implementation_->scheduler.set_capacity_limit(limit_hz);
+}
+
 BrainStatus BrainCore::get_status(BrainTime now) const {
   return implementation_->scheduler.get_status(now);
 }

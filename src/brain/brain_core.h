@@ -46,6 +46,8 @@ class BrainCore {
   // A draining brain hands its robots over and serves them until they have left: until
   // get_status().robot_count is 0.
   void set_draining(BrainTime now, bool is_draining);
+  // Admits at most `limit_hz` > 0 chunks a second, however fast the policy is.
+  void set_capacity_limit(double limit_hz);
   [[nodiscard]] BrainStatus get_status(BrainTime now) const;
 
  private:

@@ -22,6 +22,7 @@ class ChunkScheduler {
 
   void update_config(const ClusterConfig& config);
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
+  void set_capacity_limit(double limit_hz) { workers_.set_capacity_limit(limit_hz); }
   // The whole process was stopped for `duration`.
   void exclude_pause(Duration duration);
 

@@ -83,8 +83,9 @@ double WorkerPool::compute_capacity_hz(BrainTime now) const {
   if (!cost_model_.has_samples()) {
     return 0;
   }
-  return static_cast<double>(count_usable_workers(now) * max_batch_size_) /
-         to_seconds(cost_model_.predict_mean_time(max_batch_size_));
+  return std::min(capacity_limit_hz_,
+                  static_cast<double>(count_usable_workers(now) * max_batch_size_) /
+                      to_seconds(cost_model_.predict_mean_time(max_batch_size_)));
 }
 
 // A request waits for the next worker to finish, then for its own batch.

@@ -148,9 +148,10 @@ void ChunkService::run_chunk_thread() {
     if (is_stopping_) {
       return;
     }
+    const BrainTime start_time = read_brain_clock();
     // A timeout needs the newest input, and so does an idle worker.
-    receive_input(!is_deferring_ || read_brain_clock() >= timer_.get_deadline());
-    finish_events();
+    receive_input(!is_deferring_ || start_time >= timer_.get_deadline());
+    finish_events(start_time);
   }
 }
 
@@ -181,7 +182,7 @@ Result<> ChunkService::compute_batches(std::size_t worker_index) {
   Worker& worker = workers_[worker_index];
   std::unique_lock lock(mutex_);
   core_.handle_worker_ready(read_brain_clock(), worker_index);
-  finish_events();
+  finish_events(read_brain_clock());
   Result<std::vector<Trajectory>> chunks = std::vector<Trajectory>();
   while (true) {
     worker.wakeup.wait(lock, [&] { return worker.batch || is_stopping_; });
@@ -193,6 +194,8 @@ Result<> ChunkService::compute_batches(std::size_t worker_index) {
     compute_chunks(*worker.policy, inputs, chunks);
     const BrainTime finish_time = read_brain_clock();
     lock.lock();
+    const BrainTime start_time = read_brain_clock();
+    capacity_meter_.record_chunks(inputs.size());
     core_.recycle_inputs(std::move(inputs));
     if (pacer_.should_read_after_batch(finish_time)) {
       receive_input(/*includes_deferrable=*/true);
@@ -200,7 +203,7 @@ Result<> ChunkService::compute_batches(std::size_t worker_index) {
     worker.is_busy = false;
     const BrainTime now = read_brain_clock();
     core_.handle_batch_completion(now, worker_index, chunks, now - finish_time);
-    finish_events();
+    finish_events(start_time);
     RETURN_IF_ERROR(chunks);
   }
 }
@@ -253,7 +256,7 @@ void ChunkService::deliver_ledger_responses() {
   }
 }
 
-void ChunkService::finish_events() {
+void ChunkService::finish_events(BrainTime start_time) {
   BrainTime now = read_brain_clock();
   BrainTime deadline = core_.get_next_deadline();
   if (deadline <= now) {
@@ -265,6 +268,8 @@ void ChunkService::finish_events() {
     options_.submit_ledger_requests(std::exchange(requests_, {}));
   }
   now = read_brain_clock();
+  capacity_meter_.record_busy_interval(start_time, now);
+  core_.set_capacity_limit(capacity_meter_.get_capacity_hz());
   const std::optional<BrainTime> read_time =
       pacer_.get_next_read_time(now, std::ranges::all_of(workers_, &Worker::is_busy));
   set_deferring(deferrable_socket_ && read_time);

@@ -12,6 +12,7 @@
 #include "brain/brain_core.h"
 #include "net/datagram_socket.h"
 #include "net/timer_descriptor.h"
+#include "server/packet_capacity_meter.h"
 #include "server/read_pacer.h"
 
 namespace fleetbrain {
@@ -77,8 +78,9 @@ class ChunkService final : private BrainEnvironment {
   DrainResult receive_datagrams(DatagramSocket& socket, std::size_t packet_limit,
                                 Duration age_limit);
   void deliver_ledger_responses();
-  // Runs due timeouts, sends the queued packets and ledger requests, and sets the timer.
-  void finish_events();
+  // Runs due timeouts, sends the queued packets and ledger requests, and sets the timer. The
+  // calling thread has held the mutex since `start_time`.
+  void finish_events(BrainTime start_time);
   void set_deferring(bool is_deferring);
 
   ChunkServiceOptions options_;
@@ -87,6 +89,7 @@ class ChunkService final : private BrainEnvironment {
   bool is_stopping_ = false;
   std::deque<Worker> workers_;
   ReadPacer pacer_;
+  PacketCapacityMeter capacity_meter_;
   bool is_deferring_urgent_ = false;
   TimerDescriptor timer_;
   LedgerRequests requests_;  // Submitted together, so that the ledger thread wakes once.

@@ -35,6 +35,14 @@ TEST_F(OverloadTest, SpreadsSimultaneousRobotsOverThePeriod) {
   EXPECT_NEAR(core->get_status(now).capacity_hz, 333, 5);
 }
 
+TEST_F(OverloadTest, LowersRateToTheCapacityLimit) {
+  core->set_capacity_limit(200);
+  start_robots(25);
+  measure_steady_state(1s);
+  EXPECT_DOUBLE_EQ(core->get_status(now).capacity_hz, 200);
+  EXPECT_NEAR(core->get_status(now).rate_hz, 7.7, 0.1);
+}
+
 TEST_F(OverloadTest, LowersRateEvenlyAndRestoresIt) {
   start_robots(50);
   measure_steady_state(5s);

@@ -180,6 +180,20 @@ TEST_F(RequestHandlingTest, ServesWhileDrainingAndRequiresHandover) {
   EXPECT_EQ(core->get_status(now).robot_count, 0);
 }
 
+TEST_F(RequestHandlingTest, RecycledInputKeepsNothingOfItsEarlierRequest) {
+  core->recycle_inputs({{.robot_id = RobotId{77},
+                         .joint_positions = {1, 2, 3},
+                         .tensors = {{.name = "camera", .data = "pixels"}},
+                         .task = PolicyTask{"other", "{}", true}}});
+  send_message(robot, make_request(robot));
+  run_for(50ms);
+  ASSERT_EQ(robot.chunk_count, 1);
+  EXPECT_EQ(newest_input.robot_id, robot.identity.robot_id);
+  EXPECT_EQ(newest_input.joint_positions, std::vector<float>{0});
+  EXPECT_TRUE(newest_input.tensors.empty());
+  EXPECT_FALSE(newest_input.task);
+}
+
 TEST_F(RequestHandlingTest, ForwardsSyncAndRelaysReply) {
   proto::UplinkMessage message;
   message.mutable_sync_request()->set_sync_id(9);
