@@ -69,6 +69,7 @@ void ChunkSession::handle_timeout(RobotTime now) {
   for (PendingRequest& request : pending_requests_) {
     if (request.is_awaited && now >= request.overdue_time) {
       request.is_awaited = false;
+      advance_next_request(request.header);
       context_.leases.get_detector().handle_overdue_request(now, request.header.observation_time);
     }
   }
@@ -76,6 +77,15 @@ void ChunkSession::handle_timeout(RobotTime now) {
       (now >= pacer_.get_next_request_time() ||
        (is_waiting_for_tick_ && context_.shared.snapshots.fetch_value()))) {
     send_request(now);
+  }
+}
+
+// Replaces the running chunk sooner after a miss. A saturated owner would refuse the early request.
+void ChunkSession::advance_next_request(const ChunkHeader& missed_request) {
+  const bool is_rate_reduced = pacer_.get_period() > from_seconds(1 / context_.options.rate_hz);
+  if (!is_rate_reduced && missed_request.sequence == newest_sequence_ &&
+      !context_.leases.get_detector().should_probe_owner()) {
+    pacer_.advance_next_request();
   }
 }
 
@@ -259,6 +269,7 @@ void ChunkSession::handle_go_local(RobotTime now, const proto::GoLocal& message)
     return;
   }
   if (reason == Reason::REASON_DEADLINE) {
+    advance_next_request(*header);
     delay_estimator_.handle_missed_deadline(header->start_time - header->observation_time);
   } else if (reason == Reason::REASON_SHED || reason == Reason::REASON_POLICY_FAILURE) {
     delay_estimator_.handle_refusal();

@@ -52,6 +52,7 @@ class ChunkSession {
     bool is_awaited = true;
   };
 
+  void advance_next_request(const ChunkHeader& missed_request);
   void send_request(RobotTime now);
   Result<> encode_request(const ChunkHeader& header, const MotionSnapshot& snapshot,
                           proto::ChunkRequest& request);

@@ -14,15 +14,18 @@ constexpr double kCoverageMargin = 0.05;
 // anyway, so a shorter delay would gain little.
 constexpr double kMinDelayShare = 0.6;
 // A missed deadline raises the delay by this factor; each later chunk lowers that floor again. The
-// slow decay balances at about 1% of missed deadlines. The fast one applies while the floor exceeds
-// the measured turnaround by kStaleFloorRatio, as it does after an overload.
+// decay balances at about 1% of missed deadlines.
 constexpr double kMissedDeadlineFactor = 1.15;
-constexpr double kSlowDecayFactor = 0.9985;
-constexpr double kFastDecayFactor = 0.97;
-constexpr double kStaleFloorRatio = 1.7;
+constexpr double kFloorDecayFactor = 0.9985;
 // A sample this many times shorter than the ones before it shows that their cause has ended.
 constexpr int kStepRatio = 3;
 constexpr int kRepeatedRefusalCount = 2;
+// This many answers in a row show that a stall of the robot, the link or the brain has ended. The
+// longest of them then bounds the quantile, and the quantile bounds the floor.
+constexpr std::size_t kRecoverySampleCount = 6;
+constexpr double kMaxQuantileRatio = 1.5;
+constexpr Duration kMaxQuantileExcess = 10ms;
+constexpr double kMaxFloorRatio = 1.7;
 
 }  // namespace
 
@@ -37,14 +40,23 @@ void SampleWindow::add_sample(Duration sample) {
     largest = std::max(largest, value);
   }
   high_quantile_ = 1us * (sample_count_ == 1 ? largest : second_largest);
+  high_quantile_ = std::min(
+      high_quantile_, scale_duration(find_newest_maximum(kRecoverySampleCount), kMaxQuantileRatio) +
+                          kMaxQuantileExcess);
+}
+
+Duration SampleWindow::find_newest_maximum(std::size_t count) const {
+  std::uint32_t maximum = 0;
+  for (std::size_t age = 1; age <= count; ++age) {
+    maximum = std::max(maximum, microseconds_[(sample_count_ - age) % kCapacity]);
+  }
+  return 1us * maximum;
 }
 
 Duration SampleWindow::get_recent_maximum() const {
-  const auto get_sample = [this](std::uint64_t age) {
-    return 1us * (age <= recent_count_ ? microseconds_[(sample_count_ - age) % kCapacity] : 0);
-  };
-  const Duration maximum = std::max({get_sample(1), get_sample(2), get_sample(3)});
-  return maximum > kStepRatio * get_sample(1) ? get_sample(1) : maximum;
+  const Duration newest = find_newest_maximum(std::min<std::size_t>(recent_count_, 1));
+  const Duration maximum = find_newest_maximum(std::min<std::size_t>(recent_count_, 3));
+  return maximum > kStepRatio * newest ? newest : maximum;
 }
 
 DelayEstimator::DelayEstimator(Duration nominal_period, Duration horizon)
@@ -84,13 +96,15 @@ Duration DelayEstimator::choose_delay(Duration coverage, Duration period) const 
     return coverage <= 0ns ? std::min(get_delay(), get_recent_delay()) : get_delay();
   }
   // Fallback is certain. Raising the delay in steps would cost a refused request for each step.
-  if (coverage <= get_delay()) {
+  // A single refusal is no evidence: it is common when many robots return from an outage together.
+  const bool is_refusal_repeated = refusal_count_ >= kRepeatedRefusalCount;
+  if (coverage <= get_delay() && is_refusal_repeated) {
     return max_delay_;
   }
   // When the chunk is running out or refusals repeat, the brain has probably become slow. It then
   // gets all the time that causes no fallback.
   const Duration longest_delay = coverage - scale_duration(period, kCoverageMargin);
-  return longest_delay <= max_delay_ || refusal_count_ >= kRepeatedRefusalCount
+  return longest_delay <= max_delay_ || is_refusal_repeated
              ? std::clamp(longest_delay, get_delay(), max_delay_)
              : get_delay();
 }
@@ -126,9 +140,11 @@ void DelayEstimator::add_sample(SampleWindow& window, Duration sample) const {
 void DelayEstimator::add_turnaround(Duration turnaround) {
   add_sample(turnarounds_, turnaround);
   refusal_count_ = 0;
-  const bool is_stale = missed_deadline_floor_ > scale_duration(get_turnaround(), kStaleFloorRatio);
-  missed_deadline_floor_ =
-      scale_duration(missed_deadline_floor_, is_stale ? kFastDecayFactor : kSlowDecayFactor);
+  missed_deadline_floor_ = scale_duration(missed_deadline_floor_, kFloorDecayFactor);
+  if (++timely_chunk_count_ >= kRecoverySampleCount) {
+    missed_deadline_floor_ =
+        std::min(missed_deadline_floor_, scale_duration(get_turnaround(), kMaxFloorRatio));
+  }
 }
 
 void DelayEstimator::handle_refusal() {
@@ -137,6 +153,7 @@ void DelayEstimator::handle_refusal() {
 
 void DelayEstimator::handle_missed_deadline(Duration delay) {
   handle_refusal();
+  timely_chunk_count_ = 0;
   missed_deadline_floor_ = std::max(
       missed_deadline_floor_, scale_duration(std::min(delay, get_delay()), kMissedDeadlineFactor));
 }

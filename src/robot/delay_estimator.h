@@ -14,7 +14,8 @@ class SampleWindow {
 
   void add_sample(Duration sample);
   // The second largest sample, so that one outlier has no effect: the 94th percentile of a full
-  // window. The only sample if there is one, and 0 if there is none.
+  // window. The only sample if there is one, and 0 if there is none. Samples that are far longer
+  // than all of the newest ones do not count in full.
   [[nodiscard]] Duration get_high_quantile() const { return high_quantile_; }
   // The largest of the newest three samples, or the newest one if it is far shorter than that.
   [[nodiscard]] Duration get_recent_maximum() const;
@@ -23,6 +24,8 @@ class SampleWindow {
   [[nodiscard]] bool is_full() const { return sample_count_ >= kCapacity; }
 
  private:
+  [[nodiscard]] Duration find_newest_maximum(std::size_t count) const;
+
   std::array<std::uint32_t, kCapacity> microseconds_{};
   std::uint64_t sample_count_ = 0;
   std::uint64_t recent_count_ = 0;
@@ -69,7 +72,8 @@ class DelayEstimator {
   SampleWindow round_trips_;
   Duration expected_hold_time_{};
   Duration missed_deadline_floor_{};
-  int refusal_count_ = 0;  // Since the last chunk, missed deadlines included.
+  std::uint64_t timely_chunk_count_ = 0;  // Since the last missed deadline.
+  int refusal_count_ = 0;                 // Since the last chunk, missed deadlines included.
 };
 
 }  // namespace fleetbrain

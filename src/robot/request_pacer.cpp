@@ -1,6 +1,7 @@
 #include "robot/request_pacer.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace fleetbrain {
 namespace {
@@ -18,15 +19,25 @@ RobotTime RequestPacer::find_grid_point(RobotTime time) const {
   return time - remainder + (remainder < 0ns ? 0ns : period_);
 }
 
+RobotTime RequestPacer::find_next_periodic_time() const {
+  return find_grid_point(std::max(previous_request_time_, replaced_grid_point_) +
+                         scale_duration(period_, kMinPeriodicGap));
+}
+
 RobotTime RequestPacer::get_next_request_time() const {
-  const RobotTime time =
-      has_extra_request_
-          ? previous_request_time_ + scale_duration(period_, kMinExtraGap)
-          : find_grid_point(previous_request_time_ + scale_duration(period_, kMinPeriodicGap));
-  return std::max(time, resume_time_);
+  const RobotTime earliest_time =
+      std::max(resume_time_, previous_request_time_ + scale_duration(period_, kMinExtraGap));
+  if (has_extra_request_) {
+    return earliest_time;
+  }
+  return std::max(earliest_time,
+                  find_next_periodic_time() - (is_next_request_advanced_ ? period_ / 2 : 0ns));
 }
 
 void RequestPacer::record_request(RobotTime now) {
+  if (std::exchange(is_next_request_advanced_, false) && !has_extra_request_) {
+    replaced_grid_point_ = find_next_periodic_time();
+  }
   previous_request_time_ = now;
   has_extra_request_ = false;
 }

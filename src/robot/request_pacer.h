@@ -20,6 +20,8 @@ class RequestPacer {
   void record_request(RobotTime now);
   // Asks for a request outside the grid, as soon as the rate limit and the owner allow.
   void schedule_extra_request() { has_extra_request_ = true; }
+  // Sends the next periodic request up to half a period early. The request rate does not change.
+  void advance_next_request() { is_next_request_advanced_ = true; }
 
   // Keeps the most recent grid point.
   void set_period(Duration period);
@@ -30,14 +32,17 @@ class RequestPacer {
  private:
   // The first grid point after `time`.
   [[nodiscard]] RobotTime find_grid_point(RobotTime time) const;
+  [[nodiscard]] RobotTime find_next_periodic_time() const;
 
   static constexpr RobotTime kDistantPast{-24h};
 
   Duration period_;
   RobotTime grid_origin_;
   RobotTime previous_request_time_ = kDistantPast;
+  RobotTime replaced_grid_point_ = kDistantPast;  // Of the newest advanced request.
   RobotTime resume_time_ = kDistantPast;
   bool has_extra_request_ = false;
+  bool is_next_request_advanced_ = false;
 };
 
 }  // namespace fleetbrain

@@ -190,6 +190,42 @@ TEST_F(ChunkTest, FollowsPeriodAndPhaseWithoutALongGap) {
   EXPECT_EQ(cluster.count_fallback_ticks(start_time), 0);
 }
 
+TEST_F(ChunkTest, RefusedRequestAdvancesTheNextOneOnlyAtTheFullRate) {
+  const struct {
+    Duration period;
+    Duration expected_gap;
+  } cases[] = {{100ms, 50ms}, {120ms, 120ms}};
+  for (const auto& [period, expected_gap] : cases) {
+    cluster.brains[0].terms.set_period_ns(period.count());
+    cluster.run_for(1s);
+    const RobotTime case_start_time = cluster.get_time();
+    cluster.brains[0].modify_answer = [is_first = true](const auto&, auto& answer) mutable {
+      if (std::exchange(is_first, false)) {
+        refuse_request(answer, proto::GoLocal::REASON_DEADLINE);
+      }
+    };
+    cluster.run_for(1s);
+    const auto requests = cluster.find_messages(kRequestCase, case_start_time);
+    ASSERT_GE(requests.size(), 3);
+    EXPECT_EQ(requests[1].time - requests[0].time, expected_gap);
+    EXPECT_EQ(requests[2].time - requests[0].time, 2 * period);
+  }
+}
+
+TEST_F(ChunkTest, LostRequestAdvancesTheNextOne) {
+  cluster.run_for(3s);
+  const RobotTime lost_time = cluster.find_messages(kRequestCase).back().time + 200ms;
+  cluster.run_for(lost_time - 20ms - cluster.get_time());
+  cluster.is_link_up = false;
+  cluster.run_for(40ms);
+  cluster.is_link_up = true;
+  cluster.run_for(500ms);
+  const auto requests = cluster.find_messages(kRequestCase, lost_time + 1ms);
+  ASSERT_GE(requests.size(), 2);
+  EXPECT_LT(requests[0].time, lost_time + 70ms);
+  EXPECT_EQ(requests[1].time, lost_time + 200ms);
+}
+
 TEST_F(ChunkTest, ShedRobotWaitsForTheRetryTimeAndKeepsItsOwner) {
   cluster.brains[0].modify_answer = [](const auto& /*request*/, auto& answer) {
     refuse_request(answer, proto::GoLocal::REASON_SHED, 1s);

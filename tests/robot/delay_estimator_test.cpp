@@ -11,7 +11,7 @@ TEST(DelayEstimatorTest, UsesRemainingCoverageOnlyAfterMissedDeadline) {
   estimator.handle_missed_deadline(100ms);
   EXPECT_EQ(estimator.choose_delay(300ms, 100ms), 115ms);
   EXPECT_EQ(estimator.choose_delay(200ms, 100ms), 195ms);
-  EXPECT_EQ(estimator.choose_delay(50ms, 100ms), 250ms);
+  EXPECT_EQ(estimator.choose_delay(50ms, 100ms), 115ms);
   estimator.add_turnaround(50ms);
   EXPECT_LT(estimator.choose_delay(200ms, 100ms), 115ms);
 }
@@ -57,6 +57,27 @@ TEST(DelayEstimatorTest, ForgetsOverloadWithinTenSeconds) {
     estimator.add_turnaround(50ms);
   }
   EXPECT_LT(estimator.get_delay(), 90ms);
+}
+
+TEST(DelayEstimatorTest, ForgetsAStallAfterSixTimelyChunks) {
+  DelayEstimator estimator(100ms, 800ms);
+  for (int count = 0; count < 8; ++count) {
+    estimator.add_turnaround(350ms);
+    estimator.handle_missed_deadline(estimator.get_delay());
+  }
+  for (int count = 0; count < 6; ++count) {
+    EXPECT_EQ(estimator.get_delay(), 400ms);
+    estimator.add_turnaround(50ms);
+  }
+  EXPECT_LT(estimator.get_delay(), 150ms);
+}
+
+TEST(DelayEstimatorTest, UsesTheLongestDelayInFallbackOnlyAfterTwoRefusals) {
+  DelayEstimator estimator(100ms, 800ms);
+  estimator.handle_missed_deadline(100ms);
+  EXPECT_EQ(estimator.choose_delay(0ms, 100ms), 115ms);
+  estimator.handle_missed_deadline(115ms);
+  EXPECT_EQ(estimator.choose_delay(0ms, 100ms), 400ms);
 }
 
 }  // namespace
