@@ -1,8 +1,11 @@
 #include "sim/real/brain_disk.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/file.h"
 #include "replica/offline.h"
 #include "sim/preload/preload.h"
 #include "storage/rocksdb_disk.h"
@@ -57,6 +60,19 @@ Result<> copy_disk(const fs::path& source, const fs::path& destination) {
       }
     }
   });
+}
+
+Result<> sync_disk(const fs::path& directory) {
+  std::vector<fs::path> paths = {directory.parent_path(), directory};
+  RETURN_IF_ERROR(run_file_operations(
+      [&] { paths.insert(paths.end(), fs::recursive_directory_iterator(directory), {}); }));
+  for (const fs::path& path : paths) {
+    const FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file || fsync(file.get()) != 0) {
+      return make_system_error("cannot sync " + path.string());
+    }
+  }
+  return {};
 }
 
 Result<> erase_disk(const fs::path& directory) {

@@ -15,6 +15,9 @@ Result<> bootstrap_disk(const ClusterConfig& config, BrainId brain_id,
 // `destination` must not exist. A missing `source` counts as empty.
 Result<> copy_disk(const std::filesystem::path& source, const std::filesystem::path& destination);
 
+// Makes a copy survive a real power cut.
+Result<> sync_disk(const std::filesystem::path& directory);
+
 Result<> erase_disk(const std::filesystem::path& directory);
 
 }  // namespace fleetbrain::sim

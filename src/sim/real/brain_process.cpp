@@ -181,7 +181,11 @@ Result<> BrainProcess::kill_process(DiskState disk) {
     return {};
   }
   RETURN_IF_ERROR(erase_disk(data_directory_));
-  return disk == DiskState::kStale ? copy_disk(stale_directory_, data_directory_) : Result<>();
+  if (disk != DiskState::kStale) {
+    return {};
+  }
+  RETURN_IF_ERROR(copy_disk(stale_directory_, data_directory_));
+  return sync_disk(data_directory_);
 }
 
 void BrainProcess::forget_process() {
