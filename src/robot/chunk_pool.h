@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <vector>
 
+#include "common/prefetch.h"
 #include "fleetbrain/motion.h"
 #include "robot/epoch_fence.h"
 
@@ -65,6 +66,13 @@ class ChunkPool {
     for (; slots != 0; slots &= slots - 1) {
       visitor(chunks_[std::countr_zero(slots)]);
     }
+  }
+  void prefetch_buffers() const noexcept {
+    visit_chunks(get_published_slots(), [](const Chunk& chunk) { prefetch_object(chunk); });
+    visit_chunks(get_published_slots(), [](const Chunk& chunk) {
+      prefetch_elements(chunk.trajectory.positions);
+      prefetch_elements(chunk.trajectory.velocities);
+    });
   }
 
  private:

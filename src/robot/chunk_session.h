@@ -43,6 +43,10 @@ class ChunkSession {
   [[nodiscard]] Duration get_period() const { return pacer_.get_period(); }
   // True when the boot's 32-bit counter of sequences is nearly exhausted.
   [[nodiscard]] bool needs_new_boot() const;
+  void prefetch_buffers() const noexcept {
+    prefetch_elements(pending_requests_);
+    predictor_.prefetch_buffers();
+  }
 
  private:
   struct PendingRequest {

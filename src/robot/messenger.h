@@ -41,6 +41,7 @@ class Messenger {
   [[nodiscard]] RobotTime get_next_deadline() const {
     return RobotTime{channel_.get_next_deadline()};
   }
+  void prefetch_state() const { channel_.prefetch_state(); }
 
  private:
   RobotEnvironment& environment_;

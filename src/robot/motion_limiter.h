@@ -3,6 +3,7 @@
 #include <span>
 #include <vector>
 
+#include "common/prefetch.h"
 #include "fleetbrain/robot_types.h"
 
 namespace fleetbrain {
@@ -37,6 +38,8 @@ class MotionLimiter {
   // the closing direction, and brakes if it is closing. Returns true if the command has reached
   // the target.
   bool advance_command(Duration step, bool may_close_gripper) noexcept;
+
+  void prefetch_buffers() const noexcept { prefetch_elements(values_); }
 
  private:
   enum Block { kPositions, kVelocities, kTargetPositions, kTargetVelocities, kBlockCount };

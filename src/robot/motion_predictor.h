@@ -16,6 +16,7 @@ class MotionPredictor {
   // Writes the motion from the observation time to the start time of `request`.
   void predict_motion(const MotionSnapshot& snapshot, const ChunkHeader& request,
                       proto::Trajectory& output);
+  void prefetch_buffers() const noexcept { limiter_.prefetch_buffers(); }
 
  private:
   [[nodiscard]] const Chunk* find_chunk(const ChunkHeader& request, RobotTime time) const;

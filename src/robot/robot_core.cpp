@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/check.h"
+#include "common/prefetch.h"
 #include "robot/ledger_session.h"
 #include "robot/tick_executor.h"
 
@@ -134,6 +135,18 @@ void RobotCore::set_accepting_tasks(bool is_accepting) noexcept {
 
 bool RobotCore::has_pending_events() const noexcept {
   return implementation_->shared.has_pending_events.load(std::memory_order_relaxed);
+}
+
+void RobotCore::prefetch_state() const {
+  const Implementation& core = *implementation_;
+  prefetch_object(core);
+  for (const MotionSnapshot& snapshot : core.shared.snapshots.get_buffers()) {
+    prefetch_elements(snapshot.values);
+  }
+  core.executor.prefetch_buffers();
+  core.chunks.prefetch_buffers();
+  core.messenger.prefetch_state();
+  core.shared.chunks.prefetch_buffers();
 }
 
 void RobotCore::handle_datagram(RobotTime now, const Endpoint& source, std::string_view packet) {

@@ -39,6 +39,10 @@ class RobotCore {
   // True if a function above has left work for the session half: call handle_timeout soon.
   [[nodiscard]] bool has_pending_events() const noexcept;
 
+  // For a thread that runs both halves of many cores: starts to load this core's state into the
+  // CPU's cache, so that the cache misses of the next calls overlap.
+  void prefetch_state() const;
+
   // The session half. Each handler also does all work that is due, and can change the deadline.
   void handle_datagram(RobotTime now, const Endpoint& source, std::string_view packet);
   void handle_timeout(RobotTime now);

@@ -16,6 +16,7 @@ class TickExecutor {
   TickOutput compute_command(RobotTime now, const JointState& measured_state) noexcept;
   void reset_motion() noexcept;
   PermitGate& get_permit_gate() noexcept { return permit_gate_; }
+  void prefetch_buffers() const noexcept { limiter_.prefetch_buffers(); }
 
  private:
   void select_chunk(RobotTime now) noexcept;

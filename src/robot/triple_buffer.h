@@ -31,6 +31,9 @@ class TripleBuffer {
   }
   [[nodiscard]] const T& get_read_buffer() const noexcept { return values_[read_index_]; }
 
+  // Only if one thread is both writer and reader.
+  [[nodiscard]] const std::array<T, 3>& get_buffers() const noexcept { return values_; }
+
  private:
   static constexpr std::uint8_t kIndexMask = 3;
   static constexpr std::uint8_t kUnreadBit = 4;

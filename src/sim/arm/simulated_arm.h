@@ -57,6 +57,13 @@ class SimulatedArm final : private RobotEnvironment {
   // may postpone those ticks, provided that it runs them before any other call.
   [[nodiscard]] Duration get_next_event_tick_time() const;
 
+  // See RobotCore::prefetch_state.
+  void prefetch_core() const {
+    if (core_) {
+      core_->prefetch_state();
+    }
+  }
+
   // Each of these can change get_next_deadline().
   void handle_datagram(Duration now, const Endpoint& source, std::string_view packet);
   void handle_timeout(Duration now);

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/prefetch.h"
 #include "policy/batch_delay.h"
 #include "policy/toy_planner.h"
 #include "sim/virtual/ledger_process.h"
@@ -29,6 +30,9 @@ BrainShard::BrainShard(VirtualContext& context, std::uint32_t machine)
 void BrainShard::run_window() {
   queue_.collect_posted_events();
   const Duration window_end = context_.network.window_end;
+  if (context_.exceeds_cache && core_) {
+    prefetch_packets(window_end);
+  }
   while (std::min(queue_.get_next_time(), deadline_) < window_end) {
     if (queue_.get_next_time() <= deadline_) {
       now_ = queue_.get_next_time();
@@ -117,6 +121,14 @@ void BrainShard::start_batch(std::size_t worker_index, std::vector<PolicyInput> 
   }
   const Duration delay = draw_batch_delay(context_.scenario.policy.delay, inputs.size(), random_);
   schedule_completion(worker_index, scale_duration(delay, batch_time_factor_));
+}
+
+// Two passes, because the second reads the packets.
+void BrainShard::prefetch_packets(Duration window_end) const {
+  queue_.visit_events_before(window_end,
+                             [](const BrainEvent& event) { prefetch_elements(event.packet); });
+  queue_.visit_events_before(
+      window_end, [&](const BrainEvent& event) { core_->prefetch_sender(event.packet); });
 }
 
 void BrainShard::schedule_completion(std::size_t worker_index, Duration delay) {

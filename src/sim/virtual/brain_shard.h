@@ -36,6 +36,7 @@ class BrainShard final : private BrainEnvironment {
   void start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) override;
   void submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) override;
 
+  void prefetch_packets(Duration window_end) const;
   void schedule_completion(std::size_t worker_index, Duration delay);
   void receive_event(BrainEvent event);
   void handle_event(Duration arrival_time, const BrainEvent& event);

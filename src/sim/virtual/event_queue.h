@@ -46,6 +46,16 @@ class EventQueue {
     return heap_.empty() ? Duration::max() : heap_.front().time;
   }
 
+  // Calls visitor(event) for each event before `end_time`, in no defined order.
+  template <typename Visitor>
+  void visit_events_before(Duration end_time, const Visitor& visitor, std::size_t index = 0) const {
+    if (index < heap_.size() && heap_[index].time < end_time) {
+      visitor(slots_[heap_[index].slot]);
+      visit_events_before(end_time, visitor, 2 * index + 1);
+      visit_events_before(end_time, visitor, 2 * index + 2);
+    }
+  }
+
   // Requires a non-empty queue.
   Event pop_event() {
     std::pop_heap(heap_.begin(), heap_.end(), IsLater{});

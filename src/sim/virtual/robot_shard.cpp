@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/prefetch.h"
 #include "sim/world/layout.h"
 #include "sim/world/random_streams.h"
 
@@ -78,6 +79,9 @@ RobotShard::~RobotShard() = default;
 void RobotShard::run_window() {
   queue_.collect_posted_events();
   const Duration window_end = context_.network.window_end;
+  if (context_.exceeds_cache) {
+    prefetch_arms(window_end);
+  }
   while (true) {
     const Duration tick_time =
         tick_round_start_ + tick_spacing_ * static_cast<std::int64_t>(next_tick_arm_);
@@ -159,6 +163,27 @@ void RobotShard::finish_run(Duration now) {
     power_off(now, arm->index, DiskState::kKeep);
   }
   links_.flush_history(now);
+}
+
+// Two passes, because the second reads the arms.
+void RobotShard::prefetch_arms(Duration window_end) const {
+  const auto needs_core = [&](const RobotEvent& event) {
+    return event.kind == RobotEvent::Kind::kTimeout
+               ? schedules_[event.arm_index].deadline < window_end
+               : event.kind != RobotEvent::Kind::kLinkEntry;
+  };
+  queue_.visit_events_before(window_end, [&](const RobotEvent& event) {
+    if (needs_core(event) || event.kind == RobotEvent::Kind::kLinkEntry) {
+      prefetch_object(*arms_[event.arm_index]);
+      prefetch_elements(event.packet);
+      links_.prefetch_link(event.arm_index);
+    }
+  });
+  queue_.visit_events_before(window_end, [&](const RobotEvent& event) {
+    if (needs_core(event)) {
+      arms_[event.arm_index]->simulated.prefetch_core();
+    }
+  });
 }
 
 void RobotShard::visit_next_arm() {

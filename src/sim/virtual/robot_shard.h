@@ -56,6 +56,7 @@ class RobotShard {
     Duration timeout_time = Duration::max();     // Of the one kTimeout event that counts.
   };
 
+  void prefetch_arms(Duration window_end) const;
   void visit_next_arm();
   // Returns the arm, after running its ticks before `end_time`.
   Arm& run_ticks(std::uint32_t arm_index, Duration end_time);

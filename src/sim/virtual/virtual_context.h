@@ -20,6 +20,8 @@ struct VirtualContext {
   std::FILE* trace = nullptr;
   // The [virtual] table's loss and failure rates apply. Changes only between windows.
   bool injects_errors = false;
+  // Whether the shards prefetch the state of their events, which only slows down a small fleet.
+  bool exceeds_cache = false;
   Network network;
 
   // Writes one line to `trace`, if there is one.

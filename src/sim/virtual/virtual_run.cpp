@@ -23,6 +23,8 @@ constexpr Duration kMaxWindow = 5ms;
 // In a smaller cluster, a step of the ledger lanes holds too few events to pay for its barrier.
 constexpr std::uint32_t kMinBrainCountForLanes = 300;
 constexpr std::size_t kLedgerLaneCount = 31;  // A prime, so that no rack size maps onto few lanes.
+// An arm and its entry in a brain take about 10 KiB, and a core has about 1 MiB of cache.
+constexpr std::size_t kMaxCachedRobotCount = 128;
 constexpr Duration kElectionTimeout = 60s;
 constexpr Duration kDrainPollInterval = 100ms;
 
@@ -34,6 +36,7 @@ void create_cluster(VirtualContext& context) {
   }
   context.config = std::make_shared<const ClusterConfig>(std::move(config));
   context.cluster_secret = derive_key({}, "virtual cluster", std::to_string(scenario.seed));
+  context.exceeds_cache = list_robots(scenario).size() > kMaxCachedRobotCount;
   const bool has_clones =
       std::ranges::count(scenario.faults, FaultKind::kBrainClone, &Fault::kind) > 0;
   context.network.brain_queues.resize(scenario.brains.count * (has_clones ? 2 : 1));

@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/prefetch.h"
 #include "common/random.h"
 #include "sim/history/history.h"
 #include "sim/scenario/scenario.h"
@@ -30,6 +31,8 @@ class LinkEmulator {
 
   PacketDelays transmit_packet(Duration now, std::size_t link_index, LinkDirection direction,
                                std::uint32_t brain, std::size_t byte_count);
+
+  void prefetch_link(std::size_t link_index) const { prefetch_object(links_[link_index]); }
 
   // Both accept every fault, and act on ap_outage, wifi_degrade and partition. `brains` is the
   // resolved target. Of overlapping wifi_degrade faults, the one that started last applies.
