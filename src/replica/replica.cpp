@@ -50,8 +50,7 @@ void Replica::handle_item(BrainTime now, BrainId sender_id, proto::PeerItem& ite
   if (item.has_raft_message() && item.raft_message().sender_id() == sender_id.value) {
     modify_raft().handle_message(now, std::move(*item.mutable_raft_message()));
   } else if (item.has_snapshot_request()) {
-    proto::SnapshotChunk chunk = snapshot_sender_.read_chunk(now, item.snapshot_request());
-    *context_.outbox.add_item(sender_id, site_id_).mutable_snapshot_chunk() = std::move(chunk);
+    snapshot_sender_.send_chunks(now, sender_id, site_id_, item.snapshot_request());
   } else if (item.has_snapshot_chunk()) {
     if (const auto metadata = snapshot_receiver_.handle_chunk(now, item.snapshot_chunk())) {
       install_snapshot(now, *metadata);

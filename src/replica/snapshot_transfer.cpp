@@ -13,6 +13,10 @@ constexpr Duration kFinishedTransferTimeout = 5s;
 // chunk. The interval then grows with the silence.
 constexpr Duration kMinRetryInterval = 20ms;
 constexpr Duration kRetryDelayPerByte = 700ns;
+// A request asks for several chunks if the last one waited this long, because the round trip then
+// limits the transfer. Otherwise one chunk at a time interrupts the source's other work less.
+constexpr Duration kSlowAnswerTime = 10ms;
+constexpr std::uint32_t kMaxChunksPerRequest = 4;
 // A source that is silent this long gives way to another one, and is then abandoned.
 constexpr Duration kStallTimeout = 400ms;
 constexpr Duration kAbandonTimeout = 10s;
@@ -42,6 +46,19 @@ proto::SnapshotChunk SnapshotSender::read_chunk(BrainTime now,
   transfer->second.expiry_time =
       now + (chunk.next_key().empty() ? kFinishedTransferTimeout : kIdleTransferTimeout);
   return chunk;
+}
+
+void SnapshotSender::send_chunks(BrainTime now, BrainId receiver_id, SiteId site_id,
+                                 proto::SnapshotRequest request) {
+  const std::uint32_t count = std::min(request.extra_chunk_count(), kMaxChunksPerRequest - 1) + 1;
+  for (std::uint32_t index = 0; index < count; ++index) {
+    proto::SnapshotChunk chunk = read_chunk(now, request);
+    request.set_begin_key(chunk.next_key());
+    *context_.outbox.add_item(receiver_id, site_id).mutable_snapshot_chunk() = std::move(chunk);
+    if (request.begin_key().empty()) {
+      return;
+    }
+  }
 }
 
 void SnapshotSender::release_idle_snapshots(BrainTime now) {
@@ -81,10 +98,14 @@ std::optional<raft::SnapshotMetadata> SnapshotReceiver::handle_chunk(
   }
   transfer_->next_key = chunk.next_key();
   transfer_->byte_count += chunk.records().size();
-  transfer_->progress_time = now;
+  transfer_->max_wait_time =
+      std::max(transfer_->max_wait_time, now - std::exchange(transfer_->progress_time, now));
   transfer_->retry_interval = kMinRetryInterval + kRetryDelayPerByte * std::ssize(chunk.records());
   const bool is_last = chunk.next_key().empty();
-  if (!is_last) {
+  schedule_retry(now);
+  if (!is_last && --transfer_->awaited_chunk_count == 0) {
+    const bool is_slow = std::exchange(transfer_->max_wait_time, {}) >= kSlowAnswerTime;
+    transfer_->chunks_per_request = is_slow ? kMaxChunksPerRequest : 1;
     // The source reads the next chunk while this one is written.
     request_chunk(now);
     context_.outbox.send_messages();
@@ -126,6 +147,12 @@ void SnapshotReceiver::request_chunk(BrainTime now) {
       *context_.outbox.add_item(transfer_->source_id, site_id_).mutable_snapshot_request();
   request.set_transfer_id(transfer_->id);
   request.set_begin_key(transfer_->next_key);
+  request.set_extra_chunk_count(transfer_->chunks_per_request - 1);
+  transfer_->awaited_chunk_count = transfer_->chunks_per_request;
+  schedule_retry(now);
+}
+
+void SnapshotReceiver::schedule_retry(BrainTime now) {
   transfer_->retry_time = now + transfer_->retry_interval + (now - transfer_->progress_time) / 4;
 }
 

@@ -6,8 +6,8 @@
 #include "replica/node_context.h"
 #include "replica/replica_store.h"
 
-// A snapshot is pulled one chunk at a time, so the receiver sets the pace and neither side holds
-// more than a chunk in memory.
+// A snapshot is pulled a few chunks at a time, so the receiver sets the pace and neither side holds
+// more than those in memory.
 namespace fleetbrain {
 
 // Serves snapshots of one store to other replicas and to backups.
@@ -16,6 +16,8 @@ class SnapshotSender {
   SnapshotSender(NodeContext& context, ReplicaStore& store) : context_(context), store_(store) {}
 
   proto::SnapshotChunk read_chunk(BrainTime now, const proto::SnapshotRequest& request);
+  void send_chunks(BrainTime now, BrainId receiver_id, SiteId site_id,
+                   proto::SnapshotRequest request);
   // Releases the snapshots of transfers that ended or were abandoned.
   void release_idle_snapshots(BrainTime now);
 
@@ -54,11 +56,15 @@ class SnapshotReceiver {
     raft::LogPosition position;  // Of the first chunk.
     std::uint64_t byte_count = 0;
     BrainTime progress_time;  // When the current chunk was first requested.
+    std::uint32_t chunks_per_request = 1;
+    std::uint32_t awaited_chunk_count = 0;
+    Duration max_wait_time{};  // For a chunk, since the last request that followed progress.
     Duration retry_interval{};
     BrainTime retry_time;
   };
 
   void request_chunk(BrainTime now);
+  void schedule_retry(BrainTime now);
   void abandon_transfer();
 
   NodeContext& context_;

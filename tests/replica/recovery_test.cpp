@@ -158,6 +158,21 @@ TEST_P(RecoveryTest, StoreOfAnotherGroupIsLeftUntouched) {
   EXPECT_GT(cluster.get_status(follower).last_index, 5);
 }
 
+TEST(SnapshotTransferTest, CopiesManyChunksOverALossyLinkWithinTwoSeconds) {
+  TestCluster cluster({});
+  cluster.bootstrap_disks();
+  cluster.start_brains();
+  submit_tasks(cluster, kClient, "a", 1);
+  const std::uint32_t follower = (*cluster.find_leader() + 1) % 3;
+  cluster.kill_brain(follower);
+  submit_tasks(cluster, kClient, "b", 300);
+  cluster.loss_probability = 0.3;
+  cluster.start_brain(follower);
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.is_converged(); }, 2s));
+  cluster.loss_probability = 0;
+  expect_tasks(cluster, follower, "b", 300);
+}
+
 TEST(FullDiskTest, LeaderStopsAndRejoinsOnceThereIsSpace) {
   TestCluster cluster({});
   cluster.bootstrap_disks();
