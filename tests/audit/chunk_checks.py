@@ -1,4 +1,4 @@
-"""P1, P2, P6 and P7, which each robot's own events decide, and P5's rule on late chunks."""
+"""P1, P2, P6 and P7, which each robot's own events decide, joint limits, and P5's late chunks."""
 
 import itertools
 from collections import Counter, defaultdict
@@ -28,6 +28,13 @@ def check_chunk_runs(boot: Boot) -> Iterator[Finding]:
             yield Finding("P2.before_start", f"{run} {request}")
         if last_time >= boot.find_scene_end(request):
             yield Finding("P7.old_scene", f"{run} {request}")
+
+
+def check_motion(boot: Boot) -> Iterator[Finding]:
+    """Every command respects the joints' limits; see docs/robot_integration.md."""
+    for motion in boot.events["motion"]:
+        if max(motion["position_jump_ratio"], motion["acceleration_ratio"]) > 1 + 1e-6:
+            yield Finding("robot.joint_limit", str(motion))
 
 
 def check_order(boots: list[Boot]) -> Iterator[Finding]:

@@ -121,3 +121,10 @@ def check_calls(calls: list[Call], history_feed: dict[int, Event],
         for check in check_task(own_calls, feed_calls[task_id], task_id in grasped_task_ids):
             yield Finding(check, f"task_id={task_id}")
     yield from check_feed([call for call in calls if call.status == 200], history_feed)
+
+
+def check_final_read(calls: list[Call]) -> Iterator[Finding]:
+    """The final read ends with an empty page of the feed. Without it, losses can go unnoticed."""
+    if not calls or (calls[-1].kind, calls[-1].status) != ("feed", 200) or (
+            calls[-1].response["picks"]):
+        yield Finding("run.no_final_read", f"the last call is {calls[-1:]}")

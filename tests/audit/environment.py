@@ -13,6 +13,8 @@ STOP_KINDS = ("brain_kill", "brain_drain")
 BRAIN_KINDS = (*STOP_KINDS, "brain_pause", "brain_zombie", "brain_slow", "partition")
 LINK_KINDS = ("ap_outage", "wifi_degrade")
 OTHER_KINDS = ("clock_jump", "robot_restart", "robot_join", "task_burst")
+# The precision of a fault's recorded times: heartbeats date an external fault.
+FAULT_TIME_TOLERANCE_NS = 200 * MILLISECOND_NS
 
 
 @dataclass
@@ -66,6 +68,19 @@ class Environment:
     def get_brain_recovery_times(self) -> list[float]:
         return [fault.end for fault in self.brain_faults] + [
             fault.start for fault in self.brain_faults if fault.kind in STOP_KINDS]
+
+    def find_majority_losses(self, site: int) -> list[Interval]:
+        """Returns intervals in which no majority of the site's replicas can exchange messages."""
+        members = self.replicas.get(site, set())
+        intervals = []
+        for has_majority, group in itertools.groupby(self.segments, lambda segment: any(
+                2 * len(connected) > len(members)
+                for connected in self._find_connected_groups(members, segment.start))):
+            if members and not has_majority:
+                segments = list(group)
+                intervals.append((segments[0].start + FAULT_TIME_TOLERANCE_NS,
+                                  segments[-1].end - FAULT_TIME_TOLERANCE_NS))
+        return intervals
 
     def _merge_faults(self, starts: list[Event], ends: list[Event]) -> list[Fault]:
         end_times = {event["fault"]: event["time_ns"] for event in ends}

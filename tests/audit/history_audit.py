@@ -12,10 +12,13 @@ from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 
 from boot import find_outages, split_boots
-from chunk_checks import LateChunkCounter, check_chunk_runs, check_order, check_ownership
+from chunk_checks import (LateChunkCounter, check_chunk_runs, check_motion, check_order,
+                          check_ownership)
 from environment import Environment
 from fallback_checks import FallbackPeriod, check_recovery, count_ticks, find_long_fallbacks
+from figures import Figures, check_limits
 from history import Event, Finding, Interval
+from quorum_checks import check_boot_without_majority, check_site_without_majority
 from site_checks import Site, find_unconfirmed_picks
 
 
@@ -37,8 +40,9 @@ class HistoryAudit:
 
     def __init__(self, events: Iterable[Event]) -> None:
         self.findings: list[Finding] = []
-        self.tick_count = 0
-        self.avoidable_tick_count = 0
+        self.figures = Figures()
+        # By site name: the intervals without a majority, in which the quorum checks applied.
+        self.majority_losses: dict[str, list[Interval]] = {}
         # By site name: the final feed by position, and the ids of tasks whose item was moved.
         self.final_feeds: dict[str, dict[int, Event]] = {}
         self.grasped_task_ids: dict[str, set[str]] = {}
@@ -55,9 +59,6 @@ class HistoryAudit:
                 self._check_robot(list(group))
         self._check_totals()
 
-    def get_avoidable_fallback_ppm(self) -> float:
-        return 1e6 * self.avoidable_tick_count / self.tick_count
-
     def _read_run(self, header: Event, *events: Event) -> None:
         if header["version"] != 1:
             raise ValueError(f"history version={header['version']} is not supported")
@@ -72,6 +73,9 @@ class HistoryAudit:
         self.findings += [*site.check_feed(), *site.check_tasks(final_read_time)]
         self._unconfirmed_picks += find_unconfirmed_picks(site, final_read_time)
         name = scenario["sites"][index]["name"]
+        self.majority_losses[name] = self._environment.find_majority_losses(index)
+        self.findings += check_site_without_majority(site, self.majority_losses[name])
+        self.figures.add_site(site)
         self.final_feeds[name] = site.final_feed
         self.grasped_task_ids[name] = {key for key, task in site.tasks.items() if task["grasp"]}
 
@@ -79,11 +83,12 @@ class HistoryAudit:
         boots = split_boots(events, self._environment)
         self.findings += [*check_order(boots), *check_ownership(events)]
         for boot in boots:
-            self.findings += check_chunk_runs(boot)
+            self.findings += [*check_chunk_runs(boot), *check_motion(boot),
+                              *check_boot_without_majority(boot)]
             outages = find_outages(events, boot)
             tick_count, avoidable_tick_count = count_ticks(boot, outages)
-            self.tick_count += tick_count
-            self.avoidable_tick_count += avoidable_tick_count
+            self.figures.counts.update(tick_count=tick_count, avoidable_ticks=avoidable_tick_count)
+            self.figures.add_boot(boot)
             self._late_chunks.add_boot(boot)
             self._long_fallbacks += find_long_fallbacks(boot, outages)
             self._boot_intervals[boot.power_on["site"], boot.power_on["robot_id"]].append(
@@ -91,6 +96,8 @@ class HistoryAudit:
 
     def _check_totals(self) -> None:
         self.findings += self._late_chunks.check_windows()
+        self.findings += check_limits(self.figures.compute_values(),
+                                      self._environment.scenario.get("expect", {}))
         powered_on = list(itertools.chain(*self._boot_intervals.values()))
         self.findings += check_recovery(self._long_fallbacks, powered_on, self._environment)
         for place, saved in self._unconfirmed_picks:

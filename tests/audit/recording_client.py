@@ -1,20 +1,29 @@
-"""A warehouse client, written from docs/api.md, that records every request and response."""
+#!/usr/bin/python3
+"""A warehouse client, written from docs/api.md, that records every request and response.
 
-import http.client
+As a program it runs until SIGINT or SIGTERM, makes its final read, and writes calls-SITE.jsonl.
+"""
+
+import argparse
 import json
 import random
+import signal
+import ssl
 import time
 from collections.abc import Iterator
-from dataclasses import dataclass
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from dataclasses import asdict, dataclass
+from pathlib import Path
 from threading import Event
 from typing import Any
 from urllib.parse import quote
 
+from api_client import Api, wait_until
+
 # fleetsim's final read lists the ids that start with "task-".
 TASK_ID_PREFIX = "task-audit/"
-# Longer than the scenarios' pauses and partitions, so that a deposed leader gets to answer.
-REQUEST_TIMEOUT_S = 5.0
-FINAL_READ_TIMEOUT_S = 120.0
+THREADS_PER_SITE = 6
 
 
 @dataclass
@@ -29,16 +38,20 @@ class Call:
     end_ns: int
     status: int
     response: Any
+    brain: int = 0
 
 
 class RecordingClient:
     """Serves one site. Any number of threads may call run_workload concurrently."""
 
-    def __init__(self, addresses: list[str], token: str, site: str) -> None:
+    def __init__(self, api: Api, site: str) -> None:
         self.site = site
         self.calls: list[Call] = []
-        self._addresses = addresses
-        self._headers = {"Authorization": f"Bearer {token}"}
+        self._api = api
+        # Half of the requests go to replicas, which the faults target and which can be stale.
+        members = api.read_members(site)
+        self._brains = [*range(len(api.addresses)),
+                        *members * (len(api.addresses) // len(members))]
         self._task_ids: list[str] = []
         self._cursors = {0: "0"}
 
@@ -73,12 +86,14 @@ class RecordingClient:
     def read_final_state(self) -> None:
         """Reads every task, then the whole feed. Raises TimeoutError if a read never succeeds."""
         for task_id in self._task_ids:
-            any(self._read_task(task_id).status in (200, 404) for _ in iterate_retries())
+            wait_until(lambda: self._read_task(task_id).status in (200, 404), f"task {task_id}")
         sequence = 0
-        while picks := next(call for _ in iterate_retries() if
-                            (call := self._read_feed(sequence, 1000)).status == 200
-                            ).response["picks"]:
+        while picks := wait_until(lambda: self._read_feed_page(sequence), "the feed")["picks"]:
             sequence = picks[-1]["sequence"]
+
+    def _read_feed_page(self, sequence: int) -> dict[str, Any] | None:
+        call = self._read_feed(sequence, 1000)
+        return call.response if call.status == 200 else None
 
     def _submit_task(self, task_id: str, generator: random.Random, stop: Event) -> None:
         # Two contents compete for each id.
@@ -102,26 +117,69 @@ class RecordingClient:
 
     def _send_request(self, kind: str, subject: Any, method: str, path: str,
                       body: Any = None) -> Call:
-        connection = http.client.HTTPConnection(random.choice(self._addresses),
-                                                timeout=REQUEST_TIMEOUT_S)
+        brain = random.choice(self._brains)
         start_ns = time.monotonic_ns()
-        try:
-            connection.request(method, f"/v1/sites/{self.site}/{path}",
-                               body and json.dumps(body), self._headers)
-            response = connection.getresponse()
-            status, content = response.status, json.loads(response.read())
-        except (OSError, http.client.HTTPException):
-            status, content = 0, None
-        finally:
-            connection.close()
-        call = Call(kind, subject, body, start_ns, time.monotonic_ns(), status, content)
+        status, content = self._api.send_request(brain, method, f"/v1/sites/{self.site}/{path}",
+                                                 body)
+        call = Call(kind, subject, body, start_ns, time.monotonic_ns(), status, content, brain)
         self.calls.append(call)
         return call
 
 
-def iterate_retries() -> Iterator[None]:
-    deadline = time.monotonic() + FINAL_READ_TIMEOUT_S
-    while time.monotonic() < deadline:
-        yield
-        time.sleep(0.05)
-    raise TimeoutError(f"the final read got no answer within {FINAL_READ_TIMEOUT_S} s")
+@contextmanager
+def record_calls(api: Api, sites: list[str], output_directory: Path, seed: int,
+                 write_duration_s: float) -> Iterator[None]:
+    """Runs one client per site during the block, and makes the final read after it."""
+    clients = [RecordingClient(api, site) for site in sites]
+    stop = Event()
+    try:
+        with ThreadPoolExecutor(len(sites) * THREADS_PER_SITE) as pool:
+            workers = [pool.submit(client.run_workload, seed + index, write_duration_s, stop)
+                       for client in clients for index in range(THREADS_PER_SITE)]
+            try:
+                yield
+            finally:
+                stop.set()
+            for worker in workers:
+                worker.result()
+            list(pool.map(RecordingClient.read_final_state, clients))
+    finally:
+        for client in clients:
+            (output_directory / f"calls-{client.site}.jsonl").write_text(
+                "".join(json.dumps(asdict(call)) + "\n" for call in client.calls))
+
+
+def load_calls(directories: list[Path]) -> dict[str, list[Call]]:
+    """Returns the records in `directories`, by site name."""
+    return {path.stem.removeprefix("calls-"):
+            [Call(**json.loads(line)) for line in path.read_text().splitlines()]
+            for directory in directories for path in sorted(directory.glob("calls-*.jsonl"))}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--addresses", nargs="+", required=True, metavar="HOST:PORT",
+                        help="the api_address of each brain, in order of id")
+    parser.add_argument("--token-file", type=Path, required=True)
+    parser.add_argument("--certificate", type=Path, help="use HTTPS, and trust this tls.crt")
+    parser.add_argument("--output", type=Path, required=True)
+    parser.add_argument("--write-duration-s", type=float, required=True)
+    parser.add_argument("--seed", type=int, default=random.randrange(10**9))
+    arguments = parser.parse_args()
+    arguments.output.mkdir(parents=True, exist_ok=True)
+    tls_context = None
+    if arguments.certificate:
+        tls_context = ssl.create_default_context(cafile=arguments.certificate)
+        # The context trusts this one certificate, which does not name a host that was added later.
+        tls_context.check_hostname = False
+    api = Api(arguments.addresses, arguments.token_file.read_text().strip(), tls_context)
+    sites = [site["name"] for site in api.read_resource("/v1/sites")["sites"]]
+    stop_signals = {signal.SIGINT, signal.SIGTERM}
+    signal.pthread_sigmask(signal.SIG_BLOCK, stop_signals)
+    with record_calls(api, sites, arguments.output, arguments.seed, arguments.write_duration_s):
+        print(f"recording sites={sites} with seed={arguments.seed}", flush=True)
+        signal.sigwait(stop_signals)
+
+
+if __name__ == "__main__":
+    main()

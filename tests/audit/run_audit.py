@@ -13,33 +13,23 @@ import time
 import tomllib
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import asdict
 from pathlib import Path
 
-from client_checks import check_calls
-from history import Finding
+from api_client import load_api
+from client_checks import check_calls, check_final_read
+from cluster import FLEETSIM
+from contract_checks import check_contract
+from figures import compare_report
+from history import SECOND_NS, Finding
 from history_audit import HistoryAudit, export_history
-from recording_client import RecordingClient
+from recording_client import load_calls, record_calls
 
 AUDIT_DIRECTORY = Path(__file__).resolve().parent
-FLEETSIM = Path(os.environ.get("FLEETBRAIN_BINARY_DIRECTORY",
-                               AUDIT_DIRECTORY.parents[1] / "build/release/bin")) / "fleetsim"
-THREADS_PER_SITE = 6
 
 
 def run_virtual(scenario: Path, output: Path, seed: int) -> None:
     subprocess.run([FLEETSIM, "run", scenario, "--output", output, "--seed", str(seed),
                     "--virtual", "--threads", "2"], stdout=subprocess.DEVNULL, check=False)
-
-
-def create_clients(cluster_directory: Path) -> list[RecordingClient]:
-    config = tomllib.loads((cluster_directory / "fleetbrain.toml").read_text())
-    token = (cluster_directory / "secrets/admin.token").read_text().strip()
-    addresses = [brain["api_address"] for brain in config["brains"]]
-    # Half of the requests go to replicas, which the faults target and which can hold stale state.
-    return [RecordingClient(addresses + [addresses[brain] for brain in site["replicas"]] *
-                            (len(addresses) // len(site["replicas"])), token, site["name"])
-            for site in config["sites"]]
 
 
 def wait_for_file(path: Path, process: "subprocess.Popen[bytes]") -> None:
@@ -71,75 +61,67 @@ def stall_robot_hosts(fleetsim_pid: int, seed: int, duration_s: float,
             os.kill(pid, signal.SIGCONT)
 
 
-def run_real(scenario: Path, output: Path, seed: int, has_stalls: bool) -> list[RecordingClient]:
+def run_real(scenario: Path, output: Path, seed: int, has_stalls: bool) -> None:
     """Runs real processes beside one client per site, whose final read follows fleetsim's."""
-    duration_s = tomllib.loads(scenario.read_text())["duration_s"]
+    settings = tomllib.loads(scenario.read_text())
+    sites, duration_s = [site["name"] for site in settings["sites"]], settings["duration_s"]
     output.mkdir(parents=True)
     stop = threading.Event()
-    with (output / "fleetsim.log").open("wb") as log, ThreadPoolExecutor(256) as pool, \
+    with (output / "fleetsim.log").open("wb") as log, ThreadPoolExecutor(1) as pool, \
             subprocess.Popen([FLEETSIM, "run", scenario, "--output", output, "--seed", str(seed),
                               "--keep-running"], stdout=log, stderr=log) as process:
         try:
             wait_for_file(output / "history", process)
             wait_for_file(output / "fleetsim-logs/brain-0.log", process)
-            clients = create_clients(output / "fleetsim-cluster")
-            workers = [pool.submit(client.run_workload, seed + index, duration_s, stop)
-                       for client in clients for index in range(THREADS_PER_SITE)]
-            if has_stalls:
-                workers.append(pool.submit(stall_robot_hosts, process.pid, seed, duration_s, stop))
-            wait_for_file(output / "report.json", process)
-            stop.set()
-            for worker in workers:
-                worker.result()
-            list(pool.map(RecordingClient.read_final_state, clients))
+            with record_calls(load_api(output / "fleetsim-cluster"), sites, output, seed,
+                              duration_s):
+                stalls = pool.submit(stall_robot_hosts, process.pid, seed,
+                                     duration_s if has_stalls else 0, stop)
+                wait_for_file(output / "report.json", process)
+                stalls.result()
         finally:
             stop.set()
             process.send_signal(signal.SIGINT)
-    for client in clients:
-        (output / f"calls-{client.site}.jsonl").write_text(
-            "".join(json.dumps(asdict(call)) + "\n" for call in client.calls))
-    return clients
 
 
-def compare_report(audit: HistoryAudit, report_path: Path) -> list[Finding]:
-    """Returns fleetsim's own violations, and any difference from its headline figure."""
-    report = json.loads(report_path.read_text())
-    findings = [Finding(f"{violation['promise']}.fleetsim", str(violation))
-                for violation in report["violations"]]
-    actual, reported = audit.get_avoidable_fallback_ppm(), report["avoidable_fallback_ppm"]
-    print(f"  avoidable_fallback_ppm: {actual:.3f} recomputed, {reported:.3f} reported; "
-          f"late_tick_fraction={report['late_tick_fraction']:.4f}")
-    if audit.tick_count != report["tick_count"] or abs(actual - reported) > 1e-3:
-        findings.append(Finding("report.headline", f"tick_count={audit.tick_count} ppm={actual}; "
-                                f"reported tick_count={report['tick_count']} ppm={reported}"))
-    return findings
-
-
-def audit_run(directories: list[Path], clients: list[RecordingClient]) -> list[Finding]:
-    """Checks the histories of one run against the report.json in the first directory."""
-    audit = HistoryAudit(export_history(FLEETSIM, directories))
-    findings = audit.findings + compare_report(audit, directories[0] / "report.json")
-    for client in clients:
-        statuses = Counter(call.status for call in client.calls)
-        print(f"  {client.site}: {len(audit.final_feeds[client.site])} picks, "
-              f"{len(client.calls)} calls by status: {dict(sorted(statuses.items()))}")
-        findings += check_calls(client.calls, audit.final_feeds[client.site],
-                                audit.grasped_task_ids[client.site])
+def audit_run(directories: list[Path]) -> list[Finding]:
+    """Checks one run's histories and HTTP records. report.json is in the first directory."""
+    audit = HistoryAudit(export_history(
+        FLEETSIM, [directory for directory in directories if (directory / "history").exists()]))
+    report = json.loads((directories[0] / "report.json").read_text())
+    values = audit.figures.compute_values()
+    print("  " + ", ".join(f"{key}={value:.9g}" for key, value in values.items()))
+    print(f"  late_tick_fraction={report['late_tick_fraction']:.4f}; seconds without a majority:",
+          {site: round(sum(max(0, end - start) for start, end in intervals) / SECOND_NS, 1)
+           for site, intervals in audit.majority_losses.items()})
+    findings = [*audit.findings, *compare_report(values, report)]
+    for site, calls in load_calls(directories).items():
+        statuses = Counter(call.status for call in calls)
+        print(f"  {site}: {len(calls)} calls by status: {dict(sorted(statuses.items()))}")
+        findings += check_calls(calls, audit.final_feeds[site], audit.grasped_task_ids[site])
+        findings += check_final_read(calls)
+    for path in directories[0].glob("contract.json"):
+        findings += check_contract(json.loads(path.read_text()))
     return findings
 
 
 def remove_timing_findings(findings: list[Finding]) -> list[Finding]:
-    """Keeps what must hold even if processes get no CPU time: all but P4 and late chunks."""
+    """Keeps what holds on an overloaded host, where even a page fault can block a tick."""
     return [finding for finding in findings
-            if not finding.check.startswith(("P4.", "P5.late_chunks")) and
+            if not finding.check.startswith(("P1.blocked", "P4.", "P5.late_chunks", "limit.")) and
             not (finding.check == "P5.fleetsim" and "late" in finding.detail)]
 
 
 def audit_scenario(scenario: Path, mode: str, output: Path, seed: int) -> list[Finding]:
     if mode == "virtual":
         run_virtual(scenario, output, seed)
-        return audit_run([output], [])
-    findings = audit_run([output], run_real(scenario, output, seed, mode == "stalled"))
+    elif mode == "operations":
+        # Only this mode needs the Python SDK.
+        from operations import run_operations
+        run_operations(scenario, output, seed)
+    else:
+        run_real(scenario, output, seed, mode == "stalled")
+    findings = audit_run([output])
     return remove_timing_findings(findings) if mode == "stalled" else findings
 
 
@@ -157,18 +139,19 @@ def main() -> int:
     source.add_argument("--recorded", type=Path, nargs="+", help="one run, a directory per machine")
     parser.add_argument("--scenarios", type=Path, nargs="+",
                         default=sorted(AUDIT_DIRECTORY.glob("scenarios/*_faults.toml")))
-    modes = ["virtual", "real", "stalled"]
+    modes = ["virtual", "real", "stalled", "operations"]
     parser.add_argument("--modes", nargs="+", choices=modes, default=modes)
     parser.add_argument("--seed", type=int, default=random.randrange(10**9))
     arguments = parser.parse_args()
     if arguments.recorded:
-        print_findings(findings := audit_run(arguments.recorded, []))
+        print_findings(findings := audit_run(arguments.recorded))
         return int(bool(findings))
     if arguments.output.exists():
         parser.error(f"--output {arguments.output} already exists")
     finding_count = 0
-    for scenario in arguments.scenarios:
-        for mode in arguments.modes:
+    for mode in arguments.modes:
+        for scenario in ([AUDIT_DIRECTORY / "scenarios/operations.toml"] if mode == "operations"
+                         else arguments.scenarios):
             print(f"{scenario.stem}, {mode}, seed {arguments.seed}", flush=True)
             findings = audit_scenario(scenario, mode, arguments.output / f"{scenario.stem}-{mode}",
                                       arguments.seed)

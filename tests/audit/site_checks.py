@@ -21,13 +21,18 @@ class Site:
                            for entry in page["entries"]}
 
     def check_feed(self) -> Iterator[Finding]:
+        end_time = min((page["time_ns"] for page in self.pages
+                        if page["is_final"] and not page["entries"]), default=math.inf)
         for page in self.pages:
+            # A long poll that overlaps the final read's empty page may return later picks.
+            is_concurrent = page["time_ns"] + page["latency_ns"] > end_time
             for position, entry in enumerate(page["entries"], page["after_position"] + 1):
                 if entry["position"] != position:
                     yield Finding("P3.feed_gap", f"expected position={position}, got {entry}")
-                elif position >= self.first_position and self.final_feed.get(position) != entry:
+                elif position >= self.first_position and entry != self.final_feed.get(
+                        position, entry if is_concurrent else None):
                     yield Finding("P3.feed_changed", f"{entry} {self.final_feed.get(position)}")
-        if not any(page["is_final"] and not page["entries"] for page in self.pages):
+        if end_time == math.inf:
             yield Finding("run.no_final_feed", "the final read has no empty feed page")
         counts = Counter(entry["task_id"] for entry in self.final_feed.values())
         for entry in self.final_feed.values():

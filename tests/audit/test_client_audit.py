@@ -5,8 +5,8 @@ from typing import Any
 
 import pytest
 
-from client_checks import check_calls
-from recording_client import Call
+from client_checks import check_calls, check_final_read
+from recording_client import Call, load_calls
 from run_audit import AUDIT_DIRECTORY, audit_run, remove_timing_findings, run_real
 
 # kind, subject, request, status, response
@@ -60,8 +60,14 @@ def test_concurrent_reads_may_return_in_any_order() -> None:
     assert find_failed_checks([make_read("started"), make_read("assigned")], latency_ns=20) == set()
 
 
+def test_record_must_end_with_final_read() -> None:
+    assert not list(check_final_read([Call("feed", 0, None, 0, 1, 200, {"picks": []})]))
+    assert list(check_final_read([Call("feed", 0, None, 0, 1, 503, {})]))
+    assert list(check_final_read([Call("feed", 0, None, 0, 1, 200, {"picks": [PICK]})]))
+
+
 def test_real_run_has_no_finding(tmp_path: Path) -> None:
     output = tmp_path / "real"
-    clients = run_real(AUDIT_DIRECTORY / "scenarios/short.toml", output, 31337, has_stalls=False)
-    assert any(call.status == 201 for call in clients[0].calls)
-    assert remove_timing_findings(audit_run([output], clients)) == []
+    run_real(AUDIT_DIRECTORY / "scenarios/short.toml", output, 31337, has_stalls=False)
+    assert any(call.status == 201 for call in load_calls([output])["dock"])
+    assert remove_timing_findings(audit_run([output])) == []

@@ -7,9 +7,11 @@ from typing import Any
 
 import pytest
 
+from cluster import FLEETSIM
+from figures import compare_report
 from history import SECOND_NS, Event
 from history_audit import HistoryAudit, export_history
-from run_audit import AUDIT_DIRECTORY, FLEETSIM, audit_run, compare_report, run_virtual
+from run_audit import AUDIT_DIRECTORY, audit_run, run_virtual
 
 Events = list[Event]
 
@@ -89,6 +91,16 @@ def revert_pick(events: Events) -> None:
     insert_copy(events, read, time_ns=read["time_ns"] + SECOND_NS, state="started", is_final=False)
 
 
+def kill_every_brain(events: Events) -> None:
+    """Extends the scenario's brain_kill, fault 2, to all brains and to the end of the run."""
+    find_events(events, type="fault_start", fault=2)[0]["brains"] = list(range(5))
+    events.remove(find_events(events, type="fault_end", fault=2)[0])
+
+
+def set_limit(events: Events, line: str) -> None:
+    events[0]["scenario"] = events[0]["scenario"].replace("[expect]", "") + f"\n[expect]\n{line}"
+
+
 MUTATIONS: dict[str, Callable[[Events], object]] = {
     "P1.unrequested": lambda events: events.remove(find_message(events, "request")),
     "P1.not_arrived": lambda events: events.remove(find_message(events, "reply")),
@@ -97,6 +109,8 @@ MUTATIONS: dict[str, Callable[[Events], object]] = {
     "P2.run_order": lambda events: find_run(events).update(sequence=1),
     "P2.before_start": lambda events: find_message(events, "request").update(delay_ns=SECOND_NS),
     "P2.request_order": lambda events: insert_copy(events, find_message(events, "request")),
+    "P2.boot_without_majority": kill_every_brain,
+    "P3.saved_without_majority": kill_every_brain,
     "P3.no_permit": lambda events: find_task_event(events, step="grasp").update(attempt=99),
     "P3.wrong_robot": lambda events: find_task_event(events, type="submit").update(
         pinned_robot_id=999),
@@ -114,12 +128,18 @@ MUTATIONS: dict[str, Callable[[Events], object]] = {
     "P3.saved_pick_lost": lose_pick,
     "P4.slow_recovery": stay_in_fallback,
     "P5.task_lost": lambda events: events.remove(find_task_event(events, is_final=True)),
+    "P5.accepted_without_majority": kill_every_brain,
     "P5.created_twice": repeat_creation,
     "P5.rejected": lambda events: find_task_event(events, type="submit").update(result="rejected"),
     "P5.late_chunks": delay_chunks,
     "P6.two_brains": lambda events: find_message(events, "reply").update(brain=99),
     "P7.late_chunk": lambda events: find_message(events, "request").update(delay_ns=0),
     "P7.old_scene": change_scene,
+    "api.read_without_majority": kill_every_brain,
+    "robot.joint_limit": lambda events: find_events(events, type="motion")[0].update(
+        acceleration_ratio=1.01),
+    "limit.max_latency_p99_ms": lambda events: set_limit(events, "max_latency_p99_ms = 1"),
+    "limit.min_chunk_rate_hz": lambda events: set_limit(events, "min_chunk_rate_hz = 11"),
     "run.no_final_feed": lambda events: events.remove(
         find_events(events, type="feed_page", is_final=True)[-1]),
     "run.violation": lambda events: events.insert(
@@ -128,7 +148,7 @@ MUTATIONS: dict[str, Callable[[Events], object]] = {
 
 
 def test_virtual_run_has_no_finding(output_directory: Path) -> None:
-    assert audit_run([output_directory], []) == []
+    assert audit_run([output_directory]) == []
 
 
 @pytest.mark.parametrize("check", MUTATIONS)
@@ -138,8 +158,28 @@ def test_check_rejects_mutation(history_json: str, check: str) -> None:
     assert check in {finding.check for finding in HistoryAudit(events).findings}
 
 
+@pytest.mark.parametrize("latency_ns, expected", [(0, {"P3.feed_changed"}), (2, set())])
+def test_pick_after_the_final_feed(history_json: str, latency_ns: int, expected: set[str]) -> None:
+    """A pick that the final feed lacks is lost, unless its page overlaps the final empty page."""
+    events = json.loads(history_json)
+    last_page = find_events(events, type="feed_page", is_final=True)[-1]
+    insert_copy(events, last_page, time_ns=last_page["time_ns"] - 1, latency_ns=latency_ns,
+                is_final=False,
+                entries=[find_feed(events)[0] | {"position": last_page["after_position"] + 1}])
+    assert {finding.check for finding in HistoryAudit(events).findings} == expected
+
+
+def test_each_figure_is_compared(history_json: str, output_directory: Path) -> None:
+    values = HistoryAudit(json.loads(history_json)).figures.compute_values()
+    report = json.loads((output_directory / "report.json").read_text())
+    for key, value in values.items():
+        findings = compare_report(values, report | {key: value * 1.002 + 1e-5})
+        assert [finding.check for finding in findings] == [f"report.{key}"]
+
+
 def test_headline_differs_after_mutation(history_json: str, output_directory: Path) -> None:
     events = json.loads(history_json)
     stay_in_fallback(events)
-    findings = compare_report(HistoryAudit(events), output_directory / "report.json")
-    assert [finding.check for finding in findings] == ["report.headline"]
+    findings = compare_report(HistoryAudit(events).figures.compute_values(),
+                              json.loads((output_directory / "report.json").read_text()))
+    assert "report.avoidable_fallback_ppm" in {finding.check for finding in findings}

@@ -1,0 +1,86 @@
+"""A cluster on random loopback addresses, operated only as docs/operations.md describes."""
+
+import os
+import random
+import re
+import signal
+import subprocess
+import tomllib
+from pathlib import Path
+from typing import Any
+
+from api_client import load_api, wait_until
+
+BINARY_DIRECTORY = Path(os.environ.get("FLEETBRAIN_BINARY_DIRECTORY",
+                                       Path(__file__).resolve().parents[2] / "build/release/bin"))
+FLEETBRAIN = BINARY_DIRECTORY / "fleetbrain"
+FLEETSIM = BINARY_DIRECTORY / "fleetsim"
+
+
+class Cluster:
+    """`sites` maps names to expected robots. The caller must call kill_brains at the end."""
+
+    def __init__(self, directory: Path, brain_count: int, sites: dict[str, int]) -> None:
+        self.directory = directory
+        self.config_path = directory / "fleetbrain.toml"
+        self.processes: dict[int, subprocess.Popen[bytes]] = {}
+        network = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
+        self.run_command("init", directory, "--replicas", 3, "--hosts",
+                         ",".join(f"{network}.{brain + 1}" for brain in range(brain_count)),
+                         *(f"--site={name}:{count}" for name, count in sites.items()))
+        self.api = load_api(directory)
+        for brain in {brain for name in sites for brain in self.get_site(name)["replicas"]}:
+            self.run_command("bootstrap", *self.get_brain_options(brain))
+
+    def run_command(self, *arguments: object) -> str:
+        result = subprocess.run([FLEETBRAIN, "--config", self.config_path, *map(str, arguments)],
+                                check=False, capture_output=True, text=True)
+        if result.returncode:
+            raise RuntimeError(f"arguments={arguments} failed: {result.stderr}")
+        return result.stdout.strip()
+
+    def get_site(self, name: str) -> dict[str, Any]:
+        sites: list[dict[str, Any]] = tomllib.loads(self.config_path.read_text())["sites"]
+        return next(site for site in sites if site["name"] == name)
+
+    def set_key(self, key: str, value: object, after: str = "") -> None:
+        """Sets the first `key` that follows the text `after` in the configuration file."""
+        self.config_path.write_text(re.sub(rf"(?sm)({re.escape(after)}.*?^{key} = )[^\n]*",
+                                           rf"\g<1>{value}", self.config_path.read_text(), count=1))
+
+    def get_data_directory(self, brain: int) -> Path:
+        return self.directory / f"data/{brain}"
+
+    def get_brain_options(self, brain: int) -> list[str]:
+        return ["--id", str(brain), "--data-directory", str(self.get_data_directory(brain))]
+
+    def enroll_robot(self, site: str, robot: int) -> Path:
+        """Returns the robot's credentials file."""
+        self.run_command("robot", "enroll", site, robot, "--output-directory", self.directory)
+        return self.directory / f"{site}-{robot}.toml"
+
+    def find_leader(self, site: str) -> int:
+        leaders = wait_until(
+            lambda: {self.api.read_resource(f"/v1/sites/{site}/ledger")["leader"]} - {None},
+            f"a leader of site={site}")
+        return int(leaders.pop())
+
+    def start_brains(self, *brains: int) -> None:
+        """Returns once each of them is ready."""
+        for brain in brains:
+            with (self.directory / f"brain-{brain}.log").open("ab") as log:
+                self.processes[brain] = subprocess.Popen(
+                    [FLEETBRAIN, "brain", "--config", self.config_path,
+                     *self.get_brain_options(brain)], stderr=log)
+        for brain in brains:
+            wait_until(lambda: self.api.send_request(brain, "GET", "/readyz")[0] == 200,
+                       f"/readyz of brain={brain}")
+
+    def stop_brain(self, brain: int, signal_number: int = signal.SIGKILL) -> int:
+        process = self.processes.pop(brain)
+        process.send_signal(signal_number)
+        return process.wait()
+
+    def kill_brains(self) -> None:
+        for brain in list(self.processes):
+            self.stop_brain(brain)

@@ -1,0 +1,48 @@
+"""What the documents say that each step of contract_probe.py returns."""
+
+from collections.abc import Iterator
+from typing import Any
+
+from history import Finding
+
+PROBE_SITE = "probe"
+MAX_QUEUED_TASKS = 1000
+
+PRIORITY_ORDER = ["b", "a", "c", "e", "d"]
+BACKUP_FEED = [*PRIORITY_ORDER, "next", "doubt"]
+RESTORED_TASK = ["in_doubt", "ledger_restored"]
+
+EXPECTED_RECORD: dict[str, Any] = {
+    # docs/guarantees.md
+    "P1.blocked_ticks": 0,
+    "P2.backward_ticks": [],
+    "P3.doubt_not_resumed": ["next", "in_doubt", "robot_restarted"],
+    # Submit, read, feed, /healthz, /metrics, ledger status.
+    "P3.statuses_without_majority": [503, 503, 503, 200, 200, 200],
+    # docs/api.md. For no role, read, submit and admin: a read, a cancel and a resolve of no task.
+    "api.roles": [[401, 401, 401], [200, 403, 403], [200, 404, 403], [200, 404, 404]],
+    "api.revoked_token": 401,
+    "api.revoked_robot": 0,
+    "api.malformed_batch": [400, 404],
+    "api.task_list": sorted(f"pinned-{index}" for index in range(MAX_QUEUED_TASKS // 10)),
+    "api.priority_order": PRIORITY_ORDER,
+    "api.max_attempts": ["failed", 3],
+    "api.cancel_started": 409,
+    # A requeue under a valid permit, another attempt, the resolution and its repetition.
+    "P3.resolve": [429, 409, 200, 200],
+    "P3.resolved_once": [task_id == "doubt" for task_id in BACKUP_FEED],
+    "P5.pinned_queue_limit": [MAX_QUEUED_TASKS // 10, 404],
+    "P5.queue_limit": [MAX_QUEUED_TASKS, 429, 404],
+    # docs/ledger_operations.md and docs/operations.md
+    "ledger.forced_recovery": [1, [*BACKUP_FEED, "forced"], RESTORED_TASK],
+    "ledger.restore": [2, [*BACKUP_FEED, "restored"], RESTORED_TASK],
+    "ledger.cursor_after_restore": [False, ["restored"]],
+    "ledger.unexpected_members": [],
+    "brain.exit_statuses": [0, 0, 0],
+}
+
+
+def check_contract(record: dict[str, Any]) -> Iterator[Finding]:
+    for check, expected in EXPECTED_RECORD.items():
+        if check not in record or record[check] != expected:
+            yield Finding(check, f"expected {expected}, got {record.get(check)}")

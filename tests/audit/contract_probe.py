@@ -1,0 +1,198 @@
+"""Walks one idle site through the documented cases that need an operator or a chosen outcome.
+
+It records what the API and the SDK returned. contract_checks.py holds the expected values.
+"""
+
+import itertools
+import shutil
+import time
+from dataclasses import replace
+from typing import Any
+
+from api_client import Api, wait_until
+from cluster import Cluster
+from contract_checks import MAX_QUEUED_TASKS, PROBE_SITE
+from probe_robot import ProbeRobot
+
+PATH = f"/v1/sites/{PROBE_SITE}/"
+# Longer than a horizon, a load report's period and the leader's timeout without a majority.
+SETTLE_DURATION_S = 3
+
+
+class ContractProbe:
+    def __init__(self, cluster: Cluster) -> None:
+        self.record: dict[str, Any] = {}
+        self._cluster = cluster
+        self._backup_path = cluster.directory / "probe.backup"
+
+    def run_steps(self) -> None:
+        self._probe_roles()
+        self._probe_batches()
+        self._submit_tasks(*({"id": name, "priority": priority} for name, priority in
+                             (("c", 0), ("b", 5), ("a", 5), ("d", -1), ("e", 0))))
+        self._robot = ProbeRobot(self._cluster.enroll_robot(PROBE_SITE, 0))
+        try:
+            self._probe_attempts()
+            self._probe_doubt()
+            self._probe_second_copy()
+            self._probe_quorum_loss()
+            self._probe_restore()
+            self._probe_revocation()
+        finally:
+            self._robot.runtime.close()
+        self._probe_full_queue()
+        self.record["P1.blocked_ticks"] = self._robot.blocked_tick_count
+        self.record["P2.backward_ticks"] = [
+            (earlier, later) for earlier, later in itertools.pairwise(self._robot.chunk_ticks)
+            if later[0] < earlier[0] or later[1] < earlier[1]]
+
+    def _send(self, method: str, path: str, body: Any = None, api: Api | None = None) -> Any:
+        """Returns (status, content), after retrying while the outcome is unknown."""
+        sender, brain = api or self._cluster.api, min(self._cluster.processes)
+        return wait_until(lambda: reply if (reply := sender.send_request(
+            brain, method, PATH + path, body))[0] not in (0, 503) else None, f"{method} {path}")
+
+    def _submit_tasks(self, *tasks: dict[str, Any]) -> list[bool]:
+        """Returns for each task whether it got 429."""
+        results = self._send("POST", "tasks", {"tasks": tasks})[1]["results"]
+        return [result["status"] == 429 for result in results]
+
+    def _read_task(self, task_id: str, *keys: str) -> list[Any]:
+        return list(map(self._send("GET", f"tasks/{task_id}")[1].get, keys))
+
+    def _read_feed(self, key: str, after: str = "0") -> list[Any]:
+        return [pick[key] for pick in self._send("GET", f"picks?after={after}")[1]["picks"]]
+
+    def _run_robot(self, duration_s: float) -> None:
+        deadline = time.monotonic() + duration_s
+        self._robot.run_until(lambda _: time.monotonic() > deadline, "the end of the duration")
+
+    def _probe_roles(self) -> None:
+        cluster = self._cluster
+        apis = [replace(cluster.api, token=token) for token in (
+            "fbt_wrong", *(cluster.run_command("token", "create", role, "--role", role)
+                           for role in ("read", "submit")), cluster.api.token)]
+        cluster.run_command("config", "reload")
+        requests = (("GET", "counts", None), ("POST", "tasks/none/cancel", None),
+                    ("POST", "tasks/none/resolve", {"resolution": "failed", "attempt": 1}))
+        self.record["api.roles"] = [[self._send(*request, api)[0] for request in requests]
+                                    for api in apis]
+        cluster.run_command("token", "revoke", "read")
+        cluster.run_command("config", "reload")
+        self.record["api.revoked_token"] = self._send(*requests[0], apis[1])[0]
+
+    def _probe_batches(self) -> None:
+        malformed = {"tasks": [{"id": "valid"}, {"id": "invalid", "priority": 1001}]}
+        self.record["api.malformed_batch"] = [self._send("POST", "tasks", malformed)[0],
+                                              self._send("GET", "tasks/valid")[0]]
+        # Robot 1 never boots. Its queue has the highest priority, and must delay no other task.
+        task_ids = [f"pinned-{index}" for index in range(MAX_QUEUED_TASKS // 10 + 1)]
+        refusals = self._submit_tasks(*({"id": task_id, "robot": 1, "priority": 1000}
+                                        for task_id in task_ids))
+        self.record["P5.pinned_queue_limit"] = [refusals.count(False),
+                                                self._send("GET", f"tasks/{task_ids[-1]}")[0]]
+        page = self._send("GET", "tasks?limit=7")[1]
+        listed = page["tasks"]
+        while page["next"] is not None:
+            page = self._send("GET", f"tasks?limit=7&after={page['next']}")[1]
+            listed += page["tasks"]
+        self.record["api.task_list"] = [task["id"] for task in listed]
+
+    def _probe_attempts(self) -> None:
+        for _ in range(5):
+            self._robot.run_attempt(is_picked=True)
+        self.record["api.priority_order"] = self._read_feed("task_id")
+        self._submit_tasks({"id": "failing"})
+        for _ in range(3):
+            self._robot.run_attempt(is_picked=False)
+        self.record["api.max_attempts"] = self._read_task("failing", "state", "failed_attempts")
+
+    def _probe_doubt(self) -> None:
+        self._submit_tasks({"id": "doubt"})
+        self._robot.use_permit()
+        self.record["api.cancel_started"] = self._send("POST", "tasks/doubt/cancel")[0]
+        self._robot.runtime.close()
+        self._robot.boot_with_blank_disk()
+        self._submit_tasks({"id": "next"})
+        self.record["P3.doubt_not_resumed"] = [self._robot.run_attempt(is_picked=True),
+                                               *self._read_task("doubt", "state", "doubt_reason")]
+        self.record["P3.resolve"] = [
+            self._send("POST", "tasks/doubt/resolve",
+                       {"resolution": resolution, "attempt": attempt})[0]
+            for resolution, attempt in (("queued", 1), ("picked", 2), ("picked", 1), ("picked", 1))]
+        self.record["P3.resolved_once"] = self._read_feed("resolved_by_operator")
+
+    def _probe_second_copy(self) -> None:
+        with self._robot.runtime as first_copy:
+            self._robot.boot_with_blank_disk()
+            self._robot.run_until(lambda _: first_copy.get_status().state.name == "FENCED",
+                                  "the first copy to be fenced")
+        self._robot.run_new_chunk()
+
+    def _probe_quorum_loss(self) -> None:
+        cluster = self._cluster
+        self._robot.runtime.set_accepting_tasks(False)
+        cluster.run_command("ledger", "backup", PROBE_SITE, self._backup_path)
+        # A forced recovery keeps only what the survivor holds, and the leader holds everything.
+        survivor = cluster.find_leader(PROBE_SITE)
+        self._move_robot(survivor)
+        for brain in set(cluster.get_site(PROBE_SITE)["replicas"]) - {survivor}:
+            cluster.stop_brain(brain)
+        self.record["P3.statuses_without_majority"] = [
+            cluster.api.send_request(survivor, "POST", PATH + "tasks", {"id": "x", "robot": 2})[0],
+            *(cluster.api.send_request(survivor, "GET", path)[0] for path in (
+                PATH + "tasks/a", PATH + "picks", "/healthz", "/metrics", PATH + "ledger"))]
+        self._robot.run_new_chunk()
+        cluster.run_command("ledger", "force-recover", PROBE_SITE, "--accept-data-loss")
+        self.record["ledger.forced_recovery"] = self._observe_generation("forced")
+
+    def _move_robot(self, owner: int) -> None:
+        """Drains every other brain until `owner` has the robot."""
+        def send_action(action: str) -> None:
+            for brain in self._cluster.processes.keys() - {owner}:
+                self._cluster.api.send_request(brain, "POST", f"/v1/brain/{action}")
+
+        send_action("drain")
+        self._robot.run_until(lambda _: self._robot.runtime.get_status().owner_id == owner,
+                              f"a handover to brain={owner}")
+        send_action("resume")
+
+    def _probe_restore(self) -> None:
+        cluster, site = self._cluster, self._cluster.get_site(PROBE_SITE)
+        lost_cursor = self._read_feed("cursor")[-1]
+        cluster.kill_brains()
+        self._run_robot(SETTLE_DURATION_S)
+        for brain in site["replicas"]:
+            shutil.rmtree(cluster.get_data_directory(brain) / f"site-{site['id']}")
+            cluster.run_command("ledger", "restore", PROBE_SITE, self._backup_path,
+                                "--generation", 2, *cluster.get_brain_options(brain))
+        cluster.start_brains(*range(len(cluster.api.addresses)))
+        self.record["ledger.restore"] = self._observe_generation("restored")
+        self.record["ledger.cursor_after_restore"] = [
+            lost_cursor in self._read_feed("cursor"), self._read_feed("task_id", lost_cursor)]
+
+    def _observe_generation(self, task_id: str) -> list[Any]:
+        """Picks a new task. Returns the generation of its attempt, the feed and an old task."""
+        self._submit_tasks({"id": task_id})
+        self._robot.runtime.set_accepting_tasks(True)
+        self._robot.run_attempt(is_picked=True)
+        return [self._read_task(task_id, "attempt")[0] >> 32, self._read_feed("task_id"),
+                self._read_task("pinned-0", "state", "doubt_reason")]
+
+    def _probe_revocation(self) -> None:
+        self._send("POST", "robots/0/disable")
+        self._robot.run_until(lambda output: not output.sequence, "the fallback")
+        self._run_robot(SETTLE_DURATION_S)
+        tick_count = len(self._robot.chunk_ticks)
+        self._robot.runtime.close()
+        self._robot.boot_with_blank_disk()
+        self._run_robot(SETTLE_DURATION_S)
+        self.record["api.revoked_robot"] = len(self._robot.chunk_ticks) - tick_count
+
+    def _probe_full_queue(self) -> None:
+        queued_count = self._send("GET", "status")[1]["tasks"]["queued"]
+        refusals = self._submit_tasks(*({"id": f"full-{index}"}
+                                        for index in range(MAX_QUEUED_TASKS + 1)))
+        self.record["P5.queue_limit"] = [queued_count + refusals.count(False),
+                                         self._send("POST", "tasks", {"id": "refused"})[0],
+                                         self._send("GET", "tasks/refused")[0]]

@@ -1,0 +1,81 @@
+"""Recomputes the keys of report.json that the README cites, from docs/scenarios.md."""
+
+import math
+from collections import Counter
+from collections.abc import Iterator
+from typing import Any
+
+from boot import Boot
+from history import MILLISECOND_NS, SECOND_NS, Finding, Interval, get_first_tick_time
+from site_checks import Site, get_final_state
+
+# fleetsim's quantiles are at most this much too high.
+QUANTILE_TOLERANCE = 1e-3
+
+
+class Figures:
+    def __init__(self) -> None:
+        self.counts: Counter[str] = Counter()
+        self._latencies_ns: list[int] = []
+
+    def add_site(self, site: Site) -> None:
+        self.counts["picks_saved"] += len(site.final_feed)
+        for task in site.tasks.values():
+            self.counts["picks_physical"] += len(task["place"])
+            self.counts["picks_in_doubt"] += get_final_state(task) == "in_doubt"
+            self.counts["tasks_accepted"] += any(
+                submit["result"] in ("created", "duplicate") for submit in task["submit"])
+
+    def add_boot(self, boot: Boot) -> None:
+        start, end = (boot.environment.phases[phase] for phase in ("measurement", "drain"))
+        refused = {reply["sequence"] for reply in boot.events["reply"] if not reply["is_chunk"]}
+        for sequence, request in boot.requests.items():
+            if not start <= request["time_ns"] < end:
+                continue
+            self.counts["go_local_count"] += sequence in refused
+            if chunk := boot.chunks.get((sequence, request["epoch"])):
+                self._latencies_ns.append(chunk["time_ns"] - request["time_ns"])
+                self.counts["late_chunks"] += self._latencies_ns[-1] > request["delay_ns"]
+        outages = boot.environment.get_link_faults(boot.power_on, "ap_outage")
+        intervals = list(subtract_intervals((max(start, boot.start), min(end, boot.end)), outages))
+        self.counts["connected_ns"] += int(sum(last - first for first, last in intervals))
+        first_runs = {run["sequence"]: run for run in reversed(boot.chunk_runs)}
+        self.counts["chunks_run"] += sum(first <= get_first_tick_time(run) < last
+                                         for run in first_runs.values()
+                                         for first, last in intervals)
+
+    def compute_values(self) -> dict[str, float]:
+        counts, latencies = self.counts, sorted(self._latencies_ns) or [0]
+        return {key: counts[key] for key in ("tick_count", "go_local_count", "tasks_accepted",
+                                             "picks_physical", "picks_saved", "picks_in_doubt")} | {
+            "avoidable_fallback_ppm": 1e6 * counts["avoidable_ticks"] / counts["tick_count"],
+            "late_chunk_fraction": counts["late_chunks"] / len(latencies),
+            "latency_p99_ms": latencies[math.ceil(0.99 * len(latencies)) - 1] / MILLISECOND_NS,
+            "chunk_rate_hz": counts["chunks_run"] * SECOND_NS / counts["connected_ns"]}
+
+
+def subtract_intervals(interval: Interval, others: list[Interval]) -> Iterator[Interval]:
+    start, end = interval
+    for other_start, other_end in [*sorted(others), (math.inf, math.inf)]:
+        if start < min(other_start, end):
+            yield start, min(other_start, end)
+        start = max(start, other_end)
+
+
+def compare_report(values: dict[str, float], report: dict[str, Any]) -> Iterator[Finding]:
+    """Yields fleetsim's own violations, and each of `values` that the report states otherwise."""
+    for violation in report["violations"]:
+        yield Finding(f"{violation['promise']}.fleetsim", str(violation))
+    for key, value in values.items():
+        # The documents do not say which time places a chunk at the edge of an interval.
+        tolerance = QUANTILE_TOLERANCE if key in ("latency_p99_ms", "chunk_rate_hz") else 0
+        if not math.isclose(value, report[key], rel_tol=tolerance, abs_tol=1e-6):
+            yield Finding(f"report.{key}", f"recomputed {value}, reported {report[key]}")
+
+
+def check_limits(values: dict[str, float], limits: dict[str, float]) -> Iterator[Finding]:
+    """`limits` is a scenario's [expect] table. Keys that are not in `values` are skipped."""
+    for name, limit in limits.items():
+        bound, key = name.split("_", 1)
+        if key in values and (values[key] > limit if bound == "max" else values[key] < limit):
+            yield Finding(f"limit.{name}", f"{key}={values[key]}, limit={limit}")
