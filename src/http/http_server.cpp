@@ -91,6 +91,11 @@ Result<> HttpServer::load_certificate(const std::filesystem::path& certificate_p
                              certificate_path.string(), private_key_path.string(),
                              error.code().message())};
   }
+  // OpenSSL has compared the two only if they are of one type, such as RSA.
+  if (SSL_CTX_check_private_key(context->native_handle()) != 1) {
+    return Error{fmt::format("the key {} does not belong to the TLS certificate {}",
+                             private_key_path.string(), certificate_path.string())};
+  }
   tls_context_ = context;
   return {};
 }

@@ -34,6 +34,11 @@ HttpResponse make_parse_problem(ErrorCode error) {
   return make_problem_response(400, "the request is not valid HTTP: " + error.message());
 }
 
+// Beast takes such a request to have no body, and would parse the body as the next request.
+bool has_unknown_transfer_coding(const RequestParser& parser) {
+  return !parser.chunked() && parser.get().count(http::field::transfer_encoding) > 0;
+}
+
 void convert_request(RequestParser::value_type& message, HttpRequest& request) {
   request.method = message.method_string();
   request.target = message.target();
@@ -140,6 +145,9 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
         }
         error = http::error::header_limit;
       }
+      if (!error && !had_header && has_unknown_transfer_coding(*parser_)) {
+        error = http::error::bad_transfer_encoding;
+      }
       if (error) {
         send_response(make_parse_problem(error), /*keeps_alive=*/false);
         return;
@@ -223,9 +231,21 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
     start_request();
   }
 
+  // An OpenSSL 3 client that reads to the end reports an error unless close_notify precedes it.
+  void start_closing() {
+    if constexpr (std::is_same_v<Stream, TlsStream>) {
+      // Otherwise the shutdown would wait for the client's alert.
+      SSL_set_shutdown(stream_.native_handle(), SSL_RECEIVED_SHUTDOWN);
+      stream_.async_shutdown(
+          [self = this->shared_from_this()](ErrorCode) { self->close_output(); });
+    } else {
+      close_output();
+    }
+  }
+
   // Closing a socket with unread input resets the connection, and the client could lose the
   // response. So the input is discarded until the client closes or the deadline passes.
-  void start_closing() {
+  void close_output() {
     ErrorCode ignored_error;
     get_socket().shutdown(TcpSocket::shutdown_send, ignored_error);
     discard_input();

@@ -1,7 +1,9 @@
 #include <gmock/gmock.h>
+#include <openssl/pem.h>
 
 #include <boost/asio/read.hpp>
 #include <boost/asio/read_until.hpp>
+#include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/write.hpp>
 #include <sstream>
 #include <thread>
@@ -86,6 +88,7 @@ TEST_F(HttpTest, RefusesMalformedAndOversizedRequests) {
   const std::pair<std::string, std::string> cases[] = {
       {"not http\r\n\r\n", "HTTP/1.1 400"},
       {"POST / HTTP/1.1\r\nContent-Length: -1\r\n\r\n", "HTTP/1.1 400"},
+      {"POST / HTTP/1.1\r\nTransfer-Encoding: gzip\r\nConnection: close\r\n\r\n", "HTTP/1.1 400"},
       {"GET / HTTP/1.1\r\nName: " + std::string(20'000, 'x') + "\r\n\r\n", "HTTP/1.1 431"},
       {"POST / HTTP/1.1\r\nContent-Length: 99999999999\r\n\r\n", "HTTP/1.1 413"},
       {chunked + "fffffff\r\n", "HTTP/1.1 413"},
@@ -156,6 +159,42 @@ TEST_F(HttpTest, ClientVerifiesTheCertificate) {
   EXPECT_FALSE(send_request(origin, other / kCertificateFileName));
   EXPECT_FALSE(send_request(origin, {}));
   EXPECT_FALSE(send_request(make_origin(endpoint), {}));
+}
+
+TEST_F(HttpTest, RefusesAKeyOfAnotherTypeThanTheCertificate) {
+  const TemporaryDirectory directory;
+  const auto secrets = directory.get_path() / "secrets";
+  ASSERT_TRUE(create_secrets(secrets));
+  {
+    const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
+        EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"), EVP_PKEY_free);
+    const std::unique_ptr<BIO, decltype(&BIO_free)> file(
+        BIO_new_file((secrets / kPrivateKeyFileName).c_str(), "w"), BIO_free);
+    ASSERT_EQ(
+        PEM_write_bio_PrivateKey(file.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr), 1);
+  }
+  const Result<> result =
+      server.load_certificate(secrets / kCertificateFileName, secrets / kPrivateKeyFileName);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("does not belong to"));
+}
+
+TEST_F(HttpTest, EndsATlsConnectionWithCloseNotify) {
+  const TemporaryDirectory directory;
+  const auto secrets = directory.get_path() / "secrets";
+  ASSERT_TRUE(create_secrets(secrets));
+  ASSERT_TRUE(
+      server.load_certificate(secrets / kCertificateFileName, secrets / kPrivateKeyFileName));
+  start_server();
+  asio::ssl::context context(asio::ssl::context::tls_client);
+  asio::ssl::stream<TcpSocket> stream(send_bytes(""), context);
+  stream.handshake(asio::ssl::stream_base::client);
+  asio::write(stream, asio::buffer(std::string("GET /a HTTP/1.1\r\nConnection: close\r\n\r\n")));
+  std::string text;
+  ErrorCode error;
+  asio::read(stream, asio::dynamic_buffer(text), error);
+  EXPECT_THAT(text, EndsWith("/a"));
+  EXPECT_EQ(error, asio::error::eof);  // Without the alert it is stream_truncated.
 }
 
 }  // namespace
