@@ -84,7 +84,11 @@ void bind_status(py::module_& module) {
   using Status = const RobotStatus&;
   py::class_<RobotStatus>(module, "Status")
       .def_readonly("state", &RobotStatus::state)
-      .def_readonly("refusal", &RobotStatus::refusal)
+      // The text can be cut inside a character.
+      .def_property_readonly("refusal",
+                             [](Status status) {
+                               return py::bytes(status.refusal).attr("decode")("utf-8", "replace");
+                             })
       .def_property_readonly("boot_count", [](Status status) { return status.boot_count.value; })
       .def_property_readonly("epoch", [](Status status) { return status.epoch.value; })
       .def_property_readonly("owner_id", [](Status status) { return status.owner_id.value; })

@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include "proto/robot_ledger.pb.h"
+
 namespace fleetbrain {
 namespace {
 
@@ -53,6 +55,24 @@ TEST(ConversionTest, FingerprintCoversNameOrderTypeAndLimits) {
   for (const auto& variant : variants) {
     EXPECT_NE(compute_joint_fingerprint(variant), compute_joint_fingerprint(joints));
   }
+}
+
+// Protobuf refuses a whole message if one `string` field is not UTF-8.
+TEST(ConversionTest, TextOfUsersNeedNotBeUtf8) {
+  const std::string latin1_text = "S\xFC";
+  const auto can_parse = [](const auto& message) {
+    return std::decay_t<decltype(message)>().ParseFromString(message.SerializeAsString());
+  };
+  proto::Tensor tensor;
+  tensor.set_name(latin1_text);
+  EXPECT_TRUE(can_parse(tensor));
+  proto::GoLocal go_local;
+  go_local.set_detail(latin1_text);
+  go_local.add_policy_joints(latin1_text);
+  EXPECT_TRUE(can_parse(go_local));
+  proto::SyncRequest sync;
+  sync.set_access_point(latin1_text);
+  EXPECT_TRUE(can_parse(sync));
 }
 
 }  // namespace
