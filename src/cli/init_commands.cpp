@@ -92,6 +92,7 @@ bool has_replica(const SiteConfig& site, BrainId brain_id) {
 Result<std::vector<std::string>> bootstrap_brain(const std::vector<SiteConfig>& sites,
                                                  BrainId brain_id,
                                                  const std::filesystem::path& data_directory) {
+  RETURN_IF_ERROR(check_data_directory_owner(data_directory));
   const auto lock = lock_data_directory(data_directory, brain_id);
   RETURN_IF_ERROR(lock);
   const std::unique_ptr<Disk> disk = make_rocksdb_disk(data_directory);

@@ -94,6 +94,7 @@ Result<> restore_backup(const GlobalOptions& options, const LedgerArguments& arg
   const proto::RaftPosition& position = first_chunk->metadata().position();
   const std::uint32_t generation =
       arguments.generation.value_or(raft::get_generation(position.term()) + 1);
+  RETURN_IF_ERROR(check_data_directory_owner(arguments.data_directory));
   const auto lock = lock_data_directory(arguments.data_directory, arguments.brain_id);
   RETURN_IF_ERROR(lock);
   {

@@ -8,6 +8,8 @@
 #include <cstdlib>
 #include <system_error>
 
+#include "common/check.h"
+
 namespace fleetbrain {
 
 Error make_system_error(const std::string& context) {
@@ -66,6 +68,20 @@ Result<> sync_directory(const std::filesystem::path& path) {
   const FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!directory || fsync(directory.get()) != 0) {
     return make_system_error("cannot sync directory " + path.string());
+  }
+  return {};
+}
+
+Result<> create_durable_directory(const std::filesystem::path& path) {
+  std::filesystem::path parent = path.is_absolute() ? path.root_path() : ".";
+  for (const std::filesystem::path& name : path.relative_path()) {
+    const std::filesystem::path directory = parent / name;
+    if (std::error_code error; std::filesystem::create_directory(directory, error)) {
+      RETURN_IF_ERROR(sync_directory(parent));
+    } else if (error) {
+      return Error{"cannot create " + path.string() + ": " + error.message()};
+    }
+    parent = directory;
   }
   return {};
 }

@@ -3,25 +3,27 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include "common/check.h"
 
 namespace fleetbrain {
+namespace {
+
+constexpr std::string_view kBrainIdFileName = "brain_id";
+
+}  // namespace
 
 Result<FileDescriptor> lock_data_directory(const std::filesystem::path& data_directory,
                                            BrainId brain_id) {
-  std::error_code error;
-  std::filesystem::create_directories(data_directory, error);
-  if (error) {
-    return Error{fmt::format("cannot create {}: {}", data_directory.string(), error.message())};
-  }
+  RETURN_IF_ERROR(create_durable_directory(data_directory));
   FileDescriptor lock(open(data_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!lock || flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
     return errno == EWOULDBLOCK
                ? Error{"another process is using the data directory " + data_directory.string()}
                : make_system_error("cannot lock " + data_directory.string());
   }
-  const std::filesystem::path path = data_directory / "brain_id";
+  const std::filesystem::path path = data_directory / kBrainIdFileName;
   const std::string expected_content = std::to_string(brain_id.value);
   if (const auto content = read_file(path, 64); !content) {
     RETURN_IF_ERROR(replace_file(path, expected_content));
@@ -30,6 +32,18 @@ Result<FileDescriptor> lock_data_directory(const std::filesystem::path& data_dir
                              data_directory.string(), *content, brain_id.value)};
   }
   return lock;
+}
+
+Result<> check_data_directory_owner(const std::filesystem::path& data_directory) {
+  struct stat status {};
+  if (geteuid() == 0 && stat((data_directory / kBrainIdFileName).c_str(), &status) == 0 &&
+      status.st_uid != 0) {
+    return Error{fmt::format(
+        "the brain of {0} runs as user id {1}, and could not open files that root creates; run "
+        "this command as that user, for example with sudo -u '#{1}'",
+        data_directory.string(), status.st_uid)};
+  }
+  return {};
 }
 
 }  // namespace fleetbrain

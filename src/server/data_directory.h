@@ -13,4 +13,7 @@ namespace fleetbrain {
 Result<FileDescriptor> lock_data_directory(const std::filesystem::path& data_directory,
                                            BrainId brain_id);
 
+// For offline commands. Fails if the caller is root and another user has used `data_directory`.
+Result<> check_data_directory_owner(const std::filesystem::path& data_directory);
+
 }  // namespace fleetbrain

@@ -22,22 +22,10 @@ void check_error(const std::error_code& error, std::string_view operation,
   }
 }
 
-void require_synced_directory(const std::filesystem::path& path) {
-  if (const Result<> result = sync_directory(path); !result) {
+void check_result(const Result<>& result) {
+  if (!result) {
     throw StorageFailure(StorageFailure::Kind::kInputOutput, result.error().message);
   }
-}
-
-// Creates `path` and its missing parents, and syncs each new directory entry.
-void create_durable_directory(const std::filesystem::path& path) {
-  std::error_code error;
-  if (std::filesystem::is_directory(path, error)) {
-    return;
-  }
-  create_durable_directory(path.parent_path());
-  std::filesystem::create_directory(path, error);
-  check_error(error, "create directory", path);
-  require_synced_directory(path.parent_path());
 }
 
 // Opening a store turns its write-ahead log into a table file. On a full disk, each retry would
@@ -92,7 +80,7 @@ class RocksdbDisk : public Disk {
     if (!cache_) {
       cache_ = make_block_cache();
     }
-    create_durable_directory(get_store_path(site_id));
+    check_result(create_durable_directory(get_store_path(site_id)));
     check_free_space(get_store_path(site_id));
     return open_rocksdb_store(get_store_path(site_id), site_id, cache_, listener_);
   }
@@ -107,7 +95,7 @@ class RocksdbDisk : public Disk {
     }
     std::filesystem::rename(path, destination, error);
     check_error(error, "rename", path);
-    require_synced_directory(data_directory_);
+    check_result(sync_directory(data_directory_));
   }
 
  private:

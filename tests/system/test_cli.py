@@ -1,7 +1,10 @@
 """The operator's commands, against real brains."""
 
 import json
+import os
 from pathlib import Path
+
+import pytest
 
 from fleet_run import FleetRun
 from local_cluster import LocalCluster, run_fleetbrain, wait_until
@@ -114,3 +117,18 @@ def test_config_check_names_file_line_and_key(tmp_path: Path) -> None:
 def test_usage_errors_exit_with_status_2() -> None:
     for arguments in [[], ["task"], ["brain"], ["task", "submit", "north"], ["init"], ["unknown"]]:
         assert run_fleetbrain(*arguments, expected_status=2).stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file to another user")
+def test_root_cannot_write_to_the_data_directory_of_another_user(
+        cluster: LocalCluster, tmp_path: Path) -> None:
+    cluster.run_command("ledger", "backup", "north", tmp_path / "backup")
+    data_directory = tmp_path / "data"
+    data_directory.mkdir()
+    (data_directory / "brain_id").write_text("0")
+    os.chown(data_directory / "brain_id", 65534, 65534)
+    for command in (["bootstrap"], ["ledger", "restore", "north", tmp_path / "backup"]):
+        result = cluster.run_command(*command, "--id", 0, "--data-directory", data_directory,
+                                     expected_status=1)
+        assert "runs as user id 65534" in result.stderr
+    assert [path.name for path in data_directory.iterdir()] == ["brain_id"]
