@@ -5,11 +5,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-preset=release
-if [[ ${1:-} == --preset ]]; then
-  preset=${2:?--preset needs a value}
-  shift 2
-fi
+source scripts/parse_preset.sh
 (($# > 0)) || set -- fleetbrain fleetsim
 
 scripts/install_packages.sh scripts/packages.txt

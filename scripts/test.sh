@@ -4,11 +4,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-preset=release
-if [[ ${1:-} == --preset ]]; then
-  preset=${2:?--preset needs a value}
-  shift 2
-fi
+source scripts/parse_preset.sh
 
 scripts/build.sh --preset "$preset" all
 

@@ -4,23 +4,16 @@
 
 #include <algorithm>
 #include <boost/beast/core/string.hpp>
-#include <charconv>
 
 #include "api/request_input.h"
 #include "api/routes.h"
 #include "common/check.h"
+#include "common/text.h"
 
 namespace fleetbrain {
 namespace {
 
 using Parameters = decltype(RouteRequest::parameters);
-
-// Removes the text up to the first `separator` from `text`, with the separator, and returns it.
-std::string_view take_token(std::string_view& text, char separator) {
-  const std::string_view token = text.substr(0, text.find(separator));
-  text.remove_prefix(std::min(text.size(), token.size() + 1));
-  return token;
-}
 
 Result<std::string> decode_percent(std::string_view text, bool is_query) {
   std::string decoded;
@@ -30,11 +23,11 @@ Result<std::string> decode_percent(std::string_view text, bool is_query) {
       continue;
     }
     const std::string_view digits = text.substr(index + 1, 2);
-    std::uint8_t byte = 0;
-    if (std::from_chars(digits.begin(), digits.end(), byte, 16).ptr - digits.begin() != 2) {
+    const auto byte = parse_integer<std::uint8_t>(digits, 16);
+    if (!byte || digits.size() != 2) {
       return Error{fmt::format("invalid percent-encoding in {}", quote_value(text))};
     }
-    decoded += static_cast<char>(byte);
+    decoded += static_cast<char>(*byte);
     index += 2;
   }
   return decoded;

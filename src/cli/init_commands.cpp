@@ -1,11 +1,11 @@
 #include <fmt/format.h>
 
-#include <charconv>
 #include <map>
 
 #include "cli/command.h"
 #include "cli/output.h"
 #include "common/check.h"
+#include "common/text.h"
 #include "config/new_site.h"
 #include "config/secrets.h"
 #include "replica/offline.h"
@@ -35,15 +35,13 @@ struct BootstrapArguments {
 Result<std::pair<std::string, std::uint32_t>> split_number(const std::string& text, char separator,
                                                            std::uint32_t default_number) {
   const std::size_t position = text.find(separator);
-  std::uint32_t number = default_number;
-  if (position != std::string::npos) {
-    const char* end = text.data() + text.size();
-    const auto parsed = std::from_chars(text.data() + position + 1, end, number);
-    if (parsed.ec != std::errc{} || parsed.ptr != end) {
-      return Error{fmt::format(R"("{}": expected a number after "{}")", text, separator)};
-    }
+  const auto number = position == std::string::npos
+                          ? default_number
+                          : parse_integer<std::uint32_t>(text.substr(position + 1));
+  if (!number) {
+    return Error{fmt::format(R"("{}": expected a number after "{}")", text, separator)};
   }
-  return std::pair{text.substr(0, position), number};
+  return std::pair{text.substr(0, position), *number};
 }
 
 // Also returns the host names, for the certificate.

@@ -1,6 +1,5 @@
 #include <fmt/format.h>
 
-#include <charconv>
 #include <future>
 #include <map>
 
@@ -8,6 +7,7 @@
 #include "cli/command.h"
 #include "common/check.h"
 #include "common/file.h"
+#include "common/text.h"
 #include "config/secrets.h"
 #include "placement/site_subset.h"
 #include "robot/credentials.h"
@@ -35,18 +35,12 @@ struct RobotArguments {
 
 // Parses "N" or "FIRST-LAST".
 Result<std::pair<std::uint32_t, std::uint32_t>> parse_range(std::string_view text) {
-  std::uint32_t first = 0;
-  auto parsed = std::from_chars(text.begin(), text.end(), first);
-  std::uint32_t last = first;
-  if (parsed.ec == std::errc{} && parsed.ptr != text.end() && *parsed.ptr == '-') {
-    parsed = std::from_chars(parsed.ptr + 1, text.end(), last);
-  }
-  if (parsed.ec != std::errc{} || parsed.ptr != text.end() || last < first ||
-      last - first >= kMaxEnrollCount) {
+  const auto range = parse_integer_range<std::uint32_t>(text);
+  if (!range || range->second - range->first >= kMaxEnrollCount) {
     return Error{fmt::format("robots: expected N or FIRST-LAST of at most {} robots, found \"{}\"",
                              kMaxEnrollCount, text)};
   }
-  return std::pair{first, last};
+  return *range;
 }
 
 // Takes brains from the racks in turn. Each robot starts elsewhere, which spreads the boot calls.

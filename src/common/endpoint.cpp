@@ -4,9 +4,10 @@
 #include <netdb.h>
 
 #include <algorithm>
-#include <charconv>
 #include <cstring>
 #include <memory>
+
+#include "common/text.h"
 
 namespace fleetbrain {
 namespace {
@@ -37,9 +38,8 @@ bool is_loopback(const Endpoint& endpoint) {
 Result<Endpoint> resolve_endpoint(std::string_view text) {
   const std::size_t colon = text.rfind(':');
   const std::string_view port_text = colon == std::string_view::npos ? "" : text.substr(colon + 1);
-  std::uint16_t port = 0;
-  const auto [end, status] = std::from_chars(port_text.begin(), port_text.end(), port);
-  if (status != std::errc{} || end != port_text.end() || colon == 0) {
+  const auto port = parse_integer<std::uint16_t>(port_text);
+  if (!port || colon == 0) {
     return Error{"address \"" + std::string(text) + "\" is not HOST:PORT with a port in 0-65535"};
   }
   std::string host(text.substr(0, colon));
@@ -53,7 +53,7 @@ Result<Endpoint> resolve_endpoint(std::string_view text) {
   }
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(addresses, freeaddrinfo);
   Endpoint endpoint = to_endpoint(*addresses->ai_addr);
-  endpoint.port = port;
+  endpoint.port = *port;
   return endpoint;
 }
 

@@ -2,12 +2,14 @@
 
 #include <ctime>
 
+#include "common/timespec.h"
+
 namespace fleetbrain {
 
 Duration read_boot_clock() noexcept {
   timespec time{};
   clock_gettime(CLOCK_BOOTTIME, &time);
-  return std::chrono::seconds{time.tv_sec} + Duration{time.tv_nsec};
+  return to_duration(time);
 }
 
 }  // namespace fleetbrain

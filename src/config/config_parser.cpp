@@ -2,10 +2,10 @@
 
 #include <algorithm>
 #include <cctype>
-#include <charconv>
 #include <set>
 
 #include "common/check.h"
+#include "common/text.h"
 #include "config/config_file.h"
 #include "config/config_keywords.h"
 #include "toml_reader/toml_reader.h"
@@ -132,13 +132,12 @@ void read_brains(const TomlTable& root, ClusterConfig& cluster) {
 
 std::uint64_t read_group_id(const TomlTable& table) {
   const std::string text = table.get_string("group_id");
-  std::uint64_t group_id = 0;
-  const char* end = std::from_chars(text.data(), text.data() + text.size(), group_id, 16).ptr;
-  if (text.size() != 16 || end != text.data() + text.size()) {
+  const auto group_id = parse_integer<std::uint64_t>(text, 16);
+  if (!group_id || text.size() != 16) {
     table.report_error("group_id",
                        "expected 16 hexadecimal digits, found " + quote_toml_string(text));
   }
-  return group_id;
+  return group_id.value_or(0);
 }
 
 std::vector<BrainId> read_replicas(const TomlTable& table, const ClusterConfig& cluster) {
@@ -197,10 +196,7 @@ void read_config(const TomlTable& root, ConfigFile& config) {
 }  // namespace
 
 Result<> validate_name(std::string_view name) {
-  const auto is_allowed = [](unsigned char character) {
-    return std::isalnum(character) != 0 || character == '_' || character == '-';
-  };
-  if (name.empty() || name.size() > 64 || !std::ranges::all_of(name, is_allowed)) {
+  if (!is_valid_name(name)) {
     return Error{R"(expected a name of 1 to 64 letters, digits, "_" and "-", found )" +
                  quote_toml_string(name)};
   }

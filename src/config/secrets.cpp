@@ -1,32 +1,21 @@
 #include "config/secrets.h"
 
 #include <fmt/format.h>
-#include <sodium.h>
 #include <sys/stat.h>
 
 #include <optional>
 
 #include "common/check.h"
 #include "common/file.h"
+#include "common/text.h"
 #include "config/certificate.h"
+#include "protocol/key_text.h"
 #include "toml_reader/toml_reader.h"
 
 namespace fleetbrain {
 namespace {
 
 constexpr mode_t kSecretFileMode = 0600;
-
-std::string format_key(const SecretKey& key) { return fmt::format("{:02x}", fmt::join(key, "")); }
-
-std::optional<SecretKey> parse_key(std::string_view text) {
-  SecretKey key{};
-  if (text.size() != 2 * key.size() ||
-      sodium_hex2bin(key.data(), key.size(), text.data(), text.size(), nullptr, nullptr, nullptr) !=
-          0) {
-    return std::nullopt;
-  }
-  return key;
-}
 
 ApiToken read_token(const TomlTable& table) {
   table.require_keys({"name", "role", "sha256"});
@@ -60,14 +49,9 @@ Result<> create_secrets(const std::filesystem::path& directory,
 }
 
 Result<std::string> read_secret_file(const std::filesystem::path& path) {
-  constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  constexpr std::string_view kWhitespace = " \t\r\n";
-  auto text = read_file(path, 4096);
+  const auto text = read_file(path, 4096);
   RETURN_IF_ERROR(text);
-  text->erase(0, text->starts_with(kByteOrderMark) ? kByteOrderMark.size() : 0);
-  text->erase(text->find_last_not_of(kWhitespace) + 1);
-  text->erase(0, text->find_first_not_of(kWhitespace));
-  return text;
+  return std::string(trim_text(remove_byte_order_mark(*text)));
 }
 
 Result<SecretKey> load_cluster_secret(const std::filesystem::path& directory) {

@@ -12,6 +12,7 @@
 
 #include "common/check.h"
 #include "config/certificate.h"
+#include "http/beast_messages.h"
 #include "net/event_loop.h"
 #include "tls/tls_client.h"
 
@@ -21,7 +22,6 @@ namespace {
 namespace asio = boost::asio;
 namespace http = boost::beast::http;
 
-constexpr std::size_t kMaxResponseBytes = 256 << 20;
 constexpr Duration kMaxConnectTimeout = 2s;
 
 }  // namespace
@@ -72,7 +72,7 @@ class HttpClient::Connection {
     }
   }
 
-  HttpResponse send_request(const http::request<http::string_body>& message, Duration timeout) {
+  HttpResponse send_request(const BeastRequest& message, Duration timeout) {
     deadline_ = read_brain_clock() + timeout;
     http::response_parser<http::string_body> parser;
     parser.body_limit(kMaxResponseBytes);
@@ -84,12 +84,7 @@ class HttpClient::Connection {
     };
     tls_stream_ ? exchange_messages(*tls_stream_) : exchange_messages(socket_);
     is_reusable_ = parser.keep_alive();
-    HttpResponse response{.status = static_cast<int>(parser.get().result_int()),
-                          .body = std::move(parser.get().body())};
-    for (const auto& field : parser.get()) {
-      response.headers.push_back({std::string(field.name_string()), std::string(field.value())});
-    }
-    return response;
+    return from_beast_response(parser.release());
   }
 
   [[nodiscard]] bool is_reusable() const { return is_reusable_; }
@@ -142,16 +137,7 @@ HttpClient::HttpClient(HttpOrigin origin, std::filesystem::path ca_path)
 HttpClient::~HttpClient() = default;
 
 Result<HttpResponse> HttpClient::send_request(const HttpRequest& request, Duration timeout) {
-  http::request<http::string_body> message(http::string_to_verb(request.method), request.target,
-                                           /*version=*/11, request.body);
-  const bool is_ipv6_address = origin_.host.find(':') != std::string::npos;
-  message.set(http::field::host, is_ipv6_address
-                                     ? format_endpoint(origin_.endpoint)
-                                     : fmt::format("{}:{}", origin_.host, origin_.endpoint.port));
-  for (const HttpHeader& header : request.headers) {
-    message.set(header.name, header.value);
-  }
-  message.prepare_payload();
+  const BeastRequest message = to_beast_request(origin_.endpoint, request);
   try {
     if (!connection_ || !connection_->is_reusable()) {
       connection_ = std::make_unique<Connection>(origin_, ca_path_, timeout);

@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "common/check.h"
+#include "common/timespec.h"
 #include "net/control_message.h"
 
 namespace fleetbrain {
@@ -22,7 +23,7 @@ bool set_option(int descriptor, int option, int value) {
 Duration get_timestamp(msghdr& header) {
   const auto time =
       find_control_message<timespec>(header, SOL_SOCKET, SCM_TIMESTAMPNS).value_or(timespec{});
-  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec);
+  return to_duration(time);
 }
 
 Result<std::unique_ptr<DatagramSocket>> bind_socket(const Endpoint& endpoint, bool shares_port) {

@@ -3,6 +3,7 @@
 #include <sys/timerfd.h>
 
 #include "common/check.h"
+#include "common/timespec.h"
 
 namespace fleetbrain {
 
@@ -17,7 +18,7 @@ void TimerDescriptor::set_deadline(BrainTime now, BrainTime deadline) {
   itimerspec setting{};
   if (deadline != BrainTime::max()) {
     const Duration delay = deadline > now ? deadline - now : 1ns;
-    setting.it_value = {.tv_sec = delay / 1s, .tv_nsec = (delay % 1s).count()};
+    setting.it_value = to_timespec(delay);
   }
   CHECK(timerfd_settime(descriptor_.get(), 0, &setting, nullptr) == 0);
 }

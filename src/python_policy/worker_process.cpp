@@ -11,6 +11,8 @@
 #include <csignal>
 
 #include "common/check.h"
+#include "common/process.h"
+#include "common/timespec.h"
 
 namespace fleetbrain {
 namespace {
@@ -21,24 +23,11 @@ constexpr int kSendBufferBytes = 4 << 20;
 // An interpreter closes its socket before it has finished printing a traceback and exiting.
 constexpr int kExitTimeoutMilliseconds = 200;
 
-std::vector<char*> get_pointers(const std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  pointers.reserve(strings.size());
-  for (const std::string& text : strings) {
-    pointers.push_back(const_cast<char*>(text.c_str()));
-  }
-  return pointers;
-}
-
 // Unlike fork, posix_spawn does not copy the page tables, which would stall the brain's threads.
 Result<pid_t> spawn_process(const WorkerCommand& command, int socket) {
-  std::vector<char*> arguments = get_pointers(command.arguments);
-  arguments.push_back(nullptr);
-  std::vector<char*> environment = get_pointers(command.environment);
-  for (char** entry = environ; *entry != nullptr; ++entry) {
-    environment.push_back(*entry);
-  }
-  environment.push_back(nullptr);
+  const std::vector<std::string> variables = merge_environment(command.environment);
+  std::vector<char*> arguments = make_pointer_array(command.arguments);
+  std::vector<char*> environment = make_pointer_array(variables);
 
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
@@ -87,7 +76,7 @@ Result<std::unique_ptr<WorkerProcess>> WorkerProcess::start_process(const Worker
 
 Result<> WorkerProcess::wait_for_socket(short events, BrainTime deadline) const {
   const Duration timeout = std::max(deadline - read_brain_clock(), Duration{});
-  const timespec time{timeout / 1s, (timeout % 1s).count()};
+  const timespec time = to_timespec(timeout);
   std::array<pollfd, 2> descriptors{{{socket_.get(), events}, {cancel_descriptor_, POLLIN}}};
   if (ppoll(descriptors.data(), descriptors.size(), &time, nullptr) == 0) {
     return Error{"timed out"};
@@ -143,8 +132,7 @@ std::string WorkerProcess::stop_process() {
   int status = 0;
   while (waitpid(process_id, &status, 0) < 0 && errno == EINTR) {
   }
-  return WIFEXITED(status) ? "exit status " + std::to_string(WEXITSTATUS(status))
-                           : "signal " + std::to_string(WTERMSIG(status));
+  return describe_wait_status(status);
 }
 
 }  // namespace fleetbrain

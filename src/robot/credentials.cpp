@@ -1,46 +1,33 @@
 #include "robot/credentials.h"
 
-#include <sodium.h>
-
 #include <algorithm>
-#include <charconv>
 #include <set>
 
 #include "common/check.h"
+#include "common/text.h"
+#include "protocol/key_text.h"
 
 namespace fleetbrain {
 namespace {
 
 constexpr std::uint32_t kVersion = 1;
-constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-
-std::string_view trim_characters(std::string_view text, std::string_view characters = " \t\r") {
-  text.remove_prefix(std::min(text.find_first_not_of(characters), text.size()));
-  return text.substr(0, text.find_last_not_of(characters) + 1);
-}
-
-// Removes the text up to and including `separator`, and returns it without the separator.
-std::string_view consume_until(std::string_view& text, char separator) {
-  const std::string_view prefix = text.substr(0, text.find(separator));
-  text.remove_prefix(std::min(prefix.size() + 1, text.size()));
-  return prefix;
-}
 
 std::string_view unquote_value(std::string_view value) {
-  return trim_characters(trim_characters(value), "\"'");
+  return trim_text(trim_text(value), "\"'");
 }
 
-Result<> parse_integer(std::string_view value, std::uint32_t& output) {
-  const auto [end, error] = std::from_chars(value.begin(), value.end(), output);
-  if (error != std::errc{} || end != value.end()) {
+Result<> parse_integer_value(std::string_view value, std::uint32_t& output) {
+  const auto number = parse_integer<std::uint32_t>(value);
+  if (!number) {
     return Error{"\"" + std::string(value) + "\" is not an integer from 0 to 4294967295"};
   }
+  output = *number;
   return {};
 }
 
 Result<> parse_version(std::string_view value) {
   std::uint32_t version = 0;
-  RETURN_IF_ERROR(parse_integer(value, version));
+  RETURN_IF_ERROR(parse_integer_value(value, version));
   if (version != kVersion) {
     return Error{std::to_string(version) + " is not supported, expected " +
                  std::to_string(kVersion)};
@@ -49,11 +36,11 @@ Result<> parse_version(std::string_view value) {
 }
 
 Result<> parse_secret_key(std::string_view digits, SecretKey& key) {
-  if (digits.size() != 2 * key.size() ||
-      sodium_hex2bin(key.data(), key.size(), digits.data(), digits.size(), nullptr, nullptr,
-                     nullptr) != 0) {
+  const auto parsed_key = parse_key(digits);
+  if (!parsed_key) {
     return Error{"expected 64 hexadecimal digits"};
   }
+  key = *parsed_key;
   return {};
 }
 
@@ -61,11 +48,11 @@ Result<> parse_endpoints(std::string_view value, std::vector<Endpoint>& endpoint
   if (!value.starts_with('[') || !value.ends_with(']')) {
     return Error{"expected a list on one line, such as [\"10.0.0.1:7400\"]"};
   }
-  std::string_view items = trim_characters(value.substr(1, value.size() - 2));
+  std::string_view items = trim_text(value.substr(1, value.size() - 2));
   // One name that does not resolve must not keep the robot from using the others.
   Error last_error{"the list is empty"};
   while (!items.empty()) {
-    if (const auto endpoint = resolve_endpoint(unquote_value(consume_until(items, ',')))) {
+    if (const auto endpoint = resolve_endpoint(unquote_value(take_token(items, ',')))) {
       endpoints.push_back(*endpoint);
     } else {
       last_error = endpoint.error();
@@ -79,13 +66,13 @@ Result<> parse_value(std::string_view key, std::string_view value, RobotCredenti
     return parse_version(value);
   }
   if (key == "site_id") {
-    return parse_integer(value, credentials.identity.site_id.value);
+    return parse_integer_value(value, credentials.identity.site_id.value);
   }
   if (key == "robot_id") {
-    return parse_integer(value, credentials.identity.robot_id.value);
+    return parse_integer_value(value, credentials.identity.robot_id.value);
   }
   if (key == "key_generation") {
-    return parse_integer(value, credentials.identity.key_generation);
+    return parse_integer_value(value, credentials.identity.key_generation);
   }
   if (key == "key") {
     return parse_secret_key(unquote_value(value), credentials.key);
@@ -99,8 +86,6 @@ Result<> parse_value(std::string_view key, std::string_view value, RobotCredenti
 }  // namespace
 
 std::string format_robot_credentials(const RobotCredentials& credentials) {
-  std::array<char, 2 * sizeof(SecretKey) + 1> digits{};
-  sodium_bin2hex(digits.data(), digits.size(), credentials.key.data(), credentials.key.size());
   std::string brains;
   for (const Endpoint& endpoint : credentials.seed_endpoints) {
     brains += (brains.empty() ? "\"" : ", \"") + format_endpoint(endpoint) + "\"";
@@ -110,18 +95,16 @@ std::string format_robot_credentials(const RobotCredentials& credentials) {
          std::to_string(kVersion) + "\nsite_id = " + std::to_string(identity.site_id.value) +
          "\nrobot_id = " + std::to_string(identity.robot_id.value) +
          "\nkey_generation = " + std::to_string(identity.key_generation) + "\nkey = \"" +
-         digits.data() + "\"\nbrains = [" + brains + "]\n";
+         format_key(credentials.key) + "\"\nbrains = [" + brains + "]\n";
 }
 
 Result<RobotCredentials> parse_robot_credentials(std::string_view text) {
-  if (text.starts_with(kByteOrderMark)) {
-    text.remove_prefix(kByteOrderMark.size());
-  }
+  text = remove_byte_order_mark(text);
   RobotCredentials credentials;
   std::set<std::string_view> parsed_keys;
   for (int line_number = 1; !text.empty(); ++line_number) {
-    std::string_view line = consume_until(text, '\n');
-    line = trim_characters(consume_until(line, '#'));
+    std::string_view line = take_token(text, '\n');
+    line = trim_text(take_token(line, '#'));
     if (line.empty()) {
       continue;
     }
@@ -129,9 +112,9 @@ Result<RobotCredentials> parse_robot_credentials(std::string_view text) {
     if (line.find('=') == std::string_view::npos) {
       return Error{location + "expected key = value"};
     }
-    const std::string_view key = trim_characters(consume_until(line, '='));
+    const std::string_view key = trim_text(take_token(line, '='));
     const Result<> result = parsed_keys.insert(key).second
-                                ? parse_value(key, trim_characters(line), credentials)
+                                ? parse_value(key, trim_text(line), credentials)
                                 : Error{"duplicate key"};
     if (!result) {
       return Error{location + std::string(key) + ": " + result.error().message};

@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "common/timespec.h"
+
 namespace fleetbrain {
 namespace {
 
@@ -51,7 +53,7 @@ std::optional<RobotSocket::Datagram> RobotSocket::receive_datagram() {
 
 void RobotSocket::wait_for_input(Duration timeout) const {
   timeout = std::max(timeout, Duration{});
-  const timespec time{timeout / 1s, (timeout % 1s).count()};
+  const timespec time = to_timespec(timeout);
   std::array<pollfd, 2> descriptors{{{socket_.get(), POLLIN}, {event_.get(), POLLIN}}};
   if (ppoll(descriptors.data(), descriptors.size(), &time, nullptr) > 0 &&
       descriptors[1].revents != 0) {

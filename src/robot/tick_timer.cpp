@@ -1,6 +1,7 @@
 #include <cerrno>
 #include <ctime>
 
+#include "common/timespec.h"
 #include "fleetbrain/robot.h"
 
 namespace fleetbrain {
@@ -10,7 +11,7 @@ void TickTimer::wait_for_next_tick() noexcept {
   skipped_tick_count_ += missed_count;
   deadline_ += (missed_count + 1) * period_;
   const Duration deadline = deadline_.time_since_epoch();
-  const timespec time{deadline / 1s, (deadline % 1s).count()};
+  const timespec time = to_timespec(deadline);
   while (clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &time, nullptr) == EINTR) {
   }
 }

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <malloc.h>
-#include <sys/resource.h>
 
 #include <atomic>
 #include <boost/asio/post.hpp>
@@ -10,6 +9,7 @@
 
 #include "api/api_handler.h"
 #include "common/check.h"
+#include "common/process.h"
 #include "config/secrets.h"
 #include "logging/log.h"
 #include "server/api_threads.h"
@@ -33,14 +33,6 @@ constexpr Duration kStopPollPeriod = 20ms;
 constexpr Duration kMinDrainTime = 1500ms;
 // How long answers that are in progress may delay the exit. A long poll is not waited for.
 constexpr Duration kMaxAnswerDelay = 500ms;
-
-// A site's leader accepts a connection from each brain and API client.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 // Connects the chunk service, the ledger and the API. All but `chunks_` and `api_threads_` run on
 // `loop_`.
@@ -262,7 +254,7 @@ class BrainServer {
 Result<> run_brain_server(const BrainOptions& options) {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGHUP, SIG_IGN);
-  raise_descriptor_limit();
+  raise_open_file_limit();  // A site's leader accepts a connection from each brain and API client.
   auto config = load_server_config(options.config_path);
   RETURN_IF_ERROR(config);
   if (config->file.cluster.find_brain(options.brain_id) == nullptr) {

@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "api/robot_names.h"
+#include "common/timespec.h"
 #include "ledger/responses.h"
 #include "server/server_status.h"
 
@@ -167,7 +168,7 @@ void add_process_metrics(const ServerStatus& status, MetricList& list) {
   timespec cpu_time{};
   clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &cpu_time);
   list.add_metric("process_cpu_seconds_total", "User and system CPU time.",
-                  to_seconds(std::chrono::seconds(cpu_time.tv_sec) + Duration(cpu_time.tv_nsec)));
+                  to_seconds(to_duration(cpu_time)));
   long virtual_pages = 0;
   long resident_pages = 0;
   std::ifstream("/proc/self/statm") >> virtual_pages >> resident_pages;

@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <charconv>
 
 #include "common/file.h"
+#include "common/text.h"
 #include "storage/rocksdb_store.h"
 
 namespace fleetbrain {
@@ -49,10 +49,8 @@ std::optional<SiteId> parse_store_name(std::string_view name) {
   if (!name.starts_with(kStorePrefix)) {
     return std::nullopt;
   }
-  SiteId site_id;
-  const auto [end, error] =
-      std::from_chars(name.begin() + kStorePrefix.size(), name.end(), site_id.value);
-  return error == std::errc{} && end == name.end() ? std::optional(site_id) : std::nullopt;
+  const auto value = parse_integer<std::uint32_t>(name.substr(kStorePrefix.size()));
+  return value ? std::optional(SiteId{*value}) : std::nullopt;
 }
 
 class RocksdbDisk : public Disk {

@@ -1,1 +1,1 @@
-fleetbrain_add_library(sim_conventional fleetbrain::sim_virtual)
+fleetbrain_add_library(sim_conventional fleetbrain::sim_world)

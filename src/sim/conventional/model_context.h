@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "sim/conventional/conventional_run.h"
-#include "sim/virtual/event_queue.h"
+#include "sim/world/event_queue.h"
 #include "sim/world/link_emulator.h"
 
 namespace fleetbrain::sim::conventional {

@@ -8,7 +8,6 @@
 
 #include <algorithm>
 #include <atomic>
-#include <charconv>
 #include <csignal>
 #include <cstring>
 #include <map>
@@ -16,6 +15,7 @@
 
 #include "common/check.h"
 #include "common/file.h"
+#include "common/text.h"
 #include "sim/checker/checker.h"
 #include "sim/report/report_output.h"
 #include "sim/virtual/virtual_run.h"
@@ -34,11 +34,6 @@ struct SharedProgress {
 };
 
 using FailureCallback = std::function<void(std::uint64_t seed, const std::string& failure)>;
-
-bool parse_seed(std::string_view text, std::uint64_t& seed) {
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), seed);
-  return error == std::errc{} && end == text.end() && seed <= INT64_MAX;
-}
 
 [[noreturn]] void run_worker(const FuzzOptions& options, const SeedTest& test,
                              const FailureCallback& report_failure, SharedProgress& progress,
@@ -74,14 +69,11 @@ std::string describe_exit(int status) {
 }  // namespace
 
 Result<SeedRange> parse_seed_range(std::string_view text) {
-  const std::size_t dash = text.find('-');
-  SeedRange range;
-  if (!parse_seed(text.substr(0, dash), range.first) ||
-      !parse_seed(dash == std::string_view::npos ? text : text.substr(dash + 1), range.last) ||
-      range.last < range.first) {
+  const auto range = parse_integer_range<std::uint64_t>(text);
+  if (!range || range->second > INT64_MAX) {
     return Error{fmt::format("seeds must be A or A-B with 0 <= A <= B < 2^63, got \"{}\"", text)};
   }
-  return range;
+  return SeedRange{range->first, range->second};
 }
 
 Result<Report> simulate_and_check(const Scenario& scenario) {

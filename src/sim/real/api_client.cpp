@@ -7,36 +7,13 @@
 #include <map>
 #include <vector>
 
+#include "http/beast_messages.h"
+
 namespace fleetbrain::sim {
 namespace {
 
 namespace asio = boost::asio;
 namespace http = boost::beast::http;
-
-constexpr std::uint64_t kMaxResponseBytes = 256 << 20;
-
-http::request<http::string_body> to_beast_request(const Endpoint& endpoint,
-                                                  const HttpRequest& request) {
-  http::request<http::string_body> message;
-  message.method_string(request.method);
-  message.target(request.target);
-  message.set(http::field::host, format_endpoint(endpoint));
-  for (const HttpHeader& header : request.headers) {
-    message.set(header.name, header.value);
-  }
-  message.body() = request.body;
-  message.prepare_payload();
-  return message;
-}
-
-HttpResponse from_beast_response(http::response<http::string_body> message) {
-  HttpResponse response{.status = static_cast<int>(message.result_int()),
-                        .body = std::move(message.body())};
-  for (const auto& field : message) {
-    response.headers.push_back({std::string(field.name_string()), std::string(field.value())});
-  }
-  return response;
-}
 
 }  // namespace
 
@@ -139,7 +116,7 @@ class ApiClient::Connection : public std::enable_shared_from_this<Connection> {
   std::optional<asio::ssl::stream<TcpSocket&>> tls_stream_;
   asio::steady_timer timer_;
   boost::beast::flat_buffer buffer_;
-  http::request<http::string_body> request_;
+  BeastRequest request_;
   std::optional<http::response_parser<http::string_body>> parser_;
   Callback callback_;
 };

@@ -7,6 +7,7 @@
 
 #include "common/check.h"
 #include "common/file.h"
+#include "common/process.h"
 #include "policy/batch_delay.h"
 #include "sim/real/brain_disk.h"
 #include "sim/real/wall_clock_offset.h"
@@ -77,7 +78,7 @@ Result<> BrainProcess::start_process() {
     RETURN_IF_ERROR(environment);
     options.environment = *environment;
   }
-  Result<ChildProcess> process = ChildProcess::start(options);
+  Result<ChildProcess> process = ChildProcess::start_process(options);
   RETURN_IF_ERROR(process);
   process_ = *std::move(process);
   process_start_time_ = read_boot_clock();

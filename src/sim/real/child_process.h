@@ -28,7 +28,7 @@ struct ResourceUsage {
 // killed when this object is destroyed, and when the thread that started it ends for any reason.
 class ChildProcess {
  public:
-  static Result<ChildProcess> start(const ProcessOptions& options);
+  static Result<ChildProcess> start_process(const ProcessOptions& options);
 
   ChildProcess(ChildProcess&& other) noexcept
       : pid_(std::exchange(other.pid_, 0)), wait_status_(other.wait_status_) {}
@@ -43,9 +43,8 @@ class ChildProcess {
   void send_signal(int signal_number) const;
   // Sends SIGSTOP, and returns once every thread has stopped or the process has exited.
   void stop_and_wait() const;
-  // Each returns a status of waitpid().
+  // Returns the status of waitpid() once the process has exited.
   std::optional<int> poll_exit();
-  int wait_for_exit();
   // Returns std::nullopt if the process has exited.
   [[nodiscard]] std::optional<ResourceUsage> read_usage() const;
 
@@ -56,11 +55,5 @@ class ChildProcess {
   pid_t pid_;  // 0 once reaped.
   int wait_status_ = 0;
 };
-
-// Returns "exit status N" or "signal N (description)".
-std::string describe_wait_status(int wait_status);
-
-// Raises the soft limit on open files to the hard limit, which children inherit.
-void raise_open_file_limit();
 
 }  // namespace fleetbrain::sim

@@ -8,6 +8,7 @@
 #include <future>
 
 #include "common/check.h"
+#include "common/process.h"
 #include "sim/history/history.h"
 #include "sim/real/wall_clock_offset.h"
 
@@ -70,7 +71,7 @@ Result<> MachineAgent::start_robot_host(std::uint32_t share_index) {
     RETURN_IF_ERROR(environment);
     options.environment = *environment;
   }
-  Result<ChildProcess> process = ChildProcess::start(options);
+  Result<ChildProcess> process = ChildProcess::start_process(options);
   RETURN_IF_ERROR(process);
   robot_hosts_.emplace(share_index, *std::move(process));
   return {};

@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "common/check.h"
+#include "common/process.h"
 #include "sim/real/director.h"
 #include "sim/real/machine_agent.h"
 #include "sim/scenario/scenario_file.h"

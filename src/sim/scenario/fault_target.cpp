@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include <boost/algorithm/string.hpp>
-#include <charconv>
 
 #include "common/check.h"
+#include "common/text.h"
 
 namespace fleetbrain::sim {
 namespace {
@@ -17,43 +17,38 @@ Result<> assign_result(T& destination, const Result<T>& result) {
   return {};
 }
 
-Result<std::uint32_t> parse_integer(std::string_view text, std::int64_t min_value,
-                                    std::int64_t max_value) {
-  std::uint32_t value = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
-  if (error != std::errc{} || end != text.end() || value < min_value || value > max_value) {
+Result<std::uint32_t> parse_bounded_integer(std::string_view text, std::int64_t min_value,
+                                            std::int64_t max_value) {
+  const auto value = parse_integer<std::uint32_t>(text);
+  if (!value || *value < min_value || *value > max_value) {
     return Error{fmt::format("'{}' is not an integer from {} to {}", text, min_value, max_value)};
   }
-  return value;
-}
-
-std::pair<std::string_view, std::string_view> split_text(std::string_view text, char separator) {
-  const std::size_t index = text.find(separator);
-  return {text.substr(0, index), index == std::string_view::npos ? "" : text.substr(index + 1)};
+  return *value;
 }
 
 Result<> parse_argument(const Scenario& scenario, const std::string& keyword,
                         std::string_view argument, FaultTarget& target) {
   const BrainSettings& brains = scenario.brains;
   if (keyword == "brain" || keyword == "brains") {
-    const auto [first, last] =
-        keyword == "brain" ? std::pair(argument, argument) : split_text(argument, '-');
-    RETURN_IF_ERROR(assign_result(target.first, parse_integer(first, 0, brains.count - 1)));
-    return assign_result(target.last, parse_integer(last, target.first, brains.count - 1));
+    const std::string_view first = keyword == "brain" ? argument : take_token(argument, '-');
+    RETURN_IF_ERROR(assign_result(target.first, parse_bounded_integer(first, 0, brains.count - 1)));
+    return assign_result(target.last,
+                         parse_bounded_integer(argument, target.first, brains.count - 1));
   }
   if (keyword == "rack") {
     target.kind = TargetKind::kRack;
-    return assign_result(target.first, parse_integer(argument, 0, brains.rack_count - 1));
+    return assign_result(target.first, parse_bounded_integer(argument, 0, brains.rack_count - 1));
   }
   if (keyword == "random") {
     target.kind = TargetKind::kRandom;
-    return assign_result(target.count, parse_integer(argument, 1, brains.count));
+    return assign_result(target.count, parse_bounded_integer(argument, 1, brains.count));
   }
   if (keyword == "followers") {
     target.kind = TargetKind::kFollowers;
-    const auto [site, count] = split_text(argument, ':');
+    const std::string_view site = take_token(argument, ':');
     RETURN_IF_ERROR(assign_result(target.site, find_site(scenario, site)));
-    return assign_result(target.count, parse_integer(count, 1, brains.replica_count - 1));
+    return assign_result(target.count,
+                         parse_bounded_integer(argument, 1, brains.replica_count - 1));
   }
   if (keyword == "leader") {
     target.kind = TargetKind::kLeader;
@@ -80,7 +75,8 @@ Result<std::uint32_t> find_site(const Scenario& scenario, std::string_view name)
 }
 
 Result<FaultTarget> parse_target(const Scenario& scenario, std::string_view text) {
-  const auto [keyword, argument] = split_text(text, ':');
+  std::string_view argument = text;
+  const std::string_view keyword = take_token(argument, ':');
   FaultTarget target;
   const Result<> result =
       parse_argument(scenario, boost::to_lower_copy(std::string(keyword)), argument, target);

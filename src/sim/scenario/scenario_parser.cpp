@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "common/check.h"
+#include "common/text.h"
 #include "sim/scenario/fault_target.h"
 #include "sim/scenario/report_metrics.h"
 #include "sim/scenario/scenario_file.h"
@@ -13,7 +14,6 @@ namespace fleetbrain::sim {
 namespace {
 
 constexpr std::size_t kMaxSiteCount = 1000;
-constexpr std::size_t kMaxSiteNameLength = 64;
 
 // Overwrites each visited value whose key is present in the table.
 class KeyReader {
@@ -99,13 +99,6 @@ void read_settings(const TomlTable& root, Scenario& scenario) {
   apply_limit(control_table, "min_rate_hz", control.min_rate_hz, "rate_hz", control.rate_hz);
 }
 
-bool is_valid_site_name(std::string_view name) {
-  return !name.empty() && name.size() <= kMaxSiteNameLength &&
-         std::ranges::all_of(name, [](unsigned char character) {
-           return std::isalnum(character) != 0 || character == '_' || character == '-';
-         });
-}
-
 void read_sites(const TomlTable& root, Scenario& scenario) {
   const std::vector<TomlTable> tables = root.get_tables("sites");
   if (tables.empty() || tables.size() > kMaxSiteCount) {
@@ -116,9 +109,9 @@ void read_sites(const TomlTable& root, Scenario& scenario) {
   for (const TomlTable& table : tables) {
     SiteSettings site;
     read_keys(table, scenario, site);
-    if (!is_valid_site_name(site.name)) {
+    if (!is_valid_name(site.name)) {
       table.report_error("name", fmt::format("'{}' is not 1 to {} letters, digits, '_' or '-'",
-                                             site.name, kMaxSiteNameLength));
+                                             site.name, kMaxNameLength));
     } else if (find_site(scenario, site.name)) {
       table.report_error("name", fmt::format("a second site is named '{}'", site.name));
     }

@@ -12,7 +12,7 @@
 #include "common/endpoint.h"
 #include "common/random.h"
 #include "proto/ledger.pb.h"
-#include "sim/virtual/event_queue.h"
+#include "sim/world/event_queue.h"
 
 // The queues through which the shards of a virtual run exchange messages.
 //

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+namespace fleetbrain {
+
+// Returns a null-terminated array, as exec takes it, that points into `strings`.
+std::vector<char*> make_pointer_array(const std::vector<std::string>& strings);
+
+// Returns this process's environment with `overrides` applied. Each entry is "NAME=VALUE".
+std::vector<std::string> merge_environment(const std::vector<std::string>& overrides);
+
+// Returns "exit status N" or "signal N (description)" for a status of waitpid().
+std::string describe_wait_status(int wait_status);
+
+// Raises the soft limit on open files to the hard limit, which children inherit.
+void raise_open_file_limit();
+
+}  // namespace fleetbrain
