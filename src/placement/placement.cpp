@@ -1,5 +1,6 @@
 #include "placement/placement.h"
 
+#include <cmath>
 #include <tuple>
 #include <unordered_map>
 
@@ -17,6 +18,7 @@ constexpr Duration kMinResidence = kLoadReportInterval * 5;
 // Below 1, so that leaders acting on the same delayed reports do not overshoot together.
 constexpr double kRebalancingGain = 0.7;
 constexpr Duration kComplaintDuration = 3s;
+constexpr double kMinRefusedMoveRatio = 1.5;
 // Scales the chance of a rebalancing target that shares a failure domain with the owner, because
 // the target is the standby during the move. Above 0, so that every imbalance can be corrected.
 constexpr double kSharedDomainWeight = 0.02;
@@ -87,7 +89,8 @@ class Placement::Implementation {
                                                   ? find_brain_with_room(now, brains, needs_standby)
                                                   : std::nullopt) {
       set_robot_brains(now, robot_id, {brains.owner, target});
-      return {.new_standby = target, .move_to_standby = true};
+      return {.new_standby = target != brains.standby ? target : std::nullopt,
+              .move_to_standby = true};
     }
     if (needs_standby || (complaint.is_empty() && has_better_standby(now, robots_[robot_id]))) {
       const std::optional<BrainId> standby = choose_standby(now, *brains.owner, brains.standby);
@@ -166,21 +169,30 @@ class Placement::Implementation {
     });
   }
 
-  // A robot that an overloaded owner refuses cannot wait for its turn in rebalancing. Returns a
-  // random brain with room, unless the standby has room itself.
+  // A robot that an overloaded owner refuses cannot wait for its turn in rebalancing. Returns the
+  // standby if that would take the robot, or else another brain that would.
   std::optional<BrainId> find_brain_with_room(BrainTime now, const RobotBrains& brains,
                                               bool needs_standby) {
-    if (pool_.get_brain(now, *brains.owner).get_load() <= 1 ||
-        (!needs_standby && pool_.get_brain(now, *brains.standby).get_load(1) <= 1)) {
+    const double owner_load = pool_.get_brain(now, *brains.owner).get_load();
+    if (owner_load <= 1) {
       return std::nullopt;
     }
     const std::optional<std::size_t> index =
         choose_brain(now, brains, [](const BrainView& brain, BrainHealth health) {
-          return std::tuple(brain.get_load(1) > 1, health);
+          return std::tuple(std::max(1.0, brain.get_load(1)), health);
         });
-    return index && pool_.get_brains()[*index].get_load(1) <= 1
+    // A saturated brain must be clearly better, so that overload of the whole pool moves nobody.
+    double max_load = std::max(1.0, owner_load / kMinRefusedMoveRatio);
+    std::optional<BrainId> target;
+    if (const double load =
+            needs_standby ? HUGE_VAL : pool_.get_brain(now, *brains.standby).get_load(1);
+        load <= max_load) {
+      target = brains.standby;
+      max_load = load <= 1 ? 0 : std::max(1.0, load / kMinRefusedMoveRatio);
+    }
+    return index && pool_.get_brains()[*index].get_load(1) <= max_load
                ? std::optional(pool_.get_brains()[*index].id)
-               : std::nullopt;
+               : target;
   }
 
   // While a site starts, the reports lack the robots that other sites are placing at the same time,

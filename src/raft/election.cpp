@@ -77,6 +77,11 @@ void Election::handle_vote_request(BrainTime now, const Message& message) {
   const MemberId candidate_id{message.sender_id()};
   const proto::RaftVoteRequest& request = message.vote_request();
   const LogPosition candidate_position = decode_position(request.last_position());
+  if (request.is_pre_vote() && leader_id_ == candidate_id) {
+    // The leader has stepped down, probably because it cannot receive. It gets no head start.
+    expedite_campaign(now);
+    has_yielded_ = true;
+  }
   const HardState& hard_state = state_.get_hard_state();
   const bool is_vote_available =
       request.is_pre_vote()

@@ -157,6 +157,7 @@ void Node::Implementation::handle_timeout(BrainTime now) {
   if (leader) {
     if (!leader->handle_timeout(now)) {
       step_down(now);
+      election.expedite_campaign(now);  // Its pre-vote tells any followers that still hear it.
     }
   } else if (!recovery) {
     election.handle_timeout(now);

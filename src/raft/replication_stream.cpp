@@ -179,8 +179,9 @@ void ReplicationStream::handle_rejection(const proto::RaftAppendReply& reply) {
 }
 
 bool ReplicationStream::has_timed_out(BrainTime now) const {
-  const Duration timeout =
-      2 * (state_.timing.get_election_timeout(now) + state_.timing.get_round_trip(now));
+  const Duration timeout = state_.timing.get_election_timeout(now) +
+                           state_.options.min_election_timeout +
+                           2 * state_.timing.get_round_trip(now);
   return silent_interval_count_ * state_.options.heartbeat_interval > timeout;
 }
 

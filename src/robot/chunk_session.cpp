@@ -118,6 +118,7 @@ void ChunkSession::send_request(RobotTime now) {
   const HeldGrant& grant = *context_.leases.get_active_grant();
   const Duration coverage = now < gap_end_ ? Duration{} : coverage_end_ - now;
   const Duration delay = delay_estimator_.choose_delay(coverage, pacer_.get_period());
+  context_.leases.get_detector().set_fallback(coverage <= 0ns);
   newest_sequence_ =
       std::max(newest_sequence_, make_plan_sequence(context_.leases.get_boot_count(), 0));
   ++newest_sequence_.value;
@@ -205,9 +206,10 @@ void ChunkSession::handle_chunk(RobotTime now, const proto::Chunk& message) {
     return;
   }
   header->lease = claimed_lease;
-  delay_estimator_.add_turnaround(now - header->observation_time);
+  const bool is_late = now > header->start_time;
+  delay_estimator_.add_turnaround(now - header->observation_time, is_late);
   Result<> result;
-  if (now > header->start_time) {
+  if (is_late) {
     ++context_.counters.late_chunk_count;
     delay_estimator_.handle_missed_deadline(header->start_time - header->observation_time);
     result = Error{"chunk arrived " + std::to_string((now - header->start_time) / 1us) +

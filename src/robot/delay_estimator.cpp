@@ -137,9 +137,9 @@ void DelayEstimator::add_sample(SampleWindow& window, Duration sample) const {
   }
 }
 
-void DelayEstimator::add_turnaround(Duration turnaround) {
+void DelayEstimator::add_turnaround(Duration turnaround, bool is_late) {
   add_sample(turnarounds_, turnaround);
-  refusal_count_ = 0;
+  refusal_count_ = is_late ? refusal_count_ : 0;
   missed_deadline_floor_ = scale_duration(missed_deadline_floor_, kFloorDecayFactor);
   if (++timely_chunk_count_ >= kRecoverySampleCount) {
     missed_deadline_floor_ =

@@ -53,7 +53,7 @@ class DelayEstimator {
   [[nodiscard]] Duration get_round_trip() const;
 
   // From the observation to the arrival of a chunk, late ones included.
-  void add_turnaround(Duration turnaround);
+  void add_turnaround(Duration turnaround, bool is_late = false);
   void add_round_trip(Duration round_trip) { add_sample(round_trips_, round_trip); }
   void set_expected_hold_time(Duration hold_time) { expected_hold_time_ = hold_time; }
   // A request with this delay was refused for its deadline, or answered late.

@@ -27,10 +27,22 @@ constexpr float kFailingOwnerLoad = 1.5;
 }  // namespace
 
 bool FailoverDetector::has_failed_repeatedly() const {
+  const std::int64_t spare_period_count =
+      is_in_fallback_ ? 0 : horizon_ / nominal_period_ - kRemainingPeriodCount;
   // A refusal, unlike silence, cannot be packet loss.
   return owner_.failed_request_count + (owner_.refusal_count > 1 ? 1 : 0) >=
-         std::max<std::int64_t>(kMinFailedRequestCount,
-                                horizon_ / nominal_period_ - kRemainingPeriodCount);
+         std::max<std::int64_t>(kMinFailedRequestCount, spare_period_count);
+}
+
+// A robot that is waiting to move probes its new standby without the slow rounds' delay, and does
+// not wait for the owner's next answer to repeat its offer.
+void FailoverDetector::reset_standby() {
+  standby_ = {};
+  next_round_time_ = std::min(next_round_time_, round_time_ + get_round_interval());
+  if (owner_.is_move_due && owner_.handover != kHandoverRequired) {
+    owner_.handover = kHandoverIfRoom;
+    owner_.handover_round = round_ + 1;
+  }
 }
 
 void FailoverDetector::handle_overdue_request(RobotTime now, RobotTime send_time) {
@@ -53,6 +65,7 @@ void FailoverDetector::handle_answer(bool has_failed, float load) {
   owner_.failed_request_count = has_failed ? owner_.failed_request_count + 1 : 0;
   owner_.refusal_count = has_failed ? owner_.refusal_count + 1 : 0;
   owner_.load = load;
+  owner_.is_move_due = false;
   if (owner_.handover == kHandoverRequired && !has_failed) {
     owner_.handover = kNoHandover;  // An owner that still wants it says so in every answer.
   }
@@ -62,6 +75,7 @@ void FailoverDetector::request_handover(RobotTime now, Handover handover) {
   if (handover != kHandoverRequired && has_failed_repeatedly()) {
     handover = kHandoverIfRoom;
   }
+  owner_.is_move_due |= handover == kHandoverIfRoom;
   const bool is_offer = handover == kHandoverIfRoom && now >= next_offer_time_;
   if ((!is_offer && handover != kHandoverRequired) || handover <= owner_.handover) {
     return;

@@ -26,11 +26,9 @@ class FailoverDetector {
 
   // Forgets all evidence about the previous owner or standby.
   void reset_owner() { owner_ = {}; }
-  // A robot that is waiting to move probes its new standby without the slow rounds' delay.
-  void reset_standby() {
-    standby_ = {};
-    next_round_time_ = std::min(next_round_time_, round_time_ + get_round_interval());
-  }
+  void reset_standby();
+  // A robot in fallback has no time to spare for a failing owner.
+  void set_fallback(bool is_in_fallback) { is_in_fallback_ = is_in_fallback; }
 
   void handle_overdue_request(RobotTime now, RobotTime send_time);
   // The owner has answered its newest answered request. `has_failed` means that it could not serve
@@ -75,6 +73,7 @@ class FailoverDetector {
     int refusal_count = 0;         // Those of them that were answered.
     Handover handover = proto::ServiceTerms::HANDOVER_NONE;
     std::uint32_t handover_round = 0;
+    bool is_move_due = false;  // If there is room. Valid until the owner's next answer.
     float load = 0;
   };
   struct StandbyState {
@@ -96,6 +95,7 @@ class FailoverDetector {
   std::uint32_t round_ = 0;
   RobotTime round_time_;
   bool is_long_wait_ = false;
+  bool is_in_fallback_ = false;
   RobotTime next_round_time_;
   RobotTime next_offer_time_;
   OwnerState owner_;

@@ -143,7 +143,7 @@ TEST_F(ElectionTest, ReplacesALeaderThatCanSendButNotReceive) {
   SimulatedMember& old_leader = get_leader();
   group->cut_links = {{get_follower(1).id, old_leader.id}, {get_follower(2).id, old_leader.id}};
   ASSERT_TRUE(group->request_read(old_leader));
-  group->run_for(1s);
+  group->run_for(400ms);
   EXPECT_NE(get_leader().id, old_leader.id);
   EXPECT_TRUE(old_leader.pending_reads.empty());
   EXPECT_EQ(group->confirmed_read_count, 0U);
