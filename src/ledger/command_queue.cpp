@@ -58,9 +58,9 @@ void CommandQueue::flush_requests(const TaskConfig& config) {
   const auto register_batch = [this](Batch batch) {
     sent_batches_.emplace(next_batch_id_, std::move(batch));
     return [self = std::weak_ptr(self_), batch_id = next_batch_id_++](
-               BrainTime now, const std::optional<std::string>& result) {
+               BrainTime now, std::optional<CommandResult> result) {
       if (const auto queue = self.lock()) {
-        (*queue)->complete_batch(now, batch_id, result);
+        (*queue)->complete_batch(now, batch_id, std::move(result));
       }
     };
   };
@@ -76,7 +76,7 @@ void CommandQueue::flush_requests(const TaskConfig& config) {
   if (!reads_.empty()) {
     host_.confirm_read([complete = register_batch({.callbacks = std::exchange(reads_, {})})](
                            BrainTime now, bool is_leader) {
-      complete(now, is_leader ? std::optional<std::string>(std::in_place) : std::nullopt);
+      complete(now, is_leader ? std::optional<CommandResult>(std::in_place) : std::nullopt);
     });
   }
 }
@@ -92,7 +92,7 @@ void CommandQueue::fail_requests(BrainTime now) {
 }
 
 void CommandQueue::complete_batch(BrainTime now, std::uint64_t batch_id,
-                                  const std::optional<std::string>& result) {
+                                  std::optional<CommandResult> result) {
   const auto node = sent_batches_.extract(batch_id);
   if (node.empty()) {
     return;
@@ -100,13 +100,12 @@ void CommandQueue::complete_batch(BrainTime now, std::uint64_t batch_id,
   const Batch& batch = node.mapped();
   pending_bytes_ -= batch.byte_count;
   pending_count_ -= batch.callbacks.size();
-  auto parsed = result ? parse_record<proto::CommandResult>(*result) : proto::CommandResult{};
-  int index = 0;
+  std::size_t index = 0;
   for (const LedgerCallback& callback : batch.callbacks) {
     if (!result) {
       callback(now, make_not_leader_response());
-    } else if (index < parsed.responses_size()) {
-      callback(now, std::move(*parsed.mutable_responses(index++)));
+    } else if (index < result->size()) {
+      callback(now, std::move((*result)[index++]));
     } else {
       callback(now, {});
     }

@@ -40,9 +40,8 @@ class CommandQueue {
     std::size_t byte_count = 0;
   };
 
-  // `result` is a serialized proto::CommandResult, which is empty for reads.
-  void complete_batch(BrainTime now, std::uint64_t batch_id,
-                      const std::optional<std::string>& result);
+  // `result` is empty for reads, and std::nullopt if the term has ended.
+  void complete_batch(BrainTime now, std::uint64_t batch_id, std::optional<CommandResult> result);
 
   SiteHost& host_;
   std::vector<Batch> batches_;

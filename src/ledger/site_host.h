@@ -4,10 +4,15 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "fleetbrain/time.h"
+#include "proto/ledger.pb.h"
 
 namespace fleetbrain {
+
+// One response for each operation of a command.
+using CommandResult = std::vector<proto::LedgerResponse>;
 
 // The replicated key-value state of one site. Reads see every applied command. Writes are allowed
 // only while a command is applied, and are stored atomically with that command's log index.
@@ -21,7 +26,7 @@ class StateStore {
   // Visits the keys in [begin_key, end_key) in ascending byte order. `visitor` must not write.
   virtual void scan_range(std::string_view begin_key, std::string_view end_key,
                           const Visitor& visitor) = 0;
-  virtual void put_value(std::string_view key, std::string_view value) = 0;
+  virtual void put_value(std::string_view key, std::string value) = 0;
   virtual void erase_value(std::string_view key) = 0;
 };
 
@@ -31,7 +36,7 @@ class SiteHost {
  public:
   // `result` is the return value of SiteService::apply_command, or std::nullopt if this replica
   // lost leadership first, in which case the command may still be committed.
-  using CommitCallback = std::function<void(BrainTime now, std::optional<std::string> result)>;
+  using CommitCallback = std::function<void(BrainTime now, std::optional<CommandResult> result)>;
   // If `is_leader`, the state includes every command committed before the confirm_read call.
   using ReadCallback = std::function<void(BrainTime now, bool is_leader)>;
 

@@ -25,7 +25,7 @@ SiteService::SiteService(std::shared_ptr<const ClusterConfig> config, SiteId sit
 
 SiteService::~SiteService() = default;
 
-std::string SiteService::apply_command(std::string_view command) {
+CommandResult SiteService::apply_command(std::string_view command) {
   return implementation_->state.apply_command(command);
 }
 

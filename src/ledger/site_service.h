@@ -21,7 +21,7 @@ class SiteService {
   ~SiteService();
 
   // Deterministic: the result and the writes depend only on the state and on `command`.
-  std::string apply_command(std::string_view command);
+  CommandResult apply_command(std::string_view command);
 
   // Called once every entry of earlier terms has been applied.
   void start_leadership(BrainTime now, std::uint64_t term);

@@ -1,20 +1,49 @@
 #include "ledger/site_state.h"
 
+#include <google/protobuf/arena.h>
+
 #include "ledger/state_records.h"
 
 namespace fleetbrain {
+namespace {
 
-std::string SiteState::apply_command(std::string_view bytes) {
-  auto command = parse_record<proto::Command>(bytes);
+// Holds a parsed command in one allocation, apart from its long strings.
+google::protobuf::ArenaOptions make_arena_options(std::string_view command_bytes) {
+  google::protobuf::ArenaOptions options;
+  options.start_block_size = options.max_block_size = 1024 + 5 * command_bytes.size();
+  return options;
+}
+
+}  // namespace
+
+std::vector<std::string> list_submission_keys(std::string_view command_bytes) {
+  std::vector<std::string> keys;
+  proto::Command command;
+  // The entry is not committed yet, so it may be of a format that this build cannot apply.
+  if (command.ParseFromArray(command_bytes.data(), static_cast<int>(command_bytes.size()))) {
+    for (const proto::Operation& operation : command.operations()) {
+      for (const proto::Task& task : operation.submit_tasks().tasks()) {
+        keys.push_back(make_key(KeyPrefix::kClosedTask, task.id()));
+      }
+    }
+  }
+  return keys;
+}
+
+CommandResult SiteState::apply_command(std::string_view bytes) {
+  google::protobuf::Arena arena(make_arena_options(bytes));
+  proto::Command& command = *google::protobuf::Arena::CreateMessage<proto::Command>(&arena);
+  CHECK(command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
   // A replica that skipped a command of a newer version would diverge from the others.
   CHECK(command.format_version() <= kLedgerFormatVersion);
   TaskStateMachine machine(tasks_, history_, command);
-  proto::CommandResult result;
+  CommandResult result;
+  result.reserve(command.operations_size());
   for (proto::Operation& operation : *command.mutable_operations()) {
-    *result.add_responses() = apply_operation(machine, operation, command.time_ms());
+    result.push_back(apply_operation(machine, operation, command.time_ms()));
   }
   history_.flush_record();
-  return result.SerializeAsString();
+  return result;
 }
 
 proto::LedgerResponse SiteState::apply_operation(TaskStateMachine& machine,

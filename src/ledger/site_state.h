@@ -2,6 +2,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "ledger/robot_registry.h"
 #include "ledger/site_history.h"
@@ -16,8 +17,8 @@ class SiteState {
  public:
   explicit SiteState(StateStore& store) : history_(store), tasks_(store), robots_(store) {}
 
-  // Takes a serialized proto::Command and returns a serialized proto::CommandResult.
-  std::string apply_command(std::string_view bytes);
+  // Takes a serialized proto::Command and returns one response for each operation.
+  CommandResult apply_command(std::string_view bytes);
 
   [[nodiscard]] const SiteHistory& get_history() const { return history_; }
   [[nodiscard]] const TaskTable& get_tasks() const { return tasks_; }
@@ -35,5 +36,8 @@ class SiteState {
   TaskTable tasks_;
   RobotRegistry robots_;
 };
+
+// Returns the keys that applying a serialized proto::Command reads to refuse duplicate task ids.
+std::vector<std::string> list_submission_keys(std::string_view command_bytes);
 
 }  // namespace fleetbrain

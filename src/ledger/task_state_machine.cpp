@@ -136,7 +136,7 @@ bool is_new_outcome(const TaskTable& tasks, std::uint32_t generation, RobotId ro
                           outcome) != OutcomeTarget::kNone;
 }
 
-proto::SubmitResult TaskStateMachine::submit_task(proto::Task task) {
+proto::SubmitResult TaskStateMachine::submit_task(proto::Task&& task) {
   proto::SubmitResult result;
   if (const std::optional<proto::Task> existing = tasks_.find_task(task.id())) {
     if (has_same_content(*existing, task) || existing->alarm() == proto::ALARM_UNKNOWN_TASK) {
@@ -196,11 +196,11 @@ proto::LedgerResponse TaskStateMachine::resolve_task(const proto::ResolveRequest
 }
 
 void TaskStateMachine::assign_next_task(RobotId robot_id, BootCount boot_count) {
-  const proto::Task* next_task = tasks_.find_next_task(robot_id);
-  if (next_task == nullptr || tasks_.find_robot_task(robot_id) != nullptr) {
+  std::optional<proto::Task> next_task = tasks_.find_next_task(robot_id);
+  if (!next_task || tasks_.find_robot_task(robot_id) != nullptr) {
     return;
   }
-  proto::Task task = *next_task;
+  proto::Task& task = *next_task;
   task.set_attempt(get_next_number(task.attempt(), history_.get_generation(), kAttemptCounterBits));
   task.set_robot_id(robot_id.value);
   task.set_boot_count(boot_count.value);

@@ -25,7 +25,7 @@ class TaskStateMachine {
   TaskStateMachine(TaskTable& tasks, SiteHistory& history, const proto::Command& command)
       : tasks_(tasks), history_(history), command_(command) {}
 
-  proto::SubmitResult submit_task(proto::Task task);
+  proto::SubmitResult submit_task(proto::Task&& task);
   proto::LedgerResponse cancel_task(std::string_view task_id);
   // The caller has waited for the permit to expire if the resolution is queued.
   proto::LedgerResponse resolve_task(const proto::ResolveRequest& request);

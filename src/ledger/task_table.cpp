@@ -44,6 +44,8 @@ void collect_closed_tasks(StateStore& store, KeyPrefix prefix, std::string_view 
 
 }  // namespace
 
+proto::Task TaskTable::OpenTask::parse_task() const { return parse_record<proto::Task>(record); }
+
 TaskTable::IdKey::IdKey(std::string_view task_id) : id(task_id) {
   for (std::size_t index = 0; index < sizeof(prefix); ++index) {
     prefix = prefix << 8 | (index < id.size() ? static_cast<std::uint8_t>(id[index]) : 0);
@@ -51,22 +53,22 @@ TaskTable::IdKey::IdKey(std::string_view task_id) : id(task_id) {
 }
 
 TaskTable::TaskTable(StateStore& store) : store_(store) {
-  scan_prefix(store_, make_key(KeyPrefix::kOpenTask),
-              [this](std::string_view key, std::string_view value) {
-                const std::uint64_t slot = get_key_number(key);
-                while (slot_count_ < slot) {
-                  free_slots_.push(slot_count_++);
-                }
-                insert_open_task(parse_record<proto::Task>(value), slot_count_++);
-                return true;
-              });
+  scan_prefix(
+      store_, make_key(KeyPrefix::kOpenTask), [this](std::string_view key, std::string_view value) {
+        const std::uint64_t slot = get_key_number(key);
+        while (slot_count_ < slot) {
+          free_slots_.push(slot_count_++);
+        }
+        insert_open_task(parse_record<proto::Task>(value), std::string(value), slot_count_++);
+        return true;
+      });
 }
 
 std::optional<proto::Task> TaskTable::find_task(std::string_view task_id) const {
   const IdKey key(task_id);
   for (const auto& tasks : open_tasks_) {
     if (const auto entry = tasks.find(key); entry != tasks.end()) {
-      return entry->open_task->task;
+      return entry->open_task->parse_task();
     }
   }
   const auto value = store_.get_value(make_key(KeyPrefix::kClosedTask, task_id));
@@ -75,18 +77,16 @@ std::optional<proto::Task> TaskTable::find_task(std::string_view task_id) const 
 
 const proto::Task* TaskTable::find_robot_task(RobotId robot_id) const {
   const auto entry = robot_tasks_.find(robot_id);
-  return entry != robot_tasks_.end() ? entry->second : nullptr;
+  return entry != robot_tasks_.end() ? &entry->second : nullptr;
 }
 
-const proto::Task* TaskTable::find_next_task(RobotId robot_id) const {
+std::optional<proto::Task> TaskTable::find_next_task(RobotId robot_id) const {
   const auto pinned = pinned_queues_.find(robot_id);
-  if (pinned == pinned_queues_.end()) {
-    return shared_queue_.empty() ? nullptr : shared_queue_.begin()->second;
-  }
-  const auto& [key, task] = *pinned->second.begin();
-  return shared_queue_.empty() || key < shared_queue_.begin()->first
-             ? task
-             : shared_queue_.begin()->second;
+  const bool is_pinned_first =
+      pinned != pinned_queues_.end() &&
+      (shared_queue_.empty() || pinned->second.begin()->first < shared_queue_.begin()->first);
+  const Queue& queue = is_pinned_first ? pinned->second : shared_queue_;
+  return queue.empty() ? std::nullopt : std::optional(queue.begin()->second->parse_task());
 }
 
 proto::TaskPage TaskTable::list_tasks(const proto::ListTasksRequest& request) const {
@@ -136,7 +136,7 @@ std::size_t TaskTable::get_pinned_queue_size(RobotId robot_id) const {
   return queue != pinned_queues_.end() ? queue->second.size() : 0;
 }
 
-void TaskTable::store_task(proto::Task task, std::optional<proto::TaskState> previous_state) {
+void TaskTable::store_task(proto::Task&& task, std::optional<proto::TaskState> previous_state) {
   std::optional<std::uint64_t> slot;
   if (previous_state && is_open(*previous_state)) {
     slot = remove_open_task(*previous_state, task.id());
@@ -148,8 +148,9 @@ void TaskTable::store_task(proto::Task task, std::optional<proto::TaskState> pre
   }
   if (is_open(task.state())) {
     slot = slot ? *slot : allocate_slot();
-    store_.put_value(make_key(KeyPrefix::kOpenTask, *slot), task.SerializeAsString());
-    insert_open_task(std::move(task), *slot);
+    std::string record = task.SerializeAsString();
+    store_.put_value(make_key(KeyPrefix::kOpenTask, *slot), record);
+    insert_open_task(task, std::move(record), *slot);
     return;
   }
   if (slot) {
@@ -168,26 +169,28 @@ std::uint64_t TaskTable::allocate_slot() {
   return slot;
 }
 
-void TaskTable::insert_open_task(proto::Task task, std::uint64_t slot) {
-  auto entry = std::make_unique<OpenTask>(OpenTask{std::move(task), slot});
-  const proto::Task& stored = entry->task;
-  CHECK(
-      open_tasks_.at(stored.state()).insert({IdKey(stored.id()).prefix, std::move(entry)}).second);
-  payload_bytes_ += stored.payload().size();
-  if (stored.state() == proto::TASK_STATE_QUEUED) {
-    Queue& queue = stored.has_pinned_robot_id() ? pinned_queues_[RobotId{stored.pinned_robot_id()}]
-                                                : shared_queue_;
+void TaskTable::insert_open_task(const proto::Task& task, std::string record, std::uint64_t slot) {
+  // Any occurrence of the id's bytes will do.
+  const auto id_offset = static_cast<std::uint32_t>(record.find(task.id()));
+  auto entry = std::make_unique<OpenTask>(
+      OpenTask{std::move(record), slot, id_offset, static_cast<std::uint32_t>(task.id().size())});
+  const OpenTask* open_task = entry.get();
+  CHECK(open_tasks_.at(task.state()).insert({IdKey(task.id()).prefix, std::move(entry)}).second);
+  payload_bytes_ += task.payload().size();
+  if (task.state() == proto::TASK_STATE_QUEUED) {
+    Queue& queue = task.has_pinned_robot_id() ? pinned_queues_[RobotId{task.pinned_robot_id()}]
+                                              : shared_queue_;
     // Most tasks go to the end.
-    queue.emplace_hint(queue.end(), QueueKey{-stored.priority(), stored.queue_order()}, &stored);
-  } else if (stored.state() != proto::TASK_STATE_IN_DOUBT) {
-    CHECK(robot_tasks_.emplace(RobotId{stored.robot_id()}, &stored).second);
+    queue.emplace_hint(queue.end(), QueueKey{-task.priority(), task.queue_order()}, open_task);
+  } else if (task.state() != proto::TASK_STATE_IN_DOUBT) {
+    CHECK(robot_tasks_.emplace(RobotId{task.robot_id()}, task).second);
   }
 }
 
 std::uint64_t TaskTable::remove_open_task(proto::TaskState state, std::string_view task_id) {
   const auto entry = open_tasks_[state].find(IdKey(task_id));
   CHECK(entry != open_tasks_[state].end());
-  const proto::Task& task = entry->open_task->task;
+  const proto::Task task = entry->open_task->parse_task();
   const QueueKey key{-task.priority(), task.queue_order()};
   if (state == proto::TASK_STATE_QUEUED && task.has_pinned_robot_id()) {
     const auto queue = pinned_queues_.find(RobotId{task.pinned_robot_id()});
@@ -225,7 +228,7 @@ void TaskTable::collect_open_tasks(proto::TaskState state, std::string_view afte
   const auto& open_tasks = open_tasks_.at(state);
   auto entry = open_tasks.upper_bound(IdKey(after_id));
   for (std::size_t count = 0; count < limit && entry != open_tasks.end(); ++count, ++entry) {
-    tasks.push_back(entry->open_task->task);
+    tasks.push_back(entry->open_task->parse_task());
   }
 }
 

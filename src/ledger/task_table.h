@@ -1,10 +1,10 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <array>
 #include <cstdint>
-#include <map>
 #include <memory>
 #include <optional>
 #include <queue>
@@ -36,7 +36,7 @@ class TaskTable {
   // The task that is assigned to the robot, or started by it and not in doubt.
   [[nodiscard]] const proto::Task* find_robot_task(RobotId robot_id) const;
   // The queued task that the robot should run next: by priority, then by submission order.
-  [[nodiscard]] const proto::Task* find_next_task(RobotId robot_id) const;
+  [[nodiscard]] std::optional<proto::Task> find_next_task(RobotId robot_id) const;
   [[nodiscard]] proto::TaskPage list_tasks(const proto::ListTasksRequest& request) const;
   [[nodiscard]] std::vector<std::string> get_open_task_ids() const;
 
@@ -50,12 +50,18 @@ class TaskTable {
   [[nodiscard]] std::size_t get_payload_bytes() const { return payload_bytes_; }
 
   // `previous_state` is std::nullopt for a new task. A closed task never reopens.
-  void store_task(proto::Task task, std::optional<proto::TaskState> previous_state);
+  void store_task(proto::Task&& task, std::optional<proto::TaskState> previous_state);
 
  private:
+  // Serialized, because a parsed task takes five allocations and over twice the memory.
   struct OpenTask {
-    proto::Task task;
+    [[nodiscard]] std::string_view get_id() const { return {&record[id_offset], id_size}; }
+    [[nodiscard]] proto::Task parse_task() const;
+
+    std::string record;
     std::uint64_t slot = 0;
+    std::uint32_t id_offset = 0;  // In `record`.
+    std::uint32_t id_size = 0;
   };
   // Orders as the id does. Most comparisons end at `prefix`, without a cache miss on the id.
   struct IdKey {
@@ -67,7 +73,7 @@ class TaskTable {
   };
   // 16 bytes, so that a B-tree node holds 15 entries and a lookup visits few nodes.
   struct IdEntry {
-    [[nodiscard]] std::string_view get_id() const { return open_task->task.id(); }
+    [[nodiscard]] std::string_view get_id() const { return open_task->get_id(); }
 
     std::uint64_t prefix = 0;  // As in IdKey.
     std::unique_ptr<OpenTask> open_task;
@@ -82,10 +88,10 @@ class TaskTable {
   using IdIndex = absl::btree_set<IdEntry, IdLess>;
   // Negated priority, and queue_order.
   using QueueKey = std::pair<std::int32_t, std::uint64_t>;
-  using Queue = std::map<QueueKey, const proto::Task*>;
+  using Queue = absl::btree_map<QueueKey, const OpenTask*>;
 
   std::uint64_t allocate_slot();
-  void insert_open_task(proto::Task task, std::uint64_t slot);
+  void insert_open_task(const proto::Task& task, std::string record, std::uint64_t slot);
   // Returns the task's slot.
   std::uint64_t remove_open_task(proto::TaskState state, std::string_view task_id);
   void write_closed_task(proto::Task task);
@@ -96,7 +102,7 @@ class TaskTable {
   std::array<IdIndex, proto::TASK_STATE_IN_DOUBT + 1> open_tasks_;
   Queue shared_queue_;
   std::unordered_map<RobotId, Queue> pinned_queues_;
-  std::unordered_map<RobotId, const proto::Task*> robot_tasks_;
+  std::unordered_map<RobotId, proto::Task> robot_tasks_;
   // The lowest free slot is used first, so a restarted replica chooses like the others.
   std::priority_queue<std::uint64_t, std::vector<std::uint64_t>, std::greater<>> free_slots_;
   std::uint64_t slot_count_ = 0;

@@ -23,9 +23,9 @@ class BatchingStateStore : public StateStore {
                   const Visitor& visitor) override {
     store_.scan_range(begin_key, end_key, visitor);
   }
-  void put_value(std::string_view key, std::string_view value) override {
+  void put_value(std::string_view key, std::string value) override {
     constexpr std::size_t kMaxChangeCount = 4096;
-    store_.put_value(key, value);
+    store_.put_value(key, std::move(value));
     if (store_.get_buffered_change_count() >= kMaxChangeCount) {
       store_.write_state_changes();
     }

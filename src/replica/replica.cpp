@@ -144,6 +144,9 @@ void Replica::process_output(BrainTime now) {
   if (output_.snapshot_source) {
     snapshot_receiver_.start_transfer(now, *output_.snapshot_source);
   }
+  if (output_.write) {
+    store_.prefetch_state(output_.write->entries);
+  }
   if (!output_.committed_entries.empty()) {
     report_commit(now);
     context_.outbox.send_messages();  // The other members work while this one applies.

@@ -4,6 +4,7 @@
 
 #include "common/bytes.h"
 #include "common/check.h"
+#include "ledger/site_state.h"
 #include "replica/store_layout.h"
 
 namespace fleetbrain {
@@ -11,6 +12,9 @@ namespace fleetbrain {
 using namespace store_layout;
 
 namespace {
+
+// The lookups of a smaller command cost less than waking the prefetch thread.
+constexpr std::size_t kMinPrefetchedCommandBytes = 1 << 10;
 
 [[noreturn]] void throw_corruption(const std::string& message) {
   throw StorageFailure(StorageFailure::Kind::kCorruption, message);
@@ -118,6 +122,21 @@ void ReplicaStore::store_write(const raft::Write& write) {
   store_->write_batch(std::move(batch));
 }
 
+void ReplicaStore::prefetch_state(const std::vector<raft::Entry>& entries) {
+  for (const raft::Entry& entry : entries) {
+    if (entry.command().size() < kMinPrefetchedCommandBytes) {
+      continue;
+    }
+    store_->prefetch_keys([command = entry.command(), slot = bounds_.state_slot()] {
+      std::vector<std::string> keys = list_submission_keys(command);
+      for (std::string& key : keys) {
+        key = make_state_key(slot, key);
+      }
+      return keys;
+    });
+  }
+}
+
 void ReplicaStore::switch_to_staged_state(const raft::SnapshotMetadata& metadata,
                                           WriteBatch& batch) {
   CHECK(changes_.empty());
@@ -168,8 +187,8 @@ void ReplicaStore::scan_range(std::string_view begin_key, std::string_view end_k
   visit_changes_before(end_key);
 }
 
-void ReplicaStore::put_value(std::string_view key, std::string_view value) {
-  changes_.insert_or_assign(std::string(key), std::string(value));
+void ReplicaStore::put_value(std::string_view key, std::string value) {
+  changes_.insert_or_assign(std::string(key), std::move(value));
 }
 
 void ReplicaStore::erase_value(std::string_view key) {

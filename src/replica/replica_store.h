@@ -1,6 +1,7 @@
 #pragma once
 
-#include <map>
+#include <absl/container/btree_map.h>
+
 #include <memory>
 
 #include "config/cluster_config.h"
@@ -35,11 +36,13 @@ class ReplicaStore : public raft::LogReader, public StateStore {
   // If write.snapshot is set, the staged records become the state.
   void store_write(const raft::Write& write);
   void start_sync(SyncId sync_id) { store_->start_sync(sync_id); }
+  // Lets the store look up the keys that applying `entries` will read, while they are replicated.
+  void prefetch_state(const std::vector<raft::Entry>& entries);
 
   std::optional<std::string> get_value(std::string_view key) override;
   void scan_range(std::string_view begin_key, std::string_view end_key,
                   const Visitor& visitor) override;
-  void put_value(std::string_view key, std::string_view value) override;
+  void put_value(std::string_view key, std::string value) override;
   void erase_value(std::string_view key) override;
   // Records that the changes so far include those of `entry`.
   void mark_applied(const raft::Entry& entry);
@@ -65,7 +68,7 @@ class ReplicaStore : public raft::LogReader, public StateStore {
   proto::LogBounds bounds_;
   raft::SnapshotMetadata applied_;
   // Changes that are not yet in `store_`; std::nullopt erases the key.
-  std::map<std::string, std::optional<std::string>, std::less<>> changes_;
+  absl::btree_map<std::string, std::optional<std::string>, std::less<>> changes_;
 };
 
 // Fills `records`, `next_key` and `metadata` of `chunk` with the keys from `begin_key` on, and

@@ -77,7 +77,7 @@ void ServiceHost::begin_term(BrainTime now) {
   context_.environment.log_event(LedgerEnvironment::Severity::kWarning, site_id_,
                                  fmt::format("starting generation {}", generation));
   propose_command(make_generation_command(generation, get_wall_time()),
-                  [this](BrainTime time, const std::optional<std::string>& result) {
+                  [this](BrainTime time, const std::optional<CommandResult>& result) {
                     if (result) {
                       start_service(time);
                     }
@@ -115,7 +115,7 @@ void ServiceHost::apply_entry(BrainTime now, const raft::Entry& entry) {
   if (!entry.has_command()) {
     return;
   }
-  std::string result = service_.apply_command(entry.command());
+  CommandResult result = service_.apply_command(entry.command());
   ++context_.counters.applied_command_count;
   if (!sent_proposals_.empty() &&
       sent_proposals_.front().position == raft::LogPosition{entry.term(), entry.index()}) {

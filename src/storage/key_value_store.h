@@ -74,8 +74,13 @@ struct SyncCompletion {
 // Not thread-safe.
 class KeyValueStore : public KeyValueReader {
  public:
+  using KeyLister = std::function<std::vector<std::string>()>;
+
   // Later reads see the batch. Does not wait for the disk.
   virtual void write_batch(WriteBatch batch) = 0;
+  // A hint that get_value will soon be called with these keys, most of which are absent.
+  // `list_keys` runs on another thread, or never.
+  virtual void prefetch_keys(const KeyLister& /*list_keys*/) {}
   // Starts to make all earlier batches durable. The Disk reports one SyncCompletion, never inside
   // this call. At most one sync may be outstanding.
   virtual void start_sync(SyncId sync_id) = 0;

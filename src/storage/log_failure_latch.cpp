@@ -1,8 +1,11 @@
 #include "storage/log_failure_latch.h"
 
+#include <fcntl.h>
 #include <rocksdb/file_system.h>
 
 #include <mutex>
+
+#include "storage/log_file.h"
 
 namespace fleetbrain {
 
@@ -33,9 +36,9 @@ class LogFailureLatch::State {
   IOStatus status_;
 };
 
-class LogFailureLatch::LogFile : public rocksdb::FSWritableFileOwnerWrapper {
+class LogFailureLatch::LatchedFile : public rocksdb::FSWritableFileOwnerWrapper {
  public:
-  LogFile(std::unique_ptr<rocksdb::FSWritableFile> file, State& state)
+  LatchedFile(std::unique_ptr<rocksdb::FSWritableFile> file, State& state)
       : FSWritableFileOwnerWrapper(std::move(file)), state_(state) {}
 
   IOStatus Append(const rocksdb::Slice& data, const IOOptions& options,
@@ -52,6 +55,9 @@ class LogFailureLatch::LogFile : public rocksdb::FSWritableFileOwnerWrapper {
   IOStatus Sync(const IOOptions& options, IODebugContext* context) override {
     return state_.run_operation([&] { return target()->Sync(options, context); });
   }
+  IOStatus Close(const IOOptions& options, IODebugContext* context) override {
+    return state_.run_operation([&] { return target()->Close(options, context); });
+  }
 
  private:
   State& state_;
@@ -66,11 +72,16 @@ class LogFailureLatch::FileSystem : public rocksdb::FileSystemWrapper {
   IOStatus NewWritableFile(const std::string& name, const rocksdb::FileOptions& options,
                            std::unique_ptr<rocksdb::FSWritableFile>* file,
                            IODebugContext* context) override {
-    IOStatus status = target()->NewWritableFile(name, options, file, context);
-    if (status.ok() && name.ends_with(".log")) {
-      *file = std::make_unique<LogFile>(std::move(*file), state_);
+    if (!name.ends_with(".log")) {
+      return target()->NewWritableFile(name, options, file, context);
     }
-    return status;
+    FileDescriptor descriptor(open(name.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
+    if (!descriptor) {
+      return IOStatus::IOError(make_system_error("cannot create " + name).message);
+    }
+    *file = std::make_unique<LatchedFile>(std::make_unique<LogFile>(name, std::move(descriptor)),
+                                          state_);
+    return IOStatus::OK();
   }
 
  private:

@@ -22,7 +22,7 @@ class LogFailureLatch {
 
  private:
   class State;
-  class LogFile;
+  class LatchedFile;
   class FileSystem;
 
   std::unique_ptr<State> state_;

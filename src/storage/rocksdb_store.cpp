@@ -1,7 +1,6 @@
 #include "storage/rocksdb_store.h"
 
 #include <fmt/format.h>
-#include <pthread.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
@@ -10,14 +9,14 @@
 #include <rocksdb/write_batch.h>
 
 #include <atomic>
-#include <condition_variable>
 #include <fstream>
-#include <mutex>
-#include <thread>
 
 #include "common/bytes.h"
 #include "common/check.h"
+#include "storage/absent_key_cache.h"
 #include "storage/log_failure_latch.h"
+#include "storage/worker_thread.h"
+#include "storage/write_buffer.h"
 
 namespace fleetbrain {
 namespace {
@@ -29,8 +28,10 @@ constexpr std::size_t kMemtableBytes = 16 << 20;
 // LogGapFilter needs the first batch of each log file but the newest, so each is synced at least
 // once. Only a snapshot transfer writes this much without a sync of its own.
 constexpr std::size_t kMaxUnsyncedBytes = kMemtableBytes / 8;
-// An estimate of the tag, the lengths and the share of the batch's header.
-constexpr std::size_t kOperationOverheadBytes = 16;
+// Bounds the insertions that delay one sync or read.
+constexpr std::size_t kMaxBufferedBytes = 128 << 10;
+// A batch with fewer operations costs the next sync less than waking the helper thread would.
+constexpr std::size_t kMinHelperOperationCount = 16;
 
 // RocksDB's own LOG file fails the assertion that LogFailureLatch describes when the disk is full.
 // Errors still reach the brain's log, through the status of the next write.
@@ -218,96 +219,88 @@ class RocksdbStore : public KeyValueStore {
     check_status(rocksdb::DB::Open(options, directory, &database),
                  fmt::format("opening {}", directory.string()));
     database_.reset(database);
+    write_buffer_.emplace(*database_);
   }
 
   std::optional<std::string> get_value(std::string_view key) override {
+    if (absent_keys_.is_known_absent(key)) {
+      return std::nullopt;
+    }
+    if (write_buffer_->may_change_key(key)) {
+      write_buffered_batches();
+    }
     return read_value(*database_, {}, key);
   }
   void scan_range(std::string_view begin_key, std::string_view end_key,
                   const Visitor& visitor) override {
+    write_buffered_batches();
     read_range(*database_, {}, begin_key, end_key, visitor);
   }
 
   void write_batch(WriteBatch batch) override {
-    std::size_t byte_count = 0;
-    for (const WriteBatch::Operation& operation : batch.operations) {
-      byte_count += operation.key.size() + operation.value.size() + kOperationOverheadBytes;
-    }
-    rocksdb::WriteBatch encoded_batch(byte_count);
-    for (const WriteBatch::Operation& operation : batch.operations) {
-      check_status(encode_operation(operation, encoded_batch), "write");
-    }
-    rocksdb::WriteOptions options;
-    check_status(database_->Write(options, &encoded_batch), "write");
     check_status(log_latch_.get_status(), "write");
-    unsynced_bytes_ += encoded_batch.GetDataSize();
+    unsynced_bytes_ += write_buffer_->add_batch(batch);
+    absent_keys_.invalidate_keys(batch);
     if (unsynced_bytes_ > kMaxUnsyncedBytes) {
       sync_now();
+    } else if (write_buffer_->get_queued_bytes() > kMaxBufferedBytes) {
+      write_buffered_batches();
+    } else if (batch.operations.size() >= kMinHelperOperationCount) {
+      // The next sync reports a failure.
+      helper_thread_.post_job([this] { write_buffer_->write_batches().PermitUncheckedError(); });
     }
+  }
+
+  void prefetch_keys(const KeyLister& list_keys) override {
+    helper_thread_.post_job([this, list_keys] {
+      absent_keys_.add_absent_keys(list_keys(), std::bind_front(&RocksdbStore::is_absent, this));
+    });
   }
 
   void start_sync(SyncId sync_id) override {
-    if (!sync_thread_.joinable()) {
-      sync_thread_ = std::jthread([this](const std::stop_token& token) { run_syncs(token); });
-    }
-    {
-      const std::lock_guard lock(mutex_);
-      CHECK(!requested_sync_id_);
-      requested_sync_id_ = sync_id;
-    }
-    sync_requested_.notify_one();
-  }
-
-  void sync_now() override {
-    unsynced_bytes_ = 0;
-    check_status(database_->FlushWAL(/*sync=*/true), "sync");
-    check_status(log_latch_.get_status(), "sync");
-  }
-
-  std::unique_ptr<KeyValueReader> create_snapshot() override {
-    return std::make_unique<RocksdbSnapshot>(*database_);
-  }
-
- private:
-  static rocksdb::Status encode_operation(const WriteBatch::Operation& operation,
-                                          rocksdb::WriteBatch& output) {
-    using enum WriteBatch::Operation::Kind;
-    if (operation.kind == kPut) {
-      return output.Put(operation.key, operation.value);
-    }
-    return operation.kind == kErase ? output.Delete(operation.key)
-                                    : output.DeleteRange(operation.key, operation.value);
-  }
-
-  std::optional<SyncId> wait_for_request(const std::stop_token& stop_token) {
-    std::unique_lock lock(mutex_);
-    sync_requested_.wait(lock, stop_token, [&] { return requested_sync_id_.has_value(); });
-    return std::exchange(requested_sync_id_, std::nullopt);
-  }
-
-  void run_syncs(const std::stop_token& stop_token) {
-    pthread_setname_np(pthread_self(), "ledger-sync");
-    while (const std::optional<SyncId> sync_id = wait_for_request(stop_token)) {
-      SyncCompletion completion{site_id_, *sync_id, {}};
+    sync_thread_.post_job([this, sync_id] {
+      SyncCompletion completion{site_id_, sync_id, {}};
       try {
         sync_now();
       } catch (const StorageFailure& failure) {
         completion.error_message = failure.what();
       }
       listener_(std::move(completion));
-    }
+    });
   }
+
+  void sync_now() override {
+    unsynced_bytes_ = 0;
+    write_buffered_batches();
+    check_status(database_->FlushWAL(/*sync=*/true), "sync");
+    check_status(log_latch_.get_status(), "sync");
+  }
+
+  std::unique_ptr<KeyValueReader> create_snapshot() override {
+    write_buffered_batches();
+    return std::make_unique<RocksdbSnapshot>(*database_);
+  }
+
+ private:
+  // A failed read is left for get_value to repeat and report.
+  bool is_absent(std::string_view key) {
+    std::string value;
+    return !write_buffer_->may_change_key(key) && database_->Get({}, key, &value).IsNotFound();
+  }
+
+  void write_buffered_batches() { check_status(write_buffer_->write_batches(), "write"); }
 
   LogFailureLatch log_latch_;
   LogGapFilter log_gap_filter_;
   std::atomic<std::size_t> unsynced_bytes_ = 0;  // Written since the newest sync started.
   std::unique_ptr<rocksdb::DB> database_;
+  std::optional<WriteBuffer> write_buffer_;
+  AbsentKeyCache absent_keys_;
   SiteId site_id_;
   SyncListener listener_;
-  std::mutex mutex_;
-  std::condition_variable_any sync_requested_;
-  std::optional<SyncId> requested_sync_id_;
-  std::jthread sync_thread_;  // Last, so that it is joined before the database closes.
+  // Last, so that they are joined before the database closes.
+  WorkerThread sync_thread_{"ledger-sync"};
+  WorkerThread helper_thread_{"ledger-helper"};  // Its jobs only save the other threads time.
 };
 
 }  // namespace

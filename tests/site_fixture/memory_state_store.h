@@ -23,7 +23,7 @@ class MemoryStateStore : public StateStore {
       }
     }
   }
-  void put_value(std::string_view key, std::string_view value) override {
+  void put_value(std::string_view key, std::string value) override {
     ++write_count;
     values[std::string(key)] = value;
   }

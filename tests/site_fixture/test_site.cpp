@@ -136,7 +136,7 @@ void TestSite::send_load_reports() {
   }
 }
 
-std::string TestSite::commit_command(const std::string& command) {
+CommandResult TestSite::commit_command(const std::string& command) {
   log_.push_back(command);
   return service_->apply_command(command);
 }

@@ -62,7 +62,7 @@ class TestSite : public SiteHost, public LedgerClient {
  private:
   void start_leader();
   void send_load_reports();
-  std::string commit_command(const std::string& command);
+  CommandResult commit_command(const std::string& command);
 
   std::unique_ptr<SiteService> service_;
   std::deque<std::pair<std::string, CommitCallback>> commands_;

@@ -284,6 +284,7 @@ TEST(RocksdbDiskTest, RecoveryStopsAtAZeroedBlockOfALogFile) {
     auto store = disk->open_store(kSiteId);
     for (const std::string key : {"a", "b", "c"}) {
       put_value(*store, key, value);
+      EXPECT_TRUE(store->get_value(key));  // Keeps the batch from being merged with the next.
     }
     store.reset();
     const std::filesystem::path log_path = list_files(directory.get_path() / "site-7", ".log")[0];
@@ -304,6 +305,60 @@ TEST(RocksdbDiskTest, LargeUnsyncedWriteIsSyncedByTheStore) {
                         std::filesystem::copy_options::recursive);
   EXPECT_TRUE(
       make_rocksdb_disk(directory.get_path() / "copy")->open_store(kSiteId)->get_value("a"));
+}
+
+TEST(RocksdbDiskTest, SyncsOverwriteZerosThatRecoveryIgnores) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path live_directory = directory.get_path() / "live";
+  const auto disk = make_rocksdb_disk(live_directory);
+  const auto store = disk->open_store(kSiteId);
+  Table expected_table;
+  std::set<std::uintmax_t> log_sizes;
+  for (int index = 0; index < 40; ++index) {
+    const std::string key = std::to_string(index);
+    put_value(*store, key, expected_table[key] = std::string(20'000 + index, 'x'));
+    store->sync_now();
+    log_sizes.insert(std::filesystem::file_size(list_files(live_directory / "site-7", ".log")[0]));
+  }
+  EXPECT_EQ(log_sizes.size(), 3);  // The first batch alone, and two extents.
+  std::filesystem::copy(live_directory, directory.get_path() / "copy",
+                        std::filesystem::copy_options::recursive);
+  EXPECT_TRUE(read_table(*make_rocksdb_disk(directory.get_path() / "copy")->open_store(kSiteId)) ==
+              expected_table);
+}
+
+TEST(RocksdbDiskTest, ReadsSeeEveryWriteWhileOtherThreadsInsertAndPrefetch) {
+  const TemporaryDirectory directory;
+  const auto disk = make_rocksdb_disk(directory.get_path());
+  const auto store = disk->open_store(kSiteId);
+  Random random(5);
+  const auto draw_key = [&] { return std::to_string(1000 + random.draw_index(200)); };
+  Table expected_table;
+  for (int step = 0; step < 3000; ++step) {
+    std::vector<std::string> keys(20);
+    std::ranges::generate(keys, draw_key);
+    store->prefetch_keys([keys] { return keys; });
+    WriteBatch batch;
+    for (const std::string& key : keys) {
+      if (random.draw_index(2) == 0) {
+        batch.put_value(key, expected_table[key] = std::to_string(step));
+      } else {
+        batch.erase_value(key);
+        expected_table.erase(key);
+      }
+    }
+    if (step % 500 == 499) {
+      batch.erase_range("1", "2");
+      expected_table.clear();
+    }
+    store->write_batch(std::move(batch));
+    for (const std::string& key : {draw_key(), draw_key(), keys[0]}) {
+      const auto entry = expected_table.find(key);
+      ASSERT_EQ(store->get_value(key),
+                entry == expected_table.end() ? std::nullopt : std::optional(entry->second))
+          << "step=" << step << " key=" << key;
+    }
+  }
 }
 
 // Leaves the keys a, b and c in one table file each, all in the last level.
