@@ -126,7 +126,7 @@ def main() -> None:
     parser.add_argument("--fleetsim", type=Path, default=DEFAULT_FLEETSIM)
     parser.add_argument("--output", type=Path,
                         default=REPOSITORY / "docs/images/load_comparison.svg",
-                        help="the plot's file; drawing it needs python3-matplotlib")
+                        help="the plot's file; drawing it needs benchmarks/packages.txt")
     arguments = parser.parse_args()
     reports = execute_runs(list_functions[arguments.comparison](), arguments)
     if arguments.comparison == "plot":

@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Checks formatting, file sizes, Python, shell and, with clang-tidy, all C++.
+# Checks formatting, file sizes, dependencies between directories, Python, shell and, with
+# clang-tidy, all C++.
 # Usage: lint.sh [--no-clang-tidy]
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -49,6 +50,7 @@ check_clang_tidy() {
 failures=()
 check_format || failures+=(clang-format)
 check_file_sizes || failures+=(file-size)
+scripts/check_dependencies.py || failures+=(dependencies)
 check_shell || failures+=(shellcheck)
 check_python_style || failures+=(flake8)
 check_python_types || failures+=(mypy)

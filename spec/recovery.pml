@@ -56,7 +56,7 @@ byte damaged;
 byte committed_terms;
 byte led_terms = BIT(1);
 
-hidden byte member_index, news, holders, checked_term, is_same_round;
+hidden byte member_index, new_restarts, holders, checked_term, is_same_round;
 
 inline clear_round(member) {
   counted[member] = 0;
@@ -67,20 +67,20 @@ inline clear_round(member) {
 /* What every message does: `receiver` merges the sender's incarnation vector and term. */
 inline merge_header(receiver, sender) {
 #ifndef WITHOUT_INCARNATION_VECTOR
-  news = known[sender] & ~known[receiver];
+  new_restarts = known[sender] & ~known[receiver];
 #else
-  news = known[sender] & ~known[receiver] & restarts[sender];
+  new_restarts = known[sender] & ~known[receiver] & restarts[sender];
 #endif
-  known[receiver] = known[receiver] | news;
+  known[receiver] = known[receiver] | new_restarts;
   for (member_index : 0 .. MEMBER_COUNT - 1) {
     if
-    :: member_index != receiver && (news & restarts[member_index]) != 0 ->
+    :: member_index != receiver && (new_restarts & restarts[member_index]) != 0 ->
        counted[receiver] = counted[receiver] & ~BIT(member_index)
     :: else
     fi
   }
   if
-  :: news != 0 && role[receiver] == QUERYING -> clear_round(receiver)
+  :: new_restarts != 0 && role[receiver] == QUERYING -> clear_round(receiver)
   :: else
   fi;
   if

@@ -164,7 +164,7 @@ bool ChunkScheduler::prefers_waiting_request(BrainTime now, const ReplyTicket& t
 RequestPriority ChunkScheduler::choose_priority(BrainTime now, const RobotEntry& robot,
                                                 const proto::ChunkRequest& request) const {
   const Duration coverage{request.coverage_ns()};
-  // A refusal also gives standing, so that a newcomer cannot starve.
+  // A refusal also gives standing, so that a new robot cannot starve.
   const bool has_standing = coverage > 0s || request.is_orphan() ||
                             (robot.last_answer_time &&
                              now - *robot.last_answer_time < 2 * Duration{request.horizon_ns()});

@@ -201,7 +201,6 @@ void Election::start_election(BrainTime now) {
   votes_ = {state_.get_id()};
   deadline_ = now + draw_campaign_timeout(now);
   ++failed_election_count_;
-  ++election_count_;
   election_start_time_ = now;
   send_vote_requests(now);
 }

@@ -37,7 +37,6 @@ class Election {
   [[nodiscard]] std::optional<MemberId> get_leader_id() const { return leader_id_; }
   [[nodiscard]] bool has_live_leader(BrainTime now) const { return now < leader_expiry_time_; }
   [[nodiscard]] BrainTime get_next_deadline() const;
-  [[nodiscard]] std::uint64_t get_election_count() const { return election_count_; }
 
  private:
   struct Contact {
@@ -68,7 +67,6 @@ class Election {
   BrainTime election_start_time_;
   bool has_yielded_ = false;
   int failed_election_count_ = 0;
-  std::uint64_t election_count_ = 0;
 };
 
 }  // namespace fleetbrain::raft

@@ -144,15 +144,13 @@ LogIndex Leader::limit_compaction_index(BrainTime now, LogIndex index) const {
   return std::max(needed_index, index - std::min(index, state_.options.max_retained_entry_count));
 }
 
-void Leader::fill_member_status(BrainTime now, MemberStatus& status) const {
+void Leader::fill_member_status(MemberStatus& status) const {
   const auto stream = streams_.find(status.id);
   if (stream == streams_.end()) {
     status.match_index = state_.log.get_synced_index();
-    status.is_responsive = true;
     return;
   }
   status.match_index = stream->second.get_match_index();
-  status.is_responsive = !stream->second.has_timed_out(now);
   status.is_recovering = stream->second.is_recovering();
 }
 

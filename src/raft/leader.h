@@ -39,7 +39,7 @@ class Leader {
   // Lowers `index` so that compaction keeps what responsive followers need.
   [[nodiscard]] LogIndex limit_compaction_index(BrainTime now, LogIndex index) const;
   [[nodiscard]] bool is_ready() const { return state_.log.get_applied_index() >= no_op_index_; }
-  void fill_member_status(BrainTime now, MemberStatus& status) const;
+  void fill_member_status(MemberStatus& status) const;
 
  private:
   struct Transfer {

@@ -157,14 +157,13 @@ Status Node::get_status(BrainTime now) const {
       .is_changing_membership = !log.is_configuration_committed() ||
                                 get_voters(configuration) != get_target_voters(configuration),
       .election_timeout = node.state.timing.get_election_timeout(now),
-      .election_count = node.election.get_election_count(),
       .waiting_reason = node.recovery ? node.recovery->describe_progress() : ""};
   for (const MemberId member_id : get_members(configuration)) {
     MemberStatus& member = status.members.emplace_back();
     member.id = member_id;
     member.is_voter = is_voter(configuration, member_id);
     if (node.leader) {
-      node.leader->fill_member_status(now, member);
+      node.leader->fill_member_status(member);
     }
   }
   return status;

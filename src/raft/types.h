@@ -140,7 +140,6 @@ struct MemberStatus {
   bool is_voter = false;
   // Only the leader knows the following.
   LogIndex match_index = 0;
-  bool is_responsive = false;
   bool is_recovering = false;
 };
 
@@ -156,8 +155,7 @@ struct Status {
   std::vector<MemberStatus> members;
   bool is_changing_membership = false;
   Duration election_timeout{};
-  std::uint64_t election_count = 0;  // Elections that this member started, without pre-votes.
-  std::string waiting_reason;        // Why this member is still recovering; otherwise empty.
+  std::string waiting_reason;  // Why this member is still recovering; otherwise empty.
 };
 
 }  // namespace fleetbrain::raft

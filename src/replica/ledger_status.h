@@ -32,7 +32,6 @@ struct ReplicaStatus {
 // Totals since the process started.
 struct LedgerCounters {
   std::uint64_t request_count = 0;
-  std::uint64_t forwarded_request_count = 0;
   std::uint64_t unavailable_request_count = 0;
   std::uint64_t applied_command_count = 0;
   std::uint64_t sync_count = 0;

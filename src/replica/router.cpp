@@ -251,7 +251,6 @@ void Router::send_request(BrainTime now, std::uint64_t request_id, PendingReques
       *context_.outbox.add_item(*pending.receiver_id, site_id).mutable_forwarded_request();
   forwarded.set_request_id(request_id);
   *forwarded.mutable_request() = *request;
-  ++context_.counters.forwarded_request_count;
 }
 
 Duration Router::choose_retry_interval(BrainTime now, PendingRequest& pending) {

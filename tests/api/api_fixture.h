@@ -25,7 +25,7 @@ class ApiFixture : public testing::Test {
     tokens.add_token("submit", ApiRole::kSubmit);
     tokens.add_token("admin", ApiRole::kAdmin);
     api.update_tokens(tokens);
-    robot.boot();
+    robot.boot_robot();
   }
 
   // The response appears in the returned object.
@@ -35,7 +35,7 @@ class ApiFixture : public testing::Test {
       EXPECT_FALSE(result->has_value());
       *result = std::move(response);
     });
-    site.settle();
+    site.run_due_work();
     return result;
   }
   static HttpRequest make_request(std::string method, std::string target, std::string body = "",

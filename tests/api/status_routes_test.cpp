@@ -7,8 +7,8 @@ using StatusRoutesTest = ApiFixture;
 
 TEST_F(StatusRoutesTest, CountsRobotsByModeAndAccessPoint) {
   ScriptedRobot shed_robot(site, 2);
-  shed_robot.boot();
-  ScriptedRobot(site, 3).boot();
+  shed_robot.boot_robot();
+  ScriptedRobot(site, 3).boot_robot();
   robot.state.set_access_point("dock");
   robot.state.set_turnaround_us(61'500);
   shed_robot.state.set_access_point("dock");
@@ -16,8 +16,8 @@ TEST_F(StatusRoutesTest, CountsRobotsByModeAndAccessPoint) {
   for (int second = 1; second <= 4; ++second) {
     shed_robot.state.set_tick_count(200 * second);
     shed_robot.state.set_fallback_tick_count(50 * second);
-    robot.sync();
-    shed_robot.sync();
+    robot.send_sync();
+    shed_robot.send_sync();
     site.advance_time(1s);
   }
   const json status = get_json(kSitePath + "/status?history=1");
@@ -40,12 +40,12 @@ TEST_F(StatusRoutesTest, CountsRobotsByModeAndAccessPoint) {
 TEST_F(StatusRoutesTest, FilteredPageHasBoundedWork) {
   std::deque<ScriptedRobot> robots;
   for (std::uint32_t robot_id = 2; robot_id <= 2500; ++robot_id) {
-    robots.emplace_back(site, robot_id).boot();
-    robots.back().sync();
+    robots.emplace_back(site, robot_id).boot_robot();
+    robots.back().send_sync();
   }
   robots.back().state.set_access_point("far");
   robots.back().state.set_control_state(proto::SyncRequest::CONTROL_STATE_NO_REPLY);
-  robots.back().sync();
+  robots.back().send_sync();
   EXPECT_EQ(get_json(kSitePath + "/robots?mode=local")["robots"][0]["id"], 2500);
   EXPECT_EQ(get_json(kSitePath + "/robots?access_point=far"),
             json::parse(R"({"robots": [], "next": 2000})"));
@@ -63,12 +63,12 @@ TEST_F(StatusRoutesTest, ReportsASilentBrainAsLost) {
 TEST_F(StatusRoutesTest, RobotShowsWhyItIsLocalAndItsOwnersOnANewLeader) {
   site.advance_time(1s);
   robot.state.set_active_epoch(robot.state.standby_epoch());
-  robot.sync();
+  robot.send_sync();
   site.crash_leader();
   site.advance_time(1s);
   robot.state.set_control_state(proto::SyncRequest::CONTROL_STATE_REFUSED);
   robot.state.set_go_local_reason(proto::GoLocal::REASON_JOINT_MISMATCH);
-  robot.sync();
+  robot.send_sync();
   const json shown = get_json(kSitePath + "/robots/1");
   EXPECT_EQ(shown["reason"], "its joints differ from the policy's");
   std::vector<std::string> events;
@@ -110,11 +110,11 @@ TEST_F(StatusRoutesTest, DelayedDuplicateOfEnrollOrDisableChangesNothing) {
     recorded_api.handle_request(
         site.now, make_request("POST", robot_path + action),
         [](BrainTime, const HttpResponse& response) { EXPECT_EQ(response.status, 200); });
-    site.settle();
+    site.run_due_work();
     const json expected_robot = get_json(robot_path);
     EXPECT_EQ(expected_robot["mode"] == "disabled", action == "/disable");
     for (const proto::LedgerRequest& request : ledger.requests) {
-      site.call(request);
+      site.call_ledger(request);
       EXPECT_EQ(get_json(robot_path), expected_robot) << action;
     }
   }

@@ -19,7 +19,7 @@ class AttemptTest : public LedgerFixture {
 
 TEST_F(AttemptTest, PermitFollowsTheCommitOfStarted) {
   robot.state.set_accepts_task(true);
-  const proto::SyncReply assigned = robot.sync();
+  const proto::SyncReply assigned = robot.send_sync();
   EXPECT_EQ(assigned.assignment().payload(), "{}");
   EXPECT_EQ(assigned.permit_duration_ns(), 0);
   robot.state.set_requests_permit(true);
@@ -28,7 +28,7 @@ TEST_F(AttemptTest, PermitFollowsTheCommitOfStarted) {
   const auto retry = start_request(robot.make_sync_request());
   EXPECT_FALSE(first->has_value() || retry->has_value());
   site.is_log_stalled = false;
-  site.settle();
+  site.run_due_work();
   for (const auto& response : {first, retry}) {
     EXPECT_EQ(Duration{response->value().sync_reply().permit_duration_ns()}, 5s);
   }
@@ -37,8 +37,8 @@ TEST_F(AttemptTest, PermitFollowsTheCommitOfStarted) {
 
 TEST_F(AttemptTest, RobotOperationsShareTheCommandOfTheNextHeartbeat) {
   submit_task("b");
-  robot.sync();
-  other_robot.sync();
+  robot.send_sync();
+  other_robot.send_sync();
   robot.state.set_accepts_task(true);
   other_robot.state.set_accepts_task(true);
   const std::size_t log_size = site.get_log_size();
@@ -54,7 +54,7 @@ TEST_F(AttemptTest, RobotOperationsShareTheCommandOfTheNextHeartbeat) {
 }
 
 TEST_F(AttemptTest, ClientCommandIsNotDelayedAndIncludesWaitingRobotOperations) {
-  robot.sync();
+  robot.send_sync();
   robot.state.set_accepts_task(true);
   site.next_send_time = site.now + 10ms;
   const auto response = start_request(robot.make_sync_request());
@@ -82,7 +82,7 @@ TEST_F(AttemptTest, SilentRobotLosesItsAssignment) {
   site.advance_time(2200ms);
   EXPECT_EQ(other_robot.take_task().attempt(), 2);
   robot.state.set_requests_permit(true);
-  EXPECT_EQ(robot.sync().permit_duration_ns(), 0);
+  EXPECT_EQ(robot.send_sync().permit_duration_ns(), 0);
   EXPECT_EQ(get_task("a").state(), TASK_STATE_ASSIGNED);
 }
 
@@ -91,7 +91,7 @@ TEST_F(AttemptTest, ReportingRobotKeepsItsAttempt) {
   for (const proto::TaskState state : {TASK_STATE_ASSIGNED, TASK_STATE_STARTED}) {
     robot.state.set_requests_permit(state == TASK_STATE_STARTED);
     for (int second = 0; second < 20; ++second) {
-      robot.sync();
+      robot.send_sync();
       site.advance_time(1s);
     }
     EXPECT_EQ(get_task("a").state(), state);
@@ -119,7 +119,7 @@ TEST_F(AttemptTest, ReportOfTheRobotResolvesTheDoubt) {
         std::pair(Outcome::KIND_PERMIT_UNUSED, TASK_STATE_QUEUED),
         std::pair(Outcome::KIND_PICKED, TASK_STATE_PICKED)}) {
     const proto::AttemptKey key = put_task_in_doubt();
-    robot.boot();
+    robot.boot_robot();
     robot.report_outcome(key, Outcome::KIND_UNKNOWN);
     other_robot.report_outcome(key, kind);
     EXPECT_EQ(get_task("a").state(), TASK_STATE_IN_DOUBT);
@@ -131,16 +131,16 @@ TEST_F(AttemptTest, ReportOfTheRobotResolvesTheDoubt) {
 
 TEST_F(AttemptTest, LaterBootNeverResumesAStartedAttempt) {
   const proto::AttemptKey key = robot.start_task();
-  robot.boot();
+  robot.boot_robot();
   robot.state.set_has_more_outcomes(true);
   *robot.state.mutable_current_attempt() = key;
   robot.state.set_requests_permit(true);
-  const proto::SyncReply reply = robot.sync();
+  const proto::SyncReply reply = robot.send_sync();
   EXPECT_FALSE(reply.has_assignment());
   EXPECT_EQ(reply.permit_duration_ns(), 0);
   EXPECT_EQ(get_task("a").state(), TASK_STATE_STARTED);
   robot.state.set_has_more_outcomes(false);
-  robot.sync();
+  robot.send_sync();
   EXPECT_EQ(get_task("a").doubt_reason(), proto::DOUBT_REASON_ROBOT_RESTARTED);
 }
 
@@ -181,7 +181,7 @@ TEST_F(AttemptTest, RepeatedResolutionLeavesALaterDoubtAlone) {
   EXPECT_EQ(resolve_task("a", 1, TASK_STATE_FAILED), LedgerResponse::STATUS_CONFLICT);
   put_task_in_doubt();
   ASSERT_EQ(resolve_task("a", 1, TASK_STATE_QUEUED), LedgerResponse::STATUS_OK);
-  robot.boot();
+  robot.boot_robot();
   put_task_in_doubt();
   EXPECT_EQ(resolve_task("a", 1, TASK_STATE_QUEUED), LedgerResponse::STATUS_OK);
   EXPECT_EQ(resolve_task("a", 1, TASK_STATE_PICKED), LedgerResponse::STATUS_CONFLICT);
@@ -219,7 +219,7 @@ TEST_P(LateReportTest, CountsThePickOnce) {
     EXPECT_EQ(get_task("a").alarm(), test.expected_alarm);
     EXPECT_EQ(get_picked_ids().size(), test.expected_state == TASK_STATE_PICKED ? 1 : 0);
   }
-  EXPECT_EQ(other_robot.sync().has_assignment(), test.expected_state == TASK_STATE_STARTED);
+  EXPECT_EQ(other_robot.send_sync().has_assignment(), test.expected_state == TASK_STATE_STARTED);
 }
 
 constexpr Outcome::Kind kPicked = Outcome::KIND_PICKED;

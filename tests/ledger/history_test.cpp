@@ -51,7 +51,7 @@ TEST_F(HistoryTest, CountsPerDaySurviveAClockThatStepsBack) {
   cancel_task("cancelled");
   proto::LedgerRequest request;
   request.mutable_read_counts()->set_last_day(~0U);
-  const proto::CountsReply counts = site.call(request).counts();
+  const proto::CountsReply counts = site.call_ledger(request).counts();
   ASSERT_EQ(counts.days_size(), 3);
   EXPECT_EQ(counts.days(0).picked_count(), 2);
   EXPECT_EQ(counts.days(1).picked_count(), 1);
@@ -59,7 +59,7 @@ TEST_F(HistoryTest, CountsPerDaySurviveAClockThatStepsBack) {
   EXPECT_EQ(counts.days(2).cancelled_count(), 1);
   request.mutable_read_counts()->set_first_day(counts.days(1).day());
   request.mutable_read_counts()->set_last_day(counts.days(1).day());
-  EXPECT_EQ(site.call(request).counts().days_size(), 1);
+  EXPECT_EQ(site.call_ledger(request).counts().days_size(), 1);
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ class LeaseTest : public LedgerFixture {
     proto::LedgerRequest request;
     request.mutable_set_robot_access()->set_robot_id(1);
     request.mutable_set_robot_access()->set_is_disabled(is_disabled);
-    ASSERT_TRUE(site.call(request).has_robot());
+    ASSERT_TRUE(site.call_ledger(request).has_robot());
   }
   void adopt_standby() {
     robot.state.set_active_epoch(robot.state.standby_epoch());
@@ -23,7 +23,7 @@ class LeaseTest : public LedgerFixture {
 TEST_F(LeaseTest, BootIssuesAuthenticGrantsAboveAllEarlierOnes) {
   const std::uint64_t old_epoch = robot.state.standby_epoch();
   site.crash_leader();
-  const proto::BootReply reply = robot.boot();
+  const proto::BootReply reply = robot.boot_robot();
   EXPECT_EQ(reply.boot_count(), 2);
   EXPECT_GT(reply.active_grant().epoch(), old_epoch);
   EXPECT_GT(reply.standby_grant().epoch(), reply.active_grant().epoch());
@@ -35,12 +35,12 @@ TEST_F(LeaseTest, BootIssuesAuthenticGrantsAboveAllEarlierOnes) {
 
 TEST_F(LeaseTest, ReplayedBootFencesNobody) {
   const proto::LedgerRequest request = robot.make_boot_request('x', 1);
-  const proto::BootReply reply = site.call(request).boot_reply();
+  const proto::BootReply reply = site.call_ledger(request).boot_reply();
   ASSERT_TRUE(reply.accepted());
-  EXPECT_EQ(site.call(request).boot_reply().SerializeAsString(), reply.SerializeAsString());
-  robot.boot();
-  EXPECT_FALSE(site.call(request).boot_reply().accepted());
-  EXPECT_EQ(robot.sync().boot_status(), proto::SyncReply::BOOT_STATUS_CURRENT);
+  EXPECT_EQ(site.call_ledger(request).boot_reply().SerializeAsString(), reply.SerializeAsString());
+  robot.boot_robot();
+  EXPECT_FALSE(site.call_ledger(request).boot_reply().accepted());
+  EXPECT_EQ(robot.send_sync().boot_status(), proto::SyncReply::BOOT_STATUS_CURRENT);
 }
 
 TEST_F(LeaseTest, OneOfTwoConcurrentBootsWins) {
@@ -48,7 +48,7 @@ TEST_F(LeaseTest, OneOfTwoConcurrentBootsWins) {
   const auto first = start_request(robot.make_boot_request('x', 1));
   const auto second = start_request(robot.make_boot_request('y', 1));
   site.is_log_stalled = false;
-  site.settle();
+  site.run_due_work();
   EXPECT_TRUE(first->value().boot_reply().accepted());
   EXPECT_FALSE(second->value().boot_reply().accepted());
   EXPECT_EQ(second->value().boot_reply().boot_count(), 2);
@@ -58,7 +58,7 @@ TEST_F(LeaseTest, FencedBootGetsNothingButItsOutcomeCounts) {
   submit_task("a");
   submit_task("b");
   const proto::AttemptKey key = robot.start_task();
-  ScriptedRobot(site, 1).boot();
+  ScriptedRobot(site, 1).boot_robot();
   robot.state.set_accepts_task(true);
   const proto::SyncReply reply = robot.report_outcome(key, Outcome::KIND_PICKED);
   EXPECT_EQ(reply.boot_status(), proto::SyncReply::BOOT_STATUS_FENCED);
@@ -70,7 +70,7 @@ TEST_F(LeaseTest, FencedBootGetsNothingButItsOutcomeCounts) {
 TEST_F(LeaseTest, AdoptionRecordsTheOwnerAndIssuesANewStandby) {
   const proto::Lease standby = get_robot(1).standby();
   adopt_standby();
-  const proto::SyncReply reply = robot.sync();
+  const proto::SyncReply reply = robot.send_sync();
   EXPECT_FALSE(reply.has_active_grant());
   EXPECT_GT(reply.standby_grant().epoch(), standby.epoch());
   EXPECT_NE(reply.standby_grant().brain_id(), standby.brain_id());
@@ -81,14 +81,15 @@ TEST_F(LeaseTest, AdoptionRecordsTheOwnerAndIssuesANewStandby) {
 TEST_F(LeaseTest, RobotMayAdoptAStandbyThatWasJustReplaced) {
   const proto::Lease standby = get_robot(1).standby();
   robot.state.set_standby_unusable(true);
-  const proto::Grant lost_grant = site.call(robot.make_sync_request()).sync_reply().standby_grant();
+  const proto::Grant lost_grant =
+      site.call_ledger(robot.make_sync_request()).sync_reply().standby_grant();
   ASSERT_GT(lost_grant.epoch(), standby.epoch());
   // The complaint is still about the old standby, so the same grant is sent again.
-  EXPECT_EQ(site.call(robot.make_sync_request()).sync_reply().standby_grant().epoch(),
+  EXPECT_EQ(site.call_ledger(robot.make_sync_request()).sync_reply().standby_grant().epoch(),
             lost_grant.epoch());
   robot.state.set_standby_unusable(false);
   adopt_standby();
-  EXPECT_EQ(robot.sync().standby_grant().epoch(), lost_grant.epoch());
+  EXPECT_EQ(robot.send_sync().standby_grant().epoch(), lost_grant.epoch());
   EXPECT_EQ(get_robot(1).owner().brain_id(), standby.brain_id());
 }
 
@@ -101,7 +102,7 @@ TEST_F(LeaseTest, RobotWhoseBrainsWereRemovedGetsNewOnes) {
   });
   site.update_config(config);
   robot.state.set_control_state(proto::SyncRequest::CONTROL_STATE_NO_REPLY);
-  const proto::SyncReply reply = robot.sync();
+  const proto::SyncReply reply = robot.send_sync();
   EXPECT_GT(reply.active_grant().epoch(), before.standby().epoch());
   EXPECT_NE(config.find_brain(BrainId{reply.active_grant().brain_id()}), nullptr);
 }
@@ -111,7 +112,7 @@ TEST_F(LeaseTest, UnchangedSyncDoesNotReachTheLog) {
   robot.state.set_accepts_task(true);
   site.is_log_stalled = true;
   for (int second = 0; second < 20; ++second) {
-    robot.sync();
+    robot.send_sync();
     site.advance_time(1s);
   }
   EXPECT_EQ(site.get_log_size() + site.get_pending_command_count(), log_size);
@@ -121,7 +122,7 @@ TEST_F(LeaseTest, ReplayedAndReorderedSyncsChangeNothing) {
   std::vector<proto::LedgerRequest> recorded;
   const auto record_and_sync = [&] {
     recorded.push_back(robot.make_sync_request());
-    robot.sync();
+    robot.send_sync();
   };
   submit_task("a");
   robot.state.set_accepts_task(true);
@@ -144,7 +145,7 @@ TEST_F(LeaseTest, ReplayedAndReorderedSyncsChangeNothing) {
     if (index == 50) {
       site.crash_leader();
     }
-    site.call(recorded[random.draw_index(recorded.size())]);
+    site.call_ledger(recorded[random.draw_index(recorded.size())]);
   }
   EXPECT_EQ(site.store.values, expected_values);
 }
@@ -156,27 +157,28 @@ TEST_F(LeaseTest, DisablingRevokesTheKeyForGood) {
   set_disabled(true);
   EXPECT_EQ(get_task("a").state(), TASK_STATE_QUEUED);
   robot.key_generation = 1;
-  EXPECT_EQ(site.call(robot.make_boot_request('x', 1)).status(), LedgerResponse::STATUS_DENIED);
+  EXPECT_EQ(site.call_ledger(robot.make_boot_request('x', 1)).status(),
+            LedgerResponse::STATUS_DENIED);
   set_disabled(false);
   site.crash_leader();
   EXPECT_EQ(get_robot(1).key_generation(), 1);
-  robot.boot();
+  robot.boot_robot();
   robot.key_generation = 0;
-  EXPECT_EQ(site.call(robot.make_sync_request()).status(), LedgerResponse::STATUS_DENIED);
+  EXPECT_EQ(site.call_ledger(robot.make_sync_request()).status(), LedgerResponse::STATUS_DENIED);
 }
 
 TEST_F(LeaseTest, LoadReportReplyCarriesNewRevocationsOnly) {
   set_disabled(true);
   proto::LedgerRequest request;
   request.mutable_load_report();
-  const proto::LoadReportReply reply = site.call(request).load_report_reply();
+  const proto::LoadReportReply reply = site.call_ledger(request).load_report_reply();
   ASSERT_EQ(reply.revocations_size(), 1);
   EXPECT_EQ(reply.revocations(0).robot_id(), 1);
   EXPECT_EQ(reply.revocations(0).min_key_generation(), 1);
   for (const std::uint64_t version : {reply.revocation_version(), reply.revocation_version() + 1}) {
     request.mutable_load_report()->set_revocation_version(version);
-    EXPECT_EQ(site.call(request).load_report_reply().revocation_version(), version);
-    EXPECT_EQ(site.call(request).load_report_reply().revocations_size(), 0);
+    EXPECT_EQ(site.call_ledger(request).load_report_reply().revocation_version(), version);
+    EXPECT_EQ(site.call_ledger(request).load_report_reply().revocations_size(), 0);
   }
 }
 
@@ -187,7 +189,7 @@ TEST_F(LeaseTest, MalformedCallsAreRefused) {
   no_boot.mutable_robot_call()->mutable_sync_request()->set_sync_id(1);
   robot.add_outcome({}, Outcome::KIND_PICKED);
   for (const auto& request : {short_nonce, no_boot, robot.make_sync_request(), {}}) {
-    EXPECT_EQ(site.call(request).status(), LedgerResponse::STATUS_INVALID);
+    EXPECT_EQ(site.call_ledger(request).status(), LedgerResponse::STATUS_INVALID);
   }
 }
 

@@ -41,8 +41,8 @@ inline proto::LedgerRequest make_submit_request(const std::string& id,
 class LedgerFixture : public testing::Test {
  protected:
   void SetUp() override {
-    robot.boot();
-    other_robot.boot();
+    robot.boot_robot();
+    other_robot.boot_robot();
   }
   void TearDown() override {
     if (checks_replay) {
@@ -51,19 +51,19 @@ class LedgerFixture : public testing::Test {
   }
 
   SubmitResult submit_task(const std::string& id, const TaskOptions& options = {}) {
-    return site.call(make_submit_request(id, options)).submit_reply().results(0);
+    return site.call_ledger(make_submit_request(id, options)).submit_reply().results(0);
   }
   proto::Task get_task(const std::string& id) {
     proto::LedgerRequest request;
     request.mutable_get_task()->set_id(id);
-    const LedgerResponse response = site.call(request);
+    const LedgerResponse response = site.call_ledger(request);
     EXPECT_TRUE(response.has_task()) << id;
     return response.task();
   }
   LedgerResponse::Status cancel_task(const std::string& id) {
     proto::LedgerRequest request;
     request.mutable_cancel_task()->set_id(id);
-    return site.call(request).status();
+    return site.call_ledger(request).status();
   }
   LedgerResponse::Status resolve_task(const std::string& id, std::uint64_t attempt,
                                       proto::TaskState resolution) {
@@ -71,14 +71,14 @@ class LedgerFixture : public testing::Test {
     request.mutable_resolve_task()->set_id(id);
     request.mutable_resolve_task()->set_attempt(attempt);
     request.mutable_resolve_task()->set_resolution(resolution);
-    return site.call(request).status();
+    return site.call_ledger(request).status();
   }
   LedgerResponse read_picks(std::uint32_t generation, std::uint64_t sequence) {
     proto::LedgerRequest request;
     request.mutable_read_picks()->mutable_after()->set_generation(generation);
     request.mutable_read_picks()->mutable_after()->set_sequence(sequence);
     request.mutable_read_picks()->set_limit(10'000);
-    return site.call(request);
+    return site.call_ledger(request);
   }
   std::vector<std::string> get_picked_ids(std::uint32_t generation = 0,
                                           std::uint64_t sequence = 0) {
@@ -92,7 +92,7 @@ class LedgerFixture : public testing::Test {
   proto::RobotStatus get_robot(std::uint32_t robot_id) {
     proto::LedgerRequest request;
     request.mutable_get_robot()->set_robot_id(robot_id);
-    return site.call(request).robot();
+    return site.call_ledger(request).robot();
   }
   void set_task_config(const TaskConfig& tasks) {
     ClusterConfig config = *site.config;
@@ -107,7 +107,7 @@ class LedgerFixture : public testing::Test {
                           EXPECT_FALSE(result->has_value());
                           *result = std::move(response);
                         });
-    site.settle();
+    site.run_due_work();
     return result;
   }
 

@@ -70,7 +70,7 @@ TEST_F(QueueTest, CancelsOnlyBeforeTheStart) {
     EXPECT_EQ(get_task(id).state(), TASK_STATE_CANCELLED);
   }
   other_robot.state.set_requests_permit(true);
-  const proto::SyncReply reply = other_robot.sync();
+  const proto::SyncReply reply = other_robot.send_sync();
   EXPECT_FALSE(reply.has_assignment());
   EXPECT_EQ(reply.permit_duration_ns(), 0);
 }
@@ -79,7 +79,7 @@ TEST_F(QueueTest, AssignsOnlyToARobotUnderCloudControl) {
   submit_task("a");
   robot.state.set_control_state(proto::SyncRequest::CONTROL_STATE_REFUSED);
   EXPECT_EQ(robot.take_task().task_id(), "");
-  EXPECT_FALSE(other_robot.sync().has_assignment());
+  EXPECT_FALSE(other_robot.send_sync().has_assignment());
   EXPECT_EQ(get_task("a").state(), TASK_STATE_QUEUED);
 }
 
@@ -120,7 +120,7 @@ TEST_F(QueueTest, StalledLogRefusesClientsButNotRobots) {
   }
   EXPECT_EQ(refusal.value().status(), LedgerResponse::STATUS_OVERLOADED);
   EXPECT_EQ(count, 33);
-  EXPECT_TRUE(site.call(robot.make_sync_request()).has_sync_reply());
+  EXPECT_TRUE(site.call_ledger(robot.make_sync_request()).has_sync_reply());
 }
 
 }  // namespace

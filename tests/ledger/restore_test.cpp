@@ -20,14 +20,14 @@ class RestoreTest : public LedgerFixture {
 };
 
 TEST_F(RestoreTest, NoEpochOrBootCountIsIssuedTwice) {
-  other_robot.boot();
-  const proto::BootReply lost_boot = other_robot.boot();
+  other_robot.boot_robot();
+  const proto::BootReply lost_boot = other_robot.boot_robot();
   site.restore_backup(backup);
   for (ScriptedRobot* current : {&robot, &other_robot}) {
-    const proto::SyncReply reply = current->sync();
+    const proto::SyncReply reply = current->send_sync();
     EXPECT_EQ(reply.boot_status(), proto::SyncReply::BOOT_STATUS_UNKNOWN);
     EXPECT_FALSE(reply.has_active_grant() || reply.has_standby_grant());
-    const proto::BootReply boot = current->boot();
+    const proto::BootReply boot = current->boot_robot();
     EXPECT_GT(boot.boot_count(), lost_boot.boot_count());
     EXPECT_GT(boot.active_grant().epoch(), lost_boot.standby_grant().epoch());
   }
@@ -36,7 +36,7 @@ TEST_F(RestoreTest, NoEpochOrBootCountIsIssuedTwice) {
 TEST_F(RestoreTest, NoOpenTaskRunsAgainUnasked) {
   const proto::AttemptKey failed_key = robot.start_task();
   site.restore_backup(backup);
-  robot.boot();
+  robot.boot_robot();
   robot.report_outcome(failed_key, Outcome::KIND_FAILED);
   site.advance_time(kSilenceDuration);
   EXPECT_EQ(robot.take_task().task_id(), "");
@@ -78,7 +78,7 @@ TEST_F(RestoreTest, CursorPastTheBackupSkipsNoNewPick) {
   robot.pick_task();
   robot.pick_task();
   site.restore_backup(backup);
-  robot.boot();
+  robot.boot_robot();
   submit_task("new");
   robot.pick_task();
   EXPECT_THAT(get_picked_ids(0, 3), ElementsAre("new"));

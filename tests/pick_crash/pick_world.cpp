@@ -137,7 +137,6 @@ void PickWorld::crash_robot() {
   robot_.reset();
   ++robot_crash_count_;
   cell_.reset_after_power_loss();
-  item_task_ = {};
 }
 
 void PickWorld::start_robot() {
@@ -246,16 +245,13 @@ void PickWorld::run_tick() {
   const TickOutput output = robot_->compute_command(get_robot_time(), cell_.get_joint_state());
   const sim::WorkCell::Event event = cell_.move_joints(output.command);
   if (event == sim::WorkCell::Event::kGrasp) {
-    ++grasp_counts[item_task_.id];
+    ++grasp_counts[cell_.get_item_task().id];
     reach_stage(kGrasped);
   } else if (event == sim::WorkCell::Event::kPlace) {
-    ++place_counts[item_task_.id];
+    ++place_counts[cell_.get_item_task().id];
     robot_->report_outcome(PickOutcome::kPicked);
   } else if (output.task != nullptr && !cell_.get_scene().is_holding) {
-    if (output.task->id != item_task_.id || output.task->attempt != item_task_.attempt) {
-      item_task_ = *output.task;
-      cell_.present_item();
-    }
+    cell_.present_task_item(*output.task);
     if (output.pick_state == PickState::kAssigned && cell_.is_near_item(200ms)) {
       robot_->request_permit();
     }

@@ -87,7 +87,6 @@ class PickWorld : private RobotEnvironment {
   std::optional<RobotCore> robot_;
   int robot_crash_count_ = 0;
   sim::WorkCell cell_{1s, 0, Random(1)};
-  RobotTask item_task_;  // The attempt that the cell's item belongs to.
   int step_count_ = 0;
   PickStage stage_ = PickStage::kSubmitted;
 };

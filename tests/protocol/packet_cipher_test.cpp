@@ -51,9 +51,9 @@ TEST_F(PacketCipherTest, RejectsImpersonationWithAnotherKey) {
   for (const RobotIdentity& other :
        {RobotIdentity{SiteId{9}, RobotId{3}, 4}, RobotIdentity{SiteId{2}, RobotId{9}, 4},
         RobotIdentity{SiteId{2}, RobotId{3}, 3}}) {
-    const PacketCipher impostor(ChannelRole::kRobot, identity,
-                                derive_robot_key(SecretKey{1}, other));
-    EXPECT_FALSE(brain.open_packet(seal_frame(impostor, "frame"), buffer));
+    const PacketCipher other_robot(ChannelRole::kRobot, identity,
+                                   derive_robot_key(SecretKey{1}, other));
+    EXPECT_FALSE(brain.open_packet(seal_frame(other_robot, "frame"), buffer));
   }
 }
 

@@ -13,9 +13,9 @@ proto::LedgerRequest ScriptedRobot::make_boot_request(char nonce_byte,
   return request;
 }
 
-proto::BootReply ScriptedRobot::boot() {
-  proto::BootReply reply = site_.call(make_boot_request('?', ~0U)).boot_reply();
-  reply = site_.call(make_boot_request('a', reply.boot_count())).boot_reply();
+proto::BootReply ScriptedRobot::boot_robot() {
+  proto::BootReply reply = site_.call_ledger(make_boot_request('?', ~0U)).boot_reply();
+  reply = site_.call_ledger(make_boot_request('a', reply.boot_count())).boot_reply();
   CHECK(reply.accepted());
   state.Clear();
   state.set_sync_id(make_plan_sequence(BootCount{reply.boot_count()}, 0).value);
@@ -33,11 +33,11 @@ proto::LedgerRequest ScriptedRobot::make_sync_request() {
   return request;
 }
 
-proto::SyncReply ScriptedRobot::sync() {
-  proto::SyncReply reply = site_.call(make_sync_request()).sync_reply();
+proto::SyncReply ScriptedRobot::send_sync() {
+  proto::SyncReply reply = site_.call_ledger(make_sync_request()).sync_reply();
   if (reply.leader_term() > state.leader_term()) {
     state.set_leader_term(reply.leader_term());
-    reply = site_.call(make_sync_request()).sync_reply();
+    reply = site_.call_ledger(make_sync_request()).sync_reply();
   }
   apply_reply(reply);
   return reply;
@@ -45,7 +45,7 @@ proto::SyncReply ScriptedRobot::sync() {
 
 proto::AttemptKey ScriptedRobot::take_task() {
   state.set_accepts_task(true);
-  sync();
+  send_sync();
   state.set_accepts_task(false);
   return state.current_attempt();
 }
@@ -53,7 +53,7 @@ proto::AttemptKey ScriptedRobot::take_task() {
 proto::AttemptKey ScriptedRobot::start_task() {
   proto::AttemptKey key = take_task();
   state.set_requests_permit(true);
-  CHECK(sync().permit_duration_ns() > 0);
+  CHECK(send_sync().permit_duration_ns() > 0);
   return key;
 }
 
@@ -69,7 +69,7 @@ void ScriptedRobot::add_outcome(const proto::AttemptKey& key, proto::Outcome::Ki
 proto::SyncReply ScriptedRobot::report_outcome(const proto::AttemptKey& key,
                                                proto::Outcome::Kind kind) {
   add_outcome(key, kind);
-  return sync();
+  return send_sync();
 }
 
 std::string ScriptedRobot::pick_task() {

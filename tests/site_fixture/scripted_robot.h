@@ -13,12 +13,12 @@ class ScriptedRobot {
 
   proto::LedgerRequest make_boot_request(char nonce_byte, std::uint32_t expected_boot_count) const;
   // Boots with a blank disk, and starts under cloud control.
-  proto::BootReply boot();
+  proto::BootReply boot_robot();
 
   // Takes the next sync_id.
   proto::LedgerRequest make_sync_request();
   // Sends `state`, once more if the leader is new, and updates it from the reply.
-  proto::SyncReply sync();
+  proto::SyncReply send_sync();
 
   // Returns the attempt, which is empty if there is no task.
   proto::AttemptKey take_task();

@@ -30,12 +30,12 @@ TestSite::TestSite(ClusterConfig cluster_config)
   start_leader();
 }
 
-proto::LedgerResponse TestSite::call(const proto::LedgerRequest& request) {
+proto::LedgerResponse TestSite::call_ledger(const proto::LedgerRequest& request) {
   std::optional<proto::LedgerResponse> result;
   service_->handle_request(now, request, [&](BrainTime, proto::LedgerResponse response) {
     result = std::move(response);
   });
-  settle();
+  run_due_work();
   CHECK(result.has_value());
   return std::move(*result);
 }
@@ -45,7 +45,7 @@ void TestSite::submit_request(BrainTime /*time*/, proto::LedgerRequest request,
   service_->handle_request(now, request, std::move(callback));
 }
 
-void TestSite::settle() {
+void TestSite::run_due_work() {
   while (true) {
     if (service_->get_next_deadline() <= now) {
       service_->handle_timeout(now);
@@ -67,7 +67,7 @@ void TestSite::advance_time(Duration duration) {
   for (const BrainTime end = now + duration; now < end;) {
     now = std::min(end, now + kTimeStep);
     send_load_reports();
-    settle();
+    run_due_work();
   }
 }
 

@@ -20,12 +20,12 @@ class TestSite : public SiteHost, public LedgerClient {
 
   explicit TestSite(ClusterConfig cluster_config = make_site_config());
 
-  // Returns the response once the log has settled. Aborts if there is none.
-  proto::LedgerResponse call(const proto::LedgerRequest& request);
+  // Returns the response after run_due_work. Aborts if there is none.
+  proto::LedgerResponse call_ledger(const proto::LedgerRequest& request);
   void submit_request(BrainTime time, proto::LedgerRequest request, Duration timeout,
                       LedgerCallback callback) override;
   // Runs everything that is due now. Commands and reads complete unless `is_log_stalled`.
-  void settle();
+  void run_due_work();
   void advance_time(Duration duration);
 
   // The leader's process dies with its callbacks, and a new one starts from the store. The pending

@@ -53,7 +53,7 @@ void SimulatedArm::power_on(Duration now, std::string_view journal, const RobotC
   core_.emplace(options_, credentials_, journal, context_.secure_random,
                 static_cast<RobotEnvironment&>(*this));
   last_tick_time_ = now;
-  has_session_news_ = true;
+  has_session_update_ = true;
   traffic_ = {.time = now, .robot = robot_};
   schedule_scene_change(now);
   context_.history.record_event(
@@ -70,7 +70,6 @@ void SimulatedArm::power_off(Duration now) {
   flush_traffic(now);
   context_.history.record_event(PowerOffEvent{now, robot_});
   cell_.reset_after_power_loss();
-  item_task_ = {};
   epoch_ = unadopted_epoch_ = {};
   sequence_ = {};
   pick_state_ = PickState::kIdle;
@@ -88,7 +87,7 @@ bool SimulatedArm::run_tick(Duration scheduled_time, Duration now) {
   tick_recorder_.record_tick(scheduled_time, now, output.epoch.value, output.sequence.value);
   measure_motion(now, output);
   pick_state_ = output.pick_state;
-  has_session_news_ = false;
+  has_session_update_ = false;
   unadopted_epoch_ = output.epoch < unadopted_epoch_ ? unadopted_epoch_ : Epoch{};
   if (const WorkCell::Event event = cell_.move_joints(output.command);
       event != WorkCell::Event::kNone) {
@@ -110,7 +109,7 @@ Duration SimulatedArm::get_next_event_tick_time() const {
   if (!core_) {
     return Duration::max();
   }
-  if (has_session_news_ || unadopted_epoch_ != Epoch{}) {
+  if (has_session_update_ || unadopted_epoch_ != Epoch{}) {
     return last_tick_time_;
   }
   if (pick_state_ == PickState::kIdle) {
@@ -180,7 +179,7 @@ void SimulatedArm::observe_uplink(RobotTime /*now*/, const Endpoint& /*destinati
 
 void SimulatedArm::observe_downlink(RobotTime now, const Endpoint& /*source*/,
                                     const proto::DownlinkMessage& message) {
-  has_session_news_ |= message.has_sync_reply();
+  has_session_update_ |= message.has_sync_reply();
   if (const Epoch epoch{message.chunk().epoch()}; epoch > epoch_) {
     unadopted_epoch_ = std::max(unadopted_epoch_, epoch);
   }
@@ -227,11 +226,7 @@ void SimulatedArm::advance_pick(const TickOutput& output) {
   if (cell_.get_scene().is_holding) {
     return;
   }
-  if (output.task->attempt != item_task_.attempt || output.task->id != item_task_.id) {
-    item_task_.id = output.task->id;
-    item_task_.attempt = output.task->attempt;
-    cell_.present_item();
-  }
+  cell_.present_task_item(*output.task);
   if (output.pick_state == PickState::kAssigned && cell_.is_near_item(permit_lead_time_)) {
     core_->request_permit();
   } else if (output.pick_state == PickState::kPermitSpent) {
@@ -262,8 +257,9 @@ void SimulatedArm::handle_cell_event(Duration now, WorkCell::Event event) {
 }
 
 void SimulatedArm::record_pick_step(Duration now, PickStep step) {
+  const RobotTask& task = cell_.get_item_task();
   context_.history.record_event(
-      PickEvent{now, location_.site, location_.robot_id, item_task_.id, item_task_.attempt, step});
+      PickEvent{now, location_.site, location_.robot_id, task.id, task.attempt, step});
 }
 
 void SimulatedArm::flush_traffic(Duration now) {

@@ -106,14 +106,13 @@ class SimulatedArm final : private RobotEnvironment {
   Epoch epoch_;  // Of the last tick; 0 for the fallback.
   PlanSequence sequence_;
   PickState pick_state_ = PickState::kIdle;
-  bool has_session_news_ = false;  // The next tick can act on a boot or a sync reply.
-  Epoch unadopted_epoch_;          // Of a chunk that has arrived and may yet start; 0 for none.
+  bool has_session_update_ = false;  // The next tick can act on a boot or a sync reply.
+  Epoch unadopted_epoch_;            // Of a chunk that has arrived and may yet start; 0 for none.
   TickRecorder tick_recorder_;
   TrafficEvent traffic_;
   MotionMonitor motion_monitor_;
   Random random_;
   WorkCell cell_;
-  RobotTask item_task_;  // The attempt that the cell's item belongs to.
 
   const ArmContext& context_;
   ArmEnvironment& environment_;

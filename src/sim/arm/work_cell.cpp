@@ -72,6 +72,14 @@ void WorkCell::present_item() {
   set_target(scene_.item);
 }
 
+void WorkCell::present_task_item(const RobotTask& task) {
+  if (task.attempt != item_task_.attempt || task.id != item_task_.id) {
+    item_task_.id = task.id;
+    item_task_.attempt = task.attempt;
+    present_item();
+  }
+}
+
 void WorkCell::displace_item() {
   toy_arm::Point displaced = scene_.item;
   displaced.x += random_.draw_uniform(-kMaxDisplacement, kMaxDisplacement);
@@ -87,6 +95,7 @@ void WorkCell::reset_after_power_loss() {
   positions_[kGripper] = toy_arm::kOpenWidth;
   scene_.is_holding = false;
   has_item_ = false;
+  item_task_ = {};
 }
 
 bool WorkCell::is_near_item(Duration lead_time) const {

@@ -27,6 +27,8 @@ class WorkCell {
   Event move_joints(const JointState& command);
   // Replaces the item with a new one. Requires !get_scene().is_holding.
   void present_item();
+  // Calls present_item unless the item belongs to this attempt already.
+  void present_task_item(const RobotTask& task);
   // Moves an item that has not been grasped by a few centimetres.
   void displace_item();
   // The state after a power cycle: at rest, with an open gripper and without an item.
@@ -38,6 +40,8 @@ class WorkCell {
   [[nodiscard]] Duration estimate_travel_time() const;
   [[nodiscard]] JointState get_joint_state() const { return {positions_, velocities_}; }
   [[nodiscard]] const toy_arm::Scene& get_scene() const { return scene_; }
+  // The attempt that the item belongs to, without its payload.
+  [[nodiscard]] const RobotTask& get_item_task() const { return item_task_; }
 
  private:
   Event close_gripper();
@@ -50,6 +54,7 @@ class WorkCell {
   toy_arm::JointVector target_pose_{};
   toy_arm::Scene scene_;
   bool has_item_ = false;
+  RobotTask item_task_;
   Duration move_duration_;  // Of the approach, and of the way to the bin.
   double failure_fraction_;
   Random random_;

@@ -103,17 +103,17 @@ class Simulation {
   void run_drain() {
     const Duration end_time = get_time() + scenario_.drain;
     const bool requires_recovery = scenario_.virtual_time.requires_full_recovery;
-    std::string obstacle;
+    std::string unrecovered_part;
     while (get_time() < end_time) {
       run_until(std::min(get_time() + kDrainPollInterval, end_time));
-      obstacle = requires_recovery ? describe_unrecovered_part() : "";
-      if (obstacle.empty() && warehouse_.is_drained()) {
+      unrecovered_part = requires_recovery ? describe_unrecovered_part() : "";
+      if (unrecovered_part.empty() && warehouse_.is_drained()) {
         return;
       }
     }
-    if (!obstacle.empty()) {
+    if (!unrecovered_part.empty()) {
       history_.record_event(
-          ViolationEvent{get_time(), "P4", "no recovery after the faults: " + obstacle});
+          ViolationEvent{get_time(), "P4", "no recovery after the faults: " + unrecovered_part});
     }
   }
 
