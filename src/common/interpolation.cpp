@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/tick_code.h"
+
 namespace fleetbrain {
 namespace {
 
@@ -48,8 +50,8 @@ Duration get_valid_duration(const Trajectory& trajectory) {
   return ends_at_rest ? Duration::max() : trajectory.step * (waypoint_count - 1);
 }
 
-void sample_trajectory(const Trajectory& trajectory, Duration offset,
-                       const JointTarget& output) noexcept {
+TICK_CODE void sample_trajectory(const Trajectory& trajectory, Duration offset,
+                                 const JointTarget& output) noexcept {
   const std::size_t joint_count = trajectory.joint_count;
   const std::size_t first = static_cast<std::size_t>(offset / trajectory.step) * joint_count;
   const std::size_t last = trajectory.positions.size() - joint_count;

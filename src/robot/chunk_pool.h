@@ -67,12 +67,13 @@ class ChunkPool {
       visitor(chunks_[std::countr_zero(slots)]);
     }
   }
-  void prefetch_buffers() const noexcept {
-    visit_chunks(get_published_slots(), [](const Chunk& chunk) { prefetch_object(chunk); });
-    visit_chunks(get_published_slots(), [](const Chunk& chunk) {
+  [[gnu::always_inline]] void prefetch_buffers() const noexcept {
+    for (SlotMask slots = get_published_slots(); slots != 0; slots &= slots - 1) {
+      const Chunk& chunk = chunks_[std::countr_zero(slots)];
+      prefetch_object(chunk);
       prefetch_elements(chunk.trajectory.positions);
       prefetch_elements(chunk.trajectory.velocities);
-    });
+    }
   }
 
  private:

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "common/tick_code.h"
+
 // Each step has constant acceleration, so position' = position + (velocity + velocity') * step / 2.
 // Choosing velocity' within its bounds therefore also bounds the differences of the positions.
 namespace fleetbrain {
@@ -93,7 +95,8 @@ void MotionLimiter::brake_grippers(Duration duration) noexcept {
   }
 }
 
-bool MotionLimiter::advance_command(Duration step_duration, bool may_close_gripper) noexcept {
+TICK_CODE bool MotionLimiter::advance_command(Duration step_duration,
+                                              bool may_close_gripper) noexcept {
   const double step = to_seconds(step_duration);
   const double half_step = step / 2;
   const double inverse_step = 1 / step;

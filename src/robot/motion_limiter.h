@@ -39,7 +39,10 @@ class MotionLimiter {
   // the target.
   bool advance_command(Duration step, bool may_close_gripper) noexcept;
 
-  void prefetch_buffers() const noexcept { prefetch_elements(values_); }
+  [[gnu::always_inline]] void prefetch_buffers() const noexcept {
+    prefetch_elements(values_);
+    prefetch_elements(joints_);
+  }
 
  private:
   enum Block { kPositions, kVelocities, kTargetPositions, kTargetVelocities, kBlockCount };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "common/tick_code.h"
+
 namespace fleetbrain {
 namespace {
 
@@ -27,7 +29,7 @@ PermitGate::PermitGate(const RobotOptions& options, SharedState& shared) : share
   }
 }
 
-void PermitGate::update_state(RobotTime now, const JointState& command) noexcept {
+TICK_CODE void PermitGate::update_state(RobotTime now, const JointState& command) noexcept {
   if (shared_.offers.fetch_value()) {
     accept_offer(shared_.offers.get_read_buffer());
   }
@@ -53,7 +55,7 @@ void PermitGate::accept_offer(const AttemptOffer& offer) noexcept {
   }
 }
 
-void PermitGate::apply_expiry(RobotTime now) noexcept {
+TICK_CODE void PermitGate::apply_expiry(RobotTime now) noexcept {
   if ((state_ != PickState::kPermitted && state_ != PickState::kGrasping) ||
       (now < closing_deadline_ && !shared_.is_boot_fenced.load(std::memory_order_relaxed))) {
     return;
@@ -69,8 +71,8 @@ void PermitGate::return_unused_permit() noexcept {
   }
 }
 
-bool PermitGate::authorize_closing(const ChunkHeader& chunk, const JointState& command,
-                                   const JointTarget& target) noexcept {
+TICK_CODE bool PermitGate::authorize_closing(const ChunkHeader& chunk, const JointState& command,
+                                             const JointTarget& target) noexcept {
   if (state_ == PickState::kGrasping && detect_reopening(command)) {
     is_braking_ = true;
   }

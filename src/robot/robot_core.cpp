@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/prefetch.h"
+#include "common/tick_code.h"
 #include "robot/ledger_session.h"
 #include "robot/tick_executor.h"
 
@@ -99,8 +100,14 @@ RobotCore::RobotCore(std::shared_ptr<const RobotOptions> options,
 
 RobotCore::~RobotCore() = default;
 
-TickOutput RobotCore::compute_command(RobotTime now, const JointState& measured_state) noexcept {
+TICK_CODE TickOutput RobotCore::compute_command(RobotTime now,
+                                                const JointState& measured_state) noexcept {
   return implementation_->executor.compute_command(now, measured_state);
+}
+
+TICK_CODE void RobotCore::prefetch_tick() const noexcept {
+  prefetch_tick_code();
+  implementation_->executor.prefetch_state();
 }
 
 void RobotCore::reset_motion() noexcept { implementation_->executor.reset_motion(); }
@@ -143,10 +150,9 @@ void RobotCore::prefetch_state() const {
   for (const MotionSnapshot& snapshot : core.shared.snapshots.get_buffers()) {
     prefetch_elements(snapshot.values);
   }
-  core.executor.prefetch_buffers();
+  core.executor.prefetch_state();
   core.chunks.prefetch_buffers();
   core.messenger.prefetch_state();
-  core.shared.chunks.prefetch_buffers();
 }
 
 void RobotCore::handle_datagram(RobotTime now, const Endpoint& source, std::string_view packet) {

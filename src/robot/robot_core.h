@@ -25,6 +25,8 @@ class RobotCore {
 
   // The tick half: no lock, allocation or I/O. See RobotRuntime for each function's contract.
   TickOutput compute_command(RobotTime now, const JointState& measured_state) noexcept;
+  // Call it before compute_command if the CPU's caches are cold, as they are after a tick period.
+  void prefetch_tick() const noexcept;
   void reset_motion() noexcept;
   bool request_permit() noexcept;
   bool use_permit(RobotTime now) noexcept;

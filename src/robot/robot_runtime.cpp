@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "common/check.h"
+#include "common/tick_code.h"
 #include "fleetbrain/robot.h"
 #include "protocol/conversion.h"
 #include "robot/journal_file.h"
@@ -175,8 +176,11 @@ RobotRuntime::RobotRuntime(std::unique_ptr<Implementation> implementation)
 
 RobotRuntime::~RobotRuntime() = default;
 
-TickOutput RobotRuntime::compute_command(RobotTime now, const JointState& measured_state) noexcept {
-  return implementation_->get_core().compute_command(now, measured_state);
+TICK_CODE TickOutput RobotRuntime::compute_command(RobotTime now,
+                                                   const JointState& measured_state) noexcept {
+  RobotCore& core = implementation_->get_core();
+  core.prefetch_tick();
+  return core.compute_command(now, measured_state);
 }
 
 void RobotRuntime::reset_motion() noexcept { implementation_->get_core().reset_motion(); }

@@ -5,6 +5,7 @@
 
 #include "common/check.h"
 #include "common/interpolation.h"
+#include "common/tick_code.h"
 
 namespace fleetbrain {
 namespace {
@@ -34,7 +35,15 @@ TickExecutor::TickExecutor(const RobotOptions& options, SharedState& shared, Fal
       limiter_(options.joints),
       permit_gate_(options, shared) {}
 
-TickOutput TickExecutor::compute_command(RobotTime now, const JointState& measured_state) noexcept {
+TICK_CODE void TickExecutor::prefetch_state() const noexcept {
+  prefetch_object(*this);
+  limiter_.prefetch_buffers();
+  prefetch_elements(shared_.snapshots.get_write_buffer().values);
+  shared_.chunks.prefetch_buffers();
+}
+
+TICK_CODE TickOutput TickExecutor::compute_command(RobotTime now,
+                                                   const JointState& measured_state) noexcept {
   CHECK(measured_state.positions.size() == options_.joints.size() &&
         measured_state.velocities.size() == options_.joints.size());
   permit_gate_.update_state(now, limiter_.get_command());
@@ -91,7 +100,7 @@ void TickExecutor::reset_motion() noexcept {
   shared_.scene_version.fetch_add(1, std::memory_order_acq_rel);
 }
 
-bool TickExecutor::is_runnable(const ChunkHeader& header, RobotTime now) const noexcept {
+TICK_CODE bool TickExecutor::is_runnable(const ChunkHeader& header, RobotTime now) const noexcept {
   return now < header.expiry_time && header.sequence >= started_sequence_ &&
          !is_epoch_fenced(header.lease.epoch, adopted_epoch_) &&
          header.scene_version == shared_.scene_version.load(std::memory_order_acquire) &&
@@ -100,7 +109,7 @@ bool TickExecutor::is_runnable(const ChunkHeader& header, RobotTime now) const n
 
 // Checks every published chunk, the running one included. A chunk that is not runnable never
 // becomes runnable, so its slot is released.
-void TickExecutor::select_chunk(RobotTime now) noexcept {
+TICK_CODE void TickExecutor::select_chunk(RobotTime now) noexcept {
   ChunkPool& pool = shared_.chunks;
   ChunkPool::SlotMask obsolete_slots = 0;
   const Chunk* selected = nullptr;
@@ -127,7 +136,7 @@ void TickExecutor::select_chunk(RobotTime now) noexcept {
   }
 }
 
-bool TickExecutor::follow_chunk(RobotTime now, Duration step) noexcept {
+TICK_CODE bool TickExecutor::follow_chunk(RobotTime now, Duration step) noexcept {
   const ChunkHeader& header = running_chunk_->header;
   const JointTarget target = limiter_.get_target();
   sample_trajectory(running_chunk_->trajectory, now - header.start_time, target);
@@ -146,16 +155,20 @@ void TickExecutor::follow_fallback(RobotTime now, Duration step,
   limiter_.advance_command(step, /*may_close_gripper=*/false);
 }
 
-void TickExecutor::publish_snapshot(RobotTime now, const JointState& measured_state,
-                                    bool is_following_chunk) noexcept {
+TICK_CODE void TickExecutor::publish_snapshot(RobotTime now, const JointState& measured_state,
+                                              bool is_following_chunk) noexcept {
   MotionSnapshot& snapshot = shared_.snapshots.get_write_buffer();
   snapshot.time = now;
   snapshot.is_following_chunk = is_following_chunk;
   const JointState command = limiter_.get_command();
-  auto output = snapshot.values.begin();
-  for (const std::span<const double> block : {measured_state.positions, measured_state.velocities,
-                                              command.positions, command.velocities}) {
-    output = std::ranges::copy(block, output).out;
+  // A loop, because std::copy calls the C library, whose code is not cached either.
+  const std::size_t joint_count = command.positions.size();
+  for (std::size_t joint = 0; joint < joint_count; ++joint) {
+    double* values = &snapshot.values[joint];
+    values[MotionSnapshot::kMeasuredPositions * joint_count] = measured_state.positions[joint];
+    values[MotionSnapshot::kMeasuredVelocities * joint_count] = measured_state.velocities[joint];
+    values[MotionSnapshot::kPositions * joint_count] = command.positions[joint];
+    values[MotionSnapshot::kVelocities * joint_count] = command.velocities[joint];
   }
   shared_.snapshots.publish_value();
 }

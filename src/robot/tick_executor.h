@@ -16,7 +16,8 @@ class TickExecutor {
   TickOutput compute_command(RobotTime now, const JointState& measured_state) noexcept;
   void reset_motion() noexcept;
   PermitGate& get_permit_gate() noexcept { return permit_gate_; }
-  void prefetch_buffers() const noexcept { limiter_.prefetch_buffers(); }
+  // Starts to load what compute_command reads, so that its cache misses overlap.
+  void prefetch_state() const noexcept;
 
  private:
   void select_chunk(RobotTime now) noexcept;
