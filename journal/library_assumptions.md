@@ -14,7 +14,7 @@ that the first pass had marked as fixed or tested.
 | libsodium | Debian's 1.0.18-1+deb12u1 |
 | Linux | Debian's 6.1.176. The tests ran on 6.18 |
 | OpenSSL | Debian's 3.0.20. The installed version is 3.0.22 |
-| Beast | The installed 1.81 headers |
+| Beast, Asio, nlohmann-json | The installed headers, of Boost 1.81 and 3.11.2 |
 | Protobuf | Only tests, on 3.21.12 |
 | openpi | Commit 215abfb |
 
@@ -101,7 +101,7 @@ refuses a file whose first header is zeros, where there is nothing to compare wi
 
 One case remains, reasoned about only. After a torn log, `DB::Open` writes an empty batch first, whose
 sequence number can be below the next one. A gap directly after it is not detected. It needs over
-32 KiB before the first sync, and a restarted replica syncs its incarnation before it stores entries.
+32 KiB before the first sync, and a record that starts exactly at a block boundary.
 
 Test: `RecoveryStopsAtAZeroedBlockOfALogFile`.
 
@@ -117,6 +117,7 @@ The test of each of the first four fails without its fix.
 | Protobuf | A `string` field carries any bytes | One that is not UTF-8 makes the receiver refuse the whole message, such as every sync of a robot with a Latin-1 `access_point` | `bytes`, which is the same on the wire |
 | Asio | A TLS client sends the server's name | Only if told to. The CLI also put the IP address in `Host`, so it could not pass a proxy that routes by name | `src/tls`, tested through the openpi adapter |
 | Linux | A synced store is reachable after a power loss | `fsync` does not cover the entry in the parent, and the data directory itself was created without one | `create_durable_directory`. No test can observe it |
+| nlohmann-json | Parsing with a callback takes linear time | `json_sax_dom_callback_parser::end_object` scans the parent after each object. A task file with an array of 25,000, 50,000 and 100,000 tasks took 0.26, 0.63 and 4.2 s of CPU | The checking pass discards each object: 0.23 s for 100,000, and 3.2 s for a million |
 | openpi | Nobody needs a key or TLS, because the server has neither | `websocket_client_policy.py` sends `Authorization: Api-Key` and accepts `wss://` | The adapter does both; tested against the stand-in |
 
 ## Assumptions that hold
@@ -127,6 +128,8 @@ The test of each of the first four fails without its fix.
 | | A memtable switch writes the old log's buffer. A flush of a single column family syncs no log, and needs none, because it syncs its table and the manifest | Read: `SwitchMemtable`, `FlushMemTableToOutputFile` |
 | | Recovery flushes what it replays and retires every log, those after a gap too, so an opened store is durable. An I/O error in a log fails the open | Read: `RecoverLogFiles` |
 | | Transfers and backups use `GetSnapshot` and ordinary batches. There is one column family, and no checkpoint, ingestion or write without the log, so the later fixes to those do not apply | Read |
+| | `LogFile` may write only in `Sync`: RocksDB never syncs one log from two threads, waits for a sync before it closes a log, and drops an unsynced log only after its memtable is in a table | Read: `SyncWAL`, `MarkLogsSynced` |
+| | Zeros after the last record are skipped, and replay goes on with the next file | Read: `db/log_reader.cc` |
 | | A failed write of a log is reported, and never resumed | Tested |
 | libsodium | XChaCha20-Poly1305 derives a subkey from 128 of the 192 nonce bits, so random nonces are safe. It verifies before it decrypts | Read: `aead_xchacha20poly1305.c` |
 | | `randombytes_buf` calls `getrandom`, and keeps no state that a fork copies. `sodium_init` is thread-safe, and returns 1 when repeated | Read: `randombytes_sysrandom.c`, `core.c` |

@@ -6,6 +6,7 @@
 #include <functional>
 #include <set>
 #include <sstream>
+#include <tuple>
 
 #include "api/task_json.h"
 #include "common/check.h"
@@ -17,10 +18,13 @@ namespace {
 constexpr std::size_t kMaxTaskFileBytes = 1 << 30;
 // Copying and printing a value recurse, so its depth is limited.
 constexpr int kMaxDepth = 64;
+// Json searches the fields of an object linearly. A valid payload has fewer.
+constexpr std::size_t kMaxFieldCount = 4096;
 
 // Receives the depth of each value that starts.
 using ValueListener = std::function<void(int depth)>;
 
+// `stream` must be at its start.
 Result<Json> parse_json_stream(std::istream& stream, const ValueListener& handle_value) {
   using Event = Json::parse_event_t;
   std::vector<std::set<std::string>> keys;  // Of each open object.
@@ -35,14 +39,19 @@ Result<Json> parse_json_stream(std::istream& stream, const ValueListener& handle
     } else if (event == Event::key && !keys.back().insert(value.get<std::string>()).second) {
       throw std::invalid_argument(
           fmt::format("field {} appears twice in one object", value.dump()));
+    } else if (event == Event::key && keys.back().size() > kMaxFieldCount) {
+      throw std::length_error(fmt::format("an object has more than {} fields", kMaxFieldCount));
     }
     if (event == Event::object_start || event == Event::array_start || event == Event::value) {
       handle_value(depth);
     }
-    return true;
+    return event != Event::object_end;
   };
   try {
-    return Result<Json>(Json::parse(stream, check_event));
+    // With a callback, the parser scans the whole parent after each object, which takes quadratic
+    // time. So this pass discards every object, and a second one builds the value.
+    std::ignore = Json::parse(stream, check_event);
+    return Result<Json>(Json::parse(stream.seekg(0)));
   } catch (const std::exception& error) {
     const std::string_view message = error.what();
     return Error{std::string(message.substr(message.starts_with('[') ? message.find(' ') + 1 : 0))};

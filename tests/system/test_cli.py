@@ -47,6 +47,7 @@ def test_task_files_in_each_form(cluster: LocalCluster, tmp_path: Path) -> None:
         (json.dumps({"tasks": invalid_tasks}, indent=1), "-:11: task.priority must be an integer"),
         ('[{"id": "a"},\n7\n]', "-:2: task must be an object"),
         ('[{"id": "a"},\n{"id": "b", "id": "c"}]', '-:2: field "id" appears twice'),
+        (json.dumps({str(index): {} for index in range(5000)}), "more than 4096 fields"),
         ('{"id": "t0001", "priority": 1}', "refused"),
     ]:
         result = cluster.run_command(*submit, "-", input_text=text, expected_status=1)
