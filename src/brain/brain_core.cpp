@@ -145,8 +145,12 @@ void BrainCore::set_draining(BrainTime now, bool is_draining) {
   implementation_->next_report_time = now;
 }
 
-void BrainCore::set_capacity_limit(double limit_hz) {
-  implementation_->scheduler.set_capacity_limit(limit_hz);
+void BrainCore::set_driver_limits(const DriverLimits& limits) {
+  implementation_->scheduler.set_driver_limits(limits);
+}
+
+std::uint64_t BrainCore::get_request_count() const {
+  return implementation_->scheduler.get_request_count();
 }
 
 BrainStatus BrainCore::get_status(BrainTime now) const {

@@ -46,8 +46,8 @@ class BrainCore {
   // A draining brain hands its robots over and serves them until they have left: until
   // get_status().robot_count is 0.
   void set_draining(BrainTime now, bool is_draining);
-  // Admits at most `limit_hz` > 0 chunks a second, however fast the policy is.
-  void set_capacity_limit(double limit_hz);
+  void set_driver_limits(const DriverLimits& limits);
+  [[nodiscard]] std::uint64_t get_request_count() const;
   [[nodiscard]] BrainStatus get_status(BrainTime now) const;
 
  private:

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <limits>
 #include <vector>
 
 #include "fleetbrain/policy.h"
@@ -8,6 +9,12 @@
 #include "protocol/datagram.h"
 
 namespace fleetbrain {
+
+// What a driver's packet handling allows, however fast the policy is.
+struct DriverLimits {
+  double capacity_hz = std::numeric_limits<double>::infinity();  // Above 0.
+  Duration read_delay{};  // How long a request can wait before the core sees it.
+};
 
 // The effects of a BrainCore. No method may call back into the core before it returns.
 class BrainEnvironment : public DatagramSink {

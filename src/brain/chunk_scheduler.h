@@ -22,7 +22,7 @@ class ChunkScheduler {
 
   void update_config(const ClusterConfig& config);
   void set_draining(bool is_draining) { is_draining_ = is_draining; }
-  void set_capacity_limit(double limit_hz) { workers_.set_capacity_limit(limit_hz); }
+  void set_driver_limits(const DriverLimits& limits) { workers_.set_driver_limits(limits); }
   // The whole process was stopped for `duration`.
   void exclude_pause(Duration duration);
 
@@ -43,6 +43,7 @@ class ChunkScheduler {
   [[nodiscard]] BrainTime get_next_deadline() const;
 
   [[nodiscard]] BrainStatus get_status(BrainTime now) const;
+  [[nodiscard]] std::uint64_t get_request_count() const { return counters_.request_count; }
   [[nodiscard]] const Admission& get_admission() const { return admission_; }
 
  private:

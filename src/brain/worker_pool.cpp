@@ -83,7 +83,7 @@ double WorkerPool::compute_capacity_hz(BrainTime now) const {
   if (!cost_model_.has_samples()) {
     return 0;
   }
-  return std::min(capacity_limit_hz_,
+  return std::min(driver_limits_.capacity_hz,
                   static_cast<double>(count_usable_workers(now) * max_batch_size_) /
                       to_seconds(cost_model_.predict_mean_time(max_batch_size_)));
 }
@@ -101,7 +101,7 @@ Duration WorkerPool::predict_hold_time(double demand_hz) const {
                                        demand_hz * to_seconds(cost_model_.predict_time(size))) {
     ++size;
   }
-  return predict_batch_hold_time(size);
+  return driver_limits_.read_delay + predict_batch_hold_time(size);
 }
 
 BrainTime WorkerPool::predict_next_finish_time(BrainTime now) const {

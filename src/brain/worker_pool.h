@@ -1,9 +1,9 @@
 #pragma once
 
-#include <limits>
 #include <optional>
 #include <vector>
 
+#include "brain/brain_environment.h"
 #include "brain/cost_model.h"
 #include "brain/request_queue.h"
 #include "config/cluster_config.h"
@@ -16,7 +16,7 @@ class WorkerPool {
   explicit WorkerPool(std::size_t worker_count) : workers_(worker_count) {}
 
   void update_config(const ClusterConfig& config);
-  void set_capacity_limit(double limit_hz) { capacity_limit_hz_ = limit_hz; }
+  void set_driver_limits(const DriverLimits& limits) { driver_limits_ = limits; }
   void mark_ready(std::size_t worker_index) { workers_.at(worker_index).is_ready = true; }
   [[nodiscard]] std::optional<std::size_t> find_idle_worker() const;
   // `tickets` is empty for a batch that only measures the policy.
@@ -29,7 +29,7 @@ class WorkerPool {
 
   // Workers that are ready and not hung.
   [[nodiscard]] std::size_t count_usable_workers(BrainTime now) const;
-  // Chunks per second at the largest usable batch size, up to the limit; 0 if unknown.
+  // Chunks per second at the largest usable batch size, up to the driver's limit; 0 if unknown.
   [[nodiscard]] double compute_capacity_hz(BrainTime now) const;
   // The largest batch whose queueing and compute time leave a chunk useful.
   [[nodiscard]] std::size_t get_max_batch_size() const { return max_batch_size_; }
@@ -58,7 +58,7 @@ class WorkerPool {
 
   std::vector<Worker> workers_;
   CostModel cost_model_;
-  double capacity_limit_hz_ = std::numeric_limits<double>::infinity();
+  DriverLimits driver_limits_;
   Duration horizon_{};
   std::size_t configured_batch_size_ = 1;
   std::size_t max_batch_size_ = 1;

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kWarmUpRetryDelay = 200ms;
 // Ends a drain of the socket, so that a flood of packets cannot starve timeouts and workers.
 constexpr Duration kMaxDrainDuration = 10ms;
+// Between two wake-ups of the ledger thread, which can be on the same core.
+constexpr Duration kHighRateSubmissionInterval = 16ms;
 
 // Probes and repair requests are smaller, and fragments are larger.
 constexpr std::uint32_t kMinDeferrableBytes = kPacketOverheadBytes + 32;
@@ -195,7 +197,6 @@ Result<> ChunkService::compute_batches(std::size_t worker_index) {
     const BrainTime finish_time = read_brain_clock();
     lock.lock();
     const BrainTime start_time = read_brain_clock();
-    capacity_meter_.record_chunks(inputs.size());
     core_.recycle_inputs(std::move(inputs));
     if (pacer_.should_read_after_batch(finish_time)) {
       receive_input(/*includes_deferrable=*/true);
@@ -264,12 +265,15 @@ void ChunkService::finish_events(BrainTime start_time) {
     deadline = core_.get_next_deadline();
   }
   options_.socket->flush_batch();
-  if (!requests_.empty()) {
+  if (!requests_.empty() && now >= next_submission_time_) {
+    next_submission_time_ =
+        capacity_meter_.is_rate_high() ? now + kHighRateSubmissionInterval : now;
     options_.submit_ledger_requests(std::exchange(requests_, {}));
   }
   now = read_brain_clock();
-  capacity_meter_.record_busy_interval(start_time, now);
-  core_.set_capacity_limit(capacity_meter_.get_capacity_hz());
+  capacity_meter_.record_busy_interval(start_time, now, core_.get_request_count());
+  core_.set_driver_limits({capacity_meter_.get_capacity_hz(),
+                           capacity_meter_.is_rate_high() ? ReadPacer::kHighRateReadDelay : 0ns});
   const std::optional<BrainTime> read_time =
       pacer_.get_next_read_time(now, std::ranges::all_of(workers_, &Worker::is_busy));
   set_deferring(deferrable_socket_ && read_time);
@@ -278,6 +282,7 @@ void ChunkService::finish_events(BrainTime start_time) {
     set_polling(epoll_descriptor_, *options_.socket, !is_rate_high);
   }
   deadline = is_deferring_ ? std::min(deadline, *read_time) : deadline;
+  deadline = requests_.empty() ? deadline : std::min(deadline, next_submission_time_);
   // An expired edge-triggered timer does not fire again until it is set.
   if (deadline != timer_.get_deadline() || deadline <= now) {
     timer_.set_deadline(now, deadline);

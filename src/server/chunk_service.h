@@ -93,6 +93,7 @@ class ChunkService final : private BrainEnvironment {
   bool is_deferring_urgent_ = false;
   TimerDescriptor timer_;
   LedgerRequests requests_;  // Submitted together, so that the ledger thread wakes once.
+  BrainTime next_submission_time_;
   BrainCore core_;
 
   std::mutex response_mutex_;

@@ -29,7 +29,10 @@ class ReadPacer {
   static constexpr std::size_t kHighRatePacketCount = 64;
   static constexpr Duration kRateWindow = 20ms;
   static constexpr Duration kHighRateInterval = 4ms;
-  static constexpr Duration kHighRateAgeLimit = 60ms;
+  static constexpr Duration kHighRateAgeLimit = 40ms;
+  // Robots must allow for this delay at a sustained high rate. Otherwise a backlog stays at an age
+  // at which each request is decrypted and refused, and is followed by probes.
+  static constexpr Duration kHighRateReadDelay = kHighRateAgeLimit + kRateWindow;
   // Bridges the gaps in which other threads have the CPU.
   static constexpr Duration kHighRateDuration = 200ms;
 

@@ -35,12 +35,13 @@ TEST_F(OverloadTest, SpreadsSimultaneousRobotsOverThePeriod) {
   EXPECT_NEAR(core->get_status(now).capacity_hz, 333, 5);
 }
 
-TEST_F(OverloadTest, LowersRateToTheCapacityLimit) {
-  core->set_capacity_limit(200);
+TEST_F(OverloadTest, LowersRateAndAnnouncesDelayForTheDriverLimits) {
+  core->set_driver_limits({.capacity_hz = 200, .read_delay = 1s});
   start_robots(25);
   measure_steady_state(1s);
   EXPECT_DOUBLE_EQ(core->get_status(now).capacity_hz, 200);
   EXPECT_NEAR(core->get_status(now).rate_hz, 7.7, 0.1);
+  EXPECT_GT(Duration{robots[0].replies.back().chunk().terms().expected_hold_time_ns()}, 1s);
 }
 
 TEST_F(OverloadTest, LowersRateEvenlyAndRestoresIt) {
