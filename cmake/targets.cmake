@@ -39,6 +39,7 @@ function(fleetbrain_use_mimalloc target)
     find_library(MIMALLOC_LIBRARY mimalloc REQUIRED)
     target_link_options(${target} PRIVATE
                         LINKER:--push-state,--no-as-needed,${MIMALLOC_LIBRARY},--pop-state)
+    target_compile_definitions(${target} PRIVATE FLEETBRAIN_USES_MIMALLOC)
   endif()
 endfunction()
 

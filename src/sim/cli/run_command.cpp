@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "sim/cli/commands.h"
 #include "sim/cli/conventional_options.h"
+#include "sim/cli/huge_pages.h"
 #include "sim/cli/real_options.h"
 #include "sim/cli/run_directory.h"
 #include "sim/history/history.h"
@@ -27,11 +28,12 @@ struct RunArguments {
 Result<ExitStatus> run_in_virtual_time(const Scenario& scenario, const RunArguments& arguments) {
   RETURN_IF_ERROR(prepare_run_directory(arguments.output_directory, scenario));
   const std::filesystem::path& directory = arguments.output_directory;
-  RETURN_IF_ERROR(
-      arguments.conventional
-          ? run_conventional(scenario, *arguments.conventional, *create_file_sink(directory))
-          : run_virtual(scenario, *create_file_sink(directory), arguments.thread_count,
-                        arguments.prints_trace ? stderr : nullptr));
+  const std::unique_ptr<HistorySink> history = create_file_sink(directory);
+  RETURN_IF_ERROR(run_with_huge_pages([&] {
+    return arguments.conventional ? run_conventional(scenario, *arguments.conventional, *history)
+                                  : run_virtual(scenario, *history, arguments.thread_count,
+                                                arguments.prints_trace ? stderr : nullptr);
+  }));
   return check_run_directories({directory}, directory, arguments.thread_count);
 }
 
