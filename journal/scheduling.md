@@ -122,6 +122,15 @@ their own slowdown. Those brains shed at once, and the gap between shedding at 9
 | Both, and the next row | 4, 8, 6, 10, with half as many handovers again | |
 | **Kept:** a robot in fallback keeps its waiting request if the next batch meets its deadline | | 20, 39 |
 
+Dropping the second row was premature. After the robot's pacing changed, more robots moved in the first
+half second of the slowdown, and brains with 35 robots shed for 5 s beside brains with 27.
+
+| `load_waves`, seeds 1-10 | Mean ppm | Worst | Over 25 | Owner changes per robot |
+|---|---|---|---|---|
+| No move to avoid shedding | 89 | 320 | 6 | 0.08-0.11 |
+| Move from any owner above the readmission load | 21 | 51 | 3 | 0.22-0.29: noise in the capacity crosses that one threshold |
+| **Kept:** move a robot that is shed, or whose owner is above the shedding load | 12 | 34 | 1 | 0.09-0.16 |
+
 ## Sudden slowdowns and long links at a 500 ms horizon
 
 Fourteen more configurations (25 brains, 84-90% load, seed 3) showed three weak cases. Traces showed

@@ -142,6 +142,10 @@ void Admission::ask_robots_to_move(BrainTime now) {
   }
 }
 
+double Admission::get_reported_load(const RobotService& robot) const {
+  return std::max(get_load(), robot.state == ServiceState::kShed ? get_max_served_load() : 0);
+}
+
 bool Admission::has_room() const {
   return compute_load(robots_.size() + reservations_.size() + 1) <= kTargetUtilization;
 }
@@ -149,7 +153,9 @@ bool Admission::has_room() const {
 bool Admission::reserve_room(BrainTime now, RobotKey robot_key, double owner_load) {
   if (!reservations_.contains(robot_key)) {
     const double load = compute_load(robots_.size() + reservations_.size() + 1);
-    if (!(has_room() ? load < owner_load : load * kSaturatedMoveRatio < owner_load)) {
+    const bool avoids_shedding = load <= kAdmitUtilization * get_max_served_load() &&
+                                 owner_load > kShedUtilization * get_max_served_load();
+    if (!avoids_shedding && load * (has_room() ? 1 : kSaturatedMoveRatio) >= owner_load) {
       return false;
     }
     reservations_[robot_key] = now + phase_plan_.get_period() * kAbsentPeriodCount;

@@ -34,6 +34,8 @@ class Admission {
 
   [[nodiscard]] const PhasePlan& get_phase_plan() const { return phase_plan_; }
   [[nodiscard]] double get_load() const { return compute_load(robots_.size()); }
+  // The load for the robot's probes. A shed robot reports one at which every brain sheds.
+  [[nodiscard]] double get_reported_load(const RobotService& robot) const;
   [[nodiscard]] double get_rate_hz() const { return 1 / to_seconds(phase_plan_.get_period()); }
   [[nodiscard]] std::size_t get_served_count() const { return served_count_; }
   // The served and the shed robots.
@@ -41,6 +43,10 @@ class Admission {
 
  private:
   [[nodiscard]] double compute_load(std::size_t robot_count) const;
+  // The load that fills the capacity at the minimum rate.
+  [[nodiscard]] double get_max_served_load() const {
+    return control_.rate_hz / control_.min_rate_hz;
+  }
   // The number of robots that fit at the minimum rate and the given utilization.
   [[nodiscard]] std::size_t compute_served_limit(double utilization) const;
   // The number of served robots above which the brain sheds.

@@ -302,13 +302,13 @@ void ChunkScheduler::fill_terms(BrainTime now, const ReplyTicket& ticket,
   terms.set_period_ns(phase_plan.get_period().count());
   terms.set_hold_time_ns((now - ticket.arrival_time).count());
   terms.set_expected_hold_time_ns(expected_hold_time_.count());
-  terms.set_load(static_cast<float>(admission_.get_load()));
   RobotEntry* robot = robots_.find_robot(ticket.robot_key);
   if (robot == nullptr) {
     return;
   }
   robot->last_answer_time = now;
   RobotService& service = robot->service;
+  terms.set_load(static_cast<float>(admission_.get_reported_load(service)));
   if (service.state == ServiceState::kServed) {
     terms.set_phase_ns(
         phase_plan.compute_time_to_phase(ticket.observation_time, service.phase).count());

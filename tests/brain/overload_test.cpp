@@ -102,6 +102,16 @@ TEST_F(OverloadTest, FollowsPolicySlowdownAndRecovery) {
   EXPECT_DOUBLE_EQ(core->get_status(now).rate_hz, 10);
 }
 
+TEST_F(OverloadTest, TakesRobotFromSheddingOwnerWhileItFitsAtMinimumRate) {
+  start_robots(60);
+  run_for(3s);
+  EXPECT_FALSE(send_probe(add_robot(), 1.95F).has_room());
+  EXPECT_TRUE(send_probe(add_robot(), 2.0F).has_room());
+  start_robots(5);
+  run_for(1s);
+  EXPECT_FALSE(send_probe(add_robot(), 2.0F).has_room());
+}
+
 TEST_F(OverloadTest, ReservesRoomOnlyWhereMoveImprovesBalance) {
   start_robots(30);
   run_for(3s);
