@@ -164,15 +164,17 @@ bool ChunkScheduler::prefers_waiting_request(BrainTime now, const ReplyTicket& t
 RequestPriority ChunkScheduler::choose_priority(BrainTime now, const RobotEntry& robot,
                                                 const proto::ChunkRequest& request) const {
   const Duration coverage{request.coverage_ns()};
-  // A refusal also gives standing, so that a new robot cannot starve.
+  const Duration period = admission_.get_phase_plan().get_period();
+  // A refusal or a wait also gives standing, so that a new robot cannot starve. A request with a
+  // long delay is replaced by the next one, and never refused.
   const bool has_standing = coverage > 0s || request.is_orphan() ||
+                            now - robot.service.state_time > period * 3 / 2 ||
                             (robot.last_answer_time &&
                              now - *robot.last_answer_time < 2 * Duration{request.horizon_ns()});
   if (!has_standing) {
     return RequestPriority::kNewcomer;
   }
   // A robot that received its previous chunk has a horizon less one period of coverage.
-  const Duration period = admission_.get_phase_plan().get_period();
   const bool has_missed_chunk = coverage < Duration{request.horizon_ns()} - period * 3 / 2;
   return has_missed_chunk ? RequestPriority::kExpiring : RequestPriority::kNormal;
 }
@@ -197,6 +199,7 @@ void ChunkScheduler::handle_batch_completion(BrainTime now, std::size_t worker_i
                                              Duration delivery_delay) {
   const std::vector<ReplyTicket> tickets =
       workers_.finish_batch(now - delivery_delay, worker_index, !chunks);
+  last_batch_time_ = now;
   counters_.policy_failure_count += chunks ? 0 : 1;
   const auto has_chunk = [&](std::size_t index) {
     return chunks && index < chunks->size() && !(*chunks)[index].positions.empty();

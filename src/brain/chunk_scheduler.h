@@ -78,6 +78,7 @@ class ChunkScheduler {
   bool is_draining_ = false;
   BrainTime next_plan_time_;
   Duration expected_hold_time_{};
+  // Of the newest start or completion, so that calibration cannot keep a slow worker busy.
   BrainTime last_batch_time_;
   // A real input, which an idle brain replays to keep its cost model current.
   std::optional<PolicyInput> calibration_input_;

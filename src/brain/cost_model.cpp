@@ -9,6 +9,7 @@ namespace {
 // The numbers of batches that the estimates remember.
 constexpr double kMaxWeight = 600;
 constexpr double kWeightAfterShift = 6;
+constexpr double kMaxYoungWeight = 30;
 constexpr double kMaxDeviationWeight = 200;
 constexpr double kStallWeight = 1000;
 
@@ -23,6 +24,8 @@ constexpr double kPriorStrength = 1;
 constexpr double kMaxScoreStep = 3.5;
 constexpr double kScoreDrift = 0.7;
 constexpr double kScoreThreshold = 8;
+// A batch that takes less than this share of its prediction suggests that the policy has sped up.
+constexpr double kOverestimateRatio = 0.7;
 // One stall counts as at most this many batches, so that a single hang is soon forgotten.
 constexpr double kMaxStallRatio = 8;
 // Differences below the scheduling noise of a host say nothing about the policy.
@@ -58,7 +61,9 @@ double CostModel::compute_relative_error(std::size_t batch_size) const {
          to_seconds(predict_time(batch_size));
 }
 
-bool CostModel::is_overestimating() const { return newest_log_ratio_ < std::log(0.7); }
+bool CostModel::is_overestimating() const {
+  return newest_log_ratio_ < std::log(kOverestimateRatio);
+}
 
 void CostModel::record_batch(std::size_t batch_size, Duration batch_time) {
   double seconds = std::max(to_seconds(batch_time), 1e-6);
@@ -94,7 +99,12 @@ bool CostModel::detect_shift(double log_ratio) {
       std::clamp(log_ratio / deviation + deviation / 2, -kMaxScoreStep, kMaxScoreStep);
   slowdown_score_ = std::max(0.0, slowdown_score_ + step - kScoreDrift);
   speedup_score_ = std::max(0.0, speedup_score_ - step - kScoreDrift);
-  if (std::max(slowdown_score_, speedup_score_) <= kScoreThreshold) {
+  // Changes of speed in quick succession leave a deviation that hides the next one from the scores.
+  const bool is_young_fit_too_slow =
+      weight_ < kMaxYoungWeight && std::ranges::all_of(recent_batches_, [this](const Batch& batch) {
+        return batch.size > 0 && compute_log_ratio(batch) < std::log(kOverestimateRatio);
+      });
+  if (std::max(slowdown_score_, speedup_score_) <= kScoreThreshold && !is_young_fit_too_slow) {
     return false;
   }
   // The first batches after the shift have already moved the fit, and widened the deviation.

@@ -9,6 +9,9 @@ namespace {
 
 // A robot allows half the horizon between observation and start; the network needs part of that.
 constexpr double kMaxHoldShareOfHorizon = 0.42;
+// When even a batch of one is near that limit, batches that take only this much longer are allowed.
+// They multiply the capacity of a policy whose time is mostly fixed.
+constexpr double kMinBatchingHoldRatio = 1.35;
 // A batch that overruns by this share of the horizon counts as hung. A failover still completes
 // before the chunks of its robots expire.
 constexpr double kHangShareOfHorizon = 0.2;
@@ -120,9 +123,12 @@ BrainTime WorkerPool::predict_next_finish_time(BrainTime now) const {
 }
 
 void WorkerPool::update_max_batch_size() {
+  const Duration limit = scale_duration(horizon_, kMaxHoldShareOfHorizon);
+  const Duration hold_limit =
+      std::max(limit, scale_duration(predict_batch_hold_time(1), kMinBatchingHoldRatio));
   max_batch_size_ = configured_batch_size_;
-  while (max_batch_size_ > 1 && predict_batch_hold_time(max_batch_size_) >
-                                    scale_duration(horizon_, kMaxHoldShareOfHorizon)) {
+  while (max_batch_size_ > 1 && (predict_batch_hold_time(max_batch_size_) > hold_limit ||
+                                 cost_model_.predict_upper_time(max_batch_size_, 1) > limit)) {
     --max_batch_size_;
   }
 }

@@ -17,8 +17,8 @@ constexpr Duration kMinResidence = kLoadReportInterval * 5;
 // The share of a brain's excess robots that leave per sync of all its robots, about once a second.
 // Below 1, so that leaders acting on the same delayed reports do not overshoot together.
 constexpr double kRebalancingGain = 0.7;
-constexpr Duration kComplaintDuration = 3s;
 constexpr double kMinRefusedMoveRatio = 1.5;
+constexpr double kMaxReachableOwnerLoad = 0.8;
 // Scales the chance of a rebalancing target that shares a failure domain with the owner, because
 // the target is the standby during the move. Above 0, so that every imbalance can be corrected.
 constexpr double kSharedDomainWeight = 0.02;
@@ -40,6 +40,12 @@ double compute_min_gain(const BrainView& source) {
 // worst domain to share: without them, a robot can get no further grant.
 int rank_shared_domains(const BrainView& owner, const BrainView& standby) {
   return (owner.is_replica && standby.is_replica ? 2 : 0) + (owner.rack == standby.rack ? 1 : 0);
+}
+
+// A brain that has never run a batch cannot tell that its policy has hung, and each such brain in a
+// row costs a refused robot almost half a horizon.
+bool is_untested(const BrainView& brain, const RobotComplaint& complaint) {
+  return complaint.is_refused && !(brain.report && brain.report->capacity_hz() > 0);
 }
 
 }  // namespace
@@ -83,7 +89,7 @@ class Placement::Implementation {
         (complaint.owner_unusable || complaint.is_unanswered || !brains.owner) &&
         is_unusable(now, brains.owner, complaint.owner_unusable);
     if (!brains.owner || (has_failed_owner && needs_standby)) {
-      return replace_owner(now, robot_id, brains, complaint.forwarding_brain);
+      return replace_owner(now, robot_id, brains, complaint);
     }
     if (const std::optional<BrainId> target = complaint.is_refused
                                                   ? find_brain_with_room(now, brains, needs_standby)
@@ -93,7 +99,8 @@ class Placement::Implementation {
               .move_to_standby = true};
     }
     if (needs_standby || (complaint.is_empty() && has_better_standby(now, robots_[robot_id]))) {
-      const std::optional<BrainId> standby = choose_standby(now, *brains.owner, brains.standby);
+      const std::optional<BrainId> standby =
+          choose_standby(now, *brains.owner, brains.standby, complaint);
       if (standby) {
         set_robot_brains(now, robot_id, {brains.owner, standby});
       }
@@ -120,7 +127,7 @@ class Placement::Implementation {
     }
     BrainView& brain = pool_.get_brain(now, *brain_id);
     if (has_complaint) {
-      brain.suspect_until = now + kComplaintDuration;
+      brain.suspect_until = now + kSuspicionDuration;
     }
     return has_complaint || PoolView::get_health(now, brain) == BrainHealth::kUnusable;
   }
@@ -163,10 +170,29 @@ class Placement::Implementation {
     return best_index;
   }
 
-  std::optional<std::size_t> find_lightest_brain(BrainTime now, const RobotBrains& excluded) {
-    return choose_brain(now, excluded, [](const BrainView& brain, BrainHealth health) {
-      return std::tuple(health, brain.get_load(1));
+  std::optional<std::size_t> find_lightest_brain(BrainTime now, const RobotBrains& excluded,
+                                                 const RobotComplaint& complaint) {
+    return choose_brain(now, excluded, [&](const BrainView& brain, BrainHealth health) {
+      return std::tuple(health, is_untested(brain, complaint), brain.get_load(1));
     });
+  }
+
+  // The last resort of a robot without a usable brain: a brain that is only cut off from the ledger
+  // can still serve. If it is dead, the robot complains again.
+  PlacementAdvice offer_lost_brain(BrainTime now, RobotId robot_id, const RobotBrains& failed) {
+    std::vector<BrainId> lost_ids;
+    for (const std::size_t index : pool_.get_subset()) {
+      const BrainView& brain = pool_.get_brains()[index];
+      if (PoolView::is_lost(now, brain) && brain.id != failed.owner && brain.id != failed.standby) {
+        lost_ids.push_back(brain.id);
+      }
+    }
+    if (!failed.owner || lost_ids.empty()) {
+      return {};
+    }
+    const BrainId standby = lost_ids[random_.draw_index(lost_ids.size())];
+    set_robot_brains(now, robot_id, {failed.owner, standby});
+    return {.new_standby = standby};
   }
 
   // A robot that an overloaded owner refuses cannot wait for its turn in rebalancing. Returns the
@@ -206,20 +232,30 @@ class Placement::Implementation {
   }
 
   PlacementAdvice replace_owner(BrainTime now, RobotId robot_id, const RobotBrains& failed,
-                                std::optional<BrainId> reachable) {
+                                const RobotComplaint& complaint) {
+    const std::optional<BrainId> reachable = complaint.forwarding_brain;
     const bool is_site_starting = !failed.owner && placed_robot_count_ < expected_robot_count_;
-    const std::optional<std::size_t> index =
-        is_site_starting ? find_starting_brain(now, failed) : find_lightest_brain(now, failed);
+    const std::optional<std::size_t> index = is_site_starting
+                                                 ? find_starting_brain(now, failed)
+                                                 : find_lightest_brain(now, failed, complaint);
     if (!index) {
-      return {};
+      return complaint.owner_unusable && (complaint.standby_unusable || !failed.standby)
+                 ? offer_lost_brain(now, robot_id, failed)
+                 : PlacementAdvice{};
     }
-    const BrainId owner = pool_.get_brains()[*index].id;
     // Brains that the robots cannot reach look healthy from here. A robot that has lost both of its
-    // brains therefore gets one that it is known to reach.
-    const bool uses_reachable = failed.owner && reachable != owner && reachable != failed.owner &&
-                                reachable != failed.standby && !is_unusable(now, reachable, false);
+    // brains therefore gets one that it is known to reach: as its owner, if that has ample room.
+    const bool is_reachable_usable = failed.owner && reachable != failed.owner &&
+                                     reachable != failed.standby &&
+                                     !is_unusable(now, reachable, false) &&
+                                     !is_untested(pool_.get_brain(now, *reachable), complaint);
+    const BrainId owner = is_reachable_usable && pool_.get_brain(now, *reachable).get_load(1) <=
+                                                     kMaxReachableOwnerLoad
+                              ? *reachable
+                              : pool_.get_brains()[*index].id;
+    const bool uses_reachable = is_reachable_usable && reachable != owner;
     const std::optional<BrainId> standby =
-        uses_reachable ? reachable : choose_standby(now, owner, failed.owner);
+        uses_reachable ? reachable : choose_standby(now, owner, failed.owner, complaint);
     set_robot_brains(now, robot_id, {owner, standby});
     return {.new_owner = owner, .new_standby = standby};
   }
@@ -241,7 +277,8 @@ class Placement::Implementation {
 
   // Spreads the orphans of the owner, and of its whole rack, evenly over the other racks.
   std::optional<BrainId> choose_standby(BrainTime now, BrainId owner_id,
-                                        std::optional<BrainId> excluded) {
+                                        std::optional<BrainId> excluded,
+                                        const RobotComplaint& complaint) {
     const BrainView& owner = pool_.get_brain(now, owner_id);
     const auto compute_score = [&](const BrainView& brain, BrainHealth health) {
       const std::vector<int>& counts = owner.standby_counts_by_brain;
@@ -253,7 +290,8 @@ class Placement::Implementation {
       const bool is_doubtful = health != BrainHealth::kHealthy &&
                                (brain.report || excluded.has_value() ||
                                 now - brain.report_time > kLoadReportInterval * 3 / 2);
-      return std::tuple(is_doubtful, rank_shared_domains(owner, brain),
+      return std::tuple(is_doubtful, is_untested(brain, complaint),
+                        rank_shared_domains(owner, brain),
                         (share + 2 * owner_orphan_count) * brain.load_per_robot);
     };
     const std::optional<std::size_t> index = choose_brain(now, {owner_id, excluded}, compute_score);

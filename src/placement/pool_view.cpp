@@ -62,6 +62,10 @@ void PoolView::record_report(BrainTime now, const proto::LoadReport& report) {
           static_cast<std::uint64_t>(kLostTimeout.count())) {
     return;
   }
+  // A hung policy can serve again between two batches, until its cost model has adapted.
+  if (brain.report && brain.report->can_serve() && !report.can_serve() && !report.is_draining()) {
+    brain.suspect_until = now + kSuspicionDuration;
+  }
   brain.report = report;
   brain.report_time = now;
 }

@@ -18,6 +18,9 @@ enum class BrainHealth : std::uint8_t {
 };
 
 // What a site's leader knows about one brain.
+// How long a brain is a last resort after a robot or the brain itself has reported it unusable.
+inline constexpr Duration kSuspicionDuration = 3s;
+
 struct BrainView {
   BrainId id;
   std::size_t index = 0;  // In PoolView::get_brains().

@@ -87,7 +87,11 @@ void Election::handle_vote_request(BrainTime now, const Message& message) {
       request.is_pre_vote()
           ? !has_live_leader(now)
           : !hard_state.has_voted_for() || hard_state.voted_for() == candidate_id.value;
-  if (!is_vote_available || candidate_position < state_.log.get_last_position()) {
+  if (!is_vote_available) {
+    return;
+  }
+  if (candidate_position < state_.log.get_last_position()) {
+    overtake_candidate(now);
     return;
   }
   Message reply = state_.make_message(candidate_id);
@@ -103,6 +107,17 @@ void Election::handle_vote_request(BrainTime now, const Message& message) {
     deadline_ += state_.timing.get_synced_round_trip(now);
   }
   state_.send_message_after_sync(std::move(reply));
+}
+
+// A candidate with an older log may never win, so this member does not wait out its own timeout,
+// unless it has endorsed another candidate that may still win.
+void Election::overtake_candidate(BrainTime now) {
+  const bool had_leader = contact_ && contact_->term == state_.get_term();
+  if (role_ == Role::kFollower && !has_yielded_ && !has_live_leader(now) &&
+      (had_leader || !state_.get_hard_state().has_voted_for())) {
+    const Duration spread = state_.timing.get_retry_interval() + state_.timing.get_round_trip(now);
+    deadline_ = std::min(deadline_, now + state_.random.draw_duration(spread / 2, 2 * spread));
+  }
 }
 
 // Postpones the own campaign in favor of one that this member has just endorsed. It does so once,

@@ -48,6 +48,7 @@ class Election {
   [[nodiscard]] bool has_vote_majority() const;
   void start_pre_vote(BrainTime now);
   void send_vote_requests(BrainTime now);
+  void overtake_candidate(BrainTime now);
   void yield_to_candidate(BrainTime now, MemberId candidate_id, LogPosition candidate_position);
   Duration draw_campaign_timeout(BrainTime now);
 

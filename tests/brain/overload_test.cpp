@@ -122,5 +122,34 @@ TEST_F(OverloadTest, ReservesRoomOnlyWhereMoveImprovesBalance) {
   EXPECT_TRUE(send_probe(add_robot(), 3.0F).has_room());
 }
 
+TEST_F(OverloadTest, ANewRobotWhoseRequestsAreReplacedDoesNotStarve) {
+  start_robots(24);
+  run_for(1s);
+  Robot& newcomer = add_robot();
+  for (int step = 0; step < 100 && newcomer.chunk_count == 0; ++step) {
+    for (Robot& robot : robots) {
+      proto::UplinkMessage message = make_request(robot);
+      if (&robot == &newcomer) {
+        message.mutable_chunk_request()->set_delay_ns(Duration{250ms}.count());
+      }
+      send_message(robot, message);
+    }
+    run_for(10ms);
+  }
+  EXPECT_GT(newcomer.chunk_count, 0);
+  newcomer.late_chunk_count = 0;  // The harness assumes kDelay.
+}
+
+TEST_F(OverloadTest, CalibrationLeavesASlowWorkerIdleBetweenBatches) {
+  start_robots(1);
+  run_for(1s);
+  robots[0].is_running = false;
+  batch_base = 300ms;
+  batch_sizes.clear();
+  run_for(6s);
+  EXPECT_LE(batch_sizes.size(), 10);
+  EXPECT_GE(batch_sizes.size(), 7);
+}
+
 }  // namespace
 }  // namespace fleetbrain

@@ -210,5 +210,46 @@ TEST_F(PlacementTest, GivesARefusedRobotAStandbyWithRoomAtOnce) {
   EXPECT_TRUE(advice.move_to_standby);
 }
 
+TEST_F(PlacementTest, ARobotThatLostBothBrainsGetsTheForwardingBrain) {
+  for (const float capacity_hz : {220.0F, 1000.0F}) {
+    for (auto& entry : capacities) {
+      entry.second = capacity_hz;
+    }
+    run_for(4s);
+    const BrainId forwarder =
+        std::ranges::find_if(capacities, [&](const auto& entry) {
+          return entry.first != robots[0].owner && entry.first != robots[0].standby;
+        })->first;
+    sync_robot(0,
+               {.owner_unusable = true, .standby_unusable = true, .forwarding_brain = forwarder});
+    EXPECT_TRUE(robots[0].owner == forwarder ||
+                (capacity_hz < 1000 && robots[0].standby == forwarder));
+  }
+}
+
+TEST_F(PlacementTest, ARefusedRobotGetsABrainThatHasRunABatch) {
+  const BrainId tested =
+      std::ranges::find_if(capacities, [&](const auto& entry) {
+        return entry.first != robots[0].owner && entry.first != robots[0].standby;
+      })->first;
+  for (auto& [brain_id, capacity_hz] : capacities) {
+    capacity_hz = brain_id == tested ? 1000 : 0;
+  }
+  send_reports();
+  now += 100ms;
+  sync_robot(0, {.standby_unusable = true, .is_refused = true});
+  EXPECT_EQ(robots[0].standby, tested);
+}
+
+TEST_F(PlacementTest, ALostBrainIsTheLastResortOfARobotWithoutAUsableOne) {
+  const RobotBrains original = robots[0];
+  now += 2s;
+  sync_robot(0);
+  EXPECT_EQ(robots[0], original);
+  sync_robot(0, {.owner_unusable = true, .standby_unusable = true});
+  EXPECT_EQ(robots[0].owner, original.owner);
+  EXPECT_NE(robots[0].standby, original.standby);
+}
+
 }  // namespace
 }  // namespace fleetbrain

@@ -128,6 +128,23 @@ TEST_F(ElectionTest, TransfersLeadershipToTheFollowerThatAnsweredLast) {
   }
 }
 
+TEST_F(ElectionTest, AMemberWithTheNewerLogCampaignsWhenItRefusesACandidate) {
+  start_group({});
+  SimulatedMember& candidate = get_follower(1);
+  SimulatedMember& successor = get_follower(2);
+  SimulatedMember& old_leader = get_leader();
+  for (int stall_count = 0; stall_count < 5; ++stall_count) {
+    group->pause_member(successor, 600ms);
+    group->run_for(700ms);
+  }
+  const Duration timeout = group->get_status(successor).election_timeout;
+  ASSERT_GT(timeout, 800ms);
+  group->cut_links = {{old_leader.id, candidate.id}};
+  commit_commands(1);
+  group->stop_member(old_leader);
+  EXPECT_TRUE(wait_for_leader(timeout * 9 / 10));
+}
+
 TEST_F(ElectionTest, KeepsTheLeaderWhenAnIsolatedFollowerReturns) {
   start_group({});
   const Term term = get_leader().node->get_term();

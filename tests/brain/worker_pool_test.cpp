@@ -1,0 +1,31 @@
+#include "brain/worker_pool.h"
+
+#include <gtest/gtest.h>
+
+namespace fleetbrain {
+namespace {
+
+std::size_t measure_max_batch_size(Duration batch_base, Duration per_robot) {
+  ClusterConfig config;
+  config.control.horizon = 800ms;
+  config.policy.max_batch = 8;
+  WorkerPool workers(1);
+  workers.update_config(config);
+  workers.mark_ready(0);
+  BrainTime now;
+  for (std::size_t index = 0; index < 100; ++index) {
+    const std::size_t size = 1 + index % 2;
+    workers.start_batch(now, 0, size, {});
+    now += batch_base + per_robot * static_cast<int>(size);
+    workers.finish_batch(now, 0, /*has_failed=*/false);
+  }
+  return workers.get_max_batch_size();
+}
+
+TEST(WorkerPoolTest, ASlowPolicyStillBatchesIfItsTimeIsMostlyFixed) {
+  EXPECT_EQ(measure_max_batch_size(170ms, 14ms), 5);
+  EXPECT_EQ(measure_max_batch_size(14ms, 170ms), 1);
+}
+
+}  // namespace
+}  // namespace fleetbrain
