@@ -34,6 +34,11 @@ robots = {robot_count}
 """
 
 
+def read_report(output_directory: Path) -> dict[str, Any]:
+    report: dict[str, Any] = json.loads((output_directory / "report.json").read_text())
+    return report
+
+
 class FleetRun:
     """`fleetsim run --cluster` in the background; a context manager that kills it on exit."""
 
@@ -70,5 +75,4 @@ class FleetRun:
     def wait_for_report(self) -> dict[str, Any]:
         """Asserts that the checker found no violation, and returns report.json."""
         assert self.process.wait(300) == 0, self.log_path.read_text()
-        report: dict[str, Any] = json.loads(Path(self.output_directory, "report.json").read_text())
-        return report
+        return read_report(self.output_directory)

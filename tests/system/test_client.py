@@ -10,6 +10,7 @@ import sys
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager
+from itertools import islice
 from pathlib import Path
 
 import pytest
@@ -155,7 +156,9 @@ def test_feed_example_stores_each_pick_once_across_crashes(cluster: LocalCluster
         consume_until(len(read_stored_ids(database_path)) + 5)
 
     with Client(get_urls(cluster), cluster.token, "north") as client:
-        expected_ids = [pick.task_id for pick in client.read_picks().picks]
+        first_pick, *later_picks = client.read_picks().picks
+        assert list(islice(client.follow_picks(first_pick.cursor), len(later_picks))) == later_picks
+    expected_ids = [pick.task_id for pick in [first_pick, *later_picks]]
     consume_until(len(expected_ids))
     stored_ids = read_stored_ids(database_path)
     assert stored_ids[:len(expected_ids)] == expected_ids

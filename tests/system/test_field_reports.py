@@ -12,6 +12,7 @@ from typing import Any
 
 import pytest
 
+from fleet_run import read_report
 from local_cluster import BINARY_DIRECTORY, LocalCluster, wait_until
 
 TASKS_PATH = "/v1/sites/north/tasks"
@@ -37,7 +38,7 @@ def run_scenario(directory: Path, faults: list[dict[str, Any]]) -> Any:
         for fault in faults))
     subprocess.run([BINARY_DIRECTORY / "fleetsim", "run", path, "--virtual", "--threads", "1",
                     "--output", directory / "run"], check=True)
-    return json.loads((directory / "run/report.json").read_text())
+    return read_report(directory / "run")
 
 
 def send_until_answered(cluster: LocalCluster, method: str, target: str, body: Any = None) -> Any:

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from fleet_run import FleetRun
+from fleet_run import FleetRun, read_report
 from local_cluster import BINARY_DIRECTORY, SOURCE_DIRECTORY, LocalCluster
 
 SCENARIO = """
@@ -40,10 +40,6 @@ def run_scenario(directory, text, *options):
     (directory / "input.toml").write_text(text)
     return run_fleetsim("run", directory / "input.toml", "--output", directory, "--virtual",
                         *options)
-
-
-def read_report(directory):
-    return json.loads((directory / "report.json").read_text())
 
 
 @pytest.fixture

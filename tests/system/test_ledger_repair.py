@@ -1,12 +1,11 @@
 """Repairs of a ledger while simulated arms work, judged by the checker."""
 
-import json
 import re
 import shutil
 from collections.abc import Callable
 from pathlib import Path
 
-from fleet_run import FleetRun
+from fleet_run import FleetRun, read_report
 from local_cluster import LocalCluster, wait_until
 
 ROBOT_COUNT = 12
@@ -77,7 +76,7 @@ def test_fleet_continues_after_restore(cluster: LocalCluster, tmp_path: Path) ->
         wait_for_picks(cluster)
         run.process.wait(300)
     # The checker reports the tasks and picks that the backup lacks. Nothing else may be wrong.
-    violations = json.loads((run.output_directory / "report.json").read_text())["violations"]
+    violations = read_report(run.output_directory)["violations"]
     assert {violation["promise"] for violation in violations} <= {"P3", "P5"}
     assert not [violation for violation in violations if violation["task"] in backed_up_tasks
                 and re.search("moved already|second physical|permit|not in the final read",

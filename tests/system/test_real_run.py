@@ -12,6 +12,7 @@ from typing import Any
 
 import pytest
 
+from fleet_run import read_report
 from local_cluster import BINARY_DIRECTORY, TIMEOUT_S, run_fleetbrain, start_process, wait_until
 
 FLEETSIM = BINARY_DIRECTORY / "fleetsim"
@@ -73,10 +74,6 @@ def runs(tmp_path: Path) -> Iterator[Runs]:
     for process in runs.processes.values():
         process.kill()
         process.wait(TIMEOUT_S)
-
-
-def read_report(directory: Path) -> Any:
-    return json.loads((directory / "report.json").read_text())
 
 
 def export_events(event_type: str, *directories: Path) -> list[Any]:

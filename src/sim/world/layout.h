@@ -18,7 +18,7 @@ ClusterConfig make_cluster_config(const Scenario& scenario);
 
 RobotIdentity get_identity(const RobotLocation& robot);
 
-// What enrolment gives the robot: its key, and a few seed brains of its site's subset that are
+// What a robot gets at enrolment: its key, and a few seed brains of its site's subset that are
 // spread over the racks.
 RobotCredentials make_credentials(const ClusterConfig& config, const SecretKey& cluster_secret,
                                   const RobotLocation& robot);

@@ -1,0 +1,69 @@
+# Design review
+
+A model that wrote none of the code reviewed the whole repository for one-way dependencies, one job a file, repeated
+logic, names, dead code and tests without assertions. It ran the scans below over everything, and read the simulator,
+the process, socket and HTTP plumbing, and the places that the scans named. It did not read every file.
+
+| Question | Method |
+|---|---|
+| Dependencies | The graph of `#include` lines, against the CMake targets and `docs/architecture.md` |
+| Repeated lines | A token-based scan for runs of 4 and of 6 lines |
+| The same logic in other words | A search for each primitive (`from_chars`, `timespec`, `setrlimit`, hexadecimal, ...) |
+| Dead functions | Global symbols that no relocation of any object file refers to; cppcheck |
+| Dead fields and options | Members and Protobuf fields that are written and never read |
+| Names | The list of all function names, less those that start with a common verb |
+| Tests | Test bodies without an assertion |
+
+The scan for repeated lines found three pairs. The search for primitives found far more, because copies of five lines
+differ in their names. cppcheck found nothing real, and cannot parse ten files that use chrono literals.
+
+## Fixed
+
+| Finding | Fix |
+|---|---|
+| Parsing a whole integer, nine times; a range, twice; splitting at a separator, three times; trimming, byte order marks and the rule for names, twice each | `common/text.h` |
+| Keys to and from hexadecimal, twice | `protocol/key_text.h` |
+| Argument arrays, child environments, wait statuses and the open-file limit, twice each | `common/process.h` |
+| Conversions to and from `timespec`, eight times | `common/timespec.h` |
+| Conversions to and from Beast's messages, in both HTTP clients | `http/beast_messages.h` |
+| The loops over the warehouse clients, in both run modes | `sim/world/warehouse.h` |
+| Presenting an item for a new attempt, in the simulated arm and in `tests/pick_crash` | `WorkCell::present_task_item` |
+| `--preset` in two scripts; reading `report.json` in five test files | `scripts/parse_preset.sh`, `read_report` |
+| `sim/conventional` linked all of `sim/virtual` for one header; `sim/world` used `robot` without linking it | The event queue is in `sim/world`; the link is declared |
+| A header-only include passed the link-time check of dependencies in either direction | `scripts/check_dependencies.py`, in lint. It found no violation |
+| `ChildProcess::wait_for_exit`, `MemberStatus::is_responsive`, `raft::Status::election_count`, `forwarded_request_count` were unused | Deleted |
+| `settle`, `call`, `boot`, `sync` in the ledger's test fixture; `ChildProcess::start`; `news`, `obstacle`, `impostor` | Renamed |
+| `Client.follow_picks` had no test | Added |
+| `python3-matplotlib` was in no package list | `benchmarks/packages.txt` |
+| The path of a pick in `docs/architecture.md` skipped Raft, the store and the way to the tick | Added |
+
+Five tests have no assertion in their bodies; each asserts through a helper. No comment or page keeps a diary.
+
+## Left
+
+- **The simulator lays out a cluster by its own rules.** `make_credentials` chooses a robot's seed brains, and
+  `place_replicas` a site's replicas, with the same aims as `robot enroll` and `make_new_site` but other tie-breaks. So
+  scenarios do not exercise those two product functions. Sharing them changes every history, and with it the regression
+  seeds and the published figures.
+- `robot/ledger_session` has two jobs: boots and syncs, and choosing the brain that forwards them.
+- There are two HTTP clients, a blocking one for the CLI and an asynchronous one for the simulator, and two ways to start
+  a child: `posix_spawn`, which does not stall a brain, and `fork`, which can set a parent-death signal.
+- `SimulatedArm`, `PickWorld` and `ScriptedCluster` repeat the declarations of the `RobotEnvironment` overrides. Those
+  lines hold no logic.
+- `tests/audit` and `sim/checker` repeat product logic on purpose, to stay independent.
+- `Policy::cancel` has no noun, and is in the public interface.
+
+## Timing in CI
+
+The real runs of `small.toml` and `demo.toml`, and the tests with the label `real_time`, passed once on two cores that
+they shared with four busy loops, at load average 25 to 42. The two runs' `[expect]` limits measure the host too, so
+a miss is now a warning; both files keep those limits in virtual time. Four tests of operations still require zero
+avoidable fallback, which is what the operations promise, and P4 and P5 are checked everywhere. A host that stalls for
+most of a horizon can fail those.
+
+## Other clients' tasks
+
+`fleetsim run --cluster` reported P3 violations for a site's earlier picks and for other clients' tasks that its arms
+picked, and a second run reused the first one's task ids. Skipping every task without a recorded submission would have
+hidden an invented pick in all runs. Instead `--cluster` sets `[tasks] run_id`, which goes into each task id, and only
+then does the checker skip other ids. The feed must still be gapless and stable as a whole.
