@@ -1,7 +1,7 @@
 # When the brain reads its socket
 
 The targets were 150 us of CPU per chunk at 27 arms, and 5,000 arms on one core with an instant
-policy. The first is met without a replica. The second is not: one core holds 3,500.
+policy. The sections are in the order of the work; docs/performance.md has the current figures.
 
 "Quiet" figures are three alternating runs of `benchmarks/brain/run_benchmark.py` on an otherwise idle
 32-core machine. "Shared" ones are single runs at a load average of 35 to 80, where everything costs
@@ -92,3 +92,79 @@ The run of 42.6 us was overloaded (8.1 Hz, 61% kernel); its shares are left out,
 unchanged partner. Lookup shares cover the first three runs. Parsing frees the members of a `oneof`, so
 the reused message allocates on every request. The arena removes that, but Protobuf's own share takes
 back about a third of the gain. Both changes together are worth 2-3% at most, and runs differ by 30%.
+
+## Call graphs: the cost is cache misses
+
+`perf record -g` at 3,500 arms, shared: `sendmmsg` 32% (17% is loopback delivery, which includes the
+robot host's epoll callback), `recvmmsg` 12%, the ledger thread 8%, the API thread 3%. In user space
+the largest symbols were `operator new` (7%, a miss on the free list) and the robot lookup (4.4%).
+**Wrong guesses:** no packet makes a `getrandom` or clock system call, derives a key or verifies a
+grant. The benchmark was left as it is: loopback delivery stands in for the receive interrupt that a
+network card would charge the brain.
+
+| Tried at 2,500 arms, one shared run each | us per chunk | Allocator's share |
+|---|---|---|
+| mimalloc | 33.1 | 11.9% |
+| jemalloc | 33.0 | 4.7%; the misses move to the callers |
+| tcmalloc | 32.3 | 8.1% |
+| mimalloc with huge pages | 43.2 (overloaded) | 12.3% |
+
+So the allocations were removed instead. These went in together, and keep the history hash. The shares
+are from one overloaded profile before and one after:
+
+| Change | Share of the samples |
+|---|---|
+| `optional` fields instead of a `oneof`, so that parsing keeps its memory; reused inputs, queue nodes and chunks | Allocator: 9.2% to 2.7% |
+| A flat hash table, and a prefetch pass over each `recvmmsg` batch | Lookup and first touch of the channel: 6.3% to 4.1% |
+| Sockets leave the epoll set while reads are deferred; they ran a callback for each packet sent | 0.8% before |
+
+What remains is flat: the kernel has about 58%, libsodium 14%, and no function of ours 2%.
+
+## Overload of the CPU
+
+`PacketCapacityMeter` divides the time under the core's mutex by the requests, and admission takes
+the lower of that capacity and the policy's.
+
+The first version divided by chunks, and was **worse than no limit**: quiet, 5,000 arms got 8.8, 10.07
+and 7.2 Hz, where the old code got 10.07, 6.2 and 10.07. Counters every 500 ms showed why. After a
+stall of the host, the backlog stayed at the age limit of 60 ms. Robots allow 60 ms including the
+network, so 22,000 requests a second were decrypted and refused, and 13,000 probes followed. The
+meter saw few chunks, halved the rate, and at times shed robots. The same state had been the old
+code's collapse, which lasted for the whole run.
+
+Three changes, made together:
+
+- The meter counts requests, refused ones included.
+- At a sustained high rate the age limit is 40 ms, and the brain adds 60 ms to its announced hold
+  time. A request that is read is then never too old, and no chunk is overdue. The cost is a longer
+  delay, so older plans, on brains above 3,200 requests a second.
+- The ledger thread is woken at most every 16 ms at such a rate.
+
+Shared, 5,000 arms then held 10 Hz at 91% of the core with no refusal after the start, and 8,000 arms got
+5.7 Hz at a p99 of 71 ms and 34 ppm. The capacity never falls below 3,200 requests a second, so
+that a flood of forged packets cannot make an ordinary brain shed.
+
+## 27 arms with a replica: fewer messages and entries
+
+A wake-up of the ledger thread costs 50 to 130 us, in no particular function. With 270 arms and 15 picks
+a second, the leader woke 550 times a second and a follower 240 times, and each synced 54 times.
+
+Separate runs differ by 30% on a shared host. Clusters that run **at the same time** on the same cores
+agree within 1-2%, so these are such runs, as CPU per chunk relative to the old code:
+
+| Version | With a replica | Without |
+|---|---|---|
+| The section above; a periodic sync waits up to 125 ms in its brain; a robot's operation waits 20 ms in the leader | 0.72 | 0.79 |
+| The same with jemalloc, or with huge pages | 0.72, 0.72 | 0.79, 0.78 |
+| The operation waits for the next heartbeat instead, which saves a timer and a message (kept) | 0.75, 0.71 | 0.85, 0.85 |
+| Also LTO, `-fno-plt` and `-fno-semantic-interposition` | 0.73 | 0.83 |
+
+Neither the heartbeat variant nor LTO shows a gain. The former was kept because it adds no timer. The
+two delays were not timed apart, but their counts separate: the leader's replies to brains fell from
+about 285 to 165 a second, and syncs from 54 to 33. A client's command is never delayed, and takes the waiting
+operations with it. A robot under cloud control adds both delays to its retry time; any other robot
+does not.
+
+Not done: a delay of 250 ms, so that syncs travel only with load reports. A drain relies on every
+robot syncing within 1.5 s. Skipping a heartbeat after an append was dropped too, because heartbeats
+measure the round trip and repair lost acknowledgements.

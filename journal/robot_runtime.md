@@ -68,5 +68,31 @@ alone, and a median of 0.9 us (spinning) or 2.1 us (sleeping) for 16 loads. So t
 cause, and spinning does not keep the caches warm, as we had assumed: after 5 ms, one load costs this
 virtual machine 0.1-0.5 us. Four loads exceed 2 us at p99 in every run, and a tick needs more than four:
 its state, the chunk, the joint limits, the snapshot and its code. The tick makes no system call and
-wakes no thread. Packing its data could lower the median but cannot meet the target on this host, so
-the tick is unchanged.
+wakes no thread. Packing its data could lower the median but cannot meet the target on this host.
+
+### Prefetching makes the misses overlap
+
+The linker section had gained little because the misses still came one after another. A tick knows
+every address in advance, so `RobotRuntime::compute_command` now prefetches them first. The versions
+ran at the same time, 1,200 ticks each, at load average about 50. Median us after a sleep, by run:
+
+| Version | Tick | Control |
+|---|---|---|
+| Before | 4.16, 3.67, 4.18 | 1.74, 1.50, 1.63 |
+| Data prefetched, and no `memmove` call | 3.49, 3.40 | 1.63, 1.66 |
+| Also the code: one 4 KiB section, prefetched as data | 2.49, 2.44, 2.36 | 1.40, 1.42, 1.40 |
+| The same, sharing the simulator's function, which loads whole chunks (kept) | 2.66 | 1.52 |
+
+Three alternating runs of 800 ticks on an otherwise idle virtual machine, whose host has other tenants:
+
+| After a sleep, us | Tick p50 | Control p50 | Tick p99 | Control p99 |
+|---|---|---|---|---|
+| Before | 1.14, 2.85, 3.04 | 0.38, 1.50, 1.66 | 2.7, 4.9, 5.4 | 1.3, 2.6, 3.1 |
+| After | 1.08, 2.63, 1.84 | 0.26, 1.70, 1.16 | 2.8, 4.0, 3.0 | 1.7, 2.9, 2.4 |
+
+The tick's excess over the control fell from 0.8-1.4 to 0.7-0.9 us there; with a spinning caller no gain
+shows. Back to back the prefetches cost 20-30 ns. **Wrong guess:** that an idle machine would meet
+the target. The control alone had a p99.9 of 1.9 to 54 us on it, so the host decides the tail.
+
+g++ 12 treats a function that only prefetches as free of effects and deletes its calls; a four-line
+test compiles to an empty function. The helpers in `common/prefetch.h` are therefore always inlined.

@@ -1,7 +1,6 @@
 #include "server/brain_server.h"
 
 #include <fmt/format.h>
-#include <malloc.h>
 
 #include <atomic>
 #include <boost/asio/post.hpp>
@@ -67,7 +66,6 @@ class BrainServer {
               {{"brain_id", options_.brain_id.value},
                {"version", FLEETBRAIN_VERSION},
                {"api_address", format_endpoint(api_endpoint_)}});
-    malloc_trim(0);  // Returns the memory that parsing the configuration has used.
     loop_.run();
     log_event(LogLevel::kInfo, "stopped");
     return {};
@@ -165,7 +163,6 @@ class BrainServer {
     } else {
       log_event(LogLevel::kError, "reload_failed", {{"error", result.error().message}});
     }
-    malloc_trim(0);
     return result;
   }
 
