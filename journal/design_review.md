@@ -56,8 +56,11 @@ Five tests have no assertion in their bodies; each asserts through a helper. No 
 ## Timing in CI
 
 The real runs of `small.toml` and `demo.toml`, and the tests with the label `real_time`, passed once on two cores that
-they shared with four busy loops, at load average 25 to 42. The two runs' `[expect]` limits measure the host too, so
-a miss is now a warning; both files keep those limits in virtual time. Four tests of operations still require zero
+they shared with four busy loops, at load average 25 to 42. The two runs' `[expect]` limits measure the host too. I first
+made every miss a warning, because both files keep their limits in virtual time. An independent review rejected that:
+virtual time runs neither `src/server` nor RocksDB. A miss is now a warning only if the run reports an overloaded host
+(`late_tick_fraction` above 0.001). That is still a relaxation: CI on a host that is always busy enforces no limit in
+real time. Four tests of operations still require zero
 avoidable fallback, which is what the operations promise, and P4 and P5 are checked everywhere. A host that stalls for
 most of a horizon can fail those.
 
