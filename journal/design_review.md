@@ -32,6 +32,7 @@ differ in their names. cppcheck found nothing real, and cannot parse ten files t
 | `sim/conventional` linked all of `sim/virtual` for one header; `sim/world` used `robot` without linking it | The event queue is in `sim/world`; the link is declared |
 | A header-only include passed the link-time check of dependencies in either direction | `scripts/check_dependencies.py`, in lint. It found no violation |
 | `ChildProcess::wait_for_exit`, `MemberStatus::is_responsive`, `raft::Status::election_count`, `forwarded_request_count` were unused | Deleted |
+| `malloc_trim` in the brain had no effect, because mimalloc replaces the heap that it trims | Deleted |
 | `settle`, `call`, `boot`, `sync` in the ledger's test fixture; `ChildProcess::start`; `news`, `obstacle`, `impostor` | Renamed |
 | `Client.follow_picks` had no test | Added |
 | `python3-matplotlib` was in no package list | `benchmarks/packages.txt` |
