@@ -86,7 +86,6 @@ With those two fixes all 100,000 seeds passed (`2fba835`). With the checker as t
 | 70475, 77273, 70461 | 20% loss between brains, and a leader lost | The next leader came after 1.4 to 1.9 s. Lost heartbeats probably raise the adaptive election timeout toward its 1 s limit |
 | 29236, 72391, 65785 | Heavy loss or delay between brains, and slowed brains | In the first two the robot went from one slow brain to the next, refused by each, although by the checker's ideal model the pool had capacity. The third was not traced |
 
-Tried: repeating a forwarded boot or failover call after 60 ms instead of 500 ms. Five of the same six
-seeds still failed, so the lost call is not the cause, and the change was dropped. Not tried: counting
-only delay, not loss, toward the election timeout. The six seeds belong in `regression_seeds.txt` once
-they pass.
+Repeating a forwarded boot or failover call after 60 ms instead of 500 ms left five of the six failing,
+and was dropped. That was a wrong conclusion from too few samples: it is part of the largest gain in
+[recovery_margin.md](recovery_margin.md), which describes how these misses were removed.

@@ -1,0 +1,83 @@
+# Margin on P4
+
+## Problem
+
+Six of 100,000 fuzz seeds missed the 2 s of P4 ([fuzzing.md](fuzzing.md)). Any change of behaviour
+reshuffles the histories, so fixing those six proves nothing: 100,000 fresh seeds pass only if the true
+rate is near one in a million. That rate cannot be measured by counting failures at 40 ms a seed.
+Neither the generator nor the checker's rules were changed.
+
+## Method
+
+- `fleetsim fuzz --slow-recovery-ms N` lists the seeds whose longest recovery exceeds N. In 51,000 seeds,
+  386 exceeded 1.0 s, 144 exceeded 1.2 s, 44 exceeded 1.4 s, 16 exceeded 1.6 s and 1 exceeded 2 s. Slow
+  seeds are therefore plentiful, and their traces show the same causes as the failures.
+- To measure a fix, the fault schedules of slow seeds were run again with other values of the scenario's
+  `seed` key. That is a paired sample, dense in slow recoveries, that takes 10 s. A temporary patch did
+  this, and printed every message of the slowest robot.
+- To find rare causes, the same patch skipped the seeds without a given kind of schedule. 16,000 runs
+  then stood for the wide slowdowns among 2,000,000 seeds.
+
+## Changes, in order
+
+Each row includes those above it, and counts the runs whose longest recovery exceeds the given time.
+Differences of a few runs are noise.
+
+The 391 schedules that had exceeded 1 s, four times each (1,564 runs):
+
+| Change | 1.0 s | 1.4 s | 2.0 s |
+|---|---|---|---|
+| None | 585 | 111 | 16 |
+| Raft: heartbeats repeat small unacknowledged entries, and come every 10 ms to a silent follower. One stall raises the election timeout to at most 300 ms. Round trip and sync samples are bounded. Votes are requested every 15 to 30 ms | 466 | 54 | 4 |
+| Replica: a failed store reopens after 100 ms instead of 1 s. A lost snapshot request or grant call is repeated after 20 or 30 ms instead of 200 or 500 ms. Leader queries back off to 100 ms instead of 320 ms | 141 | 29 | 5 |
+| Robot: ledger calls go only to brains that answer probes. Leadership goes to the follower that answered last | 111 | 24 | 9 |
+| Robot: a refused robot asks for the longest delay at once, and ignores samples above the horizon. Brain: the cost model no longer overshoots a shift | 95 | 9 | 0 |
+| Robot: eight witnesses are probed at once. A leader with a stalled disk hands over after 400 ms instead of 1 s | 87 | 12 | 1 |
+| Robot: in fallback, and for the overdue timeout, only the newest answers count | 77 | 11 | 1 |
+| Robot: the reported round trip follows the same samples | 57 | 5 | 0 |
+| Placement: a refused robot gets a standby with room at once | 54 | 4 | 0 |
+
+Single schedules, or the 16 with the slowest policies:
+
+| Change | Runs | Before | After |
+|---|---|---|---|
+| Four snapshot chunks per request on a slow link | 60 of seed 12887 | 37 above 1 s | 1 |
+| A robot in fallback leaves a failing owner after three failures instead of seven, and repeats its offer to a new standby | 960 | 328 above 1 s, 5 above 2 s | 225, 1 |
+| The brain that forwarded the call becomes the owner, not the standby | 150 of seed 215291 | 11 above 1 s | 3 |
+| A leader that steps down says so with a pre-vote | Seed 200461 | 1.1 s without a leader | Not reproduced by other values of `seed`; a scripted test bounds it at 400 ms |
+| A member with the newer log campaigns when it refuses a candidate | 150 of seed 216694 | Longest 1,708 ms | Below 1,600 ms |
+
+The remaining tail was almost all slowdowns of most brains. Among 2,000,000 seeds these still held two
+failures, 1065891 and 2507348. Their 145 schedules above 1 s, 15 times each (2,175 runs):
+
+| Change | 1.0 s | 1.6 s | 2.0 s |
+|---|---|---|---|
+| None | 670 | 67 | 21 |
+| A new robot gains standing by waiting. In 1065891 each request replaced the last before it was refused, so the robot had no answer for 1.5 s | 671 | 67 | 21 |
+| Placement: a refused robot gets a brain that has run a batch; a brain that reported a hang is suspect for 3 s; a lost brain is the last resort | 613 | 37 | 7 |
+| Batches may take 1.35 times a batch of one. At 125 + 10 ms a robot and an 800 ms horizon, the size had been 1, and the capacity a fifth of what fits | 594 | 32 | 4 |
+| The calibration interval counts from the end of a batch. A worker with 300 ms batches had never been idle | 579 | 35 | 3 |
+| A young cost model rescales after three batches below 0.7 of its prediction | 570 | 30 | 4 |
+
+## What did not work
+
+- A shed robot that retried after 100 ms at first, instead of 400 ms: 225 to 220 of 960 runs above 1 s,
+  and the shed subset was no longer stable in its test. Dropped.
+- Counting the owner's answers as evidence against a silent standby: 40 to 38 of 150. Dropped.
+- Marking a seed brain as silent when a call through it timed out: with one reachable brain, every
+  other call then went to a dead one. Only probes count now.
+- A snapshot retry interval from the fastest answer so far: under loss, the first answers include
+  retries. The interval now follows the size of the previous chunk.
+- The longest delay after a single refusal raised the fallback of robots that return from an outage
+  together, so it takes two.
+- Faster leader queries and early retries saturated the replicas with 650 brains in one site. Both rates
+  now shrink with the size of the subset.
+- The first guess, that lost heartbeats inflate the election timeout, was a small part. Pauses inflated
+  it more, and fixed retry intervals outside Raft cost more than elections did.
+
+## What remains
+
+- A brain that has never run a batch has no input to calibrate with, so it learns of a hang only from a
+  robot: 0.42 of the horizon each. Five in a row exceed 2 s at a horizon of 1 s.
+- If every brain needs 300 ms, give or take 30%, and the horizon is 800 ms, the checker counts their
+  capacity, but a chunk is in time only if its worker is idle and not unlucky.
