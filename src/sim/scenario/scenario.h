@@ -52,6 +52,7 @@ struct TaskSettings {
 };
 
 inline constexpr Duration kMaxStragglerDelay = 3s;
+inline constexpr Duration kMaxReplayDelay = 8s;
 
 // The [virtual] table: conditions that only virtual time can produce.
 struct VirtualSettings {

@@ -8,7 +8,7 @@ std::optional<TamperedPacket> draw_replay(const VirtualSettings& settings, std::
     return std::nullopt;
   }
   // Short delays meet the same request, and long ones a later epoch or boot.
-  const Duration max_delay = random.draw_bernoulli(0.5) ? Duration{200ms} : Duration{8s};
+  const Duration max_delay = random.draw_bernoulli(0.5) ? Duration{200ms} : kMaxReplayDelay;
   const Duration delay = random.draw_duration(20ms, max_delay);
   const auto route = static_cast<TamperedPacket::Route>(random.draw_index(3));
   return TamperedPacket{std::string(packet), delay, route};

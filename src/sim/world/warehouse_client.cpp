@@ -6,6 +6,17 @@
 #include "sim/world/random_streams.h"
 
 namespace fleetbrain::sim {
+namespace {
+
+// A late report of a failed grasp, even a replayed one of an earlier boot, requeues a task in
+// doubt. A run that must finish every task therefore waits until no such report can be on its way.
+Duration get_late_outcome_timeout(const Scenario& scenario) {
+  return scenario.virtual_time.requires_full_recovery
+             ? std::min<Duration>(kMaxReplayDelay + kMaxStragglerDelay + 1s, scenario.drain / 2)
+             : Duration{};
+}
+
+}  // namespace
 
 WarehouseClient::WarehouseClient(const Scenario& scenario, std::uint32_t site, std::string token,
                                  HttpTransport& transport, HistoryWriter& history)
@@ -16,7 +27,8 @@ WarehouseClient::WarehouseClient(const Scenario& scenario, std::uint32_t site, s
               make_random(scenario.seed, RandomStream::kWarehouse, 2 * site), transport),
       submitter_(site, get_task_id_prefix(scenario.tasks), caller_, history),
       reader_(scenario, site, make_random(scenario.seed, RandomStream::kWarehouse, 2 * site + 1),
-              caller_, history) {}
+              caller_, history),
+      late_outcome_timeout_(get_late_outcome_timeout(scenario)) {}
 
 void WarehouseClient::start_phase(Duration now, Phase phase) {
   has_arrivals_ = phase == Phase::kWarmup || phase == Phase::kMeasurement;
@@ -24,6 +36,7 @@ void WarehouseClient::start_phase(Duration now, Phase phase) {
     reader_.start_polling(now);
   } else if (phase == Phase::kDrain) {
     next_status_time_ = now;
+    late_outcome_deadline_ = now + late_outcome_timeout_;
   } else if (phase == Phase::kFinalRead) {
     submitter_.stop_submitting();
     is_final_read_due_ = true;
@@ -90,8 +103,9 @@ void WarehouseClient::poll_open_tasks(Duration now) {
   caller_.call_api(now, "/status", {}, [this, kStatusInterval](const ApiReply& reply) {
     if (reply.status == 200) {
       const nlohmann::json& counts = reply.body.at("tasks");
-      is_drained_ =
-          counts.at("queued") == 0 && counts.at("assigned") == 0 && counts.at("started") == 0;
+      is_drained_ = counts.at("queued") == 0 && counts.at("assigned") == 0 &&
+                    counts.at("started") == 0 &&
+                    (reply.request_time >= late_outcome_deadline_ || counts.at("in_doubt") == 0);
     }
     next_status_time_ = reply.get_time() + kStatusInterval;
   });

@@ -49,6 +49,8 @@ class WarehouseClient {
   ApiCaller caller_;
   TaskSubmitter submitter_;
   LedgerReader reader_;
+  Duration late_outcome_timeout_;
+  Duration late_outcome_deadline_{};
   Duration next_arrival_time_ = Duration::max();
   Duration next_status_time_ = Duration::max();
   bool is_drained_ = false;
