@@ -6,6 +6,7 @@
 #include <sys/stat.h>
 
 #include "common/check.h"
+#include "common/text.h"
 
 namespace fleetbrain {
 namespace {
@@ -24,12 +25,13 @@ Result<FileDescriptor> lock_data_directory(const std::filesystem::path& data_dir
                : make_system_error("cannot lock " + data_directory.string());
   }
   const std::filesystem::path path = data_directory / kBrainIdFileName;
-  const std::string expected_content = std::to_string(brain_id.value);
-  if (const auto content = read_file(path, 64); !content) {
-    RETURN_IF_ERROR(replace_file(path, expected_content));
-  } else if (*content != expected_content) {
+  const Result<std::string> content = read_file(path, 64);
+  const auto owner_id = content ? parse_integer<std::uint32_t>(trim_text(*content)) : std::nullopt;
+  if (!owner_id) {
+    RETURN_IF_ERROR(replace_file(path, std::to_string(brain_id.value)));
+  } else if (*owner_id != brain_id.value) {
     return Error{fmt::format("the data directory {} belongs to brain {}, not to brain {}",
-                             data_directory.string(), *content, brain_id.value)};
+                             data_directory.string(), *owner_id, brain_id.value)};
   }
   return lock;
 }

@@ -9,7 +9,7 @@ namespace fleetbrain {
 
 // Creates `data_directory` if it is absent, and locks it against other processes until the
 // descriptor is closed. Fails if another brain id has used it: a replica that ran on a peer's disk
-// would count that peer's votes and acknowledgements twice.
+// would count that peer's votes and acknowledgements twice. A damaged record of the id is replaced.
 Result<FileDescriptor> lock_data_directory(const std::filesystem::path& data_directory,
                                            BrainId brain_id);
 

@@ -73,6 +73,15 @@ def test_a_data_directory_belongs_to_one_process_and_one_brain(cluster: LocalClu
     assert "belongs to brain 0" in cluster.run_command(*arguments, 1, expected_status=1).stderr
 
 
+def test_a_damaged_brain_id_file_is_replaced(cluster: LocalCluster) -> None:
+    path = cluster.get_data_directory(1) / "brain_id"
+    for content in (b"", b"\0", b"\xff1"):
+        cluster.stop_brain(1)
+        path.write_bytes(content)
+        cluster.start_brains()
+        assert path.read_text() == "1"
+
+
 def test_an_empty_disk_never_bootstraps(create_cluster: Callable[..., LocalCluster]) -> None:
     cluster = create_cluster()
     for brain_id in range(3):
