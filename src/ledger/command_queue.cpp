@@ -10,8 +10,8 @@
 namespace fleetbrain {
 namespace {
 
-// A command ends with the operation that exceeds this size.
-constexpr std::size_t kCommandTargetBytes = 64 << 10;
+// A command ends with the operation that exceeds this size. Applying it delays all other input.
+constexpr std::size_t kCommandTargetBytes = 4 << 10;
 constexpr std::size_t kMaxPendingBytes = 32 << 20;
 constexpr std::size_t kMaxPendingCount = 100'000;
 

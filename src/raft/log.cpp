@@ -250,8 +250,10 @@ std::vector<Entry> Log::take_committed_entries() {
   if (!has_deliverable_entries()) {
     return {};
   }
-  std::vector<Entry> entries = read_entries(
-      applied_index_ + 1, std::min(commit_index_, synced_index_), options_.max_apply_bytes);
+  const std::size_t max_bytes =
+      std::min(std::max(backlog_bytes_ / 4, options_.min_apply_bytes), options_.max_apply_bytes);
+  std::vector<Entry> entries =
+      read_entries(applied_index_ + 1, std::min(commit_index_, synced_index_), max_bytes);
   for (const Entry& entry : entries) {
     if (entry.index() >= get_first_cached_index()) {
       backlog_bytes_ -= get_entry_size(entry);

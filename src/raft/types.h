@@ -66,7 +66,10 @@ struct Options {
 
   std::size_t max_append_bytes = 256 << 10;  // Per message; a larger entry is sent alone.
   std::size_t max_inflight_bytes = 4 << 20;  // Per follower.
-  std::size_t max_apply_bytes = 1 << 20;     // Per drain_output call.
+  // One drain_output call delivers a quarter of the unapplied entries, within these limits. So the
+  // caller answers and reads input in between, and a backlog still shrinks under any load.
+  std::size_t min_apply_bytes = 4 << 10;
+  std::size_t max_apply_bytes = 1 << 20;
   std::size_t max_cache_bytes = 4 << 20;     // Of applied entries.
   std::size_t max_backlog_bytes = 64 << 20;  // Of entries not yet applied.
   std::size_t max_pending_read_count = 1 << 20;
