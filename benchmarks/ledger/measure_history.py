@@ -8,6 +8,7 @@ import re
 import shutil
 import subprocess
 import time
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
@@ -23,9 +24,11 @@ SAMPLE_COUNT = 3000
 class TimedClient:
     """One kept connection to the leader, which records each request's latency."""
 
-    def __init__(self, cluster: LocalCluster) -> None:
+    def __init__(self, cluster: LocalCluster, pick_count: int) -> None:
         self.connection = http.client.HTTPConnection(cluster.get_api_address(cluster.find_leader()))
         self.headers = {"Authorization": f"Bearer {cluster.token}"}
+        self.pick_count = pick_count
+        self.task_ids: list[str] = []  # From the feed, and not yet used.
         self.latencies_s: list[float] = []
 
     def send_request(self, target: str, expected_status: int, body: Any = None) -> Any:
@@ -38,9 +41,22 @@ class TimedClient:
         assert response.status == expected_status, text
         return json.loads(text)
 
-    def print_latencies(self, name: str) -> None:
-        print(f"  {name}: {describe_latencies(self.latencies_s)}", flush=True)
-        self.latencies_s = []
+    def read_page(self) -> None:
+        after = random.randrange(self.pick_count - PAGE_SIZE)
+        page = self.send_request(f"{PICKS}?after=0-{after}&limit={PAGE_SIZE}", 200)["picks"]
+        assert [pick["sequence"] - after for pick in page] == list(range(1, PAGE_SIZE + 1))
+        self.task_ids += [pick["task_id"] for pick in random.sample(page, 2)]
+
+    def read_task(self) -> None:
+        task_id = self.task_ids.pop()
+        task = self.send_request(f"{TASKS}/{task_id}", 200)
+        assert (task["id"], task["state"]) == (task_id, "picked")
+
+    def submit_duplicate_task(self) -> None:
+        self.send_request(TASKS, 409, {"id": self.task_ids.pop(), "priority": 1})
+
+    def submit_new_task(self) -> None:
+        self.send_request(TASKS, 201, {"id": random.randbytes(8).hex()})
 
 
 def get_directory_bytes(directory: Path, pattern: str = "*") -> int:
@@ -59,25 +75,20 @@ def preload_replicas(cluster: LocalCluster, pick_count: int) -> None:
     subprocess.run(["sync", "--file-system", directory], check=True)
 
 
-def measure_requests(cluster: LocalCluster, pick_count: int) -> None:
-    client = TimedClient(cluster)
-    picks = []
-    for _ in range(SAMPLE_COUNT):
-        after = random.randrange(pick_count - PAGE_SIZE)
-        page = client.send_request(f"{PICKS}?after=0-{after}&limit={PAGE_SIZE}", 200)["picks"]
-        assert [pick["sequence"] - after for pick in page] == list(range(1, PAGE_SIZE + 1))
-        picks.append(random.choice(page))
-    client.print_latencies(f"feed page of {PAGE_SIZE}")
-    for pick in picks:
-        task = client.send_request(f"{TASKS}/{pick['task_id']}", 200)
-        assert (task["id"], task["state"]) == (pick["task_id"], "picked")
-    client.print_latencies("task lookup")
-    for pick in picks:
-        client.send_request(TASKS, 409, {"id": pick["task_id"], "priority": 1})
-    client.print_latencies("refused duplicate id")
-    for _ in picks:
-        client.send_request(TASKS, 201, {"id": random.randbytes(8).hex()})
-    client.print_latencies("new task")
+def measure_requests(clusters: dict[int, LocalCluster]) -> None:
+    """The clusters take turns with each request, so that the host's noise reaches all alike."""
+    clients = [TimedClient(cluster, pick_count) for pick_count, cluster in clusters.items()]
+    for name, send_request in (
+            (f"feed page of {PAGE_SIZE}", TimedClient.read_page),
+            ("task lookup", TimedClient.read_task),
+            ("refused duplicate id", TimedClient.submit_duplicate_task),
+            ("new task", TimedClient.submit_new_task)):
+        for client in clients * SAMPLE_COUNT:
+            send_request(client)
+        for client in clients:
+            print(f"  {name}, {client.pick_count} picks: {describe_latencies(client.latencies_s)}",
+                  flush=True)
+            client.latencies_s = []
 
 
 def measure_start(cluster: LocalCluster, brain_id: int) -> float:
@@ -131,16 +142,21 @@ def measure_backup(cluster: LocalCluster, pick_count: int) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--picks", type=int, nargs="+", default=[10_000, 55_000_000])
-    for pick_count in parser.parse_args().picks:
-        print(f"{pick_count} picks, {describe_host()}", flush=True)
-        with create_cluster() as cluster:
+    with ExitStack() as stack:
+        clusters = {pick_count: stack.enter_context(create_cluster())
+                    for pick_count in parser.parse_args().picks}
+        for pick_count, cluster in clusters.items():
+            print(f"{pick_count} picks")
             preload_replicas(cluster, pick_count)
             cluster.start_brains()
-            measure_requests(cluster, pick_count)
+        print(f"Requests, {describe_host()}")
+        measure_requests(clusters)
+        for pick_count, cluster in clusters.items():
+            print(f"{pick_count} picks")
             measure_recovery(cluster)
-            print("  from the rebuilt replica alone:")
-            measure_requests(cluster, pick_count)
             measure_backup(cluster, pick_count)
+        print(f"Requests to the rebuilt replica alone, {describe_host()}")
+        measure_requests(clusters)
 
 
 if __name__ == "__main__":

@@ -4,6 +4,8 @@ Four brains serve 100 arms of one site, and replicate another site that gets the
 """
 
 import argparse
+import os
+import re
 import shutil
 import subprocess
 import tempfile
@@ -12,7 +14,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 from fleet_run import FleetRun
-from local_cluster import BINARY_DIRECTORY, LocalCluster
+from local_cluster import BINARY_DIRECTORY, LocalCluster, wait_until
 from write_load import TASKS, describe_host
 
 BURST_TASK_COUNT = 50_000
@@ -43,17 +45,38 @@ def transfer_snapshot(cluster: LocalCluster) -> None:
     shutil.rmtree(cluster.get_data_directory(new_id) / "site-0")
 
 
+def install_history(cluster: LocalCluster) -> list[Path]:
+    """Replaces each closed store of the site with the preloaded one. Returns the table files."""
+    for store in cluster.directory.glob("data/*/site-0"):
+        shutil.rmtree(store)
+        store.mkdir()
+        for path in cluster.directory.glob("history/site-0/*"):
+            # Table files never change, so a link spares the disk a copy.
+            (os.link if path.suffix == ".sst" else shutil.copy)(path, store / path.name)
+    return list(cluster.directory.glob("data/*/site-0/*.sst"))
+
+
+def compact_history(cluster: LocalCluster) -> None:
+    """Reopens the three replicas with uncompacted stores, and waits until all are rewritten."""
+    config_text = cluster.config_path.read_text()
+    cluster.edit_config(re.findall(r"\[\[sites\]\]\nid = 0\n(?:.+\n)+", config_text)[0], "")
+    cluster.run_command("config", "reload")
+    table_paths = install_history(cluster)
+    cluster.config_path.write_text(config_text)
+    cluster.run_command("config", "reload")
+    wait_until(lambda: not any(path.exists() for path in table_paths))
+
+
 def measure_latency(do_work: Callable[[LocalCluster], None], options: argparse.Namespace) -> None:
     with tempfile.TemporaryDirectory(prefix="fleetbrain-benchmark-") as directory:
         cluster = LocalCluster(Path(directory), brain_count=4, sites=("north", "south"))
         cluster.edit_config("max_queued_tasks = 200000", "max_queued_tasks = 20000000")
-        history_directory = cluster.directory / "history"
+        preload_options = ["--compaction-backlog"] if do_work is compact_history else []
         subprocess.run([BINARY_DIRECTORY / "ledger_preload", cluster.config_path,
-                        history_directory, str(options.picks)], check=True)
+                        cluster.directory / "history", str(options.picks), *preload_options],
+                       check=True)
         cluster.bootstrap_brains()
-        for store in cluster.directory.glob("data/*/site-0"):
-            shutil.rmtree(store)
-            shutil.copytree(history_directory / "site-0", store)
+        install_history(cluster)
         try:
             cluster.start_brains()
             with FleetRun(cluster, "south", robot_count=100, duration_s=options.seconds) as run:
@@ -79,7 +102,7 @@ def main() -> None:
     options = parser.parse_args()
     print(describe_host())
     for _ in range(options.rounds):
-        for do_work in (do_nothing, submit_burst, transfer_snapshot):
+        for do_work in (do_nothing, submit_burst, transfer_snapshot, compact_history):
             measure_latency(do_work, options)
 
 

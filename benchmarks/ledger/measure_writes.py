@@ -10,9 +10,9 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 
-from local_cluster import LocalCluster, start_process, wait_until
+from local_cluster import start_process, wait_until
 from write_load import (Write, check_records, create_cluster, describe_host, describe_latencies,
-                        read_clock, read_queued_ids, run_load)
+                        read_clock, read_queued_ids, read_term, run_load)
 
 WARMUP_S = 1.0
 
@@ -32,11 +32,6 @@ def measure_load(name: str, options: argparse.Namespace, arguments: list[str],
     print(f"  {name:10} {rate:7.0f} writes/s, {describe_latencies(latencies_s)}, "
           f"{retry_count} retries", flush=True)
     return rate, writes
-
-
-def read_term(cluster: LocalCluster) -> int:
-    status = cluster.run_json_command("ledger", "status", "north")
-    return max(int(replica["term"]) for replica in status["replicas"])
 
 
 def measure_fleetbrain(options: argparse.Namespace) -> float:

@@ -76,6 +76,11 @@ def check_records(writes: Iterable[Write], stored_ids: set[str]) -> None:
         raise SystemExit(f"error: {len(missing_ids)} acknowledged records are missing")
 
 
+def read_term(cluster: LocalCluster) -> int:
+    status = cluster.run_json_command("ledger", "status", "north")
+    return max(int(replica["term"]) for replica in status["replicas"])
+
+
 def read_queued_ids(cluster: LocalCluster) -> set[str]:
     task_ids: set[str] = set()
     after = ""
