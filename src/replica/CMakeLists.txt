@@ -1,1 +1,1 @@
-fleetbrain_add_library(replica fleetbrain::ledger fleetbrain::raft fleetbrain::proto Boost::headers fmt::fmt)
+fleetbrain_add_library(replica fleetbrain::ledger fleetbrain::placement fleetbrain::raft fleetbrain::proto Boost::headers fmt::fmt)

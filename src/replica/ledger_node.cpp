@@ -93,6 +93,7 @@ class LedgerNode::Implementation {
   void update_config(BrainTime now, std::shared_ptr<const ClusterConfig> config) {
     now_ = now;
     context_.config = std::move(config);
+    router_.update_config();
     for (auto entry = supervisors_.begin(); entry != supervisors_.end();) {
       if (context_.config->find_site(entry->first) == nullptr) {
         entry = close_replica(now, entry, "the site left the configuration");

@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "ledger/responses.h"
+#include "placement/site_subset.h"
 
 namespace fleetbrain {
 namespace {
@@ -26,6 +29,12 @@ constexpr Duration kEarlyRetryInterval = 30ms;
 constexpr int kMaxEarlyRetryCount = 4;
 constexpr Duration kEarlyRetryTokenInterval = 8ms;
 constexpr int kMaxEarlyRetryTokenCount = 32;
+// Every brain of a site reacts to a slow leader at once. In a larger subset, each therefore gets a
+// share of the queries and early retries of this many brains, or they would saturate every member.
+constexpr double kFullRateBrainCount = 40;
+constexpr int kMaxQueryTokenCount = 2;
+// A new leader announces itself to the brains that have queried it within a second.
+constexpr Duration kMaxQueryTokenInterval = 800ms;
 
 bool is_waiting_for_grant(const proto::LedgerRequest& request) {
   const proto::SyncRequest& sync = request.robot_call().sync_request();
@@ -75,13 +84,12 @@ void Router::Route::forget_leader(BrainTime now, BrainId brain_id) {
   }
 }
 
-bool Router::Route::take_early_retry_token(BrainTime now) {
-  const BrainTime time = std::max(token_refill_time, now) + kEarlyRetryTokenInterval;
-  if (time > now + kEarlyRetryTokenInterval * kMaxEarlyRetryTokenCount) {
-    return false;
-  }
-  token_refill_time = time;
-  return true;
+void Router::Route::set_brain_count(std::size_t brain_count) {
+  const double factor = std::max(1.0, static_cast<double>(brain_count) / kFullRateBrainCount);
+  query_tokens.set_rate(std::min(scale_duration(kQueryInterval, factor), kMaxQueryTokenInterval),
+                        kMaxQueryTokenCount);
+  early_retry_tokens.set_rate(scale_duration(kEarlyRetryTokenInterval, factor),
+                              static_cast<int>(std::ceil(kMaxEarlyRetryTokenCount / factor)));
 }
 
 Router::Router(NodeContext& context, LocalHandler local_handler)
@@ -104,7 +112,7 @@ void Router::submit_request(BrainTime now, proto::LedgerRequest request, Duratio
                                                   requests_.size(), pending_byte_count_)));
     return;
   }
-  Route& route = routes_[SiteId{request.site_id()}];
+  Route& route = get_route(SiteId{request.site_id()});
   busy_routes_.emplace(SiteId{request.site_id()}, &route);
   if (route.pending_count++ == 0 && route.leader_id && route.query_count == 0) {
     route.query_time = now + kSilenceTimeout;
@@ -152,7 +160,7 @@ void Router::handle_response(BrainTime now, BrainId sender_id, std::uint64_t req
 
 void Router::handle_leader_info(BrainTime now, BrainId sender_id, SiteId site_id,
                                 const proto::LeaderInfo& info) {
-  Route& route = routes_[site_id];
+  Route& route = get_route(site_id);
   const std::optional<BrainId> leader_id =
       info.has_leader_id() ? std::optional(BrainId{info.leader_id()}) : std::nullopt;
   const bool is_from_leader = leader_id == sender_id;
@@ -189,6 +197,12 @@ void Router::handle_disconnect(BrainTime now, BrainId peer_id) {
   }
 }
 
+void Router::update_config() {
+  for (auto& [site_id, route] : routes_) {
+    route.set_brain_count(compute_site_subset(*context_.config, site_id).size());
+  }
+}
+
 void Router::handle_timeout(BrainTime now) {
   // Requests that callbacks submit wait for the next call.
   for (std::size_t count = timers_.size(); count > 0 && !timers_.empty(); --count) {
@@ -204,7 +218,7 @@ void Router::handle_timeout(BrainTime now) {
     }
   }
   for (const auto& [site_id, route] : busy_routes_) {
-    if (get_query_deadline(*route) <= now) {
+    if (get_query_deadline(*route) <= now && route->query_tokens.take_token(now)) {
       query_leader(now, site_id, *route);
     }
   }
@@ -227,6 +241,14 @@ proto::LeaderInfo Router::get_member_hint(SiteId site_id) const {
     }
   }
   return info;
+}
+
+Router::Route& Router::get_route(SiteId site_id) {
+  const auto [entry, is_new] = routes_.try_emplace(site_id);
+  if (is_new) {
+    entry->second.set_brain_count(compute_site_subset(*context_.config, site_id).size());
+  }
+  return entry->second;
 }
 
 void Router::send_request(BrainTime now, std::uint64_t request_id, PendingRequest& pending) {
@@ -255,7 +277,7 @@ void Router::send_request(BrainTime now, std::uint64_t request_id, PendingReques
 
 Duration Router::choose_retry_interval(BrainTime now, PendingRequest& pending) {
   if (pending.early_retry_count < kMaxEarlyRetryCount && is_waiting_for_grant(*pending.request) &&
-      routes_.at(SiteId{pending.request->site_id()}).take_early_retry_token(now)) {
+      routes_.at(SiteId{pending.request->site_id()}).early_retry_tokens.take_token(now)) {
     ++pending.early_retry_count;
     return kEarlyRetryInterval;
   }
@@ -321,7 +343,9 @@ void Router::query_leader(BrainTime now, SiteId site_id, Route& route) {
 }
 
 BrainTime Router::get_query_deadline(const Route& route) const {
-  return route.leader_id != context_.brain_id ? route.query_time : BrainTime::max();
+  return route.leader_id != context_.brain_id
+             ? std::max(route.query_time, route.query_tokens.get_next_token_time())
+             : BrainTime::max();
 }
 
 }  // namespace fleetbrain

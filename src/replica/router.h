@@ -11,6 +11,7 @@
 
 #include "ledger/ledger_client.h"
 #include "replica/node_context.h"
+#include "replica/token_bucket.h"
 
 namespace fleetbrain {
 
@@ -33,6 +34,8 @@ class Router {
   void handle_leader_info(BrainTime now, BrainId sender_id, SiteId site_id,
                           const proto::LeaderInfo& info);
   void handle_disconnect(BrainTime now, BrainId peer_id);
+  // Call it after the configuration of the context has changed.
+  void update_config();
   void handle_timeout(BrainTime now);
   [[nodiscard]] BrainTime get_next_deadline() const;
 
@@ -49,9 +52,11 @@ class Router {
     // Queries since the leader was last heard. They are sent only while requests are pending.
     int query_count = 0;
     BrainTime query_time;
-    BrainTime token_refill_time;  // When the bucket of early retries is full again.
+    TokenBucket query_tokens;
+    TokenBucket early_retry_tokens;
 
-    bool take_early_retry_token(BrainTime now);
+    // `brain_count` is the size of the site's subset.
+    void set_brain_count(std::size_t brain_count);
     void confirm_leader(BrainTime now);
     // No-op unless `brain_id` is the leader.
     void forget_leader(BrainTime now, BrainId brain_id);
@@ -68,6 +73,7 @@ class Router {
     int early_retry_count = 0;
   };
 
+  Route& get_route(SiteId site_id);
   void send_request(BrainTime now, std::uint64_t request_id, PendingRequest& pending);
   Duration choose_retry_interval(BrainTime now, PendingRequest& pending);
   void schedule_request(std::uint64_t request_id, PendingRequest& pending, BrainTime time);

@@ -138,5 +138,20 @@ TEST_F(RouterTest, RepeatsALimitedNumberOfLostBootCallsEarly) {
   EXPECT_EQ(response_count, 90);
 }
 
+// Counts the messages that a brain sends in 4 s while no member answers.
+int count_unanswered_messages(std::uint32_t brain_count) {
+  TestCluster cluster({.brain_count = brain_count});
+  cluster.start_brain(kClient);
+  cluster.submit_request(kClient, make_get_request("a"), 5s, [](const Response&) {});
+  cluster.run_for(4s);
+  return cluster.sent_message_count;
+}
+
+TEST(RouterScaleTest, LeaderQueriesOfAllBrainsDoNotGrowWithTheSubset) {
+  const int small_subset_total = 40 * count_unanswered_messages(40);
+  EXPECT_GT(small_subset_total, 0);
+  EXPECT_LT(640 * count_unanswered_messages(640), 3 * small_subset_total);
+}
+
 }  // namespace
 }  // namespace fleetbrain

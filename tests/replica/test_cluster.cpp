@@ -75,6 +75,7 @@ class TestCluster::Brain : public LedgerEnvironment {
         index_(index) {}
 
   void send_peer_message(BrainId receiver_id, proto::PeerMessage message) override {
+    ++cluster_.sent_message_count;
     if (cluster_.isolated_indices.contains(index_) ||
         cluster_.isolated_indices.contains(receiver_id.value) ||
         cluster_.random_.draw_bernoulli(cluster_.loss_probability)) {

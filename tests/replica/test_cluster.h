@@ -67,6 +67,7 @@ class TestCluster {
 
   double loss_probability = 0;
   std::set<std::uint32_t> isolated_indices;
+  int sent_message_count = 0;  // Lost ones included.
 
  private:
   class Brain;
