@@ -83,9 +83,12 @@ void ChunkSession::handle_timeout(RobotTime now) {
 // Replaces the running chunk sooner after a miss. A saturated owner would refuse the early request.
 void ChunkSession::advance_next_request(const ChunkHeader& missed_request) {
   const bool is_rate_reduced = pacer_.get_period() > from_seconds(1 / context_.options.rate_hz);
-  if (!is_rate_reduced && missed_request.sequence == newest_sequence_ &&
+  const bool is_first_miss = missed_request.sequence.value == newest_chunk_sequence_.value + 1;
+  if (!is_rate_reduced && (is_first_miss || coverage_end_ < missed_request.start_time) &&
+      missed_request.sequence == newest_sequence_ &&
       !context_.leases.get_detector().should_probe_owner()) {
     pacer_.advance_next_request();
+    advanced_sequence_.value = newest_sequence_.value + 1;
   }
 }
 
@@ -263,6 +266,11 @@ void ChunkSession::handle_go_local(RobotTime now, const proto::GoLocal& message)
   }
   ++context_.counters.go_local_count;
   const Reason::Reason reason = message.reason();
+  const bool is_covered = coverage_end_ >= header->start_time;
+  // An advanced request has probably met the same stall as the one before it.
+  if (reason == Reason::REASON_DEADLINE && header->sequence == advanced_sequence_ && is_covered) {
+    return;
+  }
   const bool requires_handover =
       reason == Reason::REASON_DRAINING || reason == Reason::REASON_INVALID_GRANT;
   const bool has_failed = requires_handover || reason == Reason::REASON_DEADLINE ||
@@ -271,7 +279,9 @@ void ChunkSession::handle_go_local(RobotTime now, const proto::GoLocal& message)
     return;
   }
   if (reason == Reason::REASON_DEADLINE) {
-    advance_next_request(*header);
+    if (!is_covered) {
+      advance_next_request(*header);
+    }
     delay_estimator_.handle_missed_deadline(header->start_time - header->observation_time);
   } else if (reason == Reason::REASON_SHED || reason == Reason::REASON_POLICY_FAILURE) {
     delay_estimator_.handle_refusal();

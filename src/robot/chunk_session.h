@@ -78,6 +78,7 @@ class ChunkSession {
   PlanSequence newest_sequence_;
   PlanSequence newest_answered_sequence_;
   PlanSequence newest_chunk_sequence_;
+  PlanSequence advanced_sequence_;  // Of the newest request that advance_next_request moved.
   std::uint64_t scene_version_ = 0;
   RobotTime coverage_end_;  // The expiry of the newest chunk.
   RobotTime gap_end_;       // The start of the newest chunk that follows a time without one.

@@ -190,40 +190,41 @@ TEST_F(ChunkTest, FollowsPeriodAndPhaseWithoutALongGap) {
   EXPECT_EQ(cluster.count_fallback_ticks(start_time), 0);
 }
 
-TEST_F(ChunkTest, RefusedRequestAdvancesTheNextOneOnlyAtTheFullRate) {
-  const struct {
-    Duration period;
-    Duration expected_gap;
-  } cases[] = {{100ms, 50ms}, {120ms, 120ms}};
-  for (const auto& [period, expected_gap] : cases) {
-    cluster.brains[0].terms.set_period_ns(period.count());
-    cluster.run_for(1s);
-    const RobotTime case_start_time = cluster.get_time();
-    cluster.brains[0].modify_answer = [is_first = true](const auto&, auto& answer) mutable {
-      if (std::exchange(is_first, false)) {
-        refuse_request(answer, proto::GoLocal::REASON_DEADLINE);
-      }
-    };
-    cluster.run_for(1s);
-    const auto requests = cluster.find_messages(kRequestCase, case_start_time);
-    ASSERT_GE(requests.size(), 3);
-    EXPECT_EQ(requests[1].time - requests[0].time, expected_gap);
-    EXPECT_EQ(requests[2].time - requests[0].time, 2 * period);
-  }
-}
-
-TEST_F(ChunkTest, LostRequestAdvancesTheNextOne) {
-  cluster.run_for(3s);
-  const RobotTime lost_time = cluster.find_messages(kRequestCase).back().time + 200ms;
+// Drops the packets of one periodic request, and returns that request's time.
+RobotTime drop_periodic_request(ScriptedCluster& cluster, Duration period) {
+  cluster.brains[0].terms.set_period_ns(period.count());
+  cluster.run_for(4s);
+  const RobotTime lost_time = cluster.find_messages(kRequestCase).back().time + 2 * period;
   cluster.run_for(lost_time - 20ms - cluster.get_time());
   cluster.is_link_up = false;
   cluster.run_for(40ms);
   cluster.is_link_up = true;
+  return lost_time;
+}
+
+TEST_F(ChunkTest, LostRequestAdvancesTheNextOneOnlyAtTheFullRate) {
+  for (const Duration period : {100ms, 120ms}) {
+    const RobotTime lost_time = drop_periodic_request(cluster, period);
+    cluster.run_for(500ms);
+    const auto requests = cluster.find_messages(kRequestCase, lost_time + 1ms);
+    ASSERT_GE(requests.size(), 2);
+    EXPECT_EQ(requests[0].time < lost_time + period, period == 100ms);
+    EXPECT_EQ(requests[1].time, lost_time + 2 * period);
+  }
+}
+
+TEST_F(ChunkTest, RefusalOfAnAdvancedRequestDoesNotCountAgainstTheOwner) {
+  drop_periodic_request(cluster, 100ms);
+  const Duration delay = cluster.get_status().delay;
+  cluster.brains[0].modify_answer = [is_first = true](const auto&, auto& answer) mutable {
+    if (std::exchange(is_first, false)) {
+      refuse_request(answer, proto::GoLocal::REASON_DEADLINE);
+    }
+  };
   cluster.run_for(500ms);
-  const auto requests = cluster.find_messages(kRequestCase, lost_time + 1ms);
-  ASSERT_GE(requests.size(), 2);
-  EXPECT_LT(requests[0].time, lost_time + 70ms);
-  EXPECT_EQ(requests[1].time, lost_time + 200ms);
+  EXPECT_EQ(cluster.get_status().counters.go_local_count, 1);
+  EXPECT_EQ(cluster.get_status().delay, delay);
+  EXPECT_EQ(cluster.get_status().owner_id, BrainId{0});
 }
 
 TEST_F(ChunkTest, ShedRobotWaitsForTheRetryTimeAndKeepsItsOwner) {
