@@ -73,8 +73,12 @@ class Cluster:
                     [FLEETBRAIN, "brain", "--config", self.config_path,
                      *self.get_brain_options(brain)], stderr=log)
         for brain in brains:
-            wait_until(lambda: self.api.send_request(brain, "GET", "/readyz")[0] == 200,
-                       f"/readyz of brain={brain}")
+            wait_until(lambda: self._is_ready(brain), f"/readyz of brain={brain}")
+
+    def _is_ready(self, brain: int) -> bool:
+        if (status := self.processes[brain].poll()) is not None:
+            raise RuntimeError(f"brain={brain} exited with status={status}; see {self.directory}")
+        return self.api.send_request(brain, "GET", "/readyz")[0] == 200
 
     def stop_brain(self, brain: int, signal_number: int = signal.SIGKILL) -> int:
         process = self.processes.pop(brain)

@@ -17,6 +17,7 @@ EXPECTED_RECORD: dict[str, Any] = {
     "P1.blocked_ticks": 0,
     "P2.backward_ticks": [],
     "P3.doubt_not_resumed": ["next", "in_doubt", "robot_restarted"],
+    "P3.feed_after_corruption": BACKUP_FEED,
     # Submit, read, feed, /healthz, /metrics, ledger status.
     "P3.statuses_without_majority": [503, 503, 503, 200, 200, 200],
     # docs/api.md. For no role, read, submit and admin: a read, a cancel and a resolve of no task.

@@ -4,9 +4,12 @@ It records what the API and the SDK returned. contract_checks.py holds the expec
 """
 
 import itertools
+import random
 import shutil
 import time
+from collections.abc import Callable
 from dataclasses import replace
+from pathlib import Path
 from typing import Any
 
 from api_client import Api, wait_until
@@ -35,6 +38,7 @@ class ContractProbe:
             self._probe_attempts()
             self._probe_doubt()
             self._probe_second_copy()
+            self._probe_corrupt_disks()
             self._probe_quorum_loss()
             self._probe_restore()
             self._probe_revocation()
@@ -128,6 +132,17 @@ class ContractProbe:
             self._robot.run_until(lambda _: first_copy.get_status().state.name == "FENCED",
                                   "the first copy to be fenced")
         self._robot.run_new_chunk()
+
+    def _probe_corrupt_disks(self) -> None:
+        """Damages every file of one replica after another, each in a different way."""
+        cluster = self._cluster
+        damages: list[Callable[[int], bytes]] = [bytes, random.Random(0).randbytes, lambda _: b""]
+        for brain, make_content in zip(cluster.get_site(PROBE_SITE)["replicas"], damages):
+            cluster.stop_brain(brain)
+            for path in filter(Path.is_file, cluster.get_data_directory(brain).rglob("*")):
+                path.write_bytes(make_content(path.stat().st_size))
+            cluster.start_brains(brain)
+        self.record["P3.feed_after_corruption"] = self._read_feed("task_id")
 
     def _probe_quorum_loss(self) -> None:
         cluster = self._cluster

@@ -33,7 +33,7 @@ def operate_site(cluster: Cluster, site: str) -> dict[str, Any]:
 
 
 def run_operations(scenario: Path, output: Path, seed: int) -> None:
-    """Writes the history, the HTTP record and contract.json. The scenario has one site."""
+    """Writes history, HTTP record and contract.json. The scenario has one site, run_id = 1."""
     settings = tomllib.loads(scenario.read_text())
     site, brain_count = settings["sites"][0], settings["brains"]["count"]
     output.mkdir(parents=True)

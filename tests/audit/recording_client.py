@@ -21,8 +21,8 @@ from urllib.parse import quote
 
 from api_client import Api, wait_until
 
-# fleetsim's final read lists the ids that start with "task-".
-TASK_ID_PREFIX = "task-audit/"
+# fleetsim's final read lists the ids that start with "task-", or with run_id = 1, "task-1-".
+TASK_ID_PREFIX = "task-1-audit/"
 THREADS_PER_SITE = 6
 
 

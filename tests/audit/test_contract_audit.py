@@ -21,7 +21,7 @@ SCENARIO = """
 duration_s = 6
 warmup_s = 1
 brains = { count = 5, replicas = 3 }
-tasks = { per_robot_hour = 900, pick_duration_s = 1.5 }
+tasks = { run_id = 1, per_robot_hour = 900, pick_duration_s = 1.5 }
 sites = [{ name = "dock", robots = 10 }]
 """
 
