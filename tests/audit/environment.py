@@ -60,6 +60,9 @@ class Environment:
         self.brain_faults = [fault for fault in self.faults if fault.kind in BRAIN_KINDS]
         self.segments = self._compute_segments()
 
+    def get_measured_interval(self) -> Interval:
+        return self.phases["measurement"], self.phases["drain"]
+
     def get_link_faults(self, power_on: Event, kind: str) -> list[Interval]:
         key = (kind, self.scenario["sites"][power_on["site"]]["name"], power_on["access_point"])
         return [(fault.start, fault.end) for fault in self.faults if key == (

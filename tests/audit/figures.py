@@ -26,16 +26,23 @@ class Figures:
             self.counts["tasks_accepted"] += any(
                 submit["result"] in ("created", "duplicate") for submit in task["submit"])
 
-    def add_boot(self, boot: Boot) -> None:
-        start, end = (boot.environment.phases[phase] for phase in ("measurement", "drain"))
-        refused = {reply["sequence"] for reply in boot.events["reply"] if not reply["is_chunk"]}
-        for sequence, request in boot.requests.items():
-            if not start <= request["time_ns"] < end:
-                continue
-            self.counts["go_local_count"] += sequence in refused
-            if chunk := boot.chunks.get((sequence, request["epoch"])):
-                self._latencies_ns.append(chunk["time_ns"] - request["time_ns"])
-                self.counts["late_chunks"] += self._latencies_ns[-1] > request["delay_ns"]
+    def add_requests(self, boots: list[Boot]) -> None:
+        """`boots` are those of one robot: a reply can arrive in a later boot than its request."""
+        refused = {reply["sequence"] for boot in boots for reply in boot.events["reply"]
+                   if not reply["is_chunk"]}
+        chunks = {key: chunk for boot in reversed(boots) for key, chunk in boot.chunks.items()}
+        for boot in boots:
+            start, end = boot.environment.get_measured_interval()
+            for sequence, request in boot.requests.items():
+                if not start <= request["time_ns"] < end:
+                    continue
+                self.counts["go_local_count"] += sequence in refused
+                if chunk := chunks.get((sequence, request["epoch"])):
+                    self._latencies_ns.append(chunk["time_ns"] - request["time_ns"])
+                    self.counts["late_chunks"] += self._latencies_ns[-1] > request["delay_ns"]
+
+    def add_chunk_runs(self, boot: Boot) -> None:
+        start, end = boot.environment.get_measured_interval()
         outages = boot.environment.get_link_faults(boot.power_on, "ap_outage")
         intervals = list(subtract_intervals((max(start, boot.start), min(end, boot.end)), outages))
         self.counts["connected_ns"] += int(sum(last - first for first, last in intervals))

@@ -82,13 +82,14 @@ class HistoryAudit:
     def _check_robot(self, events: list[Event]) -> None:
         boots = split_boots(events, self._environment)
         self.findings += [*check_order(boots), *check_ownership(events)]
+        self.figures.add_requests(boots)
         for boot in boots:
             self.findings += [*check_chunk_runs(boot), *check_motion(boot),
                               *check_boot_without_majority(boot)]
             outages = find_outages(events, boot)
             tick_count, avoidable_tick_count = count_ticks(boot, outages)
             self.figures.counts.update(tick_count=tick_count, avoidable_ticks=avoidable_tick_count)
-            self.figures.add_boot(boot)
+            self.figures.add_chunk_runs(boot)
             self._late_chunks.add_boot(boot)
             self._long_fallbacks += find_long_fallbacks(boot, outages)
             self._boot_intervals[boot.power_on["site"], boot.power_on["robot_id"]].append(
