@@ -30,7 +30,7 @@ time per write on the busy one, which varies by about 10%:
 | Immediate peer writes and batching | 19.6 to 18.9: within the noise |
 | A Protobuf arena for each applied command | No gain that could be seen; removed |
 
-## What limits it now
+## What limited it then
 
 The leader's ledger thread is about 85% busy. Its profile is flat: the lookup that refuses a duplicate
 id 18%, RocksDB writes 15%, peer sockets and sealing 18%, allocation 15% (partly inside the others).
@@ -74,4 +74,67 @@ The CPU time fell in every pair. The change in the rate is within the noise.
 - **Overwriting a zero-filled file** takes 0.3-0.7 ms a sync where appending takes 0.65-0.87 ms (three
   processes, 20 kB and `fdatasync` each). It was not built into the write-ahead log, because it changes
   how recovery finds the end of a file. With a writer thread for state changes (11% of the ledger
-  thread), it is the next thing to try.
+  thread), it was the next thing to try.
+
+## Third pass: move work to other threads
+
+On an idle 32-vCPU machine, 2 s a run. Each cell has three alternating runs, in thousands of writes a
+second; the third run of a session was often the fastest for every variant. "us" is the leader's
+ledger-thread time a write. Compare only within a table.
+
+I began with the sync and with allocations, and they were not the limit:
+
+| Version | Rate | us | Sync, ms |
+|---|---|---|---|
+| Before | 51.4, 50.6, 54.1 | 15.8, 16.6, 15.4 | 1.16, 1.18, 1.04 |
+| Results not serialized, B-trees for two `std::map`s, memtable insert hints | 51.2, 48.6, 53.6 | 15.9, 16.8, 15.1 | 1.22, 1.30, 1.15 |
+| And zeros ahead of the log's data | 51.7, 51.9, 58.2 | 16.3, 16.0, 14.3 | 0.99, 0.98, 0.89 |
+| That, with 2.5 kB commands applied one at a time | 54.1, 50.9, 58.6 | 18.1, 19.3, 16.6 | 0.84, 0.86, 0.76 |
+| That, with huge pages instead | 56.0, 57.3, 62.5 | 14.9, 14.9, 13.3 | 0.96, 0.92, 0.80 |
+
+The fourth row kept the thread 98% busy for the same rate, so work had to leave the thread. With the
+next changes the rate was 65.7, 67.8 and 76.7, at 11.7, 11.4 and 10.3 us. Each was then switched off by
+itself, in a build without the 2 ms batching:
+
+| Version | Rate | us |
+|---|---|---|
+| All changes | 61.6, 69.2, 75.5 | 14.2, 12.9, 12.1 |
+| No lookup of new ids on a helper thread | 59.3, 62.7, 66.5 | 15.0, 14.3, 13.6 |
+| RocksDB insertions on the ledger thread | 65.5, 65.6, 70.2 | 14.1, 14.2, 13.2 |
+| No zeros ahead of the log's data (sync 1.16-1.29 ms, not 0.86-1.11) | 62.9, 61.1, 66.8 | 13.9, 14.4, 13.4 |
+| No huge pages: **dropped** | 67.4, 69.3, 74.6 | 13.3, 13.1, 12.3 |
+| No insert hints: **dropped** | 70.7, 70.3, 74.2 | 12.9, 12.9, 12.3 |
+| 8 API threads, not 4: not adopted | 63.3, 65.8, 75.6 | 14.0, 13.8, 12.3 |
+| jemalloc: not adopted | 68.0, 70.7, 78.1 | 13.1, 12.8, 11.7 |
+| tcmalloc: not adopted | 67.4, 72.3, 80.9 | 13.2, 12.4, 11.4 |
+
+Open tasks also became serialized records, and commands are parsed into an arena. Those two had no
+switch, so their own gain in time is unknown. Resident memory after 3 s fell from 88 to 70 MiB, which
+is probably why huge pages stopped paying.
+
+With spare time on the thread, smaller steps pay:
+
+| Version | Rate | us |
+|---|---|---|
+| 64 KiB commands, all committed ones applied at once (six runs) | 66.9-72.4 | 11.1-11.9 |
+| State changes inserted by the sync thread, not the helper | 63.3, 67.5, 68.7 | 12.3, 11.6, 11.5 |
+| Responses sent before the state's write | 70.5, 66.0, 69.0 | 11.4, 12.2, 11.6 |
+| **Kept:** 4 KiB commands, applied 4 KiB at a time | 73.7, 75.9, 72.5 | 12.3, 11.6, 12.1 |
+| 2.5 kB, one at a time | 70.8, 75.2, 66.5 | 13.2, 12.5, 13.9 |
+| 1.5 kB, one at a time | 67.7, 69.4, 66.7 | 14.1, 13.8, 14.6 |
+
+A fixed slice could starve the state machine of a saturated leader, so the slice grows with the backlog.
+
+Rejected:
+
+- **`recycle_log_file_num`**: RocksDB 7.8 silently turns it off under `kPointInTimeRecovery`
+  (`db_impl_open.cc`), because it once left holes. `LogFile` writes zeros instead, which the reader
+  skips (`log_reader.cc`), and `LogGapFilter` stops at a hole.
+- **`O_DIRECT` with `O_DSYNC`**: 0.39-0.49 ms at the median, against 0.42-0.60 for overwriting and
+  0.71-0.92 for appending (three writers, 21-25 kB, busy host). Too little for a second code path.
+- **`MultiGet`** for the new ids (not built): it disables the memtable's filter when there is a range
+  deletion, and has had wrong answers with them (RocksDB pull requests 9453 and 10513).
+- **No batching behind a running sync**: the same rate for 12.1-14.2 us a write instead of 10.3-11.7.
+
+The leader's ledger thread is still the limit, at 88-90%. Before the slices, its largest parts were
+allocation 16%, receiving from peers 12%, sending to them 11%, and the B-tree of ids 11%.

@@ -13,9 +13,9 @@ applied index, and one batch installs a snapshot. A separate log file (not built
 but needs an order between two files after every crash. One database for all sites (not built) would
 let one corrupt block take every replica of the brain.
 
-**The ledger thread writes, another thread syncs.** With `manual_wal_flush` a write is a memory copy.
-A writer thread (not built) would save 15% of the ledger thread, but reads would need an overlay of
-the queued batches.
+**The ledger thread queues, other threads write and sync.** I first rejected a writer thread, because
+reads would need an overlay of the queued batches. A set of key hashes is enough: a read that hits it
+writes the queue first, and few do. [ledger_throughput.md](ledger_throughput.md) has the gain.
 
 **A failed read throws.** With an empty result and an error flag that is checked later (not built), the
 state machine would take a failed read for "no such task", and create a duplicate.
@@ -53,11 +53,32 @@ failover, or need fast polls from 960 brains.
 - **Loading 55 million random ids stalled on level-0 files**, and took 533 s with one compaction thread
   and 416 s with up to three (both on a busy host, and the second also with mimalloc).
 
+## Reads with 55 million picks
+
+The first figures, twice as slow as with no history, came from separate runs on a busy host. With both
+clusters running and taking turns with each request, the gap is 8-20%, and 30-36% in the worst run. The leader's ledger thread
+spends 35-180 us more a request. The profile shows no single cause: reading, checking and
+decompressing blocks, filter and index partitions in each level, and page faults while the cache
+grows. Debian builds RocksDB with assertions.
+
+Median microseconds of three rounds of 2,000 requests, on 10 cores at load average 30-65. Compare
+within a row: each experiment had its own noise.
+
+| Experiment | Request | 10,000 picks | 55 million | With the change: 10,000 | 55 million |
+|---|---|---|---|---|---|
+| Prefetch on the helper thread | Lookup | 714, 704, 738 | 839, 841, 865 | 747, 754, 799 | 842, 840, 888 |
+| | Feed page | 1,088, 1,112, 1,061 | 1,310, 1,288, 1,232 | 1,099, 1,138, 1,082 | 1,282, 1,329, 1,285 |
+| 4 KiB blocks, files split by key prefix | Lookup | 1,297, 1,182, 1,368 | 1,408, 1,315, 1,527 | | 1,432, 1,298, 1,533 |
+| | Feed page | 1,436, 1,536, 1,668 | 1,650, 1,690, 1,849 | | 1,724, 1,762, 1,882 |
+
+- **Prefetching while the followers confirm the read** should have hidden the block reads. It narrowed
+  the gap only by slowing the small history, with one more wake-up. Removed.
+- **4 KiB blocks and `sst_partitioner_factory`** gained nothing and took 8% more disk. Dropped.
+- **Keeping every filter in memory** (not built) would save about half of a lookup's block reads. It
+  needs 70 MB for the task ids, to be read at each start, and grows with the history.
+
 ## Known limits
 
-- RocksDB does not detect a lost tail of one write-ahead file if the next file survives. That needs a
-  power loss within the one sync that follows a switch of files, and a disk that stores the newer file
-  first.
 - A snapshot transfer starts again if either side restarts.
 - `restore` cannot know the generations that were used after its backup; the operator passes
   `--generation`.

@@ -51,8 +51,10 @@ def install_history(cluster: LocalCluster) -> list[Path]:
         shutil.rmtree(store)
         store.mkdir()
         for path in cluster.directory.glob("history/site-0/*"):
-            # Table files never change, so a link spares the disk a copy.
-            (os.link if path.suffix == ".sst" else shutil.copy)(path, store / path.name)
+            if path.suffix == ".sst":  # It never changes, so a link spares the disk a copy.
+                os.link(path, store / path.name)
+            else:
+                shutil.copy(path, store)
     return list(cluster.directory.glob("data/*/site-0/*.sst"))
 
 
