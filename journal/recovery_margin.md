@@ -72,6 +72,9 @@ failures, 1065891 and 2507348. Their 145 schedules above 1 s, 15 times each (2,1
   together, so it takes two.
 - Faster leader queries and early retries saturated the replicas with 650 brains in one site. Both rates
   now shrink with the size of the subset.
+- The repeated entries were first limited by their size in memory, which counts 96 bytes more per entry
+  than the disk's reader does. A segment from disk was then never repeated, and seed 1611 of the Raft
+  simulation did not converge in 15 s over a link that reorders. The limit is now the encoded size.
 - The first guess, that lost heartbeats inflate the election timeout, was a small part. Pauses inflated
   it more, and fixed retry intervals outside Raft cost more than elections did.
 

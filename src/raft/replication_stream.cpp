@@ -54,7 +54,7 @@ void ReplicationStream::repeat_entries(BrainTime now, std::uint64_t sequence) {
   const LogIndex first_index = is_probing_ ? next_index_ : inflight_appends_.front().first_index;
   LogSegment segment;
   if (state_.log.read_segment(first_index, kMaxRepeatedBytes, segment) &&
-      !segment.entries().empty() && count_entry_bytes(segment) <= 2 * kMaxRepeatedBytes) {
+      !segment.entries().empty() && segment.ByteSizeLong() <= 2 * kMaxRepeatedBytes) {
     send_segment(now, sequence, std::move(segment));
   }
 }

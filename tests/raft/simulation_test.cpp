@@ -30,6 +30,11 @@ TEST(RaftSimulationTest, IsSafeAndConvergesUnderRandomFaults) {
   }
 }
 
+// Appends of one entry each are reordered, so a lagging follower rejects nearly all of them.
+TEST(RaftSimulationTest, CatchesUpFromTheLeadersDiskOverALinkThatReorders) {
+  EXPECT_EQ(run_random_schedule(1611).failure, "");
+}
+
 TEST(RaftSimulationTest, MakesProgressDuringFaults) {
   ScheduleResult total;
   for (std::uint64_t seed = 1; seed <= 30; ++seed) {
