@@ -118,7 +118,10 @@ are from one overloaded profile before and one after:
 | A flat hash table, and a prefetch pass over each `recvmmsg` batch | Lookup and first touch of the channel: 6.3% to 4.1% |
 | Sockets leave the epoll set while reads are deferred; they ran a callback for each packet sent | 0.8% before |
 
-What remains is flat: the kernel has about 58%, libsodium 14%, and no function of ours 2%.
+What remains is flat: the kernel has about 58%, libsodium 14%, and no function of ours 2%. With all
+changes of this page, runs at the same time as the old code, at 2,500 arms, took 19.0, 19.4 and 19.8 us
+against 21.6, 23.1 and 23.3. The old code held 5,000 arms in two of three later quiet runs, at 17.7 us,
+so the next section matters as much as this one.
 
 ## Overload of the CPU
 
@@ -129,8 +132,8 @@ The first version divided by chunks, and was **worse than no limit**: quiet, 5,0
 and 7.2 Hz, where the old code got 10.07, 6.2 and 10.07. Counters every 500 ms showed why. After a
 stall of the host, the backlog stayed at the age limit of 60 ms. Robots allow 60 ms including the
 network, so 22,000 requests a second were decrypted and refused, and 13,000 probes followed. The
-meter saw few chunks, halved the rate, and at times shed robots. The same state had been the old
-code's collapse, which lasted for the whole run.
+meter saw few chunks, halved the rate, and at times shed robots. The old code's collapse was
+probably the same state, with no lower rate to end it.
 
 Three changes, made together:
 
@@ -143,6 +146,9 @@ Three changes, made together:
 Shared, 5,000 arms then held 10 Hz at 91% of the core with no refusal after the start, and 8,000 arms got
 5.7 Hz at a p99 of 71 ms and 34 ppm. The capacity never falls below 3,200 requests a second, so
 that a flood of forged packets cannot make an ordinary brain shed.
+
+Quiet, alternating with the baseline, 5,000 arms got 10.02, 10.02 and 9.81 Hz with no fallback. One of three
+runs with 6,500 arms still had 47,000 ppm of fallback, and was not diagnosed.
 
 ## 27 arms with a replica: fewer messages and entries
 
@@ -158,6 +164,9 @@ agree within 1-2%, so these are such runs, as CPU per chunk relative to the old 
 | The same with jemalloc, or with huge pages | 0.72, 0.72 | 0.79, 0.78 |
 | The operation waits for the next heartbeat instead, which saves a timer and a message (kept) | 0.75, 0.71 | 0.85, 0.85 |
 | Also LTO, `-fno-plt` and `-fno-semantic-interposition` | 0.73 | 0.83 |
+
+Quiet, with a replica, alternating with the old code: 170, 201 and 211 us before; 165, 175 and 157 after.
+With the storage changes of the same day it was 133 to 155.
 
 Neither the heartbeat variant nor LTO shows a gain. The former was kept because it adds no timer. The
 two delays were not timed apart, but their counts separate: the leader's replies to brains fell from
