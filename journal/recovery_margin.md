@@ -59,6 +59,10 @@ failures, 1065891 and 2507348. Their 145 schedules above 1 s, 15 times each (2,1
 | The calibration interval counts from the end of a batch. A worker with 300 ms batches had never been idle | 579 | 35 | 3 |
 | A young cost model rescales after three batches below 0.7 of its prediction | 570 | 30 | 4 |
 
+The wide slowdowns among the next 2,000,000 seeds (16,268 runs) then held one failure, 3947020. The
+ledger's counts lacked the robots of a site without a leader, so it saw no brain with more room. It now
+also uses the counts that the brains report: 3 of 100 runs of that schedule failed before, and none after.
+
 ## What did not work
 
 - A shed robot that retried after 100 ms at first, instead of 400 ms: 225 to 220 of 960 runs above 1 s,

@@ -42,6 +42,13 @@ int rank_shared_domains(const BrainView& owner, const BrainView& standby) {
   return (owner.is_replica && standby.is_replica ? 2 : 0) + (owner.rack == standby.rack ? 1 : 0);
 }
 
+// The placed counts lack the robots of a site whose ledger has not recorded their failover yet.
+double get_peak_load(const BrainView& brain, int added_count) {
+  const double reported_count = brain.report ? brain.report->robot_count() : 0;
+  return std::max(brain.get_load(added_count),
+                  (reported_count + added_count) * brain.load_per_robot);
+}
+
 // A brain that has never run a batch cannot tell that its policy has hung, and each such brain in a
 // row costs a refused robot almost half a horizon.
 bool is_untested(const BrainView& brain, const RobotComplaint& complaint) {
@@ -199,24 +206,24 @@ class Placement::Implementation {
   // standby if that would take the robot, or else another brain that would.
   std::optional<BrainId> find_brain_with_room(BrainTime now, const RobotBrains& brains,
                                               bool needs_standby) {
-    const double owner_load = pool_.get_brain(now, *brains.owner).get_load();
+    const double owner_load = get_peak_load(pool_.get_brain(now, *brains.owner), 0);
     if (owner_load <= 1) {
       return std::nullopt;
     }
     const std::optional<std::size_t> index =
         choose_brain(now, brains, [](const BrainView& brain, BrainHealth health) {
-          return std::tuple(std::max(1.0, brain.get_load(1)), health);
+          return std::tuple(std::max(1.0, get_peak_load(brain, 1)), health);
         });
     // A saturated brain must be clearly better, so that overload of the whole pool moves nobody.
     double max_load = std::max(1.0, owner_load / kMinRefusedMoveRatio);
     std::optional<BrainId> target;
     if (const double load =
-            needs_standby ? HUGE_VAL : pool_.get_brain(now, *brains.standby).get_load(1);
+            needs_standby ? HUGE_VAL : get_peak_load(pool_.get_brain(now, *brains.standby), 1);
         load <= max_load) {
       target = brains.standby;
       max_load = load <= 1 ? 0 : std::max(1.0, load / kMinRefusedMoveRatio);
     }
-    return index && pool_.get_brains()[*index].get_load(1) <= max_load
+    return index && get_peak_load(pool_.get_brains()[*index], 1) <= max_load
                ? std::optional(pool_.get_brains()[*index].id)
                : target;
   }

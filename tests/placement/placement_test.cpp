@@ -210,6 +210,20 @@ TEST_F(PlacementTest, GivesARefusedRobotAStandbyWithRoomAtOnce) {
   EXPECT_TRUE(advice.move_to_standby);
 }
 
+TEST_F(PlacementTest, CountsUnrecordedRobotsOfARefusingOwner) {
+  for (auto& entry : capacities) {
+    entry.second = 1000;
+  }
+  run_for(1s);
+  proto::LoadReport report;
+  report.set_brain_id(robots[0].owner->value);
+  report.set_capacity_hz(1000);
+  report.set_can_serve(true);
+  report.set_robot_count(300);
+  placement.handle_load_report(now, report);
+  EXPECT_TRUE(placement.advise_robot(now, RobotId{0}, {.is_refused = true}).move_to_standby);
+}
+
 TEST_F(PlacementTest, ARobotThatLostBothBrainsGetsTheForwardingBrain) {
   for (const float capacity_hz : {220.0F, 1000.0F}) {
     for (auto& entry : capacities) {
