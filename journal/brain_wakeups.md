@@ -166,7 +166,7 @@ agree within 1-2%, so these are such runs, as CPU per chunk relative to the old 
 | Also LTO, `-fno-plt` and `-fno-semantic-interposition` | 0.73 | 0.83 |
 
 Quiet, with a replica, alternating with the old code: 170, 201 and 211 us before; 165, 175 and 157 after.
-With the storage changes of the same day it was 133 to 155.
+A later commit, which also has cheaper disk syncs, took 133 to 155 on another host.
 
 Neither the heartbeat variant nor LTO shows a gain. The former was kept because it adds no timer. The
 two delays were not timed apart, but their counts separate: the leader's replies to brains fell from
