@@ -23,6 +23,13 @@ constexpr int kRemainingPeriodCount = 3;
 constexpr int kMinFailedRequestCount = 3;
 // The least load that a robot reports for such an owner. An overloaded standby still refuses it.
 constexpr float kFailingOwnerLoad = 1.5;
+// Unanswered rounds after which several seeds are probed at once.
+constexpr int kAllWitnessesRoundCount = 8;
+// A round whose first answer takes this fraction of the horizon shows a congested link. The
+// interval between rounds is then that delay, up to the limit, until a timely answer or two silent
+// intervals.
+constexpr int kCongestionDelaysPerHorizon = 4;
+constexpr Duration kMaxCongestedInterval = 500ms;
 
 }  // namespace
 
@@ -89,12 +96,13 @@ void FailoverDetector::request_handover(RobotTime now, Handover handover) {
 Duration FailoverDetector::get_round_interval() const { return horizon_ / kRoundsPerHorizon; }
 
 RobotTime FailoverDetector::get_next_round_time() const {
-  return is_probing() ? next_round_time_ : RobotTime::max();
+  const RobotTime earliest_time = std::min(round_time_ + congested_interval_, congestion_end_time_);
+  return is_probing() ? std::max(next_round_time_, earliest_time) : RobotTime::max();
 }
 
 std::uint32_t FailoverDetector::start_round(RobotTime now) {
   ++round_;
-  round_time_ = now;
+  round_time_ = round_times_[round_ % round_times_.size()] = now;
   ++standby_.unanswered_round_count;
   if (owner_.handover == kHandoverIfRoom && round_ > owner_.handover_round + kUnusableRoundCount) {
     owner_.handover = kNoHandover;
@@ -112,6 +120,19 @@ std::optional<float> FailoverDetector::get_offered_load() const {
     return std::nullopt;
   }
   return has_failed_repeatedly() ? std::max(kFailingOwnerLoad, owner_.load) : owner_.load;
+}
+
+void FailoverDetector::record_probe_delay(RobotTime now, std::uint32_t round) {
+  if (round <= newest_answered_round_ || round > round_) {
+    return;
+  }
+  newest_answered_round_ = round;
+  const Duration delay = round_ - round < round_times_.size()
+                             ? now - round_times_[round % round_times_.size()]
+                             : Duration::max();
+  const bool is_late = delay > horizon_ / kCongestionDelaysPerHorizon;
+  congested_interval_ = is_late ? std::min(delay, kMaxCongestedInterval) : 0ns;
+  congestion_end_time_ = now + 2 * congested_interval_;
 }
 
 FailoverDetector::Decision FailoverDetector::handle_owner_reply(RobotTime now, std::uint32_t round,
@@ -174,6 +195,10 @@ void FailoverDetector::handle_other_answer() {
 bool FailoverDetector::needs_witness() const {
   return owner_.is_suspected && standby_.unanswered_round_count > 1 &&
          (!is_long_wait_ || owner_.witness_round + 1 == round_);
+}
+
+bool FailoverDetector::needs_all_witnesses() const {
+  return round_ - newest_answered_round_ > kAllWitnessesRoundCount;
 }
 
 bool FailoverDetector::is_owner_silent() const {

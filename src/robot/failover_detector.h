@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 #include <optional>
 
@@ -44,8 +45,15 @@ class FailoverDetector {
   [[nodiscard]] bool should_probe_owner() const { return owner_.is_suspected; }
   // Owner and standby are silent: only a third brain can tell whether the link works.
   [[nodiscard]] bool needs_witness() const;
+  // They have been silent for longer than a short stall of the link explains.
+  [[nodiscard]] bool needs_all_witnesses() const;
   // Set if the standby should reserve room for this robot.
   [[nodiscard]] std::optional<float> get_offered_load() const;
+
+  // Call it for each reply of the owner or the standby, before its handler.
+  void record_probe_delay(RobotTime now, std::uint32_t round);
+  // Probes are answered too late to be of use. More of them would only lengthen the link's queue.
+  [[nodiscard]] bool is_link_congested(RobotTime now) const { return now < congestion_end_time_; }
 
   Decision handle_owner_reply(RobotTime now, std::uint32_t round, const proto::ProbeReply& reply);
   Decision handle_standby_reply(std::uint32_t round, const proto::ProbeReply& reply);
@@ -94,6 +102,10 @@ class FailoverDetector {
   Duration horizon_;
   std::uint32_t round_ = 0;
   RobotTime round_time_;
+  std::array<RobotTime, 16> round_times_{};  // Of the newest rounds, by round modulo the size.
+  std::uint32_t newest_answered_round_ = 0;
+  Duration congested_interval_{};
+  RobotTime congestion_end_time_ = RobotTime::min();
   bool is_long_wait_ = false;
   bool is_in_fallback_ = false;
   RobotTime next_round_time_;

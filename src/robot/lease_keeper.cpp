@@ -87,6 +87,7 @@ LeaseKeeper::Change LeaseKeeper::handle_probe_reply(RobotTime now, const proto::
     return Change::kNone;
   }
   const std::uint32_t round = static_cast<std::uint32_t>(reply.probe_id()) >> 1;
+  detector_.record_probe_delay(now, round);
   const Decision decision = is_from_standby ? detector_.handle_standby_reply(round, reply)
                                             : detector_.handle_owner_reply(now, round, reply);
   if (decision == Decision::kStay || decision == Decision::kOwnerAnswered) {

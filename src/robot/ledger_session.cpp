@@ -354,6 +354,9 @@ void LedgerSession::send_probe(RobotTime now, const Endpoint& endpoint) {
 }
 
 bool LedgerSession::probe_seeds(RobotTime now) {
+  if (context_.leases.get_detector().is_link_congested(now)) {
+    return false;
+  }
   const std::vector<Endpoint> targets = seeds_.select_probe_targets(now);
   for (const Endpoint& endpoint : targets) {
     send_probe(now, endpoint);
@@ -362,7 +365,7 @@ bool LedgerSession::probe_seeds(RobotTime now) {
 }
 
 void LedgerSession::probe_witnesses(RobotTime now) {
-  if (!probe_seeds(now)) {
+  if (!context_.leases.get_detector().needs_all_witnesses() || !probe_seeds(now)) {
     send_probe(now, seeds_.get_witness());
   }
 }

@@ -22,6 +22,18 @@ TEST(FailoverPhaseTest, SilentOwnerCostsNoFallbackTickAtAnyPhase) {
   }
 }
 
+TEST_F(FailoverTest, CongestedLinkGetsFewerProbesThanRequests) {
+  const Duration usual_delay = std::exchange(cluster.link_delay, 400ms);
+  cluster.run_for(1500ms);
+  const RobotTime congested_time = cluster.get_time();
+  cluster.run_for(4s);
+  EXPECT_LT(cluster.find_messages(kProbeCase, congested_time).size(),
+            cluster.find_messages(kRequestCase, congested_time).size());
+  cluster.link_delay = usual_delay;
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.ticks.back().source, CommandSource::kChunk);
+}
+
 TEST_F(FailoverTest, AdoptionIsReportedAndTheNewStandbyIsUsed) {
   cluster.modify_sync_reply = [&](const proto::SyncRequest& request, proto::SyncReply& reply) {
     if (request.adopted_epoch() == 2 && request.standby_epoch() == 0) {
