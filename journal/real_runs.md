@@ -68,7 +68,7 @@ Replicas also decided the smaller runs. With five of them on a two-core machine,
 had a p99 of 103 ms and the 150-brain design point 128 ms. With four cores for those machines they
 had 77 and 73 ms. The first pair of peak runs also differs by a round of scheduler tuning.
 
-## The design point still misses
+## Runs 2 to 5 missed their limits
 
 | Run | Change | Avoidable ppm | Plan age p99 | Recovery | Other |
 |---|---|---|---|---|---|
@@ -83,6 +83,6 @@ the robots late. Run 5 removed that delay and was worse, so the guess is unconfi
 between runs on shared hosts (up to 41% steal) is larger than the effect. The runs stopped there
 instead of repeating until one passed.
 
-The bottleneck that showed most often is the machine of the 5,448-arm site's leader. It exchanges
-small TCP segments with about 650 brains, and its own arms' chunks queue behind them. Not tried: giving
-a busy leader no arms, and holding forwarded calls and their replies for a few milliseconds to batch them.
+The bottleneck that showed most often was the machine of the 5,448-arm site's leader, which exchanges
+small TCP segments with about 650 brains. The guess was that it also caused the misses.
+[design_point.md](design_point.md) shows that it did not, and continues from here.
