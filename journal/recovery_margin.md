@@ -63,6 +63,23 @@ The wide slowdowns among the next 2,000,000 seeds (16,268 runs) then held one fa
 ledger's counts lacked the robots of a site without a leader, so it saw no brain with more room. It now
 also uses the counts that the brains report: 3 of 100 runs of that schedule failed before, and none after.
 
+## Unselected seeds
+
+Runs were stopped when the code changed, so the counts of seeds are rounded down.
+
+| Commit | Seeds | 1.0 s | 1.2 s | 1.4 s | 1.6 s | Failed |
+|---|---|---|---|---|---|---|
+| `c17b222`, before | 51,000 from 1 | 386 | 144 | 44 | 16 | 1 |
+| `0e8e350` | 35,000 from 200001 | 21 | 3 | 1 | 1 | 0 |
+| `7547ae6` | 90,000 from 400001 | 51 | 11 | 2 | 0 | 0 |
+| `39d411f` | 49,000 from 500001 | 29 | 7 | 1 | 0 | 1, the simulator's (504407) |
+| `b883d6d` | 59,000 from 600001 | 29 | 6 | 0 | 0 | 0 |
+| `8921660` | 68,000 from 1 | 30 | 9 | 1 | 0 | 0 |
+
+The rate of one in a million in the guarantees is an estimate. It rests on one failure among the wide
+slowdowns of 2,000,000 seeds, and on none in 11,474 lossy and 23,293 multi-fault schedules, selected
+from 1,500,000 and 500,000 seeds.
+
 ## What did not work
 
 - A shed robot that retried after 100 ms at first, instead of 400 ms: 225 to 220 of 960 runs above 1 s,
