@@ -52,6 +52,7 @@ These changed the simulator or the checker. None changed the generator.
 | 28732 | Capacity counted batches that take longer than the horizon | A slowed brain counts only with batch sizes that fit |
 | 3695, 7440 | Two copies of a member keep superseding each other, and the checker assumed a quorum | A cloned member counts as stopped |
 | 504407 | A replayed report of a failed grasp requeued a task in doubt, between the last status of the drain and the final read | While a task is in doubt, the drain outlasts the longest replay |
+| 59812 | A clone synced and acknowledged an entry, and ended. Its original was paused and still reported its old role, so the commit check took it for recovered and dropped the clone's disk | A paused brain does not count as recovered |
 | 2224, 5202 and 11 more | With 15 to 35% of the messages between brains lost or delayed by seconds, a robot that needed a grant waited 2.0 to 3.7 s | No quorum is assumed at 10% or more, nor from a disk that is 1,000 times slower |
 
 The rule for lost messages in the last row was a judgement, and an independent review rejected it: a

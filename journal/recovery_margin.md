@@ -75,6 +75,7 @@ Runs were stopped when the code changed, so the counts of seeds are rounded down
 | `39d411f` | 49,000 from 500001 | 29 | 7 | 1 | 0 | 1, the simulator's (504407) |
 | `b883d6d` | 59,000 from 600001 | 29 | 6 | 0 | 0 | 0 |
 | `8921660` | 68,000 from 1 | 30 | 9 | 1 | 0 | 0 |
+| `79d13d4` | 1-100000 | 75 | 21 | 3 | 0 | 1, the simulator's (59812) |
 
 The rate of one in a million in the guarantees is an estimate. It rests on one failure among the wide
 slowdowns of 2,000,000 seeds, and on none in 11,474 lossy and 23,293 multi-fault schedules, selected

@@ -270,7 +270,9 @@ bool BrainPool::tolerates_disk_loss(std::uint32_t brain) const {
 // test is that it has caught up with a leader.
 bool BrainPool::has_recovered(std::uint32_t brain) {
   LedgerProcess* process = ledger_.find_process(brain);
-  if (process == nullptr || clone_faults_.contains(brain)) {
+  // A paused process still reports its old role, although its clone may have superseded it.
+  if (process == nullptr || clone_faults_.contains(brain) ||
+      !machines_[brain].pause_faults.empty()) {
     return false;
   }
   return std::ranges::all_of(
