@@ -35,3 +35,16 @@ each, such as line endings, letter case or quotes. None was misread. Each refusa
 key. Bare carriage returns, Markdown fences and numbers in quotes are refused, as TOML and JSON
 require. A payload in another Unicode normal form conflicts with the submitted one, because content is
 compared byte for byte.
+
+## The README's two commands
+
+In a minimal Debian 12 chroot of 89 packages, as a user with `sudo`, on 2 cores of a shared host. The
+run had a nice value of -10, and the host's load average was between 4 and 81.
+
+| Commit | State of the chroot | `demo.sh` | `test.sh` |
+|---|---|---|---|
+| b883d6d | No dependency, no compiler cache | Passed in 857 s | **1 of 579 tests failed**, after 668 s |
+| 4bdc183 | A new clone; packages and cache of the first run | Passed in 94 s | 584 of 584 passed, in 431 s |
+
+The failure was `audit.short`, and repeated. The audit's task ids lacked the prefix that `fleetsim`'s
+final read lists, so their picks looked lost. cf70a81 had corrected the test.
