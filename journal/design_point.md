@@ -112,3 +112,24 @@ Before, one machine stayed collapsed after its CPU time had returned.
 | Idle-priority spinners, so that no virtual CPU halts | Worse: late ticks rose from 0.19% to 7.7%, and the latency p99 from 75 to 101 ms (7,003 arms) |
 | Leaving out the 12 machines with the most steal time in a 5 s probe | Not enough: run 8 still had six machines above 110% of a core |
 | A cheaper robot host | Not built. Its profile is flat: a third is the kernel, and no function of ours exceeds 7% |
+| One robot host (at most 400 arms) a machine instead of two | A machine's packet rate fell from 13,000 to 7,700 a second. Not measured apart from the bound on probes |
+
+## The runs on the final code
+
+4bdc183, on 126 brain machines, 124 robot machines and the director's, with no selection by steal time.
+
+| Run | Exit | Avoidable ppm | Ticks older than 250 ms | Of them, with `d` above 150 ms | Worst robot machine: late ticks |
+|---|---|---|---|---|---|
+| 6 (e87143f, for comparison) | 1 | 21.9 | 1.30% | 0.26% | 14% |
+| 9 | 1 | 24.5 | 1.21% | 0.44% | 31% |
+| 10 | 0 | 4.4 | 0.72% | 0.06% | 13% |
+| 11 | 0 | 4.0 | 0.63% | 0.005% | 9% |
+
+The share that follows a lost packet fell from 0.43% to between 0.17% and 0.19%. Run 9 missed because
+one machine stalled throughout: its arms rightly kept a mean `d` of 211 ms, and 57% of their ticks were
+older than 250 ms. So one bad machine in 124 still uses up the margin. It was replaced after run 10 had
+started, for run 11. One attempt before run 7 and one before run 11 never powered on their arms,
+because of errors in the host lists and the launch.
+
+What remains in runs 10 and 11 is mostly the outage: about 500 ticks at its end, and 400 to 550 at its
+start. In the cases that we read, those arms had entered it from a roaming gap.

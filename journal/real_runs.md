@@ -86,3 +86,7 @@ instead of repeating until one passed.
 The bottleneck that showed most often was the machine of the 5,448-arm site's leader, which exchanges
 small TCP segments with about 650 brains. The guess was that it also caused the misses.
 [design_point.md](design_point.md) shows that it did not, and continues from here.
+
+Run 5's violation was 66 late chunks of 258 within 5 s, while that leader sent 1.8 MB/s to its peers.
+On that code a brain without a replica, a follower and a leader took 3.8%, 18% and 30% of a core, and
+sent 9.5, 50 and 503 kB/s.
