@@ -2,7 +2,8 @@
 
 `fleetsim`'s checker was written together with the product, so the two can share a mistake. The audit
 in `tests/audit` ([manual](../docs/audit.md)) was written without reading `src/sim/checker`, by a
-model that had written none of the product. The README did not exist yet.
+model that had written none of the product. The README did not exist yet. A
+[second audit](#second-audit) added it, the operator procedures and separate machines.
 
 ## What is promised
 
@@ -25,7 +26,7 @@ model that had written none of the product. The README did not exist yet.
 | api.md | The feed has no gap, never changes and lists a task once; counts agree with it | `P3.api_*`, `api.stale_feed` |
 | scenarios.md | The definition of `avoidable_fallback_ppm` | `report.headline` |
 
-Not audited, and left to their own tests: priority order, 429 limits, `resolve`, roles and TLS, key
+Not audited at first: priority order, 429 limits, `resolve`, roles and TLS, key
 revocation, membership changes, backup, restore and forced recovery, drain without fallback,
 fragmentation, joint limits, and the other keys of `report.json`.
 
@@ -68,3 +69,70 @@ Two guesses about the headline were wrong: that a tick counts at its scheduled t
 tick of a run counts no earlier than the first one's clock reading. The checker's author then stated
 the rule in words. Three rules were thus aligned with `fleetsim` rather than derived independently:
 the first tick's excuse, its fence, and partial periods.
+
+## Second audit
+
+It was written from the documents by a model that wrote none of the product. Of `src/` it read only
+the simulator's changes, for the review below, and no check derives from them.
+
+| Source | Promise that the first audit left out | Check |
+|---|---|---|
+| Design, P1 | The tick does not wait | `P1.blocked_ticks`: voluntary context switches around each `compute_command` of the audit's own arm. A fallback that sleeps is the control |
+| Design, P2 | Order across blank disks, also seen without `fleetsim` | `P2.backward_ticks`, across a forced recovery and a restore too |
+| Design, P3 | Saved only by a majority | `P3.saved_without_majority`, `P5.accepted_without_majority`, and real power cuts |
+| Design, P5 | Overload ends in `go_local`; queues refuse | `overload_faults.toml`, up to 240% load; `P5.queue_limit`, `P5.pinned_queue_limit` |
+| README | A brain can die at peak load without an arm stopping; a pause or a zombie costs no tick | `single_faults.toml`, with a limit of 0 ppm on the recomputed figure |
+| README | Without a majority, arms move, no pick is saved and no arm boots | The same scenario; `P2.boot_without_majority`, `api.read_without_majority`, `P3.statuses_without_majority` |
+| README | Its figures mean what scenarios.md defines | `report.*`, for ten keys |
+| README, api.md | `in_doubt` and `resolve` | `P3.doubt_not_resumed`, `P3.resolve`, `P3.resolved_once` |
+| api.md | Priority, attempts, paging, batches, roles, revocation | `api.*` in `contract_checks.py`; TLS by the client on separate machines |
+| operations.md | A replica's replacement and a rolling restart cost no tick | `operations.toml` |
+| ledger_operations.md | Corrupt disks heal; restore and forced recovery reuse no number | `P3.feed_after_corruption`, `ledger.*` |
+| robot_integration.md | Commands respect the joints' limits | `robot.joint_limit` |
+| protocol.md, large_messages.md | Fragments, replays and forgeries change nothing | All checks, in `overload_faults.toml` |
+
+The probe's checks compare a response with a constant, so their mutation tests show little more than
+that the comparison runs. Only the blocked tick and the corrupt disk were seen to fail on a real cause.
+That no new permit is issued without a majority has no check of its own.
+
+### The final read on separate machines
+
+| Option | Verdict |
+|---|---|
+| Keep the cluster up with `--keep-running` | `fleetsim` refuses it together with `--host` |
+| Read during the drain | Not built. The client's feed would be shorter than the history's, and the comparison weaker |
+| Cut the power again, start the brains by hand, then read | Chosen. Every answer that the client got must then survive one more loss of unsynced data |
+
+### Findings
+
+| Finding | Cause | Fix |
+|---|---|---|
+| **Product:** after a real power cut two brains exited for good, with "belongs to brain , not to brain 19" | Their `brain_id` files were empty. The documents promise that a corrupt disk needs no action. No answer was wrong | 8f8c990. The probe now overwrites every file of each replica in turn, and failed before the fix |
+| **Simulator:** why those files were empty | The copy for `disk = "stale"` was not synced, and the power cut came 64 s later | 846add5 |
+| The audit passed a record whose final read had timed out | It did not require one | `run.no_final_read` |
+| `P3.feed_changed` | The audit's error: a long poll overlapped the final empty page and saw a later pick | Only a page that ended before that one began counts as a loss |
+| `go_local_count` differed by 1 | The audit's error: a reply arrived in the boot after its request's | Replies count across boots |
+| A task ran again after a reboot with a blank disk | The probe's error: it had not used the permit, and closing the runtime gives an unused one back | The probe uses the permit; the task then ends `in_doubt` |
+| `audit.short` failed from c4cfeee to cf70a81 | The audit's error: its task ids lacked the new `run_id`, so the final read omitted them | The prefix `task-1-` |
+
+### Runs
+
+The runs at 4bdc183 are in [the manual](../docs/audit.md#results). The earlier ones:
+
+| Run | Result |
+|---|---|
+| Separate machines, e87143f | Exit 2 at 83 s, by the first two findings |
+| The same seed, with a `sync` after the stale disks' return | No finding: 24,115 picks, 31,671 calls. The run at 4bdc183 has no such `sync` |
+| `ledger_faults`, real, cf70a81, at a load average of 55 with 42% late ticks | 943 misses of P4, and no other finding. At 4bdc183 on idle cores it has none, and 7.7 ppm |
+| Four other real runs of the fault scenarios on that busy host, two of them stalled | No finding |
+
+### Review of the test changes, e87143f to 4bdc183
+
+| Change | Verdict |
+|---|---|
+| `scenarios/`, the fuzz generator, the planted bugs | Unchanged |
+| Existing assertions and regression seeds | None removed or loosened; two time limits are shorter |
+| The checker skips other clients' tasks | Only with `run_id`, which `--cluster` sets. No scenario or seed of the gates has it |
+| CI turned every missed limit of its two real runs into a warning (cd50358) | Rejected: virtual time runs neither the server nor RocksDB. It now does so only if the run reports `late_tick_fraction` above 0.001. **That is still weaker than before** |
+| The drain outlasts replays (b883d6d) | As strict: the deadline is the same, and only the early end moves |
+| A paused brain does not count as recovered (4bdc183) | Accepted: a lost disk counts until its member has recovered. It is more lenient only if a brain is paused between its recovery and the simulator's next poll |
