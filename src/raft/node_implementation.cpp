@@ -165,12 +165,14 @@ void Node::Implementation::handle_timeout(BrainTime now) {
 }
 
 void Node::Implementation::handle_disconnection(BrainTime now, MemberId member_id) {
+  detect_stall(now);
   if (election.get_leader_id() == member_id) {
     election.expedite_campaign(now);
   }
 }
 
-// An input that arrives well after the deadline shows that this process did not run.
+// An input that arrives well after the deadline shows that this process did not run. Call this
+// before an input sets the election deadline, or the stall is added to that new deadline too.
 void Node::Implementation::detect_stall(BrainTime now) {
   const Duration lateness = now - std::max(get_timer_deadline(), last_input_time_);
   // Opening the store and catching up are not load, and must not slow the next failover.
@@ -201,6 +203,7 @@ BrainTime Node::Implementation::get_next_deadline() const {
 }
 
 bool Node::Implementation::install_snapshot(BrainTime now, const SnapshotMetadata& metadata) {
+  detect_stall(now);
   const LogPosition position = decode_position(metadata.position());
   if (is_stopped() || leader || election.get_role() == Role::kCandidate ||
       position.index <= state.log.get_commit_index() ||

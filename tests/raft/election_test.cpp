@@ -74,6 +74,23 @@ TEST_F(ElectionTest, KeepsTheLeaderWhenTheWholeHostStalls) {
   EXPECT_EQ(get_leader().node->get_term(), term);
 }
 
+TEST_F(ElectionTest, ElectsAtOnceWhenTheLeaderDisconnectedDuringAStall) {
+  start_group({.voter_count = 5});
+  SimulatedMember& old_leader = get_leader();
+  for (SimulatedMember& member : group->members) {
+    group->pause_member(member, 10s);
+  }
+  group->stop_member(old_leader);
+  group->run_for(10s - 1ms);
+  // The disconnection is each member's first input after the stall.
+  for (SimulatedMember& member : group->members) {
+    if (member.node) {
+      member.node->handle_disconnection(group->now, old_leader.id);
+    }
+  }
+  EXPECT_TRUE(wait_for_leader(100ms));
+}
+
 TEST_F(ElectionTest, AdaptsToRecurringStallsOfTheLeader) {
   start_group({.voter_count = 5});
   const Term term = get_leader().node->get_term();
