@@ -106,3 +106,11 @@ from 1,500,000 and 500,000 seeds.
   robot: 0.42 of the horizon each. Five in a row exceed 2 s at a horizon of 1 s.
 - If every brain needs 300 ms, give or take 30%, and the horizon is 800 ms, the checker counts their
   capacity, but a chunk is in time only if its worker is idle and not unlucky.
+
+## Fresh seeds
+
+Seeds 5000001-5100000 at `4bdc183` had one failure, of a kind that the estimate above did not cover. In
+5052840 all replicas were paused for 2 s, and the leader died meanwhile. Each follower's first input was the
+disconnection, which set the election deadline 5 ms ahead. The next input detected the stall and added all
+of it to that new deadline, so a pause of any length would have been served twice. Every input that can set
+the deadline now detects a stall first, and that seed's longest recovery fell from 2,058 to 458 ms.
