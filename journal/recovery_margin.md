@@ -114,3 +114,5 @@ Seeds 5000001-5100000 at `4bdc183` had one failure, of a kind that the estimate 
 disconnection, which set the election deadline 5 ms ahead. The next input detected the stall and added all
 of it to that new deadline, so a pause of any length would have been served twice. Every input that can set
 the deadline now detects a stall first, and that seed's longest recovery fell from 2,058 to 458 ms.
+
+With that fix (`7da7a26`), seeds 6000001-6100000 all pass, and the longest recovery is 1,516 ms.
