@@ -46,7 +46,6 @@ Five tests have no assertion in their bodies; each asserts through a helper. No 
   `place_replicas` a site's replicas, with the same aims as `robot enroll` and `make_new_site` but other tie-breaks. So
   scenarios do not exercise those two product functions. Sharing them changes every history, and with it the regression
   seeds and the published figures.
-- `robot/ledger_session` has two jobs: boots and syncs, and choosing the brain that forwards them.
 - There are two HTTP clients, a blocking one for the CLI and an asynchronous one for the simulator, and two ways to start
   a child: `posix_spawn`, which does not stall a brain, and `fork`, which can set a parent-death signal.
 - `SimulatedArm`, `PickWorld` and `ScriptedCluster` repeat the declarations of the `RobotEnvironment` overrides. Those

@@ -21,11 +21,6 @@ constexpr Duration kMaxRetryInterval = 300ms;
 constexpr Duration kMaxUrgentRetryInterval = 180ms;
 constexpr double kRetryGrowthFactor = 1.25;
 constexpr double kJitter = 0.25;
-// An unanswered call moves on to the next route: owner, standby, then two seed brains. A seed also
-// replaces an owner or standby that answers no probes.
-constexpr std::uint32_t kRouteCount = 4;
-// After this many answered calls on another route, the owner is tried again.
-constexpr int kMaxDetourCallCount = 16;
 constexpr std::size_t kNonceBytes = 16;
 // Keeps a sync within one packet.
 constexpr std::size_t kMaxOutcomeBytes = 800;
@@ -77,7 +72,7 @@ LedgerSession::LedgerSession(const SessionContext& context, ChunkSession& chunks
       journal_(journal),
       secure_random_(secure_random),
       random_(secure_random.draw_integer()),
-      seeds_(std::move(seed_endpoints), random_()) {
+      router_(context, SeedSelector(std::move(seed_endpoints), random_())) {
   start_boot({}, {});
 }
 
@@ -117,7 +112,7 @@ void LedgerSession::handle_boot_reply(RobotTime now, const Endpoint& source,
   if (!is_booting() || reply.nonce() != boot_nonce_) {
     return;
   }
-  record_route(now, source);
+  router_.record_answer(now, source);
   const BootCount boot_count{reply.boot_count()};
   if (!reply.accepted() && boot_count == expected_boot_count_) {
     return;
@@ -136,8 +131,7 @@ void LedgerSession::handle_boot_reply(RobotTime now, const Endpoint& source,
   // The first sync normally follows the first chunk. It is not sent now, which would double the
   // ledger's load in a cold start of the fleet.
   reported_state_ = collect_state(now);
-  route_index_ = 0;
-  detour_.reset();
+  router_.reset_route();
   retry_count_ = 0;
   next_call_time_ = now + (has_pending_work() ? draw_retry_interval() : kMaxRetryInterval);
 }
@@ -156,7 +150,7 @@ void LedgerSession::handle_sync_reply(RobotTime now, const Endpoint& source,
     return;
   }
   answered_sync_id_ = reply.sync_id();
-  record_route(now, source);
+  router_.record_answer(now, source);
   // A new leader acts on the rest of a sync only once the sync echoes its term.
   const bool has_new_leader =
       std::exchange(leader_term_, reply.leader_term()) != reply.leader_term();
@@ -236,12 +230,10 @@ void LedgerSession::handle_timeout(RobotTime now) {
   }
   if (const ReportedState state = collect_state(now); !is_booting() && state != reported_state_) {
     if (state.active_epoch != reported_state_.active_epoch) {
-      route_index_ = 0;
-      detour_.reset();
-      timeout_time_ = RobotTime::max();
-    } else if (state.is_standby_unusable && !reported_state_.is_standby_unusable &&
-               timeout_time_ != RobotTime::max()) {
-      timeout_time_ = now;  // A complaint about both brains goes to a seed that has answered.
+      router_.reset_route();
+    } else if (state.is_standby_unusable && !reported_state_.is_standby_unusable) {
+      // A complaint about both brains goes to a seed that has answered.
+      router_.expire_unanswered_call(now);
     }
     reported_state_ = state;
     is_next_call_periodic_ = false;
@@ -258,7 +250,9 @@ void LedgerSession::handle_timeout(RobotTime now) {
   } else {
     encode_sync_request(now, *message.mutable_sync_request());
   }
-  send_call(now, message);
+  is_next_call_periodic_ = false;
+  next_call_time_ = now + draw_retry_interval() + get_batching_delay(message);
+  router_.send_call(now, message, next_call_time_, get_state(now));
 }
 
 void LedgerSession::encode_sync_request(RobotTime now, proto::SyncRequest& request) {
@@ -287,103 +281,6 @@ void LedgerSession::encode_sync_request(RobotTime now, proto::SyncRequest& reque
       context_.shared.fallback_tick_count.load(std::memory_order_relaxed));
   request.set_turnaround_us(
       static_cast<std::uint32_t>(chunks_.get_delay_estimator().get_turnaround() / 1us));
-}
-
-void LedgerSession::send_call(RobotTime now, const proto::UplinkMessage& message) {
-  if (now >= timeout_time_ || (!detour_ && !is_owner_reachable())) {
-    change_route(now);
-  }
-  is_next_call_periodic_ = false;
-  next_call_time_ = now + draw_retry_interval() + get_batching_delay(message);
-  timeout_time_ = std::min(timeout_time_, next_call_time_);
-  context_.messenger.send_message(now,
-                                  detour_ ? *detour_ : context_.leases.get_active_grant()->endpoint,
-                                  message, next_call_time_ - now);
-}
-
-// Trying one brain per timeout takes seconds if few are reachable, so a robot without a usable
-// brain also probes the seeds. Probes, unlike more calls, add no load to a ledger that is slow.
-void LedgerSession::change_route(RobotTime now) {
-  const auto& owner = context_.leases.get_active_grant();
-  const auto& standby = context_.leases.get_standby_grant();
-  const bool is_standby_silent = context_.leases.get_detector().is_standby_silent();
-  const bool is_first_call = !owner && !detour_;
-  if (owner && !is_owner_reachable()) {
-    seeds_.record_silence(owner->endpoint);
-  }
-  if (standby && is_standby_silent) {
-    seeds_.record_silence(standby->endpoint);
-  }
-  timeout_time_ = RobotTime::max();
-  route_index_ = (route_index_ + 1) % kRouteCount;
-  detour_call_count_ = 0;
-  if (route_index_ == 0 && is_owner_reachable()) {
-    detour_.reset();
-  } else if (route_index_ == 1 && standby && !is_standby_silent) {
-    detour_ = standby->endpoint;
-  } else {
-    detour_ = seeds_.select_call_target();
-  }
-  if (!is_first_call && (get_state(now) != SessionState::kCloud || !is_owner_reachable())) {
-    probe_seeds(now);
-  }
-}
-
-// A brain that has relayed an answer reaches the ledger, even if the robot has since moved on.
-void LedgerSession::record_route(RobotTime now, const Endpoint& source) {
-  timeout_time_ = RobotTime::max();
-  seeds_.record_answer(now, source);
-  record_witness(source);
-  if (!detour_) {
-    return;
-  }
-  const auto& owner = context_.leases.get_active_grant();
-  if (is_owner_reachable() &&
-      (owner->endpoint == source || ++detour_call_count_ >= kMaxDetourCallCount)) {
-    route_index_ = 0;
-    detour_.reset();
-  } else {
-    detour_ = source;
-  }
-}
-
-void LedgerSession::send_probe(RobotTime now, const Endpoint& endpoint) {
-  proto::UplinkMessage message;
-  message.mutable_probe();  // The id 0 belongs to no round of the FailoverDetector.
-  context_.messenger.send_message(now, endpoint, message, kMinRetryInterval);
-}
-
-bool LedgerSession::probe_seeds(RobotTime now) {
-  if (context_.leases.get_detector().is_link_congested(now)) {
-    return false;
-  }
-  const std::vector<Endpoint> targets = seeds_.select_probe_targets(now);
-  for (const Endpoint& endpoint : targets) {
-    send_probe(now, endpoint);
-  }
-  return !targets.empty();
-}
-
-void LedgerSession::probe_witnesses(RobotTime now) {
-  if (!context_.leases.get_detector().needs_all_witnesses() || !probe_seeds(now)) {
-    send_probe(now, seeds_.get_witness());
-  }
-}
-
-void LedgerSession::handle_probe_reply(RobotTime now, const Endpoint& source) {
-  if (seeds_.record_answer(now, source)) {
-    record_witness(source);
-  }
-}
-
-void LedgerSession::record_witness(const Endpoint& source) {
-  if (const auto& owner = context_.leases.get_active_grant(); owner && owner->endpoint != source) {
-    context_.leases.get_detector().handle_other_answer();
-  }
-}
-
-bool LedgerSession::is_owner_reachable() const {
-  return context_.leases.get_active_grant() && !context_.leases.get_detector().is_owner_silent();
 }
 
 Duration LedgerSession::draw_retry_interval() {

@@ -1,11 +1,10 @@
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "common/random.h"
 #include "robot/chunk_session.h"
-#include "robot/seed_selector.h"
+#include "robot/ledger_router.h"
 
 namespace fleetbrain {
 
@@ -18,12 +17,11 @@ class LedgerSession {
 
   void handle_boot_reply(RobotTime now, const Endpoint& source, const proto::BootReply& reply);
   void handle_sync_reply(RobotTime now, const Endpoint& source, const proto::SyncReply& reply);
-  void handle_probe_reply(RobotTime now, const Endpoint& source);
-  void probe_witnesses(RobotTime now);
   // Sends the call that is due, or a sync if the state has changed.
   void handle_timeout(RobotTime now);
   [[nodiscard]] RobotTime get_next_deadline() const { return next_call_time_; }
   [[nodiscard]] SessionState get_state(RobotTime now) const;
+  LedgerRouter& get_router() { return router_; }
 
  private:
   // The parts of a SyncRequest whose change the ledger must learn at once.
@@ -44,14 +42,6 @@ class LedgerSession {
   [[nodiscard]] bool is_fenced() const;
   [[nodiscard]] ReportedState collect_state(RobotTime now) const;
   void encode_sync_request(RobotTime now, proto::SyncRequest& request);
-  void send_call(RobotTime now, const proto::UplinkMessage& message);
-  void send_probe(RobotTime now, const Endpoint& endpoint);
-  // Returns false if no round of probes is due.
-  bool probe_seeds(RobotTime now);
-  void record_witness(const Endpoint& source);
-  void change_route(RobotTime now);
-  void record_route(RobotTime now, const Endpoint& source);
-  [[nodiscard]] bool is_owner_reachable() const;
   // True if the robot is waiting for the ledger to do something.
   [[nodiscard]] bool has_pending_work() const;
   Duration choose_sync_interval();
@@ -62,7 +52,7 @@ class LedgerSession {
   OutcomeJournal& journal_;
   SecureRandom& secure_random_;
   Random random_;
-  SeedSelector seeds_;
+  LedgerRouter router_;
 
   std::string boot_nonce_;  // Empty unless a boot request is in progress.
   BootCount expected_boot_count_;
@@ -74,12 +64,8 @@ class LedgerSession {
 
   RobotTime next_call_time_;
   bool is_next_call_periodic_ = false;
-  RobotTime timeout_time_ = RobotTime::max();  // Of the oldest unanswered call on this route.
-  int retry_count_ = 0;                        // Since the last change or progress.
-  int refused_sync_count_ = 0;                 // Since the last sync under cloud control.
-  std::uint32_t route_index_ = 0;              // 0 is the owner.
-  std::optional<Endpoint> detour_;             // Receives the calls instead of the owner.
-  int detour_call_count_ = 0;                  // Answered calls since route_index_ left 0.
+  int retry_count_ = 0;         // Since the last change or progress.
+  int refused_sync_count_ = 0;  // Since the last sync under cloud control.
 };
 
 }  // namespace fleetbrain

@@ -54,7 +54,7 @@ struct RobotCore::Implementation {
       case proto::DownlinkMessage::kGoLocal:
         return chunks.handle_go_local(now, message.go_local());
       case proto::DownlinkMessage::kProbeReply:
-        ledger.handle_probe_reply(now, source);
+        ledger.get_router().handle_probe_reply(now, source);
         return chunks.handle_lease_change(now,
                                           leases.handle_probe_reply(now, message.probe_reply()));
       case proto::DownlinkMessage::kBootReply:
@@ -70,7 +70,7 @@ struct RobotCore::Implementation {
     chunks.handle_timeout(now);
     if (leases.send_due_probes(now, chunks.get_delay_estimator().get_round_trip()) &&
         leases.get_detector().needs_witness()) {
-      ledger.probe_witnesses(now);
+      ledger.get_router().probe_witnesses(now);
     }
     journal.flush_records(now);
     ledger.handle_timeout(now);
