@@ -55,22 +55,27 @@ Node::Node(BrainTime now, Options options, const StoredState& stored_state, LogR
 
 Node::~Node() = default;
 
+Node::Implementation& Node::begin_input(BrainTime now) {
+  implementation_->detect_stall(now);
+  return *implementation_;
+}
+
 void Node::handle_message(BrainTime now, Message message) {
-  implementation_->handle_message(now, message);
+  begin_input(now).handle_message(now, message);
 }
 
 void Node::handle_sync_completion(BrainTime now, WriteId write_id) {
-  implementation_->state.complete_writes(now, write_id);
+  begin_input(now).state.complete_writes(now, write_id);
 }
 
-void Node::handle_timeout(BrainTime now) { implementation_->handle_timeout(now); }
+void Node::handle_timeout(BrainTime now) { begin_input(now).handle_timeout(now); }
 
 void Node::handle_disconnection(BrainTime now, MemberId member_id) {
-  implementation_->handle_disconnection(now, member_id);
+  begin_input(now).handle_disconnection(now, member_id);
 }
 
 void Node::drain_output(BrainTime now, Output& output) {
-  implementation_->drain_output(now, output);
+  begin_input(now).drain_output(now, output);
 }
 
 BrainTime Node::get_next_deadline() const { return implementation_->get_next_deadline(); }
@@ -94,30 +99,30 @@ Result<ReadId> Node::request_read() {
 }
 
 void Node::compact_log(BrainTime now, LogIndex index) {
-  const std::optional<Leader>& leader = implementation_->leader;
+  const std::optional<Leader>& leader = begin_input(now).leader;
   implementation_->state.log.compact_entries(leader ? leader->limit_compaction_index(now, index)
                                                     : index);
 }
 
 bool Node::install_snapshot(BrainTime now, const SnapshotMetadata& metadata) {
-  return implementation_->install_snapshot(now, metadata);
+  return begin_input(now).install_snapshot(now, metadata);
 }
 
 Result<> Node::transfer_leadership(BrainTime now, std::optional<MemberId> successor_id) {
-  if (!implementation_->leader) {
+  if (!begin_input(now).leader) {
     return make_not_leader_error(get_role());
   }
   return implementation_->leader->transfer_leadership(now, successor_id);
 }
 
-Result<> Node::change_membership(BrainTime /*now*/, const std::vector<MemberId>& target_voters) {
-  if (!implementation_->leader) {
+Result<> Node::change_membership(BrainTime now, const std::vector<MemberId>& target_voters) {
+  if (!begin_input(now).leader) {
     return make_not_leader_error(get_role());
   }
   return implementation_->leader->change_membership(target_voters);
 }
 
-Result<> Node::force_recovery(BrainTime now) { return implementation_->force_recovery(now); }
+Result<> Node::force_recovery(BrainTime now) { return begin_input(now).force_recovery(now); }
 
 Role Node::get_role() const {
   if (implementation_->recovery) {

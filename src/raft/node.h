@@ -87,6 +87,11 @@ class Node {
 
  private:
   class Implementation;
+
+  // Every input that has a time starts here, so that a stall is noticed before the input sets a
+  // deadline. Otherwise the stall would be added to that new deadline too.
+  Implementation& begin_input(BrainTime now);
+
   std::unique_ptr<Implementation> implementation_;
 };
 

@@ -24,7 +24,6 @@ void Node::Implementation::handle_message(BrainTime now, Message& message) {
       message.receiver_id() != state.get_id().value || !is_well_formed(message)) {
     return;
   }
-  detect_stall(now);
   if (!accept_generation(message)) {
     return;
   }
@@ -153,7 +152,6 @@ void Node::Implementation::handle_timeout(BrainTime now) {
   if (is_stopped()) {
     return;
   }
-  detect_stall(now);
   if (leader) {
     if (!leader->handle_timeout(now)) {
       step_down(now);
@@ -165,18 +163,16 @@ void Node::Implementation::handle_timeout(BrainTime now) {
 }
 
 void Node::Implementation::handle_disconnection(BrainTime now, MemberId member_id) {
-  detect_stall(now);
   if (election.get_leader_id() == member_id) {
     election.expedite_campaign(now);
   }
 }
 
-// An input that arrives well after the deadline shows that this process did not run. Call this
-// before an input sets the election deadline, or the stall is added to that new deadline too.
+// An input that arrives well after the deadline shows that this process did not run.
 void Node::Implementation::detect_stall(BrainTime now) {
   const Duration lateness = now - std::max(get_timer_deadline(), last_input_time_);
   // Opening the store and catching up are not load, and must not slow the next failover.
-  if (!recovery && lateness > state.options.heartbeat_interval / 4) {
+  if (!recovery && !is_stopped() && lateness > state.options.heartbeat_interval / 4) {
     state.timing.record_silence(now, lateness);
     election.record_stall(lateness);
   }
@@ -203,7 +199,6 @@ BrainTime Node::Implementation::get_next_deadline() const {
 }
 
 bool Node::Implementation::install_snapshot(BrainTime now, const SnapshotMetadata& metadata) {
-  detect_stall(now);
   const LogPosition position = decode_position(metadata.position());
   if (is_stopped() || leader || election.get_role() == Role::kCandidate ||
       position.index <= state.log.get_commit_index() ||
@@ -294,7 +289,6 @@ void Node::Implementation::drain_output(BrainTime now, Output& output) {
   if (is_stopped()) {
     return;
   }
-  detect_stall(now);
   if (recovery && recovery->advance_recovery(now, election.has_live_leader(now))) {
     finish_recovery(now);
   }

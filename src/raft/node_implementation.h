@@ -18,6 +18,7 @@ class Node::Implementation {
   Implementation(BrainTime now, Options options, const StoredState& stored_state,
                  LogReader& log_reader, std::uint64_t random_seed);
 
+  void detect_stall(BrainTime now);
   void handle_message(BrainTime now, Message& message);
   void handle_timeout(BrainTime now);
   void handle_disconnection(BrainTime now, MemberId member_id);
@@ -39,7 +40,6 @@ class Node::Implementation {
  private:
   [[nodiscard]] bool is_stopped() const { return is_obsolete || state.log.is_unreadable(); }
   [[nodiscard]] BrainTime get_timer_deadline() const;
-  void detect_stall(BrainTime now);
 
   bool accept_generation(const Message& message);
   bool merge_incarnations(BrainTime now, const Message& message);
