@@ -70,3 +70,14 @@ most of a horizon can fail those.
 picked, and a second run reused the first one's task ids. Skipping every task without a recorded submission would have
 hidden an invented pick in all runs. Instead `--cluster` sets `[tasks] run_id`, which goes into each task id, and only
 then does the checker skip other ids. The feed must still be gapless and stable as a whole.
+
+## One strict JSON parser
+
+The API and the CLI each had their own check for repeated keys and nesting. Both read an integer beyond 64 bits as a
+double, so a 21-digit serial number in a payload silently lost its last digits. `api/strict_json` now serves both, and
+refuses such an integer. The CLI's limit of 4,096 fields went with its parser: it only bounded a linear search.
+
+## Kept: two queues of robot calls in a brain
+
+`LedgerLink` delays periodic syncs to batch them, and `CallWindow` bounds the calls in progress. With one queue, each
+answered call would free a slot and release the delayed syncs early, unless the window knew about batching too.

@@ -14,68 +14,6 @@ namespace {
 
 using nlohmann::json;
 
-// A payload sits inside the body, its "tasks" array and a task.
-constexpr std::size_t kMaxBodyDepth = kMaxPayloadDepth + 3;
-// Bounds the memory of a parsed body to about 100 MiB.
-constexpr std::size_t kMaxContainerCount = 500'000;
-constexpr std::size_t kMaxQuotedBytes = 64;
-
-// Builds the tree with the library's own builder, and stops at input that the tree would hide or
-// that would be too costly.
-class CheckingParser : public nlohmann::detail::json_sax_dom_parser<json> {
- public:
-  explicit CheckingParser(json& output)
-      : json_sax_dom_parser(output, /*allow_exceptions_=*/false) {}
-
-  bool start_object(std::size_t size) {
-    return enter_container() && json_sax_dom_parser::start_object(size);
-  }
-  bool start_array(std::size_t size) {
-    return enter_container() && json_sax_dom_parser::start_array(size);
-  }
-  bool key(std::string& name) {
-    keys_.push_back(name);
-    return json_sax_dom_parser::key(name);
-  }
-  bool end_object() { return leave_container() && json_sax_dom_parser::end_object(); }
-  bool end_array() { return leave_container() && json_sax_dom_parser::end_array(); }
-  bool parse_error(std::size_t, const std::string&, const json::exception& exception) {
-    const std::string_view text = exception.what();
-    error_ = fmt::format("the body is not JSON: {:.200}", text.substr(text.find("] ") + 2));
-    return false;
-  }
-
-  [[nodiscard]] const std::string& get_error() const { return error_; }
-
- private:
-  bool enter_container() {
-    first_key_indices_.push_back(keys_.size());
-    if (first_key_indices_.size() > kMaxBodyDepth) {
-      error_ = fmt::format("the body is nested too deeply: a payload may have {} levels",
-                           kMaxPayloadDepth);
-    } else if (++container_count_ > kMaxContainerCount) {
-      error_ = fmt::format("the body has more than {} objects and arrays", kMaxContainerCount);
-    }
-    return error_.empty();
-  }
-
-  bool leave_container() {
-    const auto first_key = keys_.begin() + static_cast<std::ptrdiff_t>(first_key_indices_.back());
-    first_key_indices_.pop_back();
-    std::sort(first_key, keys_.end());
-    if (const auto repeated = std::adjacent_find(first_key, keys_.end()); repeated != keys_.end()) {
-      error_ = fmt::format("field {} appears twice in one object", quote_value(*repeated));
-    }
-    keys_.erase(first_key, keys_.end());
-    return error_.empty();
-  }
-
-  std::vector<std::string> keys_;  // Of all open objects.
-  std::vector<std::size_t> first_key_indices_;
-  std::size_t container_count_ = 0;
-  std::string error_;
-};
-
 Error make_range_error(std::string_view name, std::string_view type, auto min, auto max,
                        const json& value) {
   return {
@@ -83,20 +21,6 @@ Error make_range_error(std::string_view name, std::string_view type, auto min, a
 }
 
 }  // namespace
-
-Result<json> parse_json_body(std::string_view body) {
-  json root;
-  CheckingParser parser(root);
-  if (!json::sax_parse(body, &parser)) {
-    return Error{parser.get_error()};
-  }
-  return root;
-}
-
-std::string quote_value(const json& value) {
-  const std::string text = value.dump(-1, ' ', false, json::error_handler_t::replace);
-  return text.size() <= kMaxQuotedBytes ? text : text.substr(0, kMaxQuotedBytes) + "...";
-}
 
 Result<> check_fields(const json& value, std::string_view path,
                       std::initializer_list<std::string_view> field_names) {

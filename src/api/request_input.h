@@ -9,17 +9,10 @@
 #include <string_view>
 
 #include "api/api_handler.h"
+#include "api/strict_json.h"
 
 // Validation of request bodies and parameters. Each Error names the field and its value.
 namespace fleetbrain {
-
-inline constexpr int kMaxPayloadDepth = 32;
-
-// Accepts a byte order mark. Rejects a repeated key, and more nesting than a payload may have.
-Result<nlohmann::json> parse_json_body(std::string_view body);
-
-// A value's JSON text, shortened for an error message.
-std::string quote_value(const nlohmann::json& value);
 
 // Fails unless `value` is an object with no other keys than `field_names`. `path` names the value,
 // and is empty for the body.

@@ -3,11 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <functional>
-#include <set>
+#include <array>
 #include <sstream>
-#include <tuple>
 
+#include "api/strict_json.h"
 #include "api/task_json.h"
 #include "common/check.h"
 #include "common/file.h"
@@ -16,47 +15,6 @@ namespace fleetbrain {
 namespace {
 
 constexpr std::size_t kMaxTaskFileBytes = 1 << 30;
-// Copying and printing a value recurse, so its depth is limited.
-constexpr int kMaxDepth = 64;
-// Json searches the fields of an object linearly. A valid payload has fewer.
-constexpr std::size_t kMaxFieldCount = 4096;
-
-// Receives the depth of each value that starts.
-using ValueListener = std::function<void(int depth)>;
-
-// `stream` must be at its start.
-Result<Json> parse_json_stream(std::istream& stream, const ValueListener& handle_value) {
-  using Event = Json::parse_event_t;
-  std::vector<std::set<std::string>> keys;  // Of each open object.
-  const auto check_event = [&](int depth, Event event, Json& value) {
-    if (depth > kMaxDepth) {
-      throw std::length_error(fmt::format("JSON is nested more than {} levels deep", kMaxDepth));
-    }
-    if (event == Event::object_start) {
-      keys.emplace_back();
-    } else if (event == Event::object_end) {
-      keys.pop_back();
-    } else if (event == Event::key && !keys.back().insert(value.get<std::string>()).second) {
-      throw std::invalid_argument(
-          fmt::format("field {} appears twice in one object", value.dump()));
-    } else if (event == Event::key && keys.back().size() > kMaxFieldCount) {
-      throw std::length_error(fmt::format("an object has more than {} fields", kMaxFieldCount));
-    }
-    if (event == Event::object_start || event == Event::array_start || event == Event::value) {
-      handle_value(depth);
-    }
-    return event != Event::object_end;
-  };
-  try {
-    // With a callback, the parser scans the whole parent after each object, which takes quadratic
-    // time. So this pass discards every object, and a second one builds the value.
-    std::ignore = Json::parse(stream, check_event);
-    return Result<Json>(Json::parse(stream.seekg(0)));
-  } catch (const std::exception& error) {
-    const std::string_view message = error.what();
-    return Error{std::string(message.substr(message.starts_with('[') ? message.find(' ') + 1 : 0))};
-  }
-}
 
 Result<std::vector<Json>> parse_task_document(const std::string& path, const std::string& text) {
   std::istringstream stream(text);
@@ -70,8 +28,8 @@ Result<std::vector<Json>> parse_task_document(const std::string& path, const std
         fmt::format("{}:{}: {}", path, 1 + std::count(text.begin(), end, '\n'), error.message)};
   };
   std::array<std::vector<std::streamoff>, 3> offsets;  // Of the values at each depth.
-  auto document = parse_json_stream(stream, [&](int depth) {
-    if (depth < std::ssize(offsets)) {
+  auto document = parse_json_stream(stream, [&](std::size_t depth) {
+    if (depth < offsets.size()) {
       offsets.at(depth).push_back(get_offset());
     }
   });
@@ -79,14 +37,17 @@ Result<std::vector<Json>> parse_task_document(const std::string& path, const std
     return make_error(get_offset(), document.error());
   }
   const bool is_wrapped = document->size() == 1 && document->contains("tasks");
-  Json& content = is_wrapped ? document->at("tasks") : *document;
+  nlohmann::json& content = is_wrapped ? document->at("tasks") : *document;
   const int depth = (is_wrapped ? 1 : 0) + (content.is_array() ? 1 : 0);
-  std::vector<Json> tasks = content.is_array() ? std::move(content.get_ref<Json::array_t&>())
-                                               : std::vector<Json>(1, content);
-  for (std::size_t index = 0; index < tasks.size(); ++index) {
-    if (const Result<> result = validate_task(tasks[index].dump()); !result) {
-      return make_error(offsets.at(depth).at(index), result.error());
+  if (!content.is_array()) {
+    content = nlohmann::json::array({std::move(content)});
+  }
+  std::vector<Json> tasks;
+  for (const nlohmann::json& task : content) {
+    if (const Result<> result = validate_task(task.dump()); !result) {
+      return make_error(offsets.at(depth).at(tasks.size()), result.error());
     }
+    tasks.emplace_back(task);
   }
   return tasks;
 }
@@ -103,16 +64,16 @@ Result<std::vector<Json>> parse_task_lines(const std::string& path, const std::s
     if (const Result<> result = task ? validate_task(line) : Result<>(task.error()); !result) {
       return Error{fmt::format("{}:{}: {}", path, line_number, result.error().message)};
     }
-    tasks.push_back(*std::move(task));
+    tasks.emplace_back(*task);
   }
   return tasks;
 }
 
 }  // namespace
 
-Result<Json> parse_json(std::string_view text) {
+Result<nlohmann::json> parse_json(std::string_view text) {
   std::istringstream stream{std::string(text)};
-  return parse_json_stream(stream, [](int /*depth*/) {});
+  return parse_json_stream(stream);
 }
 
 Result<std::vector<Json>> read_task_file(const std::string& path) {

@@ -8,8 +8,8 @@
 
 namespace fleetbrain {
 
-// Parses one JSON value of at most 64 levels. An Error says where the syntax is wrong.
-Result<Json> parse_json(std::string_view text);
+// Parses one JSON value by the rules of api/strict_json.h.
+Result<nlohmann::json> parse_json(std::string_view text);
 
 // Reads tasks from JSON Lines, from a JSON array, or from {"tasks": [...]}. "-" is stdin. An Error
 // names the line of the first task that the API would refuse as malformed.

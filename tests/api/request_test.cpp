@@ -38,6 +38,8 @@ TEST_F(RequestTest, MalformedSubmissionNamesTheFieldAndChangesNothing) {
       {R"({"id":"a","priority":1.5})", "priority must be"},
       {R"({"id":"a","priority":1001})", "priority must be"},
       {R"({"id":"a","payload":1e999})", "overflow"},
+      {R"({"id":"a","payload":[18446744073709551616]})", "18446744073709551616 does not fit"},
+      {R"({"id":"a","payload":-9223372036854775809})", "send it as a string"},
       {json{{"id", "a"}, {"payload", std::string(4095, 'x')}}.dump(), "payload must have"},
       {R"({"id":"a","payload":)" + make_nested_array(33) + "}", "32 levels"},
       {make_nested_array(1'000'000), "32 levels"},
@@ -58,6 +60,7 @@ TEST_F(RequestTest, AcceptsInputAtEachLimit) {
   for (const std::string& body :
        {json{{"id", std::string(128, 'x')}, {"robot", 4294967295}, {"priority", -1000}}.dump(),
         json{{"id", "a"}, {"payload", std::string(4094, 'x')}}.dump(),
+        std::string(R"({"id":"c","payload":[18446744073709551615,-9223372036854775808,1e30]})"),
         R"({"id":"b","payload":)" + make_nested_array(32) + "}"}) {
     post_json(kTasksPath, body, 201);
     EXPECT_EQ(post_json(kTasksPath, R"({"tasks":[)" + body + "]}")["results"][0]["status"], 200);

@@ -42,12 +42,13 @@ def test_task_files_in_each_form(cluster: LocalCluster, tmp_path: Path) -> None:
     for text, expected_text in [
         ('{"id": "a"}\n{"id": }', "-:2:"), ("[" * 100_000, "nested"),
         ('{"task_id": "a"}\n{"task_id": "b"}', "task_id"),
+        ('[\n{"id": "a", "payload": 18446744073709551616}]', "-:2: the integer 1844"),
         ("\n\n".join(map(json.dumps, invalid_tasks)), "-:3: task.priority must be an integer"),
         (json.dumps(invalid_tasks, indent=1), "-:10: task.priority must be an integer"),
         (json.dumps({"tasks": invalid_tasks}, indent=1), "-:11: task.priority must be an integer"),
         ('[{"id": "a"},\n7\n]', "-:2: task must be an object"),
         ('[{"id": "a"},\n{"id": "b", "id": "c"}]', '-:2: field "id" appears twice'),
-        (json.dumps({str(index): {} for index in range(5000)}), "more than 4096 fields"),
+        (json.dumps({str(index): {} for index in range(5000)}), 'unknown field "task.0"'),
         ('{"id": "t0001", "priority": 1}', "refused"),
     ]:
         result = cluster.run_command(*submit, "-", input_text=text, expected_status=1)

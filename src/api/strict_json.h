@@ -1,0 +1,30 @@
+#pragma once
+
+#include <functional>
+#include <istream>
+#include <nlohmann/json.hpp>
+#include <string_view>
+
+#include "fleetbrain/result.h"
+
+// Parses JSON that users wrote. Accepts a byte order mark. Refuses what the parsed value would
+// hide: a repeated key, and an integer that does not fit in 64 bits. Refuses more nesting than a
+// bulk submission may have, because copying and printing a value recurse.
+namespace fleetbrain {
+
+inline constexpr int kMaxPayloadDepth = 32;
+
+// Receives the depth of each value that starts. The root has depth 0.
+using JsonValueListener = std::function<void(std::size_t depth)>;
+
+// For a request's body. Also limits the number of objects and arrays.
+Result<nlohmann::json> parse_json_body(std::string_view body);
+
+// For a user's own file or argument, of any size. After an Error, `stream` is at its cause.
+Result<nlohmann::json> parse_json_stream(std::istream& stream,
+                                         const JsonValueListener& handle_value = {});
+
+// A value's JSON text, shortened for an error message.
+std::string quote_value(const nlohmann::json& value);
+
+}  // namespace fleetbrain
