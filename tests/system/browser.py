@@ -10,7 +10,7 @@ def start_browser(width: int = 1440, height: int = 1000) -> Any:
     from selenium import webdriver
     from selenium.webdriver.chrome.service import Service
 
-    options = webdriver.ChromeOptions()
+    options: Any = webdriver.ChromeOptions()
     options.binary_location = shutil.which("chromium") or "chromium"
     for flag in ("headless", "disable-gpu", "disable-quic", "no-first-run", "disable-sync",
                  "disable-background-networking", "disable-component-update",
@@ -19,4 +19,5 @@ def start_browser(width: int = 1440, height: int = 1000) -> Any:
     if os.geteuid() == 0:  # Chromium refuses to start as root with its sandbox.
         options.add_argument("--no-sandbox")
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
-    return webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options)
+    service = Service(shutil.which("chromedriver") or "chromedriver")
+    return webdriver.Chrome(service=service, options=options)
