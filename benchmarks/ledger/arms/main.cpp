@@ -28,6 +28,22 @@ struct Arguments {
   double pick_duration_s = 4;
 };
 
+// A scan of the arms before the socket is empty would repeat calls whose replies are queued there.
+// The loop ends, because no arm sends in handle_packet.
+void drain_socket(DatagramSocket& socket, std::uint32_t first_robot_id,
+                  std::deque<LedgerArm>& arms) {
+  for (bool is_empty = false; !is_empty;) {
+    const auto datagrams = socket.receive_batch();
+    for (const ReceivedDatagram& datagram : datagrams) {
+      if (const auto identity = parse_packet_identity(datagram.packet)) {
+        arms.at(identity->robot_id.value - first_robot_id)
+            .handle_packet(read_robot_clock(), datagram.source, datagram.packet);
+      }
+    }
+    is_empty = datagrams.size() < DatagramSocket::kBatchSize;
+  }
+}
+
 void run_arms(const Arguments& arguments, ArmGroup& group, DatagramSocket& socket) {
   std::deque<LedgerArm> arms;
   for (std::uint32_t index = 0; index < arguments.robot_count; ++index) {
@@ -37,12 +53,7 @@ void run_arms(const Arguments& arguments, ArmGroup& group, DatagramSocket& socke
   RobotTime scan_time;
   while (is_stopping == 0) {
     poll(&entry, 1, kPollTimeoutMilliseconds);
-    for (const ReceivedDatagram& datagram : socket.receive_batch()) {
-      if (const auto identity = parse_packet_identity(datagram.packet)) {
-        arms.at(identity->robot_id.value - arguments.first_robot_id)
-            .handle_packet(read_robot_clock(), datagram.source, datagram.packet);
-      }
-    }
+    drain_socket(socket, arguments.first_robot_id, arms);
     if (const RobotTime now = read_robot_clock(); now >= scan_time) {
       scan_time = now + 1ms;
       for (LedgerArm& arm : arms) {
