@@ -53,7 +53,7 @@ class Policy {
                                   std::span<Trajectory> chunks) = 0;
 
   // Makes a blocked call return soon. Called from another thread, once, at shutdown.
-  virtual void cancel() {}
+  virtual void cancel_calls() {}
 };
 
 }  // namespace fleetbrain

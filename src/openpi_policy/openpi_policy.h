@@ -23,7 +23,7 @@ class OpenpiPolicy final : public Policy {
   // its prompt. The server is still called, so that its measured cost and health stay valid.
   Result<> compute_chunks(std::span<const PolicyInput> inputs,
                           std::span<Trajectory> chunks) override;
-  void cancel() override { client_.cancel_calls(); }
+  void cancel_calls() override { client_.cancel_calls(); }
 
  private:
   Result<> connect_server(BrainTime deadline);

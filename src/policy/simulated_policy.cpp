@@ -24,7 +24,7 @@ Result<> SimulatedPolicy::compute_chunks(std::span<const PolicyInput> inputs,
   return {};
 }
 
-void SimulatedPolicy::cancel() {
+void SimulatedPolicy::cancel_calls() {
   const std::lock_guard lock(mutex_);
   is_cancelled_ = true;
   cancelled_.notify_all();

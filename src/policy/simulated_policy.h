@@ -20,7 +20,7 @@ class SimulatedPolicy final : public Policy {
   Result<> warm_up() override { return {}; }
   Result<> compute_chunks(std::span<const PolicyInput> inputs,
                           std::span<Trajectory> chunks) override;
-  void cancel() override;
+  void cancel_calls() override;
 
   // Applies from the next batch. May be called from any thread.
   void update_config(const SimulatedPolicyConfig& config);

@@ -41,7 +41,7 @@ Result<> PythonPolicy::compute_chunks(std::span<const PolicyInput> inputs,
   return call_worker(request_, settings_.batch_timeout, chunks);
 }
 
-void PythonPolicy::cancel() { eventfd_write(cancel_event_.get(), 1); }
+void PythonPolicy::cancel_calls() { eventfd_write(cancel_event_.get(), 1); }
 
 Result<> PythonPolicy::call_worker(std::string_view request, Duration timeout,
                                    std::span<Trajectory> chunks) {

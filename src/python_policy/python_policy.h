@@ -21,7 +21,7 @@ class PythonPolicy final : public Policy {
   Result<> warm_up() override;
   Result<> compute_chunks(std::span<const PolicyInput> inputs,
                           std::span<Trajectory> chunks) override;
-  void cancel() override;
+  void cancel_calls() override;
 
  private:
   Result<> call_worker(std::string_view request, Duration timeout, std::span<Trajectory> chunks);

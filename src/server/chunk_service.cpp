@@ -88,7 +88,7 @@ ChunkService::~ChunkService() {
   chunk_thread_.join();
   for (Worker& worker : workers_) {
     worker.wakeup.notify_one();
-    worker.policy->cancel();
+    worker.policy->cancel_calls();
   }
   for (Worker& worker : workers_) {
     worker.thread.join();

@@ -114,7 +114,7 @@ TEST_F(OpenpiPolicyTest, DeadServerFailsTheWorker) {
 TEST_F(OpenpiPolicyTest, CancelEndsABlockedCall) {
   start_policy();
   auto call = std::async(std::launch::async, [&] { return run_input(make_input("slow")); });
-  policy->cancel();
+  policy->cancel_calls();
   EXPECT_THAT(call.get(), HasSubstr("cancelled"));
 }
 

@@ -47,7 +47,7 @@ TEST(SimulatedPolicyTest, CancelEndsTheWait) {
   SimulatedPolicy policy({.batch_base = 1h}, 1);
   Trajectory chunk;
   auto result = std::async(std::launch::async, [&] { return compute_one_chunk(policy, chunk); });
-  policy.cancel();
+  policy.cancel_calls();
   EXPECT_FALSE(result.get());
 }
 

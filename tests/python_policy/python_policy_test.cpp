@@ -103,7 +103,7 @@ TEST_F(PythonPolicyTest, HungProcessTimesOut) {
 TEST_F(PythonPolicyTest, CancelEndsABlockedCall) {
   start_policy(/*batch_timeout=*/1h);
   auto call = std::async(std::launch::async, [&] { return run_batch({"hang"}); });
-  policy->cancel();
+  policy->cancel_calls();
   EXPECT_THAT(call.get(), HasSubstr("cancelled"));
 }
 
