@@ -23,7 +23,7 @@ using testing::StartsWith;
 
 constexpr Duration kTimeout = 60s;
 
-// The server echoes each request's target and body.
+// The server echoes each request's target and body, or for "/host" its Host header.
 class HttpTest : public testing::Test {
  protected:
   void start_server(const ApiSettings& settings = {}) {
@@ -52,7 +52,8 @@ class HttpTest : public testing::Test {
   EventLoop client_loop;
   HttpServer server{
       loop, {}, [](BrainTime now, const HttpRequest& request, const HttpCallback& reply) {
-        reply(now, {.body = request.target + request.body});
+        const std::string host(find_header(request.headers, "Host").value_or(""));
+        reply(now, {.body = request.target == "/host" ? host : request.target + request.body});
       }};
   Endpoint endpoint;
   std::jthread thread;
@@ -159,6 +160,41 @@ TEST_F(HttpTest, ClientVerifiesTheCertificate) {
   EXPECT_FALSE(send_request(origin, other / kCertificateFileName));
   EXPECT_FALSE(send_request(origin, {}));
   EXPECT_FALSE(send_request(make_origin(endpoint), {}));
+}
+
+TEST_F(HttpTest, ClientSendsTheHostOfTheUrl) {
+  start_server();
+  for (const auto& [host, expected_header] :
+       {std::pair("brain.example", "brain.example"), std::pair("::1", "[::1]")}) {
+    const auto response = HttpClient({endpoint, host}, {}).send_request({"GET", "/host"}, kTimeout);
+    ASSERT_TRUE(response) << response.error().message;
+    EXPECT_EQ(response->body, expected_header + (":" + std::to_string(endpoint.port)));
+  }
+}
+
+TEST_F(HttpTest, ClientNamesTheOriginAndTheCauseOfAFailure) {
+  // Nothing runs the server's loop, so a connection is established but gets no response.
+  ASSERT_TRUE(server.start_listening(make_ipv4_endpoint(INADDR_LOOPBACK, 0)));
+  const TemporaryDirectory directory;
+  ASSERT_TRUE(create_secrets(directory.get_path() / "secrets"));
+  const auto ca_path = directory.get_path() / "secrets" / kCertificateFileName;
+  const struct {
+    bool uses_tls;
+    std::filesystem::path ca_path;
+    Duration timeout;
+    std::string expected_cause;
+  } cases[] = {
+      {false, {}, 10ms, "Connection timed out"},
+      {true, ca_path, 24h, "Connection timed out"},  // The handshake has a timeout of its own.
+      {true, directory.get_path() / "missing", 24h, ""},
+  };
+  for (const auto& [uses_tls, path, timeout, expected_cause] : cases) {
+    const HttpOrigin origin{server.get_endpoint(), "127.0.0.1", uses_tls};
+    const auto response = HttpClient(origin, path).send_request({"GET", "/a"}, timeout);
+    ASSERT_FALSE(response);
+    EXPECT_THAT(response.error().message,
+                StartsWith(format_origin(origin) + ": " + expected_cause));
+  }
 }
 
 TEST_F(HttpTest, RefusesAKeyOfAnotherTypeThanTheCertificate) {

@@ -63,8 +63,8 @@ void ClusterMonitor::poll_brain(std::uint32_t brain) {
   }
   const HttpRequest request{
       "GET", "/v1/brain", {{"Authorization", "Bearer " + context_.deployment.api_token}}};
-  context_.api.send_request(config->api_endpoint, request, kStatusTimeout,
-                            [this, brain](const std::optional<HttpResponse>& response) {
+  context_.api.send_request(make_origin(config->api_endpoint), request, kStatusTimeout,
+                            [this, brain](const Result<HttpResponse>& response) {
                               polled_brains_.erase(brain);
                               if (response && response->status == 200) {
                                 handle_status(brain, response->body);

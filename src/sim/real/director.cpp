@@ -228,7 +228,7 @@ Result<> run_director(const Scenario& scenario, const Deployment& deployment,
   const auto history = create_file_sink(deployment.output_directory)->open_writer("director");
   RETURN_IF_ERROR(history);
   EventLoop loop;
-  ApiClient api(loop, deployment.config.get_secrets_directory() / kCertificateFileName);
+  AsyncHttpClient api(loop, deployment.config.get_secrets_directory() / kCertificateFileName);
   ControlPublisher control(std::move(control_socket), deployment.cluster_secret);
   const Duration start_delay =
       options.start_time ? *options.start_time - std::chrono::system_clock::now() : 0ns;

@@ -3,8 +3,8 @@
 #include <functional>
 #include <string>
 
+#include "http/async_http_client.h"
 #include "sim/history/history.h"
-#include "sim/real/api_client.h"
 #include "sim/real/control_channel.h"
 #include "sim/real/deployment.h"
 
@@ -15,7 +15,7 @@ struct DirectorContext {
   const Scenario& scenario;
   const Deployment& deployment;
   EventLoop& loop;
-  ApiClient& api;
+  AsyncHttpClient& api;
   ControlPublisher& control;
   HistoryWriter& history;
   std::function<void(const std::string& line)> print_progress;

@@ -13,12 +13,13 @@ void RealWarehouse::send_request(std::uint32_t site, std::uint64_t request_id, s
                                  HttpRequest request) {
   // A cluster that the run did not start can have fewer brains than the scenario.
   const std::vector<BrainConfig>& brains = context_.deployment.config.cluster.brains;
-  context_.api.send_request(brains[brain % brains.size()].api_endpoint, request, kHttpTimeout,
-                            [this, site, request_id](const std::optional<HttpResponse>& response) {
-                              get_client(site).handle_response(context_.control.get_time(),
-                                                               request_id, response);
-                              schedule_timeout(site);
-                            });
+  const HttpOrigin origin = make_origin(brains[brain % brains.size()].api_endpoint);
+  const auto handle_response = [this, site, request_id](Result<HttpResponse> response) {
+    get_client(site).handle_response(context_.control.get_time(), request_id,
+                                     response ? std::optional(*std::move(response)) : std::nullopt);
+    schedule_timeout(site);
+  };
+  context_.api.send_request(origin, request, kHttpTimeout, handle_response);
 }
 
 void RealWarehouse::run_due_clients() {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "http/http_client.h"
+#include "http/url.h"
 #include "sim/world/task_submitter.h"
 
 namespace fleetbrain::sim {
