@@ -24,6 +24,7 @@ constexpr int kSendBufferBytes = 4 << 20;
 constexpr int kExitTimeoutMilliseconds = 200;
 
 // Unlike fork, posix_spawn does not copy the page tables, which would stall the brain's threads.
+// It cannot set a parent-death signal, so the worker sets its own (policy/worker.py).
 Result<pid_t> spawn_process(const WorkerCommand& command, int socket) {
   const std::vector<std::string> variables = merge_environment(command.environment);
   std::vector<char*> arguments = make_pointer_array(command.arguments);

@@ -19,7 +19,8 @@ namespace {
 
 constexpr int kExecFailureStatus = 127;
 
-// Runs between fork and exec, so it calls only async-signal-safe functions.
+// Runs between fork and exec, so it calls only async-signal-safe functions. posix_spawn, which
+// starts a policy worker, cannot set the parent-death signal, and a brain must not set it itself.
 [[noreturn]] void execute_child(pid_t parent_pid, int log_descriptor, char** arguments,
                                 char** environment) {
   prctl(PR_SET_PDEATHSIG, SIGKILL);
