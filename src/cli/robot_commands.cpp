@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
 #include <future>
-#include <map>
 
 #include "cli/api_client.h"
 #include "cli/command.h"
@@ -9,13 +8,12 @@
 #include "common/file.h"
 #include "common/text.h"
 #include "config/secrets.h"
-#include "placement/site_subset.h"
+#include "placement/seed_brains.h"
 #include "robot/credentials.h"
 
 namespace fleetbrain {
 namespace {
 
-constexpr std::size_t kSeedCount = 8;
 // Concurrent enrollments share the syncs of the ledger and of the local disk.
 constexpr std::size_t kParallelEnrollCount = 32;
 constexpr std::uint32_t kMaxEnrollCount = 100'000;
@@ -43,28 +41,6 @@ Result<std::pair<std::uint32_t, std::uint32_t>> parse_range(std::string_view tex
   return *range;
 }
 
-// Takes brains from the racks in turn. Each robot starts elsewhere, which spreads the boot calls.
-// Only the site's subset qualifies: a boot through any other brain opens new connections to the
-// site's replicas, and a cold start of the fleet would open them from every brain.
-std::vector<Endpoint> choose_seed_endpoints(const ClusterConfig& cluster, SiteId site_id,
-                                            std::uint32_t robot_id) {
-  const std::vector<SubsetMember> subset = compute_site_subset(cluster, site_id);
-  std::map<std::uint32_t, std::size_t> rack_counts;
-  std::multimap<std::size_t, Endpoint> endpoints_by_rank;
-  for (std::size_t offset = 0; offset < subset.size(); ++offset) {
-    const BrainConfig& brain =
-        *cluster.find_brain(subset[(robot_id + offset) % subset.size()].brain_id);
-    endpoints_by_rank.emplace(rack_counts[brain.rack]++, brain.robot_endpoint);
-  }
-  std::vector<Endpoint> endpoints;
-  for (const auto& [rank, endpoint] : endpoints_by_rank) {
-    if (endpoints.size() < kSeedCount) {
-      endpoints.push_back(endpoint);
-    }
-  }
-  return endpoints;
-}
-
 struct Enrollment {
   const RobotArguments& arguments;
   const ClusterConfig& cluster;
@@ -79,7 +55,7 @@ Result<Json> enroll_robot(const Enrollment& enrollment, ApiClient& client, std::
   const RobotIdentity identity{enrollment.site_id, RobotId{robot_id}, robot->at("key_generation")};
   const RobotCredentials credentials{
       identity, derive_robot_key(enrollment.cluster_secret, identity),
-      choose_seed_endpoints(enrollment.cluster, enrollment.site_id, robot_id)};
+      choose_seed_endpoints(enrollment.cluster, enrollment.site_id, RobotId{robot_id})};
   const std::string path =
       fmt::format("{}/{}-{}.toml", arguments.output_directory, arguments.site, robot_id);
   RETURN_IF_ERROR(replace_file(path, format_robot_credentials(credentials), 0600));

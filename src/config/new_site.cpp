@@ -12,33 +12,37 @@
 namespace fleetbrain {
 namespace {
 
-std::vector<BrainId> choose_replicas(const ClusterConfig& cluster, std::size_t replica_count) {
-  std::map<BrainId, std::size_t> hosted_counts;
-  for (const SiteConfig& site : cluster.sites) {
-    for (const BrainId id : site.replicas) {
-      ++hosted_counts[id];
-    }
-  }
-  std::map<std::uint32_t, std::size_t> rack_counts;
-  std::vector<BrainConfig> candidates = cluster.brains;
-  std::vector<BrainId> replicas;
-  while (replicas.size() < replica_count) {
-    const auto best = std::ranges::min_element(candidates, {}, [&](const BrainConfig& brain) {
-      return std::tuple(rack_counts[brain.rack], hosted_counts[brain.id]);
-    });
-    ++rack_counts[best->rack];
-    replicas.push_back(best->id);
-    candidates.erase(best);
-  }
-  std::ranges::sort(replicas);
-  return replicas;
-}
-
 std::size_t get_default_replica_count(std::size_t brain_count) {
   return brain_count >= 5 ? 5 : (brain_count >= 3 ? 3 : 1);
 }
 
 }  // namespace
+
+std::vector<BrainId> choose_replicas(const ClusterConfig& cluster, std::size_t replica_count) {
+  std::map<BrainId, std::size_t> brain_replica_counts;
+  for (const SiteConfig& site : cluster.sites) {
+    for (const BrainId id : site.replicas) {
+      ++brain_replica_counts[id];
+    }
+  }
+  std::map<std::uint32_t, std::size_t> rack_replica_counts;
+  for (const BrainConfig& brain : cluster.brains) {
+    rack_replica_counts[brain.rack] += brain_replica_counts[brain.id];
+  }
+  std::map<std::uint32_t, std::size_t> rack_member_counts;  // Of the new site.
+  std::vector<BrainConfig> candidates = cluster.brains;
+  std::vector<BrainId> replicas;
+  while (replicas.size() < replica_count) {
+    const auto best = std::ranges::min_element(candidates, {}, [&](const BrainConfig& brain) {
+      return std::tuple(rack_member_counts[brain.rack], brain_replica_counts[brain.id],
+                        rack_replica_counts[brain.rack]);
+    });
+    ++rack_member_counts[best->rack];
+    replicas.push_back(best->id);
+    candidates.erase(best);
+  }
+  return replicas;
+}
 
 Result<SiteConfig> make_new_site(const ClusterConfig& cluster, const std::string& name,
                                  std::uint32_t expected_robot_count, std::size_t replica_count) {
@@ -57,8 +61,10 @@ Result<SiteConfig> make_new_site(const ClusterConfig& cluster, const std::string
   for (const SiteConfig& site : cluster.sites) {
     id = std::max(id, SiteId{site.id.value + 1});
   }
+  std::vector<BrainId> replicas = choose_replicas(cluster, replica_count);
+  std::ranges::sort(replicas);
   return SiteConfig{id, name, SecureRandom(generate_secret_key()).draw_integer(),
-                    choose_replicas(cluster, replica_count), expected_robot_count};
+                    std::move(replicas), expected_robot_count};
 }
 
 }  // namespace fleetbrain

@@ -3,15 +3,21 @@
 #include <cstddef>
 #include <cstdint>
 #include <string>
+#include <vector>
 
 #include "config/cluster_config.h"
 #include "fleetbrain/result.h"
 
 namespace fleetbrain {
 
-// Returns a site that can be added to `cluster`, with the next id and a random group id. Its
-// replicas are in as many racks as possible, on the brains that host the fewest. A `replica_count`
-// of 0 selects 5, 3 or 1: the most that the brains can host.
+// Returns the brains for the replicas of one more site, best first: in as many racks as possible,
+// then on the brains that host the fewest replicas, then in the racks that do. Requires
+// replica_count <= cluster.brains.size().
+std::vector<BrainId> choose_replicas(const ClusterConfig& cluster, std::size_t replica_count);
+
+// Returns a site that can be added to `cluster`, with the next id, a random group id and the
+// replicas of choose_replicas. A `replica_count` of 0 selects 5, 3 or 1: the most that the brains
+// can host.
 Result<SiteConfig> make_new_site(const ClusterConfig& cluster, const std::string& name,
                                  std::uint32_t expected_robot_count, std::size_t replica_count);
 

@@ -16,7 +16,7 @@ using IndexList = std::vector<std::uint32_t>;
 TEST_F(FaultPlanTest, ReplicasUseDifferentRacksAndSpreadOverTheBrains) {
   scenario.sites.push_back({"south", 10});
   std::set<std::uint32_t> brains;
-  for (const IndexList& members : place_replicas(scenario)) {
+  for (const IndexList& members : get_replica_indices(make_cluster_config(scenario))) {
     std::set<std::uint32_t> racks;
     for (const std::uint32_t brain : members) {
       racks.insert(get_rack(scenario.brains, brain));

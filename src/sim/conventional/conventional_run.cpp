@@ -134,7 +134,7 @@ class Cluster {
     if (!targets_brains(scenario_.faults[fault_index])) {
       return std::vector<std::uint32_t>{};
     }
-    ClusterView view{.members = place_replicas(scenario_)};
+    ClusterView view{.members = get_replica_indices(make_cluster_config(scenario_))};
     for (const FifoBrain& brain : brains_) {
       view.is_live.push_back(!brain.is_killed());
     }

@@ -17,7 +17,7 @@ LedgerShard::LedgerShard(VirtualContext& context, HistoryWriter& history)
     : context_(context),
       history_(history),
       machines_(context.network.brain_queues.size()),
-      view_{std::vector<bool>(context.scenario.brains.count), place_replicas(context.scenario),
+      view_{std::vector<bool>(context.scenario.brains.count), get_replica_indices(*context.config),
             std::vector<std::optional<std::uint32_t>>(context.scenario.sites.size())},
       leader_terms_(context.scenario.sites.size()) {
   for (std::size_t lane = 0; lane < context.network.ledger_queues.size(); ++lane) {

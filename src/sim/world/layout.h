@@ -10,16 +10,15 @@
 // The cluster that a scenario describes. A BrainId, SiteId or RobotId equals the scenario's index.
 namespace fleetbrain::sim {
 
-// Returns each site's members: in different racks as far as possible, and spread over the brains.
-std::vector<std::vector<std::uint32_t>> place_replicas(const Scenario& scenario);
-
-// The brains' endpoints are left for the caller to set.
+// Places the replicas as `fleetbrain init` does. The caller sets the brains' endpoints.
 ClusterConfig make_cluster_config(const Scenario& scenario);
+
+// Returns the brains of each site's replicas.
+std::vector<std::vector<std::uint32_t>> get_replica_indices(const ClusterConfig& config);
 
 RobotIdentity get_identity(const RobotLocation& robot);
 
-// What a robot gets at enrolment: its key, and a few seed brains of its site's subset that are
-// spread over the racks.
+// Returns what `fleetbrain robot enroll` writes for a new robot.
 RobotCredentials make_credentials(const ClusterConfig& config, const SecretKey& cluster_secret,
                                   const RobotLocation& robot);
 

@@ -10,8 +10,7 @@ namespace fleetbrain::sim {
 // other parts nor on how the run is divided among threads and processes.
 enum class RandomStream : std::uint8_t {
   kGroupId = 1,
-  kSeedBrains,
-  kPackets,
+  kPackets = 3,  // choose_seed_endpoints draws from stream 2.
   kRoaming,
   kFaultTarget,
   kTaskFeed,
