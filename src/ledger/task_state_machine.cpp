@@ -55,6 +55,19 @@ bool precedes_restore(const proto::Task& task, std::uint64_t attempt) {
   });
 }
 
+// Whether the pick of `attempt` was made before a restore, and the task's record does not show it.
+// That includes a task that the restore erased, and that was then submitted again.
+bool is_unrecorded_pick(const proto::Task& task, std::uint64_t attempt, std::uint32_t generation) {
+  const std::uint64_t attempt_generation = get_attempt_generation(attempt);
+  if (task.state() != TASK_STATE_PICKED) {
+    return attempt_generation < generation;
+  }
+  const bool was_picked_later =
+      task.has_robot_id() && attempt_generation < get_attempt_generation(task.attempt());
+  return precedes_restore(task, attempt) ||
+         (was_picked_later && task.alarm() != proto::ALARM_PICKED_TWICE);
+}
+
 void add_unreported_attempt(proto::Task& task, proto::TaskState resolution) {
   proto::UnreportedAttempt& unreported = *task.add_unreported_attempts();
   unreported.set_attempt(task.attempt());
@@ -87,8 +100,8 @@ OutcomeTarget classify_outcome(const std::optional<proto::Task>& task, std::uint
                : OutcomeTarget::kNone;
   }
   // A failure from before a restore settles nothing, because a further attempt may have followed.
-  return is_picked && precedes_restore(*task, attempt) ? OutcomeTarget::kLateAttempt
-                                                       : OutcomeTarget::kNone;
+  return is_picked && is_unrecorded_pick(*task, attempt, generation) ? OutcomeTarget::kLateAttempt
+                                                                     : OutcomeTarget::kNone;
 }
 
 // Removes the entry of `attempt`, if any, and returns its resolution.

@@ -1,4 +1,5 @@
 #include "ledger/ledger_fixture.h"
+#include "ledger/state_records.h"
 
 namespace fleetbrain {
 namespace {
@@ -72,6 +73,34 @@ TEST_F(RestoreTest, PickOfALostTaskIsSavedAndBlocksItsResubmission) {
   const SubmitResult result = submit_task("lost", {.priority = 1});
   EXPECT_EQ(result.kind(), SubmitResult::KIND_DUPLICATE);
   EXPECT_EQ(result.state(), TASK_STATE_PICKED);
+}
+
+TEST_F(RestoreTest, PickOfALostTaskIsSavedAfterItsResubmission) {
+  submit_task("lost", {.priority = 1});
+  const proto::AttemptKey key = robot.start_task();
+  site.restore_backup(backup);
+  submit_task("lost", {.priority = 1});
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    robot.report_outcome(key, Outcome::KIND_PICKED);
+  }
+  EXPECT_THAT(get_picked_ids(), ElementsAre("saved", "lost"));
+  other_robot.boot_robot();
+  EXPECT_EQ(other_robot.take_task().task_id(), "");
+}
+
+TEST_F(RestoreTest, SecondPickOfAResubmittedTaskRaisesOneAlarm) {
+  submit_task("lost", {.priority = 1});
+  const proto::AttemptKey key = robot.start_task();
+  site.restore_backup(backup);
+  submit_task("lost", {.priority = 1});
+  other_robot.boot_robot();
+  other_robot.pick_task();
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    robot.report_outcome(key, Outcome::KIND_PICKED);
+  }
+  EXPECT_THAT(get_picked_ids(), ElementsAre("saved", "lost"));
+  EXPECT_EQ(get_task("lost").alarm(), proto::ALARM_PICKED_TWICE);
+  EXPECT_EQ(read_site_record(site.store).alarm_count(), 1);
 }
 
 TEST_F(RestoreTest, CursorPastTheBackupSkipsNoNewPick) {
