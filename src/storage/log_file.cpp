@@ -21,7 +21,7 @@ LogFile::Status LogFile::Append(const rocksdb::Slice& data, const Options& /*opt
 }
 
 LogFile::Status LogFile::Sync(const Options& /*options*/, Context* /*context*/) {
-  // The first sync adds no zeros, so LogGapFilter has a batch to compare with after any gap.
+  // The first sync adds no zeros, because the store of an offline command may need no other.
   const bool has_synced_batch = data_size_ > 0;
   const std::uint64_t old_data_size = data_size_;
   Status status = write_appended_bytes();

@@ -79,6 +79,8 @@ class RocksdbDisk : public Disk {
       cache_ = make_block_cache();
     }
     check_result(create_durable_directory(get_store_path(site_id)));
+    // An earlier call may have created the store's directory, and then failed or been killed.
+    check_result(sync_directory(data_directory_));
     check_free_space(get_store_path(site_id));
     return open_rocksdb_store(get_store_path(site_id), site_id, cache_, listener_);
   }

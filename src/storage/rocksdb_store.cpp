@@ -5,16 +5,12 @@
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
-#include <rocksdb/wal_filter.h>
-#include <rocksdb/write_batch.h>
 
 #include <atomic>
-#include <fstream>
 
-#include "common/bytes.h"
-#include "common/check.h"
 #include "storage/absent_key_cache.h"
 #include "storage/log_failure_latch.h"
+#include "storage/log_gap_filter.h"
 #include "storage/worker_thread.h"
 #include "storage/write_buffer.h"
 
@@ -25,8 +21,8 @@ constexpr std::size_t kBlockCacheBytes = 128 << 20;
 constexpr int kBlockCacheShardBits = 2;
 constexpr double kBloomBitsPerKey = 10;
 constexpr std::size_t kMemtableBytes = 16 << 20;
-// LogGapFilter needs the first batch of each log file but the newest, so each is synced at least
-// once. Only a snapshot transfer writes this much without a sync of its own.
+// Bounds the memory of a LogFile, and makes the directory entry of each log file durable before the
+// next file is created. Only a snapshot transfer writes this much without a sync of its own.
 constexpr std::size_t kMaxUnsyncedBytes = kMemtableBytes / 8;
 // Bounds the insertions that delay one sync or read.
 constexpr std::size_t kMaxBufferedBytes = 128 << 10;
@@ -93,45 +89,6 @@ rocksdb::Options make_options(const std::shared_ptr<rocksdb::Cache>& cache) {
   options.stats_persist_period_sec = 0;
   return options;
 }
-
-// A file whose first block was never written starts with a record header of zeros.
-bool has_zeroed_first_record(const std::string& log_path) {
-  constexpr std::size_t kRecordHeaderBytes = 7;
-  std::string header(kRecordHeaderBytes, '\xff');
-  std::ifstream(log_path).read(header.data(), kRecordHeaderBytes);
-  return header == std::string(kRecordHeaderBytes, '\0');
-}
-
-// A power loss can drop unsynced batches and keep later ones, and kPointInTimeRecovery replays
-// across two such gaps: the missing end of a log file, because RocksDB starts the next file without
-// a sync, and a block of zeros, which its reader skips as preallocated space. This filter stops the
-// replay there. No batch after a gap has been reported as synced, because a sync covers all earlier
-// ones. It requires consecutive sequence numbers: no write may bypass the log.
-class LogGapFilter : public rocksdb::WalFilter {
- public:
-  [[nodiscard]] const char* Name() const override { return "LogGapFilter"; }
-
-  WalProcessingOption LogRecordFound(unsigned long long /*number*/,  // NOLINT(google-runtime-int)
-                                     const std::string& log_path, const rocksdb::WriteBatch& batch,
-                                     rocksdb::WriteBatch* /*new_batch*/,
-                                     bool* /*batch_changed*/) override {
-    if (batch.Count() == 0) {
-      return WalProcessingOption::kContinueProcessing;
-    }
-    // A batch starts with the little-endian sequence number of its first operation.
-    std::string_view bytes = batch.Data();
-    std::uint64_t sequence = 0;
-    CHECK(consume_fields(bytes, sequence));
-    if (next_sequence_ == 0 ? has_zeroed_first_record(log_path) : sequence > next_sequence_) {
-      return WalProcessingOption::kStopReplay;
-    }
-    next_sequence_ = sequence + batch.Count();
-    return WalProcessingOption::kContinueProcessing;
-  }
-
- private:
-  std::uint64_t next_sequence_ = 0;  // 0 before the first batch.
-};
 
 void check_status(const rocksdb::Status& status, std::string_view operation) {
   if (status.ok()) {
@@ -212,7 +169,7 @@ class RocksdbStore : public KeyValueStore {
  public:
   RocksdbStore(const std::filesystem::path& directory, rocksdb::Options options, SiteId site_id,
                SyncListener listener)
-      : site_id_(site_id), listener_(std::move(listener)) {
+      : log_gap_filter_(directory), site_id_(site_id), listener_(std::move(listener)) {
     options.env = log_latch_.get_env();
     options.wal_filter = &log_gap_filter_;
     rocksdb::DB* database = nullptr;

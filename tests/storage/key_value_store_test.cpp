@@ -10,32 +10,13 @@
 
 #include "sim/disk/memory_disk.h"
 #include "storage/rocksdb_disk.h"
+#include "storage/store_helpers.h"
 #include "support/temporary_directory.h"
 
 namespace fleetbrain {
 namespace {
 
-using sim::DiskImage;
 using testing::ElementsAre;
-using Table = DiskImage::Table;
-
-constexpr SiteId kSiteId{7};
-
-Table read_table(KeyValueReader& reader, std::string_view begin_key = "",
-                 std::string_view end_key = "~") {
-  Table table;
-  reader.scan_range(begin_key, end_key, [&](std::string_view key, std::string_view value) {
-    table.emplace(key, value);
-    return true;
-  });
-  return table;
-}
-
-void put_value(KeyValueStore& store, std::string key, std::string value) {
-  WriteBatch batch;
-  batch.put_value(std::move(key), std::move(value));
-  store.write_batch(std::move(batch));
-}
 
 // Returns the kind of the StorageFailure that `function` throws.
 std::optional<StorageFailure::Kind> catch_failure(const std::function<void()>& function) {
@@ -261,21 +242,7 @@ void write_zeros(const std::filesystem::path& path, std::size_t offset, std::siz
   std::fstream(path).seekp(static_cast<std::streamoff>(offset)) << std::string(byte_count, '\0');
 }
 
-// In ascending order of their numbers.
-std::vector<std::filesystem::path> list_files(const std::filesystem::path& directory,
-                                              std::string_view extension) {
-  std::vector<std::filesystem::path> paths;
-  for (const auto& file : std::filesystem::directory_iterator(directory)) {
-    if (file.path().extension() == extension) {
-      paths.push_back(file.path());
-    }
-  }
-  std::ranges::sort(paths);
-  return paths;
-}
-
 TEST(RocksdbDiskTest, RecoveryStopsAtAZeroedBlockOfALogFile) {
-  constexpr std::size_t kLogBlockBytes = 32 << 10;
   // With its record header, batch header, tag, key and lengths, each batch fills one block.
   const std::string value(kLogBlockBytes - 7 - 12 - 6, 'x');
   for (const std::size_t block_index : {0, 1}) {
@@ -296,15 +263,37 @@ TEST(RocksdbDiskTest, RecoveryStopsAtAZeroedBlockOfALogFile) {
   }
 }
 
-TEST(RocksdbDiskTest, LargeUnsyncedWriteIsSyncedByTheStore) {
+TEST(RocksdbDiskTest, RecoveryStopsAtAGapAfterTheEmptyBatchOfAnEarlierRecovery) {
   const TemporaryDirectory directory;
-  const auto disk = make_rocksdb_disk(directory.get_path() / "live");
-  const auto store = disk->open_store(kSiteId);
-  put_value(*store, "a", std::string(2500 << 10, 'x'));
-  std::filesystem::copy(directory.get_path() / "live", directory.get_path() / "copy",
-                        std::filesystem::copy_options::recursive);
-  EXPECT_TRUE(
-      make_rocksdb_disk(directory.get_path() / "copy")->open_store(kSiteId)->get_value("a"));
+  const std::filesystem::path store_directory = directory.get_path() / "site-7";
+  const auto disk = make_rocksdb_disk(directory.get_path());
+  auto store = disk->open_store(kSiteId);
+  for (const std::string key : {"a", "torn"}) {
+    put_value(*store, key, "1");
+    EXPECT_TRUE(store->get_value(key));
+  }
+  store.reset();
+  std::filesystem::path log_path = list_files(store_directory, ".log").back();
+  write_zeros(log_path, std::filesystem::file_size(log_path) - 4, 4);
+  store = disk->open_store(kSiteId);
+  log_path = list_files(store_directory, ".log").back();
+  const std::size_t empty_record_bytes = std::filesystem::file_size(log_path);
+  ASSERT_EQ(empty_record_bytes, 7 + 12);
+  for (const std::string key : {"b", "c"}) {
+    put_value(*store, key, std::string(kLogBlockBytes - empty_record_bytes - 7 - 12 - 6, 'x'));
+    EXPECT_TRUE(store->get_value(key));
+  }
+  store.reset();
+  write_zeros(log_path, empty_record_bytes, kLogBlockBytes - empty_record_bytes);
+  store = disk->open_store(kSiteId);
+  EXPECT_EQ(store->get_value("a"), "1");
+  EXPECT_EQ(read_table(*store).size(), 1);
+}
+
+TEST(RocksdbDiskTest, RecoveryStopsAtAnOldestLogFileWithoutBatches) {
+  const TemporaryDirectory directory;
+  std::filesystem::resize_file(write_two_log_files(directory.get_path() / "site-7").first, 0);
+  EXPECT_EQ(read_table(*make_rocksdb_disk(directory.get_path())->open_store(kSiteId)), Table{});
 }
 
 TEST(RocksdbDiskTest, SyncsOverwriteZerosThatRecoveryIgnores) {

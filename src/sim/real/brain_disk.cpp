@@ -62,7 +62,8 @@ Result<> copy_disk(const fs::path& source, const fs::path& destination) {
   });
 }
 
-Result<> sync_disk(const fs::path& directory) {
+Result<> restore_disk(const fs::path& source, const fs::path& directory) {
+  RETURN_IF_ERROR(copy_disk(source, directory));
   std::vector<fs::path> paths = {directory.parent_path(), directory};
   RETURN_IF_ERROR(run_file_operations(
       [&] { paths.insert(paths.end(), fs::recursive_directory_iterator(directory), {}); }));

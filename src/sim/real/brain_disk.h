@@ -15,8 +15,8 @@ Result<> bootstrap_disk(const ClusterConfig& config, BrainId brain_id,
 // `destination` must not exist. A missing `source` counts as empty.
 Result<> copy_disk(const std::filesystem::path& source, const std::filesystem::path& destination);
 
-// Makes a copy survive a real power cut.
-Result<> sync_disk(const std::filesystem::path& directory);
+// As copy_disk, and the copy in `directory` survives a real power cut.
+Result<> restore_disk(const std::filesystem::path& source, const std::filesystem::path& directory);
 
 Result<> erase_disk(const std::filesystem::path& directory);
 

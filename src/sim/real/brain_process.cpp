@@ -185,8 +185,7 @@ Result<> BrainProcess::kill_process(DiskState disk) {
   if (disk != DiskState::kStale) {
     return {};
   }
-  RETURN_IF_ERROR(copy_disk(stale_directory_, data_directory_));
-  return sync_disk(data_directory_);
+  return restore_disk(stale_directory_, data_directory_);
 }
 
 void BrainProcess::forget_process() {
