@@ -6,6 +6,8 @@ import re
 import signal
 import subprocess
 import tomllib
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -65,13 +67,16 @@ class Cluster:
             f"a leader of site={site}")
         return int(leaders.pop())
 
+    def spawn_brain(self, brain: int) -> None:
+        with (self.directory / f"brain-{brain}.log").open("ab") as log:
+            self.processes[brain] = subprocess.Popen(
+                [FLEETBRAIN, "brain", "--config", self.config_path,
+                 *self.get_brain_options(brain)], stderr=log)
+
     def start_brains(self, *brains: int) -> None:
-        """Returns once each of them is ready."""
-        for brain in brains:
-            with (self.directory / f"brain-{brain}.log").open("ab") as log:
-                self.processes[brain] = subprocess.Popen(
-                    [FLEETBRAIN, "brain", "--config", self.config_path,
-                     *self.get_brain_options(brain)], stderr=log)
+        """Spawns those that do not run, and returns once each of them is ready."""
+        for brain in set(brains) - self.processes.keys():
+            self.spawn_brain(brain)
         for brain in brains:
             wait_until(lambda: self._is_ready(brain), f"/readyz of brain={brain}")
 
@@ -79,6 +84,18 @@ class Cluster:
         if (status := self.processes[brain].poll()) is not None:
             raise RuntimeError(f"brain={brain} exited with status={status}; see {self.directory}")
         return self.api.send_request(brain, "GET", "/readyz")[0] == 200
+
+    @contextmanager
+    def pause_brains(self, brains: set[int]) -> Iterator[None]:
+        """All threads of `brains` are stopped before the block starts."""
+        try:
+            for brain in brains:
+                self.processes[brain].send_signal(signal.SIGSTOP)
+                os.waitid(os.P_PID, self.processes[brain].pid, os.WSTOPPED)
+            yield
+        finally:
+            for brain in brains:
+                self.processes[brain].send_signal(signal.SIGCONT)
 
     def stop_brain(self, brain: int, signal_number: int = signal.SIGKILL) -> int:
         process = self.processes.pop(brain)

@@ -15,7 +15,17 @@ RESTORED_TASK = ["in_doubt", "ledger_restored"]
 EXPECTED_RECORD: dict[str, Any] = {
     # docs/guarantees.md
     "P1.blocked_ticks": 0,
+    "P1.expired_ticks": 0,
     "P2.backward_ticks": [],
+    "P7.old_scene_ticks": 0,
+    "P3.assigned_ticks_without_majority": 0,
+    "P3.permitted_ticks_without_majority": 0,
+    "P3.outcomes_without_majority": 0,
+    # Submit, and /readyz of the restarted replica.
+    "P3.statuses_during_recovery": [503, 503],
+    # The state before the report; then the task's feed entries, state and alarm.
+    "P3.late_report": ["in_doubt", 1, "picked", None],
+    "P3.contradicted_report": ["in_doubt", 1, "picked", "picked_after_close"],
     "P3.doubt_not_resumed": ["next", "in_doubt", "robot_restarted"],
     "P3.feed_after_corruption": BACKUP_FEED,
     # Submit, read, feed, /healthz, /metrics, ledger status.
@@ -24,6 +34,11 @@ EXPECTED_RECORD: dict[str, Any] = {
     "api.roles": [[401, 401, 401], [200, 403, 403], [200, 404, 403], [200, 404, 404]],
     "api.revoked_token": 401,
     "api.revoked_robot": 0,
+    "api.revoked_key_after_enrollment": 0,
+    # Submitted, picked, failed and cancelled.
+    "api.counts": [MAX_QUEUED_TASKS // 10 + len(BACKUP_FEED) + 2, len(BACKUP_FEED), 1, 1],
+    "api.state_counts": [["cancelled", 1], ["failed", 1], ["picked", len(BACKUP_FEED)],
+                         ["queued", MAX_QUEUED_TASKS // 10]],
     "api.malformed_batch": [400, 404],
     "api.task_list": sorted(f"pinned-{index}" for index in range(MAX_QUEUED_TASKS // 10)),
     "api.priority_order": PRIORITY_ORDER,
@@ -35,6 +50,7 @@ EXPECTED_RECORD: dict[str, Any] = {
     "P5.pinned_queue_limit": [MAX_QUEUED_TASKS // 10, 404],
     "P5.queue_limit": [MAX_QUEUED_TASKS, 429, 404],
     # docs/ledger_operations.md and docs/operations.md
+    "ledger.second_bootstrap": 409,
     "ledger.forced_recovery": [1, [*BACKUP_FEED, "forced"], RESTORED_TASK],
     "ledger.restore": [2, [*BACKUP_FEED, "restored"], RESTORED_TASK],
     "ledger.cursor_after_restore": [False, ["restored"]],

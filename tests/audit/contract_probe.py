@@ -6,8 +6,8 @@ It records what the API and the SDK returned. contract_checks.py holds the expec
 import itertools
 import random
 import shutil
-import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from dataclasses import replace
 from pathlib import Path
 from typing import Any
@@ -20,6 +20,7 @@ from probe_robot import ProbeRobot
 PATH = f"/v1/sites/{PROBE_SITE}/"
 # Longer than a horizon, a load report's period and the leader's timeout without a majority.
 SETTLE_DURATION_S = 3
+HORIZON_S = 0.8
 
 
 class ContractProbe:
@@ -37,10 +38,15 @@ class ContractProbe:
         try:
             self._probe_attempts()
             self._probe_doubt()
+            self._probe_counts()
             self._probe_second_copy()
+            self._probe_scene_change()
             self._probe_corrupt_disks()
             self._probe_quorum_loss()
             self._probe_restore()
+            self._probe_paused_majority()
+            self._probe_recovering_replica()
+            self._probe_late_reports()
             self._probe_revocation()
         finally:
             self._robot.runtime.close()
@@ -67,9 +73,10 @@ class ContractProbe:
     def _read_feed(self, key: str, after: str = "0") -> list[Any]:
         return [pick[key] for pick in self._send("GET", f"picks?after={after}")[1]["picks"]]
 
-    def _run_robot(self, duration_s: float) -> None:
-        deadline = time.monotonic() + duration_s
-        self._robot.run_until(lambda _: time.monotonic() > deadline, "the end of the duration")
+    def _count_chunk_ticks(self) -> int:
+        """Runs the robot for SETTLE_DURATION_S."""
+        return sum(output.sequence > 0
+                   for output in self._robot.run_for_duration(SETTLE_DURATION_S))
 
     def _probe_roles(self) -> None:
         cluster = self._cluster
@@ -126,6 +133,25 @@ class ContractProbe:
             for resolution, attempt in (("queued", 1), ("picked", 2), ("picked", 1), ("picked", 1))]
         self.record["P3.resolved_once"] = self._read_feed("resolved_by_operator")
 
+    def _probe_counts(self) -> None:
+        self._submit_tasks({"id": "cancelled", "robot": 2}, {"id": "a", "priority": 5})
+        for _ in range(2):
+            self._send("POST", "tasks/cancelled/cancel")
+        days = self._send("GET", "counts")[1]["days"]
+        states = self._send("GET", "status")[1]["tasks"]
+        self.record["api.counts"] = [sum(day[key] for day in days)
+                                     for key in ("submitted", "picked", "failed", "cancelled")]
+        self.record["api.state_counts"] = sorted([state, count] for state, count in states.items()
+                                                 if count)
+        self.record["ledger.second_bootstrap"] = self._send("POST", "ledger/bootstrap")[0]
+
+    def _probe_scene_change(self) -> None:
+        old_sequence = self._robot.run_until(lambda output: output.sequence, "a chunk").sequence
+        self._robot.runtime.notify_scene_change()
+        self.record["P7.old_scene_ticks"] = sum(
+            0 < output.sequence <= old_sequence
+            for output in self._robot.run_for_duration(HORIZON_S))
+
     def _probe_second_copy(self) -> None:
         with self._robot.runtime as first_copy:
             self._robot.boot_with_blank_disk()
@@ -176,7 +202,8 @@ class ContractProbe:
         cluster, site = self._cluster, self._cluster.get_site(PROBE_SITE)
         lost_cursor = self._read_feed("cursor")[-1]
         cluster.kill_brains()
-        self._run_robot(SETTLE_DURATION_S)
+        self._robot.run_for_duration(HORIZON_S)
+        self.record["P1.expired_ticks"] = self._count_chunk_ticks()
         for brain in site["replicas"]:
             shutil.rmtree(cluster.get_data_directory(brain) / f"site-{site['id']}")
             cluster.run_command("ledger", "restore", PROBE_SITE, self._backup_path,
@@ -194,15 +221,90 @@ class ContractProbe:
         return [self._read_task(task_id, "attempt")[0] >> 32, self._read_feed("task_id"),
                 self._read_task("pinned-0", "state", "doubt_reason")]
 
+    @contextmanager
+    def _pause_followers(self) -> Iterator[None]:
+        """At the start of the block, the robot's owner leads and has noticed no loss."""
+        cluster = self._cluster
+        leader = cluster.find_leader(PROBE_SITE)
+        self._move_robot(leader)
+        with cluster.pause_brains(set(cluster.get_site(PROBE_SITE)["replicas"]) - {leader}):
+            yield
+
+    def _probe_paused_majority(self) -> None:
+        """Each request begins without a majority, and must succeed once that is back."""
+        robot = self._robot
+        self._submit_tasks({"id": "paused-1"})
+        robot.run_until(lambda output: output.pick_state.name == "ASSIGNED", "an assignment")
+        with self._pause_followers():
+            robot.runtime.request_permit()
+            self.record["P3.permitted_ticks_without_majority"] = sum(
+                output.pick_state.name in ("PERMITTED", "GRASPING")
+                for output in robot.run_for_duration(SETTLE_DURATION_S))
+        robot.use_permit()
+        saved_count = robot.get_saved_count()
+        with self._pause_followers():
+            robot.runtime.set_accepting_tasks(False)
+            robot.report_outcome(is_picked=True)
+            robot.run_for_duration(SETTLE_DURATION_S)
+            self.record["P3.outcomes_without_majority"] = robot.get_saved_count() - saved_count
+        robot.run_until(lambda _: robot.get_saved_count() > saved_count, "the saved outcome")
+        self._submit_tasks({"id": "paused-2"})
+        with self._pause_followers():
+            robot.runtime.set_accepting_tasks(True)
+            self.record["P3.assigned_ticks_without_majority"] = sum(
+                output.task is not None for output in robot.run_for_duration(SETTLE_DURATION_S))
+        robot.run_attempt(is_picked=True)
+
+    def _probe_recovering_replica(self) -> None:
+        """Two of three replicas run, but one has restarted and cannot recover."""
+        cluster = self._cluster
+        leader = cluster.find_leader(PROBE_SITE)
+        restarted, stopped = set(cluster.get_site(PROBE_SITE)["replicas"]) - {leader}
+        cluster.stop_brain(stopped)
+        cluster.stop_brain(restarted)
+        cluster.spawn_brain(restarted)
+        wait_until(lambda: cluster.api.send_request(restarted, "GET", "/healthz")[0] == 200,
+                   f"/healthz of brain={restarted}")
+        self.record["P3.statuses_during_recovery"] = [
+            cluster.api.send_request(leader, "POST", PATH + "tasks", {"id": "y", "robot": 2})[0],
+            cluster.api.send_request(restarted, "GET", "/readyz")[0]]
+        cluster.start_brains(stopped, restarted)
+
+    def _probe_late_reports(self) -> None:
+        """A robot returns with the record of a pick that is in doubt, or was resolved as failed."""
+        robot, cluster = self._robot, self._cluster
+        for task_id in ("late", "contradicted"):
+            self._submit_tasks({"id": task_id})
+            robot.use_permit()
+            cluster.kill_brains()
+            robot.report_outcome(is_picked=True)
+            robot.runtime.close()
+            journal_path = robot.journal_path
+            cluster.start_brains(*range(len(cluster.api.addresses)))
+            robot.boot_with_blank_disk()
+            robot.run_new_chunk()
+            state, attempt = self._read_task(task_id, "state", "attempt")
+            if task_id == "contradicted":
+                self._send("POST", f"tasks/{task_id}/resolve",
+                           {"resolution": "failed", "attempt": attempt})
+            robot.runtime.close()
+            robot.boot_with_journal(journal_path)
+            robot.run_until(lambda _: robot.get_saved_count(), "the journal's saved outcome")
+            self.record[f"P3.{task_id}_report"] = [state, self._read_feed("task_id").count(task_id),
+                                                   *self._read_task(task_id, "state", "alarm")]
+
     def _probe_revocation(self) -> None:
         self._send("POST", "robots/0/disable")
         self._robot.run_until(lambda output: not output.sequence, "the fallback")
-        self._run_robot(SETTLE_DURATION_S)
-        tick_count = len(self._robot.chunk_ticks)
+        self._robot.run_for_duration(SETTLE_DURATION_S)
         self._robot.runtime.close()
         self._robot.boot_with_blank_disk()
-        self._run_robot(SETTLE_DURATION_S)
-        self.record["api.revoked_robot"] = len(self._robot.chunk_ticks) - tick_count
+        self.record["api.revoked_robot"] = self._count_chunk_ticks()
+        self._cluster.enroll_robot(PROBE_SITE, 0)
+        self.record["api.revoked_key_after_enrollment"] = self._count_chunk_ticks()
+        self._robot.runtime.close()
+        self._robot.boot_with_blank_disk()
+        self._robot.run_new_chunk()
 
     def _probe_full_queue(self) -> None:
         queued_count = self._send("GET", "status")[1]["tasks"]["queued"]

@@ -57,6 +57,9 @@ class Environment:
         self.phases = {event["phase"]: event["time_ns"] for event in reversed(events["phase"])}
         self.replicas = {event["site"]: set(event["brains"]) for event in events["replicas"]}
         self.faults = self._merge_faults(events["fault_start"], events["fault_end"])
+        self.robots_with_disk_loss = {
+            robot for event in events["fault_start"] for robot in event["robots"]
+            if scenario["faults"][event["fault"]].get("disk", "keep") != "keep"}
         self.brain_faults = [fault for fault in self.faults if fault.kind in BRAIN_KINDS]
         self.segments = self._compute_segments()
 

@@ -18,8 +18,9 @@ from environment import Environment
 from fallback_checks import FallbackPeriod, check_recovery, count_ticks, find_long_fallbacks
 from figures import Figures, check_limits
 from history import Event, Finding, Interval
-from quorum_checks import check_boot_without_majority, check_site_without_majority
-from site_checks import Site, find_unconfirmed_picks
+from quorum_checks import (check_boot_without_majority, check_issuance_without_majority,
+                           check_site_without_majority)
+from site_checks import Site, check_doubtful_places, find_doubtful_places, find_unconfirmed_picks
 
 
 def export_history(fleetsim: Path, directories: Sequence[Path]) -> Iterator[Event]:
@@ -49,6 +50,8 @@ class HistoryAudit:
         self._late_chunks = LateChunkCounter()
         self._long_fallbacks: list[FallbackPeriod] = []
         self._boot_intervals: dict[tuple[int, int], list[Interval]] = defaultdict(list)
+        self._first_permits: dict[tuple[int, int], list[Event]] = defaultdict(list)
+        self._doubtful_places: dict[tuple[int, int], list[Event]] = defaultdict(list)
         self._unconfirmed_picks: list[tuple[Event, Event]] = []
         for (kind, index), group in itertools.groupby(events, get_group_key):
             if kind == "run":
@@ -72,6 +75,10 @@ class HistoryAudit:
         site = Site(events, scenario["tasks"]["preloaded_picks"] + 1)
         self.findings += [*site.check_feed(), *site.check_tasks(final_read_time)]
         self._unconfirmed_picks += find_unconfirmed_picks(site, final_read_time)
+        for permit in site.find_first_permits():
+            self._first_permits[index, permit["robot_id"]].append(permit)
+        for place in find_doubtful_places(site, final_read_time):
+            self._doubtful_places[index, place["robot_id"]].append(place)
         name = scenario["sites"][index]["name"]
         self.majority_losses[name] = self._environment.find_majority_losses(index)
         self.findings += check_site_without_majority(site, self.majority_losses[name])
@@ -81,19 +88,21 @@ class HistoryAudit:
 
     def _check_robot(self, events: list[Event]) -> None:
         boots = split_boots(events, self._environment)
-        self.findings += [*check_order(boots), *check_ownership(events)]
+        robot_key = boots[0].power_on["site"], boots[0].power_on["robot_id"]
+        self.findings += [*check_order(boots), *check_ownership(events),
+                          *check_doubtful_places(boots, self._doubtful_places[robot_key])]
         self.figures.add_requests(boots)
         for boot in boots:
-            self.findings += [*check_chunk_runs(boot), *check_motion(boot),
-                              *check_boot_without_majority(boot)]
+            self.findings += [
+                *check_chunk_runs(boot), *check_motion(boot), *check_boot_without_majority(boot),
+                *check_issuance_without_majority(boot, self._first_permits[robot_key])]
             outages = find_outages(events, boot)
             tick_count, avoidable_tick_count = count_ticks(boot, outages)
             self.figures.counts.update(tick_count=tick_count, avoidable_ticks=avoidable_tick_count)
             self.figures.add_chunk_runs(boot)
             self._late_chunks.add_boot(boot)
             self._long_fallbacks += find_long_fallbacks(boot, outages)
-            self._boot_intervals[boot.power_on["site"], boot.power_on["robot_id"]].append(
-                (boot.start, boot.end))
+            self._boot_intervals[robot_key].append((boot.start, boot.end))
 
     def _check_totals(self) -> None:
         self.findings += self._late_chunks.check_windows()

@@ -45,10 +45,13 @@ class ProbeRobot:
         self.boot_with_blank_disk()
 
     def boot_with_blank_disk(self) -> None:
-        """The previous runtime stops unless the caller holds a reference to it."""
         self._boot_count += 1
-        self.runtime = RobotRuntime(JOINTS, self._credentials_path,
-                                    self._credentials_path.with_suffix(f".{self._boot_count}"),
+        self.boot_with_journal(self._credentials_path.with_suffix(f".{self._boot_count}"))
+
+    def boot_with_journal(self, journal_path: Path) -> None:
+        """The previous runtime stops unless the caller holds a reference to it."""
+        self.journal_path = journal_path
+        self.runtime = RobotRuntime(JOINTS, self._credentials_path, journal_path,
                                     fallback=self._fallback)
         self.runtime.set_observation({"scene": SCENE})
         self._state = np.array([0, 0, 0, 1, -2, 0.08]), np.zeros(len(JOINTS))
@@ -66,6 +69,17 @@ class ProbeRobot:
             if predicate(output):
                 return output
         raise TimeoutError(f"waited {WAIT_TIMEOUT_S} s for {description}")
+
+    def run_for_duration(self, duration_s: float) -> list[TickOutput]:
+        outputs: list[TickOutput] = []
+        deadline = time.monotonic() + duration_s
+
+        def record_output(output: TickOutput) -> bool:
+            outputs.append(output)
+            return time.monotonic() > deadline
+
+        self.run_until(record_output, "the end of the duration")
+        return outputs
 
     def run_new_chunk(self) -> None:
         """Runs until a chunk starts that is later than any that ran or was in flight."""
@@ -91,9 +105,15 @@ class ProbeRobot:
     def run_attempt(self, is_picked: bool) -> str:
         """Returns the id of the next task, once the outcome of its attempt is saved."""
         task_id = self.use_permit()
-        saved_count = self.runtime.get_status().counters.saved_outcome_count
-        self.runtime.report_outcome(PickOutcome.PICKED if is_picked else PickOutcome.FAILED)
-        self.run_until(
-            lambda _: self.runtime.get_status().counters.saved_outcome_count > saved_count,
-            f"the saved outcome of task {task_id}")
+        saved_count = self.get_saved_count()
+        self.report_outcome(is_picked)
+        self.run_until(lambda _: self.get_saved_count() > saved_count,
+                       f"the saved outcome of task {task_id}")
         return task_id
+
+    def report_outcome(self, is_picked: bool) -> None:
+        self.runtime.report_outcome(PickOutcome.PICKED if is_picked else PickOutcome.FAILED)
+
+    def get_saved_count(self) -> int:
+        """Returns how many outcomes this boot knows to be saved."""
+        return self.runtime.get_status().counters.saved_outcome_count

@@ -4,7 +4,11 @@ import math
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
+from boot import Boot
 from history import SECOND_NS, Event, Finding
+
+# A robot that executes this many ticks after a place, one second's worth, has synced its journal.
+JOURNAL_SYNC_TICK_COUNT = 200
 
 
 class Site:
@@ -19,6 +23,10 @@ class Site:
                 self.tasks[event["task_id"]][event.get("step", event["type"])].append(event)
         self.final_feed = {entry["position"]: entry for page in self.pages if page["is_final"]
                            for entry in page["entries"]}
+
+    def find_first_permits(self) -> Iterator[Event]:
+        for task in self.tasks.values():
+            yield from {permit["attempt"]: permit for permit in reversed(task["permit"])}.values()
 
     def check_feed(self) -> Iterator[Finding]:
         end_time = min((page["time_ns"] for page in self.pages
@@ -64,6 +72,15 @@ def check_grasps(task: dict[str, list[Event]]) -> Iterator[str]:
             yield "P3.wrong_robot"
         if any(grasp["time_ns"] < closure["time_ns"] for grasp in task["grasp"]):
             yield "P3.executed_twice"
+        if any(permit["attempt"] > closure["attempt"] and permit["time_ns"] < closure["time_ns"]
+               for permit in task["permit"]):
+            yield "P3.superseded_permit"
+    if any(permit["time_ns"] > grasp["time_ns"] and permit["attempt"] > grasp["attempt"]
+           for grasp in task["grasp"] for permit in task["permit"]):
+        yield "P3.permit_after_grasp"
+    attempts = set(map(get_attempt, task["permit"]))
+    if len({number for _, number in attempts}) < len(attempts):
+        yield "P3.attempt_of_two_robots"
     if len({closure["attempt"] for closure in closures}) < len(closures):
         yield "P3.permit_reused"
     if len(task["place"]) > len(task["grasp"]):
@@ -116,3 +133,22 @@ def find_unconfirmed_picks(site: Site, final_read_time: int) -> Iterator[tuple[E
             yield from ((place, saved) for saved in task["saved"]
                         if get_attempt(saved) == get_attempt(place) and
                         place["time_ns"] <= saved["time_ns"] < final_read_time)
+
+
+def find_doubtful_places(site: Site, final_read_time: int) -> Iterator[Event]:
+    """Yields each place, at least 2 s before the final read, whose task ends `in_doubt`."""
+    return (place for task in site.tasks.values() for place in task["place"]
+            if get_final_state(task) == "in_doubt" and
+            place["time_ns"] < final_read_time - 2 * SECOND_NS)
+
+
+def check_doubtful_places(boots: list[Boot], places: list[Event]) -> Iterator[Finding]:
+    """Only a lost disk, or a power cut before the journal's sync, may lose a robot's outcome."""
+    for boot in boots:
+        if boot is not boots[-1] and (
+                boot.power_on["robot"] in boot.environment.robots_with_disk_loss):
+            continue
+        for place in places:
+            if boot.start <= place["time_ns"] and JOURNAL_SYNC_TICK_COUNT <= sum(
+                    run["tick_count"] for run in boot.runs if run["time_ns"] > place["time_ns"]):
+                yield Finding("P3.outcome_lost", str(place))

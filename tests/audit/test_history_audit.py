@@ -97,6 +97,12 @@ def kill_every_brain(events: Events) -> None:
     events.remove(find_events(events, type="fault_end", fault=2)[0])
 
 
+def repeat_permit(events: Events, step: str, offset_ns: int, **changes: Any) -> None:
+    """Adds a permit at offset_ns from a `step` of the first saved task."""
+    event = find_task_event(events, step=step)
+    insert_copy(events, event, step="permit", time_ns=event["time_ns"] + offset_ns, **changes)
+
+
 def set_limit(events: Events, line: str) -> None:
     events[0]["scenario"] = events[0]["scenario"].replace("[expect]", "") + f"\n[expect]\n{line}"
 
@@ -111,6 +117,10 @@ MUTATIONS: dict[str, Callable[[Events], object]] = {
     "P2.request_order": lambda events: insert_copy(events, find_message(events, "request")),
     "P2.boot_without_majority": kill_every_brain,
     "P3.saved_without_majority": kill_every_brain,
+    "P3.permit_without_majority": kill_every_brain,
+    "P3.superseded_permit": lambda events: repeat_permit(events, "grasp", -1, attempt=99),
+    "P3.permit_after_grasp": lambda events: repeat_permit(events, "grasp", 1, attempt=99),
+    "P3.attempt_of_two_robots": lambda events: repeat_permit(events, "permit", 0, robot_id=999),
     "P3.no_permit": lambda events: find_task_event(events, step="grasp").update(attempt=99),
     "P3.wrong_robot": lambda events: find_task_event(events, type="submit").update(
         pinned_robot_id=999),
@@ -125,6 +135,8 @@ MUTATIONS: dict[str, Callable[[Events], object]] = {
     "P3.picked_not_in_feed": lambda events: find_feed(events)[0].update(task_id="other"),
     "P3.picked_reverted": revert_pick,
     "P3.moved_item_unaccounted": lose_pick,
+    "P3.outcome_lost": lambda events: find_task_event(events, is_final=True).update(
+        state="in_doubt"),
     "P3.saved_pick_lost": lose_pick,
     "P4.slow_recovery": stay_in_fallback,
     "P5.task_lost": lambda events: events.remove(find_task_event(events, is_final=True)),
@@ -133,6 +145,7 @@ MUTATIONS: dict[str, Callable[[Events], object]] = {
     "P5.rejected": lambda events: find_task_event(events, type="submit").update(result="rejected"),
     "P5.late_chunks": delay_chunks,
     "P6.two_brains": lambda events: find_message(events, "reply").update(brain=99),
+    "P6.grant_without_majority": kill_every_brain,
     "P7.late_chunk": lambda events: find_message(events, "request").update(delay_ns=0),
     "P7.old_scene": change_scene,
     "api.read_without_majority": kill_every_brain,
