@@ -31,6 +31,10 @@ Result<JournalFile> JournalFile::open_journal(const std::filesystem::path& path)
   }
   Result<std::string> content = read_file(path, kMaxJournalBytes);
   RETURN_IF_ERROR(content);
+  // The runtime rewrites its journal, which would destroy a file that was named by mistake.
+  if (is_text_file(*content)) {
+    return Error{path.string() + " is a text file, not a journal; name a new file"};
+  }
   if (const auto version = parse_journal(*content).unsupported_version) {
     return Error{path.string() + " has records of unsupported version " + std::to_string(*version)};
   }

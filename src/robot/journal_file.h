@@ -11,7 +11,8 @@ namespace fleetbrain {
 // The outcome journal on disk, locked against other processes. Its functions block.
 class JournalFile {
  public:
-  // Creates the file if it is absent. Fails if it is in use, or has records of a newer version.
+  // Creates the file if it is absent. Fails if it is in use, is a text file, or has records of a
+  // newer version.
   static Result<JournalFile> open_journal(const std::filesystem::path& path);
 
   // As read by open_journal.

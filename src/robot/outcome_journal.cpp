@@ -66,6 +66,12 @@ JournalContents parse_journal(std::string_view journal) {
   return contents;
 }
 
+bool is_text_file(std::string_view content) {
+  return content.size() >= kMagic.size() + sizeof(kVersion) &&
+         content.find('\0') == std::string_view::npos &&
+         content.find(kMagic) == std::string_view::npos;
+}
+
 OutcomeJournal::OutcomeJournal(std::string_view journal, RobotEnvironment& environment)
     : environment_(environment), needs_rewrite_(!journal.empty()) {
   for (const proto::Outcome& outcome : parse_journal(journal).outcomes) {

@@ -27,6 +27,10 @@ struct JournalContents {
 // Skips torn and corrupt records, and keeps the intact ones on either side of them.
 JournalContents parse_journal(std::string_view journal);
 
+// True for content that no journal has, even a torn or corrupt one: every record's header holds a
+// zero byte.
+bool is_text_file(std::string_view content);
+
 // The outcomes that the ledger has not yet saved, and their copy on disk. Reporting an outcome
 // twice has no effect, so saved outcomes stay in the file until it is next rewritten.
 class OutcomeJournal {

@@ -53,8 +53,8 @@ Result<> validate_robot_options(const RobotOptions& options) {
   }
   if (options.horizon <= options.tick_period || options.horizon > kMaxHorizon) {
     return Error{"horizon=" + format_milliseconds(options.horizon) +
-                 ", expected more than tick_period and at most " +
-                 format_milliseconds(kMaxHorizon)};
+                 ", expected more than tick_period=" + format_milliseconds(options.tick_period) +
+                 " and at most " + format_milliseconds(kMaxHorizon)};
   }
   const double period = 1 / options.rate_hz;
   if (!(period >= to_seconds(options.tick_period) && period < to_seconds(options.horizon))) {

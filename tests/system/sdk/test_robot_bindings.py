@@ -112,6 +112,13 @@ def test_custom_fallback_drives_any_number_of_joints(cluster: LocalCluster) -> N
         wait_until(lambda: np.allclose(runtime.compute_command(zeros, zeros).positions, goal))
 
 
+def test_a_torn_or_corrupt_journal_is_accepted(cluster: LocalCluster) -> None:
+    credentials_path, journal_path = enroll_robot(cluster)
+    for content in [b"FBO", b"FBOJ\1", bytes(40), b"XBOJ\1\0" + b"x" * 40]:
+        Path(journal_path).write_bytes(content)
+        RobotRuntime(JOINTS, credentials_path, journal_path).close()
+
+
 def test_bad_arguments_name_their_cause(cluster: LocalCluster, tmp_path: Path) -> None:
     credentials_path, journal_path = enroll_robot(cluster)
     cases: list[tuple[dict[str, Any], str]] = [
@@ -122,6 +129,8 @@ def test_bad_arguments_name_their_cause(cluster: LocalCluster, tmp_path: Path) -
         ({"credentials_path": tmp_path / "absent"}, "credentials_path: cannot open"),
         ({"credentials_path": cluster.config_path}, "line 3: format_version: unknown key"),
         ({"journal_path": tmp_path / "absent/journal"}, "journal_path: cannot create"),
+        ({"journal_path": credentials_path}, "journal_path: .* is a text file, not a journal"),
+        ({"tick_period_s": 5}, "expected more than tick_period=5000"),
         ({}, "in use by another runtime"),
     ]
     with start_runtime(cluster) as runtime:
