@@ -14,6 +14,12 @@ namespace {
 
 std::vector<std::string> collect_warnings(const ClusterConfig& cluster) {
   std::vector<std::string> warnings;
+  if (const ControlConfig& control = cluster.control;
+      to_seconds(control.horizon) * control.rate_hz < 2) {
+    warnings.push_back(fmt::format(
+        "horizon_ms={} is less than two periods of rate_hz={}, so one lost chunk can stop an arm",
+        to_milliseconds(control.horizon), control.rate_hz));
+  }
   for (const SiteConfig& site : cluster.sites) {
     const std::size_t tolerated_count = (site.replicas.size() - 1) / 2;
     std::map<std::uint32_t, std::size_t> rack_counts;

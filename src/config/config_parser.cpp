@@ -8,6 +8,7 @@
 #include "common/text.h"
 #include "config/config_file.h"
 #include "config/config_keywords.h"
+#include "config/horizon_check.h"
 #include "toml_reader/toml_reader.h"
 
 namespace fleetbrain {
@@ -43,13 +44,7 @@ void read_control(const TomlTable& table, ControlConfig& control) {
   control.min_rate_hz = table.get_number(
       "min_rate_hz", std::min(control.min_rate_hz, control.rate_hz), 0.1, control.rate_hz);
   control.horizon = table.get_duration("horizon_ms", control.horizon, 10, 60'000);
-  if (const double min_horizon_ms = 2000 / control.rate_hz;
-      control.horizon < from_milliseconds(min_horizon_ms)) {
-    table.report_error(
-        "horizon_ms",
-        fmt::format("{} is less than two periods of rate_hz={}, which is {:g} ms",
-                    to_milliseconds(control.horizon), control.rate_hz, min_horizon_ms));
-  }
+  check_horizon(table, control);
 }
 
 void read_tasks(const TomlTable& table, TaskConfig& tasks) {

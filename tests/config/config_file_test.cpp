@@ -64,7 +64,7 @@ TEST(ConfigFileTest, RefusesInconsistentFiles) {
   const std::string site = "[[sites]]\nid = 0\ngroup_id = '0123456789abcdef'\n";
   const std::string brain = "[[brains]]\nrobot_address = '127.0.0.2:1'\napi_address = '[::1]:3'\n";
   const std::pair<std::string, std::string> cases[] = {
-      {"[control]\nrate_hz = 2", "control.horizon_ms: 800 is less than two periods"},
+      {"[control]\nrate_hz = 1.25", "control.horizon_ms: 800 must exceed the period"},
       {"[control]\nmin_rate_hz = 11", "a.toml:8: control.min_rate_hz: expected a number"},
       {brain + "id = 4\npeer_address = '127.0.0.2:2'", "a.toml:10: brains[1].id: the value is"},
       {brain + "id = 5\npeer_address = '127.0.0.1:7402'", ":11: brains[1].peer_address: the value"},

@@ -99,6 +99,7 @@ TEST(ScenarioTest, ErrorNamesLineAndCause) {
       {kSite + "[wifi]\nloss = 1.5", "s:6:", "loss"},
       {kSite + "[brains]\ncount = 2\nreplicas = 3", "s:7:", "3 exceeds count = 2"},
       {kSite + "[control]\nmin_rate_hz = 11", "s:6:", "exceeds rate_hz"},
+      {kSite + "[control]\nrate_hz = 1", "s:5:", "horizon_ms: 800 must exceed the period"},
       {kSite + "[expect]\nmax_speed = 1", "s:6:", "max_speed"},
       {kSite + kSite, "s:6:", "a second site is named 'north'"},
       {"[[sites]]\nname = 'a/b'\nrobots = 1", "s:2:", "'a/b'"},

@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/text.h"
+#include "config/horizon_check.h"
 #include "sim/scenario/fault_target.h"
 #include "sim/scenario/report_metrics.h"
 #include "sim/scenario/scenario_file.h"
@@ -97,6 +98,7 @@ void read_settings(const TomlTable& root, Scenario& scenario) {
   ControlSettings& control = scenario.control;
   const TomlTable control_table = root.get_table("control");
   apply_limit(control_table, "min_rate_hz", control.min_rate_hz, "rate_hz", control.rate_hz);
+  check_horizon(control_table, control);
 }
 
 void read_sites(const TomlTable& root, Scenario& scenario) {
