@@ -127,6 +127,11 @@ def _create_connection(url: str, ca_file: str | None) -> http.client.HTTPConnect
                                        context=ssl.create_default_context(cafile=ca_file))
 
 
+def _encode_json(value: Any) -> bytes:
+    """Compact UTF-8, in which the server measures a payload. Escapes could triple its size."""
+    return json.dumps(value, allow_nan=False, ensure_ascii=False, separators=(",", ":")).encode()
+
+
 def _read_detail(body: bytes) -> str:
     try:
         return str(json.loads(body)["detail"])
@@ -230,7 +235,7 @@ class Client:
               body: Any = None, wait_s: float = 0) -> Any:
         parameters = {name: value for name, value in (query or {}).items() if value is not None}
         target = self._site_path + path + ("?" + urlencode(parameters) if parameters else "")
-        content = None if body is None else json.dumps(body, allow_nan=False).encode()
+        content = None if body is None else _encode_json(body)
         deadline = time.monotonic() + self._retry_timeout_s + wait_s
         backoff_s = _FIRST_BACKOFF_S
         is_outcome_unknown = False

@@ -66,6 +66,14 @@ def test_task_calls_return_typed_records(cluster: LocalCluster) -> None:
         assert client.read_picks("end", wait_s=0.1).picks == []
 
 
+def test_bulk_submission_of_the_largest_non_ascii_payloads(cluster: LocalCluster) -> None:
+    payload = "я" * 2047  # 4,096 bytes with its quotes.
+    with Client(get_urls(cluster), cluster.token, "north") as client:
+        results = client.submit_tasks(NewTask(str(index), payload=payload) for index in range(1000))
+        assert [result.status for result in results if not result.is_accepted] == []
+        assert client.get_task("999").payload == payload
+
+
 def test_https_needs_the_certificate_of_the_cluster(
         create_cluster: Callable[..., LocalCluster]) -> None:
     cluster = create_cluster(brain_count=1)
