@@ -42,6 +42,9 @@ class ApiClient {
   Duration timeout_{};
 };
 
+// Whether an ApiClient's request failed because the brain does not accept the token.
+bool is_token_error(const Error& error);
+
 // Returns "/v1/sites/<site>".
 std::string get_site_path(std::string_view site_name);
 

@@ -33,6 +33,13 @@ Result<Json> query_brains(const GlobalOptions& options, const ConfigFile& config
   const auto client = ApiClient::create_client(options, config);
   RETURN_IF_ERROR(client);
   const auto statuses = client->call_brains(config.cluster.brains, "GET", "/v1/brain");
+  const auto refusal = std::ranges::find_if(statuses, [](const Result<Json>& status) {
+    return !status && is_token_error(status.error());
+  });
+  if (refusal != statuses.end() &&
+      std::ranges::all_of(statuses, [](const Result<Json>& status) { return !status; })) {
+    return refusal->error();
+  }
   Json rows = Json::array();
   for (std::size_t index = 0; index < statuses.size(); ++index) {
     rows.push_back(make_row(config.cluster.brains[index], statuses[index]));

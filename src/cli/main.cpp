@@ -40,6 +40,11 @@ int run_command_line(int argument_count, char** arguments) {
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
+  } catch (const CLI::RequiredError& error) {
+    // CLI11 reports a misspelled command as a missing one.
+    const std::vector<std::string> extras = app.remaining(/*recurse=*/true);
+    app.exit(extras.empty() ? CLI::ParseError(error) : CLI::ExtrasError(extras));
+    return kUsageExitStatus;
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : kUsageExitStatus;
   }

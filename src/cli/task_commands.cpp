@@ -146,6 +146,10 @@ Result<> run_resolve(const GlobalOptions& options, const TaskArguments& argument
     const auto task = get_json(options, arguments.get_task_path());
     RETURN_IF_ERROR(task);
     attempt = task->at("attempt");
+    if (attempt == 0) {
+      return Error{fmt::format("task id={} has state={}; only a task in doubt can be resolved",
+                               arguments.id, format_cell(task->at("state")))};
+    }
   }
   return print_task(options,
                     post_json(options, arguments.get_task_path() + "/resolve",

@@ -45,13 +45,16 @@ void PythonPolicy::cancel_calls() { eventfd_write(cancel_event_.get(), 1); }
 
 Result<> PythonPolicy::call_worker(std::string_view request, Duration timeout,
                                    std::span<Trajectory> chunks) {
-  const Result<> result = exchange_messages(request, read_brain_clock() + timeout, chunks);
+  const BrainTime deadline = read_brain_clock() + timeout;
+  const Result<> result = exchange_messages(request, deadline, chunks);
   if (result) {
     return {};
   }
+  const std::string time_limit =
+      read_brain_clock() >= deadline ? "timeout " + std::to_string(timeout / 1ms) + " ms; " : "";
   const std::string ending = std::exchange(process_, nullptr)->stop_process();
-  return Error{"the policy process " + result.error().message + " (timeout " +
-               std::to_string(timeout / 1ms) + " ms; ended with " + ending + ")"};
+  return Error{"the policy process " + result.error().message + " (" + time_limit + "ended with " +
+               ending + ")"};
 }
 
 Result<> PythonPolicy::exchange_messages(std::string_view request, BrainTime deadline,

@@ -42,6 +42,15 @@ Result<> check_reloadable(const ServerConfig& old_config, const ServerConfig& ne
   if (!can_update_policy(old_config.file, new_config.file, brain_id)) {
     return Error{"a change to the kind, settings, servers or joints of the policy needs a restart"};
   }
+  for (const SiteConfig& old_site : old_config.file.cluster.sites) {
+    const SiteConfig* same_name = new_config.file.cluster.find_site(old_site.name);
+    const SiteConfig* same_id = new_config.file.cluster.find_site(old_site.id);
+    if ((same_name != nullptr && same_name->id != old_site.id) ||
+        (same_id != nullptr && same_id->group_id != old_site.group_id)) {
+      return Error{fmt::format(
+          "the id and group_id of site {} identify its ledger and must not change", old_site.name)};
+    }
+  }
   if (new_config.cluster_secret != old_config.cluster_secret) {
     return Error{"a change to the cluster secret needs a restart"};
   }

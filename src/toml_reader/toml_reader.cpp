@@ -35,6 +35,9 @@ std::string describe_node(const toml::node& node) {
   if (const auto* text = node.as_string()) {
     return quote_toml_string(text->get().substr(0, 80));
   }
+  if (const auto* number = node.as_floating_point()) {
+    return fmt::format("{}", number->get());  // toml++ would print 0.8 with 17 digits.
+  }
   std::ostringstream stream;
   stream << toml::toml_formatter(node);
   return stream.str();

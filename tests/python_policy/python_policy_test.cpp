@@ -96,7 +96,7 @@ TEST_F(PythonPolicyTest, FailedProcessIsReportedAndReplaced) {
 
 TEST_F(PythonPolicyTest, HungProcessTimesOut) {
   start_policy(/*batch_timeout=*/100ms);
-  EXPECT_THAT(run_batch({"hang"}), HasSubstr("timed out"));
+  EXPECT_THAT(run_batch({"hang"}), HasSubstr("timed out (timeout 100 ms;"));
   EXPECT_EQ(get_error(policy->warm_up()), "");
 }
 
@@ -113,7 +113,9 @@ TEST_F(PythonPolicyTest, WarmUpNamesTheCauseOfItsFailure) {
   create_policy({"./absent"});
   EXPECT_THAT(get_error(policy->warm_up()), HasSubstr("cannot start ./absent: No such file"));
   create_policy({"sh", "-c", "exit 7"});
-  EXPECT_THAT(get_error(policy->warm_up()), HasSubstr("exit status 7"));
+  EXPECT_THAT(get_error(policy->warm_up()), HasSubstr("(ended with exit status 7)"));
+  create_policy(make_command("no_list"));
+  EXPECT_THAT(get_error(policy->warm_up()), HasSubstr("returned NoneType, expected a list"));
 }
 
 }  // namespace

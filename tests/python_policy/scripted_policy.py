@@ -47,4 +47,6 @@ class ScriptedPolicy:
 
 
 if __name__ == "__main__":
+    if "no_list" in sys.argv:
+        serve_policy(lambda batch: None)  # type: ignore[arg-type, return-value]
     serve_policy(ScriptedPolicy().compute_chunks)

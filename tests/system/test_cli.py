@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 from pathlib import Path
 
 import pytest
@@ -103,6 +104,35 @@ def test_status_fails_without_a_quorum(cluster: LocalCluster) -> None:
     assert "2 down" in result.stdout and "no leader" in result.stdout
 
 
+def test_a_refused_token_is_not_reported_as_brains_down(
+        cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("FLEETBRAIN_TOKEN", "fbt_revoked")
+    for command in (["status"], ["brain", "list"]):
+        result = cluster.run_command(*command, expected_status=1)
+        assert result.stdout == "" and "HTTP 401" in result.stderr
+
+
+def test_resolving_a_queued_task_names_its_state(cluster: LocalCluster) -> None:
+    cluster.run_command("task", "submit", "north", "t1")
+    result = cluster.run_command("task", "resolve", "north", "t1", "picked", expected_status=1)
+    assert "state=queued" in result.stderr
+
+
+def test_reload_refuses_another_id_or_group_id_for_a_site(cluster: LocalCluster) -> None:
+    text = cluster.config_path.read_text()
+    for changed_text in (text.replace("[[sites]]\nid = 0", "[[sites]]\nid = 7"),
+                         re.sub(r'group_id = "\w+"', 'group_id = "0123456789abcdef"', text)):
+        cluster.config_path.write_text(changed_text)
+        result = cluster.run_command("config", "reload", expected_status=1)
+        assert "site north identify its ledger" in result.stdout
+    cluster.run_command("task", "submit", "north", "t1")
+
+
+def test_a_misspelled_command_is_named() -> None:
+    for arguments in (["tsak"], ["task", "tsak", "north"]):
+        assert "tsak" in run_fleetbrain(*arguments, expected_status=2).stderr
+
+
 def test_config_check_names_file_line_and_key(tmp_path: Path) -> None:
     run_fleetbrain("init", tmp_path, "--hosts", "127.0.0.1@0,127.0.0.2@0,127.0.0.3@1")
     path = tmp_path / "fleetbrain.toml"
@@ -110,6 +140,9 @@ def test_config_check_names_file_line_and_key(tmp_path: Path) -> None:
     assert "loses its quorum if rack 0 fails" in run_fleetbrain(*check).stdout
 
     text = path.read_text()
+    path.write_text(text.replace("horizon_ms = 800", "horizon_ms = 150"))
+    assert "warning: horizon_ms=150 is less than two periods" in run_fleetbrain(*check).stdout
+
     path.write_text(text.replace("horizon_ms", "horizon"))
     line_number = text[:text.index("horizon_ms")].count("\n") + 1
     expected_error = f"error: {path}:{line_number}: control.horizon: unknown key\n"

@@ -56,6 +56,7 @@ TEST(TomlReaderTest, NamesFileLineAndKeyInErrors) {
       {"count = 11", "test.toml:1: count: expected an integer from 1 to 10, found 11"},
       {"count = 0", "test.toml:1: count: expected an integer from 1 to 10, found 0"},
       {"\ncount = 1.5", "test.toml:2: count: expected an integer from 1 to 10, found 1.5"},
+      {"count = 0.8", "test.toml:1: count: expected an integer from 1 to 10, found 0.8"},
       {"count = '3'", "test.toml:1: count: expected an integer from 1 to 10, found \"3\""},
       {"ratio = nan", "test.toml:1: ratio: expected a number from 0 to 100, found nan"},
       {"color = 'blue'", R"(test.toml:1: color: expected one of "red", "green", found "blue")"},

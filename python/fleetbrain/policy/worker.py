@@ -9,7 +9,7 @@ import socket
 import sys
 import time
 import traceback
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence, Sized
 from typing import Any
 
 import numpy as np
@@ -53,6 +53,9 @@ class Worker:
 
     def run_policy(self, observations: list[Observation]) -> list[protocol.EncodedChunk]:
         chunks = self.compute_chunks(list(observations))
+        if not isinstance(chunks, Sized):
+            raise TypeError(f"the policy returned {type(chunks).__name__}, "
+                            "expected a list with one Chunk or None for each observation")
         if len(chunks) != len(observations):
             raise ValueError(
                 f"the policy returned {len(chunks)} chunks for {len(observations)} observations")
