@@ -181,6 +181,13 @@ TEST_F(TaskTest, DetectsPickedTaskThatTheFeedLacks) {
   expect_violation("P3: the task is Picked, and the final feed lacks it");
 }
 
+TEST_F(TaskTest, DetectsTaskThatIsInDoubtAfterTheFeedListedIt) {
+  add_steps(2s, {kPermit, kGrasp, kPlace});
+  add_event(FeedPageEvent{5s, 0, 10ms, 0, {first_entry}});
+  add_final_read(TaskState::kInDoubt, {first_entry});
+  expect_violation("P3: the state went from Picked to InDoubt");
+}
+
 TEST_F(TaskTest, DetectsGapInTheFeed) {
   add_pick();
   add_final_read(TaskState::kPicked, {{2, "t", 1, 0}});

@@ -43,6 +43,7 @@ class FeedCheck {
     for (auto position = first; position != positions_.end(); ++position) {
       TaskEvents& task = tasks[position->second.entry->task_id];
       task.feed_entries.push_back(*position->second.entry);
+      task.feed_time = std::min(task.feed_time, position->second.first_reply_time);
       task.is_in_final_feed |= position->second.is_final;
     }
   }

@@ -15,6 +15,7 @@ struct TaskEvents {
   std::vector<TaskReadEvent> reads;
   std::vector<PickEvent> steps;
   std::vector<FeedEntry> feed_entries;  // One for each position at which the task was seen.
+  Duration feed_time = kEndOfTime;      // Of the first reply that listed the task.
   bool is_in_final_feed = false;
 };
 

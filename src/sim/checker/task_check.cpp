@@ -45,7 +45,7 @@ class TaskCheck {
   }
 
   void check_reads() {
-    Duration picked_time = kEndOfTime;
+    Duration picked_time = task_.feed_time;
     for (const TaskReadEvent& read : task_.reads) {
       if (read.state == TaskState::kPicked) {
         picked_time = std::min(picked_time, read.time + read.latency);
