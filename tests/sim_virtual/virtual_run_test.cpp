@@ -69,7 +69,7 @@ TEST(VirtualRunTest, ReplayedPacketsCostNoTickAndNoOwnerChange) {
   EXPECT_EQ(metrics.picks_saved, expected.picks_saved);
 }
 
-// A positive minimum is missed without the fault, so it shows that the fault took effect.
+// Each minimum is missed without the fault, so it shows that the fault took effect.
 TEST(VirtualRunTest, EveryFaultTakesEffectAndBreaksNoPromise) {
   const std::string all_brains = R"(target = "brains:0-4", duration_s = 2)";
   const std::string link = R"(site = "a", access_point = 1, duration_s = 2)";
@@ -92,14 +92,12 @@ TEST(VirtualRunTest, EveryFaultTakesEffectAndBreaksNoPromise) {
        0.1},
       {"partition", all_brains + R"(, peers = "robots")", "fallback_ppm", 100'000},
       {"partition", R"(target = "followers:a:2", duration_s = 2, peers = "brains", one_way = true)",
-       "fallback_ppm", 0},
-      {"clock_jump", R"(target = "leader:a", offset_ms = -3600000)", "fallback_ppm", 0},
+       "pick_save_p99_ms", 500},
       {"robot_restart", robots + R"(, disk = "stale")", "power_on_fallback_ppm", 1000},
       {"robot_join", R"(site = "a", count = 3)", "robot_count", 15},
       {"task_burst", R"(site = "a", count = 30)", "picks_saved", 55},
       {"disk_slow", all_brains + ", factor = 500", "pick_save_p99_ms", 200},
       {"disk_full", all_brains, "pick_save_p99_ms", 500},
-      {"brain_clone", R"(target = "leader:a", duration_s = 2)", "fallback_ppm", 0},
       {"robot_clone", robots, "fallback_ppm", 50'000},
       {"robot_pause", robots, "late_tick_fraction", 0.1},
   };
@@ -109,6 +107,25 @@ TEST(VirtualRunTest, EveryFaultTakesEffectAndBreaksNoPromise) {
         make_scenario(std::string("kind = '").append(kind).append("', ").append(keys));
     scenario.expectations = {{report_key, /*is_maximum=*/false, minimum}};
     EXPECT_GT(run_to_success(scenario).metrics.picks_saved, 20);
+  }
+}
+
+// These faults change no figure, so the trace shows their effect.
+TEST(VirtualRunTest, ClockJumpAndBrainCloneCostNoTick) {
+  const std::pair<std::string, std::string> cases[] = {
+      {R"(kind = "clock_jump", offset_ms = -3600000)", "machine=0 steps its wall clock"},
+      // The clone of brain 0 runs on machine 5.
+      {R"(kind = "brain_clone", duration_s = 2)", "machine=5 site=0 role=recovering"},
+  };
+  for (const auto& [keys, expected_line] : cases) {
+    const Scenario scenario = make_scenario(keys + R"(, target = "brain:0")");
+    const ReportMetrics metrics = run_to_success(scenario).metrics;
+    EXPECT_EQ(metrics.fallback_ppm, 0) << keys;
+    EXPECT_GT(metrics.picks_saved, 20) << keys;
+    MemoryHistory history;
+    testing::internal::CaptureStdout();
+    EXPECT_TRUE(run_virtual(scenario, history, /*thread_count=*/1, stdout));
+    EXPECT_THAT(testing::internal::GetCapturedStdout(), testing::HasSubstr(expected_line));
   }
 }
 

@@ -1,5 +1,7 @@
 #include "sim/virtual/ledger_shard.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
 #include "sim/world/layout.h"
@@ -98,6 +100,8 @@ void LedgerShard::set_paused(std::uint32_t machine, bool is_paused) {
 
 void LedgerShard::step_wall_clock(std::uint32_t machine, Duration offset) {
   machines_[machine].wall_clock_offset += offset;
+  context_.write_trace(get_time(machine), fmt::format("machine={} steps its wall clock by {} s",
+                                                      machine, to_seconds(offset)));
 }
 
 WallTime LedgerShard::get_wall_time(std::uint32_t machine) const {
