@@ -16,10 +16,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-fs::path get_scenario_path(const fs::path& directory) {
-  return directory / "history" / "scenario.toml";
-}
-
 Result<> create_directory(const fs::path& directory) {
   std::error_code error;
   fs::create_directories(directory, error);

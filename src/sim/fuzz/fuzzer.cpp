@@ -9,12 +9,12 @@
 #include <algorithm>
 #include <atomic>
 #include <csignal>
-#include <cstring>
 #include <map>
 #include <memory>
 
 #include "common/check.h"
 #include "common/file.h"
+#include "common/process.h"
 #include "common/text.h"
 #include "sim/checker/checker.h"
 #include "sim/report/report_output.h"
@@ -58,12 +58,9 @@ using FailureCallback = std::function<void(std::uint64_t seed, const std::string
 }
 
 std::string describe_exit(int status) {
-  if (!WIFSIGNALED(status)) {
-    return fmt::format("the process exited with status {}", WEXITSTATUS(status));
-  }
-  return WTERMSIG(status) == SIGVTALRM
+  return WIFSIGNALED(status) && WTERMSIG(status) == SIGVTALRM
              ? "the seed exceeded its CPU time limit"
-             : fmt::format("the process ended with SIG{}", sigabbrev_np(WTERMSIG(status)));
+             : "the process ended with " + describe_wait_status(status);
 }
 
 }  // namespace

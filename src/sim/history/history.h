@@ -76,6 +76,9 @@ class MemoryHistory final : public HistorySink, public HistorySource {
   std::vector<std::vector<std::string>> blocks_{kShardCount};
 };
 
+// The copy of the scenario that a run keeps beside its history files.
+std::filesystem::path get_scenario_path(const std::filesystem::path& output_directory);
+
 // Writes <output_directory>/history/<name>.events.
 std::unique_ptr<HistorySink> create_file_sink(const std::filesystem::path& output_directory);
 

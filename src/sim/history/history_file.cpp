@@ -153,6 +153,10 @@ class FileSource final : public HistorySource {
 
 }  // namespace
 
+fs::path get_scenario_path(const fs::path& output_directory) {
+  return output_directory / "history" / "scenario.toml";
+}
+
 std::unique_ptr<HistorySink> create_file_sink(const fs::path& output_directory) {
   return std::make_unique<FileSink>(output_directory / "history");
 }

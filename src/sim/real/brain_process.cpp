@@ -12,6 +12,7 @@
 #include "sim/real/brain_disk.h"
 #include "sim/real/wall_clock_offset.h"
 #include "sim/world/fault_plan.h"
+#include "sim/world/layout.h"
 
 namespace fleetbrain::sim {
 namespace {
@@ -20,23 +21,6 @@ namespace fs = std::filesystem;
 
 // SIGHUP would end a process that has not installed its handler yet.
 constexpr Duration kMinAgeForReload = 500ms;
-
-// Whether the fault can resolve to `brain`, whichever brains lead and live by then.
-bool may_target_brain(const Scenario& scenario, const ClusterConfig& config, const Fault& fault,
-                      std::uint32_t brain) {
-  switch (fault.target.kind) {
-    case TargetKind::kBrains:
-      return brain >= fault.target.first && brain <= fault.target.last;
-    case TargetKind::kRack:
-      return get_rack(scenario.brains, brain) == fault.target.first;
-    case TargetKind::kRandom:
-      return true;
-    case TargetKind::kRobots:
-      return false;
-    default:
-      return std::ranges::count(config.sites[fault.target.site].replicas, BrainId{brain}) > 0;
-  }
-}
 
 }  // namespace
 
@@ -225,8 +209,9 @@ void BrainProcess::sample_usage() {
 }
 
 bool BrainProcess::may_suffer_fault(bool (*matches)(const Fault& fault)) const {
+  const auto members = get_replica_indices(deployment_.config.cluster);
   return std::ranges::any_of(scenario_.faults, [&](const Fault& fault) {
-    return matches(fault) && may_target_brain(scenario_, deployment_.config.cluster, fault, brain_);
+    return matches(fault) && may_target_brain(scenario_, fault.target, members, brain_);
   });
 }
 

@@ -7,6 +7,7 @@
 #include "common/check.h"
 #include "common/file.h"
 #include "config/secrets.h"
+#include "http/url.h"
 #include "sim/scenario/scenario_file.h"
 #include "sim/world/fault_plan.h"
 #include "sim/world/layout.h"
@@ -227,8 +228,7 @@ Result<> load_secrets(Deployment& deployment) {
 fs::path get_program_directory() { return fs::read_symlink("/proc/self/exe").parent_path(); }
 
 std::string format_api_url(const BrainConfig& brain) {
-  return fmt::format("{}://{}", is_loopback(brain.api_endpoint) ? "http" : "https",
-                     format_endpoint(brain.api_endpoint));
+  return format_origin(make_origin(brain.api_endpoint));
 }
 
 Result<Deployment> prepare_deployment(const Scenario& scenario, const RealOptions& options) {

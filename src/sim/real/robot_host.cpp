@@ -231,8 +231,7 @@ class RobotHost final : private ArmNetwork::Receiver {
 }  // namespace
 
 Result<> run_robot_host(const RobotHostOptions& options) {
-  const Result<Scenario> scenario =
-      load_scenario(options.output_directory / "history" / "scenario.toml");
+  const Result<Scenario> scenario = load_scenario(get_scenario_path(options.output_directory));
   RETURN_IF_ERROR(scenario);
   const std::vector<RobotShare> shares = divide_robots(*scenario);
   if (options.share_index >= shares.size()) {

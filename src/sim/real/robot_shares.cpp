@@ -15,13 +15,6 @@ namespace {
 constexpr double kMaxPacketsPerSecond = 8000;
 constexpr double kMaxArmsPerShare = 400;
 
-bool has_limited_airtime(const Scenario& scenario) {
-  return scenario.wifi.access_point_mbit_s > 0 ||
-         std::ranges::any_of(scenario.faults, [](const Fault& fault) {
-           return fault.kind == FaultKind::kWifiDegrade && fault.wifi.access_point_mbit_s > 0;
-         });
-}
-
 double get_max_share_size(const Scenario& scenario) {
   const std::size_t packets_per_chunk = scenario.control.observation_bytes / kMaxPacketBytes + 2;
   const double packet_rate = scenario.control.rate_hz * static_cast<double>(packets_per_chunk);

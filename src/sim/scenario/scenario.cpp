@@ -1,5 +1,7 @@
 #include "sim/scenario/scenario.h"
 
+#include <algorithm>
+
 namespace fleetbrain::sim {
 
 std::vector<RobotLocation> list_robots(const Scenario& scenario) {
@@ -35,6 +37,13 @@ double get_brain_capacity_hz(const Scenario& scenario) {
   // The lower bound keeps the capacity of an instant policy finite.
   return scenario.brains.worker_count * policy.max_batch /
          to_seconds(std::max<Duration>(batch_time, 1us));
+}
+
+bool has_limited_airtime(const Scenario& scenario) {
+  return scenario.wifi.access_point_mbit_s > 0 ||
+         std::ranges::any_of(scenario.faults, [](const Fault& fault) {
+           return fault.kind == FaultKind::kWifiDegrade && fault.wifi.access_point_mbit_s > 0;
+         });
 }
 
 std::string get_task_id_prefix(const TaskSettings& tasks) {

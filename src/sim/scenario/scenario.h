@@ -189,6 +189,9 @@ std::uint32_t get_rack(const BrainSettings& brains, std::uint32_t brain);
 // Chunks per second of one brain at full batches.
 double get_brain_capacity_hz(const Scenario& scenario);
 
+// Whether the robots of an access point compete for airtime at any time of the run.
+bool has_limited_airtime(const Scenario& scenario);
+
 // The id of each task that the run submits starts with the result.
 std::string get_task_id_prefix(const TaskSettings& tasks);
 

@@ -7,16 +7,6 @@
 #include "common/check.h"
 
 namespace fleetbrain::sim {
-namespace {
-
-bool limits_airtime(const Scenario& scenario) {
-  return scenario.wifi.access_point_mbit_s > 0 ||
-         std::ranges::any_of(scenario.faults, [](const Fault& fault) {
-           return fault.kind == FaultKind::kWifiDegrade && fault.wifi.access_point_mbit_s > 0;
-         });
-}
-
-}  // namespace
 
 Fleet::Fleet(VirtualContext& context, std::vector<std::vector<std::uint32_t>> fault_robots)
     : context_(context),
@@ -55,7 +45,7 @@ std::vector<std::vector<ShardRobot>> Fleet::divide_robots() const {
   constexpr std::size_t kMinShardSize = 64;
   constexpr std::size_t kMaxShardCount = 256;
   const std::size_t shard_size = std::max(kMinShardSize, locations_.size() / kMaxShardCount);
-  const bool keeps_access_points_whole = limits_airtime(context_.scenario);
+  const bool keeps_access_points_whole = has_limited_airtime(context_.scenario);
   std::map<std::pair<std::uint32_t, std::uint32_t>, std::vector<ShardRobot>> access_points;
   for (std::uint32_t robot = 0; robot < locations_.size(); ++robot) {
     const RobotLocation& location = locations_[robot];

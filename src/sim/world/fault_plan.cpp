@@ -34,6 +34,10 @@ bool draws_robots(const Fault& fault) {
          fault.kind == FaultKind::kRobotClone;
 }
 
+bool is_drawn(const FaultTarget& target) {
+  return target.kind == TargetKind::kFollowers || target.kind == TargetKind::kRandom;
+}
+
 Result<IndexList> draw_subset(const Scenario& scenario, std::uint32_t fault_index,
                               IndexList candidates, std::size_t count) {
   if (candidates.size() < count) {
@@ -54,24 +58,14 @@ Result<IndexList> draw_subset(const Scenario& scenario, std::uint32_t fault_inde
 
 bool matches_target(const Scenario& scenario, const FaultTarget& target, const ClusterView& view,
                     std::uint32_t brain) {
-  const auto is_member = [&] { return std::ranges::count(view.members[target.site], brain) > 0; };
-  switch (target.kind) {
-    case TargetKind::kBrains:
-      return brain >= target.first && brain <= target.last;
-    case TargetKind::kRack:
-      return get_rack(scenario.brains, brain) == target.first;
-    case TargetKind::kLeader:
-      return view.leaders[target.site] == brain;
-    case TargetKind::kFollowers:
-      return view.is_live[brain] && is_member() && view.leaders[target.site] != brain;
-    case TargetKind::kReplicas:
-      return is_member();
-    case TargetKind::kRandom:
-      return view.is_live[brain];
-    case TargetKind::kRobots:
-      break;
+  if (target.kind == TargetKind::kLeader) {
+    return view.leaders[target.site] == brain;
   }
-  return false;
+  if (target.kind == TargetKind::kFollowers && view.leaders[target.site] == brain) {
+    return false;
+  }
+  return may_target_brain(scenario, target, view.members, brain) &&
+         (view.is_live[brain] || !is_drawn(target));
 }
 
 }  // namespace
@@ -139,6 +133,25 @@ bool targets_brains(const Fault& fault) {
   }
 }
 
+bool may_target_brain(const Scenario& scenario, const FaultTarget& target,
+                      const std::vector<IndexList>& members, std::uint32_t brain) {
+  switch (target.kind) {
+    case TargetKind::kBrains:
+      return brain >= target.first && brain <= target.last;
+    case TargetKind::kRack:
+      return get_rack(scenario.brains, brain) == target.first;
+    case TargetKind::kLeader:
+    case TargetKind::kFollowers:
+    case TargetKind::kReplicas:
+      return std::ranges::count(members[target.site], brain) > 0;
+    case TargetKind::kRandom:
+      return true;
+    case TargetKind::kRobots:
+      break;
+  }
+  return false;
+}
+
 Result<IndexList> resolve_target(const Scenario& scenario, std::uint32_t fault_index,
                                  const ClusterView& view) {
   const Fault& fault = scenario.faults[fault_index];
@@ -149,10 +162,8 @@ Result<IndexList> resolve_target(const Scenario& scenario, std::uint32_t fault_i
       candidates.push_back(brain);
     }
   }
-  const bool is_drawn =
-      fault.target.kind == TargetKind::kFollowers || fault.target.kind == TargetKind::kRandom;
   const std::size_t count =
-      is_drawn ? fault.target.count : std::max<std::size_t>(candidates.size(), 1);
+      is_drawn(fault.target) ? fault.target.count : std::max<std::size_t>(candidates.size(), 1);
   return draw_subset(scenario, fault_index, std::move(candidates), count);
 }
 

@@ -30,6 +30,11 @@ Result<std::vector<std::vector<std::uint32_t>>> plan_fault_robots(const Scenario
 
 bool targets_brains(const Fault& fault);
 
+// Whether `target` can resolve to `brain`, whichever brains lead and live by then. `members` holds
+// the brains of each site's replicas.
+bool may_target_brain(const Scenario& scenario, const FaultTarget& target,
+                      const std::vector<std::vector<std::uint32_t>>& members, std::uint32_t brain);
+
 // The cluster at the time when a fault fires.
 struct ClusterView {
   std::vector<bool> is_live;                          // Per brain: its process exists.
