@@ -40,18 +40,48 @@ differ in their names. cppcheck found nothing real, and cannot parse ten files t
 
 Five tests have no assertion in their bodies; each asserts through a helper. No comment or page keeps a diary.
 
+## Second pass
+
+Another model took up what the first had left, read nearly all of `src/sim` (not the HTML report and the scenario
+renderer), and read the Raft, crash and system test harnesses. It scanned the other tests for names and skips only.
+
+**One layout for product and simulator.** The simulator chose seed brains and replicas by its own rules, so no scenario
+exercised `robot enroll` or `make_new_site`.
+
+| Option | Result |
+|---|---|
+| The simulator adopts the product's rules | Not tried: it changes every history, so the regression seeds would lose their meaning |
+| The product adopts the simulator's seeds unchanged: 8 equal steps over the subset in id order | Wrong. A scenario's racks are contiguous, but `init` assigns racks in turn: with 40 brains in 5 racks, every step of 5 lands in one rack |
+| The same steps in (rack, id) order | Chosen. That is id order in a scenario. If one rack holds nearly all brains and gets every seed, the last seed moves to another |
+| Also a seed in every rack, as the old `robot enroll` gave | Not done: with 9 brains in 5 racks the steps can skip the rack of one brain, so histories would change. No page promises it |
+
+`choose_replicas` gained the simulator's last tie-break, the rack with the fewest replicas. `make_new_site` still sorts the
+result for the configuration file. The history hashes of 300 fuzz seeds (at most 8 brains), and of six scenarios with 13
+sites, 9 to 320 brains and 1 to 7 racks, are unchanged.
+
+**One HTTP client.** `HttpClient` now runs an `AsyncHttpClient` on a loop of its own. Each had lacked something: the
+simulator's checked no host name and lost the cause of a failure; the CLI's did not notice a closed idle connection, and
+sent the resolved address as `Host`. A timeout now includes the time to connect, which stays limited to 2 s.
+
+| Other finding | Fix |
+|---|---|
+| The checker accepted a task that the feed had listed and a later read found `in_doubt`, unless the robot had been told that it was saved | A feed entry counts as a read of `picked`. Seeds 1-3000 still pass |
+| Three cases of `EveryFaultTakesEffectAndBreaksNoPromise` had a minimum of 0 | The one-way partition must delay picks. The clone and the clock jump change no figure, so their test reads the trace |
+| Twice each: whether airtime is limited, which brains a target can name, a brain's URL, the path of the recorded scenario, the text of a wait status | Shared |
+| `robot/ledger_session` also chose the brain that forwards its calls | `robot/ledger_router` |
+| `Policy::cancel` had no noun | `cancel_calls` |
+
 ## Left
 
-- **The simulator lays out a cluster by its own rules.** `make_credentials` chooses a robot's seed brains, and
-  `place_replicas` a site's replicas, with the same aims as `robot enroll` and `make_new_site` but other tie-breaks. So
-  scenarios do not exercise those two product functions. Sharing them changes every history, and with it the regression
-  seeds and the published figures.
-- There are two HTTP clients, a blocking one for the CLI and an asynchronous one for the simulator, and two ways to start
-  a child: `posix_spawn`, which does not stall a brain, and `fork`, which can set a parent-death signal.
+- There are two ways to start a child. `posix_spawn` does not stall a brain, but cannot set a parent-death signal; a
+  policy worker sets its own. A brain must outlive its parent, so `fleetsim` sets the signal between `fork` and `exec`.
 - `SimulatedArm`, `PickWorld` and `ScriptedCluster` repeat the declarations of the `RobotEnvironment` overrides. Those
   lines hold no logic.
 - `tests/audit` and `sim/checker` repeat product logic on purpose, to stay independent.
-- `Policy::cancel` has no noun, and is in the public interface.
+- A real run appends to its arms' journals with three lines of its own. `JournalFile` syncs when it opens a new file,
+  which would stall the thread that ticks 400 arms.
+- Of two overlapping `disk_slow` faults on one brain, the simulator applies the later entry's factor, while the checker
+  suspends P4 if either stalls the disk. A fix changes histories.
 
 ## Timing in CI
 
