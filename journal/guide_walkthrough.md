@@ -48,3 +48,46 @@ run had a nice value of -10, and the host's load average was between 4 and 81.
 
 The failure was `audit.short`, and repeated. The audit's task ids lacked the prefix that `fleetsim`'s
 final read lists, so their picks looked lost. cf70a81 had corrected the test.
+
+## Second pass: ordinary mistakes
+
+The first pass followed the guides correctly. This one, at 17e3ee6 on a loopback cluster of four brains,
+made about 200 mistakes with the CLI, `curl`, the Python client, the robot bindings, a Python policy and
+the configuration. Most got an error that named the cause and changed nothing. These did not:
+
+| Mistake | What happened | Fix |
+|---|---|---|
+| `journal_path` names the credentials, or any other text file | The runtime started, and **replaced the file** with an empty journal | A text file is refused. Refusing all content without an intact record was rejected: a torn journal must not stop a robot |
+| A site's `id` is edited, then `config reload` | Every brain accepted it, and the site went offline until the edit was undone | The reload refuses another `id` or `group_id` |
+| 1,000 valid tasks with non-ASCII payloads, in Python | 413: escapes tripled the body | The client sends compact UTF-8 |
+| A wrong token | `status` printed "4 down" and "no leader answers" | It prints only the 401 |
+| `task resolve` of a queued task | "attempt must be an integer from 1", which the user had not given | It names the state |
+| A misspelled command | "A subcommand is required" | It names the word |
+| A policy raises an exception or exits | The log line ended in "timeout 300000 ms" | Only a timeout names the timeout |
+| A policy returns one chunk, or nothing | "has no len()" | It says that a list is expected |
+| `horizon_ms = 0.8` | "found 0.80000000000000004" | Shortest form |
+
+These drills worked as printed: the learned policy, the openpi configuration, the commands of
+`--keep-running`, a lost disk that was bootstrapped by mistake, two lost disks with a forced recovery,
+and the dashboard during an outage. Every metric in the alert rules exists. `variants` wrote 101 forms
+of a scenario, a configuration and two task files, and none was misread.
+
+### Scenarios written from the reference alone
+
+One scenario used every documented key and all twelve fault kinds. It passed in both modes, with
+2,566 ppm of avoidable fallback in virtual time and 2,736 ppm with real processes. Then 29 scenarios each
+set one or two keys to an extreme, in both modes:
+
+| Setting | Virtual time | Real processes | Fix |
+|---|---|---|---|
+| `rate_hz = 2` with the default horizon; 5 Hz with 300 ms | Ran | Every brain refused its configuration, which required two periods | One rule for both files: more than one period. `config check` warns below two |
+| `peer_delay_ms = 500` | No leader after 60 s | No result within 60 s | None: the round trip exceeds the peer timeout |
+| Wi-Fi `base_delay_ms = 500` | P5 violated: every chunk is late | Passed, in fallback | None: the round trip exceeds the horizon, which the guarantees exclude |
+
+`rate_hz = 1` with the default horizon aborted `fleetsim` on a `CHECK`. The same rule now names the line.
+
+A slow policy (2 Hz, a horizon of 3 s, batches of 280 ms, 40 kB observations, one crash) was reported
+to violate P4 in its real run and in 3 of 60 virtual seeds, by up to 289 ms. So was one of about 100
+random scenarios with other rates and horizons. In the three histories that were read, the robot was under
+cloud control when the fault ended. It fell back 1.4 to 1.6 s later, after a scene change or on a slowed
+brain, and the checker counted from the end of the earlier fault.
