@@ -38,7 +38,8 @@ Test: `RocksdbDiskTest.RecoveryStopsAtAGapBetweenLogFiles`, which fails without 
 
 The filter has nothing to compare with if the oldest live file has lost every byte. That needs a
 whole memtable without a sync, which only a snapshot transfer writes. The store therefore syncs by
-itself after an eighth of a memtable. That sync is tested; the loss was reasoned about, not reproduced.
+itself after an eighth of a memtable. The case was later reproduced, and the filter now detects it too:
+see [replica_storage.md](replica_storage.md#power-losses-on-real-files).
 
 ### Beast 1.81 throws on a large trailer
 
@@ -99,9 +100,10 @@ rest of the 32 KiB block without a report. If the next block starts with a whole
 on. The filter above compared sequence numbers only between files. It now compares all of them, and
 refuses a file whose first header is zeros, where there is nothing to compare with.
 
-One case remains, reasoned about only. After a torn log, `DB::Open` writes an empty batch first, whose
-sequence number can be below the next one. A gap directly after it is not detected. It needs over
-32 KiB before the first sync, and a record that starts exactly at a block boundary.
+One case remained. After a torn log, `DB::Open` writes an empty batch first, whose
+sequence number can be below the next one. A gap directly after it was not detected. It needs over
+32 KiB before the first sync, and a record that starts exactly at a block boundary. It is
+[reproduced and fixed](replica_storage.md#power-losses-on-real-files).
 
 Test: `RecoveryStopsAtAZeroedBlockOfALogFile`.
 
@@ -116,7 +118,7 @@ The test of each of the first four fails without its fix.
 | Beast | An unknown `Transfer-Encoding` is an error | `basic_parser::do_field` ignores it, and the body is parsed as the next request | Answer 400 |
 | Protobuf | A `string` field carries any bytes | One that is not UTF-8 makes the receiver refuse the whole message, such as every sync of a robot with a Latin-1 `access_point` | `bytes`, which is the same on the wire |
 | Asio | A TLS client sends the server's name | Only if told to. The CLI also put the IP address in `Host`, so it could not pass a proxy that routes by name | `src/tls`, tested through the openpi adapter |
-| Linux | A synced store is reachable after a power loss | `fsync` does not cover the entry in the parent, and the data directory itself was created without one | `create_durable_directory`. No test can observe it |
+| Linux | A synced store is reachable after a power loss | `fsync` does not cover the entry in the parent, and the data directory itself was created without one | `create_durable_directory`, tested with `SyncRecorder` |
 | nlohmann-json | Parsing with a callback takes linear time | `json_sax_dom_callback_parser::end_object` scans the parent after each object. A task file with an array of 25,000, 50,000 and 100,000 tasks took 0.26, 0.63 and 4.2 s of CPU | The checking pass discards each object: 0.23 s for 100,000, and 3.2 s for a million |
 | openpi | Nobody needs a key or TLS, because the server has neither | `websocket_client_policy.py` sends `Authorization: Api-Key` and accepts `wss://` | The adapter does both; tested against the stand-in |
 

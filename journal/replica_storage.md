@@ -77,8 +77,70 @@ within a row: each experiment had its own noise.
 - **Keeping every filter in memory** (not built) would save about half of a lookup's block reads. It
   needs 70 MB for the task ids, to be read at each start, and grows with the history.
 
+## Power losses on real files
+
+The simulator's disk keeps the store's contract by construction, and a killed process loses no page
+cache. So no test could see a missing sync, and two gaps in the write-ahead log had only been reasoned
+about.
+
+| Option | Verdict |
+|---|---|
+| A fault-injecting `rocksdb::FileSystem` | Not built: `LogFile` and the directory syncs make their own system calls |
+| A device that drops writes, such as `dm-flakey` | Not built: it needs root in every test run |
+| Define `fsync` and `fdatasync` in the test program, and record what each covers | Chosen: `SyncRecorder` in `tests/power_loss`. It also sees the calls of `librocksdb.so` |
+
+`RepeatedPowerLossTest` loses power 100 times a seed, each time at a random sync, in recoveries too,
+and continues from the image. The store must hold a prefix of the batches, with every acknowledged one.
+Many batches fill exactly one 32 KiB block, because RocksDB reports any other gap by itself. Before the
+fixes below, 5 of 40 seeds failed in each of two runs, always by a gap and never by a lost
+acknowledged batch. The seeds differed between the runs, since threads decide the order of the syncs.
+After the fixes, all 40 passed. The suite runs 4 seeds.
+
+| Bug | Effect | Fix |
+|---|---|---|
+| A zeroed block directly after the empty batch that `DB::Open` writes after a torn log | The store held `a` and `c` without `b` | The first replayed batch must be the first one in the oldest live log file |
+| The oldest live log file is empty, and the next is not | The store held only `c`. The store's own sync excludes this for a power loss, but not for a damaged file | The same |
+| `open_store` created the store's directory, and then failed to sync its parent or was killed | No later open synced the parent, so a power loss could remove a store with synced batches | Each open syncs the data directory |
+
+The filter used to look for a header of zeros, which is a list of known symptoms. It now compares the
+batch with the first bytes of the file. It reads those before `DB::Open`, because a callback can only
+stop the replay, and a failed read would then drop acknowledged batches. Nothing on the write path changed.
+
+Each removal below was built, and makes a test fail.
+
+| Removed | Test |
+|---|---|
+| The sync in `create_durable_directory` | `KeepsASyncedBatchInANewDataDirectory` |
+| The sync after a quarantine | `DoesNotUndoAQuarantine` |
+| The store's own sync after 2 MiB | `LosesAtMostTwoMebibytesOfAWriterThatNeverSyncs` |
+| The sync of a stale disk that `fleetsim` restores | `RestoredStaleDiskSurvivesAPowerLoss` |
+| `LogGapFilter` | `RepeatedPowerLossTest`, 3 of its 4 seeds |
+| `fdatasync` in `LogFile`; the flush during recovery | `RepeatedPowerLossTest`, every seed |
+| The check of `LogFailureLatch` after a sync | `FailedSyncTest`. Its first version passed, because it only reopened the live files |
+
+`FailedSyncTest` fails each sync of a creation, a recovery and a flush in turn. I expected an abort in
+one of RocksDB's assertions, or a lost manifest, and found neither.
+
+The model has limits: a directory has either its synced or its current entries, and only a log file
+gets holes. The other files keep a prefix of what was appended.
+
+## A pick that was confirmed and dropped
+
+A reading of the replica, the ledger, backups and the robot's journal found one more bug. A task is
+submitted after the last backup, and picked. The ledger is restored, and the client submits the id again
+before the robot reports. The report then matched no attempt of the new record, so the leader confirmed
+it and changed nothing: the feed lacked the pick, and the task ran again. Only the opposite order had a
+test.
+
+Applying a pick always leaves its task `picked`. So for a task in any other state, a pick from an
+earlier generation is new, and is now saved. If a robot has already picked the task in a later
+generation, the report raises `picked_twice` once. No stored format changed, and the history hashes of
+300 fuzz seeds are the same, because no scenario restores a ledger.
+
 ## Known limits
 
+- A backup does not confirm its source's leadership. One from a leader that has just been deposed is
+  consistent, but can lack what its successor has committed.
 - A snapshot transfer starts again if either side restarts.
 - `restore` cannot know the generations that were used after its backup; the operator passes
   `--generation`.

@@ -69,6 +69,46 @@ TEST_F(PowerLossTest, LosesAtMostTwoMebibytesOfAWriterThatNeverSyncs) {
   EXPECT_GE(read_table(*lose_power(recorder, image_directory)->open_store(kSiteId)).size(), 20 - 8);
 }
 
+// Creates a store, reopens it and fills a memtable. Returns what was synced before any failure.
+Table write_until_failure(Disk& disk) {
+  Table synced_table;
+  try {
+    for (const std::size_t padding_bytes : {0, 17 << 20}) {
+      const auto store = disk.open_store(kSiteId);
+      for (int count = 0; count < 2; ++count) {
+        const std::string key = std::to_string(synced_table.size());
+        put_value(*store, key, "synced");
+        put_value(*store, "~padding", std::string(count == 0 ? padding_bytes : 0, 'x'));
+        store->sync_now();
+        synced_table[key] = "synced";
+      }
+    }
+  } catch (const StorageFailure& failure) {
+    EXPECT_EQ(failure.get_kind(), StorageFailure::Kind::kInputOutput) << failure.what();
+  }
+  return synced_table;
+}
+
+TEST(FailedSyncTest, StoreReopensWithEverySyncedBatchWhicheverSyncFails) {
+  // Ends after the first run that has fewer syncs than `failing_number`.
+  for (int failing_number = 1, sync_count = 0; sync_count >= failing_number - 1; ++failing_number) {
+    SCOPED_TRACE(fmt::format("failing_number={}", failing_number));
+    const TemporaryDirectory directory;
+    sync_count = 0;
+    std::optional<SyncRecorder> recorder(std::in_place, directory.get_path(), [&](SyncRecorder&) {
+      return ++sync_count != failing_number;
+    });
+    const Table synced_table = write_until_failure(*make_rocksdb_disk(directory.get_path()));
+    const TemporaryDirectory image_directory;
+    recorder->write_synced_image(image_directory.get_path());
+    recorder.emplace(directory.get_path());  // Without the hook.
+    for (const std::filesystem::path& path : {directory.get_path(), image_directory.get_path()}) {
+      EXPECT_THAT(read_table(*make_rocksdb_disk(path)->open_store(kSiteId)),
+                  testing::IsSupersetOf(synced_table));
+    }
+  }
+}
+
 // Appends to a log through the real store. Each round opens the image that the previous one has
 // left, and loses power at a random sync: of the recovery, of the log, of a flush or a compaction.
 // The order of the syncs depends on the threads, so a seed does not always repeat a failure.
