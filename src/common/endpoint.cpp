@@ -14,6 +14,11 @@ namespace {
 
 constexpr std::array<std::uint8_t, 12> kIpv4Prefix{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff};
 
+// Such an address needs an interface index, which differs between the hosts that share an Endpoint.
+bool is_link_local_ipv6(const Endpoint& endpoint) {
+  return endpoint.address[0] == 0xfe && (endpoint.address[1] & 0xc0) == 0x80;
+}
+
 }  // namespace
 
 Endpoint make_ipv4_endpoint(std::uint32_t address, std::uint16_t port) {
@@ -52,9 +57,14 @@ Result<Endpoint> resolve_endpoint(std::string_view text) {
     return Error{"cannot resolve host \"" + host + "\": " + gai_strerror(error)};
   }
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(addresses, freeaddrinfo);
-  Endpoint endpoint = to_endpoint(*addresses->ai_addr);
-  endpoint.port = *port;
-  return endpoint;
+  for (const addrinfo* address = addresses; address != nullptr; address = address->ai_next) {
+    if (const Endpoint endpoint = to_endpoint(*address->ai_addr); !is_link_local_ipv6(endpoint)) {
+      return Endpoint{endpoint.address, *port};
+    }
+  }
+  return Error{"host \"" + host +
+               "\" is a link-local IPv6 address (fe80::/10), which is not supported; use a unique "
+               "local (fd00::/8), global or IPv4 address"};
 }
 
 std::string format_endpoint(const Endpoint& endpoint) {

@@ -25,7 +25,8 @@ Endpoint make_ipv4_endpoint(std::uint32_t address, std::uint16_t port);
 bool is_ipv4(const Endpoint& endpoint);
 bool is_loopback(const Endpoint& endpoint);
 
-// Parses "host:port" or "[ipv6]:port". Blocks on the resolver if the host is a name.
+// Parses "host:port" or "[ipv6]:port". Blocks on the resolver if the host is a name. Skips
+// link-local IPv6 addresses, and fails if the host has no other.
 Result<Endpoint> resolve_endpoint(std::string_view text);
 // The inverse of resolve_endpoint, with a numeric host.
 std::string format_endpoint(const Endpoint& endpoint);

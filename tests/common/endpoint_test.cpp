@@ -22,6 +22,16 @@ TEST(EndpointTest, RejectsMissingOrInvalidPort) {
   }
 }
 
+TEST(EndpointTest, RejectsLinkLocalIpv6Address) {
+  for (const char* text : {"[fe80::1]:7400", "[fe80::1%lo]:7400", "[febf::1%1]:7400"}) {
+    const Result<Endpoint> endpoint = resolve_endpoint(text);
+    ASSERT_FALSE(endpoint) << text;
+    EXPECT_THAT(endpoint.error().message, testing::HasSubstr("link-local"));
+  }
+  EXPECT_TRUE(resolve_endpoint("[fd00::1]:7400"));
+  EXPECT_TRUE(resolve_endpoint("169.254.0.1:7400"));
+}
+
 TEST(EndpointTest, RecognizesLoopback) {
   EXPECT_TRUE(is_loopback(*resolve_endpoint("127.3.2.1:1")));
   EXPECT_TRUE(is_loopback(*resolve_endpoint("[::1]:1")));
