@@ -39,6 +39,7 @@ class PacketCipher {
   std::string header_;
   SecretKey send_key_;
   SecretKey receive_key_;
+  SecretKey nonce_key_;
 };
 
 }  // namespace fleetbrain

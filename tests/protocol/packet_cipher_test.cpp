@@ -64,5 +64,21 @@ TEST_F(PacketCipherTest, NeverRepeatsNonce) {
   }
 }
 
+// Two restores of one memory snapshot have equal generators.
+TEST_F(PacketCipherTest, EqualGeneratorsRepeatANonceOnlyForAnEqualFrame) {
+  const auto get_first_nonce = [&](std::string_view frame) {
+    SecureRandom restored_random(SecretKey{5});
+    return std::string(robot.seal_frame(frame, restored_random, buffer).substr(13, 24));
+  };
+  const std::string frame(kMaxFrameBytes, 'x');
+  std::set<std::string> nonces = {get_first_nonce(frame)};
+  ASSERT_TRUE(nonces.contains(get_first_nonce(frame)));
+  for (std::size_t index = 0; index < frame.size(); ++index) {
+    std::string modified_frame = frame;
+    modified_frame[index] ^= 1;
+    ASSERT_TRUE(nonces.insert(get_first_nonce(modified_frame)).second) << index;
+  }
+}
+
 }  // namespace
 }  // namespace fleetbrain
