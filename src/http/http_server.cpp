@@ -83,13 +83,21 @@ Result<> HttpServer::load_certificate(const std::filesystem::path& certificate_p
   using Context = boost::asio::ssl::context;
   const auto context = std::make_shared<Context>(Context::tls_server);
   SSL_CTX_set_min_proto_version(context->native_handle(), TLS1_2_VERSION);
+  // OpenSSL's default callback would wait for the passphrase on the terminal or on stdin.
+  const auto has_passphrase = std::make_shared<bool>(false);
+  context->set_password_callback([has_passphrase](std::size_t, Context::password_purpose) {
+    *has_passphrase = true;
+    return std::string();
+  });
   try {
     context->use_certificate_chain_file(certificate_path);
     context->use_private_key_file(private_key_path, Context::pem);
   } catch (const boost::system::system_error& error) {
     return Error{fmt::format("cannot load the TLS certificate {} with the key {}: {}",
                              certificate_path.string(), private_key_path.string(),
-                             error.code().message())};
+                             *has_passphrase
+                                 ? "the key has a passphrase; remove it with `openssl pkey`"
+                                 : error.code().message())};
   }
   // OpenSSL has compared the two only if they are of one type, such as RSA.
   if (SSL_CTX_check_private_key(context->native_handle()) != 1) {

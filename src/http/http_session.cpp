@@ -39,6 +39,10 @@ bool has_unknown_transfer_coding(const RequestParser& parser) {
   return !parser.chunked() && parser.get().count(http::field::transfer_encoding) > 0;
 }
 
+bool expects_continue(const RequestParser& parser) {
+  return boost::beast::iequals(parser.get()[http::field::expect], "100-continue");
+}
+
 void convert_request(RequestParser::value_type& message, HttpRequest& request) {
   request.method = message.method_string();
   request.target = message.target();
@@ -152,28 +156,37 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
         send_response(make_parse_problem(error), /*keeps_alive=*/false);
         return;
       }
-      if (!had_header && !parser_->is_done() && !prepare_body()) {
+      if (!parser_->is_done() && !reserve_body()) {
+        send_response(make_problem_response(429, "too many large requests are in progress"),
+                      /*keeps_alive=*/false);
+        return;
+      }
+      if (!had_header && !parser_->is_done() && expects_continue(*parser_)) {
+        send_continue();
         return;
       }
     }
     parser_->is_done() ? dispatch_request() : read_input();
   }
 
-  // Returns false if it has started a write.
-  bool prepare_body() {
-    if (const std::size_t size = parser_->content_length().value_or(kMaxHttpBodyBytes);
-        size > kSmallBodyBytes) {
-      if (state_->totals->reserved_body_bytes.fetch_add(size) + size > kMaxReservedBodyBytes) {
-        state_->totals->reserved_body_bytes -= size;
-        send_response(make_problem_response(429, "too many large requests are in progress"),
-                      /*keeps_alive=*/false);
-        return false;
-      }
-      reserved_body_bytes_ = size;
-    }
-    if (!boost::beast::iequals(parser_->get()[http::field::expect], "100-continue")) {
+  // Returns false if a large body does not fit the budget. A chunked body declares no size, so it
+  // reserves the maximum once it has become large.
+  bool reserve_body() {
+    const auto declared_bytes = parser_->content_length();
+    if (reserved_body_bytes_ > 0 ||
+        declared_bytes.value_or(parser_->get().body().size()) <= kSmallBodyBytes) {
       return true;
     }
+    const std::size_t size = declared_bytes.value_or(kMaxHttpBodyBytes);
+    if (state_->totals->reserved_body_bytes.fetch_add(size) + size > kMaxReservedBodyBytes) {
+      state_->totals->reserved_body_bytes -= size;
+      return false;
+    }
+    reserved_body_bytes_ = size;
+    return true;
+  }
+
+  void send_continue() {
     output_header_ = "HTTP/1.1 100 Continue\r\n\r\n";
     asio::async_write(stream_, asio::buffer(output_header_),
                       [self = this->shared_from_this()](ErrorCode error, std::size_t) {
@@ -181,7 +194,6 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
                           self->parse_input();
                         }
                       });
-    return false;
   }
 
   void dispatch_request() {

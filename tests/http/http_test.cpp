@@ -23,6 +23,16 @@ using testing::StartsWith;
 
 constexpr Duration kTimeout = 60s;
 
+// With `cipher`, the key is encrypted under a passphrase.
+bool write_ed25519_key(const std::filesystem::path& path, const EVP_CIPHER* cipher) {
+  const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
+      EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"), EVP_PKEY_free);
+  const std::unique_ptr<BIO, decltype(&BIO_free)> file(BIO_new_file(path.c_str(), "w"), BIO_free);
+  std::string passphrase = "passphrase";
+  return PEM_write_bio_PrivateKey(file.get(), key.get(), cipher, nullptr, 0, nullptr,
+                                  passphrase.data()) == 1;
+}
+
 // The server echoes each request's target and body, or for "/host" its Host header.
 class HttpTest : public testing::Test {
  protected:
@@ -128,6 +138,26 @@ TEST_F(HttpTest, LimitsTheMemoryOfLargeBodiesWithoutBlockingSmallOnes) {
   EXPECT_EQ(client.send_request({"POST", "/a", {}, "small"}, kTimeout)->status, 200);
 }
 
+TEST_F(HttpTest, ChargesAChunkedBodyToTheBudgetOnlyOnceItIsLarge) {
+  start_server({.request_timeout = kTimeout});
+  const std::string header =
+      "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\nConnection: close\r\n";
+  const std::string large_header =
+      "POST / HTTP/1.1\r\nContent-Length: " + std::to_string(kMaxHttpBodyBytes) + "\r\n";
+  std::vector<TcpSocket> sockets;
+  for (int index = 0; index < 36; ++index) {
+    // The last 16 requests take the whole budget.
+    sockets.push_back(
+        send_bytes((index < 20 ? header : large_header) + "Expect: 100-continue\r\n\r\n"));
+    std::string text;
+    asio::read_until(sockets.back(), asio::dynamic_buffer(text), '\n');
+    ASSERT_THAT(text, StartsWith("HTTP/1.1 100")) << index;
+  }
+  EXPECT_THAT(read_until_closed(send_bytes(header + "\r\n2\r\nab\r\n0\r\n\r\n")), EndsWith("/ab"));
+  EXPECT_THAT(read_until_closed(send_bytes(header + "\r\n8000\r\n" + std::string(0x8000, 'x'))),
+              StartsWith("HTTP/1.1 429"));
+}
+
 TEST_F(HttpTest, ClosesSilentAndUnfinishedConnections) {
   start_server({.request_timeout = 100ms, .idle_timeout = 24h});
   for (const char* bytes : {"", "GET / HT", "POST / HTTP/1.1\r\nContent-Length: 5\r\n\r\nab"}) {
@@ -201,18 +231,22 @@ TEST_F(HttpTest, RefusesAKeyOfAnotherTypeThanTheCertificate) {
   const TemporaryDirectory directory;
   const auto secrets = directory.get_path() / "secrets";
   ASSERT_TRUE(create_secrets(secrets));
-  {
-    const std::unique_ptr<EVP_PKEY, decltype(&EVP_PKEY_free)> key(
-        EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"), EVP_PKEY_free);
-    const std::unique_ptr<BIO, decltype(&BIO_free)> file(
-        BIO_new_file((secrets / kPrivateKeyFileName).c_str(), "w"), BIO_free);
-    ASSERT_EQ(
-        PEM_write_bio_PrivateKey(file.get(), key.get(), nullptr, nullptr, 0, nullptr, nullptr), 1);
-  }
+  ASSERT_TRUE(write_ed25519_key(secrets / kPrivateKeyFileName, /*cipher=*/nullptr));
   const Result<> result =
       server.load_certificate(secrets / kCertificateFileName, secrets / kPrivateKeyFileName);
   ASSERT_FALSE(result);
   EXPECT_THAT(result.error().message, HasSubstr("does not belong to"));
+}
+
+TEST_F(HttpTest, RefusesAnEncryptedKeyWithoutAskingForItsPassphrase) {
+  const TemporaryDirectory directory;
+  const auto secrets = directory.get_path() / "secrets";
+  ASSERT_TRUE(create_secrets(secrets));
+  ASSERT_TRUE(write_ed25519_key(secrets / kPrivateKeyFileName, EVP_aes_128_cbc()));
+  const Result<> result =
+      server.load_certificate(secrets / kCertificateFileName, secrets / kPrivateKeyFileName);
+  ASSERT_FALSE(result);
+  EXPECT_THAT(result.error().message, HasSubstr("has a passphrase"));
 }
 
 TEST_F(HttpTest, EndsATlsConnectionWithCloseNotify) {
