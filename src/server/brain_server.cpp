@@ -13,6 +13,7 @@
 #include "logging/log.h"
 #include "server/api_threads.h"
 #include "server/chunk_service.h"
+#include "server/config_reloader.h"
 #include "server/data_directory.h"
 #include "server/ledger_service.h"
 #include "server/monitoring_routes.h"
@@ -115,17 +116,23 @@ class BrainServer {
 
   void add_routes() {
     add_monitoring_routes(api_, [this] { return get_status(); });
-    const auto add_action = [this](const std::string& name,
-                                   const std::function<Result<>()>& action) {
-      add_immediate_route(api_, "POST", "/v1/brain/" + name, ApiRole::kAdmin, [this, action] {
-        const Result<> result = action();
-        return result ? render_server_status(get_status(), *cluster_)
-                      : make_problem_response(409, result.error().message);
+    add_immediate_route(api_, "POST", "/v1/brain/drain", ApiRole::kAdmin,
+                        [this] { return render_action_result(set_draining(true)); });
+    add_immediate_route(api_, "POST", "/v1/brain/resume", ApiRole::kAdmin,
+                        [this] { return render_action_result(set_draining(false)); });
+    const auto reload_config = [this](const RouteRequest&, HttpCallback callback) -> Result<> {
+      reloader_.request_reload([this, callback = std::move(callback)](const Result<>& result) {
+        callback(read_brain_clock(), render_action_result(result));
       });
+      return {};
     };
-    add_action("drain", [this] { return set_draining(true); });
-    add_action("resume", [this] { return set_draining(false); });
-    add_action("reload", [this] { return reload_config(); });
+    api_.add_route(
+        {"POST", "/v1/brain/reload", ApiRole::kAdmin, /*query_names=*/{}, reload_config});
+  }
+
+  HttpResponse render_action_result(const Result<>& result) {
+    return result ? render_server_status(get_status(), *cluster_)
+                  : make_problem_response(409, result.error().message);
   }
 
   ServerStatus get_status() {
@@ -133,7 +140,7 @@ class BrainServer {
     const auto space = std::filesystem::space(options_.data_directory, error);
     return {.brain_id = options_.brain_id,
             .uptime = read_brain_clock() - start_time_,
-            .has_failed_reload = has_failed_reload_,
+            .has_failed_reload = reloader_.has_failed_reload(),
             .available_disk_bytes = error ? 0 : space.available,
             .brain = chunks_->get_status(),
             .ledger = ledger_.get_node().get_status(),
@@ -145,7 +152,7 @@ class BrainServer {
   void wait_for_signal() {
     signals_.async_wait([this](ErrorCode, int signal_number) {
       if (signal_number == SIGHUP) {
-        static_cast<void>(reload_config());
+        reloader_.request_reload();
       } else if (phase_ == Phase::kServing) {
         start_stopping();
       } else {
@@ -155,23 +162,10 @@ class BrainServer {
     });
   }
 
-  Result<> reload_config() {
-    Result<> result = apply_config_file();
-    has_failed_reload_ = !result;
-    if (result) {
-      log_event(LogLevel::kInfo, "reloaded");
-    } else {
-      log_event(LogLevel::kError, "reload_failed", {{"error", result.error().message}});
-    }
-    return result;
-  }
-
-  Result<> apply_config_file() {
-    auto config = load_server_config(options_.config_path);
-    RETURN_IF_ERROR(config);
-    RETURN_IF_ERROR(check_reloadable(config_, *config, options_.brain_id));
-    RETURN_IF_ERROR(load_certificate(config->file));
-    config_ = *std::move(config);
+  Result<> apply_config(ServerConfig config) {
+    RETURN_IF_ERROR(check_reloadable(config_, config, options_.brain_id));
+    RETURN_IF_ERROR(load_certificate(config.file));
+    config_ = std::move(config);
     cluster_ = std::make_shared<const ClusterConfig>(config_.file.cluster);
     set_log_level(config_.file.server.log_level);
     ledger_.update_config(cluster_, config_.file.server.peer_timeout);
@@ -229,7 +223,6 @@ class BrainServer {
   std::shared_ptr<const ClusterConfig> cluster_;
   Endpoint api_endpoint_;
   BrainTime start_time_ = read_brain_clock();
-  bool has_failed_reload_ = false;
   Phase phase_ = Phase::kServing;
   std::optional<BrainTime> drain_start_time_;
   BrainTime stop_deadline_;
@@ -243,6 +236,8 @@ class BrainServer {
   LedgerService ledger_;
   ApiHandler api_;
   HttpServer http_;
+  ConfigReloader reloader_{loop_, options_.config_path,
+                           std::bind_front(&BrainServer::apply_config, this)};
   std::optional<ChunkService> chunks_;  // Last, so that its threads stop first.
 };
 

@@ -109,6 +109,7 @@ void ChunkService::update_config(const std::shared_ptr<const ClusterConfig>& con
   for (Worker& worker : workers_) {
     update_policy(*worker.policy, *config);
   }
+  pacer_.set_max_batch_size(config->policy.max_batch);
   core_.update_config(read_brain_clock(), config);
   wake_chunk_thread();
 }

@@ -72,10 +72,14 @@ void LedgerService::log_event(Severity severity, SiteId site_id, std::string_vie
 
 void LedgerService::handle_peer_message(BrainId sender_id, std::string_view bytes) {
   proto::PeerMessage message;
-  if (message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
-    node_.handle_peer_message(read_brain_clock(), sender_id, std::move(message));
-    schedule_timeout();
+  if (!message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    fleetbrain::log_event(
+        LogLevel::kWarning, "peer_frame_rejected",
+        {{"peer_id", sender_id.value}, {"error", "a message is not a PeerMessage"}});
+    return;
   }
+  node_.handle_peer_message(read_brain_clock(), sender_id, std::move(message));
+  schedule_timeout();
 }
 
 void LedgerService::post_sync_completion(SyncCompletion completion) {

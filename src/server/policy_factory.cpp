@@ -43,6 +43,11 @@ Result<std::unique_ptr<Policy>> create_policy(const ConfigFile& config, BrainId 
 
 bool can_update_policy(const ConfigFile& old_config, const ConfigFile& new_config,
                        BrainId brain_id) {
+  // A Python policy is warmed up only for the batch sizes of the configuration that created it.
+  if (old_config.adapter.kind == PolicyKind::kPython &&
+      new_config.cluster.policy.max_batch > old_config.cluster.policy.max_batch) {
+    return false;
+  }
   return select_own_settings(old_config.adapter, brain_id) ==
              select_own_settings(new_config.adapter, brain_id) &&
          (old_config.adapter.kind == PolicyKind::kSimulated ||

@@ -38,6 +38,7 @@ class ReadPacer {
 
   explicit ReadPacer(std::size_t max_batch_size) : max_batch_size_(max_batch_size) {}
 
+  void set_max_batch_size(std::size_t max_batch_size) { max_batch_size_ = max_batch_size; }
   // `is_empty` says whether the read has reached the end of the socket's queue.
   void record_read(BrainTime now, std::size_t packet_count, bool is_empty);
 

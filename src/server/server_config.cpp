@@ -40,7 +40,9 @@ Result<> check_reloadable(const ServerConfig& old_config, const ServerConfig& ne
                              brain_id.value)};
   }
   if (!can_update_policy(old_config.file, new_config.file, brain_id)) {
-    return Error{"a change to the kind, settings, servers or joints of the policy needs a restart"};
+    return Error{
+        "a change to the kind, settings, servers or joints of the policy, or a higher max_batch of "
+        "a Python policy, needs a restart"};
   }
   for (const SiteConfig& old_site : old_config.file.cluster.sites) {
     const SiteConfig* same_name = new_config.file.cluster.find_site(old_site.name);

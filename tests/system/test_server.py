@@ -2,6 +2,7 @@
 
 import glob
 import json
+import os
 import signal
 from collections.abc import Callable
 from pathlib import Path
@@ -64,6 +65,22 @@ def test_sighup_reloads_tokens_and_keeps_them_after_a_bad_file(cluster: LocalClu
     cluster.edit_config("workers = 2", "workers = 1")
     cluster.run_command("config", "reload")
     assert cluster.send_request("GET", "/v1/brain", token=token).status == 401
+
+
+def test_the_ledger_works_while_a_reload_is_blocked(cluster: LocalCluster) -> None:
+    # A FIFO blocks the reload as a slow name server does.
+    path = cluster.directory / "secrets/tokens.toml"
+    token = cluster.run_json_command("token", "create", "wms")["token"]
+    new_path = path.rename(path.with_suffix(".new"))
+    os.mkfifo(path)
+    cluster.processes[0].send_signal(signal.SIGHUP)
+    with path.open("w"):
+        wait_until(lambda: cluster.send_request("POST", TASKS, {"id": "t1"}).status in (200, 201))
+        # This signal arrives after the first reload has opened the file, so it needs a second one.
+        new_path.rename(path)
+        cluster.processes[0].send_signal(signal.SIGHUP)
+        assert cluster.send_request("GET", "/v1/brain", token=token).status == 401
+    wait_until(lambda: cluster.send_request("GET", "/v1/brain", token=token).status == 200)
 
 
 def test_a_data_directory_belongs_to_one_process_and_one_brain(cluster: LocalCluster) -> None:

@@ -1,0 +1,51 @@
+#include "server/config_reloader.h"
+
+#include <boost/asio/post.hpp>
+
+#include "logging/log.h"
+
+namespace fleetbrain {
+
+ConfigReloader::ConfigReloader(EventLoop& loop, std::filesystem::path config_path,
+                               std::function<Result<>(ServerConfig config)> apply_config)
+    : loop_(loop), config_path_(std::move(config_path)), apply_config_(std::move(apply_config)) {}
+
+void ConfigReloader::request_reload(Callback callback) {
+  is_requested_ = true;
+  if (callback) {
+    next_callbacks_.push_back(std::move(callback));
+  }
+  if (!is_reloading_) {
+    start_reload();
+  }
+}
+
+void ConfigReloader::start_reload() {
+  is_reloading_ = true;
+  is_requested_ = false;
+  current_callbacks_ = std::exchange(next_callbacks_, {});
+  boost::asio::post(reader_, [this] {
+    boost::asio::post(loop_, [this, config = load_server_config(config_path_)]() mutable {
+      finish_reload(std::move(config));
+    });
+  });
+}
+
+void ConfigReloader::finish_reload(Result<ServerConfig> config) {
+  const Result<> result = config ? apply_config_(*std::move(config)) : config.error();
+  has_failed_reload_ = !result;
+  if (result) {
+    log_event(LogLevel::kInfo, "reloaded");
+  } else {
+    log_event(LogLevel::kError, "reload_failed", {{"error", result.error().message}});
+  }
+  for (const Callback& callback : std::exchange(current_callbacks_, {})) {
+    callback(result);
+  }
+  is_reloading_ = false;
+  if (is_requested_) {
+    start_reload();
+  }
+}
+
+}  // namespace fleetbrain

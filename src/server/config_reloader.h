@@ -1,0 +1,43 @@
+#pragma once
+
+#include <boost/asio/thread_pool.hpp>
+#include <filesystem>
+#include <functional>
+#include <vector>
+
+#include "net/event_loop.h"
+#include "server/server_config.h"
+
+namespace fleetbrain {
+
+// Reloads a brain's configuration. The files are read on a thread of its own, because resolving
+// their host names can block for longer than an election timeout. Call the methods on `loop`, which
+// also runs the callbacks. The destructor waits for a read that is in progress.
+class ConfigReloader {
+ public:
+  using Callback = std::function<void(const Result<>& result)>;
+
+  ConfigReloader(EventLoop& loop, std::filesystem::path config_path,
+                 std::function<Result<>(ServerConfig config)> apply_config);
+
+  // `callback`, which may be empty, gets the result of a reload that starts after this call. The
+  // requests that arrive during one reload share the next.
+  void request_reload(Callback callback = {});
+  [[nodiscard]] bool has_failed_reload() const { return has_failed_reload_; }
+
+ private:
+  void start_reload();
+  void finish_reload(Result<ServerConfig> config);
+
+  EventLoop& loop_;
+  std::filesystem::path config_path_;
+  std::function<Result<>(ServerConfig config)> apply_config_;
+  bool is_reloading_ = false;
+  bool is_requested_ = false;
+  bool has_failed_reload_ = false;
+  std::vector<Callback> current_callbacks_;
+  std::vector<Callback> next_callbacks_;
+  boost::asio::thread_pool reader_{1};  // Last, so that its thread stops first.
+};
+
+}  // namespace fleetbrain
