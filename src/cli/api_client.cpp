@@ -11,6 +11,7 @@
 #include "api/api_handler.h"
 #include "common/check.h"
 #include "common/file.h"
+#include "common/text.h"
 #include "config/secrets.h"
 
 namespace fleetbrain {
@@ -28,7 +29,7 @@ Result<std::string> read_token(const GlobalOptions& options,
     return read_secret_file(options.token_path);
   }
   const char* token = getenv(kTokenVariable);
-  return token != nullptr ? Result<std::string>(token)
+  return token != nullptr ? Result<std::string>(std::string(trim_text(token)))
                           : read_secret_file(secrets_directory / kAdminTokenFileName);
 }
 

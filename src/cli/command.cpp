@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "cli/output.h"
+
 namespace fleetbrain {
 
 void set_action(CLI::App& command, std::function<Result<>()> action) {
@@ -9,8 +11,9 @@ void set_action(CLI::App& command, std::function<Result<>()> action) {
     if (!command.get_subcommands().empty()) {
       return;
     }
-    if (const Result<> result = action(); !result) {
-      std::fflush(stdout);
+    const Result<> result = action();
+    flush_output();
+    if (!result) {
       fmt::print(stderr, "error: {}\n", result.error().message);
       throw CLI::RuntimeError(1);
     }

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/command.h"
+#include "common/text.h"
 
 namespace fleetbrain {
 namespace {
@@ -23,6 +24,27 @@ void add_global_options(CLI::App& app, GlobalOptions& options) {
   app.add_flag("--json", options.is_json, "Print JSON in place of tables");
 }
 
+// CLI11 would read "010" as octal, and "" as 0, which selects another robot or brain.
+void require_decimal_integers(CLI::App& command) {
+  const auto normalize_integer = [](std::string& text) {
+    const auto value = parse_integer<std::int64_t>(text);
+    if (!value) {
+      return fmt::format("expected a decimal integer, found \"{}\"", text);
+    }
+    text = std::to_string(*value);
+    return std::string();
+  };
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type_name = option->get_type_name();
+    if (type_name.starts_with("INT") || type_name.starts_with("UINT")) {
+      option->transform(CLI::Validator(normalize_integer, /*validator_desc=*/""));
+    }
+  }
+  for (CLI::App* subcommand : command.get_subcommands(/*filter=*/{})) {
+    require_decimal_integers(*subcommand);
+  }
+}
+
 int run_command_line(int argument_count, char** arguments) {
   CLI::App app("Leased remote control of warehouse robots.", "fleetbrain");
   app.set_version_flag("--version", "fleetbrain " FLEETBRAIN_VERSION);
@@ -36,6 +58,7 @@ int run_command_line(int argument_count, char** arguments) {
         add_config_commands, add_token_commands}) {
     add_commands(app, options);
   }
+  require_decimal_integers(app);
   try {
     app.parse(argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <system_error>
 
 namespace fleetbrain {
 namespace {
@@ -47,9 +48,15 @@ std::string format_cell(const Json& value) {
   return text != nullptr && std::ranges::none_of(*text, is_control) ? *text : format_json(value);
 }
 
+void flush_output() {
+  if (std::fflush(stdout) != 0) {
+    throw std::system_error(errno, std::generic_category(), "cannot write to stdout");
+  }
+}
+
 void print_json(const Json& value) {
   fmt::print("{}\n", format_json(value));
-  std::fflush(stdout);
+  flush_output();
 }
 
 void print_table(const Json& rows, const std::vector<std::string>& keys) {

@@ -16,6 +16,9 @@ std::string format_json(const Json& value);
 // A value as a table shows it: "-" for null, and control characters escaped.
 std::string format_cell(const Json& value);
 
+// Like the print functions, throws std::system_error if stdout cannot be written.
+void flush_output();
+
 void print_json(const Json& value);
 // Prints one row for each object in `rows`, with one column for each of `keys`. A heading is its
 // key in upper case.

@@ -47,7 +47,7 @@ Result<> run_picks(const GlobalOptions& options, PicksArguments arguments) {
     for (const Json& pick : picks) {
       options.is_json ? fmt::print("{}\n", format_json(pick)) : print_pick(pick);
     }
-    std::fflush(stdout);
+    flush_output();
     if (picks.empty() && !arguments.is_following) {
       break;
     }

@@ -21,11 +21,12 @@ Result<> append_site(const std::filesystem::path& path, const SiteConfig& site) 
   RETURN_IF_ERROR(text);
   *text += (text->ends_with('\n') ? "" : "\n") + render_site(site);
   RETURN_IF_ERROR(parse_config_file(*text, path));
-  return replace_file(std::filesystem::canonical(path), *text,
-                      static_cast<mode_t>(std::filesystem::status(path).permissions()));
+  return update_file(path, *text);
 }
 
 Result<> run_add(const GlobalOptions& options, const SiteArguments& arguments) {
+  const auto lock = lock_file(get_config_path(options));
+  RETURN_IF_ERROR(lock);
   const auto config = load_config(options);
   RETURN_IF_ERROR(config);
   const auto site = make_new_site(config->cluster, arguments.site, arguments.expected_robot_count,

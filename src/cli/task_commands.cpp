@@ -125,7 +125,7 @@ Result<> run_list(const GlobalOptions& options, const TaskArguments& arguments) 
              {"id", "state", "priority", "robot", "attempt", "assigned_robot", "updated_at",
               "doubt_reason", "alarm"});
   if (!next.is_null()) {
-    std::fflush(stdout);
+    flush_output();
     fmt::print(stderr, "More tasks can follow: raise --limit, or pass --after {}\n",
                format_cell(next));
   }

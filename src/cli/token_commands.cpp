@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "common/check.h"
+#include "common/file.h"
 #include "config/secrets.h"
 
 namespace fleetbrain {
@@ -20,19 +21,23 @@ struct TokenArguments {
 struct TokenFile {
   std::filesystem::path directory;
   std::vector<ApiToken> tokens;
+  FileDescriptor lock;
 };
 
-Result<TokenFile> load_token_file(const GlobalOptions& options) {
+Result<TokenFile> load_token_file(const GlobalOptions& options, bool is_for_update) {
   const auto config = load_config(options);
   RETURN_IF_ERROR(config);
-  auto tokens = load_api_tokens(config->get_secrets_directory());
+  const std::filesystem::path directory = config->get_secrets_directory();
+  auto lock = is_for_update ? lock_file(directory / kTokensFileName) : FileDescriptor();
+  RETURN_IF_ERROR(lock);
+  auto tokens = load_api_tokens(directory);
   RETURN_IF_ERROR(tokens);
-  return TokenFile{config->get_secrets_directory(), *std::move(tokens)};
+  return TokenFile{directory, *std::move(tokens), *std::move(lock)};
 }
 
 Result<> run_create(const GlobalOptions& options, const TokenArguments& arguments) {
   RETURN_IF_ERROR(validate_name(arguments.name));
-  auto file = load_token_file(options);
+  auto file = load_token_file(options, /*is_for_update=*/true);
   RETURN_IF_ERROR(file);
   if (std::ranges::find(file->tokens, arguments.name, &ApiToken::name) != file->tokens.end()) {
     return Error{fmt::format("a token named \"{}\" already exists", arguments.name)};
@@ -44,13 +49,13 @@ Result<> run_create(const GlobalOptions& options, const TokenArguments& argument
   RETURN_IF_ERROR(save_api_tokens(file->directory, file->tokens));
   print_outcome(options, {{"name", arguments.name}, {"role", arguments.role}, {"token", token}},
                 token);
-  std::fflush(stdout);
+  flush_output();
   fmt::print(stderr, "The token is shown only now. {}\n", kReloadHint);
   return {};
 }
 
 Result<> run_list(const GlobalOptions& options) {
-  const auto file = load_token_file(options);
+  const auto file = load_token_file(options, /*is_for_update=*/false);
   RETURN_IF_ERROR(file);
   Json rows = Json::array();
   for (const ApiToken& token : file->tokens) {
@@ -62,7 +67,7 @@ Result<> run_list(const GlobalOptions& options) {
 }
 
 Result<> run_revoke(const GlobalOptions& options, const std::string& name) {
-  auto file = load_token_file(options);
+  auto file = load_token_file(options, /*is_for_update=*/true);
   RETURN_IF_ERROR(file);
   if (std::erase_if(file->tokens, [&](const ApiToken& token) { return token.name == name; }) == 0) {
     return Error{fmt::format("no token is named \"{}\"", name)};

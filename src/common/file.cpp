@@ -1,16 +1,38 @@
 #include "common/file.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 
 #include <array>
 #include <cerrno>
 #include <cstdlib>
+#include <functional>
 #include <system_error>
 
 #include "common/check.h"
 
 namespace fleetbrain {
+namespace {
+
+// `set_attributes` gets the new file's descriptor, and returns false with errno set on an error.
+Result<> rename_new_file(const std::filesystem::path& path, std::string_view content,
+                         const std::function<bool(int descriptor)>& set_attributes) {
+  std::string temporary_path = path.string() + ".XXXXXX";
+  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
+  if (!file) {
+    return make_system_error("cannot create " + path.string());
+  }
+  if (!set_attributes(file.get()) || !write_all(file.get(), content) || fsync(file.get()) != 0 ||
+      rename(temporary_path.c_str(), path.c_str()) != 0) {
+    Error error = make_system_error("cannot write " + path.string());
+    unlink(temporary_path.c_str());
+    return error;
+  }
+  return sync_directory(path.has_parent_path() ? path.parent_path() : ".");
+}
+
+}  // namespace
 
 Error make_system_error(const std::string& context) {
   return Error{context + ": " + std::generic_category().message(errno)};
@@ -50,18 +72,37 @@ Result<> write_all(int descriptor, std::string_view bytes) {
 }
 
 Result<> replace_file(const std::filesystem::path& path, std::string_view content, mode_t mode) {
-  std::string temporary_path = path.string() + ".XXXXXX";
-  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
-  if (!file) {
-    return make_system_error("cannot create " + path.string());
+  return rename_new_file(path, content,
+                         [mode](int descriptor) { return fchmod(descriptor, mode) == 0; });
+}
+
+Result<> update_file(const std::filesystem::path& path, std::string_view content) {
+  std::error_code error;
+  const std::filesystem::path target_path = std::filesystem::canonical(path, error);
+  struct stat status {};
+  if (error || stat(target_path.c_str(), &status) != 0) {
+    return make_system_error("cannot update " + path.string());
   }
-  if (fchmod(file.get(), mode) != 0 || !write_all(file.get(), content) || fsync(file.get()) != 0 ||
-      rename(temporary_path.c_str(), path.c_str()) != 0) {
-    Error error = make_system_error("cannot write " + path.string());
-    unlink(temporary_path.c_str());
-    return error;
+  return rename_new_file(target_path, content, [&status](int descriptor) {
+    return (fchown(descriptor, status.st_uid, status.st_gid) == 0 || errno == EPERM) &&
+           fchmod(descriptor, status.st_mode & ALLPERMS) == 0;
+  });
+}
+
+Result<FileDescriptor> lock_file(const std::filesystem::path& path) {
+  while (true) {
+    FileDescriptor file(open(path.c_str(), O_RDWR | O_CLOEXEC));
+    struct stat locked_status {};
+    struct stat current_status {};
+    if (!file || flock(file.get(), LOCK_EX) != 0 || fstat(file.get(), &locked_status) != 0 ||
+        stat(path.c_str(), &current_status) != 0) {
+      return make_system_error("cannot lock " + path.string());
+    }
+    // The previous holder of the lock can have replaced the file.
+    if (locked_status.st_ino == current_status.st_ino) {
+      return file;
+    }
   }
-  return sync_directory(path.has_parent_path() ? path.parent_path() : ".");
 }
 
 Result<> sync_directory(const std::filesystem::path& path) {

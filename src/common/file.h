@@ -53,4 +53,12 @@ Result<> create_durable_directory(const std::filesystem::path& path);
 Result<> replace_file(const std::filesystem::path& path, std::string_view content,
                       mode_t mode = 0644);
 
+// The same for a file that exists. Follows a symbolic link, and keeps the mode, and also the owner
+// if the caller may set it.
+Result<> update_file(const std::filesystem::path& path, std::string_view content);
+
+// Waits for an advisory lock on the file `path`, which lasts until the descriptor is closed or the
+// file is replaced. Hold it from reading the file until update_file.
+Result<FileDescriptor> lock_file(const std::filesystem::path& path);
+
 }  // namespace fleetbrain

@@ -84,7 +84,9 @@ Result<> save_api_tokens(const std::filesystem::path& directory,
         "\n[[tokens]]\nname = {}\nrole = \"{}\"\nsha256 = \"{}\"\n", quote_toml_string(token.name),
         get_api_role_names().at(static_cast<std::size_t>(token.role)), format_key(token.hash));
   }
-  return replace_file(directory / kTokensFileName, text, kSecretFileMode);
+  const std::filesystem::path path = directory / kTokensFileName;
+  return std::filesystem::exists(path) ? update_file(path, text)
+                                       : replace_file(path, text, kSecretFileMode);
 }
 
 std::string generate_api_token() { return "fbt_" + format_key(generate_secret_key()); }

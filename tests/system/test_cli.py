@@ -3,12 +3,15 @@
 import json
 import os
 import re
+import subprocess
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from fleet_run import FleetRun
-from local_cluster import LocalCluster, run_fleetbrain, wait_until
+from local_cluster import BINARY_DIRECTORY, TIMEOUT_S, LocalCluster, run_fleetbrain, wait_until
 
 
 def test_task_life_cycle(cluster: LocalCluster) -> None:
@@ -58,6 +61,14 @@ def test_task_files_in_each_form(cluster: LocalCluster, tmp_path: Path) -> None:
 
     listed = cluster.run_json_command("task", "list", "north", "--limit", 2400, "--after", "t0009")
     assert [task["id"] for task in listed] == [task["id"] for task in tasks[10:2410]]
+
+
+def test_task_array_is_not_parsed_in_quadratic_time(tmp_path: Path) -> None:
+    # A scan of the array after each object would take 2 * 10^12 steps, and reach the timeout.
+    path = tmp_path / "tasks.json"
+    path.write_text("[" + "{}," * 2_000_000 + "{}]")
+    result = run_fleetbrain("task", "submit", "north", "--file", path, expected_status=1)
+    assert "task.id is required" in result.stderr
 
 
 def test_brain_list_drain_and_resume(cluster: LocalCluster) -> None:
@@ -152,6 +163,55 @@ def test_config_check_names_file_line_and_key(tmp_path: Path) -> None:
 def test_usage_errors_exit_with_status_2() -> None:
     for arguments in [[], ["task"], ["brain"], ["task", "submit", "north"], ["init"], ["unknown"]]:
         assert run_fleetbrain(*arguments, expected_status=2).stderr
+
+
+def test_integer_arguments_are_decimal(cluster: LocalCluster) -> None:
+    cluster.run_command("task", "submit", "north", "t1", "--robot", "010", "--priority=-010")
+    task = cluster.run_json_command("task", "show", "north", "t1")
+    assert (task["robot"], task["priority"]) == (10, -10)
+    assert "id=19" in cluster.run_command("brain", "drain", "019", expected_status=1).stderr
+    for text in ["", "0x1"]:
+        for command in (["robot", "disable", "north"], ["brain", "drain"],
+                        ["ledger", "backup", "north", cluster.directory / "backup", "--from"]):
+            assert "decimal" in cluster.run_command(*command, text, expected_status=2).stderr
+
+
+def test_a_failed_write_to_stdout_is_an_error(cluster: LocalCluster) -> None:
+    for arguments in (["token", "list"], ["token", "list", "--json"], ["picks", "north"]):
+        with open("/dev/full", "w") as output:
+            result = subprocess.run(
+                [BINARY_DIRECTORY / "fleetbrain", "--config", cluster.config_path, *arguments],
+                stdout=output, stderr=subprocess.PIPE, text=True, timeout=TIMEOUT_S)
+        assert result.returncode == 1 and "No space left on device" in result.stderr
+
+
+def test_token_variable_may_end_in_a_line_break(
+        cluster: LocalCluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("FLEETBRAIN_TOKEN", cluster.token + "\r")
+    run_fleetbrain("--api", cluster.get_api_url(), "task", "list", "north")
+
+
+def test_concurrent_edits_are_all_saved(create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster()
+    names = {f"name{index}" for index in range(12)}
+    commands = [["token", "revoke", "admin"], *(["token", "create", name] for name in names),
+                *(["site", "add", name] for name in names)]
+    with ThreadPoolExecutor(len(commands)) as executor:
+        list(executor.map(lambda command: cluster.run_command(*command), commands))
+    assert {token["name"] for token in cluster.run_json_command("token", "list")} == names
+    assert cluster.run_json_command("config", "check")["sites"] == 1 + len(names)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file to another user")
+def test_edits_by_root_keep_the_owner_and_mode(create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster()
+    for path, command in [(cluster.directory / "secrets/tokens.toml", ["token", "create", "wms"]),
+                          (cluster.config_path, ["site", "add", "south"])]:
+        os.chown(path, 65534, 65533)
+        path.chmod(0o640)
+        cluster.run_command(*command)
+        status = path.stat()
+        assert (status.st_uid, status.st_gid, status.st_mode & 0o777) == (65534, 65533, 0o640)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file to another user")
