@@ -12,6 +12,10 @@ constexpr double kMaxHoldShareOfHorizon = 0.42;
 // When even a batch of one is near that limit, batches that take only this much longer are allowed.
 // They multiply the capacity of a policy whose time is mostly fixed.
 constexpr double kMinBatchingHoldRatio = 1.35;
+// The time of a size far from those that have run is uncertain, and only running it corrects that.
+// The size limit therefore assumes a time that is lower by this many standard errors.
+constexpr double kExplorationErrorCount = 2;
+constexpr double kIgnoredFitError = 0.05;
 // A batch that overruns by this share of the horizon counts as hung. A failover still completes
 // before the chunks of its robots expire.
 constexpr double kHangShareOfHorizon = 0.2;
@@ -126,9 +130,14 @@ void WorkerPool::update_max_batch_size() {
   const Duration limit = scale_duration(horizon_, kMaxHoldShareOfHorizon);
   const Duration hold_limit =
       std::max(limit, scale_duration(predict_batch_hold_time(1), kMinBatchingHoldRatio));
+  const auto is_too_large = [&](std::size_t size) {
+    const double error = std::max(0.0, cost_model_.compute_relative_error(size) - kIgnoredFitError);
+    const double factor = 1 - kExplorationErrorCount * error;
+    return scale_duration(predict_batch_hold_time(size), factor) > hold_limit ||
+           scale_duration(cost_model_.predict_upper_time(size, 1), factor) > limit;
+  };
   max_batch_size_ = configured_batch_size_;
-  while (max_batch_size_ > 1 && (predict_batch_hold_time(max_batch_size_) > hold_limit ||
-                                 cost_model_.predict_upper_time(max_batch_size_, 1) > limit)) {
+  while (max_batch_size_ > 1 && is_too_large(max_batch_size_)) {
     --max_batch_size_;
   }
 }
