@@ -27,3 +27,8 @@ The simulations passed thousands of seeds, and nothing showed that they could fa
   violation. With deadlines removed and every batch 8 times slower, only 3.7% of chunks were late, below
   the checker's 25% in a window. It shows at once when the round trip is the cause: 200 ms of WAN and a 60 ms
   batch, at a 500 ms horizon.
+
+## A planted bug that the product outgrew
+
+`slow_ledger_retry` was missed in 2,000 seeds after the robot got a second, shorter retry bound for the time in which it has
+no usable brain. The edit raised only the first bound, so the calls that decide P4 no longer backed off. It now raises both.

@@ -152,3 +152,33 @@ start gained. A long `d` after one refusal made every stall age the plans. The c
 brain the rest of the running chunk only when a deadline was missed and at most half the horizon is
 left, and lets two refusals in a row count as three failures. It costs about 20 ppm on bad Wi-Fi, and
 0.2 more handovers per robot under heavy tails.
+
+## A slow policy whose time is mostly fixed could not learn its capacity
+
+A sweep of 300 random small scenarios (2-50 Hz, horizons of 0.3-3 s, batches of 2-220 ms) missed P4 during the cold start
+of a 180 + 0.2 ms policy at 75% load. The cost model starts from an assumed slope of 15% a robot, which limited batches to
+3 of 32. Batches of 1 to 3 say little about the slope, so the brain measured 15 Hz of its 172 for 3 s, and shed. The size
+limit now assumes a time that is lower by `k` standard errors of the fit. Capacity still uses the fit itself.
+
+8 brains, 80% load, one crash, mean of seeds 1 to 3. Each cell is the cold start in ms / avoidable ppm.
+
+| Policy, horizon, jitter | Before | k = 1 | **Kept:** k = 2, beyond an error of 5% |
+|---|---|---|---|
+| 40 + 0.5 ms, 500 ms, 0.3 | 778 / 276 | 884 / 424 | 884 / 403 |
+| 70 + 0.3 ms, 500 ms, 0.1 | 1,696 / 688 | 1,453 / 671 | 1,194 / 672 |
+| 70 + 0.3 ms, 500 ms, 0.3 | 1,884 / 5,942 | 1,172 / 6,194 | 1,045 / 7,148 |
+| 120 + 1 ms, 800 ms, 0.3 | 2,090 / 19,322 | 1,589 / 17,477 | 1,499 / 11,449 |
+| 180 + 0.2 ms, 1 s, 0.1 | 2,776 / 2,696 | 2,172 / 2,428 | 1,971 / 2,438 |
+| 180 + 0.2 ms, 1 s, 0.3 | 3,513 / 22,345; P4 missed in 2 of 3 | 2,258 / 18,918 | 2,133 / 18,430 |
+
+Both variants met P4 in all 72 runs of the 24 configurations. The 40 small scenarios had a geometric mean of 9.3 ppm
+before and 9.7 after, and 15,000 fuzz seeds had 33 and 34 recoveries above 900 ms, with the same longest one. The high
+fallback that remains in the lower rows was not traced; a wait and a batch take most of half the horizon there.
+
+## A new owner was told too short a round trip
+
+The control run of the planted bugs failed: `tests/planted_bugs/distant_pool.toml` broke P5 without any bug. Its round trip
+of 206 ms leaves no time for a batch, so each request must be refused. Two rules for fast recovery made a robot report 50 or
+125 ms to each new owner, which then sent late chunks, and the robots changed owners about twice a second. Removing either
+rule alone left the violation. A robot now reports its window's shortest round trip until the new owner has answered, and
+the bound of a quarter of the horizon is gone. The scenario was in no CI stage; `VirtualRunTest` now has it.

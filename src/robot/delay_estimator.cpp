@@ -1,6 +1,7 @@
 #include "robot/delay_estimator.h"
 
 #include <algorithm>
+#include <span>
 
 namespace fleetbrain {
 namespace {
@@ -53,6 +54,11 @@ Duration SampleWindow::find_newest_maximum(std::size_t count) const {
   return 1us * maximum;
 }
 
+Duration SampleWindow::get_minimum() const {
+  const auto samples = std::span(microseconds_).first(std::min(sample_count_, kCapacity));
+  return samples.empty() ? 0us : 1us * std::ranges::min(samples);
+}
+
 Duration SampleWindow::get_recent_maximum() const {
   const Duration newest = find_newest_maximum(std::min<std::size_t>(recent_count_, 1));
   const Duration maximum = find_newest_maximum(std::min<std::size_t>(recent_count_, 3));
@@ -63,13 +69,6 @@ DelayEstimator::DelayEstimator(Duration nominal_period, Duration horizon)
     : min_delay_(std::min(scale_duration(nominal_period, kMinDelayShare), horizon / 8)),
       initial_delay_(std::min(nominal_period, horizon / 4)),
       max_delay_(horizon / 2) {}
-
-// A brain refuses what the round trip leaves no time for. Once the link has recovered, samples of a
-// bad period must therefore not claim most of the longest delay until they leave the window.
-Duration DelayEstimator::get_round_trip() const {
-  return std::min(round_trips_.get_high_quantile(),
-                  std::max(max_delay_ / 2, round_trips_.get_recent_maximum()));
-}
 
 Duration DelayEstimator::get_delay() const {
   const Duration measured_delay =
@@ -87,7 +86,9 @@ Duration DelayEstimator::choose_round_trip(Duration delay) const {
     return get_round_trip();
   }
   const Duration recent = round_trips_.get_recent_maximum();
-  return std::min(get_round_trip(), recent > 0ns ? recent : initial_delay_ / 2);
+  // A new owner has given no sample yet, so the link's shortest round trip stands in.
+  return std::min(get_round_trip(),
+                  recent > 0ns ? recent : std::max(initial_delay_ / 2, round_trips_.get_minimum()));
 }
 
 Duration DelayEstimator::choose_delay(Duration coverage, Duration period) const {

@@ -19,6 +19,8 @@ class SampleWindow {
   [[nodiscard]] Duration get_high_quantile() const { return high_quantile_; }
   // The largest of the newest three samples, or the newest one if it is far shorter than that.
   [[nodiscard]] Duration get_recent_maximum() const;
+  // 0 if there is no sample.
+  [[nodiscard]] Duration get_minimum() const;
   // Excludes the samples so far from get_recent_maximum.
   void discard_recent_samples() { recent_count_ = 0; }
   [[nodiscard]] bool is_full() const { return sample_count_ >= kCapacity; }
@@ -50,7 +52,7 @@ class DelayEstimator {
   [[nodiscard]] Duration get_overdue_timeout() const;
   // High quantiles; 0 if unknown.
   [[nodiscard]] Duration get_turnaround() const { return turnarounds_.get_high_quantile(); }
-  [[nodiscard]] Duration get_round_trip() const;
+  [[nodiscard]] Duration get_round_trip() const { return round_trips_.get_high_quantile(); }
 
   // From the observation to the arrival of a chunk, late ones included.
   void add_turnaround(Duration turnaround, bool is_late = false);

@@ -47,6 +47,16 @@ TEST(DelayEstimatorTest, OneFastAnswerEndsTheEffectOfASlowLinkOnFallback) {
   EXPECT_EQ(estimator.get_overdue_timeout(), 150ms);
 }
 
+TEST(DelayEstimatorTest, ReportsALongRoundTripToANewOwner) {
+  DelayEstimator estimator(100ms, 500ms);
+  for (const Duration round_trip : {210ms, 205ms, 210ms}) {
+    estimator.add_round_trip(round_trip);
+    estimator.handle_missed_deadline(250ms);
+  }
+  estimator.handle_owner_change();
+  EXPECT_EQ(estimator.choose_round_trip(250ms), 205ms);
+}
+
 TEST(DelayEstimatorTest, ForgetsOverloadWithinTenSeconds) {
   DelayEstimator estimator(100ms, 800ms);
   for (int count = 0; count < 20; ++count) {
