@@ -125,9 +125,16 @@ class Environment:
         return [fault for fault in self.brain_faults if fault.start <= time_ns < fault.end]
 
     def _find_running_brains(self, time_ns: float) -> set[int]:
-        return set(range(self.scenario["brains"]["count"])).difference(*(
-            fault.brains for fault in self._find_active_faults(time_ns)
-            if fault.kind in (*STOP_KINDS, "brain_pause")))
+        running = set(range(self.scenario["brains"]["count"]))
+        for fault in self._find_active_faults(time_ns):
+            if fault.kind in STOP_KINDS:
+                running -= fault.brains
+            elif fault.kind == "brain_pause":
+                # A kill ends the paused process, and its successor is not paused.
+                running -= fault.brains.difference(*(
+                    kill.brains for kill in self.brain_faults
+                    if kill.kind == "brain_kill" and fault.start <= kill.start <= time_ns))
+        return running
 
     def _find_connected_groups(self, members: set[int], time_ns: float) -> list[set[int]]:
         groups = [members & self._find_running_brains(time_ns)]

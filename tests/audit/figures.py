@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from boot import Boot
-from history import MILLISECOND_NS, SECOND_NS, Finding, Interval, get_first_tick_time
+from history import MILLISECOND_NS, SECOND_NS, Finding, Interval
 from site_checks import Site, get_final_state
 
 # fleetsim's quantiles are at most this much too high.
@@ -47,7 +47,7 @@ class Figures:
         intervals = list(subtract_intervals((max(start, boot.start), min(end, boot.end)), outages))
         self.counts["connected_ns"] += int(sum(last - first for first, last in intervals))
         first_runs = {run["sequence"]: run for run in reversed(boot.chunk_runs)}
-        self.counts["chunks_run"] += sum(first <= get_first_tick_time(run) < last
+        self.counts["chunks_run"] += sum(first <= run["time_ns"] < last
                                          for run in first_runs.values()
                                          for first, last in intervals)
 
@@ -74,7 +74,7 @@ def compare_report(values: dict[str, float], report: dict[str, Any]) -> Iterator
     for violation in report["violations"]:
         yield Finding(f"{violation['promise']}.fleetsim", str(violation))
     for key, value in values.items():
-        # The documents do not say which time places a chunk at the edge of an interval.
+        # The documents do not say how exactly an outage's edges bound the connected time.
         tolerance = QUANTILE_TOLERANCE if key in ("latency_p99_ms", "chunk_rate_hz") else 0
         if not math.isclose(value, report[key], rel_tol=tolerance, abs_tol=1e-6):
             yield Finding(f"report.{key}", f"recomputed {value}, reported {report[key]}")

@@ -1,6 +1,7 @@
 """The audit accepts a virtual run, and each of its checks rejects a mutation of that history."""
 
 import json
+import tomllib
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -8,6 +9,7 @@ from typing import Any
 import pytest
 
 from cluster import FLEETSIM
+from environment import Environment
 from figures import compare_report
 from history import SECOND_NS, Event
 from history_audit import HistoryAudit, export_history
@@ -180,6 +182,19 @@ def test_pick_after_the_final_feed(history_json: str, latency_ns: int, expected:
                 is_final=False,
                 entries=[find_feed(events)[0] | {"position": last_page["after_position"] + 1}])
     assert {finding.check for finding in HistoryAudit(events).findings} == expected
+
+
+def test_restart_ends_a_pause(history_json: str) -> None:
+    """Two of three replicas are paused from 0 s to 9 s, killed at 1 s and restarted at 2 s."""
+    scenario = tomllib.loads(json.loads(history_json)[0]["scenario"])
+    scenario["faults"] = [{"kind": "brain_pause"}, {"kind": "brain_kill"}]
+    events: Events = [{"type": "replicas", "time_ns": 0, "site": 0, "brains": [0, 1, 2]}]
+    events += [{"type": event_type, "time_ns": time_s * SECOND_NS, "fault": fault,
+                "brains": [0, 1], "robots": []}
+               for fault, times_s in enumerate([(0, 9), (1, 2)])
+               for event_type, time_s in zip(("fault_start", "fault_end"), times_s)]
+    assert Environment(scenario, events).find_majority_losses(0) == [
+        (0.2 * SECOND_NS, 1.8 * SECOND_NS)]
 
 
 def test_each_figure_is_compared(history_json: str, output_directory: Path) -> None:
