@@ -117,7 +117,7 @@ The test of each of the first four fails without its fix.
 | OpenSSL | Closing the TCP connection ends TLS | A version 3 client that reads to the end fails with "unexpected eof" | Send `close_notify` |
 | Beast | An unknown `Transfer-Encoding` is an error | `basic_parser::do_field` ignores it, and the body is parsed as the next request | Answer 400 |
 | Protobuf | A `string` field carries any bytes | One that is not UTF-8 makes the receiver refuse the whole message, such as every sync of a robot with a Latin-1 `access_point` | `bytes`, which is the same on the wire |
-| Asio | A TLS client sends the server's name | Only if told to. The CLI also put the IP address in `Host`, so it could not pass a proxy that routes by name | `src/tls`, tested through the openpi adapter |
+| Asio | A TLS client sends the server's name | Only if told to. The CLI also put the IP address in `Host`, so it could not pass a proxy that routes by name | `src/tls`, tested through the openpi adapter. `Host` was fixed only later ([server_review.md](server_review.md)) |
 | Linux | A synced store is reachable after a power loss | `fsync` does not cover the entry in the parent, and the data directory itself was created without one | `create_durable_directory`, tested with `SyncRecorder` |
 | nlohmann-json | Parsing with a callback takes linear time | `json_sax_dom_callback_parser::end_object` scans the parent after each object. A task file with an array of 25,000, 50,000 and 100,000 tasks took 0.26, 0.63 and 4.2 s of CPU | The checking pass discards each object: 0.23 s for 100,000, and 3.2 s for a million |
 | openpi | Nobody needs a key or TLS, because the server has neither | `websocket_client_policy.py` sends `Authorization: Api-Key` and accepts `wss://` | The adapter does both; tested against the stand-in |
@@ -157,7 +157,8 @@ The test of each of the first four fails without its fix.
 ## Known and left
 
 - `SecureRandom` is seeded once. Two copies of a running process, from a snapshot of a virtual
-  machine's memory, would repeat nonces. Two copies of a disk do not.
+  machine's memory, repeat the nonces of open peer and TLS connections, but no longer those of packets
+  ([server_review.md](server_review.md)). Two copies of a disk repeat none.
 - RocksDB 9.5 fixed a case in which a failed manifest write deletes the last valid manifest. With 7.8
   the replica would move its store aside and catch up as an empty one. It was not reproduced.
-- An `Endpoint` has no scope id, so link-local IPv6 addresses do not work.
+- An `Endpoint` has no scope id, so link-local IPv6 addresses are refused.
