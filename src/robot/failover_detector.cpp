@@ -15,6 +15,8 @@ constexpr int kDecisionRoundCount = 3;
 constexpr int kUnusableRoundCount = 5;
 // The interval between rounds is this fraction of the horizon: 20 ms at 500 ms.
 constexpr int kRoundsPerHorizon = 25;
+// The 2 s of P4 do not grow with the horizon, so neither does the interval beyond this.
+constexpr Duration kMaxRoundInterval = 40ms;
 // After this many horizons of silence, rounds slow down to one per period.
 constexpr int kFastProbingHorizonCount = 2;
 // An owner that is alive but fails requests in a row is left, if the standby has room, once this
@@ -93,7 +95,9 @@ void FailoverDetector::request_handover(RobotTime now, Handover handover) {
   next_offer_time_ = now + nominal_period_ / 2;
 }
 
-Duration FailoverDetector::get_round_interval() const { return horizon_ / kRoundsPerHorizon; }
+Duration FailoverDetector::get_round_interval() const {
+  return std::min(horizon_ / kRoundsPerHorizon, kMaxRoundInterval);
+}
 
 RobotTime FailoverDetector::get_next_round_time() const {
   const RobotTime earliest_time = std::min(round_time_ + congested_interval_, congestion_end_time_);

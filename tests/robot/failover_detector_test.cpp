@@ -35,5 +35,13 @@ TEST(FailoverDetectorTest, ARejectedOfferIsRepeatedToANewStandbyAtOnce) {
   EXPECT_LE(detector.get_next_round_time(), now + 20ms);
 }
 
+TEST(FailoverDetectorTest, RoundIntervalDoesNotGrowWithALongHorizon) {
+  FailoverDetector detector(500ms, 3s);
+  const RobotTime overdue_time{10s};
+  detector.handle_overdue_request(overdue_time, overdue_time - 500ms);
+  detector.start_round(overdue_time);
+  EXPECT_EQ(detector.get_next_round_time(), overdue_time + 40ms);
+}
+
 }  // namespace
 }  // namespace fleetbrain
