@@ -116,3 +116,42 @@ of it to that new deadline, so a pause of any length would have been served twic
 the deadline now detects a stall first, and that seed's longest recovery fell from 2,058 to 458 ms.
 
 With that fix (`7da7a26`), seeds 6000001-6100000 all pass, and the longest recovery is 1,516 ms.
+
+## The known limit, traced again
+
+The 391 and 179 schedules that had been slow, and the 145 wide slowdowns listed twice, were each run with
+two new values of `seed` (1,720 runs, 1,430 distinct). At `17e3ee6` three runs missed P4; two are the same run.
+
+- Schedule 72391 (2,173 ms): all eight brains were 30 times slower while a robot booted. It was shed or
+  refused by four in a row, and one shed retry cost 400 ms.
+- Schedule 2234769 (2,296 ms): the robot met two hung brains that had never run a batch, 0.5 to 0.6 s
+  each, and then three scene changes in 140 ms voided its first chunks.
+
+The root of the second is that an idle brain has no input to test its policy with. A synthetic input
+lacks the tensors that a real policy requires, so it would fail and take a healthy worker out of service.
+A robot could send one observation to each new standby; that is a protocol change and was not built. The
+limit stays, and the guarantees now state these counts instead of the estimated rate.
+
+## Low rates and long horizons
+
+The fuzzer uses 10 Hz and horizons up to 1 s. Scenarios at 2 Hz with horizons of 2 and 3 s missed P4,
+because two times grew with the horizon and the 2 s do not: the interval between probe rounds (120 ms at
+3 s), and the `d` after repeated refusals (1.5 s). They are now at most 40 ms and 500 ms, their values at
+a horizon of 1 s, so no fuzz history changes. The two were measured only together.
+
+| | Before | After |
+|---|---|---|
+| 50 random scenarios with horizons of 1.5 to 3 s, geometric means: avoidable ppm | 2.2 | 1.6 |
+| Plan age p99 | 650 ms | 633 ms |
+| Longest recovery | 149 ms | 126 ms |
+| 2 Hz, 3 s, 280 ms batches, one crash, 60 seeds: runs that miss P4 | 3 | 2 |
+| Mean avoidable ppm | 19.9 | 13.7 |
+
+The last two rows' "after" also includes the changes of [scheduling.md](scheduling.md#special-cases).
+Two kinds of miss remain, and are now an assumption of P4:
+
+- With `d` at 655 ms, a failover takes 1.5 s and the old chunk covers it. A scene change just before the
+  new chunk starts then costs another `d`, and the checker counts from the crash: 2,043 and 2,185 ms.
+- An owner that is four times slower still answers probes, and each request replaces the previous one
+  before it is refused. Three failed requests take over 1.5 s at 2 Hz. That scenario took 2,962 ms before
+  and 3,521 ms after, each counted from an earlier roaming gap; 1.4 and 1.6 s of it were fallback.

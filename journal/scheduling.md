@@ -182,3 +182,79 @@ of 206 ms leaves no time for a batch, so each request must be refused. Two rules
 125 ms to each new owner, which then sent late chunks, and the robots changed owners about twice a second. Removing either
 rule alone left the violation. A robot now reports its window's shortest round trip until the new owner has answered, and
 the bound of a quarter of the horizon is gone. The scenario was in no CI stage; `VirtualRunTest` now has it.
+
+## The last two missed limits
+
+Virtual time, seeds 1-4, on copies of the scenarios with 10 brains, the same load and no faults.
+
+**`large_batch`.** Each of 14 traced gaps followed a scene change or a roaming gap. `d` was 220 to
+266 ms for turnarounds of at most 206 ms, and a robot in fallback waits for all of it. Its margin was 15%
+of the turnaround, but a miss costs it one period, however long the turnaround is.
+
+| Margin in fallback | Mean ppm |
+|---|---|
+| As with a chunk | 28.3 |
+| 0.1 period, without the floor of missed deadlines | 23.2 |
+| 0.2 period, without that floor | 21.5 |
+| **Kept:** 0.2 period, with that floor | 20.6 |
+| As with a chunk, but priority only below `d` plus three periods of coverage | 28.0 |
+
+The full scenario gained less. Its own seed fell from 29.1 to 24.7 ppm, but seeds 2-5 gave 32, 16, 31 and
+25 against 34, 26, 28 and 22, so the mean of five, 25.8 against 27.7, is still above the limit. What remains is
+lost requests after a scene change and long roaming gaps, each followed by a `d` of about 220 ms.
+
+**`heavy_tail`** still misses. Of 10.01 requests a second, 9.22 get a chunk, 0.37 are refused, and 0.43
+are lost or replaced by the next request. Wrong guess: a noisy capacity lowers the rate; the measured load
+is below 0.92 for 95% of the time, and the robots do send at 10 Hz. The single worker is stalled for about
+6% of the time, and only a longer queue, which needs a longer `d`, serves those requests. Every option
+bought rate with latency, and none reached 9.3 Hz:
+
+| Option | Rate, Hz | Latency p99 | Plan age p99 | ppm (noise about 10) |
+|---|---|---|---|---|
+| **Kept:** no change | 9.14 | 122 ms | 357 ms | 11 |
+| Requests that would miss the next batch go before the priority classes | 9.21 | 128 ms | 360 ms | 19 |
+| Six fast answers bound neither the quantile nor the floor | 9.21 | 131 ms | 370 ms | 16 |
+| The floor decays three times slower and is not bounded | 9.24 | 138 ms | 382 ms | 33 |
+| Priority only below `d` plus four periods of coverage | 9.25 | 131 ms | 391 ms | 16 |
+| The same, three periods | 9.28 | 134 ms | 386 ms | 13 |
+| The same, two periods | 9.28 | 135 ms | 385 ms | 17 |
+
+## Special cases
+
+Each was disabled alone at `17e3ee6`. The columns count the runs whose longest recovery exceeds the given
+time, among the 1,720 runs of slow schedules in [recovery_margin.md](recovery_margin.md). Differences of
+about five are noise.
+
+| Disabled | 1.0 s | 1.4 s | 2.0 s | Decision |
+|---|---|---|---|---|
+| Nothing | 219 | 20 | 3 | |
+| The round trip is capped by the newest answers | 219 | 20 | 3 | Deleted |
+| Repeated refusals select the longest `d` while the chunk still lasts | 220 | 20 | 3 | Deleted |
+| A late chunk keeps the refusal count | 213 | 17 | 3 | Deleted |
+| A refusal in fallback advances the next request | 219 | 23 | 0 | Deleted |
+| A young cost fit rescales after three fast batches | 216 | 19 | 2 | Deleted. It also caused 6 of the 9 false shifts in a `heavy_tail` run |
+| Samples above the horizon are ignored | 220 | 20 | 3 | Kept: the only bound on a sample after a pause of the robot, which these schedules rarely hold |
+| All six, with the new margin in fallback | 217 | 21 | 0 | |
+| One much faster answer ends the recent maximum | 224 | 20 | 3 | Kept: see the row of all nine |
+| The reported round trip follows the newest answers | 214 | 21 | 3 | The same |
+| A new owner discards the recent samples | 213 | 25 | 3 | The same |
+| All nine, with the new margin | 265 | 35 | 2 | These cases overlap, so single ablations understate them |
+| Six fast answers bound the quantile | 225 | 18 | 3 | Kept for the plan age ([design_point.md](design_point.md)) |
+| They bound the floor | 214 | 25 | 4 | The same |
+| In fallback, `d` follows the newest answers | 233 | 22 | 3 | Kept |
+| Repeated refusals in fallback select the longest `d` | 206 | 32 | 8 | Kept |
+| The overdue timeout follows the newest answers | 217 | 27 | 3 | Kept |
+| Shedding and policy failures count as refusals | 211 | 25 | 7 | Kept |
+| The refusal of an advanced request is ignored | 205 | 25 | 3 | Kept: 0.28 instead of 0.09 owner changes under heavy tails |
+| An extra request when a shorter `d` ends the fallback sooner | 230 | 32 | 5 | Kept |
+| The wait for an accepted chunk counts as fallback | 229 | 24 | 3 | Kept |
+| An overestimating brain calibrates without a pause | 233 | 30 | 3 | Kept |
+
+With the five deletions and the new margin, 40 varied scenarios gave the same geometric means as before
+(9.7 ppm, plan age 278 ms, 10.89 Hz). `peak_500`, seeds 1-4, gave 0.53, 0.47, 0.28 and 0.42 ppm against
+0.25, 0.81, 0.42 and 0.47, and `peak_800` gave 0 for both at seed 1.
+Fuzz seeds 7000001-7020000 pass before and after, with 4 and 5 recoveries above 1 s, and 1,278 ms at most.
+
+**A flag for "shed" instead of a raised load** was not built. The value passes from the owner through the
+robot to the standby, and an older robot would drop a new field, so the raised load would have to stay
+beside the flag: two mechanisms for one rule.

@@ -34,7 +34,8 @@ class Admission {
 
   [[nodiscard]] const PhasePlan& get_phase_plan() const { return phase_plan_; }
   [[nodiscard]] double get_load() const { return compute_load(robots_.size()); }
-  // The load for the robot's probes. A shed robot reports one at which every brain sheds.
+  // The load that the robot passes to its standby's reserve_room. For a shed robot it is at least
+  // the load at which brains shed, so that any standby that can serve the minimum rate accepts it.
   [[nodiscard]] double get_reported_load(const RobotService& robot) const;
   [[nodiscard]] double get_rate_hz() const { return 1 / to_seconds(phase_plan_.get_period()); }
   [[nodiscard]] std::size_t get_served_count() const { return served_count_; }

@@ -9,7 +9,6 @@ namespace {
 // The numbers of batches that the estimates remember.
 constexpr double kMaxWeight = 600;
 constexpr double kWeightAfterShift = 6;
-constexpr double kMaxYoungWeight = 30;
 constexpr double kMaxDeviationWeight = 200;
 constexpr double kStallWeight = 1000;
 
@@ -99,12 +98,7 @@ bool CostModel::detect_shift(double log_ratio) {
       std::clamp(log_ratio / deviation + deviation / 2, -kMaxScoreStep, kMaxScoreStep);
   slowdown_score_ = std::max(0.0, slowdown_score_ + step - kScoreDrift);
   speedup_score_ = std::max(0.0, speedup_score_ - step - kScoreDrift);
-  // Changes of speed in quick succession leave a deviation that hides the next one from the scores.
-  const bool is_young_fit_too_slow =
-      weight_ < kMaxYoungWeight && std::ranges::all_of(recent_batches_, [this](const Batch& batch) {
-        return batch.size > 0 && compute_log_ratio(batch) < std::log(kOverestimateRatio);
-      });
-  if (std::max(slowdown_score_, speedup_score_) <= kScoreThreshold && !is_young_fit_too_slow) {
+  if (std::max(slowdown_score_, speedup_score_) <= kScoreThreshold) {
     return false;
   }
   // The first batches after the shift have already moved the fit, and widened the deviation.

@@ -209,10 +209,9 @@ void ChunkSession::handle_chunk(RobotTime now, const proto::Chunk& message) {
     return;
   }
   header->lease = claimed_lease;
-  const bool is_late = now > header->start_time;
-  delay_estimator_.add_turnaround(now - header->observation_time, is_late);
+  delay_estimator_.add_turnaround(now - header->observation_time);
   Result<> result;
-  if (is_late) {
+  if (now > header->start_time) {
     ++context_.counters.late_chunk_count;
     delay_estimator_.handle_missed_deadline(header->start_time - header->observation_time);
     result = Error{"chunk arrived " + std::to_string((now - header->start_time) / 1us) +
@@ -266,9 +265,9 @@ void ChunkSession::handle_go_local(RobotTime now, const proto::GoLocal& message)
   }
   ++context_.counters.go_local_count;
   const Reason::Reason reason = message.reason();
-  const bool is_covered = coverage_end_ >= header->start_time;
   // An advanced request has probably met the same stall as the one before it.
-  if (reason == Reason::REASON_DEADLINE && header->sequence == advanced_sequence_ && is_covered) {
+  if (reason == Reason::REASON_DEADLINE && header->sequence == advanced_sequence_ &&
+      coverage_end_ >= header->start_time) {
     return;
   }
   const bool requires_handover =
@@ -279,9 +278,6 @@ void ChunkSession::handle_go_local(RobotTime now, const proto::GoLocal& message)
     return;
   }
   if (reason == Reason::REASON_DEADLINE) {
-    if (!is_covered) {
-      advance_next_request(*header);
-    }
     delay_estimator_.handle_missed_deadline(header->start_time - header->observation_time);
   } else if (reason == Reason::REASON_SHED || reason == Reason::REASON_POLICY_FAILURE) {
     delay_estimator_.handle_refusal();

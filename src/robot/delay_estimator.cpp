@@ -9,6 +9,9 @@ namespace {
 // The margin above the turnaround quantile, as shares of the quantile and of the period.
 constexpr double kRelativeMargin = 0.15;
 constexpr double kPeriodMargin = 0.15;
+// The margin of a robot in fallback, as a share of the period. A miss costs it one period, however
+// long the turnaround is, so this margin does not grow with the turnaround.
+constexpr double kFallbackMargin = 0.2;
 // A chunk should start this share of the period before the previous one expires.
 constexpr double kCoverageMargin = 0.05;
 // The lower bound of the delay, as a share of the period. Plans are on average half a period old
@@ -21,6 +24,9 @@ constexpr double kFloorDecayFactor = 0.9985;
 // A sample this many times shorter than the ones before it shows that their cause has ended.
 constexpr int kStepRatio = 3;
 constexpr int kRepeatedRefusalCount = 2;
+// Refusals alone raise the delay to at most this in one step. The robot is in fallback for all of
+// that delay, which must leave most of the 2 s of P4 for a failover, whatever the horizon is.
+constexpr Duration kMaxUnmeasuredDelay = 500ms;
 // This many answers in a row show that a stall of the robot, the link or the brain has ended. The
 // longest of them then bounds the quantile, and the quantile bounds the floor.
 constexpr std::size_t kRecoverySampleCount = 6;
@@ -91,23 +97,31 @@ Duration DelayEstimator::choose_round_trip(Duration delay) const {
                   recent > 0ns ? recent : std::max(initial_delay_ / 2, round_trips_.get_minimum()));
 }
 
+// Without a chunk, all of the delay is fallback time, so neither past slow answers nor a wide
+// margin may decide it.
+Duration DelayEstimator::choose_fallback_delay(Duration period) const {
+  const Duration delay = std::min(get_delay(), get_recent_delay());
+  if (!turnarounds_.is_full()) {
+    return delay;
+  }
+  return std::min(delay,
+                  std::max({get_turnaround() + scale_duration(period, kFallbackMargin),
+                            expected_hold_time_ + get_round_trip(), missed_deadline_floor_}));
+}
+
 Duration DelayEstimator::choose_delay(Duration coverage, Duration period) const {
   if (refusal_count_ == 0) {
-    // Without a chunk, a long delay costs fallback time, so past slow answers must not decide it.
-    return coverage <= 0ns ? std::min(get_delay(), get_recent_delay()) : get_delay();
+    return coverage <= 0ns ? choose_fallback_delay(period) : get_delay();
   }
   // Fallback is certain. Raising the delay in steps would cost a refused request for each step.
   // A single refusal is no evidence: it is common when many robots return from an outage together.
-  const bool is_refusal_repeated = refusal_count_ >= kRepeatedRefusalCount;
-  if (coverage <= get_delay() && is_refusal_repeated) {
-    return max_delay_;
+  if (coverage <= get_delay() && refusal_count_ >= kRepeatedRefusalCount) {
+    return std::min(max_delay_, std::max(kMaxUnmeasuredDelay, get_delay()));
   }
-  // When the chunk is running out or refusals repeat, the brain has probably become slow. It then
-  // gets all the time that causes no fallback.
+  // When the chunk is running out, the brain has probably become slow. It then gets all the time
+  // that causes no fallback.
   const Duration longest_delay = coverage - scale_duration(period, kCoverageMargin);
-  return longest_delay <= max_delay_ || is_refusal_repeated
-             ? std::clamp(longest_delay, get_delay(), max_delay_)
-             : get_delay();
+  return longest_delay <= max_delay_ ? std::max(longest_delay, get_delay()) : get_delay();
 }
 
 Duration DelayEstimator::get_overdue_timeout() const {
@@ -138,9 +152,9 @@ void DelayEstimator::add_sample(SampleWindow& window, Duration sample) const {
   }
 }
 
-void DelayEstimator::add_turnaround(Duration turnaround, bool is_late) {
+void DelayEstimator::add_turnaround(Duration turnaround) {
   add_sample(turnarounds_, turnaround);
-  refusal_count_ = is_late ? refusal_count_ : 0;
+  refusal_count_ = 0;
   missed_deadline_floor_ = scale_duration(missed_deadline_floor_, kFloorDecayFactor);
   if (++timely_chunk_count_ >= kRecoverySampleCount) {
     missed_deadline_floor_ =

@@ -55,7 +55,7 @@ class DelayEstimator {
   [[nodiscard]] Duration get_round_trip() const { return round_trips_.get_high_quantile(); }
 
   // From the observation to the arrival of a chunk, late ones included.
-  void add_turnaround(Duration turnaround, bool is_late = false);
+  void add_turnaround(Duration turnaround);
   void add_round_trip(Duration round_trip) { add_sample(round_trips_, round_trip); }
   void set_expected_hold_time(Duration hold_time) { expected_hold_time_ = hold_time; }
   // A request with this delay was refused for its deadline, or answered late.
@@ -65,6 +65,7 @@ class DelayEstimator {
   void handle_owner_change();
 
  private:
+  [[nodiscard]] Duration choose_fallback_delay(Duration period) const;
   void add_sample(SampleWindow& window, Duration sample) const;
 
   Duration min_delay_;

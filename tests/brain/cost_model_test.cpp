@@ -38,17 +38,6 @@ TEST(CostModelTest, DoesNotOvershootAShiftOfAYoungFit) {
   EXPECT_LT(model.predict_upper_time(1, 1), 165ms);
 }
 
-TEST(CostModelTest, FollowsAPartialRecoveryAfterErraticBatches) {
-  CostModel model;
-  for (int index = 0; index < 16; ++index) {
-    model.record_batch(1, index % 2 == 0 ? 150ms : 500ms);
-  }
-  for (int index = 0; index < 4; ++index) {
-    model.record_batch(1, 135ms);
-  }
-  EXPECT_NEAR(to_milliseconds(model.predict_time(1)), 135, 15);
-}
-
 TEST(CostModelTest, FollowsShiftWithinFourBatches) {
   for (const double factor : {0.25, 4.0}) {
     CostModel model;

@@ -19,9 +19,29 @@ TEST(DelayEstimatorTest, UsesRemainingCoverageOnlyAfterMissedDeadline) {
 TEST(DelayEstimatorTest, UsesTheLongestDelayAfterRepeatedRefusals) {
   DelayEstimator estimator(100ms, 1s);
   estimator.handle_refusal();
-  EXPECT_EQ(estimator.choose_delay(800ms, 100ms), 100ms);
+  EXPECT_EQ(estimator.choose_delay(50ms, 100ms), 100ms);
   estimator.handle_refusal();
-  EXPECT_EQ(estimator.choose_delay(800ms, 100ms), 500ms);
+  EXPECT_EQ(estimator.choose_delay(50ms, 100ms), 500ms);
+}
+
+TEST(DelayEstimatorTest, RefusalsDoNotSelectHalfOfALongHorizon) {
+  DelayEstimator estimator(100ms, 3s);
+  estimator.handle_refusal();
+  estimator.handle_refusal();
+  EXPECT_EQ(estimator.choose_delay(0ms, 100ms), 500ms);
+  estimator.set_expected_hold_time(700ms);
+  EXPECT_EQ(estimator.choose_delay(0ms, 100ms), 700ms);
+}
+
+TEST(DelayEstimatorTest, UsesANarrowerMarginInFallback) {
+  DelayEstimator estimator(100ms, 1s);
+  for (std::size_t count = 0; count < SampleWindow::kCapacity; ++count) {
+    estimator.add_turnaround(200ms);
+  }
+  EXPECT_NEAR(to_milliseconds(estimator.choose_delay(800ms, 100ms)), 245, 0.01);
+  EXPECT_NEAR(to_milliseconds(estimator.choose_delay(0ms, 100ms)), 220, 0.01);
+  estimator.set_expected_hold_time(230ms);
+  EXPECT_EQ(estimator.choose_delay(0ms, 100ms), 230ms);
 }
 
 TEST(DelayEstimatorTest, IgnoresAnswersThatWaitedThroughAPause) {
