@@ -148,7 +148,41 @@ Shared, 5,000 arms then held 10 Hz at 91% of the core with no refusal after the 
 that a flood of forged packets cannot make an ordinary brain shed.
 
 Quiet, alternating with the baseline, 5,000 arms got 10.02, 10.02 and 9.81 Hz with no fallback. One of three
-runs with 6,500 arms still had 47,000 ppm of fallback, and was not diagnosed.
+runs with 6,500 arms still had 47,000 ppm of fallback; the next section has the cause.
+
+## Fallback at 6,500 arms is shedding on a core that has slowed down
+
+Five more quiet runs, with the brain's counters read every 500 ms, gave 5.1, 6.3, 6.3, 6.7 and 6.8 Hz,
+with 30,300, 0, 800, 0 and 0 ppm. Every chunk cost 21 to 28 us there. On another virtual machine of the
+same type, 6,500 arms got 9 to 10 Hz at times. So the rate follows the speed of the virtual core, which
+varies by half. The guest saw at most 4% steal time on that core; a busy sibling thread or shared cache
+on the host is a guess. The worst run:
+
+| Time | Requests read a second | Probes | Measured capacity | Announced rate | Shed arms |
+|---|---|---|---|---|---|
+| 5.6 s | 40,000 | 0 | 42,200 | 6.3 Hz | 0 |
+| 6.6 s | 26,000 | 8,000 | 30,500 | 5 Hz | 0 |
+| 7.1 s | 22,000 | 11,000 | 24,900 | 5 Hz | 108 |
+| 7.6 s | 29,000 | 13,000 | 25,000 | 5 Hz | 1,700 |
+| 8.6 s | 33,000 | 0 | 34,700 | 5.2 Hz | 0 |
+
+A saturated core discards stale requests, and their robots probe. The meter charges the probes to the
+requests, so the capacity falls further. 6,500 arms at `min_rate_hz` need 32,500 requests a second, and
+below that the brain sheds, as designed. That ends the probes, and the arms are back within 1.5 s.
+
+Tried: counting probes as requests in the meter, so that a passing overload lowers the capacity less.
+The runs alternate, and a spinning process shares the brain's core for 400 ms of each:
+
+| | Lowest capacity, thousands a second | Avoidable fallback, ppm |
+|---|---|---|
+| 6,500 arms, unchanged | 25, 31, 25, 31 | 29, 521, 2,029, 6 |
+| 6,500 arms, probes counted | 35, 36, 27, 32 | 50, 28, **22,140**, 38 |
+| 5,000 arms, unchanged | 20, 35, 33 | 183, 0, 0 |
+| 5,000 arms, probes counted | 36, 37, 45 | 0, 0, 0 |
+
+**Not kept.** The estimate falls less in every pair, but the worst run of all had the change, so no gain
+in fallback is shown. It would also overestimate the capacity of a brain whose probes do not end, such
+as the standby of robots on bad Wi-Fi.
 
 ## 27 arms with a replica: fewer messages and entries
 

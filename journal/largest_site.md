@@ -44,6 +44,24 @@ At 40,000 arms the ledger thread is 100% busy, and one run in three fell behind 
 the limit of one thread; it now costs latency and not the site. The remaining profile is flat: a
 third kernel (TCP and wake-ups), a sixth allocation, a tenth RocksDB.
 
+## Seconds of latency on a busy host
+
+`run.sh site --arms 20000 --duration-s 6` later took seconds for each call on a busy host. The guess
+was that `CallWindow` limits the throughput when a round trip is slow. The windows were full, but
+`/proc/PID/task/*/schedstat` and the sockets' queues showed two other causes. One run each:
+
+| | Load average | Ledger thread: running / waiting for a CPU | Unread bytes in each socket of the arms | Sync p50 | Cold start |
+|---|---|---|---|---|---|
+| Before, 24 shared cores | 26-35 | 38% / 66% | 7.5-8.1 MB (full) | 5.4 s | 27 s |
+| The arms drain their socket, 24 shared cores | 57-70 | 28% / 79% | 0.07-0.36 MB | 1.6 s | 28 s |
+| The same, 32 idle cores | | 82% / not read | not read | 4 ms | 0.4 s |
+
+- **A bug in the benchmark.** `ledger_arms` read 32 replies for each scan of its 5,000 arms. With a
+  quarter of a core it fell behind, and repeated calls whose replies were in its socket. It now reads until
+  the socket is empty. The two busy runs had different loads, so only the queues show the gain.
+- **The ledger thread needs most of a core at 20,000 arms,** and got a third. It was always runnable.
+  A replica of such a site needs a core of its own. Each run still picked every task exactly once.
+
 ## Endpoints at 4,000 arms
 
 Against a 40-arm site, the worst gap for an equal response was `GET /robots?mode=local`: 0.3 ms
