@@ -155,3 +155,6 @@ Two kinds of miss remain, and are now an assumption of P4:
 - An owner that is four times slower still answers probes, and each request replaces the previous one
   before it is refused. Three failed requests take over 1.5 s at 2 Hz. That scenario took 2,962 ms before
   and 3,521 ms after, each counted from an earlier roaming gap; 1.4 and 1.6 s of it were fallback.
+
+With these changes (`efa9857`), seeds 7020001-7120000 all pass. Four recoveries exceed 1.4 s, and the
+longest is 1,626 ms.
