@@ -19,7 +19,9 @@ class FollowerTest : public testing::Test {
     proto::RaftAppendRequest request;
     encode_position(stored_state_.compacted, *request.mutable_segment()->mutable_previous());
     for (int count = 0; count < entry_count; ++count) {
-      request.mutable_segment()->add_entries()->set_term(term);
+      Entry& entry = *request.mutable_segment()->add_entries();
+      entry.set_term(term);
+      entry.set_index(stored_state_.last_index + 1 + count);
     }
     state_.edit_hard_state().set_term(term);
     Follower follower(state_, leader_id);
