@@ -35,6 +35,10 @@ class Site:
             # A long poll that overlaps the final read's empty page may return later picks.
             is_concurrent = page["time_ns"] + page["latency_ns"] > end_time
             for position, entry in enumerate(page["entries"], page["after_position"] + 1):
+                if any(read["state"] != "picked" and
+                       read["time_ns"] > page["time_ns"] + page["latency_ns"]
+                       for read in self.tasks[entry["task_id"]]["task_read"]):
+                    yield Finding("P3.read_behind_feed", str(entry))
                 if entry["position"] != position:
                     yield Finding("P3.feed_gap", f"expected position={position}, got {entry}")
                 elif position >= self.first_position and entry != self.final_feed.get(

@@ -135,6 +135,7 @@ MUTATIONS: dict[str, Callable[[Events], object]] = {
     "P3.counted_twice": lambda events: find_feed(events)[1].update(
         task_id=find_feed(events)[0]["task_id"]),
     "P3.picked_not_in_feed": lambda events: find_feed(events)[0].update(task_id="other"),
+    "P3.read_behind_feed": revert_pick,
     "P3.picked_reverted": revert_pick,
     "P3.moved_item_unaccounted": lose_pick,
     "P3.outcome_lost": lambda events: find_task_event(events, is_final=True).update(
