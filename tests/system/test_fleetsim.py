@@ -102,7 +102,7 @@ def test_bad_arguments_exit_2(arguments):
 def test_violation_exits_3(run_directory):
     """Against a shorter horizon than the robots had, the recorded chunks run past their expiry."""
     path = run_directory / "history/scenario.toml"
-    path.write_text(path.read_text().replace("horizon_ms = 800", "horizon_ms = 50"))
+    path.write_text(path.read_text().replace("horizon_ms = 800", "horizon_ms = 110"))
     process = run_fleetsim("check", run_directory)
     assert process.returncode == 3
     assert "violation: P1" in process.stdout
