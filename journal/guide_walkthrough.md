@@ -91,3 +91,4 @@ to violate P4 in its real run and in 3 of 60 virtual seeds, by up to 289 ms. So 
 random scenarios with other rates and horizons. In the three histories that were read, the robot was under
 cloud control when the fault ended. It fell back 1.4 to 1.6 s later, after a scene change or on a slowed
 brain, and the checker counted from the end of the earlier fault.
+[recovery_margin.md](recovery_margin.md#low-rates-and-long-horizons) has the fixes and the limit that remains.
