@@ -91,3 +91,8 @@ With those two fixes all 100,000 seeds passed (`2fba835`). With the checker as t
 Repeating a forwarded boot or failover call after 60 ms instead of 500 ms left five of the six failing,
 and was dropped. That was a wrong conclusion from too few samples: it is part of the largest gain in
 [recovery_margin.md](recovery_margin.md), which describes how these misses were removed.
+
+## The final source
+
+At `56d5fd5`, seeds 9000001-9100000, which had never run, all pass in 413 s with 14 jobs (49 ms of CPU a seed). Seven
+recoveries exceed 1.3 s, and the longest takes 1,564 ms.

@@ -258,3 +258,14 @@ Fuzz seeds 7000001-7020000 pass before and after, with 4 and 5 recoveries above 
 **A flag for "shed" instead of a raised load** was not built. The value passes from the owner through the
 robot to the standby, and an older robot would drop a new field, so the raised load would have to stay
 beside the flag: two mechanisms for one rule.
+
+## Outside the assumptions
+
+100 random scenarios at 10 Hz with a WAN delay of 40-120 ms, access points of 3-30 Mbit/s and loads of 50-250% were run
+after that fix. 16 broke P4, some P5 too. Their settings, not traces, suggest the causes: an access point with less
+airtime than its robots' traffic, or a round trip and a batch near or above half the horizon. The guarantees now name
+the first as an assumption too. Robots do not lower their rate for a saturated access point, which would be the next
+thing to try.
+
+`camera.toml` missed its 25 ppm at seed 2 on the final source (25.3). Seeds 1-12 have a mean of 11.8 ppm there and 12.2 at
+`17e3ee6`, with two seeds above 25 in both, so the last changes did not cause it.
