@@ -49,6 +49,16 @@ run had a nice value of -10, and the host's load average was between 4 and 81.
 The failure was `audit.short`, and repeated. The audit's task ids lacked the prefix that `fleetsim`'s
 final read lists, so their picks looked lost. cf70a81 had corrected the test.
 
+The same again in a new chroot of 115 packages, on 2 cores, at a load average of 8 to 24 and normal priority:
+
+| Commit | State of the chroot | `demo.sh` | `test.sh` |
+|---|---|---|---|
+| 56d5fd5 | No dependency, no compiler cache | Passed in 863 s | **1 of 616 tests failed**, after 842 s |
+| 25d8f7f | The same clone and build, updated | Not run | 616 of 616 passed, in 401 s |
+
+`test_violation_exits_3` edited a history to a horizon of 50 ms, which the new horizon rule below refuses.
+That test had not been run with the rule. 65686b4 gives it a valid horizon.
+
 ## Second pass: ordinary mistakes
 
 The first pass followed the guides correctly. This one, at 17e3ee6 on a loopback cluster of four brains,
