@@ -3,7 +3,8 @@
 `fleetsim`'s checker was written together with the product, so the two can share a mistake. The audit
 in `tests/audit` ([manual](../docs/audit.md)) was written without reading `src/sim/checker`, by a
 model that had written none of the product. The README did not exist yet. A
-[second audit](#second-audit) added it, the operator procedures and separate machines.
+[second audit](#second-audit) added it, the operator procedures and separate machines, and a
+[third](#third-audit) what stops without a majority.
 
 ## What is promised
 
@@ -93,7 +94,7 @@ the simulator's changes, for the review below, and no check derives from them.
 
 The probe's checks compare a response with a constant, so their mutation tests show little more than
 that the comparison runs. Only the blocked tick and the corrupt disk were seen to fail on a real cause.
-That no new permit is issued without a majority has no check of its own.
+That no new permit is issued without a majority had no check of its own until the third audit.
 
 ### The final read on separate machines
 
@@ -117,10 +118,9 @@ That no new permit is issued without a majority has no check of its own.
 
 ### Runs
 
-The runs at 4bdc183 are in [the manual](../docs/audit.md#results). The earlier ones:
-
 | Run | Result |
 |---|---|
+| 4bdc183: 12 virtual, 4 real, 4 stalled and 1 operations run (seeds from 211375770), and 1 on separate machines (27449) | No finding: 87,220 picks, 100,430 calls |
 | Separate machines, e87143f | Exit 2 at 83 s, by the first two findings |
 | The same seed, with a `sync` after the stale disks' return | No finding: 24,115 picks, 31,671 calls. The run at 4bdc183 has no such `sync` |
 | `ledger_faults`, real, cf70a81, at a load average of 55 with 42% late ticks | 943 misses of P4, and no other finding. At 4bdc183 on idle cores it has none, and 7.7 ppm |
@@ -136,3 +136,63 @@ The runs at 4bdc183 are in [the manual](../docs/audit.md#results). The earlier o
 | CI turned every missed limit of its two real runs into a warning (cd50358) | Rejected: virtual time runs neither the server nor RocksDB. It now does so only if the run reports `late_tick_fraction` above 0.001. **That is still weaker than before** |
 | The drain outlasts replays (b883d6d) | As strict: the deadline is the same, and only the early end moves |
 | A paused brain does not count as recovered (4bdc183) | Accepted: a lost disk counts until its member has recovered. It is more lenient only if a brain is paused between its recovery and the simulator's next poll |
+
+## Third audit
+
+A model that wrote none of the product listed the promises afresh from the documents, and compared
+them with the checks. It read nothing in `src/`.
+
+| Source | Promise without a check | Check |
+|---|---|---|
+| guarantees.md | Without a majority, no new permit, assignment or grant | History: `P3.permit_without_majority`, `P6.grant_without_majority`. Probe: `P3.permitted_ticks_without_majority`, `P3.assigned_ticks_without_majority`, `P3.outcomes_without_majority` |
+| guarantees.md | Without a majority, one failover still works | A further kill in `single_faults.toml`, still with a limit of 0 ppm |
+| guarantees.md | A restarted replica does not count until it has recovered | `P3.statuses_during_recovery` |
+| robot_integration.md | An outcome is reported until it is saved, across restarts | `P3.outcome_lost`. Before, the history's checks accepted `in_doubt` for any unacknowledged pick |
+| guarantees.md, api.md | A started attempt is not reassigned; an attempt never repeats | `P3.superseded_permit`, `P3.permit_after_grasp`, `P3.attempt_of_two_robots` |
+| api.md | A late report counts once, and sets `alarm` if it contradicts the operator | `P3.late_report`, `P3.contradicted_report` |
+| api.md, history_format.md | Counts are exact; no read lags the feed | `api.counts`, `api.state_counts`, `P3.read_behind_feed` |
+| cli.md, ledger_operations.md | A revoked key stays revoked; a second bootstrap is refused | `api.revoked_key_after_enrollment`, `ledger.second_bootstrap` |
+| Design, P1 and P7 | Expiry and scene changes, seen without `fleetsim` | `P1.expired_ticks`, `P7.old_scene_ticks` |
+
+The old scenarios for one machine spent 7.2 s without a majority. `quorum_faults.toml` adds 19.4 s.
+Still unchecked: long polls, the end of a permit's duration, that one site's loss leaves another
+unaffected, and that a forced recovery is refused under a leader.
+
+### Permits without a majority
+
+| Option | Verdict |
+|---|---|
+| Reject any permit that arrives in the interval | Not built. A leader may repeat a committed permit until it steps down, and a history has no time of the request |
+| Reject it from 1.15 s into the interval | Chosen for histories. It cannot see a leader that answers before its commit |
+| Pause both followers, and request at once | Chosen for the probe. The request provably follows the loss, so it needs no tolerance |
+
+### Whether the checks can fail
+
+Each new check rejects a mutated record. Three planted bugs were also applied, without reading their
+edits, and run through `quorum_faults.toml` in virtual time and through the probe.
+
+| Cause | History | Probe |
+|---|---|---|
+| The probe pauses only one follower | | 591 permitted ticks, 582 assigned ticks and 1 saved outcome, against 0 |
+| `permit_before_commit` | `P3.permit_after_grasp` 94 times, and older checks | 11 checks, among them both late reports. **Neither check of permits without a majority fails** |
+| `started_task_requeued` | `P3.permit_after_grasp` 75 times, and older checks | 10 checks |
+| `recovery_from_any_majority` | Nothing, after the second correction below | `P3.statuses_during_recovery` alone |
+
+### Findings
+
+None was in the product.
+
+| Finding | Cause | Fix |
+|---|---|---|
+| `chunk_rate_hz` was 10.0 against 9.983 in a run of 600 chunks | The audit counted a chunk at its clock reading. scenarios.md says the scheduled time | 87f181e |
+| 2,290 answers "without a majority" with a planted bug | The audit treated a brain as paused after a kill had replaced it. They first looked like a detection of the bug | 87f181e |
+| 111 answers "without a majority" on separate machines | The procedure. The history dates the fault at 92.69 s, but its three machines sent their last replies at 92.70, 93.07 and 93.45 s. Every finding lies between 92.89 and 93.45 s, and none in the remaining 8 s | The manual now requires a simultaneous loss. The checker and its tolerance are unchanged, and the run was repeated with the same seed |
+
+The repeated run isolates the three machines before their power cuts, which gives their disks up to
+about a second to sync. The cuts of one machine and of all five have no such delay.
+
+### Runs
+
+The runs at 56d5fd5 are in [the manual](../docs/audit.md#results). While the checks were written, 7
+virtual runs, real runs of `quorum_faults` and `single_faults`, and the second audit's record from
+separate machines had no finding. `audit.short` passed in 91 s on 2 cores beside two busy loops.
