@@ -114,7 +114,7 @@ Before, one machine stayed collapsed after its CPU time had returned.
 | A cheaper robot host | Not built. Its profile is flat: a third is the kernel, and no function of ours exceeds 7% |
 | One robot host (at most 400 arms) a machine instead of two | A machine's packet rate fell from 13,000 to 7,700 a second. Not measured apart from the bound on probes |
 
-## The runs on the final code
+## Runs 9 to 11
 
 4bdc183, on 126 brain machines, 124 robot machines and the director's, with no selection by steal time.
 
@@ -133,3 +133,44 @@ because of errors in the host lists and the launch.
 
 What remains in runs 10 and 11 is mostly the outage: about 500 ticks at its end, and 400 to 550 at its
 start. In the cases that we read, those arms had entered it from a roaming gap.
+
+## Runs 12 to 14, on the final code
+
+56d5fd5, seeds 1 to 3, one run each on the same machines: 125 for brains (4 cores), 124 for arms
+(3 cores) and the director's (8 cores). Before any run, a probe kept each core a third busy for 8 s.
+The median machine had 3 to 4% of a core of steal time. The six worst of 130 robot machines (33 to 62%)
+ran no arms; one of them ran brains, instead of a machine whose tunnel did not connect. The largest
+site's replicas got five machines with no steal time. Every brain's metrics were read twice in each run.
+
+| Run | Seed | Exit | Avoidable ppm | Plan age p99 | Ticks older than 250 ms | Longest recovery | Cold start | Most steal time: robot, brain machine |
+|---|---|---|---|---|---|---|---|---|
+| 12 | 1 | 0 | 4.4 | 231 ms | 0.67% | 349 ms | 1.6 s | 76%, 110% |
+| 13 | 2 | 0 | 9.8 | 224 ms | 0.60% | 624 ms | 1.1 s | 57%, 98% |
+| 14 | 3 | 0 | 3.9 | 222 ms | 0.57% | 351 ms | 1.5 s | 68%, 92% |
+
+Three passes do not show that run 9's miss is fixed: no robot machine was as bad as that one (130%).
+Nor do they show that the probe helps. The worst robot machine of each run had passed it.
+
+The outage accounts for 71%, 93% and 80% of the avoidable ticks. In run 13, 1,942 of 3,126 belonged to
+one robot machine that ran its ticks late just as its arms returned from the outage.
+
+The other runs of that commit, each made once with seed 1, had no violation either. The first three ran
+at the same time, on disjoint subsets of those machines. All figures are in
+[performance.md](../docs/performance.md#separate-machines).
+
+| Run | Exit | Avoidable ppm | Longest recovery | The same, while P4 was in force | p99 of saving a pick |
+|---|---|---|---|---|---|
+| `large_site.toml` | 0 | 1.0 | 265 ms | 263 ms | 702 ms |
+| `peak_800.toml`, with a power cut of five replicas' machine | 0 | 0.5 | 321 ms | 321 ms | 146 ms |
+| `design_point_150.toml` | 0 | 1.4 | 180 ms | 180 ms | 147 ms |
+| `power_loss.toml` | 0 | 22,809 | 4,012 ms | 410 ms | 2,861 ms |
+| The soak | 0 | 32 | 2,230 ms | 713 ms | 1,562 ms |
+
+`power_loss.toml` had 37,233 ppm at 4bdc183. That is no measured gain: the figure follows the time for
+which the machines are left off, here about 3 s, and the earlier run's is not recorded.
+
+The soak's longest recovery doubled from 1,112 ms at 261c773. One arm's owner was killed with all five
+replicas of its site, while another brain was paused. The arm returned 0.2 s after that brain resumed, so
+that was presumably its standby, and no ledger could grant another. The longest fallback, 2.8 s for five
+arms, was the converse: their owner was paused while all five replicas were down. The soak ended with
+146 of 91,514 tasks `in_doubt`.
