@@ -109,8 +109,9 @@ def test_picks_and_robots_of_a_working_fleet(cluster: LocalCluster, tmp_path: Pa
 
 def test_status_fails_without_a_quorum(cluster: LocalCluster) -> None:
     leader_id = cluster.find_leader()
-    cluster.stop_brain(leader_id)
+    # The follower stops first, or it could elect the survivor between the two stops.
     cluster.stop_brain((leader_id + 1) % 3)
+    cluster.stop_brain(leader_id)
     result = cluster.run_command("status", expected_status=1)
     assert "2 down" in result.stdout and "no leader" in result.stdout
 
