@@ -90,3 +90,21 @@ small TCP segments with about 650 brains. The guess was that it also caused the 
 Run 5's violation was 66 late chunks of 258 within 5 s, while that leader sent 1.8 MB/s to its peers.
 On that code a brain without a replica, a follower and a leader took 3.8%, 18% and 30% of a core, and
 sent 9.5, 50 and 503 kB/s.
+
+## P4 in the warm-up of a real run
+
+On the final source, `peak_500.toml` with seed 2 exited 3: three robots of one robot host stayed in fallback for 2.2 to 3.6 s
+of the warm-up. The hypervisor withheld 283 CPU-seconds in that 56 s run, against 0 to 5 in quiet ones. The history was not
+kept. To test whether a starved robot host explains it, one of the hosts of a run with 600 arms and 20 brains (500 ms
+horizon) was stopped and continued for its first 6 s. One run each:
+
+| Stopped / running | Cold start | P4 violations |
+|---|---|---|
+| 20 / 20 ms | 0.4 s | 0 |
+| 60 / 20 ms | 0.5 s | 0 |
+| 150 / 20 ms | 6.3 s | 0 |
+| 300 / 50 ms | 6.6 s | 2, both in the warm-up |
+
+That gives the same signature. A host that stops for longer than a chunk's delay receives its chunks late, and the 2 s
+apply only to its few robots that had a roaming gap. The robots were back within 0.6 s of the last stop. It is the
+likely cause, not a proven one. The checker does not excuse such a host, and was left so.
