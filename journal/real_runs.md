@@ -108,3 +108,8 @@ horizon) was stopped and continued for its first 6 s. One run each:
 That gives the same signature. A host that stops for longer than a chunk's delay receives its chunks late, and the 2 s
 apply only to its few robots that had a roaming gap. The robots were back within 0.6 s of the last stop. It is the
 likely cause, not a proven one. The checker does not excuse such a host, and was left so.
+
+A repeat on a guest that lost 1,094 CPU-seconds had 4,895 violations, of which only the first ten, all of P4, were kept. To
+see what such starvation breaks, the same scenario ran on 4 cores (99.9% late ticks). It had 4,500 violations for its 4,500
+robots, and all 1,000 that the report lists are of P4. The final read of three sites failed there, so P3 and P5 were
+checked only in part.
