@@ -111,3 +111,10 @@ refuses such an integer. The CLI's limit of 4,096 fields went with its parser: i
 
 `LedgerLink` delays periodic syncs to batch them, and `CallWindow` bounds the calls in progress. With one queue, each
 answered call would free a slot and release the delayed syncs early, unless the window knew about batching too.
+
+## Review of changed tests
+
+A model that wrote none of them compared each changed test with its earlier form, and found none weakened without a reason.
+Two lost a case needlessly, and have it back: repeated refusals with a long coverage, and a clock jump and a clone that
+target the leader. It also warned that the Raft simulation now needs 674 seeds instead of 4 for one planted bug
+([planted_bugs.md](planted_bugs.md)), which is untraced and may hide similar bugs.

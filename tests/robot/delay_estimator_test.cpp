@@ -22,6 +22,7 @@ TEST(DelayEstimatorTest, UsesTheLongestDelayAfterRepeatedRefusals) {
   EXPECT_EQ(estimator.choose_delay(50ms, 100ms), 100ms);
   estimator.handle_refusal();
   EXPECT_EQ(estimator.choose_delay(50ms, 100ms), 500ms);
+  EXPECT_EQ(estimator.choose_delay(800ms, 100ms), 100ms);
 }
 
 TEST(DelayEstimatorTest, RefusalsDoNotSelectHalfOfALongHorizon) {

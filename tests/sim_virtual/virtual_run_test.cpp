@@ -133,11 +133,11 @@ TEST(VirtualRunTest, EveryFaultTakesEffectAndBreaksNoPromise) {
 TEST(VirtualRunTest, ClockJumpAndBrainCloneCostNoTick) {
   const std::pair<std::string, std::string> cases[] = {
       {R"(kind = "clock_jump", offset_ms = -3600000)", "machine=0 steps its wall clock"},
-      // The clone of brain 0 runs on machine 5.
+      // The leader is brain 0, and its clone runs on machine 5.
       {R"(kind = "brain_clone", duration_s = 2)", "machine=5 site=0 role=recovering"},
   };
   for (const auto& [keys, expected_line] : cases) {
-    const Scenario scenario = make_scenario(keys + R"(, target = "brain:0")");
+    const Scenario scenario = make_scenario(keys + R"(, target = "leader:a")");
     const ReportMetrics metrics = run_to_success(scenario).metrics;
     EXPECT_EQ(metrics.fallback_ppm, 0) << keys;
     EXPECT_GT(metrics.picks_saved, 20) << keys;
