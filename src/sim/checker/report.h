@@ -16,7 +16,7 @@ enum class ExitStatus : std::uint8_t { kSuccess, kLimitMissed, kError, kPromiseV
 
 struct Violation {
   Duration time{};
-  std::string promise;  // "P1" to "P7".
+  std::string promise;  // "P1" to "P8".
   std::string robot;    // "<site>/<robot id>", or empty.
   std::string task;     // "<site>/<task id>", or empty.
   std::string message;

@@ -255,7 +255,7 @@ BOOST_DESCRIBE_STRUCT(BrainUsageEvent, (), (time, brain, cpu_time, max_rss_bytes
 // A breach that only the simulator can see, such as an acknowledgement before a majority's sync.
 struct ViolationEvent {
   Duration time{};
-  std::string promise;  // "P1" to "P7".
+  std::string promise;  // "P1" to "P8".
   std::string message;
 };
 BOOST_DESCRIBE_STRUCT(ViolationEvent, (), (time, promise, message))
