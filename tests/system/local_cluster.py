@@ -19,6 +19,8 @@ BINARY_DIRECTORY = Path(
     os.environ.get("FLEETBRAIN_BINARY_DIRECTORY", SOURCE_DIRECTORY / "build/release/bin"))
 TIMEOUT_S = 60.0
 PR_SET_PDEATHSIG = 1
+EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
+PORT_MARGIN = 200
 
 Value = TypeVar("Value")
 
@@ -36,6 +38,19 @@ def wait_until(get_value: Callable[[], Value | None], timeout_s: float = TIMEOUT
         if time.monotonic() > deadline:
             raise TimeoutError(f"the condition is false after {timeout_s} s") from last_error
         time.sleep(0.05)
+
+
+def choose_base_port() -> int:
+    """Returns a random port such that the ports within PORT_MARGIN of it are not ephemeral.
+
+    An outgoing connection could take an ephemeral port while its brain is down. A host with too few
+    other ports gets any unprivileged port.
+    """
+    first_port, last_port = map(int, EPHEMERAL_RANGE_PATH.read_text().split())
+    ports = range(1024 + PORT_MARGIN, 65536 - PORT_MARGIN)
+    excluded_ports = range(first_port - PORT_MARGIN, last_port + PORT_MARGIN + 1)
+    return random.SystemRandom().choice(
+        [port for port in ports if port not in excluded_ports] or ports)
 
 
 def start_process(arguments: Sequence[object], log_path: Path,
@@ -76,7 +91,7 @@ class LocalCluster:
         # All of 127.0.0.0/8 is local, so concurrent clusters do not compete for ports.
         generator = random.SystemRandom()
         self.host = "127." + ".".join(str(generator.randint(2, 254)) for _ in range(3))
-        self.base_port = generator.randint(10_000, 28_000)
+        self.base_port = choose_base_port()
         self.directory = directory
         self.brain_count = brain_count
         self.config_path = directory / "fleetbrain.toml"

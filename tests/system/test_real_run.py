@@ -13,7 +13,8 @@ from typing import Any
 import pytest
 
 from fleet_run import read_report
-from local_cluster import BINARY_DIRECTORY, TIMEOUT_S, run_fleetbrain, start_process, wait_until
+from local_cluster import (BINARY_DIRECTORY, TIMEOUT_S, choose_base_port, run_fleetbrain,
+                           start_process, wait_until)
 
 FLEETSIM = BINARY_DIRECTORY / "fleetsim"
 RUN_TIMEOUT_S = 300
@@ -139,7 +140,7 @@ def test_keep_running_prints_commands_that_work(runs: Runs) -> None:
 def test_several_machines_record_an_external_kill_and_merge(runs: Runs) -> None:
     generator = random.SystemRandom()
     network = f"127.{generator.randint(2, 254)}.{generator.randint(2, 254)}"
-    hosts = [f"{network}.{index}:{generator.randint(10_000, 28_000)}" for index in range(1, 5)]
+    hosts = [f"{network}.{index}:{choose_base_port()}" for index in range(1, 5)]
     run_fleetbrain("init", runs.directory / "cluster", "--hosts", f"{network}.1", "--replicas", 1)
     scenario_path = runs.write_scenario(
         6, '[[faults]]\nat_s = 0\nkind = "brain_kill"\ntarget = "rack:1"\nexternal = true')

@@ -8,6 +8,7 @@
 #include "common/file.h"
 #include "config/secrets.h"
 #include "http/url.h"
+#include "sim/real/loopback_ports.h"
 #include "sim/scenario/scenario_file.h"
 #include "sim/world/fault_plan.h"
 #include "sim/world/layout.h"
@@ -27,40 +28,6 @@ struct Machines {
   std::vector<Endpoint> robot_machines;
   Endpoint local_machine;
 };
-
-bool can_bind(const Endpoint& endpoint, int type) {
-  const SocketAddress address = to_socket_address(endpoint);
-  const FileDescriptor descriptor(socket(address.storage.ss_family, type | SOCK_CLOEXEC, 0));
-  return descriptor && bind(descriptor.get(), address.get_pointer(), address.size) == 0;
-}
-
-Endpoint add_to_port(Endpoint endpoint, std::uint32_t offset) {
-  endpoint.port = static_cast<std::uint16_t>(endpoint.port + offset);
-  return endpoint;
-}
-
-// The ports lie below the kernel's ephemeral range, so that no outgoing connection takes the port
-// of a brain that is down.
-Result<Endpoint> choose_loopback_ports(std::uint32_t port_count) {
-  constexpr std::uint32_t kLowestPort = 10000;
-  constexpr std::uint32_t kPortRange = 32768 - kLowestPort;
-  constexpr int kMaxAttemptCount = 50;
-  SecureRandom random(generate_secret_key());
-  for (int attempt = 0; attempt < kMaxAttemptCount && port_count < kPortRange; ++attempt) {
-    const auto network = static_cast<std::uint32_t>(0x7f0100 + random.draw_integer() % 0xfe00);
-    const auto port = kLowestPort + random.draw_integer() % (kPortRange - port_count);
-    const Endpoint first = make_ipv4_endpoint(network << 8 | 1, static_cast<std::uint16_t>(port));
-    std::uint32_t free_count = 0;
-    while (free_count < port_count && can_bind(add_to_port(first, free_count), SOCK_STREAM) &&
-           can_bind(add_to_port(first, free_count), SOCK_DGRAM)) {
-      ++free_count;
-    }
-    if (free_count == port_count) {
-      return first;
-    }
-  }
-  return Error{fmt::format("found no {} free ports on a loopback address", port_count)};
-}
 
 Result<Endpoint> resolve_host(const std::string& host) {
   const bool has_port = host.find(':') != std::string::npos && !host.ends_with(']');
