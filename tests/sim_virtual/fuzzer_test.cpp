@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
-#include <fstream>
+#include <filesystem>
 #include <set>
 
 #include "sim/fuzz/scenario_generator.h"
@@ -60,17 +60,16 @@ TEST(FuzzerTest, TheScenarioFileOfASeedReplaysItsHistory) {
   }
 }
 
-TEST(FuzzerTest, SeedsThatOnceFailedPass) {
-  std::ifstream file(FLEETBRAIN_SOURCE_DIRECTORY "/tests/sim_virtual/regression_seeds.txt");
-  std::size_t seed_count = 0;
-  for (std::string line; std::getline(file, line);) {
-    std::istringstream seeds(line);
-    for (std::uint64_t seed = 0; seeds >> seed; ++seed_count) {
-      EXPECT_EQ(describe_failure(simulate_and_check(generate_scenario(seed))), "")
-          << "seed " << seed;
-    }
+TEST(FuzzerTest, RegressionScenariosPass) {
+  std::size_t scenario_count = 0;
+  for (const auto& file : std::filesystem::directory_iterator(FLEETBRAIN_SOURCE_DIRECTORY
+                                                              "/tests/sim_virtual/regressions")) {
+    const Result<Scenario> scenario = load_scenario(file.path());
+    ASSERT_TRUE(scenario) << scenario.error().message;
+    EXPECT_EQ(describe_failure(simulate_and_check(*scenario)), "") << file.path();
+    ++scenario_count;
   }
-  EXPECT_GT(seed_count, 0);
+  EXPECT_GT(scenario_count, 0);
 }
 
 }  // namespace

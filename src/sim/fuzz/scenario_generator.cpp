@@ -1,10 +1,9 @@
 #include "sim/fuzz/scenario_generator.h"
 
-#include <algorithm>
-#include <initializer_list>
+#include <array>
 #include <string>
 
-#include "common/random.h"
+#include "sim/fuzz/scenario_draft.h"
 #include "sim/world/fault_plan.h"
 
 namespace fleetbrain::sim {
@@ -16,14 +15,11 @@ constexpr double kMaxLoad = 0.7;
 
 // Each seed enables a random subset of the disturbances (swarm testing), because one that is always
 // present hides the states that the others can reach.
-class ScenarioGenerator {
+class BaseGenerator : private ScenarioDraft {
  public:
-  explicit ScenarioGenerator(std::uint64_t seed) : random_(seed, 0x66757a7a) {
-    scenario_.name = "fuzz";
-    scenario_.seed = seed;
-  }
+  explicit BaseGenerator(const ScenarioDraft& draft) : ScenarioDraft(draft) {}
 
-  Scenario generate_scenario() {
+  void draw_scenario() {
     scenario_.warmup = draw_choice<Duration>({0s, 500ms, 1500ms});
     scenario_.duration = draw_milliseconds(5'000, 12'000);
     scenario_.drain = 120s;
@@ -37,22 +33,9 @@ class ScenarioGenerator {
                               {"acceleration_ratio", true, 1.01},
                               {"tasks_unfinished", true, 0},
                               {"tasks_refused", true, 0}};
-    return scenario_;
   }
 
  private:
-  template <typename Value>
-  Value draw_choice(std::initializer_list<Value> values) {
-    return values.begin()[random_.draw_index(values.size())];
-  }
-  // Both bounds are inclusive.
-  std::uint32_t draw_integer(std::size_t low, std::size_t high) {
-    return static_cast<std::uint32_t>(low + random_.draw_index(high - low + 1));
-  }
-  Duration draw_milliseconds(std::uint32_t low, std::uint32_t high) {
-    return draw_integer(1000 * low, 1000 * high) * 1us;
-  }
-
   void draw_cluster() {
     BrainSettings& brains = scenario_.brains;
     brains.replica_count = draw_choice({1, 2, 3, 3, 3, 3, 3, 3, 4, 5, 5, 5, 5});
@@ -156,40 +139,6 @@ class ScenarioGenerator {
     return fault;
   }
 
-  // Half of the faults fire while the cluster is still reacting to an earlier one.
-  Duration draw_fault_time() {
-    if (scenario_.faults.empty() || random_.draw_bernoulli(0.5)) {
-      return random_.draw_duration(0s, scenario_.duration);
-    }
-    const Fault& earlier = scenario_.faults[random_.draw_index(scenario_.faults.size())];
-    const Duration length = earlier.restart_after.value_or(earlier.duration);
-    const Duration reference = earlier.at + (random_.draw_bernoulli(0.5) ? length : 0s);
-    return std::min(reference + draw_milliseconds(0, draw_choice({3, 30, 300})),
-                    scenario_.duration);
-  }
-
-  FaultTarget draw_target(FaultKind fault_kind) {
-    using enum TargetKind;
-    const BrainSettings& brains = scenario_.brains;
-    FaultTarget target{fault_kind == kBrainClone
-                           ? draw_choice({kLeader, kBrains})
-                           : draw_choice({kLeader, kLeader, kLeader, kFollowers, kFollowers,
-                                          kBrains, kBrains, kRandom, kRack, kReplicas})};
-    if (target.kind == kBrains) {
-      target.first = target.last = draw_integer(0, brains.count - 1);
-    } else if (target.kind == kRack) {
-      target.first = draw_integer(0, brains.rack_count - 1);
-    } else if (target.kind != kRandom) {
-      target.site = draw_integer(0, scenario_.sites.size() - 1);
-    }
-    if (target.kind == kFollowers && brains.replica_count == 1) {
-      target.kind = kLeader;
-    } else if (target.kind == kFollowers || target.kind == kRandom) {
-      target.count = draw_integer(1, (brains.replica_count + 1) / 2);
-    }
-    return target;
-  }
-
   void draw_parameters(Fault& fault) {
     using enum DiskState;
     const SiteSettings& site = scenario_.sites[fault.site];
@@ -222,15 +171,25 @@ class ScenarioGenerator {
   }
 
   static constexpr std::uint32_t kMaxJoinCount = 2;
+};
 
-  Random random_;
-  Scenario scenario_;
+void draw_base_scenario(ScenarioDraft& draft) { BaseGenerator(draft).draw_scenario(); }
+
+// Each stage has its own random stream, so a stage that is appended changes no earlier draw.
+constexpr std::array kStages = {
+    &draw_base_scenario,
 };
 
 }  // namespace
 
 Scenario generate_scenario(std::uint64_t seed) {
-  return ScenarioGenerator(seed).generate_scenario();
+  Scenario scenario{.name = "fuzz", .seed = seed};
+  std::uint64_t stream = 0x66757a7a;
+  for (const auto draw_stage : kStages) {
+    ScenarioDraft draft(scenario, stream++);
+    draw_stage(draft);
+  }
+  return scenario;
 }
 
 }  // namespace fleetbrain::sim
