@@ -29,6 +29,19 @@ std::size_t append_operation(const proto::Operation& operation, std::string& out
 
 }  // namespace
 
+void CommandQueue::raise_ledger_version(BrainTime now, const TaskConfig& config) {
+  if (ledger_version_ == kMaxLedgerVersion) {
+    return;
+  }
+  const std::uint32_t common_version = host_.get_common_ledger_version(now);
+  if (common_version > ledger_version_) {
+    flush_requests(config);
+    ledger_version_ = common_version;
+    batches_.emplace_back();  // A command without operations.
+    flush_requests(config);
+  }
+}
+
 void CommandQueue::submit_operation(const proto::Operation& operation, LedgerCallback callback,
                                     BrainTime flush_deadline) {
   flush_deadline_ = std::min(flush_deadline_, flush_deadline);
@@ -66,7 +79,7 @@ void CommandQueue::flush_requests(const TaskConfig& config) {
   };
   for (Batch& batch : std::exchange(batches_, {})) {
     proto::Command command;
-    command.set_format_version(kLedgerFormatVersion);
+    command.set_format_version(ledger_version_);
     command.set_time_ms(to_unix_milliseconds(host_.get_wall_time()));
     command.set_max_attempts(config.max_attempts);
     command.set_max_queued_tasks(config.max_queued_tasks);

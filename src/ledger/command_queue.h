@@ -16,7 +16,14 @@ namespace fleetbrain {
 // one command. Each callback runs once, with STATUS_UNAVAILABLE if the term ends first.
 class CommandQueue {
  public:
-  explicit CommandQueue(SiteHost& host) : host_(host) {}
+  // `ledger_version` is the site's active version at the start of the term.
+  CommandQueue(SiteHost& host, std::uint32_t ledger_version)
+      : host_(host), ledger_version_(ledger_version) {}
+
+  // The Command.format_version that an operation submitted now will be applied with.
+  [[nodiscard]] std::uint32_t get_ledger_version() const { return ledger_version_; }
+  // Commits a higher version if every member supports one. Queued operations keep their version.
+  void raise_ledger_version(BrainTime now, const TaskConfig& config);
 
   // `callback` gets the operation's response after it has been applied. The operation can wait for
   // others until `flush_deadline`.
@@ -44,6 +51,7 @@ class CommandQueue {
   void complete_batch(BrainTime now, std::uint64_t batch_id, std::optional<CommandResult> result);
 
   SiteHost& host_;
+  std::uint32_t ledger_version_;
   std::vector<Batch> batches_;
   std::vector<LedgerCallback> reads_;
   BrainTime flush_deadline_ = BrainTime::max();

@@ -11,12 +11,15 @@ inline constexpr std::uint32_t kMaxGeneration = 4095;
 
 // The generation that prefixes the site's epochs, boot counts, attempts and feed cursors.
 std::uint32_t read_generation(StateStore& store);
+// The site's active ledger version.
+std::uint32_t read_ledger_version(StateStore& store);
 
 // The command that must be applied before a site serves from a state that may lack committed
 // commands: after a restore or a forced recovery. It puts every open task in doubt and makes every
 // robot boot again. `generation` must exceed every one that the site has used, and be at most
 // kMaxGeneration. The command has no effect unless `generation` exceeds the stored one. Leadership
 // terms must keep increasing across generations.
-std::string make_generation_command(std::uint32_t generation, WallTime time);
+std::string make_generation_command(std::uint32_t generation, WallTime time,
+                                    std::uint32_t ledger_version);
 
 }  // namespace fleetbrain

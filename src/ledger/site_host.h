@@ -45,6 +45,8 @@ class SiteHost {
   virtual WallTime get_wall_time() = 0;
   // When this leader next sends to its followers even without a command. It can be in the past.
   [[nodiscard]] virtual BrainTime get_next_send_time() const = 0;
+  // The highest ledger version that every member of the group is known to support.
+  [[nodiscard]] virtual std::uint32_t get_common_ledger_version(BrainTime now) const = 0;
   virtual void propose_command(std::string command, CommitCallback callback) = 0;
   virtual void confirm_read(ReadCallback callback) = 0;
 };

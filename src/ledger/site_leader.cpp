@@ -21,13 +21,15 @@ SiteLeader::SiteLeader(BrainTime now, std::uint64_t term,
                .state = state,
                .host = host,
                .grant_authority = grant_authority,
-               .commands = CommandQueue(host),
+               .commands = CommandQueue(host, state.get_ledger_version()),
                .placement = Placement(now, config, site_id, random_seed)},
       timers_(context_),
       monitor_(context_),
       robots_(context_, timers_, monitor_),
       feed_reader_(state.get_history()),
-      sweep_time_(now) {}
+      sweep_time_(now) {
+  context_.commands.raise_ledger_version(now, config->tasks);
+}
 
 void SiteLeader::handle_request(BrainTime now, const LedgerRequest& request,
                                 LedgerCallback callback) {
@@ -46,6 +48,7 @@ void SiteLeader::handle_request(BrainTime now, const LedgerRequest& request,
 void SiteLeader::handle_timeout(BrainTime now) {
   if (now >= sweep_time_) {
     sweep_time_ = now + AttemptTimers::kSweepInterval;
+    context_.commands.raise_ledger_version(now, context_.config->tasks);
     timers_.expire_attempts(now);
     monitor_.sample_fleet(now);
   }

@@ -35,7 +35,10 @@ CommandResult SiteState::apply_command(std::string_view bytes) {
   proto::Command& command = *google::protobuf::Arena::CreateMessage<proto::Command>(&arena);
   CHECK(command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
   // A replica that skipped a command of a newer version would diverge from the others.
-  CHECK(command.format_version() <= kLedgerFormatVersion);
+  CHECK(command.format_version() <= kMaxLedgerVersion);
+  if (command.format_version() > get_ledger_version()) {
+    history_.modify_record().set_format_version(command.format_version());
+  }
   TaskStateMachine machine(tasks_, history_, command);
   CommandResult result;
   result.reserve(command.operations_size());

@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "ledger/ledger_version.h"
 #include "ledger/robot_registry.h"
 #include "ledger/site_history.h"
 #include "ledger/task_state_machine.h"
@@ -24,6 +25,10 @@ class SiteState {
   [[nodiscard]] const TaskTable& get_tasks() const { return tasks_; }
   [[nodiscard]] const RobotRegistry& get_robots() const { return robots_; }
   [[nodiscard]] std::uint32_t get_generation() const { return history_.get_generation(); }
+  // The site's active version: the highest Command.format_version applied so far.
+  [[nodiscard]] std::uint32_t get_ledger_version() const {
+    return history_.get_record().format_version();
+  }
 
  private:
   proto::LedgerResponse apply_operation(TaskStateMachine& machine, proto::Operation& operation,

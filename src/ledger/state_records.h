@@ -6,14 +6,12 @@
 #include <string_view>
 
 #include "common/check.h"
+#include "ledger/ledger_version.h"
 #include "ledger/site_host.h"
 #include "proto/site_state.pb.h"
 
 // The layout of a site's StateStore.
 namespace fleetbrain {
-
-// Of the stored records and the log commands.
-inline constexpr std::uint32_t kLedgerFormatVersion = 1;
 
 // The first byte of a key. Numbers in keys are big-endian, so they sort in numeric order.
 enum class KeyPrefix : char {

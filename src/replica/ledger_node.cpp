@@ -21,8 +21,13 @@ class LedgerNode::Implementation {
   Implementation(BrainTime now, std::shared_ptr<const ClusterConfig> config, BrainId brain_id,
                  const SecretKey& cluster_secret, std::uint64_t random_seed, Disk& disk,
                  LedgerEnvironment& environment, const LedgerOptions& options)
-      : context_{std::move(config),   brain_id,    cluster_secret,     options,
-                 Random(random_seed), environment, Outbox(environment)},
+      : context_{std::move(config),
+                 brain_id,
+                 cluster_secret,
+                 options,
+                 Random(random_seed),
+                 environment,
+                 Outbox(environment, options.max_ledger_version)},
         disk_(disk),
         router_(
             context_,
@@ -44,6 +49,7 @@ class LedgerNode::Implementation {
     if (message.format_version() != kPeerFormatVersion || sender_id == context_.brain_id) {
       return;
     }
+    context_.peer_versions.record_version(now, sender_id, message.max_ledger_version());
     for (proto::PeerItem& item : *message.mutable_items()) {
       if (const SiteConfig* site = context_.config->find_site(SiteId{item.site_id()})) {
         handle_item(now, sender_id, *site, item);

@@ -4,6 +4,7 @@
 #include <cstdint>
 
 #include "fleetbrain/time.h"
+#include "ledger/ledger_version.h"
 
 namespace fleetbrain {
 
@@ -21,6 +22,8 @@ struct LedgerOptions {
   // Requests beyond either limit get STATUS_OVERLOADED.
   std::size_t max_pending_request_count = 1 << 16;
   std::size_t max_pending_request_bytes = 256 << 20;
+  // A lower value makes the node advertise and apply only what an older build does.
+  std::uint32_t max_ledger_version = kMaxLedgerVersion;
 };
 
 }  // namespace fleetbrain

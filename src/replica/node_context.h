@@ -8,6 +8,7 @@
 #include "replica/ledger_options.h"
 #include "replica/ledger_status.h"
 #include "replica/outbox.h"
+#include "replica/peer_versions.h"
 
 namespace fleetbrain {
 
@@ -21,6 +22,7 @@ struct NodeContext {
   LedgerEnvironment& environment;
   Outbox outbox;
   LedgerCounters counters;
+  PeerVersions peer_versions;
 };
 
 }  // namespace fleetbrain

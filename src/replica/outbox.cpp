@@ -17,6 +17,7 @@ proto::PeerItem& Outbox::add_item(BrainId receiver_id, SiteId site_id) {
     }
   }
   batch.message.set_format_version(kPeerFormatVersion);
+  batch.message.set_max_ledger_version(max_ledger_version_);
   proto::PeerItem& item = *batch.message.add_items();
   item.set_site_id(site_id.value);
   return item;

@@ -11,7 +11,9 @@ inline constexpr std::uint32_t kPeerFormatVersion = 1;
 // Collects items into one PeerMessage for each receiver.
 class Outbox {
  public:
-  explicit Outbox(LedgerEnvironment& environment) : environment_(environment) {}
+  // Every message advertises `max_ledger_version`.
+  Outbox(LedgerEnvironment& environment, std::uint32_t max_ledger_version)
+      : environment_(environment), max_ledger_version_(max_ledger_version) {}
 
   // Fill the returned item before the next call.
   proto::PeerItem& add_item(BrainId receiver_id, SiteId site_id);
@@ -25,6 +27,7 @@ class Outbox {
   };
 
   LedgerEnvironment& environment_;
+  std::uint32_t max_ledger_version_;
   std::map<BrainId, Batch> batches_;
 };
 

@@ -14,6 +14,17 @@ ServiceHost::ServiceHost(NodeContext& context, SiteId site_id, ReplicaStore& sto
       raft_(raft),
       service_(context.config, site_id, context.cluster_secret, context.random(), *this) {}
 
+std::uint32_t ServiceHost::get_common_ledger_version(BrainTime now) const {
+  std::uint32_t version = context_.options.max_ledger_version;
+  for (const raft::MemberStatus& member : raft_.get_status(now).members) {
+    if (member.id != context_.brain_id) {
+      version = std::min(
+          version, context_.peer_versions.find_version(now, member.id).value_or(kLedgerVersion1));
+    }
+  }
+  return version;
+}
+
 void ServiceHost::propose_command(std::string command, CommitCallback callback) {
   unsent_proposals_.push_back({.command = std::move(command), .callback = std::move(callback)});
   has_new_work_ = true;
@@ -76,7 +87,9 @@ void ServiceHost::begin_term(BrainTime now) {
   // After a restore or a forced recovery, the state may lack commands that clients saw committed.
   context_.environment.log_event(LedgerEnvironment::Severity::kWarning, site_id_,
                                  fmt::format("starting generation {}", generation));
-  propose_command(make_generation_command(generation, get_wall_time()),
+  const std::uint32_t ledger_version =
+      std::max(read_ledger_version(store_), get_common_ledger_version(now));
+  propose_command(make_generation_command(generation, get_wall_time(), ledger_version),
                   [this](BrainTime time, const std::optional<CommandResult>& result) {
                     if (result) {
                       start_service(time);

@@ -22,12 +22,16 @@ ClusterConfig make_site_config(std::uint32_t brain_count) {
   return config;
 }
 
-TestSite::TestSite(ClusterConfig cluster_config)
-    : config(std::make_shared<ClusterConfig>(std::move(cluster_config))) {
+TestSite::TestSite(ClusterConfig cluster_config, std::uint32_t ledger_version)
+    : config(std::make_shared<ClusterConfig>(std::move(cluster_config))),
+      common_ledger_version(ledger_version) {
   for (const BrainConfig& brain : config->brains) {
     reporting_brains.push_back(brain.id);
   }
   start_leader();
+  for (const auto& [command, callback] : std::exchange(commands_, {})) {
+    callback(now, commit_command(command));  // Activates `ledger_version`.
+  }
 }
 
 proto::LedgerResponse TestSite::call_ledger(const proto::LedgerRequest& request) {
@@ -95,7 +99,8 @@ void TestSite::depose_leader() {
 void TestSite::restore_backup(const MemoryStateStore& backup) {
   const std::uint32_t generation = read_generation(store) + 1;
   store = backup;
-  SiteState(store).apply_command(make_generation_command(generation, get_wall_time()));
+  SiteState(store).apply_command(
+      make_generation_command(generation, get_wall_time(), common_ledger_version));
   crash_leader();
 }
 

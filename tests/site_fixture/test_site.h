@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "ledger/ledger_version.h"
 #include "ledger/site_service.h"
 #include "site_fixture/memory_state_store.h"
 
@@ -18,7 +19,8 @@ class TestSite : public SiteHost, public LedgerClient {
  public:
   static constexpr SecretKey kClusterSecret = {1};
 
-  explicit TestSite(ClusterConfig cluster_config = make_site_config());
+  explicit TestSite(ClusterConfig cluster_config = make_site_config(),
+                    std::uint32_t ledger_version = kMaxLedgerVersion);
 
   // Returns the response after run_due_work. Aborts if there is none.
   proto::LedgerResponse call_ledger(const proto::LedgerRequest& request);
@@ -46,10 +48,14 @@ class TestSite : public SiteHost, public LedgerClient {
   StateStore& get_state_store() override { return store; }
   WallTime get_wall_time() override { return wall_start + now.time_since_epoch(); }
   [[nodiscard]] BrainTime get_next_send_time() const override { return next_send_time; }
+  [[nodiscard]] std::uint32_t get_common_ledger_version(BrainTime /*time*/) const override {
+    return common_ledger_version;
+  }
   void propose_command(std::string command, CommitCallback callback) override;
   void confirm_read(ReadCallback callback) override { reads_.push_back(std::move(callback)); }
 
   std::shared_ptr<const ClusterConfig> config;
+  std::uint32_t common_ledger_version;
   MemoryStateStore store;
   BrainTime now;
   WallTime wall_start = std::chrono::sys_days(std::chrono::year(2027) / 1 / 8);

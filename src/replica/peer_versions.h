@@ -1,0 +1,28 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+
+#include "fleetbrain/identifiers.h"
+#include "fleetbrain/time.h"
+
+namespace fleetbrain {
+
+// The highest ledger version that each other brain advertised in its last message.
+class PeerVersions {
+ public:
+  void record_version(BrainTime now, BrainId peer_id, std::uint32_t max_ledger_version);
+  // Returns std::nullopt if `peer_id` has sent no message recently: it may restart as any build.
+  [[nodiscard]] std::optional<std::uint32_t> find_version(BrainTime now, BrainId peer_id) const;
+
+ private:
+  struct Advertisement {
+    BrainTime receive_time;
+    std::uint32_t max_ledger_version = 0;
+  };
+
+  std::map<BrainId, Advertisement> advertisements_;
+};
+
+}  // namespace fleetbrain
