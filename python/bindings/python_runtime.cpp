@@ -11,16 +11,12 @@ namespace py = pybind11;
 
 constexpr std::size_t kMaxObservationBytes = 1 << 20;
 
-JointArray copy_values(std::span<const double> values) {
-  return JointArray(std::ssize(values), values.data());
-}
-
 Tensor convert_tensor(const std::string& name, py::handle value) {
   if (py::isinstance<py::bytes>(value)) {
     return {name, ElementType::kOpaque, {}, value.cast<std::string>()};
   }
-  const py::array array = py::array::ensure(value, py::array::c_style);
-  const std::string type_string = array ? array.dtype().attr("str").cast<std::string>() : "none";
+  const NumpyArray array(value, py::none());
+  const std::string type_string = array.get_type_string();
   const auto* type = std::ranges::find(kNumpyTypes, type_string, &NumpyType::type_string);
   if (type == kNumpyTypes.end()) {
     throw py::type_error("observation \"" + name + "\" has dtype " + type_string +
@@ -29,8 +25,8 @@ Tensor convert_tensor(const std::string& name, py::handle value) {
   }
   return {name,
           static_cast<ElementType>(type - kNumpyTypes.begin()),
-          {array.shape(), array.shape() + array.ndim()},
-          {static_cast<const char*>(array.data()), static_cast<std::size_t>(array.nbytes())}};
+          {array.get_shape().begin(), array.get_shape().end()},
+          std::string(array.get_bytes())};
 }
 
 }  // namespace
@@ -69,21 +65,22 @@ void PythonRuntime::close_runtime() {
   }
 }
 
-std::span<const double> PythonRuntime::get_values(const JointArray& array, const char* name) const {
-  if (array.ndim() != 1 || static_cast<std::size_t>(array.size()) != joint_count_) {
-    throw py::value_error(std::string(name) + " has shape " +
-                          py::str(array.attr("shape")).cast<std::string>() + ", expected (" +
-                          std::to_string(joint_count_) + ",)");
+std::span<const double> PythonRuntime::get_values(const NumpyArray& array, const char* name) const {
+  if (array.get_shape().size() != 1 || array.get_values().size() != joint_count_) {
+    throw py::value_error(std::string(name) + " has shape " + array.format_shape() +
+                          ", expected (" + std::to_string(joint_count_) + ",)");
   }
-  return {array.data(), joint_count_};
+  return array.get_values();
 }
 
-PythonTickOutput PythonRuntime::compute_command(const JointArray& positions,
-                                                const JointArray& velocities) {
-  const JointState state{get_values(positions, "positions"), get_values(velocities, "velocities")};
+PythonTickOutput PythonRuntime::compute_command(py::handle positions, py::handle velocities) {
+  const auto position_array = NumpyArray::convert_to_float64(positions);
+  const auto velocity_array = NumpyArray::convert_to_float64(velocities);
+  const JointState state{get_values(position_array, "positions"),
+                         get_values(velocity_array, "velocities")};
   const TickOutput output = get_runtime().compute_command(read_robot_clock(), state);
-  return {copy_values(output.command.positions),
-          copy_values(output.command.velocities),
+  return {create_numpy_array(output.command.positions),
+          create_numpy_array(output.command.velocities),
           output.source,
           output.epoch.value,
           output.sequence.value,
@@ -106,11 +103,13 @@ void PythonRuntime::set_observation(const py::dict& values) {
 }
 
 void PythonRuntime::call_fallback(const JointState& measured_state, const JointTarget& target) {
-  const auto [positions, velocities] =
-      fallback_(copy_values(measured_state.positions), copy_values(measured_state.velocities))
-          .cast<std::pair<JointArray, JointArray>>();
-  const JointState result{get_values(positions, "the fallback's positions"),
-                          get_values(velocities, "the fallback's velocities")};
+  const auto [positions, velocities] = fallback_(create_numpy_array(measured_state.positions),
+                                                 create_numpy_array(measured_state.velocities))
+                                           .cast<std::pair<py::object, py::object>>();
+  const auto position_array = NumpyArray::convert_to_float64(positions);
+  const auto velocity_array = NumpyArray::convert_to_float64(velocities);
+  const JointState result{get_values(position_array, "the fallback's positions"),
+                          get_values(velocity_array, "the fallback's velocities")};
   std::ranges::copy(result.positions, target.positions.begin());
   std::ranges::copy(result.velocities, target.velocities.begin());
 }

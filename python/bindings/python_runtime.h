@@ -1,6 +1,5 @@
 #pragma once
 
-#include <pybind11/numpy.h>
 #include <pybind11/pybind11.h>
 
 #include <memory>
@@ -8,15 +7,14 @@
 #include <optional>
 
 #include "fleetbrain/robot.h"
+#include "numpy_array.h"
 
 namespace fleetbrain {
 
-using JointArray = pybind11::array_t<double, pybind11::array::c_style | pybind11::array::forcecast>;
-
 // A TickOutput that owns its data.
 struct PythonTickOutput {
-  JointArray positions;
-  JointArray velocities;
+  pybind11::object positions;
+  pybind11::object velocities;
   CommandSource source = CommandSource::kFallback;
   std::uint64_t epoch = 0;
   std::uint64_t sequence = 0;
@@ -31,7 +29,7 @@ class PythonRuntime final : private Fallback {
   PythonRuntime(RobotOptions robot_options, RuntimeOptions runtime_options,
                 pybind11::object fallback);
 
-  PythonTickOutput compute_command(const JointArray& positions, const JointArray& velocities);
+  PythonTickOutput compute_command(pybind11::handle positions, pybind11::handle velocities);
   void set_observation(const pybind11::dict& values);
   // Raises RuntimeError after close_runtime, and inside the fallback function.
   RobotRuntime& get_runtime();
@@ -41,7 +39,7 @@ class PythonRuntime final : private Fallback {
   void compute_target(RobotTime now, const JointState& measured_state,
                       const JointTarget& target) noexcept override;
   void call_fallback(const JointState& measured_state, const JointTarget& target);
-  [[nodiscard]] std::span<const double> get_values(const JointArray& array, const char* name) const;
+  [[nodiscard]] std::span<const double> get_values(const NumpyArray& array, const char* name) const;
 
   std::size_t joint_count_;
   pybind11::object fallback_;
