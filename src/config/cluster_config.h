@@ -57,6 +57,7 @@ struct PolicyConfig {
 
 struct TaskConfig {
   std::uint32_t max_attempts = 3;
+  std::uint32_t max_returns = 5;
   std::uint32_t max_queued_tasks = 200'000;  // Per site.
   Duration permit_duration = 5s;
 };

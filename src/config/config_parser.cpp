@@ -49,6 +49,7 @@ void read_control(const TomlTable& table, ControlConfig& control) {
 
 void read_tasks(const TomlTable& table, TaskConfig& tasks) {
   tasks.max_attempts = table.get_integer("max_attempts", tasks.max_attempts, 1, 1000);
+  tasks.max_returns = table.get_integer("max_returns", tasks.max_returns, 1, 1000);
   tasks.max_queued_tasks =
       table.get_integer("max_queued_tasks", tasks.max_queued_tasks, 1, 100'000'000);
   tasks.permit_duration = table.get_duration("permit_duration_s", tasks.permit_duration, 0.1, 3600);

@@ -41,10 +41,12 @@ std::string render_tasks(const TaskConfig& tasks) {
   return fmt::format(R"(
 [tasks]
 max_attempts = {}  # A task fails after this many grasps that moved nothing.
+max_returns = {}  # A task fails after this many attempts that ended without a grasp.
 max_queued_tasks = {}  # Per site. Further tasks are refused with status 429.
 permit_duration_s = {}  # How long a robot may take from requesting a permit to closing its gripper.
 )",
-                     tasks.max_attempts, tasks.max_queued_tasks, to_seconds(tasks.permit_duration));
+                     tasks.max_attempts, tasks.max_returns, tasks.max_queued_tasks,
+                     to_seconds(tasks.permit_duration));
 }
 
 std::string render_joint(const JointSpecification& joint) {
