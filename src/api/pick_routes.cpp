@@ -15,6 +15,8 @@ constexpr std::uint32_t kDefaultPageSize = 1000;
 constexpr double kMaxWaitSeconds = 60;
 // A long poll is a series of short ones, so that it outlives a leader.
 constexpr Duration kMaxLeaderWait = 500ms;
+// The limit of a request that waits at the leader, which answers all of them at once.
+constexpr std::uint32_t kMaxWaitingPageSize = 16;
 
 // Reads decimal numbers that are separated by '-' and fill `text`.
 template <typename... Numbers>
@@ -106,22 +108,33 @@ HttpResponse render_counts(const proto::LedgerResponse& response) {
 
 void poll_picks(LedgerClient& ledger, BrainTime now, BrainTime deadline, proto::LedgerRequest call,
                 HttpCallback callback) {
-  const Duration wait = std::min(deadline - now, kMaxLeaderWait);
   // `end` must be fixed first: a repeated request would skip the picks saved in between.
-  call.mutable_read_picks()->set_wait_ns(call.read_picks().has_after() ? wait.count() : 0);
-  auto handle_response = [&ledger, deadline, call, callback = std::move(callback)](
+  const Duration wait =
+      call.read_picks().has_after() ? std::clamp<Duration>(deadline - now, 0s, kMaxLeaderWait) : 0s;
+  proto::LedgerRequest attempt = call;
+  proto::ReadPicksRequest& read = *attempt.mutable_read_picks();
+  read.set_wait_ns(wait.count());
+  if (wait > 0s || !read.has_after()) {
+    read.set_limit(std::min(read.limit(), kMaxWaitingPageSize));
+  }
+  auto handle_response = [&ledger, deadline, call = std::move(call), limit = read.limit(),
+                          callback = std::move(callback)](
                              BrainTime response_time,
                              const proto::LedgerResponse& response) mutable {
+    const auto pick_count = static_cast<std::uint32_t>(response.pick_page().picks_size());
     if (!is_ok(response)) {
       callback(response_time, make_problem_response(response));
-    } else if (!response.pick_page().picks().empty() || response_time >= deadline) {
+    } else if (pick_count == limit && limit < call.read_picks().limit()) {
+      poll_picks(ledger, response_time, /*deadline=*/response_time, std::move(call),
+                 std::move(callback));
+    } else if (pick_count > 0 || response_time >= deadline) {
       callback(response_time, render_pick_page(response.pick_page()));
     } else {
       *call.mutable_read_picks()->mutable_after() = response.pick_page().next();
       poll_picks(ledger, response_time, deadline, std::move(call), std::move(callback));
     }
   };
-  ledger.submit_request(now, std::move(call), wait + kLedgerTimeout, std::move(handle_response));
+  ledger.submit_request(now, std::move(attempt), wait + kLedgerTimeout, std::move(handle_response));
 }
 
 Result<> read_picks(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {

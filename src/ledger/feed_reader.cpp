@@ -7,7 +7,6 @@
 namespace fleetbrain {
 namespace {
 
-constexpr std::size_t kMaxWaitingRequestCount = 1000;
 constexpr Duration kMaxWaitDuration = 60s;
 
 }  // namespace

@@ -9,6 +9,8 @@ namespace fleetbrain {
 // Answers reads of the pick feed, and holds those that wait for the next pick.
 class FeedReader {
  public:
+  static constexpr std::size_t kMaxWaitingRequestCount = 1000;
+
   explicit FeedReader(const SiteHistory& history) : history_(history) {}
 
   // Requires a confirmed read.

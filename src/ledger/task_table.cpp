@@ -25,20 +25,44 @@ proto::Task parse_closed_task(std::string_view task_id, std::string_view value) 
   return task;
 }
 
-// Appends the first `limit` closed tasks after `after_id` in the table or index `prefix`.
+// Counts the tasks of one page, in order.
+class PageBudget {
+ public:
+  explicit PageBudget(std::size_t limit) : limit_(limit) {}
+
+  // Returns false if `task` does not fit the page. The first task always does.
+  bool add_task(const proto::Task& task) {
+    payload_bytes_ += task.payload().size();
+    return ++task_count_ == 1 ||
+           (task_count_ <= limit_ && payload_bytes_ <= TaskTable::kMaxPagePayloadBytes);
+  }
+
+ private:
+  std::size_t limit_;
+  std::size_t task_count_ = 0;
+  std::size_t payload_bytes_ = 0;
+};
+
+// Appends a page of closed tasks after `after_id` in the table or index `prefix`, and one more.
 void collect_closed_tasks(StateStore& store, KeyPrefix prefix, std::string_view after_id,
                           std::size_t limit, std::vector<proto::Task>& tasks) {
-  std::vector<std::pair<std::string, std::string>> records;
+  PageBudget budget(limit);
+  const auto add_task = [&](std::string_view task_id, std::string_view value) {
+    return budget.add_task(tasks.emplace_back(parse_closed_task(task_id, value)));
+  };
+  std::vector<std::string> indexed_ids;
   scan_prefix(store, make_key(prefix, after_id) + '\0',
               [&](std::string_view key, std::string_view value) {
-                records.emplace_back(key.substr(1), value);
-                return records.size() < limit;
+                if (prefix == KeyPrefix::kClosedTask) {
+                  return add_task(key.substr(1), value);
+                }
+                indexed_ids.emplace_back(key.substr(1));
+                return indexed_ids.size() <= limit;
               });
-  for (auto& [task_id, value] : records) {
-    if (prefix != KeyPrefix::kClosedTask) {
-      value = store.get_value(make_key(KeyPrefix::kClosedTask, task_id)).value();
+  for (const std::string& task_id : indexed_ids) {
+    if (!add_task(task_id, store.get_value(make_key(KeyPrefix::kClosedTask, task_id)).value())) {
+      break;
     }
-    tasks.push_back(parse_closed_task(task_id, value));
   }
 }
 
@@ -92,25 +116,28 @@ std::optional<proto::Task> TaskTable::find_next_task(RobotId robot_id) const {
 proto::TaskPage TaskTable::list_tasks(const proto::ListTasksRequest& request) const {
   const std::size_t limit = std::clamp(request.limit(), 1U, kMaxPageSize);
   const std::string& after_id = request.after_id();
-  // One more candidate than `limit` shows whether another page exists.
+  // Each source adds one candidate beyond its page, which shows whether another page exists.
   std::vector<proto::Task> tasks;
   if (request.has_alarm()) {
-    collect_closed_tasks(store_, KeyPrefix::kAlarmIndex, after_id, limit + 1, tasks);
+    collect_closed_tasks(store_, KeyPrefix::kAlarmIndex, after_id, limit, tasks);
   } else if (!request.has_state()) {
-    collect_closed_tasks(store_, KeyPrefix::kClosedTask, after_id, limit + 1, tasks);
+    collect_closed_tasks(store_, KeyPrefix::kClosedTask, after_id, limit, tasks);
     for (std::size_t state = 0; state < open_tasks_.size(); ++state) {
-      collect_open_tasks(static_cast<proto::TaskState>(state), after_id, limit + 1, tasks);
+      collect_open_tasks(static_cast<proto::TaskState>(state), after_id, limit, tasks);
     }
     std::ranges::sort(tasks, {}, &proto::Task::id);
   } else if (is_open(request.state())) {
-    collect_open_tasks(request.state(), after_id, limit + 1, tasks);
+    collect_open_tasks(request.state(), after_id, limit, tasks);
   } else {
     collect_closed_tasks(store_, get_index_prefix(request.state()).value_or(KeyPrefix::kClosedTask),
-                         after_id, limit + 1, tasks);
+                         after_id, limit, tasks);
   }
   proto::TaskPage page;
-  if (tasks.size() > limit) {
-    tasks.resize(limit);
+  PageBudget budget(limit);
+  const auto page_end = std::ranges::find_if_not(
+      tasks, [&](const proto::Task& task) { return budget.add_task(task); });
+  if (page_end != tasks.end()) {
+    tasks.erase(page_end, tasks.end());
     page.set_next_id(tasks.back().id());
   }
   for (proto::Task& task : tasks) {
@@ -227,8 +254,10 @@ void TaskTable::collect_open_tasks(proto::TaskState state, std::string_view afte
                                    std::size_t limit, std::vector<proto::Task>& tasks) const {
   const auto& open_tasks = open_tasks_.at(state);
   auto entry = open_tasks.upper_bound(IdKey(after_id));
-  for (std::size_t count = 0; count < limit && entry != open_tasks.end(); ++count, ++entry) {
-    tasks.push_back(entry->open_task->parse_task());
+  PageBudget budget(limit);
+  while (entry != open_tasks.end() &&
+         budget.add_task(tasks.emplace_back(entry->open_task->parse_task()))) {
+    ++entry;
   }
 }
 

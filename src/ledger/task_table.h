@@ -28,6 +28,8 @@ constexpr bool is_open(proto::TaskState state) { return state <= proto::TASK_STA
 class TaskTable {
  public:
   static constexpr std::uint32_t kMaxPageSize = 1000;
+  // A page ends before the task whose payload would exceed this total.
+  static constexpr std::size_t kMaxPagePayloadBytes = 512 << 10;
 
   // Loads the open tasks.
   explicit TaskTable(StateStore& store);

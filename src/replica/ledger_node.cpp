@@ -13,6 +13,8 @@ namespace {
 using Severity = LedgerEnvironment::Severity;
 
 constexpr Duration kHandoverTimeout = 3s;
+// Less than the interval at which a Router repeats a request, so that no copy of it queues too.
+constexpr Duration kMaxAdmissionDelay = 400ms;
 
 }  // namespace
 
@@ -32,7 +34,7 @@ class LedgerNode::Implementation {
         router_(
             context_,
             [this](BrainTime time, const proto::LedgerRequest& request, LedgerCallback callback) {
-              serve_request(time, context_.brain_id, request, std::move(callback));
+              admit_request(time, context_.brain_id, request, std::move(callback));
             }),
         now_(now) {
     start_replicas(now);
@@ -76,6 +78,7 @@ class LedgerNode::Implementation {
 
   void handle_timeout(BrainTime now) {
     now_ = now;
+    admission_.handle_timeout(now);
     router_.handle_timeout(now);
     for (auto entry = supervisors_.begin(); entry != supervisors_.end();) {
       ReplicaSupervisor& supervisor = entry->second;
@@ -93,7 +96,7 @@ class LedgerNode::Implementation {
     for (const auto& [site_id, supervisor] : supervisors_) {
       deadline = std::min(deadline, supervisor.get_next_deadline());
     }
-    return std::max(deadline, now_);
+    return std::max(std::min(deadline, admission_.get_next_deadline()), now_);
   }
 
   void update_config(BrainTime now, std::shared_ptr<const ClusterConfig> config) {
@@ -207,7 +210,7 @@ class LedgerNode::Implementation {
 
   void handle_forwarded_request(BrainTime now, BrainId sender_id, SiteId site_id,
                                 const proto::ForwardedRequest& forwarded) {
-    serve_request(now, sender_id, forwarded.request(),
+    admit_request(now, sender_id, forwarded.request(),
                   [this, sender_id, site_id, request_id = forwarded.request_id()](
                       BrainTime /*now*/, proto::LedgerResponse response) {
                     proto::ForwardedResponse& reply =
@@ -215,6 +218,20 @@ class LedgerNode::Implementation {
                     reply.set_request_id(request_id);
                     *reply.mutable_response() = std::move(response);
                   });
+  }
+
+  void admit_request(BrainTime now, BrainId client_id, const proto::LedgerRequest& request,
+                     LedgerCallback callback) {
+    if (admission_.try_admit(request, callback)) {
+      serve_request(now, client_id, request, std::move(callback));
+      return;
+    }
+    admission_.enqueue_request(
+        request, std::move(callback), now + kMaxAdmissionDelay,
+        [this, client_id](BrainTime time, const proto::LedgerRequest& admitted_request,
+                          LedgerCallback admitted_callback) {
+          serve_request(time, client_id, admitted_request, std::move(admitted_callback));
+        });
   }
 
   void serve_request(BrainTime now, BrainId client_id, const proto::LedgerRequest& request,
@@ -252,6 +269,7 @@ class LedgerNode::Implementation {
   NodeContext context_;
   Disk& disk_;
   Router router_;
+  AdmissionQueue admission_;  // For the requests of all brains to this brain's replicas.
   SupervisorMap supervisors_;
   BrainTime now_;  // Of the last input.
   std::optional<BrainTime> stop_deadline_;

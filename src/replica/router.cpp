@@ -6,6 +6,7 @@
 
 #include "ledger/responses.h"
 #include "placement/site_subset.h"
+#include "replica/sliced_submission.h"
 
 namespace fleetbrain {
 namespace {
@@ -40,6 +41,11 @@ bool is_waiting_for_grant(const proto::LedgerRequest& request) {
   const proto::SyncRequest& sync = request.robot_call().sync_request();
   return request.robot_call().has_boot_request() || sync.owner_unusable() ||
          sync.standby_unusable() || (sync.active_epoch() != 0 && sync.standby_epoch() == 0);
+}
+
+bool is_client_write(const proto::LedgerRequest& request) {
+  return request.has_submit_tasks() || request.has_cancel_task() || request.has_resolve_task() ||
+         request.has_set_robot_access();
 }
 
 Duration compute_backoff(Duration interval, int attempt_count) {
@@ -102,8 +108,30 @@ void Router::submit_request(BrainTime now, proto::LedgerRequest request, Duratio
   ++context_.counters.request_count;
   if (std::optional<Response> refusal = check_destination(*context_.config, request)) {
     callback(now, std::move(*refusal));
-    return;
+  } else if (admission_.try_admit(request, callback)) {
+    start_request(now, std::move(request), timeout, std::move(callback));
+  } else {
+    admission_.enqueue_request(
+        std::move(request), std::move(callback), now + timeout / 2,
+        [this, expiry_time = now + timeout](BrainTime time, proto::LedgerRequest admitted_request,
+                                            LedgerCallback admitted_callback) {
+          start_request(time, std::move(admitted_request), expiry_time - time,
+                        std::move(admitted_callback));
+        });
   }
+}
+
+void Router::start_request(BrainTime now, proto::LedgerRequest request, Duration timeout,
+                           LedgerCallback callback) {
+  send_in_slices(
+      now, std::move(request), std::move(callback),
+      [this, timeout](BrainTime time, proto::LedgerRequest slice, LedgerCallback slice_callback) {
+        add_pending_request(time, std::move(slice), timeout, std::move(slice_callback));
+      });
+}
+
+void Router::add_pending_request(BrainTime now, proto::LedgerRequest request, Duration timeout,
+                                 LedgerCallback callback) {
   const std::size_t byte_count = request.ByteSizeLong();
   if (requests_.size() >= context_.options.max_pending_request_count ||
       pending_byte_count_ + byte_count > context_.options.max_pending_request_bytes) {
@@ -152,7 +180,10 @@ void Router::handle_response(BrainTime now, BrainId sender_id, std::uint64_t req
     route.confirm_leader(now);
   }
   // The leader keeps few calls of one robot waiting. It may still answer another copy of this one.
-  if (response.status() == Response::STATUS_OVERLOADED && pending.early_retry_count > 1) {
+  // To a client the status means that nothing has changed, but another copy may have been applied.
+  if (response.status() == Response::STATUS_OVERLOADED &&
+      (pending.early_retry_count > 1 ||
+       (pending.send_count > 1 && is_client_write(*pending.request)))) {
     return;
   }
   complete_request(now, request_id, std::move(response));
@@ -204,6 +235,7 @@ void Router::update_config() {
 }
 
 void Router::handle_timeout(BrainTime now) {
+  admission_.handle_timeout(now);
   // Requests that callbacks submit wait for the next call.
   for (std::size_t count = timers_.size(); count > 0 && !timers_.empty(); --count) {
     const auto [wake_time, request_id] = *timers_.begin();
@@ -229,7 +261,7 @@ BrainTime Router::get_next_deadline() const {
   for (const auto& [site_id, route] : busy_routes_) {
     deadline = std::min(deadline, get_query_deadline(*route));
   }
-  return deadline;
+  return std::min(deadline, admission_.get_next_deadline());
 }
 
 proto::LeaderInfo Router::get_member_hint(SiteId site_id) const {
@@ -260,6 +292,7 @@ void Router::send_request(BrainTime now, std::uint64_t request_id, PendingReques
     schedule_request(request_id, pending, pending.expiry_time);
     return;
   }
+  ++pending.send_count;
   if (pending.receiver_id == context_.brain_id) {
     ++pending.attempt_count;
     schedule_request(request_id, pending, pending.expiry_time);
@@ -281,7 +314,9 @@ Duration Router::choose_retry_interval(BrainTime now, PendingRequest& pending) {
     ++pending.early_retry_count;
     return kEarlyRetryInterval;
   }
-  return compute_backoff(kLossRetryInterval, pending.attempt_count++) +
+  // The leader holds a long poll for wait_ns, so no earlier silence indicates a loss.
+  return Duration{pending.request->read_picks().wait_ns()} +
+         compute_backoff(kLossRetryInterval, pending.attempt_count++) +
          kRetryDelayPerByte * static_cast<std::int64_t>(pending.byte_count);
 }
 

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "ledger/ledger_client.h"
+#include "replica/admission_queue.h"
 #include "replica/node_context.h"
 #include "replica/token_bucket.h"
 
@@ -25,7 +26,8 @@ class Router {
 
   Router(NodeContext& context, LocalHandler local_handler);
 
-  // Queues the request for the next handle_timeout, or refuses it inside this call.
+  // Queues the request for the next handle_timeout, or refuses it inside this call. A client's
+  // request waits for admission for up to half of `timeout`.
   void submit_request(BrainTime now, proto::LedgerRequest request, Duration timeout,
                       LedgerCallback callback);
   void handle_response(BrainTime now, BrainId sender_id, std::uint64_t request_id,
@@ -71,8 +73,13 @@ class Router {
     std::optional<BrainId> receiver_id;
     int attempt_count = 0;  // Without those that scheduled an early retry.
     int early_retry_count = 0;
+    int send_count = 0;  // To all receivers.
   };
 
+  void start_request(BrainTime now, proto::LedgerRequest request, Duration timeout,
+                     LedgerCallback callback);
+  void add_pending_request(BrainTime now, proto::LedgerRequest request, Duration timeout,
+                           LedgerCallback callback);
   Route& get_route(SiteId site_id);
   void send_request(BrainTime now, std::uint64_t request_id, PendingRequest& pending);
   Duration choose_retry_interval(BrainTime now, PendingRequest& pending);
@@ -85,6 +92,8 @@ class Router {
 
   NodeContext& context_;
   LocalHandler local_handler_;
+  // Bounds the clients' bytes on the connections to a leader, which also carry robots' calls.
+  AdmissionQueue admission_;
   std::map<SiteId, Route> routes_;
   // Those with a pending request. Deadlines are read after every input, so idle ones are skipped.
   boost::container::flat_map<SiteId, Route*> busy_routes_;

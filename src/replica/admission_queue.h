@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+
+#include "ledger/ledger_client.h"
+#include "replica/request_cost.h"
+
+namespace fleetbrain {
+
+// Limits the cost of the clients' requests in progress, for each site and RequestClass. That bounds
+// the work ahead of a robot's call or a heartbeat, whatever the number of clients.
+class AdmissionQueue {
+ public:
+  using Handler =
+      std::function<void(BrainTime now, proto::LedgerRequest request, LedgerCallback callback)>;
+
+  // Returns true if `request` may start now. It then counts as in progress until `callback`, which
+  // this call wraps, is called or destroyed.
+  [[nodiscard]] bool try_admit(const proto::LedgerRequest& request, LedgerCallback& callback);
+  // For a request that try_admit has refused. handle_timeout passes it to `handler` once it is
+  // admitted, or completes it with STATUS_OVERLOADED at `deadline`.
+  void enqueue_request(proto::LedgerRequest request, LedgerCallback callback, BrainTime deadline,
+                       Handler handler);
+  void handle_timeout(BrainTime now);
+  [[nodiscard]] BrainTime get_next_deadline() const;
+
+ private:
+  using WindowKey = std::pair<std::uint32_t, RequestClass>;  // With the site's id.
+
+  struct QueuedRequest {
+    proto::LedgerRequest request;
+    RequestCost cost;
+    LedgerCallback callback;
+    Handler handler;
+  };
+  using Queue = std::multimap<BrainTime, QueuedRequest>;  // By deadline.
+
+  [[nodiscard]] bool has_capacity(const WindowKey& key, const RequestCost& cost) const;
+  LedgerCallback reserve_cost(const WindowKey& key, std::size_t cost, LedgerCallback callback);
+  void process_queue(BrainTime now, const WindowKey& key, Queue& queue);
+
+  // Shared with the callbacks, which can outlive this object.
+  std::map<WindowKey, std::shared_ptr<std::size_t>> reserved_costs_;
+  std::map<WindowKey, Queue> queues_;  // No queue is empty outside handle_timeout.
+};
+
+}  // namespace fleetbrain
