@@ -18,10 +18,9 @@ using BrainId = Identifier<struct BrainIdTag, std::uint32_t>;
 using SiteId = Identifier<struct SiteIdTag, std::uint32_t>;
 // Unique within a site.
 using RobotId = Identifier<struct RobotIdTag, std::uint32_t>;
-// Lease epoch of one robot; 0 means none. Bits 48-63 are the ledger's generation.
+// Lease epoch of one robot; 0 means none.
 using Epoch = Identifier<struct EpochTag, std::uint64_t>;
-// Number that the ledger issues to one boot of a robot; 0 means none. Bits 20-31 are the ledger's
-// generation.
+// Number that the ledger issues to one boot of a robot; 0 means none.
 using BootCount = Identifier<struct BootCountTag, std::uint32_t>;
 // Number of a chunk request; 0 means none. Bits 32-63 are the BootCount.
 using PlanSequence = Identifier<struct PlanSequenceTag, std::uint64_t>;

@@ -3,11 +3,10 @@
 #include <cstdint>
 #include <string>
 
+#include "common/generation.h"
 #include "ledger/site_host.h"
 
 namespace fleetbrain {
-
-inline constexpr std::uint32_t kMaxGeneration = 4095;
 
 // The generation that prefixes the site's epochs, boot counts, attempts and feed cursors.
 std::uint32_t read_generation(StateStore& store);

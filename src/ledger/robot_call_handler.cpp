@@ -233,7 +233,7 @@ SyncReply::BootStatus RobotCallHandler::get_boot_status(const proto::RobotCall& 
   }
   // A boot from before a restore can hold epochs that the ledger has no record of.
   return boot_count == current_boot_count &&
-                 boot_count >> kBootCounterBits == context_.state.get_generation()
+                 boot_count > get_boot_count_base(context_.state.get_generation())
              ? SyncReply::BOOT_STATUS_CURRENT
              : SyncReply::BOOT_STATUS_UNKNOWN;
 }

@@ -27,7 +27,7 @@ void clear_leases(proto::RobotRecord& robot) {
 void allocate_epochs(proto::RobotRecord& robot, const proto::LeaseChange& change,
                      std::uint32_t generation) {
   const auto allocate_epoch = [&](proto::Lease& lease, std::uint32_t brain_id) {
-    robot.set_last_epoch(get_next_number(robot.last_epoch(), generation, kEpochCounterBits));
+    robot.set_last_epoch(kEpochSeries.get_next_number(robot.last_epoch(), generation));
     lease.set_epoch(robot.last_epoch());
     lease.set_brain_id(brain_id);
   };
@@ -41,6 +41,13 @@ void allocate_epochs(proto::RobotRecord& robot, const proto::LeaseChange& change
     }
     allocate_epoch(*robot.mutable_standby(), change.new_standby_id());
   }
+}
+
+// Returns the lowest boot count that belongs to a later generation.
+std::uint64_t get_reserved_boot_count(std::uint32_t generation, std::int64_t time_ms) {
+  return generation < kMaxCountedGeneration
+             ? get_boot_count_base(generation + 1)
+             : get_next_generation(0, WallTime{std::chrono::milliseconds(time_ms)});
 }
 
 }  // namespace
@@ -80,11 +87,11 @@ bool RobotRegistry::boot_robot(const proto::BootOperation& operation, std::uint3
   const RobotId robot_id{operation.robot_id()};
   const proto::RobotRecord& current = get_robot(robot_id);
   const std::uint64_t boot_count =
-      get_next_number(current.boot_count(), generation, kBootCounterBits);
+      std::uint64_t{std::max(current.boot_count(), get_boot_count_base(generation))} + 1;
   if (!is_valid_key(current, operation.key_generation()) ||
       current.boot_count() != operation.request().expected_boot_count() ||
       current.boot_nonce() == operation.request().nonce() ||
-      boot_count >> kBootCounterBits != generation) {
+      boot_count == get_reserved_boot_count(generation, time_ms) || boot_count > UINT32_MAX) {
     return false;
   }
   proto::RobotRecord& robot = modify_robot(robot_id);

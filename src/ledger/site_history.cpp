@@ -113,6 +113,15 @@ proto::FeedCursor SiteHistory::make_cursor(std::uint64_t sequence) const {
 }
 
 Result<std::uint64_t> SiteHistory::find_position(const proto::FeedCursor& cursor) const {
+  // Another history can have diverged from this one at any pick.
+  if (cursor.generation() != 0 && cursor.generation() < get_generation() &&
+      std::ranges::count(record_.generation_starts(), cursor.generation(),
+                         &proto::FeedCursor::generation) == 0) {
+    return Error{fmt::format(
+        "after={0}-{1} is from generation {0}, which a restore or a forced recovery has discarded; "
+        "read again from after=0, and skip the picks whose task_id and attempt you have processed",
+        cursor.generation(), cursor.sequence())};
+  }
   // A cursor of an earlier generation can name picks that the backup did not hold.
   for (const proto::FeedCursor& start : record_.generation_starts()) {
     if (start.generation() > cursor.generation()) {

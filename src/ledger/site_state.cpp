@@ -117,7 +117,7 @@ void SiteState::update_robot(TaskStateMachine& machine, const proto::RobotOperat
 void SiteState::raise_revocation_version() {
   proto::SiteRecord& record = history_.modify_record();
   record.set_revocation_version(
-      get_next_number(record.revocation_version(), get_generation(), kEpochCounterBits));
+      kEpochSeries.get_next_number(record.revocation_version(), get_generation()));
 }
 
 }  // namespace fleetbrain

@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "common/check.h"
+#include "common/generation.h"
 #include "ledger/ledger_version.h"
 #include "ledger/site_host.h"
 #include "proto/site_state.pb.h"
@@ -54,17 +55,6 @@ proto::SiteRecord read_site_record(StateStore& store);
 
 inline std::int64_t to_unix_milliseconds(WallTime time) {
   return std::chrono::floor<std::chrono::milliseconds>(time.time_since_epoch()).count();
-}
-
-// The number of low bits below the generation.
-inline constexpr int kEpochCounterBits = 48;
-inline constexpr int kAttemptCounterBits = 32;
-inline constexpr int kBootCounterBits = 20;
-
-// The successor of `previous` in a series whose high bits are the ledger's generation.
-constexpr std::uint64_t get_next_number(std::uint64_t previous, std::uint32_t generation,
-                                        int counter_bits) {
-  return std::max(previous, std::uint64_t{generation} << counter_bits) + 1;
 }
 
 }  // namespace fleetbrain

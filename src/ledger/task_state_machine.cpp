@@ -21,7 +21,7 @@ constexpr std::uint32_t kPinnedQueueDivisor = 10;
 enum class OutcomeTarget : std::uint8_t { kNone, kCurrentAttempt, kLateAttempt, kUnknownTask };
 
 std::uint64_t get_attempt_generation(std::uint64_t attempt) {
-  return attempt >> kAttemptCounterBits;
+  return kAttemptSeries.get_generation(attempt);
 }
 
 // The texts are canonical except for numbers: 2 and 2.0 reach the policy as they were written.
@@ -214,7 +214,7 @@ void TaskStateMachine::assign_next_task(RobotId robot_id, BootCount boot_count) 
     return;
   }
   proto::Task& task = *next_task;
-  task.set_attempt(get_next_number(task.attempt(), history_.get_generation(), kAttemptCounterBits));
+  task.set_attempt(kAttemptSeries.get_next_number(task.attempt(), history_.get_generation()));
   task.set_robot_id(robot_id.value);
   task.set_boot_count(boot_count.value);
   change_state(std::move(task), TASK_STATE_ASSIGNED);
@@ -268,8 +268,7 @@ void TaskStateMachine::record_outcome(RobotId robot_id, const Outcome& outcome) 
 void TaskStateMachine::doubt_open_tasks() {
   for (const std::string& task_id : tasks_.get_open_task_ids()) {
     proto::Task task = *tasks_.find_task(task_id);
-    task.set_attempt(
-        get_next_number(task.attempt(), history_.get_generation(), kAttemptCounterBits));
+    task.set_attempt(kAttemptSeries.get_next_number(task.attempt(), history_.get_generation()));
     task.clear_robot_id();
     task.set_doubt_reason(proto::DOUBT_REASON_LEDGER_RESTORED);
     change_state(std::move(task), TASK_STATE_IN_DOUBT);

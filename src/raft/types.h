@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/generation.h"
 #include "fleetbrain/identifiers.h"
 #include "fleetbrain/time.h"
 #include "proto/raft.pb.h"
@@ -25,13 +26,10 @@ using HardState = proto::RaftHardState;
 using Configuration = proto::RaftConfiguration;
 using SnapshotMetadata = proto::RaftSnapshotMetadata;
 
-// The high bits of a term count the forced recoveries and restores in the group's history.
-inline constexpr int kGenerationShift = 40;
-constexpr std::uint32_t get_generation(Term term) {
-  return static_cast<std::uint32_t>(term >> kGenerationShift);
-}
+constexpr std::uint32_t get_generation(Term term) { return kTermSeries.get_generation(term); }
+// No leader has this term.
 constexpr Term get_first_term(std::uint32_t generation) {
-  return (Term{generation} << kGenerationShift) + 1;
+  return kTermSeries.get_next_number(0, generation);
 }
 
 inline constexpr std::size_t kMaxVoterCount = 9;
