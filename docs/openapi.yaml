@@ -678,6 +678,8 @@ components:
               last_index: {$ref: "#/components/schemas/OptionalCount"}
               commit_index: {$ref: "#/components/schemas/OptionalCount"}
               applied_index: {$ref: "#/components/schemas/OptionalCount"}
+              ledger_version: {$ref: "#/components/schemas/OptionalCount"}
+              max_ledger_version: {$ref: "#/components/schemas/OptionalCount"}
               detail: {type: [string, "null"]}
     BrainStatus:
       type: object
@@ -685,6 +687,10 @@ components:
       properties:
         id: {type: integer}
         version: {type: string}
+        digests:
+          description: A digest of each loaded file, by name. `config reload` compares them.
+          type: object
+          additionalProperties: {type: string}
         uptime_s: {$ref: "#/components/schemas/Count"}
         ready: {type: boolean}
         draining: {type: boolean}

@@ -5,6 +5,7 @@
 #include "api/request_input.h"
 #include "api/routes.h"
 #include "common/check.h"
+#include "ledger/ledger_version.h"
 #include "ledger/recovery.h"
 #include "ledger/responses.h"
 
@@ -53,6 +54,10 @@ void write_replica(JsonWriter& writer, BrainId brain_id, const proto::LedgerResp
       .add_number_or_null("last_index", has_report, report.last_index())
       .add_number_or_null("commit_index", has_report, report.commit_index())
       .add_number_or_null("applied_index", has_report, report.applied_index())
+      .add_number_or_null("ledger_version", has_report && report.role() != "stopped",
+                          std::max(report.ledger_version(), kLedgerVersion1))
+      .add_number_or_null("max_ledger_version", has_report,
+                          std::max(report.max_ledger_version(), kLedgerVersion1))
       .add_string_or_null("detail", has_report ? report.detail() : response.error_message())
       .end_object();
 }

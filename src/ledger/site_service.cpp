@@ -29,6 +29,10 @@ CommandResult SiteService::apply_command(std::string_view command) {
   return implementation_->state.apply_command(command);
 }
 
+std::uint32_t SiteService::get_ledger_version() const {
+  return implementation_->state.get_ledger_version();
+}
+
 void SiteService::start_leadership(BrainTime now, std::uint64_t term) {
   stop_leadership(now);
   Implementation& site = *implementation_;

@@ -20,8 +20,10 @@ class SiteService {
               const SecretKey& cluster_secret, std::uint64_t random_seed, SiteHost& host);
   ~SiteService();
 
-  // Deterministic: the result and the writes depend only on the state and on `command`.
+  // Deterministic: the result and the writes depend only on the state and on `command`. Throws
+  // UnsupportedCommand.
   CommandResult apply_command(std::string_view command);
+  [[nodiscard]] std::uint32_t get_ledger_version() const;
 
   // Called once every entry of earlier terms has been applied.
   void start_leadership(BrainTime now, std::uint64_t term);

@@ -33,7 +33,6 @@ void scan_prefix(StateStore& store, std::string_view begin_key,
 proto::SiteRecord read_site_record(StateStore& store) {
   proto::SiteRecord record = read_record<proto::SiteRecord>(store, make_key(KeyPrefix::kSite))
                                  .value_or(proto::SiteRecord{});
-  CHECK(record.format_version() <= kMaxLedgerVersion);
   record.set_format_version(std::max(record.format_version(), kLedgerVersion1));
   return record;
 }

@@ -2,14 +2,18 @@
 
 #include <fmt/format.h>
 
+#include "common/check.h"
 #include "ledger/recovery.h"
 #include "ledger/responses.h"
 
 namespace fleetbrain {
 namespace {
 
-void encode_report(BrainId brain_id, const ReplicaStatus& status, proto::ReplicaReport& report) {
-  report.set_brain_id(brain_id.value);
+void encode_report(const NodeContext& context, const ReplicaStatus& status,
+                   proto::ReplicaReport& report) {
+  report.set_brain_id(context.brain_id.value);
+  report.set_ledger_version(status.ledger_version);
+  report.set_max_ledger_version(context.options.max_ledger_version);
   report.set_role(std::string(get_role_name(status.role)));
   if (status.leader_id) {
     report.set_leader_id(status.leader_id->value);
@@ -29,13 +33,15 @@ void encode_report(BrainId brain_id, const ReplicaStatus& status, proto::Replica
   report.set_detail(status.detail);
 }
 
-Result<> change_members(BrainTime now, const ClusterConfig& config, Replica& replica,
+Result<> change_members(BrainTime now, const NodeContext& context, Replica& replica,
                         const proto::AdminRequest::ChangeMembers& request) {
   std::vector<BrainId> member_ids;
   for (const std::uint32_t member_id : request.members()) {
-    if (config.find_brain(BrainId{member_id}) == nullptr) {
+    if (context.config->find_brain(BrainId{member_id}) == nullptr) {
       return Error{fmt::format("brain {} is not in the leader's configuration", member_id)};
     }
+    RETURN_IF_ERROR(
+        context.peer_versions.check_support(now, BrainId{member_id}, replica.get_ledger_version()));
     member_ids.push_back(BrainId{member_id});
   }
   return replica.modify_raft().change_membership(now, member_ids);
@@ -53,10 +59,10 @@ Result<> force_recovery(BrainTime now, Replica& replica,
   return replica.modify_raft().force_recovery(now);
 }
 
-Result<> execute_on_replica(BrainTime now, const ClusterConfig& config, Replica& replica,
+Result<> execute_on_replica(BrainTime now, const NodeContext& context, Replica& replica,
                             const proto::AdminRequest& request, proto::AdminReply& reply) {
   if (request.has_change_members()) {
-    return change_members(now, config, replica, request.change_members());
+    return change_members(now, context, replica, request.change_members());
   }
   if (request.has_force_recovery()) {
     return force_recovery(now, replica, request.force_recovery());
@@ -80,14 +86,14 @@ proto::LedgerResponse execute_admin_request(BrainTime now, const NodeContext& co
   if (request.has_bootstrap()) {
     result = supervisor.bootstrap_group(now);
   } else if (!request.has_get_status() && !supervisor.access_replica(now, [&](Replica& replica) {
-               result = execute_on_replica(now, *context.config, replica, request, reply);
+               result = execute_on_replica(now, context, replica, request, reply);
              })) {
     result = Error{fmt::format("the replica is stopped: {}", supervisor.get_status(now).detail)};
   }
   if (!result) {
     return make_error_response(proto::LedgerResponse::STATUS_CONFLICT, result.error().message);
   }
-  encode_report(context.brain_id, supervisor.get_status(now), *reply.mutable_report());
+  encode_report(context, supervisor.get_status(now), *reply.mutable_report());
   return response;
 }
 

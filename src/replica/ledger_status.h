@@ -26,7 +26,9 @@ struct ReplicaStatus {
   std::uint64_t last_index = 0;
   std::uint64_t commit_index = 0;
   std::uint64_t applied_index = 0;
-  std::string detail;  // Why the replica is stopped or still recovering.
+  std::uint32_t ledger_version = 0;  // The site's active version; 0 while the replica is stopped.
+  std::string
+      detail;  // Why the replica is stopped or still recovering, or which member is too old.
 };
 
 // Totals since the process started.
@@ -40,6 +42,7 @@ struct LedgerCounters {
   std::uint64_t sent_snapshot_count = 0;
   std::uint64_t installed_snapshot_count = 0;
   std::uint64_t storage_failure_count = 0;
+  std::uint64_t version_mismatch_count = 0;  // Of ignored peer messages and items.
 };
 
 struct LedgerStatus {

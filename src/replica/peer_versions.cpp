@@ -1,5 +1,7 @@
 #include "replica/peer_versions.h"
 
+#include <fmt/core.h>
+
 #include "ledger/ledger_version.h"
 #include "raft/types.h"
 
@@ -18,6 +20,27 @@ std::optional<std::uint32_t> PeerVersions::find_version(BrainTime now, BrainId p
     return std::nullopt;
   }
   return entry->second.max_ledger_version;
+}
+
+Result<> PeerVersions::check_support(BrainTime now, BrainId peer_id,
+                                     std::uint32_t ledger_version) const {
+  const std::uint32_t peer_version = find_version(now, peer_id).value_or(ledger_version);
+  if (peer_version < ledger_version) {
+    return Error{fmt::format(
+        "the site has ledger_version={}, and brain {} supports up to {}; upgrade that brain",
+        ledger_version, peer_id.value, peer_version)};
+  }
+  return {};
+}
+
+bool PeerVersions::admit_log_line(BrainTime now, BrainId peer_id) {
+  constexpr Duration kLogInterval = 60s;
+  BrainTime& next_time = next_log_times_.try_emplace(peer_id, now).first->second;
+  if (now < next_time) {
+    return false;
+  }
+  next_time = now + kLogInterval;
+  return true;
 }
 
 }  // namespace fleetbrain

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "fleetbrain/identifiers.h"
+#include "fleetbrain/result.h"
 #include "fleetbrain/time.h"
 
 namespace fleetbrain {
@@ -15,6 +16,11 @@ class PeerVersions {
   void record_version(BrainTime now, BrainId peer_id, std::uint32_t max_ledger_version);
   // Returns std::nullopt if `peer_id` has sent no message recently: it may restart as any build.
   [[nodiscard]] std::optional<std::uint32_t> find_version(BrainTime now, BrainId peer_id) const;
+  // Fails if `peer_id` is known to be too old for a site that has `ledger_version`.
+  [[nodiscard]] Result<> check_support(BrainTime now, BrainId peer_id,
+                                       std::uint32_t ledger_version) const;
+  // Rate-limits the log lines about mismatches with `peer_id`. Returns true if one is due.
+  bool admit_log_line(BrainTime now, BrainId peer_id);
 
  private:
   struct Advertisement {
@@ -23,6 +29,7 @@ class PeerVersions {
   };
 
   std::map<BrainId, Advertisement> advertisements_;
+  std::map<BrainId, BrainTime> next_log_times_;
 };
 
 }  // namespace fleetbrain

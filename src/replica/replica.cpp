@@ -38,7 +38,7 @@ Replica::Replica(BrainTime now, NodeContext& context, const SiteConfig& site,
                  std::unique_ptr<KeyValueStore> store)
     : context_(context),
       site_id_(site.id),
-      store_(std::move(store), site),
+      store_(std::move(store), site, context.options.max_ledger_version),
       raft_(now, make_raft_options(context, site), store_.load_stored_state(), store_,
             context.random()),
       service_host_(std::make_unique<ServiceHost>(context, site.id, store_, raft_)),
@@ -110,7 +110,14 @@ raft::Node& Replica::modify_raft() {
 
 ReplicaStatus Replica::get_status(BrainTime now) const {
   raft::Status status = raft_.get_status(now);
-  std::string progress = snapshot_receiver_.describe_progress();
+  std::string detail = snapshot_receiver_.describe_progress();
+  for (const raft::MemberStatus& member : status.members) {
+    const Result<> support =
+        context_.peer_versions.check_support(now, member.id, get_ledger_version());
+    if (!support && detail.empty()) {
+      detail = support.error().message;
+    }
+  }
   return {.site_id = site_id_,
           .role = to_replica_role(status.role, is_serving()),
           .leader_id = status.leader_id,
@@ -121,7 +128,8 @@ ReplicaStatus Replica::get_status(BrainTime now) const {
           .last_index = status.last_position.index,
           .commit_index = status.commit_index,
           .applied_index = status.applied_index,
-          .detail = progress.empty() ? std::move(status.waiting_reason) : std::move(progress)};
+          .ledger_version = get_ledger_version(),
+          .detail = detail.empty() ? std::move(status.waiting_reason) : std::move(detail)};
 }
 
 void Replica::process_output(BrainTime now) {

@@ -21,6 +21,10 @@ class Replica {
   void handle_item(BrainTime now, BrainId sender_id, proto::PeerItem& item);
   // Answers STATUS_UNAVAILABLE unless is_serving().
   void handle_request(BrainTime now, const proto::LedgerRequest& request, LedgerCallback callback);
+  // Requires is_serving(). `callback` is dropped if the replica stops first.
+  void confirm_read(SiteHost::ReadCallback callback) {
+    service_host_->confirm_read(std::move(callback));
+  }
   void handle_sync_completion(BrainTime now, const SyncCompletion& completion);
   void update_config(BrainTime now);
   // Does all queued and due work.
@@ -33,6 +37,9 @@ class Replica {
   SnapshotSender& get_snapshot_sender() { return snapshot_sender_; }
   [[nodiscard]] bool is_serving() const { return service_host_->is_serving(); }
   [[nodiscard]] bool has_data() const { return store_.has_data(); }
+  [[nodiscard]] std::uint32_t get_ledger_version() const {
+    return service_host_->get_service().get_ledger_version();
+  }
   [[nodiscard]] ReplicaStatus get_status(BrainTime now) const;
 
  private:

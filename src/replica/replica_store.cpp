@@ -20,10 +20,6 @@ constexpr std::size_t kMinPrefetchedCommandBytes = 1 << 10;
   throw StorageFailure(StorageFailure::Kind::kCorruption, message);
 }
 
-[[noreturn]] void throw_unsupported_format(const std::string& message) {
-  throw StorageFailure(StorageFailure::Kind::kUnsupportedFormat, message);
-}
-
 // Erases the entries in [first_index, last_index].
 void erase_entries(raft::LogIndex first_index, raft::LogIndex last_index, WriteBatch& batch) {
   if (first_index <= last_index) {
@@ -33,8 +29,9 @@ void erase_entries(raft::LogIndex first_index, raft::LogIndex last_index, WriteB
 
 }  // namespace
 
-ReplicaStore::ReplicaStore(std::unique_ptr<KeyValueStore> store, const SiteConfig& site)
-    : store_(std::move(store)) {
+ReplicaStore::ReplicaStore(std::unique_ptr<KeyValueStore> store, const SiteConfig& site,
+                           std::uint32_t max_ledger_version)
+    : store_(std::move(store)), max_ledger_version_(max_ledger_version) {
   check_identity(site);
   bounds_ = parse_record<proto::LogBounds>(store_->get_value(kBoundsKey));
   applied_ = parse_record<raft::SnapshotMetadata>(store_->get_value(kAppliedKey));
@@ -53,22 +50,34 @@ ReplicaStore::ReplicaStore(std::unique_ptr<KeyValueStore> store, const SiteConfi
 
 void ReplicaStore::check_identity(const SiteConfig& site) {
   const std::optional<std::string> value = store_->get_value(kIdentityKey);
-  auto identity = parse_record<proto::StoreIdentity>(value);
+  identity_ = parse_record<proto::StoreIdentity>(value);
   if (!value) {
-    identity.set_format_version(kFormatVersion);
-    identity.set_site_id(site.id.value);
-    identity.set_group_id(site.group_id);
-    WriteBatch batch;
-    batch.put_value(kIdentityKey, identity.SerializeAsString());
-    store_->write_batch(std::move(batch));
-  } else if (identity.format_version() != kFormatVersion) {
-    throw_unsupported_format(fmt::format("the store has format_version={}; this build reads {}",
-                                         identity.format_version(), kFormatVersion));
-  } else if (identity.site_id() != site.id.value || identity.group_id() != site.group_id) {
-    throw_unsupported_format(
+    identity_.set_site_id(site.id.value);
+    identity_.set_group_id(site.group_id);
+  }
+  require_version(std::max(identity_.format_version(), kLedgerVersion1));
+  if (identity_.site_id() != site.id.value || identity_.group_id() != site.group_id) {
+    throw StorageFailure(
+        StorageFailure::Kind::kUnsupportedFormat,
         fmt::format("the store has site_id={} group_id={:016x}; the configuration has site_id={} "
                     "group_id={:016x}",
-                    identity.site_id(), identity.group_id(), site.id.value, site.group_id));
+                    identity_.site_id(), identity_.group_id(), site.id.value, site.group_id));
+  }
+}
+
+void ReplicaStore::require_version(std::uint32_t ledger_version) {
+  if (ledger_version > max_ledger_version_) {
+    throw StorageFailure(
+        StorageFailure::Kind::kNewerVersion,
+        fmt::format(
+            "the site has ledger_version={}, and this build supports up to {}; upgrade this brain",
+            ledger_version, max_ledger_version_));
+  }
+  if (ledger_version > identity_.format_version()) {
+    identity_.set_format_version(ledger_version);
+    WriteBatch batch;
+    batch.put_value(kIdentityKey, identity_.SerializeAsString());
+    store_->write_batch(std::move(batch));
   }
 }
 

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "config/cluster_config.h"
+#include "ledger/ledger_version.h"
 #include "ledger/site_host.h"
 #include "proto/storage.pb.h"
 #include "raft/types.h"
@@ -24,7 +25,12 @@ struct StateSnapshot {
 class ReplicaStore : public raft::LogReader, public StateStore {
  public:
   // Checks the format version and the group, or records them in an empty store.
-  ReplicaStore(std::unique_ptr<KeyValueStore> store, const SiteConfig& site);
+  ReplicaStore(std::unique_ptr<KeyValueStore> store, const SiteConfig& site,
+               std::uint32_t max_ledger_version = kMaxLedgerVersion);
+
+  // Raises the store's format version to `ledger_version`, so that an older build refuses the
+  // store. Throws if it exceeds `max_ledger_version`.
+  void require_version(std::uint32_t ledger_version);
 
   [[nodiscard]] raft::StoredState load_stored_state();
   // False until a bootstrap, a snapshot or a log entry has been written.
@@ -65,6 +71,8 @@ class ReplicaStore : public raft::LogReader, public StateStore {
   void switch_to_staged_state(const raft::SnapshotMetadata& metadata, WriteBatch& batch);
 
   std::unique_ptr<KeyValueStore> store_;
+  std::uint32_t max_ledger_version_;
+  proto::StoreIdentity identity_;
   proto::LogBounds bounds_;
   raft::SnapshotMetadata applied_;
   // Changes that are not yet in `store_`; std::nullopt erases the key.

@@ -101,6 +101,9 @@ void ReplicaSupervisor::open_replica(BrainTime now) {
 void ReplicaSupervisor::handle_failure(BrainTime now, const StorageFailure& failure) {
   ++context_.counters.storage_failure_count;
   stop_replica(now, failure.what(), failure.get_kind() == StorageFailure::Kind::kCorruption);
+  if (failure.get_kind() == StorageFailure::Kind::kNewerVersion) {
+    reopen_time_ = BrainTime::max();
+  }
 }
 
 void ReplicaSupervisor::stop_replica(BrainTime now, const std::string& reason,

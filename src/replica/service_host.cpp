@@ -5,12 +5,21 @@
 #include "ledger/recovery.h"
 
 namespace fleetbrain {
+namespace {
+
+// Must precede the construction of a SiteService, which parses the state's records.
+ReplicaStore& require_supported_state(ReplicaStore& store) {
+  store.require_version(read_ledger_version(store));
+  return store;
+}
+
+}  // namespace
 
 ServiceHost::ServiceHost(NodeContext& context, SiteId site_id, ReplicaStore& store,
                          raft::Node& raft)
     : context_(context),
       site_id_(site_id),
-      store_(store),
+      store_(require_supported_state(store)),
       raft_(raft),
       service_(context.config, site_id, context.cluster_secret, context.random(), *this) {}
 
@@ -128,7 +137,15 @@ void ServiceHost::apply_entry(BrainTime now, const raft::Entry& entry) {
   if (!entry.has_command()) {
     return;
   }
-  CommandResult result = service_.apply_command(entry.command());
+  CommandResult result;
+  try {
+    result = service_.apply_command(entry.command());
+  } catch (const UnsupportedCommand& error) {
+    throw StorageFailure(StorageFailure::Kind::kNewerVersion,
+                         fmt::format("cannot apply the entry at index={}: {}; upgrade this brain",
+                                     entry.index(), error.what()));
+  }
+  store_.require_version(service_.get_ledger_version());
   ++context_.counters.applied_command_count;
   if (!sent_proposals_.empty() &&
       sent_proposals_.front().position == raft::LogPosition{entry.term(), entry.index()}) {

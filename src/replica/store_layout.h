@@ -10,8 +10,6 @@
 // The keys of a replica's store.
 namespace fleetbrain::store_layout {
 
-inline constexpr std::uint32_t kFormatVersion = 1;
-
 inline constexpr const char* kAppliedKey = "a";    // proto::RaftSnapshotMetadata
 inline constexpr const char* kBoundsKey = "b";     // proto::LogBounds
 inline constexpr const char* kHardStateKey = "h";  // proto::RaftHardState

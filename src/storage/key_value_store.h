@@ -18,7 +18,8 @@ namespace fleetbrain {
 // for an absent key. The store must be destroyed afterwards.
 class StorageFailure : public std::runtime_error {
  public:
-  enum class Kind { kInputOutput, kCorruption, kUnsupportedFormat };
+  // kNewerVersion: only a newer build can continue, so reopening the store is futile.
+  enum class Kind { kInputOutput, kCorruption, kUnsupportedFormat, kNewerVersion };
 
   StorageFailure(Kind kind, const std::string& message) : runtime_error(message), kind_(kind) {}
   [[nodiscard]] Kind get_kind() const { return kind_; }

@@ -108,11 +108,11 @@ TEST(ReplicaStoreTest, RefusesTruncatedSnapshotRecords) {
 TEST(ReplicaStoreTest, RefusesALaterFormatVersion) {
   sim::MemoryDisk disk(1, nullptr);
   proto::StoreIdentity identity;
-  identity.set_format_version(store_layout::kFormatVersion + 1);
+  identity.set_format_version(kMaxLedgerVersion + 1);
   disk.restore_image({{{kSite.id, {{store_layout::kIdentityKey, identity.SerializeAsString()}}}}});
   EXPECT_THAT([&] { ReplicaStore(disk.open_store(kSite.id), kSite); },
               testing::Throws<StorageFailure>(testing::Property(
-                  &StorageFailure::get_kind, StorageFailure::Kind::kUnsupportedFormat)));
+                  &StorageFailure::get_kind, StorageFailure::Kind::kNewerVersion)));
 }
 
 }  // namespace

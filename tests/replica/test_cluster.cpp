@@ -90,7 +90,11 @@ class TestCluster::Brain : public LedgerEnvironment {
   }
 
   WallTime get_wall_time() override { return WallTime{cluster_.now_.time_since_epoch()}; }
-  void log_event(Severity /*severity*/, SiteId /*site_id*/, std::string_view /*text*/) override {}
+  void log_event(Severity severity, SiteId /*site_id*/, std::string_view text) override {
+    if (severity != Severity::kInfo) {
+      cluster_.warnings.emplace_back(text);
+    }
+  }
 
   void observe_commit(const CommitEvent& event) override {
     if (cluster_.options_.disk_kind != DiskKind::kMemory) {
@@ -153,10 +157,12 @@ void TestCluster::start_brains() {
   }
 }
 
-void TestCluster::start_brain(std::uint32_t index) {
+void TestCluster::start_brain(std::uint32_t index, std::uint32_t max_ledger_version) {
+  LedgerOptions ledger_options = options_.ledger;
+  ledger_options.max_ledger_version = max_ledger_version;
   Brain& brain = *brains_.at(index);
   brain.node = std::make_unique<LedgerNode>(now_, config_, BrainId{index}, SecretKey{}, random_(),
-                                            get_disk(index), brain, options_.ledger);
+                                            get_disk(index), brain, ledger_options);
 }
 
 void TestCluster::kill_brain(std::uint32_t index) {

@@ -34,7 +34,7 @@ class TestCluster {
 
   void bootstrap_disks();
   void start_brains();
-  void start_brain(std::uint32_t index);
+  void start_brain(std::uint32_t index, std::uint32_t max_ledger_version = kMaxLedgerVersion);
   // Also drops unsynced writes of a memory disk. Peers get no disconnection hint.
   void kill_brain(std::uint32_t index);
 
@@ -67,7 +67,8 @@ class TestCluster {
 
   double loss_probability = 0;
   std::set<std::uint32_t> isolated_indices;
-  int sent_message_count = 0;  // Lost ones included.
+  std::vector<std::string> warnings;  // The brains' log lines above Severity::kInfo.
+  int sent_message_count = 0;         // Lost ones included.
 
  private:
   class Brain;
