@@ -3,6 +3,9 @@
 # Adds every directory under `parent` that has a CMakeLists.txt.
 function(fleetbrain_add_subdirectories parent)
   file(GLOB lists CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+  if(FLEETBRAIN_SDK_ONLY)
+    list(FILTER lists INCLUDE REGEX "/(common|protocol|robot)/CMakeLists.txt$")
+  endif()
   foreach(list_file IN LISTS lists)
     get_filename_component(directory ${list_file} DIRECTORY)
     add_subdirectory(${directory})
@@ -13,6 +16,7 @@ function(fleetbrain_configure_target target)
   file(GLOB sources CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/*.cpp)
   target_sources(${target} PRIVATE ${sources})
   target_compile_options(${target} PRIVATE ${FLEETBRAIN_WARNINGS})
+  set_target_properties(${target} PROPERTIES COMPILE_WARNING_AS_ERROR ON)
   target_include_directories(${target} PUBLIC
     $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include> $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/src>)
   target_link_libraries(${target} PUBLIC ${ARGN})

@@ -25,5 +25,7 @@ file(GLOB robot_schemas CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} r
 list(REMOVE_ITEM schemas ${robot_schemas})
 
 fleetbrain_add_proto_library(robot_proto ${robot_schemas})
-fleetbrain_add_proto_library(proto ${schemas})
-target_link_libraries(fleetbrain_proto PUBLIC fleetbrain::robot_proto)
+if(NOT FLEETBRAIN_SDK_ONLY)
+  fleetbrain_add_proto_library(proto ${schemas})
+  target_link_libraries(fleetbrain_proto PUBLIC fleetbrain::robot_proto)
+endif()

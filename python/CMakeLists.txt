@@ -9,6 +9,8 @@ file(GLOB_RECURSE package_files CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURC
 foreach(package_file IN LISTS package_files ITEMS pyproject.toml)
   configure_file(${package_file} ${package_file} COPYONLY)
 endforeach()
+# A link, because setup.py finds the sources relative to itself.
+file(CREATE_LINK ${CMAKE_CURRENT_SOURCE_DIR}/setup.py ${CMAKE_CURRENT_BINARY_DIR}/setup.py SYMBOLIC)
 install(DIRECTORY fleetbrain DESTINATION ${FLEETBRAIN_INSTALL_PYTHONDIR} COMPONENT python
         PATTERN __pycache__ EXCLUDE)
 

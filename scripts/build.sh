@@ -1,13 +1,25 @@
 #!/usr/bin/env bash
 # Installs missing packages and builds into build/PRESET/bin.
-# Usage: build.sh [--preset release|asan|tsan] [TARGET...]
+# Usage: build.sh [--preset release|asan|tsan|sdk|aarch64] [TARGET...]
 # The default targets are fleetbrain and fleetsim; the target "all" adds tests and benchmarks.
+# The presets sdk and aarch64 build only the robot SDK and its tests.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 source scripts/parse_preset.sh
-(($# > 0)) || set -- fleetbrain fleetsim
+default_targets=(all)
+case $preset in
+  sdk) scripts/install_packages.sh scripts/sdk_packages.txt ;;
+  aarch64)
+    scripts/install_packages.sh scripts/sdk_packages.txt scripts/aarch64_packages.txt
+    scripts/create_aarch64_sysroot.sh
+    ;;
+  *)
+    scripts/install_packages.sh scripts/sdk_packages.txt scripts/packages.txt
+    default_targets=(fleetbrain fleetsim)
+    ;;
+esac
+(($# > 0)) || set -- "${default_targets[@]}"
 
-scripts/install_packages.sh scripts/packages.txt
 cmake --preset "$preset" --log-level=WARNING >/dev/null
 cmake --build "build/$preset" --parallel "$(scripts/job_count.sh)" --target "$@"

@@ -5,7 +5,7 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-scripts/install_packages.sh scripts/packages.txt scripts/ci_packages.txt
+scripts/install_packages.sh scripts/{sdk_,,ci_}packages.txt
 readonly max_file_lines=500
 
 # Prints the files that match the patterns, with new ones and without deleted ones.

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs missing packages, builds everything and runs the tests.
-# Usage: test.sh [--preset release|asan|tsan] [CTEST_OPTION...]
+# Usage: test.sh [--preset release|asan|tsan|sdk|aarch64] [CTEST_OPTION...]
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -21,7 +21,7 @@ run_ctest() {
 }
 
 status=0
-if [[ $preset == release ]]; then
+if [[ $preset != ?san ]]; then
   run_ctest --no-tests=error "$@" || status=$?
 else
   # Instrumented programs can be too slow for the deadlines that real_time tests assert, so here
