@@ -29,13 +29,6 @@ void encode_attempt_key(const RobotTask& task, proto::AttemptKey& key) {
   key.set_attempt(task.attempt);
 }
 
-const proto::Outcome* find_outcome(std::span<const proto::Outcome> outcomes,
-                                   const proto::AttemptKey& key) {
-  const auto outcome = std::ranges::find_if(
-      outcomes, [&](const proto::Outcome& entry) { return is_same_attempt(entry.key(), key); });
-  return outcome != outcomes.end() ? &*outcome : nullptr;
-}
-
 }  // namespace
 
 void AttemptTracker::read_progress() {
@@ -71,12 +64,12 @@ void AttemptTracker::handle_sync_reply(const proto::SyncReply& reply, bool may_a
 
 void AttemptTracker::accept_assignment(const proto::Assignment& assignment) {
   const proto::AttemptKey& key = assignment.key();
-  if (const proto::Outcome* outcome = find_outcome(recent_outcomes_, key)) {
+  if (const auto outcome = find_outcome(recent_outcomes_, key); outcome != recent_outcomes_.end()) {
     revision_ += journal_.add_outcome(*outcome) ? 1 : 0;
     return;
   }
   if (key.task_id().size() > kMaxTaskIdBytes ||
-      find_outcome(journal_.get_unsaved_outcomes(), key) != nullptr) {
+      find_outcome(journal_.get_unsaved_outcomes(), key) != journal_.get_unsaved_outcomes().end()) {
     return;
   }
   ++newest_number_.value;

@@ -9,8 +9,8 @@
 namespace fleetbrain {
 namespace {
 
-// The core rewrites the journal after a few records, so a larger file is not one.
-constexpr std::size_t kMaxJournalBytes = 1 << 20;
+// A journal with the longest task ids is rewritten below 10 MiB, so a larger file is not one.
+constexpr std::size_t kMaxJournalBytes = 32 << 20;
 
 }  // namespace
 

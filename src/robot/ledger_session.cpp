@@ -50,7 +50,7 @@ Duration get_batching_delay(const proto::UplinkMessage& message) {
   return kMaxSyncProposalDelay + (sync.is_periodic() ? kMaxSyncForwardingDelay : 0ns);
 }
 
-void encode_outcomes(std::span<const proto::Outcome> outcomes, proto::SyncRequest& request) {
+void encode_outcomes(const std::deque<proto::Outcome>& outcomes, proto::SyncRequest& request) {
   std::size_t total_bytes = 0;
   for (const proto::Outcome& outcome : outcomes) {
     total_bytes += outcome.ByteSizeLong();
@@ -154,12 +154,9 @@ void LedgerSession::handle_sync_reply(RobotTime now, const Endpoint& source,
   // A new leader acts on the rest of a sync only once the sync echoes its term.
   const bool has_new_leader =
       std::exchange(leader_term_, reply.leader_term()) != reply.leader_term();
-  for (const proto::AttemptKey& key : reply.saved_outcomes()) {
-    if (journal_.mark_saved(key)) {
-      ++context_.counters.saved_outcome_count;
-      retry_count_ = 0;
-    }
-  }
+  const std::size_t saved_count = journal_.handle_sync_reply(reply);
+  context_.counters.saved_outcome_count += saved_count;
+  retry_count_ = saved_count > 0 ? 0 : retry_count_;
 
   if (reply.boot_status() == proto::SyncReply::BOOT_STATUS_FENCED) {
     stop_boot();
@@ -175,7 +172,7 @@ void LedgerSession::handle_sync_reply(RobotTime now, const Endpoint& source,
     context_.attempts.handle_sync_reply(reply, reply.sync_id() > attempt_sync_id_);
   }
   is_next_call_periodic_ = false;
-  if (has_new_leader) {
+  if (has_new_leader || (saved_count > 0 && !journal_.get_unsaved_outcomes().empty())) {
     next_call_time_ = now;
   } else if (answered_sync_id_ == newest_sync_id_ && !has_pending_work()) {
     retry_count_ = 0;
@@ -276,6 +273,9 @@ void LedgerSession::encode_sync_request(RobotTime now, proto::SyncRequest& reque
     attempt_sync_id_ = newest_sync_id_;
   }
   encode_outcomes(journal_.get_unsaved_outcomes(), request);
+  if (const std::optional<std::uint32_t> generation = journal_.get_saved_generation()) {
+    request.set_saved_generation(*generation);
+  }
   request.set_tick_count(context_.shared.tick_count.load(std::memory_order_relaxed));
   request.set_fallback_tick_count(
       context_.shared.fallback_tick_count.load(std::memory_order_relaxed));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <limits>
+#include <set>
 
 #include "common/bytes.h"
 #include "common/check.h"
@@ -11,8 +12,10 @@ namespace fleetbrain {
 namespace {
 
 constexpr std::string_view kMagic = "FBOJ";
-constexpr std::uint16_t kVersion = 1;
-constexpr std::size_t kMaxSavedRecordCount = 16;
+constexpr std::size_t kHeaderBytes = 16;
+constexpr std::uint16_t kOutcomeVersion = 1;
+constexpr std::uint16_t kSavedRecordVersion = 2;
+constexpr std::size_t kMinObsoleteRecordCount = 16;
 constexpr Duration kRetryInterval = 1s;
 
 std::uint64_t compute_checksum(std::uint16_t version, std::string_view body) {
@@ -34,11 +37,30 @@ void consume_record(std::string_view& journal, JournalContents& contents) {
     return;
   }
   journal = input.substr(size);
-  if (version != kVersion) {
+  if (version == kSavedRecordVersion) {
+    if (proto::JournalRecord record; record.ParseFromArray(input.data(), size)) {
+      contents.saved_records.push_back(std::move(record));
+    }
+  } else if (version != kOutcomeVersion) {
     contents.unsupported_version = version;
   } else if (proto::Outcome outcome; outcome.ParseFromArray(input.data(), size)) {
     contents.outcomes.push_back(std::move(outcome));
   }
+}
+
+void append_record(std::uint16_t version, const google::protobuf::MessageLite& message,
+                   std::string& journal) {
+  const std::string body = message.SerializeAsString();
+  CHECK(body.size() <= std::numeric_limits<std::uint16_t>::max());
+  journal += kMagic;
+  append_fields(journal, version, static_cast<std::uint16_t>(body.size()),
+                compute_checksum(version, body));
+  journal += body;
+}
+
+bool may_have_moved_item(const proto::Outcome& outcome) {
+  return outcome.kind() != proto::Outcome::KIND_FAILED &&
+         outcome.kind() != proto::Outcome::KIND_PERMIT_UNUSED;
 }
 
 }  // namespace
@@ -48,12 +70,7 @@ bool is_same_attempt(const proto::AttemptKey& left, const proto::AttemptKey& rig
 }
 
 void append_journal_record(const proto::Outcome& outcome, std::string& journal) {
-  const std::string body = outcome.SerializeAsString();
-  CHECK(body.size() <= std::numeric_limits<std::uint16_t>::max());
-  journal += kMagic;
-  append_fields(journal, kVersion, static_cast<std::uint16_t>(body.size()),
-                compute_checksum(kVersion, body));
-  journal += body;
+  append_record(kOutcomeVersion, outcome, journal);
 }
 
 JournalContents parse_journal(std::string_view journal) {
@@ -67,37 +84,101 @@ JournalContents parse_journal(std::string_view journal) {
 }
 
 bool is_text_file(std::string_view content) {
-  return content.size() >= kMagic.size() + sizeof(kVersion) &&
+  return content.size() >= kMagic.size() + sizeof(kOutcomeVersion) &&
          content.find('\0') == std::string_view::npos &&
          content.find(kMagic) == std::string_view::npos;
 }
 
 OutcomeJournal::OutcomeJournal(std::string_view journal, RobotEnvironment& environment)
     : environment_(environment), needs_rewrite_(!journal.empty()) {
-  for (const proto::Outcome& outcome : parse_journal(journal).outcomes) {
-    add_outcome(outcome);
+  const JournalContents contents = parse_journal(journal);
+  std::set<std::pair<std::string, std::uint64_t>> keys;
+  const auto insert_key = [&](const proto::Outcome& outcome) {
+    return keys.emplace(outcome.key().task_id(), outcome.key().attempt()).second;
+  };
+  for (const proto::JournalRecord& record : contents.saved_records) {
+    if (insert_key(record.outcome())) {
+      retain_record(record);
+    }
   }
+  std::ranges::copy_if(contents.outcomes, std::back_inserter(outcomes_), insert_key);
+}
+
+std::optional<std::uint32_t> OutcomeJournal::get_saved_generation() const {
+  return saved_records_.empty() ? std::nullopt : std::optional(saved_generation_);
 }
 
 bool OutcomeJournal::add_outcome(const proto::Outcome& outcome) {
-  if (std::ranges::any_of(outcomes_, [&](const proto::Outcome& existing) {
-        return is_same_attempt(existing.key(), outcome.key());
-      })) {
+  if (find_outcome(outcomes_, outcome.key()) != outcomes_.end()) {
     return false;
   }
   outcomes_.push_back(outcome);
   append_journal_record(outcome, unwritten_records_);
+  has_unwritten_outcome_ = true;
   return true;
 }
 
-bool OutcomeJournal::mark_saved(const proto::AttemptKey& key) {
-  if (std::erase_if(outcomes_, [&](const proto::Outcome& outcome) {
-        return is_same_attempt(outcome.key(), key);
-      }) == 0) {
+std::size_t OutcomeJournal::handle_sync_reply(const proto::SyncReply& reply) {
+  if (reply.has_restored_position() && reply.position().generation() > saved_generation_) {
+    change_generation(reply.position().generation(), reply.restored_position());
+  }
+  std::size_t saved_count = 0;
+  for (const proto::AttemptKey& key : reply.saved_outcomes()) {
+    saved_count += mark_saved(key, reply) ? 1 : 0;
+  }
+  // The threshold grows with the file, so the bytes written per outcome stay constant.
+  needs_rewrite_ |= obsolete_record_count_ >=
+                    std::max(kMinObsoleteRecordCount, saved_records_.size() + outcomes_.size());
+  return saved_count;
+}
+
+bool OutcomeJournal::mark_saved(const proto::AttemptKey& key, const proto::SyncReply& reply) {
+  const auto outcome = find_outcome(outcomes_, key);
+  if (outcome == outcomes_.end()) {
     return false;
   }
-  needs_rewrite_ |= ++saved_record_count_ >= kMaxSavedRecordCount;
+  if (may_have_moved_item(*outcome)) {
+    proto::JournalRecord record;
+    *record.mutable_outcome() = std::move(*outcome);
+    if (reply.has_position()) {
+      *record.mutable_saved_position() = reply.position();
+    }
+    retain_record(record);
+    unwritten_records_ += saved_records_.back();
+  }
+  outcomes_.erase(outcome);
+  ++obsolete_record_count_;
   return true;
+}
+
+void OutcomeJournal::retain_record(const proto::JournalRecord& record) {
+  const std::uint32_t generation = record.saved_position().generation();
+  saved_generation_ = std::min(get_saved_generation().value_or(generation), generation);
+  append_record(kSavedRecordVersion, record, saved_records_.emplace_back());
+  if (saved_records_.size() > kMaxSavedOutcomeCount) {
+    saved_records_.pop_front();
+    ++obsolete_record_count_;
+  }
+}
+
+void OutcomeJournal::change_generation(std::uint32_t generation,
+                                       const proto::LedgerPosition& restored_position) {
+  proto::JournalRecord record;
+  for (const std::string& bytes : std::exchange(saved_records_, {})) {
+    CHECK(record.ParseFromString(bytes.substr(kHeaderBytes)));
+    const proto::LedgerPosition& position = record.saved_position();
+    // At an equal pick_count, an outcome other than a pick can be newer than the backup.
+    const bool is_in_backup = record.has_saved_position() &&
+                              position.generation() == restored_position.generation() &&
+                              position.pick_count() < restored_position.pick_count();
+    if (is_in_backup || position.generation() == generation) {
+      record.mutable_saved_position()->set_generation(generation);
+      retain_record(record);
+    } else {
+      outcomes_.push_back(std::move(*record.mutable_outcome()));
+    }
+  }
+  needs_rewrite_ = true;
 }
 
 void OutcomeJournal::flush_records(RobotTime now) {
@@ -106,11 +187,15 @@ void OutcomeJournal::flush_records(RobotTime now) {
   }
   if (needs_rewrite_) {
     unwritten_records_.clear();
+    for (const std::string& record : saved_records_) {
+      unwritten_records_ += record;
+    }
     for (const proto::Outcome& outcome : outcomes_) {
       append_journal_record(outcome, unwritten_records_);
     }
-    saved_record_count_ = 0;
+    obsolete_record_count_ = 0;
   }
+  has_unwritten_outcome_ = false;
   is_writing_ = true;
   environment_.write_journal(
       std::exchange(needs_rewrite_, false) ? JournalWriteMode::kReplace : JournalWriteMode::kAppend,
@@ -128,8 +213,8 @@ void OutcomeJournal::handle_completion(RobotTime now, bool is_synced) {
 }
 
 RobotTime OutcomeJournal::get_next_deadline() const {
-  return !is_writing_ && (needs_rewrite_ || !unwritten_records_.empty()) ? retry_time_
-                                                                         : RobotTime::max();
+  return !is_writing_ && (needs_rewrite_ || has_unwritten_outcome_) ? retry_time_
+                                                                    : RobotTime::max();
 }
 
 }  // namespace fleetbrain

@@ -197,7 +197,7 @@ TEST_F(PickTest, FailedDiskBlocksNewTasksButNotTheReport) {
   EXPECT_TRUE(cluster.run_until(PickState::kAssigned));
 }
 
-TEST_F(PickTest, JournalStaysSmallOverManyPicks) {
+TEST_F(PickTest, SavedPicksAreReportedAgainAfterARestore) {
   for (int index = 0; index < 50; ++index) {
     obtain_permit();
     cluster.get_core().report_outcome(PickOutcome::kPicked);
@@ -205,7 +205,14 @@ TEST_F(PickTest, JournalStaysSmallOverManyPicks) {
     ASSERT_TRUE(cluster.run_until(PickState::kAssigned));
   }
   EXPECT_EQ(cluster.get_status().counters.saved_outcome_count, 50);
-  EXPECT_LE(parse_journal(cluster.journal).outcomes.size(), 16);
+  cluster.modify_sync_reply = [](const proto::SyncRequest& request, proto::SyncReply& reply) {
+    reply.mutable_position()->set_generation(1);
+    if (request.has_saved_generation() && request.saved_generation() == 0) {
+      reply.mutable_restored_position();
+    }
+  };
+  cluster.run_for(3s);
+  EXPECT_EQ(cluster.get_status().counters.saved_outcome_count, 100);
 }
 
 }  // namespace
