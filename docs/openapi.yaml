@@ -507,6 +507,7 @@ components:
     Task:
       type: object
       required: [id, state, robot, priority, payload, attempt, assigned_robot, failed_attempts,
+                 returned_attempts, requeues, failure_reason,
                  pick_sequence, doubt_reason, alarm, submitted_at, updated_at]
       properties:
         id: {$ref: "#/components/schemas/TaskId"}
@@ -517,6 +518,11 @@ components:
         attempt: {$ref: "#/components/schemas/Count"}
         assigned_robot: {$ref: "#/components/schemas/OptionalRobotNumber"}
         failed_attempts: {$ref: "#/components/schemas/Count"}
+        returned_attempts: {$ref: "#/components/schemas/Count"}
+        requeues: {$ref: "#/components/schemas/Count"}
+        failure_reason:
+          enum: [null, grasp_failed, given_back, policy_refused, robot_restarted, robot_silent,
+                 control_lost]
         pick_sequence: {type: [integer, "null"], minimum: 1}
         doubt_reason: {enum: [null, robot_silent, robot_restarted, robot_unsure, ledger_restored]}
         alarm:

@@ -118,7 +118,12 @@ Result<json> parse_input(auto& input, std::string_view input_name, std::size_t m
 
 }  // namespace
 
+// The library takes a NUL byte for the end of its input, and would ignore the rest.
 Result<json> parse_json_body(std::string_view body) {
+  if (const std::size_t offset = body.find('\0'); offset != std::string_view::npos) {
+    return Error{
+        fmt::format("the body is not JSON in UTF-8: it has a NUL byte at offset {}", offset)};
+  }
   return parse_input(body, "the body", kMaxBodyContainerCount, {});
 }
 

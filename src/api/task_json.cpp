@@ -24,6 +24,21 @@ constexpr std::array<std::string_view, proto::DoubtReason_ARRAYSIZE> kDoubtReaso
     "", "robot_silent", "robot_restarted", "robot_unsure", "ledger_restored"};
 constexpr std::array<std::string_view, proto::Alarm_ARRAYSIZE> kAlarmNames = {
     "", "picked_twice", "picked_after_restart", "picked_after_close", "not_picked", "unknown_task"};
+constexpr std::array<std::string_view, proto::FailureReason_ARRAYSIZE> kFailureReasonNames = {
+    "",
+    "grasp_failed",
+    "given_back",
+    "policy_refused",
+    "robot_restarted",
+    "robot_silent",
+    "control_lost"};
+
+// A version 1 ledger has not counted its requeues, but most have left an entry.
+std::uint32_t count_requeues(const proto::Task& task) {
+  const auto entry_count = std::ranges::count(task.unreported_attempts(), proto::TASK_STATE_QUEUED,
+                                              &proto::UnreportedAttempt::resolution);
+  return std::max(task.requeue_count(), static_cast<std::uint32_t>(entry_count));
+}
 
 // Clients remove "." and ".." from a path, so such a task could not be read.
 bool is_valid_task_id(std::string_view id) {
@@ -147,6 +162,10 @@ void write_task(JsonWriter& writer, const proto::Task& task) {
       .add_number("attempt", task.attempt())
       .add_number_or_null("assigned_robot", task.has_robot_id(), task.robot_id())
       .add_number("failed_attempts", task.failed_attempt_count())
+      .add_number("returned_attempts", task.returned_attempt_count())
+      .add_number("requeues", count_requeues(task))
+      .add_string_or_null("failure_reason",
+                          get_enum_name(kFailureReasonNames, task.failure_reason()))
       .add_number_or_null("pick_sequence", task.pick_sequence() != 0, task.pick_sequence())
       .add_string_or_null("doubt_reason", get_enum_name(kDoubtReasonNames, task.doubt_reason()))
       .add_string_or_null("alarm", get_enum_name(kAlarmNames, task.alarm()))

@@ -123,7 +123,7 @@ Result<> run_list(const GlobalOptions& options, const TaskArguments& arguments) 
   }
   print_rows(options, tasks,
              {"id", "state", "priority", "robot", "attempt", "assigned_robot", "updated_at",
-              "doubt_reason", "alarm"});
+              "failure_reason", "doubt_reason", "alarm"});
   if (!next.is_null()) {
     flush_output();
     fmt::print(stderr, "More tasks can follow: raise --limit, or pass --after {}\n",
@@ -140,20 +140,33 @@ Result<> run_cancel(const GlobalOptions& options, const TaskArguments& arguments
   return print_task(options, post_json(options, arguments.get_task_path() + "/cancel"));
 }
 
-Result<> run_resolve(const GlobalOptions& options, const TaskArguments& arguments) {
-  Json attempt = arguments.attempt;
-  if (arguments.attempt < 0) {
-    const auto task = get_json(options, arguments.get_task_path());
-    RETURN_IF_ERROR(task);
-    attempt = task->at("attempt");
-    if (attempt == 0) {
-      return Error{fmt::format("task id={} has state={}; only a task in doubt can be resolved",
-                               arguments.id, format_cell(task->at("state")))};
-    }
+// The attempt that a command without --attempt refers to.
+Result<Json> find_inspected_attempt(const GlobalOptions& options, const TaskArguments& arguments) {
+  const auto task = get_json(options, arguments.get_task_path());
+  RETURN_IF_ERROR(task);
+  const Json& attempt = task->at("attempt");
+  if (attempt == 0) {
+    return Error{fmt::format("task id={} has state={}; only a task in doubt can be resolved",
+                             arguments.id, format_cell(task->at("state")))};
   }
+  // The command can be a repetition of the one that requeued an earlier attempt.
+  if (arguments.resolution == "queued" && task->value("requeues", 1) > 0 &&
+      task->at("state") != "queued") {
+    return Error{fmt::format(
+        "task id={0} has state={1} in attempt={2}, and this command may repeat the requeue of an "
+        "earlier attempt; if you have inspected attempt {2}, pass --attempt {2}",
+        arguments.id, format_cell(task->at("state")), attempt.dump())};
+  }
+  return attempt;
+}
+
+Result<> run_resolve(const GlobalOptions& options, const TaskArguments& arguments) {
+  const Result<Json> attempt = arguments.attempt < 0 ? find_inspected_attempt(options, arguments)
+                                                     : Result<Json>(Json(arguments.attempt));
+  RETURN_IF_ERROR(attempt);
   return print_task(options,
                     post_json(options, arguments.get_task_path() + "/resolve",
-                              {{"resolution", arguments.resolution}, {"attempt", attempt}}));
+                              {{"resolution", arguments.resolution}, {"attempt", *attempt}}));
 }
 
 void add_submit_options(CLI::App& command, TaskArguments& arguments) {
@@ -193,8 +206,10 @@ void add_task_commands(CLI::App& app, const GlobalOptions& options) {
   resolve.add_option("resolution", arguments.resolution, "What you found")
       ->transform(CLI::IsMember({"picked", "queued", "failed"}, CLI::ignore_case))
       ->required();
-  resolve.add_option("--attempt", arguments.attempt, "The attempt that you inspected [the newest]")
-      ->check(CLI::Range(0U, UINT32_MAX));
+  resolve
+      .add_option("--attempt", arguments.attempt,
+                  "The attempt that you inspected; required for a second requeue [the newest]")
+      ->check(CLI::Range(std::int64_t{0}, INT64_MAX));
 }
 
 }  // namespace fleetbrain

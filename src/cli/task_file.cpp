@@ -15,6 +15,8 @@ namespace fleetbrain {
 namespace {
 
 constexpr std::size_t kMaxTaskFileBytes = 1 << 30;
+// Whitespace, and the bytes of a byte order mark.
+constexpr std::string_view kBlankBytes = " \t\r\n\xEF\xBB\xBF";
 
 Result<std::vector<Json>> parse_task_document(const std::string& path, const std::string& text) {
   std::istringstream stream(text);
@@ -57,7 +59,7 @@ Result<std::vector<Json>> parse_task_lines(const std::string& path, const std::s
   std::istringstream stream(text);
   std::size_t line_number = 1;
   for (std::string line; std::getline(stream, line); ++line_number) {
-    if (line.find_first_not_of(" \t\r\xEF\xBB\xBF") == std::string::npos) {
+    if (line.find_first_not_of(kBlankBytes) == std::string::npos) {
       continue;
     }
     auto task = parse_json(line);
@@ -67,6 +69,32 @@ Result<std::vector<Json>> parse_task_lines(const std::string& path, const std::s
     tasks.emplace_back(*task);
   }
   return tasks;
+}
+
+Result<std::vector<Json>> parse_tasks(const std::string& path, const std::string& text) {
+  // The JSON library takes a NUL byte for the end of its input, and would ignore the rest.
+  if (const auto nul = std::ranges::find(text, '\0'); nul != text.end()) {
+    return Error{
+        fmt::format("{}:{}: NUL byte at offset {}: the file is corrupt, or its encoding is UTF-16 "
+                    "and not UTF-8",
+                    path, 1 + std::count(text.begin(), nul, '\n'), nul - text.begin())};
+  }
+  const std::size_t start = text.find_first_not_of(kBlankBytes);
+  if (start == std::string::npos) {
+    return std::vector<Json>();
+  }
+  if (text[start] != '[' && text[start] != '{') {
+    return Error{
+        fmt::format("{}:{}: expected JSON Lines or a JSON array, got {}; CSV and other formats are "
+                    "not supported",
+                    path, 1 + std::ranges::count(text.substr(0, start), '\n'),
+                    quote_value(text.substr(start, text.find_first_of("\r\n", start) - start)))};
+  }
+  // In JSON Lines the first line is a whole task; a document of several lines starts with a part.
+  const auto first_line = parse_json(text.substr(start, text.find('\n', start) - start));
+  const bool is_json_lines =
+      first_line && first_line->is_object() && !first_line->contains("tasks");
+  return is_json_lines ? parse_task_lines(path, text) : parse_task_document(path, text);
 }
 
 }  // namespace
@@ -79,13 +107,11 @@ Result<nlohmann::json> parse_json(std::string_view text) {
 Result<std::vector<Json>> read_task_file(const std::string& path) {
   const auto text = read_file(path == "-" ? "/dev/stdin" : path, kMaxTaskFileBytes);
   RETURN_IF_ERROR(text);
-  // In JSON Lines the first line is a whole task; a document of several lines starts with a part.
-  const std::size_t start = std::min(text->find_first_of("[{"), text->size());
-  const auto first_line = parse_json(text->substr(start, text->find('\n', start) - start));
-  const bool is_json_lines =
-      first_line && first_line->is_object() && !first_line->contains("tasks");
-  return start == text->size() || is_json_lines ? parse_task_lines(path, *text)
-                                                : parse_task_document(path, *text);
+  Result<std::vector<Json>> tasks = parse_tasks(path, *text);
+  if (tasks && tasks->empty()) {
+    return Error{fmt::format("{}: the file holds no task", path)};
+  }
+  return tasks;
 }
 
 }  // namespace fleetbrain

@@ -12,7 +12,8 @@ namespace fleetbrain {
 Result<nlohmann::json> parse_json(std::string_view text);
 
 // Reads tasks from JSON Lines, from a JSON array, or from {"tasks": [...]}. "-" is stdin. An Error
-// names the line of the first task that the API would refuse as malformed.
+// names the line of the first task that the API would refuse as malformed. A file without a task
+// is an Error too.
 Result<std::vector<Json>> read_task_file(const std::string& path);
 
 }  // namespace fleetbrain

@@ -21,6 +21,7 @@ std::string make_bulk_body(int task_count) {
 TEST_F(RequestTest, MalformedSubmissionNamesTheFieldAndChangesNothing) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"", "the body is not JSON"},
+      {std::string(R"({"id":"a"})") + '\0' + "{}", "NUL byte at offset 10"},
       {"{\"id\":\n\"a\",}", "line 2"},
       {"{\"id\":\"\xff\"}", "UTF-8"},
       {"[]", "the body must be an object"},

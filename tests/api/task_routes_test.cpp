@@ -29,6 +29,7 @@ TEST_F(TaskRoutesTest, RendersATaskAndItsPick) {
       "id": "a/\"é +", "state": "picked", "robot": 1, "priority": -3, "payload": [1],
       "attempt": 1, "assigned_robot": 1, "failed_attempts": 0, "pick_sequence": 1,
       "doubt_reason": null, "alarm": null,
+      "returned_attempts": 0, "requeues": 0, "failure_reason": null,
       "submitted_at": "2027-01-08T00:00:00.000Z", "updated_at": "2027-01-08T00:00:01.250Z"})"));
   EXPECT_EQ(get_json(kSitePath + "/picks"), json::parse(R"({"next": "0-1", "picks": [{
       "sequence": 1, "cursor": "0-1", "task_id": "a/\"é +", "robot": 1, "attempt": 1,
