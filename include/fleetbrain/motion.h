@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -9,12 +10,15 @@
 
 namespace fleetbrain {
 
-// The type decides the unit: radians for kRevolute, and metres for the others.
+// The type decides the unit: radians for kRevolute and kContinuous, and metres for the others.
 enum class JointType : std::uint8_t {
   kRevolute,
   kPrismatic,
   // The position is the opening width, so it decreases as the gripper closes.
   kGripper,
+  // Its measured position may wrap by whole turns, and its command never wraps. It has no range if
+  // min_position and max_position are both 0, or both infinite.
+  kContinuous,
 };
 
 // Velocities are per second, and accelerations per second squared.
@@ -25,6 +29,14 @@ struct JointSpecification {
   double max_position = 0;
   double max_velocity = 0;
   double max_acceleration = 0;
+
+  // The remaining limits are the robot's own: the policy's joints need not match them. A gripper
+  // has neither.
+  // Per second cubed. Unlimited by default.
+  std::optional<double> max_jerk = std::nullopt;
+  // The distance between command and measurement that stops the arm; infinity turns the check off.
+  // The default is the distance of 50 ms at max_velocity, plus that of a servo lag of 50 ms.
+  std::optional<double> max_following_error = std::nullopt;
   friend bool operator==(const JointSpecification&, const JointSpecification&) = default;
 };
 

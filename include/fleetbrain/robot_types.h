@@ -18,7 +18,7 @@ struct RobotOptions {
   Duration tick_period = 5ms;
   // The request rate until a brain announces its own.
   double rate_hz = 10;
-  // A chunk expires this long after its observation, whatever a brain sends.
+  // A chunk expires this long after its oldest sensor data, whatever a brain sends.
   Duration horizon = 800ms;
   // A label for operators, at most 64 bytes.
   std::string access_point;
@@ -76,8 +76,17 @@ enum class PickOutcome : std::uint8_t {
 
 enum class CommandSource : std::uint8_t { kChunk, kFallback };
 
+// Why the runtime itself has stopped the arm. RobotStatus::refusal has the details.
+enum class StopCause : std::uint8_t {
+  kNone,
+  kInvalidMeasurement,  // A measured position or velocity is not finite.
+  kFollowingError,      // A joint is further from its command than max_following_error.
+  kLoopStall,           // compute_command was not called for 100 ms while the arm moved.
+};
+
 // The spans and `task` are valid until the next compute_command.
 struct TickOutput {
+  // Finite. Empty until the runtime has been given a finite position of every joint.
   JointState command;
   CommandSource source = CommandSource::kFallback;
   // Of the running chunk; 0 for kFallback.
@@ -88,6 +97,9 @@ struct TickOutput {
 
   PickState pick_state = PickState::kIdle;
   const RobotTask* task = nullptr;  // nullptr for kIdle.
+  // kInvalidMeasurement lasts while the measurement is invalid. The others last until the next
+  // chunk starts, and at most one horizon.
+  StopCause stop_cause = StopCause::kNone;
 };
 
 enum class SessionState : std::uint8_t {
@@ -109,11 +121,16 @@ struct RobotCounters {
   std::uint64_t owner_change_count = 0;
   std::uint64_t rejected_packet_count = 0;
   std::uint64_t saved_outcome_count = 0;
+  std::uint64_t invalid_measurement_count = 0;  // Ticks.
+  std::uint64_t following_error_count = 0;
+  std::uint64_t loop_stall_count = 0;
 };
 
 struct RobotStatus {
   SessionState state = SessionState::kBooting;
-  std::string refusal;  // Why the newest request produced no chunk; empty if it produced one.
+  // Why the runtime has stopped the arm, or why the newest request produced no chunk. Empty once
+  // that cause has ended.
+  std::string refusal;
   BootCount boot_count;
   Epoch epoch;  // Of the grant that requests are sent under.
   BrainId owner_id;

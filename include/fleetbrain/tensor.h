@@ -1,8 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
+
+#include "fleetbrain/time.h"
 
 namespace fleetbrain {
 
@@ -24,6 +27,10 @@ struct Tensor {
   ElementType element_type = ElementType::kOpaque;
   std::vector<std::uint32_t> shape;
   std::string data;  // Row-major and little-endian.
+  // On the robot: when the sensor took the data, from read_robot_clock(). A chunk expires one
+  // horizon after the oldest capture time of its observation. Without one, an image ages from the
+  // last change of its data, and any other tensor stays valid. It is not sent to the policy.
+  std::optional<RobotTime> capture_time = std::nullopt;
   friend bool operator==(const Tensor&, const Tensor&) = default;
 };
 

@@ -2,6 +2,7 @@
 #include <pybind11/stl.h>
 #include <pybind11/stl/filesystem.h>
 
+#include "common/joint_limits.h"
 #include "python_runtime.h"
 
 namespace fleetbrain {
@@ -22,7 +23,13 @@ void bind_enumerations(py::module_& module) {
   py::enum_<JointType>(module, "JointType")
       .value("REVOLUTE", JointType::kRevolute)
       .value("PRISMATIC", JointType::kPrismatic)
-      .value("GRIPPER", JointType::kGripper);
+      .value("GRIPPER", JointType::kGripper)
+      .value("CONTINUOUS", JointType::kContinuous);
+  py::enum_<StopCause>(module, "StopCause")
+      .value("NONE", StopCause::kNone)
+      .value("INVALID_MEASUREMENT", StopCause::kInvalidMeasurement)
+      .value("FOLLOWING_ERROR", StopCause::kFollowingError)
+      .value("LOOP_STALL", StopCause::kLoopStall);
   py::enum_<CommandSource>(module, "CommandSource")
       .value("CHUNK", CommandSource::kChunk)
       .value("FALLBACK", CommandSource::kFallback);
@@ -46,16 +53,35 @@ void bind_enumerations(py::module_& module) {
       .value("FENCED", SessionState::kFenced);
 }
 
+JointSpecification create_joint(std::string name, JointType type,
+                                std::optional<double> min_position,
+                                std::optional<double> max_position, double max_velocity,
+                                double max_acceleration, std::optional<double> max_jerk,
+                                std::optional<double> max_following_error) {
+  const PositionRange unbounded;
+  return {std::move(name),
+          type,
+          min_position.value_or(unbounded.min_position),
+          max_position.value_or(unbounded.max_position),
+          max_velocity,
+          max_acceleration,
+          max_jerk,
+          max_following_error};
+}
+
 void bind_values(py::module_& module) {
   py::class_<JointSpecification>(module, "Joint")
-      .def(py::init<std::string, JointType, double, double, double, double>(), "name"_a, "type"_a,
-           "min_position"_a, "max_position"_a, "max_velocity"_a, "max_acceleration"_a)
+      .def(py::init(&create_joint), "name"_a, "type"_a, "min_position"_a = py::none(),
+           "max_position"_a = py::none(), "max_velocity"_a, "max_acceleration"_a, py::kw_only(),
+           "max_jerk"_a = py::none(), "max_following_error"_a = py::none())
       .def_readonly("name", &JointSpecification::name)
       .def_readonly("type", &JointSpecification::type)
       .def_readonly("min_position", &JointSpecification::min_position)
       .def_readonly("max_position", &JointSpecification::max_position)
       .def_readonly("max_velocity", &JointSpecification::max_velocity)
-      .def_readonly("max_acceleration", &JointSpecification::max_acceleration);
+      .def_readonly("max_acceleration", &JointSpecification::max_acceleration)
+      .def_readonly("max_jerk", &JointSpecification::max_jerk)
+      .def_readonly("max_following_error", &JointSpecification::max_following_error);
   py::class_<RobotTask>(module, "Task")
       .def_readonly("id", &RobotTask::id)
       .def_readonly("attempt", &RobotTask::attempt)
@@ -80,7 +106,10 @@ void bind_status(py::module_& module) {
       .def_readonly("go_local_count", &RobotCounters::go_local_count)
       .def_readonly("owner_change_count", &RobotCounters::owner_change_count)
       .def_readonly("rejected_packet_count", &RobotCounters::rejected_packet_count)
-      .def_readonly("saved_outcome_count", &RobotCounters::saved_outcome_count);
+      .def_readonly("saved_outcome_count", &RobotCounters::saved_outcome_count)
+      .def_readonly("invalid_measurement_count", &RobotCounters::invalid_measurement_count)
+      .def_readonly("following_error_count", &RobotCounters::following_error_count)
+      .def_readonly("loop_stall_count", &RobotCounters::loop_stall_count);
   using Status = const RobotStatus&;
   py::class_<RobotStatus>(module, "Status")
       .def_readonly("state", &RobotStatus::state)

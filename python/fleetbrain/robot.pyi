@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from os import PathLike
-from typing import Any, ClassVar, Final, TypeAlias
+from typing import Any, ClassVar, Final, TypeAlias, overload
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
@@ -21,6 +21,14 @@ class JointType(_Enumeration):
     REVOLUTE: ClassVar["JointType"]
     PRISMATIC: ClassVar["JointType"]
     GRIPPER: ClassVar["JointType"]
+    CONTINUOUS: ClassVar["JointType"]
+
+
+class StopCause(_Enumeration):
+    NONE: ClassVar["StopCause"]
+    INVALID_MEASUREMENT: ClassVar["StopCause"]
+    FOLLOWING_ERROR: ClassVar["StopCause"]
+    LOOP_STALL: ClassVar["StopCause"]
 
 
 class CommandSource(_Enumeration):
@@ -53,16 +61,26 @@ class SessionState(_Enumeration):
 
 
 class Joint:
-    """Positions are in radians for REVOLUTE, and in metres otherwise."""
+    """Positions are in radians for REVOLUTE and CONTINUOUS, and in metres otherwise."""
     name: Final[str]
     type: Final[JointType]
     min_position: Final[float]
     max_position: Final[float]
     max_velocity: Final[float]
     max_acceleration: Final[float]
+    max_jerk: Final[float | None]
+    max_following_error: Final[float | None]
 
-    def __init__(self, name: str, type: JointType, min_position: float, max_position: float,
-                 max_velocity: float, max_acceleration: float) -> None: ...
+    @overload
+    def __init__(self, name: str, type: JointType, min_position: float | None,
+                 max_position: float | None, max_velocity: float, max_acceleration: float, *,
+                 max_jerk: float | None = None,
+                 max_following_error: float | None = None) -> None: ...
+
+    @overload
+    def __init__(self, name: str, type: JointType, *, max_velocity: float, max_acceleration: float,
+                 max_jerk: float | None = None, max_following_error: float | None = None) -> None:
+        """Only a CONTINUOUS joint can omit its range."""
 
 
 class Task:
@@ -93,10 +111,13 @@ class Counters:
     owner_change_count: Final[int]
     rejected_packet_count: Final[int]
     saved_outcome_count: Final[int]
+    invalid_measurement_count: Final[int]
+    following_error_count: Final[int]
+    loop_stall_count: Final[int]
 
 
 class Status:
-    """`refusal` says why the newest request produced no chunk."""
+    """`refusal` says why the runtime has stopped the arm, or the newest request produced no chunk."""
     state: Final[SessionState]
     refusal: Final[str]
     boot_count: Final[int]

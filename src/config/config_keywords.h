@@ -8,6 +8,7 @@ namespace fleetbrain {
 
 inline constexpr int kConfigFormatVersion = 1;
 inline const std::vector<std::string_view> kLogLevelNames = {"debug", "info", "warning", "error"};
-inline const std::vector<std::string_view> kJointTypeNames = {"revolute", "prismatic", "gripper"};
+inline const std::vector<std::string_view> kJointTypeNames = {"revolute", "prismatic", "gripper",
+                                                              "continuous"};
 
 }  // namespace fleetbrain

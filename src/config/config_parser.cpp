@@ -64,11 +64,14 @@ void read_simulated_policy(const TomlTable& table, SimulatedPolicyConfig& policy
 }
 
 JointSpecification read_joint(const TomlTable& table) {
-  table.require_keys(
-      {"name", "type", "min_position", "max_position", "max_velocity", "max_acceleration"});
+  table.require_keys({"name", "type", "max_velocity", "max_acceleration"});
   JointSpecification joint{.name = table.get_string("name"),
                            .type = table.get_keyword("type", JointType::kRevolute, kJointTypeNames),
                            .min_position = table.get_number("min_position", 0)};
+  if (joint.type != JointType::kContinuous || table.has_key("min_position") ||
+      table.has_key("max_position")) {
+    table.require_keys({"min_position", "max_position"});
+  }
   joint.max_position = table.get_number("max_position", 0, joint.min_position);
   joint.max_velocity = table.get_number("max_velocity", 0, 1e-6);
   joint.max_acceleration = table.get_number("max_acceleration", 0, 1e-6);

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "common/bytes.h"
+#include "common/joint_limits.h"
 #include "protocol/keys.h"
 
 namespace fleetbrain {
@@ -131,9 +132,10 @@ Result<> decode_tensor(proto::Tensor& message, Tensor& output) {
 std::uint64_t compute_joint_fingerprint(std::span<const JointSpecification> joints) {
   std::string content;
   for (const JointSpecification& joint : joints) {
+    const PositionRange range = get_position_range(joint);
     append_fields(content, static_cast<std::uint32_t>(joint.name.size()),
-                  static_cast<std::uint8_t>(joint.type), round_limit(joint.min_position),
-                  round_limit(joint.max_position), round_limit(joint.max_velocity),
+                  static_cast<std::uint8_t>(joint.type), round_limit(range.min_position),
+                  round_limit(range.max_position), round_limit(joint.max_velocity),
                   round_limit(joint.max_acceleration));
     content += joint.name;
   }
@@ -143,13 +145,14 @@ std::uint64_t compute_joint_fingerprint(std::span<const JointSpecification> join
 }
 
 std::vector<std::string> describe_joints(std::span<const JointSpecification> joints) {
-  constexpr std::array kTypeNames = {"revolute", "prismatic", "gripper"};
+  constexpr std::array kTypeNames = {"revolute", "prismatic", "gripper", "continuous"};
   std::vector<std::string> descriptions;
   for (const JointSpecification& joint : joints) {
+    const PositionRange range = get_position_range(joint);
     descriptions.push_back("name=" + joint.name +
                            " type=" + kTypeNames.at(static_cast<std::size_t>(joint.type)) +
-                           " min_position=" + format_limit(joint.min_position) +
-                           " max_position=" + format_limit(joint.max_position) +
+                           " min_position=" + format_limit(range.min_position) +
+                           " max_position=" + format_limit(range.max_position) +
                            " max_velocity=" + format_limit(joint.max_velocity) +
                            " max_acceleration=" + format_limit(joint.max_acceleration));
   }

@@ -2,6 +2,7 @@
 #include <set>
 
 #include "common/check.h"
+#include "common/joint_limits.h"
 #include "fleetbrain/robot_types.h"
 
 namespace fleetbrain {
@@ -20,8 +21,10 @@ Result<> validate_joint(const JointSpecification& joint) {
     return Error{"joint \"" + joint.name + "\": " + field + "=" + std::to_string(value) +
                  ", expected a finite value above " + expected};
   };
-  if (!std::isfinite(joint.min_position) || !std::isfinite(joint.max_position) ||
-      joint.max_position <= joint.min_position) {
+  const bool is_unbounded =
+      joint.type == JointType::kContinuous && get_position_range(joint) == PositionRange{};
+  if (!is_unbounded && (!std::isfinite(joint.min_position) || !std::isfinite(joint.max_position) ||
+                        joint.max_position <= joint.min_position)) {
     return make_error("max_position", joint.max_position,
                       "a finite min_position=" + std::to_string(joint.min_position));
   }
@@ -30,6 +33,16 @@ Result<> validate_joint(const JointSpecification& joint) {
   }
   if (!std::isfinite(joint.max_acceleration) || joint.max_acceleration <= 0) {
     return make_error("max_acceleration", joint.max_acceleration, "0");
+  }
+  if (joint.max_jerk && (!std::isfinite(*joint.max_jerk) || *joint.max_jerk <= 0)) {
+    return make_error("max_jerk", *joint.max_jerk, "0");
+  }
+  if (joint.max_following_error && !(*joint.max_following_error > 0)) {
+    return make_error("max_following_error", *joint.max_following_error, "0, or infinity");
+  }
+  if (joint.type == JointType::kGripper && (joint.max_jerk || joint.max_following_error)) {
+    return Error{"joint \"" + joint.name +
+                 "\": a gripper takes neither max_jerk nor max_following_error"};
   }
   return {};
 }

@@ -10,7 +10,10 @@ from numpy.typing import ArrayLike, NDArray
 
 @dataclass(frozen=True)
 class Joint:
-    """`type` is "revolute" (radians), "prismatic" or "gripper" (metres)."""
+    """`type` is "revolute" or "continuous" (radians), "prismatic" or "gripper" (metres).
+
+    The range of a continuous joint can be infinite.
+    """
 
     name: str
     type: str

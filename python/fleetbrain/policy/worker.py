@@ -28,6 +28,12 @@ MAX_CONSECUTIVE_WARM_UP_SIZE = 16
 logger = logging.getLogger("fleetbrain.policy")
 
 
+def decode_joint(fields: dict[str, Any]) -> Joint:
+    if fields["type"] == "continuous" and fields["min_position"] == fields["max_position"] == 0:
+        fields = {**fields, "min_position": -math.inf, "max_position": math.inf}
+    return Joint(**fields)
+
+
 class Worker:
     """Runs the policy function, and keeps one robot's bad input from failing the others."""
 
@@ -36,14 +42,15 @@ class Worker:
         self.compute_chunks = compute_chunks
         self.example_tensors = example_tensors
         self.example_task = example_task
-        self.joints = tuple(Joint(**joint) for joint in settings["joints"])
+        self.joints = tuple(decode_joint(joint) for joint in settings["joints"])
         self.max_batch: int = settings["max_batch"]
         self.horizon_s: float = settings["horizon_s"]
         self.last_log_time = -math.inf
 
     def make_example(self) -> Observation:
         """Returns a robot at rest in the middle of each joint's range."""
-        middle = [(joint.min_position + joint.max_position) / 2 for joint in self.joints]
+        middle = [(joint.min_position + joint.max_position) / 2
+                  if math.isfinite(joint.min_position) else 0 for joint in self.joints]
         positions = np.array([middle] * 3, np.float32)
         velocities = np.zeros_like(positions)
         delay_s = self.horizon_s / 8
