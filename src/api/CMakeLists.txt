@@ -1,4 +1,5 @@
-fleetbrain_add_library(api fleetbrain::config fleetbrain::ledger nlohmann_json::nlohmann_json)
+fleetbrain_add_library(api fleetbrain::config fleetbrain::http fleetbrain::ledger
+                       nlohmann_json::nlohmann_json)
 
 # The dashboard's files become string literals, which dashboard_routes.cpp includes.
 file(GLOB web_files CONFIGURE_DEPENDS

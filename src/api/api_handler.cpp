@@ -167,6 +167,10 @@ void ApiHandler::handle_request(BrainTime now, const HttpRequest& request,
   }
 }
 
+std::optional<HttpResponse> ApiHandler::authenticate_request(const HttpRequest& request) const {
+  return check_token(tokens_, request, ApiRole::kRead);
+}
+
 void ApiHandler::add_route(Route route) { routes_.push_back(std::move(route)); }
 
 void ApiHandler::call_ledger(BrainTime now, proto::LedgerRequest request, HttpCallback callback,

@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "api/http.h"
 #include "api/token_set.h"
 #include "config/cluster_config.h"
+#include "http/http_message.h"
 #include "ledger/ledger_client.h"
 
 namespace fleetbrain {
@@ -47,8 +47,10 @@ class ApiHandler {
   ApiHandler(const ApiHandler&) = delete;
   ApiHandler& operator=(const ApiHandler&) = delete;
 
-  // `callback` runs exactly once, possibly inside this call, and within 65 s.
+  // `callback` runs exactly once, possibly inside this call.
   void handle_request(BrainTime now, const HttpRequest& request, const HttpCallback& callback);
+  // Returns the refusal of a request that has no valid token of any role.
+  [[nodiscard]] std::optional<HttpResponse> authenticate_request(const HttpRequest& request) const;
   void update_config(std::shared_ptr<const ClusterConfig> config) { config_ = std::move(config); }
   void update_tokens(TokenSet tokens) { tokens_ = std::move(tokens); }
 

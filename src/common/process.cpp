@@ -39,6 +39,11 @@ std::string describe_wait_status(int wait_status) {
   return "exit status " + std::to_string(WEXITSTATUS(wait_status));
 }
 
+std::size_t get_open_file_limit() {
+  rlimit limit{};
+  return getrlimit(RLIMIT_NOFILE, &limit) == 0 ? limit.rlim_cur : RLIM_INFINITY;
+}
+
 void raise_open_file_limit() {
   rlimit limit{};
   if (getrlimit(RLIMIT_NOFILE, &limit) == 0) {

@@ -17,4 +17,7 @@ std::string describe_wait_status(int wait_status);
 // Raises the soft limit on open files to the hard limit, which children inherit.
 void raise_open_file_limit();
 
+// Returns the soft limit on open files.
+std::size_t get_open_file_limit();
+
 }  // namespace fleetbrain

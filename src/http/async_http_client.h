@@ -4,8 +4,8 @@
 #include <functional>
 #include <memory>
 
-#include "api/http.h"
 #include "fleetbrain/result.h"
+#include "http/http_message.h"
 #include "http/url.h"
 #include "net/event_loop.h"
 

@@ -3,8 +3,8 @@
 #include <filesystem>
 #include <memory>
 
-#include "api/http.h"
 #include "fleetbrain/result.h"
+#include "http/http_message.h"
 #include "http/url.h"
 
 namespace fleetbrain {

@@ -1,9 +1,11 @@
 #include "http/http_server.h"
 
 #include <fmt/format.h>
+#include <netinet/tcp.h>
 
 #include <boost/asio/post.hpp>
 
+#include "common/process.h"
 #include "http/http_session.h"
 #include "logging/log.h"
 
@@ -17,6 +19,23 @@ Duration get_check_period(const ApiSettings& settings) {
 
 // A further worker is used for each this many connections, so a quiet server wakes one thread.
 constexpr std::size_t kConnectionsPerWorker = 8;
+// An evicted connection keeps its descriptor until its worker runs. Above this count, accepting
+// pauses.
+constexpr std::size_t kMaxClosingConnectionCount = 32;
+constexpr Duration kAcceptPause = 1ms;
+// Keeps an unread response in the server's memory budget, and out of the kernel's send buffer.
+constexpr int kMaxUnsentBytes = 64 << 10;
+
+// The other half of the descriptors is for the rest of the process, such as its stores.
+std::size_t compute_connection_limit(const ApiSettings& settings) {
+  const std::size_t limit = std::min(settings.max_connections, get_open_file_limit() / 2);
+  if (limit < settings.max_connections) {
+    log_event(LogLevel::kWarning, "api_connections_limited",
+              {{"max_connections", static_cast<std::int64_t>(limit)},
+               {"open_file_limit", static_cast<std::int64_t>(get_open_file_limit())}});
+  }
+  return limit;
+}
 
 }  // namespace
 
@@ -28,21 +47,28 @@ class HttpServer::Worker {
         state_(std::make_shared<HttpServerState>(std::move(state))),
         timer_(loop, [this](BrainTime now) { close_expired_sessions(now); }) {}
 
-  void adopt_connection(TcpSocket socket, boost::asio::ip::tcp protocol,
+  // Returns false if the connection has been refused.
+  bool adopt_connection(TcpSocket socket, boost::asio::ip::tcp protocol,
                         std::shared_ptr<boost::asio::ssl::context> tls_context) {
     ErrorCode error;
     TcpSocket own_socket(loop_);
     const int descriptor = socket.release(error);
     if (own_socket.assign(protocol, descriptor, error)) {
       close(descriptor);
-      return;
+      return false;
     }
-    ++state_->totals->connection_count;
-    boost::asio::post(loop_, [this, own_socket = std::move(own_socket),
+    setsockopt(descriptor, IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentBytes, sizeof(int));
+    HttpConnection connection{std::move(own_socket),
+                              state_->totals->connections->add_connection(descriptor)};
+    if (!connection.entry) {
+      return false;
+    }
+    boost::asio::post(loop_, [this, connection = std::move(connection),
                               tls_context = std::move(tls_context)]() mutable {
-      start_http_session(state_, std::move(own_socket), tls_context.get());
+      start_http_session(state_, std::move(connection), tls_context.get());
       timer_.schedule_by(read_brain_clock() + get_check_period(state_->settings));
     });
+    return true;
   }
 
   void update_settings(const ApiSettings& settings) {
@@ -64,18 +90,20 @@ class HttpServer::Worker {
   LoopTimer timer_;
 };
 
-HttpServer::HttpServer(EventLoop& loop, const ApiSettings& settings, HttpHandler handler)
+HttpServer::HttpServer(EventLoop& loop, const ApiSettings& settings, HttpHandler handler,
+                       HttpAuthenticator authenticator)
     : settings_(settings),
       totals_(std::make_shared<HttpTotals>()),
       listener_(loop, [this](TcpSocket socket) { accept_connection(std::move(socket)); }) {
-  add_worker(loop, std::move(handler));
+  totals_->connections->set_max_count(compute_connection_limit(settings));
+  add_worker(loop, std::move(handler), std::move(authenticator));
 }
 
 HttpServer::~HttpServer() = default;
 
-void HttpServer::add_worker(EventLoop& loop, HttpHandler handler) {
-  workers_.push_back(
-      std::make_unique<Worker>(loop, HttpServerState{settings_, std::move(handler), totals_}));
+void HttpServer::add_worker(EventLoop& loop, HttpHandler handler, HttpAuthenticator authenticator) {
+  workers_.push_back(std::make_unique<Worker>(
+      loop, HttpServerState{settings_, std::move(handler), std::move(authenticator), totals_}));
 }
 
 Result<> HttpServer::load_certificate(const std::filesystem::path& certificate_path,
@@ -117,6 +145,7 @@ Result<> HttpServer::start_listening(const Endpoint& endpoint) {
 
 void HttpServer::update_settings(const ApiSettings& settings) {
   settings_ = settings;
+  totals_->connections->set_max_count(compute_connection_limit(settings));
   for (const auto& worker : workers_) {
     worker->update_settings(settings);
   }
@@ -124,7 +153,7 @@ void HttpServer::update_settings(const ApiSettings& settings) {
 
 HttpCounters HttpServer::get_counters() const {
   HttpCounters counters{.refused_connection_count = refused_connection_count_,
-                        .connection_count = totals_->connection_count,
+                        .connection_count = totals_->connections->get_open_count(),
                         .active_request_count = totals_->active_request_count};
   for (int status = 0; status < std::ssize(totals_->response_counts); ++status) {
     if (const std::uint64_t count = totals_->response_counts[status]; count > 0) {
@@ -135,22 +164,23 @@ HttpCounters HttpServer::get_counters() const {
 }
 
 void HttpServer::accept_connection(TcpSocket socket) {
-  if (totals_->connection_count >= settings_.max_connections) {
+  if (!select_worker().adopt_connection(std::move(socket),
+                                        to_tcp_endpoint(get_endpoint()).protocol(), tls_context_)) {
     ++refused_connection_count_;
     log_event(LogLevel::kWarning, "api_connection_refused",
               {{"max_connections", static_cast<std::int64_t>(settings_.max_connections)}});
-    return;
   }
-  select_worker().adopt_connection(std::move(socket), to_tcp_endpoint(get_endpoint()).protocol(),
-                                   tls_context_);
+  if (totals_->connections->get_closing_count() > kMaxClosingConnectionCount) {
+    listener_.pause_accepting(kAcceptPause);
+  }
 }
 
 HttpServer::Worker& HttpServer::select_worker() {
   if (workers_.size() == 1) {
     return *workers_.front();
   }
-  const std::size_t worker_count =
-      std::min(workers_.size() - 1, 1 + totals_->connection_count / kConnectionsPerWorker);
+  const std::size_t worker_count = std::min(
+      workers_.size() - 1, 1 + totals_->connections->get_open_count() / kConnectionsPerWorker);
   return *workers_[1 + accepted_connection_count_++ % worker_count];
 }
 

@@ -7,8 +7,8 @@
 #include <memory>
 #include <vector>
 
-#include "api/http.h"
 #include "config/config_file.h"
+#include "http/http_message.h"
 #include "net/event_loop.h"
 
 namespace boost::asio::ssl {
@@ -21,6 +21,9 @@ namespace fleetbrain {
 using HttpHandler =
     std::function<void(BrainTime now, const HttpRequest& request, HttpCallback callback)>;
 
+// Returns the refusal of a request whose Authorization header is not valid. The body is empty.
+using HttpAuthenticator = std::function<std::optional<HttpResponse>(const HttpRequest& request)>;
+
 struct HttpCounters {
   std::map<int, std::uint64_t> response_counts;  // By status code.
   std::uint64_t refused_connection_count = 0;
@@ -31,14 +34,17 @@ struct HttpCounters {
 struct HttpTotals;
 
 // An HTTP/1.1 server with keep-alive, and with limits on connections, sizes and times.
+// `authenticator` decides which clients may hold connections and memory, by default all. It does
+// not replace the handler's own check.
 class HttpServer {
  public:
-  HttpServer(EventLoop& loop, const ApiSettings& settings, HttpHandler handler);
+  HttpServer(EventLoop& loop, const ApiSettings& settings, HttpHandler handler,
+             HttpAuthenticator authenticator = {});
   ~HttpServer();
 
   // From now on connections are served on the added loops, and only accepted on the first. The
   // thread of `loop` must not have started, and must stop before the server is destroyed.
-  void add_worker(EventLoop& loop, HttpHandler handler);
+  void add_worker(EventLoop& loop, HttpHandler handler, HttpAuthenticator authenticator = {});
 
   // Later connections use TLS with this certificate chain. On an error the old one stays.
   Result<> load_certificate(const std::filesystem::path& certificate_path,

@@ -20,9 +20,8 @@ using RequestParser = http::request_parser<http::string_body>;
 constexpr std::size_t kMaxHeaderBytes = 16 << 10;
 constexpr std::size_t kMinReadBytes = 2 << 10;
 constexpr std::size_t kMaxReadBytes = 64 << 10;
-// Bodies above kSmallBodyBytes share one budget, so that they cannot block the small ones.
+// Bodies above kSmallBodyBytes count against a budget, so that they cannot block the small ones.
 constexpr std::size_t kSmallBodyBytes = 16 << 10;
-constexpr std::size_t kMaxReservedBodyBytes = 16 * kMaxHttpBodyBytes;
 
 HttpResponse make_parse_problem(ErrorCode error) {
   if (error == http::error::body_limit) {
@@ -43,10 +42,9 @@ bool expects_continue(const RequestParser& parser) {
   return boost::beast::iequals(parser.get()[http::field::expect], "100-continue");
 }
 
-void convert_request(RequestParser::value_type& message, HttpRequest& request) {
+void convert_header(const RequestParser::value_type& message, HttpRequest& request) {
   request.method = message.method_string();
   request.target = message.target();
-  request.body = std::move(message.body());
   // Assigning to the previous request's strings reuses their memory.
   request.headers.resize(std::distance(message.begin(), message.end()));
   auto header = request.headers.begin();
@@ -55,6 +53,15 @@ void convert_request(RequestParser::value_type& message, HttpRequest& request) {
     header->value.assign(field.value().data(), field.value().size());
     ++header;
   }
+}
+
+// Replaces a response that does not fit the memory budget.
+HttpResponse make_budget_problem(const HttpRequest& request, std::size_t byte_count) {
+  const std::string cause = fmt::format(
+      "the response of {} bytes exceeds the memory budget, because others are unread", byte_count);
+  return request.method == "GET"
+             ? make_problem_response(429, cause)
+             : make_problem_response(503, cause + "; send the same request again");
 }
 
 void format_response_header(const HttpResponse& response, bool keeps_alive, std::string& output) {
@@ -71,15 +78,15 @@ void format_response_header(const HttpResponse& response, bool keeps_alive, std:
 template <typename Stream>
 class Session final : public HttpSession, public std::enable_shared_from_this<Session<Stream>> {
  public:
-  Session(std::shared_ptr<HttpServerState> state, Stream stream)
-      : state_(std::move(state)), stream_(std::move(stream)) {
+  Session(std::shared_ptr<HttpServerState> state, Stream stream,
+          std::unique_ptr<ConnectionTable::Entry> entry)
+      : state_(std::move(state)), stream_(std::move(stream)), entry_(std::move(entry)) {
     state_->sessions.insert(this);
   }
 
   ~Session() override {
     finish_request();
     state_->sessions.erase(this);
-    --state_->totals->connection_count;
   }
 
   void start_session() {
@@ -98,7 +105,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
 
   void close_if_expired(BrainTime now) override {
     if (now >= deadline_) {
-      close_socket(get_socket());
+      entry_->shut_down_socket();
     }
   }
 
@@ -152,13 +159,8 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
       if (!error && !had_header && has_unknown_transfer_coding(*parser_)) {
         error = http::error::bad_transfer_encoding;
       }
-      if (error) {
-        send_response(make_parse_problem(error), /*keeps_alive=*/false);
-        return;
-      }
-      if (!parser_->is_done() && !reserve_body()) {
-        send_response(make_problem_response(429, "too many large requests are in progress"),
-                      /*keeps_alive=*/false);
+      if (auto refusal = error ? make_parse_problem(error) : admit_input(had_header)) {
+        send_response(*std::move(refusal), /*keeps_alive=*/false);
         return;
       }
       if (!had_header && !parser_->is_done() && expects_continue(*parser_)) {
@@ -169,21 +171,57 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
     parser_->is_done() ? dispatch_request() : read_input();
   }
 
-  // Returns false if a large body does not fit the budget. A chunked body declares no size, so it
-  // reserves the maximum once it has become large.
-  bool reserve_body() {
+  // Reserves what the request needs so far. This and the next two return the refusal, if any.
+  std::optional<HttpResponse> admit_input(bool had_header) {
+    if (!had_header) {
+      convert_header(parser_->get(), request_);
+      if (!authenticate_client() && !entry_->try_mark_busy()) {
+        return make_problem_response(429, "too many requests are in progress on this server");
+      }
+    }
+    return parser_->is_done() ? std::nullopt : reserve_body();
+  }
+
+  std::optional<HttpResponse> authenticate_client() {
+    const std::string_view credentials =
+        find_header(request_.headers, "Authorization").value_or("");
+    if (is_authenticated_ && credentials == client_key_) {
+      return std::nullopt;
+    }
+    auto refusal = state_->authenticator ? state_->authenticator(request_) : std::nullopt;
+    is_authenticated_ = !refusal;
+    client_key_ = refusal ? "" : credentials;
+    return refusal;
+  }
+
+  // A chunked body declares no size, so it reserves the maximum once it has become large.
+  std::optional<HttpResponse> reserve_body() {
     const auto declared_bytes = parser_->content_length();
     if (reserved_body_bytes_ > 0 ||
         declared_bytes.value_or(parser_->get().body().size()) <= kSmallBodyBytes) {
-      return true;
+      return std::nullopt;
+    }
+    is_authenticated_ = false;  // The credentials may have been revoked since their last check.
+    if (auto refusal = authenticate_client()) {
+      return refusal;
     }
     const std::size_t size = declared_bytes.value_or(kMaxHttpBodyBytes);
-    if (state_->totals->reserved_body_bytes.fetch_add(size) + size > kMaxReservedBodyBytes) {
-      state_->totals->reserved_body_bytes -= size;
-      return false;
+    if (!state_->totals->request_budget.try_reserve_bytes(client_key_, size)) {
+      return make_problem_response(429, "too many large requests are in progress");
     }
     reserved_body_bytes_ = size;
-    return true;
+    return std::nullopt;
+  }
+
+  void reserve_response(HttpResponse& response) {
+    if (const std::size_t size = response.body.size(); size > kSmallBodyBytes) {
+      if (state_->totals->response_budget.try_reserve_bytes(client_key_, size)) {
+        reserved_response_bytes_ = size;
+      } else {
+        response = make_budget_problem(request_, size);
+      }
+      response.body.shrink_to_fit();
+    }
   }
 
   void send_continue() {
@@ -197,7 +235,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   }
 
   void dispatch_request() {
-    convert_request(parser_->get(), request_);
+    request_.body = std::move(parser_->get().body());
     deadline_ = BrainTime::max();
     is_active_ = true;
     ++state_->totals->active_request_count;
@@ -205,9 +243,12 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
                     [self = this->shared_from_this()](BrainTime, HttpResponse response) {
                       self->send_response(std::move(response), self->parser_->keep_alive());
                     });
+    // The reservation now covers what the handler has kept of the body.
+    std::string().swap(request_.body);
   }
 
   void send_response(HttpResponse response, bool keeps_alive) {
+    reserve_response(response);
     ++state_->totals->response_counts.at(response.status);
     set_timeout(state_->settings.request_timeout);
     format_response_header(response, keeps_alive, output_header_);
@@ -229,11 +270,13 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
 
   void finish_request() {
     state_->totals->active_request_count -= std::exchange(is_active_, false) ? 1 : 0;
-    state_->totals->reserved_body_bytes -= reserved_body_bytes_;
+    entry_->mark_idle(is_authenticated_);
+    state_->totals->response_budget.release_bytes(client_key_,
+                                                  std::exchange(reserved_response_bytes_, 0));
+    state_->totals->request_budget.release_bytes(client_key_, reserved_body_bytes_);
     if (std::exchange(reserved_body_bytes_, 0) > 0) {
       input_.shrink_to_fit();
     }
-    std::string().swap(request_.body);
     std::string().swap(output_body_);
     parser_.reset();
   }
@@ -274,6 +317,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
 
   std::shared_ptr<HttpServerState> state_;
   Stream stream_;
+  std::unique_ptr<ConnectionTable::Entry> entry_;  // Destroyed before `stream_`.
   BrainTime deadline_;
   boost::beast::flat_buffer input_;
   std::optional<RequestParser> parser_;
@@ -281,20 +325,27 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   std::string output_header_;
   std::string output_body_;
   std::size_t reserved_body_bytes_ = 0;
+  std::size_t reserved_response_bytes_ = 0;
+  std::string client_key_;  // The Authorization header if it is valid, and otherwise empty.
+  bool is_authenticated_ = false;
   bool is_idle_ = true;  // No byte of the next request has arrived.
   bool is_active_ = false;
 };
 
 }  // namespace
 
-void start_http_session(std::shared_ptr<HttpServerState> state, TcpSocket socket,
+void start_http_session(std::shared_ptr<HttpServerState> state, HttpConnection connection,
                         asio::ssl::context* tls_context) {
   if (tls_context != nullptr) {
     // The stream holds its own reference to the OpenSSL context, so a reload can replace it.
-    TlsStream stream(std::move(socket), *tls_context);
-    std::make_shared<Session<TlsStream>>(std::move(state), std::move(stream))->start_session();
+    TlsStream stream(std::move(connection.socket), *tls_context);
+    std::make_shared<Session<TlsStream>>(std::move(state), std::move(stream),
+                                         std::move(connection.entry))
+        ->start_session();
   } else {
-    std::make_shared<Session<TcpSocket>>(std::move(state), std::move(socket))->start_session();
+    std::make_shared<Session<TcpSocket>>(std::move(state), std::move(connection.socket),
+                                         std::move(connection.entry))
+        ->start_session();
   }
 }
 

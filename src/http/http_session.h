@@ -6,7 +6,9 @@
 #include <memory>
 #include <unordered_set>
 
+#include "http/connection_table.h"
 #include "http/http_server.h"
+#include "http/memory_budget.h"
 
 namespace fleetbrain {
 
@@ -20,21 +22,28 @@ class HttpSession {
 // Shared by all event loops of one server.
 struct HttpTotals {
   std::array<std::atomic<std::uint64_t>, 600> response_counts{};  // By status code.
-  std::atomic<std::size_t> connection_count = 0;
+  std::shared_ptr<ConnectionTable> connections = std::make_shared<ConnectionTable>();
   std::atomic<std::size_t> active_request_count = 0;
-  std::atomic<std::size_t> reserved_body_bytes = 0;
+  MemoryBudget request_budget{16 * kMaxHttpBodyBytes};
+  MemoryBudget response_budget{8 * kMaxHttpBodyBytes};
 };
 
 // Shared by the sessions of one event loop, which can destroy them after the server.
 struct HttpServerState {
   ApiSettings settings;
   HttpHandler handler;
+  HttpAuthenticator authenticator;
   std::shared_ptr<HttpTotals> totals;
   std::unordered_set<HttpSession*> sessions;
 };
 
-// The caller has counted the connection. `tls_context` is nullptr for plain HTTP.
-void start_http_session(std::shared_ptr<HttpServerState> state, TcpSocket socket,
+struct HttpConnection {
+  TcpSocket socket;
+  std::unique_ptr<ConnectionTable::Entry> entry;  // Destroyed before `socket`.
+};
+
+// `tls_context` is nullptr for plain HTTP.
+void start_http_session(std::shared_ptr<HttpServerState> state, HttpConnection connection,
                         boost::asio::ssl::context* tls_context);
 
 }  // namespace fleetbrain

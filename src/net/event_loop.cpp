@@ -68,16 +68,24 @@ Endpoint TcpListener::get_endpoint() const {
   return to_endpoint(*acceptor_.local_endpoint().data());
 }
 
+void TcpListener::pause_accepting(Duration duration) {
+  is_paused_ = true;
+  retry_timer_.schedule_by(read_brain_clock() + duration);
+}
+
 void TcpListener::accept_connection() {
+  is_paused_ = false;
   acceptor_.async_accept([this](ErrorCode error, TcpSocket socket) {
     if (!error) {
       socket.set_option(asio::ip::tcp::no_delay(true), error);
       handle_connection_(std::move(socket));
-      accept_connection();
+      if (!is_paused_) {
+        accept_connection();
+      }
     } else if (error != asio::error::operation_aborted) {
       // Without a delay, a lack of file descriptors would make this a busy loop.
       log_event(LogLevel::kWarning, "accept_failed", {{"error", error.message()}});
-      retry_timer_.schedule_by(read_brain_clock() + 100ms);
+      pause_accepting(100ms);
     }
   });
 }

@@ -49,12 +49,15 @@ class TcpListener {
   Result<> start_listening(const Endpoint& endpoint);
   // The bound address, which has the actual port if port 0 was requested.
   [[nodiscard]] Endpoint get_endpoint() const;
+  // For `handle_connection`: further connections wait in the kernel's backlog for `duration`.
+  void pause_accepting(Duration duration);
 
  private:
   void accept_connection();
 
   boost::asio::basic_socket_acceptor<boost::asio::ip::tcp, EventLoop::executor_type> acceptor_;
   LoopTimer retry_timer_;
+  bool is_paused_ = false;
   std::function<void(TcpSocket socket)> handle_connection_;
 };
 

@@ -8,6 +8,7 @@
 
 #include "common/bytes.h"
 #include "common/check.h"
+#include "common/process.h"
 #include "logging/log.h"
 #include "net/peer_sender.h"
 
@@ -53,8 +54,13 @@ PeerReceiver::PeerReceiver(EventLoop& loop, BrainId brain_id, const SecretKey& c
       listener_(loop, [this](TcpSocket socket) { accept_connection(std::move(socket)); }) {}
 
 void PeerReceiver::accept_connection(TcpSocket socket) {
-  if (unauthenticated_connections_.size() >= kMaxUnauthenticatedConnectionCount) {
-    return;
+  // Silent connections may neither exhaust the descriptors nor lock out a brain.
+  if (unauthenticated_connections_.size() >=
+      std::min(kMaxUnauthenticatedConnectionCount, get_open_file_limit() / 8)) {
+    const auto oldest = std::ranges::min_element(unauthenticated_connections_, {},
+                                                 &Connection::authentication_deadline);
+    close_socket((*oldest)->socket);
+    unauthenticated_connections_.erase(oldest);
   }
   enable_keepalive(socket);
   const auto connection = std::make_shared<Connection>(

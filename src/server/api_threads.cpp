@@ -4,6 +4,7 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
+#include <deque>
 #include <thread>
 
 namespace fleetbrain {
@@ -35,7 +36,8 @@ class ApiThreads::Worker : public LedgerClient {
         api_(config, tokens, *this) {}
 
   void start_thread(HttpServer& server) {
-    server.add_worker(loop_, std::bind_front(&Worker::handle_request, this));
+    server.add_worker(loop_, std::bind_front(&Worker::handle_request, this),
+                      std::bind_front(&ApiHandler::authenticate_request, &api_));
     thread_ = std::thread([this] {
       pthread_setname_np(pthread_self(), "api");
       const auto guard = boost::asio::make_work_guard(loop_);
@@ -72,14 +74,29 @@ class ApiThreads::Worker : public LedgerClient {
       api_.handle_request(now, request, callback);
       return;
     }
+    forwarded_requests_.emplace_back(request, std::move(callback));
+    if (forwarded_requests_.size() == 1) {
+      forward_next_request();
+    }
+  }
+
+  // One at a time, so that requests that need no token cannot fill the ledger thread's queue.
+  void forward_next_request() {
+    auto& [request, callback] = forwarded_requests_.front();
     // ApiHandler copies its callback, and no copy may keep the connection on the ledger thread.
     const auto shared_callback =
         std::make_shared<HttpCallback>(bind_to_loop(loop_, std::move(callback)));
-    boost::asio::post(ledger_loop_, [this, request, shared_callback] {
+    boost::asio::post(ledger_loop_, [this, request = std::move(request), shared_callback] {
       ledger_thread_api_.handle_request(read_brain_clock(), request,
                                         [shared_callback](BrainTime time, HttpResponse response) {
                                           (*shared_callback)(time, std::move(response));
                                         });
+      boost::asio::post(loop_, [this] {
+        forwarded_requests_.pop_front();
+        if (!forwarded_requests_.empty()) {
+          forward_next_request();
+        }
+      });
     });
   }
 
@@ -88,6 +105,7 @@ class ApiThreads::Worker : public LedgerClient {
   LedgerClient& ledger_;
   ApiHandler& ledger_thread_api_;
   ApiHandler api_;
+  std::deque<std::pair<HttpRequest, HttpCallback>> forwarded_requests_;
   std::thread thread_;
 };
 

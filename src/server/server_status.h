@@ -2,9 +2,9 @@
 
 #include <string>
 
-#include "api/http.h"
 #include "brain/brain_status.h"
 #include "config/cluster_config.h"
+#include "http/http_message.h"
 #include "http/http_server.h"
 #include "net/peer_receiver.h"
 #include "net/peer_sender.h"

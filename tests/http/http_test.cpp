@@ -33,7 +33,28 @@ bool write_ed25519_key(const std::filesystem::path& path, const EVP_CIPHER* ciph
                                   passphrase.data()) == 1;
 }
 
-// The server echoes each request's target and body, or for "/host" its Host header.
+// Echoes the request's target and body, except for the targets "/host" and "/large".
+void echo_request(BrainTime now, const HttpRequest& request, const HttpCallback& reply) {
+  if (request.target == "/host") {
+    reply(now, {.body = std::string(find_header(request.headers, "Host").value_or(""))});
+  } else if (request.target == "/large") {
+    reply(now, {.body = std::string(4 * kMaxHttpBodyBytes, 'x')});
+  } else {
+    reply(now, {.body = request.target + request.body});
+  }
+}
+
+std::optional<HttpResponse> refuse_invalid_token(const HttpRequest& request) {
+  return find_header(request.headers, "Authorization") == "invalid"
+             ? std::optional(make_problem_response(401, ""))
+             : std::nullopt;
+}
+
+std::string make_upload_header(const std::string& token, std::size_t body_size) {
+  return "POST / HTTP/1.1\r\nExpect: 100-continue\r\nAuthorization: " + token +
+         "\r\nContent-Length: " + std::to_string(body_size) + "\r\n\r\n";
+}
+
 class HttpTest : public testing::Test {
  protected:
   void start_server(const ApiSettings& settings = {}) {
@@ -51,6 +72,14 @@ class HttpTest : public testing::Test {
     return socket;
   }
 
+  // Returns the first status. The connection stays in `open_sockets`, with the rest unread.
+  int start_request(std::string_view bytes) {
+    std::string text;
+    asio::read_until(open_sockets.emplace_back(send_bytes(bytes)), asio::dynamic_buffer(text),
+                     '\n');
+    return std::stoi(text.substr(text.find(' ')));
+  }
+
   static std::string read_until_closed(TcpSocket socket) {
     std::string text;
     ErrorCode ignored_error;
@@ -60,11 +89,8 @@ class HttpTest : public testing::Test {
 
   EventLoop loop;
   EventLoop client_loop;
-  HttpServer server{
-      loop, {}, [](BrainTime now, const HttpRequest& request, const HttpCallback& reply) {
-        const std::string host(find_header(request.headers, "Host").value_or(""));
-        reply(now, {.body = request.target == "/host" ? host : request.target + request.body});
-      }};
+  HttpServer server{loop, {}, echo_request, refuse_invalid_token};
+  std::vector<TcpSocket> open_sockets;
   Endpoint endpoint;
   std::jthread thread;
 };
@@ -78,7 +104,6 @@ TEST_F(HttpTest, ServesBodiesUpToTheLimitOnOneConnection) {
     ASSERT_TRUE(response) << response.error().message;
     EXPECT_TRUE(response->body == "/a" + body);
   }
-  EXPECT_EQ(read_until_closed(send_bytes("")), "");
   const std::string oversized_body(kMaxHttpBodyBytes + 1, 'x');
   EXPECT_EQ(client.send_request({"POST", "/a", {}, oversized_body}, kTimeout)->status, 413);
 }
@@ -125,15 +150,13 @@ TEST_F(HttpTest, RefusesAnOversizedTrailerThatArrivesInOneRead) {
 
 TEST_F(HttpTest, LimitsTheMemoryOfLargeBodiesWithoutBlockingSmallOnes) {
   start_server({.request_timeout = kTimeout});
-  const std::string request = "POST / HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: " +
-                              std::to_string(kMaxHttpBodyBytes) + "\r\n\r\n";
-  std::vector<TcpSocket> sockets;
-  for (int index = 0; index < 16; ++index) {
-    std::string text;
-    asio::read_until(sockets.emplace_back(send_bytes(request)), asio::dynamic_buffer(text), '\n');
-    ASSERT_THAT(text, StartsWith("HTTP/1.1 100"));
+  for (int index = 0; index <= 16; ++index) {
+    ASSERT_EQ(start_request(make_upload_header("invalid", kMaxHttpBodyBytes)), 401);
+    ASSERT_EQ(start_request(make_upload_header("a", kMaxHttpBodyBytes)), index < 16 ? 100 : 429);
   }
-  EXPECT_THAT(read_until_closed(send_bytes(request)), StartsWith("HTTP/1.1 429"));
+  for (int index = 0; index <= 8; ++index) {
+    ASSERT_EQ(start_request(make_upload_header("b", kMaxHttpBodyBytes)), index < 8 ? 100 : 429);
+  }
   HttpClient client(make_origin(endpoint), {});
   EXPECT_EQ(client.send_request({"POST", "/a", {}, "small"}, kTimeout)->status, 200);
 }
@@ -156,6 +179,48 @@ TEST_F(HttpTest, ChargesAChunkedBodyToTheBudgetOnlyOnceItIsLarge) {
   EXPECT_THAT(read_until_closed(send_bytes(header + "\r\n2\r\nab\r\n0\r\n\r\n")), EndsWith("/ab"));
   EXPECT_THAT(read_until_closed(send_bytes(header + "\r\n8000\r\n" + std::string(0x8000, 'x'))),
               StartsWith("HTTP/1.1 429"));
+}
+
+TEST_F(HttpTest, LimitsTheMemoryOfUnreadResponsesForEachClientAndInTotal) {
+  start_server({.request_timeout = kTimeout});
+  const std::pair<std::string, int> requests[] = {
+      {"a", 200}, {"a", 200}, {"a", 429}, {"b", 200}, {"c", 429}};
+  for (const auto& [token, expected_status] : requests) {
+    ASSERT_EQ(start_request("GET /large HTTP/1.1\r\nAuthorization: " + token +
+                            "\r\nConnection: close\r\n\r\n"),
+              expected_status);
+  }
+  EXPECT_EQ(start_request("POST /large HTTP/1.1\r\n\r\n"), 503);
+  EXPECT_EQ(start_request("GET /small HTTP/1.1\r\n\r\n"), 200);
+  read_until_closed(std::move(open_sockets.front()));
+  EXPECT_EQ(start_request("GET /large HTTP/1.1\r\nAuthorization: a\r\n\r\n"), 200);
+}
+
+TEST_F(HttpTest, NewConnectionEvictsASilentOneBeforeAnAuthenticatedOne) {
+  start_server({.max_connections = 16, .request_timeout = 24h});
+  ASSERT_EQ(start_request("GET /first HTTP/1.1\r\n\r\n"), 200);
+  for (int index = 0; index < 100; ++index) {
+    open_sockets.push_back(send_bytes(""));
+  }
+  EXPECT_EQ(start_request("GET / HTTP/1.1\r\nAuthorization: invalid\r\n\r\n"), 200);
+  EXPECT_EQ(read_until_closed(std::move(open_sockets[1])), "");
+  asio::write(open_sockets[0],
+              asio::buffer(std::string("GET /last HTTP/1.1\r\nConnection: close\r\n\r\n")));
+  EXPECT_THAT(read_until_closed(std::move(open_sockets[0])), EndsWith("/last"));
+}
+
+TEST_F(HttpTest, RequestsInProgressLeaveAConnectionForHealthChecks) {
+  start_server({.max_connections = 16, .request_timeout = kTimeout});
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_EQ(start_request(make_upload_header("a", 1)), index < 15 ? 100 : 429);
+  }
+  EXPECT_EQ(start_request("GET / HTTP/1.1\r\nAuthorization: invalid\r\n\r\n"), 200);
+}
+
+TEST_F(HttpTest, RefusesAConnectionIfAllOthersAreBusy) {
+  start_server({.max_connections = 1, .request_timeout = 24h});
+  ASSERT_EQ(start_request(make_upload_header("a", 1)), 100);
+  EXPECT_EQ(read_until_closed(send_bytes("")), "");
 }
 
 TEST_F(HttpTest, ClosesSilentAndUnfinishedConnections) {

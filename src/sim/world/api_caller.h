@@ -8,8 +8,8 @@
 #include <optional>
 #include <string>
 
-#include "api/http.h"
 #include "common/random.h"
+#include "http/http_message.h"
 
 namespace fleetbrain::sim {
 

@@ -1,9 +1,8 @@
-#include "api/http.h"
+#include "http/http_message.h"
 
 #include <boost/beast/core/string.hpp>
 #include <boost/beast/http/status.hpp>
-
-#include "api/json_writer.h"
+#include <nlohmann/json.hpp>
 
 namespace fleetbrain {
 
@@ -24,15 +23,11 @@ HttpResponse make_json_response(int status, std::string body) {
 HttpResponse make_problem_response(int status, std::string_view detail) {
   namespace http = boost::beast::http;
   const std::string title = http::obsolete_reason(http::int_to_status(status));
-  HttpResponse response{status,
-                        {{"Content-Type", "application/problem+json"}},
-                        JsonWriter()
-                            .begin_object()
-                            .add_string("title", title)
-                            .add_number("status", status)
-                            .add_string("detail", detail)
-                            .end_object()
-                            .finish_text()};
+  const nlohmann::ordered_json problem{{"title", title}, {"status", status}, {"detail", detail}};
+  HttpResponse response{
+      status,
+      {{"Content-Type", "application/problem+json"}},
+      problem.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace) + '\n'};
   if (status == 429 || status == 503) {
     response.headers.push_back({"Retry-After", "1"});
   }
