@@ -2,7 +2,6 @@
 
 import argparse
 import os
-import re
 import tempfile
 import time
 from pathlib import Path
@@ -29,9 +28,8 @@ def measure_leader(cluster: LocalCluster, duration_s: float) -> str:
     time.sleep(duration_s)
     shares = [(cpu_s - before.get(thread, 0)) / duration_s
               for thread, cpu_s in read_thread_cpu_s(process_id).items()]
-    peak_kib = re.findall(r"VmHWM:\s*(\d+)", Path(f"/proc/{process_id}/status").read_text())[0]
     return (f"{sum(shares):.2f} cores, busiest thread {max(shares):.0%}, "
-            f"peak memory {int(peak_kib) >> 10} MiB")
+            f"peak memory {read_peak_memory_mib(process_id)} MiB")
 
 
 def has_picked_every_task(cluster: LocalCluster) -> bool:

@@ -64,6 +64,11 @@ def start_process(arguments: Sequence[object], log_path: Path,
             preexec_fn=lambda: prctl(PR_SET_PDEATHSIG, signal.SIGKILL))
 
 
+def read_peak_memory_mib(process_id: int) -> int:
+    status = Path(f"/proc/{process_id}/status").read_text()
+    return int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) >> 10
+
+
 def run_fleetbrain(*arguments: object, expected_status: int = 0,
                    input_text: str = "") -> "subprocess.CompletedProcess[str]":
     """Runs the CLI and asserts its exit status."""
