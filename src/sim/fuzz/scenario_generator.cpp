@@ -4,6 +4,7 @@
 #include <string>
 
 #include "sim/fuzz/scenario_draft.h"
+#include "sim/fuzz/upgrade_stage.h"
 #include "sim/world/fault_plan.h"
 
 namespace fleetbrain::sim {
@@ -178,6 +179,7 @@ void draw_base_scenario(ScenarioDraft& draft) { BaseGenerator(draft).draw_scenar
 // Each stage has its own random stream, so a stage that is appended changes no earlier draw.
 constexpr std::array kStages = {
     &draw_base_scenario,
+    &draw_upgrades,
 };
 
 }  // namespace

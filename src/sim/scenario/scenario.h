@@ -69,6 +69,8 @@ struct VirtualSettings {
   // As in LedgerOptions, whose defaults apply for 0.
   std::uint32_t compaction_entry_count = 0;
   std::uint32_t snapshot_chunk_bytes = 0;
+  // The brains with lower ids support only ledger version 1, until a fault upgrades them.
+  std::uint32_t outdated_brain_count = 0;
   bool reports_disconnects = true;  // Otherwise a killed brain's peers get no TCP reset.
   // Skip a fault without a live target, and keep a disk whose loss would exceed a site's tolerance.
   bool skips_infeasible_faults = false;
@@ -135,6 +137,7 @@ struct Fault {
   std::uint32_t count = 0;
   Duration duration{};
   std::optional<Duration> restart_after;
+  bool is_upgrade = false;  // The targets restart with the newest ledger version.
   DiskState disk = DiskState::kKeep;
   double factor = 1;
   PartitionPeers peers = PartitionPeers::kAll;

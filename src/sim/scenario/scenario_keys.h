@@ -92,6 +92,7 @@ void visit_keys(Keys& keys, VirtualSettings& settings) {
   keys.visit_number("journal_failure_fraction", settings.journal_failure_fraction, 0, 1);
   keys.visit_number("compaction_entry_count", settings.compaction_entry_count, 0, 1e9);
   keys.visit_number("snapshot_chunk_bytes", settings.snapshot_chunk_bytes, 0, 1 << 20);
+  keys.visit_number("outdated_brains", settings.outdated_brain_count, 0, 1e6);
   keys.visit_boolean("reports_disconnects", settings.reports_disconnects);
   keys.visit_boolean("skips_infeasible_faults", settings.skips_infeasible_faults);
   keys.visit_boolean("requires_full_recovery", settings.requires_full_recovery);
@@ -145,6 +146,7 @@ void visit_keys(Keys& keys, Fault& fault) {
   }
   if (is_kind(fault, kBrainKill, kBrainDrain)) {
     keys.visit_number("restart_after_s", fault.restart_after, 0, kMaxSeconds);
+    keys.visit_boolean("upgrade", fault.is_upgrade);
   } else if (!is_kind(fault, kClockJump, kRobotJoin, kTaskBurst)) {
     keys.require_key("duration_s").visit_number("duration_s", fault.duration, 0, kMaxSeconds);
   }

@@ -56,6 +56,9 @@ void BrainPool::save_stale_images() {
 void BrainPool::start_fault(std::uint32_t fault_index, const std::vector<std::uint32_t>& brains) {
   const Fault& fault = context_.scenario.faults[fault_index];
   active_faults_[fault_index] = brains;
+  if (fault.is_upgrade) {
+    context_.upgraded_brains.insert(brains.begin(), brains.end());
+  }
   if (fault.kind == FaultKind::kPartition) {
     ledger_.get_partitions().add_partition(fault_index, fault, brains);
   }

@@ -10,8 +10,12 @@ namespace {
 
 constexpr Duration kBrainRequestTimeout = 1s;
 
-LedgerOptions make_options(const VirtualSettings& settings) {
+LedgerOptions make_options(const VirtualContext& context, std::uint32_t brain) {
+  const VirtualSettings& settings = context.scenario.virtual_time;
   LedgerOptions options;
+  if (brain < settings.outdated_brain_count && !context.upgraded_brains.contains(brain)) {
+    options.max_ledger_version = kLedgerVersion1;
+  }
   if (settings.compaction_entry_count > 0) {
     options.compaction_entry_count = settings.compaction_entry_count;
   }
@@ -40,7 +44,7 @@ LedgerProcess::LedgerProcess(LedgerShard& shard, std::uint32_t machine, std::uin
             make_random(shard.get_context().scenario.seed, RandomStream::kLedger,
                         std::uint64_t{start_count} << 32 | machine)(),
             shard.get_disk(machine), *this,
-            make_options(shard.get_context().scenario.virtual_time)),
+            make_options(shard.get_context(), shard.get_brain(machine))),
       api_(shard.get_context().config, make_token_set(), node_) {}
 
 void LedgerProcess::submit_brain_request(std::uint64_t request_id, proto::LedgerRequest request) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <cstdio>
 #include <memory>
+#include <set>
 
 #include "config/cluster_config.h"
 #include "protocol/keys.h"
@@ -23,6 +24,7 @@ struct VirtualContext {
   // Whether the shards prefetch the state of their events, which only slows down a small fleet.
   bool exceeds_cache = false;
   Network network;
+  std::set<std::uint32_t> upgraded_brains;  // Changes only between windows.
 
   // Writes one line to `trace`, if there is one.
   void write_trace(Duration now, const std::string& text) const {
