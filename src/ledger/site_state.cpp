@@ -1,5 +1,6 @@
 #include "ledger/site_state.h"
 
+#include <fmt/core.h>
 #include <google/protobuf/arena.h>
 
 #include "ledger/state_records.h"
@@ -12,6 +13,17 @@ google::protobuf::ArenaOptions make_arena_options(std::string_view command_bytes
   google::protobuf::ArenaOptions options;
   options.start_block_size = options.max_block_size = 1024 + 5 * command_bytes.size();
   return options;
+}
+
+void parse_command(std::string_view bytes, proto::Command& command) {
+  if (!command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    throw UnsupportedCommand("the command has an unknown encoding");
+  }
+  if (command.format_version() > kMaxLedgerVersion) {
+    throw UnsupportedCommand(
+        fmt::format("the command has ledger_version={}, and this build supports up to {}",
+                    command.format_version(), kMaxLedgerVersion));
+  }
 }
 
 }  // namespace
@@ -33,9 +45,7 @@ std::vector<std::string> list_submission_keys(std::string_view command_bytes) {
 CommandResult SiteState::apply_command(std::string_view bytes) {
   google::protobuf::Arena arena(make_arena_options(bytes));
   proto::Command& command = *google::protobuf::Arena::CreateMessage<proto::Command>(&arena);
-  CHECK(command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
-  // A replica that skipped a command of a newer version would diverge from the others.
-  CHECK(command.format_version() <= kMaxLedgerVersion);
+  parse_command(bytes, command);
   if (command.format_version() > get_ledger_version()) {
     history_.modify_record().set_format_version(command.format_version());
   }
@@ -52,7 +62,6 @@ CommandResult SiteState::apply_command(std::string_view bytes) {
 proto::LedgerResponse SiteState::apply_operation(TaskStateMachine& machine,
                                                  proto::Operation& operation,
                                                  std::int64_t time_ms) {
-  CHECK(operation.body_case() != proto::Operation::BODY_NOT_SET);
   proto::LedgerResponse response;
   switch (operation.body_case()) {
     case proto::Operation::kSubmitTasks:
@@ -86,7 +95,7 @@ proto::LedgerResponse SiteState::apply_operation(TaskStateMachine& machine,
       }
       break;
     case proto::Operation::BODY_NOT_SET:
-      break;
+      throw UnsupportedCommand("the command has an operation of an unknown type");
   }
   return response;
 }

@@ -13,6 +13,7 @@ namespace {
 using Severity = LedgerEnvironment::Severity;
 
 constexpr Duration kHandoverTimeout = 3s;
+constexpr Duration kLocalRequestTimeout = 1s;
 // Less than the interval at which a Router repeats a request, so that no copy of it queues too.
 constexpr Duration kMaxAdmissionDelay = 400ms;
 
@@ -48,8 +49,14 @@ class LedgerNode::Implementation {
 
   void handle_peer_message(BrainTime now, BrainId sender_id, proto::PeerMessage message) {
     now_ = now;
-    if (message.format_version() != kPeerFormatVersion || sender_id == context_.brain_id) {
+    if (sender_id == context_.brain_id) {
       return;
+    }
+    if (message.format_version() != kPeerFormatVersion) {
+      return report_version_mismatch(
+          now, sender_id, {},
+          fmt::format("it has format_version={}, and this build reads {}", message.format_version(),
+                      kPeerFormatVersion));
     }
     context_.peer_versions.record_version(now, sender_id, message.max_ledger_version());
     for (proto::PeerItem& item : *message.mutable_items()) {
@@ -189,6 +196,8 @@ class LedgerNode::Implementation {
       answer_leader_query(now, sender_id, site.id);
     } else if (item.has_leader_info()) {
       router_.handle_leader_info(now, sender_id, site.id, item.leader_info());
+    } else if (item.body_case() == proto::PeerItem::BODY_NOT_SET) {
+      report_version_mismatch(now, sender_id, site.id, "it has an item of an unknown type");
     } else {
       handle_replica_item(now, sender_id, site, item);
     }
@@ -203,9 +212,42 @@ class LedgerNode::Implementation {
       supervisor = &start_replica(now, site);
     }
     if (supervisor != nullptr) {
-      supervisor->access_replica(
-          now, [&](Replica& replica) { replica.handle_item(now, sender_id, item); });
+      supervisor->access_replica(now, [&](Replica& replica) {
+        // Without answers it gets no entry or snapshot, on which a version 1 build would abort.
+        if (const Result<> support = context_.peer_versions.check_support(
+                now, sender_id, replica.get_ledger_version())) {
+          replica.handle_item(now, sender_id, item);
+        } else {
+          report_version_mismatch(now, sender_id, site.id, support.error().message);
+        }
+      });
     }
+  }
+
+  void report_version_mismatch(BrainTime now, BrainId sender_id, SiteId site_id,
+                               std::string_view reason) {
+    ++context_.counters.version_mismatch_count;
+    if (context_.peer_versions.admit_log_line(now, sender_id)) {
+      context_.environment.log_event(
+          Severity::kWarning, site_id,
+          fmt::format("version mismatch: ignored a message from brain {}: {}", sender_id.value,
+                      reason));
+    }
+  }
+
+  // A leader may have been replaced without knowing it, and then lacks confirmed commands.
+  void read_current_snapshot(Replica& replica, proto::LedgerRequest request,
+                             LedgerCallback callback) {
+    request.mutable_admin_request()->set_brain_id(context_.brain_id.value);
+    replica.confirm_read([this, request = std::move(request), callback = std::move(callback)](
+                             BrainTime now, bool is_leader) {
+      if (is_leader) {
+        // Through the router, because a storage failure would destroy the calling Replica.
+        router_.submit_request(now, request, kLocalRequestTimeout, callback);
+      } else {
+        callback(now, make_not_leader_response());
+      }
+    });
   }
 
   void handle_forwarded_request(BrainTime now, BrainId sender_id, SiteId site_id,
@@ -248,6 +290,10 @@ class LedgerNode::Implementation {
         answer_leader_query(now, client_id, site_id);
       }
       callback(now, make_not_leader_response());
+    } else if (!names_this_brain && request.admin_request().has_read_snapshot()) {
+      supervisor->access_replica(now, [&](Replica& replica) {
+        read_current_snapshot(replica, request, std::move(callback));
+      });
     } else if (request.has_admin_request()) {
       callback(now, execute_admin_request(now, context_, *supervisor, request.admin_request()));
     } else {

@@ -76,6 +76,9 @@ class TestCluster::Brain : public LedgerEnvironment {
 
   void send_peer_message(BrainId receiver_id, proto::PeerMessage message) override {
     ++cluster_.sent_message_count;
+    if (cluster_.observe_message) {
+      cluster_.observe_message(receiver_id, message);
+    }
     if (cluster_.isolated_indices.contains(index_) ||
         cluster_.isolated_indices.contains(receiver_id.value) ||
         cluster_.random_.draw_bernoulli(cluster_.loss_probability)) {
