@@ -36,6 +36,14 @@ struct PolicyInput {
   Trajectory committed_motion;
 };
 
+// Why one input of a batch got no chunk.
+struct InputFault {
+  std::size_t input_index = 0;
+  // The input made a call of the model fail, so the batch took longer than its size explains.
+  bool has_raised = false;
+  std::string message;
+};
+
 // The policy on one accelerator. A brain creates one instance per worker and calls it from that
 // worker's thread only.
 class Policy {
@@ -51,6 +59,12 @@ class Policy {
   // fails the worker.
   virtual Result<> compute_chunks(std::span<const PolicyInput> inputs,
                                   std::span<Trajectory> chunks) = 0;
+
+  // Describes the empty chunks of the newest successful compute_chunks. Valid until the next call.
+  [[nodiscard]] virtual std::span<const InputFault> get_input_faults() const { return {}; }
+
+  // Called several times a second while the worker is idle. An Error fails the worker.
+  virtual Result<> check_health() { return {}; }
 
   // Makes a blocked call return soon. Called from another thread, once, at shutdown.
   virtual void cancel_calls() {}

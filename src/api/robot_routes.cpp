@@ -19,7 +19,7 @@ constexpr std::uint32_t kMaxRobotId = std::numeric_limits<std::uint32_t>::max();
 // Each is indexed by its enumeration's values.
 constexpr std::array<std::string_view, proto::RobotEvent::Kind_ARRAYSIZE> kEventNames = {
     "booted", "owner_granted", "standby_adopted", "mode_changed"};
-constexpr std::array<std::string_view, 8> kRefusalReasons = {
+constexpr std::array<std::string_view, proto::GoLocal::Reason_ARRAYSIZE> kRefusalReasons = {
     "its latest request produced no usable chunk",
     "its brain cannot deliver chunks by their start time",
     "its brain is overloaded and has sent it local",
@@ -27,7 +27,9 @@ constexpr std::array<std::string_view, 8> kRefusalReasons = {
     "its brain is draining",
     "its brain rejects its grant",
     "its brain rejects its requests as invalid",
-    "its joints differ from the policy's"};
+    "its joints differ from the policy's",
+    "the policy has no valid chunk for its input",
+    "it is quarantined, because its input makes the policy fail"};
 
 // Why the robot is not under cloud control; empty if it is.
 std::string_view get_local_reason(proto::RobotMode mode, proto::GoLocal::Reason reason) {
@@ -49,6 +51,16 @@ std::string_view get_local_reason(proto::RobotMode mode, proto::GoLocal::Reason 
   }
 }
 
+std::string describe_local_reason(const proto::RobotStatus& robot) {
+  std::string reason(get_local_reason(robot.mode(), robot.go_local_reason()));
+  if (robot.has_quarantine() && robot.go_local_reason() == proto::GoLocal::REASON_QUARANTINED) {
+    reason += " (next trial in " +
+              std::to_string((robot.quarantine().remaining_ms() + 999) / 1000) +
+              " s): " + robot.quarantine().cause();
+  }
+  return reason;
+}
+
 // Epochs are strings, because they exceed 2^53 after enough restores.
 void write_lease(JsonWriter& writer, std::string_view key, const proto::Lease& lease) {
   if (lease.epoch() == 0) {
@@ -64,7 +76,7 @@ void write_lease(JsonWriter& writer, std::string_view key, const proto::Lease& l
 void write_robot_fields(JsonWriter& writer, const proto::RobotStatus& robot) {
   writer.add_number("id", robot.robot_id())
       .add_string("mode", get_enum_name(kRobotModeNames, robot.mode()))
-      .add_string_or_null("reason", get_local_reason(robot.mode(), robot.go_local_reason()))
+      .add_string_or_null("reason", describe_local_reason(robot))
       .add_string("access_point", robot.access_point())
       .add_number("boot_count", robot.boot_count())
       .add_number("key_generation", robot.key_generation());

@@ -19,8 +19,9 @@ class BrainCore::Implementation {
                  const SecretKey& cluster_secret, const SecretKey& random_seed,
                  BrainEnvironment& environment)
       : robots(cluster_secret, random_seed, environment),
-        scheduler(now, config, brain_id, cluster_secret, robots, environment),
-        ledger_link(brain_id, robots, environment),
+        isolation(environment),
+        scheduler(now, config, brain_id, cluster_secret, robots, isolation, environment),
+        ledger_link(brain_id, robots, isolation, environment),
         horizon(config.control.horizon),
         next_report_time(now),
         next_sweep_time(now),
@@ -45,6 +46,7 @@ class BrainCore::Implementation {
   }
 
   RobotTable robots;
+  FaultIsolation isolation;
   ChunkScheduler scheduler;
   LedgerLink ledger_link;
   proto::UplinkMessage message;
@@ -89,17 +91,25 @@ void BrainCore::prefetch_sender(std::string_view packet) const {
   implementation_->robots.prefetch_sender(packet);
 }
 
-void BrainCore::handle_worker_ready(BrainTime now, std::size_t worker_index) {
+void BrainCore::handle_worker_ready(BrainTime now, std::size_t worker_index,
+                                    Duration warm_up_time) {
   implementation_->detect_pause(now);
-  implementation_->scheduler.handle_worker_ready(worker_index);
+  implementation_->scheduler.handle_worker_ready(now, worker_index, warm_up_time);
   implementation_->next_report_time = now;
+}
+
+void BrainCore::handle_worker_failure(BrainTime now, std::size_t worker_index) {
+  implementation_->detect_pause(now);
+  implementation_->scheduler.handle_worker_failure(now, worker_index);
 }
 
 void BrainCore::handle_batch_completion(BrainTime now, std::size_t worker_index,
                                         const Result<std::vector<Trajectory>>& chunks,
-                                        Duration delivery_delay) {
+                                        Duration delivery_delay,
+                                        std::span<const InputFault> faults) {
   implementation_->detect_pause(now);
-  implementation_->scheduler.handle_batch_completion(now, worker_index, chunks, delivery_delay);
+  implementation_->scheduler.handle_batch_completion(now, worker_index, chunks, delivery_delay,
+                                                     faults);
 }
 
 void BrainCore::recycle_inputs(std::vector<PolicyInput> inputs) {
@@ -126,6 +136,7 @@ void BrainCore::handle_timeout(BrainTime now) {
   if (now >= core.next_sweep_time) {
     core.next_sweep_time = now + kSweepInterval;
     core.robots.erase_idle_robots(now);
+    core.isolation.erase_old_records(now);
   }
 }
 

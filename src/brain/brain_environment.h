@@ -16,6 +16,13 @@ struct DriverLimits {
   Duration read_delay{};  // How long a request can wait before the core sees it.
 };
 
+struct QuarantineEvent {
+  SiteId site_id;
+  RobotId robot_id;
+  Duration duration{};
+  std::string cause;
+};
+
 // The effects of a BrainCore. No method may call back into the core before it returns.
 class BrainEnvironment : public DatagramSink {
  public:
@@ -24,6 +31,8 @@ class BrainEnvironment : public DatagramSink {
   // Passes the request to this brain's LedgerNode. Answer, if at all, with
   // BrainCore::handle_ledger_response.
   virtual void submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) = 0;
+  // Called from BrainCore::handle_batch_completion.
+  virtual void observe_quarantine(const QuarantineEvent& /*event*/) {}
 };
 
 }  // namespace fleetbrain

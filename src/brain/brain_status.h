@@ -17,6 +17,7 @@ struct BrainCounters {
   std::uint64_t probe_count = 0;
   std::uint64_t rejected_packet_count = 0;
   std::uint64_t policy_failure_count = 0;
+  std::uint64_t refused_input_count = 0;  // The policy had no valid chunk for them.
 };
 
 struct BrainStatus {
@@ -24,6 +25,7 @@ struct BrainStatus {
   bool is_draining = false;
   std::size_t robot_count = 0;
   std::size_t shed_robot_count = 0;
+  std::size_t quarantined_robot_count = 0;  // By this brain. They are not in robot_count.
   double capacity_hz = 0;
   double capacity_error = 0;  // Relative standard error of capacity_hz.
   double load = 0;            // Demand at the nominal rate over capacity.

@@ -1,7 +1,11 @@
 #include "brain/chunk_scheduler.h"
 
+#include <cmath>
+
 #include "brain/request_decoder.h"
 #include "protocol/conversion.h"
+#include "protocol/quarantine.h"
+#include "protocol/refusal.h"
 
 namespace fleetbrain {
 namespace {
@@ -30,6 +34,7 @@ ReplyTicket make_ticket(BrainTime arrival_time, const Endpoint& source, RobotEnt
           .sequence = sequence,
           .epoch = Epoch{request.grant().epoch()},
           .scene_version = request.scene_version(),
+          .task_hash = request.has_task() ? std::hash<std::string>{}(request.task().task_id()) : 0,
           .received_sequence = PlanSequence{request.sequence() - request.chunk_gap()},
           .robot_observation_time = RobotTime{observation_time},
           .start_time = RobotTime{observation_time + delay},
@@ -56,14 +61,24 @@ void record_sent_chunk(BrainTime now, const ReplyTicket& ticket, const Trajector
   output.trajectory = trajectory;
 }
 
+bool has_finite_values(const std::vector<float>& values) {
+  return std::ranges::count_if(values, [](float value) { return !std::isfinite(value); }) == 0;
+}
+
+bool is_valid_chunk(const Trajectory& chunk) {
+  return !chunk.positions.empty() && has_finite_values(chunk.positions) &&
+         has_finite_values(chunk.velocities);
+}
+
 }  // namespace
 
 ChunkScheduler::ChunkScheduler(BrainTime now, const ClusterConfig& config, BrainId brain_id,
                                const SecretKey& cluster_secret, RobotTable& robots,
-                               BrainEnvironment& environment)
+                               FaultIsolation& isolation, BrainEnvironment& environment)
     : brain_id_(brain_id),
       grant_authority_(cluster_secret),
       robots_(robots),
+      isolation_(isolation),
       environment_(environment),
       admission_(now, config.control),
       workers_(config.find_brain(brain_id)->worker_count),
@@ -74,6 +89,7 @@ ChunkScheduler::ChunkScheduler(BrainTime now, const ClusterConfig& config, Brain
 
 void ChunkScheduler::update_config(const ClusterConfig& config) {
   admission_.update_config(config.control);
+  isolation_.update_config(config.control);
   workers_.update_config(config);
   joint_count_ = config.policy.joints.size();
   joint_fingerprint_ = compute_joint_fingerprint(config.policy.joints);
@@ -114,25 +130,49 @@ void ChunkScheduler::handle_request(BrainTime now, BrainTime arrival_time, const
     return;
   }
   ++counters_.request_count;
+  detect_overdue_batches(now);
   const ReplyTicket ticket = make_ticket(arrival_time, source, robot, request);
+  const bool is_new_lease = ticket.epoch != robot.verified_epoch;
   if (!verify_grant(robot, request)) {
-    send_go_local(now, ticket, proto::GoLocal::REASON_INVALID_GRANT);
+    send_go_local(now, ticket, proto::GoLocal::REASON_INVALID_GRANT, {}, kErrorRetryTime);
     return;
   }
   robot.last_sequence = ticket.sequence;
   if (request.joint_fingerprint() != joint_fingerprint_) {
     send_go_local(now, ticket, proto::GoLocal::REASON_JOINT_MISMATCH,
-                  "the robot's joint names, order, types or limits differ from policy.joints");
+                  "the robot's joint names, order, types or limits differ from policy.joints",
+                  kErrorRetryTime);
     return;
   }
-  admit_request(now, ticket, robot, request);
+  if (is_new_lease) {
+    isolation_.handle_new_lease(now, ticket.robot_key, request);
+  }
+  if (!refuse_if_quarantined(now, ticket)) {
+    admit_request(now, ticket, robot, request);
+  }
+}
+
+bool ChunkScheduler::refuse_if_quarantined(BrainTime now, const ReplyTicket& ticket) {
+  const std::optional<FaultIsolation::Refusal> refusal = isolation_.find_refusal(now, ticket);
+  if (refusal) {
+    send_go_local(now, ticket, proto::GoLocal::REASON_QUARANTINED, refusal->cause,
+                  refusal->retry_after);
+  }
+  return refusal.has_value();
+}
+
+void ChunkScheduler::detect_overdue_batches(BrainTime now) {
+  while (const WorkerBatch* batch = workers_.detect_overdue_batch(now)) {
+    isolation_.handle_overdue_batch(now, *batch);
+  }
 }
 
 void ChunkScheduler::admit_request(BrainTime now, const ReplyTicket& ticket, RobotEntry& robot,
                                    proto::ChunkRequest& request) {
   PolicyInput input = input_pool_.take_input();
   if (const Result<> result = decode_request(request, joint_count_, input); !result) {
-    send_go_local(now, ticket, proto::GoLocal::REASON_INVALID_REQUEST, result.error().message);
+    send_go_local(now, ticket, proto::GoLocal::REASON_INVALID_REQUEST, result.error().message,
+                  kErrorRetryTime);
     return;
   }
   input.site_id = robot.identity.site_id;
@@ -141,7 +181,7 @@ void ChunkScheduler::admit_request(BrainTime now, const ReplyTicket& ticket, Rob
   if (workers_.count_usable_workers(now) == 0) {
     send_go_local(now, ticket, proto::GoLocal::REASON_POLICY_FAILURE);
   } else if (robot.service.state == ServiceState::kShed) {
-    send_go_local(now, ticket, proto::GoLocal::REASON_SHED);
+    send_go_local(now, ticket, proto::GoLocal::REASON_SHED, {}, Admission::kShedRetryTime);
   } else if (!prefers_waiting_request(now, ticket, request)) {
     queue_.insert_request(choose_priority(now, robot, request), ticket, std::move(input));
   }
@@ -182,49 +222,88 @@ RequestPriority ChunkScheduler::choose_priority(BrainTime now, const RobotEntry&
 void ChunkScheduler::handle_probe(BrainTime now, const Endpoint& source, const RobotEntry& robot,
                                   const proto::Probe& probe) {
   ++counters_.probe_count;
+  detect_overdue_batches(now);
   proto::DownlinkMessage message;
   proto::ProbeReply& reply = *message.mutable_probe_reply();
   reply.set_probe_id(probe.probe_id());
   reply.set_brain_id(brain_id_.value);
-  reply.set_can_serve(can_serve(now));
-  reply.set_has_room(reply.can_serve() &&
+  const bool is_quarantined = isolation_.forbids_handover(now, robot.service.key);
+  reply.set_trial_count(isolation_.get_trial_count(robot.service.key));
+  reply.set_can_serve(is_quarantined ? !is_draining_ : can_serve(now));
+  reply.set_has_room(reply.can_serve() && !is_quarantined &&
                      (probe.has_owner_load()
                           ? admission_.reserve_room(now, robot.service.key, probe.owner_load())
                           : admission_.has_room()));
   robots_.send_message(now, robot.service.key, source, message, kShortReplyLifetime);
 }
 
+void ChunkScheduler::handle_worker_ready(BrainTime now, std::size_t worker_index,
+                                         Duration warm_up_time) {
+  workers_.mark_ready(now, worker_index, warm_up_time);
+  isolation_.handle_worker_ready(worker_index);
+}
+
+void ChunkScheduler::handle_worker_failure(BrainTime now, std::size_t worker_index) {
+  workers_.mark_failed(worker_index);
+  isolation_.handle_worker_failure(now, worker_index);
+}
+
+void ChunkScheduler::answer_batch(BrainTime now, const WorkerBatch& batch,
+                                  const Result<std::vector<Trajectory>>& chunks,
+                                  std::span<const InputFault> faults) {
+  for (std::size_t index = 0; index < batch.tickets.size(); ++index) {
+    const ReplyTicket& ticket = batch.tickets[index];
+    if (has_valid_chunk_[index] && now <= ticket.deadline) {
+      send_chunk(now, ticket, (*chunks)[index]);
+    } else if (refuse_if_quarantined(now, ticket)) {
+      continue;
+    } else if (!chunks) {
+      send_go_local(now, ticket, proto::GoLocal::REASON_POLICY_FAILURE);
+    } else if (has_valid_chunk_[index]) {
+      ++counters_.late_result_count;
+      send_go_local(now, ticket, proto::GoLocal::REASON_DEADLINE);
+    } else {
+      ++counters_.refused_input_count;
+      const auto fault = std::ranges::find(faults, index, &InputFault::input_index);
+      send_go_local(now, ticket, proto::GoLocal::REASON_INPUT_REFUSED,
+                    fault != faults.end() ? shorten_cause(fault->message)
+                                          : "the policy's chunk is empty or not finite");
+    }
+  }
+}
+
 void ChunkScheduler::handle_batch_completion(BrainTime now, std::size_t worker_index,
                                              const Result<std::vector<Trajectory>>& chunks,
-                                             Duration delivery_delay) {
-  const std::vector<ReplyTicket> tickets =
-      workers_.finish_batch(now - delivery_delay, worker_index, !chunks);
+                                             Duration delivery_delay,
+                                             std::span<const InputFault> faults) {
+  detect_overdue_batches(now - delivery_delay);
+  has_valid_chunk_.assign(workers_.get_batch_size(worker_index), false);
+  for (std::size_t index = 0; chunks && index < has_valid_chunk_.size(); ++index) {
+    has_valid_chunk_[index] = index < chunks->size() && is_valid_chunk((*chunks)[index]);
+  }
+  BatchOutcome outcome = BatchOutcome::kComputed;
+  if (!chunks) {
+    outcome = BatchOutcome::kFailed;
+    ++counters_.policy_failure_count;
+  } else if (std::ranges::any_of(faults, &InputFault::has_raised) ||
+             std::ranges::count(has_valid_chunk_, true) == 0) {
+    outcome = BatchOutcome::kUnrepresentative;
+  }
+  const WorkerBatch batch = workers_.finish_batch(now - delivery_delay, worker_index, outcome);
+  isolation_.handle_finished_batch(now, batch, chunks ? Result<>() : chunks.error(), faults);
+  calibration_.handle_finished_batch(now, batch, has_valid_chunk_.front());
   last_batch_time_ = now;
-  counters_.policy_failure_count += chunks ? 0 : 1;
-  const auto has_chunk = [&](std::size_t index) {
-    return chunks && index < chunks->size() && !(*chunks)[index].positions.empty();
-  };
-  for (std::size_t index = 0; index < tickets.size(); ++index) {
-    const ReplyTicket& ticket = tickets[index];
+  for (std::size_t index = 0; index < batch.tickets.size(); ++index) {
+    const ReplyTicket& ticket = batch.tickets[index];
     RobotEntry* robot = robots_.find_robot(ticket.robot_key);
-    if (robot != nullptr && has_chunk(index) && now <= ticket.deadline &&
+    if (robot != nullptr && has_valid_chunk_[index] && now <= ticket.deadline &&
         ticket.sequence > robot->sent_chunk.sequence) {
       record_sent_chunk(now, ticket, (*chunks)[index], robot->sent_chunk);
     }
   }
   // The worker gets its next batch before the answers are sealed and sent.
   start_batches(now);
-  for (std::size_t index = 0; index < tickets.size(); ++index) {
-    const ReplyTicket& ticket = tickets[index];
-    if (!has_chunk(index)) {
-      send_go_local(now, ticket, proto::GoLocal::REASON_POLICY_FAILURE);
-    } else if (now > ticket.deadline) {
-      ++counters_.late_result_count;
-      send_go_local(now, ticket, proto::GoLocal::REASON_DEADLINE);
-    } else {
-      send_chunk(now, ticket, (*chunks)[index]);
-    }
-  }
+  answer_batch(now, batch, chunks, faults);
   // A brain that holds back although its policy has become faster measures it without a pause.
   if (workers_.get_cost_model().is_overestimating() &&
       (admission_.get_load() > 1 || !can_serve(now))) {
@@ -233,6 +312,7 @@ void ChunkScheduler::handle_batch_completion(BrainTime now, std::size_t worker_i
 }
 
 void ChunkScheduler::handle_timeout(BrainTime now) {
+  detect_overdue_batches(now);
   if (now >= next_plan_time_) {
     update_plan(now);
   }
@@ -255,6 +335,9 @@ BrainTime ChunkScheduler::get_next_deadline() const {
 }
 
 void ChunkScheduler::update_plan(BrainTime now) {
+  if (calibration_.get_input() == nullptr) {
+    workers_.reset_unusable_cost_model();
+  }
   admission_.update_plan(now, workers_.compute_capacity_hz(now));
   next_plan_time_ = now + std::min<Duration>(admission_.get_phase_plan().get_period(), 100ms);
   expected_hold_time_ = workers_.predict_hold_time(
@@ -265,11 +348,22 @@ void ChunkScheduler::update_plan(BrainTime now) {
 }
 
 void ChunkScheduler::start_batches(BrainTime now) {
+  const auto needs_trial = [this](RobotKey key) { return isolation_.get_trial_count(key) > 0; };
   while (const std::optional<std::size_t> worker_index = workers_.find_idle_worker()) {
-    auto [tickets, inputs] =
-        queue_.take_batch(now, workers_.get_max_batch_size(), workers_.get_cost_model());
+    if (workers_.needs_calibration(now, *worker_index) && queue_.contains_robot(needs_trial) &&
+        start_calibration(now)) {
+      continue;
+    }
+    auto [tickets, inputs] = queue_.take_batch(now, workers_.get_max_batch_size(),
+                                               workers_.get_cost_model(), needs_trial);
     if (tickets.empty()) {
       return;
+    }
+    const bool is_trial = needs_trial(tickets.front().robot_key);
+    // The request may have waited since before the failure. One trial can fail only one worker.
+    if (is_trial && (refuse_if_quarantined(now, tickets.front()) ||
+                     workers_.is_running_trial(tickets.front().robot_key))) {
+      continue;
     }
     for (std::size_t index = 0; index < tickets.size(); ++index) {
       const ReplyTicket& ticket = tickets[index];
@@ -278,24 +372,24 @@ void ChunkScheduler::start_batches(BrainTime now) {
         splice_chunk(robot->sent_chunk, ticket.robot_observation_time, inputs[index]);
       }
     }
-    if (!calibration_input_) {
-      calibration_input_ = inputs.front();
-    }
+    calibration_.handle_batch_start(now, *worker_index, inputs.front());
     ++counters_.batch_count;
     last_batch_time_ = now;
-    workers_.start_batch(now, *worker_index, inputs.size(), std::move(tickets));
+    workers_.start_batch(now, *worker_index, inputs.size(), std::move(tickets), is_trial);
     environment_.start_batch(*worker_index, std::move(inputs));
   }
 }
 
 // A brain that has lost its robots by being slow would otherwise never learn that it has recovered.
-void ChunkScheduler::start_calibration(BrainTime now) {
+bool ChunkScheduler::start_calibration(BrainTime now) {
   const std::optional<std::size_t> worker_index = workers_.find_idle_worker();
-  if (worker_index && calibration_input_ && !is_draining_) {
-    last_batch_time_ = now;
-    workers_.start_batch(now, *worker_index, 1, {});
-    environment_.start_batch(*worker_index, {*calibration_input_});
+  if (!worker_index || calibration_.get_input() == nullptr || is_draining_) {
+    return false;
   }
+  last_batch_time_ = now;
+  workers_.start_batch(now, *worker_index, 1, {});
+  environment_.start_batch(*worker_index, {*calibration_.get_input()});
+  return true;
 }
 
 void ChunkScheduler::fill_terms(BrainTime now, const ReplyTicket& ticket,
@@ -305,6 +399,7 @@ void ChunkScheduler::fill_terms(BrainTime now, const ReplyTicket& ticket,
   terms.set_period_ns(phase_plan.get_period().count());
   terms.set_hold_time_ns((now - ticket.arrival_time).count());
   terms.set_expected_hold_time_ns(expected_hold_time_.count());
+  terms.set_trial_count(isolation_.get_trial_count(ticket.robot_key));
   RobotEntry* robot = robots_.find_robot(ticket.robot_key);
   if (robot == nullptr) {
     return;
@@ -337,7 +432,8 @@ void ChunkScheduler::send_chunk(BrainTime now, const ReplyTicket& ticket,
 }
 
 void ChunkScheduler::send_go_local(BrainTime now, const ReplyTicket& ticket,
-                                   proto::GoLocal::Reason reason, const std::string& detail) {
+                                   proto::GoLocal::Reason reason, const std::string& detail,
+                                   Duration retry_after) {
   ++counters_.go_local_count;
   proto::DownlinkMessage message;
   proto::GoLocal& go_local = *message.mutable_go_local();
@@ -349,12 +445,13 @@ void ChunkScheduler::send_go_local(BrainTime now, const ReplyTicket& ticket,
   if (reason == proto::GoLocal::REASON_JOINT_MISMATCH) {
     go_local.mutable_policy_joints()->Add(joint_descriptions_.begin(), joint_descriptions_.end());
   }
-  if (reason == proto::GoLocal::REASON_SHED) {
-    go_local.set_retry_after_ns(Admission::kShedRetryTime.count());
-  } else if (reason >= proto::GoLocal::REASON_INVALID_GRANT) {
-    go_local.set_retry_after_ns(kErrorRetryTime.count());
-  }
+  go_local.set_retry_after_ns(retry_after.count());
+  go_local.set_is_link_fault(reason == proto::GoLocal::REASON_DEADLINE &&
+                             ticket.arrival_time > ticket.deadline);
   fill_terms(now, ticket, *go_local.mutable_terms());
+  if (is_input_fault(reason) && !is_draining_) {
+    go_local.mutable_terms()->clear_handover();
+  }
   robots_.send_message(now, ticket.robot_key, ticket.source, message, kShortReplyLifetime);
 }
 
@@ -367,6 +464,7 @@ BrainStatus ChunkScheduler::get_status(BrainTime now) const {
                      .is_draining = is_draining_,
                      .robot_count = robot_count,
                      .shed_robot_count = robot_count - admission_.get_served_count(),
+                     .quarantined_robot_count = isolation_.count_quarantines(now),
                      .capacity_hz = workers_.compute_capacity_hz(now),
                      .capacity_error = workers_.get_cost_model().compute_relative_error(
                          workers_.get_max_batch_size()),

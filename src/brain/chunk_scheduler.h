@@ -5,6 +5,8 @@
 #include "brain/admission.h"
 #include "brain/brain_environment.h"
 #include "brain/brain_status.h"
+#include "brain/calibration_input.h"
+#include "brain/fault_isolation.h"
 #include "brain/input_pool.h"
 #include "brain/request_queue.h"
 #include "brain/robot_table.h"
@@ -17,7 +19,7 @@ namespace fleetbrain {
 class ChunkScheduler {
  public:
   ChunkScheduler(BrainTime now, const ClusterConfig& config, BrainId brain_id,
-                 const SecretKey& cluster_secret, RobotTable& robots,
+                 const SecretKey& cluster_secret, RobotTable& robots, FaultIsolation& isolation,
                  BrainEnvironment& environment);
 
   void update_config(const ClusterConfig& config);
@@ -31,10 +33,11 @@ class ChunkScheduler {
                       RobotEntry& robot, proto::ChunkRequest& request);
   void handle_probe(BrainTime now, const Endpoint& source, const RobotEntry& robot,
                     const proto::Probe& probe);
-  void handle_worker_ready(std::size_t worker_index) { workers_.mark_ready(worker_index); }
+  void handle_worker_ready(BrainTime now, std::size_t worker_index, Duration warm_up_time);
+  void handle_worker_failure(BrainTime now, std::size_t worker_index);
   void handle_batch_completion(BrainTime now, std::size_t worker_index,
                                const Result<std::vector<Trajectory>>& chunks,
-                               Duration delivery_delay);
+                               Duration delivery_delay, std::span<const InputFault> faults);
   void recycle_inputs(std::vector<PolicyInput> inputs) {
     input_pool_.add_inputs(std::move(inputs));
   }
@@ -55,17 +58,26 @@ class ChunkScheduler {
                                              const proto::ChunkRequest& request) const;
   void admit_request(BrainTime now, const ReplyTicket& ticket, RobotEntry& robot,
                      proto::ChunkRequest& request);
+  // Returns true if it has answered the request, because the robot is quarantined.
+  bool refuse_if_quarantined(BrainTime now, const ReplyTicket& ticket);
+  // Call it before any answer, which must name the trials that an overdue batch requires.
+  void detect_overdue_batches(BrainTime now);
+  void answer_batch(BrainTime now, const WorkerBatch& batch,
+                    const Result<std::vector<Trajectory>>& chunks,
+                    std::span<const InputFault> faults);
   void update_plan(BrainTime now);
   void start_batches(BrainTime now);
-  void start_calibration(BrainTime now);
+  // Returns whether it has started one.
+  bool start_calibration(BrainTime now);
   void fill_terms(BrainTime now, const ReplyTicket& ticket, proto::ServiceTerms& terms);
   void send_chunk(BrainTime now, const ReplyTicket& ticket, const Trajectory& trajectory);
   void send_go_local(BrainTime now, const ReplyTicket& ticket, proto::GoLocal::Reason reason,
-                     const std::string& detail = {});
+                     const std::string& detail = {}, Duration retry_after = {});
 
   BrainId brain_id_;
   GrantAuthority grant_authority_;
   RobotTable& robots_;
+  FaultIsolation& isolation_;
   BrainEnvironment& environment_;
   Admission admission_;
   WorkerPool workers_;
@@ -80,8 +92,8 @@ class ChunkScheduler {
   Duration expected_hold_time_{};
   // Of the newest start or completion, so that calibration cannot keep a slow worker busy.
   BrainTime last_batch_time_;
-  // A real input, which an idle brain replays to keep its cost model current.
-  std::optional<PolicyInput> calibration_input_;
+  CalibrationInput calibration_;
+  std::vector<bool> has_valid_chunk_;       // For each input of the newest finished batch.
   proto::DownlinkMessage chunk_message_;    // Reused, so that its arrays are allocated once.
   std::array<Duration, 256> hold_times_{};  // Of the newest chunks, by chunk_count.
   BrainCounters counters_;

@@ -133,6 +133,7 @@ void LedgerLink::send_load_reports(BrainTime now, const BrainStatus& status,
     report.set_rate_hz(static_cast<float>(status.rate_hz));
     report.set_hold_time_p99_ms(static_cast<float>(to_milliseconds(status.hold_time_p99)));
     report.set_revocation_version(site.revocation_version);
+    isolation_.report_quarantines(now, site_id, report);
     submit_request(now, {.site_id = site_id}, std::move(request));
   }
 }
@@ -171,6 +172,7 @@ void LedgerLink::handle_report_reply(BrainTime now, std::uint64_t request_id, Si
   site.last_answered_report_id = request_id;
   site.placed_robot_count = reply.placed_robot_count();
   site.placed_count_expiry = now + kRequestTimeout;
+  isolation_.merge_quarantines(now, site_id, reply);
   if (reply.revocation_version() != site.revocation_version) {
     site.revocation_version = reply.revocation_version();
     robots_.set_revocations(site_id, reply);

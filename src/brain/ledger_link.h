@@ -5,6 +5,7 @@
 #include "brain/brain_environment.h"
 #include "brain/brain_status.h"
 #include "brain/call_window.h"
+#include "brain/fault_isolation.h"
 #include "brain/robot_table.h"
 #include "config/cluster_config.h"
 
@@ -13,8 +14,9 @@ namespace fleetbrain {
 // A brain's traffic with the site ledgers: its robots' calls, and its own load reports.
 class LedgerLink {
  public:
-  LedgerLink(BrainId brain_id, RobotTable& robots, BrainEnvironment& environment)
-      : brain_id_(brain_id), robots_(robots), environment_(environment) {}
+  LedgerLink(BrainId brain_id, RobotTable& robots, FaultIsolation& isolation,
+             BrainEnvironment& environment)
+      : brain_id_(brain_id), robots_(robots), isolation_(isolation), environment_(environment) {}
 
   void update_config(const ClusterConfig& config);
   // Takes the boot or sync request out of `message`. A periodic sync waits for the next other
@@ -62,6 +64,7 @@ class LedgerLink {
 
   BrainId brain_id_;
   RobotTable& robots_;
+  FaultIsolation& isolation_;
   BrainEnvironment& environment_;
   std::map<SiteId, Site> sites_;
   std::map<std::uint64_t, PendingRequest> pending_requests_;  // By id, and so by expiry.

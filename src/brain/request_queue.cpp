@@ -27,6 +27,10 @@ const ReplyTicket* RequestQueue::find_request(RobotKey robot_key) const {
   return position != positions_.end() ? &position->second.entry->second.ticket : nullptr;
 }
 
+bool RequestQueue::contains_robot(const RobotPredicate& predicate) const {
+  return std::ranges::any_of(positions_, [&](const auto& entry) { return predicate(entry.first); });
+}
+
 RequestQueue::QueuedRequest& RequestQueue::take_request(Lane& lane, Lane::iterator entry) {
   positions_.erase(entry->second.ticket.robot_key);
   return spare_nodes_.emplace_back(lane.extract(entry)).mapped();
@@ -42,7 +46,8 @@ bool RequestQueue::has_requests(std::size_t count, BrainTime min_deadline) const
 }
 
 RequestBatch RequestQueue::take_batch(BrainTime now, std::size_t max_size,
-                                      const CostModel& cost_model) {
+                                      const CostModel& cost_model,
+                                      const RobotPredicate& runs_alone) {
   std::size_t size = std::min(max_size, positions_.size());
   while (size > 0 && !has_requests(size, now + predict_required_time(cost_model, size))) {
     --size;
@@ -53,6 +58,13 @@ RequestBatch RequestQueue::take_batch(BrainTime now, std::size_t max_size,
   for (Lane& lane : lanes_) {
     auto entry = lane.lower_bound(now + predict_required_time(cost_model, size));
     while (entry != lane.end() && batch.tickets.size() < size) {
+      if (runs_alone(entry->second.ticket.robot_key)) {
+        if (!batch.tickets.empty()) {
+          ++entry;
+          continue;
+        }
+        size = 1;
+      }
       QueuedRequest& request = take_request(lane, entry++);
       batch.tickets.push_back(request.ticket);
       batch.inputs.push_back(std::move(request.input));

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -25,6 +26,7 @@ struct ReplyTicket {
   PlanSequence sequence;
   Epoch epoch;
   std::uint64_t scene_version = 0;
+  std::uint64_t task_hash = 0;     // Of the task's id; 0 without a task.
   PlanSequence received_sequence;  // Of the newest chunk that the robot held.
   RobotTime robot_observation_time;
   RobotTime start_time;
@@ -43,17 +45,22 @@ struct RequestBatch {
 // At most one waiting request of each robot.
 class RequestQueue {
  public:
+  using RobotPredicate = std::function<bool(RobotKey)>;
+
   // Replaces the robot's waiting request, if there is one.
   void insert_request(RequestPriority priority, const ReplyTicket& ticket, PolicyInput&& input);
 
   // Removes the largest batch, of at most `max_size`, that is predicted to meet the deadline of
-  // each of its requests. It is empty if no request can meet its deadline.
-  RequestBatch take_batch(BrainTime now, std::size_t max_size, const CostModel& cost_model);
+  // each of its requests. It is empty if no request can meet its deadline. A robot for which
+  // `runs_alone` holds shares no batch.
+  RequestBatch take_batch(BrainTime now, std::size_t max_size, const CostModel& cost_model,
+                          const RobotPredicate& runs_alone);
   // Removes one request whose deadline is before `time`.
   std::optional<ReplyTicket> take_expired_request(BrainTime time);
 
   // The robot's waiting request, or nullptr.
   [[nodiscard]] const ReplyTicket* find_request(RobotKey robot_key) const;
+  [[nodiscard]] bool contains_robot(const RobotPredicate& predicate) const;
   [[nodiscard]] bool is_empty() const { return positions_.empty(); }
   // BrainTime::max() if the queue is empty.
   [[nodiscard]] BrainTime get_earliest_deadline() const;

@@ -37,6 +37,9 @@ constexpr RobotKey make_robot_key(SiteId site_id, RobotId robot_id) {
   return RobotKey{site_id.value} << 32 | robot_id.value;
 }
 
+constexpr SiteId get_site_id(RobotKey key) { return SiteId{static_cast<std::uint32_t>(key >> 32)}; }
+constexpr RobotId get_robot_id(RobotKey key) { return RobotId{static_cast<std::uint32_t>(key)}; }
+
 enum class ServiceState : std::uint8_t {
   kAbsent,  // No recent request.
   kServed,

@@ -28,6 +28,21 @@ void WorkerPool::update_config(const ClusterConfig& config) {
   update_max_batch_size();
 }
 
+void WorkerPool::mark_ready(BrainTime now, std::size_t worker_index, Duration warm_up_time) {
+  workers_.at(worker_index) = {
+      .is_ready = true, .warm_up_time = warm_up_time, .finish_time = now, .was_timely = true};
+}
+
+// A hang that made a robot need a trial began longer ago than this, on any brain.
+bool WorkerPool::has_finished_recently(BrainTime now, const Worker& worker) const {
+  return now - worker.finish_time < scale_duration(horizon_, kHangShareOfHorizon);
+}
+
+bool WorkerPool::needs_calibration(BrainTime now, std::size_t worker_index) const {
+  const Worker& worker = workers_[worker_index];
+  return !has_finished_recently(now, worker) || (!worker.was_timely && !worker.was_calibration);
+}
+
 std::optional<std::size_t> WorkerPool::find_idle_worker() const {
   const auto worker = std::ranges::find_if(
       workers_, [](const Worker& candidate) { return candidate.is_ready && !candidate.batch; });
@@ -35,30 +50,71 @@ std::optional<std::size_t> WorkerPool::find_idle_worker() const {
 }
 
 void WorkerPool::start_batch(BrainTime now, std::size_t worker_index, std::size_t batch_size,
-                             std::vector<ReplyTicket> tickets) {
+                             std::vector<ReplyTicket> tickets, bool is_trial) {
   // The first batch counts as hung once it has taken longer than any usable batch may.
   const Duration expected_time =
       cost_model_.has_samples()
           ? cost_model_.predict_upper_time(batch_size, 3)
           : scale_duration(horizon_, kMaxHoldShareOfHorizon - kHangShareOfHorizon);
-  workers_[worker_index].batch =
-      Batch{.size = batch_size,
-            .start_time = now,
-            .hang_timeout = expected_time + scale_duration(horizon_, kHangShareOfHorizon),
-            .tickets = std::move(tickets)};
+  Worker& worker = workers_[worker_index];
+  worker.batch =
+      WorkerBatch{.worker_index = worker_index,
+                  .size = batch_size,
+                  .start_time = now,
+                  .hang_timeout = expected_time + scale_duration(horizon_, kHangShareOfHorizon),
+                  .restart_time = worker.warm_up_time,
+                  .is_trial = is_trial,
+                  .follows_timely_batch = worker.was_timely && has_finished_recently(now, worker),
+                  .tickets = std::move(tickets)};
 }
 
-std::vector<ReplyTicket> WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
-                                                  bool has_failed) {
+bool WorkerPool::is_running_trial(RobotKey robot_key) const {
+  return std::ranges::any_of(workers_, [&](const Worker& worker) {
+    return worker.batch && worker.batch->is_trial &&
+           worker.batch->tickets.front().robot_key == robot_key;
+  });
+}
+
+const WorkerBatch* WorkerPool::detect_overdue_batch(BrainTime now) {
+  for (Worker& worker : workers_) {
+    if (worker.batch && now - worker.batch->start_time >= worker.batch->hang_timeout &&
+        !std::exchange(worker.batch->is_overdue, true)) {
+      return &*worker.batch;
+    }
+  }
+  return nullptr;
+}
+
+WorkerBatch WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
+                                     BatchOutcome outcome) {
   Worker& worker = workers_.at(worker_index);
   CHECK(worker.batch.has_value());
-  Batch batch = *std::exchange(worker.batch, std::nullopt);
-  worker.is_ready = !has_failed;
-  if (!has_failed && !batch.was_paused) {
-    cost_model_.record_batch(batch.size, now - batch.start_time);
+  WorkerBatch batch = *std::exchange(worker.batch, std::nullopt);
+  batch.duration = now - batch.start_time;
+  const bool has_overrun = batch.duration >= batch.hang_timeout || is_policy_too_slow();
+  batch.is_too_slow = has_overrun && !batch.was_paused &&
+                      batch.duration > scale_duration(horizon_, kMaxHoldShareOfHorizon);
+  worker.is_ready = outcome != BatchOutcome::kFailed;
+  worker.finish_time = now;
+  worker.was_timely = !has_overrun;
+  worker.was_calibration = batch.tickets.empty();
+  if (outcome == BatchOutcome::kComputed && !batch.was_paused &&
+      !(batch.is_too_slow && batch.is_timed_trial())) {
+    cost_model_.record_batch(batch.size, batch.duration);
     update_max_batch_size();
   }
-  return std::move(batch.tickets);
+  return batch;
+}
+
+void WorkerPool::reset_unusable_cost_model() {
+  if (is_policy_too_slow()) {
+    cost_model_ = {};
+    update_max_batch_size();
+  }
+}
+
+bool WorkerPool::is_policy_too_slow() const {
+  return cost_model_.predict_time(1) > scale_duration(horizon_, kMaxHoldShareOfHorizon);
 }
 
 void WorkerPool::exclude_pause(Duration duration) {
@@ -72,7 +128,7 @@ void WorkerPool::exclude_pause(Duration duration) {
 
 std::size_t WorkerPool::count_usable_workers(BrainTime now) const {
   // A policy that cannot answer even one robot in time is as good as hung.
-  if (cost_model_.predict_time(1) > scale_duration(horizon_, kMaxHoldShareOfHorizon)) {
+  if (is_policy_too_slow()) {
     return 0;
   }
   const auto is_hung = [&](const Worker& worker) {

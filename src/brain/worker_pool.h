@@ -10,6 +10,31 @@
 
 namespace fleetbrain {
 
+enum class BatchOutcome : std::uint8_t {
+  kComputed,
+  kUnrepresentative,  // The policy computed nothing, or ran repeatedly: the time is not its cost.
+  kFailed,
+};
+
+struct WorkerBatch {
+  std::size_t worker_index = 0;
+  std::size_t size = 0;
+  BrainTime start_time;
+  Duration hang_timeout{};
+  Duration restart_time{};  // What the worker's newest warm-up took.
+  bool is_trial = false;    // Of one robot, whose input may be what made an earlier batch fail.
+  bool follows_timely_batch = false;
+  bool was_paused = false;
+  bool is_overdue = false;
+  std::vector<ReplyTicket> tickets;
+  // These are set when the batch finishes.
+  Duration duration{};
+  bool is_too_slow = false;  // No robot could use a chunk that takes this long.
+
+  // The worker ran at its normal speed just before, so an overrun is due to the input.
+  [[nodiscard]] bool is_timed_trial() const { return is_trial && follows_timely_batch; }
+};
+
 // The state of a brain's accelerators, and the capacity that they have shown.
 class WorkerPool {
  public:
@@ -17,13 +42,26 @@ class WorkerPool {
 
   void update_config(const ClusterConfig& config);
   void set_driver_limits(const DriverLimits& limits) { driver_limits_ = limits; }
-  void mark_ready(std::size_t worker_index) { workers_.at(worker_index).is_ready = true; }
+  void mark_ready(BrainTime now, std::size_t worker_index, Duration warm_up_time = {});
+  void mark_failed(std::size_t worker_index) { workers_.at(worker_index).is_ready = false; }
   [[nodiscard]] std::optional<std::size_t> find_idle_worker() const;
-  // `tickets` is empty for a batch that only measures the policy.
+  // Whether a calibration must first show that the worker is healthy, if the time of a trial on it
+  // is to say anything about the input.
+  [[nodiscard]] bool needs_calibration(BrainTime now, std::size_t worker_index) const;
+  // `tickets` is empty for a calibration, which only measures the policy.
   void start_batch(BrainTime now, std::size_t worker_index, std::size_t batch_size,
-                   std::vector<ReplyTicket> tickets);
-  // Returns the batch's tickets. A worker that has failed is not ready afterwards.
-  std::vector<ReplyTicket> finish_batch(BrainTime now, std::size_t worker_index, bool has_failed);
+                   std::vector<ReplyTicket> tickets, bool is_trial = false);
+  [[nodiscard]] bool is_running_trial(RobotKey robot_key) const;
+  // Marks and returns one running batch that has newly exceeded its hang timeout, or nullptr.
+  const WorkerBatch* detect_overdue_batch(BrainTime now);
+  // Of the running batch.
+  [[nodiscard]] std::size_t get_batch_size(std::size_t worker_index) const {
+    return workers_.at(worker_index).batch.value().size;
+  }
+  // After kFailed the worker is not ready.
+  WorkerBatch finish_batch(BrainTime now, std::size_t worker_index, BatchOutcome outcome);
+  // Lets real requests measure the policy again if the cost model says that it is too slow.
+  void reset_unusable_cost_model();
   // The whole process was stopped for `duration`, which says nothing about the policy.
   void exclude_pause(Duration duration);
 
@@ -41,18 +79,18 @@ class WorkerPool {
   [[nodiscard]] const CostModel& get_cost_model() const { return cost_model_; }
 
  private:
-  struct Batch {
-    std::size_t size = 0;
-    BrainTime start_time;
-    Duration hang_timeout{};
-    bool was_paused = false;
-    std::vector<ReplyTicket> tickets;
-  };
   struct Worker {
     bool is_ready = false;
-    std::optional<Batch> batch;
+    std::optional<WorkerBatch> batch;
+    Duration warm_up_time{};
+    // Of the newest warm-up or batch.
+    BrainTime finish_time;
+    bool was_timely = false;
+    bool was_calibration = false;
   };
 
+  [[nodiscard]] bool has_finished_recently(BrainTime now, const Worker& worker) const;
+  [[nodiscard]] bool is_policy_too_slow() const;
   [[nodiscard]] Duration predict_batch_hold_time(std::size_t batch_size) const;
   void update_max_batch_size();
 

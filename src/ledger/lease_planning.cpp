@@ -1,5 +1,7 @@
 #include "ledger/lease_planning.h"
 
+#include "protocol/refusal.h"
+
 namespace fleetbrain {
 namespace {
 
@@ -82,19 +84,21 @@ bool plan_sync_leases(BrainTime now, LeaderContext& context, const proto::RobotC
       find_missing_brain(context, *standby, sync.standby_epoch()) != nullptr) {
     return false;
   }
+  const bool has_input_fault = is_input_fault(sync.go_local_reason());
   const PlacementAdvice advice = context.placement.advise_robot(
       now, robot_id,
       {.owner_unusable = sync.owner_unusable(),
        .standby_unusable = sync.standby_unusable(),
        .is_unanswered = sync.control_state() == proto::SyncRequest::CONTROL_STATE_NO_REPLY ||
                         sync.control_state() == proto::SyncRequest::CONTROL_STATE_STARTING,
-       .is_refused = sync.control_state() == proto::SyncRequest::CONTROL_STATE_REFUSED,
+       .is_refused =
+           sync.control_state() == proto::SyncRequest::CONTROL_STATE_REFUSED && !has_input_fault,
        .forwarding_brain =
            call.has_brain_id() ? std::optional(BrainId{call.brain_id()}) : std::nullopt});
   if (advice.new_owner || advice.new_standby) {
     copy_advice(advice, *operation.mutable_lease_change());
   }
-  return advice.move_to_standby;
+  return advice.move_to_standby && !has_input_fault;
 }
 
 void add_grants(const LeaderContext& context, RobotId robot_id, proto::BootReply& reply) {

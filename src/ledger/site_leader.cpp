@@ -80,6 +80,7 @@ LedgerResponse SiteLeader::handle_load_report(BrainTime now, const proto::LoadRe
   LedgerResponse response;
   proto::LoadReportReply& reply = *response.mutable_load_report_reply();
   reply.set_placed_robot_count(context_.placement.handle_load_report(now, report));
+  quarantines_.exchange_quarantines(now, report, reply);
   // A deposed leader must not replace the brain's list with an older one.
   reply.set_revocation_version(std::max(
       report.revocation_version(), context_.state.get_history().get_record().revocation_version()));
@@ -203,9 +204,16 @@ LedgerResponse SiteLeader::read_state(BrainTime now, const LedgerRequest& reques
       return response;
     case LedgerRequest::kListRobots:
       *response.mutable_robot_page() = monitor_.list_robots(now, request.list_robots());
+      for (proto::RobotStatus& robot : *response.mutable_robot_page()->mutable_robots()) {
+        quarantines_.describe_quarantine(now, robot);
+      }
       return response;
     case LedgerRequest::kGetRobot:
-      return monitor_.get_robot_status(now, RobotId{request.get_robot().robot_id()});
+      response = monitor_.get_robot_status(now, RobotId{request.get_robot().robot_id()});
+      if (response.has_robot()) {
+        quarantines_.describe_quarantine(now, *response.mutable_robot());
+      }
+      return response;
     default:
       return make_error_response(LedgerResponse::STATUS_INVALID,
                                  "the site's leader does not know this type of request");

@@ -4,6 +4,7 @@
 #include "ledger/feed_reader.h"
 #include "ledger/fleet_monitor.h"
 #include "ledger/leader_context.h"
+#include "ledger/quarantine_list.h"
 #include "ledger/robot_call_handler.h"
 
 namespace fleetbrain {
@@ -38,6 +39,7 @@ class SiteLeader {
   FleetMonitor monitor_;
   RobotCallHandler robots_;
   FeedReader feed_reader_;
+  QuarantineList quarantines_;
   BrainTime sweep_time_;
   proto::Operation submit_operation_;  // Reused, so that a submission allocates no task.
 };

@@ -4,6 +4,7 @@
 
 #include "common/interpolation.h"
 #include "protocol/conversion.h"
+#include "protocol/refusal.h"
 
 namespace fleetbrain {
 namespace {
@@ -165,6 +166,10 @@ Result<> ChunkSession::encode_request(const ChunkHeader& header, const MotionSna
   request.set_coverage_ns(std::max(coverage_end_ - now, Duration{}).count());
   request.set_round_trip_ns(delay_estimator_.choose_round_trip(header.start_time - now).count());
   request.set_is_orphan(is_orphan_);
+  request.set_trial_count(context_.leases.get_detector().get_trial_count());
+  if (!is_orphan_ && request.trial_count() == 0) {
+    request.clear_trial_count();
+  }
   request.set_chunk_gap(header.sequence.value - newest_chunk_sequence_.value);
 
   // The joints were measured at the newest tick, and are extrapolated to the observation time.
@@ -272,14 +277,13 @@ void ChunkSession::handle_go_local(RobotTime now, const proto::GoLocal& message)
   }
   const bool requires_handover =
       reason == Reason::REASON_DRAINING || reason == Reason::REASON_INVALID_GRANT;
-  const bool has_failed = requires_handover || reason == Reason::REASON_DEADLINE ||
-                          reason == Reason::REASON_POLICY_FAILURE;
-  if (!accept_terms(now, *header, message.terms(), has_failed)) {
+  if (!accept_terms(now, *header, message.terms(), is_owner_failure(message))) {
     return;
   }
   if (reason == Reason::REASON_DEADLINE) {
     delay_estimator_.handle_missed_deadline(header->start_time - header->observation_time);
-  } else if (reason == Reason::REASON_SHED || reason == Reason::REASON_POLICY_FAILURE) {
+  } else if (reason == Reason::REASON_SHED || reason == Reason::REASON_POLICY_FAILURE ||
+             is_input_fault(reason)) {
     delay_estimator_.handle_refusal();
   }
   if (requires_handover) {

@@ -151,6 +151,7 @@ FailoverDetector::Decision FailoverDetector::handle_owner_reply(RobotTime now, s
   }
   owner_.reachable_time = round == round_ ? round_time_ : now;
   owner_.is_suspected = false;
+  trial_count_ = reply.trial_count();
   request_handover(now, reply.can_serve() ? kNoHandover : kHandoverRequired);
   return Decision::kOwnerAnswered;
 }

@@ -38,6 +38,10 @@ class FailoverDetector {
   // The owner or the ledger wants the robot to move.
   void request_handover(RobotTime now, Handover handover);
 
+  // The owner's newest ServiceTerms.trial_count. It outlives the owner, to reach the next one.
+  void set_trial_count(std::uint32_t trial_count) { trial_count_ = trial_count; }
+  [[nodiscard]] std::uint32_t get_trial_count() const { return trial_count_; }
+
   // RobotTime::max() while there is no reason to probe.
   [[nodiscard]] RobotTime get_next_round_time() const;
   // Returns the number of the new round, in which each probe carries get_offered_load().
@@ -106,6 +110,7 @@ class FailoverDetector {
   std::uint32_t newest_answered_round_ = 0;
   Duration congested_interval_{};
   RobotTime congestion_end_time_ = RobotTime::min();
+  std::uint32_t trial_count_ = 0;
   bool is_long_wait_ = false;
   bool is_in_fallback_ = false;
   RobotTime next_round_time_;

@@ -13,6 +13,7 @@ namespace fleetbrain {
 namespace {
 
 constexpr Duration kWarmUpRetryDelay = 200ms;
+constexpr Duration kHealthCheckInterval = 100ms;
 // Ends a drain of the socket, so that a flood of packets cannot starve timeouts and workers.
 constexpr Duration kMaxDrainDuration = 10ms;
 // Between two wake-ups of the ledger thread, which can be on the same core.
@@ -36,8 +37,8 @@ void set_polling(const FileDescriptor& epoll_descriptor, const DatagramSocket& s
 }
 
 // Reuses the memory of `chunks`, which can have more elements than `inputs` afterwards.
-void compute_chunks(Policy& policy, const std::vector<PolicyInput>& inputs,
-                    Result<std::vector<Trajectory>>& chunks) {
+std::span<const InputFault> compute_chunks(Policy& policy, const std::vector<PolicyInput>& inputs,
+                                           Result<std::vector<Trajectory>>& chunks) {
   chunks->resize(std::max(chunks->size(), inputs.size()));
   const std::span outputs(chunks->data(), inputs.size());
   for (Trajectory& output : outputs) {
@@ -48,7 +49,23 @@ void compute_chunks(Policy& policy, const std::vector<PolicyInput>& inputs,
   }
   if (const Result<> result = policy.compute_chunks(inputs, outputs); !result) {
     chunks = result.error();
+    return {};
   }
+  for (const InputFault& fault : policy.get_input_faults()) {
+    log_event(LogLevel::kWarning, "policy_refused_request",
+              {{"site_id", inputs[fault.input_index].site_id.value},
+               {"robot_id", inputs[fault.input_index].robot_id.value},
+               {"error", fault.message}});
+  }
+  return policy.get_input_faults();
+}
+
+void log_quarantine(const QuarantineEvent& event) {
+  log_event(LogLevel::kWarning, "robot_quarantined",
+            {{"site_id", event.site_id.value},
+             {"robot_id", event.robot_id.value},
+             {"duration_ms", event.duration / 1ms},
+             {"error", event.cause}});
 }
 
 }  // namespace
@@ -162,9 +179,13 @@ void ChunkService::run_worker(std::size_t worker_index) {
   pthread_setname_np(pthread_self(), "worker");
   Worker& worker = workers_[worker_index];
   while (true) {
+    const BrainTime start_time = read_brain_clock();
     Result<> result = worker.policy->warm_up();
     if (result) {
-      result = compute_batches(worker_index);
+      result = compute_batches(worker_index, kWarmUpRetryDelay + (read_brain_clock() - start_time));
+    } else {
+      const std::lock_guard lock(mutex_);
+      core_.handle_worker_failure(read_brain_clock(), worker_index);
     }
     std::unique_lock lock(mutex_);
     if (is_stopping_) {
@@ -181,20 +202,42 @@ void ChunkService::run_worker(std::size_t worker_index) {
   }
 }
 
-Result<> ChunkService::compute_batches(std::size_t worker_index) {
+Result<> ChunkService::wait_for_batch(std::size_t worker_index,
+                                      std::unique_lock<std::mutex>& lock) {
+  Worker& worker = workers_[worker_index];
+  while (!worker.wakeup.wait_for(lock, kHealthCheckInterval,
+                                 [&] { return worker.batch || is_stopping_; })) {
+    lock.unlock();
+    Result<> health = worker.policy->check_health();
+    lock.lock();
+    if (!health) {
+      const BrainTime now = read_brain_clock();
+      worker.is_busy = false;
+      if (std::exchange(worker.batch, std::nullopt)) {
+        core_.handle_batch_completion(now, worker_index, health.error());
+      }
+      core_.handle_worker_failure(now, worker_index);
+      finish_events(now);
+      return health;
+    }
+  }
+  return {};
+}
+
+Result<> ChunkService::compute_batches(std::size_t worker_index, Duration warm_up_time) {
   Worker& worker = workers_[worker_index];
   std::unique_lock lock(mutex_);
-  core_.handle_worker_ready(read_brain_clock(), worker_index);
+  core_.handle_worker_ready(read_brain_clock(), worker_index, warm_up_time);
   finish_events(read_brain_clock());
   Result<std::vector<Trajectory>> chunks = std::vector<Trajectory>();
   while (true) {
-    worker.wakeup.wait(lock, [&] { return worker.batch || is_stopping_; });
+    RETURN_IF_ERROR(wait_for_batch(worker_index, lock));
     if (is_stopping_) {
       return {};
     }
     std::vector<PolicyInput> inputs = *std::exchange(worker.batch, std::nullopt);
     lock.unlock();
-    compute_chunks(*worker.policy, inputs, chunks);
+    const std::span<const InputFault> faults = compute_chunks(*worker.policy, inputs, chunks);
     const BrainTime finish_time = read_brain_clock();
     lock.lock();
     const BrainTime start_time = read_brain_clock();
@@ -204,8 +247,13 @@ Result<> ChunkService::compute_batches(std::size_t worker_index) {
     }
     worker.is_busy = false;
     const BrainTime now = read_brain_clock();
-    core_.handle_batch_completion(now, worker_index, chunks, now - finish_time);
+    core_.handle_batch_completion(now, worker_index, chunks, now - finish_time, faults);
     finish_events(start_time);
+    if (const auto quarantines = std::exchange(quarantines_, {}); !quarantines.empty()) {
+      lock.unlock();
+      std::ranges::for_each(quarantines, log_quarantine);
+      lock.lock();
+    }
     RETURN_IF_ERROR(chunks);
   }
 }

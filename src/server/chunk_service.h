@@ -65,11 +65,14 @@ class ChunkService final : private BrainEnvironment {
   void send_datagram(const Endpoint& destination, std::string_view packet) override;
   void start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) override;
   void submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) override;
+  void observe_quarantine(const QuarantineEvent& event) override { quarantines_.push_back(event); }
 
   void run_chunk_thread();
   void run_worker(std::size_t worker_index);
   // Returns when the policy fails or the service stops.
-  Result<> compute_batches(std::size_t worker_index);
+  Result<> compute_batches(std::size_t worker_index, Duration warm_up_time);
+  // Returns when the worker has a batch or the service stops. Fails if the idle policy does.
+  Result<> wait_for_batch(std::size_t worker_index, std::unique_lock<std::mutex>& lock);
   void wake_chunk_thread();
 
   // These require `mutex_`.
@@ -94,6 +97,7 @@ class ChunkService final : private BrainEnvironment {
   TimerDescriptor timer_;
   LedgerRequests requests_;  // Submitted together, so that the ledger thread wakes once.
   BrainTime next_submission_time_;
+  std::vector<QuarantineEvent> quarantines_;  // Not logged yet, because logging can block.
   BrainCore core_;
 
   std::mutex response_mutex_;

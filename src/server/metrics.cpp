@@ -46,6 +46,8 @@ void add_brain_metrics(const BrainStatus& brain, MetricList& list) {
   list.add_metric("fleetbrain_robots", "Robots on this brain.", brain.robot_count);
   list.add_metric("fleetbrain_shed_robots", "Robots sent local for overload.",
                   brain.shed_robot_count);
+  list.add_metric("fleetbrain_quarantined_robots", "Robots that this brain has quarantined.",
+                  brain.quarantined_robot_count);
   list.add_metric("fleetbrain_capacity_hertz", "Measured chunks per second at full batches.",
                   brain.capacity_hz);
   list.add_metric("fleetbrain_load_ratio", "Demand at the nominal rate over capacity.", brain.load);
@@ -66,6 +68,8 @@ void add_brain_metrics(const BrainStatus& brain, MetricList& list) {
                   counters.rejected_packet_count);
   list.add_metric("fleetbrain_policy_failures_total", "Batches that the policy failed.",
                   counters.policy_failure_count);
+  list.add_metric("fleetbrain_refused_inputs_total",
+                  "Inputs for which the policy had no valid chunk.", counters.refused_input_count);
 }
 
 void add_replica_metrics(const ReplicaStatus& replica, const Labels& labels, MetricList& list) {

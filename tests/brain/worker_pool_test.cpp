@@ -12,13 +12,13 @@ std::size_t measure_max_batch_size(Duration batch_base, Duration per_robot,
   config.policy.max_batch = 8;
   WorkerPool workers(1);
   workers.update_config(config);
-  workers.mark_ready(0);
+  workers.mark_ready({}, 0);
   BrainTime now;
   for (std::size_t index = 0; index < batch_count; ++index) {
     const std::size_t size = 1 + index % 2;
     workers.start_batch(now, 0, size, {});
     now += batch_base + per_robot * static_cast<int>(size);
-    workers.finish_batch(now, 0, /*has_failed=*/false);
+    workers.finish_batch(now, 0, BatchOutcome::kComputed);
   }
   return workers.get_max_batch_size();
 }

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <map>
+
+#include "fleetbrain/time.h"
+#include "proto/site_status.pb.h"
+
+namespace fleetbrain {
+
+// Relays each brain's quarantines to the site's other brains. It is soft state: a new leader
+// rebuilds it from the next load reports.
+class QuarantineList {
+ public:
+  // A longer list reaches each brain in consecutive replies.
+  static constexpr std::size_t kMaxReplyCount = 32;
+
+  void exchange_quarantines(BrainTime now, const proto::LoadReport& report,
+                            proto::LoadReportReply& reply);
+  // Sets robot.quarantine if one is in force.
+  void describe_quarantine(BrainTime now, proto::RobotStatus& robot) const;
+
+ private:
+  struct Entry {
+    proto::Quarantine message;
+    BrainTime end_time;
+  };
+
+  std::map<std::uint32_t, Entry> entries_;                      // By robot id.
+  std::map<std::uint32_t, std::uint32_t> last_sent_robot_ids_;  // By brain id.
+};
+
+}  // namespace fleetbrain
