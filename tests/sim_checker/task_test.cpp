@@ -1,4 +1,5 @@
 #include "checker_fixture.h"
+#include "common/generation.h"
 
 namespace fleetbrain::sim {
 namespace {
@@ -100,6 +101,53 @@ TEST_F(TaskTest, DetectsPickedTaskThatReverts) {
   add_read(5s, TaskState::kPicked);
   add_read(6s, TaskState::kStarted);
   expect_violation("P3: the state went from Picked to Started");
+}
+
+TEST_F(TaskTest, AResetMayLoseOnlyWhatWasConfirmedAfterItsRetainedTime) {
+  add_event(LedgerResetEvent{5s, 0, /*retained_time=*/1011ms});
+  add_event(LedgerResetEvent{999ms, 0, /*retained_time=*/0s});
+  add_final_read(TaskState::kMissing);
+  expect_violation("P5: the task was accepted and is not in the final read");
+  add_event(LedgerResetEvent{6s, 0, /*retained_time=*/1010ms});
+  expect_no_violation();
+  add_read(5500ms, TaskState::kMissing);
+  expect_violation("P5: .* a later read missed it");
+}
+
+TEST_F(TaskTest, DetectsASecondPickAfterAResetThatRetainedTheTask) {
+  add_pick();
+  add_event(LedgerResetEvent{5s, 0, /*retained_time=*/1500ms});
+  add_steps(6s, {kPermit, kGrasp}, kAttemptSeries.get_next_number(0, /*generation=*/1));
+  expect_violation("P3: .* had been moved already");
+  add_event(LedgerResetEvent{5500ms, 0, /*retained_time=*/0s});
+  expect_no_violation();
+}
+
+TEST_F(TaskTest, DetectsAPickThatTheConsumerSkippedAcrossGenerations) {
+  constexpr std::uint64_t kPosition = (std::uint64_t{1} << kFeedSequenceBits) + 1;
+  add_pick();
+  add_event(FeedPageEvent{21s, 0, 10ms, kPosition - 1, {{kPosition, "t", 1, 0}}, true});
+  expect_no_violation();
+  add_event(FeedPageEvent{9s, 0, 10ms, kPosition, {}});
+  expect_violation("P3: the consumer's cursor skipped");
+  add_event(FeedPageEvent{3s, 0, 10ms, 0, {first_entry}});
+  expect_no_violation();
+}
+
+TEST_F(TaskTest, DetectsOneAttemptOnTwoRobots) {
+  add_steps(2s, {kPermit});
+  add_event(PickEvent{3s, 0, /*robot_id=*/1, "t", 1, kPermit});
+  expect_violation("P3: .* permit of another robot's attempt");
+}
+
+TEST_F(TaskTest, ARequeueExplainsASecondGraspOnlyIfTheFirstOverlappedIt) {
+  add_steps(2s, {kPermit, kGrasp});
+  add_steps(6s, {kPermit, kGrasp}, 2);
+  add_event(ResolveEvent{2s, 0, 99ms, "t", 1, TaskState::kQueued, 200});
+  add_event(ResolveEvent{2s, 0, 1s, "t", 1, TaskState::kQueued, 409});
+  expect_violation("P3: .* had been moved already");
+  add_event(ResolveEvent{2s, 0, 3s, "t", 1, TaskState::kQueued, 200});
+  expect_no_violation();
 }
 
 TEST_F(TaskTest, DetectsGraspWithoutPermit) {

@@ -80,6 +80,10 @@ class ShardChecker {
         sites[read->site].tasks[read->task_id].reads.push_back(*read);
       } else if (const auto* step = std::get_if<PickEvent>(&event)) {
         sites[step->site].tasks[step->task_id].steps.push_back(*step);
+      } else if (const auto* resolve = std::get_if<ResolveEvent>(&event)) {
+        sites[resolve->site].tasks[resolve->task_id].resolves.push_back(*resolve);
+      } else if (const auto* reset = std::get_if<LedgerResetEvent>(&event)) {
+        sites[reset->site].resets.push_back(*reset);
       } else if (auto* page = std::get_if<FeedPageEvent>(&event)) {
         sites[page->site].feed_pages.push_back(std::move(*page));
       }

@@ -1,9 +1,15 @@
 #include <fmt/format.h>
 
+#include <set>
+
 #include "sim/checker/site_check.h"
 
 namespace fleetbrain::sim {
 namespace {
+
+std::uint64_t get_sequence(std::uint64_t position) {
+  return position % (std::uint64_t{1} << kFeedSequenceBits);
+}
 
 class FeedCheck {
  public:
@@ -26,25 +32,40 @@ class FeedCheck {
     }
     if (page.entries.empty()) {
       const auto next = positions_.upper_bound(position);
-      if (next != positions_.end() && next->second.first_reply_time < page.time) {
+      if (next != positions_.end() &&
+          next->first >> kFeedSequenceBits == position >> kFeedSequenceBits &&
+          next->second.first_read.end < page.time) {
         report_violation(
             page.time, *next->second.entry,
             fmt::format("feed position {} was returned earlier and is now missing", next->first));
       }
     }
-    if (page.is_final && page.after_position <= final_position_) {
-      final_position_ = std::max(final_position_, position);
+    if (!page.is_final) {
+      consumer_position_ = position;
+    } else if (get_sequence(page.after_position) <= final_position_) {
+      final_position_ = std::max(final_position_, get_sequence(position));
       is_complete_ |= page.entries.empty();
     }
   }
 
+  // The consumer keeps its cursor across generations.
+  void check_consumer() {
+    for (const auto& [number, position] : positions_) {
+      if (position.is_final && number >> kFeedSequenceBits > 0 && number <= consumer_position_ &&
+          !consumed_task_ids_.contains(position.entry->task_id)) {
+        report_violation(position.first_read.start, *position.entry,
+                         fmt::format("the consumer's cursor skipped feed position {}", number));
+      }
+    }
+  }
+
   void attach_entries(std::map<std::string, TaskEvents>& tasks) const {
-    const auto first = positions_.upper_bound(context_.scenario->tasks.preloaded_picks);
-    for (auto position = first; position != positions_.end(); ++position) {
-      TaskEvents& task = tasks[position->second.entry->task_id];
-      task.feed_entries.push_back(*position->second.entry);
-      task.feed_time = std::min(task.feed_time, position->second.first_reply_time);
-      task.is_in_final_feed |= position->second.is_final;
+    for (const auto& [number, position] : positions_) {
+      if (get_sequence(number) > context_.scenario->tasks.preloaded_picks) {
+        TaskEvents& task = tasks[position.entry->task_id];
+        task.feed_records.push_back({*position.entry, position.first_read});
+        task.is_in_final_feed |= position.is_final;
+      }
     }
   }
 
@@ -53,7 +74,7 @@ class FeedCheck {
  private:
   struct Position {
     const FeedEntry* entry = nullptr;
-    Duration first_reply_time = kEndOfTime;
+    Interval first_read{kEndOfTime, kEndOfTime};
     bool is_final = false;
   };
 
@@ -64,7 +85,11 @@ class FeedCheck {
                        fmt::format("feed position {} changed to task '{}', attempt {}",
                                    entry.position, entry.task_id, entry.attempt));
     }
-    position = {&entry, std::min(position.first_reply_time, page.time + page.latency),
+    if (!page.is_final) {
+      consumed_task_ids_.insert(entry.task_id);
+    }
+    position = {&entry,
+                std::ranges::min(position.first_read, get_interval(page), {}, &Interval::end),
                 position.is_final || page.is_final};
   }
 
@@ -80,6 +105,8 @@ class FeedCheck {
   Totals& totals_;
   std::map<std::uint64_t, Position> positions_;
   std::uint64_t final_position_;  // The final read has covered the feed up to here.
+  std::uint64_t consumer_position_ = 0;
+  std::set<std::string_view> consumed_task_ids_;
   bool is_complete_ = false;
 };
 
@@ -91,6 +118,7 @@ bool check_feed(const RunContext& context, std::uint32_t site, SiteEvents& event
   for (const FeedPageEvent& page : events.feed_pages) {
     check.add_page(page);
   }
+  check.check_consumer();
   check.attach_entries(events.tasks);
   return check.is_complete();
 }

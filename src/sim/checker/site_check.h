@@ -10,12 +10,18 @@
 
 namespace fleetbrain::sim {
 
+// One position of one generation's feed.
+struct FeedRecord {
+  FeedEntry entry;
+  Interval first_read;  // From the request to the reply, of the first reply that listed it.
+};
+
 struct TaskEvents {
   std::vector<SubmitEvent> submits;
   std::vector<TaskReadEvent> reads;
+  std::vector<ResolveEvent> resolves;
   std::vector<PickEvent> steps;
-  std::vector<FeedEntry> feed_entries;  // One for each position at which the task was seen.
-  Duration feed_time = kEndOfTime;      // Of the first reply that listed the task.
+  std::vector<FeedRecord> feed_records;  // In the order of their positions.
   bool is_in_final_feed = false;
 };
 
@@ -23,10 +29,16 @@ struct TaskEvents {
 struct SiteEvents {
   std::map<std::string, TaskEvents> tasks;
   std::vector<FeedPageEvent> feed_pages;
+  std::vector<LedgerResetEvent> resets;
 };
 
-// Checks that the feed is gapless and stable, and fills in the tasks' feed fields. Returns whether
-// the final read is complete.
+// From the request to the reply.
+Interval get_interval(const auto& http_event) {
+  return {http_event.time, http_event.time + http_event.latency};
+}
+
+// Checks that each generation's feed is gapless and stable and that a consumer skips no pick, and
+// fills in the tasks' feed fields. Returns whether the final read is complete.
 bool check_feed(const RunContext& context, std::uint32_t site, SiteEvents& events, Totals& totals);
 
 // Checks P3 and the task part of P5, and computes the task and pick figures.

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "common/generation.h"
 #include "sim/checker/site_check.h"
 
 namespace fleetbrain::sim {
@@ -19,24 +20,36 @@ const char* get_state_name(TaskState state) {
 class TaskCheck {
  public:
   TaskCheck(const RunContext& context, std::uint32_t site, const std::string& task_id,
-            TaskEvents& task, Totals& totals)
-      : context_(context), site_(site), task_id_(task_id), task_(task), totals_(totals) {
+            TaskEvents& task, const std::vector<LedgerResetEvent>& resets, Totals& totals)
+      : context_(context),
+        site_(site),
+        task_id_(task_id),
+        task_(task),
+        resets_(resets),
+        totals_(totals) {
     std::ranges::stable_sort(task.reads, {}, &TaskReadEvent::time);
     std::ranges::stable_sort(
         task.steps, {}, [](const PickEvent& event) { return std::pair(event.time, event.step); });
   }
 
   void check_submits() {
-    int created_count = 0;
+    std::vector<Interval> creations;
     for (const SubmitEvent& submit : task_.submits) {
       if (submit.result == SubmitResult::kCreated || submit.result == SubmitResult::kDuplicate) {
-        accept_time_ = std::min(accept_time_, submit.time + submit.latency);
+        acceptances_.push_back(get_interval(submit));
       } else if (submit.result == SubmitResult::kRejected) {
         report_violation(submit.time, "P5", "a valid submission was rejected");
       }
-      if (submit.result == SubmitResult::kCreated && ++created_count > 1) {
+      if (submit.result != SubmitResult::kCreated) {
+        continue;
+      }
+      const Interval creation = get_interval(submit);
+      if (std::ranges::any_of(creations, [&](const Interval& other) {
+            return is_retained(other, creation.end) && is_retained(creation, other.end);
+          })) {
         report_violation(submit.time, "P5", "the task was created twice, so it was lost once");
       }
+      creations.push_back(creation);
     }
     if (!task_.submits.empty()) {
       ++(is_accepted() ? totals_.fleet.tasks_accepted : totals_.fleet.tasks_refused);
@@ -45,18 +58,21 @@ class TaskCheck {
   }
 
   void check_reads() {
-    Duration picked_time = task_.feed_time;
+    for (const FeedRecord& record : task_.feed_records) {
+      pick_reads_.push_back(record.first_read);
+    }
     for (const TaskReadEvent& read : task_.reads) {
       if (read.state == TaskState::kPicked) {
-        picked_time = std::min(picked_time, read.time + read.latency);
-      } else if (read.time > picked_time) {
+        pick_reads_.push_back(get_interval(read));
+      } else if (must_observe(pick_reads_, get_interval(read))) {
         report_violation(
             read.time, "P3",
             fmt::format("the state went from Picked to {}", get_state_name(read.state)));
       }
       if (read.is_final) {
         final_read_ = &read;
-      } else if (read.state == TaskState::kMissing && read.time > accept_time_) {
+      } else if (read.state == TaskState::kMissing &&
+                 must_observe(acceptances_, get_interval(read))) {
         report_violation(read.time, "P5", "the task was accepted, and a later read missed it");
       }
     }
@@ -66,6 +82,8 @@ class TaskCheck {
     for (const PickEvent& event : task_.steps) {
       if (event.step == PickStep::kGrasp || event.step == PickStep::kFailedGrasp) {
         check_grasp(event);
+      } else if (event.step == PickStep::kPermit) {
+        check_permit(event);
       } else if (event.step == PickStep::kPlace) {
         check_place(event);
       } else if (event.step == PickStep::kSaved && saved_ == nullptr && place_ != nullptr &&
@@ -74,12 +92,18 @@ class TaskCheck {
         totals_.pick_save_time.add_sample(event.time - place_->time);
       }
     }
-    for (const FeedEntry& entry : task_.feed_entries) {
-      if (&entry != task_.feed_entries.data()) {
+  }
+
+  void check_feed_records() {
+    const FeedEntry* previous = nullptr;
+    for (const auto& [entry, first_read] : task_.feed_records) {
+      const FeedEntry* earlier = std::exchange(previous, &entry);
+      if (earlier != nullptr &&
+          earlier->position >> kFeedSequenceBits == entry.position >> kFeedSequenceBits) {
         report_violation(get_last_time(), "P3",
                          fmt::format("the pick is counted at feed positions {} and {}",
-                                     task_.feed_entries.front().position, entry.position));
-      } else if (place_ == nullptr || !is_same_attempt(entry, *place_)) {
+                                     earlier->position, entry.position));
+      } else if (!was_picked(entry)) {
         report_violation(get_last_time(), "P3",
                          fmt::format("robot={} did not physically pick the saved attempt={}",
                                      entry.robot_id, entry.attempt));
@@ -96,9 +120,10 @@ class TaskCheck {
     fleet.picks_in_doubt += state == kInDoubt ? 1 : 0;
     fleet.tasks_unfinished += state == kQueued || state == kAssigned || state == kStarted ? 1 : 0;
     fleet.picked_unpinned_tasks += state == kPicked && is_unpinned() ? 1 : 0;
-    if (state == kMissing && is_accepted()) {
+    if (state == kMissing && must_observe(acceptances_, {kEndOfTime, kEndOfTime})) {
       ++fleet.tasks_lost;
-      report_violation(accept_time_, "P5", "the task was accepted and is not in the final read");
+      report_violation(acceptances_.front().end, "P5",
+                       "the task was accepted and is not in the final read");
     }
     const bool is_known = !task_.submits.empty() || !task_.steps.empty();  // Not preloaded.
     if (state == kPicked && is_known && !task_.is_in_final_feed) {
@@ -110,12 +135,56 @@ class TaskCheck {
   }
 
  private:
-  [[nodiscard]] bool is_accepted() const { return accept_time_ != kEndOfTime; }
+  [[nodiscard]] bool is_accepted() const { return !acceptances_.empty(); }
   [[nodiscard]] bool is_unpinned() const {
     return !task_.submits.empty() && task_.submits.front().pinned_robot_id < 0;
   }
   [[nodiscard]] Duration get_last_time() const {
     return task_.steps.empty() ? context_.measured.end : task_.steps.back().time;
+  }
+
+  // Whether the ledger must still hold, at `time`, what it confirmed within `confirmation`.
+  [[nodiscard]] bool is_retained(const Interval& confirmation, Duration time) const {
+    return std::ranges::none_of(resets_, [&](const LedgerResetEvent& reset) {
+      return confirmation.end >= reset.retained_time && confirmation.start <= reset.time &&
+             reset.time <= time;
+    });
+  }
+
+  [[nodiscard]] bool must_observe(const std::vector<Interval>& confirmations,
+                                  const Interval& read) const {
+    return std::ranges::any_of(confirmations, [&](const Interval& confirmation) {
+      return confirmation.end < read.start && is_retained(confirmation, read.end);
+    });
+  }
+
+  // Whether the promises allow `second` after `first` has moved the item: the task was submitted
+  // again after a reset had erased it, or the item moved while the operator's requeue was in
+  // flight.
+  [[nodiscard]] bool may_run_again(const PickEvent& first, const PickEvent& second) const {
+    if (kAttemptSeries.get_generation(first.attempt) !=
+            kAttemptSeries.get_generation(second.attempt) &&
+        may_be_erased()) {
+      return true;
+    }
+    return std::ranges::any_of(task_.resolves, [&](const ResolveEvent& resolve) {
+      const bool is_in_flight = resolve.status == 200
+                                    ? get_interval(resolve).contains_time(first.time)
+                                    : resolve.status / 100 != 4 && resolve.time <= first.time;
+      return resolve.resolution == TaskState::kQueued && is_in_flight &&
+             first.attempt <= resolve.attempt && resolve.attempt < second.attempt;
+    });
+  }
+
+  [[nodiscard]] bool was_picked(const FeedEntry& entry) const {
+    return std::ranges::any_of(task_.steps,
+                               [&](const PickEvent& event) {
+                                 return event.step == PickStep::kPlace &&
+                                        is_same_attempt(event, entry);
+                               }) ||
+           std::ranges::any_of(task_.resolves, [&](const ResolveEvent& resolve) {
+             return resolve.resolution == TaskState::kPicked && resolve.attempt == entry.attempt;
+           });
   }
 
   // Whether `step` occurs in `event`'s attempt before `event`.
@@ -125,11 +194,18 @@ class TaskCheck {
     });
   }
 
+  void check_permit(const PickEvent& event) {
+    if (permit_holders_.try_emplace(event.attempt, event.robot_id).first->second !=
+        event.robot_id) {
+      report_step(event, "got the permit of another robot's attempt");
+    }
+  }
+
   void check_grasp(const PickEvent& event) {
     if (!has_earlier_step(event, PickStep::kPermit)) {
       report_step(event, "closed its gripper without a permit");
     }
-    if (grasp_ != nullptr) {
+    if (grasp_ != nullptr && !may_run_again(*grasp_, event)) {
       report_step(event, "grasped an item that had been moved already");
     } else if (has_earlier_step(event, PickStep::kFailedGrasp)) {
       report_step(event, "used one permit twice");
@@ -138,7 +214,8 @@ class TaskCheck {
         task_.submits.front().pinned_robot_id != event.robot_id) {
       report_step(event, "grasped for a task that names another robot");
     }
-    if (event.step == PickStep::kGrasp && grasp_ == nullptr) {
+    if (event.step == PickStep::kGrasp && (grasp_ == nullptr || may_run_again(*grasp_, event))) {
+      ++allowed_place_count_;
       grasp_ = &event;
     }
   }
@@ -146,7 +223,7 @@ class TaskCheck {
   void check_place(const PickEvent& event) {
     ++totals_.fleet.picks_physical;
     ++totals_.get_bin(event.time).counters.picks;
-    if (place_ != nullptr) {
+    if (++place_count_ > std::max(allowed_place_count_, 1)) {
       report_step(event, "completed a second physical pick");
       return;
     }
@@ -159,11 +236,12 @@ class TaskCheck {
   // The item has moved, and the final state is not Picked.
   void check_unsaved_pick(TaskState state) {
     const Duration read_time = final_read_ != nullptr ? final_read_->time : kEndOfTime;
-    if (grasp_->time >= read_time) {
+    if (grasp_->time >= read_time || may_be_erased()) {
       return;
     }
     // After a restart, the outcome that was acknowledged may be "unknown" instead of "picked".
     if (saved_ != nullptr && saved_->time < read_time &&
+        is_retained({place_->time, saved_->time}, read_time) &&
         !has_restarted(place_->robot_id, {place_->time, saved_->time})) {
       report_step(*saved_, fmt::format("was told that its pick is saved, but the final state is {}",
                                        get_state_name(state)));
@@ -174,6 +252,14 @@ class TaskCheck {
       report_step(place_ != nullptr ? *place_ : *grasp_,
                   fmt::format("moved the item, but the final state is {}", get_state_name(state)));
     }
+  }
+
+  // Whether a reset can have erased the task, and with it the attempt that moved the item.
+  [[nodiscard]] bool may_be_erased() const {
+    return std::ranges::any_of(resets_, [&](const LedgerResetEvent& reset) {
+      return !task_.submits.empty() && task_.submits.front().time <= reset.time &&
+             !must_observe(acceptances_, {reset.time, reset.time});
+    });
   }
 
   [[nodiscard]] bool has_restarted(std::uint32_t robot_id, const Interval& interval) const {
@@ -206,10 +292,15 @@ class TaskCheck {
   std::uint32_t site_;
   const std::string& task_id_;
   TaskEvents& task_;
+  const std::vector<LedgerResetEvent>& resets_;
   Totals& totals_;
-  Duration accept_time_ = kEndOfTime;
+  std::vector<Interval> acceptances_;
+  std::vector<Interval> pick_reads_;                       // They showed the task as picked.
+  std::map<std::uint64_t, std::uint32_t> permit_holders_;  // By attempt.
+  int place_count_ = 0;
+  int allowed_place_count_ = 0;
   const TaskReadEvent* final_read_ = nullptr;
-  const PickEvent* grasp_ = nullptr;  // The first that moved the item.
+  const PickEvent* grasp_ = nullptr;  // The last allowed one that moved the item.
   const PickEvent* place_ = nullptr;
   const PickEvent* saved_ = nullptr;  // The first acknowledgement after place_.
 };
@@ -229,10 +320,11 @@ void check_site(const RunContext& context, std::uint32_t site, SiteEvents& event
     if (is_shared && !task_id.starts_with(id_prefix)) {
       continue;
     }
-    TaskCheck check(context, site, task_id, task, totals);
+    TaskCheck check(context, site, task_id, task, events.resets, totals);
     check.check_submits();
     check.check_reads();
     check.check_steps();
+    check.check_feed_records();
     if (has_final_read) {
       check.check_final_state();
     }

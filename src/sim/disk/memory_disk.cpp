@@ -217,6 +217,8 @@ void MemoryDisk::corrupt_stores() {
   }
 }
 
+void MemoryDisk::erase_store(SiteId site_id) { stores_.erase(site_id); }
+
 DiskImage MemoryDisk::copy_durable_image() const {
   DiskImage image;
   for (const auto& [site_id, state] : stores_) {

@@ -50,6 +50,8 @@ class MemoryDisk : public Disk {
   void lose_power();
   // Makes each existing store report corruption at its next open, read or write.
   void corrupt_stores();
+  // Deletes the site's files. Requires that its store is closed.
+  void erase_store(SiteId site_id);
 
   [[nodiscard]] DiskImage copy_durable_image() const;
   // Requires that every store is closed.

@@ -187,8 +187,12 @@ struct TaskReadEvent {
 };
 BOOST_DESCRIBE_STRUCT(TaskReadEvent, (), (time, site, latency, task_id, state, is_final))
 
+// The low bits of a feed position are the pick's sequence, from 1. The high bits number the
+// ledger's generations in the order in which the client has seen them, from 0.
+inline constexpr int kFeedSequenceBits = 40;
+
 struct FeedEntry {
-  std::uint64_t position = 0;  // The cursor without its generation; the first pick has 1.
+  std::uint64_t position = 0;
   std::string task_id;
   std::uint64_t attempt = 0;
   std::uint32_t robot_id = 0;
@@ -207,6 +211,26 @@ struct FeedPageEvent {
   bool is_final = false;
 };
 BOOST_DESCRIBE_STRUCT(FeedPageEvent, (), (time, site, latency, after_position, entries, is_final))
+
+// One POST that resolves a task in doubt.
+struct ResolveEvent {
+  Duration time{};  // Of the request, and of the operator's inspection of the item.
+  std::uint32_t site = 0;
+  Duration latency{};
+  std::string task_id;
+  std::uint64_t attempt = 0;
+  TaskState resolution = TaskState::kQueued;
+  std::uint32_t status = 0;  // Of HTTP; 0 without a response.
+};
+BOOST_DESCRIBE_STRUCT(ResolveEvent, (), (time, site, latency, task_id, attempt, resolution, status))
+
+// The ledger stopped for a restore or a forced recovery.
+struct LedgerResetEvent {
+  Duration time{};
+  std::uint32_t site = 0;
+  Duration retained_time{};  // The next generation must hold all that was confirmed before this.
+};
+BOOST_DESCRIBE_STRUCT(LedgerResetEvent, (), (time, site, retained_time))
 
 // Events of the whole run. Each machine may record its own copy, or its own brains' share.
 
@@ -268,10 +292,10 @@ struct RunErrorEvent {
 BOOST_DESCRIBE_STRUCT(RunErrorEvent, (), (time, message))
 
 // An alternative's index is its type code in the file, so new ones go last.
-using Event =
-    std::variant<PowerOnEvent, PowerOffEvent, TickRunEvent, RequestEvent, ReplyEvent, GrantEvent,
-                 SceneChangeEvent, RoamingGapEvent, TrafficEvent, MotionEvent, PickEvent,
-                 SubmitEvent, TaskReadEvent, FeedPageEvent, PhaseEvent, ReplicasEvent,
-                 FaultStartEvent, FaultEndEvent, BrainUsageEvent, ViolationEvent, RunErrorEvent>;
+using Event = std::variant<PowerOnEvent, PowerOffEvent, TickRunEvent, RequestEvent, ReplyEvent,
+                           GrantEvent, SceneChangeEvent, RoamingGapEvent, TrafficEvent, MotionEvent,
+                           PickEvent, SubmitEvent, TaskReadEvent, FeedPageEvent, PhaseEvent,
+                           ReplicasEvent, FaultStartEvent, FaultEndEvent, BrainUsageEvent,
+                           ViolationEvent, RunErrorEvent, ResolveEvent, LedgerResetEvent>;
 
 }  // namespace fleetbrain::sim

@@ -42,8 +42,9 @@ RobotIdentity get_identity(const RobotLocation& robot) {
 }
 
 RobotCredentials make_credentials(const ClusterConfig& config, const SecretKey& cluster_secret,
-                                  const RobotLocation& robot) {
-  const RobotIdentity identity = get_identity(robot);
+                                  const RobotLocation& robot, std::uint32_t key_generation) {
+  RobotIdentity identity = get_identity(robot);
+  identity.key_generation = key_generation;
   return {identity, derive_robot_key(cluster_secret, identity),
           choose_seed_endpoints(config, SiteId{robot.site}, RobotId{robot.robot_id})};
 }

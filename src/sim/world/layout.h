@@ -18,8 +18,8 @@ std::vector<std::vector<std::uint32_t>> get_replica_indices(const ClusterConfig&
 
 RobotIdentity get_identity(const RobotLocation& robot);
 
-// Returns what `fleetbrain robot enroll` writes for a new robot.
+// Returns what `fleetbrain robot enroll` writes.
 RobotCredentials make_credentials(const ClusterConfig& config, const SecretKey& cluster_secret,
-                                  const RobotLocation& robot);
+                                  const RobotLocation& robot, std::uint32_t key_generation = 0);
 
 }  // namespace fleetbrain::sim

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <string>
 #include <unordered_set>
 
@@ -53,6 +54,7 @@ class LedgerReader {
   std::size_t task_count_ = 0;
   FeedCursor polled_feed_;
   FeedCursor final_feed_;
+  std::map<std::string, std::uint64_t> generation_indices_{{"0", 0}};  // By cursor prefix.
   std::string last_listed_task_id_;
   std::unordered_set<std::string> listed_task_ids_;
   Duration next_poll_time_ = Duration::max();

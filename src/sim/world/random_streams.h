@@ -20,6 +20,7 @@ enum class RandomStream : std::uint8_t {
   kLedger,
   kPeerNetwork,
   kRobotHost,
+  kOperator,
 };
 
 // `index` names the robot, site, brain or fault.
