@@ -238,6 +238,7 @@ void SimulatedArm::handle_cell_event(Duration now, WorkCell::Event event) {
   switch (event) {
     case WorkCell::Event::kGrasp:
       record_pick_step(now, PickStep::kGrasp);
+      environment_.observe_grasp(cell_.get_item_task());
       break;
     case WorkCell::Event::kFailedGrasp:
       record_pick_step(now, PickStep::kFailedGrasp);

@@ -20,6 +20,8 @@ class ArmEnvironment : public DatagramSink {
   // As RobotEnvironment::write_journal. Answer with SimulatedArm::handle_journal_completion, unless
   // the arm has lost power since.
   virtual void write_journal(JournalWriteMode mode, std::string_view bytes) = 0;
+  // The gripper has moved the item of `task`.
+  virtual void observe_grasp(const RobotTask& /*task*/) {}
 };
 
 // What the arms on one thread share. It and its referents outlive them.
@@ -77,6 +79,10 @@ class SimulatedArm final : private RobotEnvironment {
   [[nodiscard]] bool is_under_cloud_control() const { return sequence_.value != 0; }
   [[nodiscard]] PickState get_pick_state() const { return pick_state_; }
   [[nodiscard]] std::uint64_t get_placed_item_count() const { return placed_item_count_; }
+  // The task of the item in the cell, or of the last one.
+  [[nodiscard]] const RobotTask& get_item_task() const { return cell_.get_item_task(); }
+  // Takes effect at the next power_on.
+  void set_credentials(RobotCredentials credentials) { credentials_ = std::move(credentials); }
   // Requires is_powered_on().
   [[nodiscard]] RobotStatus get_status(Duration now) const;
 

@@ -16,7 +16,8 @@ constexpr double kStalledDiskFactor = 1000;
 
 void apply_fault(const AppliedFault& applied, Duration time, BrainState& brain) {
   const Fault& fault = *applied.fault;
-  brain.is_stopped |= fault.kind == kBrainKill || fault.kind == kBrainDrain;
+  brain.is_stopped |= fault.kind == kBrainKill || fault.kind == kBrainDrain ||
+                      fault.kind == kLedgerRestore || fault.kind == kForcedRecovery;
   brain.is_paused |= fault.kind == kBrainPause ||
                      (fault.kind == kBrainZombie && time < applied.interval.start + kZombiePause);
   // Two copies of a member keep superseding each other, and each then has to recover.
@@ -87,6 +88,7 @@ class QuorumModel {
   // Requires consecutive intervals. Returns whether robots can reach a quorum.
   bool advance_through(const Interval& interval, const std::vector<BrainState>& brains) {
     update_members(interval.start, brains);
+    update_majority(interval.start);
     const std::vector<const AppliedFault*>* quorum_partitions = nullptr;
     for (const auto& [brain, member] : members_) {
       if (is_quorum(brains[brain].partitions, brains)) {
@@ -120,13 +122,34 @@ class QuorumModel {
     return brain.is_running() && !brain.is_replica_stalled && brain.partitions == partitions;
   }
 
-  void update_members(Duration time, const std::vector<BrainState>& brains) {
+  // nullptr if the history names no members.
+  [[nodiscard]] const std::vector<std::uint32_t>* find_members(Duration time) const {
     const std::vector<std::uint32_t>* member_brains = nullptr;
     for (const ReplicasEvent& event : context_.replicas) {
       if (event.site == site_ && (event.time <= time || member_brains == nullptr)) {
         member_brains = &event.brains;
       }
     }
+    return member_brains;
+  }
+
+  // During a membership change, members_ holds the old and the new members, and the voters are any
+  // of them that number at least as many as the smaller of the two sets.
+  void update_majority(Duration time) {
+    std::size_t voter_count = members_.size();
+    for (const AppliedFault& applied : context_.faults) {
+      const Fault& fault = *applied.fault;
+      if (fault.kind == kMemberChange && fault.site == site_ &&
+          applied.interval.contains_time(time) && !members_.empty()) {
+        voter_count =
+            std::min<std::size_t>(fault.count, find_members(applied.interval.start - 1ns)->size());
+      }
+    }
+    majority_ = members_.size() - voter_count + voter_count / 2 + 1;
+  }
+
+  void update_members(Duration time, const std::vector<BrainState>& brains) {
+    const std::vector<std::uint32_t>* member_brains = find_members(time);
     if (member_brains == nullptr) {
       return;
     }
@@ -157,14 +180,14 @@ class QuorumModel {
         disk_count += member.has_lost_disk ? 0 : 1;
       }
     }
-    const std::size_t majority = members_.size() / 2 + 1;
-    return current_count >= majority ||
-           (connected_count == members_.size() && disk_count >= majority);
+    return current_count >= majority_ ||
+           (connected_count == members_.size() && disk_count >= majority_);
   }
 
   const RunContext& context_;
   std::uint32_t site_;
   std::map<std::uint32_t, Member> members_;
+  std::size_t majority_ = 0;
 };
 
 std::set<Duration> list_change_times(const RunContext& context) {

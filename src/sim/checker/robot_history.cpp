@@ -109,7 +109,9 @@ void RobotHistory::index_link_faults() {
     if (is_link_fault && kind == FaultKind::kApOutage) {
       link_gaps.push_back(applied.interval);
       outages.add_interval(applied.interval);
-    } else if (is_link_fault || (kind == FaultKind::kRobotPause && applied.includes_robot(robot))) {
+    } else if (is_link_fault ||
+               ((kind == FaultKind::kRobotPause || kind == FaultKind::kRobotRevoke) &&
+                applied.includes_robot(robot))) {
       degraded_times.add_interval(applied.interval);
     }
   }

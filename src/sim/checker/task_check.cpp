@@ -269,7 +269,8 @@ class TaskCheck {
     };
     return std::ranges::any_of(context_.faults, [&](const AppliedFault& applied) {
       const FaultKind kind = applied.fault->kind;
-      return (kind == FaultKind::kRobotRestart || kind == FaultKind::kRobotClone) &&
+      return (kind == FaultKind::kRobotRestart || kind == FaultKind::kRobotClone ||
+              kind == FaultKind::kRobotRevoke) &&
              applied.interval.start <= interval.end && interval.start <= applied.interval.end &&
              std::ranges::any_of(applied.robots, is_robot);
     });

@@ -3,6 +3,7 @@
 #include <array>
 #include <string>
 
+#include "sim/fuzz/operator_faults.h"
 #include "sim/fuzz/scenario_draft.h"
 #include "sim/fuzz/upgrade_stage.h"
 #include "sim/world/fault_plan.h"
@@ -180,6 +181,7 @@ void draw_base_scenario(ScenarioDraft& draft) { BaseGenerator(draft).draw_scenar
 constexpr std::array kStages = {
     &draw_base_scenario,
     &draw_upgrades,
+    &draw_operator_faults,
 };
 
 }  // namespace

@@ -52,4 +52,8 @@ std::string get_task_id_prefix(const TaskSettings& tasks) {
 
 bool requires_virtual_time(const Fault& fault) { return fault.kind >= FaultKind::kDiskSlow; }
 
+bool is_ledger_procedure(const Fault& fault) {
+  return fault.kind >= FaultKind::kMemberChange && fault.kind <= FaultKind::kForcedRecovery;
+}
+
 }  // namespace fleetbrain::sim

@@ -76,6 +76,8 @@ struct VirtualSettings {
   bool skips_infeasible_faults = false;
   // It is a violation unless every robot, replica and queue has recovered by the end of the drain.
   bool requires_full_recovery = false;
+  // An operator resolves each task in doubt according to where its item is.
+  bool resolves_doubts = false;
 };
 
 struct SiteSettings {
@@ -99,11 +101,17 @@ enum class FaultKind : std::uint8_t {
   kRobotJoin,
   kTaskBurst,
   // The remaining kinds need virtual time.
-  kDiskSlow,    // target, factor, duration: multiplies the sync time.
-  kDiskFull,    // target, duration: writes fail.
-  kBrainClone,  // target, duration: a second copy runs from a copy of the disk.
-  kRobotClone,  // site, count, duration: second copies boot with the same keys.
-  kRobotPause,  // site, count, duration: the robots' processes are suspended.
+  kDiskSlow,        // target, factor, duration: multiplies the sync time.
+  kDiskFull,        // target, duration: writes fail.
+  kBrainClone,      // target, duration: a second copy runs from a copy of the disk.
+  kRobotClone,      // site, count, duration: second copies boot with the same keys.
+  kConfigChange,    // target, tasks: the configuration file changes and is reloaded.
+  kMemberChange,    // site, count: the ledger moves to that many random brains.
+  kLedgerBackup,    // site.
+  kLedgerRestore,   // site, duration: all replicas stop, and restart from the newest backup.
+  kForcedRecovery,  // site, count, duration: all but `count` replicas stop until it has ended.
+  kRobotRevoke,     // site, duration: one robot is disabled, and then enrolled with a new key.
+  kRobotPause,      // site, count, duration: the robots' processes are suspended.
 };
 
 enum class TargetKind : std::uint8_t {
@@ -147,6 +155,7 @@ struct Fault {
   // Someone else cuts the power or the network of the targets' machines, at `at` or later. A run on
   // several machines records when they fall silent and return; virtual time applies it as usual.
   bool is_external = false;
+  TaskConfig tasks;
 };
 
 // A limit on a numeric key of report.json.
@@ -199,5 +208,8 @@ bool has_limited_airtime(const Scenario& scenario);
 std::string get_task_id_prefix(const TaskSettings& tasks);
 
 bool requires_virtual_time(const Fault& fault);
+
+// A membership change, a backup, a restore or a forced recovery. Each ends when it is complete.
+bool is_ledger_procedure(const Fault& fault);
 
 }  // namespace fleetbrain::sim

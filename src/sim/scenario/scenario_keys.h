@@ -14,9 +14,11 @@ inline constexpr double kMaxRobotCount = 1'000'000;
 
 // In the order of the enumerators.
 inline const std::vector<std::string_view> kFaultNames = {
-    "ap_outage",   "wifi_degrade", "brain_pause", "brain_kill",    "brain_slow", "brain_zombie",
-    "brain_drain", "partition",    "clock_jump",  "robot_restart", "robot_join", "task_burst",
-    "disk_slow",   "disk_full",    "brain_clone", "robot_clone",   "robot_pause"};
+    "ap_outage",       "wifi_degrade",  "brain_pause",   "brain_kill",    "brain_slow",
+    "brain_zombie",    "brain_drain",   "partition",     "clock_jump",    "robot_restart",
+    "robot_join",      "task_burst",    "disk_slow",     "disk_full",     "brain_clone",
+    "robot_clone",     "config_change", "member_change", "ledger_backup", "ledger_restore",
+    "forced_recovery", "robot_revoke",  "robot_pause"};
 inline const std::vector<std::string_view> kDiskNames = {"keep", "empty", "stale", "corrupt"};
 inline const std::vector<std::string_view> kPeerNames = {"brains", "robots", "all"};
 
@@ -96,6 +98,7 @@ void visit_keys(Keys& keys, VirtualSettings& settings) {
   keys.visit_boolean("reports_disconnects", settings.reports_disconnects);
   keys.visit_boolean("skips_infeasible_faults", settings.skips_infeasible_faults);
   keys.visit_boolean("requires_full_recovery", settings.requires_full_recovery);
+  keys.visit_boolean("resolves_doubts", settings.resolves_doubts);
 }
 
 // Calls `visit(table_name, settings)` for each table that occurs once.
@@ -125,7 +128,8 @@ constexpr bool is_kind(const Fault& fault, Kinds... kinds) {
 inline bool has_site_key(const Fault& fault) {
   using enum FaultKind;
   return is_kind(fault, kApOutage, kWifiDegrade, kRobotRestart, kRobotJoin, kTaskBurst, kRobotClone,
-                 kRobotPause);
+                 kRobotPause, kRobotRevoke) ||
+         is_ledger_procedure(fault);
 }
 
 template <typename Keys>
@@ -141,13 +145,16 @@ void visit_keys(Keys& keys, Fault& fault) {
   if (is_kind(fault, kApOutage, kWifiDegrade)) {
     keys.require_key("access_point")
         .visit_number("access_point", fault.access_point, 0, kMaxRobotCount);
-  } else if (has_site_key(fault)) {
+  } else if (is_kind(fault, kMemberChange, kForcedRecovery)) {
+    keys.require_key("count").visit_number("count", fault.count, 1, 9);
+  } else if (has_site_key(fault) && !is_kind(fault, kLedgerBackup, kLedgerRestore, kRobotRevoke)) {
     keys.require_key("count").visit_number("count", fault.count, 1, 10'000'000);
   }
   if (is_kind(fault, kBrainKill, kBrainDrain)) {
     keys.visit_number("restart_after_s", fault.restart_after, 0, kMaxSeconds);
     keys.visit_boolean("upgrade", fault.is_upgrade);
-  } else if (!is_kind(fault, kClockJump, kRobotJoin, kTaskBurst)) {
+  } else if (!is_kind(fault, kClockJump, kConfigChange, kMemberChange, kLedgerBackup, kRobotJoin,
+                      kTaskBurst)) {
     keys.require_key("duration_s").visit_number("duration_s", fault.duration, 0, kMaxSeconds);
   }
   if (is_kind(fault, kBrainKill, kPartition)) {
@@ -162,6 +169,9 @@ void visit_keys(Keys& keys, Fault& fault) {
     keys.visit_boolean("one_way", fault.one_way);
   } else if (fault.kind == kClockJump) {
     keys.require_key("offset_ms").visit_number("offset_ms", fault.offset, -1e12, 1e12);
+  } else if (fault.kind == kConfigChange) {
+    keys.visit_number("permit_duration_s", fault.tasks.permit_duration, 0.1, 3600);
+    keys.visit_number("max_attempts", fault.tasks.max_attempts, 1, 100);
   } else if (fault.kind == kWifiDegrade) {
     visit_keys(keys, fault.wifi);
   }

@@ -136,6 +136,10 @@ void validate_fault(const TomlTable& table, const Scenario& scenario, const Faul
   if (fault.target.kind == TargetKind::kRobots && fault.kind != kClockJump) {
     table.report_error("target", "robots:SITE is a target of clock_jump only");
   }
+  if (fault.kind == kMemberChange && fault.count > scenario.brains.count) {
+    table.report_error(
+        "count", fmt::format("{} exceeds the brain count, {}", fault.count, scenario.brains.count));
+  }
   if (is_kind(fault, kApOutage, kWifiDegrade) &&
       fault.access_point >= site_size.access_point_count) {
     table.report_error("access_point",

@@ -78,6 +78,12 @@ void BrainPool::start_fault(std::uint32_t fault_index, const std::vector<std::ui
       case FaultKind::kClockJump:
         ledger_.step_wall_clock(brain, fault.offset);
         break;
+      case FaultKind::kConfigChange:
+        ledger_.edit_config(brain, [&](ClusterConfig& config) {
+          config.tasks.permit_duration = fault.tasks.permit_duration;
+          config.tasks.max_attempts = fault.tasks.max_attempts;
+        });
+        break;
       case FaultKind::kBrainClone:
         start_clone(fault_index, brain);
         break;
@@ -109,9 +115,8 @@ bool BrainPool::end_fault(std::uint32_t fault_index) {
     update_conditions(brain);
     if (kind == FaultKind::kBrainClone) {
       stop_clone(fault_index, brain);
-    } else if ((kind == FaultKind::kBrainKill || kind == FaultKind::kBrainDrain) &&
-               ledger_.find_process(brain) == nullptr) {
-      start_process(brain);
+    } else if (kind == FaultKind::kBrainKill || kind == FaultKind::kBrainDrain) {
+      restart_unless_held(brain);
     }
   }
   return true;
@@ -129,6 +134,22 @@ void BrainPool::poll_processes() {
     if (has_recovered(brain)) {
       damaged_brains_.erase(brain);
       ledger_.get_auditor().forget_lost_images(brain);
+    }
+  }
+}
+
+void BrainPool::hold_stopped(const std::vector<std::uint32_t>& brains) {
+  for (const std::uint32_t brain : brains) {
+    held_brains_.insert(brain);
+    kill_process(brain, DiskState::kKeep);
+  }
+}
+
+void BrainPool::release_stopped(const std::vector<std::uint32_t>& brains) {
+  for (const std::uint32_t brain : brains) {
+    held_brains_.erase(held_brains_.find(brain));
+    if (!has_active_fault(brain, FaultKind::kBrainKill)) {
+      restart_unless_held(brain);
     }
   }
 }
@@ -161,6 +182,19 @@ void BrainPool::start_process(std::uint32_t machine) {
   const std::uint32_t start_count = ++machines_[machine].start_count;
   ledger_.start_process(machine, start_count, clock);
   shards_[machine].start_process(now, start_count, clock);
+}
+
+void BrainPool::restart_unless_held(std::uint32_t brain) {
+  if (ledger_.find_process(brain) == nullptr && !held_brains_.contains(brain)) {
+    start_process(brain);
+  }
+}
+
+bool BrainPool::has_active_fault(std::uint32_t brain, FaultKind kind) const {
+  return std::ranges::any_of(active_faults_, [&](const auto& entry) {
+    return context_.scenario.faults[entry.first].kind == kind &&
+           std::ranges::binary_search(entry.second, brain);
+  });
 }
 
 void BrainPool::stop_process(std::uint32_t machine) {
@@ -261,12 +295,15 @@ bool BrainPool::tolerates_disk_loss(std::uint32_t brain) const {
   if (!context_.scenario.virtual_time.skips_infeasible_faults) {
     return true;
   }
-  return std::ranges::all_of(ledger_.get_view().members, [&](const auto& members) {
-    const std::size_t loss_count = std::ranges::count_if(members, [&](std::uint32_t member) {
-      return member == brain || damaged_brains_.contains(member);
-    });
-    return 2 * loss_count < members.size();
-  });
+  for (std::uint32_t site = 0; site < context_.scenario.sites.size(); ++site) {
+    const std::size_t loss_count = std::ranges::count_if(
+        ledger_.get_view().members[site],
+        [&](std::uint32_t member) { return member == brain || damaged_brains_.contains(member); });
+    if (2 * loss_count >= ledger_.get_min_voter_count(site)) {
+      return false;
+    }
+  }
+  return true;
 }
 
 // A superseded original can believe for a while that it is still a member in good standing, so the
@@ -278,11 +315,15 @@ bool BrainPool::has_recovered(std::uint32_t brain) {
       !machines_[brain].pause_faults.empty()) {
     return false;
   }
-  return std::ranges::all_of(
-      process->get_node().get_status().replicas, [&](const ReplicaStatus& replica) {
-        return is_serving(replica) &&
-               replica.commit_index >= ledger_.get_auditor().get_commit_index(replica.site_id);
-      });
+  const std::vector<ReplicaStatus> replicas = process->get_node().get_status().replicas;
+  return std::ranges::all_of(context_.config->sites, [&](const SiteConfig& site) {
+    const auto replica = std::ranges::find(replicas, site.id, &ReplicaStatus::site_id);
+    if (replica == replicas.end()) {
+      return std::ranges::count(ledger_.get_view().members[site.id.value], brain) == 0;
+    }
+    return is_serving(*replica) &&
+           replica->commit_index >= ledger_.get_auditor().get_commit_position(site.id).index;
+  });
 }
 
 }  // namespace fleetbrain::sim

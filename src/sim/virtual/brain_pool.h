@@ -32,6 +32,11 @@ class BrainPool {
   // Call it after each window. Advances drains, and notes which brains have recovered their disks.
   void poll_processes();
 
+  // Kills the brains, and keeps any fault from restarting them until they are released.
+  void hold_stopped(const std::vector<std::uint32_t>& brains);
+  void release_stopped(const std::vector<std::uint32_t>& brains);
+  [[nodiscard]] bool has_damaged_disk() const { return !damaged_brains_.empty(); }
+
   // Describes the first replica of a live brain that is not up to date, or returns an empty string.
   std::string describe_unrecovered_replica();
 
@@ -48,6 +53,8 @@ class BrainPool {
   };
 
   void start_process(std::uint32_t machine);
+  void restart_unless_held(std::uint32_t brain);
+  [[nodiscard]] bool has_active_fault(std::uint32_t brain, FaultKind kind) const;
   void stop_process(std::uint32_t machine);
   void kill_process(std::uint32_t brain, DiskState disk);
   void start_clone(std::uint32_t fault_index, std::uint32_t brain);
@@ -68,6 +75,7 @@ class BrainPool {
   std::map<std::uint32_t, Drain> drains_;                              // By brain.
   std::map<std::uint32_t, std::uint32_t> clone_faults_;                // By brain.
   std::set<std::uint32_t> damaged_brains_;  // They lost a disk, and have not recovered since.
+  std::multiset<std::uint32_t> held_brains_;
 };
 
 }  // namespace fleetbrain::sim

@@ -37,7 +37,16 @@ Result<> CommitAuditor::check_commit(const CommitEvent& event) {
                              event.site_id.value, event.index, event.term, holder_count,
                              event.voters.size())};
   }
+  const std::uint32_t generation = raft::get_generation(event.term);
+  const std::uint32_t newest_generation = get_generation(event.site_id);
+  if (generation < newest_generation) {
+    return Error{fmt::format("site={} committed in generation={} after generation={} had begun",
+                             event.site_id.value, generation, newest_generation)};
+  }
   auto& ranges = committed_ranges_[event.site_id];
+  if (generation > newest_generation) {
+    ranges.clear();
+  }
   const auto entry = ranges.try_emplace(event.term, IndexRange{event.index, event.index}).first;
   IndexRange& range = entry->second;
   range = {std::min(range.first, event.index), std::max(range.last, event.index)};
@@ -51,9 +60,26 @@ Result<> CommitAuditor::check_commit(const CommitEvent& event) {
   return {};
 }
 
-std::uint64_t CommitAuditor::get_commit_index(SiteId site_id) const {
+raft::LogPosition CommitAuditor::get_commit_position(SiteId site_id) const {
   const auto ranges = committed_ranges_.find(site_id);
-  return ranges == committed_ranges_.end() ? 0 : ranges->second.rbegin()->second.last;
+  if (ranges == committed_ranges_.end()) {
+    return {};
+  }
+  const auto& [term, range] = *ranges->second.rbegin();
+  return {term, range.last};
+}
+
+std::optional<Duration> CommitAuditor::find_first_missing_commit(
+    SiteId site_id, const std::vector<std::uint32_t>& brains) const {
+  for (const auto& commit : commits_) {
+    const CommitEvent& event = commit.second;
+    if (event.site_id == site_id && raft::get_generation(event.term) == get_generation(site_id) &&
+        !std::ranges::all_of(brains,
+                             [&](std::uint32_t brain) { return holds_entry(brain, event); })) {
+      return commit.first;
+    }
+  }
+  return std::nullopt;
 }
 
 bool CommitAuditor::holds_entry(std::uint32_t brain, const CommitEvent& event) const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "fleetbrain/result.h"
+#include "raft/types.h"
 #include "replica/ledger_environment.h"
 #include "sim/disk/memory_disk.h"
 
@@ -24,10 +25,21 @@ class CommitAuditor {
   void forget_lost_images(std::uint32_t brain) { lost_images_.erase(brain); }
 
   // Returns an Error unless a majority of the voters has synced the entry, and its term fits those
-  // of all earlier commits.
+  // of all earlier commits. No generation may commit after a later one has.
   Result<> check_commit(const CommitEvent& event);
-  // The highest index that any leader of the site has committed.
-  [[nodiscard]] std::uint64_t get_commit_index(SiteId site_id) const;
+  // The highest position that any leader of the site has committed.
+  [[nodiscard]] raft::LogPosition get_commit_position(SiteId site_id) const;
+  [[nodiscard]] std::uint32_t get_generation(SiteId site_id) const {
+    return raft::get_generation(get_commit_position(site_id).term);
+  }
+
+  // Keeps the commit for find_first_missing_commit.
+  void record_commit_time(Duration now, const CommitEvent& event) {
+    commits_.emplace_back(now, event);
+  }
+  // The time of the current generation's first recorded commit that a disk of `brains` lacks.
+  [[nodiscard]] std::optional<Duration> find_first_missing_commit(
+      SiteId site_id, const std::vector<std::uint32_t>& brains) const;
 
  private:
   [[nodiscard]] bool holds_entry(std::uint32_t brain, const CommitEvent& event) const;
@@ -39,6 +51,7 @@ class CommitAuditor {
   std::multimap<std::uint32_t, const MemoryDisk*> disks_;
   std::multimap<std::uint32_t, DiskImage> lost_images_;
   std::map<SiteId, std::map<std::uint64_t, IndexRange>> committed_ranges_;  // By term.
+  std::vector<std::pair<Duration, CommitEvent>> commits_;
 };
 
 }  // namespace fleetbrain::sim

@@ -21,6 +21,7 @@ Fleet::Fleet(VirtualContext& context, std::vector<std::vector<std::uint32_t>> fa
       }
     }
   }
+  key_generations_.resize(locations_.size());
 }
 
 Result<> Fleet::create_shards(HistorySink& history) {
@@ -91,6 +92,7 @@ void Fleet::start_fault(Duration now, std::uint32_t fault_index,
       const std::uint32_t clone = clones_.at({fault_index, robot});
       get_disk(clone) = get_disk(robot);
       get_disk(clone).finish_write();
+      install_key(clone, key_generations_[robot]);
       power_on(now, clone);
     }
   }
@@ -106,6 +108,9 @@ void Fleet::end_fault(Duration now, std::uint32_t fault_index) {
       set_paused(now, robot, false);
       continue;
     }
+    if (kind == FaultKind::kRobotRevoke) {
+      continue;
+    }
     if (kind == FaultKind::kRobotClone) {
       // The clone's boot has fenced the original for good, so the operator restarts it.
       power_off(now, clones_.at({fault_index, robot}), DiskState::kKeep);
@@ -115,10 +120,40 @@ void Fleet::end_fault(Duration now, std::uint32_t fault_index) {
   }
 }
 
+const SimulatedArm& Fleet::get_arm(Duration now, std::uint32_t robot) {
+  const RobotAddress& address = context_.network.robot_addresses[robot];
+  return shards_[address.shard].get_arm(now, address.arm_index);
+}
+
+void Fleet::restart_robot(Duration now, std::uint32_t robot) {
+  power_off(now, robot, DiskState::kKeep);
+  power_on(now, robot);
+}
+
+bool Fleet::has_moved_item(Duration now, std::uint32_t site, const std::string& task_id) {
+  for (std::uint32_t robot = 0; robot < locations_.size(); ++robot) {
+    get_arm(now, robot);
+  }
+  return std::ranges::any_of(
+      shards_, [&](const RobotShard& shard) { return shard.has_moved_item(site, task_id); });
+}
+
+bool Fleet::holds_permit(Duration now, std::uint32_t site, const std::string& task_id,
+                         std::uint64_t max_attempt) {
+  for (std::uint32_t robot = 0; robot < locations_.size(); ++robot) {
+    const SimulatedArm& arm = get_arm(now, robot);
+    if (locations_[robot].site == site && !paused_robots_.contains(robot) &&
+        arm.get_pick_state() == PickState::kPermitted && arm.get_item_task().id == task_id &&
+        arm.get_item_task().attempt <= max_attempt) {
+      return true;
+    }
+  }
+  return false;
+}
+
 std::string Fleet::describe_unrecovered_robot(Duration now) {
   for (std::uint32_t robot = 0; robot < original_count_; ++robot) {
-    const RobotAddress& address = context_.network.robot_addresses[robot];
-    const SimulatedArm& arm = shards_[address.shard].get_arm(now, address.arm_index);
+    const SimulatedArm& arm = get_arm(now, robot);
     if (!arm.is_powered_on()) {
       continue;
     }
@@ -146,7 +181,7 @@ Result<> Fleet::finish_run(Duration now) {
 
 void Fleet::power_on(Duration now, std::uint32_t robot) {
   const RobotAddress& address = context_.network.robot_addresses[robot];
-  shards_[address.shard].power_on(now, address.arm_index);
+  shards_[address.shard].power_on(now, address.arm_index, key_generations_[robot]);
 }
 
 void Fleet::power_off(Duration now, std::uint32_t robot, DiskState disk) {
@@ -157,6 +192,11 @@ void Fleet::power_off(Duration now, std::uint32_t robot, DiskState disk) {
 void Fleet::set_paused(Duration now, std::uint32_t robot, bool is_paused) {
   const RobotAddress& address = context_.network.robot_addresses[robot];
   shards_[address.shard].set_paused(now, address.arm_index, is_paused);
+  if (is_paused) {
+    paused_robots_.insert(robot);
+  } else {
+    paused_robots_.erase(robot);
+  }
 }
 
 JournalDisk& Fleet::get_disk(std::uint32_t robot) {

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -32,6 +33,21 @@ class Fleet {
     return fault_robots_[fault_index];
   }
 
+  [[nodiscard]] const RobotLocation& get_location(std::uint32_t robot) const {
+    return locations_[robot];
+  }
+  // Runs the arm's ticks up to `now` first.
+  const SimulatedArm& get_arm(Duration now, std::uint32_t robot);
+  void restart_robot(Duration now, std::uint32_t robot);
+  // Takes effect at the robot's next boot.
+  void install_key(std::uint32_t robot, std::uint32_t key_generation) {
+    key_generations_[robot] = key_generation;
+  }
+  bool has_moved_item(Duration now, std::uint32_t site, const std::string& task_id);
+  // Whether a running robot may still close its gripper for an attempt of at most `max_attempt`.
+  bool holds_permit(Duration now, std::uint32_t site, const std::string& task_id,
+                    std::uint64_t max_attempt);
+
   // Describes the first powered-on robot that is not under cloud control, or that has a task or an
   // unsaved outcome. Returns an empty string if there is none.
   std::string describe_unrecovered_robot(Duration now);
@@ -51,6 +67,8 @@ class Fleet {
   std::map<std::pair<std::uint32_t, std::uint32_t>, std::uint32_t> clones_;  // By (fault, robot).
   std::vector<std::unique_ptr<HistoryWriter>> writers_;
   std::deque<RobotShard> shards_;
+  std::vector<std::uint32_t> key_generations_;  // Per robot.
+  std::set<std::uint32_t> paused_robots_;
 };
 
 }  // namespace fleetbrain::sim

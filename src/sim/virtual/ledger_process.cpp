@@ -39,13 +39,13 @@ LedgerProcess::LedgerProcess(LedgerShard& shard, std::uint32_t machine, std::uin
       machine_(machine),
       start_count_(start_count),
       clock_(clock),
-      node_(get_time(), shard.get_context().config, BrainId{shard.get_brain(machine)},
-            shard.get_context().cluster_secret,
+      node_(get_time(), shard.get_config(shard.get_brain(machine)),
+            BrainId{shard.get_brain(machine)}, shard.get_context().cluster_secret,
             make_random(shard.get_context().scenario.seed, RandomStream::kLedger,
                         std::uint64_t{start_count} << 32 | machine)(),
             shard.get_disk(machine), *this,
             make_options(shard.get_context(), shard.get_brain(machine))),
-      api_(shard.get_context().config, make_token_set(), node_) {}
+      api_(shard.get_config(shard.get_brain(machine)), make_token_set(), node_) {}
 
 void LedgerProcess::submit_brain_request(std::uint64_t request_id, proto::LedgerRequest request) {
   node_.submit_request(get_time(), std::move(request), kBrainRequestTimeout,
@@ -58,6 +58,13 @@ void LedgerProcess::submit_brain_request(std::uint64_t request_id, proto::Ledger
                               {},
                               std::make_unique<proto::LedgerResponse>(std::move(response))});
                        });
+}
+
+void LedgerProcess::reload_config() {
+  const std::shared_ptr<const ClusterConfig>& config =
+      shard_.get_config(shard_.get_brain(machine_));
+  node_.update_config(get_time(), config);
+  api_.update_config(config);
 }
 
 void LedgerProcess::schedule_timeout() {

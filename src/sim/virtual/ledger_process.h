@@ -21,6 +21,7 @@ class LedgerProcess final : private LedgerEnvironment {
 
   // The response goes to the BrainShard of this process.
   void submit_brain_request(std::uint64_t request_id, proto::LedgerRequest request);
+  void reload_config();
   // Required after each call into the node or the API.
   void schedule_timeout();
 

@@ -21,7 +21,11 @@ LedgerShard::LedgerShard(VirtualContext& context, HistoryWriter& history)
       machines_(context.network.brain_queues.size()),
       view_{std::vector<bool>(context.scenario.brains.count), get_replica_indices(*context.config),
             std::vector<std::optional<std::uint32_t>>(context.scenario.sites.size())},
-      leader_terms_(context.scenario.sites.size()) {
+      leader_terms_(context.scenario.sites.size()),
+      min_voter_counts_(context.scenario.sites.size()),
+      configs_(context.scenario.brains.count, context.config),
+      records_commit_times_(std::ranges::count(context.scenario.faults, FaultKind::kForcedRecovery,
+                                               &Fault::kind) > 0) {
   for (std::size_t lane = 0; lane < context.network.ledger_queues.size(); ++lane) {
     lanes_.push_back({make_random(context.scenario.seed, RandomStream::kPeerNetwork, 2 * lane)});
   }
@@ -34,7 +38,7 @@ LedgerShard::LedgerShard(VirtualContext& context, HistoryWriter& history)
     auditor_.add_disk(get_brain(machine), get_disk(machine));
   }
   for (std::uint32_t site = 0; site < view_.members.size(); ++site) {
-    history_.record_event(ReplicasEvent{get_time(), site, view_.members[site]});
+    set_members(site, view_.members[site], view_.members[site].size());
   }
 }
 
@@ -104,6 +108,24 @@ void LedgerShard::step_wall_clock(std::uint32_t machine, Duration offset) {
                                                       machine, to_seconds(offset)));
 }
 
+void LedgerShard::edit_config(std::uint32_t brain,
+                              const std::function<void(ClusterConfig&)>& edit) {
+  auto config = std::make_shared<ClusterConfig>(*configs_[brain]);
+  edit(*config);
+  configs_[brain] = std::move(config);
+  for (std::uint32_t machine = brain; machine < machines_.size();
+       machine += context_.scenario.brains.count) {
+    dispatch_event({machine, 0, &LedgerProcess::reload_config});
+  }
+}
+
+void LedgerShard::set_members(std::uint32_t site, std::vector<std::uint32_t> members,
+                              std::size_t min_voter_count) {
+  history_.record_event(ReplicasEvent{get_time(), site, members});
+  view_.members[site] = std::move(members);
+  min_voter_counts_[site] = min_voter_count;
+}
+
 WallTime LedgerShard::get_wall_time(std::uint32_t machine) const {
   constexpr WallTime kStartOfRun = std::chrono::sys_days{std::chrono::January / 1 / 2030};
   return kStartOfRun + get_time(machine) + machines_[machine].wall_clock_offset;
@@ -156,7 +178,21 @@ void LedgerShard::audit_commit(std::uint32_t machine, const CommitEvent& event) 
   if (const Result<> result = auditor_.check_commit(event); !result) {
     history_.record_event(ViolationEvent{get_time(), "P3", result.error().message});
   }
+  if (records_commit_times_) {
+    auditor_.record_commit_time(get_time(), event);
+  }
   const std::uint32_t site = event.site_id.value;
+  const auto is_member = [&](BrainId voter) {
+    return std::ranges::count(view_.members[site], voter.value) > 0;
+  };
+  if (auditor_.get_commit_position(event.site_id) == raft::LogPosition{event.term, event.index} &&
+      (event.voters.size() < min_voter_counts_[site] ||
+       !std::ranges::all_of(event.voters, is_member))) {
+    history_.record_event(ViolationEvent{
+        get_time(), "P3",
+        fmt::format("site={} committed index={} with voters that the operator has not requested",
+                    site, event.index)});
+  }
   if (event.term > leader_terms_[site]) {
     leader_terms_[site] = event.term;
     view_.leaders[site] = get_brain(machine);

@@ -36,6 +36,14 @@ class LedgerShard {
   void set_sync_time_factor(std::uint32_t machine, double factor) {
     machines_[machine].sync_time_factor = factor;
   }
+  // Changes the brain's configuration file, and makes its processes reload it.
+  void edit_config(std::uint32_t brain, const std::function<void(ClusterConfig&)>& edit);
+  // From now on the site's voters are at least `min_voter_count` of `members`.
+  void set_members(std::uint32_t site, std::vector<std::uint32_t> members,
+                   std::size_t min_voter_count);
+  [[nodiscard]] std::size_t get_min_voter_count(std::uint32_t site) const {
+    return min_voter_counts_[site];
+  }
   PartitionSet& get_partitions() { return partitions_; }
   CommitAuditor& get_auditor() { return auditor_; }
   // nullptr if the machine runs none.
@@ -51,6 +59,9 @@ class LedgerShard {
   [[nodiscard]] WallTime get_wall_time(std::uint32_t machine) const;
   [[nodiscard]] std::uint32_t get_brain(std::uint32_t machine) const {
     return machine % context_.scenario.brains.count;
+  }
+  [[nodiscard]] const std::shared_ptr<const ClusterConfig>& get_config(std::uint32_t brain) const {
+    return configs_[brain];
   }
   MemoryDisk& get_disk(std::uint32_t machine) { return *machines_[machine].disk; }
   // An event for another machine needs a delay of at least kLocalNetworkDelay.
@@ -96,7 +107,10 @@ class LedgerShard {
   PartitionSet partitions_;
   CommitAuditor auditor_;
   ClusterView view_;
-  std::vector<std::uint64_t> leader_terms_;  // Per site.
+  std::vector<std::uint64_t> leader_terms_;                    // Per site.
+  std::vector<std::size_t> min_voter_counts_;                  // Per site.
+  std::vector<std::shared_ptr<const ClusterConfig>> configs_;  // Per brain.
+  bool records_commit_times_;
 };
 
 // The one-way delay of a TCP connection within a data centre.

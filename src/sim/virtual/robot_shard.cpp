@@ -39,6 +39,11 @@ struct RobotShard::Arm final : ArmEnvironment {
   void write_journal(JournalWriteMode mode, std::string_view bytes) override {
     shard.write_journal(*this, mode, bytes);
   }
+  void observe_grasp(const RobotTask& task) override {
+    if (shard.context_.scenario.virtual_time.resolves_doubts) {
+      shard.moved_items_.emplace(identity.location.site, task.id);
+    }
+  }
 
   RobotShard& shard;
   std::uint32_t index;
@@ -98,10 +103,12 @@ void RobotShard::run_window() {
   }
 }
 
-void RobotShard::power_on(Duration now, std::uint32_t arm_index) {
+void RobotShard::power_on(Duration now, std::uint32_t arm_index, std::uint32_t key_generation) {
   now_ = now;
   Arm& arm = run_ticks(arm_index, now);
   ++arm.boot_count;
+  arm.simulated.set_credentials(make_credentials(*context_.config, context_.cluster_secret,
+                                                 arm.identity.location, key_generation));
   arm.simulated.power_on(now, arm.disk.get_content(),
                          draw_boot_clock(context_.scenario, now, random_));
   update_schedule(arm);

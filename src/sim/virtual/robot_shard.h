@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <list>
 #include <memory>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -34,11 +35,15 @@ class RobotShard {
 
   void run_window();
 
-  void power_on(Duration now, std::uint32_t arm_index);
+  void power_on(Duration now, std::uint32_t arm_index, std::uint32_t key_generation);
   void power_off(Duration now, std::uint32_t arm_index, DiskState disk);
   void set_paused(Duration now, std::uint32_t arm_index, bool is_paused);
   JournalDisk& get_disk(std::uint32_t arm_index);
   const SimulatedArm& get_arm(Duration now, std::uint32_t arm_index);
+  // Covers the ticks that have run, in a scenario with resolves_doubts.
+  [[nodiscard]] bool has_moved_item(std::uint32_t site, const std::string& task_id) const {
+    return moved_items_.contains({site, task_id});
+  }
 
   // Both accept every fault, and act on those of links and on brain_zombie.
   void start_fault(Duration now, std::uint32_t fault_index,
@@ -75,6 +80,7 @@ class RobotShard {
   void inject_packet(const Arm& arm, LinkDirection direction, std::uint32_t brain,
                      TamperedPacket packet, Random& random);
 
+  std::set<std::pair<std::uint32_t, std::string>> moved_items_;  // Site and task id.
   VirtualContext& context_;
   EventQueue<RobotEvent>& queue_;
   EventOrigin origin_;

@@ -11,6 +11,7 @@
 #include "sim/virtual/brain_pool.h"
 #include "sim/virtual/fleet.h"
 #include "sim/virtual/thread_pool.h"
+#include "sim/virtual/virtual_operator.h"
 #include "sim/virtual/virtual_warehouse.h"
 #include "sim/world/layout.h"
 
@@ -57,6 +58,7 @@ class Simulation {
         ledger_(context, history),
         brains_(context, ledger_),
         warehouse_(ledger_, history),
+        operator_(ledger_, brains_, fleet, history),
         threads_(thread_count),
         window_(std::clamp(get_min_link_delay(scenario_), kMinWindow, kMaxWindow)) {}
 
@@ -75,6 +77,7 @@ class Simulation {
     run_until(get_time() + scenario_.duration);
     start_phase(Phase::kDrain);
     run_drain();
+    operator_.stop_resolving_doubts();
     start_phase(Phase::kFinalRead);
     while (!warehouse_.is_finished()) {
       run_until(get_time() + window_);
@@ -121,6 +124,9 @@ class Simulation {
     if (!steps_.empty() || !delayed_ends_.empty()) {
       return "a fault has not ended";
     }
+    if (const std::optional<std::uint32_t> fault_index = operator_.find_running_fault()) {
+      return describe_fault(scenario_, scenario_.faults[*fault_index]) + " has not ended";
+    }
     std::string description = brains_.describe_unrecovered_replica();
     if (description.empty()) {
       description = fleet_.describe_unrecovered_robot(get_time());
@@ -151,6 +157,9 @@ class Simulation {
         ledger_.run_window(threads_);
       }
       brains_.poll_processes();
+      for (const std::uint32_t fault_index : operator_.advance_procedures()) {
+        end_fault(fault_index);
+      }
     }
   }
 
@@ -158,11 +167,16 @@ class Simulation {
     for (const std::uint32_t fault_index : std::exchange(delayed_ends_, {})) {
       end_fault(fault_index);
     }
-    for (; !steps_.empty() && steps_.front().at <= get_time(); steps_.pop_front()) {
-      const FaultStep& step = steps_.front();
+    while (!steps_.empty() && steps_.front().at <= get_time()) {
+      const FaultStep step = steps_.front();
+      if (step.kind == FaultStep::Kind::kStart && is_blocked(step.fault)) {
+        postpone_fault(step.fault);
+        continue;
+      }
+      steps_.pop_front();
       if (step.kind == FaultStep::Kind::kStart) {
         start_fault(step.fault);
-      } else if (skipped_faults_.contains(step.fault)) {
+      } else if (!active_faults_.contains(step.fault) || operator_.is_running(step.fault)) {
         continue;
       } else if (step.kind == FaultStep::Kind::kResume) {
         brains_.end_pause(step.fault);
@@ -172,13 +186,41 @@ class Simulation {
     }
   }
 
+  // A procedure has no fixed duration, so a later fault can find its ledger or its robot in use.
+  [[nodiscard]] bool is_blocked(std::uint32_t fault_index) const {
+    const Fault& fault = scenario_.faults[fault_index];
+    const std::vector<std::uint32_t>& robots = fleet_.get_fault_robots(fault_index);
+    return std::ranges::any_of(active_faults_, [&](std::uint32_t active_index) {
+      const Fault& active = scenario_.faults[active_index];
+      if (is_ledger_procedure(active)) {
+        return is_ledger_procedure(fault) && fault.site == active.site;
+      }
+      return active.kind != FaultKind::kRobotJoin &&
+             std::ranges::any_of(fleet_.get_fault_robots(active_index), [&](std::uint32_t robot) {
+               return std::ranges::binary_search(robots, robot);
+             });
+    });
+  }
+
+  void postpone_fault(std::uint32_t fault_index) {
+    for (FaultStep& step : steps_) {
+      step.at += step.fault == fault_index ? kMaxWindow : Duration{};
+    }
+    std::ranges::stable_sort(steps_, {}, &FaultStep::at);
+  }
+
   void start_fault(std::uint32_t fault_index) {
     const Fault& fault = scenario_.faults[fault_index];
+    // A package is installed on a named host whether or not its brain is running.
+    if (fault.is_upgrade && fault.target.kind == TargetKind::kBrains) {
+      for (std::uint32_t brain = fault.target.first; brain <= fault.target.last; ++brain) {
+        context_.upgraded_brains.insert(brain);
+      }
+    }
     const auto brains = targets_brains(fault)
                             ? resolve_target(scenario_, fault_index, ledger_.get_view())
-                            : std::vector<std::uint32_t>{};
+                            : operator_.start_fault(fault_index);
     if (!brains) {
-      skipped_faults_.insert(fault_index);
       if (!scenario_.virtual_time.skips_infeasible_faults) {
         history_.record_event(RunErrorEvent{get_time(), brains.error().message});
       }
@@ -189,6 +231,7 @@ class Simulation {
                                                  fault_index, describe_fault(scenario_, fault),
                                                  fmt::join(*brains, ","), fmt::join(robots, ",")));
     history_.record_event(FaultStartEvent{get_time(), fault_index, *brains, robots});
+    active_faults_.insert(fault_index);
     brains_.start_fault(fault_index, *brains);
     fleet_.start_fault(get_time(), fault_index, *brains);
     warehouse_.start_fault(get_time(), fault);
@@ -201,6 +244,7 @@ class Simulation {
     }
     context_.write_trace(get_time(), fmt::format("fault={} ends", fault_index));
     history_.record_event(FaultEndEvent{get_time(), fault_index});
+    active_faults_.erase(fault_index);
     fleet_.end_fault(get_time(), fault_index);
   }
 
@@ -211,11 +255,12 @@ class Simulation {
   LedgerShard ledger_;
   BrainPool brains_;
   VirtualWarehouse warehouse_;
+  VirtualOperator operator_;
   ThreadPool threads_;
   Duration window_;
   std::deque<FaultStep> steps_;  // Their times are on the run's timeline.
   std::vector<std::uint32_t> delayed_ends_;
-  std::set<std::uint32_t> skipped_faults_;
+  std::set<std::uint32_t> active_faults_;
 };
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sim/virtual/api_connection.h"
 #include "sim/world/random_streams.h"
 
 namespace fleetbrain::sim {
@@ -14,26 +15,11 @@ VirtualWarehouse::VirtualWarehouse(LedgerShard& shard, HistoryWriter& history)
 
 void VirtualWarehouse::send_request(std::uint32_t site, std::uint64_t request_id,
                                     std::uint32_t brain, HttpRequest request) {
-  const std::uint32_t machine = shard_.get_context().network.route_to_brain(brain, random_).back();
-  auto deliver = [=, this, request = std::move(request)](LedgerProcess& process) {
-    process.get_api().handle_request(
-        process.get_time(), request, [=, this](BrainTime /*now*/, HttpResponse response) {
-          send_response(machine, site, request_id, std::move(response));
-        });
-  };
-  shard_.schedule_event(0, kLocalNetworkDelay,
-                        {machine, 0, std::move(deliver),
-                         [=, this] { send_response(machine, site, request_id, std::nullopt); }});
-}
-
-void VirtualWarehouse::send_response(std::uint32_t machine, std::uint32_t site,
-                                     std::uint64_t request_id,
-                                     std::optional<HttpResponse> response) {
-  shard_.schedule_event(machine, kLocalNetworkDelay,
-                        {.fall_back = [=, this, response = std::move(response)] {
-                          get_client(site).handle_response(shard_.get_time(), request_id, response);
-                          schedule_timeout(site);
-                        }});
+  send_api_request(shard_, random_, brain, std::move(request),
+                   [=, this](const std::optional<HttpResponse>& response) {
+                     get_client(site).handle_response(shard_.get_time(), request_id, response);
+                     schedule_timeout(site);
+                   });
 }
 
 void VirtualWarehouse::schedule_timeout(std::uint32_t site) {

@@ -16,8 +16,6 @@ class VirtualWarehouse final : public Warehouse {
  private:
   void send_request(std::uint32_t site, std::uint64_t request_id, std::uint32_t brain,
                     HttpRequest request) override;
-  void send_response(std::uint32_t machine, std::uint32_t site, std::uint64_t request_id,
-                     std::optional<HttpResponse> response);
   void schedule_timeout(std::uint32_t site) override;
 
   LedgerShard& shard_;

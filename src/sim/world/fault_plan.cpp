@@ -6,6 +6,7 @@
 #include <tuple>
 
 #include "sim/scenario/scenario_file.h"
+#include "sim/scenario/scenario_keys.h"
 #include "sim/world/random_streams.h"
 
 namespace fleetbrain::sim {
@@ -23,15 +24,16 @@ std::optional<Duration> get_fault_length(const Fault& fault) {
     case FaultKind::kClockJump:
     case FaultKind::kRobotJoin:
     case FaultKind::kTaskBurst:
+    case FaultKind::kConfigChange:
       return std::nullopt;
     default:
-      return fault.duration;
+      return is_ledger_procedure(fault) ? std::nullopt : std::optional(fault.duration);
   }
 }
 
 bool draws_robots(const Fault& fault) {
   return fault.kind == FaultKind::kRobotRestart || fault.kind == FaultKind::kRobotPause ||
-         fault.kind == FaultKind::kRobotClone;
+         fault.kind == FaultKind::kRobotClone || fault.kind == FaultKind::kRobotRevoke;
 }
 
 bool is_drawn(const FaultTarget& target) {
@@ -108,7 +110,8 @@ Result<std::vector<IndexList>> plan_fault_robots(const Scenario& scenario) {
           candidates.push_back(robot);
         }
       }
-      auto drawn = draw_subset(scenario, step.fault, std::move(candidates), fault.count);
+      auto drawn = draw_subset(scenario, step.fault, std::move(candidates),
+                               fault.kind == FaultKind::kRobotRevoke ? 1 : fault.count);
       if (!drawn) {
         return drawn.error();
       }
@@ -122,15 +125,7 @@ Result<std::vector<IndexList>> plan_fault_robots(const Scenario& scenario) {
 }
 
 bool targets_brains(const Fault& fault) {
-  switch (fault.kind) {
-    case FaultKind::kApOutage:
-    case FaultKind::kWifiDegrade:
-    case FaultKind::kRobotJoin:
-    case FaultKind::kTaskBurst:
-      return false;
-    default:
-      return !draws_robots(fault) && fault.target.kind != TargetKind::kRobots;
-  }
+  return !has_site_key(fault) && fault.target.kind != TargetKind::kRobots;
 }
 
 bool may_target_brain(const Scenario& scenario, const FaultTarget& target,

@@ -11,6 +11,9 @@ namespace {
 // A late report of a failed grasp, even a replayed one of an earlier boot, requeues a task in
 // doubt. A run that must finish every task therefore waits until no such report can be on its way.
 Duration get_late_outcome_timeout(const Scenario& scenario) {
+  if (scenario.virtual_time.resolves_doubts) {
+    return scenario.drain;  // The operator can requeue such a task at any time.
+  }
   return scenario.virtual_time.requires_full_recovery
              ? std::min<Duration>(kMaxReplayDelay + kMaxStragglerDelay + 1s, scenario.drain / 2)
              : Duration{};

@@ -1,0 +1,41 @@
+#include "sim/virtual/key_revocation.h"
+
+#include <fmt/core.h>
+
+namespace fleetbrain::sim {
+
+Procedure plan_key_revocation(OperatorContext& context, std::uint32_t robot, Duration duration) {
+  const RobotLocation location = context.fleet.get_location(robot);
+  // Repeats the request until it is confirmed, and then reboots the robot.
+  const auto change_access = [&](std::string_view action, bool installs_key) {
+    return context.repeat_request(
+        location.site,
+        [path = fmt::format("/robots/{}/{}", location.robot_id, action)] {
+          return OperatorRequest{path, nlohmann::json::object()};
+        },
+        [=, &context](const HttpResponse& response) {
+          if (response.status != 200) {
+            return false;
+          }
+          if (installs_key) {
+            context.fleet.install_key(robot,
+                                      nlohmann::json::parse(response.body).at("key_generation"));
+          }
+          context.fleet.restart_robot(context.get_time(), robot);
+          return true;
+        });
+  };
+  auto check_lockout = [=, &context, has_elapsed = context.wait_for(duration)] {
+    if (!context.fleet.get_arm(context.get_time(), robot).is_under_cloud_control()) {
+      return has_elapsed();
+    }
+    context.report_violation(
+        "P6", fmt::format("site={} robot={} booted with a revoked key and ran a chunk",
+                          location.site, location.robot_id));
+    return true;
+  };
+  return {change_access("disable", /*installs_key=*/false), std::move(check_lockout),
+          change_access("enroll", /*installs_key=*/true)};
+}
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,201 @@
+#include "sim/virtual/ledger_procedures.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "http/url.h"
+#include "proto/admin.pb.h"
+#include "replica/offline.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+using nlohmann::json;
+using BrainList = std::vector<std::uint32_t>;
+
+OperatorRequest make_status_request() { return {"/ledger"}; }
+
+raft::LogPosition get_position(const proto::SnapshotChunk& chunk) {
+  return raft::decode_position(chunk.metadata().position());
+}
+
+}  // namespace
+
+Result<BrainList> LedgerProcedures::choose_stopped_brains(const Fault& fault) {
+  const BrainList& members = get_members();
+  if (fault.kind == FaultKind::kLedgerBackup) {
+    return BrainList{};
+  }
+  if (context_.brains.has_damaged_disk()) {
+    return Error{"a brain has lost its disk and has not caught up"};
+  }
+  if (fault.kind == FaultKind::kLedgerRestore) {
+    return backup_ ? Result<BrainList>(members) : Error{"no ledger_backup of the site is complete"};
+  }
+  if (fault.kind == FaultKind::kMemberChange) {
+    return BrainList{};
+  }
+  if (2 * std::size_t{fault.count} > members.size()) {
+    return Error{fmt::format("count={} survivors are a quorum of the {} members", fault.count,
+                             members.size())};
+  }
+  return draw_brains(members, members.size() - fault.count);
+}
+
+Procedure LedgerProcedures::plan_member_change(std::size_t member_count) {
+  BrainList brains(context_.scenario.brains.count);
+  std::iota(brains.begin(), brains.end(), 0);
+  const BrainList target_members = draw_brains(std::move(brains), member_count);
+  BrainList possible_voters;
+  std::ranges::set_union(get_members(), target_members, std::back_inserter(possible_voters));
+  context_.ledger.set_members(site_, possible_voters, std::min(get_members().size(), member_count));
+  return {context_.repeat_request(
+              site_,
+              [=] {
+                return OperatorRequest{"/ledger/members", {{"members", target_members}}};
+              },
+              [](const HttpResponse& response) { return response.status == 202; }),
+          publish_members()};
+}
+
+Procedure LedgerProcedures::plan_backup() {
+  download_ = {};
+  return {context_.repeat_request(
+      site_, [this] { return make_chunk_request(); },
+      [this](const HttpResponse& response) { return handle_chunk_response(response); })};
+}
+
+Procedure LedgerProcedures::plan_restore(Duration outage) {
+  const BrainList members = get_members();
+  context_.brains.hold_stopped(members);
+  context_.history.record_event(LedgerResetEvent{context_.get_time(), site_, backup_->start_time});
+  context_.ledger.set_members(site_, members, /*min_voter_count=*/1);
+  Procedure procedure;
+  for (const std::uint32_t brain : members) {
+    procedure.emplace_back([this, brain] { return restore_disk(brain); });
+    procedure.push_back(context_.wait_for(outage / members.size()));
+  }
+  procedure.emplace_back([this, members] {
+    context_.brains.release_stopped(members);
+    return true;
+  });
+  procedure.push_back(publish_members());
+  return procedure;
+}
+
+Procedure LedgerProcedures::plan_forced_recovery(const BrainList& lost_brains, Duration outage) {
+  BrainList survivors;
+  std::ranges::set_difference(get_members(), lost_brains, std::back_inserter(survivors));
+  context_.brains.hold_stopped(lost_brains);
+  const Duration now = context_.get_time();
+  const CommitAuditor& auditor = context_.ledger.get_auditor();
+  context_.history.record_event(LedgerResetEvent{
+      now, site_, auditor.find_first_missing_commit(SiteId{site_}, survivors).value_or(now)});
+  context_.ledger.set_members(site_, get_members(), /*min_voter_count=*/1);
+  const auto generation = auditor.get_generation(SiteId{site_});
+  // A survivor that restarts forgets the request, so the operator repeats it.
+  const ProcedureStep request_recovery = context_.repeat_request(
+      site_,
+      [generation] {
+        return OperatorRequest{"/ledger/force-recover",
+                               {{"accept_data_loss", true}, {"generation", generation}}};
+      },
+      [](const HttpResponse& response) { return response.status == 202; });
+  auto recover = [=, this, &auditor, retry_time = Duration{}]() mutable {
+    constexpr Duration kRecoveryTimeout = 15s;
+    if (context_.get_time() >= retry_time && request_recovery()) {
+      retry_time = context_.get_time() + kRecoveryTimeout;
+    }
+    return auditor.get_generation(SiteId{site_}) > generation;
+  };
+  return {context_.wait_for(outage), std::move(recover), publish_members(), [this, lost_brains] {
+            context_.brains.release_stopped(lost_brains);
+            return true;
+          }};
+}
+
+const BrainList& LedgerProcedures::get_members() const {
+  return context_.ledger.get_view().members[site_];
+}
+
+BrainList LedgerProcedures::draw_brains(BrainList candidates, std::size_t count) {
+  while (candidates.size() > count) {
+    candidates.erase(candidates.begin() +
+                     static_cast<std::ptrdiff_t>(context_.random.draw_index(candidates.size())));
+  }
+  return candidates;
+}
+
+OperatorRequest LedgerProcedures::make_chunk_request() {
+  if (download_.backup.chunks.empty()) {
+    download_ = {
+        .backup = {context_.get_time()},
+        .transfer_id = context_.random.draw_index(UINT32_MAX),
+        .committed_position = context_.ledger.get_auditor().get_commit_position(SiteId{site_})};
+    return {fmt::format("/ledger/snapshot?transfer={}", download_.transfer_id)};
+  }
+  return {fmt::format("/ledger/snapshot?transfer={}&brain={}&key={}", download_.transfer_id,
+                      download_.source_brain,
+                      encode_url_component(download_.backup.chunks.back().next_key()))};
+}
+
+bool LedgerProcedures::handle_chunk_response(const HttpResponse& response) {
+  std::vector<proto::SnapshotChunk>& chunks = download_.backup.chunks;
+  proto::AdminReply reply;
+  if (response.status != 200 || !reply.ParseFromString(response.body) ||
+      reply.snapshot_chunk().is_unavailable() ||
+      (!chunks.empty() && get_position(reply.snapshot_chunk()) != get_position(chunks.front()))) {
+    chunks.clear();
+    return false;
+  }
+  download_.source_brain = reply.report().brain_id();
+  if (!chunks.emplace_back(reply.snapshot_chunk()).next_key().empty()) {
+    return false;
+  }
+  if (const raft::LogPosition position = get_position(chunks.front());
+      position < download_.committed_position) {
+    context_.report_violation(
+        "P3", fmt::format("a backup of site={} ends at term={} index={}, but term={} index={} was "
+                          "committed before it began",
+                          site_, position.term, position.index, download_.committed_position.term,
+                          download_.committed_position.index));
+  }
+  backup_ = std::move(download_.backup);
+  return true;
+}
+
+bool LedgerProcedures::restore_disk(std::uint32_t brain) {
+  MemoryDisk& disk = context_.ledger.get_disk(brain);
+  disk.erase_store(SiteId{site_});
+  auto chunk = backup_->chunks.begin();
+  return static_cast<bool>(restore_replica(
+      disk, context_.ledger.get_config(brain)->sites[site_],
+      context_.ledger.get_auditor().get_generation(SiteId{site_}) + 1, [&] { return *chunk++; }));
+}
+
+ProcedureStep LedgerProcedures::publish_members() {
+  return context_.repeat_request(site_, make_status_request, [this](const HttpResponse& response) {
+    if (response.status != 200) {
+      return false;
+    }
+    const json status = json::parse(response.body);
+    if (status.at("leader").is_null() || status.at("changing_members") == true) {
+      return false;
+    }
+    const BrainList members = status.at("members");
+    context_.ledger.set_members(site_, members, members.size());
+    for (std::uint32_t brain = 0; brain < context_.scenario.brains.count; ++brain) {
+      context_.ledger.edit_config(brain, [&](ClusterConfig& config) {
+        config.sites[site_].replicas.clear();
+        for (const std::uint32_t member : members) {
+          config.sites[site_].replicas.push_back(BrainId{member});
+        }
+      });
+    }
+    return true;
+  });
+}
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "proto/storage.pb.h"
+#include "sim/virtual/operator_context.h"
+
+namespace fleetbrain::sim {
+
+// Plans the procedures of docs/ledger_operations.md for one site. They refer to this object, and
+// must run one at a time.
+class LedgerProcedures {
+ public:
+  LedgerProcedures(OperatorContext& context, std::uint32_t site) : context_(context), site_(site) {}
+  LedgerProcedures(const LedgerProcedures&) = delete;
+  LedgerProcedures& operator=(const LedgerProcedures&) = delete;
+
+  // Returns the brains that `fault` stops, in ascending order. Fails if the fault is infeasible.
+  Result<std::vector<std::uint32_t>> choose_stopped_brains(const Fault& fault);
+
+  Procedure plan_member_change(std::size_t member_count);
+  Procedure plan_backup();
+  Procedure plan_restore(Duration outage);
+  Procedure plan_forced_recovery(const std::vector<std::uint32_t>& lost_brains, Duration outage);
+
+ private:
+  struct Backup {
+    Duration start_time{};
+    std::vector<proto::SnapshotChunk> chunks;
+  };
+  struct Download {
+    Backup backup;
+    std::uint64_t transfer_id = 0;
+    std::uint32_t source_brain = 0;
+    raft::LogPosition committed_position;  // At backup.start_time.
+  };
+
+  [[nodiscard]] const std::vector<std::uint32_t>& get_members() const;
+  std::vector<std::uint32_t> draw_brains(std::vector<std::uint32_t> candidates, std::size_t count);
+  OperatorRequest make_chunk_request();
+  // Returns true once the backup is complete.
+  bool handle_chunk_response(const HttpResponse& response);
+  // Returns false while the disk refuses writes.
+  bool restore_disk(std::uint32_t brain);
+  // Returns a step that waits for a leader with no membership change in progress, and then writes
+  // its members to the configuration of every brain.
+  ProcedureStep publish_members();
+
+  OperatorContext& context_;
+  std::uint32_t site_;
+  Download download_;
+  std::optional<Backup> backup_;  // The newest complete one.
+};
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,74 @@
+#include "sim/virtual/operator_context.h"
+
+#include <fmt/core.h>
+
+#include "sim/virtual/api_connection.h"
+#include "sim/world/api_caller.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+constexpr Duration kRetryDelay = 50ms;
+
+struct PendingRequest {
+  OperatorRequest request;
+  Duration deadline;
+  std::optional<HttpResponse> response;
+};
+
+std::shared_ptr<PendingRequest> send_request(OperatorContext& context, std::uint32_t site,
+                                             const OperatorRequest& request) {
+  auto pending =
+      std::make_shared<PendingRequest>(PendingRequest{request, context.get_time() + kHttpTimeout});
+  const auto brain =
+      static_cast<std::uint32_t>(context.random.draw_index(context.scenario.brains.count));
+  send_api_request(context.ledger, context.random, brain,
+                   {request.body.is_null() ? "GET" : "POST",
+                    "/v1/sites/" + context.scenario.sites[site].name + request.path,
+                    {{"Authorization", fmt::format("Bearer {}", kVirtualApiToken)}},
+                    request.body.is_null() ? "" : request.body.dump()},
+                   [pending](const std::optional<HttpResponse>& response) {
+                     pending->response = response.value_or(HttpResponse{0});
+                   });
+  return pending;
+}
+
+}  // namespace
+
+ProcedureStep OperatorContext::repeat_request(std::uint32_t site,
+                                              std::function<OperatorRequest()> make_request,
+                                              ResponseHandler handle_response) {
+  return [this, site, make_request = std::move(make_request),
+          handle_response = std::move(handle_response), pending = std::shared_ptr<PendingRequest>(),
+          retry_time = Duration{}]() mutable {
+    if (!pending && get_time() >= retry_time) {
+      pending = send_request(*this, site, make_request());
+    }
+    if (!pending || (!pending->response && get_time() < pending->deadline)) {
+      return false;
+    }
+    const HttpResponse response = pending->response.value_or(HttpResponse{0});
+    if (!pending->request.body.is_null()) {
+      ledger.get_context().write_trace(
+          get_time(),
+          fmt::format("operator site={} POST {} {}: status={} {:.160}", site, pending->request.path,
+                      pending->request.body.dump(), response.status, response.body));
+    }
+    pending.reset();
+    retry_time = get_time() + kRetryDelay;
+    return handle_response(response);
+  };
+}
+
+ProcedureStep OperatorContext::wait_for(Duration duration) const {
+  return [this, duration, end_time = Duration::max()]() mutable {
+    end_time = std::min(end_time, get_time() + duration);
+    return get_time() >= end_time;
+  };
+}
+
+void OperatorContext::report_violation(const char* promise, std::string message) const {
+  history.record_event(ViolationEvent{get_time(), promise, std::move(message)});
+}
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <nlohmann/json.hpp>
+#include <string>
+
+#include "sim/virtual/brain_pool.h"
+#include "sim/virtual/fleet.h"
+
+namespace fleetbrain::sim {
+
+// Called between windows until it returns true.
+using ProcedureStep = std::function<bool()>;
+// The steps of one documented operator procedure, in order.
+using Procedure = std::deque<ProcedureStep>;
+
+struct OperatorRequest {
+  std::string path;     // Follows /v1/sites/{site}.
+  nlohmann::json body;  // Null for a GET.
+};
+
+// What the simulated operator can see and do.
+struct OperatorContext {
+  // Returns true if the step is complete. `response.status` is 0 if no brain answered in time.
+  using ResponseHandler = std::function<bool(const HttpResponse& response)>;
+
+  // Returns a step that sends the result of `make_request` to a random brain, and repeats that
+  // until `handle_response` returns true.
+  ProcedureStep repeat_request(std::uint32_t site, std::function<OperatorRequest()> make_request,
+                               ResponseHandler handle_response);
+  // Returns a step that ends `duration` after its first call.
+  [[nodiscard]] ProcedureStep wait_for(Duration duration) const;
+  void report_violation(const char* promise, std::string message) const;
+  [[nodiscard]] Duration get_time() const { return ledger.get_time(); }
+
+  const Scenario& scenario;
+  LedgerShard& ledger;
+  BrainPool& brains;
+  Fleet& fleet;
+  HistoryWriter& history;
+  Random random;
+};
+
+}  // namespace fleetbrain::sim

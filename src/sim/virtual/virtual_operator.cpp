@@ -1,0 +1,85 @@
+#include "sim/virtual/virtual_operator.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "sim/scenario/scenario_file.h"
+#include "sim/virtual/doubt_resolver.h"
+#include "sim/virtual/key_revocation.h"
+#include "sim/world/random_streams.h"
+
+namespace fleetbrain::sim {
+namespace {
+
+// Returns true once no step is left.
+bool advance_procedure(Procedure& procedure) {
+  while (!procedure.empty() && procedure.front()()) {
+    procedure.pop_front();
+  }
+  return procedure.empty();
+}
+
+}  // namespace
+
+VirtualOperator::VirtualOperator(LedgerShard& ledger, BrainPool& brains, Fleet& fleet,
+                                 HistoryWriter& history)
+    : context_{ledger.get_context().scenario,
+               ledger,
+               brains,
+               fleet,
+               history,
+               make_random(ledger.get_context().scenario.seed, RandomStream::kOperator, 0)} {
+  for (std::uint32_t site = 0; site < context_.scenario.sites.size(); ++site) {
+    ledgers_.emplace_back(context_, site);
+  }
+  if (context_.scenario.virtual_time.resolves_doubts) {
+    doubt_resolutions_.resize(ledgers_.size());
+  }
+}
+
+Result<std::vector<std::uint32_t>> VirtualOperator::start_fault(std::uint32_t fault_index) {
+  const Fault& fault = context_.scenario.faults[fault_index];
+  if (fault.kind == FaultKind::kRobotRevoke) {
+    procedures_[fault_index] = plan_key_revocation(
+        context_, context_.fleet.get_fault_robots(fault_index).front(), fault.duration);
+  }
+  if (!is_ledger_procedure(fault)) {
+    return std::vector<std::uint32_t>{};
+  }
+  LedgerProcedures& ledger = ledgers_[fault.site];
+  Result<std::vector<std::uint32_t>> brains = ledger.choose_stopped_brains(fault);
+  if (!brains) {
+    return Error{fmt::format("faults[{}] ({}) could not be applied: {}", fault_index,
+                             describe_fault(context_.scenario, fault), brains.error().message)};
+  }
+  Procedure& procedure = procedures_[fault_index];
+  if (fault.kind == FaultKind::kMemberChange) {
+    procedure = ledger.plan_member_change(fault.count);
+  } else if (fault.kind == FaultKind::kLedgerBackup) {
+    procedure = ledger.plan_backup();
+  } else if (fault.kind == FaultKind::kLedgerRestore) {
+    procedure = ledger.plan_restore(fault.duration);
+  } else {
+    procedure = ledger.plan_forced_recovery(*brains, fault.duration);
+  }
+  return brains;
+}
+
+std::vector<std::uint32_t> VirtualOperator::advance_procedures() {
+  for (std::uint32_t site = 0; site < doubt_resolutions_.size(); ++site) {
+    if (advance_procedure(doubt_resolutions_[site])) {
+      plan_doubt_resolution(context_, site, doubt_resolutions_[site]);
+    }
+  }
+  std::vector<std::uint32_t> ended_faults;
+  for (auto& [fault_index, procedure] : procedures_) {
+    if (advance_procedure(procedure)) {
+      ended_faults.push_back(fault_index);
+    }
+  }
+  std::erase_if(procedures_, [](const auto& entry) { return entry.second.empty(); });
+  return ended_faults;
+}
+
+}  // namespace fleetbrain::sim

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "sim/virtual/ledger_procedures.h"
+
+namespace fleetbrain::sim {
+
+// Applies the faults that are operator procedures, through the HTTP API and the offline commands.
+// Called between windows.
+class VirtualOperator {
+ public:
+  VirtualOperator(LedgerShard& ledger, BrainPool& brains, Fleet& fleet, HistoryWriter& history);
+
+  // Accepts every fault. Returns the brains that the procedure has stopped, or an Error if it is
+  // infeasible.
+  Result<std::vector<std::uint32_t>> start_fault(std::uint32_t fault_index);
+  // Call it after each window. Returns the faults whose procedures have ended.
+  std::vector<std::uint32_t> advance_procedures();
+  [[nodiscard]] bool is_running(std::uint32_t fault_index) const {
+    return procedures_.contains(fault_index);
+  }
+  [[nodiscard]] std::optional<std::uint32_t> find_running_fault() const {
+    return procedures_.empty() ? std::nullopt : std::optional(procedures_.begin()->first);
+  }
+  void stop_resolving_doubts() { doubt_resolutions_.clear(); }
+
+ private:
+  OperatorContext context_;
+  std::deque<LedgerProcedures> ledgers_;           // Per site.
+  std::deque<Procedure> doubt_resolutions_;        // Per site.
+  std::map<std::uint32_t, Procedure> procedures_;  // By fault.
+};
+
+}  // namespace fleetbrain::sim
