@@ -12,29 +12,42 @@ using nlohmann::json;
 
 // A payload sits inside the body, its "tasks" array and a task.
 constexpr std::size_t kMaxDepth = kMaxPayloadDepth + 3;
-// Bounds the memory of a parsed body to about 100 MiB.
-constexpr std::size_t kMaxBodyContainerCount = 500'000;
+constexpr std::size_t kElementDepth = 2;
+// Bounds the memory of a parsed body to about 10 MiB besides its strings.
+constexpr std::size_t kMaxBodyValueCount = 100'000;
+// The library's error message quotes all input since the last string or number, with 8 bytes for
+// each control character.
+constexpr std::size_t kMaxControlCharacterCount = 100'000;
 constexpr std::size_t kMaxQuotedBytes = 64;
+
+struct ParserOptions {
+  std::string_view input_name;
+  std::size_t max_value_count = std::numeric_limits<std::size_t>::max();
+  JsonValueListener handle_value;
+  JsonArrayConsumer consumer;
+};
 
 // Builds the tree with the library's own builder, and stops at input that the tree would hide or
 // that would be too costly.
 class CheckingParser : public nlohmann::detail::json_sax_dom_parser<json> {
  public:
-  CheckingParser(json& output, std::string_view input_name, std::size_t max_container_count,
-                 JsonValueListener handle_value)
+  CheckingParser(json& output, const ParserOptions& options)
       : json_sax_dom_parser(output, /*allow_exceptions_=*/false),
-        input_name_(input_name),
-        max_container_count_(max_container_count),
-        handle_value_(std::move(handle_value)) {}
+        root_(output),
+        options_(options) {}
 
-  bool null() { return begin_value() && json_sax_dom_parser::null(); }
-  bool boolean(bool value) { return begin_value() && json_sax_dom_parser::boolean(value); }
-  bool string(std::string& value) { return begin_value() && json_sax_dom_parser::string(value); }
+  bool null() { return begin_value() && json_sax_dom_parser::null() && end_value(); }
+  bool boolean(bool value) {
+    return begin_value() && json_sax_dom_parser::boolean(value) && end_value();
+  }
+  bool string(std::string& value) {
+    return begin_value() && json_sax_dom_parser::string(value) && end_value();
+  }
   bool number_integer(std::int64_t value) {
-    return begin_value() && json_sax_dom_parser::number_integer(value);
+    return begin_value() && json_sax_dom_parser::number_integer(value) && end_value();
   }
   bool number_unsigned(std::uint64_t value) {
-    return begin_value() && json_sax_dom_parser::number_unsigned(value);
+    return begin_value() && json_sax_dom_parser::number_unsigned(value) && end_value();
   }
 
   bool start_object(std::size_t size) {
@@ -49,17 +62,20 @@ class CheckingParser : public nlohmann::detail::json_sax_dom_parser<json> {
       error_ = fmt::format("the integer {:.{}} does not fit in 64 bits; send it as a string", text,
                            kMaxQuotedBytes);
     }
-    return begin_value() && json_sax_dom_parser::number_float(value, text);
+    return begin_value() && json_sax_dom_parser::number_float(value, text) && end_value();
   }
   bool key(std::string& name) {
     keys_.push_back(name);
     return json_sax_dom_parser::key(name);
   }
-  bool end_object() { return leave_container() && json_sax_dom_parser::end_object(); }
-  bool end_array() { return leave_container() && json_sax_dom_parser::end_array(); }
+  bool end_object() {
+    return leave_container() && json_sax_dom_parser::end_object() && end_value();
+  }
+  bool end_array() { return leave_container() && json_sax_dom_parser::end_array() && end_value(); }
   bool parse_error(std::size_t, const std::string&, const json::exception& exception) {
     const std::string_view text = exception.what();
-    error_ = fmt::format("{} is not JSON: {:.200}", input_name_, text.substr(text.find("] ") + 2));
+    error_ = fmt::format("{} is not JSON: {:.200}", options_.input_name,
+                         text.substr(text.find("] ") + 2));
     return false;
   }
 
@@ -67,21 +83,40 @@ class CheckingParser : public nlohmann::detail::json_sax_dom_parser<json> {
 
  private:
   bool begin_value() {
-    if (handle_value_) {
-      handle_value_(first_key_indices_.size());
+    if (options_.handle_value) {
+      options_.handle_value(first_key_indices_.size());
+    }
+    if (++value_count_ > options_.max_value_count) {
+      error_ = fmt::format("{} has more than {} values in one task or field", options_.input_name,
+                           options_.max_value_count);
+    }
+    if (first_key_indices_.size() == kElementDepth) {
+      value_count_at_element_ = value_count_;
     }
     return error_.empty();
+  }
+
+  bool end_value() {
+    const JsonArrayConsumer& consumer = options_.consumer;
+    if (first_key_indices_.size() != kElementDepth || !consumer.consume_element || keys_.empty() ||
+        keys_.back() != consumer.field_name) {
+      return true;
+    }
+    // The key is the root's only if the open container has none of its own.
+    if (first_key_indices_.back() == keys_.size()) {
+      json& elements = root_[keys_.back()];
+      consumer.consume_element(elements.size() - 1, std::exchange(elements.back(), nullptr));
+      value_count_ = value_count_at_element_;
+    }
+    return true;
   }
 
   bool enter_container() {
     begin_value();
     first_key_indices_.push_back(keys_.size());
     if (first_key_indices_.size() > kMaxDepth) {
-      error_ = fmt::format("{} is nested too deeply: a payload may have {} levels", input_name_,
-                           kMaxPayloadDepth);
-    } else if (++container_count_ > max_container_count_) {
-      error_ =
-          fmt::format("{} has more than {} objects and arrays", input_name_, max_container_count_);
+      error_ = fmt::format("{} is nested too deeply: a payload may have {} levels",
+                           options_.input_name, kMaxPayloadDepth);
     }
     return error_.empty();
   }
@@ -97,19 +132,26 @@ class CheckingParser : public nlohmann::detail::json_sax_dom_parser<json> {
     return error_.empty();
   }
 
-  std::string_view input_name_;
-  std::size_t max_container_count_;
-  JsonValueListener handle_value_;
+  json& root_;
+  const ParserOptions& options_;
   std::vector<std::string> keys_;  // Of all open objects.
   std::vector<std::size_t> first_key_indices_;
-  std::size_t container_count_ = 0;
+  std::size_t value_count_ = 0;
+  std::size_t value_count_at_element_ = 0;
   std::string error_;
 };
 
-Result<json> parse_input(auto& input, std::string_view input_name, std::size_t max_container_count,
-                         const JsonValueListener& handle_value) {
+bool has_too_many_control_characters(std::string_view body) {
+  std::size_t count = 0;
+  return std::ranges::any_of(body, [&count](unsigned char byte) {
+    count = byte == '"' ? 0 : count + (byte < ' ' ? 1 : 0);
+    return count > kMaxControlCharacterCount;
+  });
+}
+
+Result<json> parse_input(auto& input, const ParserOptions& options) {
   json root;
-  CheckingParser parser(root, input_name, max_container_count, handle_value);
+  CheckingParser parser(root, options);
   if (!json::sax_parse(input, &parser)) {
     return Error{parser.get_error()};
   }
@@ -119,16 +161,22 @@ Result<json> parse_input(auto& input, std::string_view input_name, std::size_t m
 }  // namespace
 
 // The library takes a NUL byte for the end of its input, and would ignore the rest.
-Result<json> parse_json_body(std::string_view body) {
+Result<json> parse_json_body(std::string_view body, const JsonArrayConsumer& consumer) {
   if (const std::size_t offset = body.find('\0'); offset != std::string_view::npos) {
     return Error{
         fmt::format("the body is not JSON in UTF-8: it has a NUL byte at offset {}", offset)};
   }
-  return parse_input(body, "the body", kMaxBodyContainerCount, {});
+  if (has_too_many_control_characters(body)) {
+    return Error{fmt::format("the body has more than {} control characters between two strings",
+                             kMaxControlCharacterCount)};
+  }
+  return parse_input(
+      body,
+      {.input_name = "the body", .max_value_count = kMaxBodyValueCount, .consumer = consumer});
 }
 
 Result<json> parse_json_stream(std::istream& stream, const JsonValueListener& handle_value) {
-  return parse_input(stream, "the text", std::numeric_limits<std::size_t>::max(), handle_value);
+  return parse_input(stream, {.input_name = "the text", .handle_value = handle_value});
 }
 
 std::string quote_value(const json& value) {

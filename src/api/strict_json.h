@@ -17,8 +17,16 @@ inline constexpr int kMaxPayloadDepth = 32;
 // Receives the depth of each value that starts. The root has depth 0.
 using JsonValueListener = std::function<void(std::size_t depth)>;
 
-// For a request's body. Also limits the number of objects and arrays.
-Result<nlohmann::json> parse_json_body(std::string_view body);
+// Takes each element of the array in the root's field `field_name` as soon as it is parsed. The
+// result holds null in its place, so the elements are never in memory together.
+struct JsonArrayConsumer {
+  std::string_view field_name;
+  std::function<void(std::size_t index, const nlohmann::json& element)> consume_element;
+};
+
+// For a request's body. Also limits the number of values in memory.
+Result<nlohmann::json> parse_json_body(std::string_view body,
+                                       const JsonArrayConsumer& consumer = {});
 
 // For a user's own file or argument, of any size. After an Error, `stream` is at its cause.
 Result<nlohmann::json> parse_json_stream(std::istream& stream,

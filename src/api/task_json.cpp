@@ -100,9 +100,17 @@ Result<> parse_task(const json& value, std::string_view path, proto::Task& task)
 }  // namespace
 
 Result<Submission> parse_submission(std::string_view body) {
-  const Result<json> root = parse_json_body(body);
+  Submission submission;
+  Result<> task_result;
+  const auto add_task = [&](std::size_t index, const json& task) {
+    if (task_result && index < kMaxBulkTaskCount) {
+      task_result =
+          parse_task(task, fmt::format("tasks[{}]", index), *submission.request.add_tasks());
+    }
+  };
+  const Result<json> root = parse_json_body(body, {"tasks", add_task});
   RETURN_IF_ERROR(root);
-  Submission submission{.is_bulk = root->contains("tasks")};
+  submission.is_bulk = root->contains("tasks");
   if (!submission.is_bulk) {
     RETURN_IF_ERROR(parse_task(*root, "", *submission.request.add_tasks()));
     return submission;
@@ -114,10 +122,7 @@ Result<Submission> parse_submission(std::string_view body) {
         fmt::format("tasks must be an array of 1 to {} tasks, got {}", kMaxBulkTaskCount,
                     tasks.is_array() ? fmt::format("{} tasks", tasks.size()) : quote_value(tasks))};
   }
-  for (std::size_t index = 0; index < tasks.size(); ++index) {
-    RETURN_IF_ERROR(
-        parse_task(tasks[index], fmt::format("tasks[{}]", index), *submission.request.add_tasks()));
-  }
+  RETURN_IF_ERROR(task_result);
   return submission;
 }
 
