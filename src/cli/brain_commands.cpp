@@ -5,6 +5,7 @@
 #include "cli/api_client.h"
 #include "cli/brain_query.h"
 #include "cli/command.h"
+#include "cli/restart_check.h"
 #include "common/check.h"
 #include "server/brain_server.h"
 
@@ -110,6 +111,14 @@ void add_brain_commands(CLI::App& app, const GlobalOptions& options) {
                        options, true);
   add_draining_command(*brain.add_subcommand("resume", "Let a drained brain take robots again"),
                        options, false);
+
+  const auto restart = std::make_shared<RestartCheckArguments>();
+  CLI::App& check = *brain.add_subcommand("check-restart",
+                                          "Fail if stopping a brain would cost a site its quorum");
+  check.add_option("brain", restart->brain_id.value, "The brain's id")->required();
+  check.add_flag("--accept-outage", restart->accepts_outage,
+                 "Let a healthy site of fewer than 3 replicas stop until the brain is back");
+  set_action(check, [&options, restart] { return run_restart_check(options, *restart); });
 }
 
 }  // namespace fleetbrain

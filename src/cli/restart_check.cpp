@@ -1,0 +1,120 @@
+#include "cli/restart_check.h"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <thread>
+
+#include "cli/api_client.h"
+#include "cli/brain_query.h"
+#include "common/check.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr Duration kPollInterval = 200ms;
+
+// The entries of `replicas` in GET /v1/brain for one site, with the brain's `stopping`, by id.
+using SiteReplicas = std::map<std::uint32_t, Json>;
+
+SiteReplicas collect_replicas(const Json& brains, const std::string& site_name) {
+  SiteReplicas replicas;
+  for (const Json& brain : brains) {
+    for (const Json& replica : brain.value("replicas", Json::array())) {
+      if (replica.at("site") == site_name) {
+        Json& entry = replicas[brain.at("id")] = replica;
+        entry["stopping"] = brain.value("stopping", false);
+      }
+    }
+  }
+  return replicas;
+}
+
+bool has_vote(const Json& replica) {
+  return replica.at("role") != "stopped" && replica.at("role") != "recovering";
+}
+
+// A brain that does not answer may still vote, so the others' member lists decide for it.
+bool may_vote(const SiteConfig& site, const SiteReplicas& replicas, BrainId brain_id) {
+  if (const auto entry = replicas.find(brain_id.value); entry != replicas.end()) {
+    return has_vote(entry->second);
+  }
+  return std::ranges::count(site.replicas, brain_id) > 0 ||
+         std::ranges::any_of(replicas, [&](const auto& entry) {
+           const Json& members = entry.second.at("members");
+           return std::count(members.begin(), members.end(), brain_id.value) > 0;
+         });
+}
+
+Result<> check_quorum(const RestartCheckArguments& arguments, const SiteReplicas& replicas,
+                      std::vector<std::uint32_t> member_ids) {
+  const std::size_t member_count = member_ids.size();
+  const std::size_t quorum_count = member_count / 2 + 1;
+  if (std::erase(member_ids, arguments.brain_id.value) == 0) {
+    return {};
+  }
+  const std::size_t working_count = std::erase_if(member_ids, [&](std::uint32_t member_id) {
+    const auto entry = replicas.find(member_id);
+    return entry != replicas.end() && has_vote(entry->second) &&
+           !entry->second.at("leader").is_null() && !entry->second.at("stopping");
+  });
+  if (working_count >= quorum_count || (member_ids.empty() && arguments.accepts_outage)) {
+    return {};
+  }
+  return Error{fmt::format(
+      "it needs {} of its {} members, and {} would remain; {}", quorum_count, member_count,
+      working_count,
+      member_ids.empty()
+          ? "add members, or pass --accept-outage to stop the site until the brain is back"
+          : fmt::format("first repair or replace brain {}", fmt::join(member_ids, ", ")))};
+}
+
+Result<> check_sites(ApiClient& client, const ClusterConfig& cluster, const Json& brains,
+                     const RestartCheckArguments& arguments) {
+  for (const SiteConfig& site : cluster.sites) {
+    const SiteReplicas replicas = collect_replicas(brains, site.name);
+    if (!may_vote(site, replicas, arguments.brain_id)) {
+      continue;
+    }
+    const Result<Json> ledger = client.get_json(get_site_path(site.name) + "/ledger");
+    RETURN_IF_ERROR(ledger);
+    if (ledger->at("members").empty()) {
+      return Error{fmt::format("no replica of site {} reports its members", site.name)};
+    }
+    for (const char* key : {"members", "target_members"}) {
+      if (const Result<> result = check_quorum(arguments, replicas, ledger->at(key)); !result) {
+        return Error{fmt::format("stopping brain {} would cost site {} its quorum: {}",
+                                 arguments.brain_id.value, site.name, result.error().message)};
+      }
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> run_restart_check(const GlobalOptions& options, const RestartCheckArguments& arguments) {
+  const auto config = load_config(options);
+  RETURN_IF_ERROR(config);
+  RETURN_IF_ERROR(find_brain(*config, arguments.brain_id));
+  auto client = ApiClient::create_client(options, *config);
+  RETURN_IF_ERROR(client);
+  const BrainTime deadline = read_brain_clock() + from_seconds(options.timeout_s);
+  for (Progress progress;; std::this_thread::sleep_for(kPollInterval)) {
+    const Result<Json> brains = query_brains(options, *config);
+    RETURN_IF_ERROR(brains);
+    const Result<> result = check_sites(*client, config->cluster, *brains, arguments);
+    if (result) {
+      break;
+    }
+    if (read_brain_clock() >= deadline) {
+      return result.error();
+    }
+    progress.update_text(result.error().message);
+  }
+  print_outcome(options, {{"id", arguments.brain_id.value}},
+                fmt::format("Brain {} can be restarted.", arguments.brain_id.value));
+  return {};
+}
+
+}  // namespace fleetbrain
