@@ -700,6 +700,7 @@ components:
         uptime_s: {$ref: "#/components/schemas/Count"}
         ready: {type: boolean}
         draining: {type: boolean}
+        stopping: {type: boolean, description: The brain has received SIGTERM.}
         detail: {type: string}
         robots: {$ref: "#/components/schemas/Count"}
         shed_robots: {$ref: "#/components/schemas/Count"}

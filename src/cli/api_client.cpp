@@ -151,7 +151,9 @@ std::vector<Result<Json>> ApiClient::call_brains(const std::vector<BrainConfig>&
   return results;
 }
 
-bool is_token_error(const Error& error) { return error.message.ends_with("(HTTP 401)"); }
+bool has_http_status(const Error& error, int status) {
+  return error.message.ends_with(fmt::format("(HTTP {})", status));
+}
 
 std::string get_site_path(std::string_view site_name) {
   return "/v1/sites/" + encode_url_component(site_name);

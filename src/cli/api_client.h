@@ -42,8 +42,8 @@ class ApiClient {
   Duration timeout_{};
 };
 
-// Whether an ApiClient's request failed because the brain does not accept the token.
-bool is_token_error(const Error& error);
+// Whether an ApiClient's request failed because the brain answered with `status`.
+bool has_http_status(const Error& error, int status);
 
 // Returns "/v1/sites/<site>".
 std::string get_site_path(std::string_view site_name);

@@ -34,7 +34,7 @@ Result<Json> query_brains(const GlobalOptions& options, const ConfigFile& config
   RETURN_IF_ERROR(client);
   const auto statuses = client->call_brains(config.cluster.brains, "GET", "/v1/brain");
   const auto refusal = std::ranges::find_if(statuses, [](const Result<Json>& status) {
-    return !status && is_token_error(status.error());
+    return !status && has_http_status(status.error(), 401);
   });
   if (refusal != statuses.end() &&
       std::ranges::all_of(statuses, [](const Result<Json>& status) { return !status; })) {

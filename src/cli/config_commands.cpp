@@ -61,18 +61,50 @@ Result<> run_check(const GlobalOptions& options) {
   return {};
 }
 
+// The operator's host needs no tokens.toml.
+Result<FileDigests> load_local_digests(const ConfigFile& config) {
+  const std::filesystem::path directory = config.get_secrets_directory();
+  if (std::error_code error; !std::filesystem::exists(directory / kTokensFileName, error)) {
+    return compute_file_digests(config, nullptr);
+  }
+  const auto tokens = load_api_tokens(directory);
+  RETURN_IF_ERROR(tokens);
+  return compute_file_digests(config, &*tokens);
+}
+
+// Fails unless the brain has reloaded files with `expected_digests`. For a file that has no entry
+// there, the first brain's digest is added.
+Result<> check_reload(const Result<Json>& status, FileDigests& expected_digests) {
+  RETURN_IF_ERROR(status);
+  if (!status->contains("digests")) {
+    return Error{"it has reloaded, but its build cannot confirm the files; upgrade it"};
+  }
+  std::vector<std::string> file_names;
+  for (const auto& [file_name, digest] : status->at("digests").get<FileDigests>()) {
+    if (expected_digests.try_emplace(file_name, digest).first->second != digest) {
+      file_names.push_back(file_name);
+    }
+  }
+  if (!file_names.empty()) {
+    return Error{fmt::format("it has a different {}; distribute the files and reload again",
+                             fmt::join(file_names, " and "))};
+  }
+  return {};
+}
+
 Result<> run_reload(const GlobalOptions& options) {
   const auto config = load_config(options);
   RETURN_IF_ERROR(config);
   const auto client = ApiClient::create_client(options, *config);
   RETURN_IF_ERROR(client);
+  auto expected_digests = load_local_digests(*config);
+  RETURN_IF_ERROR(expected_digests);
   const std::vector<BrainConfig>& brains = config->cluster.brains;
   const auto results = client->call_brains(brains, "POST", "/v1/brain/reload");
   Json failures = Json::array();
   for (std::size_t index = 0; index < brains.size(); ++index) {
-    if (!results[index]) {
-      failures.push_back(
-          {{"id", brains[index].id.value}, {"error", results[index].error().message}});
+    if (const Result<> result = check_reload(results[index], *expected_digests); !result) {
+      failures.push_back({{"id", brains[index].id.value}, {"error", result.error().message}});
     }
   }
   const std::size_t reloaded_count = brains.size() - failures.size();
@@ -84,7 +116,7 @@ Result<> run_reload(const GlobalOptions& options) {
   if (!options.is_json) {
     print_table(failures, {"id", "error"});
   }
-  return Error{fmt::format("{} of the brains did not reload", failures.size())};
+  return Error{fmt::format("{} of the brains did not load the current files", failures.size())};
 }
 
 }  // namespace
@@ -93,7 +125,8 @@ void add_config_commands(CLI::App& app, const GlobalOptions& options) {
   CLI::App& group = add_command_group(app, "config", "Validate and reload the configuration");
   set_action(*group.add_subcommand("check", "Validate the configuration file and its secrets"),
              [&options] { return run_check(options); });
-  set_action(*group.add_subcommand("reload", "Make every brain reload its own copy, like SIGHUP"),
+  set_action(*group.add_subcommand("reload",
+                                   "Make every brain reload, and verify that it has these files"),
              [&options] { return run_reload(options); });
 }
 

@@ -46,12 +46,29 @@ struct Enrollment {
   const ClusterConfig& cluster;
   SiteId site_id;
   SecretKey cluster_secret;
+  bool keeps_disabled = false;
 };
+
+// Returns the robot's status, after recording a new robot or enabling a disabled one.
+Result<Json> admit_robot(const Enrollment& enrollment, ApiClient& client, std::uint32_t robot_id) {
+  const std::string path = enrollment.arguments.get_robot_path(robot_id);
+  if (enrollment.keeps_disabled) {
+    if (auto robot = client.get_json(path); robot || !has_http_status(robot.error(), 404)) {
+      return robot;
+    }
+  }
+  return client.post_json(path + "/enroll");
+}
 
 Result<Json> enroll_robot(const Enrollment& enrollment, ApiClient& client, std::uint32_t robot_id) {
   const RobotArguments& arguments = enrollment.arguments;
-  const auto robot = client.post_json(arguments.get_robot_path(robot_id) + "/enroll");
+  const auto robot = admit_robot(enrollment, client, robot_id);
   RETURN_IF_ERROR(robot);
+  if (robot->at("mode") == "disabled") {
+    fmt::print(stderr, "Robot {1} stays disabled. `robot enroll {0} {1}` issues it a new key.\n",
+               arguments.site, robot_id);
+    return Json({{"id", robot_id}, {"key_generation", nullptr}, {"credentials", nullptr}});
+  }
   const RobotIdentity identity{enrollment.site_id, RobotId{robot_id}, robot->at("key_generation")};
   const RobotCredentials credentials{
       identity, derive_robot_key(enrollment.cluster_secret, identity),
@@ -80,7 +97,8 @@ Result<> run_enroll(const GlobalOptions& options, const RobotArguments& argument
     clients.push_back(*std::move(client));
   }
   std::filesystem::create_directories(arguments.output_directory);
-  const Enrollment enrollment{arguments, config->cluster, site->id, *secret};
+  const Enrollment enrollment{arguments, config->cluster, site->id, *secret,
+                              /*keeps_disabled=*/!parse_integer<std::uint32_t>(arguments.range)};
   Json rows = Json::array();
   for (Progress progress; rows.size() < robot_count;) {
     progress.update_text(fmt::format("enrolled {} of {} robots", rows.size(), robot_count));
@@ -168,7 +186,10 @@ void add_robot_commands(CLI::App& app, const GlobalOptions& options) {
   RobotArguments& arguments = group.get_arguments();
 
   CLI::App& enroll = group.add_command("enroll", "Write robots' credentials files", run_enroll);
-  enroll.add_option("robots", arguments.range, "A robot's number, or FIRST-LAST")->required();
+  enroll
+      .add_option("robots", arguments.range,
+                  "A robot's number, or FIRST-LAST, which skips disabled robots")
+      ->required();
   enroll.add_option("--output-directory", arguments.output_directory, "Gets SITE-NUMBER.toml [.]");
 
   CLI::App& list = group.add_command("list", "List a site's robots", run_list);

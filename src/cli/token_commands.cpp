@@ -1,4 +1,5 @@
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include "cli/command.h"
 #include "cli/output.h"
@@ -11,7 +12,7 @@ namespace {
 
 constexpr std::string_view kReloadHint =
     "It takes effect once each brain has the new tokens.toml and `fleetbrain config reload` has "
-    "run.";
+    "succeeded.";
 
 struct TokenArguments {
   std::string name;
@@ -35,6 +36,16 @@ Result<TokenFile> load_token_file(const GlobalOptions& options, bool is_for_upda
   return TokenFile{directory, *std::move(tokens), *std::move(lock)};
 }
 
+// With the usual umask, a shell redirection creates a file that every user can read.
+Result<> restrict_output_file() {
+  struct stat status {};
+  if (fstat(STDOUT_FILENO, &status) == 0 && S_ISREG(status.st_mode) &&
+      (status.st_mode & S_IROTH) != 0 && fchmod(STDOUT_FILENO, 0600) != 0) {
+    return make_system_error("stdout is a file that every user can read; cannot set mode=0600");
+  }
+  return {};
+}
+
 Result<> run_create(const GlobalOptions& options, const TokenArguments& arguments) {
   RETURN_IF_ERROR(validate_name(arguments.name));
   auto file = load_token_file(options, /*is_for_update=*/true);
@@ -44,6 +55,7 @@ Result<> run_create(const GlobalOptions& options, const TokenArguments& argument
   }
   const auto& roles = get_api_role_names();
   const auto role = static_cast<ApiRole>(std::ranges::find(roles, arguments.role) - roles.begin());
+  RETURN_IF_ERROR(restrict_output_file());
   const std::string token = generate_api_token();
   file->tokens.push_back({arguments.name, role, hash_api_token(token)});
   RETURN_IF_ERROR(save_api_tokens(file->directory, file->tokens));

@@ -41,6 +41,7 @@ struct ConfigFile {
   AdapterSettings adapter;
   // Where the file was loaded from.
   std::filesystem::path path;
+  std::string digest;  // compute_text_digest of the loaded text.
 
   [[nodiscard]] std::filesystem::path get_secrets_directory() const {
     return path.parent_path() / server.secrets_directory;

@@ -5,9 +5,11 @@
 #include <set>
 
 #include "common/check.h"
+#include "common/file.h"
 #include "common/text.h"
 #include "config/config_file.h"
 #include "config/config_keywords.h"
+#include "config/file_digests.h"
 #include "config/horizon_check.h"
 #include "toml_reader/toml_reader.h"
 
@@ -203,13 +205,13 @@ Result<> validate_name(std::string_view name) {
 }
 
 Result<ConfigFile> load_config_file(const std::filesystem::path& path) {
-  ConfigFile config{.path = path};
-  RETURN_IF_ERROR(parse_toml_file(path, [&](const TomlTable& root) { read_config(root, config); }));
-  return config;
+  const auto text = read_file(path, kMaxTomlFileBytes);
+  RETURN_IF_ERROR(text);
+  return parse_config_file(*text, path);
 }
 
 Result<ConfigFile> parse_config_file(std::string_view text, const std::filesystem::path& path) {
-  ConfigFile config{.path = path};
+  ConfigFile config{.path = path, .digest = compute_text_digest(text)};
   RETURN_IF_ERROR(
       parse_toml(text, path.string(), [&](const TomlTable& root) { read_config(root, config); }));
   return config;

@@ -140,7 +140,9 @@ class BrainServer {
     const auto space = std::filesystem::space(options_.data_directory, error);
     return {.brain_id = options_.brain_id,
             .uptime = read_brain_clock() - start_time_,
+            .is_stopping = phase_ != Phase::kServing,
             .has_failed_reload = reloader_.has_failed_reload(),
+            .digests = config_.digests,
             .available_disk_bytes = error ? 0 : space.available,
             .brain = chunks_->get_status(),
             .ledger = ledger_.get_node().get_status(),

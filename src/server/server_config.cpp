@@ -22,6 +22,7 @@ Result<ServerConfig> load_server_config(const std::filesystem::path& config_path
     config.file.cluster.policy.joints = toy_arm::get_joints();
   }
   config.tokens = TokenSet(*tokens);
+  config.digests = compute_file_digests(config.file, &*tokens);
   return config;
 }
 

@@ -5,6 +5,7 @@
 
 #include "api/token_set.h"
 #include "config/config_file.h"
+#include "config/file_digests.h"
 #include "protocol/keys.h"
 
 namespace fleetbrain {
@@ -14,6 +15,7 @@ struct ServerConfig {
   ConfigFile file;  // With the default joints filled in.
   SecretKey cluster_secret{};
   TokenSet tokens;
+  FileDigests digests;
 };
 
 Result<ServerConfig> load_server_config(const std::filesystem::path& config_path);

@@ -53,9 +53,11 @@ HttpResponse render_server_status(const ServerStatus& status, const ClusterConfi
   }
   const Json body = {{"id", status.brain_id.value},
                      {"version", FLEETBRAIN_VERSION},
+                     {"digests", status.digests},
                      {"uptime_s", status.uptime / 1s},
                      {"ready", get_unready_reason(status).empty()},
                      {"draining", status.brain.is_draining},
+                     {"stopping", status.is_stopping},
                      {"detail", get_unready_reason(status)},
                      {"robots", status.brain.robot_count},
                      {"shed_robots", status.brain.shed_robot_count},

@@ -4,6 +4,7 @@
 
 #include "brain/brain_status.h"
 #include "config/cluster_config.h"
+#include "config/file_digests.h"
 #include "http/http_message.h"
 #include "http/http_server.h"
 #include "net/peer_receiver.h"
@@ -17,7 +18,9 @@ namespace fleetbrain {
 struct ServerStatus {
   BrainId brain_id;
   Duration uptime{};
+  bool is_stopping = false;
   bool has_failed_reload = false;
+  FileDigests digests;
   std::uintmax_t available_disk_bytes = 0;
   BrainStatus brain;
   LedgerStatus ledger;

@@ -16,8 +16,6 @@
 namespace fleetbrain {
 namespace {
 
-constexpr std::size_t kMaxFileBytes = 16 << 20;
-
 struct Document {
   std::string file_name;
   std::unordered_set<const toml::node*> read_nodes;
@@ -297,7 +295,7 @@ Result<> parse_toml(std::string_view text, std::string_view file_name,
 }
 
 Result<> parse_toml_file(const std::filesystem::path& path, const TomlCallback& read_root) {
-  const auto text = read_file(path, kMaxFileBytes);
+  const auto text = read_file(path, kMaxTomlFileBytes);
   RETURN_IF_ERROR(text);
   return parse_toml(*text, path.string(), read_root);
 }

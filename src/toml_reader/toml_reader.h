@@ -84,7 +84,8 @@ using TomlCallback = std::function<void(const TomlTable& root)>;
 // error, and on a key that no getter has read. Messages start with "<file_name>:<line>: ".
 Result<> parse_toml(std::string_view text, std::string_view file_name,
                     const TomlCallback& read_root);
-// The same for a file of at most 16 MiB.
+inline constexpr std::size_t kMaxTomlFileBytes = 16 << 20;
+// parse_toml for a file of at most kMaxTomlFileBytes.
 Result<> parse_toml_file(const std::filesystem::path& path, const TomlCallback& read_root);
 
 // Returns `text` as a TOML string literal.

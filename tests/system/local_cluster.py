@@ -70,9 +70,10 @@ def read_peak_memory_mib(process_id: int) -> int:
 
 
 def run_fleetbrain(*arguments: object, expected_status: int = 0,
-                   input_text: str = "") -> "subprocess.CompletedProcess[str]":
+                   input_text: str = "",
+                   binary_directory: Path = BINARY_DIRECTORY) -> "subprocess.CompletedProcess[str]":
     """Runs the CLI and asserts its exit status."""
-    result = subprocess.run([str(BINARY_DIRECTORY / "fleetbrain"), *map(str, arguments)],
+    result = subprocess.run([str(binary_directory / "fleetbrain"), *map(str, arguments)],
                             input=input_text, capture_output=True, text=True, timeout=300)
     assert result.returncode == expected_status, result.stdout + result.stderr
     return result
@@ -92,18 +93,21 @@ class LocalCluster:
     """Runs `fleetbrain init` in `directory`. Then call bootstrap_brains and start_brains."""
 
     def __init__(self, directory: Path, brain_count: int = 3, sites: Sequence[str] = ("north",),
-                 replica_count: int = 3) -> None:
+                 replica_count: int = 3, binary_directory: Path = BINARY_DIRECTORY) -> None:
         # All of 127.0.0.0/8 is local, so concurrent clusters do not compete for ports.
         generator = random.SystemRandom()
         self.host = "127." + ".".join(str(generator.randint(2, 254)) for _ in range(3))
         self.base_port = choose_base_port()
         self.directory = directory
         self.brain_count = brain_count
+        self.binary_directory = binary_directory
         self.config_path = directory / "fleetbrain.toml"
+        # For brains that have their own copy of the configuration.
+        self.brain_config_paths: dict[int, Path] = {}
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         run_fleetbrain("init", directory, "--hosts", ",".join([self.host] * brain_count),
                        "--site", ",".join(sites), "--replicas", min(replica_count, brain_count),
-                       "--base-port", self.base_port)
+                       "--base-port", self.base_port, binary_directory=binary_directory)
         self.token = (directory / "secrets/admin.token").read_text().strip()
 
     def bootstrap_brains(self) -> None:
@@ -138,7 +142,8 @@ class LocalCluster:
     def start_brain(self, brain_id: int, environment: dict[str, str] | None = None) -> None:
         """Returns once the brain answers /healthz."""
         process = self.processes[brain_id] = start_process(
-            [BINARY_DIRECTORY / "fleetbrain", "brain", "--config", self.config_path,
+            [self.binary_directory / "fleetbrain", "brain",
+             "--config", self.brain_config_paths.get(brain_id, self.config_path),
              "--id", brain_id, "--data-directory", self.get_data_directory(brain_id)],
             self.get_log_path(brain_id), environment)
         wait_until(lambda: process.poll() is not None or
@@ -188,7 +193,8 @@ class LocalCluster:
     def run_command(self, *arguments: object, expected_status: int = 0,
                     input_text: str = "") -> "subprocess.CompletedProcess[str]":
         return run_fleetbrain("--config", self.config_path, *arguments,
-                              expected_status=expected_status, input_text=input_text)
+                              expected_status=expected_status, input_text=input_text,
+                              binary_directory=self.binary_directory)
 
     def run_json_command(self, *arguments: object) -> Any:
         return json.loads(self.run_command(*arguments, "--json").stdout)

@@ -104,8 +104,9 @@ def test_picks_and_robots_of_a_working_fleet(cluster: LocalCluster, tmp_path: Pa
         assert "has disabled it" in cluster.run_command("robot", "show", "north", 1).stdout
         assert "epoch" in cluster.run_command("robot", "list", "north", "--mode", "cloud").stdout
 
-        robots = cluster.run_json_command("robot", "enroll", "north", "0-1",
-                                          "--output-directory", tmp_path)
+        robots = [cluster.run_json_command("robot", "enroll", "north", robot_id,
+                                           "--output-directory", tmp_path)[0]
+                  for robot_id in (0, 1)]
         assert [robot["key_generation"] for robot in robots] == [0, 1]
         assert (tmp_path / "north-1.toml").stat().st_mode & 0o777 == 0o600
 
