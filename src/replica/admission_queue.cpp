@@ -12,27 +12,31 @@ namespace {
 // Indexed by RequestClass.
 constexpr std::array kClassNames = {"requests", "large reads", "bulk submissions", "long polls"};
 
-// A replica that stops destroys its callbacks without calling them, so the destructor releases too.
-class CostReservation {
- public:
-  CostReservation(std::shared_ptr<std::size_t> total_cost, std::size_t cost)
-      : total_cost_(std::move(total_cost)), cost_(cost) {
-    *total_cost_ += cost_;
-  }
-  CostReservation(const CostReservation&) = delete;
-  CostReservation& operator=(const CostReservation&) = delete;
-  ~CostReservation() { release_cost(); }
+}  // namespace
 
-  void release_cost() { *total_cost_ -= std::exchange(cost_, 0); }
+// A replica that stops destroys its callbacks without calling them, so the destructor releases too.
+class AdmissionQueue::Reservation {
+ public:
+  Reservation(std::shared_ptr<Window> window, std::size_t cost)
+      : window_(std::move(window)), cost_(cost) {
+    window_->reserved_cost += cost_;
+  }
+  Reservation(const Reservation&) = delete;
+  Reservation& operator=(const Reservation&) = delete;
+  ~Reservation() { release_cost(BrainTime::min()); }
+
+  void release_cost(BrainTime pause_end_time) {
+    window_->reserved_cost -= std::exchange(cost_, 0);
+    window_->pause_end_time = std::max(window_->pause_end_time, pause_end_time);
+  }
 
  private:
-  std::shared_ptr<std::size_t> total_cost_;
+  std::shared_ptr<Window> window_;
   std::size_t cost_;
 };
 
-}  // namespace
-
-bool AdmissionQueue::try_admit(const proto::LedgerRequest& request, LedgerCallback& callback) {
+bool AdmissionQueue::try_admit(BrainTime now, const proto::LedgerRequest& request,
+                               LedgerCallback& callback) {
   const std::optional<RequestCost> cost = estimate_request_cost(request);
   if (!cost) {
     return true;
@@ -41,7 +45,7 @@ bool AdmissionQueue::try_admit(const proto::LedgerRequest& request, LedgerCallba
   if (queues_.contains(key) || !has_capacity(key, *cost)) {
     return false;
   }
-  callback = reserve_cost(key, cost->cost, std::move(callback));
+  callback = reserve_cost(now, key, cost->cost, std::move(callback));
   return true;
 }
 
@@ -65,43 +69,47 @@ BrainTime AdmissionQueue::get_next_deadline() const {
   for (const auto& [key, queue] : queues_) {
     if (!queue.empty()) {
       const auto& [deadline, first] = *queue.begin();
-      next_deadline =
-          std::min(next_deadline, has_capacity(key, first.cost) ? BrainTime::min() : deadline);
+      next_deadline = std::min({next_deadline, get_admission_time(key, first.cost), deadline});
     }
   }
   return next_deadline;
 }
 
 bool AdmissionQueue::has_capacity(const WindowKey& key, const RequestCost& cost) const {
-  const auto entry = reserved_costs_.find(key);
+  const auto entry = windows_.find(key);
+  const std::size_t reserved_cost = entry == windows_.end() ? 0 : entry->second->reserved_cost;
   // A request that is larger than the window runs alone.
-  return entry == reserved_costs_.end() || *entry->second == 0 ||
-         *entry->second + cost.cost <= cost.window_size;
+  return reserved_cost == 0 || reserved_cost + cost.cost <= cost.window_size;
 }
 
-LedgerCallback AdmissionQueue::reserve_cost(const WindowKey& key, std::size_t cost,
+BrainTime AdmissionQueue::get_admission_time(const WindowKey& key, const RequestCost& cost) const {
+  return has_capacity(key, cost) ? windows_.at(key)->pause_end_time : BrainTime::max();
+}
+
+LedgerCallback AdmissionQueue::reserve_cost(BrainTime now, const WindowKey& key, std::size_t cost,
                                             LedgerCallback callback) {
-  std::shared_ptr<std::size_t>& total_cost = reserved_costs_[key];
-  if (!total_cost) {
-    total_cost = std::make_shared<std::size_t>();
+  std::shared_ptr<Window>& window = windows_[key];
+  if (!window) {
+    window = std::make_shared<Window>();
   }
-  return [reservation = std::make_shared<CostReservation>(total_cost, cost),
-          callback = std::move(callback)](BrainTime now, proto::LedgerResponse response) {
-    reservation->release_cost();
-    callback(now, std::move(response));
+  const Duration max_pause = key.second == RequestClass::kLargeWrite ? max_write_pause_ : 0s;
+  return [reservation = std::make_shared<Reservation>(window, cost), start_time = now, max_pause,
+          callback = std::move(callback)](BrainTime end_time, proto::LedgerResponse response) {
+    reservation->release_cost(end_time + std::min(end_time - start_time, max_pause));
+    callback(end_time, std::move(response));
   };
 }
 
 void AdmissionQueue::process_queue(BrainTime now, const WindowKey& key, Queue& queue) {
   while (!queue.empty()) {
-    const bool is_admitted = has_capacity(key, queue.begin()->second.cost);
+    const bool is_admitted = now >= get_admission_time(key, queue.begin()->second.cost);
     if (!is_admitted && now < queue.begin()->first) {
       return;
     }
     QueuedRequest first = std::move(queue.extract(queue.begin()).mapped());
     if (is_admitted) {
       first.handler(now, std::move(first.request),
-                    reserve_cost(key, first.cost.cost, std::move(first.callback)));
+                    reserve_cost(now, key, first.cost.cost, std::move(first.callback)));
     } else {
       first.callback(now, make_error_response(
                               proto::LedgerResponse::STATUS_OVERLOADED,

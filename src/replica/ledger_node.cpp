@@ -264,7 +264,7 @@ class LedgerNode::Implementation {
 
   void admit_request(BrainTime now, BrainId client_id, const proto::LedgerRequest& request,
                      LedgerCallback callback) {
-    if (admission_.try_admit(request, callback)) {
+    if (admission_.try_admit(now, request, callback)) {
       serve_request(now, client_id, request, std::move(callback));
       return;
     }
@@ -315,7 +315,8 @@ class LedgerNode::Implementation {
   NodeContext context_;
   Disk& disk_;
   Router router_;
-  AdmissionQueue admission_;  // For the requests of all brains to this brain's replicas.
+  // For the requests of all brains to this brain's replicas.
+  AdmissionQueue admission_{/*max_write_pause=*/20ms};
   SupervisorMap supervisors_;
   BrainTime now_;  // Of the last input.
   std::optional<BrainTime> stop_deadline_;

@@ -66,9 +66,8 @@ std::optional<RequestCost> estimate_request_cost(const LedgerRequest& request) {
   if (cost <= kMaxSmallCost) {
     return RequestCost{RequestClass::kSmall, cost, kWindowSize};
   }
-  return RequestCost{
-      request.has_submit_tasks() ? RequestClass::kLargeWrite : RequestClass::kLargeRead, cost,
-      kWindowSize};
+  return request.has_submit_tasks() ? RequestCost{RequestClass::kLargeWrite, cost, kMaxSliceCost}
+                                    : RequestCost{RequestClass::kLargeRead, cost, kWindowSize};
 }
 
 }  // namespace fleetbrain

@@ -108,7 +108,7 @@ void Router::submit_request(BrainTime now, proto::LedgerRequest request, Duratio
   ++context_.counters.request_count;
   if (std::optional<Response> refusal = check_destination(*context_.config, request)) {
     callback(now, std::move(*refusal));
-  } else if (admission_.try_admit(request, callback)) {
+  } else if (admission_.try_admit(now, request, callback)) {
     start_request(now, std::move(request), timeout, std::move(callback));
   } else {
     admission_.enqueue_request(

@@ -33,11 +33,11 @@ Request make_pick_request(std::uint32_t limit, Duration wait) {
 // The window of large reads is full at the start of each test.
 class AdmissionQueueTest : public testing::Test {
  protected:
-  void SetUp() override { ASSERT_TRUE(queue.try_admit(large_read, first_callback)); }
+  void SetUp() override { ASSERT_TRUE(queue.try_admit({}, large_read, first_callback)); }
 
   bool can_admit(const Request& request) {
     LedgerCallback callback;
-    return queue.try_admit(request, callback);
+    return queue.try_admit({}, request, callback);
   }
 
   // The handler answers with STATUS_OK.
@@ -71,7 +71,7 @@ TEST_F(AdmissionQueueTest, CompletionStartsTheQueuedRequestBeforeANewOne) {
   enqueue_large_read();
   first_callback({}, {});
   EXPECT_FALSE(can_admit(large_read));
-  EXPECT_EQ(queue.get_next_deadline(), BrainTime::min());
+  EXPECT_EQ(queue.get_next_deadline(), BrainTime{});
   queue.handle_timeout({});
   EXPECT_EQ(status, Response::STATUS_OK);
   EXPECT_EQ(queue.get_next_deadline(), BrainTime::max());
@@ -89,6 +89,17 @@ TEST_F(AdmissionQueueTest, RefusesAQueuedRequestAtItsDeadline) {
   EXPECT_EQ(status, std::nullopt);
   queue.handle_timeout(deadline);
   EXPECT_EQ(status, Response::STATUS_OVERLOADED);
+}
+
+TEST(WritePauseTest, QueuedLargeWriteWaitsAsLongAsThePreviousOneTook) {
+  for (const auto& [duration, expected_pause] : {std::pair(5ms, 5ms), std::pair(90ms, 20ms)}) {
+    AdmissionQueue queue(/*max_write_pause=*/20ms);
+    LedgerCallback callback = [](BrainTime, const Response&) {};
+    ASSERT_TRUE(queue.try_admit({}, make_bulk_request(1000, 0), callback));
+    queue.enqueue_request(make_bulk_request(1000, 0), {}, BrainTime{1s}, {});
+    callback(BrainTime{duration}, {});
+    EXPECT_EQ(queue.get_next_deadline(), BrainTime{duration + expected_pause});
+  }
 }
 
 // The leader accepts `accepted_slice_count` slices, and answers the next with `status`.
