@@ -8,6 +8,9 @@
 
 namespace fleetbrain {
 
+// The duration of a started task's permit. Ledger version 1 did not commit it with `started`.
+Duration get_permit_duration(const proto::Task& task, const TaskConfig& config);
+
 // The timeouts of attempts, on the leader's clock. A new leader starts all of them afresh, so they
 // can be late but never early.
 class AttemptTimers {
@@ -15,7 +18,9 @@ class AttemptTimers {
   explicit AttemptTimers(LeaderContext& context);
 
   // The robot has shown that it works on its attempt, or is about to be given one.
-  void refresh_attempt(BrainTime now, RobotId robot_id) { refresh_times_[robot_id] = now; }
+  void refresh_attempt(BrainTime now, RobotId robot_id) { timers_[robot_id] = {now}; }
+  // The robot reports, but cannot work on its attempt without cloud control.
+  void record_local_control(RobotId robot_id);
   // Call it on each request for a permit: the robot counts its permit from an earlier moment.
   void record_permit(BrainTime now, const std::string& task_id);
   // How long a permit for the task may still be valid; zero if it has certainly expired.
@@ -28,13 +33,19 @@ class AttemptTimers {
   static constexpr Duration kSweepInterval = 1s;
 
  private:
-  [[nodiscard]] BrainTime get_permit_expiry(BrainTime request_time) const;
-  void release_attempt(RobotId robot_id, const proto::Task& task);
+  struct Timer {
+    BrainTime refresh_time;
+    proto::FailureReason timeout_reason = proto::FAILURE_REASON_ROBOT_SILENT;
+  };
+
+  // How long after its request the permit of the task's newest attempt has certainly expired.
+  [[nodiscard]] Duration get_permit_lifetime(const proto::Task& task) const;
+  void release_attempt(RobotId robot_id, const proto::Task& task, proto::FailureReason reason);
 
   LeaderContext& context_;
-  std::unordered_map<RobotId, BrainTime> refresh_times_;
-  std::map<std::string, BrainTime, std::less<>> permit_expiries_;
-  BrainTime inherited_permit_expiry_;
+  std::unordered_map<RobotId, Timer> timers_;
+  std::map<std::string, BrainTime, std::less<>> permit_request_times_;  // By task id.
+  Duration max_granted_duration_{};  // Of the permits requested in this term.
   BrainTime sweep_time_;
   BrainTime resume_time_;  // Silence before this time was the leader's own.
 };

@@ -83,6 +83,10 @@ void CommandQueue::flush_requests(const TaskConfig& config) {
     command.set_time_ms(to_unix_milliseconds(host_.get_wall_time()));
     command.set_max_attempts(config.max_attempts);
     command.set_max_queued_tasks(config.max_queued_tasks);
+    if (ledger_version_ >= kLedgerVersion2) {
+      command.set_max_returns(config.max_returns);
+      command.set_permit_duration_ns(config.permit_duration.count());
+    }
     std::string bytes = command.SerializeAsString() + std::exchange(batch.operations, {});
     host_.propose_command(std::move(bytes), register_batch(std::move(batch)));
   }

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "ledger/pick_report_barrier.h"
 #include "ledger/responses.h"
+#include "ledger/retry_policy.h"
 #include "ledger/state_records.h"
 
 namespace fleetbrain {
@@ -85,6 +87,7 @@ void FleetMonitor::record_sync(BrainTime now, RobotId robot_id, const proto::Syn
         get_increase(view.fallback_tick_count, sync.fallback_tick_count()));
   }
   view.sync_time = now;
+  view.has_more_outcomes = sync.has_more_outcomes();
   view.has_run_chunk = sync.adopted_epoch() != 0;
   view.tick_count = sync.tick_count();
   view.fallback_tick_count = sync.fallback_tick_count();
@@ -101,6 +104,7 @@ void FleetMonitor::refresh_robot(BrainTime now, RobotId robot_id) {
 
 void FleetMonitor::sample_fleet(BrainTime now) {
   site_counts_ = {};
+  suspended_robot_count_ = unreported_robot_count_ = 0;
   access_point_counts_.clear();
   std::vector<std::uint32_t> turnarounds;
   auto counts = access_point_counts_.end();
@@ -112,6 +116,11 @@ void FleetMonitor::sample_fleet(BrainTime now) {
     }
     ++counts->second[mode];
     ++site_counts_[mode];
+    suspended_robot_count_ += is_suspended(robot) ? 1 : 0;
+    unreported_robot_count_ +=
+        view.has_more_outcomes || has_boot_before_restore(robot, context_.state.get_generation())
+            ? 1
+            : 0;
     if (mode == ROBOT_MODE_CLOUD) {
       turnarounds.push_back(view.turnaround_us);
     }
@@ -141,6 +150,9 @@ proto::SiteStatus FleetMonitor::get_site_status(BrainTime now, std::size_t sampl
   status.add_task_counts(record.failed_count());
   status.add_task_counts(record.cancelled_count());
   status.set_alarm_count(record.alarm_count());
+  status.set_retrying_task_count(context_.state.get_tasks().get_retry_queue().size());
+  status.set_suspended_robot_count(suspended_robot_count_);
+  status.set_unreported_robot_count(unreported_robot_count_);
   status.mutable_robot_counts()->Add(site_counts_.begin(), site_counts_.end());
   for (const auto& [name, counts] : access_point_counts_) {
     proto::AccessPointStatus& access_point = *status.add_access_points();
@@ -271,6 +283,8 @@ proto::RobotStatus FleetMonitor::describe_robot(BrainTime now, RobotId robot_id,
   *status.mutable_owner() = robot.owner();
   *status.mutable_standby() = robot.standby();
   status.set_turnaround_us(view.turnaround_us);
+  status.set_consecutive_failure_count(robot.consecutive_failure_count());
+  status.set_is_suspended(is_suspended(robot));
   if (const proto::Task* task = context_.state.get_tasks().find_robot_task(robot_id)) {
     status.set_task_id(task->id());
   }

@@ -51,6 +51,7 @@ class FleetMonitor {
     std::optional<BrainTime> sync_time;
     BootCount boot_count;
     bool has_run_chunk = false;
+    bool has_more_outcomes = false;
     std::uint64_t tick_count = 0;
     std::uint64_t fallback_tick_count = 0;
     std::uint32_t turnaround_us = 0;
@@ -75,6 +76,8 @@ class FleetMonitor {
   // The views in any other mode than cloud. They are few, and are the ones that operators list.
   std::set<RobotId> exceptional_robot_ids_;
   ModeCounts site_counts_{};
+  std::uint32_t suspended_robot_count_ = 0;
+  std::uint32_t unreported_robot_count_ = 0;
   std::map<std::string, ModeCounts> access_point_counts_;
   proto::FleetSample next_sample_;
   std::deque<proto::FleetSample> samples_;

@@ -7,6 +7,9 @@
 #include "ledger/lease_planning.h"
 #include "ledger/responses.h"
 #include "ledger/state_records.h"
+#include "ledger/task_attempts.h"
+#include "ledger/task_outcomes.h"
+#include "protocol/refusal.h"
 #include "protocol/sync_delays.h"
 
 namespace fleetbrain {
@@ -29,28 +32,26 @@ bool has_outcome(const proto::SyncRequest& sync, const proto::AttemptKey& key) {
   });
 }
 
+bool has_valid_task_id(const proto::AttemptKey& key) {
+  return !key.task_id().empty() && key.task_id().size() <= kMaxTaskIdBytes;
+}
+
 bool is_well_formed(const proto::RobotCall& call) {
   if (call.has_boot_request()) {
     return call.boot_request().nonce().size() == kNonceBytes;
   }
   const proto::SyncRequest& sync = call.sync_request();
   return get_sync_boot_count(sync) != 0 && sync.outcomes_size() <= kMaxOutcomeCount &&
-         std::ranges::all_of(sync.outcomes(), [](const proto::Outcome& outcome) {
-           const std::size_t size = outcome.key().task_id().size();
-           return size > 0 && size <= kMaxTaskIdBytes;
-         });
+         std::ranges::all_of(sync.outcomes(), has_valid_task_id, &proto::Outcome::key);
+}
+
+bool is_cloud(const proto::SyncRequest& sync) {
+  return sync.control_state() == proto::SyncRequest::CONTROL_STATE_CLOUD;
 }
 
 bool has_change(const proto::RobotOperation& operation) {
   return !operation.outcomes().empty() || operation.has_lease_change() ||
          operation.has_started_attempt() || operation.has_release() || operation.claims_task();
-}
-
-void plan_release(const proto::Task& task, proto::RobotOperation& operation) {
-  proto::AttemptRelease& release = *operation.mutable_release();
-  *release.mutable_key() = get_attempt_key(task);
-  release.set_expected_state(task.state());
-  release.set_doubt_reason(proto::DOUBT_REASON_ROBOT_RESTARTED);
 }
 
 }  // namespace
@@ -116,13 +117,8 @@ void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
   proto::RobotOperation plan;
   plan.set_robot_id(robot_id.value);
   plan.set_boot_count(get_sync_boot_count(sync));
-  for (const proto::Outcome& outcome : sync.outcomes()) {
-    if (is_new_outcome(context_.state.get_tasks(), context_.state.get_generation(), robot_id,
-                       outcome)) {
-      *plan.add_outcomes() = outcome;
-    }
-  }
   const bool is_current_boot = get_boot_status(call) == SyncReply::BOOT_STATUS_CURRENT;
+  plan_outcomes(sync, is_current_boot, plan);
   bool moves_to_standby = false;
   if (std::uint64_t& sync_id = sessions_[robot_id].sync_id;
       is_current_boot && sync.leader_term() == context_.term && sync.sync_id() > sync_id) {
@@ -148,54 +144,83 @@ void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
   }
 }
 
+void RobotCallHandler::plan_outcomes(const proto::SyncRequest& sync, bool is_current_boot,
+                                     proto::RobotOperation& operation) const {
+  const std::uint32_t generation = context_.state.get_generation();
+  const auto add_outcome = [&](const proto::Outcome& outcome) {
+    if (is_new_outcome(context_.state.get_tasks(), generation, RobotId{operation.robot_id()},
+                       outcome)) {
+      *operation.add_outcomes() = outcome;
+    }
+  };
+  std::ranges::for_each(sync.outcomes(), add_outcome);
+  // Only an attempt with a permit outlasts the boot that follows a restore.
+  if (is_current_boot && has_valid_task_id(sync.current_attempt()) &&
+      kAttemptSeries.get_generation(sync.current_attempt().attempt()) < generation) {
+    proto::Outcome outcome;
+    *outcome.mutable_key() = sync.current_attempt();
+    outcome.set_kind(proto::Outcome::KIND_UNKNOWN);
+    add_outcome(outcome);
+  }
+}
+
 void RobotCallHandler::plan_attempt(BrainTime now, const proto::SyncRequest& sync,
                                     proto::RobotOperation& operation) {
   const RobotId robot_id{operation.robot_id()};
-  const bool is_cloud = sync.control_state() == proto::SyncRequest::CONTROL_STATE_CLOUD;
   const proto::Task* task = context_.state.get_tasks().find_robot_task(robot_id);
   bool is_free = task == nullptr || has_outcome(sync, get_attempt_key(*task));
   if (!is_free) {
-    const bool is_started = task->state() == proto::TASK_STATE_STARTED;
     if (task->boot_count() != operation.boot_count()) {
       // Only the journal can tell what an earlier boot did with its permit.
       is_free = !sync.has_more_outcomes();
     } else if (!is_same_attempt(*task, sync.current_attempt())) {
-      is_free = !is_started && !sync.accepts_task();
-    } else if (is_started || is_cloud || sync.requests_permit()) {
-      timers_.refresh_attempt(now, robot_id);
-      if (sync.requests_permit()) {
-        timers_.record_permit(now, task->id());
-      }
-      if (sync.requests_permit() && !is_started) {
-        *operation.mutable_started_attempt() = sync.current_attempt();
-      }
+      is_free = task->state() != proto::TASK_STATE_STARTED && !sync.accepts_task();
+    } else {
+      plan_progress(now, sync, *task, operation);
     }
     if (is_free) {
-      plan_release(*task, operation);
+      *operation.mutable_release() =
+          make_release(*task, proto::DOUBT_REASON_ROBOT_RESTARTED, proto::FAILURE_REASON_NONE);
     }
   }
   const bool is_idle = !sync.has_current_attempt() || has_outcome(sync, sync.current_attempt());
-  operation.set_claims_task(is_free && is_idle && is_cloud && sync.accepts_task() &&
-                            has_unclaimed_task(robot_id));
+  if (report_barrier_.handle_sync(now, robot_id, sync) && is_free && is_idle && is_cloud(sync) &&
+      sync.accepts_task()) {
+    dispatcher_.plan_claim(now, operation);
+  }
 }
 
-bool RobotCallHandler::has_unclaimed_task(RobotId robot_id) const {
-  const TaskTable& tasks = context_.state.get_tasks();
-  return tasks.get_shared_queue_size() > pending_claim_count_ ||
-         tasks.get_pinned_queue_size(robot_id) > 0;
+void RobotCallHandler::plan_progress(BrainTime now, const proto::SyncRequest& sync,
+                                     const proto::Task& task, proto::RobotOperation& operation) {
+  const RobotId robot_id{operation.robot_id()};
+  const bool is_started = task.state() == proto::TASK_STATE_STARTED;
+  if (is_started || is_cloud(sync) || sync.requests_permit()) {
+    timers_.refresh_attempt(now, robot_id);
+    dispatcher_.refresh_candidate(now, robot_id);
+    if (sync.requests_permit()) {
+      timers_.record_permit(now, task.id());
+    }
+    if (sync.requests_permit() && !is_started) {
+      *operation.mutable_started_attempt() = sync.current_attempt();
+    }
+  } else if (is_input_fault(sync.go_local_reason())) {
+    *operation.mutable_release() =
+        make_release(task, proto::DOUBT_REASON_NONE, proto::FAILURE_REASON_POLICY_REFUSED);
+  } else {
+    timers_.record_local_control(robot_id);
+  }
 }
 
 LedgerCallback RobotCallHandler::defer_reply(const proto::RobotCall& call,
                                              const proto::RobotOperation& plan,
                                              bool moves_to_standby, LedgerCallback callback) {
   sessions_[RobotId{call.robot_id()}].is_busy = true;
-  pending_claim_count_ += plan.claims_task() ? 1 : 0;
   return [this, call, moves_to_standby, claims_task = plan.claims_task(),
           changes_lease = plan.has_lease_change() || call.has_boot_request(),
           callback = std::move(callback)](BrainTime now, const LedgerResponse& result) {
     const RobotId robot_id{call.robot_id()};
     if (claims_task) {
-      --pending_claim_count_;
+      dispatcher_.finish_claim(now, robot_id);
       timers_.refresh_attempt(now, robot_id);
     }
     if (changes_lease) {
@@ -265,6 +290,7 @@ LedgerResponse RobotCallHandler::make_sync_response(const proto::RobotCall& call
   for (const proto::Outcome& outcome : sync.outcomes()) {
     *reply.add_saved_outcomes() = outcome.key();
   }
+  add_positions(context_.state.get_history().get_record(), sync, reply);
   if (reply.boot_status() != SyncReply::BOOT_STATUS_CURRENT) {
     return response;
   }
@@ -277,7 +303,8 @@ LedgerResponse RobotCallHandler::make_sync_response(const proto::RobotCall& call
   const bool is_started = task->state() == proto::TASK_STATE_STARTED;
   if (is_same_attempt(*task, sync.current_attempt())) {
     *reply.mutable_assignment()->mutable_key() = sync.current_attempt();
-    reply.set_permit_duration_ns(is_started ? context_.config->tasks.permit_duration.count() : 0);
+    reply.set_permit_duration_ns(
+        is_started ? get_permit_duration(*task, context_.config->tasks).count() : 0);
   } else if (!is_started) {
     // A started attempt is never offered again: a robot that has dropped it could run it twice.
     *reply.mutable_assignment()->mutable_key() = get_attempt_key(*task);

@@ -7,6 +7,8 @@
 #include "ledger/attempt_timers.h"
 #include "ledger/fleet_monitor.h"
 #include "ledger/leader_context.h"
+#include "ledger/pick_report_barrier.h"
+#include "ledger/task_dispatcher.h"
 
 namespace fleetbrain {
 
@@ -37,7 +39,11 @@ class RobotCallHandler {
   void handle_sync(BrainTime now, const proto::RobotCall& call, LedgerCallback callback);
   void plan_attempt(BrainTime now, const proto::SyncRequest& sync,
                     proto::RobotOperation& operation);
-  [[nodiscard]] bool has_unclaimed_task(RobotId robot_id) const;
+  void plan_outcomes(const proto::SyncRequest& sync, bool is_current_boot,
+                     proto::RobotOperation& operation) const;
+  // For a robot that reports `task`'s attempt as its current one.
+  void plan_progress(BrainTime now, const proto::SyncRequest& sync, const proto::Task& task,
+                     proto::RobotOperation& operation);
   // Blocks the robot's session. The returned callback replies to `call`, and unblocks it.
   LedgerCallback defer_reply(const proto::RobotCall& call, const proto::RobotOperation& plan,
                              bool moves_to_standby, LedgerCallback callback);
@@ -53,9 +59,8 @@ class RobotCallHandler {
   AttemptTimers& timers_;
   FleetMonitor& monitor_;
   std::unordered_map<RobotId, Session> sessions_;
-  // Claims that await their commit. Without this count, every idle robot that syncs during one
-  // commit would claim the same task.
-  std::size_t pending_claim_count_ = 0;
+  TaskDispatcher dispatcher_{context_};
+  PickReportBarrier report_barrier_{context_.state};
 };
 
 }  // namespace fleetbrain

@@ -142,6 +142,29 @@ bool RobotRegistry::set_robot_access(const proto::RobotAccessRequest& request) {
   return revokes_key;
 }
 
+void RobotRegistry::count_failed_grasp(RobotId robot_id) {
+  proto::RobotRecord& robot = modify_robot(robot_id);
+  robot.set_consecutive_failure_count(robot.consecutive_failure_count() + 1);
+  write_robot(robot_id);
+}
+
+void RobotRegistry::attribute_failed_grasp(RobotId robot_id) {
+  const proto::RobotRecord& robot = get_robot(robot_id);
+  if (robot.attributed_failure_count() < robot.consecutive_failure_count()) {
+    modify_robot(robot_id).set_attributed_failure_count(robot.attributed_failure_count() + 1);
+    write_robot(robot_id);
+  }
+}
+
+void RobotRegistry::clear_failed_grasps(RobotId robot_id) {
+  if (get_robot(robot_id).consecutive_failure_count() > 0) {
+    proto::RobotRecord& robot = modify_robot(robot_id);
+    robot.clear_consecutive_failure_count();
+    robot.clear_attributed_failure_count();
+    write_robot(robot_id);
+  }
+}
+
 proto::RobotRecord& RobotRegistry::modify_robot(RobotId robot_id) {
   proto::RobotRecord& robot = robots_[robot_id];
   index_[robot_id.value] = &robot;

@@ -36,6 +36,10 @@ class RobotRegistry {
                     std::int64_t time_ms);
   // Disabling revokes the robot's key. Returns true if it did.
   bool set_robot_access(const proto::RobotAccessRequest& request);
+  void count_failed_grasp(RobotId robot_id);
+  // Another robot has picked a task that this one had tried.
+  void attribute_failed_grasp(RobotId robot_id);
+  void clear_failed_grasps(RobotId robot_id);
 
  private:
   proto::RobotRecord& modify_robot(RobotId robot_id);

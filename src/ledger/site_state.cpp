@@ -4,6 +4,10 @@
 #include <google/protobuf/arena.h>
 
 #include "ledger/state_records.h"
+#include "ledger/task_attempts.h"
+#include "ledger/task_operator_actions.h"
+#include "ledger/task_outcomes.h"
+#include "ledger/task_submission.h"
 
 namespace fleetbrain {
 namespace {
@@ -49,48 +53,54 @@ CommandResult SiteState::apply_command(std::string_view bytes) {
   if (command.format_version() > get_ledger_version()) {
     history_.modify_record().set_format_version(command.format_version());
   }
-  TaskStateMachine machine(tasks_, history_, command);
+  if (command.permit_duration_ns() != 0 &&
+      command.permit_duration_ns() != history_.get_record().permit_duration_ns()) {
+    history_.modify_record().set_permit_duration_ns(command.permit_duration_ns());
+  }
+  TaskTransaction transaction{tasks_, history_, robots_, command};
   CommandResult result;
   result.reserve(command.operations_size());
   for (proto::Operation& operation : *command.mutable_operations()) {
-    result.push_back(apply_operation(machine, operation, command.time_ms()));
+    result.push_back(apply_operation(transaction, operation, command.time_ms()));
   }
   history_.flush_record();
   return result;
 }
 
-proto::LedgerResponse SiteState::apply_operation(TaskStateMachine& machine,
+proto::LedgerResponse SiteState::apply_operation(TaskTransaction& transaction,
                                                  proto::Operation& operation,
                                                  std::int64_t time_ms) {
   proto::LedgerResponse response;
   switch (operation.body_case()) {
     case proto::Operation::kSubmitTasks:
       for (proto::Task& task : *operation.mutable_submit_tasks()->mutable_tasks()) {
-        *response.mutable_submit_reply()->add_results() = machine.submit_task(std::move(task));
+        *response.mutable_submit_reply()->add_results() = submit_task(transaction, std::move(task));
       }
       break;
     case proto::Operation::kCancelTask:
-      return machine.cancel_task(operation.cancel_task().id());
+      return cancel_task(transaction, operation.cancel_task().id());
     case proto::Operation::kResolveTask:
-      return machine.resolve_task(operation.resolve_task());
+      return resolve_task(transaction, operation.resolve_task());
     case proto::Operation::kBootRobot:
       if (robots_.boot_robot(operation.boot_robot(), get_generation(), time_ms)) {
-        machine.withdraw_assignment(RobotId{operation.boot_robot().robot_id()});
+        withdraw_assignment(transaction, RobotId{operation.boot_robot().robot_id()},
+                            proto::FAILURE_REASON_ROBOT_RESTARTED);
       }
       break;
     case proto::Operation::kUpdateRobot:
-      update_robot(machine, operation.update_robot(), time_ms);
+      update_robot(transaction, operation.update_robot(), time_ms);
       break;
     case proto::Operation::kSetRobotAccess:
       if (robots_.set_robot_access(operation.set_robot_access())) {
-        machine.withdraw_assignment(RobotId{operation.set_robot_access().robot_id()});
+        withdraw_assignment(transaction, RobotId{operation.set_robot_access().robot_id()},
+                            proto::FAILURE_REASON_NONE);
         raise_revocation_version();
       }
       break;
     case proto::Operation::kRaiseGeneration:
       if (operation.raise_generation() > get_generation()) {
         history_.raise_generation(operation.raise_generation());
-        machine.doubt_open_tasks();
+        doubt_open_tasks(transaction);
         raise_revocation_version();
       }
       break;
@@ -100,11 +110,11 @@ proto::LedgerResponse SiteState::apply_operation(TaskStateMachine& machine,
   return response;
 }
 
-void SiteState::update_robot(TaskStateMachine& machine, const proto::RobotOperation& operation,
+void SiteState::update_robot(TaskTransaction& transaction, const proto::RobotOperation& operation,
                              std::int64_t time_ms) {
   const RobotId robot_id{operation.robot_id()};
   for (const proto::Outcome& outcome : operation.outcomes()) {
-    machine.record_outcome(robot_id, outcome);
+    record_outcome(transaction, robot_id, outcome);
   }
   const proto::RobotRecord& robot = robots_.get_robot(robot_id);
   const BootCount boot_count{operation.boot_count()};
@@ -113,13 +123,13 @@ void SiteState::update_robot(TaskStateMachine& machine, const proto::RobotOperat
     robots_.change_lease(robot_id, operation.lease_change(), get_generation(), time_ms);
   }
   if (is_current && operation.has_started_attempt()) {
-    machine.start_attempt(robot_id, boot_count, operation.started_attempt());
+    start_attempt(transaction, robot_id, boot_count, operation.started_attempt());
   }
   if (operation.has_release()) {
-    machine.release_attempt(robot_id, operation.release());
+    release_attempt(transaction, robot_id, operation.release());
   }
   if (is_current && operation.claims_task()) {
-    machine.assign_next_task(robot_id, boot_count);
+    assign_next_task(transaction, robot_id, boot_count, operation.retry_task_id());
   }
 }
 

@@ -7,8 +7,8 @@
 #include "ledger/ledger_version.h"
 #include "ledger/robot_registry.h"
 #include "ledger/site_history.h"
-#include "ledger/task_state_machine.h"
 #include "ledger/task_table.h"
+#include "ledger/task_transaction.h"
 
 namespace fleetbrain {
 
@@ -31,9 +31,9 @@ class SiteState {
   }
 
  private:
-  proto::LedgerResponse apply_operation(TaskStateMachine& machine, proto::Operation& operation,
+  proto::LedgerResponse apply_operation(TaskTransaction& transaction, proto::Operation& operation,
                                         std::int64_t time_ms);
-  void update_robot(TaskStateMachine& machine, const proto::RobotOperation& operation,
+  void update_robot(TaskTransaction& transaction, const proto::RobotOperation& operation,
                     std::int64_t time_ms);
   void raise_revocation_version();
 

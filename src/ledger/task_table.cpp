@@ -19,6 +19,11 @@ std::optional<KeyPrefix> get_index_prefix(proto::TaskState state) {
   }
 }
 
+bool is_retry(const proto::Task& task) {
+  return task.state() == proto::TASK_STATE_QUEUED &&
+         task.failure_reason() != proto::FAILURE_REASON_NONE;
+}
+
 proto::Task parse_closed_task(std::string_view task_id, std::string_view value) {
   auto task = parse_record<proto::Task>(value);
   task.set_id(task_id.data(), task_id.size());
@@ -88,12 +93,19 @@ TaskTable::TaskTable(StateStore& store) : store_(store) {
       });
 }
 
-std::optional<proto::Task> TaskTable::find_task(std::string_view task_id) const {
+std::optional<proto::Task> TaskTable::find_open_task(std::string_view task_id) const {
   const IdKey key(task_id);
   for (const auto& tasks : open_tasks_) {
     if (const auto entry = tasks.find(key); entry != tasks.end()) {
       return entry->open_task->parse_task();
     }
+  }
+  return std::nullopt;
+}
+
+std::optional<proto::Task> TaskTable::find_task(std::string_view task_id) const {
+  if (std::optional<proto::Task> task = find_open_task(task_id)) {
+    return task;
   }
   const auto value = store_.get_value(make_key(KeyPrefix::kClosedTask, task_id));
   return value ? std::optional(parse_closed_task(task_id, *value)) : std::nullopt;
@@ -104,12 +116,19 @@ const proto::Task* TaskTable::find_robot_task(RobotId robot_id) const {
   return entry != robot_tasks_.end() ? &entry->second : nullptr;
 }
 
-std::optional<proto::Task> TaskTable::find_next_task(RobotId robot_id) const {
+std::optional<proto::Task> TaskTable::find_next_task(RobotId robot_id,
+                                                     std::string_view retry_task_id) const {
   const auto pinned = pinned_queues_.find(robot_id);
   const bool is_pinned_first =
       pinned != pinned_queues_.end() &&
       (shared_queue_.empty() || pinned->second.begin()->first < shared_queue_.begin()->first);
   const Queue& queue = is_pinned_first ? pinned->second : shared_queue_;
+  if (std::optional<proto::Task> retry =
+          retry_task_id.empty() ? std::nullopt : find_task(retry_task_id);
+      retry && is_retry(*retry) &&
+      (queue.empty() || get_queue_key(*retry) < queue.begin()->first)) {
+    return retry;
+  }
   return queue.empty() ? std::nullopt : std::optional(queue.begin()->second->parse_task());
 }
 
@@ -204,11 +223,14 @@ void TaskTable::insert_open_task(const proto::Task& task, std::string record, st
   const OpenTask* open_task = entry.get();
   CHECK(open_tasks_.at(task.state()).insert({IdKey(task.id()).prefix, std::move(entry)}).second);
   payload_bytes_ += task.payload().size();
-  if (task.state() == proto::TASK_STATE_QUEUED) {
+  if (is_retry(task)) {
+    retry_sequences_[open_task] = next_retry_sequence_;
+    retry_queue_[next_retry_sequence_++] = task.id();
+  } else if (task.state() == proto::TASK_STATE_QUEUED) {
     Queue& queue = task.has_pinned_robot_id() ? pinned_queues_[RobotId{task.pinned_robot_id()}]
                                               : shared_queue_;
     // Most tasks go to the end.
-    queue.emplace_hint(queue.end(), QueueKey{-task.priority(), task.queue_order()}, open_task);
+    queue.emplace_hint(queue.end(), get_queue_key(task), open_task);
   } else if (task.state() != proto::TASK_STATE_IN_DOUBT) {
     CHECK(robot_tasks_.emplace(RobotId{task.robot_id()}, task).second);
   }
@@ -218,8 +240,10 @@ std::uint64_t TaskTable::remove_open_task(proto::TaskState state, std::string_vi
   const auto entry = open_tasks_[state].find(IdKey(task_id));
   CHECK(entry != open_tasks_[state].end());
   const proto::Task task = entry->open_task->parse_task();
-  const QueueKey key{-task.priority(), task.queue_order()};
-  if (state == proto::TASK_STATE_QUEUED && task.has_pinned_robot_id()) {
+  const QueueKey key = get_queue_key(task);
+  if (is_retry(task)) {
+    retry_queue_.erase(retry_sequences_.extract(entry->open_task.get()).mapped());
+  } else if (state == proto::TASK_STATE_QUEUED && task.has_pinned_robot_id()) {
     const auto queue = pinned_queues_.find(RobotId{task.pinned_robot_id()});
     queue->second.erase(key);
     if (queue->second.empty()) {

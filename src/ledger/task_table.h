@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <optional>
 #include <queue>
@@ -23,7 +24,7 @@ inline constexpr std::size_t kMaxTaskIdBytes = 128;
 
 constexpr bool is_open(proto::TaskState state) { return state <= proto::TASK_STATE_IN_DOUBT; }
 
-// Stores and indexes a site's tasks; TaskStateMachine decides their transitions. Open tasks are
+// Stores and indexes a site's tasks; the task_* files decide their transitions. Open tasks are
 // also in memory. A returned pointer is valid until the next write.
 class TaskTable {
  public:
@@ -31,14 +32,28 @@ class TaskTable {
   // A page ends before the task whose payload would exceed this total.
   static constexpr std::size_t kMaxPagePayloadBytes = 512 << 10;
 
+  // Negated priority, and queue_order.
+  using QueueKey = std::pair<std::int32_t, std::uint64_t>;
+  // Task ids by a number that is local to this object, and increases with each insertion.
+  using RetryQueue = std::map<std::uint64_t, std::string>;
+
+  static QueueKey get_queue_key(const proto::Task& task) {
+    return {-task.priority(), task.queue_order()};
+  }
+
   // Loads the open tasks.
   explicit TaskTable(StateStore& store);
 
   [[nodiscard]] std::optional<proto::Task> find_task(std::string_view task_id) const;
+  [[nodiscard]] std::optional<proto::Task> find_open_task(std::string_view task_id) const;
   // The task that is assigned to the robot, or started by it and not in doubt.
   [[nodiscard]] const proto::Task* find_robot_task(RobotId robot_id) const;
-  // The queued task that the robot should run next: by priority, then by submission order.
-  [[nodiscard]] std::optional<proto::Task> find_next_task(RobotId robot_id) const;
+  // The queued task that the robot should run next: by priority, then by submission order. Of the
+  // retry queue, only `retry_task_id` is considered.
+  [[nodiscard]] std::optional<proto::Task> find_next_task(RobotId robot_id,
+                                                          std::string_view retry_task_id) const;
+  // The queued tasks that have a failure_reason. They are in neither the shared nor a pinned queue.
+  [[nodiscard]] const RetryQueue& get_retry_queue() const { return retry_queue_; }
   [[nodiscard]] proto::TaskPage list_tasks(const proto::ListTasksRequest& request) const;
   [[nodiscard]] std::vector<std::string> get_open_task_ids() const;
 
@@ -88,8 +103,6 @@ class TaskTable {
     }
   };
   using IdIndex = absl::btree_set<IdEntry, IdLess>;
-  // Negated priority, and queue_order.
-  using QueueKey = std::pair<std::int32_t, std::uint64_t>;
   using Queue = absl::btree_map<QueueKey, const OpenTask*>;
 
   std::uint64_t allocate_slot();
@@ -104,6 +117,9 @@ class TaskTable {
   std::array<IdIndex, proto::TASK_STATE_IN_DOUBT + 1> open_tasks_;
   Queue shared_queue_;
   std::unordered_map<RobotId, Queue> pinned_queues_;
+  RetryQueue retry_queue_;
+  std::unordered_map<const OpenTask*, std::uint64_t> retry_sequences_;  // Keys of retry_queue_.
+  std::uint64_t next_retry_sequence_ = 0;
   std::unordered_map<RobotId, proto::Task> robot_tasks_;
   // The lowest free slot is used first, so a restarted replica chooses like the others.
   std::priority_queue<std::uint64_t, std::vector<std::uint64_t>, std::greater<>> free_slots_;

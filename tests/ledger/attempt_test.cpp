@@ -80,7 +80,7 @@ TEST_F(AttemptTest, SilentRobotLosesItsAssignment) {
   site.advance_time(4s);
   EXPECT_EQ(get_task("a").state(), TASK_STATE_ASSIGNED);
   site.advance_time(2200ms);
-  EXPECT_EQ(other_robot.take_task().attempt(), 2);
+  EXPECT_EQ(other_robot.wait_for_task().attempt(), 2);
   robot.state.set_requests_permit(true);
   EXPECT_EQ(robot.send_sync().permit_duration_ns(), 0);
   EXPECT_EQ(get_task("a").state(), TASK_STATE_ASSIGNED);

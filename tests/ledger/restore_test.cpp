@@ -44,7 +44,7 @@ TEST_F(RestoreTest, NoOpenTaskRunsAgainUnasked) {
   EXPECT_EQ(get_task("a").doubt_reason(), proto::DOUBT_REASON_LEDGER_RESTORED);
   ASSERT_EQ(resolve_task("b", get_task("b").attempt(), TASK_STATE_QUEUED),
             LedgerResponse::STATUS_OK);
-  const proto::AttemptKey key = robot.take_task();
+  const proto::AttemptKey key = robot.wait_for_task();
   EXPECT_EQ(key.task_id(), "b");
   EXPECT_EQ(key.attempt() >> 32, 1);
 }

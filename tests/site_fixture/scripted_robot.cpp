@@ -50,8 +50,16 @@ proto::AttemptKey ScriptedRobot::take_task() {
   return state.current_attempt();
 }
 
+proto::AttemptKey ScriptedRobot::wait_for_task() {
+  const BrainTime deadline = site_.now + 60s;
+  while (take_task().task_id().empty() && site_.now < deadline) {
+    site_.advance_time(1s);
+  }
+  return state.current_attempt();
+}
+
 proto::AttemptKey ScriptedRobot::start_task() {
-  proto::AttemptKey key = take_task();
+  proto::AttemptKey key = wait_for_task();
   state.set_requests_permit(true);
   CHECK(send_sync().permit_duration_ns() > 0);
   return key;

@@ -22,7 +22,9 @@ class ScriptedRobot {
 
   // Returns the attempt, which is empty if there is no task.
   proto::AttemptKey take_task();
-  // Takes a task and its permit.
+  // As take_task, but advances the time, by at most the longest backoff, until there is a task.
+  proto::AttemptKey wait_for_task();
+  // Waits for a task, and takes its permit.
   proto::AttemptKey start_task();
   // Adds the outcome to `state`, and ends that attempt.
   void add_outcome(const proto::AttemptKey& key, proto::Outcome::Kind kind);

@@ -1,0 +1,108 @@
+#include "ledger/ledger_fixture.h"
+#include "ledger/pick_report_barrier.h"
+
+namespace fleetbrain {
+namespace {
+
+// The backup holds one pick. The restore erases the task "lost", which `robot` has started.
+class PickReportTest : public LedgerFixture {
+ protected:
+  void SetUp() override {
+    LedgerFixture::SetUp();
+    checks_replay = false;
+    submit_task("saved");
+    robot.pick_task();
+    backup = site.store;
+    submit_lost_task();
+    lost_key = robot.start_task();
+    restore_backup();
+  }
+  void restore_backup() {
+    site.restore_backup(backup);
+    other_robot.boot_robot();
+  }
+  SubmitResult submit_lost_task() { return submit_task("lost", {.payload = "7"}); }
+
+  MemoryStateStore backup;
+  proto::AttemptKey lost_key;
+};
+
+TEST_F(PickReportTest, ReplyNamesThePartOfAGenerationThatTheLedgerHolds) {
+  robot.state.set_saved_generation(0);
+  const proto::SyncReply first_reply = robot.send_sync();
+  EXPECT_EQ(first_reply.restored_position().pick_count(), 1);
+  robot.state.set_saved_generation(first_reply.position().generation());
+  EXPECT_FALSE(robot.send_sync().has_restored_position());
+  site.advance_time(kSilenceDuration);
+  restore_backup();
+  const proto::SyncReply second_reply = robot.send_sync();
+  EXPECT_TRUE(second_reply.has_restored_position());
+  EXPECT_EQ(second_reply.restored_position().pick_count(), 0);
+}
+
+TEST_F(PickReportTest, NoTaskIsAssignedWhileARobotReports) {
+  submit_lost_task();
+  submit_task("new");
+  robot.boot_robot();
+  robot.state.set_has_more_outcomes(true);
+  for (int second = 0; second < 30; ++second) {
+    robot.send_sync();
+    ASSERT_EQ(other_robot.take_task().task_id(), "");
+    site.advance_time(1s);
+  }
+  robot.state.set_has_more_outcomes(false);
+  robot.report_outcome(lost_key, Outcome::KIND_PICKED);
+  EXPECT_EQ(other_robot.take_task().task_id(), "new");
+}
+
+TEST_F(PickReportTest, SilentRobotDelaysOnlyTheFirstAssignment) {
+  submit_task("first");
+  submit_task("second");
+  const BrainTime start_time = site.now;
+  other_robot.pick_task();
+  site.crash_leader();
+  other_robot.pick_task();
+  EXPECT_EQ(site.now - start_time, PickReportBarrier::kSilentRobotTimeout);
+}
+
+TEST_F(PickReportTest, ErasedDoubtReturnsAndNeedsItsPayloadForARequeue) {
+  robot.report_outcome(lost_key, Outcome::KIND_UNKNOWN);
+  site.advance_time(kSilenceDuration);
+  const std::uint64_t attempt = get_task("lost").attempt();
+  EXPECT_EQ(resolve_task("lost", attempt, TASK_STATE_QUEUED), LedgerResponse::STATUS_CONFLICT);
+  EXPECT_EQ(submit_lost_task().state(), TASK_STATE_IN_DOUBT);
+  EXPECT_EQ(resolve_task("lost", attempt, TASK_STATE_QUEUED), LedgerResponse::STATUS_OK);
+  robot.report_outcome(lost_key, Outcome::KIND_UNKNOWN);
+  EXPECT_EQ(get_task("lost").state(), TASK_STATE_QUEUED);
+  EXPECT_EQ(get_task("lost").payload(), "7");
+  EXPECT_EQ(get_task("lost").requeue_count(), 1);
+}
+
+TEST_F(PickReportTest, PickInProgressBlocksTheResubmittedTask) {
+  submit_lost_task();
+  robot.boot_robot();
+  *robot.state.mutable_current_attempt() = lost_key;
+  robot.send_sync();
+  EXPECT_EQ(other_robot.wait_for_task().task_id(), "");
+  const std::uint64_t attempt = get_task("lost").attempt();
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    robot.report_outcome(lost_key, Outcome::KIND_PICKED);
+  }
+  EXPECT_EQ(get_task("lost").alarm(), proto::ALARM_NONE);
+  // The task's attempt does not move backward, and the feed names the one that picked.
+  EXPECT_EQ(get_task("lost").attempt(), attempt);
+  EXPECT_EQ(read_picks(0, 1).pick_page().picks(0).attempt(), lost_key.attempt());
+}
+
+TEST_F(PickReportTest, TwoErasedPicksOfOneTaskRaiseAnAlarm) {
+  submit_lost_task();
+  const proto::AttemptKey second_key = other_robot.start_task();
+  restore_backup();
+  robot.report_outcome(lost_key, Outcome::KIND_PICKED);
+  other_robot.report_outcome(second_key, Outcome::KIND_PICKED);
+  EXPECT_EQ(get_task("lost").alarm(), proto::ALARM_PICKED_TWICE);
+  EXPECT_THAT(get_picked_ids(), ElementsAre("saved", "lost"));
+}
+
+}  // namespace
+}  // namespace fleetbrain

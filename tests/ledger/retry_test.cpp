@@ -1,0 +1,205 @@
+#include "ledger/ledger_fixture.h"
+
+namespace fleetbrain {
+namespace {
+
+using enum proto::FailureReason;
+
+class RetryTest : public LedgerFixture {
+ protected:
+  void SetUp() override {
+    LedgerFixture::SetUp();
+    site.advance_time(kSilenceDuration);
+  }
+  void submit_tasks(int task_count) {
+    for (int index = 0; index < task_count; ++index) {
+      submit_task("t" + std::to_string(submitted_count++));
+    }
+  }
+  // Ends the assigned attempt of `robot`.
+  void end_attempt(proto::FailureReason reason) {
+    if (reason == FAILURE_REASON_GIVEN_BACK) {
+      robot.report_outcome(robot.state.current_attempt(), Outcome::KIND_PERMIT_UNUSED);
+    } else if (reason == FAILURE_REASON_ROBOT_RESTARTED) {
+      robot.boot_robot();
+    } else if (reason == FAILURE_REASON_ROBOT_SILENT) {
+      site.advance_time(kSilenceDuration);
+      robot.send_sync();
+    } else {
+      robot.state.set_control_state(proto::SyncRequest::CONTROL_STATE_REFUSED);
+      robot.state.set_go_local_reason(reason == FAILURE_REASON_POLICY_REFUSED
+                                          ? proto::GoLocal::REASON_INPUT_REFUSED
+                                          : proto::GoLocal::REASON_SHED);
+      for (int count = 0; count < 10 && robot.send_sync().has_assignment(); ++count) {
+        site.advance_time(1s);
+      }
+      robot.state.clear_control_state();
+    }
+  }
+  static void fail_grasp(ScriptedRobot& arm) {
+    arm.report_outcome(arm.start_task(), Outcome::KIND_FAILED);
+  }
+  void suspend_robot() {
+    submit_tasks(5);
+    for (int count = 0; count < 5; ++count) {
+      fail_grasp(robot);
+    }
+    for (int count = 0; count < 5; ++count) {
+      EXPECT_EQ(get_robot(1).is_suspended(), count >= 3);
+      other_robot.pick_task();
+    }
+  }
+  proto::SiteStatus get_site_status() {
+    site.advance_time(1s);
+    proto::LedgerRequest request;
+    request.mutable_get_site_status();
+    return site.call_ledger(request).site_status();
+  }
+
+  int submitted_count = 0;
+};
+
+class ReturnTest : public RetryTest,
+                   public testing::WithParamInterface<std::pair<proto::FailureReason, int>> {};
+
+TEST_P(ReturnTest, EndsInFailedWithTheReason) {
+  const auto [reason, expected_count] = GetParam();
+  submit_task("a");
+  for (int count = 0; count < expected_count; ++count) {
+    ASSERT_EQ(robot.wait_for_task().attempt(), count + 1);
+    end_attempt(reason);
+  }
+  EXPECT_EQ(get_task("a").state(), TASK_STATE_FAILED);
+  EXPECT_EQ(get_task("a").failure_reason(), reason);
+  EXPECT_EQ(get_task("a").returned_attempt_count(), expected_count);
+}
+
+INSTANTIATE_TEST_SUITE_P(Reasons, ReturnTest,
+                         testing::Values(std::pair(FAILURE_REASON_GIVEN_BACK, 5),
+                                         std::pair(FAILURE_REASON_POLICY_REFUSED, 5),
+                                         std::pair(FAILURE_REASON_ROBOT_RESTARTED, 5),
+                                         std::pair(FAILURE_REASON_ROBOT_SILENT, 5),
+                                         std::pair(FAILURE_REASON_CONTROL_LOST, 20)));
+
+TEST_F(RetryTest, BackoffDoublesAndIgnoresTheWallClock) {
+  submit_task("a");
+  robot.take_task();
+  for (const Duration backoff : {1s, 2s, 4s, 8s}) {
+    end_attempt(FAILURE_REASON_GIVEN_BACK);
+    robot.take_task();
+    site.wall_start += 1h;
+    site.advance_time(backoff - 1ms);
+    EXPECT_EQ(robot.take_task().task_id(), "");
+    site.advance_time(1ms);
+    EXPECT_EQ(robot.take_task().task_id(), "a");
+  }
+}
+
+TEST_F(RetryTest, RetryBlocksNoTaskAndThenKeepsItsQueuePosition) {
+  submit_tasks(3);
+  fail_grasp(robot);
+  EXPECT_EQ(robot.pick_task(), "t1");
+  EXPECT_EQ(get_site_status().retrying_task_count(), 1);
+  submit_task("urgent", {.priority = 1});
+  for (const char* expected_id : {"urgent", "t0", "t2"}) {
+    EXPECT_EQ(robot.pick_task(), expected_id);
+  }
+}
+
+TEST_F(RetryTest, RetryWaitsForAnotherRobotWhileThatOneReports) {
+  submit_tasks(2);
+  other_robot.take_task();
+  fail_grasp(robot);
+  for (int second = 0; second < 20; ++second) {
+    if (second == 10) {
+      site.crash_leader();
+    }
+    EXPECT_EQ(robot.take_task().task_id(), "");
+    site.advance_time(1s);
+    other_robot.send_sync();
+  }
+  site.advance_time(3s);
+  EXPECT_EQ(robot.take_task().task_id(), "t1");
+}
+
+TEST_F(RetryTest, RetryDoesNotWaitForAStalledRobot) {
+  submit_tasks(2);
+  other_robot.take_task();
+  fail_grasp(robot);
+  for (int second = 0; second < 62; ++second) {
+    other_robot.send_sync();
+    robot.take_task();
+    site.advance_time(1s);
+  }
+  EXPECT_EQ(get_task("t1").attempt(), 2);
+}
+
+TEST_F(RetryTest, PinnedRetryStaysWithItsRobot) {
+  submit_task("a", {.robot_id = 1});
+  fail_grasp(robot);
+  EXPECT_EQ(other_robot.wait_for_task().task_id(), "");
+  EXPECT_EQ(robot.take_task().task_id(), "a");
+}
+
+TEST_F(RetryTest, CancelledRetryIsNotClaimed) {
+  submit_task("a");
+  fail_grasp(robot);
+  robot.take_task();
+  cancel_task("a");
+  const std::size_t log_size = site.get_log_size();
+  EXPECT_EQ(robot.wait_for_task().task_id(), "");
+  EXPECT_EQ(site.get_log_size(), log_size);
+}
+
+TEST_F(RetryTest, SuspendedRobotGetsSingleTrialsUntilItPicks) {
+  suspend_robot();
+  EXPECT_EQ(get_site_status().suspended_robot_count(), 1);
+  submit_tasks(5);
+  const BrainTime start_time = site.now;
+  fail_grasp(robot);
+  EXPECT_EQ(site.now - start_time, 15s);
+  robot.pick_task();
+  robot.pick_task();
+  EXPECT_EQ(site.now - start_time, 45s);
+  EXPECT_EQ(get_site_status().suspended_robot_count(), 0);
+}
+
+TEST_F(RetryTest, RestartOfASuspendedRobotStartsATrial) {
+  suspend_robot();
+  submit_task("a");
+  EXPECT_EQ(robot.take_task().task_id(), "");
+  robot.boot_robot();
+  EXPECT_EQ(robot.take_task().task_id(), "a");
+}
+
+TEST_F(RetryTest, RunOfBadTasksSuspendsNoRobot) {
+  submit_tasks(20);
+  for (int count = 0; count < 10; ++count) {
+    fail_grasp(robot);
+    fail_grasp(other_robot);
+  }
+  EXPECT_EQ(get_robot(1).consecutive_failure_count(), 10);
+  EXPECT_EQ(get_site_status().suspended_robot_count(), 0);
+}
+
+TEST(Version1RetryTest, StoresNoNewFieldAndRetriesAtOnce) {
+  TestSite site(make_site_config(), kLedgerVersion1);
+  ScriptedRobot robot(site, 1);
+  robot.boot_robot();
+  site.call_ledger(make_submit_request("a"));
+  for (int count = 0; count < 10; ++count) {
+    robot.report_outcome(robot.start_task(),
+                         count == 0 ? Outcome::KIND_FAILED : Outcome::KIND_PERMIT_UNUSED);
+  }
+  EXPECT_EQ(robot.start_task().attempt(), 11);
+  EXPECT_EQ(site.now, BrainTime{});
+  proto::LedgerRequest request;
+  request.mutable_get_task()->set_id("a");
+  const proto::Task task = site.call_ledger(request).task();
+  EXPECT_EQ(task.permit_duration_ns() + task.returned_attempt_count() + task.failure_reason() +
+                task.tried_robot_ids_size(),
+            0);
+}
+
+}  // namespace
+}  // namespace fleetbrain
