@@ -3,9 +3,17 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "common/endpoint.h"
 #include "fleetbrain/time.h"
 
 namespace fleetbrain {
+
+// Robot packets of a version that this build does not read.
+struct VersionMismatches {
+  std::uint64_t packet_count = 0;
+  std::uint8_t last_version = 0;
+  Endpoint last_source;
+};
 
 // Totals since the start of the process.
 struct BrainCounters {
@@ -32,6 +40,7 @@ struct BrainStatus {
   double rate_hz = 0;         // The announced request rate.
   Duration hold_time_p99{};
   BrainCounters counters;
+  VersionMismatches version_mismatches;
 };
 
 }  // namespace fleetbrain

@@ -473,6 +473,7 @@ BrainStatus ChunkScheduler::get_status(BrainTime now) const {
                      .hold_time_p99 = robot_count > 0 ? *quantile : Duration{},
                      .counters = counters_};
   status.counters.rejected_packet_count = robots_.get_rejected_packet_count();
+  status.version_mismatches = robots_.get_version_mismatches();
   return status;
 }
 

@@ -22,6 +22,9 @@ RobotEntry* RobotTable::receive_packet(BrainTime now, const Endpoint& source,
   if (!identity || is_revoked(*identity) ||
       (robot != nullptr && identity->key_generation < robot->identity.key_generation)) {
     ++rejected_packet_count_;
+    if (const auto version = find_unsupported_version(packet)) {
+      version_mismatches_ = {version_mismatches_.packet_count + 1, *version, source};
+    }
     return nullptr;
   }
   std::optional<Channel> new_channel;

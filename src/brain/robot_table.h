@@ -5,6 +5,7 @@
 #include <memory>
 #include <set>
 
+#include "brain/brain_status.h"
 #include "brain/robot_entry.h"
 #include "proto/load.pb.h"
 #include "proto/robot_packet.pb.h"
@@ -37,6 +38,9 @@ class RobotTable {
   void handle_timeout(BrainTime now);
   [[nodiscard]] BrainTime get_next_deadline() const;
   [[nodiscard]] std::uint64_t get_rejected_packet_count() const { return rejected_packet_count_; }
+  [[nodiscard]] const VersionMismatches& get_version_mismatches() const {
+    return version_mismatches_;
+  }
 
  private:
   [[nodiscard]] bool is_revoked(const RobotIdentity& identity) const;
@@ -49,6 +53,7 @@ class RobotTable {
   std::set<RobotKey> transferring_robots_;  // Their channels have a deadline.
   std::map<RobotKey, std::uint32_t> min_key_generations_;
   std::uint64_t rejected_packet_count_ = 0;
+  VersionMismatches version_mismatches_;
 };
 
 }  // namespace fleetbrain

@@ -1,5 +1,6 @@
 #include "net/peer_frame.h"
 
+#include <fmt/core.h>
 #include <sodium.h>
 
 #include "common/bytes.h"
@@ -26,13 +27,16 @@ void append_peer_header(std::string& output, const PeerFrameHeader& header) {
                 static_cast<std::uint8_t>(header.type));
 }
 
-std::optional<PeerFrameHeader> parse_peer_header(std::string_view input) {
+Result<PeerFrameHeader> parse_peer_header(std::string_view input) {
   PeerFrameHeader header;
   std::uint8_t version = 0;
   std::uint8_t type = 0;
-  if (!consume_fields(input, header.body_size, header.sender_id.value, version, type) ||
-      version != kPeerFrameVersion) {
-    return std::nullopt;
+  if (!consume_fields(input, header.body_size, header.sender_id.value, version, type)) {
+    return Error{"the frame header is truncated"};
+  }
+  if (version != kPeerFrameVersion) {
+    return Error{fmt::format("version mismatch: a frame has version={}, and this build reads {}",
+                             version, kPeerFrameVersion)};
   }
   header.type = static_cast<PeerFrameType>(type);
   return header;

@@ -3,10 +3,10 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 #include <string>
 #include <string_view>
 
+#include "fleetbrain/result.h"
 #include "protocol/keys.h"
 
 // The frames between brains, as described in docs/configuration.md.
@@ -24,8 +24,8 @@ struct PeerFrameHeader {
 };
 
 void append_peer_header(std::string& output, const PeerFrameHeader& header);
-// Returns std::nullopt if `input` is shorter than a header or has another version.
-std::optional<PeerFrameHeader> parse_peer_header(std::string_view input);
+// Fails if `input` is shorter than a header or has another version.
+Result<PeerFrameHeader> parse_peer_header(std::string_view input);
 
 // Seals or opens the data frames of one connection.
 class PeerCipher {

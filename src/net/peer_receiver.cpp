@@ -106,9 +106,13 @@ Result<> PeerReceiver::consume_frames(const ConnectionPointer& connection) {
   while (buffer.size() >= kPeerHeaderBytes) {
     const std::string_view input(static_cast<const char*>(buffer.data().data()), buffer.size());
     const auto header = parse_peer_header(input);
-    if (!header || header->type != PeerFrameType::kData ||
+    if (!header) {
+      ++counters_.version_mismatch_count;
+      return header.error();
+    }
+    if (header->type != PeerFrameType::kData ||
         header->body_size > (connection->cipher ? kMaxBodyBytes : kMaxUnauthenticatedBodyBytes)) {
-      return Error{"the frame header has an unsupported version, type or size"};
+      return Error{"the frame header has an unsupported type or size"};
     }
     const std::size_t frame_size = kPeerHeaderBytes + header->body_size;
     if (input.size() < frame_size) {

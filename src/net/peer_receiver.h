@@ -15,6 +15,7 @@ namespace fleetbrain {
 struct PeerReceiverCounters {
   std::uint64_t received_bytes = 0;
   std::uint64_t rejected_frame_count = 0;
+  std::uint64_t version_mismatch_count = 0;  // A part of rejected_frame_count.
 };
 
 // Accepts the connections of other brains' PeerSenders, and delivers their authentic messages.

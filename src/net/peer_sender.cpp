@@ -137,7 +137,9 @@ void PeerSender::finish_handshake(Peer& peer, const ConnectionPointer& connectio
   const std::string_view input(connection->input.data(), connection->input.size());
   const auto header = parse_peer_header(input);
   if (!header || header->type != PeerFrameType::kChallenge || header->sender_id != peer.id) {
-    fail_connection(peer, connection, "peer_address belongs to another brain or program");
+    fail_connection(
+        peer, connection,
+        header ? "peer_address belongs to another brain or program" : header.error().message);
     return;
   }
   if (std::exchange(peer.is_unreachable, false)) {

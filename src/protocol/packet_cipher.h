@@ -20,6 +20,12 @@ using PacketBuffer = std::array<char, kMaxPacketBytes>;
 
 enum class ChannelRole : std::uint8_t { kRobot, kBrain };
 
+// Returns the version of a packet that does not have kPacketVersion. It is unauthenticated.
+inline std::optional<std::uint8_t> find_unsupported_version(std::string_view packet) {
+  return packet.empty() || packet[0] == kPacketVersion ? std::nullopt
+                                                       : std::optional<std::uint8_t>(packet[0]);
+}
+
 // Reads the cleartext header, which is unauthenticated until the packet has been opened.
 std::optional<RobotIdentity> parse_packet_identity(std::string_view packet);
 

@@ -27,6 +27,7 @@ namespace {
 // Robots repeat their calls, so one that is dropped or has timed out costs only time.
 constexpr std::size_t kMaxPostedRequestCount = 65'536;
 constexpr Duration kRobotCallTimeout = 1s;
+constexpr Duration kMismatchLogPeriod = 2s;
 constexpr Duration kStopPollPeriod = 20ms;
 // Even a brain without robots drains for this long: its load report has to reach the leaders, and
 // each robot that has it as standby has to sync once to get another.
@@ -63,6 +64,7 @@ class BrainServer {
     add_routes();
     api_threads_.start_threads(loop_, ledger_, api_, http_, cluster_, config_.tokens);
     wait_for_signal();
+    log_version_mismatches(read_brain_clock());
     log_event(LogLevel::kInfo, "started",
               {{"brain_id", options_.brain_id.value},
                {"version", FLEETBRAIN_VERSION},
@@ -151,6 +153,20 @@ class BrainServer {
             .peer_receiver = ledger_.get_receiver().get_counters()};
   }
 
+  // Polled, because the chunk thread must not block on stderr.
+  void log_version_mismatches(BrainTime now) {
+    const VersionMismatches mismatches = chunks_->get_status().version_mismatches;
+    if (const std::uint64_t new_count =
+            mismatches.packet_count -
+            std::exchange(logged_mismatch_count_, mismatches.packet_count)) {
+      log_event(LogLevel::kWarning, "packet_version_mismatch",
+                {{"packet_count", static_cast<std::int64_t>(new_count)},
+                 {"version", mismatches.last_version},
+                 {"source", format_endpoint(mismatches.last_source)}});
+    }
+    mismatch_timer_.schedule_by(now + kMismatchLogPeriod);
+  }
+
   void wait_for_signal() {
     signals_.async_wait([this](ErrorCode, int signal_number) {
       if (signal_number == SIGHUP) {
@@ -228,6 +244,7 @@ class BrainServer {
   Phase phase_ = Phase::kServing;
   std::optional<BrainTime> drain_start_time_;
   BrainTime stop_deadline_;
+  std::uint64_t logged_mismatch_count_ = 0;
   std::atomic<std::size_t> posted_request_count_ = 0;
 
   ApiThreads api_threads_;
@@ -235,6 +252,7 @@ class BrainServer {
   // Installed before the stores are opened, so that an early SIGHUP does not end the process.
   boost::asio::signal_set signals_{loop_, SIGHUP, SIGTERM, SIGINT};
   LoopTimer stop_timer_{loop_, [this](BrainTime now) { continue_stopping(now); }};
+  LoopTimer mismatch_timer_{loop_, [this](BrainTime now) { log_version_mismatches(now); }};
   LedgerService ledger_;
   ApiHandler api_;
   HttpServer http_;

@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "api/robot_names.h"
+#include "common/text.h"
 #include "common/timespec.h"
 #include "ledger/responses.h"
 #include "server/server_status.h"
@@ -81,6 +82,8 @@ void add_replica_metrics(const ReplicaStatus& replica, const Labels& labels, Met
                   replica.role == ReplicaRole::kStopped, labels);
   list.add_metric("fleetbrain_replica_members", "Members of the site's ledger.",
                   replica.members.size(), labels);
+  list.add_metric("fleetbrain_replica_ledger_version", "The site's active ledger version.",
+                  replica.ledger_version, labels);
   list.add_metric("fleetbrain_replica_term", "Consensus term.", replica.term, labels);
   list.add_metric("fleetbrain_replica_commit_index", "Newest committed log entry.",
                   replica.commit_index, labels);
@@ -157,6 +160,13 @@ void add_network_metrics(const ServerStatus& status, MetricList& list) {
                   status.peer_sender.connection_failure_count);
   list.add_metric("fleetbrain_peer_rejected_frames_total", "Malformed or unauthentic peer frames.",
                   status.peer_receiver.rejected_frame_count);
+  list.add_metric(
+      "fleetbrain_peer_version_mismatches_total",
+      "Peer messages ignored for their or their sender's version.",
+      status.peer_receiver.version_mismatch_count + status.ledger.counters.version_mismatch_count);
+  list.add_metric("fleetbrain_packet_version_mismatches_total",
+                  "Robot packets of an unsupported version.",
+                  status.brain.version_mismatches.packet_count);
 }
 
 void add_process_metrics(const ServerStatus& status, MetricList& list) {
@@ -167,6 +177,10 @@ void add_process_metrics(const ServerStatus& status, MetricList& list) {
                   to_seconds(status.uptime));
   list.add_metric("fleetbrain_config_reload_failed", "1 if the last reload was refused.",
                   status.has_failed_reload);
+  for (const auto& [file_name, digest] : status.digests) {
+    list.add_metric("fleetbrain_config_digest", "Digest of a loaded file.",
+                    parse_integer<std::uint64_t>(digest, 16).value_or(0), {{"file", file_name}});
+  }
   list.add_metric("fleetbrain_data_available_bytes", "Free space of the data directory.",
                   status.available_disk_bytes);
   timespec cpu_time{};
@@ -185,6 +199,10 @@ void add_process_metrics(const ServerStatus& status, MetricList& list) {
 HttpResponse render_metrics(const ServerStatus& status, const ClusterConfig& config) {
   MetricList list;
   add_brain_metrics(status.brain, list);
+  for (const SiteConfig& site : config.sites) {
+    list.add_metric("fleetbrain_configured_site", "1 for each site in the configuration.", 1,
+                    {{"site", site.name}});
+  }
   for (const ReplicaStatus& replica : status.ledger.replicas) {
     add_replica_metrics(replica, {{"site", get_site_label(config, replica.site_id)}}, list);
   }

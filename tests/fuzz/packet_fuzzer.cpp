@@ -34,7 +34,7 @@ void check_peer_frame(std::string_view content, std::size_t changed_index) {
   PeerCipher sender(SecretKey{1}, BrainId{1}, BrainId{2}, challenge);
   PeerCipher receiver(SecretKey{1}, BrainId{1}, BrainId{2}, challenge);
   std::string payload;
-  parse_peer_header(content);
+  static_cast<void>(parse_peer_header(content));
   CHECK(!receiver.open_frame(content, payload));
 
   std::string frame;

@@ -3,6 +3,8 @@
 import json
 import re
 import shutil
+import socket
+import struct
 import subprocess
 import urllib.parse
 import urllib.request
@@ -38,7 +40,22 @@ def test_metrics_need_a_token_and_cover_the_rules(cluster: LocalCluster) -> None
     names = set(re.findall(r"^fleetbrain_\w+", text, re.MULTILINE))
     assert set(re.findall(r"fleetbrain_\w+", RULES_PATH.read_text())) <= names
     labels = set(re.findall(r'(\w+)="', text))
-    assert labels == {"site", "state", "mode", "code", "version", "brain"}
+    assert labels == {"site", "state", "mode", "code", "version", "brain", "file"}
+
+
+def test_packets_and_frames_of_another_version_are_counted_and_logged(
+        cluster: LocalCluster) -> None:
+    with socket.socket(type=socket.SOCK_DGRAM) as robot:
+        for version in (1, 9, 9):
+            robot.sendto(bytes([version]) + bytes(99), (cluster.host, cluster.base_port))
+    with socket.create_connection((cluster.host, cluster.base_port + 1)) as peer:
+        peer.sendall(struct.pack("<IIBB", 0, 1, 8, 1))
+        wait_until(lambda: "a frame has version=8" in cluster.get_log_path(0).read_text())
+    wait_until(lambda: re.search('"packet_version_mismatch".*"version":9,"source":"127',
+                                 cluster.get_log_path(0).read_text()))
+    wait_until(lambda: sorted(re.findall(
+        r"(?m)^fleetbrain_(\w+)_version_mismatches_total (\d+)",
+        cluster.send_request("GET", "/metrics").text)) == [("packet", "2"), ("peer", "1")])
 
 
 @needs_prometheus
