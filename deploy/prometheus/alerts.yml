@@ -2,10 +2,22 @@
 groups:
   - name: fleetbrain
     rules:
-      - alert: FleetbrainSiteWithoutLeader
+      # The recording rules read their own output, so they last through an outage of any length.
+      # The window covers only an outage of Prometheus. A site that the running brains no longer
+      # list ends with the value 0.
+      - record: site:fleetbrain:known
         expr: >-
-          max by (site) (last_over_time(fleetbrain_replica_leader[1h]))
-          unless max by (site) (fleetbrain_replica_leader) == 1
+          group by (site) (fleetbrain_configured_site or fleetbrain_replica_leader)
+          or (last_over_time(site:fleetbrain:known[2h]) == 1)
+             * scalar(absent(fleetbrain_configured_site) or vector(0))
+
+      - record: site:fleetbrain:task_alarms
+        expr: >-
+          max by (site) (fleetbrain_site_task_alarms)
+          or (last_over_time(site:fleetbrain:task_alarms[2h]) and site:fleetbrain:known == 1)
+
+      - alert: FleetbrainSiteWithoutLeader
+        expr: site:fleetbrain:known == 1 unless max by (site) (fleetbrain_replica_leader) == 1
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -23,7 +35,12 @@ groups:
           runbook: runbook.md#fleetbrainsitereplicamissing
 
       - alert: FleetbrainStorageFailure
-        expr: increase(fleetbrain_ledger_storage_failures_total[15m]) > 0
+        # increase() misses a failure before the first scrape of a process.
+        expr: >-
+          increase(fleetbrain_ledger_storage_failures_total[15m]) > 0
+          or (fleetbrain_ledger_storage_failures_total > 0 and fleetbrain_uptime_seconds < 900)
+          or (fleetbrain_ledger_storage_failures_total > 0
+              unless fleetbrain_ledger_storage_failures_total offset 15m)
         labels: {severity: critical}
         annotations:
           summary: "A ledger read, write or sync failed on {{ $labels.instance }}."
@@ -56,9 +73,7 @@ groups:
           runbook: runbook.md#fleetbraintasksindoubt
 
       - alert: FleetbrainTaskAlarm
-        expr: >-
-          max by (site) (fleetbrain_site_task_alarms)
-          > max by (site) (min_over_time(fleetbrain_site_task_alarms[1h]))
+        expr: site:fleetbrain:task_alarms > min_over_time(site:fleetbrain:task_alarms[1h])
         labels: {severity: critical}
         annotations:
           summary: "A robot's report contradicted a resolved task at {{ $labels.site }}."
@@ -115,3 +130,21 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refused its new configuration."
           runbook: runbook.md#fleetbrainreloadfailed
+
+      - alert: FleetbrainConfigMismatch
+        expr: max by (file) (fleetbrain_config_digest) != min by (file) (fleetbrain_config_digest)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The brains have loaded different copies of {{ $labels.file }}."
+          runbook: runbook.md#fleetbrainconfigmismatch
+
+      - alert: FleetbrainVersionMismatch
+        expr: >-
+          rate(fleetbrain_peer_version_mismatches_total[2m])
+          + rate(fleetbrain_packet_version_mismatches_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} ignores a brain or a robot of another version."
+          runbook: runbook.md#fleetbrainversionmismatch

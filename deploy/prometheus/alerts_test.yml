@@ -17,6 +17,66 @@ tests:
           - {labels: '{site="south"}', value: 1}
           - {labels: '{site="east"}', value: 1}
 
+  # South is removed from the configuration after 10 minutes. North's replicas then go down, and
+  # the last other brain after 3 hours.
+  - interval: 1m
+    input_series:
+      - {series: 'fleetbrain_replica_leader{site="north",instance="a"}', values: 1x20 stale}
+      - {series: 'fleetbrain_replica_leader{site="south",instance="a"}', values: 1x10 stale}
+      - {series: 'fleetbrain_configured_site{site="north",instance="b"}', values: 1x180 stale}
+      - {series: 'fleetbrain_configured_site{site="south",instance="b"}', values: 1x10 stale}
+    promql_expr_test:
+      - expr: count by (site) (ALERTS{alertname="FleetbrainSiteWithoutLeader",alertstate="firing"})
+        eval_time: 2h
+        exp_samples: [{labels: '{site="north"}', value: 1}]
+      - expr: count by (site) (ALERTS{alertname="FleetbrainSiteWithoutLeader",alertstate="firing"})
+        eval_time: 6h
+        exp_samples: [{labels: '{site="north"}', value: 1}]
+
+  # A store is quarantined at the first start of "a", and at a restart of "b", whose counter was
+  # already 1. The failure of "c" is old.
+  - interval: 1m
+    input_series:
+      - {series: 'fleetbrain_ledger_storage_failures_total{instance="a"}', values: _x30 1x10}
+      - {series: 'fleetbrain_ledger_storage_failures_total{instance="b"}', values: 1x40}
+      - {series: 'fleetbrain_ledger_storage_failures_total{instance="c"}', values: 1x40}
+      - {series: 'fleetbrain_uptime_seconds{instance="b"}', values: 0+60x29 0+60x10}
+      - {series: 'fleetbrain_uptime_seconds{instance="c"}', values: 0+60x40}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="FleetbrainStorageFailure",alertstate="firing"})
+        eval_time: 35m
+        exp_samples: [{labels: '{instance="a"}', value: 1}, {labels: '{instance="b"}', value: 1}]
+
+  # After two hours without a leader, north has a new alarm at the first scrape.
+  - interval: 1m
+    input_series:
+      - {series: 'fleetbrain_configured_site{site="north"}', values: 1x140}
+      - {series: 'fleetbrain_configured_site{site="south"}', values: 1x140}
+      - {series: 'fleetbrain_site_task_alarms{site="north"}', values: 2x5 _x120 3x10}
+      - {series: 'fleetbrain_site_task_alarms{site="south"}', values: 2x5 _x120 2x10}
+    promql_expr_test:
+      - expr: count by (site) (ALERTS{alertname="FleetbrainTaskAlarm",alertstate="firing"})
+        eval_time: 130m
+        exp_samples: [{labels: '{site="north"}', value: 1}]
+
+  # Brain "b" has a stale tokens.toml and gets packets of another version. "a" got one stray packet.
+  - interval: 1m
+    input_series:
+      - {series: 'fleetbrain_config_digest{file="tokens.toml",instance="a"}', values: 5x15}
+      - {series: 'fleetbrain_config_digest{file="tokens.toml",instance="b"}', values: 6x15}
+      - {series: 'fleetbrain_config_digest{file="tls.crt",instance="a"}', values: 7x15}
+      - {series: 'fleetbrain_config_digest{file="tls.crt",instance="b"}', values: 7x15}
+      - {series: 'fleetbrain_peer_version_mismatches_total{instance="a"}', values: 0x15}
+      - {series: 'fleetbrain_peer_version_mismatches_total{instance="b"}', values: 0x15}
+      - {series: 'fleetbrain_packet_version_mismatches_total{instance="a"}', values: 0x10 1x4}
+      - {series: 'fleetbrain_packet_version_mismatches_total{instance="b"}', values: 0+9x15}
+    promql_expr_test:
+      - expr: count by (alertname, file, instance) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="FleetbrainConfigMismatch",file="tokens.toml"}', value: 1}
+          - {labels: '{alertname="FleetbrainVersionMismatch",instance="b"}', value: 1}
+
   # North has both members; one of south's is recovering.
   - interval: 1m
     input_series:

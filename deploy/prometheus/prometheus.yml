@@ -11,6 +11,7 @@ scrape_configs:
     scheme: https
     authorization:
       # fleetbrain token create prometheus --role read > fleetbrain.token
+      # sudo install -o prometheus -m 0600 fleetbrain.token /etc/prometheus/ && rm fleetbrain.token
       credentials_file: fleetbrain.token
     tls_config:
       ca_file: fleetbrain.crt  # A copy of secrets/tls.crt.
