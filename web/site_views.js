@@ -48,7 +48,7 @@ export function renderSiteLink(site, status, isCurrent) {
 }
 
 /** @param {SiteStatus} status */
-export function renderSummary({ robots, tasks, alarms }) {
+export function renderSummary({ robots, tasks, alarms, suspended_robots }) {
   /** @type {(name: string, text: string, tone?: string | null) => Element} */
   const createTile = (name, text, tone = null) => createElement("div", {},
     createElement("small", {}, name), createElement("strong", { class: tone }, text));
@@ -62,6 +62,7 @@ export function renderSummary({ robots, tasks, alarms }) {
     createTile("Tasks running", formatNumber(tasks.assigned + tasks.started)),
     createTile("Picks saved", formatNumber(tasks.picked)),
     createProblemTile("Tasks in doubt", tasks.in_doubt, "warning"),
+    createProblemTile("Suspended robots", suspended_robots, "bad"),
     createProblemTile("Alarms", alarms, "bad"),
   ];
 }

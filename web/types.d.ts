@@ -27,6 +27,7 @@ interface Sample {
 interface SiteStatus {
   tasks: Record<"queued" | "assigned" | "started" | "in_doubt" | "picked" | "failed", number>;
   alarms: number;
+  suspended_robots: number;
   robots: ModeCounts;
   access_points: { name: string; robots: ModeCounts }[];
   brains: Brain[];

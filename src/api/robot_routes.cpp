@@ -83,6 +83,8 @@ void write_robot_fields(JsonWriter& writer, const proto::RobotStatus& robot) {
   write_lease(writer, "owner", robot.owner());
   write_lease(writer, "standby", robot.standby());
   writer.add_string_or_null("task_id", robot.task_id())
+      .add_number("failed_grasps", robot.consecutive_failure_count())
+      .add_boolean("suspended", robot.is_suspended())
       .add_number_or_null("sync_age_ms", robot.has_sync_age_ms(), robot.sync_age_ms())
       .add_number_or_null("turnaround_ms", robot.turnaround_us() > 0, robot.turnaround_us() / 1e3);
 }

@@ -63,6 +63,9 @@ HttpResponse render_status(const std::string& site_name, double nominal_rate_hz,
   writer.begin_object().add_string("site", site_name).add_number("generation", status.generation());
   write_counts(writer, "tasks", kTaskStateNames, status.task_counts());
   writer.add_number("alarms", status.alarm_count());
+  writer.add_number("retrying_tasks", status.retrying_task_count())
+      .add_number("suspended_robots", status.suspended_robot_count())
+      .add_number("unreported_robots", status.unreported_robot_count());
   write_counts(writer, "robots", kRobotModeNames, status.robot_counts());
   writer.begin_array("access_points");
   for (const proto::AccessPointStatus& access_point : status.access_points()) {

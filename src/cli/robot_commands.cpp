@@ -146,9 +146,9 @@ Result<> run_list(const GlobalOptions& options, const RobotArguments& arguments)
     }
     after = format_json(page->at("next"));
   }
-  print_rows(
-      options, rows,
-      {"id", "mode", "access_point", "owner", "standby", "turnaround_ms", "task_id", "reason"});
+  print_rows(options, rows,
+             {"id", "mode", "access_point", "owner", "standby", "turnaround_ms", "task_id",
+              "suspended", "reason"});
   return {};
 }
 

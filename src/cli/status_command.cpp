@@ -69,6 +69,9 @@ Json query_site(GlobalOptions options, const ConfigFile& config, Json row, const
   row["offline"] = robots.at("offline");
   row.update(status->at("tasks"));
   row["alarms"] = status->at("alarms");
+  row["retrying"] = status->value("retrying_tasks", 0);
+  row["suspended"] = status->value("suspended_robots", 0);
+  row["unreported"] = status->value("unreported_robots", 0);
   return row;
 }
 
@@ -96,8 +99,9 @@ Result<> run_status(const GlobalOptions& options) {
       options, status,
       fmt::format("Brains: {}. Load: {}.\n", fmt::join(counts, ", "), format_cell(status["load"])));
   if (!options.is_json) {
-    print_table(sites, {"site", "leader", "replicas", "cloud", "local", "offline", "queued",
-                        "started", "in_doubt", "picked", "failed", "alarms", "detail"});
+    print_table(sites, {"site", "leader", "replicas", "cloud", "local", "offline", "suspended",
+                        "unreported", "queued", "retrying", "started", "in_doubt", "picked",
+                        "failed", "alarms", "detail"});
   }
   if (status["brains"]["down"] == brains->size()) {
     return Error{"no brain answers: " + format_cell(brains->front().at("detail"))};
