@@ -5,11 +5,15 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
+five_member_election="MEMBER_COUNT=5 MAX_TERM=2 MAX_RESTART_COUNT=1"
 # Expected result, model, macros.
 checks=(
   "pass recovery MAX_TERM=2 MAX_RESTART_COUNT=2"
   "pass recovery MAX_TERM=3 MAX_RESTART_COUNT=1"
   "pass recovery MEMBER_COUNT=5 MAX_TERM=1 MAX_RESTART_COUNT=1"
+  "pass recovery $five_member_election MAX_ENTRY_TERM=0 MAX_CANDIDATE_COUNT=2"
+  "pass recovery $five_member_election MAX_ENTRY_TERM=1 MAX_CANDIDATE_COUNT=1"
+  "fail recovery $five_member_election MAX_ENTRY_TERM=0 MAX_CANDIDATE_COUNT=2 WITHOUT_VOTE_DISCARD"
   "fail recovery WITHOUT_RECOVERY"
   "fail recovery WITHOUT_RECOVERY_QUORUM"
   "fail recovery WITHOUT_VOTE_WITHHOLDING"

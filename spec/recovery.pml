@@ -22,6 +22,14 @@
 #ifndef MAX_RESTART_COUNT
 #define MAX_RESTART_COUNT 2
 #endif
+/* The most members that ever campaign. */
+#ifndef MAX_CANDIDATE_COUNT
+#define MAX_CANDIDATE_COUNT MEMBER_COUNT
+#endif
+/* Leaders of later terms append nothing. */
+#ifndef MAX_ENTRY_TERM
+#define MAX_ENTRY_TERM MAX_TERM
+#endif
 #define MAJORITY (MEMBER_COUNT / 2 + 1)
 
 #define BIT(bit) (1 << (bit))
@@ -36,6 +44,12 @@
 #define QUERYING 3
 #define COPYING 4
 #define IS_RECOVERING(member) (role[member] >= QUERYING)
+
+#ifndef WITHOUT_VOTE_DISCARD
+#define DISCARDS_COUNTED(member) true
+#else
+#define DISCARDS_COUNTED(member) (role[member] != CANDIDATE)
+#endif
 
 /* On disk. */
 byte term[MEMBER_COUNT] = 1;
@@ -53,6 +67,7 @@ byte target[MEMBER_COUNT];
 byte restarts[MEMBER_COUNT];
 byte restart_count;
 byte damaged;
+byte campaigners;
 byte committed_terms;
 byte led_terms = BIT(1);
 
@@ -74,7 +89,8 @@ inline merge_header(receiver, sender) {
   known[receiver] = known[receiver] | new_restarts;
   for (member_index : 0 .. MEMBER_COUNT - 1) {
     if
-    :: member_index != receiver && (new_restarts & restarts[member_index]) != 0 ->
+    :: member_index != receiver && (new_restarts & restarts[member_index]) != 0 &&
+       DISCARDS_COUNTED(receiver) ->
        counted[receiver] = counted[receiver] & ~BIT(member_index)
     :: else
     fi
@@ -205,7 +221,11 @@ proctype Member(byte self) {
   :: d_step { CAN_LOSE_STATE && MAX_TERM > 1 -> restart_member(true, false) }
   :: d_step { CAN_LOSE_STATE -> restart_member(true, true) }
   :: d_step {
-       role[self] <= CANDIDATE && term[self] < MAX_TERM ->
+       role[self] <= CANDIDATE && term[self] < MAX_TERM &&
+       COUNT(campaigners | BIT(self)) <= MAX_CANDIDATE_COUNT ->
+#if MAX_CANDIDATE_COUNT < MEMBER_COUNT
+       campaigners = campaigners | BIT(self);
+#endif
        term[self]++;
        voted = voted | BIT(self);
        role[self] = CANDIDATE;
@@ -220,7 +240,7 @@ proctype Member(byte self) {
        counted[self] = BIT(self)
      }
   :: d_step {
-       role[self] == LEADER && !HAS(log[self], term[self]) ->
+       role[self] == LEADER && !HAS(log[self], term[self]) && term[self] <= MAX_ENTRY_TERM ->
        log[self] = log[self] | BIT(term[self])
      }
   :: d_step {
