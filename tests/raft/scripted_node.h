@@ -1,0 +1,190 @@
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "common/check.h"
+#include "raft/incarnation_vector.h"
+#include "raft/node.h"
+#include "raft/simulated_disk.h"
+
+namespace fleetbrain::raft {
+
+// Member 0 of five voters. The test composes every message of the other members, so it can reach
+// orders of events that a random schedule rarely does.
+class ScriptedNodeTest : public testing::Test {
+ protected:
+  ScriptedNodeTest() {
+    disk.replace_image(DiskImage(
+        make_bootstrap_state({MemberId{0}, MemberId{1}, MemberId{2}, MemberId{3}, MemberId{4}})));
+    node = std::make_unique<Node>(now, Options{}, disk.get_stored_state(), disk, /*random_seed=*/1);
+    process_output();
+  }
+
+  // Syncs each write at once, unless `is_disk_stalled`.
+  void process_output() {
+    for (bool has_synced = true; has_synced;) {
+      Output output;
+      node->drain_output(now, output);
+      sent_messages.insert(sent_messages.end(), output.messages.begin(), output.messages.end());
+      read_results.insert(read_results.end(), output.read_results.begin(),
+                          output.read_results.end());
+      if (output.write) {
+        unsynced_write_id_ = output.write->id;
+        const MachineState snapshot{output.write->snapshot.value_or(SnapshotMetadata())};
+        disk.submit_write(*output.write, snapshot);
+      }
+      has_synced = unsynced_write_id_ != 0 && !is_disk_stalled;
+      if (has_synced) {
+        disk.sync_through(unsynced_write_id_);
+        node->handle_sync_completion(now, std::exchange(unsynced_write_id_, 0));
+      }
+    }
+  }
+
+  void advance_time(Duration duration) {
+    for (const BrainTime end_time = now + duration; now < end_time;) {
+      now += 1ms;
+      node->handle_timeout(now);
+      process_output();
+    }
+  }
+
+  // Returns a message without a body, in the node's term and for its current incarnation.
+  Message make_message(std::uint32_t sender_id) {
+    Message message;
+    message.set_sender_id(sender_id);
+    message.set_term(node->get_term());
+    raise_incarnation(
+        *message.mutable_incarnations(), MemberId{0},
+        find_incarnation(disk.get_submitted_image().hard_state.incarnations(), MemberId{0}));
+    raise_incarnation(*message.mutable_incarnations(), MemberId{sender_id},
+                      1 + restart_counts_[sender_id]);
+    return message;
+  }
+
+  void deliver_message(const Message& message) {
+    node->handle_message(now, message);
+    process_output();
+  }
+
+  void restart_peer(std::uint32_t member_id) {
+    ++restart_counts_[member_id];
+    deliver_message(make_message(member_id));
+  }
+
+  // The reply reports the node's own log.
+  Message make_recovery_reply(std::uint32_t sender_id) {
+    Message message = make_message(sender_id);
+    proto::RaftRecoveryReply& reply = *message.mutable_recovery_reply();
+    reply.set_nonce(list_sent(Message::kRecoveryRequest).back().recovery_request().nonce());
+    reply.set_is_initialized(true);
+    encode_position(get_status().last_position, *reply.mutable_last_position());
+    *reply.mutable_configuration() = get_status().configuration;
+    return message;
+  }
+
+  // Each first message of a peer restarts the recovery round.
+  void introduce_peers(Term term) {
+    for (const std::uint32_t sender_id : {1, 2, 3, 4}) {
+      Message message = make_message(sender_id);
+      message.set_term(term);
+      deliver_message(message);
+    }
+  }
+
+  void recover_node(Term term = 1) {
+    introduce_peers(term);
+    for (const std::uint32_t sender_id : {1, 2, 3}) {
+      deliver_message(make_recovery_reply(sender_id));
+    }
+    CHECK(node->get_role() == Role::kFollower);
+  }
+
+  Message make_vote(std::uint32_t sender_id, bool is_pre_vote = false) {
+    Message message = make_message(sender_id);
+    message.mutable_vote_reply()->set_is_pre_vote(is_pre_vote);
+    return message;
+  }
+
+  void start_election() {
+    Message message = make_message(1);
+    message.mutable_timeout_now();
+    deliver_message(message);
+  }
+
+  void elect_node() {
+    start_election();
+    deliver_message(make_vote(1));
+    deliver_message(make_vote(2));
+    CHECK(node->get_role() == Role::kLeader);
+  }
+
+  // Returns whether the node grants its vote to a candidate with the same log.
+  bool request_vote(std::uint32_t candidate_id, Term term, bool is_pre_vote = false) {
+    Message message = make_message(candidate_id);
+    message.set_term(term);
+    message.mutable_vote_request()->set_is_pre_vote(is_pre_vote);
+    encode_position(get_status().last_position,
+                    *message.mutable_vote_request()->mutable_last_position());
+    const std::size_t vote_count = list_sent(Message::kVoteReply).size();
+    deliver_message(message);
+    return list_sent(Message::kVoteReply).size() > vote_count;
+  }
+
+  // The request appends `entry_count` entries of `term` after `previous`.
+  Message make_append(std::uint32_t leader_id, Term term, LogPosition previous,
+                      LogIndex entry_count) {
+    Message message = make_message(leader_id);
+    message.set_term(term);
+    auto& segment = *message.mutable_append_request()->mutable_segment();
+    encode_position(previous, *segment.mutable_previous());
+    for (LogIndex offset = 1; offset <= entry_count; ++offset) {
+      Entry& entry = *segment.add_entries();
+      entry.set_term(term);
+      entry.set_index(previous.index + offset);
+    }
+    return message;
+  }
+
+  // The reply accepts the newest request and the leader's whole log.
+  Message make_acknowledgement(std::uint32_t sender_id) {
+    Message message = make_message(sender_id);
+    proto::RaftAppendReply& reply = *message.mutable_append_reply();
+    reply.set_sequence(list_sent(Message::kAppendRequest).back().append_request().sequence());
+    reply.set_match_index(get_status().last_position.index);
+    return message;
+  }
+
+  void acknowledge_log(std::initializer_list<std::uint32_t> sender_ids) {
+    for (const std::uint32_t sender_id : sender_ids) {
+      deliver_message(make_acknowledgement(sender_id));
+    }
+  }
+
+  [[nodiscard]] std::vector<Message> list_sent(Message::BodyCase body_case) const {
+    std::vector<Message> messages;
+    std::ranges::copy_if(sent_messages, std::back_inserter(messages),
+                         [&](const Message& message) { return message.body_case() == body_case; });
+    return messages;
+  }
+
+  [[nodiscard]] Status get_status() const { return node->get_status(now); }
+
+  BrainTime now{1s};
+  SimulatedDisk disk;
+  std::unique_ptr<Node> node;
+  bool is_disk_stalled = false;
+  std::vector<Message> sent_messages;
+  std::vector<ReadResult> read_results;
+
+ private:
+  std::map<std::uint32_t, std::uint64_t> restart_counts_;
+  WriteId unsynced_write_id_ = 0;
+};
+
+}  // namespace fleetbrain::raft
