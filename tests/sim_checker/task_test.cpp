@@ -128,6 +128,7 @@ TEST_F(TaskTest, DetectsAPickThatTheConsumerSkippedAcrossGenerations) {
   add_pick();
   add_event(FeedPageEvent{21s, 0, 10ms, kPosition - 1, {{kPosition, "t", 1, 0}}, true});
   expect_no_violation();
+  add_event(LedgerResetEvent{5s, 0, /*retained_time=*/2s});
   add_event(FeedPageEvent{9s, 0, 10ms, kPosition, {}});
   expect_violation("P3: the consumer's cursor skipped");
   add_event(FeedPageEvent{3s, 0, 10ms, 0, {first_entry}});

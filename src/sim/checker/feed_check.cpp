@@ -13,9 +13,11 @@ std::uint64_t get_sequence(std::uint64_t position) {
 
 class FeedCheck {
  public:
-  FeedCheck(const RunContext& context, std::uint32_t site, Totals& totals)
+  FeedCheck(const RunContext& context, std::uint32_t site,
+            const std::vector<LedgerResetEvent>& resets, Totals& totals)
       : context_(context),
         site_(site),
+        resets_(resets),
         totals_(totals),
         final_position_(context.scenario->tasks.preloaded_picks) {}
 
@@ -23,7 +25,11 @@ class FeedCheck {
   void add_page(const FeedPageEvent& page) {
     std::uint64_t position = page.after_position;
     for (const FeedEntry& entry : page.entries) {
-      if (entry.position != position + 1) {
+      // A cursor that a reset has erased continues with the first pick of a later generation.
+      const bool is_rewound = position == page.after_position && !resets_.empty() &&
+                              get_sequence(entry.position) <= get_sequence(position);
+      if (entry.position <= position ||
+          (get_sequence(entry.position) != get_sequence(position) + 1 && !is_rewound)) {
         report_violation(page.time, entry,
                          fmt::format("feed position {} follows {}", entry.position, position));
       }
@@ -31,40 +37,33 @@ class FeedCheck {
       add_entry(page, entry);
     }
     if (page.entries.empty()) {
-      const auto next = positions_.upper_bound(position);
-      if (next != positions_.end() &&
-          next->first >> kFeedSequenceBits == position >> kFeedSequenceBits &&
-          next->second.first_read.end < page.time) {
-        report_violation(
-            page.time, *next->second.entry,
-            fmt::format("feed position {} was returned earlier and is now missing", next->first));
-      }
+      check_end_of_feed(page);
     }
     if (!page.is_final) {
       consumer_position_ = position;
-    } else if (get_sequence(page.after_position) <= final_position_) {
-      final_position_ = std::max(final_position_, get_sequence(position));
+    } else if (page.after_position <= final_position_) {
+      final_position_ = std::max(final_position_, position);
       is_complete_ |= page.entries.empty();
     }
   }
 
   // The consumer keeps its cursor across generations.
   void check_consumer() {
-    for (const auto& [number, position] : positions_) {
-      if (position.is_final && number >> kFeedSequenceBits > 0 && number <= consumer_position_ &&
-          !consumed_task_ids_.contains(position.entry->task_id)) {
-        report_violation(position.first_read.start, *position.entry,
-                         fmt::format("the consumer's cursor skipped feed position {}", number));
+    for (const auto& [position, record] : records_) {
+      if (record.is_final && position != get_sequence(position) && position <= consumer_position_ &&
+          !consumed_task_ids_.contains(record.entry.task_id)) {
+        report_violation(record.first_read.start, record.entry,
+                         fmt::format("the consumer's cursor skipped feed position {}", position));
       }
     }
   }
 
-  void attach_entries(std::map<std::string, TaskEvents>& tasks) const {
-    for (const auto& [number, position] : positions_) {
-      if (get_sequence(number) > context_.scenario->tasks.preloaded_picks) {
-        TaskEvents& task = tasks[position.entry->task_id];
-        task.feed_records.push_back({*position.entry, position.first_read});
-        task.is_in_final_feed |= position.is_final;
+  void attach_records(std::map<std::string, TaskEvents>& tasks) const {
+    for (const auto& [position, record] : records_) {
+      if (get_sequence(position) > context_.scenario->tasks.preloaded_picks) {
+        TaskEvents& task = tasks[record.entry.task_id];
+        task.feed_records.push_back(record);
+        task.is_in_final_feed |= record.is_final;
       }
     }
   }
@@ -72,25 +71,33 @@ class FeedCheck {
   [[nodiscard]] bool is_complete() const { return is_complete_; }
 
  private:
-  struct Position {
-    const FeedEntry* entry = nullptr;
-    Interval first_read{kEndOfTime, kEndOfTime};
-    bool is_final = false;
-  };
-
   void add_entry(const FeedPageEvent& page, const FeedEntry& entry) {
-    Position& position = positions_[entry.position];
-    if (position.entry != nullptr && *position.entry != entry) {
-      report_violation(page.time, *position.entry,
+    FeedRecord& record =
+        records_.try_emplace(entry.position, FeedRecord{entry, get_interval(page)}).first->second;
+    if (record.entry != entry) {
+      report_violation(page.time, record.entry,
                        fmt::format("feed position {} changed to task '{}', attempt {}",
                                    entry.position, entry.task_id, entry.attempt));
     }
     if (!page.is_final) {
       consumed_task_ids_.insert(entry.task_id);
     }
-    position = {&entry,
-                std::ranges::min(position.first_read, get_interval(page), {}, &Interval::end),
-                position.is_final || page.is_final};
+    record = {entry, std::ranges::min(record.first_read, get_interval(page), {}, &Interval::end),
+              record.is_final || page.is_final};
+  }
+
+  void check_end_of_feed(const FeedPageEvent& page) {
+    const auto missing = std::find_if(
+        records_.upper_bound(page.after_position), records_.end(), [&](const auto& item) {
+          const Interval& first_read = item.second.first_read;
+          return first_read.end < page.time &&
+                 is_retained(resets_, first_read, get_interval(page).end);
+        });
+    if (missing != records_.end()) {
+      report_violation(
+          page.time, missing->second.entry,
+          fmt::format("feed position {} was returned earlier and is now missing", missing->first));
+    }
   }
 
   void report_violation(Duration time, const FeedEntry& entry, std::string message) {
@@ -102,9 +109,10 @@ class FeedCheck {
 
   const RunContext& context_;
   std::uint32_t site_;
+  const std::vector<LedgerResetEvent>& resets_;
   Totals& totals_;
-  std::map<std::uint64_t, Position> positions_;
-  std::uint64_t final_position_;  // The final read has covered the feed up to here.
+  std::map<std::uint64_t, FeedRecord> records_;  // By position.
+  std::uint64_t final_position_;                 // The final read has covered the feed up to here.
   std::uint64_t consumer_position_ = 0;
   std::set<std::string_view> consumed_task_ids_;
   bool is_complete_ = false;
@@ -114,12 +122,12 @@ class FeedCheck {
 
 bool check_feed(const RunContext& context, std::uint32_t site, SiteEvents& events, Totals& totals) {
   std::ranges::stable_sort(events.feed_pages, {}, &FeedPageEvent::time);
-  FeedCheck check(context, site, totals);
+  FeedCheck check(context, site, events.resets, totals);
   for (const FeedPageEvent& page : events.feed_pages) {
     check.add_page(page);
   }
   check.check_consumer();
-  check.attach_entries(events.tasks);
+  check.attach_records(events.tasks);
   return check.is_complete();
 }
 

@@ -10,10 +10,11 @@
 
 namespace fleetbrain::sim {
 
-// One position of one generation's feed.
+// One position of the feed.
 struct FeedRecord {
   FeedEntry entry;
   Interval first_read;  // From the request to the reply, of the first reply that listed it.
+  bool is_final = false;
 };
 
 struct TaskEvents {
@@ -37,7 +38,11 @@ Interval get_interval(const auto& http_event) {
   return {http_event.time, http_event.time + http_event.latency};
 }
 
-// Checks that each generation's feed is gapless and stable and that a consumer skips no pick, and
+// Whether the ledger must still hold, at `time`, what it confirmed within `confirmation`.
+bool is_retained(const std::vector<LedgerResetEvent>& resets, const Interval& confirmation,
+                 Duration time);
+
+// Checks that the feed is gapless and stable and that a consumer skips no pick, and
 // fills in the tasks' feed fields. Returns whether the final read is complete.
 bool check_feed(const RunContext& context, std::uint32_t site, SiteEvents& events, Totals& totals);
 

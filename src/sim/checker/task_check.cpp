@@ -45,7 +45,8 @@ class TaskCheck {
       }
       const Interval creation = get_interval(submit);
       if (std::ranges::any_of(creations, [&](const Interval& other) {
-            return is_retained(other, creation.end) && is_retained(creation, other.end);
+            return is_retained(resets_, other, creation.end) &&
+                   is_retained(resets_, creation, other.end);
           })) {
         report_violation(submit.time, "P5", "the task was created twice, so it was lost once");
       }
@@ -95,14 +96,17 @@ class TaskCheck {
   }
 
   void check_feed_records() {
-    const FeedEntry* previous = nullptr;
-    for (const auto& [entry, first_read] : task_.feed_records) {
-      const FeedEntry* earlier = std::exchange(previous, &entry);
-      if (earlier != nullptr &&
-          earlier->position >> kFeedSequenceBits == entry.position >> kFeedSequenceBits) {
+    for (const FeedRecord& record : task_.feed_records) {
+      const FeedEntry& entry = record.entry;
+      const FeedRecord* earlier = std::find_if(
+          std::as_const(task_.feed_records).data(), &record, [&](const FeedRecord& other) {
+            return (other.is_final && record.is_final) ||
+                   is_retained(resets_, other.first_read, record.first_read.end);
+          });
+      if (earlier != &record) {
         report_violation(get_last_time(), "P3",
                          fmt::format("the pick is counted at feed positions {} and {}",
-                                     earlier->position, entry.position));
+                                     earlier->entry.position, entry.position));
       } else if (!was_picked(entry)) {
         report_violation(get_last_time(), "P3",
                          fmt::format("robot={} did not physically pick the saved attempt={}",
@@ -143,18 +147,10 @@ class TaskCheck {
     return task_.steps.empty() ? context_.measured.end : task_.steps.back().time;
   }
 
-  // Whether the ledger must still hold, at `time`, what it confirmed within `confirmation`.
-  [[nodiscard]] bool is_retained(const Interval& confirmation, Duration time) const {
-    return std::ranges::none_of(resets_, [&](const LedgerResetEvent& reset) {
-      return confirmation.end >= reset.retained_time && confirmation.start <= reset.time &&
-             reset.time <= time;
-    });
-  }
-
   [[nodiscard]] bool must_observe(const std::vector<Interval>& confirmations,
                                   const Interval& read) const {
     return std::ranges::any_of(confirmations, [&](const Interval& confirmation) {
-      return confirmation.end < read.start && is_retained(confirmation, read.end);
+      return confirmation.end < read.start && is_retained(resets_, confirmation, read.end);
     });
   }
 
@@ -241,7 +237,7 @@ class TaskCheck {
     }
     // After a restart, the outcome that was acknowledged may be "unknown" instead of "picked".
     if (saved_ != nullptr && saved_->time < read_time &&
-        is_retained({place_->time, saved_->time}, read_time) &&
+        is_retained(resets_, {place_->time, saved_->time}, read_time) &&
         !has_restarted(place_->robot_id, {place_->time, saved_->time})) {
       report_step(*saved_, fmt::format("was told that its pick is saved, but the final state is {}",
                                        get_state_name(state)));
@@ -307,6 +303,14 @@ class TaskCheck {
 };
 
 }  // namespace
+
+bool is_retained(const std::vector<LedgerResetEvent>& resets, const Interval& confirmation,
+                 Duration time) {
+  return std::ranges::none_of(resets, [&](const LedgerResetEvent& reset) {
+    return confirmation.end >= reset.retained_time && confirmation.start <= reset.time &&
+           reset.time <= time;
+  });
+}
 
 void check_site(const RunContext& context, std::uint32_t site, SiteEvents& events, Totals& totals) {
   const bool has_final_read = check_feed(context, site, events, totals);

@@ -150,28 +150,26 @@ void LedgerReader::record_task_page(const ApiReply& reply) {
 std::size_t LedgerReader::record_feed_page(const ApiReply& reply, FeedCursor& cursor,
                                            bool is_final) {
   FeedPageEvent page{reply.request_time, site_, reply.latency, cursor.position, {}, is_final};
-  cursor.text = reply.body.at("next").get<std::string>();
-  std::string_view sequence = cursor.text;
-  const std::uint64_t generation_index =
-      generation_indices_
-          .try_emplace(std::string(take_token(sequence, '-')), generation_indices_.size())
-          .first->second;
-  const std::uint64_t first_position = generation_index << kFeedSequenceBits;
   for (const nlohmann::json& pick : reply.body.at("picks")) {
     const nlohmann::json& robot = pick.at("robot");
-    page.entries.push_back({first_position + pick.at("sequence").get<std::uint64_t>(),
+    page.entries.push_back({parse_position(pick.at("cursor").get<std::string>()),
                             pick.at("task_id").get<std::string>(),
                             pick.at("attempt").get<std::uint64_t>(),
                             robot.is_null() ? UINT32_MAX : robot.get<std::uint32_t>()});
   }
-  // The ledger moves a cursor of an earlier generation back to the last pick that both share.
-  if (page.after_position >> kFeedSequenceBits != generation_index) {
-    page.after_position =
-        first_position + parse_integer<std::uint64_t>(sequence).value_or(0) - page.entries.size();
-  }
-  cursor.position = page.entries.empty() ? page.after_position : page.entries.back().position;
+  cursor.text = reply.body.at("next").get<std::string>();
+  cursor.position = parse_position(cursor.text);
   history_.record_event(page);
   return page.entries.size();
+}
+
+std::uint64_t LedgerReader::parse_position(std::string_view cursor) {
+  const auto generation =
+      generation_indices_
+          .try_emplace(std::string(take_token(cursor, '-')), generation_indices_.size())
+          .first;
+  return (generation->second << kFeedSequenceBits) +
+         parse_integer<std::uint64_t>(cursor).value_or(0);
 }
 
 void LedgerReader::record_task(const ApiReply& reply, std::string task_id, TaskState state,

@@ -42,6 +42,8 @@ class LedgerReader {
   void record_task_page(const ApiReply& reply);
   // Advances `cursor`, and returns the number of picks on the page.
   std::size_t record_feed_page(const ApiReply& reply, FeedCursor& cursor, bool is_final);
+  // Converts a cursor of the API to a FeedEntry::position.
+  std::uint64_t parse_position(std::string_view cursor);
   void record_task(const ApiReply& reply, std::string task_id, TaskState state, bool is_final);
 
   std::uint32_t site_;
