@@ -3,21 +3,23 @@
 it and runs the bug's detectors. Prints a Markdown table, and exits 1 if a detector misses a bug."""
 
 import argparse
+import contextlib
 import dataclasses
 import re
 import subprocess
 import sys
+import threading
 import tomllib
+from collections.abc import Generator
 from pathlib import Path
 
 REPOSITORY = Path(__file__).resolve().parents[2]
 sys.path.append(str(REPOSITORY / "scripts"))
 
-from source_copy import Edit, SourceCopy, compute_edited_texts  # noqa: E402
+from source_copy import (BuildError, Edit, SourceCopy, SourceCopyPool,  # noqa: E402
+                         compute_edited_texts, get_job_count)
 
-COPY = SourceCopy("planted_bugs")
-# Failures beyond the first can be needed to find one that matches a bug's `expected`.
-MAX_FAILURE_COUNT = 20
+JOBS_PER_COPY = 4
 MAX_MESSAGE_LENGTH = 110
 # A failure to recover after the faults does not count for a bug that loses data.
 SAFETY_FINDINGS = r"^(?!P4|no convergence|CHECK)"
@@ -33,8 +35,9 @@ class Bug:
     expected: str = SAFETY_FINDINGS
 
 
-# Failure messages by seed. A detector without seeds uses the key 1.
-Failures = dict[int, str]
+# Yields a seed and its failure message. A detector without seeds uses the seed 1. Closing the
+# generator ends the detector's process.
+Failures = Generator[tuple[int, str], None, None]
 
 
 def load_bugs() -> list[Bug]:
@@ -42,72 +45,68 @@ def load_bugs() -> list[Bug]:
     return [Bug(**fields) for fields in catalog["bugs"]]
 
 
-def run_program(name: str, *options: object,
-                environment: dict[str, str] | None = None) -> tuple[int, str]:
-    """Builds the program in the copy and runs it. Returns its exit status and output."""
-    COPY.build_target(name)
-    result = subprocess.run([str(COPY.binary_directory / name), *map(str, options)],
-                            cwd=COPY.directory, env=environment, text=True, check=False,
-                            stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
-    return result.returncode, result.stdout
+def get_target(detector: str) -> str:
+    kind, *parameters = detector.split(":")
+    return parameters[0] if kind == "test" else "raft_test" if kind == "raft" else "fleetsim"
 
 
-def run_fuzzer(arguments: argparse.Namespace) -> Failures:
-    _, output = run_program("fleetsim", "fuzz", "--seeds",
-                            f"1-{arguments.seed_count}", "--jobs", arguments.jobs,
-                            "--max-failures", MAX_FAILURE_COUNT)
-    return {int(seed): text for seed, text in re.findall(r"^seed (\d+) failed: (.*)", output, re.M)}
-
-
-def run_raft_simulation(arguments: argparse.Namespace) -> Failures:
-    _, output = run_program("raft_test", "--gtest_filter=*.IsSafe*",
-                            environment={"RAFT_LAST_SEED": str(arguments.raft_seed_count)})
-    return {int(seed_output.split()[0]): failure[1]
-            for seed_output in output.split("\nseed=")[1:]
-            if (failure := re.search(r"(?:^failure=|(?=CHECK failed))(.+)", seed_output, re.M))}
-
-
-def run_scenario(path: str) -> Failures:
-    status, output = run_program("fleetsim", "run", path, "--virtual",
-                                 "--threads", 2, "--output", "build/run")
-    violations = re.findall(r"\bP[1-7]\b.*", output)
-    return {1: "\n".join(violations)} if status == 3 else {}
-
-
-def run_detector(detector: str, arguments: argparse.Namespace) -> Failures:
+def run_detector(copy: SourceCopy, detector: str, first_seed: int, last_seed: int) -> Failures:
     kind, *parameters = detector.split(":")
     if kind == "fuzz":
-        return run_fuzzer(arguments)
-    if kind == "raft":
-        return run_raft_simulation(arguments)
-    if kind == "scenario":
-        return run_scenario(parameters[0])
-    status, _ = run_program(parameters[0], f"--gtest_filter={parameters[1]}")
-    return {1: "the test fails"} if status != 0 else {}
+        options = ["fuzz", "--seeds", f"{first_seed}-{last_seed}", "--jobs", str(JOBS_PER_COPY),
+                   "--max-failures", str(last_seed)]
+        failure_pattern = r"^seed \d+ failed: (.*)"
+    elif kind == "raft":
+        options = ["--gtest_filter=*.IsSafe*"]
+        failure_pattern = r"(?:^failure=|(?=CHECK failed))(.+)"
+    elif kind == "scenario":
+        options = ["run", parameters[0], "--virtual", "--threads", "1", "--output", "build/run"]
+        failure_pattern = r"^violation: (.*)"
+    else:
+        options = [f"--gtest_filter={parameters[1]}"]
+        failure_pattern = r"^\[  FAILED  \] (\S+\.\S+)"
+    environment = {"RAFT_FIRST_SEED": str(first_seed), "RAFT_LAST_SEED": str(last_seed)}
+    with subprocess.Popen([str(copy.binary_directory / get_target(detector)), *options],
+                          env=environment, cwd=copy.directory, text=True, errors="replace",
+                          stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as process:
+        try:
+            seed = 1
+            for line in process.stdout or ():
+                if seed_match := re.match(r"seed[ =](\d+)", line):
+                    seed = int(seed_match[1])
+                if failure := re.search(failure_pattern, line):
+                    yield seed, failure[1]
+        finally:
+            process.kill()
 
 
-def find_first_catch(bug: Bug, detector: str, failures: Failures,
-                     control_failures: Failures) -> tuple[int, str] | None:
-    """Ignores the seeds that also fail without the bug."""
-    expected = "" if detector.startswith("test:") else bug.expected
-    catches = [(seed, line) for seed in sorted(failures.keys() - control_failures.keys())
-               for line in failures[seed].splitlines() if re.search(expected, line)]
-    return catches[0] if catches else None
+@dataclasses.dataclass
+class BugTester:
+    original: SourceCopy
+    seed_count: int
+    original_lock: threading.Lock = dataclasses.field(default_factory=threading.Lock)
 
+    def passes_without_bug(self, detector: str, seed: int) -> bool:
+        with self.original_lock:
+            return not list(run_detector(self.original, detector, seed, seed))
 
-def test_bug(bug: Bug, control_failures: dict[str, Failures],
-             arguments: argparse.Namespace) -> bool:
-    """Prints one row per detector. Returns whether all of them caught the bug."""
-    is_caught = True
-    with COPY.apply_edits(bug.edits):
-        for detector in bug.detectors:
-            failures = run_detector(detector, arguments)
-            catch = find_first_catch(bug, detector, failures, control_failures[detector])
-            seed, message = catch or ("MISSED", f"{len(failures)} other failures")
-            print(f"| {bug.rule} | {bug.description} | `{detector}` | {seed} | "
-                  f"{message[:MAX_MESSAGE_LENGTH]} |", flush=True)
-            is_caught = is_caught and catch is not None
-    return is_caught
+    def find_catch(self, copy: SourceCopy, bug: Bug, detector: str) -> tuple[int, str] | None:
+        try:
+            copy.build_target(get_target(detector))
+        except BuildError as error:
+            print(f"error: bug {bug.name}: {error}", file=sys.stderr)
+            return None
+        expected = "" if detector.startswith("test:") else bug.expected
+        with contextlib.closing(run_detector(copy, detector, 1, self.seed_count)) as failures:
+            for seed, message in failures:
+                if re.search(expected, message) and self.passes_without_bug(detector, seed):
+                    return seed, message
+        return None
+
+    def test_bug(self, copy: SourceCopy, bug: Bug) -> list[tuple[int, str] | None]:
+        """Returns the catch of each detector."""
+        with copy.apply_edits(bug.edits):
+            return [self.find_catch(copy, bug, detector) for detector in bug.detectors]
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -115,11 +114,9 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("names", nargs="*", help="bugs to plant (default: all)")
     parser.add_argument("--check-edits", action="store_true",
                         help="only check that every edit still applies")
-    parser.add_argument("--seed-count", type=int, default=2000, help="of fleetsim fuzz")
-    parser.add_argument("--raft-seed-count", type=int, default=1000, help="of the Raft simulation")
-    parser.add_argument("--jobs", type=int,
-                        default=subprocess.check_output(REPOSITORY / "scripts/job_count.sh",
-                                                        text=True))
+    parser.add_argument("--seed-count", type=int, default=10000,
+                        help="the most seeds that a simulation may use to catch a bug")
+    parser.add_argument("--jobs", type=int, default=get_job_count())
     return parser.parse_args()
 
 
@@ -134,15 +131,19 @@ def main() -> int:
         print(f"The edits of {len(bugs)} bugs apply.")
         return 0
 
-    COPY.update_files()
-    control_failures = {detector: run_detector(detector, arguments)
-                        for detector in sorted({name for bug in bugs for name in bug.detectors})}
-    for detector, failures in control_failures.items():
-        if failures:
-            print(f"warning: without a bug, {detector} fails on seeds {sorted(failures)}",
-                  file=sys.stderr)
-    print("| Rule | Bug | Detector | First seed | Finding |\n|---|---|---|---|---|", flush=True)
-    missed_names = [bug.name for bug in bugs if not test_bug(bug, control_failures, arguments)]
+    targets = sorted({get_target(detector) for bug in bugs for detector in bug.detectors})
+    worker_count = max(1, min(len(bugs), arguments.jobs // JOBS_PER_COPY))
+    pool = SourceCopyPool("planted_bugs", worker_count, targets)
+    tester = BugTester(pool.original, arguments.seed_count)
+    print("| Rule | Bug | Detector | Seed | Finding |\n|---|---|---|---|---|", flush=True)
+    missed_names = []
+    for bug, catches in zip(bugs, pool.map_items(tester.test_bug, bugs)):
+        for detector, catch in zip(bug.detectors, catches):
+            seed, message = catch or ("MISSED", "")
+            print(f"| {bug.rule} | {bug.description} | `{detector}` | {seed} | "
+                  f"{message[:MAX_MESSAGE_LENGTH]} |", flush=True)
+        if None in catches:
+            missed_names.append(bug.name)
     print(f"\n{len(bugs) - len(missed_names)} of {len(bugs)} bugs were caught by all of their "
           f"detectors. Missed: {', '.join(missed_names) or 'none'}.")
     return 1 if missed_names else 0
