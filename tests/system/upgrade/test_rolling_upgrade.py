@@ -1,0 +1,155 @@
+"""Upgrades a working cluster of the last release, one brain at a time: scripts/test_upgrade.sh."""
+
+import http.client
+import itertools
+import os
+import signal
+import sys
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+from local_cluster import BINARY_DIRECTORY, LocalCluster, start_process, wait_until
+
+RELEASE_DIRECTORY = Path(os.environ["FLEETBRAIN_RELEASE_DIRECTORY"])
+RELEASE_BINARY_DIRECTORY = RELEASE_DIRECTORY / "build/release/bin"
+SITE = "/v1/sites/north"
+ROBOT_IDS = {0, 1, 2}
+SUBMIT_INTERVAL_S = 0.01
+
+
+@contextmanager
+def run_released_arms(cluster: LocalCluster) -> Iterator[None]:
+    with ExitStack() as stack:
+        for robot_id in ROBOT_IDS:
+            [robot] = cluster.run_json_command("robot", "enroll", "north", robot_id,
+                                               "--output-directory", cluster.directory)
+            arm = stack.enter_context(start_process(
+                [sys.executable, RELEASE_DIRECTORY / "examples/toy_arm/toy_arm.py",
+                 robot["credentials"], cluster.directory / f"journal-{robot_id}"],
+                cluster.directory / f"arm-{robot_id}.log",
+                {"PYTHONPATH": str(RELEASE_DIRECTORY / "build/release/python")}))
+            stack.callback(arm.kill)
+        yield
+
+
+@contextmanager
+def submit_continuously(cluster: LocalCluster) -> Iterator[list[str]]:
+    """Submits through each brain in turn. Yields the growing list of the confirmed task ids."""
+    confirmed_ids: list[str] = []
+    stop_event = threading.Event()
+
+    def submit_tasks() -> None:
+        for index in itertools.count():
+            task = {"id": f"order-{index}", "payload": {"index": index}}
+            with suppress(OSError, http.client.HTTPException):
+                response = cluster.send_request("POST", f"{SITE}/tasks", task,
+                                                brain_id=index % cluster.brain_count)
+                assert response.status in (200, 201, 503), response.text
+                if response.status != 503:
+                    confirmed_ids.append(f"order-{index}")
+            if stop_event.wait(SUBMIT_INTERVAL_S):
+                return
+
+    with ThreadPoolExecutor() as executor:
+        submitter = executor.submit(submit_tasks)
+        try:
+            yield confirmed_ids
+        finally:
+            stop_event.set()
+        submitter.result()
+
+
+def read_picks(cluster: LocalCluster, brain_id: int) -> list[dict[str, Any]]:
+    """Returns the feed, with the fields that the release has."""
+    page = wait_until(lambda: (response := cluster.send_request(
+        "GET", f"{SITE}/picks?limit=1000", brain_id=brain_id)).status == 200 and
+        response.parse_json())
+    return [{key: pick[key] for key in ("cursor", "task_id", "robot", "attempt", "saved_at")}
+            for pick in page["picks"]]
+
+
+def wait_for_every_arm_to_pick(cluster: LocalCluster, brain_id: int) -> None:
+    pick_count = len(read_picks(cluster, brain_id))
+    wait_until(lambda: ROBOT_IDS == {pick["robot"]
+                                     for pick in read_picks(cluster, brain_id)[pick_count:]})
+
+
+def restart_brain(cluster: LocalCluster, brain_id: int, binary_directory: Path) -> None:
+    cluster.run_command("brain", "check-restart", brain_id)
+    assert cluster.stop_brain(brain_id, signal.SIGTERM) == 0
+    cluster.binary_directory = binary_directory
+    cluster.start_brain(brain_id)
+    cluster.binary_directory = BINARY_DIRECTORY
+
+
+def change_build(cluster: LocalCluster, brain_id: int, binary_directory: Path) -> None:
+    """Follows docs/upgrades.md, and checks that the arms work and every brain has the feed."""
+    earlier_picks = read_picks(cluster, brain_id)
+    restart_brain(cluster, brain_id, binary_directory)
+    cluster.wait_until_ready()
+    wait_for_every_arm_to_pick(cluster, brain_id)
+    for reader_id in range(cluster.brain_count):
+        assert read_picks(cluster, reader_id)[:len(earlier_picks)] == earlier_picks
+
+
+def get_replica_values(cluster: LocalCluster, key: str) -> list[Any]:
+    return [replica[key]
+            for replica in cluster.run_json_command("ledger", "status", "north")["replicas"]]
+
+
+def upgrade_members(cluster: LocalCluster, member_ids: list[int]) -> None:
+    """Before the last member is upgraded, rolls the first one back and forward again."""
+    first_id, second_id, last_id = member_ids
+    change_build(cluster, first_id, BINARY_DIRECTORY)
+    change_build(cluster, second_id, BINARY_DIRECTORY)
+    change_build(cluster, last_id, RELEASE_BINARY_DIRECTORY)  # Makes an upgraded brain the leader.
+    change_build(cluster, first_id, RELEASE_BINARY_DIRECTORY)
+    change_build(cluster, first_id, BINARY_DIRECTORY)
+    assert cluster.send_request("GET", f"{SITE}/ledger", brain_id=first_id).parse_json()[
+        "replicas"][0]["ledger_version"] == 1
+    change_build(cluster, last_id, BINARY_DIRECTORY)
+    wait_until(lambda: all(
+        replica["ledger_version"] == replica["max_ledger_version"] not in (None, 1)
+        for replica in cluster.send_request("GET", f"{SITE}/ledger", brain_id=first_id)
+        .parse_json()["replicas"]))
+
+
+def check_release_cannot_be_a_member(cluster: LocalCluster, member_id: int, other_id: int) -> None:
+    refusal = cluster.run_command("ledger", "replace", "north", member_id, other_id,
+                                  expected_status=1)
+    assert f"brain {other_id} supports up to 1" in refusal.stderr
+    restart_brain(cluster, member_id, RELEASE_BINARY_DIRECTORY)
+    wait_until(lambda: "format_version=" in str(get_replica_values(cluster, "detail")))
+    wait_for_every_arm_to_pick(cluster, member_id)
+    change_build(cluster, member_id, BINARY_DIRECTORY)
+
+
+def test_rolling_upgrade_under_load(create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster(brain_count=5, binary_directory=RELEASE_BINARY_DIRECTORY)
+    cluster.bootstrap_brains()
+    cluster.start_brains()
+    member_ids = get_replica_values(cluster, "brain")
+    other_ids = sorted(set(range(cluster.brain_count)) - set(member_ids))
+    with run_released_arms(cluster), submit_continuously(cluster) as confirmed_ids:
+        wait_for_every_arm_to_pick(cluster, 0)
+        cluster.binary_directory = BINARY_DIRECTORY
+        upgrade_members(cluster, member_ids)
+        check_release_cannot_be_a_member(cluster, member_ids[0], other_ids[0])
+        assert "cannot confirm" in cluster.run_command("config", "reload", expected_status=1).stdout
+        for brain_id in other_ids:
+            change_build(cluster, brain_id, BINARY_DIRECTORY)
+        cluster.run_command("config", "reload")
+
+    picked_ids = [pick["task_id"] for pick in read_picks(cluster, 0)]
+    tasks = {task["id"]: task for task in
+             cluster.run_json_command("task", "list", "north", "--limit", 1_000_000)}
+    assert len(picked_ids) == len(set(picked_ids))
+    assert {tasks[task_id]["state"] for task_id in picked_ids} == {"picked"}
+    assert confirmed_ids == [f"order-{tasks[task_id]['payload']['index']}"
+                             for task_id in confirmed_ids]
+    assert cluster.send_request("GET", f"{SITE}/status").parse_json()["alarms"] == 0
+    print(f"confirmed_task_count={len(confirmed_ids)} pick_count={len(picked_ids)}")
