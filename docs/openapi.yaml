@@ -265,7 +265,7 @@ paths:
       tags: [cluster]
       summary: Start to move the ledger to these brains
       x-role: admin
-      requestBody:
+      requestBody: &members_body
         required: true
         content:
           application/json:
@@ -282,12 +282,27 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/sites/{site}/ledger/declare-lost:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    post:
+      operationId: declareLedgerMembersLost
+      tags: [cluster]
+      summary: Continue without these members; asserts that no other disk was rolled back
+      x-role: admin
+      requestBody: *members_body
+      responses:
+        "202":
+          description: The remaining members no longer wait for these
+          content: {application/json: {schema: {$ref: "#/components/schemas/LedgerStatus"}}}
+        "409": {$ref: "#/components/responses/Conflict"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/sites/{site}/ledger/force-recover:
     parameters: [{$ref: "#/components/parameters/site"}]
     post:
       operationId: forceLedgerRecovery
       tags: [cluster]
-      summary: Continue from one surviving replica, in the next generation
+      summary: Continue from one surviving replica, in a new generation
       x-role: admin
       requestBody:
         required: true
@@ -686,6 +701,7 @@ components:
               applied_index: {$ref: "#/components/schemas/OptionalCount"}
               ledger_version: {$ref: "#/components/schemas/OptionalCount"}
               max_ledger_version: {$ref: "#/components/schemas/OptionalCount"}
+              quarantined_stores: {type: array, items: {type: integer}}
               detail: {type: [string, "null"]}
     BrainStatus:
       type: object

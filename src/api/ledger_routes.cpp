@@ -12,6 +12,8 @@
 namespace fleetbrain {
 namespace {
 
+using IdList = google::protobuf::RepeatedField<std::uint32_t>;
+
 constexpr std::uint32_t kMaxIdentifier = std::numeric_limits<std::uint32_t>::max();
 
 proto::AdminRequest make_status_request() {
@@ -20,19 +22,18 @@ proto::AdminRequest make_status_request() {
   return request;
 }
 
-void write_brain_ids(JsonWriter& writer, std::string_view key,
-                     const google::protobuf::RepeatedField<std::uint32_t>& brain_ids) {
+void write_ids(JsonWriter& writer, std::string_view key, const IdList& ids) {
   writer.begin_array(key);
-  for (const std::uint32_t brain_id : brain_ids) {
-    writer.add_number({}, brain_id);
+  for (const std::uint32_t id : ids) {
+    writer.add_number({}, id);
   }
   writer.end_array();
 }
 
 void write_membership(JsonWriter& writer, const proto::ReplicaReport& report) {
   writer.add_number("generation", report.generation());
-  write_brain_ids(writer, "members", report.members());
-  write_brain_ids(writer, "target_members", report.target_members());
+  write_ids(writer, "members", report.members());
+  write_ids(writer, "target_members", report.target_members());
   writer.add_boolean("changing_members", report.is_changing_members());
 }
 
@@ -58,8 +59,9 @@ void write_replica(JsonWriter& writer, BrainId brain_id, const proto::LedgerResp
                           std::max(report.ledger_version(), kLedgerVersion1))
       .add_number_or_null("max_ledger_version", has_report,
                           std::max(report.max_ledger_version(), kLedgerVersion1))
-      .add_string_or_null("detail", has_report ? report.detail() : response.error_message())
-      .end_object();
+      .add_string_or_null("detail", has_report ? report.detail() : response.error_message());
+  write_ids(writer, "quarantined_stores", report.quarantined_stores());
+  writer.end_object();
 }
 
 HttpResponse render_survey(int status, const LedgerSurvey& survey) {
@@ -82,6 +84,14 @@ Result<> get_ledger_status(ApiHandler& api, const RouteRequest& request, HttpCal
                     callback(now, render_survey(200, survey));
                   });
   return {};
+}
+
+void broadcast_change(BrainTime now, ApiHandler& api, const SiteConfig& site,
+                      const proto::AdminRequest& change, const HttpCallback& callback) {
+  survey_replicas(now, api.get_ledger(), site, change,
+                  [callback](BrainTime time, const LedgerSurvey& results) {
+                    callback(time, render_survey(202, results));
+                  });
 }
 
 // A replica that does not answer could hold the only data of an existing group.
@@ -118,17 +128,15 @@ Result<> bootstrap_ledger(ApiHandler& api, const RouteRequest& request, HttpCall
     }
     proto::AdminRequest bootstrap;
     bootstrap.mutable_bootstrap();
-    survey_replicas(now, api.get_ledger(), site, bootstrap,
-                    [callback](BrainTime time, const LedgerSurvey& results) {
-                      callback(time, render_survey(202, results));
-                    });
+    broadcast_change(now, api, site, bootstrap, callback);
   };
   survey_replicas(request.now, api.get_ledger(), *request.site, make_status_request(),
                   create_group);
   return {};
 }
 
-Result<> change_members(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+// Parses a body of the form {"members": [...]} into `member_ids`.
+Result<> read_members(const ApiHandler& api, const RouteRequest& request, IdList& member_ids) {
   const Result<nlohmann::json> body = parse_json_body(request.http.body);
   RETURN_IF_ERROR(body);
   RETURN_IF_ERROR(check_fields(*body, {}, {"members"}));
@@ -137,20 +145,85 @@ Result<> change_members(ApiHandler& api, const RouteRequest& request, HttpCallba
     return Error{
         fmt::format("members must be an array of brain ids, got {}", quote_value(members))};
   }
-  proto::LedgerRequest call = make_site_request(request);
-  auto& change = *call.mutable_admin_request()->mutable_change_members();
   for (const nlohmann::json& member : members) {
     const auto brain_id =
         read_integer_field({{"members", member}}, {}, "members", 0, kMaxIdentifier);
     RETURN_IF_ERROR(brain_id);
-    if (!*brain_id || std::ranges::count(change.members(), **brain_id) > 0 ||
+    if (!*brain_id || std::ranges::count(member_ids, **brain_id) > 0 ||
         api.get_config().find_brain(BrainId{static_cast<std::uint32_t>(**brain_id)}) == nullptr) {
       return Error{
           fmt::format("members must be distinct configured brains, got {}", quote_value(member))};
     }
-    change.add_members(static_cast<std::uint32_t>(**brain_id));
+    member_ids.Add(static_cast<std::uint32_t>(**brain_id));
   }
+  return {};
+}
+
+Result<> change_members(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  proto::LedgerRequest call = make_site_request(request);
+  RETURN_IF_ERROR(read_members(
+      api, request, *call.mutable_admin_request()->mutable_change_members()->mutable_members()));
   api.call_ledger(request.now, std::move(call), std::move(callback), render_accepted_change);
+  return {};
+}
+
+// Forced recoveries and declarations use ledger version 2 whatever the site's active version is.
+Result<> check_replica_versions(const LedgerSurvey& survey) {
+  for (const proto::ReplicaReport* report : survey.get_reports()) {
+    if (report->max_ledger_version() < kLedgerVersion2) {
+      return Error{fmt::format("brain {} does not support ledger_version={}; upgrade it first",
+                               report->brain_id(), kLedgerVersion2)};
+    }
+  }
+  return {};
+}
+
+Result<> check_lost_members(const LedgerSurvey& survey, const IdList& lost_ids) {
+  RETURN_IF_ERROR(check_replica_versions(survey));
+  const proto::ReplicaReport* newest = survey.find_newest_report();
+  if (newest == nullptr || newest->last_index() == 0) {
+    return Error{"no reachable replica holds data; restore a backup"};
+  }
+  int holder_count = 0;
+  for (const auto& [brain_id, response] : survey.responses) {
+    const proto::ReplicaReport& report = response.admin_reply().report();
+    const bool is_running = is_ok(response) && report.role() != "stopped";
+    const bool is_declared = std::ranges::count(lost_ids, brain_id.value) > 0;
+    const bool is_member = std::ranges::count(newest->members(), brain_id.value) > 0;
+    if (is_declared && is_running) {
+      return Error{
+          fmt::format("brain {} is not lost: it answers as {}", brain_id.value, report.role())};
+    }
+    if (is_member && !is_declared && !is_running) {
+      return Error{fmt::format(
+          "the replica of brain {} does not run; start it or declare it lost too", brain_id.value)};
+    }
+    holder_count +=
+        is_member && report.last_index() > 0 && report.generation() == newest->generation() ? 1 : 0;
+  }
+  if (2 * holder_count <= newest->members_size()) {
+    return Error{
+        fmt::format("only {} of {} members hold the ledger, so saved work may be missing; "
+                    "only force-recover or a restore can proceed",
+                    holder_count, newest->members_size())};
+  }
+  return {};
+}
+
+Result<> declare_lost(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  proto::AdminRequest declaration;
+  RETURN_IF_ERROR(
+      read_members(api, request, *declaration.mutable_declare_lost()->mutable_members()));
+  survey_replicas(request.now, api.get_ledger(), *request.site, make_status_request(),
+                  [&api, site = *request.site, declaration, callback = std::move(callback)](
+                      BrainTime now, const LedgerSurvey& survey) {
+                    if (const Result<> result =
+                            check_lost_members(survey, declaration.declare_lost().members());
+                        !result) {
+                      return callback(now, make_problem_response(409, result.error().message));
+                    }
+                    broadcast_change(now, api, site, declaration, callback);
+                  });
   return {};
 }
 
@@ -168,6 +241,7 @@ Result<BrainId> select_survivor(const LedgerSurvey& survey, std::uint32_t genera
     return Error{fmt::format("generation={} is not the ledger's generation, {}", generation,
                              newest->generation())};
   }
+  RETURN_IF_ERROR(check_replica_versions(survey));
   const auto reports = survey.get_reports();
   const auto survivor = std::ranges::find_if(reports, [&](const proto::ReplicaReport* report) {
     return report->last_index() > 0 && report->generation() == generation &&
@@ -236,6 +310,7 @@ void add_ledger_routes(ApiHandler& api) {
   api.add_route({"GET", ledger, ApiRole::kRead, {}, bind_api(api, get_ledger_status)});
   api.add_route({"POST", ledger + "/bootstrap", kAdmin, {}, bind_api(api, bootstrap_ledger)});
   api.add_route({"POST", ledger + "/members", kAdmin, {}, bind_api(api, change_members)});
+  api.add_route({"POST", ledger + "/declare-lost", kAdmin, {}, bind_api(api, declare_lost)});
   api.add_route({"POST", ledger + "/force-recover", kAdmin, {}, bind_api(api, force_recovery)});
   api.add_route({"GET",
                  ledger + "/snapshot",

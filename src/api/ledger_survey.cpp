@@ -3,6 +3,8 @@
 #include <memory>
 #include <tuple>
 
+#include "common/generation.h"
+
 namespace fleetbrain {
 namespace {
 
@@ -61,7 +63,7 @@ class SurveyRun : public std::enable_shared_from_this<SurveyRun> {
 std::vector<const proto::ReplicaReport*> LedgerSurvey::get_reports() const {
   std::vector<const proto::ReplicaReport*> reports;
   for (const auto& [brain_id, response] : responses) {
-    if (response.has_admin_reply()) {
+    if (response.status() == proto::LedgerResponse::STATUS_OK && response.has_admin_reply()) {
       reports.push_back(&response.admin_reply().report());
     }
   }
@@ -71,8 +73,11 @@ std::vector<const proto::ReplicaReport*> LedgerSurvey::get_reports() const {
 const proto::ReplicaReport* LedgerSurvey::find_newest_report() const {
   const auto reports = get_reports();
   const auto newest = std::ranges::max_element(reports, {}, [](const proto::ReplicaReport* report) {
-    return std::tuple(report->last_index() > 0, report->term(), report->role() == "leader",
-                      report->last_index());
+    // Any replica that has seen an election is preferred to a backup that has never served.
+    const bool has_seen_election =
+        report->term() > kTermSeries.get_next_number(0, report->generation());
+    return std::tuple(report->last_index() > 0, has_seen_election, report->term(),
+                      report->role() == "leader", report->last_index());
   });
   return newest == reports.end() ? nullptr : *newest;
 }

@@ -82,6 +82,9 @@ Result<BackupReader> BackupReader::open_file(const std::filesystem::path& path) 
 Result<proto::SnapshotChunk> BackupReader::read_chunk() {
   proto::SnapshotChunk chunk;
   RETURN_IF_ERROR(read_frame(chunk));
+  if (chunk.next_key().empty() && !read_bytes(1).empty()) {
+    return Error{fmt::format("{} has data after its last frame", path_.string())};
+  }
   return chunk;
 }
 

@@ -1,14 +1,17 @@
 #include <fmt/format.h>
 
 #include <random>
+#include <thread>
 
 #include "cli/api_client.h"
 #include "cli/backup_file.h"
 #include "cli/ledger_commands.h"
 #include "common/check.h"
+#include "ledger/state_records.h"
 #include "proto/admin.pb.h"
 #include "raft/types.h"
 #include "replica/offline.h"
+#include "replica/replica_store.h"
 #include "server/data_directory.h"
 #include "storage/rocksdb_disk.h"
 
@@ -87,34 +90,87 @@ Result<> check_restore_target(const SiteConfig& site, BrainId brain_id,
   return {};
 }
 
+struct BackupSummary {
+  proto::BackupHeader header;
+  raft::LogPosition position;
+  proto::SiteRecord site_record;
+};
+
+// Reads the whole file. Fails unless this build can restore it.
+Result<BackupSummary> verify_backup(const std::string& path) {
+  auto reader = BackupReader::open_file(path);
+  RETURN_IF_ERROR(reader);
+  BackupSummary summary{.header = reader->get_header()};
+  const std::string site_key = make_key(KeyPrefix::kSite);
+  std::string site_record;
+  std::uint64_t pick_count = 0;
+  for (bool is_complete = false; !is_complete;) {
+    const Result<proto::SnapshotChunk> chunk = reader->read_chunk();
+    RETURN_IF_ERROR(chunk);
+    if (!visit_records(chunk->records(), [&](std::string_view key, std::string_view value) {
+          pick_count += key.starts_with(static_cast<char>(KeyPrefix::kPick)) ? 1 : 0;
+          if (key == site_key) {
+            site_record = value;
+          }
+        })) {
+      return Error{fmt::format("{} has malformed records", path)};
+    }
+    summary.position = raft::decode_position(chunk->metadata().position());
+    is_complete = chunk->next_key().empty();
+  }
+  if (!summary.site_record.ParseFromString(site_record) ||
+      summary.site_record.format_version() > kMaxLedgerVersion) {
+    return Error{fmt::format("{} has ledger_version={}; this build reads 1 to {}", path,
+                             summary.site_record.format_version(), kMaxLedgerVersion)};
+  }
+  if (summary.site_record.pick_count() != pick_count) {
+    return Error{fmt::format("{} holds {} picks, but has pick_count={}", path, pick_count,
+                             summary.site_record.pick_count())};
+  }
+  return summary;
+}
+
+// Returns once the clock can no longer yield the same generation.
+Result<std::uint32_t> choose_generation(const BackupSummary& backup,
+                                        std::optional<std::uint32_t> min_generation) {
+  const WallTime now = std::chrono::system_clock::now();
+  const std::uint32_t clock_generation = get_next_generation(0, now);
+  const std::int64_t backup_time_s = backup.header.time_ms() / 1000;
+  if (std::max(clock_generation, min_generation.value_or(0)) < backup_time_s) {
+    return Error{fmt::format(
+        "the clock (Unix time {}) is behind the backup (Unix time {}); set the clock, or pass "
+        "--generation with the correct Unix time",
+        to_unix_seconds(now), backup_time_s)};
+  }
+  std::this_thread::sleep_for(std::min<Duration>(WallTime{clock_generation * 1s} - now, 1s));
+  return std::max(get_next_generation(raft::get_generation(backup.position.term), now),
+                  min_generation.value_or(0));
+}
+
 Result<> restore_backup(const GlobalOptions& options, const LedgerArguments& arguments,
-                        const SiteConfig& site, BackupReader& reader) {
-  const Result<proto::SnapshotChunk> first_chunk = reader.read_chunk();
-  RETURN_IF_ERROR(first_chunk);
-  const proto::RaftPosition& position = first_chunk->metadata().position();
-  const std::uint32_t generation =
-      arguments.generation.value_or(raft::get_generation(position.term()) + 1);
+                        const SiteConfig& site, const BackupSummary& backup) {
   RETURN_IF_ERROR(check_data_directory_owner(arguments.data_directory));
   const auto lock = lock_data_directory(arguments.data_directory, arguments.brain_id);
   RETURN_IF_ERROR(lock);
+  auto reader = BackupReader::open_file(arguments.backup_path);
+  RETURN_IF_ERROR(reader);
+  const Result<std::uint32_t> generation = choose_generation(backup, arguments.generation);
+  RETURN_IF_ERROR(generation);
   {
     Progress progress;
     std::uint64_t byte_count = 0;
-    bool is_first = true;
     RETURN_IF_ERROR(
-        restore_replica(*make_rocksdb_disk(arguments.data_directory), site, generation, [&] {
-          auto chunk = std::exchange(is_first, false) ? first_chunk : reader.read_chunk();
+        restore_replica(*make_rocksdb_disk(arguments.data_directory), site, *generation, [&] {
+          auto chunk = reader->read_chunk();
           byte_count += chunk ? chunk->records().size() : 0;
           progress.update_text(fmt::format("{} MiB restored", byte_count >> 20));
           return chunk;
         }));
   }
-  print_outcome(
-      options, {{"index", position.index()}, {"generation", generation}},
-      fmt::format("Restored {0} to index {1}, as generation {2}. Do the same on each "
-                  "replica.\nTasks that were open are now in doubt. To restore this backup "
-                  "again after the site has run, pass --generation {3} or higher.",
-                  site.name, position.index(), generation, generation + 1));
+  print_outcome(options, {{"index", backup.position.index}, {"generation", *generation}},
+                fmt::format("Restored {} to index {}. Do the same on each replica, and then start "
+                            "them.\nTasks that were open will be in doubt.",
+                            site.name, backup.position.index));
   return {};
 }
 
@@ -150,15 +206,33 @@ Result<> run_ledger_backup(const GlobalOptions& options, const LedgerArguments& 
   return {};
 }
 
+Result<> run_ledger_backup_verify(const GlobalOptions& options, const LedgerArguments& arguments) {
+  const Result<BackupSummary> backup = verify_backup(arguments.backup_path);
+  RETURN_IF_ERROR(backup);
+  const proto::SiteRecord& record = backup->site_record;
+  print_outcome(
+      options,
+      {{"site", backup->header.site_name()},
+       {"time_ms", backup->header.time_ms()},
+       {"index", backup->position.index},
+       {"generation", raft::get_generation(backup->position.term)},
+       {"tasks", record.submitted_count()},
+       {"picks", record.pick_count()}},
+      fmt::format("{} is a complete backup of {} at index {}, with {} tasks and {} picks.",
+                  arguments.backup_path, format_cell(backup->header.site_name()),
+                  backup->position.index, record.submitted_count(), record.pick_count()));
+  return {};
+}
+
 Result<> run_ledger_restore(const GlobalOptions& options, const LedgerArguments& arguments) {
   const auto config = load_config(options);
   RETURN_IF_ERROR(config);
   const auto site = find_site(*config, arguments.site);
   RETURN_IF_ERROR(site);
-  auto reader = BackupReader::open_file(arguments.backup_path);
-  RETURN_IF_ERROR(reader);
-  RETURN_IF_ERROR(check_restore_target(*site, arguments.brain_id, reader->get_header()));
-  return restore_backup(options, arguments, *site, *reader);
+  const Result<BackupSummary> backup = verify_backup(arguments.backup_path);
+  RETURN_IF_ERROR(backup);
+  RETURN_IF_ERROR(check_restore_target(*site, arguments.brain_id, backup->header));
+  return restore_backup(options, arguments, *site, *backup);
 }
 
 }  // namespace fleetbrain

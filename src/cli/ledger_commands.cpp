@@ -18,6 +18,9 @@ constexpr std::string_view kForcedRecoveryRisk =
     "tasks in doubt and makes every robot boot again. The missing replicas must be stopped for "
     "good. "
     "Pass --accept-data-loss to proceed";
+constexpr std::string_view kDeclarationRisk =
+    "this loses nothing only if no remaining replica was started from an older copy of its disk. "
+    "Pass --disks-not-rolled-back to confirm that; if one was, use `ledger force-recover`";
 
 // One command's connection to one site's ledger.
 struct LedgerSession {
@@ -88,8 +91,8 @@ void print_status(const GlobalOptions& options, Json status) {
   status.erase("replicas");
   print_fields(status);
   fmt::print("\n");
-  print_table(replicas,
-              {"brain", "role", "term", "last_index", "commit_index", "applied_index", "detail"});
+  print_table(replicas, {"brain", "role", "term", "last_index", "commit_index", "applied_index",
+                         "quarantined_stores", "detail"});
 }
 
 void print_new_members(const GlobalOptions& options, const Json& status) {
@@ -171,22 +174,61 @@ Result<> run_force_recover(const GlobalOptions& options, const LedgerArguments& 
   return {};
 }
 
-void add_backup_commands(const SiteCommandGroup<LedgerArguments>& group) {
+Result<> run_declare_lost(const GlobalOptions& options, const LedgerArguments& arguments) {
+  if (!arguments.confirms_current_disks) {
+    return Error{std::string(kDeclarationRisk)};
+  }
+  auto session = open_session(options, arguments);
+  RETURN_IF_ERROR(session);
+  RETURN_IF_ERROR(session->client.post_json(session->path + "/declare-lost",
+                                            {{"members", arguments.member_ids}}));
+  RETURN_IF_ERROR(session->wait_for_leader([] { return true; }));
+  std::vector<std::uint32_t> member_ids = session->status.at("members");
+  for (const std::uint32_t lost_id : arguments.member_ids) {
+    std::erase(member_ids, lost_id);
+  }
+  return change_members(options, *session, std::move(member_ids));
+}
+
+void add_stopped_brain_options(CLI::App& command, LedgerArguments& arguments) {
+  command.add_option("--id", arguments.brain_id.value, "The brain's id")->required();
+  command.add_option("--data-directory", arguments.data_directory, "The brain's data")->required();
+}
+
+void add_backup_commands(const SiteCommandGroup<LedgerArguments>& group,
+                         const GlobalOptions& options) {
   LedgerArguments& arguments = group.get_arguments();
   CLI::App& backup =
       group.add_command("backup", "Save a consistent copy while the site works", run_ledger_backup);
-  backup.add_option("file", arguments.backup_path, "The new backup file")->required();
+  // The parser would take the word `verify` for a required argument.
+  backup.get_option("site")->required(false);
+  backup.add_option("file", arguments.backup_path, "The new backup file");
   backup.add_option("--from", arguments.source_brain_id,
                     "Copy this brain's replica, which may lag, in place of the leader's");
+  CLI::App& verify = *backup.add_subcommand("verify", "Check that a backup file is complete");
+  verify.add_option("file", arguments.backup_path, "The backup file")->required();
+  set_action(verify, [&] { return run_ledger_backup_verify(options, arguments); });
+  set_action(backup, [&]() -> Result<> {
+    if (arguments.backup_path.empty()) {
+      throw CLI::RequiredError(arguments.site.empty() ? "site" : "file");
+    }
+    return run_ledger_backup(options, arguments);
+  });
 
   CLI::App& restore = group.add_command(
       "restore", "Create a stopped brain's replica from a backup; run it on each replica",
       run_ledger_restore);
   restore.add_option("file", arguments.backup_path, "The backup file")->required();
-  restore.add_option("--id", arguments.brain_id.value, "The brain's id")->required();
-  restore.add_option("--data-directory", arguments.data_directory, "The brain's data")->required();
+  add_stopped_brain_options(restore, arguments);
   restore.add_option("--generation", arguments.generation,
-                     "Higher than any that the site has used [the backup's plus 1]");
+                     "A lower bound for the new generation, which is otherwise the Unix time");
+
+  CLI::App& reinstate =
+      group.add_command("reinstate", "Make a quarantined store a stopped brain's replica again",
+                        run_ledger_reinstate);
+  reinstate.add_option("store", arguments.store_number, "Its number in `ledger status`")
+      ->required();
+  add_stopped_brain_options(reinstate, arguments);
 }
 
 }  // namespace
@@ -206,12 +248,20 @@ void add_ledger_commands(CLI::App& app, const GlobalOptions& options) {
       .add_option("brains", arguments.member_ids, "All members after the change")
       ->delimiter(',')
       ->required();
+  CLI::App& declare_lost = group.add_command(
+      "declare-lost", "Continue from a majority of the replicas, and remove the others",
+      run_declare_lost);
+  declare_lost.add_option("brains", arguments.member_ids, "The missing members")
+      ->delimiter(',')
+      ->required();
+  declare_lost.add_flag("--disks-not-rolled-back", arguments.confirms_current_disks,
+                        "Confirm that no remaining replica runs on an older copy of its disk");
   group
       .add_command("force-recover", "Continue without replicas that are lost for good",
                    run_force_recover)
       .add_flag("--accept-data-loss", arguments.accepts_data_loss,
                 "Accept the loss of what only the missing replicas hold");
-  add_backup_commands(group);
+  add_backup_commands(group, options);
 }
 
 }  // namespace fleetbrain

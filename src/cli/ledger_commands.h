@@ -16,14 +16,18 @@ struct LedgerArguments {
   std::uint32_t new_brain_id = 0;
   std::vector<std::uint32_t> member_ids;
   bool accepts_data_loss = false;
+  bool confirms_current_disks = false;
   std::string backup_path;
   std::optional<std::uint32_t> source_brain_id;
   BrainId brain_id;
   std::string data_directory;
   std::optional<std::uint32_t> generation;
+  std::uint32_t store_number = 0;
 };
 
 Result<> run_ledger_backup(const GlobalOptions& options, const LedgerArguments& arguments);
+Result<> run_ledger_backup_verify(const GlobalOptions& options, const LedgerArguments& arguments);
+Result<> run_ledger_reinstate(const GlobalOptions& options, const LedgerArguments& arguments);
 Result<> run_ledger_restore(const GlobalOptions& options, const LedgerArguments& arguments);
 
 }  // namespace fleetbrain

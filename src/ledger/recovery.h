@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/generation.h"
+#include "ledger/ledger_version.h"
 #include "ledger/site_host.h"
 
 namespace fleetbrain {
@@ -12,6 +13,9 @@ namespace fleetbrain {
 std::uint32_t read_generation(StateStore& store);
 // The site's active ledger version.
 std::uint32_t read_ledger_version(StateStore& store);
+constexpr std::uint32_t get_min_ledger_version(std::uint32_t generation) {
+  return generation > kMaxCountedGeneration ? kLedgerVersion2 : kLedgerVersion1;
+}
 
 // The command that must be applied before a site serves from a state that may lack committed
 // commands: after a restore or a forced recovery. It puts every open task in doubt and makes every

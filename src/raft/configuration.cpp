@@ -43,6 +43,14 @@ Configuration make_configuration(std::vector<MemberId> voters,
   return configuration;
 }
 
+Configuration make_next_configuration(const Configuration& current, std::vector<MemberId> voters,
+                                      std::vector<MemberId> target_voters) {
+  Configuration next = make_configuration(std::move(voters), std::move(target_voters));
+  next.set_voter_change_count(current.voter_change_count() +
+                              (std::ranges::equal(next.voters(), current.voters()) ? 0 : 1));
+  return next;
+}
+
 bool is_valid_configuration(const Configuration& configuration) {
   return is_valid_list(configuration.voters(), kMaxTransitionVoterCount) &&
          is_valid_list(configuration.target_voters(), kMaxVoterCount) &&

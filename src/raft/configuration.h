@@ -10,6 +10,9 @@ namespace fleetbrain::raft {
 
 // Sorts both lists.
 Configuration make_configuration(std::vector<MemberId> voters, std::vector<MemberId> target_voters);
+// As make_configuration, for the entry that replaces `current`.
+Configuration make_next_configuration(const Configuration& current, std::vector<MemberId> voters,
+                                      std::vector<MemberId> target_voters);
 // True if both lists are non-empty, strictly ascending and within their size limits.
 bool is_valid_configuration(const Configuration& configuration);
 

@@ -28,7 +28,7 @@ void Leader::append_configuration(Configuration configuration) {
 
 Result<> Leader::change_membership(const std::vector<MemberId>& target_voters) {
   const Configuration& current = state_.log.get_configuration();
-  Configuration changed = make_configuration(get_voters(current), target_voters);
+  Configuration changed = make_next_configuration(current, get_voters(current), target_voters);
   if (!is_valid_configuration(changed)) {
     return Error{fmt::format("target_voters={} must name 1 to {} distinct members",
                              changed.target_voters(), kMaxVoterCount)};
@@ -67,7 +67,8 @@ bool Leader::promote_member(BrainTime now) {
     if (stream.is_active(now) && stream.get_counted_index() >= catch_up_index_) {
       std::vector<MemberId> voters = get_voters(configuration);
       voters.push_back(member_id);
-      append_configuration(make_configuration(voters, get_target_voters(configuration)));
+      append_configuration(
+          make_next_configuration(configuration, voters, get_target_voters(configuration)));
       break;
     }
   }
@@ -82,7 +83,8 @@ void Leader::remove_voter(BrainTime now) {
     }
     std::vector<MemberId> voters = get_voters(configuration);
     std::erase(voters, member_id);
-    Configuration reduced = make_configuration(voters, get_target_voters(configuration));
+    Configuration reduced =
+        make_next_configuration(configuration, voters, get_target_voters(configuration));
     if (has_majority(reduced, [&](MemberId id) { return is_active(now, id); })) {
       append_configuration(std::move(reduced));
       return;

@@ -30,14 +30,34 @@ bool MemberState::learn_incarnation(MemberId member_id, std::uint64_t number) {
   return is_new;
 }
 
+bool MemberState::is_unused_restore() const {
+  return log.get_last_index() > 0 &&
+         get_generation(log.get_last_position().term) < get_generation(get_term());
+}
+
+void MemberState::learn_quorum_start(std::uint32_t time_s) {
+  quorum_start_time_s = std::min(quorum_start_time_s.value_or(time_s), time_s);
+}
+
 Message MemberState::make_message(MemberId receiver_id) const {
   Message message;
-  message.set_group_id(options.group_id);
+  // A build of ledger version 1 discards its store on any message of a later generation, but
+  // ignores another group_id. So it hears of such a generation only once that has a leader.
+  const bool is_provisional = !has_leader && get_generation(get_term()) > kMaxCountedGeneration;
+  message.set_group_id(is_provisional ? ~options.group_id : options.group_id);
   message.set_sender_id(get_id().value);
   message.set_receiver_id(receiver_id.value);
   message.set_term(get_term());
   *message.mutable_incarnations() = hard_state_.incarnations();
   message.set_is_recovering(is_recovering);
+  *message.mutable_configuration() = log.get_configuration();
+  message.set_has_leader(has_leader);
+  if (quorum_start_time_s) {
+    message.set_quorum_start_time_s(*quorum_start_time_s);
+  }
+  if (is_unused_restore()) {
+    encode_position(log.get_last_position(), *message.mutable_restored_position());
+  }
   return message;
 }
 

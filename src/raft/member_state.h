@@ -28,6 +28,10 @@ class MemberState {
   [[nodiscard]] std::uint64_t get_incarnation(MemberId member_id) const;
   // Returns true if `number` is a new incarnation of that member.
   bool learn_incarnation(MemberId member_id, std::uint64_t number);
+  // True while the log holds a restored backup and no entry of this member's generation.
+  [[nodiscard]] bool is_unused_restore() const;
+  // Lowers quorum_start_time_s to at most `time_s`.
+  void learn_quorum_start(std::uint32_t time_s);
 
   // Returns a message without a body that carries the current term and incarnation vector.
   [[nodiscard]] Message make_message(MemberId receiver_id) const;
@@ -47,10 +51,14 @@ class MemberState {
   void drain_output(BrainTime now, Output& output);
 
   const Options options;
+  std::vector<MemberId> seed_members = options.seed_members;
   Log log;
   Timing timing;
   Random random;
+  // These three are sent with every message; see RaftMessage.
   bool is_recovering = true;
+  bool has_leader = false;
+  std::optional<std::uint32_t> quorum_start_time_s;
   std::optional<MemberId> snapshot_source;
 
  private:

@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "raft/configuration.h"
+#include "raft/incarnation_vector.h"
 #include "raft/node_implementation.h"
 
 namespace fleetbrain::raft {
@@ -13,18 +14,32 @@ Error make_not_leader_error(Role role) {
   return Error{fmt::format("this member is not the leader: role={}", get_role_name(role))};
 }
 
-}  // namespace
-
-StoredState make_bootstrap_state(const std::vector<MemberId>& voters, std::uint32_t generation,
-                                 LogIndex applied_index) {
+StoredState make_initial_state(const std::vector<MemberId>& voters, LogPosition position,
+                               std::uint32_t generation) {
   StoredState state;
-  state.compacted = {get_first_term(generation), applied_index};
-  state.last_index = applied_index;
-  state.hard_state.set_term(state.compacted.term);
+  state.compacted = position;
+  state.last_index = position.index;
+  state.hard_state.set_term(get_first_term(generation));
   state.hard_state.set_is_initialized(true);
   encode_position(state.compacted, *state.applied.mutable_position());
   *state.applied.mutable_configuration() = make_configuration(voters, voters);
-  CHECK(applied_index > 0 && is_valid_configuration(state.applied.configuration()));
+  CHECK(position.index > 0 && is_valid_configuration(state.applied.configuration()));
+  return state;
+}
+
+}  // namespace
+
+StoredState make_bootstrap_state(const std::vector<MemberId>& voters) {
+  return make_initial_state(voters, {get_first_term(0), 1}, 0);
+}
+
+StoredState make_restored_state(const std::vector<MemberId>& voters, const SnapshotMetadata& backup,
+                                std::uint32_t generation) {
+  StoredState state = make_initial_state(voters, decode_position(backup.position()), generation);
+  // A leader announces itself to every former member that has an incarnation.
+  for (const MemberId member_id : get_members(backup.configuration())) {
+    raise_incarnation(*state.hard_state.mutable_incarnations(), member_id, 1);
+  }
   return state;
 }
 
@@ -58,6 +73,12 @@ Node::~Node() = default;
 Node::Implementation& Node::begin_input(BrainTime now) {
   implementation_->detect_stall(now);
   return *implementation_;
+}
+
+void Node::set_wall_time(WallTime time) { implementation_->wall_time = time; }
+
+void Node::set_seed_members(std::vector<MemberId> member_ids) {
+  implementation_->state.seed_members = std::move(member_ids);
 }
 
 void Node::handle_message(BrainTime now, Message message) {
@@ -124,6 +145,12 @@ Result<> Node::change_membership(BrainTime now, const std::vector<MemberId>& tar
 
 Result<> Node::force_recovery(BrainTime now) { return begin_input(now).force_recovery(now); }
 
+void Node::declare_lost_members(const std::vector<MemberId>& member_ids) {
+  if (implementation_->recovery) {
+    implementation_->recovery->declare_lost_members(member_ids);
+  }
+}
+
 Role Node::get_role() const {
   if (implementation_->recovery) {
     return Role::kRecovering;
@@ -144,7 +171,11 @@ bool Node::is_ready_leader() const {
 
 bool Node::is_removed() const { return implementation_->is_removed; }
 
-bool Node::is_obsolete() const { return implementation_->is_obsolete; }
+bool Node::is_obsolete() const { return implementation_->replacement_state.has_value(); }
+
+HardState Node::get_replacement_state() const {
+  return implementation_->replacement_state.value_or(HardState{});
+}
 
 Status Node::get_status(BrainTime now) const {
   const Implementation& node = *implementation_;

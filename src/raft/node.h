@@ -12,10 +12,12 @@
 namespace fleetbrain::raft {
 
 // Returns the state to store on every member of a new group, as if a snapshot had been installed.
-// A restore from backup passes the backup's applied index and a higher generation. The group
-// elects its first leader once all of `voters` run.
-StoredState make_bootstrap_state(const std::vector<MemberId>& voters, std::uint32_t generation = 0,
-                                 LogIndex applied_index = 1);
+// The group elects its first leader once all of `voters` run.
+StoredState make_bootstrap_state(const std::vector<MemberId>& voters);
+// The same for a group that starts from `backup`, in a later generation. Members may pass different
+// values of `generation`; they agree on the highest.
+StoredState make_restored_state(const std::vector<MemberId>& voters, const SnapshotMetadata& backup,
+                                std::uint32_t generation);
 
 std::string_view get_role_name(Role role);
 
@@ -31,6 +33,10 @@ class Node {
        std::uint64_t random_seed);
   ~Node();
 
+  // The latest value numbers a forced generation, and dates the start of a quorum.
+  void set_wall_time(WallTime time);
+  // Replaces Options::seed_members.
+  void set_seed_members(std::vector<MemberId> member_ids);
   // Ignores a message that is malformed or is for another group or member.
   void handle_message(BrainTime now, Message message);
   // The writes up to and including `write_id` are synced and visible to the LogReader.
@@ -68,10 +74,13 @@ class Node {
   // removed. The caller starts a Node with an empty StoredState on each new member.
   Result<> change_membership(BrainTime now, const std::vector<MemberId>& target_voters);
   // Operator's override for a group that has lost its quorum for good; it can lose committed
-  // entries. This member copies the most advanced log of the members that answer within
-  // max_election_timeout, then leads a new generation with those members as target voters. It is
+  // entries. This member copies the most advanced log of the members that answer within a few
+  // seconds, then leads a new generation with those members as target voters. It is
   // cancelled if a leader answers. Call it on one member only.
   Result<> force_recovery(BrainTime now);
+  // Operator's assertion that `member_ids` will never return and that no other disk was rolled
+  // back. The current recovery then needs only the others, if they are a majority with data.
+  void declare_lost_members(const std::vector<MemberId>& member_ids);
 
   [[nodiscard]] Role get_role() const;
   [[nodiscard]] Term get_term() const;
@@ -80,9 +89,11 @@ class Node {
   [[nodiscard]] bool is_ready_leader() const;
   // True if a leader reported that this member is not in the group. The caller may stop the Node.
   [[nodiscard]] bool is_removed() const;
-  // True if the group has moved to a higher generation, so this disk may have diverged. The Node
-  // does nothing more: the caller sets the disk aside and starts one with an empty StoredState.
+  // True if the group has continued in a history from which this log may have diverged. The Node
+  // does nothing more: the caller sets the disk aside, and starts a Node with an empty log and with
+  // get_replacement_state().
   [[nodiscard]] bool is_obsolete() const;
+  [[nodiscard]] HardState get_replacement_state() const;
   [[nodiscard]] Status get_status(BrainTime now) const;
 
  private:

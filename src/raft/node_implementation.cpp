@@ -15,16 +15,18 @@ Node::Implementation::Implementation(BrainTime now, Options options,
                                      std::uint64_t random_seed)
     : state(std::move(options), stored_state, log_reader, Random(random_seed, to_nanoseconds(now))),
       election(state),
-      last_input_time_(now) {
+      last_input_time_(now),
+      leader_presence_time_(now) {
   start_recovery(now);
 }
 
 void Node::Implementation::handle_message(BrainTime now, Message& message) {
-  if (is_stopped() || message.group_id() != state.options.group_id ||
+  const std::uint64_t group_id = state.options.group_id;  // See MemberState::make_message.
+  if (is_stopped() || (message.group_id() != group_id && message.group_id() != ~group_id) ||
       message.receiver_id() != state.get_id().value || !is_well_formed(message)) {
     return;
   }
-  if (!accept_generation(message)) {
+  if (!accept_history(now, message)) {
     return;
   }
   if (!merge_incarnations(now, message)) {
@@ -34,8 +36,15 @@ void Node::Implementation::handle_message(BrainTime now, Message& message) {
   if (message.term() > state.get_term()) {
     advance_term(now, message.term());
   }
+  if (message.has_quorum_start_time_s()) {
+    state.learn_quorum_start(message.quorum_start_time_s());
+  }
   if (leader) {
     leader->notify_if_removed(MemberId{message.sender_id()});
+  }
+  if (message.body_case() == Message::BODY_NOT_SET && message.has_leader() && !state.has_leader) {
+    // A leader that announces itself to a former member answers this with a removal notice.
+    state.send_message(state.make_message(MemberId{message.sender_id()}));
   }
   dispatch_recovery_message(now, message);
   if (message.term() == state.get_term()) {
@@ -46,19 +55,6 @@ void Node::Implementation::handle_message(BrainTime now, Message& message) {
   } else if (message.has_vote_request()) {
     announce_state(message);
   }
-}
-
-bool Node::Implementation::accept_generation(const Message& message) {
-  const std::uint32_t generation = get_generation(message.term());
-  if (generation < get_generation(state.get_term())) {
-    announce_state(message);
-    return false;
-  }
-  is_obsolete = generation > get_generation(state.get_term()) && state.log.get_last_index() > 0;
-  if (is_obsolete) {
-    step_down(last_input_time_);
-  }
-  return !is_obsolete;
 }
 
 // Returns false if the message is from an incarnation that a later one has superseded.
@@ -200,9 +196,12 @@ BrainTime Node::Implementation::get_next_deadline() const {
 
 bool Node::Implementation::install_snapshot(BrainTime now, const SnapshotMetadata& metadata) {
   const LogPosition position = decode_position(metadata.position());
+  // A restored backup keeps the position that it had in an earlier generation.
+  const bool is_of_this_history =
+      get_generation(position.term) == get_generation(state.get_term()) ||
+      (recovery && recovery->is_target_position(position));
   if (is_stopped() || leader || election.get_role() == Role::kCandidate ||
-      position.index <= state.log.get_commit_index() ||
-      get_generation(position.term) != get_generation(state.get_term()) ||
+      position.index <= state.log.get_commit_index() || !is_of_this_history ||
       !is_valid_configuration(metadata.configuration())) {
     return false;
   }
@@ -220,30 +219,22 @@ bool Node::Implementation::install_snapshot(BrainTime now, const SnapshotMetadat
   return true;
 }
 
-Result<> Node::Implementation::force_recovery(BrainTime now) {
-  if (leader || election.has_live_leader(now)) {
-    return Error{fmt::format("the group has a leader, member_id={}",
-                             election.get_leader_id().value_or(state.get_id()).value)};
-  }
-  start_recovery(now);
-  recovery->force_completion(now);
-  return {};
-}
-
 void Node::Implementation::step_down(BrainTime now) {
   leader.reset();
   follower.reset();
+  state.has_leader = false;
   reads.fail_pending_reads();
   election.reset_timeout(now);
 }
 
 void Node::Implementation::advance_term(BrainTime now, Term term) {
-  const bool is_new_generation = get_generation(term) > get_generation(state.get_term());
+  const bool is_new_generation = get_generation(term) != get_generation(state.get_term());
   HardState& hard_state = state.edit_hard_state();
   hard_state.set_term(term);
   hard_state.clear_voted_for();
   step_down(now);
   if (is_new_generation) {
+    state.quorum_start_time_s.reset();
     start_recovery(now);  // The answers so far describe another history.
   }
 }
@@ -257,24 +248,13 @@ void Node::Implementation::finish_recovery(BrainTime now) {
   const std::vector<MemberId> forced_members = recovery->get_forced_members();
   recovery.reset();
   state.is_recovering = false;
+  // A time from a peer is kept, because this clock may be behind.
+  state.quorum_start_time_s = state.quorum_start_time_s.value_or(to_unix_seconds(wall_time));
   if (!forced_members.empty()) {
     start_generation(now, forced_members);
   } else if (!election.has_live_leader(now)) {
     election.expedite_campaign(now);
   }
-}
-
-// Makes this member the only voter. The others become obsolete when they see the new term, so they
-// must not see it before it is synced here.
-void Node::Implementation::start_generation(BrainTime now, const std::vector<MemberId>& members) {
-  step_down(now);
-  state.edit_hard_state().set_term(get_first_term(get_generation(state.get_term()) + 1));
-  Entry entry;
-  entry.set_term(state.get_term());
-  *entry.mutable_configuration() = make_configuration({state.get_id()}, members);
-  state.log.append_entry(std::move(entry));
-  election.start_election(now);
-  state.suspend_messages();
 }
 
 void Node::Implementation::drain_output(BrainTime now, Output& output) {
@@ -300,8 +280,10 @@ void Node::Implementation::drain_output(BrainTime now, Output& output) {
   if (follower_term_ != state.get_term()) {
     follower.reset();
   }
+  update_leader_presence(now);
   if (leader) {
     leader->flush_messages(now);
+    announce_leadership(now);
   } else if (follower) {
     follower->flush_reply();
   }

@@ -35,13 +35,22 @@ class Node::Implementation {
   std::optional<Follower> follower;
   std::optional<Recovery> recovery;
   bool is_removed = false;
-  bool is_obsolete = false;
+  std::optional<HardState> replacement_state;  // Set once the log is obsolete.
+  WallTime wall_time;
 
  private:
-  [[nodiscard]] bool is_stopped() const { return is_obsolete || state.log.is_unreadable(); }
+  [[nodiscard]] bool is_stopped() const { return replacement_state || state.log.is_unreadable(); }
   [[nodiscard]] BrainTime get_timer_deadline() const;
 
-  bool accept_generation(const Message& message);
+  // node_history.cpp has these, force_recovery and start_generation.
+  void update_leader_presence(BrainTime now);
+  // Returns false if the sender's log and this one may belong to different histories.
+  bool accept_history(BrainTime now, const Message& message);
+  bool accept_other_generation(BrainTime now, const Message& message);
+  [[nodiscard]] bool can_join_generation(const Message& message) const;
+  [[nodiscard]] bool must_yield_to_generation(BrainTime now, const Message& message) const;
+  void announce_leadership(BrainTime now);
+
   bool merge_incarnations(BrainTime now, const Message& message);
   void announce_state(const Message& message);
   void dispatch_recovery_message(BrainTime now, Message& message);
@@ -55,6 +64,9 @@ class Node::Implementation {
   void start_generation(BrainTime now, const std::vector<MemberId>& members);
 
   BrainTime last_input_time_;
+  BrainTime leader_presence_time_;  // The last time with state.has_leader, or the start.
+  BrainTime announcement_time_;
+  std::uint32_t forced_generation_ = 0;
   Term follower_term_ = 0;
   std::int64_t newest_send_time_ns_ = 0;  // Of the append requests of follower_term_.
 };

@@ -33,9 +33,7 @@ void answer_fetch_request(MemberState& state, const Message& message) {
   }
 }
 
-Recovery::Recovery(BrainTime now, MemberState& state)
-    : state_(state),
-      contacts_(state.options.seed_members.begin(), state.options.seed_members.end()) {
+Recovery::Recovery(BrainTime now, MemberState& state) : state_(state) {
   const MemberId own_id = state_.get_id();
   state_.is_recovering = true;
   state_.learn_incarnation(own_id,
@@ -56,7 +54,7 @@ void Recovery::start_round(BrainTime now) {
   answers_.clear();
   retry_deadline_ = now;
   if (force_deadline_) {
-    force_deadline_ = now + state_.options.max_election_timeout;
+    force_deadline_ = std::max(*force_deadline_, now + state_.options.max_election_timeout);
   }
 }
 
@@ -69,9 +67,38 @@ void Recovery::handle_restart(BrainTime now) {
   }
 }
 
-void Recovery::force_completion(BrainTime now) {
-  force_deadline_ = now;
+void Recovery::force_completion(BrainTime now, BrainTime deadline) {
+  force_deadline_ = deadline;
   start_round(now);
+}
+
+void Recovery::declare_lost_members(const std::vector<MemberId>& member_ids) {
+  lost_members_ = {member_ids.begin(), member_ids.end()};
+}
+
+void Recovery::record_other_generation(const Message& message) {
+  if (!message.configuration().voters().empty()) {
+    other_generations_[MemberId{message.sender_id()}] = {get_generation(message.term()),
+                                                         message.has_restored_position()};
+  }
+}
+
+bool Recovery::has_majority_in_other_generations() const {
+  return has_majority(state_.log.get_configuration(), [this](MemberId member_id) {
+    const auto other = other_generations_.find(member_id);
+    return other != other_generations_.end() && !other->second.is_unused_restore &&
+           !answers_.contains(member_id);
+  });
+}
+
+RecoveryScope Recovery::get_scope() const {
+  RecoveryScope scope{.seed_count = state_.seed_members.size(), .lost_members = lost_members_};
+  for (const MemberId seed_id : state_.seed_members) {
+    if (state_.get_incarnation(seed_id) == 0 && !lost_members_.contains(seed_id)) {
+      scope.unknown_seed_ids.push_back(seed_id.value);
+    }
+  }
+  return scope;
 }
 
 void Recovery::handle_recovery_reply(const Message& message) {
@@ -91,6 +118,7 @@ void Recovery::handle_recovery_reply(const Message& message) {
 void Recovery::send_recovery_requests(bool is_retry_due) {
   std::vector<MemberId> members = get_members(find_most_advanced(answers_).second.configuration);
   members.insert(members.end(), contacts_.begin(), contacts_.end());
+  members.insert(members.end(), state_.seed_members.begin(), state_.seed_members.end());
   // A member that has answered is asked again, because it may have recovered since.
   std::set<MemberId> receivers;
   for (const MemberId member_id : members) {
@@ -109,7 +137,8 @@ void Recovery::evaluate_round(BrainTime now) {
   answers_[state_.get_id()] = {.last_position = state_.log.get_last_position(),
                                .configuration = state_.log.get_configuration(),
                                .is_initialized = state_.get_hard_state().is_initialized()};
-  if (has_recovery_quorum(answers_)) {
+  erase_superseded_answers(answers_);
+  if (has_recovery_quorum(answers_, get_scope())) {
     force_deadline_.reset();
     forced_members_.clear();
     adopt_target(now);
@@ -224,7 +253,15 @@ std::string Recovery::describe_progress() const {
     return "syncing the recovered state";
   }
   if (nonce_) {
-    return answers_.empty() ? "asking the other members" : describe_missing_quorum(answers_);
+    std::string text = answers_.empty() ? "asking the other members"
+                                        : describe_missing_quorum(answers_, get_scope());
+    for (const auto& [member_id, other] : other_generations_) {
+      if (!answers_.contains(member_id)) {
+        text += fmt::format("; member {} holds another {}, in generation={}", member_id.value,
+                            other.is_unused_restore ? "backup" : "history", other.generation);
+      }
+    }
+    return text;
   }
   return fmt::format("catching up from last_index={} to index={} of member_id={}",
                      state_.log.get_last_index(), target_->position.index,

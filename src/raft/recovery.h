@@ -29,14 +29,21 @@ class Recovery {
   bool handle_fetch_reply(BrainTime now, Message& message);
   // Called when any member has a new incarnation.
   void handle_restart(BrainTime now);
-  // Waives the quorum for the answers that arrive within max_election_timeout.
-  void force_completion(BrainTime now);
+  // Waives the quorum for the answers that arrive by `deadline`.
+  void force_completion(BrainTime now, BrainTime deadline);
+  void declare_lost_members(const std::vector<MemberId>& member_ids);
+  void record_other_generation(const Message& message);
+  // True if a majority of the voters holds logs of other generations that are not just backups.
+  [[nodiscard]] bool has_majority_in_other_generations() const;
 
   // Sends what is due. Returns true once the member has recovered.
   bool advance_recovery(BrainTime now, bool has_live_leader);
   [[nodiscard]] BrainTime get_next_deadline() const { return retry_deadline_; }
   // If the quorum was waived: the members that answered, including this one.
   [[nodiscard]] const std::vector<MemberId>& get_forced_members() const { return forced_members_; }
+  [[nodiscard]] bool is_target_position(LogPosition position) const {
+    return target_ && target_->position == position;
+  }
   [[nodiscard]] std::string describe_progress() const;
 
  private:
@@ -44,7 +51,12 @@ class Recovery {
     MemberId source_id;
     LogPosition position;
   };
+  struct OtherGeneration {
+    std::uint32_t generation = 0;
+    bool is_unused_restore = false;
+  };
 
+  [[nodiscard]] RecoveryScope get_scope() const;
   void start_round(BrainTime now);
   void send_recovery_requests(bool is_retry_due);
   void evaluate_round(BrainTime now);
@@ -67,6 +79,8 @@ class Recovery {
 
   std::optional<BrainTime> force_deadline_;
   std::vector<MemberId> forced_members_;
+  std::set<MemberId> lost_members_;
+  std::map<MemberId, OtherGeneration> other_generations_;
 };
 
 }  // namespace fleetbrain::raft

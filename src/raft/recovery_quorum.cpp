@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "raft/configuration.h"
+#include "raft/history_conflict.h"
 
 namespace fleetbrain::raft {
 namespace {
@@ -13,6 +14,7 @@ namespace {
 struct VoterSummary {
   std::size_t voter_count = 0;
   std::size_t recovered_count = 0;
+  std::size_t initialized_count = 0;
   std::vector<std::uint32_t> silent_ids;
   std::vector<std::uint32_t> empty_ids;
 };
@@ -29,7 +31,9 @@ VoterSummary summarize_voters(const RecoveryAnswers& answers) {
       }
     } else if (is_voter(configuration, member_id)) {
       summary.recovered_count += answer->second.is_recovering ? 0 : 1;
-      if (!answer->second.is_initialized) {
+      if (answer->second.is_initialized) {
+        ++summary.initialized_count;
+      } else {
         summary.empty_ids.push_back(member_id.value);
       }
     }
@@ -41,25 +45,47 @@ bool has_too_many_empty_disks(const VoterSummary& summary) {
   return summary.empty_ids.size() > summary.voter_count / 2;
 }
 
+bool has_too_many_unknown_seeds(const RecoveryScope& scope) {
+  return !scope.unknown_seed_ids.empty() && 2 * scope.unknown_seed_ids.size() >= scope.seed_count;
+}
+
+// Disks that were not rolled back need only Raft's own rule: a majority.
+bool has_declared_majority(const VoterSummary& summary, const RecoveryScope& scope) {
+  return summary.initialized_count >= get_majority_count(summary.voter_count) &&
+         std::ranges::all_of(summary.silent_ids, [&](std::uint32_t member_id) {
+           return scope.lost_members.contains(MemberId{member_id});
+         });
+}
+
 }  // namespace
+
+void erase_superseded_answers(RecoveryAnswers& answers) {
+  const Configuration latest = std::ranges::max_element(answers, {}, [](const auto& item) {
+                                 return item.second.configuration.voter_change_count();
+                               })->second.configuration;
+  std::erase_if(answers, [&](const auto& item) {
+    return is_superseded(item.first, item.second.configuration, latest);
+  });
+}
 
 const RecoveryAnswers::value_type& find_most_advanced(const RecoveryAnswers& answers) {
   return *std::ranges::max_element(answers, {},
                                    [](const auto& item) { return item.second.last_position; });
 }
 
-bool has_recovery_quorum(const RecoveryAnswers& answers) {
+bool has_recovery_quorum(const RecoveryAnswers& answers, const RecoveryScope& scope) {
   const VoterSummary summary = summarize_voters(answers);
   if (summary.voter_count == 0) {
     return false;
   }
   const bool has_recovered_majority =
       summary.recovered_count >= get_majority_count(summary.voter_count);
-  return has_recovered_majority ||
-         (summary.silent_ids.empty() && !has_too_many_empty_disks(summary));
+  const bool has_all_voters = summary.silent_ids.empty() && !has_too_many_empty_disks(summary);
+  return has_recovered_majority || ((has_all_voters || has_declared_majority(summary, scope)) &&
+                                    !has_too_many_unknown_seeds(scope));
 }
 
-std::string describe_missing_quorum(const RecoveryAnswers& answers) {
+std::string describe_missing_quorum(const RecoveryAnswers& answers, const RecoveryScope& scope) {
   const VoterSummary summary = summarize_voters(answers);
   if (summary.voter_count == 0) {
     return "the disk is empty, and no member that holds the group's log has answered";
@@ -69,6 +95,12 @@ std::string describe_missing_quorum(const RecoveryAnswers& answers) {
         "voters {} of voter_count={} have empty disks, so committed entries may be lost; only a "
         "forced recovery or a restore can proceed",
         summary.empty_ids, summary.voter_count);
+  }
+  if (summary.silent_ids.empty()) {
+    return fmt::format(
+        "no answer from the configured replicas {}, which may have replaced the voters on this "
+        "disk",
+        scope.unknown_seed_ids);
   }
   return fmt::format(
       "no answer from members {}; recovery needs {} recovered voters (recovered_count={}) or all "

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -20,15 +21,27 @@ struct RecoveryAnswer {
 // Includes the recovering member's own answer.
 using RecoveryAnswers = std::map<MemberId, RecoveryAnswer>;
 
+// What the recovery rule knows apart from the answers.
+struct RecoveryScope {
+  std::size_t seed_count = 0;
+  // The seed members that no disk and no message has ever mentioned.
+  std::vector<std::uint32_t> unknown_seed_ids;
+  std::set<MemberId> lost_members;  // See Node::declare_lost_members.
+};
+
+// Erases each answer whose configuration another answer supersedes.
+void erase_superseded_answers(RecoveryAnswers& answers);
+
 // Returns the answer with the most advanced log. Its configuration defines the quorum.
 const RecoveryAnswers::value_type& find_most_advanced(const RecoveryAnswers& answers);
 
 // The recovery rule. The answers cover every promise that the member may have forgotten if they
 // come from a majority of voters that are not recovering, or from all voters, of which at most a
-// minority has lost its disk (spec/recovery.pml).
-bool has_recovery_quorum(const RecoveryAnswers& answers);
+// minority has lost its disk (spec/recovery.pml). In the second case the voters may all have been
+// replaced since their disks were written, so most seed members must be known to them.
+bool has_recovery_quorum(const RecoveryAnswers& answers, const RecoveryScope& scope);
 
 // Says, for an operator, why has_recovery_quorum is false.
-std::string describe_missing_quorum(const RecoveryAnswers& answers);
+std::string describe_missing_quorum(const RecoveryAnswers& answers, const RecoveryScope& scope);
 
 }  // namespace fleetbrain::raft

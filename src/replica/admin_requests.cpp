@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "common/check.h"
-#include "ledger/recovery.h"
 #include "ledger/responses.h"
 
 namespace fleetbrain {
@@ -31,6 +30,8 @@ void encode_report(const NodeContext& context, const ReplicaStatus& status,
   report.set_commit_index(status.commit_index);
   report.set_applied_index(status.applied_index);
   report.set_detail(status.detail);
+  report.mutable_quarantined_stores()->Add(status.quarantined_stores.begin(),
+                                           status.quarantined_stores.end());
 }
 
 Result<> change_members(BrainTime now, const NodeContext& context, Replica& replica,
@@ -53,9 +54,6 @@ Result<> force_recovery(BrainTime now, Replica& replica,
   if (generation > request.current_generation()) {
     return {};  // A repeated request.
   }
-  if (generation >= kMaxGeneration) {
-    return Error{fmt::format("generation={} is the last one", generation)};
-  }
   return replica.modify_raft().force_recovery(now);
 }
 
@@ -64,7 +62,16 @@ Result<> execute_on_replica(BrainTime now, const NodeContext& context, Replica& 
   if (request.has_change_members()) {
     return change_members(now, context, replica, request.change_members());
   }
+  if (request.has_declare_lost()) {
+    std::vector<BrainId> member_ids;
+    for (const std::uint32_t member_id : request.declare_lost().members()) {
+      member_ids.push_back(BrainId{member_id});
+    }
+    replica.modify_raft().declare_lost_members(member_ids);
+    return {};
+  }
   if (request.has_force_recovery()) {
+    replica.modify_raft().set_wall_time(context.environment.get_wall_time());
     return force_recovery(now, replica, request.force_recovery());
   }
   if (request.has_read_snapshot()) {
@@ -82,6 +89,9 @@ proto::LedgerResponse execute_admin_request(BrainTime now, const NodeContext& co
                                             const proto::AdminRequest& request) {
   proto::LedgerResponse response;
   proto::AdminReply& reply = *response.mutable_admin_reply();
+  if (request.has_get_status()) {
+    supervisor.refresh_quarantined_stores();
+  }
   Result<> result;
   if (request.has_bootstrap()) {
     result = supervisor.bootstrap_group(now);

@@ -26,6 +26,7 @@ struct ReplicaStatus {
   std::uint64_t last_index = 0;
   std::uint64_t commit_index = 0;
   std::uint64_t applied_index = 0;
+  std::vector<std::uint32_t> quarantined_stores;  // Their numbers, oldest first.
   std::uint32_t ledger_version = 0;  // The site's active version; 0 while the replica is stopped.
   std::string
       detail;  // Why the replica is stopped or still recovering, or which member is too old.

@@ -81,7 +81,7 @@ Result<> restore_replica(Disk& disk, const SiteConfig& site, std::uint32_t gener
       }
       if (chunk->next_key().empty()) {
         store.initialize_group(
-            raft::make_bootstrap_state(site.replicas, generation, position.index),
+            raft::make_restored_state(site.replicas, chunk->metadata(), generation),
             /*uses_staged_records=*/true);
         return {};
       }

@@ -22,9 +22,8 @@ Result<> bootstrap_replica(Disk& disk, const SiteConfig& site,
 // Returns the chunks of one snapshot in order.
 using ChunkSource = std::function<Result<proto::SnapshotChunk>()>;
 
-// As bootstrap_replica, but the group starts from a snapshot, in `generation`, which must exceed
-// every generation that the site has used and be the same on each member. After a failure the disk
-// holds no data of this site.
+// As bootstrap_replica, but the group starts from a snapshot, in the highest `generation` of its
+// members; take it from get_next_generation. After a failure the disk holds no data of this site.
 Result<> restore_replica(Disk& disk, const SiteConfig& site, std::uint32_t generation,
                          const ChunkSource& read_chunk);
 

@@ -13,6 +13,14 @@ raft::Options make_raft_options(const NodeContext& context, const SiteConfig& si
   return {.group_id = site.group_id, .member_id = context.brain_id, .seed_members = site.replicas};
 }
 
+raft::StoredState load_raft_state(ReplicaStore& store, const raft::HardState& replacement_state) {
+  raft::StoredState state = store.load_stored_state();
+  if (state.hard_state.term() == 0 && replacement_state.term() != 0) {
+    state.hard_state = replacement_state;
+  }
+  return state;
+}
+
 std::vector<BrainId> to_brain_ids(const google::protobuf::RepeatedField<std::uint32_t>& values) {
   std::vector<BrainId> brain_ids;
   brain_ids.reserve(values.size());
@@ -35,12 +43,12 @@ ReplicaRole to_replica_role(raft::Role role, bool is_serving) {
 }  // namespace
 
 Replica::Replica(BrainTime now, NodeContext& context, const SiteConfig& site,
-                 std::unique_ptr<KeyValueStore> store)
+                 std::unique_ptr<KeyValueStore> store, const raft::HardState& replacement_state)
     : context_(context),
       site_id_(site.id),
       store_(std::move(store), site, context.options.max_ledger_version),
-      raft_(now, make_raft_options(context, site), store_.load_stored_state(), store_,
-            context.random()),
+      raft_(now, make_raft_options(context, site), load_raft_state(store_, replacement_state),
+            store_, context.random()),
       service_host_(std::make_unique<ServiceHost>(context, site.id, store_, raft_)),
       snapshot_sender_(context, store_),
       snapshot_receiver_(context, site.id, store_),
@@ -77,6 +85,7 @@ void Replica::handle_sync_completion(BrainTime now, const SyncCompletion& comple
 }
 
 void Replica::update_config(BrainTime now) {
+  modify_raft().set_seed_members(context_.config->find_site(site_id_)->replicas);
   service_host_->get_service().update_config(now, context_.config);
 }
 
@@ -134,6 +143,7 @@ ReplicaStatus Replica::get_status(BrainTime now) const {
 
 void Replica::process_output(BrainTime now) {
   has_output_ = false;
+  raft_.set_wall_time(context_.environment.get_wall_time());
   raft_.drain_output(now, output_);
   for (raft::Message& message : output_.messages) {
     const BrainId receiver_id{message.receiver_id()};

@@ -14,8 +14,9 @@ namespace fleetbrain {
 // method, the constructor included, can throw StorageFailure, after which it must be destroyed.
 class Replica {
  public:
+  // `replacement_state` is the hard state to use if `store` has none.
   Replica(BrainTime now, NodeContext& context, const SiteConfig& site,
-          std::unique_ptr<KeyValueStore> store);
+          std::unique_ptr<KeyValueStore> store, const raft::HardState& replacement_state = {});
 
   // Takes a Raft message, a snapshot request or a snapshot chunk.
   void handle_item(BrainTime now, BrainId sender_id, proto::PeerItem& item);

@@ -4,6 +4,7 @@
 
 #include "common/bytes.h"
 #include "common/check.h"
+#include "ledger/recovery.h"
 #include "ledger/site_state.h"
 #include "replica/store_layout.h"
 
@@ -112,6 +113,7 @@ void ReplicaStore::store_write(const raft::Write& write) {
     switch_to_staged_state(*write.snapshot, batch);
   }
   if (write.hard_state) {
+    require_version(get_min_ledger_version(raft::get_generation(write.hard_state->term())));
     batch.put_value(kHardStateKey, write.hard_state->SerializeAsString());
   }
   if (write.truncation_index && *write.truncation_index <= bounds_.last_index()) {
@@ -235,16 +237,10 @@ StateSnapshot ReplicaStore::create_snapshot() {
 bool ReplicaStore::stage_records(std::string_view records) {
   const std::uint32_t slot = get_next_slot(bounds_.state_slot());
   WriteBatch batch;
-  while (!records.empty()) {
-    std::uint32_t key_size = 0;
-    std::uint32_t value_size = 0;
-    if (!consume_fields(records, key_size, value_size) ||
-        records.size() < std::size_t{key_size} + value_size) {
-      return false;
-    }
-    batch.put_value(make_state_key(slot, records.substr(0, key_size)),
-                    std::string(records.substr(key_size, value_size)));
-    records.remove_prefix(std::size_t{key_size} + value_size);
+  if (!visit_records(records, [&](std::string_view key, std::string_view value) {
+        batch.put_value(make_state_key(slot, key), std::string(value));
+      })) {
+    return false;
   }
   store_->write_batch(std::move(batch));
   return true;
@@ -261,6 +257,7 @@ void ReplicaStore::discard_slot(std::uint32_t slot) {
 
 void ReplicaStore::initialize_group(const raft::StoredState& state, bool uses_staged_records) {
   CHECK(!has_data());
+  require_version(get_min_ledger_version(raft::get_generation(state.hard_state.term())));
   if (uses_staged_records) {
     bounds_.set_state_slot(get_next_slot(bounds_.state_slot()));
   }
@@ -274,6 +271,22 @@ void ReplicaStore::initialize_group(const raft::StoredState& state, bool uses_st
   batch.put_value(kHardStateKey, state.hard_state.SerializeAsString());
   store_->write_batch(std::move(batch));
   store_->sync_now();
+}
+
+bool visit_records(
+    std::string_view records,
+    const std::function<void(std::string_view key, std::string_view value)>& visitor) {
+  while (!records.empty()) {
+    std::uint32_t key_size = 0;
+    std::uint32_t value_size = 0;
+    if (!consume_fields(records, key_size, value_size) ||
+        records.size() < std::size_t{key_size} + value_size) {
+      return false;
+    }
+    visitor(records.substr(0, key_size), records.substr(key_size, value_size));
+    records.remove_prefix(std::size_t{key_size} + value_size);
+  }
+  return true;
 }
 
 void read_snapshot_chunk(const StateSnapshot& snapshot, std::string_view begin_key,

@@ -79,6 +79,11 @@ class ReplicaStore : public raft::LogReader, public StateStore {
   absl::btree_map<std::string, std::optional<std::string>, std::less<>> changes_;
 };
 
+// Calls `visitor` with each pair of SnapshotChunk.records. Returns false if they are malformed.
+[[nodiscard]] bool visit_records(
+    std::string_view records,
+    const std::function<void(std::string_view key, std::string_view value)>& visitor);
+
 // Fills `records`, `next_key` and `metadata` of `chunk` with the keys from `begin_key` on, and
 // stops after the record that reaches `max_bytes`.
 void read_snapshot_chunk(const StateSnapshot& snapshot, std::string_view begin_key,

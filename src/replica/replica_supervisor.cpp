@@ -68,7 +68,9 @@ void ReplicaSupervisor::handle_timeout(BrainTime now) {
   }
   access_replica(now, [&](Replica& replica) { replica.handle_timeout(now); });
   if (replica_ && replica_->get_raft().is_obsolete()) {
-    stop_replica(now, "the group has moved to a later generation", /*quarantines_store=*/true);
+    replacement_state_ = replica_->get_raft().get_replacement_state();
+    stop_replica(now, "the site's ledger has continued in another history",
+                 /*quarantines_store=*/true);
   }
   announce_changes(now);
 }
@@ -86,13 +88,17 @@ bool ReplicaSupervisor::needs_handover(BrainTime now) const {
 }
 
 ReplicaStatus ReplicaSupervisor::get_status(BrainTime now) const {
-  return replica_ ? replica_->get_status(now)
-                  : ReplicaStatus{.site_id = site_.id, .detail = stop_reason_};
+  ReplicaStatus status = replica_ ? replica_->get_status(now)
+                                  : ReplicaStatus{.site_id = site_.id, .detail = stop_reason_};
+  status.quarantined_stores = quarantined_stores_;
+  return status;
 }
 
 void ReplicaSupervisor::open_replica(BrainTime now) {
+  refresh_quarantined_stores();
   try {
-    replica_ = std::make_unique<Replica>(now, context_, site_, disk_.open_store(site_.id));
+    replica_ = std::make_unique<Replica>(now, context_, site_, disk_.open_store(site_.id),
+                                         std::exchange(replacement_state_, {}));
   } catch (const StorageFailure& failure) {
     handle_failure(now, failure);
   }

@@ -37,6 +37,10 @@ class ReplicaSupervisor {
   // From now on, hands over any leadership that this replica has or gains.
   void begin_handover(BrainTime now);
   void update_config(BrainTime now);
+  // Reads ReplicaStatus::quarantined_stores from the disk again.
+  void refresh_quarantined_stores() {
+    quarantined_stores_ = disk_.list_quarantined_stores(site_.id);
+  }
   void handle_timeout(BrainTime now);
   [[nodiscard]] BrainTime get_next_deadline() const;
 
@@ -68,6 +72,8 @@ class ReplicaSupervisor {
   SiteConfig site_;
   std::unique_ptr<Replica> replica_;
   std::string stop_reason_;
+  std::vector<std::uint32_t> quarantined_stores_;
+  raft::HardState replacement_state_;  // For the store that replaces an obsolete one.
   BrainTime reopen_time_;
   std::optional<BrainTime> first_failure_time_;  // Of the newest series of storage failures.
   BrainTime handover_time_ = BrainTime::max();

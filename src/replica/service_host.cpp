@@ -97,7 +97,8 @@ void ServiceHost::begin_term(BrainTime now) {
   context_.environment.log_event(LedgerEnvironment::Severity::kWarning, site_id_,
                                  fmt::format("starting generation {}", generation));
   const std::uint32_t ledger_version =
-      std::max(read_ledger_version(store_), get_common_ledger_version(now));
+      std::max({read_ledger_version(store_), get_common_ledger_version(now),
+                get_min_ledger_version(generation)});
   propose_command(make_generation_command(generation, get_wall_time(), ledger_version),
                   [this](BrainTime time, const std::optional<CommandResult>& result) {
                     if (result) {

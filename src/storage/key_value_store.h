@@ -102,6 +102,8 @@ class Disk {
   virtual std::unique_ptr<KeyValueStore> open_store(SiteId site_id) = 0;
   // Moves a closed store aside, so that the next open_store creates an empty one.
   virtual void quarantine_store(SiteId site_id) = 0;
+  // The numbers of the site's quarantined stores that are kept, oldest first. Does not throw.
+  virtual std::vector<std::uint32_t> list_quarantined_stores(SiteId /*site_id*/) { return {}; }
 };
 
 }  // namespace fleetbrain

@@ -45,12 +45,21 @@ void check_free_space(const std::filesystem::path& path) {
   }
 }
 
-std::optional<SiteId> parse_store_name(std::string_view name) {
-  if (!name.starts_with(kStorePrefix)) {
-    return std::nullopt;
+// Returns, in ascending order, each N for which `directory` has an entry named `prefix` and N.
+std::vector<std::uint32_t> list_numbered_entries(const std::filesystem::path& directory,
+                                                 std::string_view prefix, std::error_code& error) {
+  std::vector<std::uint32_t> numbers;
+  for (std::filesystem::directory_iterator entry(directory, error), end; entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (const auto number = name.starts_with(prefix)
+                                ? parse_integer<std::uint32_t>(name.substr(prefix.size()))
+                                : std::nullopt) {
+      numbers.push_back(*number);
+    }
   }
-  const auto value = parse_integer<std::uint32_t>(name.substr(kStorePrefix.size()));
-  return value ? std::optional(SiteId{*value}) : std::nullopt;
+  std::ranges::sort(numbers);
+  return numbers;
 }
 
 class RocksdbDisk : public Disk {
@@ -62,15 +71,12 @@ class RocksdbDisk : public Disk {
   std::vector<SiteId> list_stores() override {
     std::vector<SiteId> site_ids;
     std::error_code error;
-    for (const auto& entry : std::filesystem::directory_iterator(data_directory_, error)) {
-      if (const auto site_id = parse_store_name(entry.path().filename().string())) {
-        site_ids.push_back(*site_id);
-      }
+    for (const std::uint32_t number : list_numbered_entries(data_directory_, kStorePrefix, error)) {
+      site_ids.push_back(SiteId{number});
     }
     if (error != std::errc::no_such_file_or_directory) {
       check_error(error, "list", data_directory_);
     }
-    std::ranges::sort(site_ids);
     return site_ids;
   }
 
@@ -86,19 +92,48 @@ class RocksdbDisk : public Disk {
   }
 
   void quarantine_store(SiteId site_id) override {
-    const std::filesystem::path path = get_store_path(site_id);
+    const std::vector<std::uint32_t> numbers = list_quarantined_stores(site_id);
+    move_store(get_store_path(site_id),
+               get_quarantine_path(site_id, numbers.empty() ? 1 : numbers.back() + 1));
+  }
+
+  std::vector<std::uint32_t> list_quarantined_stores(SiteId site_id) override {
     std::error_code error;
-    std::filesystem::path destination;
-    for (int number = 1; destination.empty() || std::filesystem::exists(destination, error);
-         ++number) {
-      destination = fmt::format("{}.quarantined-{}", path.string(), number);
+    return list_numbered_entries(data_directory_, get_quarantine_prefix(site_id), error);
+  }
+
+  Result<> reinstate_store(SiteId site_id, std::uint32_t store_number) {
+    const std::filesystem::path path = get_quarantine_path(site_id, store_number);
+    const std::vector<std::uint32_t> numbers = list_quarantined_stores(site_id);
+    if (!std::ranges::binary_search(numbers, store_number)) {
+      return Error{fmt::format("{} does not exist; the quarantined stores are [{}]", path.string(),
+                               fmt::join(numbers, ", "))};
     }
+    open_rocksdb_store(path, site_id, make_block_cache(), listener_).reset();
+    if (std::ranges::binary_search(list_stores(), site_id)) {
+      quarantine_store(site_id);
+    }
+    move_store(path, get_store_path(site_id));
+    return {};
+  }
+
+ private:
+  static std::string get_quarantine_prefix(SiteId site_id) {
+    return fmt::format("{}{}.quarantined-", kStorePrefix, site_id.value);
+  }
+
+  [[nodiscard]] std::filesystem::path get_quarantine_path(SiteId site_id,
+                                                          std::uint32_t store_number) const {
+    return data_directory_ / (get_quarantine_prefix(site_id) + std::to_string(store_number));
+  }
+
+  void move_store(const std::filesystem::path& path, const std::filesystem::path& destination) {
+    std::error_code error;
     std::filesystem::rename(path, destination, error);
     check_error(error, "rename", path);
     check_result(sync_directory(data_directory_));
   }
 
- private:
   [[nodiscard]] std::filesystem::path get_store_path(SiteId site_id) const {
     return data_directory_ / fmt::format("{}{}", kStorePrefix, site_id.value);
   }
@@ -113,6 +148,15 @@ class RocksdbDisk : public Disk {
 std::unique_ptr<Disk> make_rocksdb_disk(const std::filesystem::path& data_directory,
                                         SyncListener listener) {
   return std::make_unique<RocksdbDisk>(data_directory, std::move(listener));
+}
+
+Result<> reinstate_store(const std::filesystem::path& data_directory, SiteId site_id,
+                         std::uint32_t store_number) {
+  try {
+    return RocksdbDisk(data_directory, {}).reinstate_store(site_id, store_number);
+  } catch (const StorageFailure& failure) {
+    return Error{fmt::format("cannot reinstate store {}: {}", store_number, failure.what())};
+  }
 }
 
 }  // namespace fleetbrain

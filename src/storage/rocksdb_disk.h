@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "fleetbrain/result.h"
 #include "storage/key_value_store.h"
 
 namespace fleetbrain {
@@ -15,5 +16,10 @@ using SyncListener = std::function<void(SyncCompletion completion)>;
 // thread until a store is opened. `listener` may be empty if start_sync is never called.
 std::unique_ptr<Disk> make_rocksdb_disk(const std::filesystem::path& data_directory,
                                         SyncListener listener = {});
+
+// Makes a quarantined store the site's store, and quarantines the current one. Changes nothing if
+// the quarantined store does not exist or does not open. No Disk may be using `data_directory`.
+Result<> reinstate_store(const std::filesystem::path& data_directory, SiteId site_id,
+                         std::uint32_t store_number);
 
 }  // namespace fleetbrain

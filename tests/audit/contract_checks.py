@@ -51,8 +51,8 @@ EXPECTED_RECORD: dict[str, Any] = {
     "P5.queue_limit": [MAX_QUEUED_TASKS, 429, 404],
     # docs/ledger_operations.md and docs/operations.md
     "ledger.second_bootstrap": 409,
-    "ledger.forced_recovery": [1, [*BACKUP_FEED, "forced"], RESTORED_TASK],
-    "ledger.restore": [2, [*BACKUP_FEED, "restored"], RESTORED_TASK],
+    "ledger.forced_recovery": [True, [*BACKUP_FEED, "forced"], RESTORED_TASK],
+    "ledger.restore": [True, [*BACKUP_FEED, "restored"], RESTORED_TASK],
     "ledger.cursor_after_restore": [False, ["restored"]],
     "ledger.unexpected_members": [],
     "brain.exit_statuses": [0, 0, 0],

@@ -174,6 +174,7 @@ class ContractProbe:
         cluster = self._cluster
         self._robot.runtime.set_accepting_tasks(False)
         cluster.run_command("ledger", "backup", PROBE_SITE, self._backup_path)
+        self._highest_attempt: int = max(self._read_feed("attempt"))
         # A forced recovery keeps only what the survivor holds, and the leader holds everything.
         survivor = cluster.find_leader(PROBE_SITE)
         self._move_robot(survivor)
@@ -207,18 +208,21 @@ class ContractProbe:
         for brain in site["replicas"]:
             shutil.rmtree(cluster.get_data_directory(brain) / f"site-{site['id']}")
             cluster.run_command("ledger", "restore", PROBE_SITE, self._backup_path,
-                                "--generation", 2, *cluster.get_brain_options(brain))
+                                *cluster.get_brain_options(brain))
         cluster.start_brains(*range(len(cluster.api.addresses)))
         self.record["ledger.restore"] = self._observe_generation("restored")
         self.record["ledger.cursor_after_restore"] = [
             lost_cursor in self._read_feed("cursor"), self._read_feed("task_id", lost_cursor)]
 
     def _observe_generation(self, task_id: str) -> list[Any]:
-        """Picks a new task. Returns the generation of its attempt, the feed and an old task."""
+        """Picks a new task. Returns whether its attempt is the highest so far, the feed and an
+        old task."""
         self._submit_tasks({"id": task_id})
         self._robot.runtime.set_accepting_tasks(True)
         self._robot.run_attempt(is_picked=True)
-        return [self._read_task(task_id, "attempt")[0] >> 32, self._read_feed("task_id"),
+        previous_attempt = self._highest_attempt
+        self._highest_attempt = self._read_task(task_id, "attempt")[0]
+        return [self._highest_attempt > previous_attempt, self._read_feed("task_id"),
                 self._read_task("pinned-0", "state", "doubt_reason")]
 
     @contextmanager

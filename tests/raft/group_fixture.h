@@ -47,6 +47,22 @@ class GroupFixture : public ::testing::Test {
     return index;
   }
 
+  void stop_all_members() {
+    for (SimulatedMember& member : group->members) {
+      group->stop_member(member);
+    }
+  }
+
+  void restart_with_disk(SimulatedMember& member, DiskImage image) {
+    group->replace_disk(member, std::move(image));
+    group->start_member(member);
+  }
+
+  void force_recovery(SimulatedMember& member) {
+    ASSERT_TRUE(member.node->force_recovery(group->now));
+    group->process_output(member);
+  }
+
   void expect_no_violation() {
     if (group) {
       EXPECT_EQ(group->checker.get_violation(), "");

@@ -17,22 +17,6 @@ class RecoveryTest : public GroupFixture {
   bool wait_for_recovery(const SimulatedMember& member) {
     return group->run_until([&] { return !is_recovering(member); }, 2s);
   }
-
-  void stop_all_members() {
-    for (SimulatedMember& member : group->members) {
-      group->stop_member(member);
-    }
-  }
-
-  void restart_with_disk(SimulatedMember& member, DiskImage image) {
-    group->replace_disk(member, std::move(image));
-    group->start_member(member);
-  }
-
-  void force_recovery(SimulatedMember& member) {
-    ASSERT_TRUE(member.node->force_recovery(group->now));
-    group->process_output(member);
-  }
 };
 
 TEST_F(RecoveryTest, WithholdsTheVoteOfAnOldDiskUntilTheOnlyOtherCopyReturns) {
@@ -172,16 +156,15 @@ TEST_F(RecoveryTest, ForcedRecoveryKeepsTheMostAdvancedLogAndRaisesTheGeneration
   ASSERT_FALSE(wait_for_leader());
 
   force_recovery(forced);
-  ASSERT_TRUE(group->run_until([&] { return advanced.node->is_obsolete(); }, 5s));
-  restart_with_disk(advanced, DiskImage());
+  ASSERT_TRUE(group->run_until([&] { return group->obsolete_log_count == 1; }, 5s));
   ASSERT_TRUE(wait_for_convergence());
-  EXPECT_EQ(get_generation(forced.node->get_term()), 1U);
+  EXPECT_EQ(get_generation(forced.node->get_term()), to_unix_seconds(group->get_wall_time()));
   EXPECT_GT(advanced.machine.get_index(), index);
   EXPECT_THAT(get_voters(group->get_status(forced).configuration),
               ::testing::UnorderedElementsAre(advanced.id, forced.id));
 
   group->start_member(lost);
-  EXPECT_TRUE(group->run_until([&] { return lost.node->is_obsolete(); }, 1s));
+  EXPECT_TRUE(group->run_until([&] { return group->obsolete_log_count == 2; }, 1s));
 }
 
 TEST_F(RecoveryTest, ForcedRecoveryLetsASoleSurvivorLead) {

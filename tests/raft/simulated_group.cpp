@@ -96,7 +96,21 @@ bool SimulatedGroup::request_read(SimulatedMember& member) {
   return static_cast<bool>(read_id);
 }
 
+void SimulatedGroup::replace_obsolete_log(SimulatedMember& member) {
+  ++obsolete_log_count;
+  DiskImage image;
+  image.hard_state = member.node->get_replacement_state();
+  stop_member(member);
+  member.disk.replace_image(std::move(image));
+  start_member(member);
+}
+
 void SimulatedGroup::process_output(SimulatedMember& member) {
+  if (member.node->is_obsolete()) {
+    replace_obsolete_log(member);
+    return;
+  }
+  member.node->set_wall_time(get_wall_time());
   Output output;
   member.node->drain_output(now, output);
   if (member.node->get_role() != Role::kRecovering) {
@@ -244,7 +258,7 @@ void SimulatedGroup::transfer_snapshot(SimulatedMember& member, MemberId source_
 
 bool SimulatedGroup::run_until(const std::function<bool()>& predicate, Duration timeout) {
   const BrainTime end_time = now + timeout;
-  while (checker.get_violation().empty()) {
+  while (!stops_at_violation || checker.get_violation().empty()) {
     if (predicate()) {
       return true;
     }

@@ -61,6 +61,9 @@ class SimulatedGroup {
   [[nodiscard]] Status get_status(const SimulatedMember& member) const {
     return member.node->get_status(now);
   }
+  [[nodiscard]] WallTime get_wall_time() const {
+    return WallTime{1'800'000'000s + now.time_since_epoch()};
+  }
 
   GroupSettings settings;
   BrainTime now{1s};
@@ -70,7 +73,9 @@ class SimulatedGroup {
   std::set<std::pair<MemberId, MemberId>> cut_links;  // Sender, receiver.
   // If set, a message is dropped unless this returns true.
   std::function<bool(const Message&)> message_filter;
+  bool stops_at_violation = true;
 
+  std::uint64_t obsolete_log_count = 0;
   std::uint64_t confirmed_read_count = 0;
   std::uint64_t installed_snapshot_count = 0;
   std::uint64_t message_count = 0;
@@ -79,6 +84,7 @@ class SimulatedGroup {
  private:
   // Runs `action` in the member's current start, after any pause, and then processes its output.
   void schedule_input(SimulatedMember& member, BrainTime time, std::function<void()> action);
+  void replace_obsolete_log(SimulatedMember& member);
   void schedule_timer(SimulatedMember& member);
   void send_message(const Message& message);
   void submit_write(SimulatedMember& member, Write write);

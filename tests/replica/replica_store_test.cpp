@@ -30,7 +30,9 @@ std::unique_ptr<ReplicaStore> create_store(Disk& disk, const Table& state, raft:
   for (const auto& [key, value] : state) {
     store->put_value(key, value);
   }
-  store->initialize_group(raft::make_bootstrap_state(kSite.replicas, 0, index), false);
+  raft::SnapshotMetadata backup;
+  raft::encode_position({1, index}, *backup.mutable_position());
+  store->initialize_group(raft::make_restored_state(kSite.replicas, backup, 0), false);
   return store;
 }
 

@@ -4,6 +4,7 @@ import http.client
 import random
 import shutil
 import threading
+import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -156,8 +157,10 @@ def test_force_recovery_after_loss_of_quorum(cluster: LocalCluster) -> None:
         wait_until(lambda: get_status(cluster)["leader"] is None)
         assert "loses every task" in cluster.run_command(*force_recovery[:-1],
                                                          expected_status=1).stderr
+        start_time = time.time()
         status = cluster.run_json_command(*force_recovery)
-        assert (status["generation"], status["members"]) == (1, [survivor_id])
+        assert start_time < status["generation"] <= time.time()
+        assert status["members"] == [survivor_id]
         for brain_id in set(range(3)) - {survivor_id}:
             cluster.start_brain(brain_id)
         cluster.run_command("ledger", "set-members", "north", "0,1,2")
@@ -191,8 +194,9 @@ def test_online_backup_restores_to_new_cluster(cluster: LocalCluster, create_clu
                                        (content[:-99] + b"?" * 99, "damaged")]:
         (tmp_path / "bad").write_bytes(bad_content)
         assert expected_text in restore_backup(restored, tmp_path / "bad", 0, expected_status=1)
-    assert "from 1 to 4095" in restore_backup(restored, path, 0, "--generation", 0,
+    assert "got 4294967295" in restore_backup(restored, path, 0, "--generation", 2**32 - 1,
                                               expected_status=1)
+    start_time = time.time()
     for brain_id in range(3):
         restore_backup(restored, path, brain_id)
     assert "already holds" in restore_backup(restored, path, 0, expected_status=1)
@@ -200,7 +204,7 @@ def test_online_backup_restores_to_new_cluster(cluster: LocalCluster, create_clu
     states = read_task_states(restored)
     assert expected_ids <= set(states)
     assert set(states.values()) == {"in_doubt"}
-    assert get_status(restored)["generation"] == 1
+    assert start_time < get_status(restored)["generation"] <= time.time()
 
 
 @pytest.mark.parametrize("operation, body, expected_text", [

@@ -9,7 +9,6 @@ from fleet_run import FleetRun, read_report
 from local_cluster import LocalCluster, wait_until
 
 ROBOT_COUNT = 12
-EPOCH_GENERATION_SHIFT = 48
 
 
 def start_fleet(cluster: LocalCluster, duration_s: float) -> FleetRun:
@@ -21,9 +20,11 @@ def wait_for_picks(cluster: LocalCluster) -> None:
     assert response.parse_json()["picks"]
 
 
-def wait_for_generation(cluster: LocalCluster, generation: int) -> None:
-    """Waits until every robot is under cloud control, in an epoch of `generation`."""
-    wait_until(lambda: [int(robot["owner"]["epoch"]) >> EPOCH_GENERATION_SHIFT for robot in
+def wait_for_new_generation(cluster: LocalCluster) -> None:
+    """Waits until every robot is under cloud control, in an epoch of the ledger's generation."""
+    generation = cluster.run_json_command("ledger", "status", "north")["generation"]
+    assert generation > 0
+    wait_until(lambda: [(int(robot["owner"]["epoch"]) - 2**60) >> 30 for robot in
                         cluster.send_request("GET", "/v1/sites/north/robots?mode=cloud")
                         .parse_json().get("robots", []) if robot["owner"]]
                == [generation] * ROBOT_COUNT)
@@ -52,7 +53,7 @@ def test_fleet_continues_after_forced_recovery(cluster: LocalCluster) -> None:
             cluster.stop_brain(brain_id)
         wait_until(lambda: cluster.run_json_command("ledger", "status", "north")["leader"] is None)
         cluster.run_command("ledger", "force-recover", "north", "--accept-data-loss")
-        wait_for_generation(cluster, 1)
+        wait_for_new_generation(cluster)
         wait_for_picks(cluster)
         # The survivor was the leader, so it holds every acknowledged write.
         assert run.wait_for_report()["picks_saved"] > 0
@@ -72,7 +73,7 @@ def test_fleet_continues_after_restore(cluster: LocalCluster, tmp_path: Path) ->
             cluster.run_command("ledger", "restore", "north", tmp_path / "backup", "--id", brain_id,
                                 "--data-directory", cluster.get_data_directory(brain_id))
         cluster.start_brains()
-        wait_for_generation(cluster, 1)
+        wait_for_new_generation(cluster)
         wait_for_picks(cluster)
         run.process.wait(300)
     # The checker reports the tasks and picks that the backup lacks. Nothing else may be wrong.

@@ -157,6 +157,7 @@ def test_cluster_operations_match_their_schemas(cluster: LocalCluster) -> None:
     wait_until(lambda: client.call("getLedgerStatus")["leader"] is not None)
     client.call("bootstrapLedger", expected_status=409)
     client.call("forceLedgerRecovery", {"accept_data_loss": True, "generation": 1}, 409)
+    client.call("declareLedgerMembersLost", {"members": [2]}, 409)
     client.call("changeLedgerMembers", {"members": [0, 1, 2]}, 202)
     client.call("readLedgerSnapshot", transfer=1)
     assert client.call("drainBrain")["draining"]

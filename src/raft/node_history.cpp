@@ -1,0 +1,155 @@
+// The part of a Node that keeps it in one history: it screens messages from other histories, and
+// starts a generation after a forced recovery.
+#include <fmt/format.h>
+
+#include "raft/configuration.h"
+#include "raft/history_conflict.h"
+#include "raft/node_implementation.h"
+
+namespace fleetbrain::raft {
+namespace {
+
+// A sender of ledger version 1 sets neither has_leader nor quorum_start_time_s.
+bool has_sender_a_leader(const Message& message) {
+  return message.has_leader() || message.has_append_request();
+}
+
+}  // namespace
+
+void Node::Implementation::update_leader_presence(BrainTime now) {
+  state.has_leader = leader || election.has_live_leader(now);
+  if (state.has_leader) {
+    leader_presence_time_ = now;
+  }
+}
+
+bool Node::Implementation::accept_history(BrainTime now, const Message& message) {
+  update_leader_presence(now);
+  if (get_generation(message.term()) != get_generation(state.get_term())) {
+    return accept_other_generation(now, message);
+  }
+  const Configuration& configuration = state.log.get_configuration();
+  if (is_superseded(MemberId{message.sender_id()}, message.configuration(), configuration)) {
+    announce_state(message);
+    return false;
+  }
+  if (is_superseded(state.get_id(), configuration, message.configuration())) {
+    // No commit of the later voters counted this log, so the member has lost nothing that it owes.
+    replacement_state = state.get_hard_state();
+    step_down(now);
+  }
+  return !replacement_state;
+}
+
+bool Node::Implementation::accept_other_generation(BrainTime now, const Message& message) {
+  if (can_join_generation(message)) {
+    advance_term(now, message.term());
+    return true;
+  }
+  if (recovery) {
+    recovery->record_other_generation(message);
+  }
+  if (must_yield_to_generation(now, message)) {
+    replacement_state.emplace();
+    step_down(now);
+    return false;
+  }
+  // Of two members with a leader, only the one with precedence gets here, so this cannot loop.
+  if (message.body_case() != Message::BODY_NOT_SET || (state.has_leader && message.has_leader())) {
+    state.send_message(state.make_message(MemberId{message.sender_id()}));
+  }
+  return false;
+}
+
+// True if this log is a prefix of every log of the sender's generation.
+bool Node::Implementation::can_join_generation(const Message& message) const {
+  const bool is_later = message.term() > state.get_term();
+  if (state.log.get_last_index() == 0) {
+    return !state.has_leader && (is_later || has_sender_a_leader(message));
+  }
+  // Each replica of a restore proposes a generation, and all take the highest.
+  return is_later && state.is_unused_restore() &&
+         decode_position(message.restored_position()) == state.log.get_last_position();
+}
+
+bool Node::Implementation::must_yield_to_generation(BrainTime now, const Message& message) const {
+  const QuorumClaim own_claim{get_generation(state.get_term()), state.quorum_start_time_s};
+  const bool has_never_had_leader =
+      state.log.get_last_position().term <= get_first_term(own_claim.generation);
+  if (!has_sender_a_leader(message)) {
+    return has_never_had_leader && recovery && recovery->has_majority_in_other_generations();
+  }
+  const QuorumClaim sender_claim{get_generation(message.term()),
+                                 message.has_quorum_start_time_s()
+                                     ? std::optional(message.quorum_start_time_s())
+                                     : std::nullopt};
+  if (has_precedence(sender_claim, own_claim)) {
+    return true;
+  }
+  if (sender_claim.generation > own_claim.generation) {
+    return now - leader_presence_time_ > 2 * state.options.max_election_timeout;
+  }
+  return has_never_had_leader;
+}
+
+// A brain that is not a member may run another history, which nothing else would reach.
+void Node::Implementation::announce_leadership(BrainTime now) {
+  if (now < announcement_time_) {
+    return;
+  }
+  announcement_time_ = now + state.options.max_election_timeout / 4;
+  std::set<MemberId> receiver_ids(state.seed_members.begin(), state.seed_members.end());
+  for (const proto::RaftIncarnation& incarnation : state.get_hard_state().incarnations()) {
+    receiver_ids.insert(MemberId{incarnation.member_id()});
+  }
+  receiver_ids.erase(state.get_id());
+  for (const MemberId member_id : get_members(state.log.get_configuration())) {
+    receiver_ids.erase(member_id);
+  }
+  for (const MemberId receiver_id : receiver_ids) {
+    state.send_message(state.make_message(receiver_id));
+  }
+}
+
+Result<> Node::Implementation::force_recovery(BrainTime now) {
+  if (leader || election.has_live_leader(now)) {
+    return Error{fmt::format("the group has a leader, member_id={}",
+                             election.get_leader_id().value_or(state.get_id()).value)};
+  }
+  const Duration collection_time = state.options.max_election_timeout;
+  std::uint32_t generation =
+      get_next_generation(get_generation(state.get_term()), wall_time + collection_time);
+  // Members take turns by the second, so that two that cannot reach each other choose differently.
+  const std::vector<MemberId> members = get_members(state.log.get_configuration());
+  const auto own_entry = std::ranges::find(members, state.get_id());
+  while (own_entry != members.end() && members[generation % members.size()] != *own_entry) {
+    ++generation;
+  }
+  if (generation > kMaxGeneration) {
+    return Error{fmt::format("generation={} exceeds the limit of {}", generation, kMaxGeneration)};
+  }
+  // The delay has a limit, because the clock can be behind the current generation.
+  const Duration delay = std::min<Duration>(WallTime{generation * 1s} - wall_time,
+                                            collection_time + (std::ssize(members) + 1) * 1s);
+  start_recovery(now);
+  forced_generation_ = generation;
+  recovery->force_completion(now, now + delay);
+  return {};
+}
+
+// Makes this member the only voter. The others become obsolete when they see the new term, so they
+// must not see it before it is synced here.
+void Node::Implementation::start_generation(BrainTime now, const std::vector<MemberId>& members) {
+  step_down(now);
+  state.edit_hard_state().set_term(get_first_term(forced_generation_));
+  state.quorum_start_time_s = forced_generation_;
+  Entry entry;
+  entry.set_term(state.get_term());
+  *entry.mutable_configuration() =
+      make_next_configuration(state.log.get_configuration(), {state.get_id()}, members);
+  state.log.append_entry(std::move(entry));
+  election.start_election(now);
+  state.suspend_messages();
+}
+
+}  // namespace fleetbrain::raft

@@ -1,0 +1,126 @@
+"""Restores, forced recoveries and lost members must leave one ledger, with the right data."""
+
+import shutil
+from collections.abc import Callable, Iterable
+from pathlib import Path
+
+import pytest
+
+from local_cluster import LocalCluster, wait_until
+from test_ledger_operations import TASKS, get_status, read_task_states, restore_backup
+
+FORCE_RECOVERY = ("ledger", "force-recover", "north", "--accept-data-loss")
+
+
+def submit_tasks(cluster: LocalCluster, prefix: str, task_count: int) -> dict[str, str]:
+    """Returns the expected state of each new task."""
+    tasks = [{"id": f"{prefix}-{index}"} for index in range(task_count)]
+    wait_until(lambda: cluster.send_request("POST", TASKS, {"tasks": tasks}).status == 200)
+    return {task["id"]: "queued" for task in tasks}
+
+
+def restore_brains(cluster: LocalCluster, path: Path, brain_ids: Iterable[int]) -> None:
+    for brain_id in brain_ids:
+        cluster.stop_brain(brain_id)
+        shutil.rmtree(cluster.get_data_directory(brain_id))
+        restore_backup(cluster, path, brain_id)
+    cluster.start_brains()
+
+
+def get_quarantined_stores(cluster: LocalCluster) -> list[list[int]]:
+    return [replica["quarantined_stores"] for replica in get_status(cluster)["replicas"]]
+
+
+@pytest.fixture(name="backup_path")
+def create_backup(cluster: LocalCluster, tmp_path: Path) -> Path:
+    submit_tasks(cluster, "old", 2)
+    cluster.run_command("ledger", "backup", "north", tmp_path / "north.backup")
+    return tmp_path / "north.backup"
+
+
+def test_verify_accepts_only_a_complete_backup(cluster: LocalCluster, backup_path: Path) -> None:
+    cluster.stop_brains()
+    verify = ("ledger", "backup", "verify", backup_path)
+    summary = cluster.run_json_command(*verify)
+    assert (summary["site"], summary["tasks"], summary["picks"]) == ("north", 2, 0)
+    content = backup_path.read_bytes()
+    for bad_content, expected_text in [(content[:-1], "truncated"), (b"", "not a fleetbrain"),
+                                       (content[:-40] + b"?" * 40, "damaged"),
+                                       (content + content, "after its last frame")]:
+        backup_path.write_bytes(bad_content)
+        assert expected_text in cluster.run_command(*verify, expected_status=1).stderr
+
+
+def test_restore_on_one_replica_loses_nothing(cluster: LocalCluster, backup_path: Path) -> None:
+    expected_states = read_task_states(cluster) | submit_tasks(cluster, "new", 100)
+    restore_brains(cluster, backup_path, [1])
+    assert get_status(cluster)["generation"] == 0
+    assert get_quarantined_stores(cluster) == [[], [1], []]
+    assert read_task_states(cluster) == expected_states
+
+
+def test_each_restore_of_one_backup_has_a_higher_generation(cluster: LocalCluster,
+                                                            backup_path: Path) -> None:
+    restore_brains(cluster, backup_path, range(3))
+    first_generation = get_status(cluster)["generation"]
+    restore_brains(cluster, backup_path, range(3))
+    assert get_status(cluster)["generation"] > first_generation > 0
+    response = cluster.send_request("GET", f"/v1/sites/north/picks?after={first_generation}-3")
+    assert response.status == 400
+    assert f"generation {first_generation}" in response.parse_json()["detail"]
+
+
+def test_second_forced_history_is_quarantined_and_can_be_reinstated(cluster: LocalCluster) -> None:
+    generations, states = [], []
+    for brain_id in (0, 1):
+        cluster.stop_brains()
+        cluster.start_brain(brain_id)
+        generations.append(cluster.run_json_command(*FORCE_RECOVERY)["generation"])
+        states.append(submit_tasks(cluster, f"brain-{brain_id}", 3))
+    assert generations[0] < generations[1]
+    cluster.start_brain(0)
+    directory = cluster.get_data_directory(0)
+    wait_until(lambda: get_quarantined_stores(cluster)[0])
+    assert get_status(cluster)["leader"] == 1
+    assert read_task_states(cluster) == states[1]
+
+    reinstate = ("ledger", "reinstate", "north", "--id", 0, "--data-directory", directory)
+    assert "another process" in cluster.run_command(*reinstate, 1, expected_status=1).stderr
+    cluster.stop_brains()
+    assert "stores are [1]" in cluster.run_command(*reinstate, 7, expected_status=1).stderr
+    cluster.run_command(*reinstate, 1)
+    cluster.start_brain(0)
+    assert read_task_states(cluster) == states[0]
+    assert get_quarantined_stores(cluster)[0] == [2]
+
+
+@pytest.mark.parametrize("replica_count, restarted_ids", [(5, [0, 1, 2, 3]), (3, [0])])
+def test_declaring_a_member_lost_keeps_tasks_queued(
+        create_cluster: Callable[..., LocalCluster], replica_count: int,
+        restarted_ids: list[int]) -> None:
+    cluster = create_cluster(brain_count=replica_count, replica_count=replica_count)
+    cluster.bootstrap_brains()
+    cluster.start_brains()
+    expected_states = submit_tasks(cluster, "task", 500)
+    lost_id = replica_count - 1
+    declare_lost = ("ledger", "declare-lost", "north", "--disks-not-rolled-back")
+    for brain_id in [lost_id, *restarted_ids]:
+        cluster.stop_brain(brain_id)
+    for brain_id in restarted_ids[1:]:
+        cluster.start_brain(brain_id)
+    assert "brain 0 does not run" in cluster.run_command(*declare_lost, lost_id,
+                                                         expected_status=1).stderr
+    if replica_count == 3:
+        assert "only 1 of 3" in cluster.run_command(*declare_lost, "0,2", expected_status=1).stderr
+    cluster.start_brain(0)
+    for arguments, expected_text in [((*declare_lost[:-1], lost_id), declare_lost[-1]),
+                                     ((*declare_lost, f"1,{lost_id}"), "brain 1 is not lost")]:
+        assert expected_text in cluster.run_command(*arguments, expected_status=1).stderr
+    assert get_status(cluster)["leader"] is None
+    for _ in range(2):
+        status = cluster.run_json_command(*declare_lost, lost_id)
+        assert (status["generation"], status["members"]) == (0, list(range(lost_id)))
+    cluster.stop_brains()
+    for brain_id in range(lost_id):
+        cluster.start_brain(brain_id)
+    assert read_task_states(cluster) == expected_states
