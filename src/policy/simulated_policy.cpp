@@ -2,7 +2,7 @@
 
 #include "common/check.h"
 #include "policy/batch_delay.h"
-#include "policy/toy_planner.h"
+#include "policy/input_effect.h"
 
 namespace fleetbrain {
 
@@ -10,11 +10,21 @@ Result<> SimulatedPolicy::compute_chunks(std::span<const PolicyInput> inputs,
                                          std::span<Trajectory> chunks) {
   CHECK(inputs.size() == chunks.size());
   const auto start_time = std::chrono::steady_clock::now();
-  for (std::size_t index = 0; index < inputs.size(); ++index) {
-    toy_arm::plan_chunk(inputs[index], chunks[index]);
-  }
   std::unique_lock lock(mutex_);
-  const auto end_time = start_time + draw_batch_delay(config_, inputs.size(), random_);
+  const Duration delay = draw_batch_delay(config_, inputs.size(), random_);
+  lock.unlock();
+  batch_ = simulate_batch(inputs, chunks, delay);
+  RETURN_IF_ERROR(wait_until(start_time + batch_.duration));
+  return batch_.result;
+}
+
+Result<> SimulatedPolicy::warm_up() {
+  return batch_.result ? Result<>()
+                       : wait_until(std::chrono::steady_clock::now() + kSimulatedRestartTime);
+}
+
+Result<> SimulatedPolicy::wait_until(std::chrono::steady_clock::time_point end_time) {
+  std::unique_lock lock(mutex_);
   if (std::chrono::steady_clock::now() < end_time) {
     cancelled_.wait_until(lock, end_time, [this] { return is_cancelled_; });
   }

@@ -6,7 +6,7 @@
 
 #include "common/random.h"
 #include "config/cluster_config.h"
-#include "fleetbrain/policy.h"
+#include "policy/simulated_batch.h"
 
 namespace fleetbrain {
 
@@ -17,15 +17,22 @@ class SimulatedPolicy final : public Policy {
   SimulatedPolicy(const SimulatedPolicyConfig& config, std::uint64_t random_seed)
       : config_(config), random_(random_seed) {}
 
-  Result<> warm_up() override { return {}; }
+  Result<> warm_up() override;
   Result<> compute_chunks(std::span<const PolicyInput> inputs,
                           std::span<Trajectory> chunks) override;
+  [[nodiscard]] std::span<const InputFault> get_input_faults() const override {
+    return batch_.faults;
+  }
   void cancel_calls() override;
 
   // Applies from the next batch. May be called from any thread.
   void update_config(const SimulatedPolicyConfig& config);
 
  private:
+  // Fails once the policy is cancelled.
+  Result<> wait_until(std::chrono::steady_clock::time_point end_time);
+
+  SimulatedBatch batch_;  // The newest.
   std::mutex mutex_;
   std::condition_variable cancelled_;
   SimulatedPolicyConfig config_;

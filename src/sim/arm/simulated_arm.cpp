@@ -163,6 +163,11 @@ Result<> SimulatedArm::capture_observation(
   thread_local Tensor scene_tensor;
   toy_arm::encode_scene(cell_.get_scene(), scene_tensor);
   encode_tensor(scene_tensor, *tensors.Add());
+  if (input_effect_) {
+    proto::Tensor& effect = *tensors.Add();
+    effect.mutable_name()->assign(kInputEffectTensorName);
+    effect.mutable_data()->assign(1, static_cast<char>(*input_effect_));
+  }
   const std::size_t observation_bytes = context_.scenario.control.observation_bytes;
   if (observation_bytes > scene_tensor.data.size()) {
     proto::Tensor& image = *tensors.Add();

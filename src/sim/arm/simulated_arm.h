@@ -73,6 +73,9 @@ class SimulatedArm final : private RobotEnvironment {
   // Duration::max() if there is none.
   [[nodiscard]] Duration get_next_deadline() const;
 
+  // Makes the arm's observations bad inputs of the simulated policy.
+  void set_input_effect(std::optional<InputEffect> effect) { input_effect_ = effect; }
+
   // Call it for each packet that a brain sends to this arm, whether or not the link delivers it.
   void count_downlink_bytes(std::size_t size) { traffic_.downlink_bytes += size; }
 
@@ -127,6 +130,7 @@ class SimulatedArm final : private RobotEnvironment {
   std::shared_ptr<const RobotOptions> options_;
   RobotCredentials credentials_;
   Duration permit_lead_time_;
+  std::optional<InputEffect> input_effect_;
   Duration next_motion_flush_time_{};
   std::uint64_t placed_item_count_ = 0;
 };

@@ -240,7 +240,9 @@ Availability::Availability(const RunContext& context)
           brain.is_reachable() ? get_timely_capacity_hz(*context.scenario, brain.slow_factor) : 0;
       segment.usable_brains.push_back(brain.is_reachable() && brain.slow_factor <= 1);
     }
-    segment.is_overloaded = reachable_capacity_hz < get_demand_hz(context, segment.interval.start);
+    segment.spare_worker_count =
+        (reachable_capacity_hz - get_demand_hz(context, segment.interval.start)) /
+        brain_capacity_hz * context.scenario->brains.worker_count;
     for (QuorumModel& ledger : ledgers) {
       segment.site_quorums.push_back(ledger.advance_through(segment.interval, brains));
     }
@@ -256,7 +258,9 @@ double Availability::get_chunk_capacity(const Interval& interval) const {
   return chunk_count;
 }
 
-bool Availability::is_overloaded(Duration time) const { return find_segment(time).is_overloaded; }
+bool Availability::is_overloaded(Duration time, std::uint32_t failed_worker_count) const {
+  return find_segment(time).spare_worker_count < failed_worker_count;
+}
 
 bool Availability::is_brain_usable(std::uint32_t brain, Duration time) const {
   const std::vector<bool>& usable_brains = find_segment(time).usable_brains;

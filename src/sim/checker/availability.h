@@ -16,8 +16,9 @@ class Availability {
 
   // The chunks that the running brains could compute in `interval`.
   [[nodiscard]] double get_chunk_capacity(const Interval& interval) const;
-  // Whether the brains that robots can reach have less capacity than the nominal demand.
-  [[nodiscard]] bool is_overloaded(Duration time) const;
+  // Whether the brains that robots can reach have less capacity than the nominal demand, without
+  // `failed_worker_count` of their workers.
+  [[nodiscard]] bool is_overloaded(Duration time, std::uint32_t failed_worker_count = 0) const;
   // Whether the brain runs at full speed and robots can reach it.
   [[nodiscard]] bool is_brain_usable(std::uint32_t brain, Duration time) const;
   // Whether the site's ledger can commit a robot's request.
@@ -44,7 +45,7 @@ class Availability {
   struct Segment {
     Interval interval;
     double capacity_hz = 0;
-    bool is_overloaded = false;
+    double spare_worker_count = 0;  // Negative in overload.
     std::vector<bool> usable_brains;
     std::vector<bool> site_quorums;
   };

@@ -67,6 +67,7 @@ class ShardChecker {
     totals.fleet.robots += robot.robot < context_.robots.size() ? 1 : 0;
     check_motion_safety(robot, totals);
     check_recovery(robot, availability_, totals);
+    check_input_isolation(robot, availability_, totals);
     measure_ticks(robot, totals);
     measure_exchanges(robot, totals);
   }

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "sim/checker/bad_input_model.h"
 #include "sim/checker/robot_checks.h"
 
 namespace fleetbrain::sim {
@@ -37,6 +38,9 @@ class RecoveryCheck {
     link_faults_ = robot.degraded_times;
     for (const Interval& gap : robot.link_gaps) {
       link_faults_.add_interval(gap);
+    }
+    for (const Interval& interval : robot.bad_input_times) {
+      link_faults_.add_interval(interval);
     }
     // The ledger fences one of two copies of a robot for good, and either may be that one.
     if (robot.robot >= robot.context.robots.size()) {
@@ -114,8 +118,10 @@ class RecoveryCheck {
   }
 
   [[nodiscard]] bool is_promise_suspended(const Boot& boot, Duration time) const {
-    return availability_.is_overloaded(time) ||
-           (!availability_.has_quorum(robot_.identity.site, time) && !has_usable_grant(boot, time));
+    const std::uint32_t failed_worker_count = count_failed_workers(robot_.context, time);
+    return availability_.is_overloaded(time, failed_worker_count) ||
+           (!availability_.has_quorum(robot_.identity.site, time) &&
+            (failed_worker_count > 0 || !has_usable_grant(boot, time)));
   }
 
   // The robot holds the grant of its latest request, and its highest grant.

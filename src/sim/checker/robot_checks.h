@@ -12,6 +12,10 @@ void check_motion_safety(const RobotHistory& robot, Totals& totals);
 // P4 and the recovery figures.
 void check_recovery(const RobotHistory& robot, const Availability& availability, Totals& totals);
 
+// P8 for bad_input faults.
+void check_input_isolation(const RobotHistory& robot, const Availability& availability,
+                           Totals& totals);
+
 // Classifies each tick, and measures plan age and the chunks that ran.
 void measure_ticks(const RobotHistory& robot, Totals& totals);
 

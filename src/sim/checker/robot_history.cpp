@@ -2,6 +2,8 @@
 
 #include <tuple>
 
+#include "sim/checker/bad_input_model.h"
+
 namespace fleetbrain::sim {
 namespace {
 
@@ -99,6 +101,32 @@ void RobotHistory::index_exchanges() {
   }
 }
 
+Duration RobotHistory::get_quarantine_end(const AppliedFault& bad_input) const {
+  constexpr std::uint32_t kQuarantinedReason = 9;
+  // A quarantine is at most the first one's length plus that of all before it, and a robot's
+  // earlier faults and one early trial each double it.
+  Duration max_length =
+      kQuarantineFactor *
+      (get_worker_outage(*context.scenario, *bad_input.fault) + context.scenario->control.horizon);
+  for (const AppliedFault& applied : context.faults) {
+    if (applied.fault->kind == FaultKind::kBadInput && applied.includes_robot(robot)) {
+      max_length = std::min<Duration>(
+          2 * (max_length + std::min<Duration>(applied.interval.get_length(), 1h)), 1h);
+    }
+  }
+  Duration end = bad_input.interval.end;
+  for (const ReplyEvent& reply : events.replies) {
+    if (reply.is_chunk && reply.time > end + kSimulatedBatchTimeout) {
+      break;
+    }
+    if (reply.go_local_reason == kQuarantinedReason &&
+        reply.time <= bad_input.interval.end + max_length) {
+      end = std::max(end, reply.time);
+    }
+  }
+  return end;
+}
+
 void RobotHistory::index_link_faults() {
   for (const RoamingGapEvent& gap : events.roaming_gaps) {
     link_gaps.push_back({gap.time, gap.time + gap.duration});
@@ -109,6 +137,8 @@ void RobotHistory::index_link_faults() {
     if (is_link_fault && kind == FaultKind::kApOutage) {
       link_gaps.push_back(applied.interval);
       outages.add_interval(applied.interval);
+    } else if (kind == FaultKind::kBadInput && applied.includes_robot(robot)) {
+      bad_input_times.push_back({applied.interval.start, get_quarantine_end(applied)});
     } else if (is_link_fault ||
                ((kind == FaultKind::kRobotPause || kind == FaultKind::kRobotRevoke) &&
                 applied.includes_robot(robot))) {

@@ -71,6 +71,8 @@ class RobotHistory {
   [[nodiscard]] Duration get_scene_end(const RequestEvent& request) const;
   // The highest epoch that a tick has run before `time`.
   [[nodiscard]] std::uint64_t get_adopted_epoch(Duration time) const;
+  // The end of the robot's bad_input fault or, if later, of the quarantine that P8 allows for it.
+  [[nodiscard]] Duration get_quarantine_end(const AppliedFault& bad_input) const;
   [[nodiscard]] std::string get_name() const;
   void report_violation(Totals& totals, Duration time, const char* promise,
                         std::string message) const;
@@ -83,8 +85,9 @@ class RobotHistory {
   std::vector<Boot> boots;
   std::vector<Interval> link_gaps;  // Outages and roaming gaps, not merged.
   IntervalSet outages;
-  IntervalSet degraded_times;  // wifi_degrade and robot_pause.
-  IntervalSet stalled_times;   // Skipped and late ticks.
+  std::vector<Interval> bad_input_times;  // Each until get_quarantine_end.
+  IntervalSet degraded_times;             // wifi_degrade and robot_pause.
+  IntervalSet stalled_times;              // Skipped and late ticks.
 
  private:
   void index_exchanges();

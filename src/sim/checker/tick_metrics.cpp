@@ -15,6 +15,9 @@ class TickClassifier {
     for (const Interval& gap : robot.link_gaps) {
       link_excuses_.add_interval({gap.start + control.horizon - grace, gap.end + grace + 1ns});
     }
+    for (const Interval& interval : robot.bad_input_times) {
+      bad_input_times_.add_interval({interval.start, interval.end + control.horizon});
+    }
     for (const SceneChangeEvent& change : robot.events.scene_changes) {
       scene_excuses_.add_interval({change.time, change.time + grace + 1ns});
     }
@@ -55,6 +58,9 @@ class TickClassifier {
         (interval.start - span.start + kTickPeriod - 1ns) / kTickPeriod;
     for (Duration time = span.start + first_index * kTickPeriod; time < interval.end;
          time += kTickPeriod) {
+      if (bad_input_times_.contains_time(time)) {
+        continue;
+      }
       Counters& counters = totals_.get_bin(time).counters;
       ++counters.ticks;
       counters.late_ticks += time < late_end ? 1 : 0;
@@ -87,6 +93,7 @@ class TickClassifier {
   Totals& totals_;
   IntervalSet link_excuses_;
   IntervalSet scene_excuses_;
+  IntervalSet bad_input_times_;
   std::uint64_t last_sequence_ = 0;
   std::uint64_t max_epoch_ = 0;
   std::uint64_t avoidable_count_ = 0;

@@ -3,6 +3,7 @@
 #include <array>
 #include <string>
 
+#include "sim/fuzz/bad_inputs.h"
 #include "sim/fuzz/operator_faults.h"
 #include "sim/fuzz/scenario_draft.h"
 #include "sim/fuzz/upgrade_stage.h"
@@ -182,6 +183,7 @@ constexpr std::array kStages = {
     &draw_base_scenario,
     &draw_upgrades,
     &draw_operator_faults,
+    &draw_bad_inputs,
 };
 
 }  // namespace

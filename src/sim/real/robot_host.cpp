@@ -152,17 +152,26 @@ class RobotHost final : private ArmNetwork::Receiver {
     for (const std::size_t index : find_arms(event.robots)) {
       if (fault.kind == FaultKind::kRobotJoin) {
         schedule_power_on(index, event.time, DiskState::kKeep);
+        continue;
+      }
+      fault_arms_[event.fault].push_back(index);
+      if (fault.kind == FaultKind::kBadInput) {
+        arms_[index].get_arm().set_input_effect(fault.effect);
       } else {
         arms_[index].power_off();
-        restarting_arms_[event.fault].push_back(index);
       }
     }
   }
 
   void handle_event(const FaultEndEvent& event) {
     network_.end_fault(control_.get_time(), event.fault);
-    for (const std::size_t index : restarting_arms_[event.fault]) {
-      schedule_power_on(index, event.time, scenario_.faults[event.fault].disk);
+    const Fault& fault = scenario_.faults[event.fault];
+    for (const std::size_t index : fault_arms_[event.fault]) {
+      if (fault.kind == FaultKind::kBadInput) {
+        arms_[index].get_arm().set_input_effect(std::nullopt);
+      } else {
+        schedule_power_on(index, event.time, fault.disk);
+      }
     }
   }
 
@@ -220,7 +229,7 @@ class RobotHost final : private ArmNetwork::Receiver {
   std::vector<RobotLocation> locations_;  // Of all robots.
   std::vector<std::uint32_t> robots_;     // Of arms_, ascending.
   std::deque<HostedArm> arms_;
-  std::map<std::uint32_t, std::vector<std::size_t>> restarting_arms_;  // By fault index.
+  std::map<std::uint32_t, std::vector<std::size_t>> fault_arms_;  // By fault index.
   std::int64_t last_slot_ = 0;
   Duration last_receive_time_{};
   Duration next_heartbeat_time_{};  // On the local boot clock.

@@ -7,6 +7,7 @@
 
 #include "config/cluster_config.h"
 #include "fleetbrain/time.h"
+#include "policy/input_effect.h"
 
 // The content of a scenario file. docs/scenarios.md defines each key.
 namespace fleetbrain::sim {
@@ -100,6 +101,7 @@ enum class FaultKind : std::uint8_t {
   kRobotRestart,
   kRobotJoin,
   kTaskBurst,
+  kBadInput,
   // The remaining kinds need virtual time.
   kDiskSlow,        // target, factor, duration: multiplies the sync time.
   kDiskFull,        // target, duration: writes fail.
@@ -147,6 +149,7 @@ struct Fault {
   std::optional<Duration> restart_after;
   bool is_upgrade = false;  // The targets restart with the newest ledger version.
   DiskState disk = DiskState::kKeep;
+  InputEffect effect = InputEffect::kRefuse;
   double factor = 1;
   PartitionPeers peers = PartitionPeers::kAll;
   bool one_way = false;

@@ -14,12 +14,14 @@ inline constexpr double kMaxRobotCount = 1'000'000;
 
 // In the order of the enumerators.
 inline const std::vector<std::string_view> kFaultNames = {
-    "ap_outage",       "wifi_degrade",  "brain_pause",   "brain_kill",    "brain_slow",
-    "brain_zombie",    "brain_drain",   "partition",     "clock_jump",    "robot_restart",
-    "robot_join",      "task_burst",    "disk_slow",     "disk_full",     "brain_clone",
-    "robot_clone",     "config_change", "member_change", "ledger_backup", "ledger_restore",
-    "forced_recovery", "robot_revoke",  "robot_pause"};
+    "ap_outage",      "wifi_degrade",    "brain_pause",   "brain_kill",    "brain_slow",
+    "brain_zombie",   "brain_drain",     "partition",     "clock_jump",    "robot_restart",
+    "robot_join",     "task_burst",      "bad_input",     "disk_slow",     "disk_full",
+    "brain_clone",    "robot_clone",     "config_change", "member_change", "ledger_backup",
+    "ledger_restore", "forced_recovery", "robot_revoke",  "robot_pause"};
 inline const std::vector<std::string_view> kDiskNames = {"keep", "empty", "stale", "corrupt"};
+inline const std::vector<std::string_view> kEffectNames = {"refuse", "nan",   "raise",
+                                                           "slow",   "crash", "hang"};
 inline const std::vector<std::string_view> kPeerNames = {"brains", "robots", "all"};
 
 template <typename Keys>
@@ -127,8 +129,8 @@ constexpr bool is_kind(const Fault& fault, Kinds... kinds) {
 
 inline bool has_site_key(const Fault& fault) {
   using enum FaultKind;
-  return is_kind(fault, kApOutage, kWifiDegrade, kRobotRestart, kRobotJoin, kTaskBurst, kRobotClone,
-                 kRobotPause, kRobotRevoke) ||
+  return is_kind(fault, kApOutage, kWifiDegrade, kBadInput, kRobotRestart, kRobotJoin, kTaskBurst,
+                 kRobotClone, kRobotPause, kRobotRevoke) ||
          is_ledger_procedure(fault);
 }
 
@@ -167,6 +169,8 @@ void visit_keys(Keys& keys, Fault& fault) {
   } else if (fault.kind == kPartition) {
     keys.require_key("peers").visit_keyword("peers", fault.peers, kPeerNames);
     keys.visit_boolean("one_way", fault.one_way);
+  } else if (fault.kind == kBadInput) {
+    keys.require_key("effect").visit_keyword("effect", fault.effect, kEffectNames);
   } else if (fault.kind == kClockJump) {
     keys.require_key("offset_ms").visit_number("offset_ms", fault.offset, -1e12, 1e12);
   } else if (fault.kind == kConfigChange) {

@@ -6,7 +6,6 @@
 
 #include "common/prefetch.h"
 #include "policy/batch_delay.h"
-#include "policy/toy_planner.h"
 #include "sim/virtual/ledger_process.h"
 #include "sim/world/random_streams.h"
 
@@ -25,6 +24,8 @@ BrainShard::BrainShard(VirtualContext& context, std::uint32_t machine)
       queue_(context.network.brain_queues[machine]),
       random_(make_random(context.scenario.seed, RandomStream::kBrain, machine)),
       worker_results_(context.scenario.brains.worker_count, std::vector<Trajectory>{}),
+      worker_batches_(worker_results_.size()),
+      effect_delays_(worker_results_.size()),
       completion_times_(worker_results_.size(), Duration::max()) {}
 
 void BrainShard::run_window() {
@@ -86,7 +87,9 @@ void BrainShard::set_batch_time_factor(Duration now, double factor) {
   const double change = factor / std::exchange(batch_time_factor_, factor);
   for (std::size_t worker = 0; change != 1 && worker < completion_times_.size(); ++worker) {
     if (completion_times_[worker] != Duration::max()) {
-      schedule_completion(worker, scale_duration(completion_times_[worker] - now, change));
+      const Duration remainder = completion_times_[worker] - now;
+      const Duration fixed_part = std::min(remainder, effect_delays_[worker]);
+      schedule_completion(worker, scale_duration(remainder - fixed_part, change) + fixed_part);
     }
   }
 }
@@ -116,11 +119,26 @@ void BrainShard::send_datagram(const Endpoint& destination, std::string_view pac
 void BrainShard::start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) {
   std::vector<Trajectory>& chunks = *worker_results_[worker_index];
   chunks.resize(inputs.size());
-  for (std::size_t index = 0; index < inputs.size(); ++index) {
-    toy_arm::plan_chunk(inputs[index], chunks[index]);
-  }
   const Duration delay = draw_batch_delay(context_.scenario.policy.delay, inputs.size(), random_);
-  schedule_completion(worker_index, scale_duration(delay, batch_time_factor_));
+  const SimulatedBatch& batch = worker_batches_[worker_index] =
+      simulate_batch(inputs, chunks, delay);
+  effect_delays_[worker_index] = batch.duration - delay;
+  schedule_completion(worker_index,
+                      scale_duration(delay, batch_time_factor_) + batch.duration - delay);
+}
+
+void BrainShard::finish_batch(std::size_t worker_index) {
+  const BrainTime now = clock_.to_brain_time(now_);
+  // The core starts the worker's next batch while it still reads these results.
+  const SimulatedBatch batch = std::move(worker_batches_[worker_index]);
+  std::swap(finished_result_, worker_results_[worker_index]);
+  if (batch.result) {
+    core_->handle_batch_completion(now, worker_index, finished_result_, {}, batch.faults);
+    return;
+  }
+  core_->handle_batch_completion(now, worker_index, batch.result.error());
+  queue_.push_event(now_ + kSimulatedRestartTime,
+                    {BrainEvent::Kind::kWorkerRestart, start_count_, worker_index});
 }
 
 // Two passes, because the second reads the packets.
@@ -175,9 +193,10 @@ void BrainShard::handle_event(Duration arrival_time, const BrainEvent& event) {
           event.packet);
       break;
     case BrainEvent::Kind::kBatchCompletion:
-      // The core starts the worker's next batch while it still reads this result.
-      std::swap(finished_result_, worker_results_[event.subject]);
-      core_->handle_batch_completion(now, event.subject, finished_result_);
+      finish_batch(event.subject);
+      break;
+    case BrainEvent::Kind::kWorkerRestart:
+      core_->handle_worker_ready(now, event.subject, kSimulatedRestartTime);
       break;
     case BrainEvent::Kind::kLedgerResponse:
       core_->handle_ledger_response(now, event.subject, *event.response);

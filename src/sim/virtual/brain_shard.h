@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "brain/brain_core.h"
+#include "policy/simulated_batch.h"
 #include "sim/virtual/virtual_context.h"
 
 namespace fleetbrain::sim {
@@ -36,6 +37,7 @@ class BrainShard final : private BrainEnvironment {
   void start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) override;
   void submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) override;
 
+  void finish_batch(std::size_t worker_index);
   void prefetch_packets(Duration window_end) const;
   void schedule_completion(std::size_t worker_index, Duration delay);
   void receive_event(BrainEvent event);
@@ -54,6 +56,8 @@ class BrainShard final : private BrainEnvironment {
   std::uint32_t start_count_ = 0;
   std::optional<BrainCore> core_;
   std::vector<Result<std::vector<Trajectory>>> worker_results_;
+  std::vector<SimulatedBatch> worker_batches_;
+  std::vector<Duration> effect_delays_;  // Of those batches. No batch time factor applies to them.
   // Per worker, of the one completion event that counts; Duration::max() while it is idle.
   std::vector<Duration> completion_times_;
   Result<std::vector<Trajectory>> finished_result_ = std::vector<Trajectory>{};

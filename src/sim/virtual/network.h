@@ -25,7 +25,7 @@
 namespace fleetbrain::sim {
 
 struct BrainEvent {
-  enum class Kind : std::uint8_t { kDatagram, kBatchCompletion, kLedgerResponse };
+  enum class Kind : std::uint8_t { kDatagram, kBatchCompletion, kWorkerRestart, kLedgerResponse };
   Kind kind = Kind::kDatagram;
   std::uint32_t start_count = 0;  // Of the process that is addressed; unused by kDatagram.
   std::uint64_t subject = 0;      // The sending robot, the worker or the request id.

@@ -32,8 +32,9 @@ std::optional<Duration> get_fault_length(const Fault& fault) {
 }
 
 bool draws_robots(const Fault& fault) {
-  return fault.kind == FaultKind::kRobotRestart || fault.kind == FaultKind::kRobotPause ||
-         fault.kind == FaultKind::kRobotClone || fault.kind == FaultKind::kRobotRevoke;
+  return fault.kind == FaultKind::kBadInput || fault.kind == FaultKind::kRobotRestart ||
+         fault.kind == FaultKind::kRobotPause || fault.kind == FaultKind::kRobotClone ||
+         fault.kind == FaultKind::kRobotRevoke;
 }
 
 bool is_drawn(const FaultTarget& target) {

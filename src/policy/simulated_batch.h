@@ -1,0 +1,18 @@
+#pragma once
+
+#include "fleetbrain/policy.h"
+
+namespace fleetbrain {
+
+struct SimulatedBatch {
+  Duration duration{};
+  Result<> result;
+  std::vector<InputFault> faults;
+};
+
+// Plans the toy arm's chunks, and applies each input's InputEffect to a batch that would otherwise
+// take `delay`.
+SimulatedBatch simulate_batch(std::span<const PolicyInput> inputs, std::span<Trajectory> chunks,
+                              Duration delay);
+
+}  // namespace fleetbrain
