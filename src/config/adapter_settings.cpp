@@ -37,18 +37,39 @@ std::size_t find_joint_index(const TomlTable& table, std::string_view key, const
   return joint - policy.joints.begin();
 }
 
+OpenpiJoint read_action_joint(const TomlTable& table, const PolicyConfig& policy) {
+  table.require_keys({"joint"});
+  const auto find_number = [&](std::string_view key) {
+    return table.has_key(key) ? std::optional(table.get_number(key, 0)) : std::nullopt;
+  };
+  OpenpiJoint joint{
+      find_joint_index(table, "joint", table.get_string("joint"), policy),
+      table.get_keyword("kind", ActionKind::kPosition, {"position", "delta", "velocity"}),
+      table.get_number("scale", 1), table.get_number("offset", 0), find_number("action_scale")};
+  joint.action_min = find_number("action_min").value_or(joint.action_min);
+  joint.action_max = find_number("action_max").value_or(joint.action_max);
+  joint.threshold = find_number("threshold");
+  if (joint.scale == 0 || joint.action_scale == 0) {
+    table.report_error(joint.scale == 0 ? "scale" : "action_scale",
+                       "expected a value other than 0");
+  }
+  if (joint.action_min >= joint.action_max) {
+    table.report_error("action_max", fmt::format("expected more than action_min={}, found {}",
+                                                 joint.action_min, joint.action_max));
+  }
+  if (joint.threshold && !table.has_error() &&
+      (joint.action_kind != ActionKind::kPosition ||
+       policy.joints[joint.joint_index].type != JointType::kGripper)) {
+    table.report_error("threshold", R"(requires kind = "position" and a joint of type "gripper")");
+  }
+  return joint;
+}
+
 std::vector<OpenpiJoint> read_action_joints(const TomlTable& openpi, const PolicyConfig& policy) {
   std::vector<OpenpiJoint> joints;
   std::set<std::size_t> used_indices;
   for (const TomlTable& table : openpi.get_tables("actions")) {
-    table.require_keys({"joint"});
-    const OpenpiJoint& joint = joints.emplace_back(OpenpiJoint{
-        find_joint_index(table, "joint", table.get_string("joint"), policy),
-        table.get_keyword("kind", ActionKind::kPosition, {"position", "delta", "velocity"}),
-        table.get_number("scale", 1), table.get_number("offset", 0)});
-    if (joint.scale == 0) {
-      table.report_error("scale", "expected a value other than 0");
-    }
+    const OpenpiJoint& joint = joints.emplace_back(read_action_joint(table, policy));
     if (!used_indices.insert(joint.joint_index).second) {
       table.report_error("joint", "the joint is already used by an earlier entry");
     }
@@ -176,6 +197,7 @@ OpenpiSettings read_openpi(const TomlTable& root, const std::filesystem::path& d
   OpenpiSettings settings{from_seconds(1 / table.get_number("action_rate_hz", 1, 0.1, 1000)),
                           read_action_joints(table, cluster.policy)};
   settings.inputs = read_inputs(table, cluster.policy, settings.action_joints);
+  settings.joints = cluster.policy.joints;
   settings.default_prompt = table.get_string("prompt");
   settings.request_timeout =
       table.get_duration("request_timeout_ms", settings.request_timeout, 1, 6e5);

@@ -2,7 +2,9 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <limits>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -37,6 +39,11 @@ struct OpenpiJoint {
   ActionKind action_kind = ActionKind::kPosition;
   double scale = 1;
   double offset = 0;
+  // The remaining members apply to actions only, and are in the model's units.
+  std::optional<double> action_scale;  // Replaces `scale`.
+  double action_min = -std::numeric_limits<double>::infinity();
+  double action_max = std::numeric_limits<double>::infinity();
+  std::optional<double> threshold;  // Each action selects one end of the joint's range.
   bool operator==(const OpenpiJoint&) const = default;
 };
 
@@ -62,7 +69,8 @@ struct OpenpiSettings {
   Duration action_step{};
   std::vector<OpenpiJoint> action_joints;  // In column order.
   std::vector<OpenpiInput> inputs;
-  std::string default_prompt;
+  std::vector<JointSpecification> joints;  // Of the policy.
+  std::string default_prompt;              // Empty for the server's default.
   Duration request_timeout = 2s;
   Duration warm_up_timeout = 300s;
   std::filesystem::path api_key_path;                    // Empty for no key.

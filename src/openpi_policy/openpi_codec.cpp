@@ -152,10 +152,15 @@ Result<> encode_openpi_observation(const OpenpiSettings& settings, const PolicyI
     children[mapping.parent_key].push_back(&mapping);
   }
   message.clear();
-  // The prompt takes the place of the top level in the count of maps.
-  append_token(mp_encode_map, children[""].size() + children.size(), message);
-  append_string("prompt", message);
-  append_string(input.task ? select_prompt(settings, input) : settings.default_prompt, message);
+  // The server applies its default prompt only if the key is absent.
+  const std::string prompt = input.task ? select_prompt(settings, input) : settings.default_prompt;
+  const std::size_t nested_map_count = children.size() - 1;
+  append_token(mp_encode_map, children[""].size() + nested_map_count + (prompt.empty() ? 0 : 1),
+               message);
+  if (!prompt.empty()) {
+    append_string("prompt", message);
+    append_string(prompt, message);
+  }
   for (const auto& [parent_key, mappings] : children) {
     if (!parent_key.empty()) {
       append_string(parent_key, message);

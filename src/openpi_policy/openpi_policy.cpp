@@ -124,11 +124,10 @@ Result<> OpenpiPolicy::compute_chunk(const PolicyInput& input, Trajectory& chunk
     plan_hold(input, chunk);
     return {};
   }
-  resample_actions(settings_, input, *actions, chunk);
-  if (chunk.positions.empty()) {
-    handle_refusal_(input, Error{std::to_string(actions->row_count) +
-                                 " actions do not reach one step beyond the delay of " +
-                                 std::to_string(input.delay / 1ms) + " ms"});
+  if (Result<Trajectory> plan = resample_actions(settings_, input, *actions)) {
+    chunk = *std::move(plan);
+  } else {
+    handle_refusal_(input, plan.error());
   }
   return {};
 }

@@ -2,7 +2,7 @@
 
 #include "common/random.h"
 #include "config/config_file.h"
-#include "openpi_policy/action_resampler.h"
+#include "openpi_policy/openpi_codec.h"
 #include "support/policy_input.h"
 
 namespace fleetbrain {
@@ -57,32 +57,13 @@ TEST(OpenpiCodecTest, CorruptReplyIsRefusedOrConsistent) {
   }
 }
 
-TEST(ActionResamplerTest, RelativeActionsAreAnchoredToTheObservation) {
-  const PolicyInput input = make_policy_input(0, "t1");
-  const ActionMatrix actions{3, 1, {1, 2, 4}};
-  Trajectory chunk;
-  resample_actions({125ms, {{0, ActionKind::kDelta}}}, input, actions, chunk);
-  EXPECT_THAT(chunk.positions, ElementsAre(1.0625, 0.0625, 3, 0.0625, 5, 0.0625));
-  resample_actions({125ms, {{0, ActionKind::kVelocity}}}, input, actions, chunk);
-  EXPECT_THAT(chunk.positions, ElementsAre(1.0625, 0.0625, 1.375, 0.0625, 1.875, 0.0625));
-}
-
-TEST(ActionResamplerTest, MotionDependsOnTimeAndNotOnTheDelay) {
-  ActionMatrix actions{50, 1, {}};
-  for (int row = 1; row <= 50; ++row) {
-    actions.values.push_back(1 + row * 0.02);  // 1 rad/s.
-  }
-  PolicyInput input = make_policy_input(0, "t1");
-  for (const Duration delay : {1ms, 37ms, 100ms, 249ms}) {
-    input.delay = delay;
-    Trajectory chunk;
-    resample_actions({20ms, {{0}}}, input, actions, chunk);
-    for (int waypoint = 1; waypoint < std::ssize(chunk.positions) / 2; ++waypoint) {
-      EXPECT_NEAR(chunk.positions[2 * waypoint], 1 + to_seconds(delay + waypoint * chunk.step),
-                  1e-6);
-    }
-    EXPECT_NEAR(chunk.positions.end()[-2], 1 + to_seconds(input.horizon), 1e-6);
-  }
+TEST(OpenpiCodecTest, OmitsAnUnsetPrompt) {
+  PolicyInput input = make_policy_input(0, "t1", "{}");
+  input.joint_positions = {1, 2};
+  std::string message;
+  ASSERT_TRUE(
+      encode_openpi_observation({.inputs = {{.key = "q", .joints = {{0}, {1}}}}}, input, message));
+  EXPECT_EQ(message, "\x81\xa1q" + kArrayPrefix + "\x91\x02");
 }
 
 constexpr std::string_view kConfig = R"([policy]

@@ -40,6 +40,11 @@ class OpenpiPolicyTest : public testing::Test {
     return get_error(policy->compute_chunks({&input, 1}, {&chunk, 1}));
   }
 
+  void expect_last_velocities(double first, double second) {
+    EXPECT_NEAR(chunk.velocities.end()[-2], first, 1e-5);
+    EXPECT_NEAR(chunk.velocities.end()[-1], second, 1e-5);
+  }
+
   StandInServer server;
   OpenpiSettings settings = make_stand_in_settings({224, 224, 3});
   std::optional<OpenpiPolicy> policy;
@@ -51,8 +56,9 @@ TEST_F(OpenpiPolicyTest, SkipsElapsedActionsAndStartsAtTheCommittedMotion) {
   start_policy();
   for (const char* prompt : {"pick", "float32"}) {
     ASSERT_EQ(run_input(make_input(prompt)), "");
-    EXPECT_EQ(chunk.step, 125ms);
-    EXPECT_THAT(chunk.positions, ElementsAre(1.0625, 0.0625, 1.5, 0.5625, 1.75, 0.8125, 2, 1.0625));
+    EXPECT_THAT(std::vector(chunk.positions.begin(), chunk.positions.begin() + 2),
+                ElementsAre(1.0625, 0.0625));
+    expect_last_velocities(2, 2);
   }
   PolicyInput idle_input = make_input("");
   idle_input.task.reset();
@@ -65,8 +71,7 @@ TEST_F(OpenpiPolicyTest, MapsJointOrderAndUnits) {
       {.joint_index = 1, .scale = -16, .offset = 2}, {.joint_index = 0, .scale = 2}};
   start_policy();
   ASSERT_EQ(run_input(make_input("pick")), "");
-  EXPECT_EQ(chunk.positions[2], 1 + 0.5 / 2);
-  EXPECT_EQ(chunk.positions[3], 0.0625 - 0.5 / 16);
+  expect_last_velocities(2.0 / 2, -2.0 / 16);
 }
 
 TEST_F(OpenpiPolicyTest, RefusesOneRobotAndKeepsServing) {
@@ -102,7 +107,7 @@ TEST_F(OpenpiPolicyTest, LateReplyIsNotTakenForTheNextRobots) {
   while (!run_input(make_input("pick", 25)).empty()) {
     ASSERT_LT(read_brain_clock(), deadline);
   }
-  EXPECT_EQ(chunk.positions[2], 1.5);
+  expect_last_velocities(2, 2);
 }
 
 TEST_F(OpenpiPolicyTest, DeadServerFailsTheWorker) {

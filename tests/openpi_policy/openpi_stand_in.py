@@ -25,10 +25,30 @@ SLOW_CALL_S = 1.5
 API_KEY = "stand-in-key"
 
 
+def infer_droid(observation: dict[str, Any]) -> dict[str, Any]:
+    shapes = {key.removeprefix("observation/"): value.shape for key, value in observation.items()}
+    assert shapes == {
+        "joint_position": (7,), "gripper_position": (1,), "exterior_image_1_left": (224, 224, 3),
+        "wrist_image_left": (224, 224, 3)}
+    assert -1e-3 < observation["observation/gripper_position"][0] <= 1
+    return {"actions": np.tile([0.01] * 7 + [0.6], (15, 1))}
+
+
+def infer_aloha(observation: dict[str, Any]) -> dict[str, Any]:
+    assert observation.keys() == {"state", "images"} and observation["state"].shape == (14,)
+    assert {key: image.shape for key, image in observation["images"].items()} == dict.fromkeys(
+        ["cam_high", "cam_left_wrist", "cam_right_wrist"], (3, 224, 224))
+    return {"actions": np.full((50, 14), 0.1)}
+
+
 class StandInModel:
     def infer(self, observation: dict[str, Any]) -> dict[str, Any]:
         """Row i is the state plus (i + 1) times the last pixel / 100, and one extra column."""
-        prompt, state = observation["prompt"], observation["state"]
+        if "images" not in observation:
+            return infer_droid(observation)
+        if "cam_high" in observation["images"]:
+            return infer_aloha(observation)
+        prompt, state = observation.get("prompt"), observation["state"]
         image = observation["images"]["wrist"]
         assert state.dtype == np.float32 and image.dtype == np.uint8 and image.ndim == 3
         if prompt == "raise":

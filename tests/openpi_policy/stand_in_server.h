@@ -36,6 +36,8 @@ inline OpenpiSettings make_stand_in_settings(const std::vector<std::uint32_t>& i
           .action_joints = {{0}, {1}},
           .inputs = {{.key = "state", .joints = {{0}, {1}}},
                      {"wrist", "images", {}, {"camera", ElementType::kUint8, image_shape}}},
+          .joints = {{"a", JointType::kRevolute, -50, 50, 100, 1e4},
+                     {"b", JointType::kRevolute, -50, 50, 100, 1e4}},
           .request_timeout = 60s};
 }
 
