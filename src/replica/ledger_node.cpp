@@ -276,15 +276,26 @@ class LedgerNode::Implementation {
         });
   }
 
+  // The report names the members that this brain last heard of, so that a survey finds them.
+  proto::LedgerResponse make_absence_response(SiteId site_id) {
+    proto::LedgerResponse response = make_error_response(
+        proto::LedgerResponse::STATUS_NOT_FOUND,
+        fmt::format("brain {} has no replica of the site", context_.brain_id.value));
+    proto::ReplicaReport& report = *response.mutable_admin_reply()->mutable_report();
+    *report.mutable_members() = router_.get_member_hint(site_id).members();
+    for (const std::uint32_t store_number : disk_.list_quarantined_stores(site_id)) {
+      report.add_quarantined_stores(store_number);
+    }
+    return response;
+  }
+
   void serve_request(BrainTime now, BrainId client_id, const proto::LedgerRequest& request,
                      LedgerCallback callback) {
     const SiteId site_id{request.site_id()};
     ReplicaSupervisor* supervisor = find_supervisor(site_id);
     const bool names_this_brain = request.admin_request().has_brain_id();
     if (names_this_brain && supervisor == nullptr) {
-      callback(now, make_error_response(proto::LedgerResponse::STATUS_NOT_FOUND,
-                                        fmt::format("brain {} has no replica of the site",
-                                                    context_.brain_id.value)));
+      callback(now, make_absence_response(site_id));
     } else if (!names_this_brain && (supervisor == nullptr || !supervisor->is_serving())) {
       if (client_id != context_.brain_id) {
         answer_leader_query(now, client_id, site_id);
