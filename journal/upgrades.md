@@ -29,6 +29,10 @@ gating, and not what the old binary does with new wire fields. Only the `upgrade
 The first chunk now passes the same read barrier as every other read. Comparing replicas' indexes in
 the CLI was rejected, because it repeats that barrier less well, and misses users of the HTTP route.
 
+To force the case, a leader was paused with SIGSTOP, a task was confirmed by its successor, and the
+snapshot was requested from it just before SIGCONT. The task was missing in 38 of 40 snapshots with
+0.1.0, and in 0 of 40 with the barrier. No request failed.
+
 ## Reloads
 
 `config reload` reported that each brain had read *a* file. Options for the revoked token:
