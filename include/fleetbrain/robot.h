@@ -40,6 +40,10 @@ class RobotRuntime {
   // last blocking call. Makes no system call. Aborts unless `measured_state` has one value per
   // joint. The first call starts from `measured_state`, and later calls from the previous command.
   TickOutput compute_command(RobotTime now, const JointState& measured_state) noexcept;
+  // The same for a loop that knows when its cycle was due, such as from the drive's clock. The
+  // intervals of `tick_time`, which has any origin, pace the motion; `now` still decides expiry.
+  TickOutput compute_command(RobotTime now, const JointState& measured_state,
+                             Duration tick_time) noexcept;
   // Voids every chunk and restarts from the next measured state. Call it after something else has
   // moved or stopped the arm.
   void reset_motion() noexcept;
@@ -62,6 +66,9 @@ class RobotRuntime {
 
   // Any thread but the tick thread, because it locks and allocates.
   [[nodiscard]] RobotStatus get_status() const;
+  // True in a forked child. There the runtime has no thread and no descriptor, and is only good for
+  // destruction, which does not affect the parent.
+  [[nodiscard]] bool is_inherited() const noexcept;
 
  private:
   class Implementation;

@@ -1,8 +1,10 @@
 #include "python_runtime.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "common/numpy_types.h"
+#include "robot/frame_tracker.h"
 
 namespace fleetbrain {
 namespace {
@@ -10,6 +12,14 @@ namespace {
 namespace py = pybind11;
 
 constexpr std::size_t kMaxObservationBytes = 1 << 20;
+
+Duration convert_time(double seconds, const std::string& name) {
+  constexpr double kMaxSeconds = 4e9;  // Any difference of two such times fits a Duration.
+  if (!(std::abs(seconds) <= kMaxSeconds)) {
+    throw py::value_error(name + "=" + std::to_string(seconds) + ", expected a time in seconds");
+  }
+  return from_seconds(seconds);
+}
 
 Tensor convert_tensor(const std::string& name, py::handle value) {
   if (py::isinstance<py::bytes>(value)) {
@@ -48,7 +58,14 @@ PythonRuntime::PythonRuntime(RobotOptions robot_options, RuntimeOptions runtime_
   runtime_ = *std::move(runtime);
 }
 
+void PythonRuntime::check_process() const {
+  if (runtime_ != nullptr && runtime_->is_inherited()) {
+    throw std::runtime_error(runtime_->get_status().refusal);
+  }
+}
+
 RobotRuntime& PythonRuntime::get_runtime() {
+  check_process();
   if (runtime_ == nullptr || is_in_fallback_) {
     throw std::runtime_error(is_in_fallback_ ? "the runtime is running its fallback function"
                                              : "the runtime is closed");
@@ -58,7 +75,9 @@ RobotRuntime& PythonRuntime::get_runtime() {
 
 void PythonRuntime::close_runtime() {
   if (runtime_ != nullptr) {
-    get_runtime();
+    if (is_in_fallback_) {
+      get_runtime();
+    }
     std::unique_ptr<RobotRuntime> runtime = std::move(runtime_);
     const py::gil_scoped_release release;  // The destructor waits for the disk.
     runtime.reset();
@@ -73,26 +92,50 @@ std::span<const double> PythonRuntime::get_values(const NumpyArray& array, const
   return array.get_values();
 }
 
-PythonTickOutput PythonRuntime::compute_command(py::handle positions, py::handle velocities) {
+PythonTickOutput PythonRuntime::compute_command(py::handle positions, py::handle velocities,
+                                                std::optional<double> tick_time_s) {
   const auto position_array = NumpyArray::convert_to_float64(positions);
   const auto velocity_array = NumpyArray::convert_to_float64(velocities);
   const JointState state{get_values(position_array, "positions"),
                          get_values(velocity_array, "velocities")};
-  const TickOutput output = get_runtime().compute_command(read_robot_clock(), state);
+  const RobotTime now = read_robot_clock();
+  const TickOutput output = get_runtime().compute_command(
+      now, state, tick_time_s ? convert_time(*tick_time_s, "tick_time_s") : now.time_since_epoch());
+  if (output.command.positions.empty()) {
+    throw py::value_error(get_runtime().get_status().refusal +
+                          ", and there is no earlier position to hold");
+  }
   return {create_numpy_array(output.command.positions),
           create_numpy_array(output.command.velocities),
           output.source,
           output.epoch.value,
           output.sequence.value,
           output.pick_state,
-          output.task != nullptr ? std::optional(*output.task) : std::nullopt};
+          output.task != nullptr ? std::optional(*output.task) : std::nullopt,
+          output.stop_cause};
 }
 
-void PythonRuntime::set_observation(const py::dict& values) {
+void PythonRuntime::set_observation(const py::dict& values, const CaptureTimes& capture_times_s) {
+  check_process();
+  const RobotTime now = read_robot_clock();
   std::vector<Tensor> tensors;
   std::size_t total_bytes = 0;
   for (const auto& [name, value] : values) {
-    total_bytes += tensors.emplace_back(convert_tensor(py::str(name), value)).data.size();
+    Tensor& tensor = tensors.emplace_back(convert_tensor(py::str(name), value));
+    tensor.capture_time = is_image(tensor) ? now : RobotTime::max();
+    total_bytes += tensor.data.size();
+  }
+  for (const auto& [name, seconds] : capture_times_s) {
+    const std::string parameter = "capture_times_s[\"" + name + "\"]";
+    const auto tensor = std::ranges::find(tensors, name, &Tensor::name);
+    if (tensor == tensors.end()) {
+      throw py::value_error(parameter + " names no tensor of the observation");
+    }
+    tensor->capture_time =
+        seconds ? RobotTime{convert_time(*seconds, parameter)} : RobotTime::max();
+  }
+  if (const auto frame = FrameTracker().find_oldest_frame(now, tensors); !frame) {
+    throw py::value_error(frame.error().message);
   }
   if (total_bytes > kMaxObservationBytes) {
     throw py::value_error("the observation has " + std::to_string(total_bytes) +

@@ -2,6 +2,7 @@
 
 #include <pybind11/pybind11.h>
 
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -20,7 +21,11 @@ struct PythonTickOutput {
   std::uint64_t sequence = 0;
   PickState pick_state = PickState::kIdle;
   std::optional<RobotTask> task;
+  StopCause stop_cause = StopCause::kNone;
 };
+
+// Seconds of the robot's clock by tensor name; std::nullopt for a tensor that does not age.
+using CaptureTimes = std::map<std::string, std::optional<double>>;
 
 // A RobotRuntime for Python; see python/fleetbrain/robot.pyi. Every function requires the GIL,
 // which makes its callers one tick thread. The session thread never takes the GIL.
@@ -29,15 +34,17 @@ class PythonRuntime final : private Fallback {
   PythonRuntime(RobotOptions robot_options, RuntimeOptions runtime_options,
                 pybind11::object fallback);
 
-  PythonTickOutput compute_command(pybind11::handle positions, pybind11::handle velocities);
-  void set_observation(const pybind11::dict& values);
-  // Raises RuntimeError after close_runtime, and inside the fallback function.
+  PythonTickOutput compute_command(pybind11::handle positions, pybind11::handle velocities,
+                                   std::optional<double> tick_time_s);
+  void set_observation(const pybind11::dict& values, const CaptureTimes& capture_times_s);
+  // Raises RuntimeError after close_runtime, in a forked child, and inside the fallback function.
   RobotRuntime& get_runtime();
   void close_runtime();
 
  private:
   void compute_target(RobotTime now, const JointState& measured_state,
                       const JointTarget& target) noexcept override;
+  void check_process() const;
   void call_fallback(const JointState& measured_state, const JointTarget& target);
   [[nodiscard]] std::span<const double> get_values(const NumpyArray& array, const char* name) const;
 

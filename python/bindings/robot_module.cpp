@@ -93,7 +93,8 @@ void bind_values(py::module_& module) {
       .def_readonly("epoch", &PythonTickOutput::epoch)
       .def_readonly("sequence", &PythonTickOutput::sequence)
       .def_readonly("pick_state", &PythonTickOutput::pick_state)
-      .def_readonly("task", &PythonTickOutput::task);
+      .def_readonly("task", &PythonTickOutput::task)
+      .def_readonly("stop_cause", &PythonTickOutput::stop_cause);
 }
 
 void bind_status(py::module_& module) {
@@ -160,8 +161,11 @@ void bind_runtime(py::module_& module) {
            py::kw_only(), "tick_period_s"_a = to_seconds(defaults.tick_period),
            "rate_hz"_a = defaults.rate_hz, "horizon_s"_a = to_seconds(defaults.horizon),
            "access_point"_a = "", "fallback"_a = py::none())
-      .def("compute_command", &PythonRuntime::compute_command, "positions"_a, "velocities"_a)
-      .def("set_observation", &PythonRuntime::set_observation, "tensors"_a)
+      .def("compute_command", &PythonRuntime::compute_command, "positions"_a, "velocities"_a,
+           "tick_time_s"_a = py::none())
+      .def("set_observation", &PythonRuntime::set_observation, "tensors"_a,
+           "capture_times_s"_a = CaptureTimes{})
+      .def_static("read_clock", [] { return to_seconds(read_boot_clock()); })
       .def("reset_motion", forward_method(&RobotRuntime::reset_motion))
       .def("request_permit", forward_method(&RobotRuntime::request_permit))
       .def("use_permit",

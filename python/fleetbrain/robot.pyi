@@ -1,6 +1,6 @@
 """Connects a Python control loop to a fleetbrain cluster. See docs/robot_integration.md."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from os import PathLike
 from typing import Any, ClassVar, Final, TypeAlias, overload
 
@@ -99,6 +99,7 @@ class TickOutput:
     sequence: Final[int]
     pick_state: Final[PickState]
     task: Final[Task | None]
+    stop_cause: Final[StopCause]
 
 
 class Counters:
@@ -147,11 +148,25 @@ class RobotRuntime:
         chunk. If it raises an exception, the arm brakes and sys.unraisablehook is called.
         """
 
-    def compute_command(self, positions: ArrayLike, velocities: ArrayLike) -> TickOutput:
-        """Reads the clock, and returns the command for this tick."""
+    def compute_command(self, positions: ArrayLike, velocities: ArrayLike,
+                        tick_time_s: float | None = None) -> TickOutput:
+        """Reads the clock, and returns the command for this tick.
 
-    def set_observation(self, tensors: dict[str, NDArray[Any] | bytes]) -> None:
-        """Copies the sensor data, at most 1 MiB, that requests carry from now on."""
+        `tick_time_s` is when this cycle was due, on any clock. It paces the motion, not expiry.
+        Raises ValueError until it has been given a finite position of every joint.
+        """
+
+    def set_observation(self, tensors: dict[str, NDArray[Any] | bytes],
+                        capture_times_s: Mapping[str, float | None] = ...) -> None:
+        """Copies the sensor data, at most 1 MiB, that requests carry from now on.
+
+        Images age from this call, and other tensors stay valid. `capture_times_s` overrides that
+        by name: with a time of read_clock(), or with None for a tensor that stays valid.
+        """
+
+    @staticmethod
+    def read_clock() -> float:
+        """Returns the robot's clock, CLOCK_BOOTTIME, in seconds."""
 
     def reset_motion(self) -> None: ...
     def request_permit(self) -> bool: ...

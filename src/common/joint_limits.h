@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cmath>
 #include <limits>
 #include <numbers>
@@ -27,6 +28,14 @@ inline PositionRange get_position_range(const JointSpecification& joint) noexcep
 // Adds whole turns to `angle`, so that it is within half a turn of `reference_angle`.
 inline double unwrap_angle(double angle, double reference_angle) noexcept {
   return angle + kFullTurn * std::rint((reference_angle - angle) / kFullTurn);
+}
+
+// The highest speed at the end of a step from which `acceleration` stops within `distance`, where
+// `distance` is what remains if the step ends at speed 0.
+inline double get_stopping_speed(double distance, double acceleration, double step) {
+  const double half_change = acceleration * step / 2;
+  return std::sqrt(half_change * half_change + 2 * acceleration * std::max(distance, 0.0)) -
+         half_change;
 }
 
 // Fails if the planned `position` is so far outside the joint's range that its unit or its joint

@@ -4,7 +4,6 @@
 #include <cmath>
 
 #include "common/joint_limits.h"
-#include "common/stopping_speed.h"
 
 namespace fleetbrain {
 namespace {

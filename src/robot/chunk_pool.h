@@ -23,6 +23,7 @@ struct ChunkHeader {
   RobotTime expiry_time;
   std::uint64_t scene_version = 0;
   AttemptNumber permitted_attempt;  // The attempt whose permit the request announced.
+  Duration motion_lag{};            // TickGrid::get_lag, as the committed motion assumes it.
 };
 
 struct Chunk {

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "common/check.h"
 #include "common/interpolation.h"
 #include "protocol/conversion.h"
 #include "protocol/refusal.h"
+#include "robot/chunk_validation.h"
 
 namespace fleetbrain {
 namespace {
@@ -112,9 +114,10 @@ void ChunkSession::send_request(RobotTime now) {
   const MotionSnapshot& snapshot = context_.shared.snapshots.get_read_buffer();
   is_waiting_for_tick_ = !snapshot.time || now - *snapshot.time > options.horizon / 2;
   if (is_waiting_for_tick_) {
-    refusal_ = "compute_command is not being called with a finite joint state";
+    request_error_ = "compute_command is not being called with a finite joint state";
     return;
   }
+  request_error_.clear();
   if (is_request_fragmented_ && context_.leases.get_detector().is_owner_silent()) {
     return;
   }
@@ -126,34 +129,41 @@ void ChunkSession::send_request(RobotTime now) {
   newest_sequence_ =
       std::max(newest_sequence_, make_plan_sequence(context_.leases.get_boot_count(), 0));
   ++newest_sequence_.value;
-  const ChunkHeader header{newest_sequence_,
-                           grant.lease,
-                           now,
-                           now + delay,
-                           now + options.horizon,
-                           scene_version_,
-                           context_.attempts.get_permitted_attempt()};
+  ChunkHeader header{newest_sequence_,
+                     grant.lease,
+                     now,
+                     now + delay,
+                     now + options.horizon,
+                     scene_version_,
+                     context_.attempts.get_permitted_attempt(),
+                     snapshot.motion_lag};
   // Shared by all cores of a thread, so that a request allocates nothing and a core stays small.
   thread_local proto::UplinkMessage message;
   if (const auto result = encode_request(header, snapshot, *message.mutable_chunk_request());
       !result) {
-    refusal_ = result.error().message;
+    request_error_ = result.error().message;
     return;
   }
   if (!context_.messenger.send_message(now, grant.endpoint, message, delay)) {
-    refusal_ = "request of " + std::to_string(message.ByteSizeLong()) +
-               " bytes exceeds the limit of " + std::to_string(kMaxMessageBytes);
+    request_error_ = "request of " + std::to_string(message.ByteSizeLong()) +
+                     " bytes exceeds the limit of " + std::to_string(kMaxMessageBytes);
     return;
   }
   is_request_fragmented_ = static_cast<std::size_t>(message.GetCachedSize()) > kMaxPacketBytes;
   ++context_.counters.request_count;
-  std::erase_if(pending_requests_,
-                [&](const PendingRequest& request) { return request.header.expiry_time < now; });
+  std::erase_if(pending_requests_, [&](const PendingRequest& request) {
+    const bool is_expired = request.header.observation_time + options.horizon < now;
+    // The cause is now the missing answer.
+    if (is_expired && request.header.sequence > newest_answered_sequence_) {
+      clear_refusal();
+    }
+    return is_expired;
+  });
   pending_requests_.push_back(
       {header, now + std::min(delay, delay_estimator_.get_overdue_timeout())});
 }
 
-Result<> ChunkSession::encode_request(const ChunkHeader& header, const MotionSnapshot& snapshot,
+Result<> ChunkSession::encode_request(ChunkHeader& header, const MotionSnapshot& snapshot,
                                       proto::ChunkRequest& request) {
   const RobotTime now = header.observation_time;
   *request.mutable_grant() = context_.leases.get_active_grant()->message;
@@ -186,7 +196,26 @@ Result<> ChunkSession::encode_request(const ChunkHeader& header, const MotionSna
   predictor_.predict_motion(snapshot, header, *request.mutable_committed_motion());
   context_.attempts.fill_chunk_request(request);
   request.clear_tensors();
-  return context_.environment.capture_observation(now, *request.mutable_tensors());
+  RETURN_IF_ERROR(context_.environment.capture_observation(now, *request.mutable_tensors()));
+  const SensorFrame frame = context_.environment.get_oldest_frame();
+  if (frame.capture_time >= now) {
+    return {};
+  }
+  header.expiry_time = frame.capture_time + context_.options.horizon;
+  if (header.expiry_time <= header.start_time) {
+    return Error{"stale observation: tensor \"" + std::string(frame.tensor_name) + "\" is " +
+                 std::to_string((now - frame.capture_time) / 1ms) + " ms old, and horizon is " +
+                 std::to_string(context_.options.horizon / 1ms) + " ms"};
+  }
+  return {};
+}
+
+void ChunkSession::clear_refusal() {
+  if (!refusal_.empty()) {
+    refusal_.clear();
+    refusal_reason_ = Reason::REASON_UNSPECIFIED;
+    newest_answer_time_ = {};
+  }
 }
 
 std::optional<ChunkHeader> ChunkSession::claim_request(PlanSequence sequence,
@@ -248,11 +277,17 @@ Result<> ChunkSession::publish_chunk(const ChunkHeader& header,
       !result) {
     return result;
   }
+  // Without a snapshot of its scene, the chunk is void.
+  if (const MotionSnapshot& snapshot = context_.shared.snapshots.get_read_buffer();
+      snapshot.time && header.scene_version == scene_version_) {
+    RETURN_IF_ERROR(fit_trajectory(context_.options.joints, snapshot.get_command(),
+                                   header.start_time - *snapshot.time, chunk->trajectory));
+  }
   estimate_missing_velocities(chunk->trajectory);
   chunk->header = header;
   chunk->header.expiry_time = header.start_time + std::min(header.expiry_time - header.start_time,
                                                            get_valid_duration(chunk->trajectory));
-  if (header.scene_version == scene_version_ && header.sequence > newest_chunk_sequence_) {
+  if (is_chunk_current(header, scene_version_, newest_chunk_sequence_)) {
     newest_chunk_sequence_ = header.sequence;
     gap_end_ = coverage_end_ < header.start_time ? header.start_time
                                                  : std::min(gap_end_, header.start_time);
@@ -334,6 +369,7 @@ void ChunkSession::handle_lease_change(RobotTime now, LeaseKeeper::Change change
   }
   context_.counters.owner_change_count += newest_sequence_ != PlanSequence{} ? 1 : 0;
   delay_estimator_.handle_owner_change();
+  clear_refusal();
   is_orphan_ = change == Change::kNewOwnerAsOrphan;
   for (PendingRequest& request : pending_requests_) {
     request.is_awaited = false;
@@ -355,16 +391,28 @@ bool ChunkSession::is_coverage_short(RobotTime now) const {
 
 SessionState ChunkSession::get_state(RobotTime now) const {
   // The wait for the first chunk of a new scene is not a loss of cloud control.
-  const bool is_served = newest_chunk_sequence_ != PlanSequence{} && refusal_.empty() &&
+  const bool is_refused = !refusal_.empty() || !request_error_.empty();
+  const bool is_served = newest_chunk_sequence_ != PlanSequence{} && !is_refused &&
                          now < newest_answer_time_ + 2 * pacer_.get_period();
   if (now < coverage_end_ || is_served) {
     return SessionState::kCloud;
   }
-  if (!refusal_.empty() && !context_.leases.get_detector().is_owner_silent()) {
+  if (is_refused && !context_.leases.get_detector().is_owner_silent()) {
     return SessionState::kRefused;
   }
   return newest_answered_sequence_ == PlanSequence{} ? SessionState::kStarting
                                                      : SessionState::kNoReply;
+}
+
+Reason::Reason ChunkSession::get_refusal_reason() const {
+  return request_error_.empty() ? refusal_reason_ : Reason::REASON_UNSPECIFIED;
+}
+
+std::string ChunkSession::get_refusal(SessionState state) const {
+  if (state == SessionState::kBooting || state == SessionState::kFenced) {
+    return {};
+  }
+  return request_error_.empty() && state != SessionState::kNoReply ? refusal_ : request_error_;
 }
 
 bool ChunkSession::needs_new_boot() const {

@@ -37,8 +37,9 @@ class ChunkSession {
 
   // Never kBooting or kFenced.
   [[nodiscard]] SessionState get_state(RobotTime now) const;
-  [[nodiscard]] proto::GoLocal::Reason get_refusal_reason() const { return refusal_reason_; }
-  [[nodiscard]] const std::string& get_refusal() const { return refusal_; }
+  [[nodiscard]] proto::GoLocal::Reason get_refusal_reason() const;
+  // Empty unless the cause still applies in `state`.
+  [[nodiscard]] std::string get_refusal(SessionState state) const;
   [[nodiscard]] const DelayEstimator& get_delay_estimator() const { return delay_estimator_; }
   [[nodiscard]] Duration get_period() const { return pacer_.get_period(); }
   // True when the boot's 32-bit counter of sequences is nearly exhausted.
@@ -58,7 +59,9 @@ class ChunkSession {
 
   void advance_next_request(const ChunkHeader& missed_request);
   void send_request(RobotTime now);
-  Result<> encode_request(const ChunkHeader& header, const MotionSnapshot& snapshot,
+  void clear_refusal();
+  // Lowers the header's expiry time if the sensor data is older than the request.
+  Result<> encode_request(ChunkHeader& header, const MotionSnapshot& snapshot,
                           proto::ChunkRequest& request);
   // Removes and returns the record of the request that an answer refers to, unless the answer is
   // unexpected or unauthorized.
@@ -87,7 +90,8 @@ class ChunkSession {
   bool is_request_fragmented_ = false;
   bool is_waiting_for_tick_ = false;
   proto::GoLocal::Reason refusal_reason_ = proto::GoLocal::REASON_UNSPECIFIED;
-  std::string refusal_;
+  std::string refusal_;        // Why the owner's newest answer held no usable chunk.
+  std::string request_error_;  // Why the newest request was not sent.
 };
 
 }  // namespace fleetbrain

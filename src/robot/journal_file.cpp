@@ -19,7 +19,8 @@ Result<JournalFile> JournalFile::open_journal(const std::filesystem::path& path)
     return Error{"\"" + path.string() + "\" does not name a file"};
   }
   const std::string lock_path = path.string() + ".lock";
-  FileDescriptor lock(open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644));
+  ProcessDescriptor lock(
+      [&] { return open(lock_path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0644); });
   if (!lock) {
     return make_system_error("cannot create " + lock_path);
   }
@@ -51,7 +52,8 @@ Result<> JournalFile::write_bytes(JournalWriteMode mode, std::string_view bytes)
   if (mode == JournalWriteMode::kReplace) {
     return replace_file(path_, bytes);
   }
-  const FileDescriptor file(open(path_.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC));
+  const ProcessDescriptor file(
+      [&] { return open(path_.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC); });
   if (!file || !write_all(file.get(), bytes) || fdatasync(file.get()) != 0) {
     return make_system_error("cannot append to " + path_.string());
   }

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/file.h"
+#include "robot/process_descriptor.h"
 #include "robot/robot_environment.h"
 
 namespace fleetbrain {
@@ -21,11 +22,11 @@ class JournalFile {
   Result<> write_bytes(JournalWriteMode mode, std::string_view bytes) const;
 
  private:
-  JournalFile(std::filesystem::path path, FileDescriptor lock, std::string content)
+  JournalFile(std::filesystem::path path, ProcessDescriptor lock, std::string content)
       : path_(std::move(path)), lock_(std::move(lock)), initial_content_(std::move(content)) {}
 
   std::filesystem::path path_;
-  FileDescriptor lock_;  // A separate file, because a replacement changes the journal's inode.
+  ProcessDescriptor lock_;  // A separate file, because a replacement changes the journal's inode.
   std::string initial_content_;
 };
 

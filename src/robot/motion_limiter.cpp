@@ -2,44 +2,28 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
+#include "common/joint_limits.h"
 #include "common/tick_code.h"
+#include "robot/error_correction.h"
+#include "robot/jerk_limit.h"
 
 // Each step has constant acceleration, so position' = position + (velocity + velocity') * step / 2.
 // Choosing velocity' within its bounds therefore also bounds the differences of the positions.
 namespace fleetbrain {
 namespace {
 
-// Share of the acceleration limit that is planned for removing a position error; the rest is left
-// for the target's own acceleration.
-constexpr double kCorrectionShare = 0.5;
-// Share that is planned for stopping before a position limit; the rest absorbs discretization.
-constexpr double kStoppingShare = 0.9;
-
-// The highest speed at the end of a step from which `acceleration` stops within `distance`, where
-// `distance` is what remains if the step ends at speed 0.
-double get_stopping_speed(double distance, double acceleration, double step) {
-  const double half_change = acceleration * step / 2;
-  return std::sqrt(half_change * half_change + 2 * acceleration * std::max(distance, 0.0)) -
-         half_change;
-}
-
-// Returns the velocity, relative to the target's, that removes `error` without overshoot.
-double get_correction(double error, double acceleration, double step, double inverse_step) {
-  const double distance = std::abs(error);
-  if (distance <= acceleration * step * step) {
-    return error * inverse_step;
-  }
-  return std::copysign(get_stopping_speed(distance, acceleration, step), error);
-}
+// A lower speed is rounding error.
+constexpr double kRestSpeed = 1e-14;
 
 // `coasted_position` is the position after a step that ends at velocity 0.
-double limit_near_bounds(const JointSpecification& joint, double velocity, double coasted_position,
-                         double step) {
+double limit_near_bounds(const JointSpecification& joint, const PositionRange& range,
+                         double velocity, double coasted_position, double step) {
   const double acceleration = kStoppingShare * joint.max_acceleration;
   const double speed = std::abs(velocity);
   const double distance =
-      velocity > 0 ? joint.max_position - coasted_position : coasted_position - joint.min_position;
+      velocity > 0 ? range.max_position - coasted_position : coasted_position - range.min_position;
   if (speed * (speed + acceleration * step) <= 2 * acceleration * distance) {
     return velocity;
   }
@@ -49,39 +33,102 @@ double limit_near_bounds(const JointSpecification& joint, double velocity, doubl
 }  // namespace
 
 MotionLimiter::MotionLimiter(std::span<const JointSpecification> joints)
-    : joints_(joints), values_(kBlockCount * joints.size()) {}
+    : joints_(joints),
+      has_jerk_limit_(std::ranges::any_of(
+          joints, [](const JointSpecification& joint) { return joint.max_jerk.has_value(); })),
+      values_((has_jerk_limit_ ? kBlockCount : kAccelerations) * joints.size()) {}
 
 void MotionLimiter::reset_command(const JointState& state) noexcept {
   for (std::size_t joint = 0; joint < joints_.size(); ++joint) {
-    const double max_velocity = joints_[joint].max_velocity;
-    get_block(kPositions)[joint] = state.positions[joint];
-    get_block(kVelocities)[joint] =
-        std::clamp(state.velocities[joint], -max_velocity, max_velocity);
+    reset_joint(joint, state.positions[joint], state.velocities[joint]);
   }
 }
 
-void MotionLimiter::brake_joint(std::size_t joint, double step) noexcept {
+void MotionLimiter::reset_joint(std::size_t joint, double position, double velocity,
+                                double acceleration) noexcept {
+  const double max_velocity = joints_[joint].max_velocity;
+  get_block(kPositions)[joint] = position;
+  get_block(kVelocities)[joint] = std::clamp(velocity, -max_velocity, max_velocity);
+  if (has_jerk_limit_) {
+    get_block(kAccelerations)[joint] = acceleration;
+    get_block(kPreviousTargetVelocities)[joint] = get_block(kVelocities)[joint];
+  }
+}
+
+bool MotionLimiter::is_arm_moving(Duration step) const noexcept {
+  return get_braking_share(to_seconds(step)) < 1;
+}
+
+double MotionLimiter::get_braking_share(double step) const noexcept {
+  double share = 1;
+  for (std::size_t index = 0; index < joints_.size(); ++index) {
+    const JointSpecification& joint = joints_[index];
+    const double velocity = get_block(kVelocities)[index];
+    if (joint.type == JointType::kGripper || std::abs(velocity) < kRestSpeed) {
+      continue;
+    }
+    double deceleration = joint.max_acceleration;
+    if (joint.max_jerk) {
+      const double previous_deceleration =
+          get_block(kAccelerations)[index] * (velocity > 0 ? -1 : 1);
+      deceleration = std::min({deceleration, previous_deceleration + *joint.max_jerk * step,
+                               get_ramp_acceleration(std::abs(velocity), *joint.max_jerk, step)});
+    }
+    share = std::min(share, deceleration * step / std::abs(velocity));
+  }
+  return share;
+}
+
+void MotionLimiter::brake_joint(std::size_t joint, double step, double share) noexcept {
   const double velocity = get_block(kVelocities)[joint];
-  const double max_change = joints_[joint].max_acceleration * step;
-  const double next_velocity = velocity - std::clamp(velocity, -max_change, max_change);
+  double change = -share * velocity;
+  if (joints_[joint].type == JointType::kGripper) {
+    const double max_change = joints_[joint].max_acceleration * step;
+    change = -std::clamp(velocity, -max_change, max_change);
+  } else if (share < 0) {  // A joint is still ramping its acceleration down. None raises its own.
+    const double previous_change = get_block(kAccelerations)[joint] * step;
+    change = std::clamp(change, std::min(previous_change, 0.0), std::max(previous_change, 0.0));
+  }
+  const double next_velocity = velocity + change;
   get_block(kTargetVelocities)[joint] = next_velocity;
   get_block(kTargetPositions)[joint] =
       get_block(kPositions)[joint] + (velocity + next_velocity) * (step / 2);
 }
 
 void MotionLimiter::set_braking_target(Duration step) noexcept {
+  const double share = get_braking_share(to_seconds(step));
   for (std::size_t joint = 0; joint < joints_.size(); ++joint) {
-    brake_joint(joint, to_seconds(step));
+    brake_joint(joint, to_seconds(step), share);
   }
+}
+
+double MotionLimiter::apply_jerk_limit(std::size_t index, double unlimited_velocity,
+                                       double step) noexcept {
+  const double velocity = get_block(kVelocities)[index];
+  const double target_velocity = get_block(kTargetVelocities)[index];
+  const double target_change =
+      target_velocity - std::exchange(get_block(kPreviousTargetVelocities)[index], target_velocity);
+  double& acceleration = get_block(kAccelerations)[index];
+  const std::optional<double> max_jerk = joints_[index].max_jerk;
+  if (!max_jerk) {
+    acceleration = (unlimited_velocity - velocity) / step;
+    return unlimited_velocity;
+  }
+  acceleration = choose_acceleration(
+      joints_[index], *max_jerk, {get_block(kPositions)[index], velocity, acceleration},
+      {get_block(kTargetPositions)[index], target_velocity, target_change / step}, step);
+  const double next_velocity = velocity + acceleration * step;
+  return std::abs(next_velocity) < kRestSpeed ? 0 : next_velocity;
 }
 
 void MotionLimiter::sanitize_fallback_target(Duration step) noexcept {
   const JointTarget target = get_target();
+  const double share = get_braking_share(to_seconds(step));
   for (std::size_t joint = 0; joint < joints_.size(); ++joint) {
     // The sum's square overflows for values that would overflow in advance_command.
     const double magnitude = std::abs(target.positions[joint]) + std::abs(target.velocities[joint]);
     if (joints_[joint].type == JointType::kGripper || !std::isfinite(magnitude * magnitude)) {
-      brake_joint(joint, to_seconds(step));
+      brake_joint(joint, to_seconds(step), share);
     }
   }
 }
@@ -104,6 +151,7 @@ TICK_CODE bool MotionLimiter::advance_command(Duration step_duration,
   bool has_reached_target = true;
   for (std::size_t index = 0; index < joints_.size(); ++index) {
     const JointSpecification& joint = joints_[index];
+    const PositionRange range = get_position_range(joint);
     double& position = get_block(kPositions)[index];
     double& velocity = get_block(kVelocities)[index];
     const double max_change = joint.max_acceleration * step;
@@ -116,13 +164,17 @@ TICK_CODE bool MotionLimiter::advance_command(Duration step_duration,
         get_correction(error, kCorrectionShare * joint.max_acceleration, step, inverse_step);
     next_velocity =
         std::clamp(next_velocity, is_gated ? 0 : -joint.max_velocity, joint.max_velocity);
-    next_velocity = limit_near_bounds(joint, next_velocity, position + velocity * half_step, step);
+    next_velocity =
+        limit_near_bounds(joint, range, next_velocity, position + velocity * half_step, step);
     next_velocity = std::clamp(next_velocity, velocity - max_change, velocity + max_change);
+    if (has_jerk_limit_) [[unlikely]] {
+      next_velocity = apply_jerk_limit(index, next_velocity, step);
+    }
 
     // A joint that starts outside its range moves only toward it.
     position =
         std::clamp(position + (velocity + next_velocity) * half_step,
-                   std::min(joint.min_position, position), std::max(joint.max_position, position));
+                   std::min(range.min_position, position), std::max(range.max_position, position));
     velocity = next_velocity;
     has_reached_target &= std::abs(position - target.positions[index]) <= max_change * step &&
                           std::abs(velocity - target.velocities[index]) <= max_change;

@@ -20,8 +20,12 @@ void MotionPredictor::predict_motion(const MotionSnapshot& snapshot, const Chunk
   slots_ = chunks_.get_published_slots();
   time_ = *snapshot.time;
   is_following_chunk_ = snapshot.is_following_chunk;
-  limiter_.reset_command({snapshot.get_block(MotionSnapshot::kPositions),
-                          snapshot.get_block(MotionSnapshot::kVelocities)});
+  selector_ = snapshot.selector;
+  for (std::size_t joint = 0; joint < options_.joints.size(); ++joint) {
+    limiter_.reset_joint(joint, snapshot.get_block(MotionSnapshot::kPositions)[joint],
+                         snapshot.get_block(MotionSnapshot::kVelocities)[joint],
+                         snapshot.get_block(MotionSnapshot::kAccelerations)[joint]);
+  }
 
   const Duration delay = request.start_time - request.observation_time;
   const std::int64_t segment_count =
@@ -39,33 +43,31 @@ void MotionPredictor::predict_motion(const MotionSnapshot& snapshot, const Chunk
   }
 }
 
-const Chunk* MotionPredictor::find_chunk(const ChunkHeader& request, RobotTime time) const {
-  const Chunk* newest = nullptr;
-  chunks_.visit_chunks(slots_, [&](const Chunk& chunk) {
-    if (chunk.header.start_time <= time && chunk.header.scene_version == request.scene_version &&
-        (newest == nullptr || chunk.header.sequence > newest->header.sequence)) {
-      newest = &chunk;
-    }
-  });
-  return newest != nullptr && time < newest->header.expiry_time ? newest : nullptr;
+const Chunk* MotionPredictor::sample_chunk(const ChunkHeader& request, RobotTime time) {
+  const TickInstant instant{time, request.motion_lag};
+  const Chunk* chunk =
+      selector_.select_chunk(chunks_, slots_, request.scene_version, instant).chunk;
+  if (chunk != nullptr) {
+    sample_trajectory(chunk->trajectory, get_chunk_offset(chunk->header, instant),
+                      limiter_.get_target());
+  }
+  return chunk;
 }
 
 // While the limiter passes the chunks through unchanged, their samples are the prediction.
-// Otherwise the limiter is simulated tick by tick.
+// Otherwise, and always under a jerk limit, the limiter is simulated tick by tick.
 void MotionPredictor::advance_time(const ChunkHeader& request, RobotTime end_time) {
-  const JointTarget target = limiter_.get_target();
-  if (const Chunk* chunk = find_chunk(request, end_time); chunk != nullptr && is_following_chunk_) {
-    sample_trajectory(chunk->trajectory, end_time - chunk->header.start_time, target);
+  if (is_following_chunk_ && !limiter_.has_jerk_limit() &&
+      sample_chunk(request, end_time) != nullptr) {
+    const JointTarget target = limiter_.get_target();
     limiter_.reset_command({target.positions, target.velocities});
     time_ = end_time;
   }
   while (time_ < end_time) {
     const Duration step = std::min(options_.tick_period, end_time - time_);
     time_ += step;
-    const Chunk* chunk = find_chunk(request, time_);
-    if (chunk != nullptr) {
-      sample_trajectory(chunk->trajectory, time_ - chunk->header.start_time, target);
-    } else {
+    const Chunk* chunk = sample_chunk(request, time_);
+    if (chunk == nullptr) {
       limiter_.set_braking_target(step);
     }
     const bool may_close_gripper = chunk != nullptr &&

@@ -19,7 +19,8 @@ class MotionPredictor {
   void prefetch_buffers() const noexcept { limiter_.prefetch_buffers(); }
 
  private:
-  [[nodiscard]] const Chunk* find_chunk(const ChunkHeader& request, RobotTime time) const;
+  // Sets the limiter's target from the chunk that runs at `time`, if there is one.
+  const Chunk* sample_chunk(const ChunkHeader& request, RobotTime time);
   void advance_time(const ChunkHeader& request, RobotTime end_time);
 
   const RobotOptions& options_;
@@ -27,6 +28,7 @@ class MotionPredictor {
   MotionLimiter limiter_;
   // The state of the prediction in progress.
   ChunkPool::SlotMask slots_ = 0;
+  ChunkSelector selector_;
   RobotTime time_;
   bool is_following_chunk_ = false;
 };

@@ -6,6 +6,7 @@
 #include "common/prefetch.h"
 #include "common/tick_code.h"
 #include "robot/ledger_session.h"
+#include "robot/stop_report.h"
 #include "robot/tick_executor.h"
 
 namespace fleetbrain {
@@ -100,9 +101,9 @@ RobotCore::RobotCore(std::shared_ptr<const RobotOptions> options,
 
 RobotCore::~RobotCore() = default;
 
-TICK_CODE TickOutput RobotCore::compute_command(RobotTime now,
-                                                const JointState& measured_state) noexcept {
-  return implementation_->executor.compute_command(now, measured_state);
+TICK_CODE TickOutput RobotCore::compute_command(RobotTime now, const JointState& measured_state,
+                                                Duration tick_time) noexcept {
+  return implementation_->executor.compute_command(now, measured_state, tick_time);
 }
 
 TICK_CODE void RobotCore::prefetch_tick() const noexcept {
@@ -185,14 +186,25 @@ RobotTime RobotCore::get_next_deadline() const {
                    core.messenger.get_next_deadline()});
 }
 
+void RobotCore::add_tick_status(RobotStatus& status) const {
+  fleetbrain::add_tick_status(implementation_->shared, implementation_->options->joints, status);
+}
+
 RobotStatus RobotCore::get_status(RobotTime now) const {
+  RobotStatus status = get_session_status(now);
+  add_tick_status(status);
+  return status;
+}
+
+RobotStatus RobotCore::get_session_status(RobotTime now) const {
   const Implementation& core = *implementation_;
   const auto get_brain_id = [](const std::optional<HeldGrant>& grant) {
     return grant ? grant->lease.brain_id : BrainId{};
   };
+  const SessionState state = core.ledger.get_state(now);
   return {
-      .state = core.ledger.get_state(now),
-      .refusal = core.chunks.get_refusal(),
+      .state = state,
+      .refusal = core.chunks.get_refusal(state),
       .boot_count = core.leases.get_boot_count(),
       .epoch = core.leases.get_active_epoch(),
       .owner_id = get_brain_id(core.leases.get_active_grant()),
@@ -200,8 +212,6 @@ RobotStatus RobotCore::get_status(RobotTime now) const {
       .standby_id = get_brain_id(core.leases.get_standby_grant()),
       .delay = core.chunks.get_delay_estimator().get_delay(),
       .period = core.chunks.get_period(),
-      .tick_count = core.shared.tick_count.load(std::memory_order_relaxed),
-      .fallback_tick_count = core.shared.fallback_tick_count.load(std::memory_order_relaxed),
       .unsaved_outcome_count = core.journal.get_unsaved_outcomes().size(),
       .has_journal_failed = core.journal.has_failed(),
       .counters = core.counters,

@@ -24,7 +24,11 @@ class RobotCore {
   ~RobotCore();
 
   // The tick half: no lock, allocation or I/O. See RobotRuntime for each function's contract.
-  TickOutput compute_command(RobotTime now, const JointState& measured_state) noexcept;
+  TickOutput compute_command(RobotTime now, const JointState& measured_state,
+                             Duration tick_time) noexcept;
+  TickOutput compute_command(RobotTime now, const JointState& measured_state) noexcept {
+    return compute_command(now, measured_state, now.time_since_epoch());
+  }
   // Call it before compute_command if the CPU's caches are cold, as they are after a tick period.
   void prefetch_tick() const noexcept;
   void reset_motion() noexcept;
@@ -40,6 +44,8 @@ class RobotCore {
   void set_accepting_tasks(bool is_accepting) noexcept;
   // True if a function above has left work for the session half: call handle_timeout soon.
   [[nodiscard]] bool has_pending_events() const noexcept;
+  // Completes a result of get_session_status with the tick half's current counters and stop cause.
+  void add_tick_status(RobotStatus& status) const;
 
   // For a thread that runs both halves of many cores: starts to load this core's state into the
   // CPU's cache, so that the cache misses of the next calls overlap.
@@ -51,6 +57,7 @@ class RobotCore {
   void handle_journal_completion(RobotTime now, bool is_synced);
   // RobotTime::max() if there is none. Does not account for has_pending_events.
   [[nodiscard]] RobotTime get_next_deadline() const;
+  [[nodiscard]] RobotStatus get_session_status(RobotTime now) const;
   [[nodiscard]] RobotStatus get_status(RobotTime now) const;
 
  private:

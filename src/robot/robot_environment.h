@@ -14,6 +14,11 @@ enum class JournalWriteMode : std::uint8_t {
   kReplace,  // Atomic: a crash leaves the old or the new content.
 };
 
+struct SensorFrame {
+  std::string_view tensor_name;
+  RobotTime capture_time = RobotTime::max();  // The default stands for data that does not age.
+};
+
 // The outside world of one RobotCore. Only the session half calls it, and no function may call
 // back into the session half of any core.
 class RobotEnvironment : public DatagramSink {
@@ -28,6 +33,8 @@ class RobotEnvironment : public DatagramSink {
       RobotTime /*now*/, google::protobuf::RepeatedPtrField<proto::Tensor>& /*tensors*/) {
     return {};
   }
+  // The oldest data that the newest capture_observation has added.
+  [[nodiscard]] virtual SensorFrame get_oldest_frame() const { return {}; }
 
   // Sees every message that is sent.
   virtual void observe_uplink(RobotTime /*now*/, const Endpoint& /*destination*/,

@@ -2,11 +2,13 @@
 #include <future>
 #include <mutex>
 #include <thread>
+#include <tuple>
 
 #include "common/check.h"
 #include "common/tick_code.h"
 #include "fleetbrain/robot.h"
 #include "protocol/conversion.h"
+#include "robot/frame_tracker.h"
 #include "robot/journal_file.h"
 #include "robot/robot_core.h"
 #include "robot/robot_socket.h"
@@ -15,7 +17,7 @@ namespace fleetbrain {
 namespace {
 
 // compute_command makes no system call, so it cannot wake the session thread. Its events (an
-// adoption, an expired permit) are not urgent, and wait at most this long.
+// adoption, an expired permit, a replan after a stop) are not urgent, and wait at most this long.
 constexpr Duration kMaxWaitTime = 100ms;
 // Bounds the time for which a flood of packets delays the status and the journal.
 constexpr int kMaxReceiveBatchSize = 64;
@@ -44,7 +46,7 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
         socket_(std::move(socket)),
         core_(std::make_shared<const RobotOptions>(std::move(robot_options)), credentials,
               journal_file_.get_initial_content(), random_, *this, options_.fallback),
-        status_(core_.get_status(read_robot_clock())),
+        status_(core_.get_session_status(read_robot_clock())),
         session_thread_([this] { run_session(); }) {}
 
   ~Implementation() override {
@@ -63,9 +65,18 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
     return result;
   }
 
+  bool is_inherited() const noexcept { return !socket_.is_open(); }
+
   RobotStatus get_status() const {
+    // A thread of the parent can have held the mutex at the fork.
+    if (is_inherited()) {
+      return {.state = SessionState::kFenced,
+              .refusal = "the runtime belongs to the parent process"};
+    }
     const std::lock_guard lock(status_mutex_);
-    return status_;
+    RobotStatus status = status_;
+    core_.add_tick_status(status);
+    return status;
   }
 
  private:
@@ -97,7 +108,7 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
   }
 
   void publish_status(RobotTime now) {
-    RobotStatus status = core_.get_status(now);
+    RobotStatus status = core_.get_session_status(now);
     const std::lock_guard lock(status_mutex_);
     status_ = std::move(status);
   }
@@ -138,8 +149,14 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
       RETURN_IF_ERROR(validate_tensor(tensor));
       encode_tensor(tensor, *output.Add());
     }
+    const Result<SensorFrame> frame =
+        frame_tracker_.find_oldest_frame(read_robot_clock(), tensors_);
+    RETURN_IF_ERROR(frame);
+    oldest_frame_ = *frame;
     return {};
   }
+
+  SensorFrame get_oldest_frame() const override { return oldest_frame_; }
 
   RuntimeOptions options_;
   JournalFile journal_file_;
@@ -147,6 +164,8 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
   SecureRandom random_{generate_secret_key()};
   RobotCore core_;
   std::vector<Tensor> tensors_;
+  FrameTracker frame_tracker_;
+  SensorFrame oldest_frame_;
   std::atomic<bool> is_journal_write_done_ = false;
   std::future<bool> journal_write_;
   mutable std::mutex status_mutex_;
@@ -174,13 +193,25 @@ Result<std::unique_ptr<RobotRuntime>> RobotRuntime::start_runtime(RobotOptions r
 RobotRuntime::RobotRuntime(std::unique_ptr<Implementation> implementation)
     : implementation_(std::move(implementation)) {}
 
-RobotRuntime::~RobotRuntime() = default;
+RobotRuntime::~RobotRuntime() {
+  // The threads that the implementation would wait for do not exist in a forked child.
+  if (is_inherited()) {
+    std::ignore = implementation_.release();
+  }
+}
+
+bool RobotRuntime::is_inherited() const noexcept { return implementation_->is_inherited(); }
 
 TICK_CODE TickOutput RobotRuntime::compute_command(RobotTime now,
                                                    const JointState& measured_state) noexcept {
+  return compute_command(now, measured_state, now.time_since_epoch());
+}
+
+TICK_CODE TickOutput RobotRuntime::compute_command(RobotTime now, const JointState& measured_state,
+                                                   Duration tick_time) noexcept {
   RobotCore& core = implementation_->get_core();
   core.prefetch_tick();
-  return core.compute_command(now, measured_state);
+  return core.compute_command(now, measured_state, tick_time);
 }
 
 void RobotRuntime::reset_motion() noexcept { implementation_->get_core().reset_motion(); }

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "common/file.h"
 #include "common/timespec.h"
 
 namespace fleetbrain {
@@ -18,17 +19,17 @@ constexpr int kSendBufferBytes = 2 << 20;
 Result<RobotSocket> RobotSocket::open_socket() {
   constexpr int kType = SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC;
   // Linux accepts AF_INET destinations on a dual-stack socket. A kernel without IPv6 has none.
-  FileDescriptor descriptor(socket(AF_INET6, kType, 0));
+  ProcessDescriptor descriptor([] { return socket(AF_INET6, kType, 0); });
   const int is_ipv6_only = 0;
   if (!descriptor || setsockopt(descriptor.get(), IPPROTO_IPV6, IPV6_V6ONLY, &is_ipv6_only,
                                 sizeof(is_ipv6_only)) != 0) {
-    descriptor = FileDescriptor(socket(AF_INET, kType, 0));
+    descriptor = ProcessDescriptor([] { return socket(AF_INET, kType, 0); });
   }
   if (!descriptor || setsockopt(descriptor.get(), SOL_SOCKET, SO_SNDBUF, &kSendBufferBytes,
                                 sizeof(kSendBufferBytes)) != 0) {
     return make_system_error("cannot open a UDP socket");
   }
-  FileDescriptor event(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
+  ProcessDescriptor event([] { return eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC); });
   if (!event) {
     return make_system_error("cannot open an eventfd");
   }

@@ -3,9 +3,10 @@
 #include <array>
 #include <optional>
 
-#include "common/file.h"
+#include "fleetbrain/result.h"
 #include "fleetbrain/time.h"
 #include "protocol/datagram.h"
+#include "robot/process_descriptor.h"
 
 namespace fleetbrain {
 
@@ -27,13 +28,15 @@ class RobotSocket {
   void wait_for_input(Duration timeout) const;
   // Any thread. Makes one system call, which never blocks.
   void interrupt_wait() const noexcept;
+  // False in a forked child.
+  [[nodiscard]] bool is_open() const noexcept { return static_cast<bool>(socket_); }
 
  private:
-  RobotSocket(FileDescriptor socket, FileDescriptor event)
+  RobotSocket(ProcessDescriptor socket, ProcessDescriptor event)
       : socket_(std::move(socket)), event_(std::move(event)) {}
 
-  FileDescriptor socket_;
-  FileDescriptor event_;
+  ProcessDescriptor socket_;
+  ProcessDescriptor event_;
   std::array<char, kMaxPacketBytes> buffer_{};
 };
 

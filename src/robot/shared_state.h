@@ -5,23 +5,42 @@
 #include <vector>
 
 #include "fleetbrain/robot_types.h"
-#include "robot/chunk_pool.h"
+#include "robot/chunk_selector.h"
 #include "robot/triple_buffer.h"
 
 namespace fleetbrain {
 
 // The state after one tick.
 struct MotionSnapshot {
-  enum Block { kMeasuredPositions, kMeasuredVelocities, kPositions, kVelocities, kBlockCount };
+  enum Block {
+    kMeasuredPositions,
+    kMeasuredVelocities,
+    kPositions,
+    kVelocities,
+    kAccelerations,  // 0 without a jerk limit.
+    kBlockCount,
+  };
 
   [[nodiscard]] std::span<const double> get_block(Block block) const {
     const std::size_t joint_count = values.size() / kBlockCount;
     return {&values[block * joint_count], joint_count};
   }
+  [[nodiscard]] JointState get_command() const {
+    return {get_block(kPositions), get_block(kVelocities)};
+  }
 
-  std::optional<RobotTime> time;    // Absent before the first tick with a finite measured state.
+  std::optional<RobotTime> time;  // Absent while no request may start from this state.
+  Duration motion_lag{};
+  ChunkSelector selector;
   bool is_following_chunk = false;  // The limiter did not alter the running chunk's motion.
   std::vector<double> values;
+};
+
+// Why the tick half has stopped the arm.
+struct alignas(8) StopReport {
+  float value = 0;  // The following error, or the stall in seconds.
+  std::uint16_t joint_index = 0;
+  StopCause cause = StopCause::kNone;
 };
 
 // The session's view of the open attempt.
@@ -67,8 +86,13 @@ struct SharedState {
   ChunkPool chunks;
   TripleBuffer<MotionSnapshot> snapshots;  // Tick to session.
   TripleBuffer<AttemptOffer> offers;       // Session to tick.
+  std::atomic<StopReport> stop_report{};
+  std::atomic<std::uint64_t> invalid_measurement_count = 0;
+  std::atomic<std::uint64_t> following_error_count = 0;
+  std::atomic<std::uint64_t> loop_stall_count = 0;
 };
 
+static_assert(std::atomic<StopReport>::is_always_lock_free);
 static_assert(std::atomic<Epoch>::is_always_lock_free);
 static_assert(std::atomic<AttemptProgress>::is_always_lock_free);
 

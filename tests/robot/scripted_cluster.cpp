@@ -98,13 +98,19 @@ void ScriptedCluster::run_tick() {
   if (!runs_ticks) {
     return;
   }
+  std::array positions = positions_;
+  std::array velocities = velocities_;
+  if (measure_joints) {
+    measure_joints({positions, velocities});
+  }
   const std::size_t allocation_count = get_allocation_count();
-  const TickOutput output = core_->compute_command(now_, {positions_, velocities_});
+  const TickOutput output = core_->compute_command(now_, {positions, velocities});
   tick_allocation_count += get_allocation_count() - allocation_count;
   std::ranges::copy(output.command.positions, positions_.begin());
   std::ranges::copy(output.command.velocities, velocities_.begin());
   ticks.push_back({now_, output.source, output.epoch, output.sequence, output.observation_time,
-                   positions_[kArmJoint], positions_[kGripperJoint], output.pick_state});
+                   positions_[kArmJoint], positions_[kGripperJoint], output.pick_state,
+                   velocities_[kArmJoint], output.stop_cause});
 }
 
 std::size_t ScriptedCluster::count_fallback_ticks(RobotTime start_time) const {

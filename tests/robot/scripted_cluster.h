@@ -43,6 +43,8 @@ struct TickRecord {
   double arm_position = 0;
   double gripper_width = 0;
   PickState pick_state = PickState::kIdle;
+  double arm_velocity = 0;
+  StopCause stop_cause = StopCause::kNone;
 };
 
 // A RobotCore with an ideal arm, four scripted brains and a scripted ledger, in virtual time. A
@@ -81,6 +83,9 @@ class ScriptedCluster final : private RobotEnvironment {
   bool is_disk_working = true;
   Duration link_delay = 3ms;
   std::size_t observation_bytes = 0;
+  RobotTime capture_time = RobotTime::max();  // Of the tensor "camera".
+  // Turns a copy of the previous command into each tick's measured state.
+  std::function<void(const JointTarget&)> measure_joints;
   // Each chunk moves the joints toward these positions.
   double arm_goal = 1000;
   double gripper_goal = kOpenWidth;
@@ -112,6 +117,7 @@ class ScriptedCluster final : private RobotEnvironment {
   void write_journal(JournalWriteMode mode, std::string_view bytes) override;
   Result<> capture_observation(RobotTime now,
                                google::protobuf::RepeatedPtrField<proto::Tensor>& tensors) override;
+  [[nodiscard]] SensorFrame get_oldest_frame() const override { return {"camera", capture_time}; }
   void observe_uplink(RobotTime now, const Endpoint& destination,
                       const proto::UplinkMessage& message) override;
 

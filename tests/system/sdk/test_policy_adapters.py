@@ -115,12 +115,8 @@ def openpi_cluster(create_cluster: ClusterFactory) -> Iterator[tuple[LocalCluste
 class CameraArm(ToyArm):
     """The stand-in model moves the base at a speed that grows with the last pixel."""
 
-    def __init__(self, runtime: RobotRuntime) -> None:
-        super().__init__(runtime)
-        runtime.set_observation({"camera": np.ones((32, 32, 3), np.uint8)})
-
     def publish_observation(self) -> None:
-        pass
+        self.runtime.set_observation({"camera": np.ones((32, 32, 3), np.uint8)})
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])

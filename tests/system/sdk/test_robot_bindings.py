@@ -109,7 +109,13 @@ def test_custom_fallback_drives_any_number_of_joints(cluster: LocalCluster) -> N
     with start_runtime(cluster, joints, fallback=lambda *_: (goal, zeros)) as runtime:
         output = runtime.compute_command(zeros, zeros)
         assert 0 < output.positions[-1] < 0.001
-        wait_until(lambda: np.allclose(runtime.compute_command(zeros, zeros).positions, goal))
+
+        def has_reached_goal() -> bool:
+            nonlocal output
+            output = runtime.compute_command(output.positions, output.velocities)
+            return np.allclose(output.positions, goal)
+
+        wait_until(has_reached_goal)
 
 
 def test_a_torn_or_corrupt_journal_is_accepted(cluster: LocalCluster) -> None:

@@ -1,0 +1,52 @@
+#include "robot/tick_grid.h"
+
+#include <gtest/gtest.h>
+
+#include "common/random.h"
+
+namespace fleetbrain {
+namespace {
+
+Duration advance_grid(TickGrid& grid, Duration time) {
+  return grid.advance_time(RobotTime{time}, time).step;
+}
+
+TEST(TickGridTest, JitterAndDriftDoNotChangeTheStep) {
+  Random random(1);
+  for (const Duration cycle : {999us, 1000us, 1001us}) {
+    TickGrid grid(1ms);
+    for (int index = 0; index < 100'000; ++index) {
+      ASSERT_EQ(advance_grid(grid, index * cycle + scale_duration(850us, random.draw_fraction())),
+                1ms);
+    }
+  }
+}
+
+TEST(TickGridTest, SkippedTicksAreCoveredAndAStallIsNot) {
+  TickGrid grid(5ms);
+  advance_grid(grid, 100us);
+  EXPECT_EQ(advance_grid(grid, 20ms), 20ms);
+  EXPECT_EQ(advance_grid(grid, 45ms), 5ms);
+  EXPECT_EQ(grid.get_lag(), 20ms - 100us);
+}
+
+TEST(TickGridTest, LoopOfAnotherRateMovesInRealTime) {
+  for (const Duration cycle : {1ms, 4ms, 7ms, 18ms}) {
+    TickGrid grid(5ms);
+    Duration motion_time{};
+    for (Duration time{}; time < 10s; time += cycle) {
+      motion_time += advance_grid(grid, time);
+    }
+    EXPECT_NEAR(to_seconds(motion_time), 10, 0.1);
+  }
+}
+
+TEST(TickGridTest, TickTimeOverridesALateWakeUp) {
+  TickGrid grid(1ms);
+  grid.advance_time(RobotTime{1h}, 0ms);
+  EXPECT_EQ(grid.advance_time(RobotTime{1h + 3ms}, 1ms).step, 1ms);
+  EXPECT_EQ(grid.advance_time(RobotTime{1h + 404ms}, 2ms).stall_time, 400ms);
+}
+
+}  // namespace
+}  // namespace fleetbrain
