@@ -610,7 +610,8 @@ components:
       additionalProperties: {$ref: "#/components/schemas/Count"}
     SiteStatus:
       type: object
-      required: [site, generation, tasks, alarms, robots, access_points, brains, history]
+      required: [site, generation, tasks, alarms, retrying_tasks, suspended_robots,
+                 unreported_robots, robots, access_points, brains, history]
       properties:
         site: {type: string}
         generation: {$ref: "#/components/schemas/Count"}
@@ -619,6 +620,9 @@ components:
           required: [queued, assigned, started, in_doubt, picked, failed, cancelled]
           additionalProperties: {$ref: "#/components/schemas/Count"}
         alarms: {$ref: "#/components/schemas/Count"}
+        retrying_tasks: {$ref: "#/components/schemas/Count"}
+        suspended_robots: {$ref: "#/components/schemas/Count"}
+        unreported_robots: {$ref: "#/components/schemas/Count"}
         robots: {$ref: "#/components/schemas/ModeCounts"}
         access_points:
           type: array
@@ -647,7 +651,7 @@ components:
     Robot:
       type: object
       required: [id, mode, reason, access_point, boot_count, key_generation, owner, standby,
-                 task_id, sync_age_ms, turnaround_ms]
+                 task_id, failed_grasps, suspended, sync_age_ms, turnaround_ms]
       properties:
         id: {$ref: "#/components/schemas/RobotNumber"}
         mode: {enum: [unknown, cloud, starting, no_reply, refused, offline, disabled]}
@@ -658,6 +662,8 @@ components:
         owner: {$ref: "#/components/schemas/Lease"}
         standby: {$ref: "#/components/schemas/Lease"}
         task_id: {type: [string, "null"]}
+        failed_grasps: {$ref: "#/components/schemas/Count"}
+        suspended: {type: boolean}
         sync_age_ms: {type: [integer, "null"]}
         turnaround_ms: {type: [number, "null"]}
         timeline: {type: array, items: {$ref: "#/components/schemas/RobotEvent"}}

@@ -79,6 +79,23 @@ groups:
           summary: "A robot's report contradicted a resolved task at {{ $labels.site }}."
           runbook: runbook.md#fleetbraintaskalarm
 
+      - alert: FleetbrainTasksFailed
+        expr: >-
+          max by (site) (fleetbrain_site_tasks{state="failed"})
+          - min by (site) (min_over_time(fleetbrain_site_tasks{state="failed"}[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} tasks have failed at {{ $labels.site }} in 15 minutes."
+          runbook: runbook.md#fleetbraintasksfailed
+
+      - alert: FleetbrainRobotSuspended
+        expr: max by (site) (fleetbrain_site_suspended_robots) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} robots at {{ $labels.site }} fail grasps that others complete."
+          runbook: runbook.md#fleetbrainrobotsuspended
+
       - alert: FleetbrainRobotsInFallback
         expr: >-
           sum by (site) (fleetbrain_site_robots{mode=~"no_reply|refused|offline"})

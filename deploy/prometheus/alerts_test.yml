@@ -95,6 +95,20 @@ tests:
         eval_time: 12m
         exp_samples: [{labels: '{site="south"}', value: 1}]
 
+  # At south, tasks fail and a robot is suspended. North's failed tasks are old.
+  - interval: 1m
+    input_series:
+      - {series: 'fleetbrain_site_tasks{site="north",state="failed"}', values: 7x5}
+      - {series: 'fleetbrain_site_tasks{site="south",state="failed"}', values: 7+1x5}
+      - {series: 'fleetbrain_site_suspended_robots{site="north"}', values: 0x5}
+      - {series: 'fleetbrain_site_suspended_robots{site="south"}', values: 1x5}
+    promql_expr_test:
+      - expr: >-
+          count by (site)
+          (ALERTS{alertname=~"FleetbrainTasksFailed|FleetbrainRobotSuspended",alertstate="firing"})
+        eval_time: 4m
+        exp_samples: [{labels: '{site="south"}', value: 2}]
+
   # 4% of north's robots are local, and 10% of south's.
   - interval: 1m
     input_series:

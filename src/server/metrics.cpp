@@ -102,6 +102,14 @@ void add_site_metrics(const proto::SiteStatus& site, const std::string& name, Me
                     mode < site.robot_counts_size() ? site.robot_counts(mode) : 0,
                     {{"site", name}, {"mode", std::string(kRobotModeNames.at(mode))}});
   }
+  list.add_metric("fleetbrain_site_retrying_tasks",
+                  "Tasks queued after a failed or returned attempt.", site.retrying_task_count(),
+                  {{"site", name}});
+  list.add_metric("fleetbrain_site_suspended_robots", "Robots suspended for failed grasps.",
+                  site.suspended_robot_count(), {{"site", name}});
+  list.add_metric("fleetbrain_site_unreported_robots",
+                  "Robots that have not reported their picks since a restore.",
+                  site.unreported_robot_count(), {{"site", name}});
   list.add_metric("fleetbrain_site_task_alarms", "Tasks with an alarm.", site.alarm_count(),
                   {{"site", name}});
   if (!site.history().empty() && site.history(0).tick_count() > 0) {
