@@ -1,5 +1,6 @@
 #include <charconv>
 #include <limits>
+#include <ranges>
 
 #include "api/json_writer.h"
 #include "api/request_input.h"
@@ -37,22 +38,30 @@ bool parse_numbers(std::string_view text, Numbers&... numbers) {
 }
 
 std::string format_cursor(const proto::FeedCursor& cursor) {
-  return fmt::format("{}-{}", cursor.generation(), cursor.sequence());
+  std::string text = fmt::format("{}-{}", cursor.generation(), cursor.sequence());
+  for (const proto::FeedCursor& erased_cursor : cursor.erased_cursors()) {
+    text += '.' + format_cursor(erased_cursor);
+  }
+  return text;
 }
 
 Result<> parse_cursor(std::string_view text, proto::ReadPicksRequest& request) {
   if (text == "end") {
     return {};
   }
-  std::uint32_t generation = 0;
-  std::uint64_t sequence = 0;
-  if (text != "0" && !parse_numbers(text, generation, sequence)) {
-    return Error{
-        fmt::format("after must be 0, end or a cursor such as 0-42, got {}", quote_value(text))};
+  for (const auto part : std::views::split(text, '.')) {
+    std::uint32_t generation = 0;
+    std::uint64_t sequence = 0;
+    if (text != "0" && !parse_numbers({part.begin(), part.end()}, generation, sequence)) {
+      return Error{
+          fmt::format("after must be 0, end or a cursor such as 0-42, got {}", quote_value(text))};
+    }
+    proto::FeedCursor& cursor = request.has_after() ? *request.mutable_after()->add_erased_cursors()
+                                                    : *request.mutable_after();
+    cursor.set_generation(generation);
+    cursor.set_sequence(sequence);
   }
-  request.mutable_after()->set_generation(generation);
-  request.mutable_after()->set_sequence(sequence);
-  return {};
+  return request.has_after() ? Result<>() : Error{"after must be 0, end or a cursor, and is empty"};
 }
 
 Result<std::uint32_t> read_day_parameter(const RouteRequest& request, std::string_view name,
@@ -127,7 +136,7 @@ void poll_picks(LedgerClient& ledger, BrainTime now, BrainTime deadline, proto::
     } else if (pick_count == limit && limit < call.read_picks().limit()) {
       poll_picks(ledger, response_time, /*deadline=*/response_time, std::move(call),
                  std::move(callback));
-    } else if (pick_count > 0 || response_time >= deadline) {
+    } else if (pick_count > 0 || (response_time >= deadline && !response.pick_page().has_more())) {
       callback(response_time, render_pick_page(response.pick_page()));
     } else {
       *call.mutable_read_picks()->mutable_after() = response.pick_page().next();

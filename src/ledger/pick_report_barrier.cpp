@@ -9,8 +9,18 @@ bool has_boot_before_restore(const proto::RobotRecord& robot, std::uint32_t gene
          !robot.is_disabled();
 }
 
-void add_positions(const proto::SiteRecord& record, const proto::SyncRequest& sync,
+void add_positions(const SiteState& state, const proto::SyncRequest& sync,
                    proto::SyncReply& reply) {
+  for (const proto::Outcome& outcome : sync.outcomes()) {
+    proto::LedgerPosition& position = *reply.add_feed_positions();
+    if (const auto task = outcome.kind() == proto::Outcome::KIND_PICKED
+                              ? state.get_tasks().find_task(outcome.key().task_id())
+                              : std::nullopt) {
+      position.set_generation(state.get_history().make_cursor(task->pick_sequence()).generation());
+      position.set_pick_count(task->pick_sequence());
+    }
+  }
+  const proto::SiteRecord& record = state.get_history().get_record();
   reply.mutable_position()->set_generation(record.generation());
   reply.mutable_position()->set_pick_count(record.pick_count());
   const std::uint32_t generation = sync.saved_generation();

@@ -10,8 +10,7 @@ namespace fleetbrain {
 bool has_boot_before_restore(const proto::RobotRecord& robot, std::uint32_t generation);
 
 // Sets the fields of `reply` from which the robot learns which saved outcomes a restore has erased.
-void add_positions(const proto::SiteRecord& record, const proto::SyncRequest& sync,
-                   proto::SyncReply& reply);
+void add_positions(const SiteState& state, const proto::SyncRequest& sync, proto::SyncReply& reply);
 
 // After a restore, robots report the picks that it has erased. This class delays the first
 // assignment of the generation until they have, so that a resubmitted task does not run twice.

@@ -290,7 +290,7 @@ LedgerResponse RobotCallHandler::make_sync_response(const proto::RobotCall& call
   for (const proto::Outcome& outcome : sync.outcomes()) {
     *reply.add_saved_outcomes() = outcome.key();
   }
-  add_positions(context_.state.get_history().get_record(), sync, reply);
+  add_positions(context_.state, sync, reply);
   if (reply.boot_status() != SyncReply::BOOT_STATUS_CURRENT) {
     return response;
   }

@@ -8,6 +8,19 @@
 #include "ledger/state_records.h"
 
 namespace fleetbrain {
+namespace {
+
+// Whether the consumer read `pick` before a restore erased it and its robot reported it again.
+bool has_read_pick(const proto::FeedCursor& consumer, const proto::Pick& pick) {
+  return std::ranges::any_of(pick.erased_cursors(), [&](const proto::FeedCursor& pick_cursor) {
+    return std::ranges::any_of(consumer.erased_cursors(), [&](const proto::FeedCursor& cursor) {
+      return cursor.generation() == pick_cursor.generation() &&
+             cursor.sequence() >= pick_cursor.sequence();
+    });
+  });
+}
+
+}  // namespace
 
 SiteHistory::SiteHistory(StateStore& store) : store_(store), record_(read_site_record(store)) {}
 
@@ -18,15 +31,24 @@ Result<proto::PickPage> SiteHistory::read_picks(const proto::ReadPicksRequest& r
   const std::uint64_t last_sequence =
       std::min(record_.pick_count(), *position + std::clamp(request.limit(), 1U, kMaxPageSize));
   proto::PickPage page;
-  *page.mutable_next() = make_cursor(last_sequence);
+  // Every later cursor of the consumer records which erased picks it has read.
+  proto::FeedCursor consumer;
+  *consumer.mutable_erased_cursors() = request.after().erased_cursors();
+  if (request.after().sequence() > *position) {
+    (*consumer.add_erased_cursors() = request.after()).clear_erased_cursors();
+  }
+  (*page.mutable_next() = make_cursor(last_sequence)).MergeFrom(consumer);
+  page.set_has_more(last_sequence < record_.pick_count());
   if (last_sequence > *position) {
-    store_.scan_range(make_key(KeyPrefix::kPick, *position + 1),
-                      make_key(KeyPrefix::kPick, last_sequence + 1),
-                      [&](std::string_view key, std::string_view value) {
-                        proto::Pick& pick = *page.add_picks() = parse_record<proto::Pick>(value);
-                        *pick.mutable_cursor() = make_cursor(get_key_number(key));
-                        return true;
-                      });
+    store_.scan_range(
+        make_key(KeyPrefix::kPick, *position + 1), make_key(KeyPrefix::kPick, last_sequence + 1),
+        [&](std::string_view key, std::string_view value) {
+          if (auto pick = parse_record<proto::Pick>(value); !has_read_pick(consumer, pick)) {
+            (*pick.mutable_cursor() = make_cursor(get_key_number(key))).MergeFrom(consumer);
+            *page.add_picks() = std::move(pick);
+          }
+          return true;
+        });
   }
   return page;
 }

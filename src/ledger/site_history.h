@@ -20,6 +20,7 @@ class SiteHistory {
   // Fails if the cursor was never issued.
   [[nodiscard]] Result<proto::PickPage> read_picks(const proto::ReadPicksRequest& request) const;
   [[nodiscard]] proto::CountsReply read_counts(const proto::ReadCountsRequest& request) const;
+  [[nodiscard]] proto::FeedCursor make_cursor(std::uint64_t sequence) const;
 
   // The remaining methods may be called only while a command is applied.
   proto::SiteRecord& modify_record();
@@ -33,7 +34,6 @@ class SiteHistory {
   void flush_record();
 
  private:
-  [[nodiscard]] proto::FeedCursor make_cursor(std::uint64_t sequence) const;
   [[nodiscard]] Result<std::uint64_t> find_position(const proto::FeedCursor& cursor) const;
 
   StateStore& store_;

@@ -129,7 +129,7 @@ void SiteState::update_robot(TaskTransaction& transaction, const proto::RobotOpe
     release_attempt(transaction, robot_id, operation.release());
   }
   if (is_current && operation.claims_task()) {
-    assign_next_task(transaction, robot_id, boot_count, operation.retry_task_id());
+    assign_next_task(transaction, operation);
   }
 }
 

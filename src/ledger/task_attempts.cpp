@@ -26,9 +26,9 @@ proto::AttemptRelease make_release(const proto::Task& task, proto::DoubtReason d
   return release;
 }
 
-void assign_next_task(TaskTransaction& transaction, RobotId robot_id, BootCount boot_count,
-                      std::string_view retry_task_id) {
-  std::optional<proto::Task> next_task = transaction.tasks.find_next_task(robot_id, retry_task_id);
+void assign_next_task(TaskTransaction& transaction, const proto::RobotOperation& claim) {
+  const RobotId robot_id{claim.robot_id()};
+  std::optional<proto::Task> next_task = transaction.tasks.find_next_task(claim);
   if (!next_task || transaction.tasks.find_robot_task(robot_id) != nullptr) {
     return;
   }
@@ -40,7 +40,7 @@ void assign_next_task(TaskTransaction& transaction, RobotId robot_id, BootCount 
   proto::Task& task = *next_task;
   transaction.advance_attempt(task);
   task.set_robot_id(robot_id.value);
-  task.set_boot_count(boot_count.value);
+  task.set_boot_count(claim.boot_count());
   transaction.change_state(std::move(task), TASK_STATE_ASSIGNED);
 }
 

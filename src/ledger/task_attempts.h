@@ -14,9 +14,7 @@ proto::AttemptKey get_attempt_key(const proto::Task& task);
 proto::AttemptRelease make_release(const proto::Task& task, proto::DoubtReason doubt_reason,
                                    proto::FailureReason failure_reason);
 
-// Assigns the first of the robot's next queued task and `retry_task_id`, which may be empty.
-void assign_next_task(TaskTransaction& transaction, RobotId robot_id, BootCount boot_count,
-                      std::string_view retry_task_id);
+void assign_next_task(TaskTransaction& transaction, const proto::RobotOperation& claim);
 void start_attempt(TaskTransaction& transaction, RobotId robot_id, BootCount boot_count,
                    const proto::AttemptKey& key);
 void release_attempt(TaskTransaction& transaction, RobotId robot_id,

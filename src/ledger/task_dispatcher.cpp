@@ -44,9 +44,7 @@ void TaskDispatcher::plan_claim(BrainTime now, proto::RobotOperation& operation)
   const bool has_failed = has_failed_last_grasp(robot, operation);
   if (has_failed && is_suspended(robot)) {
     remove_candidate(robot_id);
-    if (!is_trial_due(now, operation)) {
-      return;
-    }
+    operation.set_excludes_shared_queue(!is_trial_due(now, operation));
   } else {
     trials_.erase(robot_id);
     add_candidate(now, robot_id, has_failed);
@@ -54,10 +52,11 @@ void TaskDispatcher::plan_claim(BrainTime now, proto::RobotOperation& operation)
   expire_candidates(now);
   release_due_retries(now);
   const TaskTable& tasks = context_.state.get_tasks();
-  if (std::optional<Retry> retry = take_retry(robot_id, has_failed)) {
+  if (std::optional<Retry> retry = take_retry(operation, has_failed)) {
     operation.set_retry_task_id(retry->task_id);
     claimed_retries_[robot_id] = std::move(*retry);
-  } else if (tasks.get_shared_queue_size() <= pending_claim_count_ - claimed_retries_.size() &&
+  } else if ((operation.excludes_shared_queue() ||
+              tasks.get_shared_queue_size() <= pending_claim_count_ - claimed_retries_.size()) &&
              tasks.get_pinned_queue_size(robot_id) == 0) {
     return;
   }
@@ -160,12 +159,13 @@ bool TaskDispatcher::has_better_candidate(const Retry& retry, RobotId robot_id,
                      [](std::size_t count) { return count > 0; });
 }
 
-std::optional<TaskDispatcher::Retry> TaskDispatcher::take_retry(RobotId robot_id,
+std::optional<TaskDispatcher::Retry> TaskDispatcher::take_retry(const proto::RobotOperation& claim,
                                                                 bool has_failed_last_grasp) {
+  const RobotId robot_id{claim.robot_id()};
   const Retry* first_retry = nullptr;
   for (const auto pinned_robot_id : {std::optional(robot_id), std::optional<RobotId>()}) {
     const auto queue = due_retries_.find(pinned_robot_id);
-    if (queue == due_retries_.end()) {
+    if (queue == due_retries_.end() || (!pinned_robot_id && claim.excludes_shared_queue())) {
       continue;
     }
     std::size_t skipped_count = 0;

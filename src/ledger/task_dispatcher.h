@@ -19,7 +19,7 @@ class TaskDispatcher {
 
   // Call it for each sync of a robot that works on an attempt.
   void refresh_candidate(BrainTime now, RobotId robot_id);
-  // For a robot that is idle and accepts a task: sets claims_task and retry_task_id of `operation`.
+  // For a robot that is idle and accepts a task: sets the claim of `operation`.
   void plan_claim(BrainTime now, proto::RobotOperation& operation);
   // Call it once an operation with claims_task has been applied, or has failed.
   void finish_claim(BrainTime now, RobotId robot_id);
@@ -39,7 +39,7 @@ class TaskDispatcher {
     BrainTime sync_time;
     bool has_failed_last_grasp = false;
   };
-  // A suspended robot gets single tasks, so that a pick can end the suspension.
+  // A suspended robot gets single shared tasks, so that a pick can end the suspension.
   struct Trials {
     std::uint32_t boot_count = 0;
     std::uint32_t count = 0;
@@ -54,7 +54,7 @@ class TaskDispatcher {
   [[nodiscard]] bool has_better_candidate(const Retry& retry, RobotId robot_id,
                                           bool has_failed_last_grasp) const;
   // Removes and returns the first due retry that the robot may take.
-  std::optional<Retry> take_retry(RobotId robot_id, bool has_failed_last_grasp);
+  std::optional<Retry> take_retry(const proto::RobotOperation& claim, bool has_failed_last_grasp);
 
   const LeaderContext& context_;
   std::uint64_t next_retry_sequence_ = 0;

@@ -57,7 +57,7 @@ proto::LedgerResponse resolve_task(TaskTransaction& transaction,
   }
   add_unreported_attempt(*task, request.resolution());
   if (request.resolution() == TASK_STATE_PICKED) {
-    transaction.append_pick(*task, task->attempt(), /*is_resolved_by_operator=*/true);
+    transaction.append_pick(*task, /*report=*/nullptr);
   }
   transaction.change_state(std::move(*task), request.resolution());
   return make_task_response(*transaction.tasks.find_task(request.id()));

@@ -80,10 +80,12 @@ OutcomeTarget classify_outcome(const std::optional<proto::Task>& task, std::uint
   return may_be_erased ? classify_erased_outcome(*task, outcome) : OutcomeTarget::kNone;
 }
 
-void record_current_outcome(TaskTransaction& transaction, proto::Task task, Outcome::Kind kind) {
+void record_current_outcome(TaskTransaction& transaction, proto::Task task,
+                            const Outcome& outcome) {
+  const Outcome::Kind kind = outcome.kind();
   if (kind == Outcome::KIND_PICKED) {
     count_successful_grasp(transaction, task);
-    transaction.append_pick(task, task.attempt(), /*is_resolved_by_operator=*/false);
+    transaction.append_pick(task, &outcome);
     transaction.change_state(std::move(task), TASK_STATE_PICKED);
   } else if (kind == Outcome::KIND_FAILED) {
     retry_or_fail_task(transaction, std::move(task), proto::FAILURE_REASON_GRASP_FAILED);
@@ -126,13 +128,13 @@ void record_late_outcome(TaskTransaction& transaction, proto::Task task, RobotId
     task.set_picked_attempt(outcome.key().attempt());
   }
   task.set_robot_id(robot_id.value);
-  transaction.append_pick(task, outcome.key().attempt(), /*is_resolved_by_operator=*/false);
+  transaction.append_pick(task, &outcome);
   transaction.change_state(std::move(task), TASK_STATE_PICKED);
 }
 
 // The task was submitted after the restored backup. Its record stops a resubmission from running.
-void record_unknown_pick(TaskTransaction& transaction, RobotId robot_id,
-                         const proto::AttemptKey& key) {
+void record_unknown_pick(TaskTransaction& transaction, RobotId robot_id, const Outcome& outcome) {
+  const proto::AttemptKey& key = outcome.key();
   proto::Task task;
   task.set_id(key.task_id());
   task.set_state(TASK_STATE_PICKED);
@@ -141,7 +143,7 @@ void record_unknown_pick(TaskTransaction& transaction, RobotId robot_id,
   task.set_submit_time_ms(transaction.command.time_ms());
   task.set_lacks_content(!transaction.is_version_1());
   transaction.set_alarm(task, proto::ALARM_UNKNOWN_TASK);
-  transaction.append_pick(task, key.attempt(), /*is_resolved_by_operator=*/false);
+  transaction.append_pick(task, &outcome);
   transaction.tasks.store_task(std::move(task), std::nullopt);
 }
 
@@ -174,11 +176,11 @@ void record_outcome(TaskTransaction& transaction, RobotId robot_id, const Outcom
   }
   switch (target) {
     case OutcomeTarget::kCurrentAttempt:
-      return record_current_outcome(transaction, std::move(*task), outcome.kind());
+      return record_current_outcome(transaction, std::move(*task), outcome);
     case OutcomeTarget::kLateAttempt:
       return record_late_outcome(transaction, std::move(*task), robot_id, outcome);
     case OutcomeTarget::kUnknownTask:
-      return record_unknown_pick(transaction, robot_id, outcome.key());
+      return record_unknown_pick(transaction, robot_id, outcome);
     case OutcomeTarget::kErasedDoubt:
       return record_erased_doubt(transaction, std::move(task), outcome.key().task_id());
     case OutcomeTarget::kErasedSecondPick:

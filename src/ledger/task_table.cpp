@@ -116,15 +116,15 @@ const proto::Task* TaskTable::find_robot_task(RobotId robot_id) const {
   return entry != robot_tasks_.end() ? &entry->second : nullptr;
 }
 
-std::optional<proto::Task> TaskTable::find_next_task(RobotId robot_id,
-                                                     std::string_view retry_task_id) const {
-  const auto pinned = pinned_queues_.find(robot_id);
+std::optional<proto::Task> TaskTable::find_next_task(const proto::RobotOperation& claim) const {
+  static const Queue empty_queue;
+  const Queue& shared_queue = claim.excludes_shared_queue() ? empty_queue : shared_queue_;
+  const auto pinned = pinned_queues_.find(RobotId{claim.robot_id()});
   const bool is_pinned_first =
       pinned != pinned_queues_.end() &&
-      (shared_queue_.empty() || pinned->second.begin()->first < shared_queue_.begin()->first);
-  const Queue& queue = is_pinned_first ? pinned->second : shared_queue_;
-  if (std::optional<proto::Task> retry =
-          retry_task_id.empty() ? std::nullopt : find_task(retry_task_id);
+      (shared_queue.empty() || pinned->second.begin()->first < shared_queue.begin()->first);
+  const Queue& queue = is_pinned_first ? pinned->second : shared_queue;
+  if (std::optional<proto::Task> retry = find_open_task(claim.retry_task_id());
       retry && is_retry(*retry) &&
       (queue.empty() || get_queue_key(*retry) < queue.begin()->first)) {
     return retry;

@@ -16,7 +16,7 @@
 
 #include "fleetbrain/identifiers.h"
 #include "ledger/site_host.h"
-#include "proto/task.pb.h"
+#include "proto/site_state.pb.h"
 
 namespace fleetbrain {
 
@@ -49,9 +49,8 @@ class TaskTable {
   // The task that is assigned to the robot, or started by it and not in doubt.
   [[nodiscard]] const proto::Task* find_robot_task(RobotId robot_id) const;
   // The queued task that the robot should run next: by priority, then by submission order. Of the
-  // retry queue, only `retry_task_id` is considered.
-  [[nodiscard]] std::optional<proto::Task> find_next_task(RobotId robot_id,
-                                                          std::string_view retry_task_id) const;
+  // retry queue, only claim.retry_task_id() is considered.
+  [[nodiscard]] std::optional<proto::Task> find_next_task(const proto::RobotOperation& claim) const;
   // The queued tasks that have a failure_reason. They are in neither the shared nor a pinned queue.
   [[nodiscard]] const RetryQueue& get_retry_queue() const { return retry_queue_; }
   [[nodiscard]] proto::TaskPage list_tasks(const proto::ListTasksRequest& request) const;

@@ -17,8 +17,9 @@ struct TaskTransaction {
   void change_state(proto::Task task, proto::TaskState state) const;
   // Gives `task` the next attempt number of the ledger's generation.
   void advance_attempt(proto::Task& task) const;
-  // Appends the pick of `attempt` by task.robot_id() to the feed.
-  void append_pick(proto::Task& task, std::uint64_t attempt, bool is_resolved_by_operator) const;
+  // Appends the pick by task.robot_id() to the feed. `report` is nullptr for an operator's
+  // resolution.
+  void append_pick(proto::Task& task, const proto::Outcome* report) const;
   void set_alarm(proto::Task& task, proto::Alarm alarm) const;
 
   TaskTable& tasks;

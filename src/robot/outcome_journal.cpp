@@ -114,7 +114,6 @@ bool OutcomeJournal::add_outcome(const proto::Outcome& outcome) {
   }
   outcomes_.push_back(outcome);
   append_journal_record(outcome, unwritten_records_);
-  has_unwritten_outcome_ = true;
   return true;
 }
 
@@ -123,8 +122,8 @@ std::size_t OutcomeJournal::handle_sync_reply(const proto::SyncReply& reply) {
     change_generation(reply.position().generation(), reply.restored_position());
   }
   std::size_t saved_count = 0;
-  for (const proto::AttemptKey& key : reply.saved_outcomes()) {
-    saved_count += mark_saved(key, reply) ? 1 : 0;
+  for (int index = 0; index < reply.saved_outcomes_size(); ++index) {
+    saved_count += mark_saved(reply, index) ? 1 : 0;
   }
   // The threshold grows with the file, so the bytes written per outcome stay constant.
   needs_rewrite_ |= obsolete_record_count_ >=
@@ -132,14 +131,17 @@ std::size_t OutcomeJournal::handle_sync_reply(const proto::SyncReply& reply) {
   return saved_count;
 }
 
-bool OutcomeJournal::mark_saved(const proto::AttemptKey& key, const proto::SyncReply& reply) {
-  const auto outcome = find_outcome(outcomes_, key);
+bool OutcomeJournal::mark_saved(const proto::SyncReply& reply, int index) {
+  const auto outcome = find_outcome(outcomes_, reply.saved_outcomes(index));
   if (outcome == outcomes_.end()) {
     return false;
   }
   if (may_have_moved_item(*outcome)) {
     proto::JournalRecord record;
     *record.mutable_outcome() = std::move(*outcome);
+    if (index < reply.feed_positions_size() && reply.feed_positions(index).pick_count() > 0) {
+      *record.mutable_outcome()->add_feed_positions() = reply.feed_positions(index);
+    }
     if (reply.has_position()) {
       *record.mutable_saved_position() = reply.position();
     }
@@ -195,7 +197,6 @@ void OutcomeJournal::flush_records(RobotTime now) {
     }
     obsolete_record_count_ = 0;
   }
-  has_unwritten_outcome_ = false;
   is_writing_ = true;
   environment_.write_journal(
       std::exchange(needs_rewrite_, false) ? JournalWriteMode::kReplace : JournalWriteMode::kAppend,
@@ -213,8 +214,8 @@ void OutcomeJournal::handle_completion(RobotTime now, bool is_synced) {
 }
 
 RobotTime OutcomeJournal::get_next_deadline() const {
-  return !is_writing_ && (needs_rewrite_ || has_unwritten_outcome_) ? retry_time_
-                                                                    : RobotTime::max();
+  return !is_writing_ && (needs_rewrite_ || !unwritten_records_.empty()) ? retry_time_
+                                                                         : RobotTime::max();
 }
 
 }  // namespace fleetbrain

@@ -67,7 +67,8 @@ class OutcomeJournal {
   [[nodiscard]] RobotTime get_next_deadline() const;
 
  private:
-  bool mark_saved(const proto::AttemptKey& key, const proto::SyncReply& reply);
+  // `index` is in reply.saved_outcomes().
+  bool mark_saved(const proto::SyncReply& reply, int index);
   void retain_record(const proto::JournalRecord& record);
   void change_generation(std::uint32_t generation, const proto::LedgerPosition& restored_position);
 
@@ -76,10 +77,7 @@ class OutcomeJournal {
   // Oldest first. They are kept encoded, so that a rewrite does not delay the session thread.
   std::deque<std::string> saved_records_;
   std::uint32_t saved_generation_ = 0;  // The lowest in saved_records_.
-  // Reporting an outcome twice has no effect, so the record that marks it as saved waits for the
-  // write of the next outcome.
   std::string unwritten_records_;
-  bool has_unwritten_outcome_ = false;
   std::size_t obsolete_record_count_ = 0;  // In the file.
   // The file may end in a torn record, or hold many obsolete ones.
   bool needs_rewrite_;

@@ -94,6 +94,17 @@ TEST_F(PickReportTest, PickInProgressBlocksTheResubmittedTask) {
   EXPECT_EQ(read_picks(0, 1).pick_page().picks(0).attempt(), lost_key.attempt());
 }
 
+TEST_F(PickReportTest, ConsumerSkipsAnErasedPickOnlyIfItHasReadIt) {
+  robot.add_outcome(lost_key, Outcome::KIND_PICKED);
+  robot.state.mutable_outcomes(0)->add_feed_positions()->set_pick_count(3);
+  proto::LedgerRequest request;
+  *request.mutable_read_picks()->mutable_after() = read_picks(0, 3).pick_page().next();
+  EXPECT_EQ(robot.send_sync().feed_positions(0).pick_count(), 2);
+  EXPECT_THAT(site.call_ledger(request).pick_page().picks(), IsEmpty());
+  EXPECT_THAT(get_picked_ids(0, 3), IsEmpty());
+  EXPECT_THAT(get_picked_ids(0, 2), ElementsAre("lost"));
+}
+
 TEST_F(PickReportTest, TwoErasedPicksOfOneTaskRaiseAnAlarm) {
   submit_lost_task();
   const proto::AttemptKey second_key = other_robot.start_task();

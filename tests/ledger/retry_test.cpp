@@ -172,6 +172,13 @@ TEST_F(RetryTest, RestartOfASuspendedRobotStartsATrial) {
   EXPECT_EQ(robot.take_task().task_id(), "a");
 }
 
+TEST_F(RetryTest, SuspendedRobotKeepsItsPinnedTasks) {
+  suspend_robot();
+  submit_task("shared");
+  submit_task("pinned", {.robot_id = 1});
+  EXPECT_EQ(robot.take_task().task_id(), "pinned");
+}
+
 TEST_F(RetryTest, RunOfBadTasksSuspendsNoRobot) {
   submit_tasks(20);
   for (int count = 0; count < 10; ++count) {

@@ -28,8 +28,11 @@ class FeedCheck {
       // A cursor that a reset has erased continues with the first pick of a later generation.
       const bool is_rewound = position == page.after_position && !resets_.empty() &&
                               get_sequence(entry.position) <= get_sequence(position);
+      // The consumer is not sent a pick that it read before a reset. check_consumer judges the gap.
+      const bool may_skip = !page.is_final && entry.position != get_sequence(entry.position);
       if (entry.position <= position ||
-          (get_sequence(entry.position) != get_sequence(position) + 1 && !is_rewound)) {
+          (get_sequence(entry.position) != get_sequence(position) + 1 && !is_rewound &&
+           !may_skip)) {
         report_violation(page.time, entry,
                          fmt::format("feed position {} follows {}", entry.position, position));
       }
@@ -90,7 +93,9 @@ class FeedCheck {
     const auto missing = std::find_if(
         records_.upper_bound(page.after_position), records_.end(), [&](const auto& item) {
           const Interval& first_read = item.second.first_read;
-          return first_read.end < page.time &&
+          const bool may_skip = !page.is_final && item.first != get_sequence(item.first) &&
+                                consumed_task_ids_.contains(item.second.entry.task_id);
+          return !may_skip && first_read.end < page.time &&
                  is_retained(resets_, first_read, get_interval(page).end);
         });
     if (missing != records_.end()) {

@@ -169,7 +169,7 @@ std::uint64_t LedgerReader::parse_position(std::string_view cursor) {
           .try_emplace(std::string(take_token(cursor, '-')), generation_indices_.size())
           .first;
   return (generation->second << kFeedSequenceBits) +
-         parse_integer<std::uint64_t>(cursor).value_or(0);
+         parse_integer<std::uint64_t>(take_token(cursor, '.')).value_or(0);
 }
 
 void LedgerReader::record_task(const ApiReply& reply, std::string task_id, TaskState state,
