@@ -10,6 +10,7 @@ namespace fleetbrain {
 // An expected failure. `message` names the parameter and the value that caused it.
 struct Error {
   std::string message;
+  int code = 0;  // For a caller that distinguishes causes; 0 unless the function documents it.
 };
 
 // A value or an Error. Accessing the absent alternative throws std::bad_variant_access.

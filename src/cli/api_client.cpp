@@ -38,9 +38,11 @@ Result<HttpResponse> require_success(Result<HttpResponse> response) {
     return response;
   }
   const Json problem = Json::parse(response->body, nullptr, /*allow_exceptions=*/false);
-  return Error{fmt::format(
-      "{} (HTTP {})", problem.contains("detail") ? format_cell(problem["detail"]) : "no detail",
-      response->status)};
+  return Error{
+      fmt::format("{} (HTTP {})",
+                  problem.contains("detail") ? format_cell(problem["detail"]) : "no detail",
+                  response->status),
+      response->status};
 }
 
 Result<Json> parse_body(const Result<HttpResponse>& response) {
@@ -149,10 +151,6 @@ std::vector<Result<Json>> ApiClient::call_brains(const std::vector<BrainConfig>&
   }
   pool.join();
   return results;
-}
-
-bool has_http_status(const Error& error, int status) {
-  return error.message.ends_with(fmt::format("(HTTP {})", status));
 }
 
 std::string get_site_path(std::string_view site_name) {

@@ -18,7 +18,7 @@ class ApiClient {
 
   // Sends an idempotent request to any brain. After a connection error, 429 or 503 it tries the
   // next brain, until --timeout. `hold_time` is how long the brain may wait before it answers. A
-  // status outside 200-299 becomes an Error with the problem's detail.
+  // status outside 200-299 becomes an Error with the problem's detail, and the status as its code.
   Result<HttpResponse> send_request(HttpRequest request, Duration hold_time = {});
   // The same for JSON. A null `body` is not sent.
   Result<Json> get_json(const std::string& target, Duration hold_time = {});
@@ -41,9 +41,6 @@ class ApiClient {
   HttpHeader authorization_;
   Duration timeout_{};
 };
-
-// Whether an ApiClient's request failed because the brain answered with `status`.
-bool has_http_status(const Error& error, int status);
 
 // Returns "/v1/sites/<site>".
 std::string get_site_path(std::string_view site_name);

@@ -53,7 +53,7 @@ struct Enrollment {
 Result<Json> admit_robot(const Enrollment& enrollment, ApiClient& client, std::uint32_t robot_id) {
   const std::string path = enrollment.arguments.get_robot_path(robot_id);
   if (enrollment.keeps_disabled) {
-    if (auto robot = client.get_json(path); robot || !has_http_status(robot.error(), 404)) {
+    if (auto robot = client.get_json(path); robot || robot.error().code != 404) {
       return robot;
     }
   }
