@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <atomic>
-#include <boost/asio/post.hpp>
 #include <boost/asio/signal_set.hpp>
 
 #include "api/api_handler.h"
@@ -15,25 +13,18 @@
 #include "server/chunk_service.h"
 #include "server/config_reloader.h"
 #include "server/data_directory.h"
+#include "server/drain_controller.h"
 #include "server/ledger_service.h"
 #include "server/monitoring_routes.h"
 #include "server/policy_factory.h"
+#include "server/robot_call_forwarder.h"
 #include "server/server_config.h"
 #include "server/server_status.h"
 
 namespace fleetbrain {
 namespace {
 
-// Robots repeat their calls, so one that is dropped or has timed out costs only time.
-constexpr std::size_t kMaxPostedRequestCount = 65'536;
-constexpr Duration kRobotCallTimeout = 1s;
 constexpr Duration kMismatchLogPeriod = 2s;
-constexpr Duration kStopPollPeriod = 20ms;
-// Even a brain without robots drains for this long: its load report has to reach the leaders, and
-// each robot that has it as standby has to sync once to get another.
-constexpr Duration kMinDrainTime = 1500ms;
-// How long answers that are in progress may delay the exit. A long poll is not waited for.
-constexpr Duration kMaxAnswerDelay = 500ms;
 
 // Connects the chunk service, the ledger and the API. All but `chunks_` and `api_threads_` run on
 // `loop_`.
@@ -75,8 +66,6 @@ class BrainServer {
   }
 
  private:
-  enum class Phase { kServing, kDrainingRobots, kTransferringLeadership, kFinishingAnswers };
-
   Result<> load_certificate(const ConfigFile& file) {
     const std::filesystem::path directory = file.get_secrets_directory();
     return is_loopback(api_endpoint_) ? Result<>()
@@ -94,34 +83,19 @@ class BrainServer {
       RETURN_IF_ERROR(policy);
       options.policies.push_back(*std::move(policy));
     }
-    options.submit_ledger_requests = std::bind_front(&BrainServer::post_ledger_requests, this);
+    options.submit_ledger_requests =
+        std::bind_front(&RobotCallForwarder::post_requests, &robot_calls_);
     chunks_.emplace(std::move(options));
+    drain_.emplace(loop_, *chunks_, ledger_, http_);
     return {};
-  }
-
-  // Runs on the chunk service's threads.
-  void post_ledger_requests(LedgerRequests requests) {
-    if (posted_request_count_ >= kMaxPostedRequestCount) {
-      return;
-    }
-    posted_request_count_ += requests.size();
-    boost::asio::post(loop_, [this, requests = std::move(requests)]() mutable {
-      posted_request_count_ -= requests.size();
-      for (auto& [request_id, request] : requests) {
-        ledger_.submit_request(read_brain_clock(), std::move(request), kRobotCallTimeout,
-                               [this, id = request_id](BrainTime, proto::LedgerResponse response) {
-                                 chunks_->post_ledger_response(id, std::move(response));
-                               });
-      }
-    });
   }
 
   void add_routes() {
     add_monitoring_routes(api_, [this] { return get_status(); });
     add_immediate_route(api_, "POST", "/v1/brain/drain", ApiRole::kAdmin,
-                        [this] { return render_action_result(set_draining(true)); });
+                        [this] { return render_action_result(drain_->set_draining(true)); });
     add_immediate_route(api_, "POST", "/v1/brain/resume", ApiRole::kAdmin,
-                        [this] { return render_action_result(set_draining(false)); });
+                        [this] { return render_action_result(drain_->set_draining(false)); });
     const auto reload_config = [this](const RouteRequest&, HttpCallback callback) -> Result<> {
       reloader_.request_reload([this, callback = std::move(callback)](const Result<>& result) {
         callback(read_brain_clock(), render_action_result(result));
@@ -142,7 +116,7 @@ class BrainServer {
     const auto space = std::filesystem::space(options_.data_directory, error);
     return {.brain_id = options_.brain_id,
             .uptime = read_brain_clock() - start_time_,
-            .is_stopping = phase_ != Phase::kServing,
+            .is_stopping = drain_->is_shutting_down(),
             .has_failed_reload = reloader_.has_failed_reload(),
             .digests = config_.digests,
             .available_disk_bytes = error ? 0 : space.available,
@@ -171,8 +145,8 @@ class BrainServer {
     signals_.async_wait([this](ErrorCode, int signal_number) {
       if (signal_number == SIGHUP) {
         reloader_.request_reload();
-      } else if (phase_ == Phase::kServing) {
-        start_stopping();
+      } else if (!drain_->is_shutting_down()) {
+        drain_->start_shutdown(config_.file.server.drain_timeout);
       } else {
         loop_.stop();
       }
@@ -195,69 +169,28 @@ class BrainServer {
     return {};
   }
 
-  Result<> set_draining(bool is_draining) {
-    if (!is_draining && phase_ != Phase::kServing) {
-      return Error{"the brain has received SIGTERM and is stopping"};
-    }
-    chunks_->set_draining(is_draining);
-    drain_start_time_ =
-        is_draining ? std::optional(drain_start_time_.value_or(read_brain_clock())) : std::nullopt;
-    log_event(LogLevel::kInfo, is_draining ? "draining" : "resumed",
-              {{"robot_count", static_cast<std::int64_t>(chunks_->get_status().robot_count)}});
-    return {};
-  }
-
-  void start_stopping() {
-    CHECK(set_draining(true));
-    phase_ = Phase::kDrainingRobots;
-    stop_deadline_ = read_brain_clock() + config_.file.server.drain_timeout;
-    continue_stopping(read_brain_clock());
-  }
-
-  // Robots go first, because their handover needs a ledger with a steady leader.
-  void continue_stopping(BrainTime now) {
-    if (phase_ == Phase::kDrainingRobots) {
-      const auto robot_count = static_cast<std::int64_t>(chunks_->get_status().robot_count);
-      if (robot_count > 0 && now >= stop_deadline_) {
-        log_event(LogLevel::kWarning, "drain_timed_out", {{"robot_count", robot_count}});
-      }
-      if ((robot_count == 0 && now >= *drain_start_time_ + kMinDrainTime) ||
-          now >= stop_deadline_) {
-        phase_ = Phase::kTransferringLeadership;
-        ledger_.begin_graceful_stop();
-      }
-    } else if (phase_ == Phase::kTransferringLeadership && ledger_.get_node().is_stopped()) {
-      phase_ = Phase::kFinishingAnswers;
-      stop_deadline_ = now + kMaxAnswerDelay;
-    } else if (phase_ == Phase::kFinishingAnswers &&
-               (http_.get_counters().active_request_count == 0 || now >= stop_deadline_)) {
-      loop_.stop();
-    }
-    stop_timer_.schedule_by(now + kStopPollPeriod);
-  }
-
   BrainOptions options_;
   ServerConfig config_;
   std::shared_ptr<const ClusterConfig> cluster_;
   Endpoint api_endpoint_;
   BrainTime start_time_ = read_brain_clock();
-  Phase phase_ = Phase::kServing;
-  std::optional<BrainTime> drain_start_time_;
-  BrainTime stop_deadline_;
   std::uint64_t logged_mismatch_count_ = 0;
-  std::atomic<std::size_t> posted_request_count_ = 0;
 
   ApiThreads api_threads_;
   EventLoop loop_{/*concurrency_hint=*/1};
   // Installed before the stores are opened, so that an early SIGHUP does not end the process.
   boost::asio::signal_set signals_{loop_, SIGHUP, SIGTERM, SIGINT};
-  LoopTimer stop_timer_{loop_, [this](BrainTime now) { continue_stopping(now); }};
   LoopTimer mismatch_timer_{loop_, [this](BrainTime now) { log_version_mismatches(now); }};
   LedgerService ledger_;
   ApiHandler api_;
   HttpServer http_;
   ConfigReloader reloader_{loop_, options_.config_path,
                            std::bind_front(&BrainServer::apply_config, this)};
+  RobotCallForwarder robot_calls_{loop_, ledger_,
+                                  [this](std::uint64_t id, proto::LedgerResponse response) {
+                                    chunks_->post_ledger_response(id, std::move(response));
+                                  }};
+  std::optional<DrainController> drain_;
   std::optional<ChunkService> chunks_;  // Last, so that its threads stop first.
 };
 

@@ -73,7 +73,7 @@ void BrainPool::start_fault(std::uint32_t fault_index, const std::vector<std::ui
         kill_process(brain, fault.disk);
         break;
       case FaultKind::kBrainDrain:
-        drains_.try_emplace(brain, Drain{ledger_.get_time() + kDrainTimeout});
+        drains_.try_emplace(brain);
         break;
       case FaultKind::kClockJump:
         ledger_.step_wall_clock(brain, fault.offset);
@@ -272,23 +272,24 @@ void BrainPool::update_conditions(std::uint32_t brain) {
   ledger_.get_disk(brain).set_conditions(conditions);
 }
 
-// As in the server, the robots leave first and the leaderships afterwards.
 bool BrainPool::advance_drain(std::uint32_t brain, Drain& drain) {
   const Duration now = ledger_.get_time();
   LedgerProcess& process = *ledger_.find_process(brain);
   if (!machines_[brain].pause_faults.empty()) {
     return false;
   }
-  if (!std::exchange(drain.has_started, true)) {
+  if (!drain) {
     shards_[brain].start_draining(now);
-  } else if (drain.has_released_robots) {
-    return process.get_node().is_stopped();
-  } else if (shards_[brain].get_status(now).robot_count == 0 || now >= drain.deadline) {
-    drain.has_released_robots = true;
+    drain.emplace(process.get_time(), process.get_time() + kDrainTimeout);
+  }
+  const ShutdownSequence::Action action = drain->advance_phase(
+      process.get_time(), {.robot_count = shards_[brain].get_status(now).robot_count,
+                           .is_ledger_stopped = process.get_node().is_stopped()});
+  if (action == ShutdownSequence::Action::kStopLedger) {
     process.get_node().begin_graceful_stop(process.get_time());
     process.schedule_timeout();
   }
-  return false;
+  return action == ShutdownSequence::Action::kExit;
 }
 
 bool BrainPool::tolerates_disk_loss(std::uint32_t brain) const {

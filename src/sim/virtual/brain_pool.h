@@ -3,10 +3,12 @@
 #include <cstdint>
 #include <deque>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
 
+#include "brain/shutdown_sequence.h"
 #include "sim/virtual/brain_shard.h"
 #include "sim/virtual/ledger_shard.h"
 
@@ -46,11 +48,8 @@ class BrainPool {
     std::set<std::uint32_t> pause_faults;
     DiskImage stale_image;
   };
-  struct Drain {
-    Duration deadline;
-    bool has_started = false;
-    bool has_released_robots = false;
-  };
+  // Empty until the process, which may be paused, has handled the signal.
+  using Drain = std::optional<ShutdownSequence>;
 
   void start_process(std::uint32_t machine);
   void restart_unless_held(std::uint32_t brain);

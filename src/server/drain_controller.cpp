@@ -1,0 +1,58 @@
+#include "server/drain_controller.h"
+
+#include "common/check.h"
+#include "logging/log.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr Duration kShutdownPollPeriod = 20ms;
+
+}  // namespace
+
+DrainController::DrainController(EventLoop& loop, ChunkService& chunks, LedgerService& ledger,
+                                 const HttpServer& http)
+    : loop_(loop),
+      chunks_(chunks),
+      ledger_(ledger),
+      http_(http),
+      timer_(loop, [this](BrainTime now) { continue_shutdown(now); }) {}
+
+Result<> DrainController::set_draining(bool is_draining) {
+  if (!is_draining && is_shutting_down()) {
+    return Error{"the brain has received SIGTERM and is stopping"};
+  }
+  chunks_.set_draining(is_draining);
+  drain_start_time_ =
+      is_draining ? std::optional(drain_start_time_.value_or(read_brain_clock())) : std::nullopt;
+  log_event(LogLevel::kInfo, is_draining ? "draining" : "resumed",
+            {{"robot_count", static_cast<std::int64_t>(chunks_.get_status().robot_count)}});
+  return {};
+}
+
+void DrainController::start_shutdown(Duration drain_timeout) {
+  CHECK(set_draining(true));
+  const BrainTime now = read_brain_clock();
+  shutdown_.emplace(*drain_start_time_, now + drain_timeout);
+  continue_shutdown(now);
+}
+
+void DrainController::continue_shutdown(BrainTime now) {
+  const ShutdownProgress progress{
+      .robot_count = chunks_.get_status().robot_count,
+      .is_ledger_stopped = ledger_.get_node().is_stopped(),
+      .active_request_count = http_.get_counters().active_request_count};
+  const ShutdownSequence::Action action = shutdown_->advance_phase(now, progress);
+  if (action == ShutdownSequence::Action::kStopLedger) {
+    if (progress.robot_count > 0) {
+      log_event(LogLevel::kWarning, "drain_timed_out",
+                {{"robot_count", static_cast<std::int64_t>(progress.robot_count)}});
+    }
+    ledger_.begin_graceful_stop();
+  } else if (action == ShutdownSequence::Action::kExit) {
+    loop_.stop();
+  }
+  timer_.schedule_by(now + kShutdownPollPeriod);
+}
+
+}  // namespace fleetbrain

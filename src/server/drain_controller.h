@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+
+#include "brain/shutdown_sequence.h"
+#include "http/http_server.h"
+#include "server/chunk_service.h"
+#include "server/ledger_service.h"
+
+namespace fleetbrain {
+
+// Drains and resumes a brain, and runs its ShutdownSequence. Call it on the thread of `loop`.
+class DrainController {
+ public:
+  DrainController(EventLoop& loop, ChunkService& chunks, LedgerService& ledger,
+                  const HttpServer& http);
+
+  // Fails to resume a brain that is shutting down.
+  Result<> set_draining(bool is_draining);
+  // Ends by stopping `loop`. Requires !is_shutting_down().
+  void start_shutdown(Duration drain_timeout);
+  [[nodiscard]] bool is_shutting_down() const { return shutdown_.has_value(); }
+
+ private:
+  void continue_shutdown(BrainTime now);
+
+  EventLoop& loop_;
+  ChunkService& chunks_;
+  LedgerService& ledger_;
+  const HttpServer& http_;
+  LoopTimer timer_;
+  std::optional<BrainTime> drain_start_time_;
+  std::optional<ShutdownSequence> shutdown_;
+};
+
+}  // namespace fleetbrain
