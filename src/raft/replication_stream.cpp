@@ -6,8 +6,6 @@
 namespace fleetbrain::raft {
 namespace {
 
-// More unacknowledged data than this is repeated only after a rejection.
-constexpr std::size_t kMaxRepeatedBytes = 4 << 10;
 // Heartbeats per heartbeat interval to a follower whose reply is overdue.
 constexpr int kRetryRateFactor = 3;
 
@@ -48,13 +46,14 @@ void ReplicationStream::send_heartbeat(BrainTime now, std::uint64_t sequence) {
 // Without this, a lost append costs a rejection, a probe and a second append, and each of those
 // three round trips can be lost too.
 void ReplicationStream::repeat_entries(BrainTime now, std::uint64_t sequence) {
-  if (!is_probing_ && (inflight_appends_.empty() || inflight_bytes_ > kMaxRepeatedBytes)) {
+  const std::size_t max_bytes = state_.options.max_repeated_bytes;
+  if (!is_probing_ && (inflight_appends_.empty() || inflight_bytes_ > max_bytes)) {
     return;
   }
   const LogIndex first_index = is_probing_ ? next_index_ : inflight_appends_.front().first_index;
   LogSegment segment;
-  if (state_.log.read_segment(first_index, kMaxRepeatedBytes, segment) &&
-      !segment.entries().empty() && segment.ByteSizeLong() <= 2 * kMaxRepeatedBytes) {
+  if (state_.log.read_segment(first_index, max_bytes, segment) && !segment.entries().empty() &&
+      segment.ByteSizeLong() <= 2 * max_bytes) {
     send_segment(now, sequence, std::move(segment));
   }
 }

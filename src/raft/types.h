@@ -64,6 +64,8 @@ struct Options {
 
   std::size_t max_append_bytes = 256 << 10;  // Per message; a larger entry is sent alone.
   std::size_t max_inflight_bytes = 4 << 20;  // Per follower.
+  // More unacknowledged data than this is repeated only after a rejection.
+  std::size_t max_repeated_bytes = 4 << 10;
   // One drain_output call delivers a quarter of the unapplied entries, within these limits. So the
   // caller answers and reads input in between, and a backlog still shrinks under any load.
   std::size_t min_apply_bytes = 4 << 10;

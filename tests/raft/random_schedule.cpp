@@ -38,6 +38,8 @@ GroupSettings draw_settings(std::uint64_t seed) {
   options.max_backlog_bytes = 5'000;
   options.max_retained_entry_count = draw_choice<std::uint64_t>(random, {50, 100'000});
   options.max_election_timeout = 400ms;
+  // Repeated entries overwrite a stale log tail at once, which hides errors that concern it.
+  options.max_repeated_bytes = draw_choice<std::size_t>(random, {0, 0, 200, 4 << 10});
   return settings;
 }
 

@@ -24,6 +24,16 @@ class SafetyRuleTest : public ScriptedNodeTest {
     process_output();
   }
 
+  // Member 1 sends the entry as the leader of a new term.
+  void append_configuration(const Configuration& configuration, bool is_committed) {
+    const LogPosition previous = get_status().last_position;
+    Message message = make_append(1, node->get_term() + 1, previous, /*entry_count=*/1);
+    proto::RaftAppendRequest& request = *message.mutable_append_request();
+    *request.mutable_segment()->mutable_entries(0)->mutable_configuration() = configuration;
+    request.set_commit_index(is_committed ? previous.index + 1 : 0);
+    deliver_message(message);
+  }
+
   bool install_snapshot(LogPosition position) {
     SnapshotMetadata metadata;
     encode_position(position, *metadata.mutable_position());
@@ -51,14 +61,54 @@ TEST_F(SafetyRuleTest, WithholdsItsVoteInTheTermOfItsRecovery) {
   EXPECT_TRUE(request_vote(1, /*term=*/8));
 }
 
+TEST_F(SafetyRuleTest, ACandidateHasVotedForItself) {
+  recover_node();
+  start_election();
+  EXPECT_FALSE(request_vote(1, node->get_term()));
+}
+
+TEST_F(SafetyRuleTest, LeadsOnlyAfterItsOwnVoteIsSynced) {
+  recover_node();
+  is_disk_stalled = true;
+  start_election();
+  deliver_message(make_vote(1));
+  deliver_message(make_vote(2));
+  EXPECT_EQ(node->get_role(), Role::kCandidate);
+  is_disk_stalled = false;
+  process_output();
+  EXPECT_EQ(node->get_role(), Role::kLeader);
+}
+
+TEST_F(SafetyRuleTest, RaisesItsTermOnlyWithAMajorityOfPreVotes) {
+  recover_node();
+  advance_time(1s);
+  deliver_message(make_vote(1, /*is_pre_vote=*/true));
+  EXPECT_EQ(node->get_term(), 1U);
+  deliver_message(make_vote(2, /*is_pre_vote=*/true));
+  EXPECT_EQ(node->get_term(), 2U);
+}
+
+TEST_F(SafetyRuleTest, CampaignsUntilItsRemovalIsCommitted) {
+  recover_node();
+  const std::vector others{MemberId{1}, MemberId{2}, MemberId{3}, MemberId{4}};
+  append_configuration(make_configuration(others, others), /*is_committed=*/false);
+  start_election();
+  EXPECT_EQ(node->get_role(), Role::kCandidate);
+  append_configuration(make_configuration(others, others), /*is_committed=*/true);
+  start_election();
+  advance_time(1s);
+  EXPECT_EQ(node->get_role(), Role::kFollower);
+  append_configuration(make_configuration({MemberId{0}, MemberId{1}}, others),
+                       /*is_committed=*/false);
+  start_election();
+  EXPECT_EQ(node->get_role(), Role::kCandidate);
+}
+
 TEST_F(SafetyRuleTest, ChangesNoVoterBeforeACommitInItsTerm) {
   recover_node();
-  Message append = make_append(1, /*term=*/2, get_status().last_position, /*entry_count=*/1);
-  *append.mutable_append_request()->mutable_segment()->mutable_entries(0)->mutable_configuration() =
-      make_configuration(get_voters(get_status().configuration),
-                         {MemberId{0}, MemberId{1}, MemberId{2}});
-  append.mutable_append_request()->set_commit_index(2);
-  deliver_message(append);
+  append_configuration(make_configuration(get_voters(get_status().configuration),
+                                          {MemberId{0}, MemberId{1}, MemberId{2}}),
+                       /*is_committed=*/true);
   elect_node();
   for (const std::uint32_t sender_id : {1, 2, 3, 4}) {
     Message reply = make_acknowledgement(sender_id);
