@@ -28,5 +28,18 @@ TEST(CommitAuditorTest, RequiresAMajorityOfDisksOrLostImages) {
   EXPECT_FALSE(auditor.check_commit(bootstrap_commit));
 }
 
+TEST(CommitAuditorTest, ALaterGenerationMayReuseAnIndexAndEndsTheEarlierOne) {
+  const SiteConfig site{SiteId{0}, "a", 1, {BrainId{0}}};
+  MemoryDisk disk(0, {});
+  ASSERT_TRUE(bootstrap_replica(disk, site));
+  CommitAuditor auditor;
+  auditor.add_disk(0, disk);
+  // The disk's snapshot includes index 0 with any term.
+  EXPECT_TRUE(auditor.check_commit({site.id, 0, 1, site.replicas}));
+  EXPECT_FALSE(auditor.check_commit({site.id, 0, 2, site.replicas}));
+  EXPECT_TRUE(auditor.check_commit({site.id, 0, raft::get_first_term(1), site.replicas}));
+  EXPECT_FALSE(auditor.check_commit({site.id, 0, 3, site.replicas}));
+}
+
 }  // namespace
 }  // namespace fleetbrain::sim

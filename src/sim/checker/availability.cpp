@@ -16,8 +16,8 @@ constexpr double kStalledDiskFactor = 1000;
 
 void apply_fault(const AppliedFault& applied, Duration time, BrainState& brain) {
   const Fault& fault = *applied.fault;
-  brain.is_stopped |= fault.kind == kBrainKill || fault.kind == kBrainDrain ||
-                      fault.kind == kLedgerRestore || fault.kind == kForcedRecovery;
+  brain.is_stopped |=
+      fault.kind == kBrainKill || fault.kind == kBrainDrain || is_ledger_procedure(fault);
   brain.is_paused |= fault.kind == kBrainPause ||
                      (fault.kind == kBrainZombie && time < applied.interval.start + kZombiePause);
   // Two copies of a member keep superseding each other, and each then has to recover.

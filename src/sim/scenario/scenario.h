@@ -111,6 +111,7 @@ enum class FaultKind : std::uint8_t {
   kMemberChange,    // site, count: the ledger moves to that many random brains.
   kLedgerBackup,    // site.
   kLedgerRestore,   // site, duration: all replicas stop, and restart from the newest backup.
+  kReplicaRestore,  // site, duration: by mistake, only one replica does so.
   kForcedRecovery,  // site, count, duration: all but `count` replicas stop until it has ended.
   kRobotRevoke,     // site, duration: one robot is disabled, and then enrolled with a new key.
   kRobotPause,      // site, count, duration: the robots' processes are suspended.

@@ -14,11 +14,11 @@ inline constexpr double kMaxRobotCount = 1'000'000;
 
 // In the order of the enumerators.
 inline const std::vector<std::string_view> kFaultNames = {
-    "ap_outage",      "wifi_degrade",    "brain_pause",   "brain_kill",    "brain_slow",
-    "brain_zombie",   "brain_drain",     "partition",     "clock_jump",    "robot_restart",
-    "robot_join",     "task_burst",      "bad_input",     "disk_slow",     "disk_full",
-    "brain_clone",    "robot_clone",     "config_change", "member_change", "ledger_backup",
-    "ledger_restore", "forced_recovery", "robot_revoke",  "robot_pause"};
+    "ap_outage",      "wifi_degrade",    "brain_pause",     "brain_kill",    "brain_slow",
+    "brain_zombie",   "brain_drain",     "partition",       "clock_jump",    "robot_restart",
+    "robot_join",     "task_burst",      "bad_input",       "disk_slow",     "disk_full",
+    "brain_clone",    "robot_clone",     "config_change",   "member_change", "ledger_backup",
+    "ledger_restore", "replica_restore", "forced_recovery", "robot_revoke",  "robot_pause"};
 inline const std::vector<std::string_view> kDiskNames = {"keep", "empty", "stale", "corrupt"};
 inline const std::vector<std::string_view> kEffectNames = {"refuse", "nan",   "raise",
                                                            "slow",   "crash", "hang"};
@@ -134,6 +134,12 @@ inline bool has_site_key(const Fault& fault) {
          is_ledger_procedure(fault);
 }
 
+inline bool has_count_key(const Fault& fault) {
+  using enum FaultKind;
+  return has_site_key(fault) && !is_kind(fault, kApOutage, kWifiDegrade, kLedgerBackup,
+                                         kLedgerRestore, kReplicaRestore, kRobotRevoke);
+}
+
 template <typename Keys>
 void visit_keys(Keys& keys, Fault& fault) {
   using enum FaultKind;
@@ -149,7 +155,7 @@ void visit_keys(Keys& keys, Fault& fault) {
         .visit_number("access_point", fault.access_point, 0, kMaxRobotCount);
   } else if (is_kind(fault, kMemberChange, kForcedRecovery)) {
     keys.require_key("count").visit_number("count", fault.count, 1, 9);
-  } else if (has_site_key(fault) && !is_kind(fault, kLedgerBackup, kLedgerRestore, kRobotRevoke)) {
+  } else if (has_count_key(fault)) {
     keys.require_key("count").visit_number("count", fault.count, 1, 10'000'000);
   }
   if (is_kind(fault, kBrainKill, kBrainDrain)) {

@@ -87,9 +87,11 @@ std::string describe_fault(const Scenario& scenario, const Fault& fault) {
     return fmt::format("{} {}", name, format_target(scenario, fault.target));
   }
   const std::string& site = scenario.sites[fault.site].name;
-  return is_kind(fault, FaultKind::kApOutage, FaultKind::kWifiDegrade)
-             ? fmt::format("{} {} access_point={}", name, site, fault.access_point)
-             : fmt::format("{} {} count={}", name, site, fault.count);
+  if (is_kind(fault, FaultKind::kApOutage, FaultKind::kWifiDegrade)) {
+    return fmt::format("{} {} access_point={}", name, site, fault.access_point);
+  }
+  return has_count_key(fault) ? fmt::format("{} {} count={}", name, site, fault.count)
+                              : fmt::format("{} {}", name, site);
 }
 
 }  // namespace fleetbrain::sim

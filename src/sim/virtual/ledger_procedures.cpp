@@ -21,21 +21,45 @@ raft::LogPosition get_position(const proto::SnapshotChunk& chunk) {
   return raft::decode_position(chunk.metadata().position());
 }
 
+ProcedureStep release_brains(OperatorContext& context, const BrainList& brains) {
+  return [&context, brains] {
+    context.brains.release_stopped(brains);
+    return true;
+  };
+}
+
 }  // namespace
 
 Result<BrainList> LedgerProcedures::choose_stopped_brains(const Fault& fault) {
-  const BrainList& members = get_members();
+  BrainList members = get_members();
   if (fault.kind == FaultKind::kLedgerBackup) {
     return BrainList{};
   }
   if (context_.brains.has_damaged_disk()) {
     return Error{"a brain has lost its disk and has not caught up"};
   }
-  if (fault.kind == FaultKind::kLedgerRestore) {
-    return backup_ ? Result<BrainList>(members) : Error{"no ledger_backup of the site is complete"};
-  }
   if (fault.kind == FaultKind::kMemberChange) {
     return BrainList{};
+  }
+  if (fault.kind != FaultKind::kForcedRecovery && !backup_) {
+    return Error{"no ledger_backup of the site is complete"};
+  }
+  if (fault.kind == FaultKind::kReplicaRestore) {
+    BrainList brains = draw_brains(members, 1);
+    if (members.size() < 3) {
+      return Error{
+          fmt::format("a site cannot tolerate the loss of brain={}'s disk", brains.front())};
+    }
+    return brains;
+  }
+  const std::uint32_t generation = context_.ledger.get_auditor().get_generation(SiteId{site_});
+  for (const std::uint32_t brain : members) {
+    if (to_unix_seconds(context_.ledger.get_wall_time(brain)) < generation) {
+      return Error{fmt::format("the clock of brain={} is before generation={}", brain, generation)};
+    }
+  }
+  if (fault.kind == FaultKind::kLedgerRestore) {
+    return members;
   }
   if (2 * std::size_t{fault.count} > members.size()) {
     return Error{fmt::format("count={} survivors are a quorum of the {} members", fault.count,
@@ -67,21 +91,21 @@ Procedure LedgerProcedures::plan_backup() {
       [this](const HttpResponse& response) { return handle_chunk_response(response); })};
 }
 
-Procedure LedgerProcedures::plan_restore(Duration outage) {
-  const BrainList members = get_members();
-  context_.brains.hold_stopped(members);
-  context_.history.record_event(LedgerResetEvent{context_.get_time(), site_, backup_->start_time});
-  context_.ledger.set_members(site_, members, /*min_voter_count=*/1);
+Procedure LedgerProcedures::plan_restore(const BrainList& brains, Duration outage) {
+  context_.brains.hold_stopped(brains);
   Procedure procedure;
-  for (const std::uint32_t brain : members) {
+  for (const std::uint32_t brain : brains) {
+    procedure.push_back(context_.wait_for(outage / std::ssize(brains)));
     procedure.emplace_back([this, brain] { return restore_disk(brain); });
-    procedure.push_back(context_.wait_for(outage / members.size()));
   }
-  procedure.emplace_back([this, members] {
-    context_.brains.release_stopped(members);
-    return true;
-  });
-  procedure.push_back(publish_members());
+  procedure.push_back(context_.wait_for(1s));  // The command returns when its generation begins.
+  procedure.push_back(release_brains(context_, brains));
+  if (brains == get_members()) {
+    context_.history.record_event(
+        LedgerResetEvent{context_.get_time(), site_, backup_->start_time});
+    context_.ledger.set_members(site_, brains, /*min_voter_count=*/1);
+    procedure.push_back(publish_members());
+  }
   return procedure;
 }
 
@@ -110,14 +134,14 @@ Procedure LedgerProcedures::plan_forced_recovery(const BrainList& lost_brains, D
     }
     return auditor.get_generation(SiteId{site_}) > generation;
   };
-  return {context_.wait_for(outage), std::move(recover), publish_members(), [this, lost_brains] {
-            context_.brains.release_stopped(lost_brains);
-            return true;
-          }};
+  return {context_.wait_for(outage), std::move(recover), publish_members(),
+          release_brains(context_, lost_brains)};
 }
 
-const BrainList& LedgerProcedures::get_members() const {
-  return context_.ledger.get_view().members[site_];
+BrainList LedgerProcedures::get_members() const {
+  BrainList members = context_.ledger.get_view().members[site_];
+  std::ranges::sort(members);
+  return members;
 }
 
 BrainList LedgerProcedures::draw_brains(BrainList candidates, std::size_t count) {
@@ -170,9 +194,10 @@ bool LedgerProcedures::restore_disk(std::uint32_t brain) {
   MemoryDisk& disk = context_.ledger.get_disk(brain);
   disk.erase_store(SiteId{site_});
   auto chunk = backup_->chunks.begin();
-  return static_cast<bool>(restore_replica(
-      disk, context_.ledger.get_config(brain)->sites[site_],
-      context_.ledger.get_auditor().get_generation(SiteId{site_}) + 1, [&] { return *chunk++; }));
+  const std::uint32_t generation = get_next_generation(
+      raft::get_generation(get_position(*chunk).term), context_.ledger.get_wall_time(brain));
+  return static_cast<bool>(restore_replica(disk, context_.ledger.get_config(brain)->sites[site_],
+                                           generation, [&] { return *chunk++; }));
 }
 
 ProcedureStep LedgerProcedures::publish_members() {
@@ -181,7 +206,8 @@ ProcedureStep LedgerProcedures::publish_members() {
       return false;
     }
     const json status = json::parse(response.body);
-    if (status.at("leader").is_null() || status.at("changing_members") == true) {
+    if (status.at("leader") != context_.ledger.get_view().leaders[site_].value_or(0) ||
+        status.at("changing_members") == true) {
       return false;
     }
     const BrainList members = status.at("members");

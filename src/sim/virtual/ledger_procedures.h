@@ -21,7 +21,7 @@ class LedgerProcedures {
 
   Procedure plan_member_change(std::size_t member_count);
   Procedure plan_backup();
-  Procedure plan_restore(Duration outage);
+  Procedure plan_restore(const std::vector<std::uint32_t>& brains, Duration outage);
   Procedure plan_forced_recovery(const std::vector<std::uint32_t>& lost_brains, Duration outage);
 
  private:
@@ -36,7 +36,8 @@ class LedgerProcedures {
     raft::LogPosition committed_position;  // At backup.start_time.
   };
 
-  [[nodiscard]] const std::vector<std::uint32_t>& get_members() const;
+  // In ascending order.
+  [[nodiscard]] std::vector<std::uint32_t> get_members() const;
   std::vector<std::uint32_t> draw_brains(std::vector<std::uint32_t> candidates, std::size_t count);
   OperatorRequest make_chunk_request();
   // Returns true once the backup is complete.

@@ -58,8 +58,8 @@ Result<std::vector<std::uint32_t>> VirtualOperator::start_fault(std::uint32_t fa
     procedure = ledger.plan_member_change(fault.count);
   } else if (fault.kind == FaultKind::kLedgerBackup) {
     procedure = ledger.plan_backup();
-  } else if (fault.kind == FaultKind::kLedgerRestore) {
-    procedure = ledger.plan_restore(fault.duration);
+  } else if (fault.kind != FaultKind::kForcedRecovery) {
+    procedure = ledger.plan_restore(*brains, fault.duration);
   } else {
     procedure = ledger.plan_forced_recovery(*brains, fault.duration);
   }

@@ -121,11 +121,12 @@ class Simulation {
   }
 
   std::string describe_unrecovered_part() {
+    if (const std::optional<std::uint32_t> fault_index = operator_.find_running_fault()) {
+      return describe_fault(scenario_, scenario_.faults[*fault_index]) + " has not ended; " +
+             brains_.describe_unrecovered_replica();
+    }
     if (!steps_.empty() || !delayed_ends_.empty()) {
       return "a fault has not ended";
-    }
-    if (const std::optional<std::uint32_t> fault_index = operator_.find_running_fault()) {
-      return describe_fault(scenario_, scenario_.faults[*fault_index]) + " has not ended";
     }
     std::string description = brains_.describe_unrecovered_replica();
     if (description.empty()) {
