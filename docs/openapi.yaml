@@ -657,6 +657,7 @@ components:
         mode: {enum: [unknown, cloud, starting, no_reply, refused, offline, disabled]}
         reason: {type: [string, "null"], description: Why the robot is not under cloud control}
         access_point: {type: string}
+        simulated: {type: boolean, description: Its last boot was that of a simulated arm}
         boot_count: {$ref: "#/components/schemas/Count"}
         key_generation: {$ref: "#/components/schemas/Count"}
         owner: {$ref: "#/components/schemas/Lease"}

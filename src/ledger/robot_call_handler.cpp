@@ -9,6 +9,7 @@
 #include "ledger/state_records.h"
 #include "ledger/task_attempts.h"
 #include "ledger/task_outcomes.h"
+#include "protocol/boot_nonce.h"
 #include "protocol/refusal.h"
 #include "protocol/sync_delays.h"
 
@@ -97,6 +98,11 @@ void RobotCallHandler::handle_boot(BrainTime now, const proto::RobotCall& call,
                                    LedgerCallback callback) {
   const RobotId robot_id{call.robot_id()};
   const proto::RobotRecord& robot = context_.state.get_robots().get_robot(robot_id);
+  if (is_simulated_nonce(call.boot_request().nonce()) && !robot.boot_nonce().empty() &&
+      !is_simulated_nonce(robot.boot_nonce())) {
+    return callback(now, make_error_response(LedgerResponse::STATUS_CONFLICT,
+        fmt::format("a simulated arm cannot boot as the real robot={}", robot_id.value)));
+  }
   if (robot.boot_nonce() == call.boot_request().nonce() ||
       robot.boot_count() != call.boot_request().expected_boot_count()) {
     return callback(now, make_boot_response(call));
