@@ -79,6 +79,6 @@ class LateChunkCounter:
 
     def check_windows(self) -> Iterator[Finding]:
         for (brain, window), counts in self._counts.items():
-            if counts.total() >= 100 and counts[True] > counts.total() / 4:
+            if counts.total() >= 100 and counts[True] > 10 + counts.total() / 20:
                 yield Finding("P5.late_chunks", f"brain={brain} time_s={5 * window}: "
                                                 f"{counts[True]} of {counts.total()} are late")

@@ -157,13 +157,13 @@ class LatenessTest : public SafetyTest {
 };
 
 TEST_F(LatenessTest, AcceptsOccasionalLateChunks) {
-  add_exchanges(25);
+  add_exchanges(15);
   expect_no_violation();
 }
 
 TEST_F(LatenessTest, DetectsBrainThatSendsLateChunksAsARule) {
-  add_exchanges(26);
-  expect_violation("P5: brain=1 sent 26 late chunks of 100");
+  add_exchanges(16);
+  expect_violation("P5: brain=1 sent 16 late chunks of 100");
 }
 
 TEST_F(LatenessTest, AcceptsLateChunksOnADegradedLink) {

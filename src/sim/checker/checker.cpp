@@ -15,8 +15,9 @@ namespace fleetbrain::sim {
 namespace {
 
 // A robot cannot tell who delayed one chunk. P5 is breached when a brain's chunks are late as a
-// rule: more than this share of at least this many within one kLatenessWindow.
-constexpr double kMaxLateShare = 0.25;
+// rule: within one kLatenessWindow, more than kMaxLateFraction of them plus kLateCountMargin.
+constexpr double kMaxLateFraction = 0.05;
+constexpr double kLateCountMargin = 10;
 constexpr std::uint64_t kMinLatenessSampleCount = 100;
 
 // Holds the events of one shard in memory at a time.
@@ -107,7 +108,7 @@ void check_lateness(const RunContext& context, Totals& totals) {
     const auto& [brain, window] = key;
     if (lateness.chunk_count >= kMinLatenessSampleCount &&
         static_cast<double>(lateness.late_count) >
-            kMaxLateShare * static_cast<double>(lateness.chunk_count)) {
+            kLateCountMargin + kMaxLateFraction * static_cast<double>(lateness.chunk_count)) {
       totals.add_violation({.time = context.warmup_start + window * kLatenessWindow,
                             .promise = "P5",
                             .message = fmt::format("brain={} sent {} late chunks of {} within {} s",
