@@ -5,12 +5,12 @@
 
 #include "common/bytes.h"
 #include "common/check.h"
+#include "ledger/ledger_version.h"
 
 namespace fleetbrain {
 namespace {
 
 constexpr std::string_view kMagic = "fleetbrain backup\n";
-constexpr std::uint32_t kFormatVersion = 1;
 constexpr std::uint32_t kMaxFrameBytes = 64 << 20;
 
 // Advances `checksum` over `body`, and returns its bytes.
@@ -22,7 +22,7 @@ std::string update_checksum(SecretKey& checksum, std::string_view body) {
 }  // namespace
 
 Result<std::unique_ptr<BackupWriter>> BackupWriter::create_file(const std::filesystem::path& path,
-                                                                proto::BackupHeader header) {
+                                                                const proto::BackupHeader& header) {
   if (std::filesystem::exists(path)) {
     return Error{fmt::format("{} already exists; a backup never overwrites a file", path.string())};
   }
@@ -34,7 +34,6 @@ Result<std::unique_ptr<BackupWriter>> BackupWriter::create_file(const std::files
   if (!writer->file_) {
     return make_system_error("cannot create " + writer->partial_path_.string());
   }
-  header.set_format_version(kFormatVersion);
   RETURN_IF_ERROR(write_all(writer->file_.get(), kMagic));
   RETURN_IF_ERROR(writer->write_frame(header));
   return writer;
@@ -72,9 +71,9 @@ Result<BackupReader> BackupReader::open_file(const std::filesystem::path& path) 
     return Error{fmt::format("{} is not a fleetbrain backup", path.string())};
   }
   RETURN_IF_ERROR(reader.read_frame(reader.header_));
-  if (reader.header_.format_version() != kFormatVersion) {
-    return Error{fmt::format("{} has format_version={}; this build reads {}", path.string(),
-                             reader.header_.format_version(), kFormatVersion)};
+  if (reader.header_.format_version() > kMaxLedgerVersion) {
+    return Error{fmt::format("{} has format_version={}; this build reads up to {}", path.string(),
+                             reader.header_.format_version(), kMaxLedgerVersion)};
   }
   return reader;
 }

@@ -16,7 +16,7 @@ class BackupWriter {
  public:
   // Fails if `path` exists. It appears only in finish_file; until then the file is `path`.partial.
   static Result<std::unique_ptr<BackupWriter>> create_file(const std::filesystem::path& path,
-                                                           proto::BackupHeader header);
+                                                           const proto::BackupHeader& header);
   // Removes an unfinished file.
   ~BackupWriter();
 

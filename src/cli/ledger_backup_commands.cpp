@@ -39,6 +39,7 @@ class SnapshotDownload {
       return Error{"the response is not a snapshot chunk"};
     }
     brain_id_ = reply.report().brain_id();
+    ledger_version_ = std::max(reply.report().ledger_version(), kLedgerVersion1);
     proto::SnapshotChunk& chunk = *reply.mutable_snapshot_chunk();
     const raft::LogPosition position = raft::decode_position(chunk.metadata().position());
     position_ = next_key_.empty() ? position : position_;
@@ -50,6 +51,7 @@ class SnapshotDownload {
   }
 
   [[nodiscard]] raft::LogPosition get_position() const { return position_; }
+  [[nodiscard]] std::uint32_t get_ledger_version() const { return ledger_version_; }
 
  private:
   ApiClient& client_;
@@ -58,6 +60,7 @@ class SnapshotDownload {
   std::string transfer_id_ = std::to_string(std::random_device()());
   std::string next_key_;
   raft::LogPosition position_;
+  std::uint32_t ledger_version_ = 0;
 };
 
 Result<proto::BackupHeader> make_backup_header(ApiClient& client, const std::string& site_name) {
@@ -179,14 +182,17 @@ Result<> restore_backup(const GlobalOptions& options, const LedgerArguments& arg
 Result<> run_ledger_backup(const GlobalOptions& options, const LedgerArguments& arguments) {
   auto client = ApiClient::create_client(options);
   RETURN_IF_ERROR(client);
-  const auto header = make_backup_header(*client, arguments.site);
+  auto header = make_backup_header(*client, arguments.site);
   RETURN_IF_ERROR(header);
+  SnapshotDownload download(*client, arguments.site, arguments.source_brain_id);
+  Result<proto::SnapshotChunk> chunk = download.read_chunk();
+  RETURN_IF_ERROR(chunk);
+  // An older build restores the file exactly if it supports the state.
+  header->set_format_version(download.get_ledger_version());
   const auto writer = BackupWriter::create_file(arguments.backup_path, *header);
   RETURN_IF_ERROR(writer);
-  SnapshotDownload download(*client, arguments.site, arguments.source_brain_id);
   std::uint64_t byte_count = 0;
-  for (Progress progress;;) {
-    const Result<proto::SnapshotChunk> chunk = download.read_chunk();
+  for (Progress progress;; chunk = download.read_chunk()) {
     RETURN_IF_ERROR(chunk);
     RETURN_IF_ERROR((*writer)->write_frame(*chunk));
     byte_count += chunk->records().size();

@@ -92,7 +92,7 @@ void print_status(const GlobalOptions& options, Json status) {
   print_fields(status);
   fmt::print("\n");
   print_table(replicas, {"brain", "role", "term", "last_index", "commit_index", "applied_index",
-                         "quarantined_stores", "detail"});
+                         "ledger_version", "max_ledger_version", "quarantined_stores", "detail"});
 }
 
 void print_new_members(const GlobalOptions& options, const Json& status) {

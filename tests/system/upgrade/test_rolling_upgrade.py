@@ -12,7 +12,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-from local_cluster import BINARY_DIRECTORY, LocalCluster, start_process, wait_until
+from local_cluster import BINARY_DIRECTORY, LocalCluster, run_fleetbrain, start_process, wait_until
 
 RELEASE_DIRECTORY = Path(os.environ["FLEETBRAIN_RELEASE_DIRECTORY"])
 RELEASE_BINARY_DIRECTORY = RELEASE_DIRECTORY / "build/release/bin"
@@ -101,6 +101,16 @@ def get_replica_values(cluster: LocalCluster, key: str) -> list[Any]:
             for replica in cluster.run_json_command("ledger", "status", "north")["replicas"]]
 
 
+def restore_with_release(cluster: LocalCluster, member_id: int, expected_status: int) -> str:
+    """Restores a new backup into an unused data directory, and returns stderr."""
+    directory = cluster.directory / f"restored-{expected_status}"
+    cluster.run_command("ledger", "backup", "north", f"{directory}.backup")
+    return run_fleetbrain("--config", cluster.config_path, "ledger", "restore", "north",
+                          f"{directory}.backup", "--id", member_id, "--data-directory", directory,
+                          expected_status=expected_status,
+                          binary_directory=RELEASE_BINARY_DIRECTORY).stderr
+
+
 def upgrade_members(cluster: LocalCluster, member_ids: list[int]) -> None:
     """Before the last member is upgraded, rolls the first one back and forward again."""
     first_id, second_id, last_id = member_ids
@@ -111,6 +121,7 @@ def upgrade_members(cluster: LocalCluster, member_ids: list[int]) -> None:
     change_build(cluster, first_id, BINARY_DIRECTORY)
     assert cluster.send_request("GET", f"{SITE}/ledger", brain_id=first_id).parse_json()[
         "replicas"][0]["ledger_version"] == 1
+    restore_with_release(cluster, first_id, expected_status=0)
     change_build(cluster, last_id, BINARY_DIRECTORY)
     wait_until(lambda: all(
         replica["ledger_version"] == replica["max_ledger_version"] not in (None, 1)
@@ -122,6 +133,7 @@ def check_release_cannot_be_a_member(cluster: LocalCluster, member_id: int, othe
     refusal = cluster.run_command("ledger", "replace", "north", member_id, other_id,
                                   expected_status=1)
     assert f"brain {other_id} supports up to 1" in refusal.stderr
+    assert "format_version=" in restore_with_release(cluster, member_id, expected_status=1)
     restart_brain(cluster, member_id, RELEASE_BINARY_DIRECTORY)
     wait_until(lambda: "format_version=" in str(get_replica_values(cluster, "detail")))
     wait_for_every_arm_to_pick(cluster, member_id)
