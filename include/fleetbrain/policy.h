@@ -56,7 +56,7 @@ class Policy {
 
   // Blocks until `chunks[i]` holds the plan for `inputs[i]`. A chunk's first waypoint is at its
   // start, and it should span `horizon - delay`. An empty chunk refuses that one input; an Error
-  // fails the worker.
+  // fails the worker. Without inputs, it runs the model once on an example of its own.
   virtual Result<> compute_chunks(std::span<const PolicyInput> inputs,
                                   std::span<Trajectory> chunks) = 0;
 

@@ -20,6 +20,9 @@ void CalibrationInput::handle_batch_start(BrainTime now, std::size_t worker_inde
 
 void CalibrationInput::handle_finished_batch(BrainTime now, const WorkerBatch& batch,
                                              bool has_chunk) {
+  if (batch.size == 0) {
+    return;
+  }
   if (batch.tickets.empty()) {
     has_run_in_time_ |= !batch.is_too_slow;
     if (!has_chunk || (!has_run_in_time_ && now - adoption_time_ >= kSlowInputLifetime)) {

@@ -291,7 +291,7 @@ void ChunkScheduler::handle_batch_completion(BrainTime now, std::size_t worker_i
   }
   const WorkerBatch batch = workers_.finish_batch(now - delivery_delay, worker_index, outcome);
   isolation_.handle_finished_batch(now, batch, chunks ? Result<>() : chunks.error(), faults);
-  calibration_.handle_finished_batch(now, batch, has_valid_chunk_.front());
+  calibration_.handle_finished_batch(now, batch, batch.size > 0 && has_valid_chunk_.front());
   last_batch_time_ = now;
   for (std::size_t index = 0; index < batch.tickets.size(); ++index) {
     const ReplyTicket& ticket = batch.tickets[index];
@@ -350,8 +350,8 @@ void ChunkScheduler::update_plan(BrainTime now) {
 void ChunkScheduler::start_batches(BrainTime now) {
   const auto needs_trial = [this](RobotKey key) { return isolation_.get_trial_count(key) > 0; };
   while (const std::optional<std::size_t> worker_index = workers_.find_idle_worker()) {
-    if (workers_.needs_calibration(now, *worker_index) && queue_.contains_robot(needs_trial) &&
-        start_calibration(now)) {
+    if (workers_.needs_calibration(now, *worker_index) && queue_.contains_robot(needs_trial)) {
+      start_calibration_batch(now, *worker_index);
       continue;
     }
     auto [tickets, inputs] = queue_.take_batch(now, workers_.get_max_batch_size(),
@@ -381,15 +381,21 @@ void ChunkScheduler::start_batches(BrainTime now) {
 }
 
 // A brain that has lost its robots by being slow would otherwise never learn that it has recovered.
-bool ChunkScheduler::start_calibration(BrainTime now) {
+void ChunkScheduler::start_calibration(BrainTime now) {
   const std::optional<std::size_t> worker_index = workers_.find_idle_worker();
-  if (!worker_index || calibration_.get_input() == nullptr || is_draining_) {
-    return false;
+  if (worker_index && calibration_.get_input() != nullptr && !is_draining_) {
+    start_calibration_batch(now, *worker_index);
+  }
+}
+
+void ChunkScheduler::start_calibration_batch(BrainTime now, std::size_t worker_index) {
+  std::vector<PolicyInput> inputs;
+  if (const PolicyInput* input = calibration_.get_input()) {
+    inputs.push_back(*input);
   }
   last_batch_time_ = now;
-  workers_.start_batch(now, *worker_index, 1, {});
-  environment_.start_batch(*worker_index, {*calibration_.get_input()});
-  return true;
+  workers_.start_batch(now, worker_index, inputs.size(), {});
+  environment_.start_batch(worker_index, std::move(inputs));
 }
 
 void ChunkScheduler::fill_terms(BrainTime now, const ReplyTicket& ticket,

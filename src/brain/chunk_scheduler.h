@@ -67,8 +67,9 @@ class ChunkScheduler {
                     std::span<const InputFault> faults);
   void update_plan(BrainTime now);
   void start_batches(BrainTime now);
-  // Returns whether it has started one.
-  bool start_calibration(BrainTime now);
+  void start_calibration(BrainTime now);
+  // Without a calibration input, the batch is empty.
+  void start_calibration_batch(BrainTime now, std::size_t worker_index);
   void fill_terms(BrainTime now, const ReplyTicket& ticket, proto::ServiceTerms& terms);
   void send_chunk(BrainTime now, const ReplyTicket& ticket, const Trajectory& trajectory);
   void send_go_local(BrainTime now, const ReplyTicket& ticket, proto::GoLocal::Reason reason,

@@ -85,10 +85,8 @@ void FaultIsolation::handle_finished_batch(BrainTime now, const WorkerBatch& bat
       handle_failed_input(now, batch, ticket, batch.duration, fault->message);
     } else if (batch.is_too_slow) {
       handle_slow_input(now, batch, ticket);
-    } else if (entry != records_.end() && entry->second.trial_count > 0 &&
-               ticket.sequence > entry->second.quarantine.sequence) {
-      --entry->second.trial_count;
-      entry->second.quarantine.limit_end_time(now);
+    } else if (entry != records_.end()) {
+      handle_harmless_input(now, batch, ticket, entry->second);
     }
   }
 }
@@ -109,6 +107,14 @@ FaultIsolation::Record& FaultIsolation::require_trials(BrainTime now, RobotKey r
   record.failure_time = now;
   record.trial_count = std::clamp(trial_count, record.trial_count, kMaxTrialCount);
   return record;
+}
+
+void FaultIsolation::handle_harmless_input(BrainTime now, const WorkerBatch& batch, const ReplyTicket& ticket, Record& record) {
+  if (record.trial_count > 0 && ticket.sequence > record.quarantine.sequence &&
+      (batch.is_trial || now >= record.quarantine.end_time)) {
+    --record.trial_count;
+    record.quarantine.limit_end_time(now);
+  }
 }
 
 void FaultIsolation::handle_failed_input(BrainTime now, const WorkerBatch& batch,
@@ -139,8 +145,9 @@ void FaultIsolation::start_quarantine(BrainTime now, const ReplyTicket& ticket,
                                       std::uint32_t min_backoff_factor, Duration lost_time,
                                       const std::string& cause) {
   Quarantine& quarantine = records_[ticket.robot_key].quarantine;
+  const std::uint32_t growth_factor = now < quarantine.end_time ? 1 : 2;
   const std::uint32_t factor =
-      std::clamp(2 * quarantine.backoff_factor, min_backoff_factor, kMaxBackoffFactor);
+      std::clamp(growth_factor * quarantine.backoff_factor, min_backoff_factor, kMaxBackoffFactor);
   const Duration duration = std::min(
       std::max(lost_time, from_seconds(1 / control_.rate_hz)) * factor, kMaxQuarantineDuration);
   quarantine = {.sequence = ticket.sequence,

@@ -54,7 +54,7 @@ void WorkerPool::start_batch(BrainTime now, std::size_t worker_index, std::size_
   // The first batch counts as hung once it has taken longer than any usable batch may.
   const Duration expected_time =
       cost_model_.has_samples()
-          ? cost_model_.predict_upper_time(batch_size, 3)
+          ? cost_model_.predict_upper_time(std::max<std::size_t>(batch_size, 1), 3)
           : scale_duration(horizon_, kMaxHoldShareOfHorizon - kHangShareOfHorizon);
   Worker& worker = workers_[worker_index];
   worker.batch =

@@ -1,5 +1,6 @@
 #include "policy/batch_delay.h"
 
+#include <algorithm>
 #include <cmath>
 
 namespace fleetbrain {
@@ -7,7 +8,8 @@ namespace fleetbrain {
 Duration draw_batch_delay(const SimulatedPolicyConfig& config, std::size_t batch_size,
                           Random& random) {
   const Duration mean =
-      config.batch_base + config.per_robot * static_cast<std::int64_t>(batch_size);
+      config.batch_base +
+      config.per_robot * std::max<std::int64_t>(static_cast<std::int64_t>(batch_size), 1);
   const double sigma = config.jitter_sigma;
   const double jitter_factor = std::exp(sigma * random.draw_normal() - sigma * sigma / 2);
   const Duration stall = random.draw_bernoulli(config.stall_probability) ? config.stall : 0ns;

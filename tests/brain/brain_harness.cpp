@@ -93,7 +93,7 @@ proto::ProbeReply BrainHarness::send_probe(Robot& robot, std::optional<float> ow
 void BrainHarness::run_for(Duration duration) {
   const BrainTime end_time = now + duration;
   while (true) {
-    BrainTime next_time = std::min(batch_end_time_, core->get_next_deadline());
+    BrainTime next_time = std::min({batch_end_time_, restart_time_, core->get_next_deadline()});
     for (const Robot& robot : robots) {
       next_time = robot.is_running ? std::min(next_time, robot.next_request_time) : next_time;
     }
@@ -109,8 +109,13 @@ void BrainHarness::run_for(Duration duration) {
     }
     if (batch_end_time_ <= now) {
       batch_end_time_ = BrainTime::max();
-      core->handle_batch_completion(
-          now, 0, std::vector(batch_sizes.back(), make_trajectory(kPlannedPosition)));
+      restart_time_ = chunks_ ? BrainTime::max() : now + kSimulatedRestartTime;
+      core->handle_batch_completion(now, 0, std::exchange(chunks_, Error{}), {},
+                                    std::exchange(faults_, {}));
+    }
+    if (restart_time_ <= now) {
+      restart_time_ = BrainTime::max();
+      core->handle_worker_ready(now, 0, kSimulatedRestartTime);
     }
     core->handle_timeout(now);
   }
@@ -155,9 +160,26 @@ void BrainHarness::apply_terms(Robot& robot, std::uint64_t sequence,
 }
 
 void BrainHarness::start_batch(std::size_t /*worker_index*/, std::vector<PolicyInput> inputs) {
-  newest_input = inputs.back();
   batch_sizes.push_back(inputs.size());
   batch_end_time_ = now + batch_base + per_robot * std::ssize(inputs);
+  chunks_ = std::vector(inputs.size(), make_trajectory(kPlannedPosition));
+  for (std::size_t index = 0; index < inputs.size() && chunks_; ++index) {
+    newest_input = inputs[index];
+    const std::optional<InputEffect> effect = robots.at(newest_input.robot_id.value).effect;
+    effect_count += effect ? 1 : 0;
+    if (effect == InputEffect::kCrash || effect == InputEffect::kHang) {
+      chunks_ = Error{"signal 11"};
+      batch_end_time_ += effect == InputEffect::kHang ? kSimulatedBatchTimeout : 0s;
+    } else if (effect == InputEffect::kSlow) {
+      batch_end_time_ += config_->control.horizon;
+    } else if (effect == InputEffect::kNan) {
+      (*chunks_)[index] = make_trajectory(std::numeric_limits<float>::quiet_NaN());
+    } else if (effect) {
+      (*chunks_)[index] = {};
+      faults_.push_back({index, effect == InputEffect::kRaise, "no camera"});
+      batch_end_time_ = inputs.size() == 1 ? now + 100us : batch_end_time_;
+    }
+  }
 }
 
 void BrainHarness::submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "brain/brain_core.h"
+#include "policy/input_effect.h"
 #include "proto/robot_packet.pb.h"
 #include "protocol/channel.h"
 #include "protocol/grant.h"
@@ -20,6 +21,7 @@ class BrainHarness : public BrainEnvironment {
     Channel channel;
     bool is_running = false;
     bool has_task = false;
+    std::optional<InputEffect> effect;  // Also applies when a calibration replays its input.
     BrainTime next_request_time;
     std::vector<BrainTime> request_times;  // By the sequence's counter.
     std::vector<proto::DownlinkMessage> replies;
@@ -54,6 +56,7 @@ class BrainHarness : public BrainEnvironment {
   std::deque<Robot> robots;
   std::vector<std::size_t> batch_sizes;
   PolicyInput newest_input;
+  int effect_count = 0;  // Of inputs with an effect that reached the policy.
   std::map<std::uint64_t, proto::LedgerRequest> ledger_requests;
   std::unique_ptr<BrainCore> core;
 
@@ -70,6 +73,9 @@ class BrainHarness : public BrainEnvironment {
   std::shared_ptr<ClusterConfig> config_;
   SecureRandom random_{SecretKey{2}};
   PacketSink uplink_;
+  Result<std::vector<Trajectory>> chunks_ = Error{};
+  std::vector<InputFault> faults_;
+  BrainTime restart_time_ = BrainTime::max();
   BrainTime batch_end_time_ = BrainTime::max();
 };
 

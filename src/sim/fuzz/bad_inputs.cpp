@@ -15,7 +15,7 @@ void draw_bad_inputs(ScenarioDraft& draft) {
          .site = draft.draw_integer(0, scenario.sites.size() - 1),
          .count = 1,
          .duration = draft.draw_milliseconds(1, draft.draw_choice({400, 4000, 25'000})),
-         .effect = draft.draw_choice({kRefuse, kNan}),
+         .effect = draft.draw_choice({kRefuse, kNan, kRaise, kSlow, kCrash, kHang}),
          .wifi = scenario.wifi});
     if (!plan_fault_robots(scenario)) {
       scenario.faults.pop_back();

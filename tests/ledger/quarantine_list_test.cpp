@@ -1,0 +1,58 @@
+#include "ledger/quarantine_list.h"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+namespace fleetbrain {
+namespace {
+
+class QuarantineListTest : public testing::Test {
+ protected:
+  void report_quarantine(std::uint32_t robot_id, std::uint64_t sequence,
+                         std::uint32_t remaining_ms) {
+    proto::LoadReport report;
+    proto::Quarantine& quarantine = *report.add_quarantines();
+    quarantine.set_robot_id(robot_id);
+    quarantine.set_sequence(sequence);
+    quarantine.set_remaining_ms(remaining_ms);
+    send_report(report);
+  }
+
+  proto::LoadReportReply send_report(const proto::LoadReport& report = {}) {
+    proto::LoadReportReply reply;
+    list.exchange_quarantines(now, report, reply);
+    return reply;
+  }
+
+  BrainTime now{100s};
+  QuarantineList list;
+};
+
+TEST_F(QuarantineListTest, RelaysTheNewestQuarantineWithoutFurtherReports) {
+  report_quarantine(3, /*sequence=*/20, 8000);
+  report_quarantine(3, /*sequence=*/19, 60'000);
+  now += 5s;
+  EXPECT_EQ(send_report().quarantines().at(0).remaining_ms(), 3000);
+  report_quarantine(3, /*sequence=*/20, 0);
+  EXPECT_EQ(send_report().quarantines().at(0).remaining_ms(), 0);
+  now += 5s;
+  EXPECT_EQ(send_report().quarantines_size(), 0);
+}
+
+TEST_F(QuarantineListTest, LongListTakesSeveralReplies) {
+  for (std::uint32_t robot_id = 0; robot_id < 2 * QuarantineList::kMaxReplyCount; ++robot_id) {
+    report_quarantine(robot_id, /*sequence=*/1, 8000);
+  }
+  std::set<std::uint32_t> robot_ids;
+  for (std::size_t reply_count = 1; reply_count <= 2; ++reply_count) {
+    const proto::LoadReportReply reply = send_report();
+    for (const proto::Quarantine& quarantine : reply.quarantines()) {
+      robot_ids.insert(quarantine.robot_id());
+    }
+    EXPECT_EQ(robot_ids.size(), reply_count * QuarantineList::kMaxReplyCount);
+  }
+}
+
+}  // namespace
+}  // namespace fleetbrain
