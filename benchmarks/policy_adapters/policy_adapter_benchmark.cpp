@@ -50,7 +50,9 @@ void measure_python_policy() {
   const PythonSettings settings{
       {"env", "PYTHONPATH=../../python", "/usr/bin/python3", "-B", "instant_policy.py"}};
   PythonPolicy policy(settings, config, FLEETBRAIN_SOURCE_DIRECTORY "/benchmarks/policy_adapters",
-                      BrainId{}, /*worker_index=*/0);
+                      BrainId{}, /*worker_index=*/0, [](std::string_view text) {
+                        std::fwrite(text.data(), 1, text.size(), stderr);
+                      });
   for (const auto& [batch_size, image_bytes] :
        {std::pair{1, 256}, {8, 256}, {8, 64 << 10}, {8, 1 << 20}}) {
     measure_policy("python", policy, batch_size, image_bytes,
@@ -62,7 +64,7 @@ void measure_openpi_policy() {
   const StandInServer server;
   for (const std::uint32_t image_bytes : {256, 64 << 10, 2 * 224 * 224 * 3, 1 << 20}) {
     OpenpiPolicy policy(make_stand_in_settings({1, 1, image_bytes}), server.address,
-                        /*joint_count=*/2, [](const PolicyInput&, const Error&) {});
+                        /*joint_count=*/2);
     measure_policy("openpi", policy, /*batch_size=*/1, image_bytes,
                    [](const Trajectory& chunk) { return (chunk.positions.at(2) - 1) * 50.0; });
   }
@@ -71,7 +73,8 @@ void measure_openpi_policy() {
 }  // namespace
 }  // namespace fleetbrain
 
-int main() {
+int main(int argument_count, char** arguments) {
+  fleetbrain::run_supervisor_if_requested(argument_count, arguments);
   fleetbrain::measure_python_policy();
   fleetbrain::measure_openpi_policy();
 }

@@ -109,7 +109,8 @@ FaultIsolation::Record& FaultIsolation::require_trials(BrainTime now, RobotKey r
   return record;
 }
 
-void FaultIsolation::handle_harmless_input(BrainTime now, const WorkerBatch& batch, const ReplyTicket& ticket, Record& record) {
+void FaultIsolation::handle_harmless_input(BrainTime now, const WorkerBatch& batch,
+                                           const ReplyTicket& ticket, Record& record) {
   if (record.trial_count > 0 && ticket.sequence > record.quarantine.sequence &&
       (batch.is_trial || now >= record.quarantine.end_time)) {
     --record.trial_count;

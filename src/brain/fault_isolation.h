@@ -67,7 +67,8 @@ class FaultIsolation {
   };
 
   Record& require_trials(BrainTime now, RobotKey robot_key, std::uint32_t trial_count);
-  static void handle_harmless_input(BrainTime now, const WorkerBatch& batch, const ReplyTicket& ticket, Record& record);
+  static void handle_harmless_input(BrainTime now, const WorkerBatch& batch,
+                                    const ReplyTicket& ticket, Record& record);
   void handle_failed_input(BrainTime now, const WorkerBatch& batch, const ReplyTicket& ticket,
                            Duration lost_time, const std::string& cause);
   void handle_slow_input(BrainTime now, const WorkerBatch& batch, const ReplyTicket& ticket);

@@ -2,6 +2,7 @@
 
 #include "cli/command.h"
 #include "common/text.h"
+#include "python_policy/worker_supervisor.h"
 
 namespace fleetbrain {
 namespace {
@@ -79,6 +80,7 @@ int run_command_line(int argument_count, char** arguments) {
 
 int main(int argument_count, char** arguments) {
   try {
+    fleetbrain::run_supervisor_if_requested(argument_count, arguments);
     return fleetbrain::run_command_line(argument_count, arguments);
   } catch (const std::exception& error) {
     fmt::print(stderr, "error: {}\n", error.what());

@@ -12,8 +12,8 @@ namespace fleetbrain {
 namespace {
 
 // The server pings every 20 s, and closes the connection if no pong follows within 20 s. Pings are
-// answered only during a call, so an idle connection is replaced before it is used.
-constexpr Duration kMaxIdleTime = 10s;
+// answered only during a call, so an idle connection is replaced. That also finds a dead server.
+constexpr Duration kMaxIdleTime = 2s;
 // The end of a traceback names the exception.
 constexpr std::size_t kMaxTracebackBytes = 1000;
 
@@ -45,12 +45,8 @@ Result<std::string> read_authorization(const std::filesystem::path& api_key_path
 
 }  // namespace
 
-OpenpiPolicy::OpenpiPolicy(OpenpiSettings settings, OpenpiServer server, std::size_t joint_count,
-                           RefusalHandler handle_refusal)
-    : settings_(std::move(settings)),
-      server_(std::move(server)),
-      joint_count_(joint_count),
-      handle_refusal_(std::move(handle_refusal)) {}
+OpenpiPolicy::OpenpiPolicy(OpenpiSettings settings, OpenpiServer server, std::size_t joint_count)
+    : settings_(std::move(settings)), server_(std::move(server)), joint_count_(joint_count) {}
 
 // The server speaks first, with metadata that holds nothing that the adapter needs.
 Result<> OpenpiPolicy::connect_server(BrainTime deadline) {
@@ -58,14 +54,18 @@ Result<> OpenpiPolicy::connect_server(BrainTime deadline) {
   RETURN_IF_ERROR(authorization);
   RETURN_IF_ERROR(client_.open_connection(server_, *authorization, settings_.ca_path, deadline));
   RETURN_IF_ERROR(client_.receive_message(deadline));
+  last_reply_time_ = read_brain_clock();
   return {};
 }
 
 Result<ActionMatrix> OpenpiPolicy::request_actions(BrainTime deadline) {
+  has_reply_ = false;
   RETURN_IF_ERROR(client_.send_message(request_, deadline));
   const Result<WebsocketClient::Message> reply = client_.receive_message(deadline);
   RETURN_IF_ERROR(reply);
+  has_reply_ = true;
   if (reply->is_text) {
+    last_reply_time_.reset();  // The server closes the connection after a traceback.
     const std::size_t size = std::min(reply->bytes.size(), kMaxTracebackBytes);
     return Error{"the server failed: " +
                  std::string(reply->bytes.substr(reply->bytes.size() - size))};
@@ -93,32 +93,48 @@ Result<> OpenpiPolicy::warm_up() { return finish_call(run_warm_up()); }
 // The first call may compile the model. The second shows that the server is up to speed.
 Result<> OpenpiPolicy::run_warm_up() {
   RETURN_IF_ERROR(connect_server(read_brain_clock() + settings_.request_timeout));
+  RETURN_IF_ERROR(run_blank_input(settings_.warm_up_timeout));
+  return run_blank_input(settings_.request_timeout);
+}
+
+Result<> OpenpiPolicy::refresh_connection() {
+  const BrainTime now = read_brain_clock();
+  const bool is_usable = last_reply_time_ && now - *last_reply_time_ <= kMaxIdleTime;
+  return is_usable ? Result<>() : connect_server(now + settings_.request_timeout);
+}
+
+Result<> OpenpiPolicy::run_blank_input(Duration timeout) {
+  RETURN_IF_ERROR(refresh_connection());
   RETURN_IF_ERROR(
       encode_openpi_observation(settings_, make_blank_input(settings_, joint_count_), request_));
-  RETURN_IF_ERROR(request_actions(read_brain_clock() + settings_.warm_up_timeout));
-  RETURN_IF_ERROR(request_actions(read_brain_clock() + settings_.request_timeout));
+  RETURN_IF_ERROR(request_actions(read_brain_clock() + timeout));
   return {};
 }
 
 Result<> OpenpiPolicy::compute_chunks(std::span<const PolicyInput> inputs,
                                       std::span<Trajectory> chunks) {
+  faults_.clear();
   for (std::size_t index = 0; index < inputs.size(); ++index) {
-    RETURN_IF_ERROR(finish_call(compute_chunk(inputs[index], chunks[index])));
+    RETURN_IF_ERROR(finish_call(compute_chunk(index, inputs[index], chunks[index])));
   }
-  return {};
+  return inputs.empty() ? finish_call(run_blank_input(settings_.request_timeout)) : Result<>();
 }
 
-Result<> OpenpiPolicy::compute_chunk(const PolicyInput& input, Trajectory& chunk) {
+Result<> OpenpiPolicy::compute_chunk(std::size_t input_index, const PolicyInput& input,
+                                     Trajectory& chunk) {
   chunk = {};
   if (const Result<> result = encode_openpi_observation(settings_, input, request_); !result) {
-    handle_refusal_(input, result.error());
+    faults_.push_back({input_index, /*has_raised=*/false, result.error().message});
     return {};
   }
-  const BrainTime now = read_brain_clock();
-  if (!last_reply_time_ || now - *last_reply_time_ > kMaxIdleTime) {
-    RETURN_IF_ERROR(connect_server(now + settings_.request_timeout));
+  const BrainTime deadline = read_brain_clock() + settings_.request_timeout;
+  RETURN_IF_ERROR(refresh_connection());
+  const Result<ActionMatrix> actions = request_actions(deadline);
+  if (!actions && has_reply_) {
+    // The input is at fault unless the server fails on a blank input too.
+    faults_.push_back({input_index, /*has_raised=*/true, actions.error().message});
+    return run_blank_input(settings_.request_timeout);
   }
-  const Result<ActionMatrix> actions = request_actions(now + settings_.request_timeout);
   RETURN_IF_ERROR(actions);
   if (!input.task) {
     plan_hold(input, chunk);
@@ -127,7 +143,7 @@ Result<> OpenpiPolicy::compute_chunk(const PolicyInput& input, Trajectory& chunk
   if (Result<Trajectory> plan = resample_actions(settings_, input, *actions)) {
     chunk = *std::move(plan);
   } else {
-    handle_refusal_(input, plan.error());
+    faults_.push_back({input_index, /*has_raised=*/false, plan.error().message});
   }
   return {};
 }

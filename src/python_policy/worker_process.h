@@ -2,51 +2,56 @@
 
 #include <sys/types.h>
 
-#include <filesystem>
 #include <memory>
 #include <span>
 #include <string>
-#include <vector>
+#include <thread>
 
 #include "common/file.h"
 #include "fleetbrain/time.h"
+#include "python_policy/worker_output.h"
+#include "python_policy/worker_supervisor.h"
+
+struct pollfd;
 
 namespace fleetbrain {
 
-struct WorkerCommand {
-  std::vector<std::string> arguments;  // The first is looked up in PATH.
-  std::filesystem::path working_directory = ".";
-  std::vector<std::string> environment;  // NAME=VALUE, in addition to this process's.
-};
-
-// A child process, in a process group of its own, with a stream socket as its descriptor 3.
+// A supervised command with a stream socket to this process. The socket is its descriptor 3. If a
+// launcher has closed that, it connects to the abstract address $FLEETBRAIN_WORKER_ADDRESS instead.
 class WorkerProcess {
  public:
-  // Every wait fails once `cancel_descriptor` is readable; -1 for none.
-  static Result<std::unique_ptr<WorkerProcess>> start_process(const WorkerCommand& command,
-                                                              int cancel_descriptor);
-  WorkerProcess(pid_t process_id, FileDescriptor socket, int cancel_descriptor)
-      : process_id_(process_id),
-        socket_(std::move(socket)),
-        cancel_descriptor_(cancel_descriptor) {}
+  // Every wait fails once `cancel_descriptor` is readable.
+  explicit WorkerProcess(int cancel_descriptor) : cancel_descriptor_(cancel_descriptor) {}
   WorkerProcess(const WorkerProcess&) = delete;
   WorkerProcess& operator=(const WorkerProcess&) = delete;
   ~WorkerProcess() { stop_process(); }
 
+  // Call it once. `handle_output` receives the stdout and stderr, on another thread.
+  Result<> start_process(WorkerCommand command, const OutputHandler& handle_output);
+  // Sends `bytes`, and waits until the worker has chosen one of its two sockets.
+  Result<> send_first_bytes(std::string_view bytes, BrainTime deadline);
   // After an Error the position in the stream is undefined.
   Result<> send_bytes(std::string_view bytes, BrainTime deadline) const;
   Result<> receive_bytes(std::span<char> output, BrainTime deadline) const;
+  // Fails if a worker that owes no reply has exited, closed its socket or written to it.
+  Result<> check_idle() const;
 
-  // Kills the process group, and describes how the process ended. Empty on later calls.
+  // Kills the command and its descendants, and describes how it ended. Empty on later calls.
   std::string stop_process();
 
  private:
+  // Waits for one of the first two descriptors, and overwrites the other two.
+  Result<> wait_for_events(std::span<pollfd, 4> descriptors, BrainTime deadline) const;
   Result<> wait_for_socket(short events, BrainTime deadline) const;
   [[nodiscard]] Error wait_for_exit() const;
 
-  pid_t process_id_;
-  FileDescriptor socket_;
   int cancel_descriptor_;
+  pid_t supervisor_id_ = 0;
+  FileDescriptor socket_;
+  FileDescriptor listener_;
+  FileDescriptor control_socket_;
+  FileDescriptor output_pipe_;
+  std::thread output_thread_;
 };
 
 }  // namespace fleetbrain

@@ -132,7 +132,8 @@ Result<MessageSizes> decode_prefix(std::string_view prefix) {
 }
 
 Result<> decode_reply(std::string_view data, std::string_view header, std::size_t joint_count,
-                      std::span<Trajectory> chunks) {
+                      std::span<Trajectory> chunks, std::vector<InputFault>& faults) {
+  faults.clear();
   try {
     const json reply = json::parse(header);
     if (reply.contains("error")) {
@@ -141,6 +142,13 @@ Result<> decode_reply(std::string_view data, std::string_view header, std::size_
     for (std::size_t index = 0; index < chunks.size(); ++index) {
       chunks[index].joint_count = joint_count;
       RETURN_IF_ERROR(decode_chunk(reply.at("chunks").at(index), data, chunks[index]));
+    }
+    for (const json& fault : reply.value("faults", json::array())) {
+      faults.push_back({fault.at(0), fault.at(1), fault.at(2)});
+      if (faults.back().input_index >= chunks.size()) {
+        return Error{"sent a fault for input " + fault[0].dump() + " of " +
+                     std::to_string(chunks.size())};
+      }
     }
     return {};
   } catch (const json::exception& exception) {

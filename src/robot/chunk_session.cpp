@@ -354,6 +354,7 @@ bool ChunkSession::accept_terms(RobotTime now, const ChunkHeader& request,
                            Duration{terms.phase_ns()} % pacer_.get_period());
   }
   FailoverDetector& detector = context_.leases.get_detector();
+  detector.set_trial_count(terms.trial_count());
   detector.handle_answer(has_failed, terms.load());
   detector.request_handover(now, terms.handover());
   return true;

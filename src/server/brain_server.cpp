@@ -78,8 +78,12 @@ class BrainServer {
         DatagramSocket::open_socket(options_.robot_listen_endpoint.value_or(brain.robot_endpoint));
     RETURN_IF_ERROR(socket);
     ChunkServiceOptions options{cluster_, brain.id, config_.cluster_secret, *std::move(socket)};
+    std::vector<std::filesystem::path> hidden_directories;
+    if (options_.isolates_policy) {
+      hidden_directories = {config_.file.get_secrets_directory(), options_.data_directory};
+    }
     for (std::size_t index = 0; index < brain.worker_count; ++index) {
-      auto policy = create_policy(config_.file, brain.id, index);
+      auto policy = create_policy(config_.file, brain.id, index, hidden_directories);
       RETURN_IF_ERROR(policy);
       options.policies.push_back(*std::move(policy));
     }

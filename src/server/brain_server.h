@@ -14,6 +14,7 @@ struct BrainOptions {
   std::filesystem::path config_path;
   BrainId brain_id;
   std::filesystem::path data_directory;
+  bool isolates_policy = false;  // Hides the secrets and the data from a policy's processes.
   // Each replaces the configured address as the one to listen on.
   std::optional<Endpoint> robot_listen_endpoint;
   std::optional<Endpoint> peer_listen_endpoint;

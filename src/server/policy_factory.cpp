@@ -9,11 +9,9 @@
 namespace fleetbrain {
 namespace {
 
-void log_refusal(const PolicyInput& input, const Error& error) {
-  log_event(LogLevel::kWarning, "policy_refused_request",
-            {{"site_id", input.site_id.value},
-             {"robot_id", input.robot_id.value},
-             {"error", error.message}});
+void log_output(std::size_t worker_index, std::string_view text) {
+  log_event(LogLevel::kInfo, "policy_output",
+            {{"worker_index", static_cast<std::int64_t>(worker_index)}, {"text", text}});
 }
 
 // Without the servers of other brains.
@@ -25,17 +23,19 @@ AdapterSettings select_own_settings(AdapterSettings settings, BrainId brain_id) 
 
 }  // namespace
 
-Result<std::unique_ptr<Policy>> create_policy(const ConfigFile& config, BrainId brain_id,
-                                              std::size_t worker_index) {
+Result<std::unique_ptr<Policy>> create_policy(
+    const ConfigFile& config, BrainId brain_id, std::size_t worker_index,
+    const std::vector<std::filesystem::path>& hidden_directories) {
   const AdapterSettings& adapter = config.adapter;
   if (adapter.kind == PolicyKind::kPython) {
-    return {std::make_unique<PythonPolicy>(adapter.python, config.cluster,
-                                           config.path.parent_path(), brain_id, worker_index)};
+    return {std::make_unique<PythonPolicy>(
+        adapter.python, config.cluster, config.path.parent_path(), brain_id, worker_index,
+        std::bind_front(log_output, worker_index), hidden_directories)};
   }
   if (adapter.kind == PolicyKind::kOpenpi) {
     return {std::make_unique<OpenpiPolicy>(adapter.openpi,
                                            adapter.openpi.servers.at(brain_id).at(worker_index),
-                                           config.cluster.policy.joints.size(), log_refusal)};
+                                           config.cluster.policy.joints.size())};
   }
   const std::uint64_t random_seed = SecureRandom(generate_secret_key()).draw_integer();
   return {std::make_unique<SimulatedPolicy>(config.cluster.policy.simulated, random_seed)};

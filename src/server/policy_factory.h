@@ -9,8 +9,10 @@
 namespace fleetbrain {
 
 // Creates the policy of one worker. Does not block: Policy::warm_up makes any connection.
-Result<std::unique_ptr<Policy>> create_policy(const ConfigFile& config, BrainId brain_id,
-                                              std::size_t worker_index);
+// A policy's process cannot read or write `hidden_directories`.
+Result<std::unique_ptr<Policy>> create_policy(
+    const ConfigFile& config, BrainId brain_id, std::size_t worker_index,
+    const std::vector<std::filesystem::path>& hidden_directories);
 
 // False if the policies that were created for `old_config` would have to be replaced.
 bool can_update_policy(const ConfigFile& old_config, const ConfigFile& new_config,

@@ -19,8 +19,7 @@ using testing::HasSubstr;
 class OpenpiPolicyTest : public testing::Test {
  protected:
   void start_policy() {
-    policy.emplace(settings, server.address, /*joint_count=*/2,
-                   [this](const PolicyInput&, const Error& error) { refusal = error.message; });
+    policy.emplace(settings, server.address, /*joint_count=*/2);
     ASSERT_EQ(get_error(policy->warm_up()), "");
   }
 
@@ -37,7 +36,9 @@ class OpenpiPolicyTest : public testing::Test {
   }
 
   std::string run_input(const PolicyInput& input) {
-    return get_error(policy->compute_chunks({&input, 1}, {&chunk, 1}));
+    const Result<> result = policy->compute_chunks({&input, 1}, {&chunk, 1});
+    refusal = policy->get_input_faults().empty() ? "" : policy->get_input_faults()[0].message;
+    return get_error(result);
   }
 
   void expect_last_velocities(double first, double second) {
@@ -86,16 +87,19 @@ TEST_F(OpenpiPolicyTest, RefusesOneRobotAndKeepsServing) {
   EXPECT_THAT(refusal, HasSubstr("beyond the delay of 125 ms"));
 }
 
-TEST_F(OpenpiPolicyTest, ReportsServerErrorsAndReconnects) {
+TEST_F(OpenpiPolicyTest, ServerErrorRefusesTheInputUnlessEveryInputFails) {
   start_policy();
   for (const auto& [prompt, expected_error] :
        {std::pair{"raise", "RuntimeError: out of accelerator memory"},
         std::pair{"narrow", "has 1 columns, expected at least 2"},
         std::pair{"flat", "no two-dimensional array"}, std::pair{"integer", "dtype \"<i4\""}}) {
-    EXPECT_THAT(run_input(make_input(prompt)), HasSubstr(expected_error));
-    ASSERT_EQ(get_error(policy->warm_up()), "");
+    EXPECT_EQ(run_input(make_input(prompt)), "");
+    EXPECT_THAT(refusal, HasSubstr(expected_error));
+    EXPECT_TRUE(chunk.positions.empty());
     EXPECT_EQ(run_input(make_input("pick")), "");
+    EXPECT_FALSE(chunk.positions.empty());
   }
+  EXPECT_THAT(run_input(make_input("break")), HasSubstr("out of accelerator memory"));
 }
 
 TEST_F(OpenpiPolicyTest, LateReplyIsNotTakenForTheNextRobots) {
@@ -114,6 +118,16 @@ TEST_F(OpenpiPolicyTest, DeadServerFailsTheWorker) {
   start_policy();
   server.process.reset();
   EXPECT_THAT(run_input(make_input("pick")), HasSubstr(server.address.url));
+}
+
+TEST_F(OpenpiPolicyTest, IdleWorkerFindsADeadServer) {
+  start_policy();
+  server.process.reset();
+  const BrainTime deadline = read_brain_clock() + 60s;
+  while (policy->check_health()) {
+    ASSERT_LT(read_brain_clock(), deadline);
+    std::this_thread::sleep_for(20ms);
+  }
 }
 
 TEST_F(OpenpiPolicyTest, CancelEndsABlockedCall) {
@@ -147,7 +161,7 @@ TEST(OpenpiTlsTest, SendsTheApiKeyOnlyToAVerifiedServer) {
     settings.api_key_path = path / "openpi.key";
     ASSERT_TRUE(replace_file(settings.api_key_path, api_key));
     OpenpiPolicy policy(settings, {"url", server.address.endpoint, host, "/", /*uses_tls=*/true},
-                        /*joint_count=*/2, nullptr);
+                        /*joint_count=*/2);
     // The second round replaces the connection.
     for (int round = 0; round < 2; ++round) {
       const Result<> result = policy.warm_up();

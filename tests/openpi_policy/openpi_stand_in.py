@@ -42,6 +42,8 @@ def infer_aloha(observation: dict[str, Any]) -> dict[str, Any]:
 
 
 class StandInModel:
+    is_broken = False
+
     def infer(self, observation: dict[str, Any]) -> dict[str, Any]:
         """Row i is the state plus (i + 1) times the last pixel / 100, and one extra column."""
         if "images" not in observation:
@@ -51,7 +53,8 @@ class StandInModel:
         prompt, state = observation.get("prompt"), observation["state"]
         image = observation["images"]["wrist"]
         assert state.dtype == np.float32 and image.dtype == np.uint8 and image.ndim == 3
-        if prompt == "raise":
+        StandInModel.is_broken |= prompt == "break"
+        if prompt == "raise" or self.is_broken:
             raise RuntimeError("out of accelerator memory")
         if prompt == "slow":
             time.sleep(SLOW_CALL_S)

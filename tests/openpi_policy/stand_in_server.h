@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdlib>
+#include <iostream>
 
 #include "common/check.h"
 #include "config/adapter_settings.h"
@@ -19,7 +20,8 @@ struct StandInServer {
       command.arguments = {program};
     }
     command.arguments.insert(command.arguments.end(), options.begin(), options.end());
-    process = *WorkerProcess::start_process(command, /*cancel_descriptor=*/-1);
+    process = std::make_unique<WorkerProcess>(/*cancel_descriptor=*/-1);
+    CHECK(process->start_process(command, [](std::string_view text) { std::cerr << text; }));
     std::string port(5, '0');
     CHECK(process->receive_bytes(port, read_brain_clock() + 60s));
     const std::string host = "127.0.0.1:" + std::to_string(std::stoi(port));

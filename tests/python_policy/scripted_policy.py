@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import sys
 import time
 
@@ -14,6 +15,7 @@ class ScriptedPolicy:
     def __init__(self) -> None:
         self.call_count = 0
         self.is_broken = "broken" in sys.argv
+        self.has_diverged = False
 
     def describe_observation(self, entry: Observation) -> Chunk:
         assert entry.task is not None
@@ -33,7 +35,14 @@ class ScriptedPolicy:
             time.sleep(3600)
         elif action == "garbage":
             os.write(3, b"x" * 100)
+        elif action == "daemon":
+            daemon = subprocess.Popen(["sleep", "600"], start_new_session=True)
+            return Chunk([[os.getpid(), daemon.pid]], 0.1)
+        elif action == "count":
+            return Chunk([[self.call_count, entry.joint_positions[0]]], 0.1)
         self.is_broken |= action == "break"
+        self.has_diverged |= action == "diverge"
+        action = "nan" if self.has_diverged else action
         if self.is_broken or action == "raise":
             raise RuntimeError("out of accelerator memory")
         if action == "describe":
@@ -43,6 +52,9 @@ class ScriptedPolicy:
 
     def compute_chunks(self, batch: list[Observation]) -> list[Chunk | None]:
         self.call_count += 1
+        if "in_place" in sys.argv:
+            for entry in batch:
+                entry.joint_positions += 10
         return [self.compute_chunk(entry) for entry in batch]
 
 

@@ -48,6 +48,26 @@ TEST_F(FailoverTest, AdoptionIsReportedAndTheNewStandbyIsUsed) {
   EXPECT_EQ(cluster.count_fallback_ticks(start_time), 0);
 }
 
+TEST_F(FailoverTest, OnlyTheOwnersFailureMovesTheRobotAndItsTrialsMoveWithIt) {
+  using proto::GoLocal;
+  for (const auto& [reason, expected_owner] :
+       {std::pair{GoLocal::REASON_INPUT_REFUSED, 0U}, std::pair{GoLocal::REASON_QUARANTINED, 0U},
+        std::pair{GoLocal::REASON_DEADLINE, 0U}, std::pair{GoLocal::REASON_POLICY_FAILURE, 1U}}) {
+    cluster.brains[0].modify_answer = [refusal = reason](const auto& /*request*/, auto& answer) {
+      refuse_request(answer, refusal);
+      answer.mutable_go_local()->set_is_link_fault(refusal == GoLocal::REASON_DEADLINE);
+      answer.mutable_go_local()->mutable_terms()->set_trial_count(8);
+    };
+    cluster.run_for(2s);
+    EXPECT_EQ(cluster.get_status().owner_id, BrainId{expected_owner}) << reason;
+  }
+  const std::vector<SentMessage> requests = cluster.find_messages(kRequestCase);
+  const auto first_request = std::ranges::find(requests, 1, &SentMessage::brain_index);
+  ASSERT_NE(first_request, requests.end());
+  EXPECT_EQ(first_request->message.chunk_request().trial_count(), 8);
+  EXPECT_FALSE(requests.back().message.chunk_request().has_trial_count());
+}
+
 TEST_F(FailoverTest, ZombieChunksAreFencedAndDoNotDisplaceTheOwners) {
   cluster.brains[0].is_silent = true;
   cluster.brains[1].modify_answer = [&](const auto& /*request*/, const auto& answer) {

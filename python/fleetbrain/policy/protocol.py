@@ -16,6 +16,7 @@ PREFIX = struct.Struct("<III")
 MAX_WAYPOINT_COUNT = 256
 MIN_STEP_S = 1e-6
 MAX_STEP_S = 60.0
+MAX_ERROR_LENGTH = 200
 
 Buffer = NDArray[np.uint8]
 
@@ -27,6 +28,8 @@ class ConnectionClosedError(Exception):
 class EncodedChunk(NamedTuple):
     description: tuple[float, int, bool] | None
     data: bytes
+    error: str = ""  # Why there is no chunk.
+    has_raised: bool = False
 
 
 def receive_bytes(connection: socket.socket, size: int) -> Buffer:
@@ -55,7 +58,9 @@ def send_reply(connection: socket.socket, header: dict[str, Any], data: bytes = 
 
 
 def send_chunks(connection: socket.socket, chunks: Sequence[EncodedChunk]) -> None:
-    send_reply(connection, {"chunks": [chunk.description for chunk in chunks]},
+    faults = [(index, chunk.has_raised, chunk.error)
+              for index, chunk in enumerate(chunks) if chunk.description is None]
+    send_reply(connection, {"chunks": [chunk.description for chunk in chunks], "faults": faults},
                b"".join(chunk.data for chunk in chunks))
 
 
@@ -80,10 +85,22 @@ def convert_waypoints(name: str, values: ArrayLike, joint_count: int) -> NDArray
     return array
 
 
+def encode_error(error: Exception, has_raised: bool) -> EncodedChunk:
+    text = f"{type(error).__name__}: {error}"[:MAX_ERROR_LENGTH]
+    return EncodedChunk(None, b"", text.encode(errors="replace").decode(), has_raised)
+
+
 def encode_chunk(chunk: Chunk | None, joint_count: int) -> EncodedChunk:
-    """Raises an exception for a chunk that a robot would reject."""
+    """Encodes a refusal in place of a chunk that a robot would reject."""
     if chunk is None:
-        return EncodedChunk(None, b"")
+        return EncodedChunk(None, b"", "the policy returned None")
+    try:
+        return convert_chunk(chunk, joint_count)
+    except Exception as error:
+        return encode_error(error, has_raised=False)
+
+
+def convert_chunk(chunk: Chunk, joint_count: int) -> EncodedChunk:
     if not isinstance(chunk, Chunk):
         raise TypeError(f"the policy returned {type(chunk).__name__}, expected Chunk or None")
     if not MIN_STEP_S <= chunk.step_s <= MAX_STEP_S:

@@ -1,10 +1,10 @@
 """The main loop of a worker process."""
 
-import ctypes
+import contextlib
+import copy
 import logging
 import math
 import os
-import signal
 import socket
 import sys
 import time
@@ -20,8 +20,9 @@ from fleetbrain.policy.values import Chunk, Joint, Observation, Task
 PolicyFunction = Callable[[list[Observation]], Sequence[Chunk | None]]
 
 SOCKET_DESCRIPTOR = 3
-PR_SET_PDEATHSIG = 1
 MIN_LOG_INTERVAL_S = 5.0
+# After this share of the horizon without a valid chunk, the example tells who is at fault.
+MAX_FAILING_HORIZON_SHARE = 0.2
 # Warm-up runs every batch size up to this one, then doubles the size.
 MAX_CONSECUTIVE_WARM_UP_SIZE = 16
 
@@ -46,6 +47,8 @@ class Worker:
         self.max_batch: int = settings["max_batch"]
         self.horizon_s: float = settings["horizon_s"]
         self.last_log_time = -math.inf
+        self.last_success_time = -math.inf
+        self.has_example_chunk = False
 
     def make_example(self) -> Observation:
         """Returns a robot at rest in the middle of each joint's range."""
@@ -55,10 +58,10 @@ class Worker:
         velocities = np.zeros_like(positions)
         delay_s = self.horizon_s / 8
         return Observation(0, 0, self.joints, positions[0], velocities[0],
-                           dict(self.example_tensors), self.example_task, delay_s, self.horizon_s,
-                           delay_s / 2, positions, velocities)
+                           copy.deepcopy(dict(self.example_tensors)), copy.copy(self.example_task),
+                           delay_s, self.horizon_s, delay_s / 2, positions, velocities)
 
-    def run_policy(self, observations: list[Observation]) -> list[protocol.EncodedChunk]:
+    def call_policy(self, observations: list[Observation]) -> list[Chunk | None]:
         chunks = self.compute_chunks(list(observations))
         if not isinstance(chunks, Sized):
             raise TypeError(f"the policy returned {type(chunks).__name__}, "
@@ -66,7 +69,7 @@ class Worker:
         if len(chunks) != len(observations):
             raise ValueError(
                 f"the policy returned {len(chunks)} chunks for {len(observations)} observations")
-        return [protocol.encode_chunk(chunk, len(self.joints)) for chunk in chunks]
+        return list(chunks)
 
     def warm_up(self) -> None:
         """A framework that compiles for each batch size does so before the first robot waits."""
@@ -74,19 +77,50 @@ class Worker:
         while size < self.max_batch:
             size = min(size + 1 if size < MAX_CONSECUTIVE_WARM_UP_SIZE else 2 * size,
                        self.max_batch)
-            self.run_policy([self.make_example() for _ in range(size)])
+            self.run_example(size)
 
-    def run_batch(self, observations: list[Observation]) -> list[protocol.EncodedChunk]:
-        """Halves a failing batch until the failing robots are found, and refuses only those."""
+    def run_example(self, batch_size: int) -> None:
+        """Raises an exception if the policy is broken, whatever the robots send."""
+        chunks = self.call_policy([self.make_example() for _ in range(batch_size)])
+        for chunk in chunks:
+            if chunk is not None:
+                protocol.convert_chunk(chunk, len(self.joints))
+        if self.has_example_chunk and chunks[0] is None:
+            raise ValueError("the policy returned None for the example, which it accepted before")
+        self.has_example_chunk = chunks[0] is not None
+        self.last_success_time = time.monotonic()
+
+    def run_batch(self, requests: list[Any], data: protocol.Buffer) -> list[protocol.EncodedChunk]:
+        """Refuses only the robots whose inputs fail. Raises if the policy itself is broken."""
+        if not requests:
+            self.run_example(1)
+            return []
+        chunks = self.bisect_batch(requests, data)
+        if any(chunk.description for chunk in chunks):
+            self.last_success_time = time.monotonic()
+        elif time.monotonic() - self.last_success_time > self.horizon_s * MAX_FAILING_HORIZON_SHARE:
+            self.run_example(1)
+        return chunks
+
+    def bisect_batch(self, requests: list[Any],
+                     data: protocol.Buffer) -> list[protocol.EncodedChunk]:
+        """Halves a batch that raises, until the robots that cause the exception are found."""
+        # The policy may modify its arrays, and a later call needs the original values.
+        data_copy = data.copy()
+        observations = [protocol.decode_observation(fields, data_copy, self.joints)
+                        for fields in requests]
         try:
-            return self.run_policy(observations)
-        except Exception:
+            return [protocol.encode_chunk(chunk, len(self.joints))
+                    for chunk in self.call_policy(observations)]
+        except Exception as error:
             self.log_failure(observations)
-        if len(observations) > 1:
-            middle = len(observations) // 2
-            return self.run_batch(observations[:middle]) + self.run_batch(observations[middle:])
-        self.run_policy([self.make_example()])  # Raises if the policy itself is broken.
-        return [protocol.encode_chunk(None, len(self.joints))]
+            refusal = protocol.encode_error(error, has_raised=True)
+        if len(requests) == 1:
+            self.run_example(1)
+            return [refusal]
+        middle = len(requests) // 2
+        return (self.bisect_batch(requests[:middle], data)
+                + self.bisect_batch(requests[middle:], data))
 
     def log_failure(self, observations: list[Observation]) -> None:
         if time.monotonic() - self.last_log_time >= MIN_LOG_INTERVAL_S:
@@ -98,10 +132,14 @@ class Worker:
 def open_connection() -> socket.socket:
     if "FLEETBRAIN_WORKER_INDEX" not in os.environ:
         sys.exit("This program is started by `fleetbrain brain`: name it in policy.python.command.")
-    # A policy that hangs would not notice that the brain has closed the socket.
-    ctypes.CDLL(None).prctl(PR_SET_PDEATHSIG, signal.SIGKILL)
-    connection = socket.socket(fileno=SOCKET_DESCRIPTOR)
-    connection.set_inheritable(False)
+    # A launcher may have closed the descriptor, and its number may since have been reused.
+    with contextlib.suppress(OSError):
+        inode = str(os.fstat(SOCKET_DESCRIPTOR).st_ino)
+        if inode == os.environ.get("FLEETBRAIN_WORKER_SOCKET_INODE", inode):
+            os.set_inheritable(SOCKET_DESCRIPTOR, False)
+            return socket.socket(fileno=SOCKET_DESCRIPTOR)
+    connection = socket.socket(socket.AF_UNIX)
+    connection.connect("\0" + os.environ["FLEETBRAIN_WORKER_ADDRESS"])
     return connection
 
 
@@ -111,7 +149,8 @@ def serve_policy(compute_chunks: PolicyFunction, example_tensors: Mapping[str, A
 
     `compute_chunks` returns one Chunk for each observation, or None to refuse that robot. Before
     the worker reports ready, it is called with observations that hold `example_tensors` and
-    `example_task`. If it raises an exception, it is called again with parts of the batch.
+    `example_task`. If it raises an exception, it is called again with parts of the batch. Each
+    call gets arrays of its own, which it may modify.
     """
     with open_connection() as connection:
         try:
@@ -121,9 +160,7 @@ def serve_policy(compute_chunks: PolicyFunction, example_tensors: Mapping[str, A
             protocol.send_chunks(connection, [])
             while True:
                 header, data = protocol.receive_request(connection)
-                observations = [protocol.decode_observation(fields, data, worker.joints)
-                                for fields in header["observations"]]
-                protocol.send_chunks(connection, worker.run_batch(observations))
+                protocol.send_chunks(connection, worker.run_batch(header["observations"], data))
         except protocol.ConnectionClosedError:
             return
         except Exception:

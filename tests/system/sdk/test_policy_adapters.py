@@ -57,10 +57,12 @@ def learned_cluster(create_cluster: ClusterFactory, weights_path: Path) -> Local
 
 
 def find_worker_process(cluster: LocalCluster, brain_id: int) -> int:
-    threads = Path(f"/proc/{cluster.processes[brain_id].pid}/task").iterdir()
-    [process_id] = [child for thread in threads
-                    for child in (thread / "children").read_text().split()]
-    return int(process_id)
+    """Returns the only child of the supervisor, which is the brain's only child."""
+    process_id = cluster.processes[brain_id].pid
+    for _ in range(2):
+        [process_id] = [int(child) for thread in Path(f"/proc/{process_id}/task").iterdir()
+                        for child in (thread / "children").read_text().split()]
+    return process_id
 
 
 def test_learned_model_completes_picks(learned_cluster: LocalCluster) -> None:
