@@ -154,5 +154,92 @@ TEST_F(SafetyRuleTest, ARecoveringFollowerConfirmsNoRead) {
   EXPECT_THAT(read_results, ElementsAre(FieldsAre(read_id, true)));
 }
 
+TEST_F(SafetyRuleTest, CountsNothingThatAFollowerAcknowledgedWhileRecovering) {
+  start_ready_leader();
+  restart_peer(1);
+  const LogIndex index = node->propose_command("command")->index;
+  process_output();
+  EXPECT_EQ(disk.get_synced_image().entries.back().command(), "command");
+  acknowledge_log({2});
+  Message recovering_reply = make_acknowledgement(1);
+  recovering_reply.set_is_recovering(true);
+  Message recovered_reply = make_acknowledgement(1);
+  recovered_reply.mutable_append_reply()->set_match_index(index - 1);
+  Message impossible_reply = make_acknowledgement(1);
+  impossible_reply.mutable_append_reply()->set_match_index(index + 1);
+  for (const Message& reply :
+       {recovering_reply, recovered_reply, recovering_reply, impossible_reply}) {
+    deliver_message(reply);
+    EXPECT_EQ(get_status().commit_index, index - 1);
+  }
+}
+
+TEST_F(SafetyRuleTest, ReportsAFailedReadOnce) {
+  start_ready_leader();
+  const ReadId read_id = *node->request_read();
+  process_output();
+  introduce_peers(node->get_term() + 1);
+  elect_node();
+  advance_time(100ms);
+  acknowledge_log({1, 2});
+  EXPECT_THAT(read_results, ElementsAre(FieldsAre(read_id, false)));
+}
+
+TEST_F(SafetyRuleTest, IgnoresRepliesToAnEarlierIncarnationOrTerm) {
+  const auto deliver_outdated = [this](Message message) {
+    message.set_term(message.term() - 1);
+    deliver_message(message);
+    message.set_term(message.term() + 1);
+    message.mutable_incarnations(0)->set_number(1);
+    deliver_message(message);
+  };
+  recover_node();
+  start_election();
+  deliver_message(make_vote(1));
+  deliver_outdated(make_vote(2));
+  ASSERT_EQ(node->get_role(), Role::kCandidate);
+  deliver_message(make_vote(2));
+  acknowledge_log({1});
+  deliver_outdated(make_acknowledgement(2));
+  const Message superseded_reply = make_acknowledgement(3);
+  restart_peer(3);
+  deliver_message(superseded_reply);
+  EXPECT_FALSE(node->is_ready_leader());
+}
+
+TEST_F(SafetyRuleTest, RefusesASnapshotAsCandidateOrLeaderOrBelowItsCommitIndex) {
+  recover_node(/*term=*/3);
+  EXPECT_TRUE(install_snapshot({.term = 4, .index = 9}));
+  EXPECT_EQ(node->get_term(), 4U);
+  EXPECT_FALSE(install_snapshot({.term = 2, .index = 5}));
+  EXPECT_FALSE(install_snapshot({.term = get_first_term(1), .index = 20}));
+  start_election();
+  EXPECT_FALSE(install_snapshot({.term = 4, .index = 20}));
+  elect_node();
+  EXPECT_FALSE(install_snapshot({.term = 4, .index = 20}));
+}
+
+TEST_F(SafetyRuleTest, IgnoresMalformedMessages) {
+  recover_node();
+  std::vector messages(7,
+                       make_append(1, /*term=*/2, get_status().last_position, /*entry_count=*/1));
+  const auto get_entry = [](Message& message) {
+    return message.mutable_append_request()->mutable_segment()->mutable_entries(0);
+  };
+  get_entry(messages[0])->set_index(3);
+  get_entry(messages[1])->set_term(0);
+  get_entry(messages[2])->mutable_configuration();
+  messages[3].set_sender_id(0);
+  messages[4].set_sender_id(7);
+  messages[5].set_term(UINT64_MAX);
+  messages[6].mutable_incarnations(1)->set_number(UINT64_MAX);
+  for (const Message& message : messages) {
+    sent_messages.clear();
+    deliver_message(message);
+    EXPECT_EQ(node->get_term(), 1U) << "index=" << &message - messages.data();
+    EXPECT_TRUE(sent_messages.empty());
+  }
+}
+
 }  // namespace
 }  // namespace fleetbrain::raft
