@@ -154,6 +154,16 @@ void BrainPool::release_stopped(const std::vector<std::uint32_t>& brains) {
   }
 }
 
+bool BrainPool::try_record_disk_loss(std::uint32_t brain) {
+  if (!tolerates_disk_loss(brain)) {
+    return false;
+  }
+  context_.write_trace(ledger_.get_time(), fmt::format("machine={} loses its disk", brain));
+  damaged_brains_.insert(brain);
+  ledger_.get_auditor().add_lost_image(brain, ledger_.get_disk(brain).copy_durable_image());
+  return true;
+}
+
 std::string BrainPool::describe_unrecovered_replica() {
   std::map<SiteId, std::uint64_t> applied_indices;
   for (std::uint32_t brain = 0; brain < context_.scenario.brains.count; ++brain) {
@@ -209,12 +219,9 @@ void BrainPool::kill_process(std::uint32_t brain, DiskState disk_state) {
   stop_process(brain);
   MemoryDisk& disk = ledger_.get_disk(brain);
   disk.lose_power();
-  if (disk_state == DiskState::kKeep || !tolerates_disk_loss(brain)) {
+  if (disk_state == DiskState::kKeep || !try_record_disk_loss(brain)) {
     return;
   }
-  context_.write_trace(ledger_.get_time(), fmt::format("machine={} loses its disk", brain));
-  damaged_brains_.insert(brain);
-  ledger_.get_auditor().add_lost_image(brain, disk.copy_durable_image());
   if (disk_state == DiskState::kCorrupt) {
     disk.corrupt_stores();
   } else {

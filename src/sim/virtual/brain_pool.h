@@ -37,6 +37,8 @@ class BrainPool {
   // Kills the brains, and keeps any fault from restarting them until they are released.
   void hold_stopped(const std::vector<std::uint32_t>& brains);
   void release_stopped(const std::vector<std::uint32_t>& brains);
+  // Counts the brain's disk as lost until it has caught up, unless a site cannot tolerate that.
+  [[nodiscard]] bool try_record_disk_loss(std::uint32_t brain);
   [[nodiscard]] bool has_damaged_disk() const { return !damaged_brains_.empty(); }
 
   // Describes the first replica of a live brain that is not up to date, or returns an empty string.

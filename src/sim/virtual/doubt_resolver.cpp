@@ -6,6 +6,16 @@ namespace fleetbrain::sim {
 namespace {
 
 constexpr Duration kRoundInterval = 200ms;
+// From the end of the measured time; longer than any permit of the fuzzer.
+constexpr Duration kRequeueTimeout = 60s;
+
+// Ledger version 1 stores no permit duration, so the requeue of such an attempt waits for the
+// longest possible one. The documented alternative is to resolve the task as failed.
+bool has_requeue_timed_out(const OperatorContext& context) {
+  const Scenario& scenario = context.scenario;
+  return scenario.virtual_time.outdated_brain_count > 0 &&
+         context.get_time() > scenario.warmup + scenario.duration + kRequeueTimeout;
+}
 
 ProcedureStep resolve_task(OperatorContext& context, std::uint32_t site,
                            const nlohmann::json& task) {
@@ -14,10 +24,13 @@ ProcedureStep resolve_task(OperatorContext& context, std::uint32_t site,
   const auto make_request = [&context, event] {
     event->time = context.get_time();
     const bool has_moved = context.fleet.has_moved_item(event->time, event->site, event->task_id);
-    event->resolution = has_moved ? TaskState::kPicked : TaskState::kQueued;
-    return OperatorRequest{
-        fmt::format("/tasks/{}/resolve", event->task_id),
-        {{"resolution", has_moved ? "picked" : "queued"}, {"attempt", event->attempt}}};
+    const bool is_abandoned = event->status == 429 && has_requeue_timed_out(context);
+    const auto [resolution, name] = has_moved      ? std::pair(TaskState::kPicked, "picked")
+                                    : is_abandoned ? std::pair(TaskState::kFailed, "failed")
+                                                   : std::pair(TaskState::kQueued, "queued");
+    event->resolution = resolution;
+    return OperatorRequest{fmt::format("/tasks/{}/resolve", event->task_id),
+                           {{"resolution", name}, {"attempt", event->attempt}}};
   };
   return context.repeat_request(
       site, make_request, [&context, event](const HttpResponse& response) {
@@ -32,7 +45,7 @@ ProcedureStep resolve_task(OperatorContext& context, std::uint32_t site,
               fmt::format("site={} requeued task={} attempt={} while a robot held a valid permit",
                           event->site, event->task_id, event->attempt));
         }
-        return true;
+        return response.status != 429 || !has_requeue_timed_out(context);
       });
 }
 

@@ -4,20 +4,30 @@
 
 namespace fleetbrain::sim {
 
+namespace {
+
+std::function<OperatorRequest()> bind_access_request(const RobotLocation& location,
+                                                     std::string_view action) {
+  return [path = fmt::format("/robots/{}/{}", location.robot_id, action)] {
+    return OperatorRequest{path, nlohmann::json::object()};
+  };
+}
+
+}  // namespace
+
 Procedure plan_key_revocation(OperatorContext& context, std::uint32_t robot, Duration duration) {
   const RobotLocation location = context.fleet.get_location(robot);
+  context.reenrolled_robots.erase(robot);
   // Repeats the request until it is confirmed, and then reboots the robot.
   const auto change_access = [&](std::string_view action, bool installs_key) {
     return context.repeat_request(
-        location.site,
-        [path = fmt::format("/robots/{}/{}", location.robot_id, action)] {
-          return OperatorRequest{path, nlohmann::json::object()};
-        },
+        location.site, bind_access_request(location, action),
         [=, &context](const HttpResponse& response) {
           if (response.status != 200) {
             return false;
           }
           if (installs_key) {
+            context.reenrolled_robots.insert(robot);
             context.fleet.install_key(robot,
                                       nlohmann::json::parse(response.body).at("key_generation"));
           }
@@ -36,6 +46,23 @@ Procedure plan_key_revocation(OperatorContext& context, std::uint32_t robot, Dur
   };
   return {change_access("disable", /*installs_key=*/false), std::move(check_lockout),
           change_access("enroll", /*installs_key=*/true)};
+}
+
+ProcedureStep repeat_enrollments(OperatorContext& context, std::uint32_t site) {
+  return [&context, site, requests = std::optional<Procedure>()]() mutable {
+    if (!requests) {
+      requests.emplace();
+      for (const std::uint32_t robot : context.reenrolled_robots) {
+        if (const RobotLocation& location = context.fleet.get_location(robot);
+            location.site == site) {
+          requests->push_back(context.repeat_request(
+              site, bind_access_request(location, "enroll"),
+              [](const HttpResponse& response) { return response.status == 200; }));
+        }
+      }
+    }
+    return advance_procedure(*requests);
+  };
 }
 
 }  // namespace fleetbrain::sim

@@ -8,6 +8,7 @@
 #include "http/url.h"
 #include "proto/admin.pb.h"
 #include "replica/offline.h"
+#include "sim/virtual/key_revocation.h"
 
 namespace fleetbrain::sim {
 namespace {
@@ -46,7 +47,7 @@ Result<BrainList> LedgerProcedures::choose_stopped_brains(const Fault& fault) {
   }
   if (fault.kind == FaultKind::kReplicaRestore) {
     BrainList brains = draw_brains(members, 1);
-    if (members.size() < 3) {
+    if (members.size() < 3 || !context_.brains.try_record_disk_loss(brains.front())) {
       return Error{
           fmt::format("a site cannot tolerate the loss of brain={}'s disk", brains.front())};
     }
@@ -105,6 +106,7 @@ Procedure LedgerProcedures::plan_restore(const BrainList& brains, Duration outag
         LedgerResetEvent{context_.get_time(), site_, backup_->start_time});
     context_.ledger.set_members(site_, brains, /*min_voter_count=*/1);
     procedure.push_back(publish_members());
+    procedure.push_back(repeat_enrollments(context_, site_));
   }
   return procedure;
 }
@@ -135,7 +137,7 @@ Procedure LedgerProcedures::plan_forced_recovery(const BrainList& lost_brains, D
     return auditor.get_generation(SiteId{site_}) > generation;
   };
   return {context_.wait_for(outage), std::move(recover), publish_members(),
-          release_brains(context_, lost_brains)};
+          repeat_enrollments(context_, site_), release_brains(context_, lost_brains)};
 }
 
 BrainList LedgerProcedures::get_members() const {

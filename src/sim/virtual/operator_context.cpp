@@ -35,6 +35,13 @@ std::shared_ptr<PendingRequest> send_request(OperatorContext& context, std::uint
 
 }  // namespace
 
+bool advance_procedure(Procedure& procedure) {
+  while (!procedure.empty() && procedure.front()()) {
+    procedure.pop_front();
+  }
+  return procedure.empty();
+}
+
 ProcedureStep OperatorContext::repeat_request(std::uint32_t site,
                                               std::function<OperatorRequest()> make_request,
                                               ResponseHandler handle_response) {

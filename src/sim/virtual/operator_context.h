@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <string>
 
 #include "sim/virtual/brain_pool.h"
@@ -14,6 +15,9 @@ namespace fleetbrain::sim {
 using ProcedureStep = std::function<bool()>;
 // The steps of one documented operator procedure, in order.
 using Procedure = std::deque<ProcedureStep>;
+
+// Runs and removes steps until one is incomplete. Returns true once no step is left.
+bool advance_procedure(Procedure& procedure);
 
 struct OperatorRequest {
   std::string path;     // Follows /v1/sites/{site}.
@@ -40,6 +44,7 @@ struct OperatorContext {
   Fleet& fleet;
   HistoryWriter& history;
   Random random;
+  std::set<std::uint32_t> reenrolled_robots;  // Their last revocation has ended.
 };
 
 }  // namespace fleetbrain::sim

@@ -10,17 +10,6 @@
 #include "sim/world/random_streams.h"
 
 namespace fleetbrain::sim {
-namespace {
-
-// Returns true once no step is left.
-bool advance_procedure(Procedure& procedure) {
-  while (!procedure.empty() && procedure.front()()) {
-    procedure.pop_front();
-  }
-  return procedure.empty();
-}
-
-}  // namespace
 
 VirtualOperator::VirtualOperator(LedgerShard& ledger, BrainPool& brains, Fleet& fleet,
                                  HistoryWriter& history)

@@ -110,7 +110,8 @@ class Simulation {
     while (get_time() < end_time) {
       run_until(std::min(get_time() + kDrainPollInterval, end_time));
       unrecovered_part = requires_recovery ? describe_unrecovered_part() : "";
-      if (unrecovered_part.empty() && warehouse_.is_drained()) {
+      if (unrecovered_part.empty() && warehouse_.is_drained() &&
+          get_time() >= min_drain_end_time_) {
         return;
       }
     }
@@ -160,6 +161,7 @@ class Simulation {
       brains_.poll_processes();
       for (const std::uint32_t fault_index : operator_.advance_procedures()) {
         end_fault(fault_index);
+        min_drain_end_time_ = get_time() + kHttpTimeout;
       }
     }
   }
@@ -194,7 +196,10 @@ class Simulation {
     return std::ranges::any_of(active_faults_, [&](std::uint32_t active_index) {
       const Fault& active = scenario_.faults[active_index];
       if (is_ledger_procedure(active)) {
-        return is_ledger_procedure(fault) && fault.site == active.site;
+        // One forced recovery could declare the survivors of another one lost.
+        return (fault.kind == FaultKind::kForcedRecovery && active.kind == fault.kind) ||
+               ((is_ledger_procedure(fault) || fault.kind == FaultKind::kRobotRevoke) &&
+                fault.site == active.site);
       }
       return active.kind != FaultKind::kRobotJoin &&
              std::ranges::any_of(fleet_.get_fault_robots(active_index), [&](std::uint32_t robot) {
@@ -259,6 +264,8 @@ class Simulation {
   VirtualOperator operator_;
   ThreadPool threads_;
   Duration window_;
+  // A restore can reopen tasks, so the warehouse must read the status again after a procedure.
+  Duration min_drain_end_time_{};
   std::deque<FaultStep> steps_;  // Their times are on the run's timeline.
   std::vector<std::uint32_t> delayed_ends_;
   std::set<std::uint32_t> active_faults_;
