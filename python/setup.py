@@ -7,8 +7,8 @@ import subprocess
 import sys
 from pathlib import Path
 
-from setuptools import Extension, setup
-from setuptools.command.build_ext import build_ext
+from setuptools import Extension, setup  # type: ignore[import]
+from setuptools.command.build_ext import build_ext  # type: ignore[import]
 
 PROJECT_DIRECTORY = Path(__file__).resolve().parent
 MAX_LOG_CHARACTERS = 2000
@@ -28,7 +28,7 @@ def compile_module(build_directory: Path) -> None:
         subprocess.check_output(["cmake", *arguments], stderr=subprocess.STDOUT, text=True)
 
 
-class CmakeBuild(build_ext):
+class CmakeBuild(build_ext):  # type: ignore[misc]
     """Without a toolchain, the client and the policy worker still install, and importing
     fleetbrain.robot raises the build's error."""
 
