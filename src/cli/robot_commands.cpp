@@ -7,6 +7,7 @@
 #include "common/check.h"
 #include "common/file.h"
 #include "common/text.h"
+#include "config/key_revocations.h"
 #include "config/secrets.h"
 #include "placement/seed_brains.h"
 #include "robot/credentials.h"
@@ -46,6 +47,7 @@ struct Enrollment {
   const ClusterConfig& cluster;
   SiteId site_id;
   SecretKey cluster_secret;
+  std::filesystem::path secrets_directory;
   bool keeps_disabled = false;
 };
 
@@ -70,6 +72,11 @@ Result<Json> enroll_robot(const Enrollment& enrollment, ApiClient& client, std::
     return Json({{"id", robot_id}, {"key_generation", nullptr}, {"credentials", nullptr}});
   }
   const RobotIdentity identity{enrollment.site_id, RobotId{robot_id}, robot->at("key_generation")};
+  if (identity.key_generation > 0) {
+    // Without this record, a restore only leaves the robot disabled.
+    std::ignore = save_key_revocations(enrollment.secrets_directory, identity.site_id,
+                                       {{identity.robot_id, identity.key_generation}});
+  }
   const RobotCredentials credentials{
       identity, derive_robot_key(enrollment.cluster_secret, identity),
       choose_seed_endpoints(enrollment.cluster, enrollment.site_id, RobotId{robot_id})};
@@ -97,7 +104,11 @@ Result<> run_enroll(const GlobalOptions& options, const RobotArguments& argument
     clients.push_back(*std::move(client));
   }
   std::filesystem::create_directories(arguments.output_directory);
-  const Enrollment enrollment{arguments, config->cluster, site->id, *secret,
+  const Enrollment enrollment{arguments,
+                              config->cluster,
+                              site->id,
+                              *secret,
+                              config->get_secrets_directory(),
                               /*keeps_disabled=*/!parse_integer<std::uint32_t>(arguments.range)};
   Json rows = Json::array();
   for (Progress progress; rows.size() < robot_count;) {
@@ -168,9 +179,24 @@ Result<> run_show(const GlobalOptions& options, const RobotArguments& arguments)
   return {};
 }
 
+Result<> record_revocation(const GlobalOptions& options, const RobotArguments& arguments,
+                           std::uint32_t key_generation) {
+  const auto config = load_config(options);
+  RETURN_IF_ERROR(config);
+  const auto site = find_site(*config, arguments.site);
+  RETURN_IF_ERROR(site);
+  return save_key_revocations(config->get_secrets_directory(), site->id,
+                              {{RobotId{arguments.robot}, key_generation, /*is_disabled=*/true}});
+}
+
 Result<> run_disable(const GlobalOptions& options, const RobotArguments& arguments) {
   const auto robot = post_json(options, arguments.get_robot_path(arguments.robot) + "/disable");
   RETURN_IF_ERROR(robot);
+  if (const Result<> result = record_revocation(options, arguments, robot->at("key_generation"));
+      !result) {
+    fmt::print(stderr, "Only the brains have recorded the revocation: {}\n",
+               result.error().message);
+  }
   print_outcome(options, *robot,
                 fmt::format("Robot {} is disabled, and its key is revoked. `robot enroll` issues a "
                             "new key.",

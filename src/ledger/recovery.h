@@ -4,6 +4,7 @@
 #include <string>
 
 #include "common/generation.h"
+#include "config/key_revocations.h"
 #include "ledger/ledger_version.h"
 #include "ledger/site_host.h"
 
@@ -21,8 +22,10 @@ constexpr std::uint32_t get_min_ledger_version(std::uint32_t generation) {
 // commands: after a restore or a forced recovery. It puts every open task in doubt and makes every
 // robot boot again. `generation` must exceed every one that the site has used, and be at most
 // kMaxGeneration. The command has no effect unless `generation` exceeds the stored one. Leadership
-// terms must keep increasing across generations.
+// terms must keep increasing across generations. It also repeats `revocations`, from ledger version
+// 2 on.
 std::string make_generation_command(std::uint32_t generation, WallTime time,
-                                    std::uint32_t ledger_version);
+                                    std::uint32_t ledger_version,
+                                    const std::vector<KeyRevocation>& revocations = {});
 
 }  // namespace fleetbrain

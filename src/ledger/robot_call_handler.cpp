@@ -100,8 +100,10 @@ void RobotCallHandler::handle_boot(BrainTime now, const proto::RobotCall& call,
   const proto::RobotRecord& robot = context_.state.get_robots().get_robot(robot_id);
   if (is_simulated_nonce(call.boot_request().nonce()) && !robot.boot_nonce().empty() &&
       !is_simulated_nonce(robot.boot_nonce())) {
-    return callback(now, make_error_response(LedgerResponse::STATUS_CONFLICT,
-        fmt::format("a simulated arm cannot boot as the real robot={}", robot_id.value)));
+    return callback(
+        now, make_error_response(
+                 LedgerResponse::STATUS_CONFLICT,
+                 fmt::format("a simulated arm cannot boot as the real robot={}", robot_id.value)));
   }
   if (robot.boot_nonce() == call.boot_request().nonce() ||
       robot.boot_count() != call.boot_request().expected_boot_count()) {
@@ -133,7 +135,12 @@ void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
     moves_to_standby = plan_sync_leases(now, context_, call, plan);
     plan_attempt(now, sync, plan);
   }
-  if (has_change(plan)) {
+  const bool skips_boot =
+      !is_current_boot && context_.commands.get_ledger_version() >= kLedgerVersion2 &&
+      is_from_later_history(context_.state.get_robots().get_robot(robot_id),
+                            BootCount{plan.boot_count()}, context_.state.get_generation(),
+                            to_unix_milliseconds(context_.host.get_wall_time()));
+  if (has_change(plan) || skips_boot) {
     LedgerCallback reply = defer_reply(call, plan, moves_to_standby, std::move(callback));
     const BrainTime deadline =
         plan.has_lease_change()

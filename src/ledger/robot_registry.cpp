@@ -43,6 +43,13 @@ void allocate_epochs(proto::RobotRecord& robot, const proto::LeaseChange& change
   }
 }
 
+std::uint64_t get_next_boot_count(const proto::RobotRecord& robot, std::uint32_t generation) {
+  // After skip_used_boot, the robot's epochs are of a later generation than the site's.
+  const std::uint32_t robot_generation =
+      std::max(generation, kEpochSeries.get_generation(robot.last_epoch()));
+  return std::uint64_t{std::max(robot.boot_count(), get_boot_count_base(robot_generation))} + 1;
+}
+
 // Returns the lowest boot count that belongs to a later generation.
 std::uint64_t get_reserved_boot_count(std::uint32_t generation, std::int64_t time_ms) {
   return generation < kMaxCountedGeneration
@@ -65,6 +72,15 @@ bool is_valid_key(const proto::RobotRecord& robot, std::uint32_t key_generation)
   return !robot.is_disabled() && key_generation >= robot.min_key_generation();
 }
 
+bool is_from_later_history(const proto::RobotRecord& robot, BootCount boot_count,
+                           std::uint32_t generation, std::int64_t time_ms) {
+  // The limit keeps the holder of a stolen key from using up the robot's boot counts.
+  const WallTime latest_time{std::chrono::milliseconds(time_ms) + std::chrono::years(1)};
+  return boot_count.value > kMaxCountedGeneration &&
+         boot_count.value >= get_next_boot_count(robot, generation) &&
+         boot_count.value < to_unix_seconds(latest_time);
+}
+
 RobotRegistry::RobotRegistry(StateStore& store) : store_(store) {
   scan_prefix(
       store_, make_key(KeyPrefix::kRobot), [this](std::string_view key, std::string_view value) {
@@ -72,6 +88,7 @@ RobotRegistry::RobotRegistry(StateStore& store) : store_(store) {
         const auto& robot = modify_robot(robot_id) = parse_record<proto::RobotRecord>(value);
         if (robot.min_key_generation() > 0) {
           revocations_[robot_id] = robot.min_key_generation();
+          ++revocation_change_count_;
         }
         return true;
       });
@@ -82,12 +99,20 @@ const proto::RobotRecord& RobotRegistry::get_robot(RobotId robot_id) const {
   return entry != index_.end() ? *entry->second : proto::RobotRecord::default_instance();
 }
 
+std::vector<KeyRevocation> RobotRegistry::list_key_revocations() const {
+  std::vector<KeyRevocation> revocations;
+  revocations.reserve(revocations_.size());
+  for (const auto& [robot_id, key_generation] : revocations_) {
+    revocations.push_back({robot_id, key_generation, get_robot(robot_id).is_disabled()});
+  }
+  return revocations;
+}
+
 bool RobotRegistry::boot_robot(const proto::BootOperation& operation, std::uint32_t generation,
                                std::int64_t time_ms) {
   const RobotId robot_id{operation.robot_id()};
   const proto::RobotRecord& current = get_robot(robot_id);
-  const std::uint64_t boot_count =
-      std::uint64_t{std::max(current.boot_count(), get_boot_count_base(generation))} + 1;
+  const std::uint64_t boot_count = get_next_boot_count(current, generation);
   if (!is_valid_key(current, operation.key_generation()) ||
       current.boot_count() != operation.request().expected_boot_count() ||
       current.boot_nonce() == operation.request().nonce() ||
@@ -103,6 +128,15 @@ bool RobotRegistry::boot_robot(const proto::BootOperation& operation, std::uint3
   add_event(robot, proto::RobotEvent::KIND_BOOTED, time_ms);
   write_robot(robot_id);
   return true;
+}
+
+void RobotRegistry::skip_used_boot(RobotId robot_id, BootCount boot_count, std::uint32_t generation,
+                                   std::int64_t time_ms) {
+  if (is_from_later_history(get_robot(robot_id), boot_count, generation, time_ms)) {
+    // No boot count is below the generation that issued it.
+    modify_robot(robot_id).set_last_epoch(kEpochSeries.get_base(boot_count.value + 1));
+    write_robot(robot_id);
+  }
 }
 
 void RobotRegistry::change_lease(RobotId robot_id, const proto::LeaseChange& change,
@@ -130,13 +164,24 @@ bool RobotRegistry::set_robot_access(const proto::RobotAccessRequest& request) {
     return false;
   }
   proto::RobotRecord& robot = modify_robot(robot_id);
-  const bool revokes_key = request.is_disabled() && !robot.is_disabled();
+  std::uint32_t key_generation = robot.min_key_generation();
+  if (request.recorded_key_generation() != 0) {
+    // Within one key generation, a robot is first disabled and then enrolled.
+    if (std::pair(request.recorded_key_generation(), !request.is_disabled()) <=
+        std::pair(key_generation, !robot.is_disabled())) {
+      return false;
+    }
+    key_generation = request.recorded_key_generation();
+  } else if (request.is_disabled() && !robot.is_disabled()) {
+    key_generation = std::max(key_generation, robot.boot_key_generation()) + 1;
+  }
+  const bool revokes_key = key_generation != robot.min_key_generation();
   if (revokes_key) {
-    robot.set_min_key_generation(std::max(robot.min_key_generation(), robot.boot_key_generation()) +
-                                 1);
-    revocations_[robot_id] = robot.min_key_generation();
+    robot.set_min_key_generation(key_generation);
+    revocations_[robot_id] = key_generation;
     clear_leases(robot);
   }
+  revocation_change_count_ += revokes_key || robot.is_disabled() != request.is_disabled() ? 1 : 0;
   robot.set_is_disabled(request.is_disabled());
   write_robot(robot_id);
   return revokes_key;

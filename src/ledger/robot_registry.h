@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 
+#include "config/key_revocations.h"
 #include "fleetbrain/identifiers.h"
 #include "ledger/site_host.h"
 #include "proto/site_state.pb.h"
@@ -14,6 +15,11 @@ namespace fleetbrain {
 const proto::Lease* find_standby_lease(const proto::RobotRecord& robot, std::uint64_t epoch);
 
 bool is_valid_key(const proto::RobotRecord& robot, std::uint32_t key_generation);
+
+// True if another history has issued `boot_count`, and this one's next boot count and epochs for
+// the robot would be lower than that history's.
+bool is_from_later_history(const proto::RobotRecord& robot, BootCount boot_count,
+                           std::uint32_t generation, std::int64_t time_ms);
 
 // The boots, leases and key generations of a site's robots.
 class RobotRegistry {
@@ -27,11 +33,19 @@ class RobotRegistry {
   [[nodiscard]] const std::map<RobotId, std::uint32_t>& get_revocations() const {
     return revocations_;
   }
+  [[nodiscard]] std::vector<KeyRevocation> list_key_revocations() const;
+  // Increases whenever the result of list_key_revocations changes; 0 while that is empty.
+  [[nodiscard]] std::uint64_t get_revocation_change_count() const {
+    return revocation_change_count_;
+  }
 
   // The remaining methods may be called only while a command is applied.
   // Returns false if the compare-and-swap fails.
   bool boot_robot(const proto::BootOperation& operation, std::uint32_t generation,
                   std::int64_t time_ms);
+  // If is_from_later_history, moves the robot's next boot count and epochs above that history's.
+  void skip_used_boot(RobotId robot_id, BootCount boot_count, std::uint32_t generation,
+                      std::int64_t time_ms);
   void change_lease(RobotId robot_id, const proto::LeaseChange& change, std::uint32_t generation,
                     std::int64_t time_ms);
   // Disabling revokes the robot's key. Returns true if it did.
@@ -50,6 +64,7 @@ class RobotRegistry {
   // Every sync looks its robot up several times, and a search of `robots_` misses the cache often.
   boost::unordered_flat_map<std::uint32_t, const proto::RobotRecord*> index_;
   std::map<RobotId, std::uint32_t> revocations_;
+  std::uint64_t revocation_change_count_ = 0;
 };
 
 }  // namespace fleetbrain

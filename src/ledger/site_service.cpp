@@ -33,6 +33,8 @@ std::uint32_t SiteService::get_ledger_version() const {
   return implementation_->state.get_ledger_version();
 }
 
+const RobotRegistry& SiteService::get_robots() const { return implementation_->state.get_robots(); }
+
 void SiteService::start_leadership(BrainTime now, std::uint64_t term) {
   stop_leadership(now);
   Implementation& site = *implementation_;

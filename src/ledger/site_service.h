@@ -11,6 +11,8 @@
 
 namespace fleetbrain {
 
+class RobotRegistry;
+
 // The leases, tasks and picks of one site on one replica. Performs no I/O and reads no clock; not
 // thread-safe. The replica constructs a new one after it installs a snapshot.
 class SiteService {
@@ -24,6 +26,7 @@ class SiteService {
   // UnsupportedCommand.
   CommandResult apply_command(std::string_view command);
   [[nodiscard]] std::uint32_t get_ledger_version() const;
+  [[nodiscard]] const RobotRegistry& get_robots() const;
 
   // Called once every entry of earlier terms has been applied.
   void start_leadership(BrainTime now, std::uint64_t term);

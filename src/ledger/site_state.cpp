@@ -116,8 +116,11 @@ void SiteState::update_robot(TaskTransaction& transaction, const proto::RobotOpe
   for (const proto::Outcome& outcome : operation.outcomes()) {
     record_outcome(transaction, robot_id, outcome);
   }
-  const proto::RobotRecord& robot = robots_.get_robot(robot_id);
   const BootCount boot_count{operation.boot_count()};
+  if (get_ledger_version() >= kLedgerVersion2) {
+    robots_.skip_used_boot(robot_id, boot_count, get_generation(), time_ms);
+  }
+  const proto::RobotRecord& robot = robots_.get_robot(robot_id);
   const bool is_current = robot.boot_count() == boot_count.value && !robot.is_disabled();
   if (is_current && operation.has_lease_change()) {
     robots_.change_lease(robot_id, operation.lease_change(), get_generation(), time_ms);

@@ -33,7 +33,8 @@ void answer_fetch_request(MemberState& state, const Message& message) {
   }
 }
 
-Recovery::Recovery(BrainTime now, MemberState& state) : state_(state) {
+Recovery::Recovery(BrainTime now, MemberState& state)
+    : state_(state), seed_deadline_(now + state.options.max_election_timeout / 2) {
   const MemberId own_id = state_.get_id();
   state_.is_recovering = true;
   state_.learn_incarnation(own_id,
@@ -94,6 +95,7 @@ bool Recovery::has_majority_in_other_generations() const {
 RecoveryScope Recovery::get_scope() const {
   RecoveryScope scope{.seed_count = state_.seed_members.size(), .lost_members = lost_members_};
   for (const MemberId seed_id : state_.seed_members) {
+    scope.is_awaiting_seed |= seed_deadline_ && !answers_.contains(seed_id);
     if (state_.get_incarnation(seed_id) == 0 && !lost_members_.contains(seed_id)) {
       scope.unknown_seed_ids.push_back(seed_id.value);
     }
@@ -138,6 +140,9 @@ void Recovery::evaluate_round(BrainTime now) {
                                .configuration = state_.log.get_configuration(),
                                .is_initialized = state_.get_hard_state().is_initialized()};
   erase_superseded_answers(answers_);
+  if (seed_deadline_ && now >= *seed_deadline_) {
+    seed_deadline_.reset();
+  }
   if (has_recovery_quorum(answers_, get_scope())) {
     force_deadline_.reset();
     forced_members_.clear();

@@ -66,6 +66,7 @@ class Recovery {
   MemberState& state_;
   std::set<MemberId> contacts_;
   BrainTime retry_deadline_;
+  std::optional<BrainTime> seed_deadline_;  // Set while silent seed members are waited for.
 
   std::optional<std::uint64_t> nonce_;  // Set during a round.
   std::set<MemberId> asked_members_;

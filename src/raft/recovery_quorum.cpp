@@ -82,7 +82,7 @@ bool has_recovery_quorum(const RecoveryAnswers& answers, const RecoveryScope& sc
       summary.recovered_count >= get_majority_count(summary.voter_count);
   const bool has_all_voters = summary.silent_ids.empty() && !has_too_many_empty_disks(summary);
   return has_recovered_majority || ((has_all_voters || has_declared_majority(summary, scope)) &&
-                                    !has_too_many_unknown_seeds(scope));
+                                    !scope.is_awaiting_seed && !has_too_many_unknown_seeds(scope));
 }
 
 std::string describe_missing_quorum(const RecoveryAnswers& answers, const RecoveryScope& scope) {
@@ -95,6 +95,9 @@ std::string describe_missing_quorum(const RecoveryAnswers& answers, const Recove
         "voters {} of voter_count={} have empty disks, so committed entries may be lost; only a "
         "forced recovery or a restore can proceed",
         summary.empty_ids, summary.voter_count);
+  }
+  if (summary.silent_ids.empty() && scope.is_awaiting_seed) {
+    return "asking the configured replicas that are not voters";
   }
   if (summary.silent_ids.empty()) {
     return fmt::format(

@@ -26,6 +26,8 @@ struct RecoveryScope {
   std::size_t seed_count = 0;
   // The seed members that no disk and no message has ever mentioned.
   std::vector<std::uint32_t> unknown_seed_ids;
+  // A seed member that has not answered may still do so, with another history.
+  bool is_awaiting_seed = false;
   std::set<MemberId> lost_members;  // See Node::declare_lost_members.
 };
 

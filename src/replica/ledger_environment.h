@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "config/key_revocations.h"
 #include "fleetbrain/identifiers.h"
 #include "fleetbrain/time.h"
 #include "proto/peer.pb.h"
@@ -32,6 +33,10 @@ class LedgerEnvironment {
   virtual WallTime get_wall_time() = 0;
   // Reports a role change, a snapshot transfer or a storage failure.
   virtual void log_event(Severity severity, SiteId site_id, std::string_view message) = 0;
+  // Adds to a record that outlives the site's stores. A new generation repeats its content.
+  virtual void save_revocations(SiteId /*site_id*/,
+                                const std::vector<KeyRevocation>& /*revocations*/) {}
+  virtual std::vector<KeyRevocation> load_revocations(SiteId /*site_id*/) { return {}; }
   // Called before any client learns of the commit; see holds_log_entry in replica/offline.h.
   virtual void observe_commit(const CommitEvent& /*event*/) {}
 };

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "ledger/recovery.h"
+#include "ledger/robot_registry.h"
 
 namespace fleetbrain {
 namespace {
@@ -73,6 +74,7 @@ void ServiceHost::apply_output(BrainTime now, const raft::Output& output) {
       apply_entry(now, entry);
     }
     store_.write_state_changes();
+    save_revocations();
   }
   for (const raft::ReadResult& result : output.read_results) {
     complete_reads(now, result);
@@ -99,7 +101,8 @@ void ServiceHost::begin_term(BrainTime now) {
   const std::uint32_t ledger_version =
       std::max({read_ledger_version(store_), get_common_ledger_version(now),
                 get_min_ledger_version(generation)});
-  propose_command(make_generation_command(generation, get_wall_time(), ledger_version),
+  propose_command(make_generation_command(generation, get_wall_time(), ledger_version,
+                                          context_.environment.load_revocations(site_id_)),
                   [this](BrainTime time, const std::optional<CommandResult>& result) {
                     if (result) {
                       start_service(time);
@@ -153,6 +156,14 @@ void ServiceHost::apply_entry(BrainTime now, const raft::Entry& entry) {
     const CommitCallback callback = std::move(sent_proposals_.front().callback);
     sent_proposals_.pop_front();
     callback(now, std::move(result));
+  }
+}
+
+void ServiceHost::save_revocations() {
+  const RobotRegistry& robots = service_.get_robots();
+  if (saved_revocation_change_count_ != robots.get_revocation_change_count()) {
+    saved_revocation_change_count_ = robots.get_revocation_change_count();
+    context_.environment.save_revocations(site_id_, robots.list_key_revocations());
   }
 }
 

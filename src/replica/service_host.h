@@ -48,6 +48,7 @@ class ServiceHost : public SiteHost {
   void start_service(BrainTime now);
   void end_lost_term(BrainTime now);
   void apply_entry(BrainTime now, const raft::Entry& entry);
+  void save_revocations();
   void complete_reads(BrainTime now, const raft::ReadResult& result);
 
   NodeContext& context_;
@@ -57,6 +58,7 @@ class ServiceHost : public SiteHost {
   std::optional<raft::Term> leading_term_;
   bool is_serving_ = false;
   bool has_new_work_ = false;
+  std::uint64_t saved_revocation_change_count_ = 0;
   // Raft refuses commands during a leadership transfer, which can fail. They wait here in order.
   std::deque<Proposal> unsent_proposals_;
   std::deque<Proposal> sent_proposals_;

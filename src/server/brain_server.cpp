@@ -35,7 +35,8 @@ class BrainServer {
         config_(std::move(config)),
         cluster_(std::make_shared<const ClusterConfig>(config_.file.cluster)),
         ledger_(loop_, cluster_, config_.file.server.peer_timeout, options_.brain_id,
-                config_.cluster_secret, options_.data_directory),
+                config_.cluster_secret, options_.data_directory,
+                config_.file.get_secrets_directory()),
         api_(cluster_, config_.tokens, ledger_),
         http_(loop_, config_.file.server.api,
               [this](BrainTime now, const HttpRequest& request, const HttpCallback& callback) {

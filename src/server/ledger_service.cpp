@@ -13,7 +13,8 @@ static_assert(kMaxPeerMessageBytes < kMaxPeerQueueBytes);
 LedgerService::LedgerService(EventLoop& loop, const std::shared_ptr<const ClusterConfig>& config,
                              Duration peer_timeout, BrainId brain_id,
                              const SecretKey& cluster_secret,
-                             const std::filesystem::path& data_directory)
+                             const std::filesystem::path& data_directory,
+                             const std::filesystem::path& secrets_directory)
     : loop_(loop),
       config_(config),
       sender_(loop, brain_id, cluster_secret,
@@ -26,6 +27,8 @@ LedgerService::LedgerService(EventLoop& loop, const std::shared_ptr<const Cluste
                   handle_peer_message(sender_id, bytes);
                 }),
       timer_(loop, [this](BrainTime) { schedule_timeout(); }),
+      data_directory_(data_directory),
+      secrets_directory_(std::filesystem::absolute(secrets_directory)),
       disk_(make_rocksdb_disk(
           data_directory,
           [this](SyncCompletion completion) { post_sync_completion(std::move(completion)); })),
@@ -60,6 +63,28 @@ void LedgerService::send_peer_message(BrainId receiver_id, proto::PeerMessage me
 }
 
 WallTime LedgerService::get_wall_time() { return std::chrono::system_clock::now(); }
+
+void LedgerService::save_revocations(SiteId site_id,
+                                     const std::vector<KeyRevocation>& revocations) {
+  // The secrets may be mounted read-only. `robot disable` writes the operator's copy of them.
+  std::ignore = save_key_revocations(secrets_directory_, site_id, revocations);
+  if (const Result<> result = save_key_revocations(data_directory_, site_id, revocations);
+      !result) {
+    log_event(Severity::kError, site_id, result.error().message);
+  }
+}
+
+std::vector<KeyRevocation> LedgerService::load_revocations(SiteId site_id) {
+  std::vector<KeyRevocation> revocations;
+  for (const std::filesystem::path& directory : {secrets_directory_, data_directory_}) {
+    if (const auto records = load_key_revocations(directory, site_id)) {
+      revocations.insert(revocations.end(), records->begin(), records->end());
+    } else {
+      log_event(Severity::kError, site_id, records.error().message);
+    }
+  }
+  return revocations;
+}
 
 void LedgerService::log_event(Severity severity, SiteId site_id, std::string_view message) {
   constexpr std::array kLevels = {LogLevel::kInfo, LogLevel::kWarning, LogLevel::kError};

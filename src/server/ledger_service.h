@@ -16,7 +16,8 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
  public:
   LedgerService(EventLoop& loop, const std::shared_ptr<const ClusterConfig>& config,
                 Duration peer_timeout, BrainId brain_id, const SecretKey& cluster_secret,
-                const std::filesystem::path& data_directory);
+                const std::filesystem::path& data_directory,
+                const std::filesystem::path& secrets_directory);
 
   Result<> start_listening(const Endpoint& endpoint) { return receiver_.start_listening(endpoint); }
   void submit_request(BrainTime now, proto::LedgerRequest request, Duration timeout,
@@ -32,6 +33,8 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
   void send_peer_message(BrainId receiver_id, proto::PeerMessage message) override;
   WallTime get_wall_time() override;
   void log_event(Severity severity, SiteId site_id, std::string_view message) override;
+  void save_revocations(SiteId site_id, const std::vector<KeyRevocation>& revocations) override;
+  std::vector<KeyRevocation> load_revocations(SiteId site_id) override;
 
   void handle_peer_message(BrainId sender_id, std::string_view bytes);
   void post_sync_completion(SyncCompletion completion);
@@ -46,6 +49,8 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
   LoopTimer timer_;
   bool is_timeout_posted_ = false;
   std::string message_buffer_;
+  std::filesystem::path data_directory_;
+  std::filesystem::path secrets_directory_;
   std::unique_ptr<Disk> disk_;
   LedgerNode node_;
 };

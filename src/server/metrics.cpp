@@ -5,6 +5,7 @@
 #include <sstream>
 
 #include "api/robot_names.h"
+#include "common/generation.h"
 #include "common/text.h"
 #include "common/timespec.h"
 #include "ledger/responses.h"
@@ -84,7 +85,9 @@ void add_replica_metrics(const ReplicaStatus& replica, const Labels& labels, Met
                   replica.members.size(), labels);
   list.add_metric("fleetbrain_replica_ledger_version", "The site's active ledger version.",
                   replica.ledger_version, labels);
-  list.add_metric("fleetbrain_replica_term", "Consensus term.", replica.term, labels);
+  list.add_metric("fleetbrain_replica_term", "Consensus term, counted within the generation.",
+                  replica.term - kTermSeries.get_base(kTermSeries.get_generation(replica.term)),
+                  labels);
   list.add_metric("fleetbrain_replica_commit_index", "Newest committed log entry.",
                   replica.commit_index, labels);
   list.add_metric("fleetbrain_replica_applied_index", "Newest applied log entry.",

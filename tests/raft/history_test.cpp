@@ -178,6 +178,20 @@ TEST_F(HistoryTest, SimultaneousForcedRecoveriesDifferAndLeaveOneLeader) {
   EXPECT_EQ(count_leaders(), 1);
 }
 
+TEST_F(HistoryTest, ARestartedSoleVoterDoesNotLeadBesideAReachableLeader) {
+  start_group({});
+  for (std::uint32_t id = 0; id < 2; ++id) {
+    stop_all_members();
+    group->start_member(group->members[id]);
+    force_recovery(group->members[id]);
+    ASSERT_TRUE(wait_for_leadership(group->members[id]));
+  }
+  group->settings.min_delay = group->settings.max_delay = 30ms;
+  group->start_member(group->members[0]);
+  EXPECT_FALSE(group->run_until([&] { return count_leaders() != 1; }, 2s));
+  EXPECT_EQ(group->obsolete_log_count, 1U);
+}
+
 TEST_F(HistoryTest, ReplacedVotersOnOldDisksWaitForTheConfiguredReplicas) {
   const LogIndex index = roll_back_replaced_voters(make_ids({2, 3, 4}));
   group->run_for(8s);

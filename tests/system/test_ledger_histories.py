@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import LocalCluster, wait_until
+from local_cluster import LocalCluster, run_fleetbrain, wait_until
 from test_ledger_operations import TASKS, get_status, read_task_states, restore_backup
 
 FORCE_RECOVERY = ("ledger", "force-recover", "north", "--accept-data-loss")
@@ -124,3 +124,27 @@ def test_declaring_a_member_lost_keeps_tasks_queued(
     for brain_id in range(lost_id):
         cluster.start_brain(brain_id)
     assert read_task_states(cluster) == expected_states
+
+
+@pytest.mark.parametrize("writer", ["brain", "command"])
+def test_revocation_outlives_a_restore(cluster: LocalCluster, backup_path: Path, tmp_path: Path,
+                                       writer: str) -> None:
+    robots_path = "/v1/sites/north/robots"
+    records = Path("secrets/revoked_keys")
+    if writer == "brain":
+        for action in ("5/disable", "6/disable", "6/enroll"):
+            assert cluster.send_request("POST", f"{robots_path}/{action}").status == 200
+    else:
+        operator_directory = tmp_path / "operator"
+        shutil.copytree(cluster.directory / "secrets", operator_directory / "secrets")
+        config_path = shutil.copy(cluster.config_path, operator_directory)
+        for arguments in (("disable", "north", 5), ("disable", "north", 6),
+                          ("enroll", "north", 6, "--output-directory", tmp_path)):
+            run_fleetbrain("--config", config_path, "robot", *arguments)
+        wait_until(lambda: len(list(cluster.directory.glob("data/*/revoked_keys/*"))) == 9)
+        shutil.rmtree(cluster.directory / records)
+        shutil.copytree(operator_directory / records, cluster.directory / records)
+    restore_brains(cluster, backup_path, range(3))
+    robots = [cluster.run_json_command("robot", "show", "north", robot_id) for robot_id in (5, 6)]
+    assert [(robot["key_generation"], robot["mode"] == "disabled")
+            for robot in robots] == [(1, True), (1, False)]

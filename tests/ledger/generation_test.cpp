@@ -1,0 +1,107 @@
+#include "ledger/ledger_fixture.h"
+#include "ledger/recovery.h"
+#include "ledger/site_state.h"
+
+namespace fleetbrain {
+namespace {
+
+TEST(NumberSeriesTest, RangesAscendWithTheGeneration) {
+  for (const NumberSeries& series : {kTermSeries, kEpochSeries, kAttemptSeries}) {
+    std::uint64_t number = 0;
+    for (const std::uint32_t generation : {0U, 1U, kMaxCountedGeneration, kMaxCountedGeneration + 1,
+                                           1'800'000'000U, kMaxGeneration}) {
+      EXPECT_LE(number, series.get_base(generation));
+      number = series.get_next_number(number, generation) + 1'000'000;
+      EXPECT_EQ(series.get_generation(number), generation);
+    }
+  }
+}
+
+class GenerationTest : public LedgerFixture {
+ protected:
+  void SetUp() override {
+    LedgerFixture::SetUp();
+    checks_replay = false;
+    backup = site.store;
+  }
+
+  // Returns the new generation.
+  std::uint32_t restore_backup(Duration clock_error = {},
+                               const std::vector<KeyRevocation>& revocations = {}) {
+    const std::uint32_t generation = get_next_generation(0, site.get_wall_time() + clock_error);
+    site.advance_time(1s);
+    site.store = backup;
+    SiteState(site.store)
+        .apply_command(make_generation_command(generation, site.get_wall_time(), kLedgerVersion2,
+                                               revocations));
+    site.crash_leader();
+    return generation;
+  }
+
+  void expect_boot_after(const proto::BootReply& earlier_boot) {
+    EXPECT_EQ(robot.send_sync().boot_status(), proto::SyncReply::BOOT_STATUS_UNKNOWN);
+    const proto::BootReply boot = robot.boot_robot();
+    EXPECT_GT(boot.boot_count(), earlier_boot.boot_count());
+    EXPECT_GT(boot.active_grant().epoch(), earlier_boot.standby_grant().epoch());
+    EXPECT_EQ(robot.send_sync().boot_status(), proto::SyncReply::BOOT_STATUS_CURRENT);
+  }
+
+  MemoryStateStore backup;
+};
+
+TEST_F(GenerationTest, SecondRestoreRepeatsNoAttemptAndRefusesTheFirstOnesCursor) {
+  std::vector<std::uint32_t> generations;
+  std::uint64_t previous_attempt = 0;
+  for (int round = 0; round < 2; ++round) {
+    generations.push_back(restore_backup());
+    robot.boot_robot();
+    submit_task("task");
+    const proto::AttemptKey key = robot.start_task();
+    EXPECT_GT(key.attempt(), std::exchange(previous_attempt, key.attempt()));
+    robot.report_outcome(key, Outcome::KIND_PICKED);
+  }
+  EXPECT_EQ(read_picks(generations[0], 1).status(), LedgerResponse::STATUS_INVALID);
+  EXPECT_THAT(get_picked_ids(0, 0), ElementsAre("task"));
+}
+
+TEST_F(GenerationTest, BootCountDoesNotOvertakeTheClock) {
+  restore_backup();
+  const proto::BootReply boot = robot.boot_robot();
+  const proto::LedgerRequest request = robot.make_boot_request('b', boot.boot_count());
+  EXPECT_FALSE(site.call_ledger(request).boot_reply().accepted());
+  site.advance_time(1s);
+  EXPECT_TRUE(site.call_ledger(request).boot_reply().accepted());
+}
+
+TEST_F(GenerationTest, RunningRobotMovesForwardAfterARestoreWithASlowClock) {
+  restore_backup();
+  const proto::BootReply boot = robot.boot_robot();
+  restore_backup(-3600s);
+  expect_boot_after(boot);
+}
+
+TEST_F(GenerationTest, RunningRobotMovesForwardWhenItsGenerationYields) {
+  restore_backup();
+  const proto::BootReply boot = robot.boot_robot();
+  site.store = backup;
+  site.crash_leader();
+  expect_boot_after(boot);
+}
+
+TEST_F(GenerationTest, RecordedRevocationsApplyInAnyOrder) {
+  std::vector<KeyRevocation> revocations = {{RobotId{1}, 1, false},
+                                            {RobotId{1}, 1, true},
+                                            {RobotId{1}, 2, true},
+                                            {RobotId{9}, 1, false},
+                                            {RobotId{9}, 1, true}};
+  do {
+    restore_backup({}, revocations);
+    EXPECT_EQ(site.call_ledger(robot.make_sync_request()).status(), LedgerResponse::STATUS_DENIED);
+    EXPECT_THAT(
+        SiteState(site.store).get_robots().list_key_revocations(),
+        ElementsAre(KeyRevocation{RobotId{1}, 2, true}, KeyRevocation{RobotId{9}, 1, false}));
+  } while (std::ranges::next_permutation(revocations).found);
+}
+
+}  // namespace
+}  // namespace fleetbrain
