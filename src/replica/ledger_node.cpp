@@ -17,6 +17,18 @@ constexpr Duration kLocalRequestTimeout = 1s;
 // Less than the interval at which a Router repeats a request, so that no copy of it queues too.
 constexpr Duration kMaxAdmissionDelay = 400ms;
 
+// A leader replicates only to members. Without a leader, a recovery can need the answer of a new
+// voter that has lost its disk and is not yet in site.replicas.
+bool addresses_member(const raft::Message& message, const SiteConfig& site) {
+  if (message.has_append_request()) {
+    return message.group_id() == site.group_id;
+  }
+  // See raft::MemberState::make_message for the inverted group_id.
+  return message.has_recovery_request() &&
+         (message.group_id() == site.group_id || message.group_id() == ~site.group_id) &&
+         std::ranges::count(message.configuration().voters(), message.receiver_id()) > 0;
+}
+
 }  // namespace
 
 class LedgerNode::Implementation {
@@ -206,9 +218,7 @@ class LedgerNode::Implementation {
   void handle_replica_item(BrainTime now, BrainId sender_id, const SiteConfig& site,
                            proto::PeerItem& item) {
     ReplicaSupervisor* supervisor = find_supervisor(site.id);
-    // A leader that replicates to this brain has made it a member.
-    if (supervisor == nullptr && item.raft_message().has_append_request() &&
-        item.raft_message().group_id() == site.group_id) {
+    if (supervisor == nullptr && addresses_member(item.raft_message(), site)) {
       supervisor = &start_replica(now, site);
     }
     if (supervisor != nullptr) {
