@@ -86,6 +86,14 @@ TEST_F(VirtualOperatorTest, ForcesARecovery) {
   EXPECT_EQ(get_last_generation_index(), 1);
 }
 
+TEST_F(VirtualOperatorTest, ARevocationOutlivesARestore) {
+  ASSERT_EQ(run_faults(std::string(kBackup) + R"(
+      {at_s = 1, kind = "robot_revoke", site = "a", duration_s = 9},
+      {at_s = 3, kind = "ledger_restore", site = "a", duration_s = 0.1})"),
+            "");
+  EXPECT_THAT(list_events<FaultEndEvent>(), SizeIs(3));
+}
+
 TEST_F(VirtualOperatorTest, ReportsARestoreWithoutABackup) {
   EXPECT_THAT(run_faults(R"({at_s = 1, kind = "ledger_restore", site = "a", duration_s = 1})"),
               testing::HasSubstr("(ledger_restore a) was not applied"));

@@ -13,6 +13,14 @@ std::function<OperatorRequest()> bind_access_request(const RobotLocation& locati
   };
 }
 
+// The CLI records a confirmed change with the secrets, which the operator copies to every brain.
+void distribute_revocation(OperatorContext& context, SiteId site_id,
+                           const KeyRevocation& revocation) {
+  for (std::uint32_t brain = 0; brain < context.scenario.brains.count; ++brain) {
+    context.ledger.get_revocations(brain, site_id).insert(revocation);
+  }
+}
+
 }  // namespace
 
 Procedure plan_key_revocation(OperatorContext& context, std::uint32_t robot, Duration duration) {
@@ -26,10 +34,14 @@ Procedure plan_key_revocation(OperatorContext& context, std::uint32_t robot, Dur
           if (response.status != 200) {
             return false;
           }
+          const std::uint32_t key_generation =
+              nlohmann::json::parse(response.body).at("key_generation");
+          distribute_revocation(
+              context, SiteId{location.site},
+              {RobotId{location.robot_id}, key_generation, /*is_disabled=*/!installs_key});
           if (installs_key) {
             context.reenrolled_robots.insert(robot);
-            context.fleet.install_key(robot,
-                                      nlohmann::json::parse(response.body).at("key_generation"));
+            context.fleet.install_key(robot, key_generation);
           }
           context.fleet.restart_robot(context.get_time(), robot);
           return true;

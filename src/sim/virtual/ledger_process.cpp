@@ -95,6 +95,16 @@ void LedgerProcess::log_event(Severity /*severity*/, SiteId site_id, std::string
       fmt::format("machine={} site={} {}", machine_, site_id.value, message));
 }
 
+void LedgerProcess::save_revocations(SiteId site_id,
+                                     const std::vector<KeyRevocation>& revocations) {
+  shard_.get_revocations(machine_, site_id).insert(revocations.begin(), revocations.end());
+}
+
+std::vector<KeyRevocation> LedgerProcess::load_revocations(SiteId site_id) {
+  const std::set<KeyRevocation>& revocations = shard_.get_revocations(machine_, site_id);
+  return {revocations.begin(), revocations.end()};
+}
+
 void LedgerProcess::observe_commit(const CommitEvent& event) {
   shard_.observe_commit(machine_, event);
 }

@@ -34,6 +34,8 @@ class LedgerProcess final : private LedgerEnvironment {
   void send_peer_message(BrainId receiver_id, proto::PeerMessage message) override;
   WallTime get_wall_time() override;
   void log_event(Severity severity, SiteId site_id, std::string_view message) override;
+  void save_revocations(SiteId site_id, const std::vector<KeyRevocation>& revocations) override;
+  std::vector<KeyRevocation> load_revocations(SiteId site_id) override;
   void observe_commit(const CommitEvent& event) override;
   void handle_timeout(Duration timeout_time);
 

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "sim/disk/memory_disk.h"
@@ -63,6 +64,10 @@ class LedgerShard {
   [[nodiscard]] const std::shared_ptr<const ClusterConfig>& get_config(std::uint32_t brain) const {
     return configs_[brain];
   }
+  // The machine's revoked_keys directory, which no disk fault changes.
+  std::set<KeyRevocation>& get_revocations(std::uint32_t machine, SiteId site_id) {
+    return machines_[machine].revocations[site_id];
+  }
   MemoryDisk& get_disk(std::uint32_t machine) { return *machines_[machine].disk; }
   // An event for another machine needs a delay of at least kLocalNetworkDelay.
   void schedule_event(std::uint32_t machine, Duration delay, LedgerEvent event);
@@ -79,6 +84,7 @@ class LedgerShard {
     double sync_time_factor = 1;
     bool is_paused = false;
     std::vector<LedgerEvent> deferred_events;
+    std::map<SiteId, std::set<KeyRevocation>> revocations;
   };
 
   struct alignas(64) Lane {
