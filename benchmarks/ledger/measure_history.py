@@ -4,7 +4,6 @@ import argparse
 import http.client
 import json
 import random
-import re
 import shutil
 import subprocess
 import time
@@ -12,7 +11,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
-from local_cluster import BINARY_DIRECTORY, LocalCluster, wait_until
+from local_cluster import BINARY_DIRECTORY, LocalCluster, read_peak_memory_mib, wait_until
 from write_load import (TASKS, check_records, create_cluster, describe_host, describe_latencies,
                         read_clock, read_queued_ids, run_load)
 
@@ -100,10 +99,8 @@ def measure_start(cluster: LocalCluster, brain_id: int) -> float:
     return read_clock() - start_s
 
 
-def read_peak_memory_mib(cluster: LocalCluster) -> int:
-    texts = [Path(f"/proc/{process.pid}/status").read_text()
-             for process in cluster.processes.values()]
-    return max(int(re.findall(r"VmHWM:\s*(\d+)", text)[0]) for text in texts) >> 10
+def read_largest_peak_mib(cluster: LocalCluster) -> int:
+    return max(read_peak_memory_mib(process.pid) for process in cluster.processes.values())
 
 
 def measure_recovery(cluster: LocalCluster) -> None:
@@ -125,7 +122,7 @@ def measure_recovery(cluster: LocalCluster) -> None:
         time.sleep(1)
     print("  writes during the rebuild: " + describe_latencies(
         [write.end_s - write.start_s for write in writes if write.end_s > start_s]), flush=True)
-    print(f"  peak resident memory of any replica: {read_peak_memory_mib(cluster)} MiB")
+    print(f"  peak resident memory of any replica: {read_largest_peak_mib(cluster)} MiB")
     # The remaining reads must come from the rebuilt replica.
     cluster.run_command("ledger", "set-members", "north", follower_id)
     check_records(writes, read_queued_ids(cluster))

@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from arm_load import ArmRecord, create_client, run_arms, run_feed
-from local_cluster import LocalCluster, wait_until
+from local_cluster import LocalCluster, read_peak_memory_mib, wait_until
 from write_load import describe_host, describe_latencies, read_clock
 
 WARMUP_S = 8

@@ -101,12 +101,15 @@ LedgerCallback AdmissionQueue::reserve_cost(BrainTime now, const WindowKey& key,
 }
 
 void AdmissionQueue::process_queue(BrainTime now, const WindowKey& key, Queue& queue) {
-  while (!queue.empty()) {
+  // Freeing a refused request takes time too, so one call handles at most one window of requests.
+  std::size_t handled_cost = 0;
+  while (!queue.empty() && handled_cost < queue.begin()->second.cost.window_size) {
     const bool is_admitted = now >= get_admission_time(key, queue.begin()->second.cost);
     if (!is_admitted && now < queue.begin()->first) {
       return;
     }
     QueuedRequest first = std::move(queue.extract(queue.begin()).mapped());
+    handled_cost += first.cost.cost;
     if (is_admitted) {
       first.handler(now, std::move(first.request),
                     reserve_cost(now, key, first.cost.cost, std::move(first.callback)));

@@ -33,5 +33,16 @@ TEST_F(LargeRequestTest, LimitsARunOfControlCharacters) {
               HasSubstr("more than 100000 control characters"));
 }
 
+TEST_F(LargeRequestTest, LongPollReturnsABacklogUpToItsLimit) {
+  for (int index = 0; index < 40; ++index) {
+    submit_task(std::to_string(index));
+    robot.pick_task();
+  }
+  for (const int limit : {15, 16, 17, 1000}) {
+    EXPECT_EQ(get_json(kSitePath + "/picks?wait=30&limit=" + std::to_string(limit))["picks"].size(),
+              std::min(limit, 40));
+  }
+}
+
 }  // namespace
 }  // namespace fleetbrain
