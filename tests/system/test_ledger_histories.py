@@ -1,13 +1,15 @@
 """Restores, forced recoveries and lost members must leave one ledger, with the right data."""
 
+import re
 import shutil
+import signal
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import pytest
 
 from local_cluster import LocalCluster, run_fleetbrain, wait_until
-from test_ledger_operations import TASKS, get_status, read_task_states, restore_backup
+from test_ledger_operations import LEDGER, TASKS, get_status, read_task_states, restore_backup
 
 FORCE_RECOVERY = ("ledger", "force-recover", "north", "--accept-data-loss")
 
@@ -148,3 +150,35 @@ def test_revocation_outlives_a_restore(cluster: LocalCluster, backup_path: Path,
     robots = [cluster.run_json_command("robot", "show", "north", robot_id) for robot_id in (5, 6)]
     assert [(robot["key_generation"], robot["mode"] == "disabled")
             for robot in robots] == [(1, True), (1, False)]
+
+
+@pytest.mark.parametrize("updates_config", [True, False])
+def test_replaced_members_on_old_disks_leave_one_ledger(
+        create_cluster: Callable[..., LocalCluster], tmp_path: Path, updates_config: bool) -> None:
+    cluster = create_cluster(brain_count=5)
+    cluster.config_path.write_text(
+        re.sub(r"(?m)^replicas = .*", "replicas = [0, 1, 2]", cluster.config_path.read_text()))
+    cluster.bootstrap_brains()
+    cluster.start_brains()
+    cluster.stop_brains()
+    old_data = shutil.copytree(cluster.directory / "data", tmp_path / "old_data")
+    cluster.start_brains()
+    cluster.run_command("ledger", "set-members", "north", "2,3,4")
+    expected_states = submit_tasks(cluster, "new", 37)
+    if updates_config:
+        cluster.edit_config("replicas = [0, 1, 2]", "replicas = [2, 3, 4]")
+    for brain_id in (3, 4):
+        cluster.processes[brain_id].send_signal(signal.SIGSTOP)
+    for brain_id in range(3):
+        cluster.stop_brain(brain_id)
+        shutil.rmtree(cluster.get_data_directory(brain_id))
+        shutil.copytree(old_data / str(brain_id), cluster.get_data_directory(brain_id))
+    for brain_id in range(3):
+        cluster.start_brain(brain_id)
+    expected_text = "configured replicas [3, 4]" if updates_config else '"role":"leader"'
+    wait_until(lambda: expected_text in cluster.send_request("GET", LEDGER).text)
+    for brain_id in (3, 4):
+        cluster.processes[brain_id].send_signal(signal.SIGCONT)
+    wait_until(lambda: len(list(cluster.directory.glob("data/*/*.quarantined-1"))) == 3)
+    wait_until(lambda: get_status(cluster)["leader"] in (2, 3, 4))
+    assert read_task_states(cluster) == expected_states
