@@ -6,8 +6,8 @@
 
 namespace fleetbrain {
 
-// A recent input for which the policy computed a chunk. An idle brain replays it to measure the
-// policy.
+// A recent input for which the policy computed a chunk in time. An idle brain replays it to measure
+// the policy.
 class CalibrationInput {
  public:
   // nullptr if there is none.
@@ -21,7 +21,6 @@ class CalibrationInput {
  private:
   std::optional<PolicyInput> input_;
   BrainTime adoption_time_;
-  bool has_run_in_time_ = false;
   std::optional<PolicyInput> candidate_;
   std::size_t candidate_worker_index_ = 0;
 };

@@ -319,7 +319,11 @@ void ChunkScheduler::handle_timeout(BrainTime now) {
   start_batches(now);
   const BrainTime earliest_finish = now + predict_required_time(workers_.get_cost_model(), 1);
   while (const std::optional<ReplyTicket> ticket = queue_.take_expired_request(earliest_finish)) {
-    send_go_local(now, *ticket, proto::GoLocal::REASON_DEADLINE);
+    // A request that has waited for its own robot's trial is no reason to leave this brain.
+    const WorkerBatch* trial = workers_.find_running_trial(ticket->robot_key);
+    send_go_local(now, *ticket,
+                  trial != nullptr && trial->is_timed_trial() ? proto::GoLocal::REASON_QUARANTINED
+                                                              : proto::GoLocal::REASON_DEADLINE);
   }
 }
 
@@ -335,9 +339,6 @@ BrainTime ChunkScheduler::get_next_deadline() const {
 }
 
 void ChunkScheduler::update_plan(BrainTime now) {
-  if (calibration_.get_input() == nullptr) {
-    workers_.reset_unusable_cost_model();
-  }
   admission_.update_plan(now, workers_.compute_capacity_hz(now));
   next_plan_time_ = now + std::min<Duration>(admission_.get_phase_plan().get_period(), 100ms);
   expected_hold_time_ = workers_.predict_hold_time(
@@ -362,7 +363,7 @@ void ChunkScheduler::start_batches(BrainTime now) {
     const bool is_trial = needs_trial(tickets.front().robot_key);
     // The request may have waited since before the failure. One trial can fail only one worker.
     if (is_trial && (refuse_if_quarantined(now, tickets.front()) ||
-                     workers_.is_running_trial(tickets.front().robot_key))) {
+                     workers_.find_running_trial(tickets.front().robot_key) != nullptr)) {
       continue;
     }
     for (std::size_t index = 0; index < tickets.size(); ++index) {
@@ -383,7 +384,8 @@ void ChunkScheduler::start_batches(BrainTime now) {
 // A brain that has lost its robots by being slow would otherwise never learn that it has recovered.
 void ChunkScheduler::start_calibration(BrainTime now) {
   const std::optional<std::size_t> worker_index = workers_.find_idle_worker();
-  if (worker_index && calibration_.get_input() != nullptr && !is_draining_) {
+  if (worker_index && (calibration_.get_input() != nullptr || workers_.is_policy_too_slow()) &&
+      !is_draining_) {
     start_calibration_batch(now, *worker_index);
   }
 }

@@ -115,6 +115,9 @@ void FaultIsolation::handle_harmless_input(BrainTime now, const WorkerBatch& bat
       (batch.is_trial || now >= record.quarantine.end_time)) {
     --record.trial_count;
     record.quarantine.limit_end_time(now);
+    if (record.quarantine.backoff_factor < kFirstBackoffFactor) {
+      record.quarantine.backoff_factor = 0;
+    }
   }
 }
 

@@ -19,6 +19,8 @@ constexpr double kIgnoredFitError = 0.05;
 // A batch that overruns by this share of the horizon counts as hung. A failover still completes
 // before the chunks of its robots expire.
 constexpr double kHangShareOfHorizon = 0.2;
+// How long one robot's timely batch shows what the other robots' inputs should cost.
+constexpr Duration kComparisonLifetime = 10s;
 
 }  // namespace
 
@@ -68,11 +70,14 @@ void WorkerPool::start_batch(BrainTime now, std::size_t worker_index, std::size_
                   .tickets = std::move(tickets)};
 }
 
-bool WorkerPool::is_running_trial(RobotKey robot_key) const {
-  return std::ranges::any_of(workers_, [&](const Worker& worker) {
-    return worker.batch && worker.batch->is_trial &&
-           worker.batch->tickets.front().robot_key == robot_key;
-  });
+const WorkerBatch* WorkerPool::find_running_trial(RobotKey robot_key) const {
+  for (const Worker& worker : workers_) {
+    if (worker.batch && worker.batch->is_trial &&
+        worker.batch->tickets.front().robot_key == robot_key) {
+      return &*worker.batch;
+    }
+  }
+  return nullptr;
 }
 
 const WorkerBatch* WorkerPool::detect_overdue_batch(BrainTime now) {
@@ -92,8 +97,8 @@ WorkerBatch WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
   WorkerBatch batch = *std::exchange(worker.batch, std::nullopt);
   batch.duration = now - batch.start_time;
   const bool has_overrun = batch.duration >= batch.hang_timeout || is_policy_too_slow();
-  batch.is_too_slow = has_overrun && !batch.was_paused &&
-                      batch.duration > scale_duration(horizon_, kMaxHoldShareOfHorizon);
+  const bool exceeds_limit = batch.duration > scale_duration(horizon_, kMaxHoldShareOfHorizon);
+  batch.is_too_slow = has_overrun && !batch.was_paused && (exceeds_limit || is_outlier(now, batch));
   worker.is_ready = outcome != BatchOutcome::kFailed;
   worker.finish_time = now;
   worker.was_timely = !has_overrun;
@@ -102,15 +107,24 @@ WorkerBatch WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
       !(batch.is_too_slow && batch.is_timed_trial())) {
     cost_model_.record_batch(batch.size, batch.duration);
     update_max_batch_size();
+  } else if (batch.size == 0 && !exceeds_limit && is_policy_too_slow()) {
+    cost_model_ = {};  // The policy's own example runs in time, so real requests measure it anew.
+    update_max_batch_size();
+  }
+  if (outcome == BatchOutcome::kComputed && !has_overrun) {
+    for (const ReplyTicket& ticket : batch.tickets) {
+      timely_requests_[ticket.task_hash != 0 ? 1 : 0] = {ticket.robot_key, now};
+    }
   }
   return batch;
 }
 
-void WorkerPool::reset_unusable_cost_model() {
-  if (is_policy_too_slow()) {
-    cost_model_ = {};
-    update_max_batch_size();
-  }
+// A policy may skip its model for an idle robot, so only requests of the same kind are compared.
+bool WorkerPool::is_outlier(BrainTime now, const WorkerBatch& batch) const {
+  return std::ranges::any_of(batch.tickets, [&](const ReplyTicket& ticket) {
+    const TimelyRequest& other = timely_requests_[ticket.task_hash != 0 ? 1 : 0];
+    return other.robot_key != ticket.robot_key && now < other.finish_time + kComparisonLifetime;
+  });
 }
 
 bool WorkerPool::is_policy_too_slow() const {

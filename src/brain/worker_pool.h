@@ -29,7 +29,8 @@ struct WorkerBatch {
   std::vector<ReplyTicket> tickets;
   // These are set when the batch finishes.
   Duration duration{};
-  bool is_too_slow = false;  // No robot could use a chunk that takes this long.
+  // It overran, and either no robot could use such a chunk, or other robots' inputs do not overrun.
+  bool is_too_slow = false;
 
   // The worker ran at its normal speed just before, so an overrun is due to the input.
   [[nodiscard]] bool is_timed_trial() const { return is_trial && follows_timely_batch; }
@@ -51,7 +52,8 @@ class WorkerPool {
   // `tickets` is empty for a calibration, which only measures the policy.
   void start_batch(BrainTime now, std::size_t worker_index, std::size_t batch_size,
                    std::vector<ReplyTicket> tickets, bool is_trial = false);
-  [[nodiscard]] bool is_running_trial(RobotKey robot_key) const;
+  // nullptr if there is none.
+  [[nodiscard]] const WorkerBatch* find_running_trial(RobotKey robot_key) const;
   // Marks and returns one running batch that has newly exceeded its hang timeout, or nullptr.
   const WorkerBatch* detect_overdue_batch(BrainTime now);
   // Of the running batch.
@@ -60,8 +62,8 @@ class WorkerPool {
   }
   // After kFailed the worker is not ready.
   WorkerBatch finish_batch(BrainTime now, std::size_t worker_index, BatchOutcome outcome);
-  // Lets real requests measure the policy again if the cost model says that it is too slow.
-  void reset_unusable_cost_model();
+  // By the cost model, not even a batch of one is answered in time.
+  [[nodiscard]] bool is_policy_too_slow() const;
   // The whole process was stopped for `duration`, which says nothing about the policy.
   void exclude_pause(Duration duration);
 
@@ -79,6 +81,10 @@ class WorkerPool {
   [[nodiscard]] const CostModel& get_cost_model() const { return cost_model_; }
 
  private:
+  struct TimelyRequest {
+    RobotKey robot_key = 0;
+    BrainTime finish_time = BrainTime::min();
+  };
   struct Worker {
     bool is_ready = false;
     std::optional<WorkerBatch> batch;
@@ -90,11 +96,13 @@ class WorkerPool {
   };
 
   [[nodiscard]] bool has_finished_recently(BrainTime now, const Worker& worker) const;
-  [[nodiscard]] bool is_policy_too_slow() const;
+  [[nodiscard]] bool is_outlier(BrainTime now, const WorkerBatch& batch) const;
   [[nodiscard]] Duration predict_batch_hold_time(std::size_t batch_size) const;
   void update_max_batch_size();
 
   std::vector<Worker> workers_;
+  // The newest request that was computed without an overrun: without a task, and with one.
+  std::array<TimelyRequest, 2> timely_requests_;
   CostModel cost_model_;
   DriverLimits driver_limits_;
   Duration horizon_{};

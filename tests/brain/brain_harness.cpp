@@ -171,7 +171,7 @@ void BrainHarness::start_batch(std::size_t /*worker_index*/, std::vector<PolicyI
       chunks_ = Error{"signal 11"};
       batch_end_time_ += effect == InputEffect::kHang ? kSimulatedBatchTimeout : 0s;
     } else if (effect == InputEffect::kSlow) {
-      batch_end_time_ += config_->control.horizon;
+      batch_end_time_ += slow_input_delay;
     } else if (effect == InputEffect::kNan) {
       (*chunks_)[index] = make_trajectory(std::numeric_limits<float>::quiet_NaN());
     } else if (effect) {

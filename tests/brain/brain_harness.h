@@ -53,6 +53,7 @@ class BrainHarness : public BrainEnvironment {
   BrainTime now{1000s};
   Duration batch_base = 8ms;
   Duration per_robot = 2ms;
+  Duration slow_input_delay = 800ms;
   std::deque<Robot> robots;
   std::vector<std::size_t> batch_sizes;
   PolicyInput newest_input;

@@ -146,6 +146,24 @@ TEST_F(FaultIsolationTest, PolicyThatIsSlowForAllRobotsQuarantinesNone) {
   }
 }
 
+TEST_F(FaultIsolationTest, UsableButSlowInputIsComparedWithRequestsOfItsKind) {
+  Robot& robot = start_fleet();
+  slow_input_delay = 250ms;
+  robot.effect = kSlow;
+  for (const bool has_task : {true, false}) {
+    robot.has_task = has_task;
+    std::size_t max_count = 0;
+    for (int step = 0; step < 200; ++step) {
+      run_for(10ms);
+      max_count = std::max(max_count, core->get_status(now).quarantined_robot_count);
+    }
+    EXPECT_EQ(max_count, has_task ? 0 : 1);
+    robot.effect.reset();
+    run_for(10s);
+    robot.effect = kSlow;
+  }
+}
+
 TEST_F(FaultIsolationTest, CalibrationReplaysNoBadInput) {
   Robot& robot = add_robot();
   for (const InputEffect effect : {kRefuse, kNan, kCrash}) {
@@ -162,7 +180,7 @@ TEST_F(FaultIsolationTest, BrainWhoseFirstInputWasSlowServesAgain) {
   Robot& robot = add_robot();
   robot.effect = kSlow;
   send_message(robot, make_request(robot));
-  run_for(7s);
+  run_for(1500ms);
   EXPECT_TRUE(core->get_status(now).can_serve);
 }
 
