@@ -13,7 +13,7 @@ namespace fleetbrain {
 struct RuntimeOptions {
   // The file that `fleetbrain robot enroll` wrote.
   std::filesystem::path credentials_path;
-  // Keeps pick outcomes until the ledger has saved them. Created if absent, in an existing
+  // Keeps pick outcomes and grips across restarts. Created if absent, in an existing
   // directory. Only one runtime can use it at a time.
   std::filesystem::path journal_path;
   // Optional. Called on the session thread for each request, to store the newest sensor data in
@@ -45,7 +45,7 @@ class RobotRuntime {
   TickOutput compute_command(RobotTime now, const JointState& measured_state,
                              Duration tick_time) noexcept;
   // Voids every chunk and restarts from the next measured state. Call it after something else has
-  // moved or stopped the arm.
+  // moved or stopped the arm. A gripper that holds an item keeps its command.
   void reset_motion() noexcept;
   // Asks the ledger to start the task. Returns false unless the state is PickState::kAssigned.
   bool request_permit() noexcept;
@@ -55,6 +55,9 @@ class RobotRuntime {
   // Ends the attempt. Without a permit only kFailed is accepted, and gives the task back. Returns
   // false if the outcome is not accepted.
   bool report_outcome(PickOutcome outcome) noexcept;
+  // Ends an attempt in PickState::kInterrupted, where report_outcome refuses kFailed, and lets the
+  // robot take tasks again. Returns false in any other state.
+  bool settle_attempt(PickOutcome outcome) noexcept;
 
   // Any thread. Neither locks, allocates or blocks.
 

@@ -22,6 +22,9 @@ struct RobotOptions {
   Duration horizon = 800ms;
   // A label for operators, at most 64 bytes.
   std::string access_point;
+  // Before the permit, a gripper may narrow to this fraction of its range. Set it to 1 if a
+  // gripper's measured width does not show contact with an item.
+  double min_approach_opening = 0.5;
 };
 
 Result<> validate_robot_options(const RobotOptions& options);
@@ -63,9 +66,11 @@ enum class PickState : std::uint8_t {
   kPermitRequested,  // Until the permit arrives, the ledger can withdraw the task.
   kPermitted,        // If the permit expires unused, the runtime returns it and becomes kIdle.
   kGrasping,         // The gripper has started to close. Only report_outcome ends the attempt.
-  // The gripper has reopened or the permit has expired, so the gripper cannot close any further.
+  // The permit has expired, or an item has been moved and released: no new grasp is possible.
   // Report kFailed if no item was taken; otherwise report kPicked after placing it.
   kPermitSpent,
+  // The runtime has restarted, and the robot may hold the item of `task`. Call settle_attempt.
+  kInterrupted,
 };
 
 enum class PickOutcome : std::uint8_t {

@@ -39,7 +39,8 @@ void bind_enumerations(py::module_& module) {
       .value("PERMIT_REQUESTED", PickState::kPermitRequested)
       .value("PERMITTED", PickState::kPermitted)
       .value("GRASPING", PickState::kGrasping)
-      .value("PERMIT_SPENT", PickState::kPermitSpent);
+      .value("PERMIT_SPENT", PickState::kPermitSpent)
+      .value("INTERRUPTED", PickState::kInterrupted);
   py::enum_<PickOutcome>(module, "PickOutcome")
       .value("PICKED", PickOutcome::kPicked)
       .value("FAILED", PickOutcome::kFailed)
@@ -139,10 +140,11 @@ std::unique_ptr<PythonRuntime> create_runtime(std::vector<JointSpecification> jo
                                               std::filesystem::path journal_path,
                                               double tick_period_s, double rate_hz,
                                               double horizon_s, std::string access_point,
-                                              py::object fallback) {
+                                              py::object fallback, double min_approach_opening) {
   return std::make_unique<PythonRuntime>(
       RobotOptions{std::move(joints), convert_seconds(tick_period_s, "tick_period_s"), rate_hz,
-                   convert_seconds(horizon_s, "horizon_s"), std::move(access_point)},
+                   convert_seconds(horizon_s, "horizon_s"), std::move(access_point),
+                   min_approach_opening},
       RuntimeOptions{std::move(credentials_path), std::move(journal_path)}, std::move(fallback));
 }
 
@@ -160,7 +162,8 @@ void bind_runtime(py::module_& module) {
       .def(py::init(&create_runtime), "joints"_a, "credentials_path"_a, "journal_path"_a,
            py::kw_only(), "tick_period_s"_a = to_seconds(defaults.tick_period),
            "rate_hz"_a = defaults.rate_hz, "horizon_s"_a = to_seconds(defaults.horizon),
-           "access_point"_a = "", "fallback"_a = py::none())
+           "access_point"_a = "", "fallback"_a = py::none(),
+           "min_approach_opening"_a = defaults.min_approach_opening)
       .def("compute_command", &PythonRuntime::compute_command, "positions"_a, "velocities"_a,
            "tick_time_s"_a = py::none())
       .def("set_observation", &PythonRuntime::set_observation, "tensors"_a,
@@ -171,6 +174,7 @@ void bind_runtime(py::module_& module) {
       .def("use_permit",
            [](PythonRuntime& self) { return self.get_runtime().use_permit(read_robot_clock()); })
       .def("report_outcome", forward_method(&RobotRuntime::report_outcome), "outcome"_a)
+      .def("settle_attempt", forward_method(&RobotRuntime::settle_attempt), "outcome"_a)
       .def("notify_scene_change", forward_method(&RobotRuntime::notify_scene_change))
       .def("set_accepting_tasks", forward_method(&RobotRuntime::set_accepting_tasks),
            "is_accepting"_a)

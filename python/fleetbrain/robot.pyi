@@ -43,6 +43,7 @@ class PickState(_Enumeration):
     PERMITTED: ClassVar["PickState"]
     GRASPING: ClassVar["PickState"]
     PERMIT_SPENT: ClassVar["PickState"]
+    INTERRUPTED: ClassVar["PickState"]
 
 
 class PickOutcome(_Enumeration):
@@ -141,7 +142,7 @@ class RobotRuntime:
     def __init__(self, joints: Sequence[Joint], credentials_path: str | PathLike[str],
                  journal_path: str | PathLike[str], *, tick_period_s: float = 0.005,
                  rate_hz: float = 10, horizon_s: float = 0.8, access_point: str = "",
-                 fallback: _Fallback | None = None) -> None:
+                 fallback: _Fallback | None = None, min_approach_opening: float = 0.5) -> None:
         """Raises ValueError for an invalid option or file.
 
         `fallback` maps measured positions and velocities to target ones, on each tick without a
@@ -172,6 +173,7 @@ class RobotRuntime:
     def request_permit(self) -> bool: ...
     def use_permit(self) -> bool: ...
     def report_outcome(self, outcome: PickOutcome) -> bool: ...
+    def settle_attempt(self, outcome: PickOutcome) -> bool: ...
     def notify_scene_change(self) -> None: ...
     def set_accepting_tasks(self, is_accepting: bool) -> None: ...
     def get_status(self) -> Status: ...

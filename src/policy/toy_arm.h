@@ -22,8 +22,8 @@ struct Point {
   double z = 0;
 };
 
-// Gripper widths in metres. The fingers grip an item at kItemWidth and squeeze to kClosedWidth.
-// They hook under it, so it is released only at kReleaseWidth.
+// Gripper widths in metres. An item stalls the fingers at kItemWidth, and a command of
+// kClosedWidth applies the gripping force. The fingers are clear of the item at kReleaseWidth.
 inline constexpr double kOpenWidth = 0.08;
 inline constexpr double kReleaseWidth = 0.075;
 inline constexpr double kItemWidth = 0.05;

@@ -24,19 +24,30 @@ proto::Outcome::Kind to_outcome_kind(Stage stage) {
   }
 }
 
+}  // namespace
+
 void encode_attempt_key(const RobotTask& task, proto::AttemptKey& key) {
   key.set_task_id(task.id);
   key.set_attempt(task.attempt);
 }
 
-}  // namespace
+AttemptNumber AttemptTracker::restore_attempt(const proto::Assignment& assignment) {
+  accept_assignment(assignment);
+  if (has_attempt()) {
+    is_restored_ = true;
+    offer_.permit_expiry = RobotTime{};
+  }
+  return offer_.number;
+}
 
 void AttemptTracker::read_progress() {
   const AttemptProgress progress = shared_.attempt_progress.load(std::memory_order_acquire);
   if (!has_attempt() || progress.number != offer_.number) {
     return;
   }
-  if (progress.stage != Stage::kPermitRequested) {
+  if (progress.stage == Stage::kAbandoned) {
+    clear_attempt();
+  } else if (progress.stage != Stage::kPermitRequested) {
     finish_attempt(to_outcome_kind(progress.stage));
   } else if (!std::exchange(wants_permit_, true)) {
     ++revision_;
@@ -103,7 +114,7 @@ void AttemptTracker::finish_attempt(proto::Outcome::Kind kind) {
 
 void AttemptTracker::clear_attempt() {
   offer_ = {};
-  wants_permit_ = false;
+  wants_permit_ = is_restored_ = false;
   permit_request_time_.reset();
   ++revision_;
   publish_offer();
@@ -115,7 +126,7 @@ void AttemptTracker::publish_offer() {
 }
 
 void AttemptTracker::fill_sync_request(RobotTime now, proto::SyncRequest& request) {
-  if (!has_attempt()) {
+  if (!has_attempt() || is_restored_) {
     return;
   }
   encode_attempt_key(offer_.task, *request.mutable_current_attempt());

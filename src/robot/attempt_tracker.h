@@ -8,12 +8,17 @@
 
 namespace fleetbrain {
 
+void encode_attempt_key(const RobotTask& task, proto::AttemptKey& key);
+
 // The session half's state of the open attempt, between the ledger and the PermitGate.
 class AttemptTracker {
  public:
   AttemptTracker(SharedState& shared, OutcomeJournal& journal)
       : shared_(shared), journal_(journal) {}
 
+  // Opens an attempt of an earlier boot, whose permit has been used. Returns 0 if the journal has
+  // its outcome.
+  AttemptNumber restore_attempt(const proto::Assignment& assignment);
   // Takes over what the tick half has done with the attempt.
   void read_progress();
   void handle_sync_reply(const proto::SyncReply& reply, bool may_accept_assignment);
@@ -31,6 +36,10 @@ class AttemptTracker {
   [[nodiscard]] AttemptNumber get_permitted_attempt() const {
     return offer_.permit_expiry ? offer_.number : AttemptNumber{};
   }
+  // nullptr unless `number` is the open attempt.
+  [[nodiscard]] const RobotTask* find_open_task(AttemptNumber number) const {
+    return has_attempt() && number == offer_.number ? &offer_.task : nullptr;
+  }
   // Changes whenever the ledger has something to learn.
   [[nodiscard]] std::uint32_t get_revision() const { return revision_; }
 
@@ -46,6 +55,8 @@ class AttemptTracker {
   AttemptOffer offer_;
   AttemptNumber newest_number_;
   bool wants_permit_ = false;
+  bool is_restored_ =
+      false;  // The ledger holds the attempt as in_doubt, and needs only its outcome.
   std::optional<RobotTime> permit_request_time_;
   std::uint32_t revision_ = 0;
   // Oldest first. A deposed or restored ledger can offer one of these attempts again.

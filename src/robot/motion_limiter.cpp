@@ -142,8 +142,7 @@ void MotionLimiter::brake_grippers(Duration duration) noexcept {
   }
 }
 
-TICK_CODE bool MotionLimiter::advance_command(Duration step_duration,
-                                              bool may_close_gripper) noexcept {
+TICK_CODE bool MotionLimiter::advance_command(Duration step_duration) noexcept {
   const double step = to_seconds(step_duration);
   const double half_step = step / 2;
   const double inverse_step = 1 / step;
@@ -157,15 +156,17 @@ TICK_CODE bool MotionLimiter::advance_command(Duration step_duration,
     const double max_change = joint.max_acceleration * step;
     const double error =
         target.positions[index] - (position + (velocity + target.velocities[index]) * half_step);
-    const bool is_gated = joint.type == JointType::kGripper && !may_close_gripper;
+    PositionRange permitted_range = range;
+    if (joint.type == JointType::kGripper) {
+      permitted_range.min_position = std::max(range.min_position, get_block(kClosingLimits)[index]);
+    }
 
     double next_velocity =
         target.velocities[index] +
         get_correction(error, kCorrectionShare * joint.max_acceleration, step, inverse_step);
-    next_velocity =
-        std::clamp(next_velocity, is_gated ? 0 : -joint.max_velocity, joint.max_velocity);
-    next_velocity =
-        limit_near_bounds(joint, range, next_velocity, position + velocity * half_step, step);
+    next_velocity = std::clamp(next_velocity, -joint.max_velocity, joint.max_velocity);
+    next_velocity = limit_near_bounds(joint, permitted_range, next_velocity,
+                                      position + velocity * half_step, step);
     next_velocity = std::clamp(next_velocity, velocity - max_change, velocity + max_change);
     if (has_jerk_limit_) [[unlikely]] {
       next_velocity = apply_jerk_limit(index, next_velocity, step);

@@ -44,10 +44,14 @@ class MotionLimiter {
   // Slows each closing gripper as if it had braked for `duration`, without moving it.
   void brake_grippers(Duration duration) noexcept;
 
-  // Advances the command by `step` > 0. Unless `may_close_gripper`, a gripper never accelerates in
-  // the closing direction, and brakes if it is closing. Returns true if the command has reached
-  // the target.
-  bool advance_command(Duration step, bool may_close_gripper) noexcept;
+  // From now on the joint, if it is a gripper, brakes so as to stop at `width`, or at once if it is
+  // narrower. The limit never opens it.
+  void set_closing_limit(std::size_t joint, double width) noexcept {
+    get_block(kClosingLimits)[joint] = width;
+  }
+
+  // Advances the command by `step` > 0. Returns true if the command has reached the target.
+  bool advance_command(Duration step) noexcept;
 
   [[gnu::always_inline]] void prefetch_buffers() const noexcept {
     prefetch_elements(values_);
@@ -60,6 +64,7 @@ class MotionLimiter {
     kVelocities,
     kTargetPositions,
     kTargetVelocities,
+    kClosingLimits,
     // Only with a jerk limit.
     kAccelerations,
     kPreviousTargetVelocities,

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 #include "common/interpolation.h"
 
@@ -20,6 +21,7 @@ void MotionPredictor::predict_motion(const MotionSnapshot& snapshot, const Chunk
   slots_ = chunks_.get_published_slots();
   time_ = *snapshot.time;
   is_following_chunk_ = snapshot.is_following_chunk;
+  may_close_gripper_ = snapshot.may_close_gripper;
   selector_ = snapshot.selector;
   for (std::size_t joint = 0; joint < options_.joints.size(); ++joint) {
     limiter_.reset_joint(joint, snapshot.get_block(MotionSnapshot::kPositions)[joint],
@@ -70,10 +72,13 @@ void MotionPredictor::advance_time(const ChunkHeader& request, RobotTime end_tim
     if (chunk == nullptr) {
       limiter_.set_braking_target(step);
     }
-    const bool may_close_gripper = chunk != nullptr &&
-                                   request.permitted_attempt != AttemptNumber{} &&
-                                   chunk->header.permitted_attempt == request.permitted_attempt;
-    is_following_chunk_ = limiter_.advance_command(step, may_close_gripper) && chunk != nullptr;
+    const bool has_permit = chunk != nullptr && request.permitted_attempt != AttemptNumber{} &&
+                            chunk->header.permitted_attempt == request.permitted_attempt;
+    constexpr double kInfinity = std::numeric_limits<double>::infinity();
+    for (std::size_t joint = 0; joint < options_.joints.size(); ++joint) {
+      limiter_.set_closing_limit(joint, has_permit || may_close_gripper_ ? -kInfinity : kInfinity);
+    }
+    is_following_chunk_ = limiter_.advance_command(step) && chunk != nullptr;
   }
 }
 

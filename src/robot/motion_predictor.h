@@ -30,6 +30,7 @@ class MotionPredictor {
   ChunkPool::SlotMask slots_ = 0;
   ChunkSelector selector_;
   RobotTime time_;
+  bool may_close_gripper_ = false;  // At the snapshot.
   bool is_following_chunk_ = false;
 };
 

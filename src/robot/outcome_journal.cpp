@@ -15,7 +15,9 @@ constexpr std::string_view kMagic = "FBOJ";
 constexpr std::size_t kHeaderBytes = 16;
 constexpr std::uint16_t kOutcomeVersion = 1;
 constexpr std::uint16_t kSavedRecordVersion = 2;
+constexpr std::uint16_t kGripRecordVersion = 3;
 constexpr std::size_t kMinObsoleteRecordCount = 16;
+constexpr std::size_t kMaxGripRecordBytes = 1 << 20;
 constexpr Duration kRetryInterval = 1s;
 
 std::uint64_t compute_checksum(std::uint16_t version, std::string_view body) {
@@ -40,6 +42,10 @@ void consume_record(std::string_view& journal, JournalContents& contents) {
   if (version == kSavedRecordVersion) {
     if (proto::JournalRecord record; record.ParseFromArray(input.data(), size)) {
       contents.saved_records.push_back(std::move(record));
+    }
+  } else if (version == kGripRecordVersion) {
+    if (proto::GripRecord record; record.ParseFromArray(input.data(), size)) {
+      contents.grip_record = std::move(record);
     }
   } else if (version != kOutcomeVersion) {
     contents.unsupported_version = version;
@@ -92,6 +98,7 @@ bool is_text_file(std::string_view content) {
 OutcomeJournal::OutcomeJournal(std::string_view journal, RobotEnvironment& environment)
     : environment_(environment), needs_rewrite_(!journal.empty()) {
   const JournalContents contents = parse_journal(journal);
+  grip_record_ = contents.grip_record;
   std::set<std::pair<std::string, std::uint64_t>> keys;
   const auto insert_key = [&](const proto::Outcome& outcome) {
     return keys.emplace(outcome.key().task_id(), outcome.key().attempt()).second;
@@ -183,6 +190,16 @@ void OutcomeJournal::change_generation(std::uint32_t generation,
   needs_rewrite_ = true;
 }
 
+void OutcomeJournal::set_grip_record(const proto::GripRecord& record) {
+  if (record.SerializeAsString() != grip_record_.SerializeAsString()) {
+    grip_record_ = record;
+    append_record(kGripRecordVersion, record, unwritten_records_);
+    // A gripper can change its grip any number of times while no sync reply arrives.
+    grip_record_bytes_ += kHeaderBytes + record.ByteSizeLong();
+    needs_rewrite_ |= grip_record_bytes_ > kMaxGripRecordBytes;
+  }
+}
+
 void OutcomeJournal::flush_records(RobotTime now) {
   if (now < get_next_deadline()) {
     return;
@@ -195,7 +212,10 @@ void OutcomeJournal::flush_records(RobotTime now) {
     for (const proto::Outcome& outcome : outcomes_) {
       append_journal_record(outcome, unwritten_records_);
     }
-    obsolete_record_count_ = 0;
+    if (grip_record_.ByteSizeLong() > 0) {
+      append_record(kGripRecordVersion, grip_record_, unwritten_records_);
+    }
+    obsolete_record_count_ = grip_record_bytes_ = 0;
   }
   is_writing_ = true;
   environment_.write_journal(

@@ -1,6 +1,7 @@
 #include "robot/permit_gate.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "common/tick_code.h"
 
@@ -9,19 +10,19 @@ namespace {
 
 using Stage = AttemptProgress::Stage;
 
-// Shares of a gripper's range. A target this far below the command uses the permit; a smaller
-// difference is rounding error, and the gripper holds.
-constexpr double kClosingThreshold = 0.001;
-// Closing and then opening by this much is one grasp. Smaller motions are a policy's noise.
-constexpr double kReopeningThreshold = 0.05;
+Stage to_stage(PickOutcome outcome) {
+  if (outcome == PickOutcome::kFailed) {
+    return Stage::kFailed;
+  }
+  return outcome == PickOutcome::kPicked ? Stage::kPicked : Stage::kUnknown;
+}
 
 }  // namespace
 
-PermitGate::PermitGate(const RobotOptions& options, SharedState& shared) : shared_(shared) {
-  for (std::size_t index = 0; index < options.joints.size(); ++index) {
-    if (const JointSpecification& joint = options.joints[index];
-        joint.type == JointType::kGripper) {
-      grippers_.push_back({index, joint.max_position - joint.min_position});
+PermitGate::PermitGate(const RobotOptions& options, SharedState& shared)
+    : shared_(shared), grippers_(options) {
+  for (const JointSpecification& joint : options.joints) {
+    if (joint.type == JointType::kGripper) {
       stopping_time_ =
           std::max(stopping_time_,
                    from_seconds(joint.max_velocity / joint.max_acceleration) + options.tick_period);
@@ -29,82 +30,89 @@ PermitGate::PermitGate(const RobotOptions& options, SharedState& shared) : share
   }
 }
 
-TICK_CODE void PermitGate::update_state(RobotTime now, const JointState& command) noexcept {
-  if (shared_.offers.fetch_value()) {
-    accept_offer(shared_.offers.get_read_buffer());
+void PermitGate::keep_grips(MotionLimiter& limiter) noexcept {
+  if (!std::exchange(has_restored_grips_, true)) {
+    restore_attempt(limiter.get_command());
   }
-  apply_expiry(now);
-  const auto is_closing = [&](const Gripper& gripper) {
-    return command.velocities[gripper.joint] < 0;
-  };
-  if (state_ == PickState::kGrasping && is_braking_ &&
-      std::ranges::none_of(grippers_, is_closing)) {
-    state_ = PickState::kPermitSpent;
+  grippers_.keep_grips(limiter);
+}
+
+void PermitGate::restore_attempt(const JointState& measured_state) noexcept {
+  const GripSnapshot& snapshot = shared_.restored_grips;
+  const bool can_hold_item = grippers_.restore_grips(snapshot, measured_state);
+  number_ = snapshot.attempt;
+  if (number_ != AttemptNumber{} && (can_hold_item || snapshot.uses_tool)) {
+    mark_permit_used(PickState::kInterrupted, snapshot.uses_tool);
+  } else {
+    end_attempt(Stage::kAbandoned);
+    publish_grips();
   }
 }
 
-void PermitGate::accept_offer(const AttemptOffer& offer) noexcept {
+TICK_CODE void PermitGate::update_state(RobotTime now) noexcept {
+  if (!has_restored_grips_) {
+    return;
+  }
+  fetch_offer();
+  if (state_ == PickState::kPermitted && grippers_.has_started_grasp()) {
+    mark_permit_used(PickState::kGrasping, /*uses_tool=*/false);
+  }
+  if (grippers_.has_unwritten_grip()) {
+    publish_grips();
+  }
+  apply_expiry(now);
+}
+
+TICK_CODE void PermitGate::fetch_offer() noexcept {
+  if (!shared_.offers.fetch_value()) {
+    return;
+  }
+  const AttemptOffer& offer = shared_.offers.get_read_buffer();
   if (offer.number != number_) {
     number_ = offer.number;
     state_ = number_ == AttemptNumber{} ? PickState::kIdle : PickState::kAssigned;
+    grippers_.end_approach();
   }
   if (state_ == PickState::kPermitRequested && offer.permit_expiry) {
     state_ = PickState::kPermitted;
-    is_braking_ = false;
+    has_permit_ended_ = false;
     closing_deadline_ = *offer.permit_expiry - stopping_time_;
+    grippers_.start_permit();
   }
 }
 
 TICK_CODE void PermitGate::apply_expiry(RobotTime now) noexcept {
-  if ((state_ != PickState::kPermitted && state_ != PickState::kGrasping) ||
-      (now < closing_deadline_ && !shared_.is_boot_fenced.load(std::memory_order_relaxed))) {
+  if (!has_permit()) {
     return;
   }
-  is_braking_ = true;
-  return_unused_permit();
+  has_permit_ended_ |= now >= closing_deadline_ || grippers_.has_released_moved_item() ||
+                       shared_.is_boot_fenced.load(std::memory_order_relaxed);
+  if (!has_permit_ended_ || grippers_.is_closing()) {
+    return;
+  }
+  if (state_ == PickState::kGrasping) {
+    state_ = PickState::kPermitSpent;
+  } else {
+    return_unused_permit();
+  }
+}
+
+TICK_CODE void PermitGate::limit_closing(const Chunk* chunk, MotionLimiter& limiter) noexcept {
+  ClosingPermission permission = ClosingPermission::kNone;
+  if (chunk != nullptr && state_ >= PickState::kAssigned && state_ <= PickState::kGrasping &&
+      !is_braking()) {
+    permission = has_permit() && chunk->header.permitted_attempt == number_
+                     ? ClosingPermission::kGrasp
+                     : ClosingPermission::kNarrowing;
+  }
+  grippers_.limit_closing(permission, chunk, limiter);
 }
 
 void PermitGate::return_unused_permit() noexcept {
-  if (state_ == PickState::kPermitRequested || state_ == PickState::kPermitted) {
-    state_ = PickState::kIdle;
-    publish_stage(Stage::kPermitUnused);
+  if (state_ == PickState::kPermitRequested ||
+      (state_ == PickState::kPermitted && !grippers_.is_closing())) {
+    end_attempt(Stage::kPermitUnused);
   }
-}
-
-TICK_CODE bool PermitGate::authorize_closing(const ChunkHeader& chunk, const JointState& command,
-                                             const JointTarget& target) noexcept {
-  if (state_ == PickState::kGrasping && detect_reopening(command)) {
-    is_braking_ = true;
-  }
-  if (chunk.permitted_attempt != number_) {
-    return false;
-  }
-  const auto is_closing = [&](const Gripper& gripper) {
-    return target.positions[gripper.joint] <
-           command.positions[gripper.joint] - kClosingThreshold * gripper.range;
-  };
-  if (state_ == PickState::kPermitted && std::ranges::any_of(grippers_, is_closing)) {
-    state_ = PickState::kGrasping;
-    for (Gripper& gripper : grippers_) {
-      gripper.widest_position = gripper.narrowest_position = command.positions[gripper.joint];
-    }
-  }
-  return state_ == PickState::kGrasping && !is_braking_;
-}
-
-bool PermitGate::detect_reopening(const JointState& command) noexcept {
-  bool has_reopened = false;
-  for (Gripper& gripper : grippers_) {
-    const double position = command.positions[gripper.joint];
-    const double threshold = kReopeningThreshold * gripper.range;
-    if (gripper.widest_position - gripper.narrowest_position >= threshold) {
-      has_reopened |= position - gripper.narrowest_position >= threshold;
-    } else if (position > gripper.widest_position) {
-      gripper.widest_position = gripper.narrowest_position = position;
-    }
-    gripper.narrowest_position = std::min(gripper.narrowest_position, position);
-  }
-  return has_reopened;
 }
 
 bool PermitGate::request_permit() noexcept {
@@ -118,29 +126,56 @@ bool PermitGate::request_permit() noexcept {
 
 bool PermitGate::use_permit(RobotTime now) noexcept {
   apply_expiry(now);
-  if (state_ != PickState::kPermitted) {
+  if (state_ != PickState::kPermitted || has_permit_ended_) {
     return false;
   }
-  state_ = PickState::kPermitSpent;
+  mark_permit_used(PickState::kPermitSpent, /*uses_tool=*/true);
   return true;
 }
 
 bool PermitGate::report_outcome(PickOutcome outcome) noexcept {
-  const bool has_permit = state_ >= PickState::kPermitted;
-  if (state_ == PickState::kIdle || (!has_permit && outcome != PickOutcome::kFailed)) {
+  const bool is_failure = outcome == PickOutcome::kFailed;
+  const bool has_started = state_ >= PickState::kPermitted;
+  // A restarted controller has lost its state, so its routine kFailed must not requeue the task.
+  if (state_ == PickState::kIdle ||
+      (is_failure ? state_ == PickState::kInterrupted : !has_started)) {
     return false;
   }
-  state_ = PickState::kIdle;
-  if (outcome == PickOutcome::kFailed) {
-    publish_stage(has_permit ? Stage::kFailed : Stage::kPermitUnused);
-  } else {
-    publish_stage(outcome == PickOutcome::kPicked ? Stage::kPicked : Stage::kUnknown);
-  }
+  end_attempt(has_started ? to_stage(outcome) : Stage::kPermitUnused);
   return true;
+}
+
+bool PermitGate::settle_attempt(PickOutcome outcome) noexcept {
+  if (state_ != PickState::kInterrupted) {
+    return false;
+  }
+  end_attempt(to_stage(outcome));
+  return true;
+}
+
+void PermitGate::end_attempt(Stage stage) noexcept {
+  state_ = PickState::kIdle;
+  publish_stage(stage);
 }
 
 void PermitGate::publish_stage(Stage stage) noexcept {
   shared_.attempt_progress.store({number_, stage}, std::memory_order_release);
+  shared_.raise_event();
+}
+
+void PermitGate::mark_permit_used(PickState state, bool uses_tool) noexcept {
+  state_ = state;
+  used_number_ = number_;
+  uses_tool_ = uses_tool;
+  publish_grips();
+}
+
+void PermitGate::publish_grips() noexcept {
+  GripSnapshot& snapshot = shared_.grips.get_write_buffer();
+  snapshot.attempt = used_number_;
+  snapshot.uses_tool = uses_tool_;
+  grippers_.write_grips(snapshot);
+  shared_.grips.publish_value();
   shared_.raise_event();
 }
 

@@ -5,6 +5,7 @@
 #include "common/check.h"
 #include "common/prefetch.h"
 #include "common/tick_code.h"
+#include "robot/grip_recorder.h"
 #include "robot/ledger_session.h"
 #include "robot/stop_report.h"
 #include "robot/tick_executor.h"
@@ -33,6 +34,7 @@ struct RobotCore::Implementation {
         leases(from_seconds(1 / options->rate_hz), options->horizon, messenger),
         journal(journal_content, environment),
         attempts(shared, journal),
+        grips(options->joints, shared, journal, attempts),
         chunks(get_context(environment), Random(random.draw_integer()).draw_fraction()),
         ledger(get_context(environment), chunks, journal, credentials.seed_endpoints, random) {}
 
@@ -45,6 +47,7 @@ struct RobotCore::Implementation {
       shared.has_pending_events.exchange(false, std::memory_order_acq_rel);
     }
     attempts.read_progress();
+    grips.record_changes();
   }
 
   void dispatch_message(RobotTime now, const Endpoint& source,
@@ -86,6 +89,7 @@ struct RobotCore::Implementation {
   LeaseKeeper leases;
   OutcomeJournal journal;
   AttemptTracker attempts;
+  GripRecorder grips;
   ChunkSession chunks;
   LedgerSession ledger;
 };
@@ -123,6 +127,10 @@ bool RobotCore::use_permit(RobotTime now) noexcept {
 
 bool RobotCore::report_outcome(PickOutcome outcome) noexcept {
   return implementation_->executor.get_permit_gate().report_outcome(outcome);
+}
+
+bool RobotCore::settle_attempt(PickOutcome outcome) noexcept {
+  return implementation_->executor.get_permit_gate().settle_attempt(outcome);
 }
 
 void RobotCore::return_unused_permit() noexcept {
@@ -177,6 +185,10 @@ void RobotCore::handle_timeout(RobotTime now) {
 void RobotCore::handle_journal_completion(RobotTime now, bool is_synced) {
   implementation_->journal.handle_completion(now, is_synced);
   handle_timeout(now);
+}
+
+bool RobotCore::has_permit() const {
+  return implementation_->attempts.get_permitted_attempt() != AttemptNumber{};
 }
 
 RobotTime RobotCore::get_next_deadline() const {

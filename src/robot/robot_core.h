@@ -35,6 +35,7 @@ class RobotCore {
   bool request_permit() noexcept;
   bool use_permit(RobotTime now) noexcept;
   bool report_outcome(PickOutcome outcome) noexcept;
+  bool settle_attempt(PickOutcome outcome) noexcept;
   // For an orderly shutdown: lets the ledger requeue a task whose gripper has not started to close.
   void return_unused_permit() noexcept;
 
@@ -57,6 +58,8 @@ class RobotCore {
   void handle_journal_completion(RobotTime now, bool is_synced);
   // RobotTime::max() if there is none. Does not account for has_pending_events.
   [[nodiscard]] RobotTime get_next_deadline() const;
+  // The open attempt has received its permit, so a tick can change a grip.
+  [[nodiscard]] bool has_permit() const;
   [[nodiscard]] RobotStatus get_session_status(RobotTime now) const;
   [[nodiscard]] RobotStatus get_status(RobotTime now) const;
 

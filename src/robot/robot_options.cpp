@@ -76,6 +76,10 @@ Result<> validate_robot_options(const RobotOptions& options) {
         ", expected a period from tick_period=" + format_milliseconds(options.tick_period) +
         " to below horizon=" + format_milliseconds(options.horizon)};
   }
+  if (!(options.min_approach_opening >= 0 && options.min_approach_opening <= 1)) {
+    return Error{"min_approach_opening=" + std::to_string(options.min_approach_opening) +
+                 ", expected a fraction from 0 to 1"};
+  }
   if (options.access_point.size() > kMaxAccessPointBytes) {
     return Error{"access_point has " + std::to_string(options.access_point.size()) +
                  " bytes, expected at most " + std::to_string(kMaxAccessPointBytes)};

@@ -19,6 +19,8 @@ namespace {
 // compute_command makes no system call, so it cannot wake the session thread. Its events (an
 // adoption, an expired permit, a replan after a stop) are not urgent, and wait at most this long.
 constexpr Duration kMaxWaitTime = 100ms;
+// A grasp is urgent, because a restart keeps only a grip that the journal has.
+constexpr Duration kMaxWaitTimeWithPermit = 10ms;
 // Bounds the time for which a flood of packets delays the status and the journal.
 constexpr int kMaxReceiveBatchSize = 64;
 constexpr std::size_t kMaxCredentialsBytes = 1 << 20;
@@ -90,7 +92,8 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
       core_.handle_timeout(read_robot_clock());
       const RobotTime now = read_robot_clock();
       publish_status(now);
-      socket_.wait_for_input(std::min(core_.get_next_deadline(), now + kMaxWaitTime) - now);
+      const Duration max_wait_time = core_.has_permit() ? kMaxWaitTimeWithPermit : kMaxWaitTime;
+      socket_.wait_for_input(std::min(core_.get_next_deadline(), now + max_wait_time) - now);
     }
     core_.handle_timeout(read_robot_clock());
     while (journal_write_.valid() && finish_journal_write()) {
@@ -226,6 +229,10 @@ bool RobotRuntime::use_permit(RobotTime now) noexcept {
 
 bool RobotRuntime::report_outcome(PickOutcome outcome) noexcept {
   return implementation_->wake_session(implementation_->get_core().report_outcome(outcome));
+}
+
+bool RobotRuntime::settle_attempt(PickOutcome outcome) noexcept {
+  return implementation_->wake_session(implementation_->get_core().settle_attempt(outcome));
 }
 
 void RobotRuntime::notify_scene_change() noexcept {

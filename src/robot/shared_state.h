@@ -6,6 +6,7 @@
 
 #include "fleetbrain/robot_types.h"
 #include "robot/chunk_selector.h"
+#include "robot/grip_snapshot.h"
 #include "robot/triple_buffer.h"
 
 namespace fleetbrain {
@@ -33,6 +34,7 @@ struct MotionSnapshot {
   Duration motion_lag{};
   ChunkSelector selector;
   bool is_following_chunk = false;  // The limiter did not alter the running chunk's motion.
+  bool may_close_gripper = false;
   std::vector<double> values;
 };
 
@@ -59,6 +61,7 @@ struct alignas(8) AttemptProgress {
     kFailed,
     kPermitUnused,
     kUnknown,
+    kAbandoned,  // A restored attempt whose item the robot cannot be holding. It has no outcome.
   };
   AttemptNumber number;
   Stage stage = Stage::kNone;
@@ -70,7 +73,9 @@ struct alignas(8) AttemptProgress {
 struct SharedState {
   SharedState(std::size_t joint_count, std::size_t chunk_slot_count)
       : chunks(chunk_slot_count),
-        snapshots({.values = std::vector<double>(MotionSnapshot::kBlockCount * joint_count)}) {}
+        snapshots({.values = std::vector<double>(MotionSnapshot::kBlockCount * joint_count)}),
+        restored_grips{.grippers = std::vector<GripSnapshot::Gripper>(joint_count)},
+        grips(restored_grips) {}
 
   // Call after the store that the session must see.
   void raise_event() noexcept { has_pending_events.store(true, std::memory_order_release); }
@@ -86,6 +91,8 @@ struct SharedState {
   ChunkPool chunks;
   TripleBuffer<MotionSnapshot> snapshots;  // Tick to session.
   TripleBuffer<AttemptOffer> offers;       // Session to tick.
+  GripSnapshot restored_grips;             // From the journal. Constant once the threads run.
+  TripleBuffer<GripSnapshot> grips;        // Tick to session.
   std::atomic<StopReport> stop_report{};
   std::atomic<std::uint64_t> invalid_measurement_count = 0;
   std::atomic<std::uint64_t> following_error_count = 0;

@@ -34,6 +34,7 @@ TICK_CODE void TickExecutor::prefetch_state() const noexcept {
   prefetch_object(*this);
   monitor_.prefetch_buffers();
   limiter_.prefetch_buffers();
+  permit_gate_.prefetch_buffers();
   prefetch_elements(shared_.snapshots.get_write_buffer().values);
   shared_.chunks.prefetch_buffers();
 }
@@ -43,7 +44,10 @@ TICK_CODE TickOutput TickExecutor::compute_command(RobotTime now, const JointSta
   CHECK(measured_state.positions.size() == options_.joints.size() &&
         measured_state.velocities.size() == options_.joints.size());
   accept_measurement(now, measured_state);
-  permit_gate_.update_state(now, limiter_.get_command());
+  if (invalid_tick_count_ == 0) {
+    permit_gate_.observe_state(now, monitor_.get_state(), limiter_.get_command());
+  }
+  permit_gate_.update_state(now);
   TickOutput output{
       .command = {measured_state.positions.first(0), measured_state.velocities.first(0)}};
   if (phase_ != Phase::kWithoutCommand) {
@@ -158,6 +162,9 @@ void TickExecutor::restart_motion(StopCause cause) noexcept {
       limiter_.reset_joint(index, positions[index], measured_state.velocities[index]);
     }
   }
+  if (cause == StopCause::kNone) {
+    permit_gate_.keep_grips(limiter_);
+  }
   following_error_tick_count_ = 0;
   has_hold_yielded_ = cause == StopCause::kFollowingError && fallback_ == nullptr;
 }
@@ -208,8 +215,8 @@ TICK_CODE bool TickExecutor::follow_chunk(const Chunk& chunk, const TickInstant&
   has_hold_yielded_ = false;
   const JointTarget target = limiter_.get_target();
   sample_trajectory(chunk.trajectory, get_chunk_offset(chunk.header, instant), target);
-  return limiter_.advance_command(
-      step, permit_gate_.authorize_closing(chunk.header, limiter_.get_command(), target));
+  permit_gate_.limit_closing(&chunk, limiter_);
+  return limiter_.advance_command(step);
 }
 
 void TickExecutor::follow_fallback(RobotTime now, Duration step) noexcept {
@@ -219,7 +226,8 @@ void TickExecutor::follow_fallback(RobotTime now, Duration step) noexcept {
     fallback_->compute_target(now, monitor_.get_state(), limiter_.get_target());
     limiter_.sanitize_fallback_target(step);
   }
-  limiter_.advance_command(step, /*may_close_gripper=*/false);
+  permit_gate_.limit_closing(nullptr, limiter_);
+  limiter_.advance_command(step);
 }
 
 TICK_CODE void TickExecutor::publish_snapshot(const TickInstant& instant,
@@ -229,6 +237,7 @@ TICK_CODE void TickExecutor::publish_snapshot(const TickInstant& instant,
   snapshot.motion_lag = instant.motion_lag;
   snapshot.selector = selector_;
   snapshot.is_following_chunk = is_following_chunk;
+  snapshot.may_close_gripper = permit_gate_.may_close_gripper();
   const JointState measured_state = monitor_.get_state();
   const JointState command = limiter_.get_command();
   const std::span<const double> accelerations = limiter_.get_accelerations();

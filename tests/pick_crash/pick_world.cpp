@@ -136,7 +136,8 @@ void PickWorld::run_for(Duration duration) {
 void PickWorld::crash_robot() {
   robot_.reset();
   ++robot_crash_count_;
-  cell_.reset_after_power_loss();
+  cell_.remove_item();
+  cell_.stop_joints();
 }
 
 void PickWorld::start_robot() {
@@ -243,7 +244,8 @@ void PickWorld::run_step() {
 
 void PickWorld::run_tick() {
   const TickOutput output = robot_->compute_command(get_robot_time(), cell_.get_joint_state());
-  const sim::WorkCell::Event event = cell_.move_joints(output.command);
+  cell_.set_command(output.command);
+  const sim::WorkCell::Event event = cell_.advance_time(RobotOptions{}.tick_period);
   if (event == sim::WorkCell::Event::kGrasp) {
     ++grasp_counts[cell_.get_item_task().id];
     reach_stage(kGrasped);

@@ -15,7 +15,7 @@ double advance_joint(MotionLimiter& limiter, double position, double velocity,
                      Duration step = kTick) {
   limiter.get_target().positions[0] = position;
   limiter.get_target().velocities[0] = velocity;
-  limiter.advance_command(step, /*may_close_gripper=*/false);
+  limiter.advance_command(step);
   return limiter.get_command().positions[0];
 }
 

@@ -17,7 +17,7 @@ class MotionLimiterTest : public testing::Test {
   double advance_to(double position, double velocity) {
     limiter.get_target().positions[0] = position;
     limiter.get_target().velocities[0] = velocity;
-    limiter.advance_command(kTick, /*may_close_gripper=*/false);
+    limiter.advance_command(kTick);
     return limiter.get_command().positions[0];
   }
 

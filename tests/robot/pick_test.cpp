@@ -12,18 +12,6 @@ class PickTest : public RobotFixture {
     ASSERT_TRUE(cluster.run_until(PickState::kAssigned));
   }
 
-  void obtain_permit() {
-    ASSERT_TRUE(cluster.get_core().request_permit());
-    ASSERT_TRUE(cluster.run_until(PickState::kPermitted));
-  }
-
-  // Returns the gripper's width after the chunks have had time to reach `goal`.
-  double move_gripper(double goal) {
-    cluster.gripper_goal = goal;
-    cluster.run_for(1200ms);
-    return cluster.ticks.back().gripper_width;
-  }
-
   void expect_only_outcome(proto::Outcome::Kind expected_kind) {
     cluster.run_for(1500ms);
     ASSERT_FALSE(cluster.saved_outcomes.empty());
@@ -44,7 +32,10 @@ TEST_F(PickTest, GripperStaysOpenWithoutAPermit) {
   EXPECT_FALSE(cluster.get_core().report_outcome(PickOutcome::kPicked));
 }
 
-TEST_F(PickTest, GripperClosesOncePerPermit) {
+TEST_F(PickTest, GripperMovesOneItemPerPermit) {
+  cluster.measure_joints = [](const JointTarget& state) {
+    state.positions[kGripperJoint] = std::max(state.positions[kGripperJoint], 0.04);
+  };
   cluster.permit_duration = 60s;
   obtain_permit();
   EXPECT_NEAR(move_gripper(0.02), 0.02, 1e-4);

@@ -41,6 +41,18 @@ class RobotFixture : public testing::Test {
     check_arm_limits();
   }
 
+  void obtain_permit() {
+    ASSERT_TRUE(cluster.get_core().request_permit());
+    ASSERT_TRUE(cluster.run_until(PickState::kPermitted));
+  }
+
+  // Returns the gripper's width after the chunks have had time to reach `goal`.
+  double move_gripper(double goal) {
+    cluster.gripper_goal = goal;
+    cluster.run_for(1200ms);
+    return cluster.ticks.back().gripper_width;
+  }
+
   ScriptedCluster cluster;
   RobotTime start_time;
 

@@ -16,12 +16,13 @@ Event move_tool(WorkCell& cell, const toy_arm::Point& point, double gripper_widt
   toy_arm::JointVector positions = *toy_arm::solve_pose(point);
   positions[kGripper] = gripper_width;
   const toy_arm::JointVector velocities{};
-  return cell.move_joints({positions, velocities});
+  cell.set_command({positions, velocities});
+  return cell.advance_time(1s);
 }
 
-// Plans from the cell's state, and runs the chunk's first step.
+// Plans from the cell's command, and runs the chunk's first step.
 Event run_planned_step(WorkCell& cell, Duration& elapsed) {
-  const JointState state = cell.get_joint_state();
+  const JointState state = cell.get_command();
   PolicyInput input{.joint_positions = {state.positions.begin(), state.positions.end()},
                     .joint_velocities = {state.velocities.begin(), state.velocities.end()},
                     .tensors = {Tensor{}},
@@ -35,7 +36,8 @@ Event run_planned_step(WorkCell& cell, Duration& elapsed) {
   std::copy_n(&chunk.positions.at(kJointCount), kJointCount, positions.begin());
   std::copy_n(&chunk.velocities.at(kJointCount), kJointCount, velocities.begin());
   elapsed += chunk.step;
-  return cell.move_joints({positions, velocities});
+  cell.set_command({positions, velocities});
+  return cell.advance_time(chunk.step);
 }
 
 TEST(WorkCellTest, PlannedPicksTakeAboutThePickDuration) {
@@ -70,15 +72,39 @@ TEST(WorkCellTest, GraspsOnlyByClosingAtTheItem) {
   EXPECT_EQ(move_tool(cell, scene.item, toy_arm::kClosedWidth), Event::kFailedGrasp);
 }
 
-TEST(WorkCellTest, ItemIsLostOutsideTheBinAndAtAPowerLoss) {
+TEST(WorkCellTest, ItemIsLostOutsideTheBinButNotWithTheController) {
   WorkCell cell(4s, 0, Random(1));
   cell.present_item();
   ASSERT_EQ(move_tool(cell, cell.get_scene().item, toy_arm::kClosedWidth), Event::kGrasp);
   EXPECT_EQ(move_tool(cell, cell.get_scene().item, toy_arm::kOpenWidth), Event::kDrop);
   cell.present_item();
   ASSERT_EQ(move_tool(cell, cell.get_scene().item, toy_arm::kClosedWidth), Event::kGrasp);
-  cell.reset_after_power_loss();
-  EXPECT_EQ(move_tool(cell, cell.get_scene().bin, toy_arm::kOpenWidth), Event::kNone);
+  cell.stop_joints();
+  EXPECT_TRUE(cell.has_gripping_force());
+  EXPECT_EQ(move_tool(cell, cell.get_scene().bin, toy_arm::kOpenWidth), Event::kPlace);
+}
+
+TEST(WorkCellTest, ItemSlipsOutIfTheCommandEqualsTheMeasuredWidth) {
+  WorkCell cell(4s, 0, Random(1));
+  cell.present_item();
+  toy_arm::Point position = cell.get_scene().item;
+  ASSERT_EQ(move_tool(cell, position, toy_arm::kClosedWidth), Event::kGrasp);
+  position.z += 0.1;
+  EXPECT_EQ(move_tool(cell, position, toy_arm::kClosedWidth), Event::kNone);
+  EXPECT_EQ(cell.get_joint_state().positions[kGripper], toy_arm::kItemWidth);
+  EXPECT_EQ(move_tool(cell, position, toy_arm::kItemWidth), Event::kDrop);
+}
+
+TEST(WorkCellTest, JointsLagTheirCommand) {
+  WorkCell cell(4s, 0, Random(1));
+  toy_arm::JointVector positions = *toy_arm::solve_pose(cell.get_scene().bin);
+  for (int tick = 0; tick < 200; ++tick) {
+    positions[toy_arm::kBaseX] += 0.005;  // 1 m/s.
+    cell.set_command({positions, toy_arm::JointVector{1}});
+    cell.advance_time(5ms);
+  }
+  EXPECT_NEAR(positions[toy_arm::kBaseX] - cell.get_joint_state().positions[toy_arm::kBaseX], 0.025,
+              1e-6);
 }
 
 TEST(WorkCellTest, FailureFractionOfGraspsMovesNothing) {

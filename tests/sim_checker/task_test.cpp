@@ -162,6 +162,11 @@ TEST_F(TaskTest, DetectsPermitUsedTwice) {
   expect_violation("P3: .* used one permit twice");
 }
 
+TEST_F(TaskTest, DetectsDroppedItem) {
+  add_steps(2s, {kPermit, kGrasp, kDrop});
+  expect_violation_among_others("P3: .* dropped the item");
+}
+
 TEST_F(TaskTest, DetectsSecondPick) {
   add_pick();
   add_steps(5s, {kPermit, kGrasp, kPlace}, 2);

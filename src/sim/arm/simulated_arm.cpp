@@ -53,7 +53,7 @@ void SimulatedArm::power_on(Duration now, std::string_view journal, const RobotC
   core_.emplace(options_, credentials_, journal, context_.secure_random,
                 static_cast<RobotEnvironment&>(*this));
   last_tick_time_ = now;
-  has_session_update_ = true;
+  is_first_tick_ = has_session_update_ = true;
   traffic_ = {.time = now, .robot = robot_};
   schedule_scene_change(now);
   context_.history.record_event(
@@ -69,7 +69,7 @@ void SimulatedArm::power_off(Duration now) {
   next_motion_flush_time_ = now;
   flush_traffic(now);
   context_.history.record_event(PowerOffEvent{now, robot_});
-  cell_.reset_after_power_loss();
+  cell_.stop_joints();
   epoch_ = unadopted_epoch_ = {};
   sequence_ = {};
   pick_state_ = PickState::kIdle;
@@ -83,16 +83,22 @@ bool SimulatedArm::run_tick(Duration scheduled_time, Duration now) {
     change_scene(now);
   }
   const RobotTime robot_time = clock_.to_robot_time(now);
+  const WorkCell::Event event = cell_.advance_time(now - last_tick_time_);
   const TickOutput output = core_->compute_command(robot_time, cell_.get_joint_state());
   tick_recorder_.record_tick(scheduled_time, now, output.epoch.value, output.sequence.value);
+  if (is_first_tick_ && cell_.get_scene().is_holding) {
+    // The first command of fingers that are on an item changes their force, and is no motion.
+    cell_.set_gripper_command(output.command.positions[toy_arm::kGripper]);
+  }
   measure_motion(now, output);
   pick_state_ = output.pick_state;
   has_session_update_ = false;
   unadopted_epoch_ = output.epoch < unadopted_epoch_ ? unadopted_epoch_ : Epoch{};
-  if (const WorkCell::Event event = cell_.move_joints(output.command);
-      event != WorkCell::Event::kNone) {
-    handle_cell_event(now, event);
-  } else if (output.task != nullptr) {
+  cell_.set_command(output.command);
+  handle_cell_event(now, event);
+  if (std::exchange(is_first_tick_, false)) {
+    resume_pick(output);
+  } else if (event == WorkCell::Event::kNone && output.task != nullptr) {
     advance_pick(output);
   }
   if (now - traffic_.time >= kTrafficInterval) {
@@ -222,9 +228,21 @@ void SimulatedArm::measure_motion(Duration now, const TickOutput& output) {
     epoch_ = output.epoch;
   }
   // A drive applies each command for a whole period, however soon the next one is computed.
-  motion_monitor_.add_tick(transition, cell_.get_joint_state(), output.command,
+  motion_monitor_.add_tick(transition, cell_.get_command(), output.command,
                            std::max(now - last_tick_time_, kTickPeriod));
   last_tick_time_ = now;
+}
+
+// The arm completes a pick whose attempt and grip the journal has restored. After a loss of the
+// journal, or a restart at the moment of contact, an operator takes the item out.
+void SimulatedArm::resume_pick(const TickOutput& output) {
+  const RobotTask& item_task = cell_.get_item_task();
+  if (output.pick_state != PickState::kInterrupted || !cell_.get_scene().is_holding ||
+      !cell_.has_gripping_force() || output.task->id != item_task.id ||
+      output.task->attempt != item_task.attempt) {
+    cell_.remove_item();
+    core_->settle_attempt(PickOutcome::kUnknown);
+  }
 }
 
 void SimulatedArm::advance_pick(const TickOutput& output) {
@@ -255,6 +273,7 @@ void SimulatedArm::handle_cell_event(Duration now, WorkCell::Event event) {
       core_->report_outcome(PickOutcome::kPicked);
       break;
     case WorkCell::Event::kDrop:
+      record_pick_step(now, PickStep::kDrop);
       core_->report_outcome(PickOutcome::kUnknown);
       break;
     case WorkCell::Event::kNone:

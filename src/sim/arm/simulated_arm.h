@@ -47,7 +47,7 @@ class SimulatedArm final : private RobotEnvironment {
 
   // Requires !is_powered_on(). `journal` is the content of the arm's disk.
   void power_on(Duration now, std::string_view journal, const RobotClock& clock = {});
-  // An item in the gripper is lost. Also required at the end of the run.
+  // An item stays in the gripper. Also required at the end of the run.
   void power_off(Duration now);
   [[nodiscard]] bool is_powered_on() const { return core_.has_value(); }
 
@@ -102,6 +102,7 @@ class SimulatedArm final : private RobotEnvironment {
   void change_scene(Duration now);
   void schedule_scene_change(Duration now);
   void measure_motion(Duration now, const TickOutput& output);
+  void resume_pick(const TickOutput& output);
   void advance_pick(const TickOutput& output);
   void handle_cell_event(Duration now, WorkCell::Event event);
   void record_pick_step(Duration now, PickStep step);
@@ -115,6 +116,7 @@ class SimulatedArm final : private RobotEnvironment {
   Epoch epoch_;  // Of the last tick; 0 for the fallback.
   PlanSequence sequence_;
   PickState pick_state_ = PickState::kIdle;
+  bool is_first_tick_ = false;       // Of this boot.
   bool has_session_update_ = false;  // The next tick can act on a boot or a sync reply.
   Epoch unadopted_epoch_;            // Of a chunk that has arrived and may yet start; 0 for none.
   TickRecorder tick_recorder_;

@@ -24,30 +24,61 @@ constexpr double kTypicalSpeed = 0.7;
 // The part of a pick outside the two moves: the gripper's travel, and the time until the policy's
 // reaction to the task and to the grasp starts to run.
 constexpr Duration kPickOverhead = 550ms;
+constexpr Duration kServoTimeConstant = 30ms;
+// The error of the stalled fingers, in metres, at which friction carries an item's weight.
+constexpr double kMinGripError = 0.003;
 
 }  // namespace
 
 WorkCell::WorkCell(Duration pick_duration, double failure_fraction, Random random)
     : positions_(*toy_arm::solve_pose(kBinPosition)),
+      commanded_positions_(positions_),
       scene_{.item = kBinPosition, .bin = kBinPosition},
       move_duration_(std::max((pick_duration - kPickOverhead) / 2, 0ns)),
       failure_fraction_(failure_fraction),
       random_(random) {}
 
-WorkCell::Event WorkCell::move_joints(const JointState& command) {
-  const bool was_open = positions_[kGripper] > toy_arm::kItemWidth;
-  std::copy_n(command.positions.begin(), toy_arm::kJointCount, positions_.begin());
-  std::copy_n(command.velocities.begin(), toy_arm::kJointCount, velocities_.begin());
-  if (scene_.is_holding) {
-    return positions_[kGripper] >= toy_arm::kReleaseWidth ? release_item() : Event::kNone;
-  }
-  return was_open && positions_[kGripper] <= toy_arm::kItemWidth ? close_gripper() : Event::kNone;
+void WorkCell::set_command(const JointState& command) {
+  std::copy_n(command.positions.begin(), toy_arm::kJointCount, commanded_positions_.begin());
+  std::copy_n(command.velocities.begin(), toy_arm::kJointCount, commanded_velocities_.begin());
 }
 
-WorkCell::Event WorkCell::close_gripper() {
-  if (!has_item_ || get_tool_distance(scene_.item) > kGraspRadius ||
-      random_.draw_bernoulli(failure_fraction_)) {
-    return Event::kFailedGrasp;
+WorkCell::Event WorkCell::advance_time(Duration step) {
+  const bool was_open = positions_[kGripper] > toy_arm::kItemWidth;
+  const double gain = std::min(1.0, to_seconds(step) / to_seconds(kServoTimeConstant));
+  const auto follow_command = [gain](double command, double& value) {
+    // The threshold keeps a decaying value from becoming subnormal, which is slow.
+    value = std::abs(command - value) < 1e-12 ? command : value + gain * (command - value);
+  };
+  for (std::size_t index = 0; index < toy_arm::kJointCount; ++index) {
+    follow_command(commanded_positions_[index], positions_[index]);
+    follow_command(commanded_velocities_[index], velocities_[index]);
+  }
+  const Event event = scene_.is_holding ? update_held_item() : update_grasp(was_open);
+  if (is_item_between_fingers_ && positions_[kGripper] <= toy_arm::kItemWidth) {
+    positions_[kGripper] = toy_arm::kItemWidth;
+    velocities_[kGripper] = 0;
+  }
+  return event;
+}
+
+bool WorkCell::has_gripping_force() const {
+  return commanded_positions_[kGripper] <= toy_arm::kItemWidth - kMinGripError;
+}
+
+WorkCell::Event WorkCell::update_grasp(bool was_open) {
+  if (positions_[kGripper] > toy_arm::kItemWidth) {
+    return Event::kNone;
+  }
+  if (was_open) {
+    is_item_between_fingers_ = has_item_ && get_tool_distance(scene_.item) <= kGraspRadius &&
+                               !random_.draw_bernoulli(failure_fraction_);
+    if (!is_item_between_fingers_) {
+      return Event::kFailedGrasp;
+    }
+  }
+  if (!is_item_between_fingers_ || !has_gripping_force()) {
+    return Event::kNone;
   }
   has_item_ = false;
   scene_.is_holding = true;
@@ -55,9 +86,18 @@ WorkCell::Event WorkCell::close_gripper() {
   return Event::kGrasp;
 }
 
-WorkCell::Event WorkCell::release_item() {
-  scene_.is_holding = false;
-  return get_tool_distance(scene_.bin) <= kBinRadius ? Event::kPlace : Event::kDrop;
+WorkCell::Event WorkCell::update_held_item() {
+  const bool is_released = positions_[kGripper] >= toy_arm::kReleaseWidth;
+  if (!is_released && has_gripping_force()) {
+    return Event::kNone;
+  }
+  const bool is_in_bin = get_tool_distance(scene_.bin) <= kBinRadius;
+  const bool is_supported = is_in_bin || get_tool_distance(scene_.item) <= kGraspRadius;
+  if (!is_released && is_supported) {
+    return Event::kNone;
+  }
+  scene_.is_holding = is_item_between_fingers_ = false;
+  return is_in_bin ? Event::kPlace : Event::kDrop;
 }
 
 void WorkCell::present_item() {
@@ -69,6 +109,7 @@ void WorkCell::present_item() {
                  .y = kBinPosition.y + distance * std::sin(direction),
                  .z = kBinPosition.z + distance * random_.draw_uniform(-0.3, 0.3)};
   has_item_ = true;
+  is_item_between_fingers_ = false;
   set_target(scene_.item);
 }
 
@@ -90,12 +131,18 @@ void WorkCell::displace_item() {
   }
 }
 
-void WorkCell::reset_after_power_loss() {
-  velocities_ = {};
-  positions_[kGripper] = toy_arm::kOpenWidth;
-  scene_.is_holding = false;
-  has_item_ = false;
+void WorkCell::stop_joints() {
+  if (!scene_.is_holding) {
+    positions_[kGripper] = commanded_positions_[kGripper] = toy_arm::kOpenWidth;
+  }
+  std::copy_n(positions_.begin(), kGripper, commanded_positions_.begin());
+  commanded_velocities_ = velocities_ = {};
+}
+
+void WorkCell::remove_item() {
+  scene_.is_holding = is_item_between_fingers_ = has_item_ = false;
   item_task_ = {};
+  positions_[kGripper] = commanded_positions_[kGripper];
 }
 
 bool WorkCell::is_near_item(Duration lead_time) const {

@@ -87,6 +87,8 @@ class TaskCheck {
         check_permit(event);
       } else if (event.step == PickStep::kPlace) {
         check_place(event);
+      } else if (event.step == PickStep::kDrop) {
+        report_step(event, "dropped the item");
       } else if (event.step == PickStep::kSaved && saved_ == nullptr && place_ != nullptr &&
                  is_same_attempt(event, *place_)) {
         saved_ = &event;

@@ -130,8 +130,9 @@ enum class PickStep : std::uint8_t {
   kFailedGrasp,  // The gripper closed and moved nothing.
   kPlace,        // The physical pick is complete.
   kSaved,        // A SyncReply listed the attempt's outcome, of any kind, as saved.
+  kDrop,         // The item left the gripper outside the bin.
 };
-BOOST_DESCRIBE_ENUM(PickStep, kPermit, kGrasp, kFailedGrasp, kPlace, kSaved)
+BOOST_DESCRIBE_ENUM(PickStep, kPermit, kGrasp, kFailedGrasp, kPlace, kSaved, kDrop)
 
 struct PickEvent {
   Duration time{};
