@@ -140,6 +140,14 @@ groups:
           summary: "{{ $labels.instance }} has no ready policy worker."
           runbook: runbook.md#fleetbrainpolicyunavailable
 
+      - alert: FleetbrainRobotQuarantined
+        expr: max_over_time(fleetbrain_quarantined_robots[1m]) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A robot's input keeps making the policy of {{ $labels.instance }} fail."
+          runbook: runbook.md#fleetbrainrobotquarantined
+
       - alert: FleetbrainReloadFailed
         expr: fleetbrain_config_reload_failed == 1
         for: 1m

@@ -5,6 +5,8 @@
 // What P8 allows one robot of a bad_input fault to cost, by the figures of docs/policies.md.
 namespace fleetbrain::sim {
 
+// Of P4.
+inline constexpr Duration kRecoveryLimit = 2s;
 // The failed batches that it takes to find the robot.
 inline constexpr int kDetectionFailureCount = 2;
 // The first quarantine over the time that the failure cost a worker.
@@ -26,14 +28,21 @@ inline Duration get_worker_outage(const Scenario& scenario, const Fault& fault) 
   }
 }
 
-// The workers that bad inputs may have out of service at `time`.
+// The workers that bad inputs may have out of service at `time`. A brain's fault can move a robot
+// during its trial, which then runs on two brains.
 inline std::uint32_t count_failed_workers(const RunContext& context, Duration time) {
   std::uint32_t count = 0;
   for (const AppliedFault& applied : context.faults) {
     const Duration outage = get_worker_outage(*context.scenario, *applied.fault);
     if (outage > 0s &&
         Interval{applied.interval.start, applied.interval.end + outage}.contains_time(time)) {
-      count += kDetectionFailureCount * applied.fault->count;
+      const auto other_count = std::ranges::count_if(context.faults, [&](const auto& other) {
+        return &other != &applied && !other.brains.empty() &&
+               other.fault->kind != FaultKind::kClockJump &&
+               other.fault->kind != FaultKind::kConfigChange && other.interval.start <= time &&
+               other.interval.end + kRecoveryLimit + outage > time;
+      });
+      count += (kDetectionFailureCount + (other_count > 0 ? 1 : 0)) * applied.fault->count;
     }
   }
   return count;
