@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <map>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -37,15 +39,32 @@ struct ControlConfig {
   double rate_hz = 10;
   double min_rate_hz = 5;
   Duration horizon = 800ms;
+  std::optional<double> idle_rate_hz;
+  // If absent, it is derived from the horizon and the measured delay.
+  std::optional<double> min_idle_rate_hz;
+
+  [[nodiscard]] double get_idle_rate_hz() const { return idle_rate_hz.value_or(rate_hz); }
 };
 
-// Batch time = (batch_base + per_robot * size) * lognormal(jitter_sigma, mean 1), plus stalls.
+// Batch time = get_mean_batch_time(size) * lognormal(jitter_sigma, mean 1), plus stalls.
 struct SimulatedPolicyConfig {
   Duration batch_base = 8ms;
   Duration per_robot = 2ms;
   double jitter_sigma = 0.1;
   double stall_probability = 0.001;
   Duration stall = 50ms;
+  // Unless empty, it replaces batch_base and per_robot: a batch is padded to the next listed size.
+  std::map<std::uint32_t, Duration> batch_times;
+
+  // A batch above the largest listed size takes that size's time for each part.
+  [[nodiscard]] Duration get_mean_batch_time(std::uint32_t size) const {
+    if (batch_times.empty()) {
+      return batch_base + per_robot * size;
+    }
+    const auto& [max_size, max_time] = *batch_times.rbegin();
+    return size <= max_size ? batch_times.lower_bound(size)->second
+                            : max_time * ((size + max_size - 1) / max_size);
+  }
 };
 
 struct PolicyConfig {

@@ -7,6 +7,7 @@
 #include "common/check.h"
 #include "common/file.h"
 #include "common/text.h"
+#include "config/batch_time_table.h"
 #include "config/config_file.h"
 #include "config/config_keywords.h"
 #include "config/file_digests.h"
@@ -46,6 +47,13 @@ void read_control(const TomlTable& table, ControlConfig& control) {
   control.min_rate_hz = table.get_number(
       "min_rate_hz", std::min(control.min_rate_hz, control.rate_hz), 0.1, control.rate_hz);
   control.horizon = table.get_duration("horizon_ms", control.horizon, 10, 60'000);
+  for (const auto& [key, rate_hz] : {std::pair("idle_rate_hz", &control.idle_rate_hz),
+                                     std::pair("min_idle_rate_hz", &control.min_idle_rate_hz)}) {
+    if (table.has_key(key)) {
+      *rate_hz = table.get_number(key, 0.1, 0.1, 200);
+    }
+  }
+  check_idle_rates(table, control);
   check_horizon(table, control);
 }
 
@@ -83,6 +91,7 @@ JointSpecification read_joint(const TomlTable& table) {
 void read_policy(const TomlTable& table, PolicyConfig& policy) {
   policy.max_batch = table.get_integer("max_batch", policy.max_batch, 1, 4096);
   read_simulated_policy(table.get_table("simulated"), policy.simulated);
+  policy.simulated.batch_times = read_batch_times(table.get_table("simulated"), policy.max_batch);
   std::set<std::string> names;
   for (const TomlTable& joint_table : table.get_tables("joints")) {
     policy.joints.push_back(read_joint(joint_table));

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "config/batch_time_table.h"
 #include "config/config_file.h"
 #include "config/config_keywords.h"
 #include "toml_reader/toml_reader.h"
@@ -27,14 +28,24 @@ idle_timeout_s = {}  # Between the requests of a connection.
                      to_seconds(server.api.idle_timeout));
 }
 
+// An absent value becomes a comment that shows `example`.
+std::string render_optional(std::string_view key, std::optional<double> value, double example) {
+  return fmt::format("{}{} = {}", value ? "" : "# ", key, value.value_or(example));
+}
+
 std::string render_control(const ControlConfig& control) {
-  return fmt::format(R"(
+  return fmt::format(
+      R"(
 [control]
 rate_hz = {}  # Chunk requests per second of each robot.
 min_rate_hz = {}  # In overload the rate drops to this before any robot is sent local.
 horizon_ms = {}  # A chunk expires this long after its observation.
+{}  # The rate of an idle robot. Default: rate_hz.
+{}  # Its lowest rate. Default: derived from the horizon and the delay.
 )",
-                     control.rate_hz, control.min_rate_hz, to_milliseconds(control.horizon));
+      control.rate_hz, control.min_rate_hz, to_milliseconds(control.horizon),
+      render_optional("idle_rate_hz", control.idle_rate_hz, control.rate_hz),
+      render_optional("min_idle_rate_hz", control.min_idle_rate_hz, control.min_rate_hz));
 }
 
 std::string render_tasks(const TaskConfig& tasks) {
@@ -78,12 +89,13 @@ per_robot_ms = {}
 jitter_sigma = {}
 stall_probability = {}
 stall_ms = {}
-
+{}
 # One [[policy.joints]] table for each joint that the policy drives; none means the simulated arm.
 )",
                                  policy.max_batch, to_milliseconds(simulated.batch_base),
                                  to_milliseconds(simulated.per_robot), simulated.jitter_sigma,
-                                 simulated.stall_probability, to_milliseconds(simulated.stall));
+                                 simulated.stall_probability, to_milliseconds(simulated.stall),
+                                 render_batch_times(simulated.batch_times));
   for (const JointSpecification& joint : policy.joints) {
     text += render_joint(joint);
   }

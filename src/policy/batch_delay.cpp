@@ -8,8 +8,7 @@ namespace fleetbrain {
 Duration draw_batch_delay(const SimulatedPolicyConfig& config, std::size_t batch_size,
                           Random& random) {
   const Duration mean =
-      config.batch_base +
-      config.per_robot * std::max<std::int64_t>(static_cast<std::int64_t>(batch_size), 1);
+      config.get_mean_batch_time(std::max(static_cast<std::uint32_t>(batch_size), 1U));
   const double sigma = config.jitter_sigma;
   const double jitter_factor = std::exp(sigma * random.draw_normal() - sigma * sigma / 2);
   const Duration stall = random.draw_bernoulli(config.stall_probability) ? config.stall : 0ns;
@@ -20,6 +19,9 @@ SimulatedPolicyConfig scale_batch_delay(SimulatedPolicyConfig config, double fac
   config.batch_base = scale_duration(config.batch_base, factor);
   config.per_robot = scale_duration(config.per_robot, factor);
   config.stall = scale_duration(config.stall, factor);
+  for (auto& [size, time] : config.batch_times) {
+    time = scale_duration(time, factor);
+  }
   return config;
 }
 

@@ -35,9 +35,10 @@ ClusterConfig make_cluster(std::uint32_t brain_count, std::uint32_t rack_count) 
 TEST(ConfigFileTest, RenderedFileReadsBack) {
   ConfigFile config{.cluster = make_cluster(3, 3)};
   config.cluster.sites.push_back({SiteId{2}, "north", 0xfedcba9876543210, {BrainId{1}}, 80});
-  config.cluster.control = {.rate_hz = 12.5, .min_rate_hz = 4, .horizon = 500ms};
+  config.cluster.control = {.rate_hz = 12.5, .min_rate_hz = 4, .horizon = 500ms, .idle_rate_hz = 6};
   config.cluster.policy.joints = {{"grip \"a\"", JointType::kGripper, 0, 0.08, 0.1, 1e-3}};
   config.cluster.policy.simulated.per_robot = 125us;
+  config.cluster.policy.simulated.batch_times = {{1, 1500us}, {8, 9ms}};
   config.server.secrets_directory = "other secrets";
 
   const auto parsed = parse_config_file(render_config_file(config), "/etc/a/fleetbrain.toml");
@@ -46,6 +47,9 @@ TEST(ConfigFileTest, RenderedFileReadsBack) {
   EXPECT_EQ(parsed->cluster.sites.at(0).group_id, 0xfedcba9876543210);
   EXPECT_EQ(parsed->cluster.policy.joints, config.cluster.policy.joints);
   EXPECT_EQ(parsed->cluster.policy.simulated.per_robot, 125us);
+  EXPECT_EQ(parsed->cluster.policy.simulated.get_mean_batch_time(2), 9ms);
+  EXPECT_EQ(parsed->cluster.control.get_idle_rate_hz(), 6);
+  EXPECT_FALSE(parsed->cluster.control.min_idle_rate_hz);
   EXPECT_EQ(parsed->get_secrets_directory(), "/etc/a/other secrets");
 }
 

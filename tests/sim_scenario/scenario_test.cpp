@@ -43,6 +43,30 @@ TEST(ScenarioTest, RenderingKeepsNanosecondsAndLargeSeeds) {
   EXPECT_EQ(copy.wifi.jitter, 1ns);
 }
 
+TEST(ScenarioTest, DemandKeysDefaultToTheNominalValues) {
+  const ControlSettings defaults =
+      parse_scenario(kSite + "[control]\nrate_hz = 7\nobservation_bytes = 900", "s")->control;
+  EXPECT_EQ(defaults.get_idle_rate_hz(), 7);
+  EXPECT_EQ(defaults.get_min_observation_bytes(), 900);
+  EXPECT_FALSE(defaults.min_idle_rate_hz);
+  const Scenario scenario = *parse_scenario(
+      kSite + "[control]\nidle_rate_hz = 4\nmin_idle_rate_hz = 2\nmin_observation_bytes = 99", "s");
+  const ControlSettings control = parse_scenario(render_scenario(scenario), "s")->control;
+  EXPECT_EQ(control.get_idle_rate_hz(), 4);
+  EXPECT_EQ(control.min_idle_rate_hz, 2);
+  EXPECT_EQ(control.get_min_observation_bytes(), 99);
+}
+
+TEST(ScenarioTest, BatchIsPaddedToTheNextListedSize) {
+  const Scenario parsed = *parse_scenario(
+      kSite + "[policy]\nmax_batch = 5\nbatch_times_ms = {1 = 20.5, 4 = 40, 8 = 100}", "s");
+  const Scenario scenario = *parse_scenario(render_scenario(parsed), "s");
+  EXPECT_EQ(scenario.policy.delay.get_mean_batch_time(1), 20'500us);
+  EXPECT_EQ(scenario.policy.delay.get_mean_batch_time(2), 40ms);
+  EXPECT_EQ(scenario.policy.delay.get_mean_batch_time(5), 100ms);
+  EXPECT_DOUBLE_EQ(get_brain_capacity_hz(scenario), 100);  // With batches of 4.
+}
+
 TEST(ScenarioTest, ParsesEveryTarget) {
   for (const std::string target :
        {"brain:7", "brains:0-29", "rack:4", "leader:north", "followers:north:2", "replicas:north",
@@ -100,6 +124,12 @@ TEST(ScenarioTest, ErrorNamesLineAndCause) {
       {kSite + "[brains]\ncount = 2\nreplicas = 3", "s:7:", "3 exceeds count = 2"},
       {kSite + "[control]\nmin_rate_hz = 11", "s:6:", "exceeds rate_hz"},
       {kSite + "[control]\nrate_hz = 1", "s:5:", "horizon_ms: 800 must exceed the period"},
+      {kSite + "[control]\nidle_rate_hz = 11", "s:6:", "11 exceeds rate_hz = 10"},
+      {kSite + "[control]\nidle_rate_hz = 1", "s:5:", "the period of idle_rate_hz=1"},
+      {kSite + "[control]\nmin_idle_rate_hz = 11", "s:6:", "11 exceeds idle_rate_hz = 10"},
+      {kSite + "[control]\nmin_observation_bytes = 257", "s:6:", "256"},
+      {kSite + "[policy]\nbatch_times_ms = {4 = 9}", "s:6:", "4, is below max_batch = 8"},
+      {kSite + "[policy]\nbatch_times_ms = {8x = 9}", "s:6:", "8x: expected a batch size"},
       {kSite + "[expect]\nmax_speed = 1", "s:6:", "max_speed"},
       {kSite + kSite, "s:6:", "a second site is named 'north'"},
       {"[[sites]]\nname = 'a/b'\nrobots = 1", "s:2:", "'a/b'"},

@@ -76,6 +76,34 @@ TEST_F(LinkEmulatorTest, AirtimeIsSharedWithinAnAccessPointUpToAQueueOf100Ms) {
   EXPECT_TRUE(is_delivered(10ms, 0));
 }
 
+TEST_F(LinkEmulatorTest, PacketOverheadFillsAConfiguredQueue) {
+  scenario.wifi.access_point_mbit_s = 1;
+  scenario.wifi.packet_overhead_us = 2000;
+  scenario.wifi.queue = 20ms;
+  add_links();
+  EXPECT_EQ(links.transmit_packet(0s, 0, kUplink, 0, 1250).at(0), 17ms);
+  EXPECT_EQ(links.transmit_packet(0s, 0, kUplink, 0, 1250).at(0), 29ms);
+  EXPECT_FALSE(is_delivered(0s, 1));
+}
+
+TEST_F(LinkEmulatorTest, DropsAPacketThatExceedsTheMtuWithItsHeaders) {
+  scenario.wifi.mtu = 1280;
+  add_links();
+  EXPECT_EQ(links.transmit_packet(0s, 0, kUplink, 0, 1252).size(), 1);
+  EXPECT_EQ(links.transmit_packet(0s, 0, kDownlink, 0, 1253).size(), 0);
+}
+
+TEST_F(LinkEmulatorTest, BackgroundTrafficKeepsItsRateInOverload) {
+  scenario.wifi.access_point_mbit_s = 1;
+  scenario.wifi.background_mbit_s = 0.6;
+  add_links();
+  int delivered_count = 0;
+  for (Duration now = 0s; now < 20s; now += 500us) {
+    delivered_count += is_delivered(now, 0) && now >= 10s ? 1 : 0;
+  }
+  EXPECT_NEAR(delivered_count, 10 * 0.4e6 / 800, 2);
+}
+
 TEST_F(LinkEmulatorTest, OverlappingOutagesEndWithTheLastOne) {
   scenario.faults.assign(2, {.kind = FaultKind::kApOutage});
   add_links();

@@ -52,6 +52,16 @@ TEST_F(WarehouseClientTest, RetriesTheSameRequestUntilItIsAccepted) {
                   Field(&SubmitEvent::result, kDuplicate)));
 }
 
+TEST_F(WarehouseClientTest, SpreadsABurstOverItsDuration) {
+  client.start_fault(now, {.kind = FaultKind::kTaskBurst, .count = 3, .duration = 900ms});
+  for (const Duration expected_time : {0ms, 300ms, 600ms}) {
+    run_next_timeout();
+    EXPECT_EQ(now, expected_time);
+    answer_last_request(201, "{}");
+  }
+  EXPECT_EQ(requests.size(), 3);
+}
+
 TEST_F(WarehouseClientTest, FinalReadRecordsATaskThatTheLedgerLacks) {
   submit_tasks(2);
   answer_last_request(200, R"({"results":[{"status":201},{"status":201}]})");

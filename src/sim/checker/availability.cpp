@@ -52,15 +52,16 @@ double get_timely_capacity_hz(const Scenario& scenario, double slow_factor) {
     return get_brain_capacity_hz(scenario) / slow_factor;
   }
   const SimulatedPolicyConfig& delay = scenario.policy.delay;
+  double capacity_hz = 0;
   for (std::uint32_t size = scenario.policy.max_batch; size > 0; --size) {
-    const Duration batch_time =
-        scale_duration(delay.batch_base + delay.per_robot * size, slow_factor);
+    const Duration batch_time = scale_duration(delay.get_mean_batch_time(size), slow_factor);
     const Duration wait_time = size > 1 ? batch_time / scenario.brains.worker_count : Duration{};
     if (wait_time + batch_time <= scenario.control.horizon / 2) {
-      return scenario.brains.worker_count * size / to_seconds(std::max<Duration>(batch_time, 1us));
+      capacity_hz = std::max(capacity_hz, scenario.brains.worker_count * size /
+                                              to_seconds(std::max<Duration>(batch_time, 1us)));
     }
   }
-  return 0;
+  return capacity_hz;
 }
 
 double get_demand_hz(const RunContext& context, Duration time) {

@@ -33,10 +33,14 @@ std::uint32_t get_rack(const BrainSettings& brains, std::uint32_t brain) {
 
 double get_brain_capacity_hz(const Scenario& scenario) {
   const PolicySettings& policy = scenario.policy;
-  const Duration batch_time = policy.delay.batch_base + policy.delay.per_robot * policy.max_batch;
-  // The lower bound keeps the capacity of an instant policy finite.
-  return scenario.brains.worker_count * policy.max_batch /
-         to_seconds(std::max<Duration>(batch_time, 1us));
+  double capacity_hz = 0;
+  for (std::uint32_t size = 1; size <= policy.max_batch; ++size) {
+    // The lower bound keeps the capacity of an instant policy finite.
+    const Duration batch_time = std::max<Duration>(policy.delay.get_mean_batch_time(size), 1us);
+    capacity_hz =
+        std::max(capacity_hz, scenario.brains.worker_count * size / to_seconds(batch_time));
+  }
+  return capacity_hz;
 }
 
 bool has_limited_airtime(const Scenario& scenario) {

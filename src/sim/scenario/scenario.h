@@ -27,6 +27,11 @@ struct PolicySettings {
 
 struct ControlSettings : ControlConfig {
   std::uint32_t observation_bytes = 256;
+  std::optional<std::uint32_t> min_observation_bytes;
+
+  [[nodiscard]] std::uint32_t get_min_observation_bytes() const {
+    return min_observation_bytes.value_or(observation_bytes);
+  }
 };
 
 struct WifiSettings {
@@ -37,6 +42,10 @@ struct WifiSettings {
   Duration burst_interval = 60s;  // 0 for no roaming gaps.
   Duration burst = 120ms;
   double access_point_mbit_s = 0;  // 0 for unlimited.
+  Duration queue = 100ms;
+  std::uint32_t mtu = 1500;
+  double packet_overhead_us = 0;  // Airtime of each packet, besides that of its bytes.
+  double background_mbit_s = 0;   // Other traffic in the same queue, which never slows down.
 };
 
 struct TaskSettings {
@@ -202,7 +211,7 @@ std::vector<RobotLocation> list_robots(const Scenario& scenario);
 
 std::uint32_t get_rack(const BrainSettings& brains, std::uint32_t brain);
 
-// Chunks per second of one brain at full batches.
+// Chunks per second of one brain at its most efficient batch size.
 double get_brain_capacity_hz(const Scenario& scenario);
 
 // Whether the robots of an access point compete for airtime at any time of the run.

@@ -47,6 +47,7 @@ void visit_keys(Keys& keys, PolicySettings& policy) {
   keys.visit_number("batch_base_ms", policy.delay.batch_base, 0, 60'000);
   keys.visit_number("per_robot_ms", policy.delay.per_robot, 0, 60'000);
   keys.visit_number("max_batch", policy.max_batch, 1, 1024);
+  keys.visit_batch_times(policy);
   keys.visit_number("jitter_sigma", policy.delay.jitter_sigma, 0, 5);
   keys.visit_number("stall_probability", policy.delay.stall_probability, 0, 1);
   keys.visit_number("stall_ms", policy.delay.stall, 0, 60'000);
@@ -56,8 +57,12 @@ template <typename Keys>
 void visit_keys(Keys& keys, ControlSettings& control) {
   keys.visit_number("rate_hz", control.rate_hz, 0.1, 200);
   keys.visit_number("min_rate_hz", control.min_rate_hz, 0.1, 200);
+  keys.visit_number("idle_rate_hz", control.idle_rate_hz, 0.1, 200);
+  keys.visit_number("min_idle_rate_hz", control.min_idle_rate_hz, 0.1, 200);
   keys.visit_number("horizon_ms", control.horizon, 20, 60'000);
   keys.visit_number("observation_bytes", control.observation_bytes, 0, 1 << 20);
+  keys.visit_number("min_observation_bytes", control.min_observation_bytes, 0,
+                    control.observation_bytes);
 }
 
 template <typename Keys>
@@ -69,6 +74,10 @@ void visit_keys(Keys& keys, WifiSettings& wifi) {
   keys.visit_number("burst_interval_s", wifi.burst_interval, 0, kMaxSeconds);
   keys.visit_number("burst_ms", wifi.burst, 0, 600'000);
   keys.visit_number("access_point_mbit_s", wifi.access_point_mbit_s, 0, 1e6);
+  keys.visit_number("queue_ms", wifi.queue, 0, 60'000);
+  keys.visit_number("mtu", wifi.mtu, 68, 65'535);
+  keys.visit_number("packet_overhead_us", wifi.packet_overhead_us, 0, 1e6);
+  keys.visit_number("background_mbit_s", wifi.background_mbit_s, 0, 1e6);
 }
 
 template <typename Keys>
@@ -182,6 +191,8 @@ void visit_keys(Keys& keys, Fault& fault) {
   } else if (fault.kind == kConfigChange) {
     keys.visit_number("permit_duration_s", fault.tasks.permit_duration, 0.1, 3600);
     keys.visit_number("max_attempts", fault.tasks.max_attempts, 1, 100);
+  } else if (fault.kind == kTaskBurst) {
+    keys.visit_number("duration_s", fault.duration, 0, kMaxSeconds);
   } else if (fault.kind == kWifiDegrade) {
     visit_keys(keys, fault.wifi);
   }

@@ -4,6 +4,7 @@
 
 #include "common/check.h"
 #include "common/text.h"
+#include "config/batch_time_table.h"
 #include "config/horizon_check.h"
 #include "sim/scenario/fault_target.h"
 #include "sim/scenario/report_metrics.h"
@@ -37,6 +38,16 @@ class KeyReader {
     } else if (table_.has_key(key)) {
       value = table_.get_duration(key, {}, min_value, max_value);
     }
+  }
+  template <typename T>
+  void visit_number(std::string_view key, std::optional<T>& value, double min_value,
+                    double max_value) {
+    if (table_.has_key(key)) {
+      visit_number(key, value.emplace(), min_value, max_value);
+    }
+  }
+  void visit_batch_times(PolicySettings& policy) {
+    policy.delay.batch_times = read_batch_times(table_, policy.max_batch);
   }
   void visit_seed(std::string_view key, std::uint64_t& value) {
     value = table_.get_integer(key, value, 0, std::numeric_limits<std::int64_t>::max());
@@ -98,6 +109,7 @@ void read_settings(const TomlTable& root, Scenario& scenario) {
   ControlSettings& control = scenario.control;
   const TomlTable control_table = root.get_table("control");
   apply_limit(control_table, "min_rate_hz", control.min_rate_hz, "rate_hz", control.rate_hz);
+  check_idle_rates(control_table, control);
   check_horizon(control_table, control);
 }
 

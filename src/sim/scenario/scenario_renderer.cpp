@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "config/batch_time_table.h"
 #include "sim/scenario/fault_target.h"
 #include "sim/scenario/scenario_file.h"
 #include "sim/scenario/scenario_keys.h"
@@ -24,6 +25,9 @@ class KeyWriter {
     } else if (value) {
       visit_number(key, *value, min_value, max_value);
     }
+  }
+  void visit_batch_times(const PolicySettings& policy) {
+    output_ += render_batch_times(policy.delay.batch_times);
   }
   void visit_seed(std::string_view key, std::uint64_t value) { append_line(key, value); }
   void visit_string(std::string_view key, std::string_view value) {

@@ -7,7 +7,7 @@
 namespace fleetbrain::sim {
 namespace {
 
-constexpr Duration kMaxAirtimeQueue = 100ms;
+constexpr std::size_t kHeaderBytes = 28;  // IPv4 and UDP.
 
 Duration draw_exponential_duration(Random& random, Duration mean) {
   return scale_duration(mean, random.draw_exponential(1));
@@ -34,19 +34,20 @@ PacketDelays LinkEmulator::transmit_packet(Duration now, std::size_t link_index,
   AccessPoint& access_point = *link.access_point;
   const WifiSettings& wifi = *access_point.wifi;
   advance_gaps(now, link);
-  if (access_point.outage_count > 0 || now < link.gap_end ||
+  if (access_point.outage_count > 0 || now < link.gap_end || byte_count + kHeaderBytes > wifi.mtu ||
       partitions_.blocks_robot_packet(brain, direction)) {
     return {};
   }
   Duration delay = link.wan_delay + wifi.base_delay;
   if (wifi.access_point_mbit_s > 0) {
-    const Duration start = std::max(now, access_point.busy_until);
-    if (start - now > kMaxAirtimeQueue) {
+    access_point.advance_queue(now);
+    if (access_point.backlog > wifi.queue) {
       return {};
     }
     const double bit_count = 8 * static_cast<double>(byte_count);
-    access_point.busy_until = start + scale_duration(1us, bit_count / wifi.access_point_mbit_s);
-    delay += access_point.busy_until - now;
+    access_point.backlog +=
+        scale_duration(1us, wifi.packet_overhead_us + bit_count / wifi.access_point_mbit_s);
+    delay += access_point.backlog;
   }
   PacketDelays delays;
   if (!link.packet_random.draw_bernoulli(wifi.loss)) {
@@ -91,6 +92,21 @@ void LinkEmulator::flush_history(Duration now) {
   }
 }
 
+// The background traffic arrives at a constant rate, and fills the queue if it exceeds the link's.
+void LinkEmulator::AccessPoint::advance_queue(Duration now) {
+  const Duration elapsed = now - std::exchange(backlog_time, now);
+  // The bound keeps the product below within the range of Duration.
+  const double background_share =
+      wifi->access_point_mbit_s > 0
+          ? std::min(wifi->background_mbit_s / wifi->access_point_mbit_s, 2.0)
+          : 0;
+  if (background_share < 1) {
+    backlog = std::max(backlog - elapsed + scale_duration(elapsed, background_share), 0ns);
+  } else {
+    backlog = std::min(backlog + scale_duration(elapsed, background_share - 1), wifi->queue + 1ns);
+  }
+}
+
 LinkEmulator::AccessPoint& LinkEmulator::get_access_point(std::uint32_t site, std::uint32_t index) {
   return access_points_.try_emplace({site, index}, AccessPoint{&scenario_.wifi}).first->second;
 }
@@ -99,6 +115,7 @@ void LinkEmulator::select_wifi_settings(Duration now, AccessPoint& access_point)
   for (Link& link : links_) {
     advance_gaps(now, link);
   }
+  access_point.advance_queue(now);
   access_point.wifi = access_point.degrade_faults.empty()
                           ? &scenario_.wifi
                           : &scenario_.faults[access_point.degrade_faults.back()].wifi;

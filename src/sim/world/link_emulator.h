@@ -48,7 +48,10 @@ class LinkEmulator {
     const WifiSettings* wifi = nullptr;
     std::vector<std::uint32_t> degrade_faults;
     std::uint32_t outage_count = 0;
-    Duration busy_until = Duration::min();
+    Duration backlog{};  // The airtime of the queued traffic at `backlog_time`.
+    Duration backlog_time{};
+
+    void advance_queue(Duration now);
   };
   struct Link {
     AccessPoint* access_point;

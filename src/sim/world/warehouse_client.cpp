@@ -39,6 +39,7 @@ void WarehouseClient::start_phase(Duration now, Phase phase) {
     reader_.start_polling(now);
   } else if (phase == Phase::kDrain) {
     next_status_time_ = now;
+    burst_times_.erase(burst_times_.upper_bound(now), burst_times_.end());
     late_outcome_deadline_ = now + late_outcome_timeout_;
   } else if (phase == Phase::kFinalRead) {
     submitter_.stop_submitting();
@@ -52,7 +53,7 @@ void WarehouseClient::start_phase(Duration now, Phase phase) {
 void WarehouseClient::start_fault(Duration now, const Fault& fault) {
   if (fault.site == site_ && fault.kind == FaultKind::kTaskBurst) {
     for (std::uint32_t index = 0; index < fault.count; ++index) {
-      add_task(now);
+      burst_times_.insert(now + fault.duration / fault.count * index);
     }
   } else if (fault.site == site_ && fault.kind == FaultKind::kRobotJoin) {
     feed_.add_robots(fault.count);
@@ -73,6 +74,10 @@ void WarehouseClient::handle_response(Duration now, std::uint64_t request_id,
 
 void WarehouseClient::handle_timeout(Duration now) {
   caller_.handle_timeout(now);
+  while (!burst_times_.empty() && *burst_times_.begin() <= now) {
+    add_task(now);
+    burst_times_.erase(burst_times_.begin());
+  }
   while (next_arrival_time_ <= now) {
     add_task(now);
     schedule_arrival(next_arrival_time_);
@@ -92,8 +97,10 @@ Duration WarehouseClient::get_next_deadline() const {
   if (is_final_read_due_ && !submitter_.has_requests_in_flight()) {
     return Duration{};
   }
-  return std::min({next_arrival_time_, next_status_time_, caller_.get_next_deadline(),
-                   submitter_.get_next_deadline(), reader_.get_next_deadline()});
+  const Duration next_burst_time = burst_times_.empty() ? Duration::max() : *burst_times_.begin();
+  return std::min({next_burst_time, next_arrival_time_, next_status_time_,
+                   caller_.get_next_deadline(), submitter_.get_next_deadline(),
+                   reader_.get_next_deadline()});
 }
 
 void WarehouseClient::poll_open_tasks(Duration now) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "sim/world/api_caller.h"
@@ -52,6 +53,7 @@ class WarehouseClient {
   Duration late_outcome_timeout_;
   Duration late_outcome_deadline_{};
   Duration next_arrival_time_ = Duration::max();
+  std::multiset<Duration> burst_times_;  // One for each task that has yet to arrive.
   Duration next_status_time_ = Duration::max();
   bool is_drained_ = false;
   bool has_failed_ = false;
