@@ -25,6 +25,8 @@ struct RobotOptions {
   // Before the permit, a gripper may narrow to this fraction of its range. Set it to 1 if a
   // gripper's measured width does not show contact with an item.
   double min_approach_opening = 0.5;
+  // Marks a simulated arm, whose boot the ledger refuses if a real robot has had its number.
+  bool is_simulated = false;
 };
 
 Result<> validate_robot_options(const RobotOptions& options);

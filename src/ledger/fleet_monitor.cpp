@@ -8,6 +8,7 @@
 #include "ledger/responses.h"
 #include "ledger/retry_policy.h"
 #include "ledger/state_records.h"
+#include "protocol/boot_nonce.h"
 
 namespace fleetbrain {
 namespace {
@@ -278,6 +279,7 @@ proto::RobotStatus FleetMonitor::describe_robot(BrainTime now, RobotId robot_id,
   status.set_mode(get_mode(now, robot, view));
   status.set_go_local_reason(view.reason);
   status.set_access_point(view.access_point);
+  status.set_is_simulated(is_simulated_nonce(robot.boot_nonce()));
   status.set_boot_count(robot.boot_count());
   status.set_key_generation(robot.min_key_generation());
   *status.mutable_owner() = robot.owner();

@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "common/bytes.h"
+#include "protocol/boot_nonce.h"
 #include "protocol/sync_delays.h"
 
 namespace fleetbrain {
@@ -81,6 +82,9 @@ LedgerSession::LedgerSession(const SessionContext& context, ChunkSession& chunks
 void LedgerSession::start_boot(RobotTime now, BootCount expected_boot_count) {
   boot_nonce_.resize(kNonceBytes);
   secure_random_.fill_bytes({get_mutable_bytes(boot_nonce_), boot_nonce_.size()});
+  if (context_.options.is_simulated) {
+    std::ranges::copy(kSimulatedNoncePrefix, boot_nonce_.begin());
+  }
   expected_boot_count_ = expected_boot_count;
   next_call_time_ = now;
   retry_count_ = 0;

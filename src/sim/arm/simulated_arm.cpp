@@ -28,7 +28,8 @@ std::shared_ptr<const RobotOptions> make_robot_options(const Scenario& scenario,
                    .tick_period = kTickPeriod,
                    .rate_hz = scenario.control.rate_hz,
                    .horizon = scenario.control.horizon,
-                   .access_point = "ap" + std::to_string(access_point)});
+                   .access_point = "ap" + std::to_string(access_point),
+                   .is_simulated = true});
 }
 
 SimulatedArm::SimulatedArm(const ArmContext& context, std::uint32_t robot,
@@ -191,6 +192,9 @@ void SimulatedArm::observe_uplink(RobotTime /*now*/, const Endpoint& /*destinati
 void SimulatedArm::observe_downlink(RobotTime now, const Endpoint& /*source*/,
                                     const proto::DownlinkMessage& message) {
   has_session_update_ |= message.has_sync_reply();
+  if (message.sync_reply().has_assignment()) {
+    environment_.observe_assignment(message.sync_reply().assignment().key().task_id());
+  }
   if (const Epoch epoch{message.chunk().epoch()}; epoch > epoch_) {
     unadopted_epoch_ = std::max(unadopted_epoch_, epoch);
   }

@@ -20,6 +20,8 @@ class ArmEnvironment : public DatagramSink {
   // As RobotEnvironment::write_journal. Answer with SimulatedArm::handle_journal_completion, unless
   // the arm has lost power since.
   virtual void write_journal(JournalWriteMode mode, std::string_view bytes) = 0;
+  // The ledger has assigned a task. The arm acts on it no sooner than its next tick.
+  virtual void observe_assignment(const std::string& /*task_id*/) {}
   // The gripper has moved the item of `task`.
   virtual void observe_grasp(const RobotTask& /*task*/) {}
 };
