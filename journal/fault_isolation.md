@@ -1,0 +1,52 @@
+# Isolating a robot whose input makes the policy fail
+
+## Problem
+
+Every failure of a policy counted as the brain's. So a robot whose input crashed the worker moved to its
+standby and crashed that too: with 24 arms on 4 brains and a 5 s model load, the other arms spent 85% of
+their time in fallback. A refused robot changed its owner 10 times a second. One NaN chunk reran the model
+up to 8 times, and the reruns saw arrays that the policy had already modified.
+
+## Decision
+
+One rule covers exceptions, crashes, hangs and overruns (`brain/fault_isolation`). Each robot of a failed
+batch runs alone once. A failure alone starts a quarantine, whose length is a multiple of what the failure
+cost the worker, so that a model that loads for a minute needs no setting.
+
+| Question | Chosen | Rejected, without being built |
+|---|---|---|
+| How does the next owner learn of the trial? | The robot carries a count. An orphan of the first SDK, which has no such field, always gets one trial | The leader: load reports take up to 500 ms, and the robot arrives after one probe |
+| How does a quarantine reach the pool? | The owner never asks that robot to leave, and the leader relays the list as soft state | A ledger command: it needs a quorum, and the state is worth one trial at most |
+| What is too slow? | An overrun that no robot could use, or one that other robots of the same kind do not have | Any overrun: a policy that skips its model for idle robots would quarantine every working robot |
+| How is the worker kept from the secrets? | User and mount namespaces | Landlock: on Debian 12's kernel it does not restrict `truncate`. A second user: the brain would need privileges |
+
+## Results
+
+Real processes, 24 arms at 5 Hz with a 1 s horizon on 4 brains, one bad robot for 30 s. One run each.
+
+| The input makes the policy | Others' fallback | Times it reached the policy |
+|---|---|---|
+| Return NaN | 0.00% | 149 |
+| Raise | 0.00% | 7, the reruns included |
+| Exit; with robots of the first SDK | 0.00%; 0.00% | 2; 2 |
+| Hang; with robots of the first SDK | 0.00%; 0.00% | 2; 2 |
+| Take 1.5 s, 0.6 s or 0.3 s longer | 0.02%, 0.17%, 0.07% | 4, 6, 7 |
+| Take 0.15 s longer, which is no overrun | 0.39% | 148 |
+
+Trials also follow ordinary stalls. On `heavy_tail.toml`, seeds 1-7, avoidable fallback averaged 13.3 ppm
+(5.2 to 22.3) against 13.0 ppm (3.9 to 19.9) for the first release.
+
+## What failed
+
+- **A brain that had never run a batch** could not tell a hanging input from its own slowness, and let the
+  robot go on: the fuzzer showed four brains hung in a row. It now runs the policy's example first. The same
+  empty batch replaced a 4 s limit on replaying a slow first input, which had missed P4.
+- **Deadline refusals of requests that waited behind the robot's own trial** moved it to a third brain
+  (3 hangs, and 0.28% or 1.17% fallback). They now blame the input.
+- **Only "unusable" as the test for slowness** (42% of the horizon) missed an input of 0.3 s, which cost
+  the others 4.87%. The comparison with other robots brought that to 0.07%.
+- **Doubling at every failed trial** also doubled at the early trials that follow the loss of a task, and
+  gave quarantines of over 100 s within seconds. It now doubles only after a quarantine has run out.
+- **"Two failed batches" is not a strict bound.** In one fuzzed history, a ledger that had just recovered gave
+  the robot a new owner during its trial, so the trial ran on two brains. The new owner cannot know of the
+  other. The promise and the checker allow a third failure while another brain fault is recent.
