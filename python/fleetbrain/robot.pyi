@@ -119,7 +119,7 @@ class Counters:
 
 
 class Status:
-    """`refusal` says why the runtime has stopped the arm, or the newest request produced no chunk."""
+    """`refusal` says why the runtime has stopped the arm, or the newest request got no chunk."""
     state: Final[SessionState]
     refusal: Final[str]
     boot_count: Final[int]

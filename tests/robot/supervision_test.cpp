@@ -259,6 +259,23 @@ TEST(ContinuousJointTest, TurnsThroughWrappedMeasurementsAndWaypoints) {
   }
 }
 
+TEST(JerkLimitTest, CommittedMotionPredictsTheBraking) {
+  RobotOptions options = make_test_options();
+  options.joints[kArmJoint].max_jerk = 200;
+  ScriptedCluster cluster(options);
+  cluster.run_for(2s);
+  const RobotTime change_time = cluster.get_time();
+  cluster.get_core().notify_scene_change();
+  cluster.run_for(1s);
+  const SentMessage sent = cluster.find_messages(kRequestCase, change_time).front();
+  const proto::ChunkRequest& request = sent.message.chunk_request();
+  const auto tick = std::ranges::lower_bound(
+      cluster.ticks, sent.time + Duration{request.delay_ns()}, {}, &TickRecord::time);
+  // Within one tick's acceleration. Without the jerk limit it would be 0.25 lower.
+  EXPECT_NEAR(request.committed_motion().velocities().end()[-2], tick->arm_velocity, 0.06);
+  EXPECT_NEAR(cluster.ticks.back().arm_velocity, kPlannedSpeed, 1e-3);
+}
+
 TEST_F(SupervisionTest, RefusalEndsWhenItsBrainStopsAnswering) {
   for (const bool is_link_up : {true, false}) {
     for (ScriptedBrain& brain : cluster.brains) {

@@ -13,7 +13,6 @@ import pytest
 from arm_driver import (
     list_picked_tasks, run_until, run_until_cloud_control, run_until_saved, start_runtime,
     submit_task)
-from fleetbrain.robot import RobotRuntime
 from local_cluster import BINARY_DIRECTORY, SOURCE_DIRECTORY, LocalCluster, start_process
 from toy_arm import JOINTS, ToyArm
 
