@@ -34,9 +34,11 @@ Replicas restore at different times, so each proposes a generation and all take 
 members that force a recovery in the same second would collide, so each uses only the seconds that are
 congruent to its index. That adds up to a second per member to a forced recovery.
 
-A cursor of a generation outside the ledger's history is refused. Mapping it to the start of the next
-generation is right when one backup is restored twice, but skips picks when a newer backup follows an
-older one.
+A cursor of a generation outside the ledger's history used to map to the start of the next generation.
+That is right when one backup is restored twice, but skips picks when a newer backup follows an older
+one. Refusing such cursors was tried first, and failed the audit, whose consumer continues through a
+forced recovery and a restore. A cursor now carries the start of each generation in its history, so the
+ledger finds the pick at which the two diverged.
 
 ## Which history stays
 

@@ -39,6 +39,9 @@ bool parse_numbers(std::string_view text, Numbers&... numbers) {
 
 std::string format_cursor(const proto::FeedCursor& cursor) {
   std::string text = fmt::format("{}-{}", cursor.generation(), cursor.sequence());
+  for (const proto::FeedCursor& start : cursor.generation_starts()) {
+    text += ".s" + format_cursor(start);
+  }
   for (const proto::FeedCursor& erased_cursor : cursor.erased_cursors()) {
     text += '.' + format_cursor(erased_cursor);
   }
@@ -50,14 +53,18 @@ Result<> parse_cursor(std::string_view text, proto::ReadPicksRequest& request) {
     return {};
   }
   for (const auto part : std::views::split(text, '.')) {
+    const std::string_view part_text(part.begin(), part.end());
+    const bool is_start = request.has_after() && part_text.starts_with('s');
     std::uint32_t generation = 0;
     std::uint64_t sequence = 0;
-    if (text != "0" && !parse_numbers({part.begin(), part.end()}, generation, sequence)) {
+    if (text != "0" && !parse_numbers(part_text.substr(is_start ? 1 : 0), generation, sequence)) {
       return Error{
           fmt::format("after must be 0, end or a cursor such as 0-42, got {}", quote_value(text))};
     }
-    proto::FeedCursor& cursor = request.has_after() ? *request.mutable_after()->add_erased_cursors()
-                                                    : *request.mutable_after();
+    proto::FeedCursor& cursor = is_start ? *request.mutable_after()->add_generation_starts()
+                                : request.has_after()
+                                    ? *request.mutable_after()->add_erased_cursors()
+                                    : *request.mutable_after();
     cursor.set_generation(generation);
     cursor.set_sequence(sequence);
   }

@@ -20,6 +20,19 @@ bool has_read_pick(const proto::FeedCursor& consumer, const proto::Pick& pick) {
   });
 }
 
+// Returns the consumer's last position in each generation of its history, newest first.
+std::vector<proto::FeedCursor> list_read_positions(const proto::FeedCursor& cursor) {
+  std::vector<proto::FeedCursor> positions(1);
+  positions.back().set_generation(cursor.generation());
+  positions.back().set_sequence(cursor.sequence());
+  for (int index = cursor.generation_starts_size() - 1; index >= 0; --index) {
+    proto::FeedCursor& position = positions.emplace_back();
+    position.set_generation(index == 0 ? 0 : cursor.generation_starts(index - 1).generation());
+    position.set_sequence(cursor.generation_starts(index).sequence());
+  }
+  return positions;
+}
+
 }  // namespace
 
 SiteHistory::SiteHistory(StateStore& store) : store_(store), record_(read_site_record(store)) {}
@@ -34,8 +47,10 @@ Result<proto::PickPage> SiteHistory::read_picks(const proto::ReadPicksRequest& r
   // Every later cursor of the consumer records which erased picks it has read.
   proto::FeedCursor consumer;
   *consumer.mutable_erased_cursors() = request.after().erased_cursors();
-  if (request.after().sequence() > *position) {
-    (*consumer.add_erased_cursors() = request.after()).clear_erased_cursors();
+  for (proto::FeedCursor& read_position : list_read_positions(request.after())) {
+    if (read_position.sequence() > *position) {
+      *consumer.add_erased_cursors() = std::move(read_position);
+    }
   }
   (*page.mutable_next() = make_cursor(last_sequence)).MergeFrom(consumer);
   page.set_has_more(last_sequence < record_.pick_count());
@@ -129,25 +144,30 @@ proto::FeedCursor SiteHistory::make_cursor(std::uint64_t sequence) const {
   for (const proto::FeedCursor& start : record_.generation_starts()) {
     if (sequence > start.sequence()) {
       cursor.set_generation(start.generation());
+      *cursor.add_generation_starts() = start;
     }
   }
   return cursor;
 }
 
 Result<std::uint64_t> SiteHistory::find_position(const proto::FeedCursor& cursor) const {
-  // Another history can have diverged from this one at any pick.
-  if (cursor.generation() != 0 && cursor.generation() < get_generation() &&
-      std::ranges::count(record_.generation_starts(), cursor.generation(),
-                         &proto::FeedCursor::generation) == 0) {
+  // The consumer's history and this one diverged in the newest generation that both have.
+  const std::vector<proto::FeedCursor> positions = list_read_positions(cursor);
+  const auto common = std::ranges::find_if(positions, [this](const proto::FeedCursor& position) {
+    return position.generation() == 0 ||
+           std::ranges::count(record_.generation_starts(), position.generation(),
+                              &proto::FeedCursor::generation) > 0;
+  });
+  if (common == positions.end()) {
     return Error{fmt::format(
-        "after={0}-{1} is from generation {0}, which a restore or a forced recovery has discarded; "
+        "after={0}-{1} is from generation {0}, which is not in this ledger's history; "
         "read again from after=0, and skip the picks whose task_id and attempt you have processed",
         cursor.generation(), cursor.sequence())};
   }
   // A cursor of an earlier generation can name picks that the backup did not hold.
   for (const proto::FeedCursor& start : record_.generation_starts()) {
-    if (start.generation() > cursor.generation()) {
-      return std::min(cursor.sequence(), start.sequence());
+    if (start.generation() > common->generation() && cursor.generation() < get_generation()) {
+      return std::min(common->sequence(), start.sequence());
     }
   }
   if (cursor.generation() > get_generation() || cursor.sequence() > record_.pick_count()) {

@@ -49,7 +49,7 @@ class GenerationTest : public LedgerFixture {
   MemoryStateStore backup;
 };
 
-TEST_F(GenerationTest, SecondRestoreRepeatsNoAttemptAndRefusesTheFirstOnesCursor) {
+TEST_F(GenerationTest, SecondRestoreRepeatsNoAttemptAndRefusesACursorWithoutHistory) {
   std::vector<std::uint32_t> generations;
   std::uint64_t previous_attempt = 0;
   for (int round = 0; round < 2; ++round) {
@@ -62,6 +62,30 @@ TEST_F(GenerationTest, SecondRestoreRepeatsNoAttemptAndRefusesTheFirstOnesCursor
   }
   EXPECT_EQ(read_picks(generations[0], 1).status(), LedgerResponse::STATUS_INVALID);
   EXPECT_THAT(get_picked_ids(0, 0), ElementsAre("task"));
+}
+
+TEST_F(GenerationTest, CursorOfADiscardedGenerationResumesWhereTheHistoriesDiverged) {
+  const auto pick_new_task = [&](const char* task_id) {
+    robot.boot_robot();
+    submit_task(task_id);
+    robot.pick_task();
+  };
+  pick_new_task("common");
+  backup = site.store;
+  pick_new_task("unread");
+  const MemoryStateStore newer_backup = site.store;
+  restore_backup();
+  pick_new_task("discarded");
+  proto::LedgerRequest request;
+  *request.mutable_read_picks()->mutable_after() = read_picks(0, 0).pick_page().next();
+  request.mutable_read_picks()->set_limit(10);
+  backup = newer_backup;
+  restore_backup();
+  pick_new_task("new");
+  const proto::PickPage page = site.call_ledger(request).pick_page();
+  ASSERT_EQ(page.picks_size(), 2);
+  EXPECT_EQ(page.picks(0).task_id(), "unread");
+  EXPECT_EQ(page.picks(1).task_id(), "new");
 }
 
 TEST_F(GenerationTest, BootCountDoesNotOvertakeTheClock) {
