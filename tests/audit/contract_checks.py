@@ -52,7 +52,7 @@ EXPECTED_RECORD: dict[str, Any] = {
     # docs/ledger_operations.md and docs/operations.md
     "ledger.second_bootstrap": 409,
     "ledger.forced_recovery": [True, [*BACKUP_FEED, "forced"], RESTORED_TASK],
-    "ledger.restore": [True, [*BACKUP_FEED, "restored"], RESTORED_TASK],
+    "ledger.restore": [True, [*BACKUP_FEED, "forced", "restored"], RESTORED_TASK],
     "ledger.cursor_after_restore": [False, ["restored"]],
     "ledger.unexpected_members": [],
     "brain.exit_statuses": [0, 0, 0],
