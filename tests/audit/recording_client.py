@@ -21,8 +21,10 @@ from urllib.parse import quote
 
 from api_client import Api, wait_until
 
-# fleetsim's final read lists the ids that start with "task-", or with run_id = 1, "task-1-".
-TASK_ID_PREFIX = "task-1-audit/"
+# fleetsim's final read lists the ids that start with "fleetsim-1-" if run_id = 1.
+# Without a run_id it lists those that start with "task-".
+TASK_ID_PREFIX = "task-1-"
+CLUSTER_TASK_ID_PREFIX = "fleetsim-1-"
 THREADS_PER_SITE = 6
 
 
@@ -44,8 +46,9 @@ class Call:
 class RecordingClient:
     """Serves one site. Any number of threads may call run_workload concurrently."""
 
-    def __init__(self, api: Api, site: str) -> None:
+    def __init__(self, api: Api, site: str, task_id_prefix: str) -> None:
         self.site = site
+        self._task_id_prefix = task_id_prefix
         self.calls: list[Call] = []
         self._api = api
         # Half of the requests go to replicas, which the faults target and which can be stale.
@@ -64,7 +67,7 @@ class RecordingClient:
         while not stop.wait(generator.expovariate(20)):
             draw = generator.uniform(0 if time.monotonic() < deadline else 0.2, 1)
             if draw < 0.04 or not self._task_ids:
-                task_id = f"{TASK_ID_PREFIX}{seed} \u00e9{generator.getrandbits(40):x}"
+                task_id = f"{self._task_id_prefix}audit/{seed} \u00e9{generator.getrandbits(40):x}"
                 self._task_ids.append(task_id)
                 self._submit_task(task_id, generator, stop)
                 if generator.random() < 0.3:
@@ -128,9 +131,9 @@ class RecordingClient:
 
 @contextmanager
 def record_calls(api: Api, sites: list[str], output_directory: Path, seed: int,
-                 write_duration_s: float) -> Iterator[None]:
+                 write_duration_s: float, task_id_prefix: str = TASK_ID_PREFIX) -> Iterator[None]:
     """Runs one client per site during the block, and makes the final read after it."""
-    clients = [RecordingClient(api, site) for site in sites]
+    clients = [RecordingClient(api, site, task_id_prefix) for site in sites]
     stop = Event()
     try:
         with ThreadPoolExecutor(len(sites) * THREADS_PER_SITE) as pool:

@@ -64,7 +64,7 @@ TEST_F(TaskTest, CountsTasksAndPicks) {
 
 TEST_F(CheckerTest, ChecksOnlyTheRunsOwnTasksInASharedSite) {
   add_boot_until(10s);
-  const std::vector<FeedEntry> feed = {{1, "task-0", 1, 5}, {2, "task-7-0", 1, 0}};
+  const std::vector<FeedEntry> feed = {{1, "task-0", 1, 5}, {2, "fleetsim-7-0", 1, 0}};
   add_event(FeedPageEvent{21s, 0, 10ms, 0, feed, true});
   add_event(FeedPageEvent{22s, 0, 10ms, 2, {}, true});
   EXPECT_EQ(make_report().violations.size(), 2);

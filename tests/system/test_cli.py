@@ -92,10 +92,10 @@ def test_picks_and_robots_of_a_working_fleet(cluster: LocalCluster, tmp_path: Pa
         return sum(brain["robots"] for brain in cluster.run_json_command("brain", "list"))
 
     with FleetRun(cluster, "north", robot_count=3, duration_s=300, tasks_per_robot_hour=0):
-        cluster.run_command("task", "submit", "north", "t1", "--robot", 1)
+        cluster.run_command("task", "submit", "north", "fleetsim-1", "--robot", 1)
         pick = cluster.run_json_command("picks", "north", "--follow", "--limit", 1)
-        assert (pick["task_id"], pick["robot"]) == ("t1", 1)
-        assert cluster.run_command("picks", "north").stdout.split()[-1] == "t1"
+        assert (pick["task_id"], pick["robot"]) == ("fleetsim-1", 1)
+        assert cluster.run_command("picks", "north").stdout.split()[-1] == "fleetsim-1"
         wait_until(lambda: cluster.run_json_command("status")["sites"][0]["cloud"] == 3)
         assert "booted" in cluster.run_command("robot", "show", "north", 1).stdout
 

@@ -49,7 +49,7 @@ def test_needs_a_valid_token(browser: Any, cluster: LocalCluster) -> None:
 
 
 def test_follows_a_fleet_through_failures(browser: Any, cluster: LocalCluster) -> None:
-    markup = "<img src=x>"
+    markup = "fleetsim-<img src=x>"
     with FleetRun(cluster, "north", robot_count=12, duration_s=120, tasks_per_robot_hour=1):
         owner = wait_until(lambda: cluster.send_request("GET", "/v1/sites/north/robots/11")
                            .parse_json().get("owner"))["brain"]

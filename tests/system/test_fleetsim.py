@@ -123,9 +123,9 @@ def test_check_merges_directories_of_one_scenario_only(run_directory, tmp_path):
 def test_other_clients_tasks_in_a_running_cluster_are_not_violations(cluster: LocalCluster) -> None:
     """The second run also finds the tasks and picks of the first."""
     for run_index in range(2):
-        task_path = f"/v1/sites/north/tasks/order-{run_index}"
+        task_path = f"/v1/sites/north/tasks/fleetsim-order-{run_index}"
         response = cluster.send_request("POST", "/v1/sites/north/tasks",
-                                        {"id": f"order-{run_index}"})
+                                        {"id": f"fleetsim-order-{run_index}"})
         assert response.status == 201
         with FleetRun(cluster, "north", robot_count=12, duration_s=1,
                       tasks_per_robot_hour=900) as run:

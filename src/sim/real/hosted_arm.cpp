@@ -2,6 +2,8 @@
 
 #include <fstream>
 
+#include "sim/real/site_guard.h"
+
 namespace fleetbrain::sim {
 
 HostedArm::HostedArm(const HostContext& context, Options options)
@@ -48,7 +50,8 @@ std::string HostedArm::read_journal() const {
 }
 
 void HostedArm::run_tick(Duration scheduled_time) {
-  if (scheduled_time >= first_tick_time_ && arm_.run_tick(scheduled_time, read_time())) {
+  if (real_task_id_.empty() && scheduled_time >= first_tick_time_ &&
+      arm_.run_tick(scheduled_time, read_time())) {
     update_deadline();
   }
 }
@@ -74,6 +77,12 @@ void HostedArm::handle_journal_completion(bool is_synced) {
 
 void HostedArm::update_deadline() {
   deadline_ = arm_.is_powered_on() || is_writing_ ? arm_.get_next_deadline() : power_on_time_;
+}
+
+void HostedArm::observe_assignment(const std::string& task_id) {
+  if (context_.arms.scenario.tasks.run_id != 0 && !check_simulated_task(task_id)) {
+    real_task_id_ = task_id;
+  }
 }
 
 void HostedArm::send_datagram(const Endpoint& destination, std::string_view packet) {

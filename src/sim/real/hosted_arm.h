@@ -44,8 +44,11 @@ class HostedArm final : private ArmEnvironment {
   void handle_journal_completion(bool is_synced);
   [[nodiscard]] Duration get_next_deadline() const { return deadline_; }
   SimulatedArm& get_arm() { return arm_; }
+  // Empty unless the arm has been assigned a real task of a running cluster. It then runs no tick.
+  [[nodiscard]] const std::string& get_real_task_id() const { return real_task_id_; }
 
  private:
+  void observe_assignment(const std::string& task_id) override;
   void send_datagram(const Endpoint& destination, std::string_view packet) override;
   void write_journal(JournalWriteMode mode, std::string_view bytes) override;
   void power_on();
@@ -61,6 +64,7 @@ class HostedArm final : private ArmEnvironment {
   std::size_t arm_index_;
   std::filesystem::path journal_path_;
   std::string stale_journal_;
+  std::string real_task_id_;
   bool is_writing_ = false;
   Duration power_on_time_ = Duration::max();
   DiskState power_on_disk_ = DiskState::kKeep;

@@ -9,10 +9,20 @@
 
 #include "common/check.h"
 #include "common/process.h"
+#include "common/text.h"
 #include "sim/history/history.h"
 #include "sim/real/wall_clock_offset.h"
 
 namespace fleetbrain::sim {
+namespace {
+
+std::string read_last_line(const std::filesystem::path& path) {
+  const Result<std::string> content = read_file(path);
+  const std::string_view text = content ? trim_text(*content) : "";
+  return std::string(text.substr(text.rfind('\n') + 1));
+}
+
+}  // namespace
 namespace {
 
 constexpr std::chrono::milliseconds kPollInterval = 25ms;
@@ -172,8 +182,9 @@ Result<> MachineAgent::poll_robot_hosts() {
   for (auto entry = robot_hosts_.begin(); entry != robot_hosts_.end();) {
     const std::optional<int> wait_status = entry->second.poll_exit();
     if (wait_status.value_or(0) != 0) {
-      return Error{fmt::format("robot host {} ended with {}; see {}", entry->first,
+      return Error{fmt::format("robot host {} ended with {} ({}); see {}", entry->first,
                                describe_wait_status(*wait_status),
+                               read_last_line(get_robot_log_path(entry->first)),
                                get_robot_log_path(entry->first).string())};
     }
     entry = wait_status ? robot_hosts_.erase(entry) : std::next(entry);

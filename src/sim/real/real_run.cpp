@@ -11,6 +11,7 @@
 #include "common/process.h"
 #include "sim/real/director.h"
 #include "sim/real/machine_agent.h"
+#include "sim/real/site_guard.h"
 #include "sim/scenario/scenario_file.h"
 
 namespace fleetbrain::sim {
@@ -109,9 +110,12 @@ Result<> run_machine(const Scenario& scenario, const Deployment& deployment,
 Result<> run_real(const Scenario& scenario, const RealOptions& options) {
   RETURN_IF_ERROR(validate_faults(scenario, options));
   raise_open_file_limit();
-  const InterruptScope interrupt_scope;
   const Result<Deployment> deployment = prepare_deployment(scenario, options);
   RETURN_IF_ERROR(deployment);
+  if (!options.cluster_config_path.empty()) {
+    RETURN_IF_ERROR(check_simulated_sites(scenario, *deployment));
+  }
+  const InterruptScope interrupt_scope;
   Result<ControlSubscriber> control =
       ControlSubscriber::open_subscriber(get_machine_subscriber_id(deployment->local_machine),
                                          deployment->director_endpoint, deployment->cluster_secret);

@@ -11,6 +11,7 @@
 #include "config/secrets.h"
 #include "sim/real/hosted_arm.h"
 #include "sim/real/robot_shares.h"
+#include "sim/real/site_guard.h"
 #include "sim/scenario/scenario_file.h"
 #include "sim/world/fault_plan.h"
 #include "sim/world/layout.h"
@@ -61,6 +62,7 @@ class RobotHost final : private ArmNetwork::Receiver {
     while (!has_ended_) {
       if (has_started_) {
         run_slot();
+        RETURN_IF_ERROR(check_assignments());
       }
       RETURN_IF_ERROR(poll_director());
       const Duration next_slot_time = (last_slot_ + 1) * kSlotDuration;
@@ -97,6 +99,15 @@ class RobotHost final : private ArmNetwork::Receiver {
         arm.handle_timeout();
       }
     }
+  }
+
+  Result<> check_assignments() {
+    for (HostedArm& arm : arms_) {
+      if (const std::string& task_id = arm.get_real_task_id(); !task_id.empty()) {
+        return check_simulated_task(task_id);
+      }
+    }
+    return {};
   }
 
   // After a stall each arm runs only its newest tick.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sim/scenario/simulated_tasks.h"
+
 namespace fleetbrain::sim {
 
 std::vector<RobotLocation> list_robots(const Scenario& scenario) {
@@ -51,7 +53,7 @@ bool has_limited_airtime(const Scenario& scenario) {
 }
 
 std::string get_task_id_prefix(const TaskSettings& tasks) {
-  return tasks.run_id == 0 ? "task-" : "task-" + std::to_string(tasks.run_id) + "-";
+  return tasks.run_id == 0 ? "task-" : kSimulatedTaskIdPrefix + std::to_string(tasks.run_id) + "-";
 }
 
 bool requires_virtual_time(const Fault& fault) { return fault.kind >= FaultKind::kDiskSlow; }
