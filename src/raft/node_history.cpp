@@ -4,6 +4,7 @@
 
 #include "raft/configuration.h"
 #include "raft/history_conflict.h"
+#include "raft/incarnation_vector.h"
 #include "raft/node_implementation.h"
 
 namespace fleetbrain::raft {
@@ -46,17 +47,27 @@ bool Node::Implementation::accept_other_generation(BrainTime now, const Message&
     advance_term(now, message.term());
     return true;
   }
-  if (recovery) {
+  // A delayed message can outlive its generation's quorum, and can make a remaining follower report
+  // a leader. Only an answer from the leader itself shows that the generation still runs.
+  const proto::RaftHistoryAnswer& answer = message.history_answer();
+  const bool is_fresh = answer.incarnation() == state.get_incarnation(state.get_id());
+  const bool is_from_version_1 = !message.has_configuration();
+  const bool is_leader_confirmed = is_from_version_1 || (is_fresh && answer.is_from_leader());
+  if (recovery && is_fresh) {
     recovery->record_other_generation(message);
   }
-  if (must_yield_to_generation(now, message)) {
+  const bool must_yield = must_yield_to_generation(now, message);
+  if (must_yield && (is_leader_confirmed || !has_sender_a_leader(message))) {
     replacement_state.emplace();
     step_down(now);
-    return false;
-  }
-  // Of two members with a leader, only the one with precedence gets here, so this cannot loop.
-  if (message.body_case() != Message::BODY_NOT_SET || (state.has_leader && message.has_leader())) {
-    state.send_message(state.make_message(MemberId{message.sender_id()}));
+  } else if (!message.has_history_answer() || answer.requests_answer()) {
+    const MemberId sender_id{message.sender_id()};
+    Message reply = state.make_message(sender_id);
+    proto::RaftHistoryAnswer& own_answer = *reply.mutable_history_answer();
+    own_answer.set_incarnation(find_incarnation(message.incarnations(), sender_id));
+    own_answer.set_is_from_leader(leader.has_value());
+    own_answer.set_requests_answer(must_yield && !message.has_history_answer());
+    state.send_message(std::move(reply));
   }
   return false;
 }
@@ -77,7 +88,7 @@ bool Node::Implementation::must_yield_to_generation(BrainTime now, const Message
   const bool has_never_had_leader =
       state.log.get_last_position().term <= get_first_term(own_claim.generation);
   if (!has_sender_a_leader(message)) {
-    return has_never_had_leader && recovery && recovery->has_majority_in_other_generations();
+    return recovery && recovery->has_majority_in_other_generations();
   }
   const QuorumClaim sender_claim{get_generation(message.term()),
                                  message.has_quorum_start_time_s()

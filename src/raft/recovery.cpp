@@ -85,11 +85,18 @@ void Recovery::record_other_generation(const Message& message) {
 }
 
 bool Recovery::has_majority_in_other_generations() const {
-  return has_majority(state_.log.get_configuration(), [this](MemberId member_id) {
+  const std::uint32_t generation = get_generation(state_.get_term());
+  const bool has_had_leader = state_.log.get_last_position().term > get_first_term(generation);
+  const auto is_in_other_generation = [&](MemberId member_id) {
     const auto other = other_generations_.find(member_id);
     return other != other_generations_.end() && !other->second.is_unused_restore &&
-           !answers_.contains(member_id);
-  });
+           !answers_.contains(member_id) &&
+           (!has_had_leader || other->second.generation > generation);
+  };
+  // The voters on an old disk can have been replaced since.
+  return has_majority(state_.log.get_configuration(), is_in_other_generation) ||
+         2 * std::ranges::count_if(state_.seed_members, is_in_other_generation) >
+             std::ssize(state_.seed_members);
 }
 
 RecoveryScope Recovery::get_scope() const {
