@@ -163,7 +163,21 @@ Result<> change_members(ApiHandler& api, const RouteRequest& request, HttpCallba
   proto::LedgerRequest call = make_site_request(request);
   RETURN_IF_ERROR(read_members(
       api, request, *call.mutable_admin_request()->mutable_change_members()->mutable_members()));
-  api.call_ledger(request.now, std::move(call), std::move(callback), render_accepted_change);
+  proto::LedgerRequest read = make_site_request(request);
+  *read.mutable_admin_request() = make_status_request();
+  api.get_ledger().submit_request(
+      request.now, std::move(read), kLedgerTimeout,
+      [&api, call, callback = std::move(callback)](BrainTime now,
+                                                   const proto::LedgerResponse& current) mutable {
+        if (!is_ok(current)) {
+          return callback(now, make_problem_response(current));
+        }
+        const proto::ReplicaReport& report = current.admin_reply().report();
+        auto& change = *call.mutable_admin_request()->mutable_change_members();
+        *change.mutable_expected_target_members() = report.target_members();
+        change.set_expected_voter_change_count(report.voter_change_count());
+        api.call_ledger(now, std::move(call), std::move(callback), render_accepted_change);
+      });
   return {};
 }
 

@@ -24,6 +24,7 @@ void encode_report(const NodeContext& context, const ReplicaStatus& status,
     report.add_target_members(member_id.value);
   }
   report.set_is_changing_members(status.is_changing_members);
+  report.set_voter_change_count(status.voter_change_count);
   report.set_term(status.term);
   report.set_generation(raft::get_generation(status.term));
   report.set_last_index(status.last_index);
@@ -44,6 +45,15 @@ Result<> change_members(BrainTime now, const NodeContext& context, Replica& repl
     RETURN_IF_ERROR(
         context.peer_versions.check_support(now, BrainId{member_id}, replica.get_ledger_version()));
     member_ids.push_back(BrainId{member_id});
+  }
+  const ReplicaStatus status = replica.get_status(now);
+  const bool is_expected =
+      request.expected_voter_change_count() == status.voter_change_count &&
+      std::ranges::equal(status.target_members, request.expected_target_members(), {},
+                         &BrainId::value);
+  if (!is_expected && !request.expected_target_members().empty() &&
+      !std::ranges::is_permutation(status.target_members, member_ids)) {
+    return Error{"the members changed while the request was in flight; send it again"};
   }
   return replica.modify_raft().change_membership(now, member_ids);
 }

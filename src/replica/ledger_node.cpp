@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "ledger/responses.h"
+#include "raft/configuration.h"
 #include "replica/admin_requests.h"
 #include "replica/replica_supervisor.h"
 #include "replica/router.h"
@@ -18,7 +19,7 @@ constexpr Duration kLocalRequestTimeout = 1s;
 constexpr Duration kMaxAdmissionDelay = 400ms;
 
 // A leader replicates only to members. Without a leader, a recovery can need the answer of a new
-// voter that has lost its disk and is not yet in site.replicas.
+// member that has no store and is not yet in site.replicas.
 bool addresses_member(const raft::Message& message, const SiteConfig& site) {
   if (message.has_append_request()) {
     return message.group_id() == site.group_id;
@@ -26,7 +27,8 @@ bool addresses_member(const raft::Message& message, const SiteConfig& site) {
   // See raft::MemberState::make_message for the inverted group_id.
   return message.has_recovery_request() &&
          (message.group_id() == site.group_id || message.group_id() == ~site.group_id) &&
-         std::ranges::count(message.configuration().voters(), message.receiver_id()) > 0;
+         std::ranges::count(raft::get_members(message.configuration()),
+                            BrainId{message.receiver_id()}) > 0;
 }
 
 }  // namespace
@@ -218,6 +220,14 @@ class LedgerNode::Implementation {
   void handle_replica_item(BrainTime now, BrainId sender_id, const SiteConfig& site,
                            proto::PeerItem& item) {
     ReplicaSupervisor* supervisor = find_supervisor(site.id);
+    // After its replica closes, this brain may be the only one that the configuration lists.
+    if (item.raft_message().has_removal_notice()) {
+      proto::LeaderInfo info;
+      info.set_term(item.raft_message().term());
+      *info.mutable_members() = item.raft_message().configuration().voters();
+      info.set_leader_id(sender_id.value);
+      router_.handle_leader_info(now, sender_id, site.id, info);
+    }
     if (supervisor == nullptr && addresses_member(item.raft_message(), site)) {
       supervisor = &start_replica(now, site);
     }

@@ -133,6 +133,7 @@ ReplicaStatus Replica::get_status(BrainTime now) const {
           .members = to_brain_ids(status.configuration.voters()),
           .target_members = to_brain_ids(status.configuration.target_voters()),
           .is_changing_members = status.is_changing_membership,
+          .voter_change_count = status.configuration.voter_change_count(),
           .term = status.term,
           .last_index = status.last_position.index,
           .commit_index = status.commit_index,
