@@ -39,9 +39,7 @@ TEST(FuzzerTest, ACrashOrAnEndlessLoopFailsOnlyItsOwnSeed) {
 }
 
 TEST(FuzzerTest, GeneratedScenariosAreValidFilesAndCoverEveryFaultKind) {
-  std::set<FaultKind> kinds{FaultKind::kReplicaRestore, FaultKind::kMemberChange,
-                            FaultKind::kLedgerRestore, FaultKind::kForcedRecovery,
-                            FaultKind::kRobotRevoke};  // Not drawn.
+  std::set<FaultKind> kinds;
   for (std::uint64_t seed = 0; seed < 200; ++seed) {
     const std::string text = render_scenario(generate_scenario(seed));
     const Result<Scenario> scenario = parse_scenario(text, "fuzz.toml");

@@ -21,7 +21,37 @@ Fault& add_fault(ScenarioDraft& draft, FaultKind kind) {
   return scenario.faults.emplace_back(fault);
 }
 
+Duration draw_outage(ScenarioDraft& draft) {
+  return draft.draw_milliseconds(1, draft.draw_choice({30, 1500, 4000}));
+}
+
+void draw_member_change(ScenarioDraft& draft) {
+  const BrainSettings& brains = draft.get_scenario().brains;
+  const std::uint32_t count =
+      draft.draw_choice({brains.replica_count, draft.draw_integer(1, brains.count)});
+  add_fault(draft, kMemberChange).count = count;
+}
+
 void draw_backup(ScenarioDraft& draft) { add_fault(draft, kLedgerBackup); }
+
+// One backup is restored once or twice.
+void draw_restores(ScenarioDraft& draft) {
+  const Fault backup = add_fault(draft, kLedgerBackup);
+  for (int count = draft.draw_choice({1, 1, 2}); count > 0; --count) {
+    Fault& restore =
+        add_fault(draft, draft.draw_choice({kLedgerRestore, kLedgerRestore, kReplicaRestore}));
+    restore.site = backup.site;
+    restore.at =
+        std::min(backup.at + draft.draw_milliseconds(0, 6000), draft.get_scenario().duration);
+    restore.duration = draw_outage(draft);
+  }
+}
+
+void draw_forced_recovery(ScenarioDraft& draft) {
+  Fault& fault = add_fault(draft, kForcedRecovery);
+  fault.count = draft.draw_integer(1, std::max(1U, draft.get_scenario().brains.replica_count / 2));
+  fault.duration = draw_outage(draft);
+}
 
 // A long permit that a silent robot holds is followed by a short one under another leader.
 void draw_config_change(ScenarioDraft& draft) {
@@ -38,6 +68,14 @@ void draw_config_change(ScenarioDraft& draft) {
   }
   Fault& outage = add_fault(draft, kApOutage);
   outage.duration = draft.draw_milliseconds(1000, 15'000);
+}
+
+void draw_revocation(ScenarioDraft& draft) {
+  Fault& fault = add_fault(draft, kRobotRevoke);
+  fault.duration = draft.draw_milliseconds(1, draft.draw_choice({400, 4000, 15'000}));
+  if (!plan_fault_robots(draft.get_scenario())) {
+    draft.get_scenario().faults.pop_back();
+  }
 }
 
 // An outdated brain cannot join or restore a ledger of a newer version, so each one is upgraded.
@@ -64,7 +102,8 @@ void draw_operator_faults(ScenarioDraft& draft) {
     return;
   }
   draft.get_scenario().virtual_time.resolves_doubts = draft.draw_bernoulli(0.7);
-  for (const auto draw_fault : {draw_backup, draw_config_change}) {
+  for (const auto draw_fault : {draw_member_change, draw_member_change, draw_backup, draw_restores,
+                                draw_forced_recovery, draw_config_change, draw_revocation}) {
     const int count = draft.draw_bernoulli(0.25) ? draft.draw_choice({1, 1, 2, 3}) : 0;
     for (int index = 0; index < count; ++index) {
       draw_fault(draft);
