@@ -22,6 +22,11 @@ struct RuntimeOptions {
   std::function<void(std::vector<Tensor>& tensors)> capture_observation;
   // Optional. Must outlive the runtime.
   Fallback* fallback = nullptr;
+  // Optional, in place of capture_observation. The tensors' data should total at most
+  // `byte_budget`, which is between RobotOptions::min_observation_bytes and
+  // RobotOptions::observation_bytes.
+  std::function<void(std::vector<Tensor>& tensors, std::size_t byte_budget)>
+      capture_sized_observation;
 };
 
 // Connects one arm's control loop to a fleetbrain cluster. The network and the disk are served by
@@ -66,6 +71,8 @@ class RobotRuntime {
   void notify_scene_change() noexcept;
   // True by default. It does not affect a task that is already assigned.
   void set_accepting_tasks(bool is_accepting) noexcept;
+  // Overrides the activity that the robot reports, until a call with ActivityMode::kAutomatic.
+  void set_activity_mode(ActivityMode mode) noexcept;
 
   // Any thread but the tick thread, because it locks and allocates.
   [[nodiscard]] RobotStatus get_status() const;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string>
 #include <vector>
@@ -27,6 +28,10 @@ struct RobotOptions {
   double min_approach_opening = 0.5;
   // Marks a simulated arm, whose boot the ledger refuses if a real robot has had its number.
   bool is_simulated = false;
+  // The nominal size of an observation's tensor data, which no byte budget exceeds; 0 if unknown.
+  std::size_t observation_bytes = 0;
+  // The lowest byte budget. If absent, the budget is always observation_bytes.
+  std::optional<std::size_t> min_observation_bytes;
 };
 
 Result<> validate_robot_options(const RobotOptions& options);
@@ -80,6 +85,11 @@ enum class PickOutcome : std::uint8_t {
   kFailed,   // Nothing was moved.
   kUnknown,  // The item may have moved; an operator decides.
 };
+
+// A robot is active while it holds a task or its commanded motion is not at rest.
+enum class Activity : std::uint8_t { kIdle, kActive };
+
+enum class ActivityMode : std::uint8_t { kAutomatic, kForceIdle, kForceActive };
 
 enum class CommandSource : std::uint8_t { kChunk, kFallback };
 
@@ -145,6 +155,8 @@ struct RobotStatus {
   BrainId standby_id;
   Duration delay{};  // From an observation to the start of its chunk.
   Duration period{};
+  Activity activity = Activity::kIdle;
+  std::size_t observation_budget_bytes = 0;  // For the next request; 0 for no budget.
   std::uint64_t tick_count = 0;
   std::uint64_t fallback_tick_count = 0;
   std::size_t unsaved_outcome_count = 0;

@@ -45,6 +45,13 @@ void bind_enumerations(py::module_& module) {
       .value("PICKED", PickOutcome::kPicked)
       .value("FAILED", PickOutcome::kFailed)
       .value("UNKNOWN", PickOutcome::kUnknown);
+  py::enum_<Activity>(module, "Activity")
+      .value("IDLE", Activity::kIdle)
+      .value("ACTIVE", Activity::kActive);
+  py::enum_<ActivityMode>(module, "ActivityMode")
+      .value("AUTOMATIC", ActivityMode::kAutomatic)
+      .value("FORCE_IDLE", ActivityMode::kForceIdle)
+      .value("FORCE_ACTIVE", ActivityMode::kForceActive);
   py::enum_<SessionState>(module, "SessionState")
       .value("BOOTING", SessionState::kBooting)
       .value("STARTING", SessionState::kStarting)
@@ -128,6 +135,7 @@ void bind_status(py::module_& module) {
       .def_property_readonly("standby_id", [](Status status) { return status.standby_id.value; })
       .def_property_readonly("delay_s", [](Status status) { return to_seconds(status.delay); })
       .def_property_readonly("period_s", [](Status status) { return to_seconds(status.period); })
+      .def_readonly("activity", &RobotStatus::activity)
       .def_readonly("tick_count", &RobotStatus::tick_count)
       .def_readonly("fallback_tick_count", &RobotStatus::fallback_tick_count)
       .def_readonly("unsaved_outcome_count", &RobotStatus::unsaved_outcome_count)
@@ -178,6 +186,7 @@ void bind_runtime(py::module_& module) {
       .def("notify_scene_change", forward_method(&RobotRuntime::notify_scene_change))
       .def("set_accepting_tasks", forward_method(&RobotRuntime::set_accepting_tasks),
            "is_accepting"_a)
+      .def("set_activity_mode", forward_method(&RobotRuntime::set_activity_mode), "mode"_a)
       .def("get_status", [](PythonRuntime& self) { return self.get_runtime().get_status(); })
       .def("close", &PythonRuntime::close_runtime)
       .def("__enter__", [](py::object self) { return self; })

@@ -52,6 +52,17 @@ class PickOutcome(_Enumeration):
     UNKNOWN: ClassVar["PickOutcome"]
 
 
+class Activity(_Enumeration):
+    IDLE: ClassVar["Activity"]
+    ACTIVE: ClassVar["Activity"]
+
+
+class ActivityMode(_Enumeration):
+    AUTOMATIC: ClassVar["ActivityMode"]
+    FORCE_IDLE: ClassVar["ActivityMode"]
+    FORCE_ACTIVE: ClassVar["ActivityMode"]
+
+
 class SessionState(_Enumeration):
     BOOTING: ClassVar["SessionState"]
     STARTING: ClassVar["SessionState"]
@@ -132,6 +143,7 @@ class Status:
     tick_count: Final[int]
     fallback_tick_count: Final[int]
     unsaved_outcome_count: Final[int]
+    activity: Final[Activity]
     has_journal_failed: Final[bool]
     counters: Final[Counters]
 
@@ -176,6 +188,7 @@ class RobotRuntime:
     def settle_attempt(self, outcome: PickOutcome) -> bool: ...
     def notify_scene_change(self) -> None: ...
     def set_accepting_tasks(self, is_accepting: bool) -> None: ...
+    def set_activity_mode(self, mode: ActivityMode) -> None: ...
     def get_status(self) -> Status: ...
 
     def close(self) -> None:

@@ -57,6 +57,7 @@ std::string describe_refusal(const proto::GoLocal& message,
 
 ChunkSession::ChunkSession(const SessionContext& context, double phase_fraction)
     : context_(context),
+      demand_(context.options, context.shared, context.attempts),
       pacer_(from_seconds(1 / context.options.rate_hz),
              from_seconds(phase_fraction / context.options.rate_hz)),
       delay_estimator_(pacer_.get_period(), context.options.horizon),
@@ -118,6 +119,7 @@ void ChunkSession::send_request(RobotTime now) {
     return;
   }
   request_error_.clear();
+  demand_.observe_motion(snapshot);
   if (is_request_fragmented_ && context_.leases.get_detector().is_owner_silent()) {
     return;
   }
@@ -173,6 +175,7 @@ Result<> ChunkSession::encode_request(ChunkHeader& header, const MotionSnapshot&
   request.set_horizon_ns(context_.options.horizon.count());
   request.set_scene_version(header.scene_version);
   request.set_joint_fingerprint(joint_fingerprint_);
+  request.set_activity(demand_.encode_activity());
   request.set_coverage_ns(std::max(coverage_end_ - now, Duration{}).count());
   request.set_round_trip_ns(delay_estimator_.choose_round_trip(header.start_time - now).count());
   request.set_is_orphan(is_orphan_);
@@ -196,7 +199,8 @@ Result<> ChunkSession::encode_request(ChunkHeader& header, const MotionSnapshot&
   predictor_.predict_motion(snapshot, header, *request.mutable_committed_motion());
   context_.attempts.fill_chunk_request(request);
   request.clear_tensors();
-  RETURN_IF_ERROR(context_.environment.capture_observation(now, *request.mutable_tensors()));
+  RETURN_IF_ERROR(context_.environment.capture_observation(now, demand_.get_observation_budget(),
+                                                           *request.mutable_tensors()));
   const SensorFrame frame = context_.environment.get_oldest_frame();
   if (frame.capture_time >= now) {
     return {};

@@ -5,6 +5,7 @@
 
 #include "robot/attempt_tracker.h"
 #include "robot/delay_estimator.h"
+#include "robot/demand_tracker.h"
 #include "robot/lease_keeper.h"
 #include "robot/motion_predictor.h"
 #include "robot/request_pacer.h"
@@ -41,6 +42,7 @@ class ChunkSession {
   // Empty unless the cause still applies in `state`.
   [[nodiscard]] std::string get_refusal(SessionState state) const;
   [[nodiscard]] const DelayEstimator& get_delay_estimator() const { return delay_estimator_; }
+  [[nodiscard]] const DemandTracker& get_demand() const { return demand_; }
   [[nodiscard]] Duration get_period() const { return pacer_.get_period(); }
   // True when the boot's 32-bit counter of sequences is nearly exhausted.
   [[nodiscard]] bool needs_new_boot() const;
@@ -73,6 +75,7 @@ class ChunkSession {
   [[nodiscard]] bool is_coverage_short(RobotTime now) const;
 
   SessionContext context_;
+  DemandTracker demand_;
   RequestPacer pacer_;
   DelayEstimator delay_estimator_;
   MotionPredictor predictor_;

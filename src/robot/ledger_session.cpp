@@ -271,6 +271,7 @@ void LedgerSession::encode_sync_request(RobotTime now, proto::SyncRequest& reque
   request.set_accepts_task(reported_state_.accepts_task);
   request.set_is_periodic(is_next_call_periodic_ &&
                           reported_state_.session_state == SessionState::kCloud);
+  request.set_activity(chunks_.get_demand().encode_activity());
   request.set_access_point(context_.options.access_point);
   context_.attempts.fill_sync_request(now, request);
   if (request.has_current_attempt()) {

@@ -149,6 +149,13 @@ void RobotCore::set_accepting_tasks(bool is_accepting) noexcept {
   implementation_->shared.raise_event();
 }
 
+void RobotCore::set_activity_mode(ActivityMode mode) noexcept {
+  SharedState& shared = implementation_->shared;
+  if (shared.activity_mode.exchange(mode, std::memory_order_relaxed) != mode) {
+    shared.raise_event();
+  }
+}
+
 bool RobotCore::has_pending_events() const noexcept {
   return implementation_->shared.has_pending_events.load(std::memory_order_relaxed);
 }
@@ -224,6 +231,8 @@ RobotStatus RobotCore::get_session_status(RobotTime now) const {
       .standby_id = get_brain_id(core.leases.get_standby_grant()),
       .delay = core.chunks.get_delay_estimator().get_delay(),
       .period = core.chunks.get_period(),
+      .activity = core.chunks.get_demand().get_activity(),
+      .observation_budget_bytes = core.chunks.get_demand().get_observation_budget(),
       .unsaved_outcome_count = core.journal.get_unsaved_outcomes().size(),
       .has_journal_failed = core.journal.has_failed(),
       .counters = core.counters,

@@ -43,6 +43,7 @@ class RobotCore {
   // Returns the new scene version, which requests carry from then on. The first version is 0.
   std::uint64_t notify_scene_change() noexcept;
   void set_accepting_tasks(bool is_accepting) noexcept;
+  void set_activity_mode(ActivityMode mode) noexcept;
   // True if a function above has left work for the session half: call handle_timeout soon.
   [[nodiscard]] bool has_pending_events() const noexcept;
   // Completes a result of get_session_status with the tick half's current counters and stop cause.

@@ -28,9 +28,11 @@ class RobotEnvironment : public DatagramSink {
   virtual void write_journal(JournalWriteMode mode, std::string_view bytes) = 0;
 
   // Adds the sensor data for a request that is about to be sent. `tensors` is empty on entry; its
-  // Add() reuses the memory of earlier requests. An Error skips the request.
+  // Add() reuses the memory of earlier requests. An Error skips the request. The data should total
+  // at most `byte_budget`, unless that is 0.
   virtual Result<> capture_observation(
-      RobotTime /*now*/, google::protobuf::RepeatedPtrField<proto::Tensor>& /*tensors*/) {
+      RobotTime /*now*/, std::size_t /*byte_budget*/,
+      google::protobuf::RepeatedPtrField<proto::Tensor>& /*tensors*/) {
     return {};
   }
   // The oldest data that the newest capture_observation has added.

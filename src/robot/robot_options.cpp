@@ -80,6 +80,12 @@ Result<> validate_robot_options(const RobotOptions& options) {
     return Error{"min_approach_opening=" + std::to_string(options.min_approach_opening) +
                  ", expected a fraction from 0 to 1"};
   }
+  if (const std::size_t min_bytes = options.min_observation_bytes.value_or(0);
+      min_bytes > options.observation_bytes) {
+    return Error{
+        "min_observation_bytes=" + std::to_string(min_bytes) +
+        ", expected at most observation_bytes=" + std::to_string(options.observation_bytes)};
+  }
   if (options.access_point.size() > kMaxAccessPointBytes) {
     return Error{"access_point has " + std::to_string(options.access_point.size()) +
                  " bytes, expected at most " + std::to_string(kMaxAccessPointBytes)};

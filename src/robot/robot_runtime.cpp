@@ -138,13 +138,17 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
     });
   }
 
-  Result<> capture_observation(RobotTime /*now*/,
+  Result<> capture_observation(RobotTime /*now*/, std::size_t byte_budget,
                                google::protobuf::RepeatedPtrField<proto::Tensor>& output) override {
-    if (!options_.capture_observation) {
+    if (!options_.capture_observation && !options_.capture_sized_observation) {
       return {};
     }
     try {
-      options_.capture_observation(tensors_);
+      if (options_.capture_sized_observation) {
+        options_.capture_sized_observation(tensors_, byte_budget);
+      } else {
+        options_.capture_observation(tensors_);
+      }
     } catch (const std::exception& exception) {
       return Error{std::string("capture_observation failed: ") + exception.what()};
     }
@@ -242,6 +246,10 @@ void RobotRuntime::notify_scene_change() noexcept {
 
 void RobotRuntime::set_accepting_tasks(bool is_accepting) noexcept {
   implementation_->get_core().set_accepting_tasks(is_accepting);
+}
+
+void RobotRuntime::set_activity_mode(ActivityMode mode) noexcept {
+  implementation_->get_core().set_activity_mode(mode);
 }
 
 RobotStatus RobotRuntime::get_status() const { return implementation_->get_status(); }

@@ -187,7 +187,8 @@ void PickWorld::write_journal(JournalWriteMode mode, std::string_view bytes) {
 }
 
 Result<> PickWorld::capture_observation(
-    RobotTime /*now*/, google::protobuf::RepeatedPtrField<proto::Tensor>& tensors) {
+    RobotTime /*now*/, std::size_t /*byte_budget*/,
+    google::protobuf::RepeatedPtrField<proto::Tensor>& tensors) {
   Tensor tensor;
   toy_arm::encode_scene(cell_.get_scene(), tensor);
   encode_tensor(tensor, *tensors.Add());

@@ -61,7 +61,7 @@ class PickWorld : private RobotEnvironment {
 
   void send_datagram(const Endpoint& destination, std::string_view packet) override;
   void write_journal(JournalWriteMode mode, std::string_view bytes) override;
-  Result<> capture_observation(RobotTime now,
+  Result<> capture_observation(RobotTime now, std::size_t byte_budget,
                                google::protobuf::RepeatedPtrField<proto::Tensor>& tensors) override;
   void observe_uplink(RobotTime now, const Endpoint& destination,
                       const proto::UplinkMessage& message) override;

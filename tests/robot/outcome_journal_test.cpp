@@ -65,7 +65,7 @@ class OutcomeJournalTest : public testing::Test, private RobotEnvironment {
 
  private:
   void send_datagram(const Endpoint&, std::string_view) override {}
-  Result<> capture_observation(RobotTime,
+  Result<> capture_observation(RobotTime, std::size_t,
                                google::protobuf::RepeatedPtrField<proto::Tensor>&) override {
     return {};
   }

@@ -138,7 +138,8 @@ void ScriptedCluster::write_journal(JournalWriteMode mode, std::string_view byte
 }
 
 Result<> ScriptedCluster::capture_observation(
-    RobotTime /*now*/, google::protobuf::RepeatedPtrField<proto::Tensor>& tensors) {
+    RobotTime /*now*/, std::size_t /*byte_budget*/,
+    google::protobuf::RepeatedPtrField<proto::Tensor>& tensors) {
   tensors.Add()->set_data(std::string(observation_bytes, 'x'));
   return {};
 }

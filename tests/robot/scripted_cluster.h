@@ -115,7 +115,7 @@ class ScriptedCluster final : private RobotEnvironment {
     uplink_bytes += packet.size();
   }
   void write_journal(JournalWriteMode mode, std::string_view bytes) override;
-  Result<> capture_observation(RobotTime now,
+  Result<> capture_observation(RobotTime now, std::size_t byte_budget,
                                google::protobuf::RepeatedPtrField<proto::Tensor>& tensors) override;
   [[nodiscard]] SensorFrame get_oldest_frame() const override { return {"camera", capture_time}; }
   void observe_uplink(RobotTime now, const Endpoint& destination,

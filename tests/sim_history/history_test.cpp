@@ -16,7 +16,7 @@ namespace {
 using testing::HasSubstr;
 
 const std::vector<Event> kEvents = {
-    RequestEvent{-1ns, 9, ~std::uint64_t{0}, 2, 3, 60ms, 4},
+    RequestEvent{-1ns, 9, ~std::uint64_t{0}, 2, 3, 60ms, 4, 256},
     MotionEvent{1ns, 9, Transition::kFallbackEntry, 0.5, 1.25},
     FeedPageEvent{2ns, 1, 3ns, 0, {{1, "a\"\n", 2, 3}, {2, "b", 1, 0}}, true},
     SubmitEvent{1ns, 1, 3ns, "a", -1, SubmitResult::kCreated}, FaultStartEvent{5ns, 0, {1, 2}, {}}};
@@ -62,7 +62,7 @@ TEST_F(HistoryFileTest, ExportsEveryFieldType) {
       R"({"position":2,"task_id":"b","attempt":1,"robot_id":0}],"is_final":true})"
       "\n"
       R"({"type":"request","time_ns":-1,"robot":9,"sequence":18446744073709551615,"epoch":2,)"
-      R"("brain":3,"delay_ns":60000000,"scene_version":4})"
+      R"("brain":3,"delay_ns":60000000,"scene_version":4,"observation_bytes":256})"
       "\n"
       R"({"type":"motion","time_ns":1,"robot":9,"transition":"fallback_entry",)"
       R"("position_jump_ratio":0.5,"acceleration_ratio":1.25})"
@@ -93,9 +93,9 @@ TEST_F(HistoryFileTest, RefusesCorruptBlockAndOtherVersion) {
   bytes[35] ^= 1;
   ASSERT_TRUE(replace_file(path, bytes));
   EXPECT_THAT(export_files(), HasSubstr("a.events: corrupt block at offset 20"));
-  bytes[7] = '2';
+  bytes[7] = '3';
   ASSERT_TRUE(replace_file(path, bytes));
-  EXPECT_THAT(export_files(), HasSubstr("the signature is not FBHIST01"));
+  EXPECT_THAT(export_files(), HasSubstr("the signature is not FBHIST02"));
 }
 
 TEST_F(HistoryFileTest, RefusesSecondWriterWithTheSameName) {

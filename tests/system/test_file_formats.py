@@ -43,3 +43,4 @@ def test_history_is_checked(directory: Path, tmp_path: Path) -> None:
                    check=True)
     report = json.loads((tmp_path / "report.json").read_text())
     assert (report["picks_physical"], report["picks_saved"]) == (1, 1)
+    assert ("active_fraction" in report) == (directory.name != "files_1")

@@ -37,9 +37,13 @@ void record_uplink(const proto::UplinkMessage& message, const RobotClock& clock,
   const RobotTime observation_time{Duration{request.observation_time_ns()}};
   const Duration time = clock.to_run_time(observation_time);
   const Duration start_time = clock.to_run_time(observation_time + Duration{request.delay_ns()});
+  std::uint32_t observation_bytes = 0;
+  for (const proto::Tensor& tensor : request.tensors()) {
+    observation_bytes += static_cast<std::uint32_t>(tensor.data().size());
+  }
   history.record_event(RequestEvent{time, robot, request.sequence(), request.grant().epoch(),
                                     request.grant().brain_id(), start_time - time,
-                                    request.scene_version()});
+                                    request.scene_version(), observation_bytes});
 }
 
 void record_downlink(const proto::DownlinkMessage& message, Duration now, std::uint32_t robot,

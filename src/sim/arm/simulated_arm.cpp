@@ -29,7 +29,9 @@ std::shared_ptr<const RobotOptions> make_robot_options(const Scenario& scenario,
                    .rate_hz = scenario.control.rate_hz,
                    .horizon = scenario.control.horizon,
                    .access_point = "ap" + std::to_string(access_point),
-                   .is_simulated = true});
+                   .is_simulated = true,
+                   .observation_bytes = scenario.control.observation_bytes,
+                   .min_observation_bytes = scenario.control.min_observation_bytes});
 }
 
 SimulatedArm::SimulatedArm(const ArmContext& context, std::uint32_t robot,
@@ -69,6 +71,7 @@ void SimulatedArm::power_off(Duration now) {
   tick_recorder_.flush_run();
   next_motion_flush_time_ = now;
   flush_traffic(now);
+  record_activity(now, nullptr);
   context_.history.record_event(PowerOffEvent{now, robot_});
   cell_.stop_joints();
   epoch_ = unadopted_epoch_ = {};
@@ -97,6 +100,8 @@ bool SimulatedArm::run_tick(Duration scheduled_time, Duration now) {
   unadopted_epoch_ = output.epoch < unadopted_epoch_ ? unadopted_epoch_ : Epoch{};
   cell_.set_command(output.command);
   handle_cell_event(now, event);
+  const bool has_pick_ended = event != WorkCell::Event::kNone && event != WorkCell::Event::kGrasp;
+  record_activity(now, has_pick_ended ? nullptr : output.task);
   if (std::exchange(is_first_tick_, false)) {
     resume_pick(output);
   } else if (event == WorkCell::Event::kNone && output.task != nullptr) {
@@ -166,7 +171,8 @@ void SimulatedArm::write_journal(JournalWriteMode mode, std::string_view bytes) 
 }
 
 Result<> SimulatedArm::capture_observation(
-    RobotTime /*now*/, google::protobuf::RepeatedPtrField<proto::Tensor>& tensors) {
+    RobotTime /*now*/, std::size_t byte_budget,
+    google::protobuf::RepeatedPtrField<proto::Tensor>& tensors) {
   thread_local Tensor scene_tensor;
   toy_arm::encode_scene(cell_.get_scene(), scene_tensor);
   encode_tensor(scene_tensor, *tensors.Add());
@@ -175,11 +181,10 @@ Result<> SimulatedArm::capture_observation(
     effect.mutable_name()->assign(kInputEffectTensorName);
     effect.mutable_data()->assign(1, static_cast<char>(*input_effect_));
   }
-  const std::size_t observation_bytes = context_.scenario.control.observation_bytes;
-  if (observation_bytes > scene_tensor.data.size()) {
+  if (byte_budget > scene_tensor.data.size()) {
     proto::Tensor& image = *tensors.Add();
     image.mutable_name()->assign("image");
-    image.mutable_data()->resize(observation_bytes - scene_tensor.data.size());
+    image.mutable_data()->resize(byte_budget - scene_tensor.data.size());
   }
   return {};
 }
@@ -289,6 +294,14 @@ void SimulatedArm::record_pick_step(Duration now, PickStep step) {
   const RobotTask& task = cell_.get_item_task();
   context_.history.record_event(
       PickEvent{now, location_.site, location_.robot_id, task.id, task.attempt, step});
+}
+
+void SimulatedArm::record_activity(Duration now, const RobotTask* task) {
+  const std::string_view task_id = task != nullptr ? task->id : std::string_view();
+  if (task_id != active_task_id_) {
+    active_task_id_ = task_id;
+    context_.history.record_event(ActivityEvent{now, robot_, active_task_id_});
+  }
 }
 
 void SimulatedArm::flush_traffic(Duration now) {

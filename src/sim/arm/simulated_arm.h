@@ -94,7 +94,7 @@ class SimulatedArm final : private RobotEnvironment {
  private:
   void send_datagram(const Endpoint& destination, std::string_view packet) override;
   void write_journal(JournalWriteMode mode, std::string_view bytes) override;
-  Result<> capture_observation(RobotTime now,
+  Result<> capture_observation(RobotTime now, std::size_t byte_budget,
                                google::protobuf::RepeatedPtrField<proto::Tensor>& tensors) override;
   void observe_uplink(RobotTime now, const Endpoint& destination,
                       const proto::UplinkMessage& message) override;
@@ -108,6 +108,8 @@ class SimulatedArm final : private RobotEnvironment {
   void advance_pick(const TickOutput& output);
   void handle_cell_event(Duration now, WorkCell::Event event);
   void record_pick_step(Duration now, PickStep step);
+  // `task` is nullptr for idle.
+  void record_activity(Duration now, const RobotTask* task);
   void flush_traffic(Duration now);
 
   // Read by every tick.
@@ -121,6 +123,7 @@ class SimulatedArm final : private RobotEnvironment {
   bool is_first_tick_ = false;       // Of this boot.
   bool has_session_update_ = false;  // The next tick can act on a boot or a sync reply.
   Epoch unadopted_epoch_;            // Of a chunk that has arrived and may yet start; 0 for none.
+  std::string active_task_id_;       // Of the newest ActivityEvent.
   TickRecorder tick_recorder_;
   TrafficEvent traffic_;
   MotionMonitor motion_monitor_;

@@ -10,6 +10,7 @@
 #include "sim/checker/report_builder.h"
 #include "sim/checker/robot_checks.h"
 #include "sim/checker/site_check.h"
+#include "sim/checker/task_wait.h"
 
 namespace fleetbrain::sim {
 namespace {
@@ -93,6 +94,7 @@ class ShardChecker {
     RETURN_IF_ERROR(hash);
     for (auto& [site, events] : sites) {
       check_site(context_, site, events, totals);
+      measure_task_waits(context_, events, totals);
     }
     return hash;
   }
@@ -135,8 +137,12 @@ void check_run(const RunContext& context, Totals& totals) {
 
 Result<Report> check_history(const Scenario& scenario, const HistorySource& history,
                              unsigned thread_count) {
-  const Result<RunContext> context = load_run_context(scenario, history);
+  Result<RunContext> context = load_run_context(scenario, history);
   RETURN_IF_ERROR(context);
+  Result<FleetActivity> activity = load_fleet_activity(history, thread_count);
+  RETURN_IF_ERROR(activity);
+  context->activity = *std::move(activity);
+  context->history_version = history.get_version();
   const Availability availability(*context);
   ShardChecker checker(*context, availability, history);
   std::vector<std::future<Result<Totals>>> workers;

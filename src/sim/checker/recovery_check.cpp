@@ -7,6 +7,7 @@ namespace fleetbrain::sim {
 namespace {
 
 constexpr Duration kRecoveryLimit = 2s;
+constexpr Duration kSuspensionSampleInterval = 50ms;
 
 // A maximal sequence of fallback ticks.
 struct FallbackPeriod {
@@ -70,6 +71,16 @@ class RecoveryCheck {
     }
     if (fallback_start) {
       check_period(boot, {{*fallback_start, boot.interval.end}, last_success});
+    }
+  }
+
+  void measure_suspension(const Boot& boot) {
+    const Interval interval = robot_.context.measured.intersect_with(boot.interval);
+    for (Duration time = interval.start + kSuspensionSampleInterval / 2; time < interval.end;
+         time += kSuspensionSampleInterval) {
+      ++totals_.fleet.p4_samples;
+      totals_.fleet.p4_suspended_samples +=
+          time >= clone_time_ || is_promise_suspended(boot, time) ? 1 : 0;
     }
   }
 
@@ -170,6 +181,7 @@ void check_recovery(const RobotHistory& robot, const Availability& availability,
   RecoveryCheck check(robot, availability, totals);
   for (const Boot& boot : robot.boots) {
     check.check_boot(boot);
+    check.measure_suspension(boot);
   }
   measure_cold_start(robot, totals);
 }

@@ -23,6 +23,28 @@ std::uint64_t count_excused_ticks(const Counters& counters) {
   return counters.link_ticks + counters.scene_ticks + counters.power_on_ticks;
 }
 
+// Outside access point outages, and without the ticks and chunks of `excluded`.
+double get_chunk_rate_hz(const Counters& sum, const Counters& excluded = {}) {
+  return get_ratio(
+      sum.chunks_run - sum.chunks_run_in_outage -
+          (excluded.chunks_run - excluded.chunks_run_in_outage),
+      to_robot_seconds(sum.ticks - sum.outage_ticks - (excluded.ticks - excluded.outage_ticks)));
+}
+
+void set_activity_metrics(const Counters& sum, const Totals& totals, ActivityMetrics& metrics) {
+  const auto& [active, plan_age, observation_bytes] = totals.active;
+  metrics.active_fraction = get_ratio(active.ticks, sum.ticks);
+  metrics.active_avoidable_fallback_ppm = get_ppm(active.avoidable_ticks, active);
+  metrics.active_fallback_ppm =
+      get_ppm(active.avoidable_ticks + count_excused_ticks(active), active);
+  metrics.active_chunk_rate_hz = get_chunk_rate_hz(active);
+  metrics.idle_chunk_rate_hz = get_chunk_rate_hz(sum, active);
+  metrics.active_plan_age_p99_ms = plan_age.get_quantile_ms(0.99);
+  metrics.active_observation_bytes_mean = observation_bytes.get_mean();
+  metrics.active_observation_bytes_p10 = observation_bytes.get_quantile(0.1);
+  metrics.task_wait_p99_ms = totals.task_wait.get_quantile_ms(0.99);
+}
+
 void set_tick_metrics(const Counters& sum, const Totals& totals, ReportMetrics& metrics) {
   metrics.tick_count = sum.ticks;
   metrics.avoidable_fallback_ppm = get_ppm(sum.avoidable_ticks, sum);
@@ -32,8 +54,7 @@ void set_tick_metrics(const Counters& sum, const Totals& totals, ReportMetrics& 
   metrics.power_on_fallback_ppm = get_ppm(sum.power_on_ticks, sum);
   metrics.mode_switches_per_robot_minute =
       get_ratio(sum.mode_switches * 60, to_robot_seconds(sum.ticks));
-  metrics.chunk_rate_hz = get_ratio(sum.chunks_run - sum.chunks_run_in_outage,
-                                    to_robot_seconds(sum.ticks - sum.outage_ticks));
+  metrics.chunk_rate_hz = get_chunk_rate_hz(sum);
   metrics.plan_age_p99_ms = totals.plan_age.get_quantile_ms(0.99);
   metrics.late_tick_fraction = get_ratio(sum.late_ticks, sum.ticks);
   metrics.owner_changes_per_robot = get_ratio(sum.adoptions, totals.fleet.robots);
@@ -41,6 +62,10 @@ void set_tick_metrics(const Counters& sum, const Totals& totals, ReportMetrics& 
   metrics.promised_recovery_max_ms = to_milliseconds(totals.max_promised_recovery);
   metrics.unexcused_fallback_max_ms = to_milliseconds(totals.max_unexcused_fallback);
   metrics.cold_start_ms = to_milliseconds(totals.cold_start);
+  metrics.scene_hold_p50_ms = totals.scene_hold.get_quantile_ms(0.5);
+  metrics.scene_hold_p99_ms = totals.scene_hold.get_quantile_ms(0.99);
+  metrics.p4_suspended_fraction =
+      get_ratio(totals.fleet.p4_suspended_samples, totals.fleet.p4_samples);
 }
 
 void set_exchange_metrics(const Counters& sum, const Totals& totals, ReportMetrics& metrics) {
@@ -183,6 +208,9 @@ Report build_report(const RunContext& context, const Availability& availability,
   metrics.goodput_fraction =
       get_ratio(sum.chunks_run, availability.get_chunk_capacity(context.measured));
   set_tick_metrics(sum, totals, metrics);
+  if (context.history_version > 1) {
+    set_activity_metrics(sum, totals, metrics);
+  }
   set_exchange_metrics(sum, totals, metrics);
   set_task_metrics(totals, metrics);
   set_motion_metrics(totals, metrics);
@@ -196,6 +224,10 @@ Report build_report(const RunContext& context, const Availability& availability,
   report.errors.erase(std::ranges::unique(report.errors).begin(), report.errors.end());
   for (const Expectation& expectation : context.scenario->expectations) {
     report.expectations.push_back(evaluate_expectation(expectation, metrics));
+    const std::string& key = expectation.report_key;
+    if (!report.expectations.back().value && (context.is_real_time || !key.starts_with("brain_"))) {
+      report.errors.push_back("[expect] limits " + key + ", which this run did not measure");
+    }
   }
   return report;
 }

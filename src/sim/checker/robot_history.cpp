@@ -28,7 +28,7 @@ Duration get_observation_time(const Exchange& exchange) { return exchange.reques
 void RobotEvents::add_event(const Event& event) {
   std::visit(
       [&]<typename T>(const T& value) {
-        if constexpr (requires { value.robot; }) {
+        if constexpr (requires { value.robot; } && !std::is_same_v<T, ActivityEvent>) {
           std::get<std::vector<T>&>(tie_vectors(*this)).push_back(value);
         }
       },

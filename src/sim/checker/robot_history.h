@@ -24,7 +24,7 @@ struct RobotEvents {
   std::vector<TrafficEvent> traffic;
   std::vector<MotionEvent> motion;
 
-  // Ignores events that belong to no robot.
+  // Ignores events that belong to no robot, and those that RunContext::activity holds.
   void add_event(const Event& event);
 };
 

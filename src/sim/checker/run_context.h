@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "sim/checker/fleet_activity.h"
 #include "sim/checker/interval_set.h"
 #include "sim/history/history.h"
 #include "sim/scenario/scenario.h"
@@ -43,6 +44,13 @@ struct RunContext {
   std::vector<ViolationEvent> violations;
   std::vector<std::string> errors;
   std::uint64_t hash = 0;
+  std::uint32_t history_version = kHistoryVersion;
+  bool is_real_time = false;
+  FleetActivity activity;
+
+  [[nodiscard]] Duration get_end_time() const {
+    return std::max(measured.end, activity.last_power_off_time);
+  }
 };
 
 // `scenario` must outlive the result. Fails if the history has no measured time.

@@ -8,7 +8,8 @@ constexpr Duration kPowerOnExcuse = 2s;
 
 class TickClassifier {
  public:
-  TickClassifier(const RobotHistory& robot, Totals& totals) : robot_(robot), totals_(totals) {
+  TickClassifier(const RobotHistory& robot, Totals& totals)
+      : robot_(robot), activity_(robot.context.activity.robots.at(robot.robot)), totals_(totals) {
     const ControlSettings& control = robot.context.scenario->control;
     // The excused intervals include their ends.
     const Duration grace = from_seconds(kGracePeriodCount / control.rate_hz);
@@ -27,7 +28,7 @@ class TickClassifier {
     bool follows_cloud = false;
     for (const TickSpan& span : boot.spans) {
       if (span.is_cloud && span.run != nullptr) {
-        count_chunk(*span.run);
+        count_chunk(*span.run, span.exchange);
       }
       count_span(boot, span, follows_cloud);
       follows_cloud = span.is_cloud;
@@ -37,11 +38,27 @@ class TickClassifier {
   [[nodiscard]] std::uint64_t get_avoidable_count() const { return avoidable_count_; }
 
  private:
-  void count_chunk(const TickRunEvent& run) {
+  using Counter = std::uint64_t Counters::*;
+
+  void count_active_chunk(const TickRunEvent& run, const RequestEvent& request) {
+    ActiveTotals& active = totals_.active;
+    if (robot_.context.measured.contains_time(run.time)) {
+      ++active.counters.chunks_run;
+      active.counters.chunks_run_in_outage += robot_.outages.contains_time(run.time) ? 1 : 0;
+    }
+    if (robot_.context.measured.contains_time(request.time)) {
+      active.observation_bytes.add_sample(request.observation_bytes);
+    }
+  }
+
+  void count_chunk(const TickRunEvent& run, const Exchange* exchange) {
     Counters& counters = totals_.get_bin(run.time).counters;
     if (run.sequence != last_sequence_) {
       ++counters.chunks_run;
       counters.chunks_run_in_outage += robot_.outages.contains_time(run.time) ? 1 : 0;
+      if (exchange != nullptr && activity_.find_active_period(exchange->request.time) != nullptr) {
+        count_active_chunk(run, exchange->request);
+      }
     }
     counters.adoptions += max_epoch_ != 0 && run.epoch > max_epoch_ ? 1 : 0;
     last_sequence_ = run.sequence;
@@ -62,34 +79,47 @@ class TickClassifier {
         continue;
       }
       Counters& counters = totals_.get_bin(time).counters;
-      ++counters.ticks;
+      const ActivePeriod* period = activity_.find_active_period(time);
+      const auto count_tick = [&](Counter counter) {
+        ++(counters.*counter);
+        totals_.active.counters.*counter += period != nullptr ? 1 : 0;
+      };
+      count_tick(&Counters::ticks);
       counters.late_ticks += time < late_end ? 1 : 0;
-      counters.outage_ticks += may_be_in_outage && robot_.outages.contains_time(time) ? 1 : 0;
+      if (may_be_in_outage && robot_.outages.contains_time(time)) {
+        count_tick(&Counters::outage_ticks);
+      }
       if (span.exchange != nullptr) {
         totals_.plan_age.add_sample(time - span.exchange->request.time);
+        if (period != nullptr) {
+          totals_.active.plan_age.add_sample(
+              time - std::max(span.exchange->request.time, period->interval.start));
+        }
       } else if (!span.is_cloud) {
         // The cause of a fallback can lie between a tick's scheduled time and its clock reading.
         const Duration lag = time == span.start && span.run != nullptr ? span.run->first_lag : 0ns;
-        count_fallback(boot, time + lag, follows_cloud && time == span.start, counters);
+        const Counter cause = classify_fallback(boot, time + lag);
+        count_tick(cause);
+        if (cause == &Counters::avoidable_ticks) {
+          ++avoidable_count_;
+          counters.mode_switches += follows_cloud && time == span.start ? 1 : 0;
+        }
       }
     }
   }
 
-  void count_fallback(const Boot& boot, Duration time, bool is_switch, Counters& counters) {
+  [[nodiscard]] Counter classify_fallback(const Boot& boot, Duration time) const {
     if (time <= boot.interval.start + kPowerOnExcuse) {
-      ++counters.power_on_ticks;
-    } else if (link_excuses_.contains_time(time)) {
-      ++counters.link_ticks;
-    } else if (scene_excuses_.contains_time(time)) {
-      ++counters.scene_ticks;
-    } else {
-      ++counters.avoidable_ticks;
-      ++avoidable_count_;
-      counters.mode_switches += is_switch ? 1 : 0;
+      return &Counters::power_on_ticks;
     }
+    if (link_excuses_.contains_time(time)) {
+      return &Counters::link_ticks;
+    }
+    return scene_excuses_.contains_time(time) ? &Counters::scene_ticks : &Counters::avoidable_ticks;
   }
 
   const RobotHistory& robot_;
+  const RobotActivity& activity_;
   Totals& totals_;
   IntervalSet link_excuses_;
   IntervalSet scene_excuses_;
@@ -99,12 +129,28 @@ class TickClassifier {
   std::uint64_t avoidable_count_ = 0;
 };
 
+// A hold that no cloud tick ends lasts until the power-off.
+void measure_scene_holds(const RobotHistory& robot, const Boot& boot, Totals& totals) {
+  const Interval interval = robot.context.measured.intersect_with(boot.interval);
+  auto span = boot.spans.begin();
+  for (const SceneChangeEvent& change : robot.events.scene_changes) {
+    if (interval.contains_time(change.time)) {
+      span = std::find_if(span, boot.spans.end(), [&](const TickSpan& other) {
+        return other.is_cloud && other.start >= change.time;
+      });
+      totals.scene_hold.add_sample((span == boot.spans.end() ? boot.interval.end : span->start) -
+                                   change.time);
+    }
+  }
+}
+
 }  // namespace
 
 void measure_ticks(const RobotHistory& robot, Totals& totals) {
   TickClassifier classifier(robot, totals);
   for (const Boot& boot : robot.boots) {
     classifier.count_boot(boot);
+    measure_scene_holds(robot, boot, totals);
   }
   if (classifier.get_avoidable_count() > 0) {
     totals.avoidable_ticks_by_robot.emplace_back(classifier.get_avoidable_count(),

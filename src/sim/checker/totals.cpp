@@ -60,6 +60,9 @@ void Totals::merge_from(const Totals& other) {
   latency += other.latency;
   plan_age += other.plan_age;
   pick_save_time += other.pick_save_time;
+  task_wait += other.task_wait;
+  scene_hold += other.scene_hold;
+  add_members(active, other.active);
   for (std::size_t index = 0; index < bystanders.size(); ++index) {
     bystanders[index].before += other.bystanders[index].before;
     bystanders[index].after += other.bystanders[index].after;

@@ -56,16 +56,27 @@ struct FleetCounters {
   std::uint64_t picks_physical = 0;
   std::uint64_t picks_saved = 0;
   std::uint64_t picks_in_doubt = 0;
+  // Evenly spaced instants of the robots' powered-on, measured time.
+  std::uint64_t p4_samples = 0;
+  std::uint64_t p4_suspended_samples = 0;
 };
 BOOST_DESCRIBE_STRUCT(FleetCounters, (),
                       (violations, robots, tasks_accepted, tasks_refused, tasks_lost,
                        tasks_unfinished, unpinned_tasks, picked_unpinned_tasks, picks_physical,
-                       picks_saved, picks_in_doubt))
+                       picks_saved, picks_in_doubt, p4_samples, p4_suspended_samples))
 
 struct TimeBin {
   Counters counters;
   CoarseHistogram latency;
 };
+
+// Of the measured time in which arms were active.
+struct ActiveTotals {
+  Counters counters;  // Only those of ticks and of chunks run.
+  Histogram plan_age;
+  Histogram observation_bytes;
+};
+BOOST_DESCRIBE_STRUCT(ActiveTotals, (), (counters, plan_age, observation_bytes))
 
 struct BystanderLatency {
   Histogram before;
@@ -107,6 +118,9 @@ class Totals {
   Histogram latency;
   Histogram plan_age;
   Histogram pick_save_time;
+  Histogram task_wait;
+  Histogram scene_hold;
+  ActiveTotals active;
   std::vector<BystanderLatency> bystanders;  // Parallel to RunContext::faults.
   std::array<MotionPeaks, 5> motion;         // Indexed by Transition.
   std::map<std::pair<std::uint32_t, std::int64_t>, Lateness> lateness;  // By brain and window.

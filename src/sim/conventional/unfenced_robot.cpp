@@ -49,9 +49,9 @@ void UnfencedRobot::run_period() {
 
 void UnfencedRobot::request_chunk() {
   plans_.push_back({++sequence_, context_.now});
-  context_.history.record_event(RequestEvent{context_.now, robot_, sequence_, lease_.epoch,
-                                             lease_.brain, context_.settings.start_delay,
-                                             scene_version_});
+  context_.history.record_event(RequestEvent{
+      context_.now, robot_, sequence_, lease_.epoch, lease_.brain, context_.settings.start_delay,
+      scene_version_, context_.scenario.control.observation_bytes});
   context_.send_request({robot_, lease_, sequence_});
 }
 

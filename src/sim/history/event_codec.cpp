@@ -110,6 +110,13 @@ bool consume_value(std::string_view& input, T& value) {
   }
 }
 
+bool consume_version_1_request(std::string_view& input, RequestEvent& request) {
+  bool is_valid = true;
+  boost::mp11::mp_for_each<boost::mp11::mp_take_c<Members<RequestEvent>, 7>>(
+      [&](auto member) { is_valid = is_valid && consume_value(input, request.*member.pointer); });
+  return is_valid;
+}
+
 }  // namespace
 
 void append_event(std::string& output, const Event& event) {
@@ -117,10 +124,13 @@ void append_event(std::string& output, const Event& event) {
   std::visit([&](const auto& value) { append_value(output, value); }, event);
 }
 
-bool consume_event(std::string_view& input, Event& event) {
+bool consume_event(std::string_view& input, Event& event, std::uint32_t version) {
   std::uint64_t type = 0;
   if (!consume_varint(input, type) || type >= std::variant_size_v<Event>) {
     return false;
+  }
+  if (version == 1 && type == boost::mp11::mp_find<Event, RequestEvent>::value) {
+    return consume_version_1_request(input, event.emplace<RequestEvent>());
   }
   return boost::mp11::mp_with_index<std::variant_size_v<Event>>(
       type, [&](auto index) { return consume_value(input, event.emplace<index>()); });

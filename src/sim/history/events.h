@@ -15,6 +15,8 @@
 namespace fleetbrain::sim {
 
 inline constexpr Duration kTickPeriod = 5ms;
+// Version 1 lacks ActivityEvent and RequestEvent::observation_bytes.
+inline constexpr std::uint32_t kHistoryVersion = 2;
 
 // Events of one robot.
 
@@ -57,8 +59,11 @@ struct RequestEvent {
   std::uint32_t brain = 0;
   Duration delay{};  // start_time - observation_time.
   std::uint64_t scene_version = 0;
+  std::uint32_t observation_bytes = 0;  // The data of all tensors.
 };
-BOOST_DESCRIBE_STRUCT(RequestEvent, (), (time, robot, sequence, epoch, brain, delay, scene_version))
+BOOST_DESCRIBE_STRUCT(RequestEvent, (),
+                      (time, robot, sequence, epoch, brain, delay, scene_version,
+                       observation_bytes))
 
 // An authentic Chunk or GoLocal, before any validation: late, fenced and duplicate ones too.
 struct ReplyEvent {
@@ -88,6 +93,14 @@ struct SceneChangeEvent {
   std::uint64_t scene_version = 0;  // The new one.
 };
 BOOST_DESCRIBE_STRUCT(SceneChangeEvent, (), (time, robot, scene_version))
+
+// The arm is active with this task from `time` on.
+struct ActivityEvent {
+  Duration time{};
+  std::uint32_t robot = 0;
+  std::string task_id;  // Empty for idle.
+};
+BOOST_DESCRIBE_STRUCT(ActivityEvent, (), (time, robot, task_id))
 
 // Outages are not recorded per robot: they follow from FaultStartEvent and PowerOnEvent.
 struct RoamingGapEvent {
@@ -268,6 +281,12 @@ struct FaultEndEvent {
 };
 BOOST_DESCRIBE_STRUCT(FaultEndEvent, (), (time, fault))
 
+// The run uses real processes and real time.
+struct RealTimeEvent {
+  Duration time{};
+};
+BOOST_DESCRIBE_STRUCT(RealTimeEvent, (), (time))
+
 // One brain process, from the operating system.
 struct BrainUsageEvent {
   Duration time{};
@@ -293,10 +312,11 @@ struct RunErrorEvent {
 BOOST_DESCRIBE_STRUCT(RunErrorEvent, (), (time, message))
 
 // An alternative's index is its type code in the file, so new ones go last.
-using Event = std::variant<PowerOnEvent, PowerOffEvent, TickRunEvent, RequestEvent, ReplyEvent,
-                           GrantEvent, SceneChangeEvent, RoamingGapEvent, TrafficEvent, MotionEvent,
-                           PickEvent, SubmitEvent, TaskReadEvent, FeedPageEvent, PhaseEvent,
-                           ReplicasEvent, FaultStartEvent, FaultEndEvent, BrainUsageEvent,
-                           ViolationEvent, RunErrorEvent, ResolveEvent, LedgerResetEvent>;
+using Event =
+    std::variant<PowerOnEvent, PowerOffEvent, TickRunEvent, RequestEvent, ReplyEvent, GrantEvent,
+                 SceneChangeEvent, RoamingGapEvent, TrafficEvent, MotionEvent, PickEvent,
+                 SubmitEvent, TaskReadEvent, FeedPageEvent, PhaseEvent, ReplicasEvent,
+                 FaultStartEvent, FaultEndEvent, BrainUsageEvent, ViolationEvent, RunErrorEvent,
+                 ResolveEvent, LedgerResetEvent, ActivityEvent, RealTimeEvent>;
 
 }  // namespace fleetbrain::sim

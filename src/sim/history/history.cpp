@@ -67,12 +67,13 @@ Result<> MemoryHistory::read_blocks(std::uint32_t shard, const BlockCallback& ca
 
 Result<std::uint64_t> read_events(const HistorySource& source, std::uint32_t shard,
                                   const std::function<void(Event& event)>& callback) {
+  const std::uint32_t version = source.get_version();
   std::uint64_t hash_sum = 0;
   Event event;
   const auto read_block = [&](std::string_view block) -> Result<> {
     while (!block.empty()) {
       const char* const begin = block.data();
-      if (!consume_event(block, event) || get_shard(event) != shard) {
+      if (!consume_event(block, event, version) || get_shard(event) != shard) {
         return Error{"history shard " + std::to_string(shard) + " holds a malformed event"};
       }
       hash_sum += XXH3_64bits(begin, static_cast<std::size_t>(block.data() - begin));

@@ -61,6 +61,7 @@ using BlockCallback = std::function<Result<>(std::string_view block)>;
 class HistorySource {
  public:
   virtual ~HistorySource() = default;
+  [[nodiscard]] virtual std::uint32_t get_version() const { return kHistoryVersion; }
   virtual Result<> read_blocks(std::uint32_t shard, const BlockCallback& callback) const = 0;
 };
 

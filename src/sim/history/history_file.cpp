@@ -5,6 +5,7 @@
 #include <zstd.h>
 
 #include <algorithm>
+#include <array>
 
 #include "common/bytes.h"
 #include "common/check.h"
@@ -16,8 +17,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The last character is the format version.
-constexpr std::string_view kSignature = "FBHIST01";
+// In the order of the format versions, from 1.
+constexpr std::array<std::string_view, kHistoryVersion> kSignatures = {"FBHIST01", "FBHIST02"};
+constexpr std::string_view kSignature = kSignatures.back();
 constexpr std::uint32_t kEndShard = 0xffffffff;
 constexpr std::size_t kHeaderBytes = 12;
 constexpr std::uint32_t kMaxBlockBytes = 256 << 20;
@@ -99,8 +101,14 @@ class FileSource final : public HistorySource {
     if (!file) {
       return make_system_error("cannot open " + path.string());
     }
-    if (read_range(file, 0, kSignature.size()) != kSignature) {
-      return Error{path.string() + ": the signature is not " + std::string(kSignature)};
+    const auto* signature = std::ranges::find(kSignatures, read_range(file, 0, kSignature.size()));
+    if (signature == kSignatures.end()) {
+      return Error{path.string() + ": the signature is not " + std::string(kSignature) +
+                   " or an earlier one"};
+    }
+    const auto version = static_cast<std::uint32_t>(signature - kSignatures.begin() + 1);
+    if (std::exchange(version_, version) != version && !paths_.empty()) {
+      return Error{path.string() + " has another format version than " + paths_.front().string()};
     }
     for (std::size_t offset = kSignature.size();;) {
       const std::string bytes = read_range(file, offset, kHeaderBytes);
@@ -121,6 +129,8 @@ class FileSource final : public HistorySource {
       offset += kHeaderBytes + header.frame_bytes;
     }
   }
+
+  [[nodiscard]] std::uint32_t get_version() const override { return version_; }
 
   Result<> read_blocks(std::uint32_t shard, const BlockCallback& callback) const override {
     const std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)> context(ZSTD_createDCtx(),
@@ -147,6 +157,7 @@ class FileSource final : public HistorySource {
     BlockHeader header;
   };
 
+  std::uint32_t version_ = kHistoryVersion;
   std::vector<fs::path> paths_;
   std::vector<std::vector<BlockLocation>> locations_{kShardCount};
 };

@@ -119,6 +119,9 @@ class Director {
     }
     control_.publish_event(PhaseEvent{time, phase});
     context_.history.record_event(PhaseEvent{time, phase});
+    if (phase == Phase::kMeasurement) {
+      context_.history.record_event(RealTimeEvent{time});
+    }
     warehouse_.start_phase(control_.get_time(), phase);
   }
 

@@ -12,12 +12,21 @@ constexpr double kOverloadedLateTickFraction = 0.001;
 
 std::string format_figures(const ReportMetrics& metrics) {
   std::string text = fmt::format(
-      "  fallback   {:.1f} ppm avoidable; excused: link {:.1f}, scene {:.1f}, power-on {:.1f}\n",
-      metrics.avoidable_fallback_ppm, metrics.link_fallback_ppm, metrics.scene_fallback_ppm,
-      metrics.power_on_fallback_ppm);
+      "  fallback   {:.1f} ppm avoidable, {:.1f} total; excused: link {:.1f}, scene {:.1f}, "
+      "power-on {:.1f}\n",
+      metrics.avoidable_fallback_ppm, metrics.fallback_ppm, metrics.link_fallback_ppm,
+      metrics.scene_fallback_ppm, metrics.power_on_fallback_ppm);
   text += fmt::format("  chunks     {:.2f} Hz per robot, {:.3f}% late, {} go_local, {} fenced\n",
                       metrics.chunk_rate_hz, metrics.late_chunk_fraction * 100,
                       metrics.go_local_count, metrics.fenced_chunk_count);
+  if (metrics.active_fraction > 0.0) {
+    text += fmt::format(
+        "  active     {:.0f}% of the time: {:.2f} Hz, {:.1f} ppm avoidable, {:.1f} total; idle "
+        "{:.2f} Hz\n",
+        *metrics.active_fraction * 100, *metrics.active_chunk_rate_hz,
+        *metrics.active_avoidable_fallback_ppm, *metrics.active_fallback_ppm,
+        *metrics.idle_chunk_rate_hz);
+  }
   text += fmt::format("  latency    p50 {:.1f} ms, p99 {:.1f} ms; plan age p99 {:.1f} ms\n",
                       metrics.latency_p50_ms, metrics.latency_p99_ms, metrics.plan_age_p99_ms);
   text += fmt::format("  failover   {:.3f} owner changes per robot; longest recovery {:.0f} ms\n",

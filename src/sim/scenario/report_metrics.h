@@ -7,9 +7,36 @@
 
 namespace fleetbrain::sim {
 
+// The keys of report.json that need the arms' activity. A history of version 1 has none.
+struct ActivityMetrics {
+  std::optional<double> active_fraction;
+  std::optional<double> active_avoidable_fallback_ppm;
+  std::optional<double> active_fallback_ppm;
+  std::optional<double> active_chunk_rate_hz;
+  std::optional<double> idle_chunk_rate_hz;
+  std::optional<double> active_plan_age_p99_ms;
+  std::optional<double> active_observation_bytes_mean;
+  std::optional<double> active_observation_bytes_p10;
+  std::optional<double> task_wait_p99_ms;
+};
+BOOST_DESCRIBE_STRUCT(ActivityMetrics, (),
+                      (active_fraction, active_avoidable_fallback_ppm, active_fallback_ppm,
+                       active_chunk_rate_hz, idle_chunk_rate_hz, active_plan_age_p99_ms,
+                       active_observation_bytes_mean, active_observation_bytes_p10,
+                       task_wait_p99_ms))
+
+// The keys on the time that robots take to regain cloud control.
+struct RecoveryMetrics {
+  double scene_hold_p50_ms = 0;
+  double scene_hold_p99_ms = 0;
+  double p4_suspended_fraction = 0;
+};
+BOOST_DESCRIBE_STRUCT(RecoveryMetrics, (),
+                      (scene_hold_p50_ms, scene_hold_p99_ms, p4_suspended_fraction))
+
 // The numeric keys of report.json, which [expect] may limit. docs/scenarios.md defines each. A
-// quantile or ratio without samples is 0.
-struct ReportMetrics {
+// quantile or ratio without samples is 0. BOOST_DESCRIBE_STRUCT takes at most 52 members.
+struct ReportMetrics : ActivityMetrics, RecoveryMetrics {
   std::uint64_t violation_count = 0;
   double load = 0;
   std::uint64_t robot_count = 0;
@@ -86,7 +113,10 @@ BOOST_DESCRIBE_STRUCT(
 // Calls `visit(key, value)` for each member, in order.
 template <typename Visitor>
 void visit_metrics(const ReportMetrics& metrics, Visitor&& visit) {
-  using Members = boost::describe::describe_members<ReportMetrics, boost::describe::mod_public>;
+  using boost::describe::describe_members, boost::describe::mod_public;
+  using Members = boost::mp11::mp_append<describe_members<ReportMetrics, mod_public>,
+                                         describe_members<ActivityMetrics, mod_public>,
+                                         describe_members<RecoveryMetrics, mod_public>>;
   boost::mp11::mp_for_each<Members>(
       [&](auto member) { visit(member.name, metrics.*member.pointer); });
 }
