@@ -15,13 +15,17 @@ constexpr double kMaxMagnitude = 1e9;
 // lag trails the command, and that of this time at max_velocity, for load, backlash and noise.
 constexpr double kServoLagSeconds = 0.05;
 constexpr double kSteadyErrorSeconds = 0.05;
+// Replaces kSteadyErrorSeconds for a blocked joint. After kProbeDuration one retry has the full
+// limit, which a joint with backlash or stiction can need in order to start.
+constexpr double kProbeErrorSeconds = 0.005;
+constexpr Duration kProbeDuration = 5s;
 
 bool is_valid(double value) { return std::abs(value) < kMaxMagnitude; }
 
 }  // namespace
 
 MeasurementMonitor::MeasurementMonitor(std::span<const JointSpecification> joints)
-    : joints_(joints), values_(3 * joints.size()) {
+    : joints_(joints), values_(3 * joints.size()), blocked_positions_(joints.size()) {
   std::fill_n(values_.begin(), joints.size(), std::numeric_limits<double>::quiet_NaN());
 }
 
@@ -50,11 +54,19 @@ bool MeasurementMonitor::has_positions() const noexcept {
   return std::ranges::all_of(get_state().positions, is_valid);
 }
 
+void MeasurementMonitor::start_probing() noexcept {
+  std::ranges::copy(get_state().positions, blocked_positions_.begin());
+  if (remaining_probe_time_ == 0ns) {
+    remaining_probe_time_ = kProbeDuration;
+  }
+}
+
 TICK_CODE std::optional<std::size_t> MeasurementMonitor::find_following_error(
     const JointState& command, Duration step_duration) noexcept {
   const double step = to_seconds(step_duration);
   const double decay = kServoLagSeconds / (kServoLagSeconds + step);
   const std::size_t joint_count = joints_.size();
+  remaining_probe_time_ = std::max(remaining_probe_time_ - step_duration, 0ns);
   std::size_t error_index = joint_count;
   for (std::size_t index = 0; index < joint_count; ++index) {
     const JointSpecification& joint = joints_[index];
@@ -62,8 +74,16 @@ TICK_CODE std::optional<std::size_t> MeasurementMonitor::find_following_error(
     // The lower bound keeps the decay out of the subnormal numbers, which are slow.
     lag_distance =
         std::max(lag_distance * decay + std::abs(command.velocities[index]) * step, 1e-12);
-    const double limit =
-        joint.max_following_error.value_or(kSteadyErrorSeconds * joint.max_velocity + lag_distance);
+    double steady_error = kSteadyErrorSeconds * joint.max_velocity;
+    if (remaining_probe_time_ > 0ns) [[unlikely]] {
+      const double probe_error = kProbeErrorSeconds * joint.max_velocity;
+      if (std::abs(values_[index] - blocked_positions_[index]) <= probe_error) {
+        steady_error = probe_error;
+      } else {
+        blocked_positions_[index] = std::numeric_limits<double>::quiet_NaN();
+      }
+    }
+    const double limit = joint.max_following_error.value_or(steady_error + lag_distance);
     // A gripper applies its force through this very error.
     if (std::abs(command.positions[index] - values_[index]) > limit &&
         joint.type != JointType::kGripper) {

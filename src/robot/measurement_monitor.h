@@ -31,6 +31,10 @@ class MeasurementMonitor {
   // beyond its following-error limit.
   std::optional<std::size_t> find_following_error(const JointState& command,
                                                   Duration step) noexcept;
+  // Call it after a following error. For some seconds, each joint has a small default limit until
+  // it moves, so that a retry against an obstacle stores no error for the servo to make up at
+  // speed.
+  void start_probing() noexcept;
 
   [[gnu::always_inline]] void prefetch_buffers() const noexcept { prefetch_elements(values_); }
 
@@ -38,6 +42,8 @@ class MeasurementMonitor {
   std::span<const JointSpecification> joints_;
   // Three blocks: positions, velocities, and the distances by which a lagging servo trails.
   std::vector<double> values_;
+  Duration remaining_probe_time_{};
+  std::vector<double> blocked_positions_;  // At start_probing; NaN once the joint has moved.
 };
 
 }  // namespace fleetbrain

@@ -141,6 +141,7 @@ TICK_CODE bool TickExecutor::supervise_motion(RobotTime now, const TickGrid::Tic
         now, StopCause::kFollowingError, *joint_index,
         std::abs(command.positions[*joint_index] - monitor_.get_state().positions[*joint_index]));
     restart_motion(StopCause::kFollowingError);
+    monitor_.start_probing();
     return true;
   }
   if (has_stalled && limiter_.is_arm_moving(tick.step)) {

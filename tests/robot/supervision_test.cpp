@@ -121,6 +121,16 @@ TEST(StartTest, CommandIsEmptyUntilEveryPositionIsKnown) {
   EXPECT_EQ(output.command.velocities[kArmJoint], 0);
 }
 
+TEST_F(RestartTest, RetriesOfABlockedArmStoreLittleErrorButOneUsesTheFullLimit) {
+  const double position = cluster.ticks.back().arm_position;
+  hold_arm(cluster, position);
+  ASSERT_TRUE(cluster.run_until(
+      [&] { return cluster.ticks.back().stop_cause == StopCause::kFollowingError; }));
+  const auto get_error = [&] { return cluster.ticks.back().arm_position - position; };
+  EXPECT_FALSE(cluster.run_until([&] { return get_error() > 0.05 * kPlannedSpeed; }, 4s));
+  EXPECT_TRUE(cluster.run_until([&] { return get_error() > 0.1 * kPlannedSpeed; }));
+}
+
 TEST_F(RestartTest, BlockedArmIsReplannedFromItsMeasuredPosition) {
   const double position = cluster.ticks.back().arm_position;
   hold_arm(cluster, position);
