@@ -16,7 +16,7 @@ namespace fleetbrain {
 struct PolicyTask {
   std::string id;
   std::string payload;      // The warehouse system's JSON value.
-  bool has_permit = false;  // Without it the robot keeps the gripper from closing.
+  bool has_permit = false;  // Without it the robot refuses a new grasp.
 };
 
 // One robot's request for a chunk.

@@ -25,7 +25,7 @@ class Joint:
 
 @dataclass(slots=True)
 class Task:
-    """Without `has_permit`, the robot keeps its gripper from closing."""
+    """Without `has_permit`, the robot refuses a new grasp."""
 
     id: str
     payload_text: str
