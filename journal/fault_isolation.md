@@ -47,6 +47,8 @@ Trials also follow ordinary stalls. On `heavy_tail.toml`, seeds 1-7, avoidable f
   the others 4.87%. The comparison with other robots brought that to 0.07%.
 - **Doubling at every failed trial** also doubled at the early trials that follow the loss of a task, and
   gave quarantines of over 100 s within seconds. It now doubles only after a quarantine has run out.
+- **Doubling a factor** multiplied cheap failures into an expensive one: after three short quarantines, one
+  crash cost the robot 64 s. The duration doubles instead.
 - **"Two failed batches" is not a strict bound.** In one fuzzed history, a ledger that had just recovered gave
   the robot a new owner during its trial, so the trial ran on two brains. The new owner cannot know of the
   other. The promise and the checker allow a third failure while another brain fault is recent.

@@ -97,7 +97,7 @@ void FaultIsolation::handle_worker_failure(BrainTime now, std::size_t worker_ind
       entry != records_.end()) {
     Quarantine& quarantine = entry->second.quarantine;
     quarantine.limit_end_time(now);
-    quarantine.backoff_factor /= 2;
+    quarantine.duration /= 2;
   }
 }
 
@@ -110,13 +110,13 @@ FaultIsolation::Record& FaultIsolation::require_trials(BrainTime now, RobotKey r
 }
 
 void FaultIsolation::handle_harmless_input(BrainTime now, const WorkerBatch& batch,
-                                           const ReplyTicket& ticket, Record& record) {
+                                           const ReplyTicket& ticket, Record& record) const {
   if (record.trial_count > 0 && ticket.sequence > record.quarantine.sequence &&
       (batch.is_trial || now >= record.quarantine.end_time)) {
     --record.trial_count;
     record.quarantine.limit_end_time(now);
-    if (record.quarantine.backoff_factor < kFirstBackoffFactor) {
-      record.quarantine.backoff_factor = 0;
+    if (record.quarantine.duration <= get_period()) {
+      record.quarantine.duration = {};
     }
   }
 }
@@ -139,7 +139,7 @@ void FaultIsolation::handle_slow_input(BrainTime now, const WorkerBatch& batch,
     return;
   }
   // Two stalls in a row look like a slow input, so the first quarantine is short.
-  const bool is_first = record.quarantine.backoff_factor == 0;
+  const bool is_first = record.quarantine.duration == 0s;
   start_quarantine(now, ticket, is_first ? 1 : kFirstBackoffFactor, is_first ? 0ns : batch.duration,
                    "the policy took " + std::to_string(batch.duration / 1ms) +
                        " ms for this robot's input alone");
@@ -149,15 +149,15 @@ void FaultIsolation::start_quarantine(BrainTime now, const ReplyTicket& ticket,
                                       std::uint32_t min_backoff_factor, Duration lost_time,
                                       const std::string& cause) {
   Quarantine& quarantine = records_[ticket.robot_key].quarantine;
-  const std::uint32_t growth_factor = now < quarantine.end_time ? 1 : 2;
-  const std::uint32_t factor =
-      std::clamp(growth_factor * quarantine.backoff_factor, min_backoff_factor, kMaxBackoffFactor);
-  const Duration duration = std::min(
-      std::max(lost_time, from_seconds(1 / control_.rate_hz)) * factor, kMaxQuarantineDuration);
+  const Duration cost = std::max(lost_time, get_period());
+  const Duration backoff = quarantine.duration * (now < quarantine.end_time ? 1 : 2);
+  const Duration duration =
+      std::min(std::clamp<Duration>(backoff, cost * min_backoff_factor, cost * kMaxBackoffFactor),
+               kMaxQuarantineDuration);
   quarantine = {.sequence = ticket.sequence,
                 .task_hash = ticket.task_hash,
                 .end_time = now + duration,
-                .backoff_factor = factor,
+                .duration = duration,
                 .cause = shorten_cause(cause),
                 .is_imposed_here = true};
   environment_.observe_quarantine(
@@ -175,7 +175,7 @@ void FaultIsolation::report_quarantines(BrainTime now, SiteId site_id,
       message.set_sequence(quarantine.sequence.value);
       message.set_task_hash(quarantine.task_hash);
       set_remaining_time(now, quarantine.end_time, message);
-      message.set_backoff_factor(quarantine.backoff_factor);
+      message.set_duration_ms(static_cast<std::uint32_t>(quarantine.duration / 1ms));
       message.set_cause(quarantine.cause);
     }
   }
@@ -191,7 +191,7 @@ void FaultIsolation::merge_quarantines(BrainTime now, SiteId site_id,
       quarantine.limit_end_time(end_time);
     } else if (message.sequence() > quarantine.sequence.value) {
       quarantine = {PlanSequence{message.sequence()}, message.task_hash(), end_time,
-                    std::min(message.backoff_factor(), kMaxBackoffFactor), message.cause()};
+                    message.duration_ms() * 1ms, message.cause()};
       require_trials(now, robot_key, 1);
     }
   }

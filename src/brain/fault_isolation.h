@@ -52,7 +52,7 @@ class FaultIsolation {
     PlanSequence sequence;  // Of the failed trial.
     std::uint64_t task_hash = 0;
     BrainTime end_time = BrainTime::min();
-    std::uint32_t backoff_factor = 0;
+    Duration duration{};  // The next one is twice as long.
     std::string cause;
     bool is_imposed_here = false;
 
@@ -66,9 +66,10 @@ class FaultIsolation {
     Quarantine quarantine;
   };
 
+  [[nodiscard]] Duration get_period() const { return from_seconds(1 / control_.rate_hz); }
   Record& require_trials(BrainTime now, RobotKey robot_key, std::uint32_t trial_count);
-  static void handle_harmless_input(BrainTime now, const WorkerBatch& batch,
-                                    const ReplyTicket& ticket, Record& record);
+  void handle_harmless_input(BrainTime now, const WorkerBatch& batch, const ReplyTicket& ticket,
+                             Record& record) const;
   void handle_failed_input(BrainTime now, const WorkerBatch& batch, const ReplyTicket& ticket,
                            Duration lost_time, const std::string& cause);
   void handle_slow_input(BrainTime now, const WorkerBatch& batch, const ReplyTicket& ticket);
