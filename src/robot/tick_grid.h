@@ -48,10 +48,12 @@ class TickGrid {
 
   // A loop of another rate drives offset_ to its bound, and from then on steps by its intervals.
   Duration choose_step(Duration interval) noexcept {
-    // A wake-up is late by less than 0.9 periods, or else it belongs to the next tick.
+    // A wake-up is late by less than 0.9 periods, or else it belongs to the next tick. A step
+    // over skipped ticks never exceeds its interval, so the limits also hold in real time.
     const Duration padded_interval = interval + period_ / 10;
-    const Duration grid_step =
-        padded_interval < 2 * period_ ? period_ : padded_interval / period_ * period_;
+    const Duration grid_step = padded_interval < 2 * period_
+                                   ? period_
+                                   : std::min(interval, padded_interval / period_ * period_);
     const Duration total_offset = offset_ + interval - grid_step;
     // A burst of irregular ticks leaves a margin for the jitter of the regular ones after it.
     const bool is_regular = std::chrono::abs(interval - grid_step) < period_ / 4;

@@ -24,10 +24,22 @@ TEST(TickGridTest, JitterAndDriftDoNotChangeTheStep) {
 
 TEST(TickGridTest, SkippedTicksAreCoveredAndAStallIsNot) {
   TickGrid grid(5ms);
-  advance_grid(grid, 100us);
-  EXPECT_EQ(advance_grid(grid, 20ms), 20ms);
+  advance_grid(grid, 0ms);
+  EXPECT_EQ(advance_grid(grid, 20100us), 20ms);
   EXPECT_EQ(advance_grid(grid, 45ms), 5ms);
-  EXPECT_EQ(grid.get_lag(), 20ms - 100us);
+  EXPECT_EQ(grid.get_lag(), 20ms);
+}
+
+TEST(TickGridTest, StepNeverExceedsBothThePeriodAndTheInterval) {
+  Random random(1);
+  TickGrid grid(5ms);
+  Duration time{};
+  for (int index = 0; index < 100'000; ++index) {
+    const Duration interval =
+        scale_duration(index / 100 % 2 == 0 ? 30ms : 8ms, random.draw_fraction());
+    time += interval;
+    ASSERT_LE(advance_grid(grid, time), std::max<Duration>(interval, 5ms));
+  }
 }
 
 TEST(TickGridTest, LoopOfAnotherRateMovesInRealTime) {
