@@ -53,6 +53,7 @@ void Recovery::start_round(BrainTime now) {
   nonce_ = state_.random();
   asked_members_.clear();
   answers_.clear();
+  other_generations_.clear();
   retry_deadline_ = now;
   if (force_deadline_) {
     force_deadline_ = std::max(*force_deadline_, now + state_.options.max_election_timeout);
@@ -146,6 +147,14 @@ void Recovery::evaluate_round(BrainTime now) {
   answers_[state_.get_id()] = {.last_position = state_.log.get_last_position(),
                                .configuration = state_.log.get_configuration(),
                                .is_initialized = state_.get_hard_state().is_initialized()};
+  // A new member that is still in an earlier generation holds nothing of this one.
+  for (const auto& [member_id, other] : other_generations_) {
+    const Configuration& own_configuration = state_.log.get_configuration();
+    if (other.generation < get_generation(state_.get_term()) &&
+        is_target_voter(own_configuration, member_id) && !is_voter(own_configuration, member_id)) {
+      answers_.try_emplace(member_id);
+    }
+  }
   erase_superseded_answers(answers_);
   if (seed_deadline_ && now >= *seed_deadline_) {
     seed_deadline_.reset();

@@ -14,6 +14,8 @@ namespace {
 using Severity = LedgerEnvironment::Severity;
 
 constexpr Duration kHandoverTimeout = 3s;
+// Without it, the recovery requests of removed replicas would keep reopening each other.
+constexpr Duration kReopenDelay = 5s;
 constexpr Duration kLocalRequestTimeout = 1s;
 // Less than the interval at which a Router repeats a request, so that no copy of it queues too.
 constexpr Duration kMaxAdmissionDelay = 400ms;
@@ -195,6 +197,7 @@ class LedgerNode::Implementation {
     context_.environment.log_event(Severity::kInfo, entry->first,
                                    fmt::format("replica closed: {}", reason));
     router_.handle_leader_info(now, context_.brain_id, entry->first, {});
+    min_recovery_start_time_ = now + kReopenDelay;
     return supervisors_.erase(entry);
   }
 
@@ -228,7 +231,8 @@ class LedgerNode::Implementation {
       info.set_leader_id(sender_id.value);
       router_.handle_leader_info(now, sender_id, site.id, info);
     }
-    if (supervisor == nullptr && addresses_member(item.raft_message(), site)) {
+    if (supervisor == nullptr && addresses_member(item.raft_message(), site) &&
+        (item.raft_message().has_append_request() || now >= min_recovery_start_time_)) {
       supervisor = &start_replica(now, site);
     }
     if (supervisor != nullptr) {
@@ -349,6 +353,7 @@ class LedgerNode::Implementation {
   // For the requests of all brains to this brain's replicas.
   AdmissionQueue admission_{/*max_write_pause=*/20ms};
   SupervisorMap supervisors_;
+  BrainTime min_recovery_start_time_ = BrainTime::min();
   BrainTime now_;  // Of the last input.
   std::optional<BrainTime> stop_deadline_;
 };
