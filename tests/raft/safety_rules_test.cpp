@@ -61,6 +61,63 @@ TEST_F(SafetyRuleTest, WithholdsItsVoteInTheTermOfItsRecovery) {
   EXPECT_TRUE(request_vote(1, /*term=*/8));
 }
 
+TEST_F(SafetyRuleTest, DiscardsAllRecoveryAnswersWhenAnyMemberRestarts) {
+  introduce_peers(/*term=*/1);
+  deliver_message(make_recovery_reply(1));
+  deliver_message(make_recovery_reply(2));
+  restart_peer(4);
+  deliver_message(make_recovery_reply(3));
+  EXPECT_EQ(node->get_role(), Role::kRecovering);
+  EXPECT_EQ(find_incarnation(disk.get_synced_image().hard_state.incarnations(), MemberId{4}), 2U);
+}
+
+TEST_F(SafetyRuleTest, CopiesEntriesOnlyFromItsSourceAndOnlyWhileThatIsAhead) {
+  introduce_peers(/*term=*/3);
+  for (const std::uint32_t sender_id : {1, 2, 3}) {
+    Message reply = make_recovery_reply(sender_id);
+    encode_position({.term = 3, .index = 6 - sender_id},
+                    *reply.mutable_recovery_reply()->mutable_last_position());
+    deliver_message(reply);
+  }
+  const auto offer_entry = [this](std::uint32_t sender_id, LogPosition last_position) {
+    Message reply = make_message(sender_id);
+    encode_position(last_position, *reply.mutable_fetch_reply()->mutable_last_position());
+    *reply.mutable_fetch_reply()->mutable_segment() =
+        make_append(sender_id, /*term=*/3, {.term = 1, .index = 1}, /*entry_count=*/1)
+            .append_request()
+            .segment();
+    deliver_message(reply);
+    return get_status().last_position.index == 2;
+  };
+  EXPECT_FALSE(offer_entry(2, {.term = 3, .index = 4}));
+  EXPECT_FALSE(offer_entry(1, {.term = 1, .index = 1}));
+  EXPECT_TRUE(offer_entry(1, {.term = 3, .index = 5}));
+}
+
+TEST_F(SafetyRuleTest, SendsARemovalNoticeOnlyForACommittedRemoval) {
+  start_ready_leader();
+  request_three_voters();
+  acknowledge_log({1, 2});
+  advance_time(70ms);
+  deliver_message(make_message(3));
+  EXPECT_TRUE(list_sent(Message::kRemovalNotice).empty());
+  acknowledge_log({1, 2});
+  deliver_message(make_message(3));
+  EXPECT_EQ(list_sent(Message::kRemovalNotice).size(), 1U);
+}
+
+TEST_F(SafetyRuleTest, PromotesOneMemberPerCommit) {
+  start_ready_leader();
+  ASSERT_TRUE(node->change_membership(now, {MemberId{0}, MemberId{5}, MemberId{6}}));
+  process_output();
+  acknowledge_log({1, 2});
+  advance_time(30ms);
+  EXPECT_EQ(get_status().configuration.voters_size(), 5);
+  acknowledge_log({5, 6});
+  advance_time(70ms);
+  EXPECT_EQ(get_status().configuration.voters_size(), 6);
+}
+
 TEST_F(SafetyRuleTest, ACandidateHasVotedForItself) {
   recover_node();
   start_election();
