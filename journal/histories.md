@@ -67,6 +67,11 @@ The second rule does not prove that a log has diverged: a member that was down d
 also copies the state again. It keeps its term and vote, so it does not count as a lost disk. 5,000 seeds
 of the core's simulation pass with it.
 
+## Delayed messages
+
+The first rule let any message with a leader prove a running quorum. [The fuzzer](operator_fuzzing.md)
+refuted that: after a correct restore, delayed messages of the stopped generation emptied every replica.
+
 ## Revocations
 
 One empty file for each revocation, rather than one list: several brains and the CLI write without a

@@ -37,3 +37,34 @@ no usable brain. The edit raised only the first bound, so the calls that decide 
 CI's 200, and `fleetsim fuzz` found no breach of safety in 2,000 seeds (16 failed to recover) where seed 720 had been
 enough. The cause was not traced. A unit test of `Follower` now catches it directly, and replaces `fleetsim fuzz` among
 its required detectors.
+
+## In CI
+
+One source copy, and 2,000 control seeds for each detector, took about 10 minutes on 16 cores. Now each four cores get
+a copy, a detector stops at its first catch, and only that seed is repeated without the bug: 30 bugs took 257 s with
+two copies on a loaded host, with a warm compiler cache.
+
+## Mutants
+
+Five Raft rules could be deleted together without a failure. `find_surviving_mutants.py` then removed single statements
+and operands, with 4 to 8 seeds of the simulation instead of 200, so it overstates the survivors.
+
+| Files | Mutants | Survived |
+|---|---|---|
+| Election, follower, leader, log, reads, replication, validation | 356 | 124 |
+| Task transitions | 173 | 49 |
+
+Most Raft survivors change only timing. Those that can change a result included a candidate's vote for itself, the sync of
+that vote, the synced index after a truncation, and every guard of `start_attempt` and `release_attempt`, which the leader's
+own checks hide unless two commands race. A third run, on recovery and membership, showed that the test of
+`recovery_round_continues` had stopped catching it within an hour of other changes. A whole group rarely produces these
+orders of events, so the new tests script each message to one node, or apply commands to the state directly.
+
+## Spin with five members
+
+| Bounds, with 2 terms and 1 restart | States | Time |
+|---|---|---|
+| Any candidates, no entry | 363,400 | 4 s |
+| One candidate, one entry | 4,761,840 | 57 s |
+
+Without the discarding of a restarted member's vote, the first gives two leaders in one term.
