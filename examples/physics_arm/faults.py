@@ -1,4 +1,4 @@
-"""The faults. Each starts while the arm carries the item at speed, and returns once it has ended."""
+"""The faults. Each starts while the arm carries the item, and returns once it has ended."""
 
 import signal
 from collections.abc import Callable

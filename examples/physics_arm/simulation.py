@@ -7,7 +7,7 @@ import mujoco
 import numpy as np
 
 from arm_model import (
-    ARM_JOINT_COUNT, HOME_POSITIONS, ITEM_COLORS, ITEM_HALF_HEIGHT, JOINTS, Array, load_model)
+    ARM_JOINT_COUNT, HOME_POSITIONS, ITEM_HALF_HEIGHT, JOINTS, Array, load_model)
 
 BLOCKING_TORQUE = 120  # Newton metres of friction, above the limit of the servos.
 

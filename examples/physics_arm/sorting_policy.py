@@ -22,7 +22,7 @@ OPEN_WIDTH = 0.078
 APPROACH_WIDTH = 0.065
 CLOSED_WIDTH = 0.01
 # Gains per second.
-TOOL_GAIN = 5
+TOOL_GAIN = 5.0
 GRIPPER_GAIN = 10
 JOINT_ACCELERATION = 4
 GRIPPER_SPEED = 0.1
@@ -99,7 +99,7 @@ class SortingPolicy:
 def compute_tool_velocity(position: Array, target: Array | None) -> Array:
     """A velocity field that rises, travels, and descends onto `target`."""
     if target is None:
-        error = np.array([0, 0, TRAVEL_HEIGHT - position[2]])
+        error: Array = np.array([0, 0, TRAVEL_HEIGHT - position[2]])
     else:
         distance = math.dist(position[:2], target)
         height = min(TRAVEL_HEIGHT, GRASP_HEIGHT + 4 * distance)
