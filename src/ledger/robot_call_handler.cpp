@@ -266,14 +266,14 @@ SyncReply::BootStatus RobotCallHandler::get_boot_status(const proto::RobotCall& 
   const std::uint32_t boot_count = get_sync_boot_count(call.sync_request());
   const std::uint32_t current_boot_count =
       context_.state.get_robots().get_robot(RobotId{call.robot_id()}).boot_count();
-  if (boot_count < current_boot_count) {
-    return SyncReply::BOOT_STATUS_FENCED;
+  // A boot from before a restore can hold epochs that the ledger has no record of. It is not
+  // fenced, because the newer boot can be a replay of its own request against the restored state.
+  if (boot_count > current_boot_count ||
+      boot_count <= get_boot_count_base(context_.state.get_generation())) {
+    return SyncReply::BOOT_STATUS_UNKNOWN;
   }
-  // A boot from before a restore can hold epochs that the ledger has no record of.
-  return boot_count == current_boot_count &&
-                 boot_count > get_boot_count_base(context_.state.get_generation())
-             ? SyncReply::BOOT_STATUS_CURRENT
-             : SyncReply::BOOT_STATUS_UNKNOWN;
+  return boot_count == current_boot_count ? SyncReply::BOOT_STATUS_CURRENT
+                                          : SyncReply::BOOT_STATUS_FENCED;
 }
 
 LedgerResponse RobotCallHandler::make_boot_response(const proto::RobotCall& call) const {

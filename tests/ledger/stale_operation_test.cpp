@@ -58,6 +58,7 @@ class StaleOperationTest : public LedgerFixture {
   bool apply_operation(const proto::Operation& operation) {
     proto::Command command;
     command.set_format_version(kMaxLedgerVersion);
+    command.set_max_returns(10);
     *command.add_operations() = operation;
     const auto previous_values = store_.values;
     SiteState(store_).apply_command(command.SerializeAsString());
@@ -98,6 +99,15 @@ TEST_F(StaleOperationTest, AnotherAttemptOrRobotChangesNothing) {
       EXPECT_FALSE(apply_operation(make_report(robot_id, task, kind))) << robot_id;
     }
   }
+}
+
+TEST_F(StaleOperationTest, AnUnknownOutcomeWithoutAPermitQueuesTheTaskAgain) {
+  proto::Task unknown_task = assigned_task;
+  unknown_task.set_id("c");
+  EXPECT_FALSE(apply_operation(make_report(1, unknown_task, Outcome::KIND_PICKED)));
+  EXPECT_FALSE(apply_operation(make_report(1, unknown_task, Outcome::KIND_UNKNOWN)));
+  ASSERT_TRUE(apply_operation(make_report(1, assigned_task, Outcome::KIND_UNKNOWN)));
+  EXPECT_EQ(read_task().state(), TASK_STATE_QUEUED);
 }
 
 TEST_F(StaleOperationTest, AStartedAttemptIgnoresTheTimeoutOfItsAssignmentAndARequeue) {
