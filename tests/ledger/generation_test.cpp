@@ -88,6 +88,16 @@ TEST_F(GenerationTest, CursorOfADiscardedGenerationResumesWhereTheHistoriesDiver
   EXPECT_EQ(page.picks(1).task_id(), "new");
 }
 
+TEST_F(GenerationTest, DelayedBootRequestDoesNotFenceItsRobotAfterARestore) {
+  const std::uint32_t saved_boot_count = get_robot(1).boot_count();
+  const proto::BootReply boot = robot.boot_robot();
+  restore_backup();
+  ASSERT_TRUE(
+      site.call_ledger(robot.make_boot_request('a', saved_boot_count)).boot_reply().accepted());
+  site.advance_time(1s);
+  expect_boot_after(boot);
+}
+
 TEST_F(GenerationTest, BootCountDoesNotOvertakeTheClock) {
   restore_backup();
   const proto::BootReply boot = robot.boot_robot();
