@@ -161,6 +161,12 @@ bool ChunkScheduler::refuse_if_quarantined(BrainTime now, const ReplyTicket& tic
   return refusal.has_value();
 }
 
+// Refusals can move a robot before the batch that holds its input is overdue.
+std::uint32_t ChunkScheduler::get_handover_trial_count(RobotKey robot_key) const {
+  return std::max(isolation_.get_trial_count(robot_key),
+                  workers_.is_computing(robot_key) ? 1U : 0U);
+}
+
 void ChunkScheduler::detect_overdue_batches(BrainTime now) {
   while (const WorkerBatch* batch = workers_.detect_overdue_batch(now)) {
     isolation_.handle_overdue_batch(now, *batch);
@@ -228,7 +234,7 @@ void ChunkScheduler::handle_probe(BrainTime now, const Endpoint& source, const R
   reply.set_probe_id(probe.probe_id());
   reply.set_brain_id(brain_id_.value);
   const bool is_quarantined = isolation_.forbids_handover(now, robot.service.key);
-  reply.set_trial_count(isolation_.get_trial_count(robot.service.key));
+  reply.set_trial_count(get_handover_trial_count(robot.service.key));
   reply.set_can_serve(is_quarantined ? !is_draining_ : can_serve(now));
   reply.set_has_room(reply.can_serve() && !is_quarantined &&
                      (probe.has_owner_load()
@@ -457,6 +463,7 @@ void ChunkScheduler::send_go_local(BrainTime now, const ReplyTicket& ticket,
   go_local.set_is_link_fault(reason == proto::GoLocal::REASON_DEADLINE &&
                              ticket.arrival_time > ticket.deadline);
   fill_terms(now, ticket, *go_local.mutable_terms());
+  go_local.mutable_terms()->set_trial_count(get_handover_trial_count(ticket.robot_key));
   if (is_input_fault(reason) && !is_draining_) {
     go_local.mutable_terms()->clear_handover();
   }

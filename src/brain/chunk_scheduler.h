@@ -51,6 +51,7 @@ class ChunkScheduler {
 
  private:
   [[nodiscard]] bool can_serve(BrainTime now) const;
+  [[nodiscard]] std::uint32_t get_handover_trial_count(RobotKey robot_key) const;
   bool verify_grant(RobotEntry& robot, const proto::ChunkRequest& request) const;
   [[nodiscard]] RequestPriority choose_priority(BrainTime now, const RobotEntry& robot,
                                                 const proto::ChunkRequest& request) const;

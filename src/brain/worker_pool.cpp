@@ -70,6 +70,13 @@ void WorkerPool::start_batch(BrainTime now, std::size_t worker_index, std::size_
                   .tickets = std::move(tickets)};
 }
 
+bool WorkerPool::is_computing(RobotKey robot_key) const {
+  return std::ranges::any_of(workers_, [&](const Worker& worker) {
+    return worker.batch &&
+           std::ranges::count(worker.batch->tickets, robot_key, &ReplyTicket::robot_key) > 0;
+  });
+}
+
 const WorkerBatch* WorkerPool::find_running_trial(RobotKey robot_key) const {
   for (const Worker& worker : workers_) {
     if (worker.batch && worker.batch->is_trial &&

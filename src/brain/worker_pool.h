@@ -52,6 +52,8 @@ class WorkerPool {
   // `tickets` is empty for a calibration, which only measures the policy.
   void start_batch(BrainTime now, std::size_t worker_index, std::size_t batch_size,
                    std::vector<ReplyTicket> tickets, bool is_trial = false);
+  // Whether a running batch holds one of the robot's requests.
+  [[nodiscard]] bool is_computing(RobotKey robot_key) const;
   // nullptr if there is none.
   [[nodiscard]] const WorkerBatch* find_running_trial(RobotKey robot_key) const;
   // Marks and returns one running batch that has newly exceeded its hang timeout, or nullptr.
