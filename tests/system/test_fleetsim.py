@@ -5,6 +5,7 @@ import shutil
 import subprocess
 from collections import Counter
 from pathlib import Path
+from xml.etree import ElementTree
 
 import pytest
 
@@ -80,6 +81,18 @@ def test_every_report_key_is_documented(run_directory):
         for prefix in ("chunk_boundary_", "handover_", "fallback_entry_"):
             key = key.removeprefix(prefix)
         assert f"`{key}`" in reference
+
+
+def test_size_agrees_with_runs_at_and_below_its_result(tmp_path: Path) -> None:
+    text = ("duration_s = 2\nwarmup_s = 3\ndrain_s = 0\nsites = [{name = 'a', robots = 100}]\n"
+            "expect = {min_chunk_rate_hz = 9.5}\n[brains]\nreplicas = 1\nracks = 1\ncount = ")
+    (tmp_path / "size.toml").write_text(text + "2")
+    assert run_fleetsim("size", tmp_path / "size.toml", "--output", tmp_path).returncode == 0
+    search = json.loads((tmp_path / "size.json").read_text())["brains"]
+    assert run_scenario(tmp_path, text + str(search["result"])).returncode == 0
+    assert run_scenario(tmp_path, text + str(search["result"] - 1)).returncode == 1
+    markers = ElementTree.parse(tmp_path / "size.svg").findall(".//{*}circle")
+    assert len(markers) == len(search["trials"])
 
 
 def test_missed_limit_exits_1(tmp_path):

@@ -42,6 +42,7 @@ void set_activity_metrics(const Counters& sum, const Totals& totals, ActivityMet
   metrics.active_plan_age_p99_ms = plan_age.get_quantile_ms(0.99);
   metrics.active_observation_bytes_mean = observation_bytes.get_mean();
   metrics.active_observation_bytes_p10 = observation_bytes.get_quantile(0.1);
+  metrics.observation_bytes_mean = totals.observation_bytes.get_mean();
   metrics.task_wait_p99_ms = totals.task_wait.get_quantile_ms(0.99);
 }
 

@@ -40,14 +40,18 @@ class TickClassifier {
  private:
   using Counter = std::uint64_t Counters::*;
 
-  void count_active_chunk(const TickRunEvent& run, const RequestEvent& request) {
+  void count_chunk_demand(const TickRunEvent& run, const RequestEvent& request) {
     ActiveTotals& active = totals_.active;
-    if (robot_.context.measured.contains_time(run.time)) {
+    const bool is_active = activity_.find_active_period(request.time) != nullptr;
+    if (is_active && robot_.context.measured.contains_time(run.time)) {
       ++active.counters.chunks_run;
       active.counters.chunks_run_in_outage += robot_.outages.contains_time(run.time) ? 1 : 0;
     }
     if (robot_.context.measured.contains_time(request.time)) {
-      active.observation_bytes.add_sample(request.observation_bytes);
+      totals_.observation_bytes.add_sample(request.observation_bytes);
+      if (is_active) {
+        active.observation_bytes.add_sample(request.observation_bytes);
+      }
     }
   }
 
@@ -56,8 +60,8 @@ class TickClassifier {
     if (run.sequence != last_sequence_) {
       ++counters.chunks_run;
       counters.chunks_run_in_outage += robot_.outages.contains_time(run.time) ? 1 : 0;
-      if (exchange != nullptr && activity_.find_active_period(exchange->request.time) != nullptr) {
-        count_active_chunk(run, exchange->request);
+      if (exchange != nullptr) {
+        count_chunk_demand(run, exchange->request);
       }
     }
     counters.adoptions += max_epoch_ != 0 && run.epoch > max_epoch_ ? 1 : 0;

@@ -120,6 +120,7 @@ class Totals {
   Histogram pick_save_time;
   Histogram task_wait;
   Histogram scene_hold;
+  Histogram observation_bytes;
   ActiveTotals active;
   std::vector<BystanderLatency> bystanders;  // Parallel to RunContext::faults.
   std::array<MotionPeaks, 5> motion;         // Indexed by Transition.

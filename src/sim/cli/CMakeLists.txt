@@ -3,6 +3,7 @@ fleetbrain_add_executable(fleetsim
   fleetbrain::sim_real
   fleetbrain::sim_fuzz
   fleetbrain::sim_report
+  fleetbrain::sim_sizing
   fleetbrain::sim_virtual
   CLI11::CLI11
   nlohmann_json::nlohmann_json)

@@ -17,5 +17,6 @@ Command define_check_command(CLI::App& app);
 Command define_export_command(CLI::App& app);
 Command define_robot_host_command(CLI::App& app);
 Command define_fuzz_command(CLI::App& app);
+Command define_size_command(CLI::App& app);
 
 }  // namespace fleetbrain::sim

@@ -21,6 +21,9 @@ ExitStatus run_program(int argument_count, char** arguments) {
     return subcommand;
   };
   add_command("run", "Run a scenario, record its history and check it", define_run_command);
+  add_command("size",
+              "Find the fewest brains, and the most arms per access point, that meet the limits",
+              define_size_command);
   add_command("check", "Recompute the report from recorded histories", define_check_command);
   add_command("export", "Print a recorded history as JSON Lines", define_export_command);
   add_command("robot-host", "Run a share of the arms; started by `run`", define_robot_host_command)

@@ -12,11 +12,10 @@
 #include "sim/scenario/scenario_file.h"
 
 namespace fleetbrain::sim {
-namespace {
 
 namespace fs = std::filesystem;
 
-Result<> create_directory(const fs::path& directory) {
+Result<> create_output_directory(const fs::path& directory) {
   std::error_code error;
   fs::create_directories(directory, error);
   if (error) {
@@ -25,10 +24,8 @@ Result<> create_directory(const fs::path& directory) {
   return {};
 }
 
-}  // namespace
-
 Result<> prepare_run_directory(const fs::path& directory, const Scenario& scenario) {
-  RETURN_IF_ERROR(sim::create_directory(directory / "history"));
+  RETURN_IF_ERROR(create_output_directory(directory / "history"));
   for (const fs::directory_entry& entry : fs::directory_iterator(directory / "history")) {
     if (entry.path().extension() == ".events") {
       fs::remove(entry.path());
@@ -61,7 +58,7 @@ Result<ExitStatus> check_run_directories(const std::vector<fs::path>& directorie
   RETURN_IF_ERROR(history);
   const Result<Report> report = check_history(*scenario, **history, thread_count);
   RETURN_IF_ERROR(report);
-  RETURN_IF_ERROR(sim::create_directory(output_directory));
+  RETURN_IF_ERROR(create_output_directory(output_directory));
   const fs::path html_path = output_directory / "report.html";
   RETURN_IF_ERROR(
       replace_file(output_directory / "report.json", render_report_json(*scenario, *report)));

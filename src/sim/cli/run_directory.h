@@ -10,6 +10,8 @@
 // The output directory of a run: history/scenario.toml, history/*.events and the two reports.
 namespace fleetbrain::sim {
 
+Result<> create_output_directory(const std::filesystem::path& directory);
+
 // Creates the directory, removes an earlier run's history and reports, and stores the scenario.
 Result<> prepare_run_directory(const std::filesystem::path& directory, const Scenario& scenario);
 

@@ -73,10 +73,10 @@ Result<SeedRange> parse_seed_range(std::string_view text) {
   return SeedRange{range->first, range->second};
 }
 
-Result<Report> simulate_and_check(const Scenario& scenario) {
+Result<Report> simulate_and_check(const Scenario& scenario, unsigned thread_count) {
   MemoryHistory history;
-  RETURN_IF_ERROR(run_virtual(scenario, history, /*thread_count=*/1));
-  return check_history(scenario, history);
+  RETURN_IF_ERROR(run_virtual(scenario, history, thread_count));
+  return check_history(scenario, history, thread_count);
 }
 
 std::string describe_failure(const Result<Report>& report) {

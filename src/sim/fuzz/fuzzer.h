@@ -20,7 +20,7 @@ struct SeedRange {
 Result<SeedRange> parse_seed_range(std::string_view text);
 
 // Runs the scenario in virtual time on this thread, with its history in memory, and checks it.
-Result<Report> simulate_and_check(const Scenario& scenario);
+Result<Report> simulate_and_check(const Scenario& scenario, unsigned thread_count = 1);
 
 // Returns the first reason why the run has failed, or an empty string.
 std::string describe_failure(const Result<Report>& report);

@@ -18,17 +18,6 @@ constexpr double kRight = kWidth - 16;
 constexpr double kTop = 18;
 constexpr double kBottom = kHeight - 24;
 
-// The smallest of 1, 2 or 5 times a power of ten that divides `range` into at most `count` steps.
-double choose_step(double range, double count) {
-  const double magnitude = std::pow(10, std::floor(std::log10(range / count)));
-  for (const double factor : {1, 2, 5}) {
-    if (factor * magnitude * count >= range) {
-      return factor * magnitude;
-    }
-  }
-  return 10 * magnitude;
-}
-
 struct Axes {
   double max_time_s;
   double value_step;
@@ -92,6 +81,16 @@ std::string render_faults(const Axes& axes, const std::vector<FaultSpan>& faults
 }
 
 }  // namespace
+
+double choose_step(double range, double count) {
+  const double magnitude = std::pow(10, std::floor(std::log10(range / count)));
+  for (const double factor : {1, 2, 5}) {
+    if (factor * magnitude * count >= range) {
+      return factor * magnitude;
+    }
+  }
+  return 10 * magnitude;
+}
 
 std::string render_time_plot(std::string_view title, const std::vector<PlotSeries>& series,
                              const Report& report, Duration duration) {

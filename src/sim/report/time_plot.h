@@ -18,6 +18,9 @@ struct PlotSeries {
 std::string render_time_plot(std::string_view title, const std::vector<PlotSeries>& series,
                              const Report& report, Duration duration);
 
+// The smallest of 1, 2 or 5 times a power of ten that divides `range` into at most `count` steps.
+double choose_step(double range, double count);
+
 std::string escape_html(std::string_view text);
 
 }  // namespace fleetbrain::sim

@@ -7,7 +7,7 @@
 
 namespace fleetbrain::sim {
 
-// The keys of report.json that need the arms' activity. A history of version 1 has none.
+// The keys of report.json that need activities or sizes. A history of version 1 has neither.
 struct ActivityMetrics {
   std::optional<double> active_fraction;
   std::optional<double> active_avoidable_fallback_ppm;
@@ -17,13 +17,14 @@ struct ActivityMetrics {
   std::optional<double> active_plan_age_p99_ms;
   std::optional<double> active_observation_bytes_mean;
   std::optional<double> active_observation_bytes_p10;
+  std::optional<double> observation_bytes_mean;
   std::optional<double> task_wait_p99_ms;
 };
 BOOST_DESCRIBE_STRUCT(ActivityMetrics, (),
                       (active_fraction, active_avoidable_fallback_ppm, active_fallback_ppm,
                        active_chunk_rate_hz, idle_chunk_rate_hz, active_plan_age_p99_ms,
                        active_observation_bytes_mean, active_observation_bytes_p10,
-                       task_wait_p99_ms))
+                       observation_bytes_mean, task_wait_p99_ms))
 
 // The keys on the time that robots take to regain cloud control.
 struct RecoveryMetrics {
