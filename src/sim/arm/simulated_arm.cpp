@@ -105,7 +105,7 @@ bool SimulatedArm::run_tick(Duration scheduled_time, Duration now) {
   if (std::exchange(is_first_tick_, false)) {
     resume_pick(output);
   } else if (event == WorkCell::Event::kNone && output.task != nullptr) {
-    advance_pick(output);
+    advance_pick(now, output);
   }
   if (now - traffic_.time >= kTrafficInterval) {
     flush_traffic(now);
@@ -176,10 +176,10 @@ Result<> SimulatedArm::capture_observation(
   thread_local Tensor scene_tensor;
   toy_arm::encode_scene(cell_.get_scene(), scene_tensor);
   encode_tensor(scene_tensor, *tensors.Add());
-  if (input_effect_) {
+  if (const std::optional<InputEffect> input_effect = get_input_effect()) {
     proto::Tensor& effect = *tensors.Add();
     effect.mutable_name()->assign(kInputEffectTensorName);
-    effect.mutable_data()->assign(1, static_cast<char>(*input_effect_));
+    effect.mutable_data()->assign(1, static_cast<char>(*input_effect));
   }
   if (byte_budget > scene_tensor.data.size()) {
     proto::Tensor& image = *tensors.Add();
@@ -254,12 +254,30 @@ void SimulatedArm::resume_pick(const TickOutput& output) {
   }
 }
 
-void SimulatedArm::advance_pick(const TickOutput& output) {
+std::optional<InputEffect> SimulatedArm::get_input_effect() const {
+  if (fault_ != nullptr && fault_->kind == FaultKind::kBadInput) {
+    return fault_->effect;
+  }
+  const bool is_refused = pick_state_ != PickState::kIdle && task_defect_ == TaskDefect::kRefused;
+  return is_refused ? std::optional(InputEffect::kRefuse) : std::nullopt;
+}
+
+void SimulatedArm::advance_pick(Duration now, const TickOutput& output) {
   if (cell_.get_scene().is_holding) {
     return;
   }
-  cell_.present_task_item(*output.task);
-  if (output.pick_state == PickState::kAssigned && cell_.is_near_item(permit_lead_time_)) {
+  if (cell_.present_task_item(*output.task)) {
+    task_defect_ = parse_task_defect(output.task->payload);
+    record_pick_step(now, PickStep::kAssigned);
+  }
+  const bool fails_grasp = task_defect_ == TaskDefect::kUngraspable ||
+                           (fault_ != nullptr && fault_->kind == FaultKind::kGripperFailure);
+  cell_.set_failure_fraction(fails_grasp ? 1 : context_.scenario.tasks.failure_fraction);
+  if (task_defect_ == TaskDefect::kGivenBack) {
+    record_pick_step(now, PickStep::kGiveBack);
+    core_->report_outcome(PickOutcome::kFailed);
+  } else if (output.pick_state == PickState::kAssigned && task_defect_ != TaskDefect::kRefused &&
+             cell_.is_near_item(permit_lead_time_)) {
     core_->request_permit();
   } else if (output.pick_state == PickState::kPermitSpent) {
     core_->report_outcome(PickOutcome::kFailed);

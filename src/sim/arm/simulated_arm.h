@@ -75,8 +75,8 @@ class SimulatedArm final : private RobotEnvironment {
   // Duration::max() if there is none.
   [[nodiscard]] Duration get_next_deadline() const;
 
-  // Makes the arm's observations bad inputs of the simulated policy.
-  void set_input_effect(std::optional<InputEffect> effect) { input_effect_ = effect; }
+  // `fault` satisfies is_arm_fault; nullptr ends it.
+  void set_fault(const Fault* fault) { fault_ = fault; }
 
   // Call it for each packet that a brain sends to this arm, whether or not the link delivers it.
   void count_downlink_bytes(std::size_t size) { traffic_.downlink_bytes += size; }
@@ -105,7 +105,8 @@ class SimulatedArm final : private RobotEnvironment {
   void schedule_scene_change(Duration now);
   void measure_motion(Duration now, const TickOutput& output);
   void resume_pick(const TickOutput& output);
-  void advance_pick(const TickOutput& output);
+  [[nodiscard]] std::optional<InputEffect> get_input_effect() const;
+  void advance_pick(Duration now, const TickOutput& output);
   void handle_cell_event(Duration now, WorkCell::Event event);
   void record_pick_step(Duration now, PickStep step);
   // `task` is nullptr for idle.
@@ -137,7 +138,8 @@ class SimulatedArm final : private RobotEnvironment {
   std::shared_ptr<const RobotOptions> options_;
   RobotCredentials credentials_;
   Duration permit_lead_time_;
-  std::optional<InputEffect> input_effect_;
+  const Fault* fault_ = nullptr;
+  std::optional<TaskDefect> task_defect_;  // Of the newest attempt.
   Duration next_motion_flush_time_{};
   std::uint64_t placed_item_count_ = 0;
 };

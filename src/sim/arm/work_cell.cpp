@@ -113,12 +113,14 @@ void WorkCell::present_item() {
   set_target(scene_.item);
 }
 
-void WorkCell::present_task_item(const RobotTask& task) {
+bool WorkCell::present_task_item(const RobotTask& task) {
   if (task.attempt != item_task_.attempt || task.id != item_task_.id) {
     item_task_.id = task.id;
     item_task_.attempt = task.attempt;
     present_item();
+    return true;
   }
+  return false;
 }
 
 void WorkCell::displace_item() {

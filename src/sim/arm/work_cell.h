@@ -31,10 +31,11 @@ class WorkCell {
   Event advance_time(Duration step);
   // Replaces the item with a new one. Requires !get_scene().is_holding.
   void present_item();
-  // Calls present_item unless the item belongs to this attempt already.
-  void present_task_item(const RobotTask& task);
+  // Calls present_item unless the item belongs to this attempt already. Returns whether it did.
+  bool present_task_item(const RobotTask& task);
   // Moves an item that has not been grasped by a few centimetres.
   void displace_item();
+  void set_failure_fraction(double fraction) { failure_fraction_ = fraction; }
   // The servos' reaction to a lost controller. The gripper keeps an item, and otherwise opens.
   void stop_joints();
   // Takes the item out of the cell, or out of the gripper.

@@ -8,6 +8,7 @@
 
 #include "common/check.h"
 #include "sim/checker/report_builder.h"
+#include "sim/checker/retry_check.h"
 #include "sim/checker/robot_checks.h"
 #include "sim/checker/site_check.h"
 #include "sim/checker/task_wait.h"
@@ -94,6 +95,7 @@ class ShardChecker {
     RETURN_IF_ERROR(hash);
     for (auto& [site, events] : sites) {
       check_site(context_, site, events, totals);
+      check_retries(context_, site, events, totals);
       measure_task_waits(context_, events, totals);
     }
     return hash;

@@ -139,6 +139,16 @@ void RobotHistory::index_link_faults() {
       outages.add_interval(applied.interval);
     } else if (kind == FaultKind::kBadInput && applied.includes_robot(robot)) {
       bad_input_times.push_back({applied.interval.start, get_quarantine_end(applied)});
+    } else if (kind == FaultKind::kBadTasks && applied.fault->defect == TaskDefect::kRefused &&
+               applied.fault->site == identity.site) {
+      // Only the time of the requests that the policy refused for their input.
+      constexpr std::uint32_t kInputRefusedReason = 8;
+      const Duration period = from_seconds(1 / context.scenario->control.min_rate_hz);
+      for (const ReplyEvent& reply : events.replies) {
+        if (reply.go_local_reason == kInputRefusedReason) {
+          bad_input_times.push_back({reply.time - period, reply.time});
+        }
+      }
     } else if (is_link_fault ||
                ((kind == FaultKind::kRobotPause || kind == FaultKind::kRobotRevoke) &&
                 applied.includes_robot(robot))) {

@@ -46,6 +46,10 @@ bool is_retained(const std::vector<LedgerResetEvent>& resets, const Interval& co
 // fills in the tasks' feed fields. Returns whether the final read is complete.
 bool check_feed(const RunContext& context, std::uint32_t site, SiteEvents& events, Totals& totals);
 
+// `description` completes the sentence "in attempt=N the robot ...".
+Violation make_step_violation(const Scenario& scenario, const char* promise, const PickEvent& event,
+                              std::string_view description);
+
 // Checks P3 and the task part of P5, and computes the task and pick figures.
 void check_site(const RunContext& context, std::uint32_t site, SiteEvents& events, Totals& totals);
 

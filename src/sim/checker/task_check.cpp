@@ -275,11 +275,7 @@ class TaskCheck {
   }
 
   void report_step(const PickEvent& event, std::string_view description) {
-    const Scenario& scenario = *context_.scenario;
-    totals_.add_violation({event.time, "P3",
-                           qualify_name(scenario, site_, std::to_string(event.robot_id)),
-                           qualify_name(scenario, site_, task_id_),
-                           fmt::format("in attempt={} the robot {}", event.attempt, description)});
+    totals_.add_violation(make_step_violation(*context_.scenario, "P3", event, description));
   }
 
   void report_violation(Duration time, const char* promise, std::string message) {
@@ -312,6 +308,13 @@ bool is_retained(const std::vector<LedgerResetEvent>& resets, const Interval& co
     return confirmation.end >= reset.retained_time && confirmation.start <= reset.time &&
            reset.time <= time;
   });
+}
+
+Violation make_step_violation(const Scenario& scenario, const char* promise, const PickEvent& event,
+                              std::string_view description) {
+  return {event.time, promise, qualify_name(scenario, event.site, std::to_string(event.robot_id)),
+          qualify_name(scenario, event.site, event.task_id),
+          fmt::format("in attempt={} the robot {}", event.attempt, description)};
 }
 
 void check_site(const RunContext& context, std::uint32_t site, SiteEvents& events, Totals& totals) {

@@ -6,6 +6,7 @@
 #include "sim/fuzz/bad_inputs.h"
 #include "sim/fuzz/operator_faults.h"
 #include "sim/fuzz/scenario_draft.h"
+#include "sim/fuzz/task_faults.h"
 #include "sim/fuzz/upgrade_stage.h"
 #include "sim/world/fault_plan.h"
 
@@ -180,10 +181,7 @@ void draw_base_scenario(ScenarioDraft& draft) { BaseGenerator(draft).draw_scenar
 
 // Each stage has its own random stream, so a stage that is appended changes no earlier draw.
 constexpr std::array kStages = {
-    &draw_base_scenario,
-    &draw_upgrades,
-    &draw_operator_faults,
-    &draw_bad_inputs,
+    &draw_base_scenario, &draw_upgrades, &draw_operator_faults, &draw_bad_inputs, &draw_task_faults,
 };
 
 }  // namespace

@@ -144,8 +144,11 @@ enum class PickStep : std::uint8_t {
   kPlace,        // The physical pick is complete.
   kSaved,        // A SyncReply listed the attempt's outcome, of any kind, as saved.
   kDrop,         // The item left the gripper outside the bin.
+  kAssigned,     // The first tick with the attempt.
+  kGiveBack,     // The arm gave the task back without a permit.
 };
-BOOST_DESCRIBE_ENUM(PickStep, kPermit, kGrasp, kFailedGrasp, kPlace, kSaved, kDrop)
+BOOST_DESCRIBE_ENUM(PickStep, kPermit, kGrasp, kFailedGrasp, kPlace, kSaved, kDrop, kAssigned,
+                    kGiveBack)
 
 struct PickEvent {
   Duration time{};

@@ -166,8 +166,8 @@ class RobotHost final : private ArmNetwork::Receiver {
         continue;
       }
       fault_arms_[event.fault].push_back(index);
-      if (fault.kind == FaultKind::kBadInput) {
-        arms_[index].get_arm().set_input_effect(fault.effect);
+      if (is_arm_fault(fault)) {
+        arms_[index].get_arm().set_fault(&fault);
       } else {
         arms_[index].power_off();
       }
@@ -178,8 +178,8 @@ class RobotHost final : private ArmNetwork::Receiver {
     network_.end_fault(control_.get_time(), event.fault);
     const Fault& fault = scenario_.faults[event.fault];
     for (const std::size_t index : fault_arms_[event.fault]) {
-      if (fault.kind == FaultKind::kBadInput) {
-        arms_[index].get_arm().set_input_effect(std::nullopt);
+      if (is_arm_fault(fault)) {
+        arms_[index].get_arm().set_fault(nullptr);
       } else {
         schedule_power_on(index, event.time, fault.disk);
       }

@@ -8,6 +8,7 @@
 #include "config/cluster_config.h"
 #include "fleetbrain/time.h"
 #include "policy/input_effect.h"
+#include "sim/scenario/task_defect.h"
 
 // The content of a scenario file. docs/scenarios.md defines each key.
 namespace fleetbrain::sim {
@@ -111,6 +112,8 @@ enum class FaultKind : std::uint8_t {
   kRobotJoin,
   kTaskBurst,
   kBadInput,
+  kBadTasks,
+  kGripperFailure,
   // The remaining kinds need virtual time.
   kDiskSlow,        // target, factor, duration: multiplies the sync time.
   kDiskFull,        // target, duration: writes fail.
@@ -160,6 +163,7 @@ struct Fault {
   bool is_upgrade = false;  // The targets restart with the newest ledger version.
   DiskState disk = DiskState::kKeep;
   InputEffect effect = InputEffect::kRefuse;
+  TaskDefect defect = TaskDefect::kGivenBack;
   double factor = 1;
   PartitionPeers peers = PartitionPeers::kAll;
   bool one_way = false;
@@ -221,6 +225,11 @@ bool has_limited_airtime(const Scenario& scenario);
 std::string get_task_id_prefix(const TaskSettings& tasks);
 
 bool requires_virtual_time(const Fault& fault);
+
+// A fault that changes how a running arm behaves.
+inline bool is_arm_fault(const Fault& fault) {
+  return fault.kind == FaultKind::kBadInput || fault.kind == FaultKind::kGripperFailure;
+}
 
 // A membership change, a backup, a restore or a forced recovery. Each ends when it is complete.
 bool is_ledger_procedure(const Fault& fault);

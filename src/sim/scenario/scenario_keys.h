@@ -14,11 +14,12 @@ inline constexpr double kMaxRobotCount = 1'000'000;
 
 // In the order of the enumerators.
 inline const std::vector<std::string_view> kFaultNames = {
-    "ap_outage",      "wifi_degrade",    "brain_pause",     "brain_kill",    "brain_slow",
-    "brain_zombie",   "brain_drain",     "partition",       "clock_jump",    "robot_restart",
-    "robot_join",     "task_burst",      "bad_input",       "disk_slow",     "disk_full",
-    "brain_clone",    "robot_clone",     "config_change",   "member_change", "ledger_backup",
-    "ledger_restore", "replica_restore", "forced_recovery", "robot_revoke",  "robot_pause"};
+    "ap_outage",     "wifi_degrade",  "brain_pause",    "brain_kill",      "brain_slow",
+    "brain_zombie",  "brain_drain",   "partition",      "clock_jump",      "robot_restart",
+    "robot_join",    "task_burst",    "bad_input",      "bad_tasks",       "gripper_failure",
+    "disk_slow",     "disk_full",     "brain_clone",    "robot_clone",     "config_change",
+    "member_change", "ledger_backup", "ledger_restore", "replica_restore", "forced_recovery",
+    "robot_revoke",  "robot_pause"};
 inline const std::vector<std::string_view> kDiskNames = {"keep", "empty", "stale", "corrupt"};
 inline const std::vector<std::string_view> kEffectNames = {"refuse", "nan",   "raise",
                                                            "slow",   "crash", "hang"};
@@ -138,8 +139,8 @@ constexpr bool is_kind(const Fault& fault, Kinds... kinds) {
 
 inline bool has_site_key(const Fault& fault) {
   using enum FaultKind;
-  return is_kind(fault, kApOutage, kWifiDegrade, kBadInput, kRobotRestart, kRobotJoin, kTaskBurst,
-                 kRobotClone, kRobotPause, kRobotRevoke) ||
+  return is_kind(fault, kApOutage, kWifiDegrade, kBadInput, kBadTasks, kGripperFailure,
+                 kRobotRestart, kRobotJoin, kTaskBurst, kRobotClone, kRobotPause, kRobotRevoke) ||
          is_ledger_procedure(fault);
 }
 
@@ -170,8 +171,8 @@ void visit_keys(Keys& keys, Fault& fault) {
   if (is_kind(fault, kBrainKill, kBrainDrain)) {
     keys.visit_number("restart_after_s", fault.restart_after, 0, kMaxSeconds);
     keys.visit_boolean("upgrade", fault.is_upgrade);
-  } else if (!is_kind(fault, kClockJump, kConfigChange, kMemberChange, kLedgerBackup, kRobotJoin,
-                      kTaskBurst)) {
+  } else if (!is_kind(fault, kBadTasks, kClockJump, kConfigChange, kMemberChange, kLedgerBackup,
+                      kRobotJoin, kTaskBurst)) {
     keys.require_key("duration_s").visit_number("duration_s", fault.duration, 0, kMaxSeconds);
   }
   if (is_kind(fault, kBrainKill, kPartition)) {
@@ -186,6 +187,8 @@ void visit_keys(Keys& keys, Fault& fault) {
     keys.visit_boolean("one_way", fault.one_way);
   } else if (fault.kind == kBadInput) {
     keys.require_key("effect").visit_keyword("effect", fault.effect, kEffectNames);
+  } else if (fault.kind == kBadTasks) {
+    keys.require_key("defect").visit_keyword("defect", fault.defect, kDefectNames);
   } else if (fault.kind == kClockJump) {
     keys.require_key("offset_ms").visit_number("offset_ms", fault.offset, -1e12, 1e12);
   } else if (fault.kind == kConfigChange) {

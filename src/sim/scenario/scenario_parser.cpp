@@ -158,7 +158,7 @@ void validate_fault(const TomlTable& table, const Scenario& scenario, const Faul
                        fmt::format("{} is not below the site's access point count, {}",
                                    fault.access_point, site_size.access_point_count));
   }
-  if (is_kind(fault, kBadInput, kRobotRestart, kRobotClone, kRobotPause) &&
+  if (is_kind(fault, kBadInput, kGripperFailure, kRobotRestart, kRobotClone, kRobotPause) &&
       fault.count > site_size.robot_count) {
     table.report_error("count", fmt::format("{} exceeds the site's robot count, {}", fault.count,
                                             site_size.robot_count));

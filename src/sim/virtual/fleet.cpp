@@ -86,9 +86,9 @@ void Fleet::start_fault(Duration now, std::uint32_t fault_index,
       power_on(now, robot);
     } else if (fault.kind == FaultKind::kRobotRestart) {
       power_off(now, robot, fault.disk);
-    } else if (fault.kind == FaultKind::kBadInput) {
+    } else if (is_arm_fault(fault)) {
       const RobotAddress& address = context_.network.robot_addresses[robot];
-      shards_[address.shard].set_input_effect(now, address.arm_index, fault.effect);
+      shards_[address.shard].set_fault(now, address.arm_index, &fault);
     } else if (fault.kind == FaultKind::kRobotPause) {
       set_paused(now, robot, true);
     } else if (fault.kind == FaultKind::kRobotClone) {
@@ -107,9 +107,9 @@ void Fleet::end_fault(Duration now, std::uint32_t fault_index) {
   }
   const FaultKind kind = context_.scenario.faults[fault_index].kind;
   for (const std::uint32_t robot : fault_robots_[fault_index]) {
-    if (kind == FaultKind::kBadInput) {
+    if (is_arm_fault(context_.scenario.faults[fault_index])) {
       const RobotAddress& address = context_.network.robot_addresses[robot];
-      shards_[address.shard].set_input_effect(now, address.arm_index, std::nullopt);
+      shards_[address.shard].set_fault(now, address.arm_index, nullptr);
       continue;
     }
     if (kind == FaultKind::kRobotPause) {

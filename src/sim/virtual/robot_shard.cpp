@@ -122,10 +122,9 @@ void RobotShard::power_off(Duration now, std::uint32_t arm_index, DiskState disk
   arm.disk.apply_disk_state(disk, random_);
 }
 
-void RobotShard::set_input_effect(Duration now, std::uint32_t arm_index,
-                                  std::optional<InputEffect> effect) {
+void RobotShard::set_fault(Duration now, std::uint32_t arm_index, const Fault* fault) {
   now_ = now;
-  run_ticks(arm_index, now).simulated.set_input_effect(effect);
+  run_ticks(arm_index, now).simulated.set_fault(fault);
 }
 
 void RobotShard::set_paused(Duration now, std::uint32_t arm_index, bool is_paused) {

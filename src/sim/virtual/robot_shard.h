@@ -37,7 +37,7 @@ class RobotShard {
 
   void power_on(Duration now, std::uint32_t arm_index, std::uint32_t key_generation);
   void power_off(Duration now, std::uint32_t arm_index, DiskState disk);
-  void set_input_effect(Duration now, std::uint32_t arm_index, std::optional<InputEffect> effect);
+  void set_fault(Duration now, std::uint32_t arm_index, const Fault* fault);
   void set_paused(Duration now, std::uint32_t arm_index, bool is_paused);
   JournalDisk& get_disk(std::uint32_t arm_index);
   const SimulatedArm& get_arm(Duration now, std::uint32_t arm_index);

@@ -24,6 +24,7 @@ std::optional<Duration> get_fault_length(const Fault& fault) {
     case FaultKind::kClockJump:
     case FaultKind::kRobotJoin:
     case FaultKind::kTaskBurst:
+    case FaultKind::kBadTasks:
     case FaultKind::kConfigChange:
       return std::nullopt;
     default:
@@ -32,7 +33,7 @@ std::optional<Duration> get_fault_length(const Fault& fault) {
 }
 
 bool draws_robots(const Fault& fault) {
-  return fault.kind == FaultKind::kBadInput || fault.kind == FaultKind::kRobotRestart ||
+  return is_arm_fault(fault) || fault.kind == FaultKind::kRobotRestart ||
          fault.kind == FaultKind::kRobotPause || fault.kind == FaultKind::kRobotClone ||
          fault.kind == FaultKind::kRobotRevoke;
 }

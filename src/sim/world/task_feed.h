@@ -13,6 +13,7 @@ struct FeedTask {
   std::optional<std::uint32_t> pinned_robot_id;
   // If set, the task is submitted again this long after it has been accepted.
   std::optional<Duration> resubmit_delay;
+  std::optional<TaskDefect> defect;
 };
 
 // The arrival process and the task mix of one site.

@@ -70,6 +70,9 @@ void TaskSubmitter::send_batch(Duration now, const std::vector<std::size_t>& bat
     if (const auto robot_id = tasks_[task_index].pinned_robot_id) {
       task["robot"] = *robot_id;
     }
+    if (const auto defect = tasks_[task_index].defect) {
+      task["payload"] = kDefectNames[static_cast<std::size_t>(*defect)];
+    }
   }
   std::string body = batch.size() == 1 ? tasks[0].dump() : "{\"tasks\":" + tasks.dump() + "}";
   ++in_flight_count_;

@@ -51,7 +51,11 @@ void WarehouseClient::start_phase(Duration now, Phase phase) {
 }
 
 void WarehouseClient::start_fault(Duration now, const Fault& fault) {
-  if (fault.site == site_ && fault.kind == FaultKind::kTaskBurst) {
+  if (fault.site == site_ && fault.kind == FaultKind::kBadTasks) {
+    for (std::uint32_t index = 0; index < fault.count; ++index) {
+      add_task(now, fault.defect);
+    }
+  } else if (fault.site == site_ && fault.kind == FaultKind::kTaskBurst) {
     for (std::uint32_t index = 0; index < fault.count; ++index) {
       burst_times_.insert(now + fault.duration / fault.count * index);
     }
@@ -121,8 +125,10 @@ void WarehouseClient::poll_open_tasks(Duration now) {
   });
 }
 
-void WarehouseClient::add_task(Duration now) {
-  submitter_.add_task(now, feed_.draw_task());
+void WarehouseClient::add_task(Duration now, std::optional<TaskDefect> defect) {
+  FeedTask task = feed_.draw_task();
+  task.defect = defect;
+  submitter_.add_task(now, task);
   reader_.set_task_count(submitter_.get_task_count());
 }
 

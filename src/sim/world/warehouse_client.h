@@ -25,7 +25,7 @@ class WarehouseClient {
 
   // Tasks arrive from kWarmup until kDrain. Does not record the PhaseEvent.
   void start_phase(Duration now, Phase phase);
-  // Accepts every fault, and acts on this site's task_burst and robot_join.
+  // Accepts every fault, and acts on this site's bad_tasks, task_burst and robot_join.
   void start_fault(Duration now, const Fault& fault);
   // `response` is std::nullopt if the connection failed. An unknown `request_id` is ignored.
   void handle_response(Duration now, std::uint64_t request_id,
@@ -41,7 +41,7 @@ class WarehouseClient {
 
  private:
   void poll_open_tasks(Duration now);
-  void add_task(Duration now);
+  void add_task(Duration now, std::optional<TaskDefect> defect = {});
   void schedule_arrival(Duration previous_time);
 
   std::uint32_t site_;
