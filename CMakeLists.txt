@@ -11,6 +11,7 @@ set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
 
 include(CMakeDependentOption)
 option(FLEETBRAIN_SDK_ONLY "Build only the robot SDK, without the server's libraries" OFF)
+option(FLEETBRAIN_UNITY_BUILD "Compile each target under src/ as one translation unit" ON)
 cmake_dependent_option(FLEETBRAIN_BUILD_PYTHON "Build the Python package" OFF FLEETBRAIN_SDK_ONLY ON)
 cmake_dependent_option(FLEETBRAIN_BUILD_BENCHMARKS "Build the programs under benchmarks/" ON
                        "NOT FLEETBRAIN_SDK_ONLY" OFF)
@@ -21,7 +22,13 @@ include(cmake/dependencies.cmake)
 include(cmake/targets.cmake)
 
 add_subdirectory(proto)
-fleetbrain_add_subdirectories(src)
+block()
+  # Headers and their templates take most of the compile time, so each target under src/ is one
+  # translation unit. Names in anonymous namespaces must therefore be unique within a target.
+  set(CMAKE_UNITY_BUILD ${FLEETBRAIN_UNITY_BUILD})
+  set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
+  fleetbrain_add_subdirectories(src)
+endblock()
 add_subdirectory(examples/control_loop)
 include(cmake/install_sdk.cmake)
 if(FLEETBRAIN_BUILD_PYTHON)

@@ -1,10 +1,11 @@
-# One directory is one target. Its sources are the .cpp files directly inside it.
+# A directory with a CMakeLists.txt is one target. Its sources are the .cpp files in it and in its
+# subdirectories, except those that have a CMakeLists.txt of their own.
 
-# Adds every directory under `parent` that has a CMakeLists.txt.
+# Adds every directory below `parent` that has a CMakeLists.txt.
 function(fleetbrain_add_subdirectories parent)
-  file(GLOB lists CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/${parent}/*/CMakeLists.txt)
+  file(GLOB_RECURSE lists CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/${parent}/CMakeLists.txt)
   if(FLEETBRAIN_SDK_ONLY)
-    list(FILTER lists INCLUDE REGEX "/(common|protocol|robot)/CMakeLists.txt$")
+    list(FILTER lists INCLUDE REGEX "/(common|motion|protocol|robot)/CMakeLists.txt$")
   endif()
   foreach(list_file IN LISTS lists)
     get_filename_component(directory ${list_file} DIRECTORY)
@@ -13,7 +14,12 @@ function(fleetbrain_add_subdirectories parent)
 endfunction()
 
 function(fleetbrain_configure_target target)
-  file(GLOB sources CONFIGURE_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/*.cpp)
+  file(GLOB sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp */*.cpp)
+  file(GLOB lists RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} */CMakeLists.txt)
+  foreach(list_file IN LISTS lists)
+    get_filename_component(directory ${list_file} DIRECTORY)
+    list(FILTER sources EXCLUDE REGEX "^${directory}/")
+  endforeach()
   target_sources(${target} PRIVATE ${sources})
   target_compile_options(${target} PRIVATE ${FLEETBRAIN_WARNINGS})
   set_target_properties(${target} PROPERTIES COMPILE_WARNING_AS_ERROR ON)

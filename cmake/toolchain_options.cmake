@@ -18,6 +18,8 @@ set(FLEETBRAIN_WARNINGS -Wall -Wextra -Wpedantic -Wshadow -Wconversion -Wnon-vir
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   # g++ 12 reports false positives inside std::string (GCC bug 105651) and std::optional (80635).
   list(APPEND FLEETBRAIN_WARNINGS -Wno-restrict -Wno-maybe-uninitialized)
+  # A unity build includes the .cpp files, which g++ then checks as if they were headers.
+  list(APPEND FLEETBRAIN_WARNINGS -Wno-subobject-linkage)
   # Asio uses std::atomic_thread_fence, which ThreadSanitizer does not model.
   list(APPEND FLEETBRAIN_WARNINGS -Wno-tsan)
 endif()

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Installs missing packages and builds into build/PRESET/bin.
-# Usage: build.sh [--preset release|asan|tsan|sdk|aarch64] [TARGET...]
+# Usage: build.sh [--preset release|incremental|asan|tsan|sdk|aarch64] [TARGET...]
 # The default targets are fleetbrain and fleetsim; the target "all" adds tests and benchmarks.
 # The presets sdk and aarch64 build only the robot SDK and its tests.
 set -euo pipefail

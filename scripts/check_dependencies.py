@@ -1,33 +1,35 @@
 #!/usr/bin/python3
-"""Checks that a directory includes only those that docs/architecture.md lists before it."""
+"""Checks the includes under src/ against the table of directories in docs/architecture.md."""
 
 import re
 import sys
 from collections.abc import Iterator
+from fnmatch import fnmatch
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
+ALWAYS_ALLOWED = ["fleetbrain", "support/common"]
 
 
-def list_directories() -> list[str]:
-    """Returns the first column of the table of directories, in order."""
+def read_allowed_directories() -> dict[str, list[str]]:
+    """Maps each directory in the table's first column to the patterns in its last."""
     section = (ROOT / "docs/architecture.md").read_text().partition("## Directories")[2]
-    cells = re.findall(r"^\| (`.*?`) \|", section.partition("\n## ")[0], re.MULTILINE)
-    return re.findall(r"`(src/.*?)`", " ".join(cells))
+    rows = re.findall(r"^\| `(.*?)` \|.*\|(.*)\|$", section.partition("\n## ")[0], re.MULTILINE)
+    return {directory: [directory, *ALWAYS_ALLOWED, *re.findall("`(.*?)`", patterns)]
+            for directory, patterns in rows}
 
 
-def find_errors(directories: list[str]) -> Iterator[str]:
+def find_errors(allowed_directories: dict[str, list[str]]) -> Iterator[str]:
     for path in sorted([*ROOT.glob("src/**/*.cpp"), *ROOT.glob("src/**/*.h")]):
-        relative_path = path.relative_to(ROOT)
-        directory = str(relative_path.parent)
-        if directory not in directories:
-            yield f"{relative_path}: docs/architecture.md does not list {directory}"
+        directory = str(path.parent.relative_to(ROOT / "src"))
+        prefix = f"{path.relative_to(ROOT)}: docs/architecture.md"
+        if directory not in allowed_directories:
+            yield f"{prefix} does not list {directory}"
             continue
-        later_directories = directories[directories.index(directory) + 1:]
-        for included in re.findall(r'^#include "(.*)/', path.read_text(), re.MULTILINE):
-            if f"src/{included}" in later_directories:
-                yield f"{relative_path}: src/{included} is listed after {directory}"
+        for included in re.findall(r'^#include "([^"]*)/', path.read_text(), re.MULTILINE):
+            if not any(fnmatch(included, pattern) for pattern in allowed_directories[directory]):
+                yield f"{prefix} does not allow {directory} to use {included}"
 
 
 if __name__ == "__main__":
-    sys.exit("\n".join(find_errors(list_directories())) or None)
+    sys.exit("\n".join(find_errors(read_allowed_directories())) or None)

@@ -39,10 +39,11 @@ check_python_types() {
 check_javascript() { tsc --project web && NODE_PATH=/usr/share/nodejs eslint --format unix web; }
 
 check_clang_tidy() {
-  scripts/build.sh all >/dev/null || return  # For the generated headers.
+  # Generates the headers, and one compile command for each file.
+  scripts/build.sh --preset incremental fleetbrain_proto >/dev/null || return
   # Largest first, so that no long job starts last.
   list_files '*.cpp' | xargs ls -S |
-    xargs --max-procs="$(scripts/job_count.sh)" --max-args=1 clang-tidy-16 -p build/release \
+    xargs --max-procs="$(scripts/job_count.sh)" --max-args=1 clang-tidy-16 -p build/incremental \
       --quiet --extra-arg=-Wno-unknown-warning-option 2>&1 |
     { grep --invert-match ' generated\.$' || true; }
 }

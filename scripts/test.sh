@@ -14,7 +14,7 @@ rm -rf "$report_directory" && mkdir "$report_directory"
 export ASAN_OPTIONS="log_path='$report_directory/asan'"
 export UBSAN_OPTIONS="log_path='$report_directory/ubsan':print_stacktrace=1"
 export TSAN_OPTIONS="log_path='$report_directory/tsan':halt_on_error=1"
-TSAN_OPTIONS+=":suppressions='$PWD/tests/support/tsan_suppressions.txt'"
+TSAN_OPTIONS+=":suppressions='$PWD/tests/fixtures/tsan_suppressions.txt'"
 
 run_ctest() {
   ctest --test-dir "build/$preset" --parallel "$(scripts/job_count.sh)" --output-on-failure "$@"

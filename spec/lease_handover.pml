@@ -1,7 +1,7 @@
 /*
  * Boots, grants and the handover between brains for one robot (promises P1, P2 and P6). The code is
  * in src/robot/{ledger_session,lease_keeper,chunk_session,tick_executor}.cpp and
- * src/ledger/robot_registry.cpp.
+ * src/ledger/state/robot_registry.cpp.
  *
  * Abstractions:
  * - The ledger is one linearizable record; recovery.pml covers its replication.

@@ -6,9 +6,9 @@
 #include <algorithm>
 #include <ctime>
 
-#include "common/check.h"
-#include "common/random.h"
-#include "support/channel_pair.h"
+#include "fixtures/channel_pair.h"
+#include "support/common/check.h"
+#include "support/common/random.h"
 
 namespace fleetbrain {
 namespace {

@@ -5,10 +5,10 @@
 #include <cmath>
 #include <cstdio>
 
-#include "openpi_policy/openpi_policy.h"
-#include "openpi_policy/stand_in_server.h"
-#include "python_policy/python_policy.h"
-#include "support/policy_input.h"
+#include "fixtures/policy_input.h"
+#include "policy/openpi/openpi_policy.h"
+#include "policy/openpi/stand_in_server.h"
+#include "policy/python/python_policy.h"
 
 namespace fleetbrain {
 namespace {

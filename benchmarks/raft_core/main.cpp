@@ -7,8 +7,8 @@
 #include <deque>
 #include <vector>
 
-#include "common/check.h"
 #include "raft/node.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::raft {
 namespace {

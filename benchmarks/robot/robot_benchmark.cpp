@@ -8,11 +8,11 @@
 #include <cstdio>
 #include <ctime>
 
-#include "common/check.h"
-#include "common/file.h"
 #include "fleetbrain/robot.h"
-#include "policy/toy_scene.h"
+#include "policy/simulated/toy_scene.h"
 #include "robot/allocation_counter.h"
+#include "support/common/check.h"
+#include "support/common/file.h"
 
 namespace fleetbrain {
 namespace {

@@ -7,9 +7,9 @@
 #include <cmath>
 #include <cstdio>
 
-#include "common/random.h"
-#include "policy/toy_planner.h"
-#include "policy/toy_scene.h"
+#include "policy/simulated/toy_planner.h"
+#include "policy/simulated/toy_scene.h"
+#include "support/common/random.h"
 
 namespace fleetbrain::toy_arm {
 namespace {

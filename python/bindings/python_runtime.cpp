@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
-#include "common/numpy_types.h"
-#include "robot/frame_tracker.h"
+#include "protocol/numpy_types.h"
+#include "robot/session/frame_tracker.h"
 
 namespace fleetbrain {
 namespace {

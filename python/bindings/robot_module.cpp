@@ -2,7 +2,7 @@
 #include <pybind11/stl.h>
 #include <pybind11/stl/filesystem.h>
 
-#include "common/joint_limits.h"
+#include "motion/joint_limits.h"
 #include "python_runtime.h"
 
 namespace fleetbrain {

@@ -7,8 +7,8 @@
 
 #include "api/request_input.h"
 #include "api/routes.h"
-#include "common/check.h"
-#include "common/text.h"
+#include "support/common/check.h"
+#include "support/common/text.h"
 
 namespace fleetbrain {
 namespace {

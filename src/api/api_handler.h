@@ -9,8 +9,8 @@
 
 #include "api/token_set.h"
 #include "config/cluster_config.h"
-#include "http/http_message.h"
 #include "ledger/ledger_client.h"
+#include "support/http/http_message.h"
 
 namespace fleetbrain {
 

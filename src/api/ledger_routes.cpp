@@ -1,13 +1,13 @@
 #include <limits>
 
 #include "api/json_writer.h"
-#include "api/ledger_survey.h"
+#include "api/replica_query.h"
 #include "api/request_input.h"
 #include "api/routes.h"
-#include "common/check.h"
-#include "ledger/ledger_version.h"
-#include "ledger/recovery.h"
-#include "ledger/responses.h"
+#include "ledger/state/ledger_version.h"
+#include "ledger/state/recovery.h"
+#include "ledger/state/responses.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {
@@ -64,39 +64,40 @@ void write_replica(JsonWriter& writer, BrainId brain_id, const proto::LedgerResp
   writer.end_object();
 }
 
-HttpResponse render_survey(int status, const LedgerSurvey& survey) {
-  const proto::ReplicaReport* newest = survey.find_newest_report();
+HttpResponse render_replicas(int status, const ReplicaQueryResult& query_result) {
+  const proto::ReplicaReport* newest = query_result.find_newest_report();
   const proto::ReplicaReport& report = newest ? *newest : proto::ReplicaReport::default_instance();
   JsonWriter writer;
-  writer.begin_object().add_number_or_null("leader", survey.find_leader_report() != nullptr,
+  writer.begin_object().add_number_or_null("leader", query_result.find_leader_report() != nullptr,
                                            report.brain_id());
   write_membership(writer, report);
   writer.begin_array("replicas");
-  for (const auto& [brain_id, response] : survey.responses) {
+  for (const auto& [brain_id, response] : query_result.responses) {
     write_replica(writer, brain_id, response);
   }
   return make_json_response(status, writer.end_array().end_object().finish_text());
 }
 
 Result<> get_ledger_status(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
-  survey_replicas(request.now, api.get_ledger(), *request.site, make_status_request(),
-                  [callback = std::move(callback)](BrainTime now, const LedgerSurvey& survey) {
-                    callback(now, render_survey(200, survey));
-                  });
+  query_replicas(
+      request.now, api.get_ledger(), *request.site, make_status_request(),
+      [callback = std::move(callback)](BrainTime now, const ReplicaQueryResult& query_result) {
+        callback(now, render_replicas(200, query_result));
+      });
   return {};
 }
 
 void broadcast_change(BrainTime now, ApiHandler& api, const SiteConfig& site,
                       const proto::AdminRequest& change, const HttpCallback& callback) {
-  survey_replicas(now, api.get_ledger(), site, change,
-                  [callback](BrainTime time, const LedgerSurvey& results) {
-                    callback(time, render_survey(202, results));
-                  });
+  query_replicas(now, api.get_ledger(), site, change,
+                 [callback](BrainTime time, const ReplicaQueryResult& results) {
+                   callback(time, render_replicas(202, results));
+                 });
 }
 
 // A replica that does not answer could hold the only data of an existing group.
-std::optional<HttpResponse> find_unanswered_replica(const LedgerSurvey& survey) {
-  for (const auto& [brain_id, response] : survey.responses) {
+std::optional<HttpResponse> find_unanswered_replica(const ReplicaQueryResult& query_result) {
+  for (const auto& [brain_id, response] : query_result.responses) {
     if (!is_ok(response) || response.admin_reply().report().role() == "stopped") {
       return make_problem_response(
           503, fmt::format("a bootstrap needs every replica to run with the site in its "
@@ -108,8 +109,8 @@ std::optional<HttpResponse> find_unanswered_replica(const LedgerSurvey& survey) 
   return std::nullopt;
 }
 
-std::optional<HttpResponse> check_bootstrap(const LedgerSurvey& survey) {
-  for (const proto::ReplicaReport* report : survey.get_reports()) {
+std::optional<HttpResponse> check_bootstrap(const ReplicaQueryResult& query_result) {
+  for (const proto::ReplicaReport* report : query_result.get_reports()) {
     // A bootstrap stores term 1, and the first election raises it.
     if (report->term() > 1) {
       return make_problem_response(
@@ -117,21 +118,20 @@ std::optional<HttpResponse> check_bootstrap(const LedgerSurvey& survey) {
                            report->term()));
     }
   }
-  return find_unanswered_replica(survey);
+  return find_unanswered_replica(query_result);
 }
 
 Result<> bootstrap_ledger(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
   const auto create_group = [&api, site = *request.site, callback = std::move(callback)](
-                                BrainTime now, const LedgerSurvey& survey) {
-    if (std::optional<HttpResponse> refusal = check_bootstrap(survey)) {
+                                BrainTime now, const ReplicaQueryResult& query_result) {
+    if (std::optional<HttpResponse> refusal = check_bootstrap(query_result)) {
       return callback(now, std::move(*refusal));
     }
     proto::AdminRequest bootstrap;
     bootstrap.mutable_bootstrap();
     broadcast_change(now, api, site, bootstrap, callback);
   };
-  survey_replicas(request.now, api.get_ledger(), *request.site, make_status_request(),
-                  create_group);
+  query_replicas(request.now, api.get_ledger(), *request.site, make_status_request(), create_group);
   return {};
 }
 
@@ -182,8 +182,8 @@ Result<> change_members(ApiHandler& api, const RouteRequest& request, HttpCallba
 }
 
 // Forced recoveries and declarations use ledger version 2 whatever the site's active version is.
-Result<> check_replica_versions(const LedgerSurvey& survey) {
-  for (const proto::ReplicaReport* report : survey.get_reports()) {
+Result<> check_replica_versions(const ReplicaQueryResult& query_result) {
+  for (const proto::ReplicaReport* report : query_result.get_reports()) {
     if (report->max_ledger_version() < kLedgerVersion2) {
       return Error{fmt::format("brain {} does not support ledger_version={}; upgrade it first",
                                report->brain_id(), kLedgerVersion2)};
@@ -192,14 +192,14 @@ Result<> check_replica_versions(const LedgerSurvey& survey) {
   return {};
 }
 
-Result<> check_lost_members(const LedgerSurvey& survey, const IdList& lost_ids) {
-  RETURN_IF_ERROR(check_replica_versions(survey));
-  const proto::ReplicaReport* newest = survey.find_newest_report();
+Result<> check_lost_members(const ReplicaQueryResult& query_result, const IdList& lost_ids) {
+  RETURN_IF_ERROR(check_replica_versions(query_result));
+  const proto::ReplicaReport* newest = query_result.find_newest_report();
   if (newest == nullptr || newest->last_index() == 0) {
     return Error{"no reachable replica holds data; restore a backup"};
   }
   int holder_count = 0;
-  for (const auto& [brain_id, response] : survey.responses) {
+  for (const auto& [brain_id, response] : query_result.responses) {
     const proto::ReplicaReport& report = response.admin_reply().report();
     const bool is_running = is_ok(response) && report.role() != "stopped";
     const bool is_declared = std::ranges::count(lost_ids, brain_id.value) > 0;
@@ -228,26 +228,26 @@ Result<> declare_lost(ApiHandler& api, const RouteRequest& request, HttpCallback
   proto::AdminRequest declaration;
   RETURN_IF_ERROR(
       read_members(api, request, *declaration.mutable_declare_lost()->mutable_members()));
-  survey_replicas(request.now, api.get_ledger(), *request.site, make_status_request(),
-                  [&api, site = *request.site, declaration, callback = std::move(callback)](
-                      BrainTime now, const LedgerSurvey& survey) {
-                    if (const Result<> result =
-                            check_lost_members(survey, declaration.declare_lost().members());
-                        !result) {
-                      return callback(now, make_problem_response(409, result.error().message));
-                    }
-                    broadcast_change(now, api, site, declaration, callback);
-                  });
+  query_replicas(request.now, api.get_ledger(), *request.site, make_status_request(),
+                 [&api, site = *request.site, declaration, callback = std::move(callback)](
+                     BrainTime now, const ReplicaQueryResult& query_result) {
+                   if (const Result<> result =
+                           check_lost_members(query_result, declaration.declare_lost().members());
+                       !result) {
+                     return callback(now, make_problem_response(409, result.error().message));
+                   }
+                   broadcast_change(now, api, site, declaration, callback);
+                 });
   return {};
 }
 
 // Returns the replica that must force the recovery. A repeated request selects the same one.
-Result<BrainId> select_survivor(const LedgerSurvey& survey, std::uint32_t generation) {
-  if (const proto::ReplicaReport* leader = survey.find_leader_report()) {
+Result<BrainId> select_survivor(const ReplicaQueryResult& query_result, std::uint32_t generation) {
+  if (const proto::ReplicaReport* leader = query_result.find_leader_report()) {
     return Error{fmt::format("the ledger has a leader, brain {}, in generation {}",
                              leader->brain_id(), leader->generation())};
   }
-  const proto::ReplicaReport* newest = survey.find_newest_report();
+  const proto::ReplicaReport* newest = query_result.find_newest_report();
   if (newest == nullptr || newest->last_index() == 0) {
     return Error{"no reachable replica holds data; restore a backup"};
   }
@@ -255,8 +255,8 @@ Result<BrainId> select_survivor(const LedgerSurvey& survey, std::uint32_t genera
     return Error{fmt::format("generation={} is not the ledger's generation, {}", generation,
                              newest->generation())};
   }
-  RETURN_IF_ERROR(check_replica_versions(survey));
-  const auto reports = survey.get_reports();
+  RETURN_IF_ERROR(check_replica_versions(query_result));
+  const auto reports = query_result.get_reports();
   const auto survivor = std::ranges::find_if(reports, [&](const proto::ReplicaReport* report) {
     return report->last_index() > 0 && report->generation() == generation &&
            std::ranges::count(newest->members(), report->brain_id()) > 0;
@@ -276,18 +276,18 @@ Result<> force_recovery(ApiHandler& api, const RouteRequest& request, HttpCallba
   proto::LedgerRequest call = make_site_request(request);
   call.mutable_admin_request()->mutable_force_recovery()->set_current_generation(
       static_cast<std::uint32_t>(**generation));
-  survey_replicas(
-      request.now, api.get_ledger(), *request.site, make_status_request(),
-      [&api, call, callback = std::move(callback)](BrainTime now,
-                                                   const LedgerSurvey& survey) mutable {
-        const Result<BrainId> survivor_id =
-            select_survivor(survey, call.admin_request().force_recovery().current_generation());
-        if (!survivor_id) {
-          return callback(now, make_problem_response(409, survivor_id.error().message));
-        }
-        call.mutable_admin_request()->set_brain_id(survivor_id->value);
-        api.call_ledger(now, std::move(call), std::move(callback), render_accepted_change);
-      });
+  query_replicas(request.now, api.get_ledger(), *request.site, make_status_request(),
+                 [&api, call, callback = std::move(callback)](
+                     BrainTime now, const ReplicaQueryResult& query_result) mutable {
+                   const Result<BrainId> survivor_id = select_survivor(
+                       query_result, call.admin_request().force_recovery().current_generation());
+                   if (!survivor_id) {
+                     return callback(now, make_problem_response(409, survivor_id.error().message));
+                   }
+                   call.mutable_admin_request()->set_brain_id(survivor_id->value);
+                   api.call_ledger(now, std::move(call), std::move(callback),
+                                   render_accepted_change);
+                 });
   return {};
 }
 

@@ -5,14 +5,14 @@
 #include "api/json_writer.h"
 #include "api/request_input.h"
 #include "api/routes.h"
-#include "common/check.h"
-#include "ledger/responses.h"
-#include "ledger/site_history.h"
+#include "ledger/state/responses.h"
+#include "ledger/state/site_history.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {
 
-constexpr std::uint32_t kDefaultPageSize = 1000;
+constexpr std::uint32_t kDefaultPickPageSize = 1000;
 constexpr double kMaxWaitSeconds = 60;
 // A long poll is a series of short ones, so that it outlives a leader.
 constexpr Duration kMaxLeaderWait = 500ms;
@@ -159,7 +159,7 @@ Result<> read_picks(ApiHandler& api, const RouteRequest& request, HttpCallback c
   RETURN_IF_ERROR(parse_cursor(find_parameter(request, "after").value_or("0"), read));
   const auto limit = read_integer_parameter(request, "limit", 1, SiteHistory::kMaxPageSize);
   RETURN_IF_ERROR(limit);
-  read.set_limit(limit->value_or(kDefaultPageSize));
+  read.set_limit(limit->value_or(kDefaultPickPageSize));
   const auto wait = read_number_parameter(request, "wait", 0, kMaxWaitSeconds);
   RETURN_IF_ERROR(wait);
   poll_picks(api.get_ledger(), request.now, request.now + from_seconds(wait->value_or(0)),

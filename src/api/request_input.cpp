@@ -7,7 +7,7 @@
 #include <charconv>
 #include <cmath>
 
-#include "common/check.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {

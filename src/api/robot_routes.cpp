@@ -4,16 +4,16 @@
 #include "api/request_input.h"
 #include "api/robot_names.h"
 #include "api/routes.h"
-#include "common/check.h"
-#include "ledger/fleet_monitor.h"
-#include "ledger/responses.h"
+#include "ledger/leader/fleet_monitor.h"
+#include "ledger/state/responses.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {
 
 using enum proto::RobotMode;
 
-constexpr std::uint32_t kDefaultPageSize = 100;
+constexpr std::uint32_t kDefaultRobotPageSize = 100;
 constexpr std::uint32_t kMaxRobotId = std::numeric_limits<std::uint32_t>::max();
 
 // Each is indexed by its enumeration's values.
@@ -142,7 +142,7 @@ Result<> list_robots(ApiHandler& api, const RouteRequest& request, HttpCallback 
   proto::ListRobotsRequest& list = *call.mutable_list_robots();
   const auto limit = read_integer_parameter(request, "limit", 1, FleetMonitor::kMaxPageSize);
   RETURN_IF_ERROR(limit);
-  list.set_limit(limit->value_or(kDefaultPageSize));
+  list.set_limit(limit->value_or(kDefaultRobotPageSize));
   const auto after = read_integer_parameter(request, "after", 0, kMaxRobotId);
   RETURN_IF_ERROR(after);
   if (*after) {

@@ -2,9 +2,9 @@
 #include "api/request_input.h"
 #include "api/robot_names.h"
 #include "api/routes.h"
-#include "common/check.h"
-#include "ledger/fleet_monitor.h"
-#include "ledger/responses.h"
+#include "ledger/leader/fleet_monitor.h"
+#include "ledger/state/responses.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {

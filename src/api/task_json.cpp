@@ -5,9 +5,9 @@
 #include <limits>
 
 #include "api/request_input.h"
-#include "common/check.h"
-#include "ledger/responses.h"
-#include "ledger/task_table.h"
+#include "ledger/state/responses.h"
+#include "ledger/state/task_table.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {

@@ -1,14 +1,14 @@
 #include "api/request_input.h"
 #include "api/routes.h"
 #include "api/task_json.h"
-#include "common/check.h"
-#include "ledger/responses.h"
-#include "ledger/task_table.h"
+#include "ledger/state/responses.h"
+#include "ledger/state/task_table.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {
 
-constexpr std::uint32_t kDefaultPageSize = 100;
+constexpr std::uint32_t kDefaultTaskPageSize = 100;
 
 HttpResponse render_task(const proto::LedgerResponse& response) {
   JsonWriter writer;
@@ -90,7 +90,7 @@ Result<> list_tasks(ApiHandler& api, const RouteRequest& request, HttpCallback c
   }
   const auto limit = read_integer_parameter(request, "limit", 1, TaskTable::kMaxPageSize);
   RETURN_IF_ERROR(limit);
-  list.set_limit(limit->value_or(kDefaultPageSize));
+  list.set_limit(limit->value_or(kDefaultTaskPageSize));
   list.set_after_id(std::string(find_parameter(request, "after").value_or("")));
   api.call_ledger(request.now, std::move(call), std::move(callback), render_task_page);
   return {};

@@ -1,8 +1,8 @@
 #include "brain/brain_core.h"
 
-#include "brain/chunk_scheduler.h"
-#include "brain/ledger_link.h"
-#include "placement/site_subset.h"
+#include "brain/scheduler/chunk_scheduler.h"
+#include "brain/transport/ledger_link.h"
+#include "ledger/placement/site_subset.h"
 
 namespace fleetbrain {
 namespace {

@@ -6,7 +6,7 @@
 
 #include "fleetbrain/policy.h"
 #include "proto/ledger.pb.h"
-#include "protocol/datagram.h"
+#include "support/common/datagram.h"
 
 namespace fleetbrain {
 

@@ -3,8 +3,8 @@
 #include <cstddef>
 #include <cstdint>
 
-#include "common/endpoint.h"
 #include "fleetbrain/time.h"
+#include "support/common/endpoint.h"
 
 namespace fleetbrain {
 

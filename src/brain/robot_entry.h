@@ -67,7 +67,7 @@ struct RobotEntry {
   PlanSequence last_sequence;
   Epoch verified_epoch;  // The newest grant whose MAC was checked.
   ClockOffsetEstimator clock;
-  std::optional<BrainTime> last_answer_time;
+  std::optional<BrainTime> last_reply_time;
   SentChunk sent_chunk;
   RobotService service;
 };

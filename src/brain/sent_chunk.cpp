@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "common/interpolation.h"
+#include "motion/interpolation.h"
 
 namespace fleetbrain {
 

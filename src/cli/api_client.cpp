@@ -9,10 +9,10 @@
 #include <thread>
 
 #include "api/api_handler.h"
-#include "common/check.h"
-#include "common/file.h"
-#include "common/text.h"
 #include "config/secrets.h"
+#include "support/common/check.h"
+#include "support/common/file.h"
+#include "support/common/text.h"
 
 namespace fleetbrain {
 namespace {

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "cli/output.h"
-#include "http/http_client.h"
+#include "support/http/http_client.h"
 
 namespace fleetbrain {
 

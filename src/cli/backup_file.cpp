@@ -3,9 +3,9 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
-#include "common/bytes.h"
-#include "common/check.h"
-#include "ledger/ledger_version.h"
+#include "ledger/state/ledger_version.h"
+#include "support/common/bytes.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {

@@ -4,9 +4,9 @@
 #include <fstream>
 #include <memory>
 
-#include "common/file.h"
 #include "proto/storage.pb.h"
 #include "protocol/keys.h"
+#include "support/common/file.h"
 
 // A backup file is a magic string and frames: a BackupHeader, then each SnapshotChunk. A frame is a
 // u32 size, the message, and a BLAKE2b checksum that is keyed with the previous frame's checksum.

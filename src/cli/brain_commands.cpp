@@ -6,8 +6,8 @@
 #include "cli/brain_query.h"
 #include "cli/command.h"
 #include "cli/restart_check.h"
-#include "common/check.h"
 #include "server/brain_server.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {
@@ -39,7 +39,7 @@ Result<> run_brain(const GlobalOptions& options, RunArguments arguments) {
   return run_brain_server(brain);
 }
 
-Result<> run_list(const GlobalOptions& options) {
+Result<> run_brain_list(const GlobalOptions& options) {
   const auto config = load_config(options);
   RETURN_IF_ERROR(config);
   const auto rows = query_brains(options, *config);
@@ -108,7 +108,7 @@ void add_brain_commands(CLI::App& app, const GlobalOptions& options) {
   });
 
   set_action(*brain.add_subcommand("list", "Show each brain's state and load"),
-             [&options] { return run_list(options); });
+             [&options] { return run_brain_list(options); });
   add_draining_command(*brain.add_subcommand("drain", "Hand a brain's robots over to other brains"),
                        options, true);
   add_draining_command(*brain.add_subcommand("resume", "Let a drained brain take robots again"),

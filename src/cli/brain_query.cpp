@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "cli/api_client.h"
-#include "common/check.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {

@@ -4,10 +4,10 @@
 
 #include "cli/api_client.h"
 #include "cli/command.h"
-#include "common/check.h"
 #include "config/secrets.h"
-#include "http/http_server.h"
 #include "server/server_config.h"
+#include "support/common/check.h"
+#include "support/http/http_server.h"
 
 namespace fleetbrain {
 namespace {

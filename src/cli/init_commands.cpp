@@ -4,13 +4,13 @@
 
 #include "cli/command.h"
 #include "cli/output.h"
-#include "common/check.h"
-#include "common/text.h"
 #include "config/new_site.h"
 #include "config/secrets.h"
-#include "replica/offline.h"
+#include "ledger/replica/offline.h"
 #include "server/data_directory.h"
 #include "storage/rocksdb_disk.h"
+#include "support/common/check.h"
+#include "support/common/text.h"
 
 namespace fleetbrain {
 namespace {

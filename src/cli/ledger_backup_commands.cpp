@@ -6,14 +6,14 @@
 #include "cli/api_client.h"
 #include "cli/backup_file.h"
 #include "cli/ledger_commands.h"
-#include "common/check.h"
-#include "ledger/state_records.h"
+#include "ledger/replica/offline.h"
+#include "ledger/replica/replica_store.h"
+#include "ledger/state/state_records.h"
 #include "proto/admin.pb.h"
 #include "raft/types.h"
-#include "replica/offline.h"
-#include "replica/replica_store.h"
 #include "server/data_directory.h"
 #include "storage/rocksdb_disk.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {

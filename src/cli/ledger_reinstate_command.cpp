@@ -2,9 +2,9 @@
 
 #include "cli/ledger_commands.h"
 #include "cli/output.h"
-#include "common/check.h"
 #include "server/data_directory.h"
 #include "storage/rocksdb_disk.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 

@@ -1,8 +1,8 @@
 #include <fmt/format.h>
 
 #include "cli/command.h"
-#include "common/text.h"
-#include "python_policy/worker_supervisor.h"
+#include "policy/python/worker_supervisor.h"
+#include "support/common/text.h"
 
 namespace fleetbrain {
 namespace {

@@ -2,12 +2,12 @@
 
 #include "cli/api_client.h"
 #include "cli/command.h"
-#include "common/check.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {
 
-constexpr std::size_t kPageSize = 10'000;
+constexpr std::size_t kPickPageSize = 10'000;
 constexpr std::chrono::seconds kFollowWaitTime = 30s;
 
 struct PicksArguments {
@@ -32,7 +32,7 @@ Result<> run_picks(const GlobalOptions& options, PicksArguments arguments) {
     const auto page = client->get_json(
         make_target(get_site_path(arguments.site) + "/picks",
                     {{"after", arguments.cursor},
-                     {"limit", std::to_string(std::min(kPageSize, arguments.limit))},
+                     {"limit", std::to_string(std::min(kPickPageSize, arguments.limit))},
                      {"wait", std::to_string(wait_time.count())}}),
         wait_time);
     RETURN_IF_ERROR(page);

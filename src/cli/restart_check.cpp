@@ -7,12 +7,12 @@
 
 #include "cli/api_client.h"
 #include "cli/brain_query.h"
-#include "common/check.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {
 
-constexpr Duration kPollInterval = 200ms;
+constexpr Duration kRestartCheckInterval = 200ms;
 
 // The entries of `replicas` in GET /v1/brain for one site, with the brain's `stopping`, by id.
 using SiteReplicas = std::map<std::uint32_t, Json>;
@@ -100,7 +100,7 @@ Result<> run_restart_check(const GlobalOptions& options, const RestartCheckArgum
   auto client = ApiClient::create_client(options, *config);
   RETURN_IF_ERROR(client);
   const BrainTime deadline = read_brain_clock() + from_seconds(options.timeout_s);
-  for (Progress progress;; std::this_thread::sleep_for(kPollInterval)) {
+  for (Progress progress;; std::this_thread::sleep_for(kRestartCheckInterval)) {
     const Result<Json> brains = query_brains(options, *config);
     RETURN_IF_ERROR(brains);
     const Result<> result = check_sites(*client, config->cluster, *brains, arguments);

@@ -4,13 +4,13 @@
 
 #include "cli/api_client.h"
 #include "cli/command.h"
-#include "common/check.h"
-#include "common/file.h"
-#include "common/text.h"
 #include "config/key_revocations.h"
 #include "config/secrets.h"
-#include "placement/seed_brains.h"
-#include "robot/credentials.h"
+#include "ledger/placement/seed_brains.h"
+#include "robot/session/credentials.h"
+#include "support/common/check.h"
+#include "support/common/file.h"
+#include "support/common/text.h"
 
 namespace fleetbrain {
 namespace {

@@ -2,9 +2,9 @@
 
 #include "cli/command.h"
 #include "cli/output.h"
-#include "common/check.h"
-#include "common/file.h"
 #include "config/new_site.h"
+#include "support/common/check.h"
+#include "support/common/file.h"
 
 namespace fleetbrain {
 namespace {

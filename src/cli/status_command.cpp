@@ -5,7 +5,7 @@
 #include "cli/api_client.h"
 #include "cli/brain_query.h"
 #include "cli/command.h"
-#include "common/check.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {

@@ -3,13 +3,13 @@
 #include "cli/api_client.h"
 #include "cli/command.h"
 #include "cli/task_file.h"
-#include "common/check.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {
 
 // 1,000 tasks with the largest payload fit the API's limit on a body.
-constexpr std::size_t kPageSize = 1000;
+constexpr std::size_t kTaskPageSize = 1000;
 
 struct TaskArguments {
   std::string site;
@@ -85,7 +85,7 @@ Result<> submit_task_file(const GlobalOptions& options, const TaskArguments& arg
     const std::size_t offset = results.size();
     progress.update_text(fmt::format("submitted {} of {} tasks", offset, tasks->size()));
     const auto page =
-        std::span(*tasks).subspan(offset, std::min(kPageSize, tasks->size() - offset));
+        std::span(*tasks).subspan(offset, std::min(kTaskPageSize, tasks->size() - offset));
     const auto response = client->post_json(arguments.get_tasks_path(),
                                             {{"tasks", Json::array_t(page.begin(), page.end())}});
     if (!response) {
@@ -116,7 +116,7 @@ Result<> run_list(const GlobalOptions& options, const TaskArguments& arguments) 
         arguments.get_tasks_path(),
         {{"state", arguments.state},
          {"after", next.get<std::string>()},
-         {"limit", std::to_string(std::min(kPageSize, arguments.limit - tasks.size()))}}));
+         {"limit", std::to_string(std::min(kTaskPageSize, arguments.limit - tasks.size()))}}));
     RETURN_IF_ERROR(page);
     tasks.insert(tasks.end(), page->at("tasks").begin(), page->at("tasks").end());
     next = page->at("next");

@@ -8,8 +8,8 @@
 
 #include "api/strict_json.h"
 #include "api/task_json.h"
-#include "common/check.h"
-#include "common/file.h"
+#include "support/common/check.h"
+#include "support/common/file.h"
 
 namespace fleetbrain {
 namespace {

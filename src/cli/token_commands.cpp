@@ -3,9 +3,9 @@
 
 #include "cli/command.h"
 #include "cli/output.h"
-#include "common/check.h"
-#include "common/file.h"
 #include "config/secrets.h"
+#include "support/common/check.h"
+#include "support/common/file.h"
 
 namespace fleetbrain {
 namespace {
@@ -66,7 +66,7 @@ Result<> run_create(const GlobalOptions& options, const TokenArguments& argument
   return {};
 }
 
-Result<> run_list(const GlobalOptions& options) {
+Result<> run_token_list(const GlobalOptions& options) {
   const auto file = load_token_file(options, /*is_for_update=*/false);
   RETURN_IF_ERROR(file);
   Json rows = Json::array();
@@ -105,7 +105,7 @@ void add_token_commands(CLI::App& app, const GlobalOptions& options) {
   set_action(create, [&options, arguments] { return run_create(options, *arguments); });
 
   set_action(*group.add_subcommand("list", "List the tokens' names and roles"),
-             [&options] { return run_list(options); });
+             [&options] { return run_token_list(options); });
 
   CLI::App& revoke = *group.add_subcommand("revoke", "Revoke a token");
   revoke.add_option("name", arguments->name, "The token's name")->required();

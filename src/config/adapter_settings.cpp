@@ -7,8 +7,8 @@
 #include <set>
 #include <span>
 
-#include "common/numpy_types.h"
-#include "toml_reader/toml_reader.h"
+#include "protocol/numpy_types.h"
+#include "support/toml/toml_reader.h"
 
 namespace fleetbrain {
 namespace {

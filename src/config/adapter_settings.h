@@ -8,9 +8,9 @@
 #include <string>
 #include <vector>
 
-#include "common/endpoint.h"
 #include "config/cluster_config.h"
 #include "fleetbrain/tensor.h"
+#include "support/common/endpoint.h"
 
 // Which policy a brain's workers run, and how they reach it. See docs/policies.md.
 namespace fleetbrain {

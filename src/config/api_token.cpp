@@ -2,7 +2,7 @@
 
 #include <sodium.h>
 
-#include "common/bytes.h"
+#include "support/common/bytes.h"
 
 namespace fleetbrain {
 

@@ -5,7 +5,7 @@
 #include <charconv>
 #include <map>
 
-#include "toml_reader/toml_reader.h"
+#include "support/toml/toml_reader.h"
 
 // The batch_times_ms key of a configuration or a scenario, such as {1 = 42, 4 = 76, 8 = 120}.
 namespace fleetbrain {

@@ -9,8 +9,8 @@
 #include <memory>
 #include <set>
 
-#include "common/bytes.h"
 #include "protocol/keys.h"
+#include "support/common/bytes.h"
 
 namespace fleetbrain {
 namespace {

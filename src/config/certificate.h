@@ -4,12 +4,9 @@
 #include <string>
 
 #include "fleetbrain/result.h"
+#include "support/tls/certificate_name.h"
 
 namespace fleetbrain {
-
-// Every generated certificate is valid for this name, so the CLI can verify a brain that was added
-// after the certificate was made.
-inline constexpr const char* kCertificateHostName = "fleetbrain.internal";
 
 struct PemCertificate {
   std::string certificate;

@@ -8,10 +8,10 @@
 #include <string_view>
 #include <vector>
 
-#include "common/endpoint.h"
 #include "fleetbrain/identifiers.h"
 #include "fleetbrain/motion.h"
 #include "fleetbrain/time.h"
+#include "support/common/endpoint.h"
 
 namespace fleetbrain {
 

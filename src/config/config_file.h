@@ -9,18 +9,11 @@
 #include "config/adapter_settings.h"
 #include "config/cluster_config.h"
 #include "fleetbrain/result.h"
+#include "support/http/http_server_settings.h"
+#include "support/logging/log.h"
 
 // The configuration file of docs/configuration.md.
 namespace fleetbrain {
-
-struct ApiSettings {
-  std::size_t max_connections = 4096;
-  // For the TLS handshake, for a request from its first byte, and for writing a response.
-  Duration request_timeout = 10s;
-  Duration idle_timeout = 120s;
-};
-
-enum class LogLevel : std::uint8_t { kDebug, kInfo, kWarning, kError };
 
 // The settings that only the server process reads.
 struct ServerSettings {
@@ -31,7 +24,7 @@ struct ServerSettings {
   Duration drain_timeout = 20s;
   // A connection to a peer is replaced if it makes no progress for this long.
   Duration peer_timeout = 750ms;
-  ApiSettings api;
+  HttpServerSettings api;
 };
 
 struct ConfigFile {

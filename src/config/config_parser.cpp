@@ -4,15 +4,15 @@
 #include <cctype>
 #include <set>
 
-#include "common/check.h"
-#include "common/file.h"
-#include "common/text.h"
 #include "config/batch_time_table.h"
 #include "config/config_file.h"
 #include "config/config_keywords.h"
 #include "config/file_digests.h"
 #include "config/horizon_check.h"
-#include "toml_reader/toml_reader.h"
+#include "support/common/check.h"
+#include "support/common/file.h"
+#include "support/common/text.h"
+#include "support/toml/toml_reader.h"
 
 namespace fleetbrain {
 namespace {
@@ -36,7 +36,7 @@ void read_server(const TomlTable& table, ServerSettings& server) {
   server.peer_timeout = table.get_duration("peer_timeout_ms", server.peer_timeout, 50, 60'000);
 }
 
-void read_api(const TomlTable& table, ApiSettings& api) {
+void read_api(const TomlTable& table, HttpServerSettings& api) {
   api.max_connections = table.get_integer("max_connections", api.max_connections, 1, 1'000'000);
   api.request_timeout = table.get_duration("request_timeout_s", api.request_timeout, 0.1, 3600);
   api.idle_timeout = table.get_duration("idle_timeout_s", api.idle_timeout, 0.1, 86'400);

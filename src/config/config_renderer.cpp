@@ -3,7 +3,7 @@
 #include "config/batch_time_table.h"
 #include "config/config_file.h"
 #include "config/config_keywords.h"
-#include "toml_reader/toml_reader.h"
+#include "support/toml/toml_reader.h"
 
 namespace fleetbrain {
 namespace {

@@ -1,9 +1,9 @@
 #include "config/file_digests.h"
 
-#include "common/file.h"
-#include "common/text.h"
 #include "config/secrets.h"
 #include "protocol/key_text.h"
+#include "support/common/file.h"
+#include "support/common/text.h"
 
 namespace fleetbrain {
 

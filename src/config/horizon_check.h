@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "config/cluster_config.h"
-#include "toml_reader/toml_reader.h"
+#include "support/toml/toml_reader.h"
 
 namespace fleetbrain {
 

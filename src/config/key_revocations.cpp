@@ -7,9 +7,9 @@
 #include <algorithm>
 #include <regex>
 
-#include "common/check.h"
-#include "common/file.h"
-#include "common/text.h"
+#include "support/common/check.h"
+#include "support/common/file.h"
+#include "support/common/text.h"
 
 namespace fleetbrain {
 namespace {

@@ -5,9 +5,9 @@
 #include <map>
 #include <tuple>
 
-#include "common/check.h"
 #include "config/config_file.h"
 #include "protocol/keys.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {

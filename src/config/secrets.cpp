@@ -5,12 +5,12 @@
 
 #include <optional>
 
-#include "common/check.h"
-#include "common/file.h"
-#include "common/text.h"
 #include "config/certificate.h"
 #include "protocol/key_text.h"
-#include "toml_reader/toml_reader.h"
+#include "support/common/check.h"
+#include "support/common/file.h"
+#include "support/common/text.h"
+#include "support/toml/toml_reader.h"
 
 namespace fleetbrain {
 namespace {

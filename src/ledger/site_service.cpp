@@ -1,8 +1,8 @@
 #include "ledger/site_service.h"
 
-#include "common/random.h"
-#include "ledger/responses.h"
-#include "ledger/site_leader.h"
+#include "ledger/leader/site_leader.h"
+#include "ledger/state/responses.h"
+#include "support/common/random.h"
 
 namespace fleetbrain {
 

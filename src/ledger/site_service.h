@@ -6,7 +6,7 @@
 
 #include "config/cluster_config.h"
 #include "ledger/ledger_client.h"
-#include "ledger/site_host.h"
+#include "ledger/state/site_host.h"
 #include "protocol/keys.h"
 
 namespace fleetbrain {

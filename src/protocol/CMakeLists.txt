@@ -1,1 +1,1 @@
-fleetbrain_add_library(protocol fleetbrain::common fleetbrain::robot_proto PkgConfig::sodium)
+fleetbrain_add_library(protocol fleetbrain::motion fleetbrain::robot_proto PkgConfig::sodium)

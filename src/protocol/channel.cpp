@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <string>
 
-#include "common/bytes.h"
-#include "common/prefetch.h"
 #include "protocol/fragment_sender.h"
 #include "protocol/reassembler.h"
+#include "support/common/bytes.h"
+#include "support/common/prefetch.h"
 
 namespace fleetbrain {
 namespace {

@@ -8,10 +8,10 @@
 
 #include "fleetbrain/time.h"
 #include "protocol/channel_options.h"
-#include "protocol/datagram.h"
 #include "protocol/fragment.h"
 #include "protocol/keys.h"
 #include "protocol/packet_cipher.h"
+#include "support/common/datagram.h"
 
 namespace fleetbrain {
 

@@ -5,9 +5,9 @@
 #include <charconv>
 #include <cmath>
 
-#include "common/bytes.h"
-#include "common/joint_limits.h"
+#include "motion/joint_limits.h"
 #include "protocol/keys.h"
+#include "support/common/bytes.h"
 
 namespace fleetbrain {
 namespace {

@@ -2,15 +2,16 @@
 
 #include <cstring>
 
-#include "common/bytes.h"
+#include "support/common/bytes.h"
 
 namespace fleetbrain {
 namespace {
 
-constexpr std::size_t kHeaderBytes = 16;
+constexpr std::size_t kFragmentPrefixBytes = 16;
 // Fragments are whole words, so that parity is computed a word at a time.
 constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
-constexpr std::size_t kMaxFragmentBytes = (kMaxFrameBytes - kHeaderBytes) / kWordBytes * kWordBytes;
+constexpr std::size_t kMaxFragmentBytes =
+    (kMaxFrameBytes - kFragmentPrefixBytes) / kWordBytes * kWordBytes;
 
 constexpr std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor) {
   return (dividend + divisor - 1) / divisor;

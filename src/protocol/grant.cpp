@@ -4,7 +4,7 @@
 
 #include <limits>
 
-#include "common/bytes.h"
+#include "support/common/bytes.h"
 
 namespace fleetbrain {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <optional>
 
-#include "common/endpoint.h"
 #include "proto/robot_control.pb.h"
 #include "protocol/keys.h"
+#include "support/common/endpoint.h"
 
 namespace fleetbrain {
 

@@ -5,8 +5,8 @@
 #include <algorithm>
 #include <cstring>
 
-#include "common/bytes.h"
-#include "common/check.h"
+#include "support/common/bytes.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {

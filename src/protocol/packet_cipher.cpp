@@ -2,8 +2,8 @@
 
 #include <sodium.h>
 
-#include "common/bytes.h"
-#include "common/check.h"
+#include "support/common/bytes.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {

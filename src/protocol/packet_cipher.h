@@ -4,8 +4,8 @@
 #include <optional>
 #include <string_view>
 
-#include "protocol/datagram.h"
 #include "protocol/keys.h"
+#include "support/common/datagram.h"
 
 // Packet layout, little-endian:
 //   version u8 | site_id u32 | robot_id u32 | key_generation u32 | nonce 24 | ciphertext | tag 16

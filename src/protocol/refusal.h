@@ -11,7 +11,7 @@ constexpr bool is_input_fault(proto::GoLocal::Reason reason) {
 }
 
 // The brain failed a request that another brain could have served. Only such refusals count against
-// the owner. Overload is not among them: ServiceTerms.handover moves robots for that.
+// the owner. Overload is not among them: RequestSchedule.handover moves robots for that.
 inline bool is_owner_failure(const proto::GoLocal& message) {
   switch (message.reason()) {
     case proto::GoLocal::REASON_DEADLINE:

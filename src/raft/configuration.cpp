@@ -2,7 +2,7 @@
 
 #include <array>
 
-#include "common/check.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::raft {
 namespace {

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "common/check.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::raft {
 

@@ -2,8 +2,8 @@
 
 #include <utility>
 
-#include "common/check.h"
 #include "raft/incarnation_vector.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::raft {
 

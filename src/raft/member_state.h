@@ -4,10 +4,10 @@
 #include <optional>
 #include <vector>
 
-#include "common/random.h"
 #include "raft/log.h"
 #include "raft/timing.h"
 #include "raft/types.h"
+#include "support/common/random.h"
 
 namespace fleetbrain::raft {
 

@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "common/check.h"
 #include "raft/configuration.h"
 #include "raft/incarnation_vector.h"
 #include "raft/node_implementation.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::raft {
 namespace {

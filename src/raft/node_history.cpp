@@ -49,10 +49,10 @@ bool Node::Implementation::accept_other_generation(BrainTime now, const Message&
   }
   // A delayed message can outlive its generation's quorum, and can make a remaining follower report
   // a leader. Only an answer from the leader itself shows that the generation still runs.
-  const proto::RaftHistoryAnswer& answer = message.history_answer();
-  const bool is_fresh = answer.incarnation() == state.get_incarnation(state.get_id());
+  const proto::RaftHistoryReply& response = message.history_reply();
+  const bool is_fresh = response.incarnation() == state.get_incarnation(state.get_id());
   const bool is_from_version_1 = !message.has_configuration();
-  const bool is_leader_confirmed = is_from_version_1 || (is_fresh && answer.is_from_leader());
+  const bool is_leader_confirmed = is_from_version_1 || (is_fresh && response.is_from_leader());
   if (recovery && is_fresh) {
     recovery->record_other_generation(message);
   }
@@ -60,13 +60,13 @@ bool Node::Implementation::accept_other_generation(BrainTime now, const Message&
   if (must_yield && (is_leader_confirmed || !has_sender_a_leader(message))) {
     replacement_state.emplace();
     step_down(now);
-  } else if (!message.has_history_answer() || answer.requests_answer()) {
+  } else if (!message.has_history_reply() || response.requests_reply()) {
     const MemberId sender_id{message.sender_id()};
     Message reply = state.make_message(sender_id);
-    proto::RaftHistoryAnswer& own_answer = *reply.mutable_history_answer();
-    own_answer.set_incarnation(find_incarnation(message.incarnations(), sender_id));
-    own_answer.set_is_from_leader(leader.has_value());
-    own_answer.set_requests_answer(must_yield && !message.has_history_answer());
+    proto::RaftHistoryReply& own_reply = *reply.mutable_history_reply();
+    own_reply.set_incarnation(find_incarnation(message.incarnations(), sender_id));
+    own_reply.set_is_from_leader(leader.has_value());
+    own_reply.set_requests_reply(must_yield && !message.has_history_reply());
     state.send_message(std::move(reply));
   }
   return false;

@@ -91,9 +91,9 @@ void Node::Implementation::announce_state(const Message& message) {
 // These messages are valid in any term.
 void Node::Implementation::dispatch_recovery_message(BrainTime now, Message& message) {
   if (message.has_recovery_request()) {
-    answer_recovery_request(state, message, leader.has_value());
+    reply_to_recovery_request(state, message, leader.has_value());
   } else if (message.has_fetch_request()) {
-    answer_fetch_request(state, message);
+    reply_to_fetch_request(state, message);
   }
   if (!recovery) {
     return;

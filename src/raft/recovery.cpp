@@ -9,27 +9,27 @@
 
 namespace fleetbrain::raft {
 
-void answer_recovery_request(MemberState& state, const Message& message, bool is_leader) {
-  Message answer = state.make_message(MemberId{message.sender_id()});
-  proto::RaftRecoveryReply& reply = *answer.mutable_recovery_reply();
+void reply_to_recovery_request(MemberState& state, const Message& message, bool is_leader) {
+  Message response = state.make_message(MemberId{message.sender_id()});
+  proto::RaftRecoveryReply& reply = *response.mutable_recovery_reply();
   reply.set_nonce(message.recovery_request().nonce());
   encode_position(state.log.get_last_position(), *reply.mutable_last_position());
   *reply.mutable_configuration() = state.log.get_configuration();
   reply.set_is_initialized(state.get_hard_state().is_initialized());
   reply.set_is_leader(is_leader);
-  state.send_message_after_sync(std::move(answer));
+  state.send_message_after_sync(std::move(response));
 }
 
-void answer_fetch_request(MemberState& state, const Message& message) {
+void reply_to_fetch_request(MemberState& state, const Message& message) {
   const std::optional<LogPosition> possible_match =
       state.log.find_possible_match(decode_position(message.fetch_request().hint()));
-  Message answer = state.make_message(MemberId{message.sender_id()});
-  proto::RaftFetchReply& reply = *answer.mutable_fetch_reply();
+  Message response = state.make_message(MemberId{message.sender_id()});
+  proto::RaftFetchReply& reply = *response.mutable_fetch_reply();
   encode_position(state.log.get_last_position(), *reply.mutable_last_position());
   reply.set_commit_index(state.log.get_commit_index());
   if (state.log.read_segment(possible_match.value_or(LogPosition{}).index + 1,
                              state.options.max_append_bytes, *reply.mutable_segment())) {
-    state.send_message(std::move(answer));
+    state.send_message(std::move(response));
   }
 }
 
@@ -52,7 +52,7 @@ void Recovery::add_contact(MemberId member_id) {
 void Recovery::start_round(BrainTime now) {
   nonce_ = state_.random();
   asked_members_.clear();
-  answers_.clear();
+  replies_.clear();
   other_generations_.clear();
   retry_deadline_ = now;
   if (force_deadline_) {
@@ -91,7 +91,7 @@ bool Recovery::has_majority_in_other_generations() const {
   const auto is_in_other_generation = [&](MemberId member_id) {
     const auto other = other_generations_.find(member_id);
     return other != other_generations_.end() && !other->second.is_unused_restore &&
-           !answers_.contains(member_id) &&
+           !replies_.contains(member_id) &&
            (!has_had_leader || other->second.generation > generation);
   };
   // The voters on an old disk can have been replaced since.
@@ -103,7 +103,7 @@ bool Recovery::has_majority_in_other_generations() const {
 RecoveryScope Recovery::get_scope() const {
   RecoveryScope scope{.seed_count = state_.seed_members.size(), .lost_members = lost_members_};
   for (const MemberId seed_id : state_.seed_members) {
-    scope.is_awaiting_seed |= seed_deadline_ && !answers_.contains(seed_id);
+    scope.is_awaiting_seed |= seed_deadline_ && !replies_.contains(seed_id);
     if (state_.get_incarnation(seed_id) == 0 && !lost_members_.contains(seed_id)) {
       scope.unknown_seed_ids.push_back(seed_id.value);
     }
@@ -115,18 +115,18 @@ void Recovery::handle_recovery_reply(const Message& message) {
   const proto::RaftRecoveryReply& reply = message.recovery_reply();
   const MemberId sender_id{message.sender_id()};
   if (reply.nonce() == nonce_ && asked_members_.contains(sender_id)) {
-    answers_[sender_id] = {.last_position = decode_position(reply.last_position()),
+    replies_[sender_id] = {.last_position = decode_position(reply.last_position()),
                            .is_recovering = message.is_recovering(),
                            .is_initialized = reply.is_initialized(),
                            .is_leader = reply.is_leader()};
-    if (answers_[sender_id].last_position != LogPosition{}) {
-      answers_[sender_id].configuration = reply.configuration();
+    if (replies_[sender_id].last_position != LogPosition{}) {
+      replies_[sender_id].configuration = reply.configuration();
     }
   }
 }
 
 void Recovery::send_recovery_requests(bool is_retry_due) {
-  std::vector<MemberId> members = get_members(find_most_advanced(answers_).second.configuration);
+  std::vector<MemberId> members = get_members(find_most_advanced(replies_).second.configuration);
   members.insert(members.end(), contacts_.begin(), contacts_.end());
   members.insert(members.end(), state_.seed_members.begin(), state_.seed_members.end());
   // A member that has answered is asked again, because it may have recovered since.
@@ -144,7 +144,7 @@ void Recovery::send_recovery_requests(bool is_retry_due) {
 }
 
 void Recovery::evaluate_round(BrainTime now) {
-  answers_[state_.get_id()] = {.last_position = state_.log.get_last_position(),
+  replies_[state_.get_id()] = {.last_position = state_.log.get_last_position(),
                                .configuration = state_.log.get_configuration(),
                                .is_initialized = state_.get_hard_state().is_initialized()};
   // A new member that is still in an earlier generation holds nothing of this one.
@@ -152,14 +152,14 @@ void Recovery::evaluate_round(BrainTime now) {
     const Configuration& own_configuration = state_.log.get_configuration();
     if (other.generation < get_generation(state_.get_term()) &&
         is_target_voter(own_configuration, member_id) && !is_voter(own_configuration, member_id)) {
-      answers_.try_emplace(member_id);
+      replies_.try_emplace(member_id);
     }
   }
-  erase_superseded_answers(answers_);
+  erase_superseded_replies(replies_);
   if (seed_deadline_ && now >= *seed_deadline_) {
     seed_deadline_.reset();
   }
-  if (has_recovery_quorum(answers_, get_scope())) {
+  if (has_recovery_quorum(replies_, get_scope())) {
     force_deadline_.reset();
     forced_members_.clear();
     adopt_target(now);
@@ -168,15 +168,15 @@ void Recovery::evaluate_round(BrainTime now) {
   if (!force_deadline_ || now < *force_deadline_) {
     return;
   }
-  const Configuration& configuration = find_most_advanced(answers_).second.configuration;
+  const Configuration& configuration = find_most_advanced(replies_).second.configuration;
   if (configuration.voters().empty() ||
-      std::ranges::any_of(answers_, [](const auto& item) { return item.second.is_leader; })) {
+      std::ranges::any_of(replies_, [](const auto& item) { return item.second.is_leader; })) {
     force_deadline_.reset();
     return;
   }
   forced_members_ = {state_.get_id()};
   for (const MemberId member_id : get_members(configuration)) {
-    if (member_id != state_.get_id() && answers_.contains(member_id) &&
+    if (member_id != state_.get_id() && replies_.contains(member_id) &&
         forced_members_.size() < kMaxVoterCount) {
       forced_members_.push_back(member_id);
     }
@@ -185,8 +185,8 @@ void Recovery::evaluate_round(BrainTime now) {
 }
 
 void Recovery::adopt_target(BrainTime now) {
-  const auto& [source_id, answer] = find_most_advanced(answers_);
-  target_ = Target{source_id, answer.last_position};
+  const auto& [source_id, response] = find_most_advanced(replies_);
+  target_ = Target{source_id, response.last_position};
   nonce_.reset();
   progress_time_ = now;
   fetch_hint_.reset();
@@ -274,10 +274,10 @@ std::string Recovery::describe_progress() const {
     return "syncing the recovered state";
   }
   if (nonce_) {
-    std::string text = answers_.empty() ? "asking the other members"
-                                        : describe_missing_quorum(answers_, get_scope());
+    std::string text = replies_.empty() ? "asking the other members"
+                                        : describe_missing_quorum(replies_, get_scope());
     for (const auto& [member_id, other] : other_generations_) {
-      if (!answers_.contains(member_id)) {
+      if (!replies_.contains(member_id)) {
         text += fmt::format("; member {} holds another {}, in generation={}", member_id.value,
                             other.is_unused_restore ? "backup" : "history", other.generation);
       }

@@ -11,8 +11,8 @@
 namespace fleetbrain::raft {
 
 // Answer the requests of recovering members, in every role.
-void answer_recovery_request(MemberState& state, const Message& message, bool is_leader);
-void answer_fetch_request(MemberState& state, const Message& message);
+void reply_to_recovery_request(MemberState& state, const Message& message, bool is_leader);
+void reply_to_fetch_request(MemberState& state, const Message& message);
 
 // Restores what an earlier incarnation of this member may have promised. It asks the group in
 // rounds until has_recovery_quorum holds, and then waits until the own log is as advanced as any
@@ -70,7 +70,7 @@ class Recovery {
 
   std::optional<std::uint64_t> nonce_;  // Set during a round.
   std::set<MemberId> asked_members_;
-  RecoveryAnswers answers_;
+  RecoveryReplies replies_;
 
   std::optional<Target> target_;
   BrainTime progress_time_;  // The last contact with a leader, or with a source that can help.

@@ -19,19 +19,19 @@ struct VoterSummary {
   std::vector<std::uint32_t> empty_ids;
 };
 
-VoterSummary summarize_voters(const RecoveryAnswers& answers) {
-  const Configuration& configuration = find_most_advanced(answers).second.configuration;
+VoterSummary summarize_voters(const RecoveryReplies& replies) {
+  const Configuration& configuration = find_most_advanced(replies).second.configuration;
   VoterSummary summary{.voter_count = static_cast<std::size_t>(configuration.voters_size())};
   for (const MemberId member_id : get_members(configuration)) {
-    const auto answer = answers.find(member_id);
-    if (answer == answers.end()) {
+    const auto reply = replies.find(member_id);
+    if (reply == replies.end()) {
       // Only the members that a sole voter was adding can tell it that its disk is old.
       if (is_voter(configuration, member_id) || summary.voter_count == 1) {
         summary.silent_ids.push_back(member_id.value);
       }
     } else if (is_voter(configuration, member_id)) {
-      summary.recovered_count += answer->second.is_recovering ? 0 : 1;
-      if (answer->second.is_initialized) {
+      summary.recovered_count += reply->second.is_recovering ? 0 : 1;
+      if (reply->second.is_initialized) {
         ++summary.initialized_count;
       } else {
         summary.empty_ids.push_back(member_id.value);
@@ -59,22 +59,22 @@ bool has_declared_majority(const VoterSummary& summary, const RecoveryScope& sco
 
 }  // namespace
 
-void erase_superseded_answers(RecoveryAnswers& answers) {
-  const Configuration latest = std::ranges::max_element(answers, {}, [](const auto& item) {
+void erase_superseded_replies(RecoveryReplies& replies) {
+  const Configuration latest = std::ranges::max_element(replies, {}, [](const auto& item) {
                                  return item.second.configuration.voter_change_count();
                                })->second.configuration;
-  std::erase_if(answers, [&](const auto& item) {
+  std::erase_if(replies, [&](const auto& item) {
     return is_superseded(item.first, item.second.configuration, latest);
   });
 }
 
-const RecoveryAnswers::value_type& find_most_advanced(const RecoveryAnswers& answers) {
-  return *std::ranges::max_element(answers, {},
+const RecoveryReplies::value_type& find_most_advanced(const RecoveryReplies& replies) {
+  return *std::ranges::max_element(replies, {},
                                    [](const auto& item) { return item.second.last_position; });
 }
 
-bool has_recovery_quorum(const RecoveryAnswers& answers, const RecoveryScope& scope) {
-  const VoterSummary summary = summarize_voters(answers);
+bool has_recovery_quorum(const RecoveryReplies& replies, const RecoveryScope& scope) {
+  const VoterSummary summary = summarize_voters(replies);
   if (summary.voter_count == 0) {
     return false;
   }
@@ -85,8 +85,8 @@ bool has_recovery_quorum(const RecoveryAnswers& answers, const RecoveryScope& sc
                                     !scope.is_awaiting_seed && !has_too_many_unknown_seeds(scope));
 }
 
-std::string describe_missing_quorum(const RecoveryAnswers& answers, const RecoveryScope& scope) {
-  const VoterSummary summary = summarize_voters(answers);
+std::string describe_missing_quorum(const RecoveryReplies& replies, const RecoveryScope& scope) {
+  const VoterSummary summary = summarize_voters(replies);
   if (summary.voter_count == 0) {
     return "the disk is empty, and no member that holds the group's log has answered";
   }

@@ -10,7 +10,7 @@
 namespace fleetbrain::raft {
 
 // What one member answered in a round of recovery requests.
-struct RecoveryAnswer {
+struct RecoveryReply {
   LogPosition last_position;
   Configuration configuration;
   bool is_recovering = true;
@@ -19,7 +19,7 @@ struct RecoveryAnswer {
 };
 
 // Includes the recovering member's own answer.
-using RecoveryAnswers = std::map<MemberId, RecoveryAnswer>;
+using RecoveryReplies = std::map<MemberId, RecoveryReply>;
 
 // What the recovery rule knows apart from the answers.
 struct RecoveryScope {
@@ -32,18 +32,18 @@ struct RecoveryScope {
 };
 
 // Erases each answer whose configuration another answer supersedes.
-void erase_superseded_answers(RecoveryAnswers& answers);
+void erase_superseded_replies(RecoveryReplies& replies);
 
 // Returns the answer with the most advanced log. Its configuration defines the quorum.
-const RecoveryAnswers::value_type& find_most_advanced(const RecoveryAnswers& answers);
+const RecoveryReplies::value_type& find_most_advanced(const RecoveryReplies& replies);
 
 // The recovery rule. The answers cover every promise that the member may have forgotten if they
 // come from a majority of voters that are not recovering, or from all voters, of which at most a
 // minority has lost its disk (spec/recovery.pml). In the second case the voters may all have been
 // replaced since their disks were written, so most seed members must be known to them.
-bool has_recovery_quorum(const RecoveryAnswers& answers, const RecoveryScope& scope);
+bool has_recovery_quorum(const RecoveryReplies& replies, const RecoveryScope& scope);
 
 // Says, for an operator, why has_recovery_quorum is false.
-std::string describe_missing_quorum(const RecoveryAnswers& answers, const RecoveryScope& scope);
+std::string describe_missing_quorum(const RecoveryReplies& replies, const RecoveryScope& scope);
 
 }  // namespace fleetbrain::raft

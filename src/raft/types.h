@@ -7,9 +7,9 @@
 #include <string>
 #include <vector>
 
-#include "common/generation.h"
 #include "fleetbrain/identifiers.h"
 #include "fleetbrain/time.h"
+#include "ledger/numbering/generation.h"
 #include "proto/raft.pb.h"
 
 namespace fleetbrain::raft {

@@ -2,13 +2,13 @@
 
 #include <algorithm>
 
-#include "common/check.h"
-#include "common/prefetch.h"
-#include "common/tick_code.h"
-#include "robot/grip_recorder.h"
-#include "robot/ledger_session.h"
-#include "robot/stop_report.h"
-#include "robot/tick_executor.h"
+#include "motion/tick_code.h"
+#include "robot/control/tick_executor.h"
+#include "robot/picks/grip_recorder.h"
+#include "robot/session/ledger_session.h"
+#include "robot/session/stop_report.h"
+#include "support/common/check.h"
+#include "support/common/prefetch.h"
 
 namespace fleetbrain {
 namespace {
@@ -30,8 +30,8 @@ struct RobotCore::Implementation {
       : options(std::move(robot_options)),
         shared(options->joints.size(), get_chunk_slot_count(*options)),
         executor(*options, shared, fallback),
-        messenger(credentials, random, environment),
-        leases(from_seconds(1 / options->rate_hz), options->horizon, messenger),
+        message_sender(credentials, random, environment),
+        leases(from_seconds(1 / options->rate_hz), options->horizon, message_sender),
         journal(journal_content, environment),
         attempts(shared, journal),
         grips(options->joints, shared, journal, attempts),
@@ -39,7 +39,7 @@ struct RobotCore::Implementation {
         ledger(get_context(environment), chunks, journal, credentials.seed_endpoints, random) {}
 
   SessionContext get_context(RobotEnvironment& environment) {
-    return {*options, shared, environment, messenger, leases, attempts, counters};
+    return {*options, shared, environment, message_sender, leases, attempts, counters};
   }
 
   void read_tick_events() {
@@ -73,20 +73,20 @@ struct RobotCore::Implementation {
   void run_due_work(RobotTime now) {
     chunks.handle_timeout(now);
     if (leases.send_due_probes(now, chunks.get_delay_estimator().get_round_trip()) &&
-        leases.get_detector().needs_witness()) {
-      ledger.get_router().probe_witnesses(now);
+        leases.get_detector().needs_reference_probe()) {
+      ledger.get_router().probe_reference_brains(now);
     }
     journal.flush_records(now);
     ledger.handle_timeout(now);
-    messenger.handle_timeout(now);
+    message_sender.handle_timeout(now);
   }
 
   std::shared_ptr<const RobotOptions> options;
   SharedState shared;
   TickExecutor executor;
   RobotCounters counters;
-  Messenger messenger;
-  LeaseKeeper leases;
+  MessageSender message_sender;
+  GrantManager leases;
   OutcomeJournal journal;
   AttemptTracker attempts;
   GripRecorder grips;
@@ -168,14 +168,14 @@ void RobotCore::prefetch_state() const {
   }
   core.executor.prefetch_state();
   core.chunks.prefetch_buffers();
-  core.messenger.prefetch_state();
+  core.message_sender.prefetch_state();
 }
 
 void RobotCore::handle_datagram(RobotTime now, const Endpoint& source, std::string_view packet) {
   Implementation& core = *implementation_;
   core.read_tick_events();
   proto::DownlinkMessage message;
-  const auto status = core.messenger.receive_packet(now, source, packet, message);
+  const auto status = core.message_sender.receive_packet(now, source, packet, message);
   if (status == Channel::ReceiveStatus::kComplete) {
     core.dispatch_message(now, source, message);
   } else if (status == Channel::ReceiveStatus::kRejected) {
@@ -202,7 +202,7 @@ RobotTime RobotCore::get_next_deadline() const {
   const Implementation& core = *implementation_;
   return std::min({core.chunks.get_next_deadline(), core.leases.get_next_deadline(),
                    core.journal.get_next_deadline(), core.ledger.get_next_deadline(),
-                   core.messenger.get_next_deadline()});
+                   core.message_sender.get_next_deadline()});
 }
 
 void RobotCore::add_tick_status(RobotStatus& status) const {

@@ -5,8 +5,8 @@
 
 #include "fleetbrain/robot_types.h"
 #include "protocol/keys.h"
-#include "robot/credentials.h"
-#include "robot/robot_environment.h"
+#include "robot/platform/robot_environment.h"
+#include "robot/session/credentials.h"
 
 namespace fleetbrain {
 

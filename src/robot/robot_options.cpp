@@ -1,9 +1,9 @@
 #include <cmath>
 #include <set>
 
-#include "common/check.h"
-#include "common/joint_limits.h"
 #include "fleetbrain/robot_types.h"
+#include "motion/joint_limits.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {

@@ -4,14 +4,14 @@
 #include <thread>
 #include <tuple>
 
-#include "common/check.h"
-#include "common/tick_code.h"
 #include "fleetbrain/robot.h"
+#include "motion/tick_code.h"
 #include "protocol/conversion.h"
-#include "robot/frame_tracker.h"
-#include "robot/journal_file.h"
+#include "robot/picks/journal_file.h"
+#include "robot/platform/robot_socket.h"
 #include "robot/robot_core.h"
-#include "robot/robot_socket.h"
+#include "robot/session/frame_tracker.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {

@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "api/api_handler.h"
-#include "http/http_server.h"
+#include "support/http/http_server.h"
 
 namespace fleetbrain {
 

@@ -5,10 +5,7 @@
 #include <boost/asio/signal_set.hpp>
 
 #include "api/api_handler.h"
-#include "common/check.h"
-#include "common/process.h"
 #include "config/secrets.h"
-#include "logging/log.h"
 #include "server/api_threads.h"
 #include "server/chunk_service.h"
 #include "server/config_reloader.h"
@@ -20,6 +17,9 @@
 #include "server/robot_call_forwarder.h"
 #include "server/server_config.h"
 #include "server/server_status.h"
+#include "support/common/check.h"
+#include "support/common/process.h"
+#include "support/logging/log.h"
 
 namespace fleetbrain {
 namespace {

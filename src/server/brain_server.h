@@ -4,9 +4,9 @@
 #include <filesystem>
 #include <optional>
 
-#include "common/endpoint.h"
 #include "fleetbrain/identifiers.h"
 #include "fleetbrain/result.h"
+#include "support/common/endpoint.h"
 
 namespace fleetbrain {
 

@@ -4,10 +4,10 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
-#include "common/check.h"
-#include "logging/log.h"
 #include "protocol/packet_cipher.h"
 #include "server/policy_factory.h"
+#include "support/common/check.h"
+#include "support/logging/log.h"
 
 namespace fleetbrain {
 namespace {

@@ -10,10 +10,10 @@
 #include <vector>
 
 #include "brain/brain_core.h"
-#include "net/datagram_socket.h"
-#include "net/timer_descriptor.h"
-#include "server/packet_capacity_meter.h"
-#include "server/read_pacer.h"
+#include "brain/transport/packet_capacity_meter.h"
+#include "brain/transport/read_pacer.h"
+#include "support/net/datagram_socket.h"
+#include "support/net/timer_descriptor.h"
 
 namespace fleetbrain {
 

@@ -2,7 +2,7 @@
 
 #include <boost/asio/post.hpp>
 
-#include "logging/log.h"
+#include "support/logging/log.h"
 
 namespace fleetbrain {
 

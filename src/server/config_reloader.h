@@ -5,8 +5,8 @@
 #include <functional>
 #include <vector>
 
-#include "net/event_loop.h"
 #include "server/server_config.h"
+#include "support/net/event_loop.h"
 
 namespace fleetbrain {
 

@@ -5,8 +5,8 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
-#include "common/check.h"
-#include "common/text.h"
+#include "support/common/check.h"
+#include "support/common/text.h"
 
 namespace fleetbrain {
 namespace {

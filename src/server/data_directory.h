@@ -2,8 +2,8 @@
 
 #include <filesystem>
 
-#include "common/file.h"
 #include "config/cluster_config.h"
+#include "support/common/file.h"
 
 namespace fleetbrain {
 

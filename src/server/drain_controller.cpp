@@ -1,7 +1,7 @@
 #include "server/drain_controller.h"
 
-#include "common/check.h"
-#include "logging/log.h"
+#include "support/common/check.h"
+#include "support/logging/log.h"
 
 namespace fleetbrain {
 namespace {

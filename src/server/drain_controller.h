@@ -2,10 +2,10 @@
 
 #include <optional>
 
-#include "brain/shutdown_sequence.h"
-#include "http/http_server.h"
+#include "brain/scheduler/shutdown_sequence.h"
 #include "server/chunk_service.h"
 #include "server/ledger_service.h"
+#include "support/http/http_server.h"
 
 namespace fleetbrain {
 

@@ -2,9 +2,9 @@
 
 #include <boost/asio/post.hpp>
 
-#include "logging/log.h"
 #include "server/server_status.h"
 #include "storage/rocksdb_disk.h"
+#include "support/logging/log.h"
 
 namespace fleetbrain {
 

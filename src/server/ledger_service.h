@@ -5,9 +5,9 @@
 #include <string>
 
 #include "config/config_file.h"
-#include "net/peer_receiver.h"
-#include "net/peer_sender.h"
-#include "replica/ledger_node.h"
+#include "ledger/replica/ledger_node.h"
+#include "server/peer/peer_receiver.h"
+#include "server/peer/peer_sender.h"
 
 namespace fleetbrain {
 

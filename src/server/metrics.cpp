@@ -5,11 +5,11 @@
 #include <sstream>
 
 #include "api/robot_names.h"
-#include "common/generation.h"
-#include "common/text.h"
-#include "common/timespec.h"
-#include "ledger/responses.h"
+#include "ledger/numbering/generation.h"
+#include "ledger/state/responses.h"
 #include "server/server_status.h"
+#include "support/common/text.h"
+#include "support/common/timespec.h"
 
 namespace fleetbrain {
 namespace {

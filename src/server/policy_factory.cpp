@@ -1,10 +1,10 @@
 #include "server/policy_factory.h"
 
-#include "logging/log.h"
-#include "openpi_policy/openpi_policy.h"
-#include "policy/simulated_policy.h"
+#include "policy/openpi/openpi_policy.h"
+#include "policy/python/python_policy.h"
+#include "policy/simulated/simulated_policy.h"
 #include "protocol/keys.h"
-#include "python_policy/python_policy.h"
+#include "support/logging/log.h"
 
 namespace fleetbrain {
 namespace {

@@ -4,8 +4,8 @@
 #include <functional>
 
 #include "ledger/ledger_client.h"
-#include "net/event_loop.h"
 #include "server/chunk_service.h"
+#include "support/net/event_loop.h"
 
 namespace fleetbrain {
 

@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
-#include "common/check.h"
 #include "config/secrets.h"
-#include "policy/toy_arm.h"
+#include "policy/simulated/toy_arm.h"
 #include "server/policy_factory.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 

@@ -5,12 +5,12 @@
 #include "brain/brain_status.h"
 #include "config/cluster_config.h"
 #include "config/file_digests.h"
-#include "http/http_message.h"
-#include "http/http_server.h"
-#include "net/peer_receiver.h"
-#include "net/peer_sender.h"
+#include "ledger/replica/ledger_status.h"
 #include "proto/site_status.pb.h"
-#include "replica/ledger_status.h"
+#include "server/peer/peer_receiver.h"
+#include "server/peer/peer_sender.h"
+#include "support/http/http_message.h"
+#include "support/http/http_server.h"
 
 namespace fleetbrain {
 

@@ -6,7 +6,7 @@ namespace {
 // A set ends with the call that exceeds this count. Small sets stay in the processor's cache.
 constexpr std::size_t kTargetKeyCount = 512;
 
-std::size_t hash_key(std::string_view key) { return std::hash<std::string_view>()(key); }
+std::size_t hash_absent_key(std::string_view key) { return std::hash<std::string_view>()(key); }
 
 }  // namespace
 
@@ -22,7 +22,7 @@ void AbsentKeyCache::add_absent_keys(std::vector<std::string> keys, const Absenc
     keys_.reserve(kTargetKeyCount);
   }
   for (std::string& key : keys) {
-    if (!written_key_hashes_->contains(hash_key(key))) {
+    if (!written_key_hashes_->contains(hash_absent_key(key))) {
       keys_.insert(std::move(key));
     }
   }
@@ -35,7 +35,7 @@ void AbsentKeyCache::invalidate_keys(const WriteBatch& batch) {
     keys_.erase(operation.key);
     previous_keys_.erase(operation.key);
     if (written_key_hashes_) {
-      written_key_hashes_->insert(hash_key(operation.key));
+      written_key_hashes_->insert(hash_absent_key(operation.key));
     }
   }
 }

@@ -6,7 +6,7 @@
 #include <mutex>
 #include <string>
 
-#include "common/file.h"
+#include "support/common/file.h"
 
 namespace fleetbrain {
 

@@ -5,11 +5,11 @@
 #include <rocksdb/db.h>
 #include <rocksdb/write_batch.h>
 
-#include "common/bytes.h"
-#include "common/check.h"
-#include "common/file.h"
-#include "common/text.h"
 #include "storage/key_value_store.h"
+#include "support/common/bytes.h"
+#include "support/common/check.h"
+#include "support/common/file.h"
+#include "support/common/text.h"
 
 namespace fleetbrain {
 namespace {

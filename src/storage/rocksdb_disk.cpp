@@ -4,9 +4,9 @@
 
 #include <algorithm>
 
-#include "common/file.h"
-#include "common/text.h"
 #include "storage/rocksdb_store.h"
+#include "support/common/file.h"
+#include "support/common/text.h"
 
 namespace fleetbrain {
 namespace {

@@ -1,6 +1,6 @@
 #include "storage/write_buffer.h"
 
-#include "common/check.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {

@@ -6,7 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "api/api_handler.h"
-#include "site_fixture/scripted_robot.h"
+#include "fixtures/site/scripted_robot.h"
 
 namespace fleetbrain {
 

@@ -1,5 +1,5 @@
 #include "api/api_fixture.h"
-#include "common/file.h"
+#include "support/common/file.h"
 
 namespace fleetbrain {
 namespace {

@@ -1,7 +1,7 @@
 #include "brain/brain_harness.h"
 
-#include "common/check.h"
 #include "protocol/conversion.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {
@@ -137,22 +137,22 @@ void BrainHarness::send_datagram(const Endpoint& /*destination*/, std::string_vi
     const BrainTime request_time = robot.request_times.at(reply.chunk().sequence() & UINT32_MAX);
     ++robot.chunk_count;
     robot.late_chunk_count += now > request_time + kDelay ? 1 : 0;
-    apply_terms(robot, reply.chunk().sequence(), reply.chunk().terms());
+    apply_schedule(robot, reply.chunk().sequence(), reply.chunk().schedule());
   } else if (reply.has_go_local()) {
     ++robot.go_local_count;
-    apply_terms(robot, reply.go_local().sequence(), reply.go_local().terms());
+    apply_schedule(robot, reply.go_local().sequence(), reply.go_local().schedule());
     robot.next_request_time =
         std::max(robot.next_request_time, now + Duration{reply.go_local().retry_after_ns()});
   }
 }
 
-void BrainHarness::apply_terms(Robot& robot, std::uint64_t sequence,
-                               const proto::ServiceTerms& terms) {
-  if (!terms.has_phase_ns()) {
+void BrainHarness::apply_schedule(Robot& robot, std::uint64_t sequence,
+                                  const proto::RequestSchedule& schedule) {
+  if (!schedule.has_phase_ns()) {
     return;
   }
-  const Duration period{terms.period_ns()};
-  BrainTime time = robot.request_times.at(sequence & UINT32_MAX) + Duration{terms.phase_ns()};
+  const Duration period{schedule.period_ns()};
+  BrainTime time = robot.request_times.at(sequence & UINT32_MAX) + Duration{schedule.phase_ns()};
   while (time < std::max(now, robot.request_times.back() + period * 3 / 10)) {
     time += period;
   }

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "brain/brain_core.h"
-#include "policy/input_effect.h"
+#include "policy/simulated/input_effect.h"
 #include "proto/robot_packet.pb.h"
 #include "protocol/channel.h"
 #include "protocol/grant.h"
@@ -69,7 +69,7 @@ class BrainHarness : public BrainEnvironment {
     std::string packet;
   };
 
-  void apply_terms(Robot& robot, std::uint64_t sequence, const proto::ServiceTerms& terms);
+  void apply_schedule(Robot& robot, std::uint64_t sequence, const proto::RequestSchedule& schedule);
 
   std::shared_ptr<ClusterConfig> config_;
   SecureRandom random_{SecretKey{2}};

@@ -4,8 +4,8 @@
 
 #include <set>
 
-#include "common/file.h"
 #include "config/new_site.h"
+#include "support/common/file.h"
 
 namespace fleetbrain {
 namespace {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
-#include "common/joint_limits.h"
 #include "config/config_file.h"
+#include "motion/joint_limits.h"
 
 namespace fleetbrain {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <gmock/gmock.h>
 
-#include "common/file.h"
-#include "support/temporary_directory.h"
+#include "fixtures/temporary_directory.h"
+#include "support/common/file.h"
 
 namespace fleetbrain {
 namespace {

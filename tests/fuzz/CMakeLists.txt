@@ -13,6 +13,6 @@ foreach(source IN LISTS sources)
   target_compile_options(${name} PRIVATE ${FLEETBRAIN_WARNINGS})
   target_include_directories(${name} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
   target_link_libraries(${name} PRIVATE
-    fleetbrain::brain fleetbrain::net fleetbrain::replica fleetbrain::robot fleetbrain::sim_disk)
+    fleetbrain::brain fleetbrain::peer fleetbrain::replica fleetbrain::robot fleetbrain::sim_disk)
   add_dependencies(fuzzers ${name})
 endforeach()

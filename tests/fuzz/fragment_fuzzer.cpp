@@ -4,13 +4,13 @@
 #include <string>
 #include <tuple>
 
-#include "brain/request_decoder.h"
-#include "common/check.h"
+#include "brain/scheduler/request_decoder.h"
+#include "fixtures/recording_sink.h"
 #include "fuzz/input_reader.h"
 #include "proto/robot_packet.pb.h"
 #include "protocol/channel.h"
 #include "protocol/conversion.h"
-#include "support/recording_sink.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {

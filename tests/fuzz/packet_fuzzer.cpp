@@ -3,10 +3,10 @@
 
 #include <string>
 
-#include "common/check.h"
 #include "fuzz/input_reader.h"
-#include "net/peer_frame.h"
 #include "protocol/packet_cipher.h"
+#include "server/peer/peer_frame.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {

@@ -5,12 +5,12 @@
 #include <string>
 #include <tuple>
 
-#include "common/check.h"
 #include "fuzz/input_reader.h"
+#include "ledger/replica/replica_store.h"
 #include "raft/node.h"
-#include "replica/replica_store.h"
-#include "robot/outcome_journal.h"
+#include "robot/picks/outcome_journal.h"
 #include "sim/disk/memory_disk.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {

@@ -1,6 +1,6 @@
 #include "ledger/ledger_fixture.h"
-#include "ledger/recovery.h"
-#include "ledger/site_state.h"
+#include "ledger/state/recovery.h"
+#include "ledger/state/site_state.h"
 
 namespace fleetbrain {
 namespace {

@@ -1,6 +1,6 @@
-#include "common/random.h"
 #include "ledger/ledger_fixture.h"
 #include "protocol/grant.h"
+#include "support/common/random.h"
 
 namespace fleetbrain {
 namespace {
@@ -150,7 +150,7 @@ TEST_F(LeaseTest, ReplayedAndReorderedSyncsChangeNothing) {
   EXPECT_EQ(site.store.values, expected_values);
 }
 
-TEST_F(LeaseTest, DisablingRevokesTheKeyForGood) {
+TEST_F(LeaseTest, DisablingRevokesTheKeyPermanently) {
   submit_task("a");
   robot.take_task();
   set_disabled(true);

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
-#include "site_fixture/scripted_robot.h"
+#include "fixtures/site/scripted_robot.h"
 
 namespace fleetbrain {
 

@@ -1,5 +1,5 @@
+#include "ledger/leader/pick_report_barrier.h"
 #include "ledger/ledger_fixture.h"
-#include "ledger/pick_report_barrier.h"
 
 namespace fleetbrain {
 namespace {

@@ -1,4 +1,4 @@
-#include "ledger/quarantine_list.h"
+#include "ledger/leader/quarantine_list.h"
 
 #include <gtest/gtest.h>
 

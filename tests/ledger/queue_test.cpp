@@ -95,7 +95,7 @@ TEST_F(QueueTest, OneTaskCausesOneClaim) {
   EXPECT_EQ(site.get_pending_command_count(), 1);
 }
 
-TEST_F(QueueTest, AnswersNothingBeforeTheCommitOrReadConfirmation) {
+TEST_F(QueueTest, RepliesToNothingBeforeTheCommitOrReadConfirmation) {
   proto::LedgerRequest read;
   read.mutable_get_task()->set_id("a");
   site.is_log_stalled = true;

@@ -1,5 +1,5 @@
 #include "ledger/ledger_fixture.h"
-#include "ledger/state_records.h"
+#include "ledger/state/state_records.h"
 
 namespace fleetbrain {
 namespace {
@@ -34,7 +34,7 @@ TEST_F(RestoreTest, NoEpochOrBootCountIsIssuedTwice) {
   }
 }
 
-TEST_F(RestoreTest, NoOpenTaskRunsAgainUnasked) {
+TEST_F(RestoreTest, NoOpenTaskRunsAgainWithoutARequeue) {
   const proto::AttemptKey failed_key = robot.start_task();
   site.restore_backup(backup);
   robot.boot_robot();

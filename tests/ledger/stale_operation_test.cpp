@@ -1,5 +1,5 @@
-#include "ledger/site_state.h"
-#include "ledger/task_attempts.h"
+#include "ledger/state/site_state.h"
+#include "ledger/state/task_attempts.h"
 #include "ledger_fixture.h"
 
 namespace fleetbrain {

@@ -2,9 +2,9 @@
 
 #include <set>
 
-#include "common/random.h"
+#include "fixtures/channel_pair.h"
 #include "protocol/reassembler.h"
-#include "support/channel_pair.h"
+#include "support/common/random.h"
 
 namespace fleetbrain {
 namespace {
@@ -116,7 +116,7 @@ TEST_F(ChannelTest, SmallMessageOvertakesAPacedLargeOne) {
   EXPECT_EQ(pair.deliveries[0].time, 5ms);
 }
 
-TEST_F(ChannelTest, ReplayedFragmentsDeliverNothingAndGetNoAnswer) {
+TEST_F(ChannelTest, ReplayedFragmentsDeliverNothingAndGetNoReply) {
   expect_delivery(make_data(kFrameBytes));
   for (const std::string& packet : uplink_packets) {
     pair.receive_packet(true, packet);

@@ -131,7 +131,7 @@ TEST_F(ElectionTest, KeepsTheLeaderOfABareMajorityUnderHeavyLoss) {
   EXPECT_EQ(get_leader().node->get_term(), term);
 }
 
-TEST_F(ElectionTest, TransfersLeadershipToTheFollowerThatAnsweredLast) {
+TEST_F(ElectionTest, TransfersLeadershipToTheFollowerThatRepliedLast) {
   for (const std::uint32_t offset : {1, 2}) {
     start_group({});
     SimulatedMember& successor = get_follower(3 - offset);

@@ -4,8 +4,8 @@
 
 #include <optional>
 
-#include "common/check.h"
 #include "raft/simulated_group.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::raft {
 

@@ -87,9 +87,9 @@ TEST_F(RecoveryTest, NeverBootstrapsFromEmptyDisks) {
 TEST_F(RecoveryTest, DiscardsTheAcknowledgementOfAnEarlierIncarnation) {
   start_group({.voter_count = 5, .options = {.min_election_timeout = 1s}});
   SimulatedMember& leader = get_leader();
-  SimulatedMember& forgetful = get_follower(1);
-  const MemberId witness_id = get_follower(2).id;
-  const DiskImage old_disk = forgetful.disk.get_synced_image();
+  SimulatedMember& unsynced = get_follower(1);
+  const MemberId reference_brain_id = get_follower(2).id;
+  const DiskImage old_disk = unsynced.disk.get_synced_image();
   const LogIndex commit_index = group->get_status(leader).commit_index;
   const auto connect_leader_only_to = [&](MemberId member_id) {
     group->cut_links.clear();
@@ -98,19 +98,19 @@ TEST_F(RecoveryTest, DiscardsTheAcknowledgementOfAnEarlierIncarnation) {
     group->cut_links.erase({member_id, leader.id});
   };
 
-  connect_leader_only_to(forgetful.id);
+  connect_leader_only_to(unsynced.id);
   group->propose_command(leader);
   group->run_for(10ms);
   group->isolate_member(leader.id);
-  restart_with_disk(forgetful, old_disk);
-  ASSERT_TRUE(wait_for_recovery(forgetful));
-  connect_leader_only_to(witness_id);
+  restart_with_disk(unsynced, old_disk);
+  ASSERT_TRUE(wait_for_recovery(unsynced));
+  connect_leader_only_to(reference_brain_id);
   group->run_for(100ms);
   EXPECT_EQ(group->get_status(leader).commit_index, commit_index);
 }
 
 // Three members hold an entry and lose it in turn, so that at most two are damaged at any time.
-TEST_F(RecoveryTest, DoesNotCombineAnswersFromDifferentTimes) {
+TEST_F(RecoveryTest, DoesNotCombineRepliesFromDifferentTimes) {
   start_group({.voter_count = 5});
   SimulatedMember& first = get_leader();
   SimulatedMember& second = get_follower(1);
@@ -179,7 +179,7 @@ TEST_F(RecoveryTest, ForcedRecoveryLetsASoleSurvivorLead) {
   EXPECT_GT(commit_commands(1), index);
 }
 
-TEST_F(RecoveryTest, ForcedRecoveryKeepsTheGenerationIfAQuorumAnswers) {
+TEST_F(RecoveryTest, ForcedRecoveryKeepsTheGenerationIfAQuorumReplies) {
   start_group({});
   stop_all_members();
   group->start_stopped_members();

@@ -61,7 +61,7 @@ TEST_F(SafetyRuleTest, WithholdsItsVoteInTheTermOfItsRecovery) {
   EXPECT_TRUE(request_vote(1, /*term=*/8));
 }
 
-TEST_F(SafetyRuleTest, DiscardsAllRecoveryAnswersWhenAnyMemberRestarts) {
+TEST_F(SafetyRuleTest, DiscardsAllRecoveryRepliesWhenAnyMemberRestarts) {
   introduce_peers(/*term=*/1);
   deliver_message(make_recovery_reply(1));
   deliver_message(make_recovery_reply(2));

@@ -7,10 +7,10 @@
 #include <optional>
 #include <vector>
 
-#include "common/check.h"
 #include "raft/incarnation_vector.h"
 #include "raft/node.h"
 #include "raft/simulated_disk.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::raft {
 

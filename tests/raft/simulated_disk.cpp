@@ -1,6 +1,6 @@
 #include "raft/simulated_disk.h"
 
-#include "common/check.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::raft {
 

@@ -3,8 +3,8 @@
 #include <deque>
 #include <variant>
 
-#include "common/random.h"
 #include "raft/types.h"
+#include "support/common/random.h"
 
 namespace fleetbrain::raft {
 

@@ -2,8 +2,8 @@
 
 #include <regex>
 
-#include "robot/credentials.h"
-#include "robot/outcome_journal.h"
+#include "robot/picks/outcome_journal.h"
+#include "robot/session/credentials.h"
 
 namespace fleetbrain {
 namespace {

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "common/file.h"
-#include "robot/credentials.h"
-#include "robot/outcome_journal.h"
+#include "robot/picks/outcome_journal.h"
+#include "robot/session/credentials.h"
+#include "support/common/file.h"
 
 namespace fleetbrain {
 namespace {

@@ -13,16 +13,16 @@ inline constexpr auto kProbeCase = &proto::UplinkMessage::has_probe;
 inline constexpr auto kSyncCase = &proto::UplinkMessage::has_sync_request;
 
 // Turns a chunk into a refusal of the same request.
-inline void refuse_request(proto::DownlinkMessage& answer, proto::GoLocal::Reason reason,
+inline void refuse_request(proto::DownlinkMessage& reply, proto::GoLocal::Reason reason,
                            Duration retry_after = {}) {
-  const proto::Chunk chunk = answer.chunk();
-  proto::GoLocal& refusal = *answer.mutable_go_local();
+  const proto::Chunk chunk = reply.chunk();
+  proto::GoLocal& refusal = *reply.mutable_go_local();
   refusal.set_sequence(chunk.sequence());
   refusal.set_epoch(chunk.epoch());
   refusal.set_brain_id(chunk.brain_id());
   refusal.set_reason(reason);
   refusal.set_retry_after_ns(retry_after.count());
-  *refusal.mutable_terms() = chunk.terms();
+  *refusal.mutable_schedule() = chunk.schedule();
 }
 
 // Starts with a robot that has been under cloud control for a second. Every test also checks the

@@ -4,7 +4,7 @@
 
 #include "protocol/grant.h"
 #include "robot/allocation_counter.h"
-#include "robot/outcome_journal.h"
+#include "robot/picks/outcome_journal.h"
 
 namespace fleetbrain {
 namespace {
@@ -150,7 +150,7 @@ void ScriptedCluster::observe_uplink(RobotTime now, const Endpoint& destination,
   sent_messages.push_back({now, brain_index, message});
   if (is_link_up) {
     events_.emplace(now + link_delay,
-                    [this, brain_index, message] { answer_message(brain_index, message); });
+                    [this, brain_index, message] { reply_to_message(brain_index, message); });
   }
 }
 
@@ -171,46 +171,46 @@ void ScriptedCluster::Downlink::send_datagram(const Endpoint& /*destination*/,
                           });
 }
 
-void ScriptedCluster::answer_message(std::uint32_t brain_index,
-                                     const proto::UplinkMessage& message) {
+void ScriptedCluster::reply_to_message(std::uint32_t brain_index,
+                                       const proto::UplinkMessage& message) {
   const ScriptedBrain& brain = brains.at(brain_index);
   if (brain.is_silent) {
     return;
   }
-  proto::DownlinkMessage answer;
-  if (message.has_chunk_request() && brain.answers_requests) {
-    answer_request(brain_index, message.chunk_request());
+  proto::DownlinkMessage response;
+  if (message.has_chunk_request() && brain.replies_to_requests) {
+    reply_to_request(brain_index, message.chunk_request());
   } else if (message.has_probe()) {
-    proto::ProbeReply& reply = *answer.mutable_probe_reply();
+    proto::ProbeReply& reply = *response.mutable_probe_reply();
     reply.set_probe_id(message.probe().probe_id());
     reply.set_brain_id(brain_index);
     reply.set_can_serve(true);
-    reply.set_has_room(brain.has_room && message.probe().has_owner_load());
+    reply.set_has_capacity(brain.has_capacity && message.probe().has_owner_load());
   } else if (message.has_boot_request() && is_ledger_available) {
-    answer_boot(message.boot_request(), *answer.mutable_boot_reply());
+    reply_to_boot(message.boot_request(), *response.mutable_boot_reply());
   } else if (message.has_sync_request() && is_ledger_available) {
-    answer_sync(message.sync_request(), *answer.mutable_sync_reply());
+    reply_to_sync(message.sync_request(), *response.mutable_sync_reply());
   }
-  if (answer.body_case() != proto::DownlinkMessage::BODY_NOT_SET) {
-    send_to_robot(brain_index, answer, link_delay);
+  if (response.body_case() != proto::DownlinkMessage::BODY_NOT_SET) {
+    send_to_robot(brain_index, response, link_delay);
   }
 }
 
-void ScriptedCluster::answer_request(std::uint32_t brain_index,
-                                     const proto::ChunkRequest& request) {
+void ScriptedCluster::reply_to_request(std::uint32_t brain_index,
+                                       const proto::ChunkRequest& request) {
   const ScriptedBrain& brain = brains.at(brain_index);
-  proto::DownlinkMessage answer;
-  proto::Chunk& chunk = *answer.mutable_chunk();
+  proto::DownlinkMessage response;
+  proto::Chunk& chunk = *response.mutable_chunk();
   chunk.set_sequence(request.sequence());
   chunk.set_epoch(request.grant().epoch());
   chunk.set_brain_id(brain_index);
-  *chunk.mutable_terms() = brain.terms;
-  chunk.mutable_terms()->set_hold_time_ns(brain.hold_time.count());
+  *chunk.mutable_schedule() = brain.schedule;
+  chunk.mutable_schedule()->set_hold_time_ns(brain.hold_time.count());
   plan_motion(request, *options_, {arm_goal, gripper_goal}, *chunk.mutable_trajectory());
-  if (brain.modify_answer) {
-    brain.modify_answer(request, answer);
+  if (brain.modify_reply) {
+    brain.modify_reply(request, response);
   }
-  send_to_robot(brain_index, answer, brain.hold_time + link_delay);
+  send_to_robot(brain_index, response, brain.hold_time + link_delay);
 }
 
 proto::Grant ScriptedCluster::issue_grant(std::uint32_t brain_index) {
@@ -218,7 +218,7 @@ proto::Grant ScriptedCluster::issue_grant(std::uint32_t brain_index) {
                                         BrainId{brain_index}, get_endpoint(brain_index));
 }
 
-void ScriptedCluster::answer_boot(const proto::BootRequest& request, proto::BootReply& reply) {
+void ScriptedCluster::reply_to_boot(const proto::BootRequest& request, proto::BootReply& reply) {
   if (request.nonce() == accepted_boot_.nonce()) {
     reply = accepted_boot_;
     return;
@@ -239,7 +239,7 @@ void ScriptedCluster::assign_task(const std::string& task_id) {
   assignment->set_payload(R"({"bin":3})");
 }
 
-void ScriptedCluster::answer_sync(const proto::SyncRequest& request, proto::SyncReply& reply) {
+void ScriptedCluster::reply_to_sync(const proto::SyncRequest& request, proto::SyncReply& reply) {
   reply.set_sync_id(request.sync_id());
   for (const proto::Outcome& outcome : request.outcomes()) {
     saved_outcomes.push_back(outcome);

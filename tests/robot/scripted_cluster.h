@@ -18,12 +18,12 @@ RobotOptions make_test_options();
 
 struct ScriptedBrain {
   bool is_silent = false;
-  bool answers_requests = true;
-  bool has_room = true;
+  bool replies_to_requests = true;
+  bool has_capacity = true;
   Duration hold_time = 30ms;
-  proto::ServiceTerms terms;
+  proto::RequestSchedule schedule;
   // Applied to the answer of each chunk request, which is a valid chunk on entry.
-  std::function<void(const proto::ChunkRequest&, proto::DownlinkMessage&)> modify_answer;
+  std::function<void(const proto::ChunkRequest&, proto::DownlinkMessage&)> modify_reply;
 };
 
 using MessageFilter = bool (proto::UplinkMessage::*)() const;
@@ -123,10 +123,10 @@ class ScriptedCluster final : private RobotEnvironment {
 
   void run_next_event();
   void run_tick();
-  void answer_message(std::uint32_t brain_index, const proto::UplinkMessage& message);
-  void answer_request(std::uint32_t brain_index, const proto::ChunkRequest& request);
-  void answer_boot(const proto::BootRequest& request, proto::BootReply& reply);
-  void answer_sync(const proto::SyncRequest& request, proto::SyncReply& reply);
+  void reply_to_message(std::uint32_t brain_index, const proto::UplinkMessage& message);
+  void reply_to_request(std::uint32_t brain_index, const proto::ChunkRequest& request);
+  void reply_to_boot(const proto::BootRequest& request, proto::BootReply& reply);
+  void reply_to_sync(const proto::SyncRequest& request, proto::SyncReply& reply);
 
   std::shared_ptr<const RobotOptions> options_;
   Fallback* fallback_;

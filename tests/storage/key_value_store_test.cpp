@@ -8,10 +8,10 @@
 #include <fstream>
 #include <future>
 
+#include "fixtures/temporary_directory.h"
 #include "sim/disk/memory_disk.h"
 #include "storage/rocksdb_disk.h"
 #include "storage/store_helpers.h"
-#include "support/temporary_directory.h"
 
 namespace fleetbrain {
 namespace {

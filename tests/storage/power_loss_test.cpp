@@ -5,9 +5,9 @@
 #include <atomic>
 #include <semaphore>
 
-#include "power_loss/sync_recorder.h"
+#include "fixtures/power_loss/sync_recorder.h"
+#include "fixtures/temporary_directory.h"
 #include "storage/store_helpers.h"
-#include "support/temporary_directory.h"
 
 namespace fleetbrain {
 namespace {

@@ -8,6 +8,4 @@ foreach(test_file IN LISTS test_files)
   set_tests_properties(system.${name} PROPERTIES LABELS system TIMEOUT 600
     ENVIRONMENT FLEETBRAIN_BINARY_DIRECTORY=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
 endforeach()
-fleetbrain_mark_real_time_tests(system.test_changes system.test_ledger_repair system.test_real_run)
-
-add_subdirectory(sdk)
+fleetbrain_mark_real_time_tests(system.test_cluster_resizing system.test_ledger_repair system.test_real_run)

@@ -1,6 +1,6 @@
 #include "ledger_arm.h"
 
-#include "common/bytes.h"
+#include "support/common/bytes.h"
 
 namespace fleetbrain {
 namespace {
@@ -31,7 +31,7 @@ void LedgerArm::handle_packet(RobotTime now, const Endpoint& source, std::string
   channel_.receive_packet(now.time_since_epoch(), source, packet, reply);
   if (reply.has_boot_reply() && message_.has_boot_request()) {
     handle_boot_reply(now, reply.boot_reply());
-  } else if (reply.has_sync_reply() && reply.sync_reply().sync_id() > answered_sync_id_ &&
+  } else if (reply.has_sync_reply() && reply.sync_reply().sync_id() > replied_sync_id_ &&
              reply.sync_reply().leader_term() >= message_.sync_request().leader_term()) {
     handle_sync_reply(now, reply.sync_reply());
   }
@@ -88,7 +88,7 @@ void LedgerArm::handle_boot_reply(RobotTime now, const proto::BootReply& reply) 
 
 void LedgerArm::handle_sync_reply(RobotTime now, const proto::SyncReply& reply) {
   proto::SyncRequest& sync = *message_.mutable_sync_request();
-  answered_sync_id_ = reply.sync_id();
+  replied_sync_id_ = reply.sync_id();
   if (std::exchange(is_unanswered_, false)) {
     group_.records.push_back({"sync", sync_start_time_, now});
   }

@@ -2,10 +2,10 @@
 
 #include <vector>
 
-#include "common/random.h"
 #include "config/cluster_config.h"
 #include "proto/robot_packet.pb.h"
 #include "protocol/channel.h"
+#include "support/common/random.h"
 
 namespace fleetbrain {
 
@@ -53,7 +53,7 @@ class LedgerArm {
   Channel channel_;
   proto::UplinkMessage message_;  // The next call.
   std::size_t brain_index_;
-  std::uint64_t answered_sync_id_ = 0;
+  std::uint64_t replied_sync_id_ = 0;
   bool has_permit_ = false;
   bool is_unanswered_ = false;
   RobotTime call_time_;

@@ -8,11 +8,11 @@
 #include <csignal>
 #include <deque>
 
-#include "common/check.h"
 #include "config/config_file.h"
 #include "config/secrets.h"
 #include "ledger_arm.h"
-#include "net/datagram_socket.h"
+#include "support/common/check.h"
+#include "support/net/datagram_socket.h"
 
 namespace fleetbrain {
 namespace {

@@ -6,8 +6,8 @@
 #include <array>
 #include <stdexcept>
 
-#include "common/bytes.h"
-#include "common/check.h"
+#include "support/common/bytes.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {

@@ -5,8 +5,8 @@
 #include <memory>
 #include <string>
 
-#include "common/endpoint.h"
-#include "common/file.h"
+#include "support/common/endpoint.h"
+#include "support/common/file.h"
 
 namespace fleetbrain {
 

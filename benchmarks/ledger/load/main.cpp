@@ -9,10 +9,10 @@
 #include <csignal>
 #include <thread>
 
-#include "common/random.h"
 #include "etcd_client.h"
-#include "http/http_client.h"
 #include "protocol/keys.h"
+#include "support/common/random.h"
+#include "support/http/http_client.h"
 
 namespace fleetbrain {
 namespace {

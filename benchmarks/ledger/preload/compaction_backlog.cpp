@@ -2,7 +2,7 @@
 
 #include <rocksdb/db.h>
 
-#include "common/check.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {

@@ -5,13 +5,13 @@
 #include <CLI/Config.hpp>
 #include <CLI/Formatter.hpp>
 
-#include "common/check.h"
-#include "common/random.h"
 #include "compaction_backlog.h"
 #include "config/config_file.h"
-#include "replica/offline.h"
+#include "ledger/replica/offline.h"
 #include "sim/preload/preload.h"
 #include "storage/rocksdb_disk.h"
+#include "support/common/check.h"
+#include "support/common/random.h"
 
 namespace fleetbrain {
 namespace {

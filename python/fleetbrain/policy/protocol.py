@@ -1,4 +1,4 @@
-"""The messages between a brain and its worker, as in src/python_policy/worker_protocol.h."""
+"""The messages between a brain and its worker, as in src/policy/python/worker_protocol.h."""
 
 import json
 import socket

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "policy/toy_arm.h"
+#include "policy/simulated/toy_arm.h"
 
 namespace fleetbrain::sim {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "common/check.h"
 #include "protocol/conversion.h"
 #include "sim/arm/message_recorder.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::sim {
 namespace {

@@ -4,8 +4,8 @@
 #include <cmath>
 #include <numbers>
 
-#include "common/check.h"
-#include "policy/toy_planner.h"
+#include "policy/simulated/toy_planner.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::sim {
 namespace {

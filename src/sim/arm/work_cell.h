@@ -2,9 +2,9 @@
 
 #include <cstdint>
 
-#include "common/random.h"
 #include "fleetbrain/robot_types.h"
-#include "policy/toy_scene.h"
+#include "policy/simulated/toy_scene.h"
+#include "support/common/random.h"
 
 namespace fleetbrain::sim {
 

@@ -6,12 +6,12 @@
 #include <future>
 #include <map>
 
-#include "common/check.h"
 #include "sim/checker/report_builder.h"
 #include "sim/checker/retry_check.h"
 #include "sim/checker/robot_checks.h"
 #include "sim/checker/site_check.h"
 #include "sim/checker/task_wait.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::sim {
 namespace {

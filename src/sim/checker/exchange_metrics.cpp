@@ -76,10 +76,10 @@ void count_traffic(const RobotHistory& robot, Totals& totals) {
   for (const TrafficEvent& event : robot.events.traffic) {
     const Interval interval{event.time, event.time + std::max(event.duration, Duration{1})};
     const Interval measured = interval.intersect_with(robot.context.measured);
-    const double share = to_seconds(measured.get_length()) / to_seconds(interval.get_length());
+    const double fraction = to_seconds(measured.get_length()) / to_seconds(interval.get_length());
     Counters& counters = totals.get_bin(measured.start).counters;
-    counters.uplink_bytes += std::llround(share * static_cast<double>(event.uplink_bytes));
-    counters.downlink_bytes += std::llround(share * static_cast<double>(event.downlink_bytes));
+    counters.uplink_bytes += std::llround(fraction * static_cast<double>(event.uplink_bytes));
+    counters.downlink_bytes += std::llround(fraction * static_cast<double>(event.downlink_bytes));
   }
 }
 

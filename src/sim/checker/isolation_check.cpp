@@ -12,17 +12,17 @@ namespace {
 // P4 judges the recovery from another fault, which may take this long.
 constexpr Duration kRecoveryTime = 2s;
 // Packet loss and stalls cause some fallback and some moves without any fault.
-constexpr double kBackgroundFallbackShare = 0.02;
+constexpr double kBackgroundFallbackFraction = 0.02;
 constexpr double kBackgroundMovesPerSecond = 0.5;
 
 // The times at which something other than `judged` can explain the robot's fallback or moves.
-IntervalSet list_disturbed_times(const RobotHistory& robot, const AppliedFault& judged) {
+IntervalSet list_disturbed_times(const RobotHistory& robot, const AppliedFault& checked) {
   using enum FaultKind;
   IntervalSet times;
   const Scenario& scenario = *robot.context.scenario;
   for (const AppliedFault& applied : robot.context.faults) {
     const Fault& fault = *applied.fault;
-    if (&applied != &judged && !is_kind(fault, kClockJump, kTaskBurst, kRobotJoin)) {
+    if (&applied != &checked && !is_kind(fault, kClockJump, kTaskBurst, kRobotJoin)) {
       const Duration end = fault.kind == kBadInput && applied.includes_robot(robot.robot)
                                ? robot.get_quarantine_end(applied)
                                : applied.interval.end;
@@ -53,13 +53,13 @@ double get_allowed_failure_count(Duration fault_length, Duration worker_outage) 
 }
 
 template <typename Predicate>
-Duration measure_fallback(const RobotHistory& robot, const Predicate& is_judged) {
+Duration measure_fallback(const RobotHistory& robot, const Predicate& is_checked) {
   Duration fallback{};
   for (const Boot& boot : robot.boots) {
     for (const TickSpan& span : boot.spans) {
       for (Duration time = span.start; !span.is_cloud && time < span.get_end();
            time += kTickPeriod) {
-        fallback += is_judged(time) ? kTickPeriod : 0s;
+        fallback += is_checked(time) ? kTickPeriod : 0s;
       }
     }
   }
@@ -67,11 +67,11 @@ Duration measure_fallback(const RobotHistory& robot, const Predicate& is_judged)
 }
 
 template <typename Predicate>
-int count_owner_changes(const RobotHistory& robot, const Predicate& is_judged) {
+int count_owner_changes(const RobotHistory& robot, const Predicate& is_checked) {
   const std::vector<RequestEvent>& requests = robot.events.requests;
   int count = 0;
   for (std::size_t index = 1; index < requests.size(); ++index) {
-    count += requests[index].epoch != requests[index - 1].epoch && is_judged(requests[index].time)
+    count += requests[index].epoch != requests[index - 1].epoch && is_checked(requests[index].time)
                  ? 1
                  : 0;
   }
@@ -84,7 +84,7 @@ void check_bad_input(const RobotHistory& robot, const AppliedFault& applied,
   const Interval interval =
       applied.interval.intersect_with({-kEndOfTime, robot.boots.back().interval.end});
   const IntervalSet disturbed_times = list_disturbed_times(robot, applied);
-  const auto is_judged = [&](Duration time) {
+  const auto is_checked = [&](Duration time) {
     return interval.contains_time(time) && !disturbed_times.contains_time(time) &&
            !robot.stalled_times.contains_time(time) && !availability.is_overloaded(time);
   };
@@ -92,7 +92,7 @@ void check_bad_input(const RobotHistory& robot, const AppliedFault& applied,
   const double failure_count =
       applied.fault->count * get_allowed_failure_count(interval.get_length(), outage);
 
-  const int move_count = count_owner_changes(robot, is_judged);
+  const int move_count = count_owner_changes(robot, is_checked);
   const double max_move_count = kDetectionFailureCount + 2 * failure_count +
                                 kBackgroundMovesPerSecond * to_seconds(interval.get_length());
   if (move_count > max_move_count && applied.includes_robot(robot.robot)) {
@@ -101,9 +101,9 @@ void check_bad_input(const RobotHistory& robot, const AppliedFault& applied,
         fmt::format("changed its owner {} times during its bad input, limit {:.0f}", move_count,
                     std::floor(max_move_count)));
   }
-  const Duration fallback = measure_fallback(robot, is_judged);
+  const Duration fallback = measure_fallback(robot, is_checked);
   const Duration max_fallback = scenario.control.horizon + scale_duration(outage, failure_count) +
-                                scale_duration(interval.get_length(), kBackgroundFallbackShare);
+                                scale_duration(interval.get_length(), kBackgroundFallbackFraction);
   if (fallback > max_fallback && !applied.includes_robot(robot.robot)) {
     robot.report_violation(
         totals, interval.start, "P8",

@@ -20,7 +20,7 @@ void sort_by_time(std::vector<T>& events) {
   }
 }
 
-std::uint64_t get_sequence(const Exchange& exchange) { return exchange.request.sequence; }
+std::uint64_t get_exchange_sequence(const Exchange& exchange) { return exchange.request.sequence; }
 Duration get_observation_time(const Exchange& exchange) { return exchange.request.time; }
 
 }  // namespace
@@ -51,8 +51,9 @@ RobotHistory::RobotHistory(const RunContext& run_context, std::uint32_t robot_in
 }
 
 const Exchange* RobotHistory::find_exchange(std::uint64_t sequence) const {
-  const auto exchange = std::ranges::lower_bound(exchanges, sequence, {}, get_sequence);
-  return exchange != exchanges.end() && get_sequence(*exchange) == sequence ? &*exchange : nullptr;
+  const auto exchange = std::ranges::lower_bound(exchanges, sequence, {}, get_exchange_sequence);
+  return exchange != exchanges.end() && get_exchange_sequence(*exchange) == sequence ? &*exchange
+                                                                                     : nullptr;
 }
 
 Duration RobotHistory::get_scene_end(const RequestEvent& request) const {
@@ -84,10 +85,11 @@ void RobotHistory::index_exchanges() {
   for (const RequestEvent& request : events.requests) {
     exchanges.push_back({request});
   }
-  if (!std::ranges::is_sorted(exchanges, {}, get_sequence)) {
-    std::ranges::stable_sort(exchanges, {}, get_sequence);
+  if (!std::ranges::is_sorted(exchanges, {}, get_exchange_sequence)) {
+    std::ranges::stable_sort(exchanges, {}, get_exchange_sequence);
   }
-  exchanges.erase(std::ranges::unique(exchanges, {}, get_sequence).begin(), exchanges.end());
+  exchanges.erase(std::ranges::unique(exchanges, {}, get_exchange_sequence).begin(),
+                  exchanges.end());
   for (const ReplyEvent& reply : events.replies) {
     const Exchange* found = find_exchange(reply.sequence);
     if (found == nullptr || found->request.epoch != reply.epoch) {

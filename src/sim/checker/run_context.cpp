@@ -5,8 +5,8 @@
 #include <map>
 #include <set>
 
-#include "common/check.h"
 #include "sim/scenario/scenario_file.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::sim {
 namespace {

@@ -1,6 +1,6 @@
 #include <fmt/format.h>
 
-#include "common/generation.h"
+#include "ledger/numbering/generation.h"
 #include "sim/checker/site_check.h"
 
 namespace fleetbrain::sim {

@@ -2,12 +2,12 @@
 
 #include <cstdio>
 
-#include "common/check.h"
 #include "sim/cli/commands.h"
 #include "sim/cli/run_directory.h"
 #include "sim/fuzz/fuzzer.h"
 #include "sim/fuzz/scenario_generator.h"
 #include "sim/virtual/virtual_run.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::sim {
 namespace {

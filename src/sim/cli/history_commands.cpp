@@ -1,11 +1,11 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
-#include "common/check.h"
 #include "sim/cli/commands.h"
 #include "sim/cli/run_directory.h"
 #include "sim/history/history_export.h"
 #include "sim/scenario/scenario_file.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::sim {
 namespace {

@@ -5,13 +5,13 @@
 
 #include <iostream>
 
-#include "common/check.h"
 #include "config/secrets.h"
 #include "sim/cli/commands.h"
 #include "sim/cli/run_directory.h"
 #include "sim/real/deployment.h"
 #include "sim/real/real_run.h"
 #include "sim/real/robot_host.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::sim {
 namespace {
@@ -138,7 +138,7 @@ Command define_robot_host_command(CLI::App& app) {
   app.add_option("--config", options->config_path)->required();
   app.add_option("--journal-directory", options->journal_directory)->required();
   app.add_option("--director", options->director_address)->required();
-  app.add_option("--share", options->share_index)->required();
+  app.add_option("--share", options->partition_index)->required();
   app.add_flag("--keep-running", options->keeps_running);
   return [options]() -> Result<ExitStatus> {
     RETURN_IF_ERROR(run_robot_host(*options));

@@ -2,7 +2,6 @@
 
 #include <limits>
 
-#include "common/check.h"
 #include "sim/cli/commands.h"
 #include "sim/cli/conventional_options.h"
 #include "sim/cli/huge_pages.h"
@@ -11,6 +10,7 @@
 #include "sim/history/history.h"
 #include "sim/scenario/scenario_file.h"
 #include "sim/virtual/virtual_run.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::sim {
 namespace {

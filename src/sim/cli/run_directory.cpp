@@ -5,11 +5,11 @@
 
 #include <iostream>
 
-#include "common/check.h"
-#include "common/file.h"
 #include "sim/checker/checker.h"
 #include "sim/report/report_output.h"
 #include "sim/scenario/scenario_file.h"
+#include "support/common/check.h"
+#include "support/common/file.h"
 
 namespace fleetbrain::sim {
 

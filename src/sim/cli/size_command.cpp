@@ -2,13 +2,13 @@
 
 #include <iostream>
 
-#include "common/check.h"
-#include "common/file.h"
 #include "sim/cli/commands.h"
 #include "sim/cli/run_directory.h"
 #include "sim/fuzz/fuzzer.h"
 #include "sim/scenario/scenario_file.h"
 #include "sim/sizing/size_output.h"
+#include "support/common/check.h"
+#include "support/common/file.h"
 
 namespace fleetbrain::sim {
 namespace {

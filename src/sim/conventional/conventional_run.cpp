@@ -6,12 +6,12 @@
 #include <deque>
 #include <map>
 
-#include "common/check.h"
 #include "sim/conventional/fifo_brain.h"
 #include "sim/conventional/unfenced_robot.h"
 #include "sim/scenario/scenario_file.h"
 #include "sim/world/fault_plan.h"
 #include "sim/world/layout.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::sim {
 namespace conventional {
@@ -97,13 +97,13 @@ class Cluster {
     context_.send_message(request.robot, LinkDirection::kUplink,
                           kRequestBytes + scenario_.control.observation_bytes, [this, request] {
                             brains_[request.lease.brain].handle_request(request);
-                            answer_as_zombie(request);
+                            reply_as_zombie(request);
                           });
   }
 
   // As the brain_zombie fault is defined: a timely answer to a pending sequence, under the old
   // lease.
-  void answer_as_zombie(const Request& request) {
+  void reply_as_zombie(const Request& request) {
     const auto zombie = zombie_leases_.find(request.robot);
     if (zombie != zombie_leases_.end() && request.sequence != 0 &&
         context_.now >= zombie->second.start_time && context_.now < zombie->second.end_time &&

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "policy/batch_delay.h"
+#include "policy/simulated/batch_delay.h"
 #include "sim/world/random_streams.h"
 
 namespace fleetbrain::sim::conventional {

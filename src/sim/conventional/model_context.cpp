@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "protocol/datagram.h"
+#include "support/common/datagram.h"
 
 namespace fleetbrain::sim::conventional {
 

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "common/check.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::sim {
 namespace {

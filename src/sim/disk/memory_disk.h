@@ -8,8 +8,8 @@
 #include <optional>
 #include <string>
 
-#include "common/random.h"
 #include "storage/key_value_store.h"
+#include "support/common/random.h"
 
 namespace fleetbrain::sim {
 

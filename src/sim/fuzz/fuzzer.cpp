@@ -12,13 +12,13 @@
 #include <map>
 #include <memory>
 
-#include "common/check.h"
-#include "common/file.h"
-#include "common/process.h"
-#include "common/text.h"
 #include "sim/checker/checker.h"
 #include "sim/report/report_output.h"
 #include "sim/virtual/virtual_run.h"
+#include "support/common/check.h"
+#include "support/common/file.h"
+#include "support/common/process.h"
+#include "support/common/text.h"
 
 namespace fleetbrain::sim {
 namespace {

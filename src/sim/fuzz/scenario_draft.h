@@ -3,8 +3,8 @@
 #include <cstdint>
 #include <initializer_list>
 
-#include "common/random.h"
 #include "sim/scenario/scenario.h"
+#include "support/common/random.h"
 
 namespace fleetbrain::sim {
 

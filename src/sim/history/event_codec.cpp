@@ -5,8 +5,8 @@
 #include <limits>
 #include <type_traits>
 
-#include "common/bytes.h"
 #include "sim/history/history.h"
+#include "support/common/bytes.h"
 
 namespace fleetbrain::sim {
 namespace {

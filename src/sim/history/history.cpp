@@ -2,8 +2,8 @@
 
 #include <xxhash.h>
 
-#include "common/check.h"
 #include "sim/history/event_codec.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::sim {
 namespace {

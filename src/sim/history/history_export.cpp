@@ -5,7 +5,7 @@
 #include <cctype>
 #include <nlohmann/json.hpp>
 
-#include "common/check.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::sim {
 namespace {

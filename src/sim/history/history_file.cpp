@@ -7,10 +7,10 @@
 #include <algorithm>
 #include <array>
 
-#include "common/bytes.h"
-#include "common/check.h"
-#include "common/file.h"
 #include "sim/history/history.h"
+#include "support/common/bytes.h"
+#include "support/common/check.h"
+#include "support/common/file.h"
 
 namespace fleetbrain::sim {
 namespace {

@@ -2,10 +2,10 @@
 
 #include <fmt/core.h>
 
-#include "common/random.h"
-#include "ledger/site_history.h"
-#include "ledger/state_records.h"
-#include "ledger/task_table.h"
+#include "ledger/state/site_history.h"
+#include "ledger/state/state_records.h"
+#include "ledger/state/task_table.h"
+#include "support/common/random.h"
 
 namespace fleetbrain::sim {
 namespace {

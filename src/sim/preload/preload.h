@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <string>
 
-#include "ledger/site_host.h"
+#include "ledger/state/site_host.h"
 
 namespace fleetbrain::sim {
 

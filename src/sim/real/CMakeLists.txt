@@ -1,4 +1,4 @@
-fleetbrain_add_library(sim_real fleetbrain::config fleetbrain::http fleetbrain::net fleetbrain::replica
+fleetbrain_add_library(sim_real fleetbrain::config fleetbrain::http fleetbrain::peer fleetbrain::replica
                        fleetbrain::sim_arm fleetbrain::sim_preload fleetbrain::sim_world
                        fleetbrain::storage)
 # Loaded into child processes at run time, and only by scenarios with a clock_jump.

@@ -4,10 +4,10 @@
 #include <string>
 #include <vector>
 
-#include "common/file.h"
 #include "config/cluster_config.h"
 #include "sim/world/link_emulator.h"
 #include "sim/world/zombie.h"
+#include "support/common/file.h"
 
 namespace fleetbrain::sim {
 

@@ -4,11 +4,11 @@
 
 #include <algorithm>
 
-#include "common/check.h"
-#include "common/file.h"
-#include "replica/offline.h"
+#include "ledger/replica/offline.h"
 #include "sim/preload/preload.h"
 #include "storage/rocksdb_disk.h"
+#include "support/common/check.h"
+#include "support/common/file.h"
 
 namespace fleetbrain::sim {
 namespace {

@@ -5,14 +5,14 @@
 #include <algorithm>
 #include <csignal>
 
-#include "common/check.h"
-#include "common/file.h"
-#include "common/process.h"
-#include "policy/batch_delay.h"
+#include "policy/simulated/batch_delay.h"
 #include "sim/real/brain_disk.h"
 #include "sim/real/wall_clock_offset.h"
 #include "sim/world/fault_plan.h"
 #include "sim/world/layout.h"
+#include "support/common/check.h"
+#include "support/common/file.h"
+#include "support/common/process.h"
 
 namespace fleetbrain::sim {
 namespace {

@@ -9,10 +9,10 @@
 #include <csignal>
 #include <fstream>
 
-#include "common/file.h"
-#include "common/process.h"
-#include "common/timespec.h"
 #include "sim/real/wall_clock_offset.h"
+#include "support/common/file.h"
+#include "support/common/process.h"
+#include "support/common/timespec.h"
 
 namespace fleetbrain::sim {
 namespace {

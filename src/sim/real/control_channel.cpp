@@ -6,9 +6,9 @@
 
 #include <fmt/format.h>
 
-#include "common/bytes.h"
-#include "common/check.h"
 #include "sim/history/event_codec.h"
+#include "support/common/bytes.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::sim {
 namespace {
@@ -52,7 +52,7 @@ std::vector<std::pair<Endpoint, std::string>> ControlSocket::receive_frames() {
   return frames;
 }
 
-void ControlPublisher::answer_heartbeats() {
+void ControlPublisher::reply_to_heartbeats() {
   for (const auto& [source, frame] : socket_.receive_frames()) {
     std::string_view input = frame;
     std::uint32_t subscriber_id = 0;

@@ -6,9 +6,9 @@
 #include <string>
 #include <vector>
 
-#include "net/datagram_socket.h"
 #include "protocol/packet_cipher.h"
 #include "sim/history/events.h"
+#include "support/net/datagram_socket.h"
 
 // The director tells the other processes of a run when phases and faults begin. It appends these
 // events to a log, which each subscriber reads by offset in sealed UDP packets. So a subscriber
@@ -71,7 +71,7 @@ class ControlPublisher {
   [[nodiscard]] BrainTime to_local_time(Duration time) const { return BrainTime{origin_ + time}; }
   [[nodiscard]] int get_descriptor() const { return socket_.get_descriptor(); }
   // Call it when the descriptor is readable.
-  void answer_heartbeats();
+  void reply_to_heartbeats();
   void publish_event(const Event& event);
   // Events of one instant share a packet. One each would queue up before hundreds of subscribers,
   // and the last would take effect long after its recorded time.

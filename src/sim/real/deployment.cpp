@@ -4,14 +4,14 @@
 
 #include <algorithm>
 
-#include "common/check.h"
-#include "common/file.h"
 #include "config/secrets.h"
-#include "http/url.h"
 #include "sim/real/loopback_ports.h"
 #include "sim/scenario/scenario_file.h"
 #include "sim/world/fault_plan.h"
 #include "sim/world/layout.h"
+#include "support/common/check.h"
+#include "support/common/file.h"
+#include "support/http/url.h"
 
 namespace fleetbrain::sim {
 namespace {
@@ -116,12 +116,12 @@ void place_brains(const Scenario& scenario, const Machines& machines, Deployment
 }
 
 void place_robots(const Scenario& scenario, const Machines& machines, Deployment& deployment) {
-  deployment.shares = divide_robots(scenario);
-  const auto share_machines =
-      assign_shares(scenario, deployment.shares, machines.robot_machines.size());
-  for (std::uint32_t share = 0; share < share_machines.size(); ++share) {
-    if (machines.robot_machines[share_machines[share]] == machines.local_machine) {
-      deployment.local_shares.push_back(share);
+  deployment.partitions = divide_robots(scenario);
+  const auto partition_machines =
+      assign_partitions(scenario, deployment.partitions, machines.robot_machines.size());
+  for (std::uint32_t partition = 0; partition < partition_machines.size(); ++partition) {
+    if (machines.robot_machines[partition_machines[partition]] == machines.local_machine) {
+      deployment.local_partitions.push_back(partition);
     }
   }
   deployment.director_endpoint = machines.robot_machines.front();
@@ -204,7 +204,7 @@ Result<Deployment> prepare_deployment(const Scenario& scenario, const RealOption
   RETURN_IF_ERROR(machines);
   list_machines(*machines, deployment);
   place_robots(scenario, *machines, deployment);
-  if (deployment.is_resuming && (deployment.is_director || !deployment.local_shares.empty())) {
+  if (deployment.is_resuming && (deployment.is_director || !deployment.local_partitions.empty())) {
     return Error{"a robot host cannot resume a run, because its history is lost"};
   }
   try {

@@ -7,7 +7,7 @@
 #include "config/config_file.h"
 #include "protocol/keys.h"
 #include "sim/real/real_run.h"
-#include "sim/real/robot_shares.h"
+#include "sim/real/robot_partitions.h"
 
 namespace fleetbrain::sim {
 
@@ -31,8 +31,8 @@ struct Deployment {
   bool has_relay = false;
   bool is_resuming = false;
 
-  std::vector<RobotShare> shares;
-  std::vector<std::uint32_t> local_shares;
+  std::vector<RobotPartition> partitions;
+  std::vector<std::uint32_t> local_partitions;
 
   Endpoint director_endpoint;
   bool is_director = false;

@@ -2,9 +2,9 @@
 
 #include <fmt/format.h>
 
-#include "common/check.h"
 #include "config/secrets.h"
 #include "sim/real/fault_driver.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::sim {
 namespace {
@@ -31,17 +31,17 @@ class Director {
 
   Result<> run_phases(const std::stop_token& stop_token) {
     const std::stop_callback stop_callback(stop_token, [this] { context_.loop.stop(); });
-    answer_heartbeats();
+    reply_to_heartbeats();
     timer_.schedule_by(read_brain_clock());
     context_.loop.run();
     return result_;
   }
 
  private:
-  void answer_heartbeats() {
+  void reply_to_heartbeats() {
     control_watcher_.async_wait(boost::asio::posix::descriptor_base::wait_read,
-                                [this](ErrorCode /*error*/) { answer_heartbeats(); });
-    control_.answer_heartbeats();
+                                [this](ErrorCode /*error*/) { reply_to_heartbeats(); });
+    control_.reply_to_heartbeats();
   }
 
   void poll_run() {
@@ -147,9 +147,10 @@ class Director {
         return "machine " + deployment.machine_names[machine];
       }
     }
-    for (std::uint32_t share_index = 0; share_index < deployment.shares.size(); ++share_index) {
-      if (!has_status(share_index)) {
-        return fmt::format("robot host {}", share_index);
+    for (std::uint32_t partition_index = 0; partition_index < deployment.partitions.size();
+         ++partition_index) {
+      if (!has_status(partition_index)) {
+        return fmt::format("robot host {}", partition_index);
       }
     }
     return "";
@@ -162,7 +163,7 @@ class Director {
       if (machine < machine_names.size() && state.status == SubscriberStatus::kFailed) {
         return Error{fmt::format("the run failed on machine {}", machine_names[machine])};
       }
-      if (subscriber_id < context_.deployment.shares.size() && !has_ended_ &&
+      if (subscriber_id < context_.deployment.partitions.size() && !has_ended_ &&
           now - state.last_heartbeat_time > kRobotHostTimeout) {
         return Error{fmt::format("robot host {} has been silent for {} s", subscriber_id,
                                  kRobotHostTimeout / 1s)};

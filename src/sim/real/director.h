@@ -3,8 +3,8 @@
 #include <memory>
 #include <stop_token>
 
-#include "net/datagram_socket.h"
 #include "sim/real/deployment.h"
+#include "support/net/datagram_socket.h"
 
 namespace fleetbrain::sim {
 

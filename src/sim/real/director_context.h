@@ -3,10 +3,10 @@
 #include <functional>
 #include <string>
 
-#include "http/async_http_client.h"
 #include "sim/history/history.h"
 #include "sim/real/control_channel.h"
 #include "sim/real/deployment.h"
+#include "support/http/async_http_client.h"
 
 namespace fleetbrain::sim {
 

@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 
-#include "common/file.h"
+#include "support/common/file.h"
 
 namespace fleetbrain::sim {
 namespace {

@@ -8,7 +8,7 @@
 #include <thread>
 #include <vector>
 
-#include "robot/robot_environment.h"
+#include "robot/platform/robot_environment.h"
 
 namespace fleetbrain::sim {
 

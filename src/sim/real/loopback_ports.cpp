@@ -4,8 +4,8 @@
 
 #include <fstream>
 
-#include "common/file.h"
 #include "protocol/keys.h"
+#include "support/common/file.h"
 
 namespace fleetbrain::sim {
 namespace {

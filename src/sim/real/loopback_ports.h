@@ -2,8 +2,8 @@
 
 #include <cstdint>
 
-#include "common/endpoint.h"
 #include "fleetbrain/result.h"
+#include "support/common/endpoint.h"
 
 namespace fleetbrain::sim {
 

@@ -7,11 +7,11 @@
 #include <csignal>
 #include <future>
 
-#include "common/check.h"
-#include "common/process.h"
-#include "common/text.h"
 #include "sim/history/history.h"
 #include "sim/real/wall_clock_offset.h"
+#include "support/common/check.h"
+#include "support/common/process.h"
+#include "support/common/text.h"
 
 namespace fleetbrain::sim {
 namespace {
@@ -39,8 +39,8 @@ Result<> MachineAgent::start_processes(bool keeps_running) {
       RETURN_IF_ERROR(write_wall_clock_offset(get_site_clock_path(fault.target.site), 0ns));
     }
   }
-  for (const std::uint32_t share_index : deployment_.local_shares) {
-    RETURN_IF_ERROR(start_robot_host(share_index));
+  for (const std::uint32_t partition_index : deployment_.local_partitions) {
+    RETURN_IF_ERROR(start_robot_host(partition_index));
   }
   return {};
 }
@@ -64,18 +64,18 @@ Result<> MachineAgent::start_brains() {
   return {};
 }
 
-Result<> MachineAgent::start_robot_host(std::uint32_t share_index) {
+Result<> MachineAgent::start_robot_host(std::uint32_t partition_index) {
   ProcessOptions options{
       .arguments = {get_program_directory() / "fleetsim", "robot-host", "--output",
                     deployment_.output_directory, "--config", deployment_.config.path,
                     "--journal-directory", deployment_.disk_directory, "--director",
                     format_endpoint(deployment_.director_endpoint), "--share",
-                    std::to_string(share_index)},
-      .log_path = get_robot_log_path(share_index)};
+                    std::to_string(partition_index)},
+      .log_path = get_robot_log_path(partition_index)};
   if (keeps_running_) {
     options.arguments.emplace_back("--keep-running");
   }
-  if (const std::uint32_t site = deployment_.shares[share_index].site;
+  if (const std::uint32_t site = deployment_.partitions[partition_index].site;
       site_clock_offsets_.contains(site)) {
     const auto environment = make_faketime_environment(get_site_clock_path(site));
     RETURN_IF_ERROR(environment);
@@ -83,7 +83,7 @@ Result<> MachineAgent::start_robot_host(std::uint32_t share_index) {
   }
   Result<ChildProcess> process = ChildProcess::start_process(options);
   RETURN_IF_ERROR(process);
-  robot_hosts_.emplace(share_index, *std::move(process));
+  robot_hosts_.emplace(partition_index, *std::move(process));
   return {};
 }
 
@@ -206,8 +206,8 @@ std::filesystem::path MachineAgent::get_site_clock_path(std::uint32_t site) cons
   return deployment_.cluster_directory / fmt::format("site-{}.clock", site);
 }
 
-std::filesystem::path MachineAgent::get_robot_log_path(std::uint32_t share_index) const {
-  return deployment_.log_directory / fmt::format("robots-{}.log", share_index);
+std::filesystem::path MachineAgent::get_robot_log_path(std::uint32_t partition_index) const {
+  return deployment_.log_directory / fmt::format("robots-{}.log", partition_index);
 }
 
 }  // namespace fleetbrain::sim

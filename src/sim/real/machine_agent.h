@@ -27,7 +27,7 @@ class MachineAgent {
 
  private:
   Result<> start_brains();
-  Result<> start_robot_host(std::uint32_t share_index);
+  Result<> start_robot_host(std::uint32_t partition_index);
   Result<> handle_event(const PhaseEvent& event);
   Result<> handle_event(const FaultStartEvent& event);
   Result<> handle_event(const FaultEndEvent& event);
@@ -38,7 +38,7 @@ class MachineAgent {
   Result<> poll_robot_hosts();
   Result<> write_history();
   [[nodiscard]] std::filesystem::path get_site_clock_path(std::uint32_t site) const;
-  [[nodiscard]] std::filesystem::path get_robot_log_path(std::uint32_t share_index) const;
+  [[nodiscard]] std::filesystem::path get_robot_log_path(std::uint32_t partition_index) const;
 
   const Scenario& scenario_;
   const Deployment& deployment_;

@@ -6,7 +6,7 @@
 #include <deque>
 #include <memory>
 
-#include "net/peer_frame.h"
+#include "server/peer/peer_frame.h"
 
 namespace fleetbrain::sim {
 namespace {

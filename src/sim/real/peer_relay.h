@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "fleetbrain/time.h"
-#include "net/event_loop.h"
+#include "support/net/event_loop.h"
 
 namespace fleetbrain::sim {
 

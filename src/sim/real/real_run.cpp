@@ -7,12 +7,12 @@
 #include <future>
 #include <thread>
 
-#include "common/check.h"
-#include "common/process.h"
 #include "sim/real/director.h"
 #include "sim/real/machine_agent.h"
 #include "sim/real/site_guard.h"
 #include "sim/scenario/scenario_file.h"
+#include "support/common/check.h"
+#include "support/common/process.h"
 
 namespace fleetbrain::sim {
 namespace {

@@ -6,15 +6,15 @@
 #include <deque>
 #include <thread>
 
-#include "common/check.h"
 #include "config/config_file.h"
 #include "config/secrets.h"
 #include "sim/real/hosted_arm.h"
-#include "sim/real/robot_shares.h"
+#include "sim/real/robot_partitions.h"
 #include "sim/real/site_guard.h"
 #include "sim/scenario/scenario_file.h"
 #include "sim/world/fault_plan.h"
 #include "sim/world/layout.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::sim {
 namespace {
@@ -41,13 +41,14 @@ class RobotHost final : private ArmNetwork::Receiver {
         network_(scenario, config, cluster_secret, history, *this),
         context_{{scenario, history, secure_random_}, control, network_, journal_writer_} {}
 
-  Result<> add_arms(const RobotShare& share, const std::filesystem::path& journal_directory) {
-    robots_ = share.robots;
+  Result<> add_arms(const RobotPartition& partition,
+                    const std::filesystem::path& journal_directory) {
+    robots_ = partition.robots;
     locations_ = list_robots(scenario_);
     for (const std::uint32_t robot : robots_) {
       // In a cluster that the run did not start, the site's id need not be its index.
       RobotLocation enrolled = locations_[robot];
-      enrolled.site = config_.find_site(scenario_.sites[share.site].name)->id.value;
+      enrolled.site = config_.find_site(scenario_.sites[partition.site].name)->id.value;
       RETURN_IF_ERROR(network_.add_arm(robot, locations_[robot], get_identity(enrolled)));
       arms_.emplace_back(context_,
                          HostedArm::Options{arms_.size(), robot, locations_[robot],
@@ -253,9 +254,10 @@ class RobotHost final : private ArmNetwork::Receiver {
 Result<> run_robot_host(const RobotHostOptions& options) {
   const Result<Scenario> scenario = load_scenario(get_scenario_path(options.output_directory));
   RETURN_IF_ERROR(scenario);
-  const std::vector<RobotShare> shares = divide_robots(*scenario);
-  if (options.share_index >= shares.size()) {
-    return Error{fmt::format("share={} must be below {}", options.share_index, shares.size())};
+  const std::vector<RobotPartition> partitions = divide_robots(*scenario);
+  if (options.partition_index >= partitions.size()) {
+    return Error{
+        fmt::format("share={} must be below {}", options.partition_index, partitions.size())};
   }
   const Result<ConfigFile> config = load_config_file(options.config_path);
   RETURN_IF_ERROR(config);
@@ -263,14 +265,14 @@ Result<> run_robot_host(const RobotHostOptions& options) {
   RETURN_IF_ERROR(secret);
   const Result<Endpoint> director = resolve_endpoint(options.director_address);
   RETURN_IF_ERROR(director);
-  auto control = ControlSubscriber::open_subscriber(options.share_index, *director, *secret);
+  auto control = ControlSubscriber::open_subscriber(options.partition_index, *director, *secret);
   RETURN_IF_ERROR(control);
   const auto history = create_file_sink(options.output_directory)
-                           ->open_writer(fmt::format("robots-{}", options.share_index));
+                           ->open_writer(fmt::format("robots-{}", options.partition_index));
   RETURN_IF_ERROR(history);
 
   RobotHost host(*scenario, config->cluster, *secret, *control, **history);
-  RETURN_IF_ERROR(host.add_arms(shares[options.share_index], options.journal_directory));
+  RETURN_IF_ERROR(host.add_arms(partitions[options.partition_index], options.journal_directory));
   RETURN_IF_ERROR(host.run_until_end());
   control->report_status(SubscriberStatus::kFinished);
   return options.keeps_running ? host.run_unrecorded() : Result<>();

@@ -14,7 +14,7 @@ struct RobotHostOptions {
   std::filesystem::path config_path;
   std::filesystem::path journal_directory;
   std::string director_address;
-  std::uint32_t share_index = 0;  // Into divide_robots().
+  std::uint32_t partition_index = 0;  // Into divide_robots().
   // After the end of the run, the arms boot again and run unrecorded until the process is killed.
   bool keeps_running = false;
 };

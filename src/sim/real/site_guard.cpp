@@ -5,10 +5,10 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "common/check.h"
 #include "config/secrets.h"
-#include "http/http_client.h"
 #include "sim/scenario/simulated_tasks.h"
+#include "support/common/check.h"
+#include "support/http/http_client.h"
 
 namespace fleetbrain::sim {
 namespace {

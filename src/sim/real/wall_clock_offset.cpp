@@ -4,7 +4,7 @@
 #include <semaphore.h>
 #include <sys/mman.h>
 
-#include "common/file.h"
+#include "support/common/file.h"
 
 namespace fleetbrain::sim {
 

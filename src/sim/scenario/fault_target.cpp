@@ -4,8 +4,8 @@
 
 #include <boost/algorithm/string.hpp>
 
-#include "common/check.h"
-#include "common/text.h"
+#include "support/common/check.h"
+#include "support/common/text.h"
 
 namespace fleetbrain::sim {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "config/cluster_config.h"
 #include "fleetbrain/time.h"
-#include "policy/input_effect.h"
+#include "policy/simulated/input_effect.h"
 #include "sim/scenario/task_defect.h"
 
 // The content of a scenario file. docs/scenarios.md defines each key.
@@ -62,7 +62,7 @@ struct TaskSettings {
   std::uint64_t run_id = 0;
 };
 
-inline constexpr Duration kMaxStragglerDelay = 3s;
+inline constexpr Duration kMaxOutlierDelay = 3s;
 inline constexpr Duration kMaxReplayDelay = 8s;
 
 // The [virtual] table: conditions that only virtual time can produce.
@@ -71,7 +71,7 @@ struct VirtualSettings {
   // Per message between brains, until the measured time ends.
   double peer_loss = 0;
   double peer_duplicate = 0;
-  double peer_straggler_fraction = 0;  // Delayed by up to kMaxStragglerDelay.
+  double peer_straggler_fraction = 0;  // Delayed by up to kMaxOutlierDelay.
   Duration peer_jitter{};              // Mean of an exponential extra delay.
   // Per packet between a robot and a brain.
   double replay_fraction = 0;

@@ -2,15 +2,15 @@
 
 #include <limits>
 
-#include "common/check.h"
-#include "common/text.h"
 #include "config/batch_time_table.h"
 #include "config/horizon_check.h"
 #include "sim/scenario/fault_target.h"
 #include "sim/scenario/report_metrics.h"
 #include "sim/scenario/scenario_file.h"
 #include "sim/scenario/scenario_keys.h"
-#include "toml_reader/toml_reader.h"
+#include "support/common/check.h"
+#include "support/common/text.h"
+#include "support/toml/toml_reader.h"
 
 namespace fleetbrain::sim {
 namespace {

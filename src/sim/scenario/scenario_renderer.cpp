@@ -4,7 +4,7 @@
 #include "sim/scenario/fault_target.h"
 #include "sim/scenario/scenario_file.h"
 #include "sim/scenario/scenario_keys.h"
-#include "toml_reader/toml_reader.h"
+#include "support/toml/toml_reader.h"
 
 namespace fleetbrain::sim {
 namespace {

@@ -2,9 +2,9 @@
 
 #include <cmath>
 
-#include "common/check.h"
 #include "sim/scenario/scenario_file.h"
 #include "sim/scenario/scenario_keys.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::sim {
 namespace {

@@ -4,10 +4,10 @@
 
 #include <algorithm>
 
-#include "common/check.h"
-#include "replica/offline.h"
+#include "ledger/replica/offline.h"
 #include "sim/preload/preload.h"
 #include "sim/world/random_streams.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::sim {
 namespace {

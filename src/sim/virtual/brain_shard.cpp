@@ -4,17 +4,17 @@
 
 #include <algorithm>
 
-#include "common/prefetch.h"
-#include "policy/batch_delay.h"
+#include "policy/simulated/batch_delay.h"
 #include "sim/virtual/ledger_process.h"
 #include "sim/world/random_streams.h"
+#include "support/common/prefetch.h"
 
 namespace fleetbrain::sim {
 namespace {
 
 // Linux's default limit, and what it charges for a packet beyond the payload.
 constexpr std::size_t kSocketBufferBytes = 2 * 212'992;
-constexpr std::size_t kPacketBookkeepingBytes = 768;
+constexpr std::size_t kPacketMetadataBytes = 768;
 
 }  // namespace
 
@@ -178,7 +178,7 @@ void BrainShard::receive_event(BrainEvent event) {
   if (!is_paused_) {
     handle_event(now_, event);
   } else if (!is_datagram || socket_bytes_ < kSocketBufferBytes) {
-    socket_bytes_ += is_datagram ? event.packet.size() + kPacketBookkeepingBytes : 0;
+    socket_bytes_ += is_datagram ? event.packet.size() + kPacketMetadataBytes : 0;
     deferred_events_.push_back({now_, std::move(event)});
   }
 }

@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "brain/brain_core.h"
-#include "policy/simulated_batch.h"
+#include "policy/simulated/simulated_batch.h"
 #include "sim/virtual/virtual_context.h"
 
 namespace fleetbrain::sim {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "replica/offline.h"
+#include "ledger/replica/offline.h"
 
 namespace fleetbrain::sim {
 namespace {

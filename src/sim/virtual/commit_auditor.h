@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "fleetbrain/result.h"
+#include "ledger/replica/ledger_environment.h"
 #include "raft/types.h"
-#include "replica/ledger_environment.h"
 #include "sim/disk/memory_disk.h"
 
 namespace fleetbrain::sim {

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "common/check.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::sim {
 

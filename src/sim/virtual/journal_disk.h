@@ -4,9 +4,9 @@
 #include <string>
 #include <string_view>
 
-#include "common/random.h"
-#include "robot/robot_environment.h"
+#include "robot/platform/robot_environment.h"
 #include "sim/scenario/scenario.h"
+#include "support/common/random.h"
 
 namespace fleetbrain::sim {
 

@@ -5,10 +5,10 @@
 #include <algorithm>
 #include <numeric>
 
-#include "http/url.h"
+#include "ledger/replica/offline.h"
 #include "proto/admin.pb.h"
-#include "replica/offline.h"
 #include "sim/virtual/key_revocation.h"
+#include "support/http/url.h"
 
 namespace fleetbrain::sim {
 namespace {

@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "api/api_handler.h"
-#include "replica/ledger_node.h"
+#include "ledger/replica/ledger_node.h"
 #include "sim/virtual/virtual_context.h"
 
 namespace fleetbrain::sim {

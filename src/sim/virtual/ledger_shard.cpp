@@ -269,7 +269,7 @@ Duration LedgerShard::draw_peer_delay(std::uint32_t machine) {
     delay += scale_duration(settings.peer_jitter, random.draw_exponential(1));
   }
   if (context_.injects_errors && random.draw_bernoulli(settings.peer_straggler_fraction)) {
-    delay += random.draw_duration(0s, kMaxStragglerDelay);
+    delay += random.draw_duration(0s, kMaxOutlierDelay);
   }
   return delay;
 }

@@ -9,10 +9,10 @@
 #include <string>
 #include <vector>
 
-#include "common/endpoint.h"
-#include "common/random.h"
 #include "proto/ledger.pb.h"
 #include "sim/world/event_queue.h"
+#include "support/common/endpoint.h"
+#include "support/common/random.h"
 
 // The queues through which the shards of a virtual run exchange messages.
 //

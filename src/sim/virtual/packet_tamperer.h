@@ -4,8 +4,8 @@
 #include <string>
 #include <string_view>
 
-#include "common/random.h"
 #include "sim/scenario/scenario.h"
+#include "support/common/random.h"
 
 namespace fleetbrain::sim {
 

@@ -2,9 +2,9 @@
 
 #include <algorithm>
 
-#include "common/prefetch.h"
 #include "sim/world/layout.h"
 #include "sim/world/random_streams.h"
+#include "support/common/prefetch.h"
 
 namespace fleetbrain::sim {
 namespace {

@@ -6,7 +6,6 @@
 #include <deque>
 #include <set>
 
-#include "common/check.h"
 #include "sim/scenario/scenario_file.h"
 #include "sim/virtual/brain_pool.h"
 #include "sim/virtual/fleet.h"
@@ -14,6 +13,7 @@
 #include "sim/virtual/virtual_operator.h"
 #include "sim/virtual/virtual_warehouse.h"
 #include "sim/world/layout.h"
+#include "support/common/check.h"
 
 namespace fleetbrain::sim {
 namespace {

@@ -8,8 +8,8 @@
 #include <optional>
 #include <string>
 
-#include "common/random.h"
-#include "http/http_message.h"
+#include "support/common/random.h"
+#include "support/http/http_message.h"
 
 namespace fleetbrain::sim {
 

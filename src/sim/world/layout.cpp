@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "config/new_site.h"
-#include "placement/seed_brains.h"
-#include "policy/toy_arm.h"
+#include "ledger/placement/seed_brains.h"
+#include "policy/simulated/toy_arm.h"
 #include "sim/world/random_streams.h"
 
 namespace fleetbrain::sim {

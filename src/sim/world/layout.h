@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "config/cluster_config.h"
-#include "robot/credentials.h"
+#include "robot/session/credentials.h"
 #include "sim/scenario/scenario.h"
 
 // The cluster that a scenario describes. A BrainId, SiteId or RobotId equals the scenario's index.

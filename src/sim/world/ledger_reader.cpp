@@ -5,9 +5,9 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
-#include "common/text.h"
-#include "http/url.h"
 #include "sim/world/task_submitter.h"
+#include "support/common/text.h"
+#include "support/http/url.h"
 
 namespace fleetbrain::sim {
 namespace {

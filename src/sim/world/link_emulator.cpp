@@ -96,14 +96,15 @@ void LinkEmulator::flush_history(Duration now) {
 void LinkEmulator::AccessPoint::advance_queue(Duration now) {
   const Duration elapsed = now - std::exchange(backlog_time, now);
   // The bound keeps the product below within the range of Duration.
-  const double background_share =
+  const double background_fraction =
       wifi->access_point_mbit_s > 0
           ? std::min(wifi->background_mbit_s / wifi->access_point_mbit_s, 2.0)
           : 0;
-  if (background_share < 1) {
-    backlog = std::max(backlog - elapsed + scale_duration(elapsed, background_share), 0ns);
+  if (background_fraction < 1) {
+    backlog = std::max(backlog - elapsed + scale_duration(elapsed, background_fraction), 0ns);
   } else {
-    backlog = std::min(backlog + scale_duration(elapsed, background_share - 1), wifi->queue + 1ns);
+    backlog =
+        std::min(backlog + scale_duration(elapsed, background_fraction - 1), wifi->queue + 1ns);
   }
 }
 

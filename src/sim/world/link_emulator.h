@@ -6,11 +6,11 @@
 #include <utility>
 #include <vector>
 
-#include "common/prefetch.h"
-#include "common/random.h"
 #include "sim/history/history.h"
 #include "sim/scenario/scenario.h"
 #include "sim/world/partition_set.h"
+#include "support/common/prefetch.h"
+#include "support/common/random.h"
 
 namespace fleetbrain::sim {
 

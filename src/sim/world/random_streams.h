@@ -2,7 +2,7 @@
 
 #include <cstdint>
 
-#include "common/random.h"
+#include "support/common/random.h"
 
 namespace fleetbrain::sim {
 

@@ -15,7 +15,7 @@ Duration get_late_outcome_timeout(const Scenario& scenario) {
     return scenario.drain;  // The operator can requeue such a task at any time.
   }
   return scenario.virtual_time.requires_full_recovery
-             ? std::min<Duration>(kMaxReplayDelay + kMaxStragglerDelay + 1s, scenario.drain / 2)
+             ? std::min<Duration>(kMaxReplayDelay + kMaxOutlierDelay + 1s, scenario.drain / 2)
              : Duration{};
 }
 

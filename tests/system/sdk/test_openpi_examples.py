@@ -37,7 +37,7 @@ def test_example_moves_the_arm_and_closes_the_grippers(
     joints = [Joint(**{**joint, "type": getattr(JointType, joint["type"].upper())})
               for joint in tomllib.loads(example)["policy"]["joints"]]
     server = start_process(
-        ["/usr/bin/python3", "-B", SOURCE_DIRECTORY / "tests/openpi_policy/openpi_stand_in.py",
+        ["/usr/bin/python3", "-B", SOURCE_DIRECTORY / "tests/policy/openpi/openpi_stand_in.py",
          cluster.host, port], cluster.directory / "openpi.log")
     try:
         cluster.bootstrap_brains()

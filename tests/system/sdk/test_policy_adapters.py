@@ -103,7 +103,7 @@ def openpi_cluster(create_cluster: ClusterFactory) -> Iterator[tuple[LocalCluste
         line = f'api_address = "{cluster.get_api_address(brain_id)}"'
         cluster.edit_config(line, f'{line}\nopenpi_servers = ["ws://{cluster.host}:{port}"]')
         servers.append(start_process(
-            ["/usr/bin/python3", "-B", SOURCE_DIRECTORY / "tests/openpi_policy/openpi_stand_in.py",
+            ["/usr/bin/python3", "-B", SOURCE_DIRECTORY / "tests/policy/openpi/openpi_stand_in.py",
              cluster.host, port], cluster.directory / "openpi.log"))
     cluster.bootstrap_brains()
     cluster.start_brains()

@@ -1,1 +1,0 @@
-fleetbrain_add_subdirectories(.)

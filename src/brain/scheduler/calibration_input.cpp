@@ -1,0 +1,33 @@
+#include "brain/scheduler/calibration_input.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr Duration kReplacementInterval = 1s;
+
+}  // namespace
+
+void CalibrationInput::handle_batch_start(BrainTime now, std::size_t worker_index,
+                                          const PolicyInput& first_input) {
+  if (!candidate_ && (!input_ || now - adoption_time_ >= kReplacementInterval)) {
+    candidate_ = first_input;
+    candidate_worker_index_ = worker_index;
+  }
+}
+
+void CalibrationInput::handle_finished_batch(BrainTime now, const WorkerBatch& batch,
+                                             bool has_chunk) {
+  if (batch.request_contexts.empty()) {
+    if (batch.size > 0 && !has_chunk) {
+      input_.reset();
+    }
+  } else if (candidate_ && candidate_worker_index_ == batch.worker_index) {
+    if (has_chunk && !batch.is_too_slow && (!input_ || !batch.is_overdue)) {
+      input_.swap(candidate_);
+      adoption_time_ = now;
+    }
+    candidate_.reset();
+  }
+}
+
+}  // namespace fleetbrain

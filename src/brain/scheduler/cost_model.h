@@ -1,0 +1,61 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+
+#include "fleetbrain/time.h"
+
+namespace fleetbrain {
+
+// Learns the batch time as base + per_robot * size, by exponentially weighted least squares. A
+// change detector (CUSUM) rescales the fit within a few batches when the policy changes speed.
+// Stalls are kept out of the fit, and averaged over a longer time.
+class CostModel {
+ public:
+  void record_batch(std::size_t batch_size, Duration batch_time);
+
+  [[nodiscard]] bool has_samples() const { return weight_ > 0; }
+  // The expected time of a batch that does not stall; zero before the first sample.
+  [[nodiscard]] Duration predict_time(std::size_t batch_size) const;
+  // The batch time that lies `deviation_count` standard deviations above that prediction.
+  [[nodiscard]] Duration predict_upper_time(std::size_t batch_size, double deviation_count) const;
+  // The expected time including stalls, which decides the throughput.
+  [[nodiscard]] Duration predict_mean_time(std::size_t batch_size) const;
+  // The standard error of predict_time, over predict_time. It grows with the distance from the
+  // batch sizes that have run.
+  [[nodiscard]] double compute_relative_error(std::size_t batch_size) const;
+  // The newest batch was much faster than predicted.
+  [[nodiscard]] bool is_overestimating() const;
+
+ private:
+  struct Batch {
+    std::size_t size = 0;
+    double seconds = 0;
+    double earlier_log_variance = 0;
+  };
+
+  // Of the measured over the predicted time.
+  [[nodiscard]] double compute_log_ratio(const Batch& batch) const;
+  [[nodiscard]] double get_deviation() const;
+  // Returns true if the fit was rescaled.
+  bool detect_shift(double log_ratio);
+  void update_fit(double batch_size, double seconds);
+
+  double weight_ = 0;
+  double mean_size_ = 0;
+  double mean_seconds_ = 0;
+  double size_variance_ = 0;
+  double covariance_ = 0;
+  double seconds_per_robot_ = 0;
+  double stall_fraction_ = 0;  // Time in stalls, over the rest of the batch time.
+
+  // Of the logarithm of measured over predicted time.
+  double log_variance_ = 0.15 * 0.15;
+  double deviation_weight_ = 4;
+  double newest_log_ratio_ = 0;
+  std::array<Batch, 3> recent_batches_{};  // The newest is last.
+  double slowdown_score_ = 0;
+  double speedup_score_ = 0;
+};
+
+}  // namespace fleetbrain

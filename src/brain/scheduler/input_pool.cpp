@@ -1,0 +1,38 @@
+#include "brain/scheduler/input_pool.h"
+
+#include "support/common/datagram.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr std::size_t kMaxKeptBytes = 2 * kMaxPacketBytes;
+
+// Of the fields whose size a request chooses.
+std::size_t count_allocated_bytes(const PolicyInput& input) {
+  std::size_t byte_count = input.committed_motion.positions.capacity() * 2 * sizeof(float);
+  for (const Tensor& tensor : input.tensors) {
+    byte_count += tensor.name.capacity() + tensor.data.capacity();
+  }
+  return byte_count + (input.task ? input.task->id.capacity() + input.task->payload.capacity() : 0);
+}
+
+}  // namespace
+
+PolicyInput InputPool::take_input() {
+  if (inputs_.empty()) {
+    return {};
+  }
+  PolicyInput input = std::move(inputs_.back());
+  inputs_.pop_back();
+  return input;
+}
+
+void InputPool::add_inputs(std::vector<PolicyInput> inputs) {
+  for (PolicyInput& input : inputs) {
+    if (inputs_.size() < kMaxInputCount && count_allocated_bytes(input) <= kMaxKeptBytes) {
+      inputs_.push_back(std::move(input));
+    }
+  }
+}
+
+}  // namespace fleetbrain

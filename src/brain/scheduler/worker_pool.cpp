@@ -1,0 +1,223 @@
+#include "brain/scheduler/worker_pool.h"
+
+#include <algorithm>
+
+#include "support/common/check.h"
+
+namespace fleetbrain {
+namespace {
+
+// A robot allows half the horizon between observation and start; the network needs part of that.
+constexpr double kMaxHoldFractionOfHorizon = 0.42;
+// When even a batch of one is near that limit, batches that take only this much longer are allowed.
+// They multiply the capacity of a policy whose time is mostly fixed.
+constexpr double kMinBatchingHoldRatio = 1.35;
+// The time of a size far from those that have run is uncertain, and only running it corrects that.
+// The size limit therefore assumes a time that is lower by this many standard errors.
+constexpr double kExplorationErrorCount = 2;
+constexpr double kIgnoredFitError = 0.05;
+// A batch that overruns by this share of the horizon counts as hung. A failover still completes
+// before the chunks of its robots expire.
+constexpr double kHangFractionOfHorizon = 0.2;
+// How long one robot's timely batch shows what the other robots' inputs should cost.
+constexpr Duration kComparisonLifetime = 10s;
+
+}  // namespace
+
+void WorkerPool::update_config(const ClusterConfig& config) {
+  horizon_ = config.control.horizon;
+  configured_batch_size_ = config.policy.max_batch;
+  update_max_batch_size();
+}
+
+void WorkerPool::mark_ready(BrainTime now, std::size_t worker_index, Duration warm_up_time) {
+  workers_.at(worker_index) = {
+      .is_ready = true, .warm_up_time = warm_up_time, .finish_time = now, .was_timely = true};
+}
+
+// A hang that made a robot need a trial began longer ago than this, on any brain.
+bool WorkerPool::has_finished_recently(BrainTime now, const Worker& worker) const {
+  return now - worker.finish_time < scale_duration(horizon_, kHangFractionOfHorizon);
+}
+
+bool WorkerPool::needs_calibration(BrainTime now, std::size_t worker_index) const {
+  const Worker& worker = workers_[worker_index];
+  return !has_finished_recently(now, worker) || (!worker.was_timely && !worker.was_calibration);
+}
+
+std::optional<std::size_t> WorkerPool::find_idle_worker() const {
+  const auto worker = std::ranges::find_if(
+      workers_, [](const Worker& candidate) { return candidate.is_ready && !candidate.batch; });
+  return worker != workers_.end() ? std::optional(worker - workers_.begin()) : std::nullopt;
+}
+
+void WorkerPool::start_batch(BrainTime now, std::size_t worker_index, std::size_t batch_size,
+                             std::vector<RequestContext> request_contexts, bool is_trial) {
+  // The first batch counts as hung once it has taken longer than any usable batch may.
+  const Duration expected_time =
+      cost_model_.has_samples()
+          ? cost_model_.predict_upper_time(std::max<std::size_t>(batch_size, 1), 3)
+          : scale_duration(horizon_, kMaxHoldFractionOfHorizon - kHangFractionOfHorizon);
+  Worker& worker = workers_[worker_index];
+  worker.batch =
+      WorkerBatch{.worker_index = worker_index,
+                  .size = batch_size,
+                  .start_time = now,
+                  .hang_timeout = expected_time + scale_duration(horizon_, kHangFractionOfHorizon),
+                  .restart_time = worker.warm_up_time,
+                  .is_trial = is_trial,
+                  .follows_timely_batch = worker.was_timely && has_finished_recently(now, worker),
+                  .request_contexts = std::move(request_contexts)};
+}
+
+bool WorkerPool::is_computing(RobotKey robot_key) const {
+  return std::ranges::any_of(workers_, [&](const Worker& worker) {
+    return worker.batch && std::ranges::count(worker.batch->request_contexts, robot_key,
+                                              &RequestContext::robot_key) > 0;
+  });
+}
+
+const WorkerBatch* WorkerPool::find_running_trial(RobotKey robot_key) const {
+  for (const Worker& worker : workers_) {
+    if (worker.batch && worker.batch->is_trial &&
+        worker.batch->request_contexts.front().robot_key == robot_key) {
+      return &*worker.batch;
+    }
+  }
+  return nullptr;
+}
+
+const WorkerBatch* WorkerPool::detect_overdue_batch(BrainTime now) {
+  for (Worker& worker : workers_) {
+    if (worker.batch && now - worker.batch->start_time >= worker.batch->hang_timeout &&
+        !std::exchange(worker.batch->is_overdue, true)) {
+      return &*worker.batch;
+    }
+  }
+  return nullptr;
+}
+
+WorkerBatch WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
+                                     BatchOutcome outcome) {
+  Worker& worker = workers_.at(worker_index);
+  CHECK(worker.batch.has_value());
+  WorkerBatch batch = *std::exchange(worker.batch, std::nullopt);
+  batch.duration = now - batch.start_time;
+  const bool has_overrun = batch.duration >= batch.hang_timeout || is_policy_too_slow();
+  const bool exceeds_limit = batch.duration > scale_duration(horizon_, kMaxHoldFractionOfHorizon);
+  batch.is_too_slow = has_overrun && !batch.was_paused && (exceeds_limit || is_outlier(now, batch));
+  worker.is_ready = outcome != BatchOutcome::kFailed;
+  worker.finish_time = now;
+  worker.was_timely = !has_overrun;
+  worker.was_calibration = batch.request_contexts.empty();
+  if (outcome == BatchOutcome::kComputed && !batch.was_paused &&
+      !(batch.is_too_slow && batch.is_timed_trial())) {
+    cost_model_.record_batch(batch.size, batch.duration);
+    update_max_batch_size();
+  } else if (batch.size == 0 && !exceeds_limit && is_policy_too_slow()) {
+    cost_model_ = {};  // The policy's own example runs in time, so real requests measure it anew.
+    update_max_batch_size();
+  }
+  if (outcome == BatchOutcome::kComputed && !has_overrun) {
+    for (const RequestContext& request_context : batch.request_contexts) {
+      timely_requests_[request_context.task_hash != 0 ? 1 : 0] = {request_context.robot_key, now};
+    }
+  }
+  return batch;
+}
+
+// A policy may skip its model for an idle robot, so only requests of the same kind are compared.
+bool WorkerPool::is_outlier(BrainTime now, const WorkerBatch& batch) const {
+  return std::ranges::any_of(batch.request_contexts, [&](const RequestContext& request_context) {
+    const TimelyRequest& other = timely_requests_[request_context.task_hash != 0 ? 1 : 0];
+    return other.robot_key != request_context.robot_key &&
+           now < other.finish_time + kComparisonLifetime;
+  });
+}
+
+bool WorkerPool::is_policy_too_slow() const {
+  return cost_model_.predict_time(1) > scale_duration(horizon_, kMaxHoldFractionOfHorizon);
+}
+
+void WorkerPool::exclude_pause(Duration duration) {
+  for (Worker& worker : workers_) {
+    if (worker.batch) {
+      worker.batch->hang_timeout += duration;
+      worker.batch->was_paused = true;
+    }
+  }
+}
+
+std::size_t WorkerPool::count_usable_workers(BrainTime now) const {
+  // A policy that cannot answer even one robot in time is as good as hung.
+  if (is_policy_too_slow()) {
+    return 0;
+  }
+  const auto is_hung = [&](const Worker& worker) {
+    return worker.batch && now - worker.batch->start_time >= worker.batch->hang_timeout;
+  };
+  // Until a batch has completed, nothing suggests that the other workers would do better.
+  if (!cost_model_.has_samples() && std::ranges::any_of(workers_, is_hung)) {
+    return 0;
+  }
+  return std::ranges::count_if(
+      workers_, [&](const Worker& worker) { return worker.is_ready && !is_hung(worker); });
+}
+
+double WorkerPool::compute_capacity_hz(BrainTime now) const {
+  if (!cost_model_.has_samples()) {
+    return 0;
+  }
+  return std::min(driver_limits_.capacity_hz,
+                  static_cast<double>(count_usable_workers(now) * max_batch_size_) /
+                      to_seconds(cost_model_.predict_mean_time(max_batch_size_)));
+}
+
+// A request waits for the next worker to finish, then for its own batch.
+Duration WorkerPool::predict_batch_hold_time(std::size_t batch_size) const {
+  const Duration batch_time = cost_model_.predict_upper_time(batch_size, 1);
+  return batch_time + batch_time / std::ssize(workers_);
+}
+
+Duration WorkerPool::predict_hold_time(double demand_hz) const {
+  // Batches grow until the workers keep up with the arrivals.
+  std::size_t size = 1;
+  while (size < max_batch_size_ && static_cast<double>(size * workers_.size()) <
+                                       demand_hz * to_seconds(cost_model_.predict_time(size))) {
+    ++size;
+  }
+  return driver_limits_.read_delay + predict_batch_hold_time(size);
+}
+
+BrainTime WorkerPool::predict_next_finish_time(BrainTime now) const {
+  BrainTime finish_time = BrainTime::max();
+  for (const Worker& worker : workers_) {
+    const BrainTime free_time =
+        worker.batch
+            ? worker.batch->start_time + cost_model_.predict_upper_time(worker.batch->size, 1)
+            : now;
+    if (worker.is_ready && free_time >= now) {
+      finish_time =
+          std::min(finish_time, free_time + predict_required_time(cost_model_, max_batch_size_));
+    }
+  }
+  return finish_time;
+}
+
+void WorkerPool::update_max_batch_size() {
+  const Duration limit = scale_duration(horizon_, kMaxHoldFractionOfHorizon);
+  const Duration hold_limit =
+      std::max(limit, scale_duration(predict_batch_hold_time(1), kMinBatchingHoldRatio));
+  const auto is_too_large = [&](std::size_t size) {
+    const double error = std::max(0.0, cost_model_.compute_relative_error(size) - kIgnoredFitError);
+    const double factor = 1 - kExplorationErrorCount * error;
+    return scale_duration(predict_batch_hold_time(size), factor) > hold_limit ||
+           scale_duration(cost_model_.predict_upper_time(size, 1), factor) > limit;
+  };
+  max_batch_size_ = configured_batch_size_;
+  while (max_batch_size_ > 1 && is_too_large(max_batch_size_)) {
+    --max_batch_size_;
+  }
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,115 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "brain/brain_environment.h"
+#include "brain/scheduler/cost_model.h"
+#include "brain/scheduler/request_queue.h"
+#include "config/cluster_config.h"
+
+namespace fleetbrain {
+
+enum class BatchOutcome : std::uint8_t {
+  kComputed,
+  kUnrepresentative,  // The policy computed nothing, or ran repeatedly: the time is not its cost.
+  kFailed,
+};
+
+struct WorkerBatch {
+  std::size_t worker_index = 0;
+  std::size_t size = 0;
+  BrainTime start_time;
+  Duration hang_timeout{};
+  Duration restart_time{};  // What the worker's newest warm-up took.
+  bool is_trial = false;    // Of one robot, whose input may be what made an earlier batch fail.
+  bool follows_timely_batch = false;
+  bool was_paused = false;
+  bool is_overdue = false;
+  std::vector<RequestContext> request_contexts;
+  // These are set when the batch finishes.
+  Duration duration{};
+  // It overran, and either no robot could use such a chunk, or other robots' inputs do not overrun.
+  bool is_too_slow = false;
+
+  // The worker ran at its normal speed just before, so an overrun is due to the input.
+  [[nodiscard]] bool is_timed_trial() const { return is_trial && follows_timely_batch; }
+};
+
+// The state of a brain's accelerators, and the capacity that they have shown.
+class WorkerPool {
+ public:
+  explicit WorkerPool(std::size_t worker_count) : workers_(worker_count) {}
+
+  void update_config(const ClusterConfig& config);
+  void set_driver_limits(const DriverLimits& limits) { driver_limits_ = limits; }
+  void mark_ready(BrainTime now, std::size_t worker_index, Duration warm_up_time = {});
+  void mark_failed(std::size_t worker_index) { workers_.at(worker_index).is_ready = false; }
+  [[nodiscard]] std::optional<std::size_t> find_idle_worker() const;
+  // Whether a calibration must first show that the worker is healthy, if the time of a trial on it
+  // is to say anything about the input.
+  [[nodiscard]] bool needs_calibration(BrainTime now, std::size_t worker_index) const;
+  // `tickets` is empty for a calibration, which only measures the policy.
+  void start_batch(BrainTime now, std::size_t worker_index, std::size_t batch_size,
+                   std::vector<RequestContext> request_contexts, bool is_trial = false);
+  // Whether a running batch holds one of the robot's requests.
+  [[nodiscard]] bool is_computing(RobotKey robot_key) const;
+  // nullptr if there is none.
+  [[nodiscard]] const WorkerBatch* find_running_trial(RobotKey robot_key) const;
+  // Marks and returns one running batch that has newly exceeded its hang timeout, or nullptr.
+  const WorkerBatch* detect_overdue_batch(BrainTime now);
+  // Of the running batch.
+  [[nodiscard]] std::size_t get_batch_size(std::size_t worker_index) const {
+    return workers_.at(worker_index).batch.value().size;
+  }
+  // After kFailed the worker is not ready.
+  WorkerBatch finish_batch(BrainTime now, std::size_t worker_index, BatchOutcome outcome);
+  // By the cost model, not even a batch of one is answered in time.
+  [[nodiscard]] bool is_policy_too_slow() const;
+  // The whole process was stopped for `duration`, which says nothing about the policy.
+  void exclude_pause(Duration duration);
+
+  // Workers that are ready and not hung.
+  [[nodiscard]] std::size_t count_usable_workers(BrainTime now) const;
+  // Chunks per second at the largest usable batch size, up to the driver's limit; 0 if unknown.
+  [[nodiscard]] double compute_capacity_hz(BrainTime now) const;
+  // The largest batch whose queueing and compute time leave a chunk useful.
+  [[nodiscard]] std::size_t get_max_batch_size() const { return max_batch_size_; }
+  // A high quantile of the time from arrival to answer, at `demand_hz` evenly spaced requests.
+  [[nodiscard]] Duration predict_hold_time(double demand_hz) const;
+  // When a full batch that starts on the next free worker will have finished. BrainTime::max() if
+  // every worker is overdue or not ready.
+  [[nodiscard]] BrainTime predict_next_finish_time(BrainTime now) const;
+  [[nodiscard]] const CostModel& get_cost_model() const { return cost_model_; }
+
+ private:
+  struct TimelyRequest {
+    RobotKey robot_key = 0;
+    BrainTime finish_time = BrainTime::min();
+  };
+  struct Worker {
+    bool is_ready = false;
+    std::optional<WorkerBatch> batch;
+    Duration warm_up_time{};
+    // Of the newest warm-up or batch.
+    BrainTime finish_time;
+    bool was_timely = false;
+    bool was_calibration = false;
+  };
+
+  [[nodiscard]] bool has_finished_recently(BrainTime now, const Worker& worker) const;
+  [[nodiscard]] bool is_outlier(BrainTime now, const WorkerBatch& batch) const;
+  [[nodiscard]] Duration predict_batch_hold_time(std::size_t batch_size) const;
+  void update_max_batch_size();
+
+  std::vector<Worker> workers_;
+  // The newest request that was computed without an overrun: without a task, and with one.
+  std::array<TimelyRequest, 2> timely_requests_;
+  CostModel cost_model_;
+  DriverLimits driver_limits_;
+  Duration horizon_{};
+  std::size_t configured_batch_size_ = 1;
+  std::size_t max_batch_size_ = 1;
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,182 @@
+#include "brain/transport/ledger_link.h"
+
+#include "ledger/placement/site_subset.h"
+#include "protocol/sync_delays.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr Duration kRequestTimeout = 2s;
+constexpr std::size_t kMaxDelayedCallCount = 64;  // Of one site.
+
+}  // namespace
+
+void LedgerLink::update_config(const ClusterConfig& config) {
+  std::erase_if(sites_, [&](const auto& site) { return config.find_site(site.first) == nullptr; });
+  for (const SiteConfig& site : config.sites) {
+    const std::vector<SubsetMember> subset = compute_site_subset(config, site.id);
+    sites_[site.id].uses_brain =
+        std::ranges::binary_search(subset, brain_id_, {}, &SubsetMember::brain_id);
+    sites_[site.id].calls.set_brain_count(subset.size());
+  }
+}
+
+void LedgerLink::expire_requests(BrainTime now) {
+  while (!pending_requests_.empty() && pending_requests_.begin()->second.expiry <= now) {
+    end_call(now, pending_requests_.extract(pending_requests_.begin()).mapped());
+  }
+}
+
+void LedgerLink::start_calls(BrainTime now, SiteId site_id, Site& site) {
+  while (std::optional<CallWindow::Call> call = site.calls.start_call(now)) {
+    const RobotId robot_id{call->message.robot_id()};
+    proto::LedgerRequest request;
+    *request.mutable_robot_call() = std::move(call->message);
+    submit_request(now, {.site_id = site_id, .robot_id = robot_id, .source = call->source},
+                   std::move(request));
+  }
+}
+
+void LedgerLink::forward_site_calls(BrainTime now, SiteId site_id, Site& site) {
+  for (CallWindow::Call& call : site.delayed_calls) {
+    site.calls.add_call(std::move(call));
+  }
+  site.delayed_calls.clear();
+  start_calls(now, site_id, site);
+}
+
+void LedgerLink::forward_delayed_calls(BrainTime now) {
+  forwarding_deadline_ = BrainTime::max();
+  for (auto& [site_id, site] : sites_) {
+    forward_site_calls(now, site_id, site);
+  }
+}
+
+void LedgerLink::handle_timeout(BrainTime now) {
+  if (now >= forwarding_deadline_) {
+    forward_delayed_calls(now);
+  }
+}
+
+void LedgerLink::end_call(BrainTime now, const PendingRequest& pending) {
+  if (const auto site = sites_.find(pending.site_id); site != sites_.end() && pending.robot_id) {
+    site->second.calls.end_call();
+    start_calls(now, site->first, site->second);
+  }
+}
+
+void LedgerLink::submit_request(BrainTime now, PendingRequest pending,
+                                proto::LedgerRequest request) {
+  pending.expiry = now + kRequestTimeout;
+  pending_requests_.emplace_hint(pending_requests_.end(), ++last_request_id_, pending);
+  request.set_site_id(pending.site_id.value);
+  environment_.submit_ledger_request(last_request_id_, std::move(request));
+}
+
+void LedgerLink::forward_call(BrainTime now, const RobotIdentity& identity, const Endpoint& source,
+                              proto::UplinkMessage& message) {
+  const auto site = sites_.find(identity.site_id);
+  if (site == sites_.end()) {
+    return;
+  }
+  proto::RobotCall call;
+  call.set_robot_id(identity.robot_id.value);
+  call.set_key_generation(identity.key_generation);
+  call.set_brain_id(brain_id_.value);
+  if (message.has_boot_request()) {
+    call.set_allocated_boot_request(message.release_boot_request());
+  } else {
+    call.set_allocated_sync_request(message.release_sync_request());
+  }
+  const bool is_periodic = call.sync_request().is_periodic();
+  std::vector<CallWindow::Call>& delayed_calls = site->second.delayed_calls;
+  delayed_calls.push_back({now, source, std::move(call)});
+  if (is_periodic && delayed_calls.size() < kMaxDelayedCallCount) {
+    forwarding_deadline_ = std::min(forwarding_deadline_, now + kMaxSyncForwardingDelay);
+  } else {
+    forward_site_calls(now, site->first, site->second);
+  }
+}
+
+void LedgerLink::send_load_reports(BrainTime now, const BrainStatus& status,
+                                   const std::vector<RobotService*>& robots) {
+  expire_requests(now);
+  forward_delayed_calls(now);
+  for (auto& [site_id, site] : sites_) {
+    site.active_robot_count = 0;
+  }
+  for (const RobotService* robot : robots) {
+    if (const auto site = sites_.find(robot->site_id); site != sites_.end()) {
+      ++site->second.active_robot_count;
+    }
+  }
+  std::uint32_t total_count = 0;
+  for (const auto& [site_id, site] : sites_) {
+    total_count += site.get_robot_count(now);
+  }
+  for (const auto& [site_id, site] : sites_) {
+    if (!site.uses_brain && site.active_robot_count == 0) {
+      continue;
+    }
+    proto::LedgerRequest request;
+    proto::LoadReport& report = *request.mutable_load_report();
+    report.set_brain_id(brain_id_.value);
+    report.set_send_time_ns(to_nanoseconds(now));
+    report.set_capacity_hz(static_cast<float>(status.capacity_hz));
+    report.set_capacity_error(static_cast<float>(status.capacity_error));
+    report.set_robot_count(static_cast<std::uint32_t>(status.robot_count));
+    report.set_site_robot_count(site.active_robot_count);
+    report.set_other_site_robot_count(total_count - site.get_robot_count(now));
+    report.set_can_serve(status.can_serve);
+    report.set_is_draining(status.is_draining);
+    report.set_shed_robot_count(static_cast<std::uint32_t>(status.shed_robot_count));
+    report.set_rate_hz(static_cast<float>(status.rate_hz));
+    report.set_hold_time_p99_ms(static_cast<float>(to_milliseconds(status.hold_time_p99)));
+    report.set_revocation_version(site.revocation_version);
+    isolation_.report_quarantines(now, site_id, report);
+    submit_request(now, {.site_id = site_id}, std::move(request));
+  }
+}
+
+void LedgerLink::handle_response(BrainTime now, std::uint64_t request_id,
+                                 const proto::LedgerResponse& response) {
+  const auto node = pending_requests_.extract(request_id);
+  if (node.empty()) {
+    return;
+  }
+  const PendingRequest& pending = node.mapped();
+  end_call(now, pending);
+  if (response.status() != proto::LedgerResponse::STATUS_OK) {
+    return;
+  }
+  proto::DownlinkMessage message;
+  if (response.has_boot_reply()) {
+    *message.mutable_boot_reply() = response.boot_reply();
+  } else if (response.has_sync_reply()) {
+    *message.mutable_sync_reply() = response.sync_reply();
+  } else {
+    handle_report_reply(now, request_id, pending.site_id, response.load_report_reply());
+    return;
+  }
+  robots_.send_message(now, make_robot_key(pending.site_id, pending.robot_id.value_or(RobotId{})),
+                       pending.source, message, kRequestTimeout / 4);
+}
+
+void LedgerLink::handle_report_reply(BrainTime now, std::uint64_t request_id, SiteId site_id,
+                                     const proto::LoadReportReply& reply) {
+  const auto entry = sites_.find(site_id);
+  if (entry == sites_.end() || request_id < entry->second.last_replied_report_id) {
+    return;
+  }
+  Site& site = entry->second;
+  site.last_replied_report_id = request_id;
+  site.placed_robot_count = reply.placed_robot_count();
+  site.placed_count_expiry = now + kRequestTimeout;
+  isolation_.merge_quarantines(now, site_id, reply);
+  if (reply.revocation_version() != site.revocation_version) {
+    site.revocation_version = reply.revocation_version();
+    robots_.set_revocations(site_id, reply);
+  }
+}
+
+}  // namespace fleetbrain

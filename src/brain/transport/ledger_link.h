@@ -1,0 +1,75 @@
+#pragma once
+
+#include <map>
+
+#include "brain/brain_environment.h"
+#include "brain/brain_status.h"
+#include "brain/scheduler/fault_isolation.h"
+#include "brain/transport/call_window.h"
+#include "brain/transport/robot_table.h"
+#include "config/cluster_config.h"
+
+namespace fleetbrain {
+
+// A brain's traffic with the site ledgers: its robots' calls, and its own load reports.
+class LedgerLink {
+ public:
+  LedgerLink(BrainId brain_id, RobotTable& robots, FaultIsolation& isolation,
+             BrainEnvironment& environment)
+      : brain_id_(brain_id), robots_(robots), isolation_(isolation), environment_(environment) {}
+
+  void update_config(const ClusterConfig& config);
+  // Takes the boot or sync request out of `message`. A periodic sync waits for the next other
+  // request to its site, or for kMaxSyncForwardingDelay.
+  void forward_call(BrainTime now, const RobotIdentity& identity, const Endpoint& source,
+                    proto::UplinkMessage& message);
+  // Reports to each site that uses this brain or has a robot in `robots`.
+  void send_load_reports(BrainTime now, const BrainStatus& status,
+                         const std::vector<RobotService*>& robots);
+  void handle_response(BrainTime now, std::uint64_t request_id,
+                       const proto::LedgerResponse& response);
+  void handle_timeout(BrainTime now);
+  [[nodiscard]] BrainTime get_next_deadline() const { return forwarding_deadline_; }
+
+ private:
+  struct Site {
+    bool uses_brain = false;
+    std::uint64_t revocation_version = 0;
+    std::uint32_t active_robot_count = 0;
+    std::uint32_t placed_robot_count = 0;  // According to the site's leader.
+    BrainTime placed_count_expiry = BrainTime::min();
+    std::uint64_t last_replied_report_id = 0;
+    CallWindow calls;
+    std::vector<CallWindow::Call> delayed_calls;
+
+    [[nodiscard]] std::uint32_t get_robot_count(BrainTime now) const {
+      return now < placed_count_expiry ? placed_robot_count : active_robot_count;
+    }
+  };
+  struct PendingRequest {
+    BrainTime expiry;
+    SiteId site_id;
+    std::optional<RobotId> robot_id;  // Absent for a load report.
+    Endpoint source;
+  };
+
+  void expire_requests(BrainTime now);
+  void forward_delayed_calls(BrainTime now);
+  void forward_site_calls(BrainTime now, SiteId site_id, Site& site);
+  void start_calls(BrainTime now, SiteId site_id, Site& site);
+  void end_call(BrainTime now, const PendingRequest& pending);
+  void submit_request(BrainTime now, PendingRequest pending, proto::LedgerRequest request);
+  void handle_report_reply(BrainTime now, std::uint64_t request_id, SiteId site_id,
+                           const proto::LoadReportReply& reply);
+
+  BrainId brain_id_;
+  RobotTable& robots_;
+  FaultIsolation& isolation_;
+  BrainEnvironment& environment_;
+  std::map<SiteId, Site> sites_;
+  std::map<std::uint64_t, PendingRequest> pending_requests_;  // By id, and so by expiry.
+  std::uint64_t last_request_id_ = 0;
+  BrainTime forwarding_deadline_ = BrainTime::max();  // Of the delayed calls of all sites.
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,32 @@
+#include "brain/transport/packet_capacity_meter.h"
+
+#include <algorithm>
+
+namespace fleetbrain {
+namespace {
+
+// The estimate follows a change in about a second, and so ignores the boots of a cold start.
+constexpr double kWindowWeight = 0.3;
+
+}  // namespace
+
+void PacketCapacityMeter::record_busy_interval(BrainTime start_time, BrainTime end_time,
+                                               std::uint64_t request_count) {
+  busy_time_ += std::min(end_time - start_time, kMaxBusyInterval);
+  const Duration window = end_time - window_start_time_;
+  if (window < kWindow) {
+    return;
+  }
+  const auto count = static_cast<double>(request_count - window_start_count_);
+  is_rate_high_ = count >= kMinRateHz * to_seconds(window);
+  const double sample = is_rate_high_ ? to_seconds(busy_time_) / count : 0;
+  seconds_per_request_ += kWindowWeight * (sample - seconds_per_request_);
+  capacity_hz_ = seconds_per_request_ > 0
+                     ? std::max(kMaxBusyFraction / seconds_per_request_, kMinRateHz)
+                     : std::numeric_limits<double>::infinity();
+  window_start_time_ = end_time;
+  busy_time_ = {};
+  window_start_count_ = request_count;
+}
+
+}  // namespace fleetbrain

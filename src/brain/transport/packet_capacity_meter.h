@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <limits>
+
+#include "fleetbrain/time.h"
+
+namespace fleetbrain {
+
+// Estimates how many requests a second a brain can read and answer. One thread at a time does
+// that work, so behind a fast policy it is the limit. Performs no I/O and reads no clock.
+class PacketCapacityMeter {
+ public:
+  static constexpr Duration kWindow = 250ms;
+  // Below this rate wake-ups dominate the time per request, and it says nothing about the limit.
+  static constexpr double kMinRateHz = 3200;
+  // The rest is left to the policy's call and the other threads, which can be on the same core.
+  static constexpr double kMaxBusyFraction = 0.9;
+  // A longer interval is a pause of the process.
+  static constexpr Duration kMaxBusyInterval = 20ms;
+
+  // Call it for each interval in which a thread handled packets. `request_count` is cumulative.
+  void record_busy_interval(BrainTime start_time, BrainTime end_time, std::uint64_t request_count);
+  // Infinite if unknown. Never below kMinRateHz, so a flood cannot stop an ordinary brain.
+  [[nodiscard]] double get_capacity_hz() const { return capacity_hz_; }
+  // Whether the newest window had at least kMinRateHz.
+  [[nodiscard]] bool is_rate_high() const { return is_rate_high_; }
+
+ private:
+  BrainTime window_start_time_;
+  Duration busy_time_{};
+  std::uint64_t window_start_count_ = 0;
+  bool is_rate_high_ = false;
+  double seconds_per_request_ = 0;
+  double capacity_hz_ = std::numeric_limits<double>::infinity();
+};
+
+}  // namespace fleetbrain

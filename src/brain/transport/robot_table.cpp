@@ -1,0 +1,123 @@
+#include "brain/transport/robot_table.h"
+
+#include "support/common/prefetch.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr Duration kEntryLifetime = 60s;
+
+}  // namespace
+
+bool RobotTable::is_revoked(const RobotIdentity& identity) const {
+  const auto entry = min_key_generations_.find(make_robot_key(identity.site_id, identity.robot_id));
+  return entry != min_key_generations_.end() && identity.key_generation < entry->second;
+}
+
+RobotEntry* RobotTable::receive_packet(BrainTime now, const Endpoint& source,
+                                       std::string_view packet, proto::UplinkMessage& message) {
+  const std::optional<RobotIdentity> identity = parse_packet_identity(packet);
+  const RobotKey key = identity ? make_robot_key(identity->site_id, identity->robot_id) : 0;
+  RobotEntry* robot = find_robot(key);
+  if (!identity || is_revoked(*identity) ||
+      (robot != nullptr && identity->key_generation < robot->identity.key_generation)) {
+    ++rejected_packet_count_;
+    if (const auto version = find_unsupported_version(packet)) {
+      version_mismatches_ = {version_mismatches_.packet_count + 1, *version, source};
+    }
+    return nullptr;
+  }
+  std::optional<Channel> new_channel;
+  if (robot == nullptr || robot->identity != *identity) {
+    new_channel.emplace(ChannelRole::kBrain, *identity,
+                        derive_robot_key(cluster_secret_, *identity), random_, sink_);
+  }
+  Channel& channel = new_channel ? *new_channel : robot->channel;
+  const auto status = channel.receive_packet(now.time_since_epoch(), source, packet, message);
+  if (status == Channel::ReceiveStatus::kRejected) {
+    ++rejected_packet_count_;
+    return nullptr;
+  }
+  if (robot == nullptr) {
+    auto entry = std::make_unique<RobotEntry>(RobotEntry{*identity, std::move(*new_channel)});
+    robot = robots_.emplace(key, std::move(entry)).first->second.get();
+    robot->service = {.key = key, .site_id = identity->site_id};
+  } else if (new_channel) {
+    robot->identity = *identity;
+    robot->channel = std::move(*new_channel);
+  }
+  robot->last_packet_time = now;
+  track_transfer(key, *robot);
+  return status == Channel::ReceiveStatus::kComplete ? robot : nullptr;
+}
+
+void RobotTable::prefetch_sender(std::string_view packet) const {
+  const RobotIdentity identity = parse_packet_identity(packet).value_or(RobotIdentity{});
+  const auto entry = robots_.find(make_robot_key(identity.site_id, identity.robot_id));
+  if (entry == robots_.end()) {
+    return;
+  }
+  const RobotEntry& robot = *entry->second;
+  prefetch_object(robot);
+  robot.channel.prefetch_state();
+  prefetch_elements(robot.sent_chunk.trajectory.positions);
+  prefetch_elements(robot.sent_chunk.trajectory.velocities);
+}
+
+void RobotTable::send_message(BrainTime now, RobotKey key, const Endpoint& destination,
+                              const proto::DownlinkMessage& message, Duration lifetime) {
+  if (RobotEntry* robot = find_robot(key)) {
+    robot->channel.send_message(now.time_since_epoch(), destination, message, lifetime);
+    track_transfer(key, *robot);
+  }
+}
+
+void RobotTable::track_transfer(RobotKey key, const RobotEntry& robot) {
+  if (robot.channel.get_next_deadline() != Duration::max()) {
+    transferring_robots_.insert(key);
+  }
+}
+
+RobotEntry* RobotTable::find_robot(RobotKey key) {
+  const auto entry = robots_.find(key);
+  return entry != robots_.end() ? entry->second.get() : nullptr;
+}
+
+void RobotTable::set_revocations(SiteId site_id, const proto::LoadReportReply& reply) {
+  min_key_generations_.erase(
+      min_key_generations_.lower_bound(make_robot_key(site_id, RobotId{0})),
+      min_key_generations_.upper_bound(make_robot_key(site_id, RobotId{UINT32_MAX})));
+  for (const proto::Revocation& revocation : reply.revocations()) {
+    min_key_generations_[make_robot_key(site_id, RobotId{revocation.robot_id()})] =
+        revocation.min_key_generation();
+  }
+}
+
+void RobotTable::erase_idle_robots(BrainTime now) {
+  erase_if(robots_, [&](const auto& entry) {
+    const RobotEntry& robot = *entry.second;
+    return robot.service.state == ServiceState::kAbsent &&
+           now - robot.last_packet_time > kEntryLifetime &&
+           !transferring_robots_.contains(entry.first);
+  });
+}
+
+void RobotTable::handle_timeout(BrainTime now) {
+  std::erase_if(transferring_robots_, [&](RobotKey key) {
+    Channel& channel = robots_.at(key)->channel;
+    if (channel.get_next_deadline() <= now.time_since_epoch()) {
+      channel.handle_timeout(now.time_since_epoch());
+    }
+    return channel.get_next_deadline() == Duration::max();
+  });
+}
+
+BrainTime RobotTable::get_next_deadline() const {
+  Duration deadline = Duration::max();
+  for (const RobotKey key : transferring_robots_) {
+    deadline = std::min(deadline, robots_.at(key)->channel.get_next_deadline());
+  }
+  return BrainTime{deadline};
+}
+
+}  // namespace fleetbrain

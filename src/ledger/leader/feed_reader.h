@@ -1,0 +1,36 @@
+#pragma once
+
+#include <map>
+
+#include "ledger/leader/leader_context.h"
+
+namespace fleetbrain {
+
+// Answers reads of the pick feed, and holds those that wait for the next pick.
+class FeedReader {
+ public:
+  static constexpr std::size_t kMaxWaitingRequestCount = 1000;
+
+  explicit FeedReader(const SiteHistory& history) : history_(history) {}
+
+  // Requires a confirmed read.
+  void read_picks(BrainTime now, proto::ReadPicksRequest request, LedgerCallback callback);
+  [[nodiscard]] bool has_new_picks() const;
+  [[nodiscard]] BrainTime get_next_deadline() const;
+  // Answers the requests that have a pick, or have waited long enough.
+  void release_requests(BrainTime now);
+  // Ends the term.
+  void fail_requests(BrainTime now);
+
+ private:
+  struct WaitingRequest {
+    proto::ReadPicksRequest request;
+    LedgerCallback callback;
+  };
+
+  const SiteHistory& history_;
+  std::multimap<BrainTime, WaitingRequest> waiting_requests_;  // By deadline.
+  std::uint64_t awaited_sequence_ = 0;  // The lowest that a waiting request lacks.
+};
+
+}  // namespace fleetbrain

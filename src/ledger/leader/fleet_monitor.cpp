@@ -1,0 +1,299 @@
+#include "ledger/leader/fleet_monitor.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "ledger/leader/pick_report_barrier.h"
+#include "ledger/state/responses.h"
+#include "ledger/state/retry_policy.h"
+#include "ledger/state/state_records.h"
+#include "protocol/boot_nonce.h"
+
+namespace fleetbrain {
+namespace {
+
+using enum proto::RobotMode;
+
+// Three sync periods.
+constexpr Duration kOfflineTimeout = 3s;
+constexpr std::size_t kMaxAccessPointBytes = 64;
+constexpr std::size_t kMaxModeChangeCount = 16;
+// A filtered page ends early after this many robots.
+constexpr std::size_t kMaxScannedRobotCount = 2000;
+
+proto::RobotMode get_reported_mode(const proto::SyncRequest& sync) {
+  switch (sync.control_state()) {
+    case proto::SyncRequest::CONTROL_STATE_CLOUD:
+      return ROBOT_MODE_CLOUD;
+    case proto::SyncRequest::CONTROL_STATE_STARTING:
+      return ROBOT_MODE_STARTING;
+    case proto::SyncRequest::CONTROL_STATE_NO_REPLY:
+      return ROBOT_MODE_NO_REPLY;
+    case proto::SyncRequest::CONTROL_STATE_REFUSED:
+      return ROBOT_MODE_REFUSED;
+    default:
+      return ROBOT_MODE_UNKNOWN;
+  }
+}
+
+// Reorders `values`.
+std::uint32_t compute_percentile(std::vector<std::uint32_t>& values, std::size_t percent) {
+  if (values.empty()) {
+    return 0;
+  }
+  const std::size_t index = values.size() * percent / 100;
+  std::ranges::nth_element(values, values.begin() + static_cast<std::ptrdiff_t>(index));
+  return values[index];
+}
+
+std::uint64_t get_increase(std::uint64_t previous, std::uint64_t current) {
+  return current - std::min(previous, current);
+}
+
+RobotId get_robot_id(RobotId robot_id) { return robot_id; }
+RobotId get_robot_id(const std::pair<const RobotId, proto::RobotRecord>& entry) {
+  return entry.first;
+}
+
+// Calls add_match(robot_id, page) for the candidates after the request's position, in order.
+proto::RobotPage fill_page(const auto& candidates, const proto::ListRobotsRequest& request,
+                           const auto& add_match) {
+  const auto limit = static_cast<int>(std::clamp(request.limit(), 1U, FleetMonitor::kMaxPageSize));
+  auto entry = request.has_after_robot_id()
+                   ? candidates.upper_bound(RobotId{request.after_robot_id()})
+                   : candidates.begin();
+  proto::RobotPage page;
+  for (std::size_t scanned_count = 0; entry != candidates.end(); ++entry, ++scanned_count) {
+    if (page.robots_size() == limit || scanned_count == kMaxScannedRobotCount) {
+      page.set_next_robot_id(get_robot_id(*std::prev(entry)).value);
+      break;
+    }
+    add_match(get_robot_id(*entry), page);
+  }
+  return page;
+}
+
+}  // namespace
+
+void FleetMonitor::record_sync(BrainTime now, RobotId robot_id, const proto::SyncRequest& sync) {
+  RobotView& view = modify_view(robot_id);
+  const BootCount boot_count = get_boot_count(PlanSequence{sync.sync_id()});
+  // Fallback ticks between power-on and the first chunk are expected, and are not counted.
+  if (std::exchange(view.boot_count, boot_count) == boot_count && view.has_run_chunk) {
+    next_sample_.set_tick_count(next_sample_.tick_count() +
+                                get_increase(view.tick_count, sync.tick_count()));
+    next_sample_.set_fallback_tick_count(
+        next_sample_.fallback_tick_count() +
+        get_increase(view.fallback_tick_count, sync.fallback_tick_count()));
+  }
+  view.sync_time = now;
+  view.has_more_outcomes = sync.has_more_outcomes();
+  view.has_run_chunk = sync.adopted_epoch() != 0;
+  view.tick_count = sync.tick_count();
+  view.fallback_tick_count = sync.fallback_tick_count();
+  view.turnaround_us = sync.turnaround_us();
+  view.access_point.assign(sync.access_point(), 0, kMaxAccessPointBytes);
+  const proto::RobotMode mode = get_reported_mode(sync);
+  set_mode(robot_id, view, mode,
+           mode == ROBOT_MODE_REFUSED ? sync.go_local_reason() : proto::GoLocal::Reason{});
+}
+
+void FleetMonitor::refresh_robot(BrainTime now, RobotId robot_id) {
+  refresh_view(now, robot_id, context_.state.get_robots().get_robot(robot_id));
+}
+
+void FleetMonitor::sample_fleet(BrainTime now) {
+  site_counts_ = {};
+  suspended_robot_count_ = unreported_robot_count_ = 0;
+  access_point_counts_.clear();
+  std::vector<std::uint32_t> turnarounds;
+  auto counts = access_point_counts_.end();
+  for (const auto& [robot_id, robot] : context_.state.get_robots().get_robots()) {
+    const RobotView& view = refresh_view(now, robot_id, robot);
+    const proto::RobotMode mode = view.mode;
+    if (counts == access_point_counts_.end() || counts->first != view.access_point) {
+      counts = access_point_counts_.try_emplace(view.access_point).first;
+    }
+    ++counts->second[mode];
+    ++site_counts_[mode];
+    suspended_robot_count_ += is_suspended(robot) ? 1 : 0;
+    unreported_robot_count_ +=
+        view.has_more_outcomes || has_boot_before_restore(robot, context_.state.get_generation())
+            ? 1
+            : 0;
+    if (mode == ROBOT_MODE_CLOUD) {
+      turnarounds.push_back(view.turnaround_us);
+    }
+  }
+  proto::FleetSample& sample = samples_.emplace_back(std::exchange(next_sample_, {}));
+  sample.set_time_ms(to_unix_milliseconds(context_.host.get_wall_time()));
+  sample.set_cloud_robot_count(site_counts_[ROBOT_MODE_CLOUD]);
+  for (const proto::RobotMode mode : kLocalModes) {
+    sample.set_local_robot_count(sample.local_robot_count() + site_counts_[mode]);
+  }
+  sample.set_turnaround_p50_us(compute_percentile(turnarounds, 50));
+  sample.set_turnaround_p99_us(compute_percentile(turnarounds, 99));
+  if (samples_.size() > kMaxSampleCount) {
+    samples_.pop_front();
+  }
+}
+
+proto::SiteStatus FleetMonitor::get_site_status(BrainTime now, std::size_t sample_count) const {
+  const proto::SiteRecord& record = context_.state.get_history().get_record();
+  proto::SiteStatus status;
+  status.set_generation(record.generation());
+  for (int state = 0; is_open(static_cast<proto::TaskState>(state)); ++state) {
+    status.add_task_counts(
+        context_.state.get_tasks().get_task_count(static_cast<proto::TaskState>(state)));
+  }
+  status.add_task_counts(record.pick_count());
+  status.add_task_counts(record.failed_count());
+  status.add_task_counts(record.cancelled_count());
+  status.set_alarm_count(record.alarm_count());
+  status.set_retrying_task_count(context_.state.get_tasks().get_retry_queue().size());
+  status.set_suspended_robot_count(suspended_robot_count_);
+  status.set_unreported_robot_count(unreported_robot_count_);
+  status.mutable_robot_counts()->Add(site_counts_.begin(), site_counts_.end());
+  for (const auto& [name, counts] : access_point_counts_) {
+    proto::AccessPointStatus& access_point = *status.add_access_points();
+    access_point.set_name(name);
+    access_point.mutable_robot_counts()->Add(counts.begin(), counts.end());
+  }
+  for (BrainLoad& load : context_.placement.get_brain_loads(now)) {
+    proto::BrainSummary& brain = *status.add_brains();
+    *brain.mutable_report() = std::move(load.report);
+    brain.set_is_lost(load.is_lost);
+  }
+  status.mutable_history()->Add(
+      samples_.end() - static_cast<std::ptrdiff_t>(std::min(sample_count, samples_.size())),
+      samples_.end());
+  return status;
+}
+
+proto::LedgerResponse FleetMonitor::get_robot_status(BrainTime now, RobotId robot_id) const {
+  const auto& robots = context_.state.get_robots().get_robots();
+  const auto entry = robots.find(robot_id);
+  if (entry == robots.end()) {
+    return make_error_response(
+        proto::LedgerResponse::STATUS_NOT_FOUND,
+        fmt::format("robot={} is not enrolled and has never booted", robot_id.value));
+  }
+  proto::LedgerResponse response;
+  proto::RobotStatus& status = *response.mutable_robot() =
+      describe_robot(now, robot_id, entry->second);
+  *status.mutable_events() = entry->second.events();
+  for (const ModeChange& change : get_view(robot_id).mode_changes) {
+    proto::RobotEvent& event = *status.add_events();
+    event.set_time_ms(change.time_ms);
+    event.set_kind(proto::RobotEvent::KIND_MODE_CHANGED);
+    event.mutable_owner()->set_epoch(change.epoch);
+    event.mutable_owner()->set_brain_id(change.brain_id);
+    event.set_mode(change.mode);
+    event.set_go_local_reason(change.reason);
+  }
+  std::stable_sort(
+      status.mutable_events()->begin(), status.mutable_events()->end(),
+      [](const auto& left, const auto& right) { return left.time_ms() < right.time_ms(); });
+  return response;
+}
+
+proto::RobotPage FleetMonitor::list_robots(BrainTime now,
+                                           const proto::ListRobotsRequest& request) const {
+  const RobotRegistry& robots = context_.state.get_robots();
+  const auto add_match = [&](RobotId robot_id, proto::RobotPage& page) {
+    const proto::RobotRecord& robot = robots.get_robot(robot_id);
+    const RobotView& view = get_view(robot_id);
+    const int mode = get_mode(now, robot, view);
+    if ((request.modes().empty() || std::ranges::count(request.modes(), mode) > 0) &&
+        (!request.has_access_point() || request.access_point() == view.access_point)) {
+      *page.add_robots() = describe_robot(now, robot_id, robot);
+    }
+  };
+  const bool includes_cloud =
+      request.modes().empty() || std::ranges::count(request.modes(), int{ROBOT_MODE_CLOUD}) > 0;
+  return includes_cloud ? fill_page(robots.get_robots(), request, add_match)
+                        : fill_page(exceptional_robot_ids_, request, add_match);
+}
+
+FleetMonitor::RobotView& FleetMonitor::modify_view(RobotId robot_id) {
+  const auto [entry, is_new] = views_.try_emplace(robot_id);
+  if (is_new) {
+    exceptional_robot_ids_.insert(robot_id);
+  }
+  return entry->second;
+}
+
+FleetMonitor::RobotView& FleetMonitor::refresh_view(BrainTime now, RobotId robot_id,
+                                                    const proto::RobotRecord& robot) {
+  RobotView& view = modify_view(robot_id);
+  if (const proto::RobotMode mode = get_mode(now, robot, view); mode != view.mode) {
+    set_mode(robot_id, view, mode, {});
+  }
+  return view;
+}
+
+void FleetMonitor::set_mode(RobotId robot_id, RobotView& view, proto::RobotMode mode,
+                            proto::GoLocal::Reason reason) {
+  if (view.mode == mode && view.reason == reason) {
+    return;
+  }
+  view.mode = mode;
+  view.reason = reason;
+  if (mode == ROBOT_MODE_CLOUD) {
+    exceptional_robot_ids_.erase(robot_id);
+  } else {
+    exceptional_robot_ids_.insert(robot_id);
+  }
+  if (view.mode_changes.size() == kMaxModeChangeCount) {
+    view.mode_changes.erase(view.mode_changes.begin());
+  }
+  const proto::Lease& owner = context_.state.get_robots().get_robot(robot_id).owner();
+  view.mode_changes.push_back({to_unix_milliseconds(context_.host.get_wall_time()), owner.epoch(),
+                               owner.brain_id(), mode, reason});
+}
+
+const FleetMonitor::RobotView& FleetMonitor::get_view(RobotId robot_id) const {
+  static const RobotView empty_view;
+  const auto entry = views_.find(robot_id);
+  return entry != views_.end() ? entry->second : empty_view;
+}
+
+proto::RobotMode FleetMonitor::get_mode(BrainTime now, const proto::RobotRecord& robot,
+                                        const RobotView& view) const {
+  if (robot.is_disabled()) {
+    return ROBOT_MODE_DISABLED;
+  }
+  if (view.mode == ROBOT_MODE_DISABLED ||
+      now - view.sync_time.value_or(context_.start_time) >= kOfflineTimeout) {
+    return robot.boot_count() == 0 ? ROBOT_MODE_UNKNOWN : ROBOT_MODE_OFFLINE;
+  }
+  return view.mode;
+}
+
+proto::RobotStatus FleetMonitor::describe_robot(BrainTime now, RobotId robot_id,
+                                                const proto::RobotRecord& robot) const {
+  const RobotView& view = get_view(robot_id);
+  proto::RobotStatus status;
+  status.set_robot_id(robot_id.value);
+  status.set_mode(get_mode(now, robot, view));
+  status.set_go_local_reason(view.reason);
+  status.set_access_point(view.access_point);
+  status.set_is_simulated(is_simulated_nonce(robot.boot_nonce()));
+  status.set_boot_count(robot.boot_count());
+  status.set_key_generation(robot.min_key_generation());
+  *status.mutable_owner() = robot.owner();
+  *status.mutable_standby() = robot.standby();
+  status.set_turnaround_us(view.turnaround_us);
+  status.set_consecutive_failure_count(robot.consecutive_failure_count());
+  status.set_is_suspended(is_suspended(robot));
+  if (const proto::Task* task = context_.state.get_tasks().find_robot_task(robot_id)) {
+    status.set_task_id(task->id());
+  }
+  if (view.sync_time) {
+    status.set_sync_age_ms((now - *view.sync_time) / 1ms);
+  }
+  return status;
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <unordered_map>
+#include <vector>
+
+#include "ledger/leader/leader_context.h"
+
+namespace fleetbrain {
+
+// The modes of a robot that should be under cloud control and is not.
+inline constexpr std::array kLocalModes = {proto::ROBOT_MODE_STARTING, proto::ROBOT_MODE_NO_REPLY,
+                                           proto::ROBOT_MODE_REFUSED, proto::ROBOT_MODE_OFFLINE};
+
+// What the leader has heard from its robots during this term. It informs operators and decides
+// nothing.
+class FleetMonitor {
+ public:
+  static constexpr std::uint32_t kMaxSampleCount = 600;
+  static constexpr std::uint32_t kMaxPageSize = 1000;
+
+  explicit FleetMonitor(const LeaderContext& context) : context_(context) {}
+
+  // Requires a sync of the current boot that is newer than all earlier ones.
+  void record_sync(BrainTime now, RobotId robot_id, const proto::SyncRequest& sync);
+  // Call it after an operator has enrolled or disabled the robot.
+  void refresh_robot(BrainTime now, RobotId robot_id);
+  // Counts the robots by mode. Call it about once a second; get_site_status reads the result.
+  void sample_fleet(BrainTime now);
+
+  [[nodiscard]] proto::SiteStatus get_site_status(BrainTime now, std::size_t sample_count) const;
+  [[nodiscard]] proto::LedgerResponse get_robot_status(BrainTime now, RobotId robot_id) const;
+  [[nodiscard]] proto::RobotPage list_robots(BrainTime now,
+                                             const proto::ListRobotsRequest& request) const;
+
+ private:
+  using ModeCounts = std::array<std::uint32_t, proto::RobotMode_ARRAYSIZE>;
+  struct ModeChange {
+    std::int64_t time_ms = 0;
+    std::uint64_t epoch = 0;
+    std::uint32_t brain_id = 0;
+    proto::RobotMode mode = proto::ROBOT_MODE_UNKNOWN;
+    proto::GoLocal::Reason reason = proto::GoLocal::REASON_UNSPECIFIED;
+  };
+  struct RobotView {
+    std::optional<BrainTime> sync_time;
+    BootCount boot_count;
+    bool has_run_chunk = false;
+    bool has_more_outcomes = false;
+    std::uint64_t tick_count = 0;
+    std::uint64_t fallback_tick_count = 0;
+    std::uint32_t turnaround_us = 0;
+    proto::RobotMode mode = proto::ROBOT_MODE_UNKNOWN;
+    proto::GoLocal::Reason reason = proto::GoLocal::REASON_UNSPECIFIED;
+    std::string access_point;
+    std::vector<ModeChange> mode_changes;
+  };
+
+  RobotView& modify_view(RobotId robot_id);
+  RobotView& refresh_view(BrainTime now, RobotId robot_id, const proto::RobotRecord& robot);
+  void set_mode(RobotId robot_id, RobotView& view, proto::RobotMode mode,
+                proto::GoLocal::Reason reason);
+  [[nodiscard]] const RobotView& get_view(RobotId robot_id) const;
+  [[nodiscard]] proto::RobotMode get_mode(BrainTime now, const proto::RobotRecord& robot,
+                                          const RobotView& view) const;
+  [[nodiscard]] proto::RobotStatus describe_robot(BrainTime now, RobotId robot_id,
+                                                  const proto::RobotRecord& robot) const;
+
+  const LeaderContext& context_;
+  std::unordered_map<RobotId, RobotView> views_;
+  // The views in any other mode than cloud. They are few, and are the ones that operators list.
+  std::set<RobotId> exceptional_robot_ids_;
+  ModeCounts site_counts_{};
+  std::uint32_t suspended_robot_count_ = 0;
+  std::uint32_t unreported_robot_count_ = 0;
+  std::map<std::string, ModeCounts> access_point_counts_;
+  proto::FleetSample next_sample_;
+  std::deque<proto::FleetSample> samples_;
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,329 @@
+#include "ledger/leader/robot_call_handler.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "ledger/leader/lease_planning.h"
+#include "ledger/state/responses.h"
+#include "ledger/state/state_records.h"
+#include "ledger/state/task_attempts.h"
+#include "ledger/state/task_outcomes.h"
+#include "protocol/boot_nonce.h"
+#include "protocol/refusal.h"
+#include "protocol/sync_delays.h"
+
+namespace fleetbrain {
+namespace {
+
+using proto::LedgerResponse;
+using proto::SyncReply;
+
+constexpr std::size_t kNonceBytes = 16;
+constexpr std::size_t kMaxWaitingCallCount = 4;
+constexpr int kMaxOutcomeCount = 256;
+
+std::uint32_t get_sync_boot_count(const proto::SyncRequest& sync) {
+  return get_boot_count(PlanSequence{sync.sync_id()}).value;
+}
+
+bool has_outcome(const proto::SyncRequest& sync, const proto::AttemptKey& key) {
+  return std::ranges::any_of(sync.outcomes(), [&](const proto::Outcome& outcome) {
+    return outcome.key().attempt() == key.attempt() && outcome.key().task_id() == key.task_id();
+  });
+}
+
+bool has_valid_task_id(const proto::AttemptKey& key) {
+  return !key.task_id().empty() && key.task_id().size() <= kMaxTaskIdBytes;
+}
+
+bool is_well_formed(const proto::RobotCall& call) {
+  if (call.has_boot_request()) {
+    return call.boot_request().nonce().size() == kNonceBytes;
+  }
+  const proto::SyncRequest& sync = call.sync_request();
+  return get_sync_boot_count(sync) != 0 && sync.outcomes_size() <= kMaxOutcomeCount &&
+         std::ranges::all_of(sync.outcomes(), has_valid_task_id, &proto::Outcome::key);
+}
+
+bool is_cloud(const proto::SyncRequest& sync) {
+  return sync.control_state() == proto::SyncRequest::CONTROL_STATE_CLOUD;
+}
+
+bool has_change(const proto::RobotOperation& operation) {
+  return !operation.outcomes().empty() || operation.has_lease_change() ||
+         operation.has_started_attempt() || operation.has_release() || operation.claims_task();
+}
+
+}  // namespace
+
+RobotCallHandler::RobotCallHandler(LeaderContext& context, AttemptTimers& timers,
+                                   FleetMonitor& monitor)
+    : context_(context), timers_(timers), monitor_(monitor) {
+  for (const auto& entry : context.state.get_robots().get_robots()) {
+    mirror_leases(context.start_time, context, entry.first);
+  }
+}
+
+void RobotCallHandler::handle_call(BrainTime now, const proto::RobotCall& call,
+                                   LedgerCallback callback) {
+  const RobotId robot_id{call.robot_id()};
+  if (!is_valid_key(context_.state.get_robots().get_robot(robot_id), call.key_generation())) {
+    return callback(now, make_error_response(LedgerResponse::STATUS_DENIED,
+                                             fmt::format("key_generation={} of robot={} is revoked",
+                                                         call.key_generation(), robot_id.value)));
+  }
+  if (!is_well_formed(call)) {
+    return callback(
+        now, make_error_response(LedgerResponse::STATUS_INVALID,
+                                 fmt::format("malformed call from robot={}", robot_id.value)));
+  }
+  Session& session = sessions_[robot_id];
+  if (session.is_busy) {
+    session.waiting_calls.push_back({call, std::move(callback)});
+    if (session.waiting_calls.size() > kMaxWaitingCallCount) {
+      const LedgerCallback oldest = std::move(session.waiting_calls.front().callback);
+      session.waiting_calls.erase(session.waiting_calls.begin());
+      oldest(now, make_error_response(LedgerResponse::STATUS_OVERLOADED,
+                                      "newer calls of the robot have displaced this one"));
+    }
+  } else if (call.has_boot_request()) {
+    handle_boot(now, call, std::move(callback));
+  } else {
+    handle_sync(now, call, std::move(callback));
+  }
+}
+
+void RobotCallHandler::handle_boot(BrainTime now, const proto::RobotCall& call,
+                                   LedgerCallback callback) {
+  const RobotId robot_id{call.robot_id()};
+  const proto::RobotRecord& robot = context_.state.get_robots().get_robot(robot_id);
+  if (is_simulated_nonce(call.boot_request().nonce()) && !robot.boot_nonce().empty() &&
+      !is_simulated_nonce(robot.boot_nonce())) {
+    return callback(
+        now, make_error_response(
+                 LedgerResponse::STATUS_CONFLICT,
+                 fmt::format("a simulated arm cannot boot as the real robot={}", robot_id.value)));
+  }
+  if (robot.boot_nonce() == call.boot_request().nonce() ||
+      robot.boot_count() != call.boot_request().expected_boot_count()) {
+    return callback(now, make_boot_response(call));
+  }
+  proto::Operation operation;
+  proto::BootOperation& boot = *operation.mutable_boot_robot();
+  boot.set_robot_id(robot_id.value);
+  boot.set_key_generation(call.key_generation());
+  *boot.mutable_request() = call.boot_request();
+  *boot.mutable_lease_change() = plan_boot_leases(now, context_, robot_id);
+  context_.commands.submit_operation(operation, defer_reply(call, {}, false, std::move(callback)));
+}
+
+void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
+                                   LedgerCallback callback) {
+  const RobotId robot_id{call.robot_id()};
+  const proto::SyncRequest& sync = call.sync_request();
+  proto::RobotOperation plan;
+  plan.set_robot_id(robot_id.value);
+  plan.set_boot_count(get_sync_boot_count(sync));
+  const bool is_current_boot = get_boot_status(call) == SyncReply::BOOT_STATUS_CURRENT;
+  plan_outcomes(sync, is_current_boot, plan);
+  bool moves_to_standby = false;
+  if (std::uint64_t& sync_id = sessions_[robot_id].sync_id;
+      is_current_boot && sync.leader_term() == context_.term && sync.sync_id() > sync_id) {
+    sync_id = sync.sync_id();
+    monitor_.record_sync(now, robot_id, sync);
+    moves_to_standby = plan_sync_leases(now, context_, call, plan);
+    plan_attempt(now, sync, plan);
+  }
+  const bool skips_boot =
+      !is_current_boot && context_.commands.get_ledger_version() >= kLedgerVersion2 &&
+      is_from_later_history(context_.state.get_robots().get_robot(robot_id),
+                            BootCount{plan.boot_count()}, context_.state.get_generation(),
+                            to_unix_milliseconds(context_.host.get_wall_time()));
+  if (has_change(plan) || skips_boot) {
+    LedgerCallback reply = defer_reply(call, plan, moves_to_standby, std::move(callback));
+    const BrainTime deadline =
+        plan.has_lease_change()
+            ? now
+            : std::min(now + kMaxSyncProposalDelay, context_.host.get_next_send_time());
+    proto::Operation operation;
+    *operation.mutable_update_robot() = std::move(plan);
+    context_.commands.submit_operation(operation, std::move(reply), deadline);
+  } else if (!sync.outcomes().empty() || !is_current_boot) {
+    // A deposed leader may not know the attempt or the boot, and these answers are irrevocable.
+    context_.commands.confirm_read(defer_reply(call, plan, moves_to_standby, std::move(callback)));
+  } else {
+    callback(now, make_sync_response(call, moves_to_standby));
+  }
+}
+
+void RobotCallHandler::plan_outcomes(const proto::SyncRequest& sync, bool is_current_boot,
+                                     proto::RobotOperation& operation) const {
+  const std::uint32_t generation = context_.state.get_generation();
+  const auto add_outcome = [&](const proto::Outcome& outcome) {
+    if (is_new_outcome(context_.state.get_tasks(), generation, RobotId{operation.robot_id()},
+                       outcome)) {
+      *operation.add_outcomes() = outcome;
+    }
+  };
+  std::ranges::for_each(sync.outcomes(), add_outcome);
+  // Only an attempt with a permit outlasts the boot that follows a restore.
+  if (is_current_boot && has_valid_task_id(sync.current_attempt()) &&
+      kAttemptSeries.get_generation(sync.current_attempt().attempt()) < generation) {
+    proto::Outcome outcome;
+    *outcome.mutable_key() = sync.current_attempt();
+    outcome.set_kind(proto::Outcome::KIND_UNKNOWN);
+    add_outcome(outcome);
+  }
+}
+
+void RobotCallHandler::plan_attempt(BrainTime now, const proto::SyncRequest& sync,
+                                    proto::RobotOperation& operation) {
+  const RobotId robot_id{operation.robot_id()};
+  const proto::Task* task = context_.state.get_tasks().find_robot_task(robot_id);
+  bool is_free = task == nullptr || has_outcome(sync, get_attempt_key(*task));
+  if (!is_free) {
+    if (task->boot_count() != operation.boot_count()) {
+      // Only the journal can tell what an earlier boot did with its permit.
+      is_free = !sync.has_more_outcomes();
+    } else if (!is_same_attempt(*task, sync.current_attempt())) {
+      is_free = task->state() != proto::TASK_STATE_STARTED && !sync.accepts_task();
+    } else {
+      plan_progress(now, sync, *task, operation);
+    }
+    if (is_free) {
+      *operation.mutable_release() =
+          make_release(*task, proto::DOUBT_REASON_ROBOT_RESTARTED, proto::FAILURE_REASON_NONE);
+    }
+  }
+  const bool is_idle = !sync.has_current_attempt() || has_outcome(sync, sync.current_attempt());
+  if (report_barrier_.handle_sync(now, robot_id, sync) && is_free && is_idle && is_cloud(sync) &&
+      sync.accepts_task()) {
+    dispatcher_.plan_claim(now, operation);
+  }
+}
+
+void RobotCallHandler::plan_progress(BrainTime now, const proto::SyncRequest& sync,
+                                     const proto::Task& task, proto::RobotOperation& operation) {
+  const RobotId robot_id{operation.robot_id()};
+  const bool is_started = task.state() == proto::TASK_STATE_STARTED;
+  if (is_started || is_cloud(sync) || sync.requests_permit()) {
+    timers_.refresh_attempt(now, robot_id);
+    dispatcher_.refresh_candidate(now, robot_id);
+    if (sync.requests_permit()) {
+      timers_.record_permit(now, task.id());
+    }
+    if (sync.requests_permit() && !is_started) {
+      *operation.mutable_started_attempt() = sync.current_attempt();
+    }
+  } else if (is_input_fault(sync.go_local_reason())) {
+    *operation.mutable_release() =
+        make_release(task, proto::DOUBT_REASON_NONE, proto::FAILURE_REASON_POLICY_REFUSED);
+  } else {
+    timers_.record_local_control(robot_id);
+  }
+}
+
+LedgerCallback RobotCallHandler::defer_reply(const proto::RobotCall& call,
+                                             const proto::RobotOperation& plan,
+                                             bool moves_to_standby, LedgerCallback callback) {
+  sessions_[RobotId{call.robot_id()}].is_busy = true;
+  return [this, call, moves_to_standby, claims_task = plan.claims_task(),
+          changes_lease = plan.has_lease_change() || call.has_boot_request(),
+          callback = std::move(callback)](BrainTime now, const LedgerResponse& result) {
+    const RobotId robot_id{call.robot_id()};
+    if (claims_task) {
+      dispatcher_.finish_claim(now, robot_id);
+      timers_.refresh_attempt(now, robot_id);
+    }
+    if (changes_lease) {
+      mirror_leases(now, context_, robot_id);
+    }
+    if (!is_ok(result)) {
+      callback(now, result);
+    } else {
+      callback(now, call.has_boot_request() ? make_boot_response(call)
+                                            : make_sync_response(call, moves_to_standby));
+    }
+    resume_session(now, robot_id, result);
+  };
+}
+
+void RobotCallHandler::resume_session(BrainTime now, RobotId robot_id,
+                                      const LedgerResponse& result) {
+  Session& session = sessions_[robot_id];
+  session.is_busy = false;
+  for (WaitingCall& waiting : std::exchange(session.waiting_calls, {})) {
+    if (is_ok(result)) {
+      handle_call(now, waiting.call, std::move(waiting.callback));
+    } else {
+      waiting.callback(now, result);
+    }
+  }
+}
+
+SyncReply::BootStatus RobotCallHandler::get_boot_status(const proto::RobotCall& call) const {
+  const std::uint32_t boot_count = get_sync_boot_count(call.sync_request());
+  const std::uint32_t current_boot_count =
+      context_.state.get_robots().get_robot(RobotId{call.robot_id()}).boot_count();
+  // A boot from before a restore can hold epochs that the ledger has no record of. It is not
+  // fenced, because the newer boot can be a replay of its own request against the restored state.
+  if (boot_count > current_boot_count ||
+      boot_count <= get_boot_count_base(context_.state.get_generation())) {
+    return SyncReply::BOOT_STATUS_UNKNOWN;
+  }
+  return boot_count == current_boot_count ? SyncReply::BOOT_STATUS_CURRENT
+                                          : SyncReply::BOOT_STATUS_FENCED;
+}
+
+LedgerResponse RobotCallHandler::make_boot_response(const proto::RobotCall& call) const {
+  const RobotId robot_id{call.robot_id()};
+  const proto::RobotRecord& robot = context_.state.get_robots().get_robot(robot_id);
+  LedgerResponse response;
+  proto::BootReply& reply = *response.mutable_boot_reply();
+  reply.set_nonce(call.boot_request().nonce());
+  reply.set_accepted(robot.boot_nonce() == call.boot_request().nonce());
+  reply.set_boot_count(robot.boot_count());
+  reply.set_leader_term(context_.term);
+  if (reply.accepted()) {
+    add_grants(context_, robot_id, reply);
+  }
+  return response;
+}
+
+LedgerResponse RobotCallHandler::make_sync_response(const proto::RobotCall& call,
+                                                    bool moves_to_standby) const {
+  const RobotId robot_id{call.robot_id()};
+  const proto::SyncRequest& sync = call.sync_request();
+  LedgerResponse response;
+  SyncReply& reply = *response.mutable_sync_reply();
+  reply.set_sync_id(sync.sync_id());
+  reply.set_leader_term(context_.term);
+  reply.set_boot_status(get_boot_status(call));
+  for (const proto::Outcome& outcome : sync.outcomes()) {
+    *reply.add_saved_outcomes() = outcome.key();
+  }
+  add_positions(context_.state, sync, reply);
+  if (reply.boot_status() != SyncReply::BOOT_STATUS_CURRENT) {
+    return response;
+  }
+  add_grants(context_, robot_id, sync, reply);
+  reply.set_move_to_standby(moves_to_standby);
+  const proto::Task* task = context_.state.get_tasks().find_robot_task(robot_id);
+  if (task == nullptr || task->boot_count() != get_sync_boot_count(sync)) {
+    return response;
+  }
+  const bool is_started = task->state() == proto::TASK_STATE_STARTED;
+  if (is_same_attempt(*task, sync.current_attempt())) {
+    *reply.mutable_assignment()->mutable_key() = sync.current_attempt();
+    reply.set_permit_duration_ns(
+        is_started ? get_permit_duration(*task, context_.config->tasks).count() : 0);
+  } else if (!is_started) {
+    // A started attempt is never offered again: a robot that has dropped it could run it twice.
+    *reply.mutable_assignment()->mutable_key() = get_attempt_key(*task);
+    reply.mutable_assignment()->set_payload(task->payload());
+  }
+  return response;
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstdint>
+#include <unordered_map>
+#include <vector>
+
+#include "ledger/leader/attempt_timers.h"
+#include "ledger/leader/fleet_monitor.h"
+#include "ledger/leader/leader_context.h"
+#include "ledger/leader/pick_report_barrier.h"
+#include "ledger/leader/task_dispatcher.h"
+
+namespace fleetbrain {
+
+// Answers robots' boot and sync calls during one term. A reply holds committed state only.
+//
+// Apart from its outcomes, which are idempotent, a sync takes effect only if it echoes this term
+// and has a higher sync_id than all earlier ones. A replayed or reordered sync therefore changes
+// nothing, although no sync_id is stored.
+class RobotCallHandler {
+ public:
+  RobotCallHandler(LeaderContext& context, AttemptTimers& timers, FleetMonitor& monitor);
+
+  void handle_call(BrainTime now, const proto::RobotCall& call, LedgerCallback callback);
+
+ private:
+  struct WaitingCall {
+    proto::RobotCall call;
+    LedgerCallback callback;
+  };
+  struct Session {
+    std::uint64_t sync_id = 0;
+    // A call awaits its commit. Later calls wait, so that each is planned on committed state.
+    bool is_busy = false;
+    std::vector<WaitingCall> waiting_calls;
+  };
+
+  void handle_boot(BrainTime now, const proto::RobotCall& call, LedgerCallback callback);
+  void handle_sync(BrainTime now, const proto::RobotCall& call, LedgerCallback callback);
+  void plan_attempt(BrainTime now, const proto::SyncRequest& sync,
+                    proto::RobotOperation& operation);
+  void plan_outcomes(const proto::SyncRequest& sync, bool is_current_boot,
+                     proto::RobotOperation& operation) const;
+  // For a robot that reports `task`'s attempt as its current one.
+  void plan_progress(BrainTime now, const proto::SyncRequest& sync, const proto::Task& task,
+                     proto::RobotOperation& operation);
+  // Blocks the robot's session. The returned callback replies to `call`, and unblocks it.
+  LedgerCallback defer_reply(const proto::RobotCall& call, const proto::RobotOperation& plan,
+                             bool moves_to_standby, LedgerCallback callback);
+  void resume_session(BrainTime now, RobotId robot_id, const proto::LedgerResponse& result);
+
+  [[nodiscard]] proto::SyncReply::BootStatus get_boot_status(const proto::RobotCall& call) const;
+  [[nodiscard]] proto::LedgerResponse make_boot_response(const proto::RobotCall& call) const;
+  // Acknowledges the call's outcomes, so these must have been committed.
+  [[nodiscard]] proto::LedgerResponse make_sync_response(const proto::RobotCall& call,
+                                                         bool moves_to_standby) const;
+
+  LeaderContext& context_;
+  AttemptTimers& timers_;
+  FleetMonitor& monitor_;
+  std::unordered_map<RobotId, Session> sessions_;
+  TaskDispatcher dispatcher_{context_};
+  PickReportBarrier report_barrier_{context_.state};
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,223 @@
+#include "ledger/leader/site_leader.h"
+
+#include <fmt/core.h>
+
+#include "ledger/leader/lease_planning.h"
+#include "ledger/state/responses.h"
+
+namespace fleetbrain {
+
+using proto::LedgerRequest;
+using proto::LedgerResponse;
+
+SiteLeader::SiteLeader(BrainTime now, std::uint64_t term,
+                       const std::shared_ptr<const ClusterConfig>& config, SiteId site_id,
+                       const SiteState& state, SiteHost& host,
+                       const GrantAuthority& grant_authority, std::uint64_t random_seed)
+    : context_{.config = config,
+               .site_id = site_id,
+               .term = term,
+               .start_time = now,
+               .state = state,
+               .host = host,
+               .grant_authority = grant_authority,
+               .commands = CommandQueue(host, state.get_ledger_version()),
+               .placement = Placement(now, config, site_id, random_seed)},
+      timers_(context_),
+      monitor_(context_),
+      robots_(context_, timers_, monitor_),
+      feed_reader_(state.get_history()),
+      sweep_time_(now) {
+  context_.commands.raise_ledger_version(now, config->tasks);
+}
+
+void SiteLeader::handle_request(BrainTime now, const LedgerRequest& request,
+                                LedgerCallback callback) {
+  if (request.has_robot_call()) {
+    robots_.handle_call(now, request.robot_call(), std::move(callback));
+  } else if (request.has_load_report()) {
+    callback(now, handle_load_report(now, request.load_report()));
+  } else if (context_.commands.is_full()) {
+    callback(now, make_error_response(LedgerResponse::STATUS_OVERLOADED,
+                                      "the site's leader has too many requests in progress"));
+  } else {
+    handle_client_request(now, request, std::move(callback));
+  }
+}
+
+void SiteLeader::handle_timeout(BrainTime now) {
+  if (now >= sweep_time_) {
+    sweep_time_ = now + AttemptTimers::kSweepInterval;
+    context_.commands.raise_ledger_version(now, context_.config->tasks);
+    timers_.expire_attempts(now);
+    monitor_.sample_fleet(now);
+  }
+  feed_reader_.release_requests(now);
+  if (now >= context_.commands.get_flush_deadline()) {
+    context_.commands.flush_requests(context_.config->tasks);
+  }
+}
+
+BrainTime SiteLeader::get_next_deadline() const {
+  if (feed_reader_.has_new_picks()) {
+    return context_.start_time;
+  }
+  return std::min({sweep_time_, feed_reader_.get_next_deadline(),
+                   std::max(context_.commands.get_flush_deadline(), context_.start_time)});
+}
+
+void SiteLeader::update_config(BrainTime now, std::shared_ptr<const ClusterConfig> config) {
+  context_.config = std::move(config);
+  context_.placement.update_config(now, context_.config);
+}
+
+void SiteLeader::fail_requests(BrainTime now) {
+  context_.commands.fail_requests(now);
+  feed_reader_.fail_requests(now);
+}
+
+LedgerResponse SiteLeader::handle_load_report(BrainTime now, const proto::LoadReport& report) {
+  LedgerResponse response;
+  proto::LoadReportReply& reply = *response.mutable_load_report_reply();
+  reply.set_placed_robot_count(context_.placement.handle_load_report(now, report));
+  quarantines_.exchange_quarantines(now, report, reply);
+  // A deposed leader must not replace the brain's list with an older one.
+  reply.set_revocation_version(std::max(
+      report.revocation_version(), context_.state.get_history().get_record().revocation_version()));
+  if (reply.revocation_version() != report.revocation_version()) {
+    for (const auto& [robot_id, key_generation] : context_.state.get_robots().get_revocations()) {
+      proto::Revocation& revocation = *reply.add_revocations();
+      revocation.set_robot_id(robot_id.value);
+      revocation.set_min_key_generation(key_generation);
+    }
+  }
+  return response;
+}
+
+void SiteLeader::handle_client_request(BrainTime now, const LedgerRequest& request,
+                                       LedgerCallback callback) {
+  switch (request.body_case()) {
+    case LedgerRequest::kSubmitTasks:
+      return submit_tasks(request.submit_tasks(), std::move(callback));
+    case LedgerRequest::kCancelTask: {
+      proto::Operation operation;
+      *operation.mutable_cancel_task() = request.cancel_task();
+      return context_.commands.submit_operation(operation, std::move(callback));
+    }
+    case LedgerRequest::kResolveTask:
+      return resolve_task(now, request.resolve_task(), std::move(callback));
+    case LedgerRequest::kSetRobotAccess:
+      return set_robot_access(request.set_robot_access(), std::move(callback));
+    default:
+      return handle_read(request, std::move(callback));
+  }
+}
+
+void SiteLeader::submit_tasks(const proto::SubmitRequest& request, LedgerCallback callback) {
+  proto::SubmitRequest& submission = *submit_operation_.mutable_submit_tasks();
+  submission.Clear();
+  for (const proto::Task& source : request.tasks()) {
+    proto::Task& task = *submission.add_tasks();
+    task.set_id(source.id());
+    task.set_priority(source.priority());
+    task.set_payload(source.payload());
+    if (source.has_pinned_robot_id()) {
+      task.set_pinned_robot_id(source.pinned_robot_id());
+    }
+  }
+  context_.commands.submit_operation(submit_operation_, std::move(callback));
+}
+
+void SiteLeader::resolve_task(BrainTime now, const proto::ResolveRequest& request,
+                              LedgerCallback callback) {
+  const proto::TaskState resolution = request.resolution();
+  if (resolution != proto::TASK_STATE_QUEUED && resolution != proto::TASK_STATE_PICKED &&
+      resolution != proto::TASK_STATE_FAILED) {
+    return callback(
+        now, make_error_response(LedgerResponse::STATUS_INVALID,
+                                 fmt::format("resolution must be picked, queued or failed, got {}",
+                                             get_task_state_name(resolution))));
+  }
+  const std::optional<proto::Task> task = context_.state.get_tasks().find_task(request.id());
+  const bool is_current = task && is_open(task->state()) && task->attempt() == request.attempt() &&
+                          task->state() != proto::TASK_STATE_QUEUED;
+  const Duration remainder = timers_.get_permit_remainder(now, request.id());
+  if (is_current && resolution == proto::TASK_STATE_QUEUED && remainder > 0s) {
+    return callback(
+        now,
+        make_error_response(
+            LedgerResponse::STATUS_OVERLOADED,
+            fmt::format("task id={} cannot be requeued yet: a permit may be valid for {:.1f} s",
+                        request.id(), to_seconds(remainder))));
+  }
+  proto::Operation operation;
+  *operation.mutable_resolve_task() = request;
+  context_.commands.submit_operation(operation, std::move(callback));
+}
+
+void SiteLeader::set_robot_access(const proto::RobotAccessRequest& request,
+                                  LedgerCallback callback) {
+  proto::Operation operation;
+  *operation.mutable_set_robot_access() = request;
+  context_.commands.submit_operation(
+      operation, [this, robot_id = RobotId{request.robot_id()}, callback = std::move(callback)](
+                     BrainTime now, const LedgerResponse& result) {
+        if (!is_ok(result)) {
+          return callback(now, result);
+        }
+        mirror_leases(now, context_, robot_id);
+        monitor_.refresh_robot(now, robot_id);
+        callback(now, monitor_.get_robot_status(now, robot_id));
+      });
+}
+
+void SiteLeader::handle_read(const LedgerRequest& request, LedgerCallback callback) {
+  context_.commands.confirm_read(
+      [this, request, callback = std::move(callback)](BrainTime now, const LedgerResponse& result) {
+        if (!is_ok(result)) {
+          callback(now, result);
+        } else if (request.has_read_picks()) {
+          feed_reader_.read_picks(now, request.read_picks(), callback);
+        } else {
+          callback(now, read_state(now, request));
+        }
+      });
+}
+
+LedgerResponse SiteLeader::read_state(BrainTime now, const LedgerRequest& request) const {
+  LedgerResponse response;
+  switch (request.body_case()) {
+    case LedgerRequest::kGetTask: {
+      const std::string& task_id = request.get_task().id();
+      std::optional<proto::Task> task = context_.state.get_tasks().find_task(task_id);
+      return task ? make_task_response(std::move(*task)) : make_task_not_found_response(task_id);
+    }
+    case LedgerRequest::kListTasks:
+      *response.mutable_task_page() = context_.state.get_tasks().list_tasks(request.list_tasks());
+      return response;
+    case LedgerRequest::kReadCounts:
+      *response.mutable_counts() = context_.state.get_history().read_counts(request.read_counts());
+      return response;
+    case LedgerRequest::kGetSiteStatus:
+      *response.mutable_site_status() =
+          monitor_.get_site_status(now, request.get_site_status().sample_count());
+      return response;
+    case LedgerRequest::kListRobots:
+      *response.mutable_robot_page() = monitor_.list_robots(now, request.list_robots());
+      for (proto::RobotStatus& robot : *response.mutable_robot_page()->mutable_robots()) {
+        quarantines_.describe_quarantine(now, robot);
+      }
+      return response;
+    case LedgerRequest::kGetRobot:
+      response = monitor_.get_robot_status(now, RobotId{request.get_robot().robot_id()});
+      if (response.has_robot()) {
+        quarantines_.describe_quarantine(now, *response.mutable_robot());
+      }
+      return response;
+    default:
+      return make_error_response(LedgerResponse::STATUS_INVALID,
+                                 "the site's leader does not know this type of request");
+  }
+}
+
+}  // namespace fleetbrain

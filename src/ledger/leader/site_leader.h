@@ -1,0 +1,47 @@
+#pragma once
+
+#include "ledger/leader/attempt_timers.h"
+#include "ledger/leader/feed_reader.h"
+#include "ledger/leader/fleet_monitor.h"
+#include "ledger/leader/leader_context.h"
+#include "ledger/leader/quarantine_list.h"
+#include "ledger/leader/robot_call_handler.h"
+
+namespace fleetbrain {
+
+// Serves a site's requests during one leadership term, and holds that term's soft state.
+class SiteLeader {
+ public:
+  SiteLeader(BrainTime now, std::uint64_t term, const std::shared_ptr<const ClusterConfig>& config,
+             SiteId site_id, const SiteState& state, SiteHost& host,
+             const GrantAuthority& grant_authority, std::uint64_t random_seed);
+
+  void handle_request(BrainTime now, const proto::LedgerRequest& request, LedgerCallback callback);
+  void handle_timeout(BrainTime now);
+  [[nodiscard]] BrainTime get_next_deadline() const;
+  void update_config(BrainTime now, std::shared_ptr<const ClusterConfig> config);
+  // Answers every open request with STATUS_UNAVAILABLE.
+  void fail_requests(BrainTime now);
+
+ private:
+  proto::LedgerResponse handle_load_report(BrainTime now, const proto::LoadReport& report);
+  void handle_client_request(BrainTime now, const proto::LedgerRequest& request,
+                             LedgerCallback callback);
+  void submit_tasks(const proto::SubmitRequest& request, LedgerCallback callback);
+  void resolve_task(BrainTime now, const proto::ResolveRequest& request, LedgerCallback callback);
+  void set_robot_access(const proto::RobotAccessRequest& request, LedgerCallback callback);
+  void handle_read(const proto::LedgerRequest& request, LedgerCallback callback);
+  [[nodiscard]] proto::LedgerResponse read_state(BrainTime now,
+                                                 const proto::LedgerRequest& request) const;
+
+  LeaderContext context_;
+  AttemptTimers timers_;
+  FleetMonitor monitor_;
+  RobotCallHandler robots_;
+  FeedReader feed_reader_;
+  QuarantineList quarantines_;
+  BrainTime sweep_time_;
+  proto::Operation submit_operation_;  // Reused, so that a submission allocates no task.
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "config/cluster_config.h"
+#include "proto/load.pb.h"
+
+namespace fleetbrain {
+
+// The brains of a robot's grants.
+struct RobotBrains {
+  std::optional<BrainId> owner;
+  std::optional<BrainId> standby;
+  friend bool operator==(const RobotBrains&, const RobotBrains&) = default;
+};
+
+// What a robot reports about its brains.
+struct FailureReport {
+  bool owner_unusable = false;
+  bool standby_unusable = false;
+  bool is_unanswered = false;  // The robot gets no answer, and its own link may be the cause.
+  bool is_refused = false;     // The owner answers with go_local.
+  std::optional<BrainId> forwarding_brain;  // The brain through which the report came.
+
+  [[nodiscard]] bool is_empty() const {
+    return !owner_unusable && !standby_unusable && !is_unanswered && !is_refused;
+  }
+};
+
+struct PlacementDecision {
+  // Brains that need a new grant. A new owner comes with a new standby, if one exists, because the
+  // standby's epoch must be the higher.
+  std::optional<BrainId> new_owner;
+  std::optional<BrainId> new_standby;
+  bool move_to_standby = false;
+};
+
+struct BrainLoad {
+  proto::LoadReport report;
+  bool is_lost = false;
+};
+
+// Chooses brains for one site's robots. It holds only the soft state of one leadership term.
+// Performs no I/O and reads no clock; not thread-safe.
+class Placement {
+ public:
+  Placement(BrainTime now, const std::shared_ptr<const ClusterConfig>& config, SiteId site_id,
+            std::uint64_t random_seed);
+  ~Placement();
+
+  void update_config(BrainTime now, const std::shared_ptr<const ClusterConfig>& config);
+  // Returns the value of LoadReportReply.placed_robot_count.
+  std::uint32_t handle_load_report(BrainTime now, const proto::LoadReport& report);
+  // Mirrors the lease table. Call it for every robot at the start of a term, and after each change.
+  void set_robot_brains(BrainTime now, RobotId robot_id, const RobotBrains& brains);
+  // Call it on each boot, after clearing the robot's brains, and on each sync with no lease change
+  // in progress. The advised brains count as the robot's from this call on.
+  PlacementDecision decide_placement(BrainTime now, RobotId robot_id,
+                                     const FailureReport& failure_report);
+  // The newest report of each brain that has sent one.
+  [[nodiscard]] std::vector<BrainLoad> get_brain_loads(BrainTime now) const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,46 @@
+#include "ledger/replica/peer_versions.h"
+
+#include <fmt/core.h>
+
+#include "ledger/state/ledger_version.h"
+#include "raft/types.h"
+
+namespace fleetbrain {
+
+void PeerVersions::record_version(BrainTime now, BrainId peer_id,
+                                  std::uint32_t max_ledger_version) {
+  // A build that supports only version 1 does not set the field.
+  advertisements_[peer_id] = {now, std::max(max_ledger_version, kLedgerVersion1)};
+}
+
+std::optional<std::uint32_t> PeerVersions::find_version(BrainTime now, BrainId peer_id) const {
+  const auto entry = advertisements_.find(peer_id);
+  if (entry == advertisements_.end() ||
+      now - entry->second.receive_time > raft::Options{}.max_election_timeout) {
+    return std::nullopt;
+  }
+  return entry->second.max_ledger_version;
+}
+
+Result<> PeerVersions::check_support(BrainTime now, BrainId peer_id,
+                                     std::uint32_t ledger_version) const {
+  const std::uint32_t peer_version = find_version(now, peer_id).value_or(ledger_version);
+  if (peer_version < ledger_version) {
+    return Error{fmt::format(
+        "the site has ledger_version={}, and brain {} supports up to {}; upgrade that brain",
+        ledger_version, peer_id.value, peer_version)};
+  }
+  return {};
+}
+
+bool PeerVersions::admit_log_line(BrainTime now, BrainId peer_id) {
+  constexpr Duration kLogInterval = 60s;
+  BrainTime& next_time = next_log_times_.try_emplace(peer_id, now).first->second;
+  if (now < next_time) {
+    return false;
+  }
+  next_time = now + kLogInterval;
+  return true;
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,221 @@
+#include "ledger/replica/replica.h"
+
+#include <fmt/format.h>
+
+namespace fleetbrain {
+namespace {
+
+// A command could not be synced before the current sync ends, so until then requests collect in
+// one command. The limit keeps a slow disk from delaying reads.
+constexpr Duration kMaxBatchDelay = 2ms;
+
+raft::Options make_raft_options(const NodeContext& context, const SiteConfig& site) {
+  return {.group_id = site.group_id, .member_id = context.brain_id, .seed_members = site.replicas};
+}
+
+raft::StoredState load_raft_state(ReplicaStore& store, const raft::HardState& replacement_state) {
+  raft::StoredState state = store.load_stored_state();
+  if (state.hard_state.term() == 0 && replacement_state.term() != 0) {
+    state.hard_state = replacement_state;
+  }
+  return state;
+}
+
+std::vector<BrainId> to_brain_ids(const google::protobuf::RepeatedField<std::uint32_t>& values) {
+  std::vector<BrainId> brain_ids;
+  brain_ids.reserve(values.size());
+  for (const std::uint32_t value : values) {
+    brain_ids.push_back(BrainId{value});
+  }
+  return brain_ids;
+}
+
+ReplicaRole to_replica_role(raft::Role role, bool is_serving) {
+  if (role == raft::Role::kRecovering) {
+    return ReplicaRole::kRecovering;
+  }
+  if (role == raft::Role::kFollower) {
+    return ReplicaRole::kFollower;
+  }
+  return role == raft::Role::kLeader && is_serving ? ReplicaRole::kLeader : ReplicaRole::kCandidate;
+}
+
+}  // namespace
+
+Replica::Replica(BrainTime now, NodeContext& context, const SiteConfig& site,
+                 std::unique_ptr<KeyValueStore> store, const raft::HardState& replacement_state)
+    : context_(context),
+      site_id_(site.id),
+      store_(std::move(store), site, context.options.max_ledger_version),
+      raft_(now, make_raft_options(context, site), load_raft_state(store_, replacement_state),
+            store_, context.random()),
+      service_host_(std::make_unique<ServiceHost>(context, site.id, store_, raft_)),
+      snapshot_sender_(context, store_),
+      snapshot_receiver_(context, site.id, store_),
+      interval_start_index_(store_.load_stored_state().compacted.index) {}
+
+void Replica::handle_item(BrainTime now, BrainId sender_id, proto::PeerItem& item) {
+  if (item.has_raft_message() && item.raft_message().sender_id() == sender_id.value) {
+    modify_raft().handle_message(now, std::move(*item.mutable_raft_message()));
+  } else if (item.has_snapshot_request()) {
+    snapshot_sender_.send_chunks(now, sender_id, site_id_, item.snapshot_request());
+  } else if (item.has_snapshot_chunk()) {
+    if (const auto metadata = snapshot_receiver_.handle_chunk(now, item.snapshot_chunk())) {
+      install_snapshot(now, *metadata);
+    }
+  }
+}
+
+void Replica::handle_request(BrainTime now, const proto::LedgerRequest& request,
+                             LedgerCallback callback) {
+  service_host_->get_service().handle_request(now, request, std::move(callback));
+}
+
+void Replica::handle_sync_completion(BrainTime now, const SyncCompletion& completion) {
+  if (!sync_ || sync_->id != completion.sync_id) {
+    return;
+  }
+  if (!completion.error_message.empty()) {
+    throw StorageFailure(StorageFailure::Kind::kInputOutput, completion.error_message);
+  }
+  ++context_.counters.sync_count;
+  context_.counters.sync_time_ns += (now - sync_->start_time).count();
+  modify_raft().handle_sync_completion(now, sync_->write_id);
+  sync_.reset();
+}
+
+void Replica::update_config(BrainTime now) {
+  modify_raft().set_seed_members(context_.config->find_site(site_id_)->replicas);
+  service_host_->get_service().update_config(now, context_.config);
+}
+
+void Replica::handle_timeout(BrainTime now) {
+  raft_.handle_timeout(now);
+  snapshot_sender_.release_idle_snapshots(now);
+  snapshot_receiver_.handle_timeout(now);
+  if (now >= get_batch_deadline()) {
+    service_host_->submit_work(now);
+  }
+  process_output(now);
+}
+
+BrainTime Replica::get_next_deadline() const {
+  if (has_output_) {
+    return BrainTime::min();
+  }
+  return std::min({raft_.get_next_deadline(),
+                   std::max(service_host_->get_next_deadline(), get_batch_deadline()),
+                   snapshot_receiver_.get_next_deadline()});
+}
+
+BrainTime Replica::get_batch_deadline() const {
+  return sync_ ? sync_->start_time + kMaxBatchDelay : BrainTime::min();
+}
+
+raft::Node& Replica::modify_raft() {
+  has_output_ = true;
+  return raft_;
+}
+
+ReplicaStatus Replica::get_status(BrainTime now) const {
+  raft::Status status = raft_.get_status(now);
+  std::string detail = snapshot_receiver_.describe_progress();
+  for (const raft::MemberStatus& member : status.members) {
+    const Result<> support =
+        context_.peer_versions.check_support(now, member.id, get_ledger_version());
+    if (!support && detail.empty()) {
+      detail = support.error().message;
+    }
+  }
+  return {.site_id = site_id_,
+          .role = to_replica_role(status.role, is_serving()),
+          .leader_id = status.leader_id,
+          .members = to_brain_ids(status.configuration.voters()),
+          .target_members = to_brain_ids(status.configuration.target_voters()),
+          .is_changing_members = status.is_changing_membership,
+          .voter_change_count = status.configuration.voter_change_count(),
+          .term = status.term,
+          .last_index = status.last_position.index,
+          .commit_index = status.commit_index,
+          .applied_index = status.applied_index,
+          .ledger_version = get_ledger_version(),
+          .detail = detail.empty() ? std::move(status.waiting_reason) : std::move(detail)};
+}
+
+void Replica::process_output(BrainTime now) {
+  has_output_ = false;
+  raft_.set_wall_time(context_.environment.get_wall_time());
+  raft_.drain_output(now, output_);
+  for (raft::Message& message : output_.messages) {
+    const BrainId receiver_id{message.receiver_id()};
+    *context_.outbox.add_item(receiver_id, site_id_).mutable_raft_message() = std::move(message);
+  }
+  if (output_.write) {
+    store_.store_write(*output_.write);
+    unsynced_write_id_ = output_.write->id;
+    if (output_.write->snapshot) {
+      service_host_.reset();
+      service_host_ = std::make_unique<ServiceHost>(context_, site_id_, store_, raft_);
+      interval_start_index_ = output_.write->snapshot->position().index();
+    }
+  }
+  start_sync(now);
+  if (output_.snapshot_source) {
+    snapshot_receiver_.start_transfer(now, *output_.snapshot_source);
+  }
+  if (output_.write) {
+    store_.prefetch_state(output_.write->entries);
+  }
+  if (!output_.committed_entries.empty()) {
+    report_commit(now);
+    context_.outbox.send_messages();  // The other members work while this one applies.
+  }
+  service_host_->apply_output(now, output_);
+  compact_log(now);
+}
+
+void Replica::start_sync(BrainTime now) {
+  if (unsynced_write_id_ && !sync_) {
+    // Random, so that a completion for an earlier store of this site cannot match.
+    sync_ = Sync{SyncId{context_.random()}, *std::exchange(unsynced_write_id_, std::nullopt), now};
+    store_.start_sync(sync_->id);
+  }
+}
+
+void Replica::install_snapshot(BrainTime now, const raft::SnapshotMetadata& metadata) {
+  if (!raft_.install_snapshot(now, metadata)) {
+    store_.discard_staged_records();
+    return;
+  }
+  // Writes the switch before another transfer can touch the staged records.
+  process_output(now);
+  ++context_.counters.installed_snapshot_count;
+  context_.environment.log_event(
+      LedgerEnvironment::Severity::kInfo, site_id_,
+      fmt::format("installed a snapshot at index {}", metadata.position().index()));
+}
+
+void Replica::report_commit(BrainTime now) {
+  const raft::Entry& entry = output_.committed_entries.back();
+  if (raft_.get_role() == raft::Role::kLeader && entry.term() == raft_.get_term()) {
+    context_.environment.observe_commit(
+        {.site_id = site_id_,
+         .index = entry.index(),
+         .term = entry.term(),
+         .voters = to_brain_ids(raft_.get_status(now).configuration.voters())});
+  }
+}
+
+void Replica::compact_log(BrainTime now) {
+  for (const raft::Entry& entry : output_.committed_entries) {
+    interval_byte_count_ += entry.command().size();
+  }
+  const raft::LogIndex applied_index = store_.get_applied().position().index();
+  if (applied_index - interval_start_index_ >= context_.options.compaction_entry_count ||
+      interval_byte_count_ >= context_.options.compaction_bytes) {
+    modify_raft().compact_log(now, std::exchange(interval_start_index_, applied_index));
+    interval_byte_count_ = 0;
+  }
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,73 @@
+#include "ledger/replica/request_cost.h"
+
+#include <algorithm>
+
+#include "ledger/leader/feed_reader.h"
+#include "ledger/state/task_table.h"
+
+namespace fleetbrain {
+namespace {
+
+using proto::LedgerRequest;
+
+// A full window occupies the leader's thread for about 10 ms (journal/client_isolation.md).
+constexpr std::size_t kWindowSize = 1 << 20;
+constexpr std::size_t kRequestCost = 1 << 10;
+constexpr std::size_t kRecordCost = 256;
+constexpr std::size_t kMaxSmallCost = 32 << 10;
+// A listed task with the largest payload.
+constexpr std::size_t kMaxTaskCost = kRecordCost + 4096;
+// For the responses whose size the request does not limit: days, brains and access points.
+constexpr std::size_t kSummaryCost = 64 * kRecordCost;
+
+std::size_t estimate_body_cost(const LedgerRequest& request) {
+  switch (request.body_case()) {
+    case LedgerRequest::kSubmitTasks: {
+      std::size_t cost = 0;
+      for (const proto::Task& task : request.submit_tasks().tasks()) {
+        cost += compute_task_cost(task);
+        if (cost >= kMaxSliceCost) {
+          return kMaxSliceCost;
+        }
+      }
+      return cost;
+    }
+    case LedgerRequest::kListTasks: {
+      const std::size_t limit = request.list_tasks().limit();
+      return std::min(limit * kMaxTaskCost, limit * kRecordCost + TaskTable::kMaxPagePayloadBytes);
+    }
+    case LedgerRequest::kReadPicks:
+      return request.read_picks().limit() * kRecordCost;
+    case LedgerRequest::kListRobots:
+      return request.list_robots().limit() * kRecordCost + kSummaryCost;
+    case LedgerRequest::kGetSiteStatus:
+      return request.get_site_status().sample_count() * kRecordCost + kSummaryCost;
+    case LedgerRequest::kReadCounts:
+      return kSummaryCost;
+    default:
+      return 0;
+  }
+}
+
+}  // namespace
+
+std::size_t compute_task_cost(const proto::Task& task) {
+  return kRecordCost + task.id().size() + task.payload().size();
+}
+
+std::optional<RequestCost> estimate_request_cost(const LedgerRequest& request) {
+  if (request.has_robot_call() || request.has_load_report() || request.has_admin_request()) {
+    return std::nullopt;
+  }
+  if (request.read_picks().wait_ns() > 0) {
+    return RequestCost{RequestClass::kLongPoll, 1, FeedReader::kMaxWaitingRequestCount};
+  }
+  const std::size_t cost = kRequestCost + estimate_body_cost(request);
+  if (cost <= kMaxSmallCost) {
+    return RequestCost{RequestClass::kSmall, cost, kWindowSize};
+  }
+  return request.has_submit_tasks() ? RequestCost{RequestClass::kLargeWrite, cost, kMaxSliceCost}
+                                    : RequestCost{RequestClass::kLargeRead, cost, kWindowSize};
+}
+
+}  // namespace fleetbrain

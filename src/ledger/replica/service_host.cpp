@@ -1,0 +1,180 @@
+#include "ledger/replica/service_host.h"
+
+#include <fmt/format.h>
+
+#include "ledger/state/recovery.h"
+#include "ledger/state/robot_registry.h"
+
+namespace fleetbrain {
+namespace {
+
+// Must precede the construction of a SiteService, which parses the state's records.
+ReplicaStore& require_supported_state(ReplicaStore& store) {
+  store.require_version(read_ledger_version(store));
+  return store;
+}
+
+}  // namespace
+
+ServiceHost::ServiceHost(NodeContext& context, SiteId site_id, ReplicaStore& store,
+                         raft::Node& raft)
+    : context_(context),
+      site_id_(site_id),
+      store_(require_supported_state(store)),
+      raft_(raft),
+      service_(context.config, site_id, context.cluster_secret, context.random(), *this) {}
+
+std::uint32_t ServiceHost::get_common_ledger_version(BrainTime now) const {
+  std::uint32_t version = context_.options.max_ledger_version;
+  for (const raft::MemberStatus& member : raft_.get_status(now).members) {
+    if (member.id != context_.brain_id) {
+      version = std::min(
+          version, context_.peer_versions.find_version(now, member.id).value_or(kLedgerVersion1));
+    }
+  }
+  return version;
+}
+
+void ServiceHost::propose_command(std::string command, CommitCallback callback) {
+  unsent_proposals_.push_back({.command = std::move(command), .callback = std::move(callback)});
+  has_new_work_ = true;
+}
+
+void ServiceHost::confirm_read(ReadCallback callback) {
+  unsent_reads_.push_back(std::move(callback));
+  has_new_work_ = true;
+}
+
+void ServiceHost::submit_work(BrainTime now) {
+  end_lost_term(now);
+  if (service_.get_next_deadline() <= now) {
+    service_.handle_timeout(now);
+  }
+  has_new_work_ = false;
+  while (leading_term_ && !unsent_proposals_.empty()) {
+    Proposal& proposal = unsent_proposals_.front();
+    const Result<raft::LogPosition> position = raft_.propose_command(proposal.command);
+    if (!position) {
+      break;
+    }
+    sent_proposals_.push_back({.position = *position, .callback = std::move(proposal.callback)});
+    unsent_proposals_.pop_front();
+  }
+  if (leading_term_ && !unsent_reads_.empty()) {
+    if (const Result<raft::ReadId> read_id = raft_.request_read()) {
+      sent_reads_.push_back({*read_id, std::exchange(unsent_reads_, {})});
+    }
+  }
+}
+
+void ServiceHost::apply_output(BrainTime now, const raft::Output& output) {
+  end_lost_term(now);
+  if (!output.committed_entries.empty()) {
+    for (const raft::Entry& entry : output.committed_entries) {
+      apply_entry(now, entry);
+    }
+    store_.write_state_changes();
+    save_revocations();
+  }
+  for (const raft::ReadResult& result : output.read_results) {
+    complete_reads(now, result);
+  }
+  if (!leading_term_ && raft_.is_ready_leader()) {
+    begin_term(now);
+  }
+}
+
+BrainTime ServiceHost::get_next_deadline() const {
+  return has_new_work_ ? BrainTime::min() : service_.get_next_deadline();
+}
+
+void ServiceHost::begin_term(BrainTime now) {
+  leading_term_ = raft_.get_term();
+  const std::uint32_t generation = raft::get_generation(*leading_term_);
+  if (read_generation(store_) >= generation) {
+    start_service(now);
+    return;
+  }
+  // After a restore or a forced recovery, the state may lack commands that clients saw committed.
+  context_.environment.log_event(LedgerEnvironment::Severity::kWarning, site_id_,
+                                 fmt::format("starting generation {}", generation));
+  const std::uint32_t ledger_version =
+      std::max({read_ledger_version(store_), get_common_ledger_version(now),
+                get_min_ledger_version(generation)});
+  propose_command(make_generation_command(generation, get_wall_time(), ledger_version,
+                                          context_.environment.load_revocations(site_id_)),
+                  [this](BrainTime time, const std::optional<CommandResult>& result) {
+                    if (result) {
+                      start_service(time);
+                    }
+                  });
+}
+
+void ServiceHost::start_service(BrainTime now) {
+  is_serving_ = true;
+  ++context_.counters.won_election_count;
+  service_.start_leadership(now, *leading_term_);
+}
+
+void ServiceHost::end_lost_term(BrainTime now) {
+  if (leading_term_ && raft_.get_role() == raft::Role::kLeader &&
+      raft_.get_term() == *leading_term_) {
+    return;
+  }
+  leading_term_.reset();
+  if (std::exchange(is_serving_, false)) {
+    service_.stop_leadership(now);
+  }
+  for (std::deque<Proposal>* proposals : {&sent_proposals_, &unsent_proposals_}) {
+    for (; !proposals->empty(); proposals->pop_front()) {
+      proposals->front().callback(now, std::nullopt);
+    }
+  }
+  if (!unsent_reads_.empty()) {
+    sent_reads_.push_back({.callbacks = std::exchange(unsent_reads_, {})});
+  }
+  complete_reads(now, {.last_read_id = std::numeric_limits<raft::ReadId>::max()});
+}
+
+void ServiceHost::apply_entry(BrainTime now, const raft::Entry& entry) {
+  store_.mark_applied(entry);
+  if (!entry.has_command()) {
+    return;
+  }
+  CommandResult result;
+  try {
+    result = service_.apply_command(entry.command());
+  } catch (const UnsupportedCommand& error) {
+    throw StorageFailure(StorageFailure::Kind::kNewerVersion,
+                         fmt::format("cannot apply the entry at index={}: {}; upgrade this brain",
+                                     entry.index(), error.what()));
+  }
+  store_.require_version(service_.get_ledger_version());
+  ++context_.counters.applied_command_count;
+  if (!sent_proposals_.empty() &&
+      sent_proposals_.front().position == raft::LogPosition{entry.term(), entry.index()}) {
+    const CommitCallback callback = std::move(sent_proposals_.front().callback);
+    sent_proposals_.pop_front();
+    callback(now, std::move(result));
+  }
+}
+
+void ServiceHost::save_revocations() {
+  const RobotRegistry& robots = service_.get_robots();
+  if (saved_revocation_change_count_ != robots.get_revocation_change_count()) {
+    saved_revocation_change_count_ = robots.get_revocation_change_count();
+    context_.environment.save_revocations(site_id_, robots.list_key_revocations());
+  }
+}
+
+void ServiceHost::complete_reads(BrainTime now, const raft::ReadResult& result) {
+  while (!sent_reads_.empty() && sent_reads_.front().read_id <= result.last_read_id) {
+    const ReadGroup group = std::move(sent_reads_.front());
+    sent_reads_.pop_front();
+    for (const ReadCallback& callback : group.callbacks) {
+      callback(now, result.is_confirmed);
+    }
+  }
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <deque>
+#include <memory>
+#include <vector>
+
+#include "ledger/replica/node_context.h"
+#include "ledger/replica/replica_store.h"
+#include "ledger/site_service.h"
+#include "raft/node.h"
+
+namespace fleetbrain {
+
+// Connects a SiteService to the log: proposes its commands, confirms its reads, applies committed
+// entries, and tells it when it leads.
+class ServiceHost : public SiteHost {
+ public:
+  ServiceHost(NodeContext& context, SiteId site_id, ReplicaStore& store, raft::Node& raft);
+
+  StateStore& get_state_store() override { return store_; }
+  WallTime get_wall_time() override { return context_.environment.get_wall_time(); }
+  [[nodiscard]] BrainTime get_next_send_time() const override { return raft_.get_next_deadline(); }
+  [[nodiscard]] std::uint32_t get_common_ledger_version(BrainTime now) const override;
+  void propose_command(std::string command, CommitCallback callback) override;
+  void confirm_read(ReadCallback callback) override;
+
+  SiteService& get_service() { return service_; }
+  // True between SiteService::start_leadership and stop_leadership.
+  [[nodiscard]] bool is_serving() const { return is_serving_; }
+
+  // Runs the service's timers and passes its commands and reads to Raft. Call it before each drain.
+  void submit_work(BrainTime now);
+  void apply_output(BrainTime now, const raft::Output& output);
+  [[nodiscard]] BrainTime get_next_deadline() const;
+
+ private:
+  struct Proposal {
+    std::string command;  // Until Raft accepts it.
+    raft::LogPosition position;
+    CommitCallback callback;
+  };
+  struct ReadGroup {
+    raft::ReadId read_id = 0;
+    std::vector<ReadCallback> callbacks;
+  };
+
+  void begin_term(BrainTime now);
+  void start_service(BrainTime now);
+  void end_lost_term(BrainTime now);
+  void apply_entry(BrainTime now, const raft::Entry& entry);
+  void save_revocations();
+  void complete_reads(BrainTime now, const raft::ReadResult& result);
+
+  NodeContext& context_;
+  SiteId site_id_;
+  ReplicaStore& store_;
+  raft::Node& raft_;
+  std::optional<raft::Term> leading_term_;
+  bool is_serving_ = false;
+  bool has_new_work_ = false;
+  std::uint64_t saved_revocation_change_count_ = 0;
+  // Raft refuses commands during a leadership transfer, which can fail. They wait here in order.
+  std::deque<Proposal> unsent_proposals_;
+  std::deque<Proposal> sent_proposals_;
+  std::vector<ReadCallback> unsent_reads_;
+  std::deque<ReadGroup> sent_reads_;
+  SiteService service_;
+};
+
+}  // namespace fleetbrain

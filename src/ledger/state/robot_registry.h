@@ -1,0 +1,70 @@
+#pragma once
+
+#include <boost/unordered/unordered_flat_map.hpp>
+#include <cstdint>
+#include <map>
+
+#include "config/key_revocations.h"
+#include "fleetbrain/identifiers.h"
+#include "ledger/state/site_host.h"
+#include "proto/site_state.pb.h"
+
+namespace fleetbrain {
+
+// The standby grant of `robot` that has `epoch` and is newer than the owner's, or nullptr.
+const proto::Lease* find_standby_lease(const proto::RobotRecord& robot, std::uint64_t epoch);
+
+bool is_valid_key(const proto::RobotRecord& robot, std::uint32_t key_generation);
+
+// True if another history has issued `boot_count`, and this one's next boot count and epochs for
+// the robot would be lower than that history's.
+bool is_from_later_history(const proto::RobotRecord& robot, BootCount boot_count,
+                           std::uint32_t generation, std::int64_t time_ms);
+
+// The boots, leases and key generations of a site's robots.
+class RobotRegistry {
+ public:
+  explicit RobotRegistry(StateStore& store);
+
+  // An unknown robot has the default record.
+  [[nodiscard]] const proto::RobotRecord& get_robot(RobotId robot_id) const;
+  [[nodiscard]] const std::map<RobotId, proto::RobotRecord>& get_robots() const { return robots_; }
+  // The lowest valid key generation of each robot that has a revoked key.
+  [[nodiscard]] const std::map<RobotId, std::uint32_t>& get_revocations() const {
+    return revocations_;
+  }
+  [[nodiscard]] std::vector<KeyRevocation> list_key_revocations() const;
+  // Increases whenever the result of list_key_revocations changes; 0 while that is empty.
+  [[nodiscard]] std::uint64_t get_revocation_change_count() const {
+    return revocation_change_count_;
+  }
+
+  // The remaining methods may be called only while a command is applied.
+  // Returns false if the compare-and-swap fails.
+  bool boot_robot(const proto::BootOperation& operation, std::uint32_t generation,
+                  std::int64_t time_ms);
+  // If is_from_later_history, moves the robot's next boot count and epochs above that history's.
+  void skip_used_boot(RobotId robot_id, BootCount boot_count, std::uint32_t generation,
+                      std::int64_t time_ms);
+  void change_lease(RobotId robot_id, const proto::LeaseChange& change, std::uint32_t generation,
+                    std::int64_t time_ms);
+  // Disabling revokes the robot's key. Returns true if it did.
+  bool set_robot_access(const proto::RobotAccessRequest& request);
+  void count_failed_grasp(RobotId robot_id);
+  // Another robot has picked a task that this one had tried.
+  void attribute_failed_grasp(RobotId robot_id);
+  void clear_failed_grasps(RobotId robot_id);
+
+ private:
+  proto::RobotRecord& modify_robot(RobotId robot_id);
+  void write_robot(RobotId robot_id);
+
+  StateStore& store_;
+  std::map<RobotId, proto::RobotRecord> robots_;
+  // Every sync looks its robot up several times, and a search of `robots_` misses the cache often.
+  boost::unordered_flat_map<std::uint32_t, const proto::RobotRecord*> index_;
+  std::map<RobotId, std::uint32_t> revocations_;
+  std::uint64_t revocation_change_count_ = 0;
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,180 @@
+#include "ledger/state/site_history.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <map>
+
+#include "ledger/state/state_records.h"
+
+namespace fleetbrain {
+namespace {
+
+// Whether the consumer read `pick` before a restore erased it and its robot reported it again.
+bool has_read_pick(const proto::FeedCursor& consumer, const proto::Pick& pick) {
+  return std::ranges::any_of(pick.erased_cursors(), [&](const proto::FeedCursor& pick_cursor) {
+    return std::ranges::any_of(consumer.erased_cursors(), [&](const proto::FeedCursor& cursor) {
+      return cursor.generation() == pick_cursor.generation() &&
+             cursor.sequence() >= pick_cursor.sequence();
+    });
+  });
+}
+
+// Returns the consumer's last position in each generation of its history, newest first.
+std::vector<proto::FeedCursor> list_read_positions(const proto::FeedCursor& cursor) {
+  std::vector<proto::FeedCursor> positions(1);
+  positions.back().set_generation(cursor.generation());
+  positions.back().set_sequence(cursor.sequence());
+  for (int index = cursor.generation_starts_size() - 1; index >= 0; --index) {
+    proto::FeedCursor& position = positions.emplace_back();
+    position.set_generation(index == 0 ? 0 : cursor.generation_starts(index - 1).generation());
+    position.set_sequence(cursor.generation_starts(index).sequence());
+  }
+  return positions;
+}
+
+}  // namespace
+
+SiteHistory::SiteHistory(StateStore& store) : store_(store), record_(read_site_record(store)) {}
+
+Result<proto::PickPage> SiteHistory::read_picks(const proto::ReadPicksRequest& request) const {
+  const Result<std::uint64_t> position =
+      request.has_after() ? find_position(request.after()) : record_.pick_count();
+  RETURN_IF_ERROR(position);
+  const std::uint64_t last_sequence =
+      std::min(record_.pick_count(), *position + std::clamp(request.limit(), 1U, kMaxPageSize));
+  proto::PickPage page;
+  // Every later cursor of the consumer records which erased picks it has read.
+  proto::FeedCursor consumer;
+  *consumer.mutable_erased_cursors() = request.after().erased_cursors();
+  for (proto::FeedCursor& read_position : list_read_positions(request.after())) {
+    if (read_position.sequence() > *position) {
+      *consumer.add_erased_cursors() = std::move(read_position);
+    }
+  }
+  (*page.mutable_next() = make_cursor(last_sequence)).MergeFrom(consumer);
+  page.set_has_more(last_sequence < record_.pick_count());
+  if (last_sequence > *position) {
+    store_.scan_range(
+        make_key(KeyPrefix::kPick, *position + 1), make_key(KeyPrefix::kPick, last_sequence + 1),
+        [&](std::string_view key, std::string_view value) {
+          if (auto pick = parse_record<proto::Pick>(value); !has_read_pick(consumer, pick)) {
+            (*pick.mutable_cursor() = make_cursor(get_key_number(key))).MergeFrom(consumer);
+            *page.add_picks() = std::move(pick);
+          }
+          return true;
+        });
+  }
+  return page;
+}
+
+proto::CountsReply SiteHistory::read_counts(const proto::ReadCountsRequest& request) const {
+  std::map<std::uint32_t, proto::DayCounts> days;
+  scan_prefix(store_, make_key(KeyPrefix::kDay, request.first_day()),
+              [&](std::string_view, std::string_view value) {
+                const auto counts = parse_record<proto::DayCounts>(value);
+                days[counts.day()] = counts;
+                return counts.day() < request.last_day();
+              });
+  if (record_.has_current_day()) {
+    days[record_.current_day().day()] = record_.current_day();
+  }
+  proto::CountsReply reply;
+  for (auto& [day, counts] : days) {
+    if (day >= request.first_day() && day <= request.last_day()) {
+      *reply.add_days() = std::move(counts);
+    }
+  }
+  return reply;
+}
+
+proto::SiteRecord& SiteHistory::modify_record() {
+  is_modified_ = true;
+  return record_;
+}
+
+proto::DayCounts& SiteHistory::modify_day_counts(std::int64_t time_ms) {
+  const auto day = static_cast<std::uint32_t>(
+      std::chrono::milliseconds(std::max<std::int64_t>(time_ms, 0)) / std::chrono::days(1));
+  const bool has_counts = record_.has_current_day();
+  proto::DayCounts& counts = *modify_record().mutable_current_day();
+  if (!has_counts || counts.day() != day) {
+    if (has_counts) {
+      store_.put_value(make_key(KeyPrefix::kDay, counts.day()), counts.SerializeAsString());
+    }
+    // The day has a record already if the wall clock has stepped back.
+    counts = read_record<proto::DayCounts>(store_, make_key(KeyPrefix::kDay, day))
+                 .value_or(proto::DayCounts{});
+    counts.set_day(day);
+  }
+  return counts;
+}
+
+std::uint64_t SiteHistory::count_submission(std::int64_t time_ms) {
+  proto::DayCounts& counts = modify_day_counts(time_ms);
+  counts.set_submitted_count(counts.submitted_count() + 1);
+  record_.set_submitted_count(record_.submitted_count() + 1);
+  return record_.submitted_count();
+}
+
+std::uint64_t SiteHistory::append_pick(const proto::Pick& pick) {
+  proto::DayCounts& counts = modify_day_counts(pick.save_time_ms());
+  counts.set_picked_count(counts.picked_count() + 1);
+  record_.set_pick_count(record_.pick_count() + 1);
+  store_.put_value(make_key(KeyPrefix::kPick, record_.pick_count()), pick.SerializeAsString());
+  return record_.pick_count();
+}
+
+void SiteHistory::raise_generation(std::uint32_t generation) {
+  proto::FeedCursor& start = *modify_record().add_generation_starts();
+  start.set_generation(generation);
+  start.set_sequence(record_.pick_count());
+  record_.set_generation(generation);
+}
+
+void SiteHistory::flush_record() {
+  if (std::exchange(is_modified_, false)) {
+    store_.put_value(make_key(KeyPrefix::kSite), record_.SerializeAsString());
+  }
+}
+
+proto::FeedCursor SiteHistory::make_cursor(std::uint64_t sequence) const {
+  proto::FeedCursor cursor;
+  cursor.set_sequence(sequence);
+  for (const proto::FeedCursor& start : record_.generation_starts()) {
+    if (sequence > start.sequence()) {
+      cursor.set_generation(start.generation());
+      *cursor.add_generation_starts() = start;
+    }
+  }
+  return cursor;
+}
+
+Result<std::uint64_t> SiteHistory::find_position(const proto::FeedCursor& cursor) const {
+  // The consumer's history and this one diverged in the newest generation that both have.
+  const std::vector<proto::FeedCursor> positions = list_read_positions(cursor);
+  const auto common = std::ranges::find_if(positions, [this](const proto::FeedCursor& position) {
+    return position.generation() == 0 ||
+           std::ranges::count(record_.generation_starts(), position.generation(),
+                              &proto::FeedCursor::generation) > 0;
+  });
+  if (common == positions.end()) {
+    return Error{fmt::format(
+        "after={0}-{1} is from generation {0}, which is not in this ledger's history; "
+        "read again from after=0, and skip the picks whose task_id and attempt you have processed",
+        cursor.generation(), cursor.sequence())};
+  }
+  // A cursor of an earlier generation can name picks that the backup did not hold.
+  for (const proto::FeedCursor& start : record_.generation_starts()) {
+    if (start.generation() > common->generation() && cursor.generation() < get_generation()) {
+      return std::min(common->sequence(), start.sequence());
+    }
+  }
+  if (cursor.generation() > get_generation() || cursor.sequence() > record_.pick_count()) {
+    return Error{fmt::format("after={}-{} is past the end of the feed, {}-{}", cursor.generation(),
+                             cursor.sequence(), get_generation(), record_.pick_count())};
+  }
+  return cursor.sequence();
+}
+
+}  // namespace fleetbrain

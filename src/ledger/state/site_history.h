@@ -1,0 +1,44 @@
+#pragma once
+
+#include <cstdint>
+
+#include "fleetbrain/result.h"
+#include "ledger/state/site_host.h"
+#include "proto/site_state.pb.h"
+
+namespace fleetbrain {
+
+// The pick feed, the counts per day and the site's counters. Only the counters are in memory.
+class SiteHistory {
+ public:
+  static constexpr std::uint32_t kMaxPageSize = 10'000;
+
+  explicit SiteHistory(StateStore& store);
+
+  [[nodiscard]] const proto::SiteRecord& get_record() const { return record_; }
+  [[nodiscard]] std::uint32_t get_generation() const { return record_.generation(); }
+  // Fails if the cursor was never issued.
+  [[nodiscard]] Result<proto::PickPage> read_picks(const proto::ReadPicksRequest& request) const;
+  [[nodiscard]] proto::CountsReply read_counts(const proto::ReadCountsRequest& request) const;
+  [[nodiscard]] proto::FeedCursor make_cursor(std::uint64_t sequence) const;
+
+  // The remaining methods may be called only while a command is applied.
+  proto::SiteRecord& modify_record();
+  proto::DayCounts& modify_day_counts(std::int64_t time_ms);
+  // Returns the number of tasks submitted so far.
+  std::uint64_t count_submission(std::int64_t time_ms);
+  // Returns the pick's sequence.
+  std::uint64_t append_pick(const proto::Pick& pick);
+  void raise_generation(std::uint32_t generation);
+  // Stores the counters if they were modified.
+  void flush_record();
+
+ private:
+  [[nodiscard]] Result<std::uint64_t> find_position(const proto::FeedCursor& cursor) const;
+
+  StateStore& store_;
+  proto::SiteRecord record_;
+  bool is_modified_ = false;
+};
+
+}  // namespace fleetbrain

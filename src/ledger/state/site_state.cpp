@@ -1,0 +1,145 @@
+#include "ledger/state/site_state.h"
+
+#include <fmt/core.h>
+#include <google/protobuf/arena.h>
+
+#include "ledger/state/state_records.h"
+#include "ledger/state/task_attempts.h"
+#include "ledger/state/task_operator_actions.h"
+#include "ledger/state/task_outcomes.h"
+#include "ledger/state/task_submission.h"
+
+namespace fleetbrain {
+namespace {
+
+// Holds a parsed command in one allocation, apart from its long strings.
+google::protobuf::ArenaOptions make_arena_options(std::string_view command_bytes) {
+  google::protobuf::ArenaOptions options;
+  options.start_block_size = options.max_block_size = 1024 + 5 * command_bytes.size();
+  return options;
+}
+
+void parse_command(std::string_view bytes, proto::Command& command) {
+  if (!command.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    throw UnsupportedCommand("the command has an unknown encoding");
+  }
+  if (command.format_version() > kMaxLedgerVersion) {
+    throw UnsupportedCommand(
+        fmt::format("the command has ledger_version={}, and this build supports up to {}",
+                    command.format_version(), kMaxLedgerVersion));
+  }
+}
+
+}  // namespace
+
+std::vector<std::string> list_submission_keys(std::string_view command_bytes) {
+  std::vector<std::string> keys;
+  proto::Command command;
+  // The entry is not committed yet, so it may be of a format that this build cannot apply.
+  if (command.ParseFromArray(command_bytes.data(), static_cast<int>(command_bytes.size()))) {
+    for (const proto::Operation& operation : command.operations()) {
+      for (const proto::Task& task : operation.submit_tasks().tasks()) {
+        keys.push_back(make_key(KeyPrefix::kClosedTask, task.id()));
+      }
+    }
+  }
+  return keys;
+}
+
+CommandResult SiteState::apply_command(std::string_view bytes) {
+  google::protobuf::Arena arena(make_arena_options(bytes));
+  proto::Command& command = *google::protobuf::Arena::CreateMessage<proto::Command>(&arena);
+  parse_command(bytes, command);
+  if (command.format_version() > get_ledger_version()) {
+    history_.modify_record().set_format_version(command.format_version());
+  }
+  if (command.permit_duration_ns() != 0 &&
+      command.permit_duration_ns() != history_.get_record().permit_duration_ns()) {
+    history_.modify_record().set_permit_duration_ns(command.permit_duration_ns());
+  }
+  TaskTransaction transaction{tasks_, history_, robots_, command};
+  CommandResult result;
+  result.reserve(command.operations_size());
+  for (proto::Operation& operation : *command.mutable_operations()) {
+    result.push_back(apply_operation(transaction, operation, command.time_ms()));
+  }
+  history_.flush_record();
+  return result;
+}
+
+proto::LedgerResponse SiteState::apply_operation(TaskTransaction& transaction,
+                                                 proto::Operation& operation,
+                                                 std::int64_t time_ms) {
+  proto::LedgerResponse response;
+  switch (operation.body_case()) {
+    case proto::Operation::kSubmitTasks:
+      for (proto::Task& task : *operation.mutable_submit_tasks()->mutable_tasks()) {
+        *response.mutable_submit_reply()->add_results() = submit_task(transaction, std::move(task));
+      }
+      break;
+    case proto::Operation::kCancelTask:
+      return cancel_task(transaction, operation.cancel_task().id());
+    case proto::Operation::kResolveTask:
+      return resolve_task(transaction, operation.resolve_task());
+    case proto::Operation::kBootRobot:
+      if (robots_.boot_robot(operation.boot_robot(), get_generation(), time_ms)) {
+        withdraw_assignment(transaction, RobotId{operation.boot_robot().robot_id()},
+                            proto::FAILURE_REASON_ROBOT_RESTARTED);
+      }
+      break;
+    case proto::Operation::kUpdateRobot:
+      update_robot(transaction, operation.update_robot(), time_ms);
+      break;
+    case proto::Operation::kSetRobotAccess:
+      if (robots_.set_robot_access(operation.set_robot_access())) {
+        withdraw_assignment(transaction, RobotId{operation.set_robot_access().robot_id()},
+                            proto::FAILURE_REASON_NONE);
+        raise_revocation_version();
+      }
+      break;
+    case proto::Operation::kRaiseGeneration:
+      if (operation.raise_generation() > get_generation()) {
+        history_.raise_generation(operation.raise_generation());
+        doubt_open_tasks(transaction);
+        raise_revocation_version();
+      }
+      break;
+    case proto::Operation::BODY_NOT_SET:
+      throw UnsupportedCommand("the command has an operation of an unknown type");
+  }
+  return response;
+}
+
+void SiteState::update_robot(TaskTransaction& transaction, const proto::RobotOperation& operation,
+                             std::int64_t time_ms) {
+  const RobotId robot_id{operation.robot_id()};
+  for (const proto::Outcome& outcome : operation.outcomes()) {
+    record_outcome(transaction, robot_id, outcome);
+  }
+  const BootCount boot_count{operation.boot_count()};
+  if (get_ledger_version() >= kLedgerVersion2) {
+    robots_.skip_used_boot(robot_id, boot_count, get_generation(), time_ms);
+  }
+  const proto::RobotRecord& robot = robots_.get_robot(robot_id);
+  const bool is_current = robot.boot_count() == boot_count.value && !robot.is_disabled();
+  if (is_current && operation.has_lease_change()) {
+    robots_.change_lease(robot_id, operation.lease_change(), get_generation(), time_ms);
+  }
+  if (is_current && operation.has_started_attempt()) {
+    start_attempt(transaction, robot_id, boot_count, operation.started_attempt());
+  }
+  if (operation.has_release()) {
+    release_attempt(transaction, robot_id, operation.release());
+  }
+  if (is_current && operation.claims_task()) {
+    assign_next_task(transaction, operation);
+  }
+}
+
+void SiteState::raise_revocation_version() {
+  proto::SiteRecord& record = history_.modify_record();
+  record.set_revocation_version(
+      kEpochSeries.get_next_number(record.revocation_version(), get_generation()));
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,48 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "ledger/state/ledger_version.h"
+#include "ledger/state/robot_registry.h"
+#include "ledger/state/site_history.h"
+#include "ledger/state/task_table.h"
+#include "ledger/state/task_transaction.h"
+
+namespace fleetbrain {
+
+// The replicated state of one site. It changes only by committed commands, identically on every
+// replica.
+class SiteState {
+ public:
+  explicit SiteState(StateStore& store) : history_(store), tasks_(store), robots_(store) {}
+
+  // Takes a serialized proto::Command and returns one response for each operation.
+  CommandResult apply_command(std::string_view bytes);
+
+  [[nodiscard]] const SiteHistory& get_history() const { return history_; }
+  [[nodiscard]] const TaskTable& get_tasks() const { return tasks_; }
+  [[nodiscard]] const RobotRegistry& get_robots() const { return robots_; }
+  [[nodiscard]] std::uint32_t get_generation() const { return history_.get_generation(); }
+  // The site's active version: the highest Command.format_version applied so far.
+  [[nodiscard]] std::uint32_t get_ledger_version() const {
+    return history_.get_record().format_version();
+  }
+
+ private:
+  proto::LedgerResponse apply_operation(TaskTransaction& transaction, proto::Operation& operation,
+                                        std::int64_t time_ms);
+  void update_robot(TaskTransaction& transaction, const proto::RobotOperation& operation,
+                    std::int64_t time_ms);
+  void raise_revocation_version();
+
+  SiteHistory history_;
+  TaskTable tasks_;
+  RobotRegistry robots_;
+};
+
+// Returns the keys that applying a serialized proto::Command reads to refuse duplicate task ids.
+std::vector<std::string> list_submission_keys(std::string_view command_bytes);
+
+}  // namespace fleetbrain

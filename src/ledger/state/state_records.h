@@ -1,0 +1,60 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "ledger/numbering/generation.h"
+#include "ledger/state/ledger_version.h"
+#include "ledger/state/site_host.h"
+#include "proto/site_state.pb.h"
+#include "support/common/check.h"
+
+// The layout of a site's StateStore.
+namespace fleetbrain {
+
+// The first byte of a key. Numbers in keys are big-endian, so they sort in numeric order.
+enum class KeyPrefix : char {
+  kAlarmIndex = 'a',      // Task id -> nothing.
+  kCancelledIndex = 'c',  // Task id -> nothing.
+  kDay = 'd',             // Day -> DayCounts.
+  kFailedIndex = 'f',     // Task id -> nothing.
+  // Slot -> Task. Slots are reused, so the deletion markers that a restart must skip are bounded
+  // by the longest queue and not by the history.
+  kOpenTask = 'o',
+  kPick = 'p',        // Sequence -> Pick.
+  kRobot = 'r',       // Robot id -> RobotRecord.
+  kSite = 's',        // SiteRecord.
+  kClosedTask = 't',  // Task id -> Task.
+};
+
+std::string make_key(KeyPrefix prefix, std::string_view suffix = {});
+std::string make_key(KeyPrefix prefix, std::uint64_t number);
+std::uint64_t get_key_number(std::string_view key);
+
+// Visits the keys from `begin_key` on that share its prefix.
+void scan_prefix(StateStore& store, std::string_view begin_key, const StateStore::Visitor& visitor);
+
+// The store verifies checksums, so a record that does not parse is a bug.
+template <typename Record>
+Record parse_record(std::string_view bytes) {
+  Record record;
+  CHECK(record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
+  return record;
+}
+
+template <typename Record>
+std::optional<Record> read_record(StateStore& store, std::string_view key) {
+  const std::optional<std::string> bytes = store.get_value(key);
+  return bytes ? std::optional(parse_record<Record>(*bytes)) : std::nullopt;
+}
+
+// Returns the initial record if the store is empty.
+proto::SiteRecord read_site_record(StateStore& store);
+
+inline std::int64_t to_unix_milliseconds(WallTime time) {
+  return std::chrono::floor<std::chrono::milliseconds>(time.time_since_epoch()).count();
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,84 @@
+#include "ledger/state/task_attempts.h"
+
+#include "ledger/state/retry_policy.h"
+
+namespace fleetbrain {
+namespace {
+
+using enum proto::TaskState;
+
+}  // namespace
+
+proto::AttemptKey get_attempt_key(const proto::Task& task) {
+  proto::AttemptKey key;
+  key.set_task_id(task.id());
+  key.set_attempt(task.attempt());
+  return key;
+}
+
+proto::AttemptRelease make_release(const proto::Task& task, proto::DoubtReason doubt_reason,
+                                   proto::FailureReason failure_reason) {
+  proto::AttemptRelease release;
+  *release.mutable_key() = get_attempt_key(task);
+  release.set_expected_state(task.state());
+  release.set_doubt_reason(doubt_reason);
+  release.set_failure_reason(failure_reason);
+  return release;
+}
+
+void assign_next_task(TaskTransaction& transaction, const proto::RobotOperation& claim) {
+  const RobotId robot_id{claim.robot_id()};
+  std::optional<proto::Task> next_task = transaction.tasks.find_next_task(claim);
+  if (!next_task || transaction.tasks.find_robot_task(robot_id) != nullptr) {
+    return;
+  }
+  if (SiteHistory& history = transaction.history;
+      !transaction.is_version_1() &&
+      history.get_record().assignment_generation() != history.get_generation()) {
+    history.modify_record().set_assignment_generation(history.get_generation());
+  }
+  proto::Task& task = *next_task;
+  transaction.advance_attempt(task);
+  task.set_robot_id(robot_id.value);
+  task.set_boot_count(claim.boot_count());
+  transaction.change_state(std::move(task), TASK_STATE_ASSIGNED);
+}
+
+void start_attempt(TaskTransaction& transaction, RobotId robot_id, BootCount boot_count,
+                   const proto::AttemptKey& key) {
+  const proto::Task* task = transaction.tasks.find_robot_task(robot_id);
+  if (task != nullptr && task->state() == TASK_STATE_ASSIGNED && is_same_attempt(*task, key) &&
+      task->boot_count() == boot_count.value) {
+    proto::Task started_task = *task;
+    if (!transaction.is_version_1()) {
+      started_task.set_permit_duration_ns(transaction.command.permit_duration_ns());
+    }
+    transaction.change_state(std::move(started_task), TASK_STATE_STARTED);
+  }
+}
+
+void release_attempt(TaskTransaction& transaction, RobotId robot_id,
+                     const proto::AttemptRelease& release) {
+  const proto::Task* current = transaction.tasks.find_robot_task(robot_id);
+  if (current == nullptr || current->state() != release.expected_state() ||
+      !is_same_attempt(*current, release.key())) {
+    return;
+  }
+  if (current->state() == TASK_STATE_ASSIGNED) {
+    retry_or_fail_task(transaction, *current, release.failure_reason());
+    return;
+  }
+  proto::Task task = *current;
+  task.set_doubt_reason(release.doubt_reason());
+  transaction.change_state(std::move(task), TASK_STATE_IN_DOUBT);
+}
+
+void withdraw_assignment(TaskTransaction& transaction, RobotId robot_id,
+                         proto::FailureReason reason) {
+  const proto::Task* task = transaction.tasks.find_robot_task(robot_id);
+  if (task != nullptr && task->state() == TASK_STATE_ASSIGNED) {
+    retry_or_fail_task(transaction, *task, reason);
+  }
+}
+
+}  // namespace fleetbrain

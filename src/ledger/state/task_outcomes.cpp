@@ -1,0 +1,194 @@
+#include "ledger/state/task_outcomes.h"
+
+#include "ledger/state/retry_policy.h"
+#include "ledger/state/unreported_attempts.h"
+
+namespace fleetbrain {
+namespace {
+
+using enum proto::TaskState;
+using proto::Outcome;
+
+enum class OutcomeTarget : std::uint8_t {
+  kNone,
+  kCurrentAttempt,
+  kLateAttempt,
+  kUnknownTask,
+  kErasedDoubt,       // A restore has erased an attempt that may have moved the item.
+  kErasedSecondPick,  // A restore has erased a pick of a task that has another one.
+};
+
+std::uint64_t get_picked_attempt(const proto::Task& task) {
+  return task.picked_attempt() != 0 ? task.picked_attempt() : task.attempt();
+}
+
+// Whether the pick of `attempt` was made before a restore, and the task's record does not show it.
+// That includes a task that the restore erased, and that was then submitted again.
+bool is_unrecorded_pick(const proto::Task& task, std::uint64_t attempt, std::uint32_t generation) {
+  const std::uint64_t attempt_generation = get_attempt_generation(attempt);
+  if (task.state() != TASK_STATE_PICKED) {
+    return attempt_generation < generation;
+  }
+  const bool was_picked_later =
+      task.has_robot_id() && attempt_generation < get_attempt_generation(get_picked_attempt(task));
+  return precedes_restore(task, attempt) ||
+         (was_picked_later && task.alarm() != proto::ALARM_PICKED_TWICE);
+}
+
+// For an outcome of an earlier generation, of an attempt that `task` has no record of.
+OutcomeTarget classify_erased_outcome(const proto::Task& task, const Outcome& outcome) {
+  const std::uint64_t attempt = outcome.key().attempt();
+  if (outcome.kind() == Outcome::KIND_UNKNOWN && task.state() <= TASK_STATE_ASSIGNED &&
+      !precedes_restore(task, attempt)) {
+    return OutcomeTarget::kErasedDoubt;
+  }
+  const bool is_second_pick = outcome.kind() == Outcome::KIND_PICKED && task.has_robot_id() &&
+                              attempt != get_picked_attempt(task) &&
+                              task.alarm() != proto::ALARM_PICKED_TWICE;
+  // A failure from before a restore settles nothing, because a further attempt may have followed.
+  return is_second_pick ? OutcomeTarget::kErasedSecondPick : OutcomeTarget::kNone;
+}
+
+OutcomeTarget classify_outcome(const std::optional<proto::Task>& task, std::uint32_t generation,
+                               RobotId robot_id, const Outcome& outcome) {
+  const std::uint64_t attempt = outcome.key().attempt();
+  const bool is_picked = outcome.kind() == Outcome::KIND_PICKED;
+  const bool is_known = is_picked || outcome.kind() == Outcome::KIND_FAILED ||
+                        outcome.kind() == Outcome::KIND_PERMIT_UNUSED;
+  const bool may_be_erased =
+      get_attempt_generation(attempt) < generation && !outcome.key().task_id().empty();
+  if (!task) {
+    if (may_be_erased && is_picked) {
+      return OutcomeTarget::kUnknownTask;
+    }
+    return may_be_erased && !is_known ? OutcomeTarget::kErasedDoubt : OutcomeTarget::kNone;
+  }
+  if (is_open(task->state()) && task->attempt() == attempt && task->has_robot_id() &&
+      task->robot_id() == robot_id.value) {
+    return is_known || task->state() != TASK_STATE_IN_DOUBT ? OutcomeTarget::kCurrentAttempt
+                                                            : OutcomeTarget::kNone;
+  }
+  if (const auto unreported = find_unreported_attempt(*task, attempt);
+      unreported != task->unreported_attempts().end()) {
+    return is_known && unreported->has_robot_id() && unreported->robot_id() == robot_id.value
+               ? OutcomeTarget::kLateAttempt
+               : OutcomeTarget::kNone;
+  }
+  if (is_picked && is_unrecorded_pick(*task, attempt, generation)) {
+    return OutcomeTarget::kLateAttempt;
+  }
+  return may_be_erased ? classify_erased_outcome(*task, outcome) : OutcomeTarget::kNone;
+}
+
+void record_current_outcome(TaskTransaction& transaction, proto::Task task,
+                            const Outcome& outcome) {
+  const Outcome::Kind kind = outcome.kind();
+  if (kind == Outcome::KIND_PICKED) {
+    count_successful_grasp(transaction, task);
+    transaction.append_pick(task, &outcome);
+    transaction.change_state(std::move(task), TASK_STATE_PICKED);
+  } else if (kind == Outcome::KIND_FAILED) {
+    retry_or_fail_task(transaction, std::move(task), proto::FAILURE_REASON_GRASP_FAILED);
+  } else if (kind == Outcome::KIND_PERMIT_UNUSED || task.state() != TASK_STATE_STARTED) {
+    // Without `started` there was no permit, so the item cannot have moved.
+    retry_or_fail_task(transaction, std::move(task), proto::FAILURE_REASON_GIVEN_BACK);
+  } else {
+    task.set_doubt_reason(proto::DOUBT_REASON_ROBOT_UNSURE);
+    transaction.change_state(std::move(task), TASK_STATE_IN_DOUBT);
+  }
+}
+
+void record_late_outcome(TaskTransaction& transaction, proto::Task task, RobotId robot_id,
+                         const Outcome& outcome) {
+  const proto::TaskState state = task.state();
+  const bool is_picked = outcome.kind() == Outcome::KIND_PICKED;
+  std::optional<proto::TaskState> resolution =
+      take_unreported_attempt(task, outcome.key().attempt());
+  if (is_picked && precedes_restore(task, outcome.key().attempt())) {
+    const std::optional<proto::TaskState> restored_resolution = take_restored_attempts(task);
+    resolution = resolution == TASK_STATE_PICKED ? resolution : restored_resolution;
+  }
+  if (!is_picked || state == TASK_STATE_PICKED) {
+    // The report changes no state, but it can contradict the pick that the feed holds.
+    if (is_picked != (resolution == TASK_STATE_PICKED)) {
+      transaction.set_alarm(task, is_picked ? proto::ALARM_PICKED_TWICE : proto::ALARM_NOT_PICKED);
+    }
+    transaction.tasks.store_task(std::move(task), state);
+    return;
+  }
+  if (!is_open(state)) {
+    transaction.set_alarm(task, proto::ALARM_PICKED_AFTER_CLOSE);
+  } else if (state >= TASK_STATE_STARTED && task.has_robot_id()) {
+    transaction.set_alarm(task, proto::ALARM_PICKED_AFTER_RESTART);
+    add_unreported_attempt(task, TASK_STATE_STARTED);
+  }
+  if (transaction.is_version_1() || outcome.key().attempt() >= task.attempt()) {
+    task.set_attempt(outcome.key().attempt());
+  } else {
+    task.set_picked_attempt(outcome.key().attempt());
+  }
+  task.set_robot_id(robot_id.value);
+  transaction.append_pick(task, &outcome);
+  transaction.change_state(std::move(task), TASK_STATE_PICKED);
+}
+
+// The task was submitted after the restored backup. Its record stops a resubmission from running.
+void record_unknown_pick(TaskTransaction& transaction, RobotId robot_id, const Outcome& outcome) {
+  const proto::AttemptKey& key = outcome.key();
+  proto::Task task;
+  task.set_id(key.task_id());
+  task.set_state(TASK_STATE_PICKED);
+  task.set_attempt(key.attempt());
+  task.set_robot_id(robot_id.value);
+  task.set_submit_time_ms(transaction.command.time_ms());
+  task.set_lacks_content(!transaction.is_version_1());
+  transaction.set_alarm(task, proto::ALARM_UNKNOWN_TASK);
+  transaction.append_pick(task, &outcome);
+  transaction.tasks.store_task(std::move(task), std::nullopt);
+}
+
+// The doubt stops a resubmission of the task from running.
+void record_erased_doubt(TaskTransaction& transaction, std::optional<proto::Task> task,
+                         const std::string& task_id) {
+  if (!task) {
+    task.emplace().set_id(task_id);
+    task->set_lacks_content(true);
+    task->set_submit_time_ms(transaction.command.time_ms());
+    transaction.tasks.store_task(proto::Task(*task), std::nullopt);
+  }
+  doubt_restored_task(transaction, std::move(*task));
+}
+
+}  // namespace
+
+bool is_new_outcome(const TaskTable& tasks, std::uint32_t generation, RobotId robot_id,
+                    const Outcome& outcome) {
+  return classify_outcome(tasks.find_task(outcome.key().task_id()), generation, robot_id,
+                          outcome) != OutcomeTarget::kNone;
+}
+
+void record_outcome(TaskTransaction& transaction, RobotId robot_id, const Outcome& outcome) {
+  std::optional<proto::Task> task = transaction.tasks.find_task(outcome.key().task_id());
+  const OutcomeTarget target =
+      classify_outcome(task, transaction.history.get_generation(), robot_id, outcome);
+  if (transaction.is_version_1() && target >= OutcomeTarget::kErasedDoubt) {
+    return;
+  }
+  switch (target) {
+    case OutcomeTarget::kCurrentAttempt:
+      return record_current_outcome(transaction, std::move(*task), outcome);
+    case OutcomeTarget::kLateAttempt:
+      return record_late_outcome(transaction, std::move(*task), robot_id, outcome);
+    case OutcomeTarget::kUnknownTask:
+      return record_unknown_pick(transaction, robot_id, outcome);
+    case OutcomeTarget::kErasedDoubt:
+      return record_erased_doubt(transaction, std::move(task), outcome.key().task_id());
+    case OutcomeTarget::kErasedSecondPick:
+      transaction.set_alarm(*task, proto::ALARM_PICKED_TWICE);
+      return transaction.tasks.store_task(std::move(*task), TASK_STATE_PICKED);
+    case OutcomeTarget::kNone:
+      return;
+  }
+}
+
+}  // namespace fleetbrain

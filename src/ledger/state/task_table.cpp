@@ -1,0 +1,288 @@
+#include "ledger/state/task_table.h"
+
+#include <algorithm>
+
+#include "ledger/state/state_records.h"
+
+namespace fleetbrain {
+namespace {
+
+// Picked tasks need no index: they are nearly all of the closed ones.
+std::optional<KeyPrefix> get_index_prefix(proto::TaskState state) {
+  switch (state) {
+    case proto::TASK_STATE_FAILED:
+      return KeyPrefix::kFailedIndex;
+    case proto::TASK_STATE_CANCELLED:
+      return KeyPrefix::kCancelledIndex;
+    default:
+      return std::nullopt;
+  }
+}
+
+bool is_retry(const proto::Task& task) {
+  return task.state() == proto::TASK_STATE_QUEUED &&
+         task.failure_reason() != proto::FAILURE_REASON_NONE;
+}
+
+proto::Task parse_closed_task(std::string_view task_id, std::string_view value) {
+  auto task = parse_record<proto::Task>(value);
+  task.set_id(task_id.data(), task_id.size());
+  return task;
+}
+
+// Counts the tasks of one page, in order.
+class PageBudget {
+ public:
+  explicit PageBudget(std::size_t limit) : limit_(limit) {}
+
+  // Returns false if `task` does not fit the page. The first task always does.
+  bool add_task(const proto::Task& task) {
+    payload_bytes_ += task.payload().size();
+    return ++task_count_ == 1 ||
+           (task_count_ <= limit_ && payload_bytes_ <= TaskTable::kMaxPagePayloadBytes);
+  }
+
+ private:
+  std::size_t limit_;
+  std::size_t task_count_ = 0;
+  std::size_t payload_bytes_ = 0;
+};
+
+// Appends a page of closed tasks after `after_id` in the table or index `prefix`, and one more.
+void collect_closed_tasks(StateStore& store, KeyPrefix prefix, std::string_view after_id,
+                          std::size_t limit, std::vector<proto::Task>& tasks) {
+  PageBudget budget(limit);
+  const auto add_task = [&](std::string_view task_id, std::string_view value) {
+    return budget.add_task(tasks.emplace_back(parse_closed_task(task_id, value)));
+  };
+  std::vector<std::string> indexed_ids;
+  scan_prefix(store, make_key(prefix, after_id) + '\0',
+              [&](std::string_view key, std::string_view value) {
+                if (prefix == KeyPrefix::kClosedTask) {
+                  return add_task(key.substr(1), value);
+                }
+                indexed_ids.emplace_back(key.substr(1));
+                return indexed_ids.size() <= limit;
+              });
+  for (const std::string& task_id : indexed_ids) {
+    if (!add_task(task_id, store.get_value(make_key(KeyPrefix::kClosedTask, task_id)).value())) {
+      break;
+    }
+  }
+}
+
+}  // namespace
+
+proto::Task TaskTable::OpenTask::parse_task() const { return parse_record<proto::Task>(record); }
+
+TaskTable::IdKey::IdKey(std::string_view task_id) : id(task_id) {
+  for (std::size_t index = 0; index < sizeof(prefix); ++index) {
+    prefix = prefix << 8 | (index < id.size() ? static_cast<std::uint8_t>(id[index]) : 0);
+  }
+}
+
+TaskTable::TaskTable(StateStore& store) : store_(store) {
+  scan_prefix(
+      store_, make_key(KeyPrefix::kOpenTask), [this](std::string_view key, std::string_view value) {
+        const std::uint64_t slot = get_key_number(key);
+        while (slot_count_ < slot) {
+          free_slots_.push(slot_count_++);
+        }
+        insert_open_task(parse_record<proto::Task>(value), std::string(value), slot_count_++);
+        return true;
+      });
+}
+
+std::optional<proto::Task> TaskTable::find_open_task(std::string_view task_id) const {
+  const IdKey key(task_id);
+  for (const auto& tasks : open_tasks_) {
+    if (const auto entry = tasks.find(key); entry != tasks.end()) {
+      return entry->open_task->parse_task();
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<proto::Task> TaskTable::find_task(std::string_view task_id) const {
+  if (std::optional<proto::Task> task = find_open_task(task_id)) {
+    return task;
+  }
+  const auto value = store_.get_value(make_key(KeyPrefix::kClosedTask, task_id));
+  return value ? std::optional(parse_closed_task(task_id, *value)) : std::nullopt;
+}
+
+const proto::Task* TaskTable::find_robot_task(RobotId robot_id) const {
+  const auto entry = robot_tasks_.find(robot_id);
+  return entry != robot_tasks_.end() ? &entry->second : nullptr;
+}
+
+std::optional<proto::Task> TaskTable::find_next_task(const proto::RobotOperation& claim) const {
+  static const Queue empty_queue;
+  const Queue& shared_queue = claim.excludes_shared_queue() ? empty_queue : shared_queue_;
+  const auto pinned = pinned_queues_.find(RobotId{claim.robot_id()});
+  const bool is_pinned_first =
+      pinned != pinned_queues_.end() &&
+      (shared_queue.empty() || pinned->second.begin()->first < shared_queue.begin()->first);
+  const Queue& queue = is_pinned_first ? pinned->second : shared_queue;
+  if (std::optional<proto::Task> retry = find_open_task(claim.retry_task_id());
+      retry && is_retry(*retry) &&
+      (queue.empty() || get_queue_key(*retry) < queue.begin()->first)) {
+    return retry;
+  }
+  return queue.empty() ? std::nullopt : std::optional(queue.begin()->second->parse_task());
+}
+
+proto::TaskPage TaskTable::list_tasks(const proto::ListTasksRequest& request) const {
+  const std::size_t limit = std::clamp(request.limit(), 1U, kMaxPageSize);
+  const std::string& after_id = request.after_id();
+  // Each source adds one candidate beyond its page, which shows whether another page exists.
+  std::vector<proto::Task> tasks;
+  if (request.has_alarm()) {
+    collect_closed_tasks(store_, KeyPrefix::kAlarmIndex, after_id, limit, tasks);
+  } else if (!request.has_state()) {
+    collect_closed_tasks(store_, KeyPrefix::kClosedTask, after_id, limit, tasks);
+    for (std::size_t state = 0; state < open_tasks_.size(); ++state) {
+      collect_open_tasks(static_cast<proto::TaskState>(state), after_id, limit, tasks);
+    }
+    std::ranges::sort(tasks, {}, &proto::Task::id);
+  } else if (is_open(request.state())) {
+    collect_open_tasks(request.state(), after_id, limit, tasks);
+  } else {
+    collect_closed_tasks(store_, get_index_prefix(request.state()).value_or(KeyPrefix::kClosedTask),
+                         after_id, limit, tasks);
+  }
+  proto::TaskPage page;
+  PageBudget budget(limit);
+  const auto page_end = std::ranges::find_if_not(
+      tasks, [&](const proto::Task& task) { return budget.add_task(task); });
+  if (page_end != tasks.end()) {
+    tasks.erase(page_end, tasks.end());
+    page.set_next_id(tasks.back().id());
+  }
+  for (proto::Task& task : tasks) {
+    if (!request.has_state() || task.state() == request.state()) {
+      *page.add_tasks() = std::move(task);
+    }
+  }
+  return page;
+}
+
+std::vector<std::string> TaskTable::get_open_task_ids() const {
+  std::vector<std::string> task_ids;
+  for (const auto& tasks : open_tasks_) {
+    for (const auto& entry : tasks) {
+      task_ids.emplace_back(entry.get_id());
+    }
+  }
+  return task_ids;
+}
+
+std::size_t TaskTable::get_pinned_queue_size(RobotId robot_id) const {
+  const auto queue = pinned_queues_.find(robot_id);
+  return queue != pinned_queues_.end() ? queue->second.size() : 0;
+}
+
+void TaskTable::store_task(proto::Task&& task, std::optional<proto::TaskState> previous_state) {
+  std::optional<std::uint64_t> slot;
+  if (previous_state && is_open(*previous_state)) {
+    slot = remove_open_task(*previous_state, task.id());
+  } else if (previous_state) {
+    CHECK(!is_open(task.state()));
+    if (const auto prefix = get_index_prefix(*previous_state)) {
+      store_.erase_value(make_key(*prefix, task.id()));
+    }
+  }
+  if (is_open(task.state())) {
+    slot = slot ? *slot : allocate_slot();
+    std::string record = task.SerializeAsString();
+    store_.put_value(make_key(KeyPrefix::kOpenTask, *slot), record);
+    insert_open_task(task, std::move(record), *slot);
+    return;
+  }
+  if (slot) {
+    store_.erase_value(make_key(KeyPrefix::kOpenTask, *slot));
+    free_slots_.push(*slot);
+  }
+  write_closed_task(std::move(task));
+}
+
+std::uint64_t TaskTable::allocate_slot() {
+  if (free_slots_.empty()) {
+    return slot_count_++;
+  }
+  const std::uint64_t slot = free_slots_.top();
+  free_slots_.pop();
+  return slot;
+}
+
+void TaskTable::insert_open_task(const proto::Task& task, std::string record, std::uint64_t slot) {
+  // Any occurrence of the id's bytes will do.
+  const auto id_offset = static_cast<std::uint32_t>(record.find(task.id()));
+  auto entry = std::make_unique<OpenTask>(
+      OpenTask{std::move(record), slot, id_offset, static_cast<std::uint32_t>(task.id().size())});
+  const OpenTask* open_task = entry.get();
+  CHECK(open_tasks_.at(task.state()).insert({IdKey(task.id()).prefix, std::move(entry)}).second);
+  payload_bytes_ += task.payload().size();
+  if (is_retry(task)) {
+    retry_sequences_[open_task] = next_retry_sequence_;
+    retry_queue_[next_retry_sequence_++] = task.id();
+  } else if (task.state() == proto::TASK_STATE_QUEUED) {
+    Queue& queue = task.has_pinned_robot_id() ? pinned_queues_[RobotId{task.pinned_robot_id()}]
+                                              : shared_queue_;
+    // Most tasks go to the end.
+    queue.emplace_hint(queue.end(), get_queue_key(task), open_task);
+  } else if (task.state() != proto::TASK_STATE_IN_DOUBT) {
+    CHECK(robot_tasks_.emplace(RobotId{task.robot_id()}, task).second);
+  }
+}
+
+std::uint64_t TaskTable::remove_open_task(proto::TaskState state, std::string_view task_id) {
+  const auto entry = open_tasks_[state].find(IdKey(task_id));
+  CHECK(entry != open_tasks_[state].end());
+  const proto::Task task = entry->open_task->parse_task();
+  const QueueKey key = get_queue_key(task);
+  if (is_retry(task)) {
+    retry_queue_.erase(retry_sequences_.extract(entry->open_task.get()).mapped());
+  } else if (state == proto::TASK_STATE_QUEUED && task.has_pinned_robot_id()) {
+    const auto queue = pinned_queues_.find(RobotId{task.pinned_robot_id()});
+    queue->second.erase(key);
+    if (queue->second.empty()) {
+      pinned_queues_.erase(queue);
+    }
+  } else if (state == proto::TASK_STATE_QUEUED) {
+    shared_queue_.erase(key);
+  } else if (state != proto::TASK_STATE_IN_DOUBT) {
+    robot_tasks_.erase(RobotId{task.robot_id()});
+  }
+  payload_bytes_ -= task.payload().size();
+  const std::uint64_t slot = entry->open_task->slot;
+  open_tasks_[state].erase(entry);
+  return slot;
+}
+
+void TaskTable::write_closed_task(proto::Task task) {
+  if (const auto prefix = get_index_prefix(task.state())) {
+    store_.put_value(make_key(*prefix, task.id()), {});
+  }
+  if (task.alarm() != proto::ALARM_NONE) {
+    store_.put_value(make_key(KeyPrefix::kAlarmIndex, task.id()), {});
+  }
+  const std::string key = make_key(KeyPrefix::kClosedTask, task.id());
+  task.clear_id();
+  task.clear_boot_count();
+  task.clear_queue_order();
+  store_.put_value(key, task.SerializeAsString());
+}
+
+void TaskTable::collect_open_tasks(proto::TaskState state, std::string_view after_id,
+                                   std::size_t limit, std::vector<proto::Task>& tasks) const {
+  const auto& open_tasks = open_tasks_.at(state);
+  auto entry = open_tasks.upper_bound(IdKey(after_id));
+  PageBudget budget(limit);
+  while (entry != open_tasks.end() &&
+         budget.add_task(tasks.emplace_back(entry->open_task->parse_task()))) {
+    ++entry;
+  }
+}
+
+}  // namespace fleetbrain

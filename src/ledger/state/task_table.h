@@ -1,0 +1,129 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <array>
+#include <cstdint>
+#include <map>
+#include <memory>
+#include <optional>
+#include <queue>
+#include <string>
+#include <string_view>
+#include <unordered_map>
+#include <vector>
+
+#include "fleetbrain/identifiers.h"
+#include "ledger/state/site_host.h"
+#include "proto/site_state.pb.h"
+
+namespace fleetbrain {
+
+inline constexpr std::size_t kMaxTaskIdBytes = 128;
+
+constexpr bool is_open(proto::TaskState state) { return state <= proto::TASK_STATE_IN_DOUBT; }
+
+// Stores and indexes a site's tasks; the task_* files decide their transitions. Open tasks are
+// also in memory. A returned pointer is valid until the next write.
+class TaskTable {
+ public:
+  static constexpr std::uint32_t kMaxPageSize = 1000;
+  // A page ends before the task whose payload would exceed this total.
+  static constexpr std::size_t kMaxPagePayloadBytes = 512 << 10;
+
+  // Negated priority, and queue_order.
+  using QueueKey = std::pair<std::int32_t, std::uint64_t>;
+  // Task ids by a number that is local to this object, and increases with each insertion.
+  using RetryQueue = std::map<std::uint64_t, std::string>;
+
+  static QueueKey get_queue_key(const proto::Task& task) {
+    return {-task.priority(), task.queue_order()};
+  }
+
+  // Loads the open tasks.
+  explicit TaskTable(StateStore& store);
+
+  [[nodiscard]] std::optional<proto::Task> find_task(std::string_view task_id) const;
+  [[nodiscard]] std::optional<proto::Task> find_open_task(std::string_view task_id) const;
+  // The task that is assigned to the robot, or started by it and not in doubt.
+  [[nodiscard]] const proto::Task* find_robot_task(RobotId robot_id) const;
+  // The queued task that the robot should run next: by priority, then by submission order. Of the
+  // retry queue, only claim.retry_task_id() is considered.
+  [[nodiscard]] std::optional<proto::Task> find_next_task(const proto::RobotOperation& claim) const;
+  // The queued tasks that have a failure_reason. They are in neither the shared nor a pinned queue.
+  [[nodiscard]] const RetryQueue& get_retry_queue() const { return retry_queue_; }
+  [[nodiscard]] proto::TaskPage list_tasks(const proto::ListTasksRequest& request) const;
+  [[nodiscard]] std::vector<std::string> get_open_task_ids() const;
+
+  // Requires is_open(state).
+  [[nodiscard]] std::size_t get_task_count(proto::TaskState state) const {
+    return open_tasks_[state].size();
+  }
+  [[nodiscard]] std::size_t get_shared_queue_size() const { return shared_queue_.size(); }
+  [[nodiscard]] std::size_t get_pinned_queue_size(RobotId robot_id) const;
+  // Of all open tasks.
+  [[nodiscard]] std::size_t get_payload_bytes() const { return payload_bytes_; }
+
+  // `previous_state` is std::nullopt for a new task. A closed task never reopens.
+  void store_task(proto::Task&& task, std::optional<proto::TaskState> previous_state);
+
+ private:
+  // Serialized, because a parsed task takes five allocations and over twice the memory.
+  struct OpenTask {
+    [[nodiscard]] std::string_view get_id() const { return {&record[id_offset], id_size}; }
+    [[nodiscard]] proto::Task parse_task() const;
+
+    std::string record;
+    std::uint64_t slot = 0;
+    std::uint32_t id_offset = 0;  // In `record`.
+    std::uint32_t id_size = 0;
+  };
+  // Orders as the id does. Most comparisons end at `prefix`, without a cache miss on the id.
+  struct IdKey {
+    explicit IdKey(std::string_view task_id);
+    [[nodiscard]] std::string_view get_id() const { return id; }
+
+    std::uint64_t prefix = 0;  // The first 8 bytes, big-endian.
+    std::string_view id;
+  };
+  // 16 bytes, so that a B-tree node holds 15 entries and a lookup visits few nodes.
+  struct IdEntry {
+    [[nodiscard]] std::string_view get_id() const { return open_task->get_id(); }
+
+    std::uint64_t prefix = 0;  // As in IdKey.
+    std::unique_ptr<OpenTask> open_task;
+  };
+  struct IdLess {
+    using is_transparent = void;  // NOLINT(readability-identifier-naming)
+    bool operator()(const auto& left, const auto& right) const {
+      return left.prefix != right.prefix ? left.prefix < right.prefix
+                                         : left.get_id() < right.get_id();
+    }
+  };
+  using IdIndex = absl::btree_set<IdEntry, IdLess>;
+  using Queue = absl::btree_map<QueueKey, const OpenTask*>;
+
+  std::uint64_t allocate_slot();
+  void insert_open_task(const proto::Task& task, std::string record, std::uint64_t slot);
+  // Returns the task's slot.
+  std::uint64_t remove_open_task(proto::TaskState state, std::string_view task_id);
+  void write_closed_task(proto::Task task);
+  void collect_open_tasks(proto::TaskState state, std::string_view after_id, std::size_t limit,
+                          std::vector<proto::Task>& tasks) const;
+
+  StateStore& store_;
+  std::array<IdIndex, proto::TASK_STATE_IN_DOUBT + 1> open_tasks_;
+  Queue shared_queue_;
+  std::unordered_map<RobotId, Queue> pinned_queues_;
+  RetryQueue retry_queue_;
+  std::unordered_map<const OpenTask*, std::uint64_t> retry_sequences_;  // Keys of retry_queue_.
+  std::uint64_t next_retry_sequence_ = 0;
+  std::unordered_map<RobotId, proto::Task> robot_tasks_;
+  // The lowest free slot is used first, so a restarted replica chooses like the others.
+  std::priority_queue<std::uint64_t, std::vector<std::uint64_t>, std::greater<>> free_slots_;
+  std::uint64_t slot_count_ = 0;
+  std::size_t payload_bytes_ = 0;
+};
+
+}  // namespace fleetbrain

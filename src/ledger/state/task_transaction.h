@@ -1,0 +1,31 @@
+#pragma once
+
+#include "ledger/state/ledger_version.h"
+#include "ledger/state/robot_registry.h"
+#include "ledger/state/site_history.h"
+#include "ledger/state/task_table.h"
+
+namespace fleetbrain {
+
+// The state that the task transitions of one command read and write. Each transition checks its own
+// precondition, and changes nothing if that fails or if it is repeated.
+struct TaskTransaction {
+  // Every replica of a site, of any release, must store the same bytes for a version 1 command.
+  [[nodiscard]] bool is_version_1() const { return command.format_version() < kLedgerVersion2; }
+
+  // Stores `task` in `state`, and clears the fields that `state` does not use.
+  void change_state(proto::Task task, proto::TaskState state) const;
+  // Gives `task` the next attempt number of the ledger's generation.
+  void advance_attempt(proto::Task& task) const;
+  // Appends the pick by task.robot_id() to the feed. `report` is nullptr for an operator's
+  // resolution.
+  void append_pick(proto::Task& task, const proto::Outcome* report) const;
+  void set_alarm(proto::Task& task, proto::Alarm alarm) const;
+
+  TaskTable& tasks;
+  SiteHistory& history;
+  RobotRegistry& robots;
+  const proto::Command& command;
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "ledger/numbering/generation.h"
+#include "ledger/state/task_transaction.h"
+
+// The attempts of a task that an operator or a restore has closed before their robots' reports.
+namespace fleetbrain {
+
+constexpr std::uint64_t get_attempt_generation(std::uint64_t attempt) {
+  return kAttemptSeries.get_generation(attempt);
+}
+
+inline auto find_unreported_attempt(const proto::Task& task, std::uint64_t attempt) {
+  return std::ranges::find(task.unreported_attempts(), attempt, &proto::UnreportedAttempt::attempt);
+}
+
+// Whether `attempt` can be one that a restore has erased from the task's record.
+bool precedes_restore(const proto::Task& task, std::uint64_t attempt);
+
+// Adds an entry for the task's newest attempt.
+void add_unreported_attempt(proto::Task& task, proto::TaskState resolution);
+// Removes the entry of `attempt`, if any, and returns its resolution.
+std::optional<proto::TaskState> take_unreported_attempt(proto::Task& task, std::uint64_t attempt);
+// Removes the entries that restores have left. Returns the resolution of the last.
+std::optional<proto::TaskState> take_restored_attempts(proto::Task& task);
+
+// Puts an open task in doubt, under a new attempt that stands for those that a restore has erased.
+void doubt_restored_task(TaskTransaction& transaction, proto::Task task);
+
+}  // namespace fleetbrain

@@ -1,0 +1,229 @@
+#include "policy/openpi/action_resampler.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "motion/joint_limits.h"
+#include "policy/openpi/reference_tracker.h"
+#include "protocol/conversion.h"
+#include "support/common/check.h"
+
+namespace fleetbrain {
+namespace {
+
+// The robot's limiter lengthens the stop if the joints need more time.
+constexpr Duration kStoppingTime = 200ms;
+// Short enough to resolve a gripper's stroke, which takes about 100 ms to reach its speed.
+constexpr Duration kWaypointStep = 25ms;
+// A difference between command and measurement counts as servo lag up to this much travel time, and
+// beyond it as steady error.
+constexpr double kMaxServoLagSeconds = 0.1;
+// A velocity action above this multiple of the joint's limit is refused.
+constexpr double kMaxVelocityRatio = 10;
+
+std::span<const float> get_last_waypoint(const std::vector<float>& values,
+                                         std::size_t joint_count) {
+  return std::span(values).last(joint_count);
+}
+
+// Returns one action in the joint's units.
+double convert_action(const OpenpiJoint& mapping, const JointSpecification& joint, double value) {
+  const double scale = mapping.action_scale.value_or(mapping.scale);
+  if (mapping.threshold) {
+    return (value > *mapping.threshold) == (scale > 0) ? joint.max_position : joint.min_position;
+  }
+  const double offset = mapping.action_kind == ActionKind::kPosition ? mapping.offset : 0;
+  return (std::clamp(value, mapping.action_min, mapping.action_max) - offset) / scale;
+}
+
+// The tracker would turn an action in other units into a valid motion at full speed.
+Result<> validate_action(ActionKind kind, const JointSpecification& joint, double value,
+                         double position, Duration time) {
+  if (kind != ActionKind::kVelocity) {
+    return validate_planned_position(joint, value + (kind == ActionKind::kDelta ? position : 0),
+                                     position, time);
+  }
+  if (std::abs(value) > kMaxVelocityRatio * joint.max_velocity) {
+    return Error{fmt::format(
+        "joint \"{}\" has velocity={:g}, far above max_velocity={:g}; check action_scale",
+        joint.name, value, joint.max_velocity)};
+  }
+  return {};
+}
+
+// Converts `actions` to the joints' units. If a row exceeds an arm joint's velocity limit, all its
+// arm velocities are scaled alike, which keeps the direction.
+Result<ActionMatrix> convert_actions(const OpenpiSettings& settings, const PolicyInput& input,
+                                     ActionMatrix actions) {
+  const auto is_arm_velocity = [&](const OpenpiJoint& mapping) {
+    return mapping.action_kind == ActionKind::kVelocity &&
+           settings.joints[mapping.joint_index].type != JointType::kGripper;
+  };
+  for (std::size_t row = 0; row < actions.row_count; ++row) {
+    const auto values = std::span(actions.values).subspan(row * actions.column_count);
+    double speed_ratio = 1;
+    for (std::size_t column = 0; column < settings.action_joints.size(); ++column) {
+      const OpenpiJoint& mapping = settings.action_joints[column];
+      const JointSpecification& joint = settings.joints[mapping.joint_index];
+      if (!std::isfinite(values[column])) {
+        return Error{fmt::format("actions[{}, {}]={} for joint \"{}\", expected a finite value",
+                                 row, column, values[column], joint.name)};
+      }
+      const double value = values[column] = convert_action(mapping, joint, values[column]);
+      RETURN_IF_ERROR(validate_action(mapping.action_kind, joint, value,
+                                      input.joint_positions[mapping.joint_index],
+                                      settings.action_step * static_cast<std::int64_t>(row + 1)));
+      if (is_arm_velocity(mapping)) {
+        speed_ratio = std::max(speed_ratio, std::abs(value) / joint.max_velocity);
+      }
+    }
+    for (std::size_t column = 0; column < settings.action_joints.size(); ++column) {
+      values[column] /= is_arm_velocity(settings.action_joints[column]) ? speed_ratio : 1;
+    }
+  }
+  return actions;
+}
+
+// Element i is the planned position i action steps after the observation.
+std::vector<double> compute_positions(const OpenpiSettings& settings, const PolicyInput& input,
+                                      const ActionMatrix& actions, std::size_t column) {
+  const OpenpiJoint& mapping = settings.action_joints[column];
+  std::vector<double> positions{input.joint_positions[mapping.joint_index]};
+  for (std::size_t row = 0; row < actions.row_count; ++row) {
+    const double value = actions.values[row * actions.column_count + column];
+    switch (mapping.action_kind) {
+      case ActionKind::kPosition:
+        positions.push_back(value);
+        break;
+      case ActionKind::kDelta:
+        positions.push_back(positions.front() + value);
+        break;
+      case ActionKind::kVelocity:
+        positions.push_back(positions.back() + value * to_seconds(settings.action_step));
+        break;
+    }
+  }
+  return positions;
+}
+
+// Interpolates linearly. The velocity is the mean over the action step around `time`.
+JointWaypoint sample_positions(std::span<const double> positions, Duration action_step,
+                               Duration time) {
+  const auto interpolate_row = [&](double row) {
+    const auto index = std::min(static_cast<std::size_t>(std::max(row, 0.0)), positions.size() - 2);
+    return std::lerp(positions[index], positions[index + 1], row - static_cast<double>(index));
+  };
+  const double row = to_seconds(time) / to_seconds(action_step);
+  return {interpolate_row(row),
+          (interpolate_row(row + 0.5) - interpolate_row(row - 0.5)) / to_seconds(action_step)};
+}
+
+// The command leads the measurement by `lag` of travel, plus `steady_error`.
+struct ServoError {
+  Duration lag{};
+  double steady_error = 0;
+};
+
+// Depending on its training data, a model plans commands or measured positions. The second kind
+// needs the servo's error added, or each chunk would move the command back to the measurement.
+// Returns the part of that error with which the plan starts nearest to the committed motion.
+ServoError estimate_servo_error(const PolicyInput& input, std::size_t joint_index,
+                                std::span<const double> positions, Duration action_step) {
+  const double error = input.committed_motion.positions[joint_index] - positions.front();
+  const double velocity = input.joint_velocities[joint_index];
+  const double lag_s = velocity == 0 ? 0 : std::clamp(error / velocity, 0.0, kMaxServoLagSeconds);
+  const double steady_error = error - lag_s * velocity;
+  const double planned = sample_positions(positions, action_step, input.delay).position;
+  const double lead =
+      steady_error - planned +
+      sample_positions(positions, action_step, input.delay + from_seconds(lag_s)).position;
+  const double committed = get_last_waypoint(input.committed_motion.positions,
+                                             input.joint_positions.size())[joint_index];
+  const double fraction = lead == 0 ? 0 : std::clamp((committed - planned) / lead, 0.0, 1.0);
+  return {from_seconds(fraction * lag_s), fraction * steady_error};
+}
+
+// Fills in `reference`, which has its step and its number of waypoints.
+void compute_reference(const OpenpiSettings& settings, const PolicyInput& input,
+                       const ActionMatrix& actions, std::size_t column, JointReference& reference) {
+  const OpenpiJoint& mapping = settings.action_joints[column];
+  const std::vector<double> positions = compute_positions(settings, input, actions, column);
+  // A gripper's position error is its force, and its width does not depend on its observed width.
+  const bool is_width = settings.joints[mapping.joint_index].type == JointType::kGripper &&
+                        mapping.action_kind == ActionKind::kPosition;
+  const ServoError servo =
+      is_width ? ServoError{}
+               : estimate_servo_error(input, mapping.joint_index, positions, settings.action_step);
+  Duration time = input.delay + servo.lag;
+  for (JointWaypoint& waypoint : reference.waypoints) {
+    waypoint = sample_positions(positions, settings.action_step, time);
+    waypoint.position += servo.steady_error;
+    time += reference.step;
+  }
+  // A model sees a correction one delay late and then repeats it, so a faster correction
+  // oscillates.
+  reference.correction_time = reference.step + (is_width ? 0ns : 2 * input.delay);
+  for (std::size_t row = 1; row < positions.size(); ++row) {
+    reference.max_speed =
+        std::max(reference.max_speed,
+                 std::abs(positions[row] - positions[row - 1]) / to_seconds(settings.action_step));
+  }
+}
+
+}  // namespace
+
+Result<Trajectory> resample_actions(const OpenpiSettings& settings, const PolicyInput& input,
+                                    const ActionMatrix& model_actions) {
+  const Result<ActionMatrix> actions = convert_actions(settings, input, model_actions);
+  RETURN_IF_ERROR(actions);
+  const Duration action_span = settings.action_step * static_cast<std::int64_t>(actions->row_count);
+  const Duration span = std::min(action_span, input.horizon) - input.delay;
+  if (span < settings.action_step) {
+    return Error{fmt::format("{} actions do not reach one step beyond the delay of {} ms",
+                             actions->row_count, input.delay / 1ms)};
+  }
+  // The step is stretched so that the last waypoint is at the end of the span.
+  const auto step_count = std::clamp<std::int64_t>(span / kWaypointStep, 1, kMaxWaypointCount - 1);
+  const auto waypoint_count = static_cast<std::size_t>(step_count + 1);
+  const std::size_t joint_count = settings.joints.size();
+  const std::vector<float> zeros(waypoint_count * joint_count);
+  Trajectory chunk{joint_count, span / step_count, zeros, zeros};
+
+  std::vector<JointReference> references(joint_count,
+                                         {chunk.step, std::vector<JointWaypoint>(waypoint_count)});
+  for (std::size_t column = 0; column < settings.action_joints.size(); ++column) {
+    compute_reference(settings, input, *actions, column,
+                      references[settings.action_joints[column].joint_index]);
+  }
+  const auto start_positions = get_last_waypoint(input.committed_motion.positions, joint_count);
+  const auto start_velocities = get_last_waypoint(input.committed_motion.velocities, joint_count);
+  for (std::size_t joint = 0; joint < joint_count; ++joint) {
+    const std::vector<JointWaypoint> motion =
+        track_reference(settings.joints[joint], {start_positions[joint], start_velocities[joint]},
+                        references[joint]);
+    for (std::size_t index = 0; index < waypoint_count; ++index) {
+      chunk.positions[index * joint_count + joint] = static_cast<float>(motion[index].position);
+      chunk.velocities[index * joint_count + joint] = static_cast<float>(motion[index].velocity);
+    }
+  }
+  return chunk;
+}
+
+void plan_hold(const PolicyInput& input, Trajectory& chunk) {
+  const std::size_t joint_count = input.joint_positions.size();
+  const auto positions = get_last_waypoint(input.committed_motion.positions, joint_count);
+  const auto velocities = get_last_waypoint(input.committed_motion.velocities, joint_count);
+  chunk = {joint_count,
+           kStoppingTime,
+           {positions.begin(), positions.end()},
+           {velocities.begin(), velocities.end()}};
+  for (std::size_t joint = 0; joint < joint_count; ++joint) {
+    chunk.positions.push_back(
+        static_cast<float>(positions[joint] + velocities[joint] * to_seconds(kStoppingTime) / 2));
+    chunk.velocities.push_back(0);
+  }
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,151 @@
+#include "policy/openpi/openpi_policy.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "config/secrets.h"
+#include "policy/openpi/action_resampler.h"
+#include "protocol/numpy_types.h"
+#include "support/common/check.h"
+
+namespace fleetbrain {
+namespace {
+
+// The server pings every 20 s, and closes the connection if no pong follows within 20 s. Pings are
+// answered only during a call, so an idle connection is replaced. That also finds a dead server.
+constexpr Duration kMaxIdleTime = 2s;
+// The end of a traceback names the exception.
+constexpr std::size_t kMaxTracebackBytes = 1000;
+
+PolicyInput make_blank_input(const OpenpiSettings& settings, std::size_t joint_count) {
+  PolicyInput input{.joint_positions = std::vector<float>(joint_count)};
+  for (const OpenpiInput& mapping : settings.inputs) {
+    if (mapping.joints.empty()) {
+      Tensor& tensor = input.tensors.emplace_back(mapping.tensor);
+      tensor.data.resize(std::accumulate(tensor.shape.begin(), tensor.shape.end(),
+                                         get_numpy_type(tensor.element_type).element_bytes,
+                                         std::multiplies<>()));
+    }
+  }
+  return input;
+}
+
+// The header that openpi's own client sends. Empty if `api_key_path` is empty.
+Result<std::string> read_authorization(const std::filesystem::path& api_key_path) {
+  if (api_key_path.empty()) {
+    return std::string();
+  }
+  const Result<std::string> key = read_secret_file(api_key_path);
+  RETURN_IF_ERROR(key);
+  if (key->empty() || std::ranges::any_of(*key, [](unsigned char byte) { return byte < ' '; })) {
+    return Error{api_key_path.string() + ": expected an API key on one line"};
+  }
+  return "Api-Key " + *key;
+}
+
+}  // namespace
+
+OpenpiPolicy::OpenpiPolicy(OpenpiSettings settings, OpenpiServer server, std::size_t joint_count)
+    : settings_(std::move(settings)), server_(std::move(server)), joint_count_(joint_count) {}
+
+// The server speaks first, with metadata that holds nothing that the adapter needs.
+Result<> OpenpiPolicy::connect_server(BrainTime deadline) {
+  const Result<std::string> authorization = read_authorization(settings_.api_key_path);
+  RETURN_IF_ERROR(authorization);
+  RETURN_IF_ERROR(client_.open_connection(server_, *authorization, settings_.ca_path, deadline));
+  RETURN_IF_ERROR(client_.receive_message(deadline));
+  last_reply_time_ = read_brain_clock();
+  return {};
+}
+
+Result<ActionMatrix> OpenpiPolicy::request_actions(BrainTime deadline) {
+  has_reply_ = false;
+  RETURN_IF_ERROR(client_.send_message(request_, deadline));
+  const Result<WebsocketClient::Message> reply = client_.receive_message(deadline);
+  RETURN_IF_ERROR(reply);
+  has_reply_ = true;
+  if (reply->is_text) {
+    last_reply_time_.reset();  // The server closes the connection after a traceback.
+    const std::size_t size = std::min(reply->bytes.size(), kMaxTracebackBytes);
+    return Error{"the server failed: " +
+                 std::string(reply->bytes.substr(reply->bytes.size() - size))};
+  }
+  last_reply_time_ = read_brain_clock();
+  Result<ActionMatrix> actions = decode_openpi_actions(reply->bytes);
+  if (actions && actions->column_count < settings_.action_joints.size()) {
+    return Error{"\"actions\" has " + std::to_string(actions->column_count) +
+                 " columns, expected at least " + std::to_string(settings_.action_joints.size())};
+  }
+  return actions;
+}
+
+Result<> OpenpiPolicy::finish_call(const Result<>& result) {
+  if (result) {
+    return {};
+  }
+  client_.close_connection();
+  last_reply_time_.reset();
+  return Error{"openpi server " + server_.url + ": " + result.error().message};
+}
+
+Result<> OpenpiPolicy::warm_up() { return finish_call(run_warm_up()); }
+
+// The first call may compile the model. The second shows that the server is up to speed.
+Result<> OpenpiPolicy::run_warm_up() {
+  RETURN_IF_ERROR(connect_server(read_brain_clock() + settings_.request_timeout));
+  RETURN_IF_ERROR(run_blank_input(settings_.warm_up_timeout));
+  return run_blank_input(settings_.request_timeout);
+}
+
+Result<> OpenpiPolicy::refresh_connection() {
+  const BrainTime now = read_brain_clock();
+  const bool is_usable = last_reply_time_ && now - *last_reply_time_ <= kMaxIdleTime;
+  return is_usable ? Result<>() : connect_server(now + settings_.request_timeout);
+}
+
+Result<> OpenpiPolicy::run_blank_input(Duration timeout) {
+  RETURN_IF_ERROR(refresh_connection());
+  RETURN_IF_ERROR(
+      encode_openpi_observation(settings_, make_blank_input(settings_, joint_count_), request_));
+  RETURN_IF_ERROR(request_actions(read_brain_clock() + timeout));
+  return {};
+}
+
+Result<> OpenpiPolicy::compute_chunks(std::span<const PolicyInput> inputs,
+                                      std::span<Trajectory> chunks) {
+  faults_.clear();
+  for (std::size_t index = 0; index < inputs.size(); ++index) {
+    RETURN_IF_ERROR(finish_call(compute_chunk(index, inputs[index], chunks[index])));
+  }
+  return inputs.empty() ? finish_call(run_blank_input(settings_.request_timeout)) : Result<>();
+}
+
+Result<> OpenpiPolicy::compute_chunk(std::size_t input_index, const PolicyInput& input,
+                                     Trajectory& chunk) {
+  chunk = {};
+  if (const Result<> result = encode_openpi_observation(settings_, input, request_); !result) {
+    faults_.push_back({input_index, /*has_raised=*/false, result.error().message});
+    return {};
+  }
+  const BrainTime deadline = read_brain_clock() + settings_.request_timeout;
+  RETURN_IF_ERROR(refresh_connection());
+  const Result<ActionMatrix> actions = request_actions(deadline);
+  if (!actions && has_reply_) {
+    // The input is at fault unless the server fails on a blank input too.
+    faults_.push_back({input_index, /*has_raised=*/true, actions.error().message});
+    return run_blank_input(settings_.request_timeout);
+  }
+  RETURN_IF_ERROR(actions);
+  if (!input.task) {
+    plan_hold(input, chunk);
+    return {};
+  }
+  if (Result<Trajectory> plan = resample_actions(settings_, input, *actions)) {
+    chunk = *std::move(plan);
+  } else {
+    faults_.push_back({input_index, /*has_raised=*/false, plan.error().message});
+  }
+  return {};
+}
+
+}  // namespace fleetbrain

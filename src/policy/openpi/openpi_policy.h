@@ -1,0 +1,47 @@
+#pragma once
+
+#include <string>
+
+#include "policy/openpi/openpi_codec.h"
+#include "policy/openpi/websocket_client.h"
+
+namespace fleetbrain {
+
+// The policy of one openpi websocket server. The protocol matches replies to requests by order, so
+// one request is in flight at a time, and any failure closes the connection.
+class OpenpiPolicy final : public Policy {
+ public:
+  OpenpiPolicy(OpenpiSettings settings, OpenpiServer server, std::size_t joint_count);
+
+  Result<> warm_up() override;
+  // A robot without a task gets a chunk that holds its position, because a model always acts on
+  // its prompt. The server is still called, so that its measured cost and health stay valid.
+  Result<> compute_chunks(std::span<const PolicyInput> inputs,
+                          std::span<Trajectory> chunks) override;
+  [[nodiscard]] std::span<const InputFault> get_input_faults() const override { return faults_; }
+  Result<> check_health() override { return finish_call(refresh_connection()); }
+  void cancel_calls() override { client_.cancel_calls(); }
+
+ private:
+  Result<> connect_server(BrainTime deadline);
+  // Replaces a connection that is closed or idle.
+  Result<> refresh_connection();
+  Result<> run_blank_input(Duration timeout);
+  // Sends request_.
+  Result<ActionMatrix> request_actions(BrainTime deadline);
+  Result<> run_warm_up();
+  Result<> compute_chunk(std::size_t input_index, const PolicyInput& input, Trajectory& chunk);
+  // Passes a success through. After an Error it closes the connection and adds the server's URL.
+  Result<> finish_call(const Result<>& result);
+
+  OpenpiSettings settings_;
+  OpenpiServer server_;
+  std::size_t joint_count_;
+  std::vector<InputFault> faults_;
+  WebsocketClient client_;
+  std::optional<BrainTime> last_reply_time_;  // Absent without a connection.
+  bool has_reply_ = false;  // The server has answered the newest request, if only with an error.
+  std::string request_;
+};
+
+}  // namespace fleetbrain

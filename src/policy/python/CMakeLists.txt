@@ -1,0 +1,2 @@
+fleetbrain_add_library(python_policy fleetbrain::motion)
+target_link_libraries(fleetbrain_python_policy PRIVATE nlohmann_json::nlohmann_json)

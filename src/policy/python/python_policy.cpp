@@ -1,0 +1,88 @@
+#include "policy/python/python_policy.h"
+
+#include <sys/eventfd.h>
+
+#include "policy/python/worker_protocol.h"
+#include "support/common/check.h"
+
+namespace fleetbrain {
+
+PythonPolicy::PythonPolicy(const PythonSettings& settings, const ClusterConfig& config,
+                           const std::filesystem::path& working_directory, BrainId brain_id,
+                           std::size_t worker_index, OutputHandler handle_output,
+                           std::vector<std::filesystem::path> hidden_directories)
+    : settings_(settings),
+      command_{settings.command,
+               working_directory.empty() ? "." : working_directory,
+               {"FLEETBRAIN_BRAIN_ID=" + std::to_string(brain_id.value),
+                "FLEETBRAIN_WORKER_INDEX=" + std::to_string(worker_index)},
+               std::move(hidden_directories)},
+      handle_output_(std::move(handle_output)),
+      joint_count_(config.policy.joints.size()),
+      cancel_event_(eventfd(0, EFD_CLOEXEC)) {
+  CHECK(joint_count_ > 0);
+  python_protocol::encode_warm_up(config, warm_up_request_);
+}
+
+Result<> PythonPolicy::warm_up() {
+  if (!cancel_event_) {
+    return Error{"cannot open an eventfd"};
+  }
+  process_.reset();
+  auto process = std::make_unique<WorkerProcess>(cancel_event_.get());
+  RETURN_IF_ERROR(process->start_process(command_, handle_output_));
+  process_ = std::move(process);
+  const BrainTime start_time = read_brain_clock();
+  const BrainTime deadline = start_time + settings_.warm_up_timeout;
+  const Result<> result = process_->send_first_bytes(warm_up_request_, deadline);
+  return finish_call(result ? receive_reply(deadline, {}) : result, start_time,
+                     settings_.warm_up_timeout);
+}
+
+Result<> PythonPolicy::compute_chunks(std::span<const PolicyInput> inputs,
+                                      std::span<Trajectory> chunks) {
+  if (process_ == nullptr) {
+    return Error{"the policy process is not running"};
+  }
+  python_protocol::encode_batch(inputs, request_);
+  const BrainTime start_time = read_brain_clock();
+  const BrainTime deadline = start_time + settings_.batch_timeout;
+  const Result<> result = process_->send_bytes(request_, deadline);
+  return finish_call(result ? receive_reply(deadline, chunks) : result, start_time,
+                     settings_.batch_timeout);
+}
+
+Result<> PythonPolicy::check_health() {
+  if (process_ == nullptr) {
+    return Error{"the policy process is not running"};
+  }
+  return finish_call(process_->check_idle(), read_brain_clock(), Duration::max());
+}
+
+void PythonPolicy::cancel_calls() { eventfd_write(cancel_event_.get(), 1); }
+
+Result<> PythonPolicy::finish_call(const Result<>& result, BrainTime start_time, Duration timeout) {
+  if (result) {
+    return {};
+  }
+  const std::string time_limit = read_brain_clock() - start_time >= timeout
+                                     ? "timeout " + std::to_string(timeout / 1ms) + " ms; "
+                                     : "";
+  const std::string ending = std::exchange(process_, nullptr)->stop_process();
+  return Error{"the policy process " + result.error().message + " (" + time_limit + ending + ")"};
+}
+
+Result<> PythonPolicy::receive_reply(BrainTime deadline, std::span<Trajectory> chunks) {
+  reply_.resize(python_protocol::kPrefixBytes);
+  RETURN_IF_ERROR(process_->receive_bytes(reply_, deadline));
+  const auto sizes = python_protocol::decode_prefix(reply_);
+  RETURN_IF_ERROR(sizes);
+  reply_.resize(sizes->data_bytes + sizes->header_bytes);
+  RETURN_IF_ERROR(process_->receive_bytes(reply_, deadline));
+  const std::string_view body = reply_;
+  return python_protocol::decode_reply(body.substr(0, sizes->data_bytes),
+                                       body.substr(sizes->data_bytes), joint_count_, chunks,
+                                       faults_);
+}
+
+}  // namespace fleetbrain

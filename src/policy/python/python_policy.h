@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "config/adapter_settings.h"
+#include "fleetbrain/policy.h"
+#include "policy/python/worker_process.h"
+
+namespace fleetbrain {
+
+// A policy in a process that runs fleetbrain.policy. Any failure kills the process, so no late
+// reply can be read, and the next warm_up starts a new one.
+class PythonPolicy final : public Policy {
+ public:
+  // The command of `settings` runs in `working_directory`. config.policy.joints must not be empty.
+  // The program's main function must call run_supervisor_if_requested.
+  PythonPolicy(const PythonSettings& settings, const ClusterConfig& config,
+               const std::filesystem::path& working_directory, BrainId brain_id,
+               std::size_t worker_index, OutputHandler handle_output,
+               std::vector<std::filesystem::path> hidden_directories = {});
+
+  Result<> warm_up() override;
+  Result<> compute_chunks(std::span<const PolicyInput> inputs,
+                          std::span<Trajectory> chunks) override;
+  [[nodiscard]] std::span<const InputFault> get_input_faults() const override { return faults_; }
+  Result<> check_health() override;
+  void cancel_calls() override;
+
+ private:
+  // Passes a success through. After an Error it stops the process, and adds how that ended.
+  Result<> finish_call(const Result<>& result, BrainTime start_time, Duration timeout);
+  Result<> receive_reply(BrainTime deadline, std::span<Trajectory> chunks);
+
+  PythonSettings settings_;
+  WorkerCommand command_;
+  OutputHandler handle_output_;
+  std::size_t joint_count_;
+  std::string warm_up_request_;
+  std::string request_;
+  std::string reply_;
+  std::vector<InputFault> faults_;
+  FileDescriptor cancel_event_;
+  std::unique_ptr<WorkerProcess> process_;
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,159 @@
+#include "policy/python/worker_protocol.h"
+
+#include <nlohmann/json.hpp>
+
+#include "config/config_keywords.h"
+#include "protocol/numpy_types.h"
+#include "support/common/bytes.h"
+#include "support/common/check.h"
+
+namespace fleetbrain::python_protocol {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::uint32_t kVersion = 1;
+constexpr std::size_t kAlignment = 16;
+constexpr std::size_t kMaxReplyBytes = 256 << 20;
+constexpr double kMaxStepSeconds = 60;
+
+// Appends `bytes` to the data of `message`, and returns their offset.
+std::size_t append_data(std::string_view bytes, std::string& message) {
+  const std::size_t offset =
+      (message.size() - kPrefixBytes + kAlignment - 1) / kAlignment * kAlignment;
+  message.resize(kPrefixBytes + offset);
+  message += bytes;
+  return offset;
+}
+
+std::string_view get_raw_bytes(const std::vector<float>& values) {
+  return {reinterpret_cast<const char*>(values.data()), values.size() * sizeof(float)};
+}
+
+// A robot chooses its task id and tensor names, so they may not be UTF-8.
+void finish_message(const json& header, std::string& message) {
+  const std::string text = header.dump(-1, ' ', false, json::error_handler_t::replace);
+  std::string prefix;
+  append_fields(prefix, kVersion, static_cast<std::uint32_t>(message.size() - kPrefixBytes),
+                static_cast<std::uint32_t>(text.size()));
+  message.replace(0, kPrefixBytes, prefix).append(text);
+}
+
+// The joint values are one matrix: the measured positions and velocities, then the committed
+// positions, then the committed velocities.
+json encode_input(const PolicyInput& input, std::string& message) {
+  const Trajectory& committed = input.committed_motion;
+  CHECK(input.joint_velocities.size() == input.joint_positions.size() &&
+        committed.velocities.size() == committed.positions.size());
+  const std::size_t joint_offset = append_data(get_raw_bytes(input.joint_positions), message);
+  message += get_raw_bytes(input.joint_velocities);
+  message += get_raw_bytes(committed.positions);
+  message += get_raw_bytes(committed.velocities);
+  json tensors = json::array();
+  for (const Tensor& tensor : input.tensors) {
+    tensors.push_back(
+        json::array({tensor.name, get_numpy_type(tensor.element_type).type_string, tensor.shape,
+                     append_data(tensor.data, message), tensor.data.size()}));
+  }
+  json task;
+  if (input.task) {
+    task = json::array({input.task->id, input.task->payload, input.task->has_permit});
+  }
+  return json::array({input.site_id.value, input.robot_id.value, input.delay.count(),
+                      input.horizon.count(), committed.step.count(),
+                      committed.positions.size() / input.joint_positions.size(), joint_offset,
+                      std::move(task), std::move(tensors)});
+}
+
+Result<> consume_values(std::string_view& data, std::size_t count, std::vector<float>& output) {
+  if (count > data.size() / sizeof(float)) {
+    return Error{"sent a reply with too little data"};
+  }
+  output.resize(count);
+  std::copy_n(data.data(), count * sizeof(float), reinterpret_cast<char*>(output.data()));
+  data.remove_prefix(count * sizeof(float));
+  return {};
+}
+
+// `description` is null for a refusal, or [step_s, waypoint_count, has_velocities].
+Result<> decode_chunk(const json& description, std::string_view& data, Trajectory& chunk) {
+  chunk.positions.clear();
+  chunk.velocities.clear();
+  if (description.is_null()) {
+    return {};
+  }
+  chunk.step = from_seconds(std::clamp(description.at(0).get<double>(), 0.0, kMaxStepSeconds));
+  const std::size_t value_count = description.at(1).get<std::uint32_t>() * chunk.joint_count;
+  RETURN_IF_ERROR(consume_values(data, value_count, chunk.positions));
+  return consume_values(data, description.at(2).get<bool>() ? value_count : 0, chunk.velocities);
+}
+
+}  // namespace
+
+void encode_warm_up(const ClusterConfig& config, std::string& message) {
+  json joints = json::array();
+  for (const JointSpecification& joint : config.policy.joints) {
+    joints.push_back({{"name", joint.name},
+                      {"type", kJointTypeNames.at(static_cast<std::size_t>(joint.type))},
+                      {"min_position", joint.min_position},
+                      {"max_position", joint.max_position},
+                      {"max_velocity", joint.max_velocity},
+                      {"max_acceleration", joint.max_acceleration}});
+  }
+  message.assign(kPrefixBytes, 0);
+  finish_message({{"type", "warm_up"},
+                  {"joints", std::move(joints)},
+                  {"max_batch", config.policy.max_batch},
+                  {"horizon_s", to_seconds(config.control.horizon)}},
+                 message);
+}
+
+void encode_batch(std::span<const PolicyInput> inputs, std::string& message) {
+  message.assign(kPrefixBytes, 0);
+  json header{{"type", "batch"}, {"observations", json::array()}};
+  for (const PolicyInput& input : inputs) {
+    header["observations"].push_back(encode_input(input, message));
+  }
+  finish_message(header, message);
+}
+
+Result<MessageSizes> decode_prefix(std::string_view prefix) {
+  std::uint32_t version = 0;
+  std::uint32_t data_bytes = 0;
+  std::uint32_t header_bytes = 0;
+  if (!consume_fields(prefix, version, data_bytes, header_bytes) || version != kVersion) {
+    return Error{"uses protocol version " + std::to_string(version) + ", expected " +
+                 std::to_string(kVersion)};
+  }
+  if (std::size_t{data_bytes} + header_bytes > kMaxReplyBytes) {
+    return Error{"sent a reply of more than " + std::to_string(kMaxReplyBytes) + " bytes"};
+  }
+  return MessageSizes{data_bytes, header_bytes};
+}
+
+Result<> decode_reply(std::string_view data, std::string_view header, std::size_t joint_count,
+                      std::span<Trajectory> chunks, std::vector<InputFault>& faults) {
+  faults.clear();
+  try {
+    const json reply = json::parse(header);
+    if (reply.contains("error")) {
+      return Error{"failed: " + reply["error"].get<std::string>()};
+    }
+    for (std::size_t index = 0; index < chunks.size(); ++index) {
+      chunks[index].joint_count = joint_count;
+      RETURN_IF_ERROR(decode_chunk(reply.at("chunks").at(index), data, chunks[index]));
+    }
+    for (const json& fault : reply.value("faults", json::array())) {
+      faults.push_back({fault.at(0), fault.at(1), fault.at(2)});
+      if (faults.back().input_index >= chunks.size()) {
+        return Error{"sent a fault for input " + fault[0].dump() + " of " +
+                     std::to_string(chunks.size())};
+      }
+    }
+    return {};
+  } catch (const json::exception& exception) {
+    return Error{std::string("sent a malformed reply: ") + exception.what()};
+  }
+}
+
+}  // namespace fleetbrain::python_protocol

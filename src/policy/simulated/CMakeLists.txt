@@ -1,0 +1,1 @@
+fleetbrain_add_library(policy fleetbrain::motion Threads::Threads)

@@ -1,0 +1,28 @@
+#include "policy/simulated/batch_delay.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace fleetbrain {
+
+Duration draw_batch_delay(const SimulatedPolicyConfig& config, std::size_t batch_size,
+                          Random& random) {
+  const Duration mean =
+      config.get_mean_batch_time(std::max(static_cast<std::uint32_t>(batch_size), 1U));
+  const double sigma = config.jitter_sigma;
+  const double jitter_factor = std::exp(sigma * random.draw_normal() - sigma * sigma / 2);
+  const Duration stall = random.draw_bernoulli(config.stall_probability) ? config.stall : 0ns;
+  return scale_duration(mean, jitter_factor) + stall;
+}
+
+SimulatedPolicyConfig scale_batch_delay(SimulatedPolicyConfig config, double factor) {
+  config.batch_base = scale_duration(config.batch_base, factor);
+  config.per_robot = scale_duration(config.per_robot, factor);
+  config.stall = scale_duration(config.stall, factor);
+  for (auto& [size, time] : config.batch_times) {
+    time = scale_duration(time, factor);
+  }
+  return config;
+}
+
+}  // namespace fleetbrain

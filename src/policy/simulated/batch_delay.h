@@ -1,0 +1,17 @@
+#pragma once
+
+#include <cstddef>
+
+#include "config/cluster_config.h"
+#include "support/common/random.h"
+
+namespace fleetbrain {
+
+// Draws the time that the simulated accelerator takes for a batch of `batch_size` inputs.
+Duration draw_batch_delay(const SimulatedPolicyConfig& config, std::size_t batch_size,
+                          Random& random);
+
+// Returns `config` with every delay multiplied by `factor`.
+SimulatedPolicyConfig scale_batch_delay(SimulatedPolicyConfig config, double factor);
+
+}  // namespace fleetbrain

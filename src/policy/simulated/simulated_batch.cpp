@@ -1,0 +1,50 @@
+#include "policy/simulated/simulated_batch.h"
+
+#include <algorithm>
+#include <bit>
+#include <limits>
+
+#include "policy/simulated/input_effect.h"
+#include "policy/simulated/toy_planner.h"
+
+namespace fleetbrain {
+
+SimulatedBatch simulate_batch(std::span<const PolicyInput> inputs, std::span<Trajectory> chunks,
+                              Duration delay) {
+  SimulatedBatch batch{.duration = delay};
+  for (std::size_t index = 0; index < inputs.size() && batch.result; ++index) {
+    const PolicyInput& input = inputs[index];
+    toy_arm::plan_chunk(input, chunks[index]);
+    const auto tensor = std::ranges::find(input.tensors, kInputEffectTensorName, &Tensor::name);
+    if (tensor == input.tensors.end() || tensor->data.size() != 1) {
+      continue;
+    }
+    switch (static_cast<InputEffect>(tensor->data[0])) {
+      case InputEffect::kRefuse:
+        chunks[index].positions.clear();
+        batch.faults.push_back({index, /*has_raised=*/false, "simulated refusal"});
+        break;
+      case InputEffect::kNan:
+        std::ranges::fill(chunks[index].positions, std::numeric_limits<float>::quiet_NaN());
+        break;
+      case InputEffect::kRaise:
+        chunks[index].positions.clear();
+        batch.faults.push_back({index, /*has_raised=*/true, "simulated exception"});
+        batch.duration += delay * static_cast<int>(std::bit_width(inputs.size()));
+        break;
+      case InputEffect::kSlow:
+        batch.duration += input.horizon;
+        break;
+      case InputEffect::kCrash:
+        batch.result = Error{"simulated crash"};
+        break;
+      case InputEffect::kHang:
+        batch.result = Error{"simulated timeout"};
+        batch.duration += kSimulatedBatchTimeout;
+        break;
+    }
+  }
+  return batch;
+}
+
+}  // namespace fleetbrain

@@ -1,2 +1,0 @@
-fleetbrain_add_library(python_policy fleetbrain::common)
-target_link_libraries(fleetbrain_python_policy PRIVATE nlohmann_json::nlohmann_json)

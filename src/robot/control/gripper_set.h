@@ -1,0 +1,78 @@
+#pragma once
+
+#include <vector>
+
+#include "fleetbrain/robot_types.h"
+#include "robot/control/grip_monitor.h"
+#include "robot/control/motion_limiter.h"
+
+namespace fleetbrain {
+
+// How far a gripper without an item may close. One that holds an item may always close.
+enum class ClosingPermission : std::uint8_t { kNone, kNarrowing, kGrasp };
+
+// The grippers of one robot: applies a ClosingPermission to their commands, and tracks what they
+// have done since the newest permit.
+class GripperSet {
+ public:
+  // `options` must outlive the set.
+  explicit GripperSet(const RobotOptions& options);
+
+  // `command` is that of the previous tick.
+  void observe_state(RobotTime now, const JointState& measured_state,
+                     const JointState& command) noexcept;
+  // Sets the closing limits of `limiter`, whose target is from `chunk`, or from the fallback for
+  // nullptr. The fallback has ClosingPermission::kNone.
+  void limit_closing(ClosingPermission permission, const Chunk* chunk,
+                     MotionLimiter& limiter) noexcept;
+  // Restores the gripping force after `limiter` has been reset to the measured state.
+  void keep_grips(MotionLimiter& limiter) const noexcept;
+
+  void end_approach() noexcept;
+  void start_permit() noexcept;
+
+  // Takes over the grips of an earlier boot. Returns true if a gripper can hold an item of
+  // `snapshot.attempt`.
+  bool restore_grips(const GripSnapshot& snapshot, const JointState& measured_state) noexcept;
+  void write_grips(GripSnapshot& snapshot) noexcept;
+  [[nodiscard]] bool has_unwritten_grip() const noexcept { return has_unwritten_grip_; }
+
+  // Since start_permit, a gripper has closed far enough to take an item.
+  [[nodiscard]] bool has_started_grasp() const noexcept { return has_started_grasp_; }
+  // Since start_permit, an item has moved with the arm and then left a gripper.
+  [[nodiscard]] bool has_released_moved_item() const noexcept { return has_released_moved_item_; }
+  // A gripper without an item is still closing, in its command or in its lagging fingers.
+  [[nodiscard]] bool is_closing() const noexcept { return is_closing_; }
+  // The newest limit_closing has left a gripper room to close.
+  [[nodiscard]] bool may_close() const noexcept { return may_close_; }
+
+  [[gnu::always_inline]] void prefetch_buffers() const noexcept { prefetch_elements(grippers_); }
+
+ private:
+  struct Gripper {
+    std::size_t joint = 0;
+    double range = 0;
+    double min_approach_width = 0;
+    GripMonitor monitor;
+    double open_width = 0;  // The widest measurement since start_permit.
+    PlanSequence scanned_sequence;
+    double planned_width = 0;  // The narrowest of the chunk with scanned_sequence.
+  };
+
+  static double get_closing_limit(Gripper& gripper, ClosingPermission permission,
+                                  const Chunk& chunk, double commanded_width) noexcept;
+  void track_held_item(const JointState& measured_state) noexcept;
+
+  std::span<const JointSpecification> joints_;
+  std::vector<Gripper> grippers_;
+  std::vector<double> contact_positions_;  // Of every joint, valid if has_contact_.
+  bool has_contact_ = false;
+  bool has_moved_item_ = false;
+  bool has_released_moved_item_ = false;
+  bool has_started_grasp_ = false;
+  bool is_closing_ = false;
+  bool may_close_ = false;
+  bool has_unwritten_grip_ = false;
+};
+
+}  // namespace fleetbrain

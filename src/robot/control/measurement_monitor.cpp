@@ -1,0 +1,96 @@
+#include "robot/control/measurement_monitor.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "motion/joint_limits.h"
+#include "motion/tick_code.h"
+
+namespace fleetbrain {
+namespace {
+
+// Larger values are a driver's error codes, such as DBL_MAX, and overflow a request's floats.
+constexpr double kMaxMagnitude = 1e9;
+// The default following-error limit is the sum of two distances: that by which a servo with this
+// lag trails the command, and that of this time at max_velocity, for load, backlash and noise.
+constexpr double kServoLagSeconds = 0.05;
+constexpr double kSteadyErrorSeconds = 0.05;
+// Replaces kSteadyErrorSeconds for a blocked joint. After kProbeDuration one retry has the full
+// limit, which a joint with backlash or stiction can need in order to start.
+constexpr double kProbeErrorSeconds = 0.005;
+constexpr Duration kProbeDuration = 5s;
+
+bool is_valid(double value) { return std::abs(value) < kMaxMagnitude; }
+
+}  // namespace
+
+MeasurementMonitor::MeasurementMonitor(std::span<const JointSpecification> joints)
+    : joints_(joints), values_(3 * joints.size()), blocked_positions_(joints.size()) {
+  std::fill_n(values_.begin(), joints.size(), std::numeric_limits<double>::quiet_NaN());
+}
+
+TICK_CODE std::optional<std::size_t> MeasurementMonitor::add_measurement(const JointState& state,
+                                                                         bool is_restart) noexcept {
+  const std::size_t joint_count = joints_.size();
+  std::size_t invalid_index = joint_count;
+  for (std::size_t index = 0; index < joint_count; ++index) {
+    const double position = state.positions[index];
+    double& stored_position = values_[index];
+    if (is_valid(position)) {
+      // A position beyond one turn is from an encoder that has counted the turns itself.
+      const bool may_wrap = joints_[index].type == JointType::kContinuous &&
+                            is_valid(stored_position) &&
+                            !(is_restart && std::abs(position) > kFullTurn);
+      stored_position = may_wrap ? unwrap_angle(position, stored_position) : position;
+    }
+    const bool is_joint_valid = is_valid(position) && is_valid(state.velocities[index]);
+    values_[joint_count + index] = is_joint_valid ? state.velocities[index] : 0;
+    invalid_index = is_joint_valid ? invalid_index : index;
+  }
+  return invalid_index < joint_count ? std::optional(invalid_index) : std::nullopt;
+}
+
+bool MeasurementMonitor::has_positions() const noexcept {
+  return std::ranges::all_of(get_state().positions, is_valid);
+}
+
+void MeasurementMonitor::start_probing() noexcept {
+  std::ranges::copy(get_state().positions, blocked_positions_.begin());
+  if (remaining_probe_time_ == 0ns) {
+    remaining_probe_time_ = kProbeDuration;
+  }
+}
+
+TICK_CODE std::optional<std::size_t> MeasurementMonitor::find_following_error(
+    const JointState& command, Duration step_duration) noexcept {
+  const double step = to_seconds(step_duration);
+  const double decay = kServoLagSeconds / (kServoLagSeconds + step);
+  const std::size_t joint_count = joints_.size();
+  remaining_probe_time_ = std::max(remaining_probe_time_ - step_duration, 0ns);
+  std::size_t error_index = joint_count;
+  for (std::size_t index = 0; index < joint_count; ++index) {
+    const JointSpecification& joint = joints_[index];
+    double& lag_distance = values_[2 * joint_count + index];
+    // The lower bound keeps the decay out of the subnormal numbers, which are slow.
+    lag_distance =
+        std::max(lag_distance * decay + std::abs(command.velocities[index]) * step, 1e-12);
+    double steady_error = kSteadyErrorSeconds * joint.max_velocity;
+    if (remaining_probe_time_ > 0ns) [[unlikely]] {
+      const double probe_error = kProbeErrorSeconds * joint.max_velocity;
+      if (std::abs(values_[index] - blocked_positions_[index]) <= probe_error) {
+        steady_error = probe_error;
+      } else {
+        blocked_positions_[index] = std::numeric_limits<double>::quiet_NaN();
+      }
+    }
+    const double limit = joint.max_following_error.value_or(steady_error + lag_distance);
+    // A gripper applies its force through this very error.
+    if (std::abs(command.positions[index] - values_[index]) > limit &&
+        joint.type != JointType::kGripper) {
+      error_index = index;
+    }
+  }
+  return error_index < joint_count ? std::optional(error_index) : std::nullopt;
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,182 @@
+#include "robot/control/permit_gate.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "motion/tick_code.h"
+
+namespace fleetbrain {
+namespace {
+
+using Stage = AttemptProgress::Stage;
+
+Stage to_stage(PickOutcome outcome) {
+  if (outcome == PickOutcome::kFailed) {
+    return Stage::kFailed;
+  }
+  return outcome == PickOutcome::kPicked ? Stage::kPicked : Stage::kUnknown;
+}
+
+}  // namespace
+
+PermitGate::PermitGate(const RobotOptions& options, SharedState& shared)
+    : shared_(shared), grippers_(options) {
+  for (const JointSpecification& joint : options.joints) {
+    if (joint.type == JointType::kGripper) {
+      stopping_time_ =
+          std::max(stopping_time_,
+                   from_seconds(joint.max_velocity / joint.max_acceleration) + options.tick_period);
+    }
+  }
+}
+
+void PermitGate::keep_grips(MotionLimiter& limiter) noexcept {
+  if (!std::exchange(has_restored_grips_, true)) {
+    restore_attempt(limiter.get_command());
+  }
+  grippers_.keep_grips(limiter);
+}
+
+void PermitGate::restore_attempt(const JointState& measured_state) noexcept {
+  const GripSnapshot& snapshot = shared_.restored_grips;
+  const bool can_hold_item = grippers_.restore_grips(snapshot, measured_state);
+  number_ = snapshot.attempt;
+  if (number_ != AttemptNumber{} && (can_hold_item || snapshot.uses_tool)) {
+    mark_permit_used(PickState::kInterrupted, snapshot.uses_tool);
+  } else {
+    end_attempt(Stage::kAbandoned);
+    publish_grips();
+  }
+}
+
+TICK_CODE void PermitGate::update_state(RobotTime now) noexcept {
+  if (!has_restored_grips_) {
+    return;
+  }
+  fetch_offer();
+  if (state_ == PickState::kPermitted && grippers_.has_started_grasp()) {
+    mark_permit_used(PickState::kGrasping, /*uses_tool=*/false);
+  }
+  if (grippers_.has_unwritten_grip()) {
+    publish_grips();
+  }
+  apply_expiry(now);
+}
+
+TICK_CODE void PermitGate::fetch_offer() noexcept {
+  if (!shared_.offers.fetch_value()) {
+    return;
+  }
+  const AttemptOffer& offer = shared_.offers.get_read_buffer();
+  if (offer.number != number_) {
+    number_ = offer.number;
+    state_ = number_ == AttemptNumber{} ? PickState::kIdle : PickState::kAssigned;
+    grippers_.end_approach();
+  }
+  if (state_ == PickState::kPermitRequested && offer.permit_expiry) {
+    state_ = PickState::kPermitted;
+    has_permit_ended_ = false;
+    closing_deadline_ = *offer.permit_expiry - stopping_time_;
+    grippers_.start_permit();
+  }
+}
+
+TICK_CODE void PermitGate::apply_expiry(RobotTime now) noexcept {
+  if (!has_permit()) {
+    return;
+  }
+  has_permit_ended_ |= now >= closing_deadline_ || grippers_.has_released_moved_item() ||
+                       shared_.is_boot_fenced.load(std::memory_order_relaxed);
+  if (!has_permit_ended_ || grippers_.is_closing()) {
+    return;
+  }
+  if (state_ == PickState::kGrasping) {
+    state_ = PickState::kPermitSpent;
+  } else {
+    return_unused_permit();
+  }
+}
+
+TICK_CODE void PermitGate::limit_closing(const Chunk* chunk, MotionLimiter& limiter) noexcept {
+  ClosingPermission permission = ClosingPermission::kNone;
+  if (chunk != nullptr && state_ >= PickState::kAssigned && state_ <= PickState::kGrasping &&
+      !is_braking()) {
+    permission = has_permit() && chunk->header.permitted_attempt == number_
+                     ? ClosingPermission::kGrasp
+                     : ClosingPermission::kNarrowing;
+  }
+  grippers_.limit_closing(permission, chunk, limiter);
+}
+
+void PermitGate::return_unused_permit() noexcept {
+  if (state_ == PickState::kPermitRequested ||
+      (state_ == PickState::kPermitted && !grippers_.is_closing())) {
+    end_attempt(Stage::kPermitUnused);
+  }
+}
+
+bool PermitGate::request_permit() noexcept {
+  if (state_ != PickState::kAssigned) {
+    return false;
+  }
+  state_ = PickState::kPermitRequested;
+  publish_stage(Stage::kPermitRequested);
+  return true;
+}
+
+bool PermitGate::use_permit(RobotTime now) noexcept {
+  apply_expiry(now);
+  if (state_ != PickState::kPermitted || has_permit_ended_) {
+    return false;
+  }
+  mark_permit_used(PickState::kPermitSpent, /*uses_tool=*/true);
+  return true;
+}
+
+bool PermitGate::report_outcome(PickOutcome outcome) noexcept {
+  const bool is_failure = outcome == PickOutcome::kFailed;
+  const bool has_started = state_ >= PickState::kPermitted;
+  // A restarted controller has lost its state, so its routine kFailed must not requeue the task.
+  if (state_ == PickState::kIdle ||
+      (is_failure ? state_ == PickState::kInterrupted : !has_started)) {
+    return false;
+  }
+  end_attempt(has_started ? to_stage(outcome) : Stage::kPermitUnused);
+  return true;
+}
+
+bool PermitGate::settle_attempt(PickOutcome outcome) noexcept {
+  if (state_ != PickState::kInterrupted) {
+    return false;
+  }
+  end_attempt(to_stage(outcome));
+  return true;
+}
+
+void PermitGate::end_attempt(Stage stage) noexcept {
+  state_ = PickState::kIdle;
+  publish_stage(stage);
+}
+
+void PermitGate::publish_stage(Stage stage) noexcept {
+  shared_.attempt_progress.store({number_, stage}, std::memory_order_release);
+  shared_.raise_event();
+}
+
+void PermitGate::mark_permit_used(PickState state, bool uses_tool) noexcept {
+  state_ = state;
+  used_number_ = number_;
+  uses_tool_ = uses_tool;
+  publish_grips();
+}
+
+void PermitGate::publish_grips() noexcept {
+  GripSnapshot& snapshot = shared_.grips.get_write_buffer();
+  snapshot.attempt = used_number_;
+  snapshot.uses_tool = uses_tool_;
+  grippers_.write_grips(snapshot);
+  shared_.grips.publish_value();
+  shared_.raise_event();
+}
+
+}  // namespace fleetbrain

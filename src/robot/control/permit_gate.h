@@ -1,0 +1,70 @@
+#pragma once
+
+#include "robot/control/gripper_set.h"
+#include "robot/control/shared_state.h"
+
+namespace fleetbrain {
+
+// The tick half's state of the open attempt. A new grasp needs an unexpired permit, a chunk that
+// was planned with it, and an attempt that has not yet moved and released an item.
+class PermitGate {
+ public:
+  PermitGate(const RobotOptions& options, SharedState& shared);
+
+  // Call it after `limiter` has been reset to the measured state. Restores the command of each
+  // gripper that holds an item; the first call takes over SharedState::restored_grips.
+  void keep_grips(MotionLimiter& limiter) noexcept;
+  // Call it before update_state on each tick that has a finite measurement and a command.
+  void observe_state(RobotTime now, const JointState& measured_state,
+                     const JointState& command) noexcept {
+    grippers_.observe_state(now, measured_state, command);
+  }
+  // Takes over the session's newest offer, and applies the permit's use and its end.
+  void update_state(RobotTime now) noexcept;
+  // Limits the grippers' motion toward the target of `limiter`, which is from `chunk`, or from the
+  // fallback for nullptr.
+  void limit_closing(const Chunk* chunk, MotionLimiter& limiter) noexcept;
+
+  bool request_permit() noexcept;
+  bool use_permit(RobotTime now) noexcept;
+  bool report_outcome(PickOutcome outcome) noexcept;
+  bool settle_attempt(PickOutcome outcome) noexcept;
+  // Ends the attempt if its permit has been requested and not used.
+  void return_unused_permit() noexcept;
+
+  [[nodiscard]] bool is_braking() const noexcept { return has_permit() && has_permit_ended_; }
+  [[nodiscard]] bool may_close_gripper() const noexcept { return grippers_.may_close(); }
+  [[nodiscard]] PickState get_state() const noexcept { return state_; }
+  [[nodiscard]] const RobotTask* get_task() const noexcept {
+    return state_ == PickState::kIdle ? nullptr : &shared_.offers.get_read_buffer().task;
+  }
+  [[gnu::always_inline]] void prefetch_buffers() const noexcept { grippers_.prefetch_buffers(); }
+
+ private:
+  [[nodiscard]] bool has_permit() const noexcept {
+    return state_ == PickState::kPermitted || state_ == PickState::kGrasping;
+  }
+  void restore_attempt(const JointState& measured_state) noexcept;
+  void fetch_offer() noexcept;
+  void apply_expiry(RobotTime now) noexcept;
+  void end_attempt(AttemptProgress::Stage stage) noexcept;
+  void publish_stage(AttemptProgress::Stage stage) noexcept;
+  void mark_permit_used(PickState state, bool uses_tool) noexcept;
+  void publish_grips() noexcept;
+
+  SharedState& shared_;
+  GripperSet grippers_;
+  PickState state_ = PickState::kIdle;
+  bool has_restored_grips_ = false;
+  // The state does not show this until the grippers have stopped, because they can still take the
+  // item while they brake.
+  bool has_permit_ended_ = false;
+  bool uses_tool_ = false;  // For used_number_.
+  AttemptNumber number_;
+  AttemptNumber used_number_;  // Of the newest attempt that has used its permit.
+  // The permit's expiry, less the time that a closing gripper needs to stop.
+  RobotTime closing_deadline_;
+  Duration stopping_time_{};
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,62 @@
+#include "robot/picks/grip_recorder.h"
+
+#include <algorithm>
+
+namespace fleetbrain {
+
+GripRecorder::GripRecorder(std::span<const JointSpecification> joints, SharedState& shared,
+                           OutcomeJournal& journal, AttemptTracker& attempts)
+    : joints_(joints), shared_(shared), journal_(journal), attempts_(attempts) {
+  const proto::GripRecord& record = journal.get_grip_record();
+  GripSnapshot& snapshot = shared.restored_grips;
+  if (record.has_attempt()) {
+    snapshot.attempt = attempts.restore_attempt(record.attempt());
+    snapshot.uses_tool = record.uses_tool();
+  }
+  for (const proto::GripRecord::Gripper& entry : record.grippers()) {
+    const auto joint = std::ranges::find(joints, entry.joint_name(), &JointSpecification::name);
+    if (joint == joints.end()) {
+      continue;
+    }
+    GripSnapshot::Gripper& gripper = snapshot.grippers[joint - joints.begin()];
+    gripper.open_width = entry.open_width();
+    if (entry.has_item_width()) {
+      gripper.grip = Grip{entry.item_width(), entry.commanded_width()};
+    }
+  }
+}
+
+void GripRecorder::record_changes() {
+  const bool has_new_snapshot = shared_.grips.fetch_value();
+  if (!has_new_snapshot && !has_recorded_attempt_) {
+    return;
+  }
+  const GripSnapshot& snapshot = shared_.grips.get_read_buffer();
+  const RobotTask* task = attempts_.find_open_task(snapshot.attempt);
+  if (!has_new_snapshot && task != nullptr) {
+    return;
+  }
+  has_recorded_attempt_ = task != nullptr;
+  proto::GripRecord record;
+  if (task != nullptr) {
+    encode_attempt_key(*task, *record.mutable_attempt()->mutable_key());
+    record.mutable_attempt()->set_payload(task->payload);
+    record.set_uses_tool(snapshot.uses_tool);
+  }
+  for (std::size_t joint = 0; joint < joints_.size(); ++joint) {
+    const auto& [open_width, grip] = snapshot.grippers[joint];
+    if (joints_[joint].type != JointType::kGripper || (task == nullptr && !grip)) {
+      continue;
+    }
+    proto::GripRecord::Gripper& entry = *record.add_grippers();
+    entry.set_joint_name(joints_[joint].name);
+    entry.set_open_width(open_width);
+    if (grip) {
+      entry.set_item_width(grip->item_width);
+      entry.set_commanded_width(grip->commanded_width);
+    }
+  }
+  journal_.set_grip_record(record);
+}
+
+}  // namespace fleetbrain

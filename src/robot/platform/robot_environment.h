@@ -1,0 +1,49 @@
+#pragma once
+
+#include <string_view>
+
+#include "fleetbrain/result.h"
+#include "fleetbrain/time.h"
+#include "proto/robot_packet.pb.h"
+#include "support/common/datagram.h"
+
+namespace fleetbrain {
+
+enum class JournalWriteMode : std::uint8_t {
+  kAppend,   // A crash may leave any prefix of the bytes.
+  kReplace,  // Atomic: a crash leaves the old or the new content.
+};
+
+struct SensorFrame {
+  std::string_view tensor_name;
+  RobotTime capture_time = RobotTime::max();  // The default stands for data that does not age.
+};
+
+// The outside world of one RobotCore. Only the session half calls it, and no function may call
+// back into the session half of any core.
+class RobotEnvironment : public DatagramSink {
+ public:
+  // Starts to write and sync `bytes`, which are valid only during the call. The environment later
+  // calls RobotCore::handle_journal_completion. At most one write is in progress.
+  virtual void write_journal(JournalWriteMode mode, std::string_view bytes) = 0;
+
+  // Adds the sensor data for a request that is about to be sent. `tensors` is empty on entry; its
+  // Add() reuses the memory of earlier requests. An Error skips the request. The data should total
+  // at most `byte_budget`, unless that is 0.
+  virtual Result<> capture_observation(
+      RobotTime /*now*/, std::size_t /*byte_budget*/,
+      google::protobuf::RepeatedPtrField<proto::Tensor>& /*tensors*/) {
+    return {};
+  }
+  // The oldest data that the newest capture_observation has added.
+  [[nodiscard]] virtual SensorFrame get_oldest_frame() const { return {}; }
+
+  // Sees every message that is sent.
+  virtual void observe_uplink(RobotTime /*now*/, const Endpoint& /*destination*/,
+                              const proto::UplinkMessage& /*message*/) {}
+  // Sees every authentic message, duplicates included, before the core decides anything.
+  virtual void observe_downlink(RobotTime /*now*/, const Endpoint& /*source*/,
+                                const proto::DownlinkMessage& /*message*/) {}
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,68 @@
+#include "robot/platform/robot_socket.h"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <algorithm>
+
+#include "support/common/file.h"
+#include "support/common/timespec.h"
+
+namespace fleetbrain {
+namespace {
+
+// Holds a whole 1 MiB observation, if net.core.wmem_max allows it.
+constexpr int kSendBufferBytes = 2 << 20;
+
+}  // namespace
+
+Result<RobotSocket> RobotSocket::open_socket() {
+  constexpr int kType = SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC;
+  // Linux accepts AF_INET destinations on a dual-stack socket. A kernel without IPv6 has none.
+  ProcessDescriptor descriptor([] { return socket(AF_INET6, kType, 0); });
+  const int is_ipv6_only = 0;
+  if (!descriptor || setsockopt(descriptor.get(), IPPROTO_IPV6, IPV6_V6ONLY, &is_ipv6_only,
+                                sizeof(is_ipv6_only)) != 0) {
+    descriptor = ProcessDescriptor([] { return socket(AF_INET, kType, 0); });
+  }
+  if (!descriptor || setsockopt(descriptor.get(), SOL_SOCKET, SO_SNDBUF, &kSendBufferBytes,
+                                sizeof(kSendBufferBytes)) != 0) {
+    return make_system_error("cannot open a UDP socket");
+  }
+  ProcessDescriptor event([] { return eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC); });
+  if (!event) {
+    return make_system_error("cannot open an eventfd");
+  }
+  return RobotSocket(std::move(descriptor), std::move(event));
+}
+
+void RobotSocket::send_datagram(const Endpoint& destination, std::string_view packet) const {
+  const SocketAddress address = to_socket_address(destination);
+  sendto(socket_.get(), packet.data(), packet.size(), 0, address.get_pointer(), address.size);
+}
+
+std::optional<RobotSocket::Datagram> RobotSocket::receive_datagram() {
+  SocketAddress address;
+  const ssize_t size = recvfrom(socket_.get(), buffer_.data(), buffer_.size(), 0,
+                                address.get_pointer(), &address.size);
+  if (size < 0) {
+    return std::nullopt;
+  }
+  return Datagram{to_endpoint(*address.get_pointer()),
+                  {buffer_.data(), static_cast<std::size_t>(size)}};
+}
+
+void RobotSocket::wait_for_input(Duration timeout) const {
+  timeout = std::max(timeout, Duration{});
+  const timespec time = to_timespec(timeout);
+  std::array<pollfd, 2> descriptors{{{socket_.get(), POLLIN}, {event_.get(), POLLIN}}};
+  if (ppoll(descriptors.data(), descriptors.size(), &time, nullptr) > 0 &&
+      descriptors[1].revents != 0) {
+    eventfd_t count = 0;
+    eventfd_read(event_.get(), &count);
+  }
+}
+
+void RobotSocket::interrupt_wait() const noexcept { eventfd_write(event_.get(), 1); }
+
+}  // namespace fleetbrain

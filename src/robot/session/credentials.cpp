@@ -1,0 +1,131 @@
+#include "robot/session/credentials.h"
+
+#include <algorithm>
+#include <set>
+
+#include "protocol/key_text.h"
+#include "support/common/check.h"
+#include "support/common/text.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr std::uint32_t kVersion = 1;
+
+std::string_view unquote_value(std::string_view value) {
+  return trim_text(trim_text(value), "\"'");
+}
+
+Result<> parse_integer_value(std::string_view value, std::uint32_t& output) {
+  const auto number = parse_integer<std::uint32_t>(value);
+  if (!number) {
+    return Error{"\"" + std::string(value) + "\" is not an integer from 0 to 4294967295"};
+  }
+  output = *number;
+  return {};
+}
+
+Result<> parse_version(std::string_view value) {
+  std::uint32_t version = 0;
+  RETURN_IF_ERROR(parse_integer_value(value, version));
+  if (version != kVersion) {
+    return Error{std::to_string(version) + " is not supported, expected " +
+                 std::to_string(kVersion)};
+  }
+  return {};
+}
+
+Result<> parse_secret_key(std::string_view digits, SecretKey& key) {
+  const auto parsed_key = parse_key(digits);
+  if (!parsed_key) {
+    return Error{"expected 64 hexadecimal digits"};
+  }
+  key = *parsed_key;
+  return {};
+}
+
+Result<> parse_endpoints(std::string_view value, std::vector<Endpoint>& endpoints) {
+  if (!value.starts_with('[') || !value.ends_with(']')) {
+    return Error{"expected a list on one line, such as [\"10.0.0.1:7400\"]"};
+  }
+  std::string_view items = trim_text(value.substr(1, value.size() - 2));
+  // One name that does not resolve must not keep the robot from using the others.
+  Error last_error{"the list is empty"};
+  while (!items.empty()) {
+    if (const auto endpoint = resolve_endpoint(unquote_value(take_token(items, ',')))) {
+      endpoints.push_back(*endpoint);
+    } else {
+      last_error = endpoint.error();
+    }
+  }
+  return endpoints.empty() ? last_error : Result<>{};
+}
+
+Result<> parse_value(std::string_view key, std::string_view value, RobotCredentials& credentials) {
+  if (key == "version") {
+    return parse_version(value);
+  }
+  if (key == "site_id") {
+    return parse_integer_value(value, credentials.identity.site_id.value);
+  }
+  if (key == "robot_id") {
+    return parse_integer_value(value, credentials.identity.robot_id.value);
+  }
+  if (key == "key_generation") {
+    return parse_integer_value(value, credentials.identity.key_generation);
+  }
+  if (key == "key") {
+    return parse_secret_key(unquote_value(value), credentials.key);
+  }
+  if (key == "brains") {
+    return parse_endpoints(value, credentials.seed_endpoints);
+  }
+  return Error{"unknown key"};
+}
+
+}  // namespace
+
+std::string format_robot_credentials(const RobotCredentials& credentials) {
+  std::string brains;
+  for (const Endpoint& endpoint : credentials.seed_endpoints) {
+    brains += (brains.empty() ? "\"" : ", \"") + format_endpoint(endpoint) + "\"";
+  }
+  const RobotIdentity& identity = credentials.identity;
+  return "# fleetbrain credentials of one robot. Keep this file secret.\nversion = " +
+         std::to_string(kVersion) + "\nsite_id = " + std::to_string(identity.site_id.value) +
+         "\nrobot_id = " + std::to_string(identity.robot_id.value) +
+         "\nkey_generation = " + std::to_string(identity.key_generation) + "\nkey = \"" +
+         format_key(credentials.key) + "\"\nbrains = [" + brains + "]\n";
+}
+
+Result<RobotCredentials> parse_robot_credentials(std::string_view text) {
+  text = remove_byte_order_mark(text);
+  RobotCredentials credentials;
+  std::set<std::string_view> parsed_keys;
+  for (int line_number = 1; !text.empty(); ++line_number) {
+    std::string_view line = take_token(text, '\n');
+    line = trim_text(take_token(line, '#'));
+    if (line.empty()) {
+      continue;
+    }
+    const std::string location = "line " + std::to_string(line_number) + ": ";
+    if (line.find('=') == std::string_view::npos) {
+      return Error{location + "expected key = value"};
+    }
+    const std::string_view key = trim_text(take_token(line, '='));
+    const Result<> result = parsed_keys.insert(key).second
+                                ? parse_value(key, trim_text(line), credentials)
+                                : Error{"duplicate key"};
+    if (!result) {
+      return Error{location + std::string(key) + ": " + result.error().message};
+    }
+  }
+  for (const char* key : {"version", "site_id", "robot_id", "key_generation", "key", "brains"}) {
+    if (!parsed_keys.contains(key)) {
+      return Error{std::string(key) + ": missing key"};
+    }
+  }
+  return credentials;
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,58 @@
+#include "robot/session/frame_tracker.h"
+
+#include <algorithm>
+
+namespace fleetbrain {
+namespace {
+
+constexpr std::uint32_t kMinImageExtent = 16;
+// For a capture time that was converted from a camera's own clock.
+constexpr Duration kMaxClockError = 50ms;
+
+// UTF-8 has no byte above 0xF4. Every image format's header has one, or a control character.
+bool is_text_byte(unsigned char byte) {
+  return (byte >= ' ' && byte <= 0xF4) || byte == '\t' || byte == '\n' || byte == '\r';
+}
+
+}  // namespace
+
+bool is_image(const Tensor& tensor) {
+  if (tensor.element_type == ElementType::kOpaque) {
+    return !std::ranges::all_of(tensor.data, is_text_byte);
+  }
+  const bool has_pixel_type =
+      tensor.element_type == ElementType::kUint8 || tensor.element_type == ElementType::kUint16;
+  return std::ranges::count_if(tensor.shape, [&](std::uint32_t extent) {
+           return has_pixel_type || extent >= kMinImageExtent;
+         }) >= 2;
+}
+
+Result<SensorFrame> FrameTracker::find_oldest_frame(RobotTime now,
+                                                    std::span<const Tensor> tensors) {
+  std::erase_if(images_, [&](const auto& entry) {
+    return std::ranges::find(tensors, entry.first, &Tensor::name) == tensors.end();
+  });
+  SensorFrame oldest_frame;
+  for (const Tensor& tensor : tensors) {
+    RobotTime capture_time = tensor.capture_time.value_or(RobotTime::max());
+    if (!tensor.capture_time && is_image(tensor)) {
+      const std::size_t data_hash = std::hash<std::string>{}(tensor.data);
+      ImageRecord& image = images_.try_emplace(tensor.name, ImageRecord{data_hash}).first->second;
+      if (image.data_hash != data_hash) {
+        image = {data_hash, now};
+      }
+      capture_time = image.change_time;
+    }
+    if (capture_time != RobotTime::max() && capture_time > now + kMaxClockError) {
+      return Error{"tensor \"" + tensor.name + "\" has a capture time " +
+                   std::to_string((capture_time - now) / 1ms) +
+                   " ms in the future, expected a time of CLOCK_BOOTTIME"};
+    }
+    if (capture_time < oldest_frame.capture_time) {
+      oldest_frame = {tensor.name, std::max(capture_time, RobotTime{})};
+    }
+  }
+  return oldest_frame;
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "fleetbrain/tensor.h"
+#include "robot/platform/robot_environment.h"
+
+namespace fleetbrain {
+
+// True for opaque data other than text, for an array of uint8 or uint16 with two or more
+// dimensions, and for any array with two extents of at least 16.
+bool is_image(const Tensor& tensor);
+
+// Finds the oldest sensor data of successive observations.
+class FrameTracker {
+ public:
+  // `now` was read after the tensors were stored. Fails for a capture time after it.
+  Result<SensorFrame> find_oldest_frame(RobotTime now, std::span<const Tensor> tensors);
+
+ private:
+  // An image without a capture time. One that has never changed is a constant, such as a goal.
+  struct ImageRecord {
+    std::size_t data_hash = 0;
+    RobotTime change_time = RobotTime::max();
+  };
+
+  std::map<std::string, ImageRecord> images_;
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,304 @@
+#include "robot/session/ledger_session.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "protocol/boot_nonce.h"
+#include "protocol/sync_delays.h"
+#include "support/common/bytes.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr Duration kSyncInterval = 1s;
+// The first syncs after a refusal. Lasting overload adds no load to the ledger.
+constexpr Duration kRefusedSyncInterval = 200ms;
+constexpr int kMaxRefusedSyncCount = 8;
+// Calls are repeated at an interval that grows between these bounds, so a robot finds a recovered
+// ledger through a live brain well within the 2 s of promise P4.
+constexpr Duration kMinRetryInterval = 80ms;
+constexpr Duration kMaxRetryInterval = 300ms;
+// The upper bound while the robot has no usable brain.
+constexpr Duration kMaxUrgentRetryInterval = 180ms;
+constexpr double kRetryGrowthFactor = 1.25;
+constexpr double kJitter = 0.25;
+constexpr std::size_t kNonceBytes = 16;
+// Keeps a sync within one packet.
+constexpr std::size_t kMaxOutcomeBytes = 800;
+
+proto::SyncRequest::ControlState to_control_state(SessionState state) {
+  switch (state) {
+    case SessionState::kCloud:
+      return proto::SyncRequest::CONTROL_STATE_CLOUD;
+    case SessionState::kRefused:
+      return proto::SyncRequest::CONTROL_STATE_REFUSED;
+    case SessionState::kBooting:
+    case SessionState::kStarting:
+      return proto::SyncRequest::CONTROL_STATE_STARTING;
+    default:
+      return proto::SyncRequest::CONTROL_STATE_NO_REPLY;
+  }
+}
+
+// Without cloud control, an early retry is worth more than a saved one.
+Duration get_batching_delay(const proto::UplinkMessage& message) {
+  const proto::SyncRequest& sync = message.sync_request();
+  if (!message.has_sync_request() ||
+      sync.control_state() != proto::SyncRequest::CONTROL_STATE_CLOUD || sync.owner_unusable() ||
+      sync.standby_unusable()) {
+    return 0ns;
+  }
+  return kMaxSyncProposalDelay + (sync.is_periodic() ? kMaxSyncForwardingDelay : 0ns);
+}
+
+void encode_outcomes(const std::deque<proto::Outcome>& outcomes, proto::SyncRequest& request) {
+  std::size_t total_bytes = 0;
+  for (const proto::Outcome& outcome : outcomes) {
+    total_bytes += outcome.ByteSizeLong();
+    if (total_bytes > kMaxOutcomeBytes && request.outcomes_size() > 0) {
+      request.set_has_more_outcomes(true);
+      return;
+    }
+    *request.add_outcomes() = outcome;
+  }
+}
+
+}  // namespace
+
+LedgerSession::LedgerSession(const SessionContext& context, ChunkSession& chunks,
+                             OutcomeJournal& journal, std::vector<Endpoint> seed_endpoints,
+                             SecureRandom& secure_random)
+    : context_(context),
+      chunks_(chunks),
+      journal_(journal),
+      secure_random_(secure_random),
+      random_(secure_random.draw_integer()),
+      router_(context, SeedSelector(std::move(seed_endpoints), random_())) {
+  start_boot({}, {});
+}
+
+// Each expected boot count has its own nonce, so that a delayed reply to an earlier request cannot
+// be taken for the answer to this one.
+void LedgerSession::start_boot(RobotTime now, BootCount expected_boot_count) {
+  boot_nonce_.resize(kNonceBytes);
+  secure_random_.fill_bytes({get_mutable_bytes(boot_nonce_), boot_nonce_.size()});
+  if (context_.options.is_simulated) {
+    std::ranges::copy(kSimulatedNoncePrefix, boot_nonce_.begin());
+  }
+  expected_boot_count_ = expected_boot_count;
+  next_call_time_ = now;
+  retry_count_ = 0;
+}
+
+void LedgerSession::stop_boot() {
+  context_.shared.is_boot_fenced.store(true, std::memory_order_release);
+  context_.leases.drop_grants();
+  context_.attempts.withdraw_attempt();
+}
+
+bool LedgerSession::is_fenced() const {
+  return context_.shared.is_boot_fenced.load(std::memory_order_relaxed);
+}
+
+SessionState LedgerSession::get_state(RobotTime now) const {
+  if (is_fenced()) {
+    return SessionState::kFenced;
+  }
+  return context_.leases.get_active_grant() ? chunks_.get_state(now) : SessionState::kBooting;
+}
+
+void LedgerSession::handle_boot_reply(RobotTime now, const Endpoint& source,
+                                      const proto::BootReply& reply) {
+  // The answer to a repeated request can hold a newer standby than the first answer did.
+  if (!is_booting() && !is_fenced() && reply.accepted()) {
+    context_.leases.accept_grants({}, reply.standby_grant());
+  }
+  if (!is_booting() || reply.nonce() != boot_nonce_) {
+    return;
+  }
+  router_.record_reply(now, source);
+  const BootCount boot_count{reply.boot_count()};
+  if (!reply.accepted() && boot_count == expected_boot_count_) {
+    return;
+  }
+  // Sequences never go backward, so a boot count that this core has used is not used again.
+  if (!reply.accepted() || boot_count <= context_.leases.get_boot_count()) {
+    start_boot(now, boot_count);
+    return;
+  }
+  boot_nonce_.clear();
+  newest_sync_id_ = replied_sync_id_ = make_plan_sequence(boot_count, 0).value;
+  leader_term_ = reply.leader_term();
+  context_.leases.start_boot(boot_count);
+  chunks_.handle_lease_change(
+      now, context_.leases.accept_grants(reply.active_grant(), reply.standby_grant()));
+  // The first sync normally follows the first chunk. It is not sent now, which would double the
+  // ledger's load in a cold start of the fleet.
+  reported_state_ = collect_state(now);
+  router_.reset_route();
+  retry_count_ = 0;
+  next_call_time_ = now + (has_pending_work() ? draw_retry_interval() : kMaxRetryInterval);
+}
+
+void LedgerSession::handle_sync_reply(RobotTime now, const Endpoint& source,
+                                      const proto::SyncReply& reply) {
+  if (is_booting() || reply.sync_id() > newest_sync_id_ || reply.leader_term() < leader_term_) {
+    return;
+  }
+  // A reply that waited for its commit can be overtaken. Its grants stay valid, and only rise.
+  if (!is_fenced() && reply.boot_status() == proto::SyncReply::BOOT_STATUS_CURRENT) {
+    chunks_.handle_lease_change(
+        now, context_.leases.accept_grants(reply.active_grant(), reply.standby_grant()));
+  }
+  if (reply.sync_id() <= replied_sync_id_) {
+    return;
+  }
+  replied_sync_id_ = reply.sync_id();
+  router_.record_reply(now, source);
+  // A new leader acts on the rest of a sync only once the sync echoes its term.
+  const bool has_new_leader =
+      std::exchange(leader_term_, reply.leader_term()) != reply.leader_term();
+  const std::size_t saved_count = journal_.handle_sync_reply(reply);
+  context_.counters.saved_outcome_count += saved_count;
+  retry_count_ = saved_count > 0 ? 0 : retry_count_;
+
+  if (reply.boot_status() == proto::SyncReply::BOOT_STATUS_FENCED) {
+    stop_boot();
+  } else if (reply.boot_status() == proto::SyncReply::BOOT_STATUS_UNKNOWN && !is_fenced()) {
+    context_.attempts.withdraw_attempt();
+    start_boot(now, {});
+    return;
+  } else if (!is_fenced()) {
+    if (reply.move_to_standby()) {
+      context_.leases.get_detector().request_handover(now,
+                                                      proto::RequestSchedule::HANDOVER_IF_CAPACITY);
+    }
+    // The reply to a sync that reported an attempt omits its payload.
+    context_.attempts.handle_sync_reply(reply, reply.sync_id() > attempt_sync_id_);
+  }
+  is_next_call_periodic_ = false;
+  if (has_new_leader || (saved_count > 0 && !journal_.get_unsaved_outcomes().empty())) {
+    next_call_time_ = now;
+  } else if (replied_sync_id_ == newest_sync_id_ && !has_pending_work()) {
+    retry_count_ = 0;
+    is_next_call_periodic_ = true;
+    const double factor = random_.draw_uniform(1 - kJitter, 1 + kJitter);
+    const Duration interval = choose_sync_interval();
+    next_call_time_ = is_fenced() ? RobotTime::max() : now + scale_duration(interval, factor);
+  }
+}
+
+// The ledger can name a brain with room only once the load reports show why the owner refuses.
+Duration LedgerSession::choose_sync_interval() {
+  if (reported_state_.session_state == SessionState::kCloud) {
+    refused_sync_count_ = 0;
+  }
+  if (reported_state_.session_state != SessionState::kRefused ||
+      refused_sync_count_ == kMaxRefusedSyncCount) {
+    return kSyncInterval;
+  }
+  ++refused_sync_count_;
+  return kRefusedSyncInterval;
+}
+
+bool LedgerSession::has_pending_work() const {
+  if (!journal_.get_unsaved_outcomes().empty()) {
+    return true;
+  }
+  return !is_fenced() &&
+         (!context_.leases.get_active_grant() || context_.attempts.is_waiting_for_permit() ||
+          reported_state_.is_owner_unusable || reported_state_.is_standby_unusable);
+}
+
+LedgerSession::ReportedState LedgerSession::collect_state(RobotTime now) const {
+  const FailoverDetector& detector = context_.leases.get_detector();
+  const SessionState session_state = get_state(now);
+  return {
+      .active_epoch = context_.leases.get_active_epoch(),
+      .adopted_epoch = context_.shared.adopted_epoch.load(std::memory_order_acquire),
+      .attempt_revision = context_.attempts.get_revision(),
+      .session_state = session_state,
+      .is_owner_unusable = detector.is_owner_unusable(),
+      .is_standby_unusable = context_.leases.get_standby_grant() && detector.is_standby_unusable(),
+      .accepts_task = session_state == SessionState::kCloud && !context_.attempts.has_attempt() &&
+                      !journal_.has_failed() &&
+                      context_.shared.is_accepting_tasks.load(std::memory_order_relaxed),
+  };
+}
+
+void LedgerSession::handle_timeout(RobotTime now) {
+  if (!is_booting() && !is_fenced() && chunks_.needs_new_boot()) {
+    start_boot(now, context_.leases.get_boot_count());
+  }
+  if (const ReportedState state = collect_state(now); !is_booting() && state != reported_state_) {
+    if (state.active_epoch != reported_state_.active_epoch) {
+      router_.reset_route();
+    } else if (state.is_standby_unusable && !reported_state_.is_standby_unusable) {
+      // A complaint about both brains goes to a seed that has answered.
+      router_.expire_unanswered_call(now);
+    }
+    reported_state_ = state;
+    is_next_call_periodic_ = false;
+    retry_count_ = 0;
+    next_call_time_ = now;
+  }
+  if (now < next_call_time_) {
+    return;
+  }
+  proto::UplinkMessage message;
+  if (is_booting()) {
+    message.mutable_boot_request()->set_nonce(boot_nonce_);
+    message.mutable_boot_request()->set_expected_boot_count(expected_boot_count_.value);
+  } else {
+    encode_sync_request(now, *message.mutable_sync_request());
+  }
+  is_next_call_periodic_ = false;
+  next_call_time_ = now + draw_retry_interval() + get_batching_delay(message);
+  router_.send_call(now, message, next_call_time_, get_state(now));
+}
+
+void LedgerSession::encode_sync_request(RobotTime now, proto::SyncRequest& request) {
+  request.set_sync_id(++newest_sync_id_);
+  request.set_leader_term(leader_term_);
+  request.set_active_epoch(reported_state_.active_epoch.value);
+  request.set_adopted_epoch(reported_state_.adopted_epoch.value);
+  request.set_standby_epoch(context_.leases.get_standby_epoch().value);
+  request.set_owner_unusable(reported_state_.is_owner_unusable);
+  request.set_standby_unusable(reported_state_.is_standby_unusable);
+  request.set_control_state(to_control_state(reported_state_.session_state));
+  if (reported_state_.session_state == SessionState::kRefused) {
+    request.set_go_local_reason(chunks_.get_refusal_reason());
+  }
+  request.set_accepts_task(reported_state_.accepts_task);
+  request.set_is_periodic(is_next_call_periodic_ &&
+                          reported_state_.session_state == SessionState::kCloud);
+  request.set_activity(chunks_.get_demand().encode_activity());
+  request.set_access_point(context_.options.access_point);
+  context_.attempts.fill_sync_request(now, request);
+  if (request.has_current_attempt()) {
+    attempt_sync_id_ = newest_sync_id_;
+  }
+  encode_outcomes(journal_.get_unsaved_outcomes(), request);
+  if (const std::optional<std::uint32_t> generation = journal_.get_saved_generation()) {
+    request.set_saved_generation(*generation);
+  }
+  request.set_tick_count(context_.shared.tick_count.load(std::memory_order_relaxed));
+  request.set_fallback_tick_count(
+      context_.shared.fallback_tick_count.load(std::memory_order_relaxed));
+  request.set_turnaround_us(
+      static_cast<std::uint32_t>(chunks_.get_delay_estimator().get_turnaround() / 1us));
+}
+
+Duration LedgerSession::draw_retry_interval() {
+  const Duration max_interval = is_booting() || reported_state_.is_owner_unusable
+                                    ? kMaxUrgentRetryInterval
+                                    : kMaxRetryInterval;
+  const Duration first_interval =
+      std::max(2 * chunks_.get_delay_estimator().get_round_trip(), kMinRetryInterval);
+  const Duration interval = std::min(
+      scale_duration(first_interval, std::pow(kRetryGrowthFactor, retry_count_)), max_interval);
+  retry_count_ += interval < max_interval ? 1 : 0;
+  return scale_duration(interval, random_.draw_uniform(1 - kJitter, 1 + kJitter));
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "proto/robot_control.pb.h"
+#include "robot/control/motion_limiter.h"
+#include "robot/control/shared_state.h"
+
+namespace fleetbrain {
+
+// Computes, on the session thread, the motion that the tick half will command. Assumes the default
+// fallback and that no further chunk arrives.
+class MotionPredictor {
+ public:
+  MotionPredictor(const RobotOptions& options, const ChunkPool& chunks)
+      : options_(options), chunks_(chunks), limiter_(options.joints) {}
+
+  // Writes the motion from the observation time to the start time of `request`.
+  void predict_motion(const MotionSnapshot& snapshot, const ChunkHeader& request,
+                      proto::Trajectory& output);
+  void prefetch_buffers() const noexcept { limiter_.prefetch_buffers(); }
+
+ private:
+  // Sets the limiter's target from the chunk that runs at `time`, if there is one.
+  const Chunk* sample_chunk(const ChunkHeader& request, RobotTime time);
+  void advance_time(const ChunkHeader& request, RobotTime end_time);
+
+  const RobotOptions& options_;
+  const ChunkPool& chunks_;
+  MotionLimiter limiter_;
+  // The state of the prediction in progress.
+  ChunkPool::SlotMask slots_ = 0;
+  ChunkSelector selector_;
+  RobotTime time_;
+  bool may_close_gripper_ = false;  // At the snapshot.
+  bool is_following_chunk_ = false;
+};
+
+}  // namespace fleetbrain

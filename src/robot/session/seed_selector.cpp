@@ -1,0 +1,66 @@
+#include "robot/session/seed_selector.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace fleetbrain {
+namespace {
+
+constexpr std::size_t kMaxProbeTargetCount = 8;
+constexpr Duration kMinProbeInterval = 150ms;
+// A seed counts as silent once another one has answered this much later. Two rounds of probes.
+constexpr Duration kMaxReplyLag = 400ms;
+
+}  // namespace
+
+SeedSelector::SeedSelector(std::vector<Endpoint> endpoints, std::uint64_t first_index) {
+  std::ranges::rotate(
+      endpoints, endpoints.begin() + static_cast<std::ptrdiff_t>(first_index % endpoints.size()));
+  seeds_.reserve(endpoints.size());
+  for (const Endpoint& endpoint : endpoints) {
+    seeds_.push_back({endpoint});
+  }
+}
+
+const Endpoint& SeedSelector::select_call_target() {
+  const RobotTime newest_time = find_reference_brain().reply_time;
+  Seed& target = *std::ranges::min_element(seeds_, {}, [&](const Seed& seed) {
+    return std::pair(seed.reply_time + kMaxReplyLag < newest_time, seed.call_number);
+  });
+  target.call_number = ++call_count_;
+  return target.endpoint;
+}
+
+std::vector<Endpoint> SeedSelector::select_probe_targets(RobotTime now) {
+  if (now < next_probe_time_) {
+    return {};
+  }
+  next_probe_time_ = now + kMinProbeInterval;
+  std::vector<Endpoint> targets(std::min(seeds_.size(), kMaxProbeTargetCount));
+  for (Endpoint& target : targets) {
+    target = seeds_[probe_index_++ % seeds_.size()].endpoint;
+  }
+  return targets;
+}
+
+const SeedSelector::Seed& SeedSelector::find_reference_brain() const {
+  return *std::ranges::max_element(seeds_, {}, &Seed::reply_time);
+}
+
+bool SeedSelector::record_reply(RobotTime now, const Endpoint& source) {
+  const auto seed = std::ranges::find(seeds_, source, &Seed::endpoint);
+  if (seed == seeds_.end()) {
+    return false;
+  }
+  seed->reply_time = now;
+  return true;
+}
+
+void SeedSelector::record_silence(const Endpoint& endpoint) {
+  if (const auto seed = std::ranges::find(seeds_, endpoint, &Seed::endpoint);
+      seed != seeds_.end()) {
+    seed->reply_time = RobotTime::min();
+  }
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "fleetbrain/time.h"
+#include "support/common/endpoint.h"
+
+namespace fleetbrain {
+
+// Chooses the seed brains that a robot probes and calls. Probes find the seeds that the robot can
+// reach. Calls rotate through those, because one of them may be cut off from the ledger.
+class SeedSelector {
+ public:
+  // `endpoints` is not empty.
+  SeedSelector(std::vector<Endpoint> endpoints, std::uint64_t first_index);
+
+  // The seed that was called least recently, of those that answer.
+  const Endpoint& select_call_target();
+  // Starts a round of probes. Returns the next few seeds, or none if the last round is recent.
+  std::vector<Endpoint> select_probe_targets(RobotTime now);
+  // The seed that answered last.
+  [[nodiscard]] const Endpoint& get_reference_brain() const {
+    return find_reference_brain().endpoint;
+  }
+  // Returns false unless `source` is a seed.
+  bool record_reply(RobotTime now, const Endpoint& source);
+  // Discards the brain's earlier answers.
+  void record_silence(const Endpoint& endpoint);
+
+ private:
+  struct Seed {
+    Endpoint endpoint;
+    RobotTime reply_time = RobotTime::min();
+    std::uint64_t call_number = 0;
+  };
+
+  [[nodiscard]] const Seed& find_reference_brain() const;
+
+  std::vector<Seed> seeds_;
+  std::uint64_t call_count_ = 0;
+  std::size_t probe_index_ = 0;
+  RobotTime next_probe_time_ = RobotTime::min();
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,1 @@
+fleetbrain_add_library(peer fleetbrain::net fleetbrain::config)

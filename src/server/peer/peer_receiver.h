@@ -1,0 +1,55 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <set>
+#include <string>
+#include <string_view>
+
+#include "server/peer/peer_frame.h"
+#include "support/net/event_loop.h"
+
+namespace fleetbrain {
+
+struct PeerReceiverCounters {
+  std::uint64_t received_bytes = 0;
+  std::uint64_t rejected_frame_count = 0;
+  std::uint64_t version_mismatch_count = 0;  // A part of rejected_frame_count.
+};
+
+// Accepts the connections of other brains' PeerSenders, and delivers their authentic messages.
+class PeerReceiver {
+ public:
+  // `message` is valid only during the call.
+  using MessageHandler = std::function<void(BrainId sender_id, std::string_view message)>;
+
+  PeerReceiver(EventLoop& loop, BrainId brain_id, const SecretKey& cluster_secret,
+               MessageHandler handle_message);
+
+  Result<> start_listening(const Endpoint& endpoint) { return listener_.start_listening(endpoint); }
+  [[nodiscard]] Endpoint get_endpoint() const { return listener_.get_endpoint(); }
+  [[nodiscard]] const PeerReceiverCounters& get_counters() const { return counters_; }
+
+ private:
+  struct Connection;
+  using ConnectionPointer = std::shared_ptr<Connection>;
+
+  void accept_connection(TcpSocket socket);
+  void read_input(const ConnectionPointer& connection);
+  Result<> consume_frames(const ConnectionPointer& connection);
+  Result<> deliver_frame(const ConnectionPointer& connection, BrainId sender_id,
+                         std::string_view frame);
+  void close_expired_connections(BrainTime now);
+
+  BrainId brain_id_;
+  SecretKey cluster_secret_;
+  MessageHandler handle_message_;
+  std::set<ConnectionPointer> unauthenticated_connections_;
+  std::string payload_;
+  LoopTimer timer_;
+  TcpListener listener_;
+  PeerReceiverCounters counters_;
+};
+
+}  // namespace fleetbrain

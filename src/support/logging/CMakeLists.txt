@@ -1,0 +1,2 @@
+fleetbrain_add_library(logging fleetbrain::common)
+target_link_libraries(fleetbrain_logging PRIVATE spdlog::spdlog nlohmann_json::nlohmann_json)

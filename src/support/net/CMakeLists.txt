@@ -1,0 +1,1 @@
+fleetbrain_add_library(net fleetbrain::logging Boost::headers Threads::Threads)

@@ -1,0 +1,188 @@
+#include <gmock/gmock.h>
+
+#include "brain/brain_harness.h"
+
+namespace fleetbrain {
+namespace {
+
+using enum InputEffect;
+using proto::GoLocal;
+
+class FaultIsolationTest : public testing::Test, public BrainHarness {
+ protected:
+  // Returns one of 24 running robots, which are enough to share batches.
+  Robot& start_fleet() {
+    start_robots(24);
+    run_for(2s);
+    reset_counts();
+    return robots[7];
+  }
+
+  static const GoLocal& get_refusal(const Robot& robot) { return robot.replies.back().go_local(); }
+
+  // Returns the id and the content of the newest report to site 0.
+  std::pair<std::uint64_t, proto::LoadReport> get_load_report() const {
+    const auto entry =
+        std::find_if(ledger_requests.rbegin(), ledger_requests.rend(),
+                     [](const auto& request) { return request.second.site_id() == 0; });
+    return {entry->first, entry->second.load_report()};
+  }
+};
+
+class DisruptiveInputTest : public FaultIsolationTest,
+                            public testing::WithParamInterface<InputEffect> {};
+INSTANTIATE_TEST_SUITE_P(Effects, DisruptiveInputTest,
+                         testing::Values(kRaise, kSlow, kCrash, kHang));
+
+TEST_P(DisruptiveInputTest, QuarantinesOnlyThatRobotAfterTwoFailuresAndBacksOff) {
+  Robot& bad_robot = start_fleet();
+  bad_robot.effect = GetParam();
+  for (int step = 0; step < 1000 && core->get_status(now).quarantined_robot_count == 0; ++step) {
+    run_for(10ms);
+  }
+  EXPECT_EQ(effect_count, 2);
+  EXPECT_EQ(get_refusal(bad_robot).reason(), GoLocal::REASON_QUARANTINED);
+  EXPECT_EQ(get_refusal(bad_robot).schedule().handover(), proto::RequestSchedule::HANDOVER_NONE);
+  EXPECT_TRUE(send_probe(bad_robot).can_serve());
+  run_for(25s);
+  EXPECT_THAT(effect_count, testing::AllOf(testing::Ge(3), testing::Le(7)));
+  bad_robot.effect.reset();
+  run_for(60s);
+  for (const Robot& robot : robots) {
+    EXPECT_TRUE(robot.replies.back().has_chunk());
+    EXPECT_EQ(&robot == &bad_robot, std::ranges::any_of(robot.replies, [](const auto& reply) {
+      return reply.go_local().reason() == GoLocal::REASON_QUARANTINED;
+    }));
+  }
+}
+
+TEST_F(FaultIsolationTest, RefusalOrInvalidChunkCostsTheOthersNothing) {
+  Robot& bad_robot = start_fleet();
+  for (const auto& [effect, expected_detail] :
+       {std::pair{kRefuse, "no camera"}, std::pair{kNan, "not finite"}}) {
+    bad_robot.effect = effect;
+    run_for(2s);
+    EXPECT_EQ(get_refusal(bad_robot).reason(), GoLocal::REASON_INPUT_REFUSED);
+    EXPECT_THAT(get_refusal(bad_robot).detail(), testing::HasSubstr(expected_detail));
+  }
+  EXPECT_EQ(std::ranges::count(robots, 0, &Robot::go_local_count), robots.size() - 1);
+}
+
+TEST_F(FaultIsolationTest, FindsAnInputThatCrashesOnlySometimes) {
+  Robot& bad_robot = start_fleet();
+  for (int step = 0; step < 2000 && core->get_status(now).quarantined_robot_count == 0; ++step) {
+    const bool is_bad = (bad_robot.chunk_count + effect_count) % 4 == 0;
+    bad_robot.effect = is_bad ? std::optional(kCrash) : std::nullopt;
+    run_for(10ms);
+  }
+  EXPECT_EQ(effect_count, 3);
+  EXPECT_EQ(get_refusal(bad_robot).detail(), "signal 11");
+}
+
+TEST_F(FaultIsolationTest, TakesOverTheTrialOfAPreviousOwner) {
+  const struct {
+    std::optional<std::uint32_t> trial_count;  // The first SDK sends none.
+    GoLocal::Reason expected_reason;
+  } cases[] = {{1, GoLocal::REASON_QUARANTINED},
+               {std::nullopt, GoLocal::REASON_QUARANTINED},
+               {0, GoLocal::REASON_POLICY_FAILURE}};
+  for (const auto& [trial_count, expected_reason] : cases) {
+    Robot& robot = add_robot();
+    robot.effect = kCrash;
+    proto::UplinkMessage message = make_request(robot);
+    message.mutable_chunk_request()->set_is_failover(true);
+    if (trial_count) {
+      message.mutable_chunk_request()->set_trial_count(*trial_count);
+    }
+    send_message(robot, message);
+    run_for(2s);
+    EXPECT_EQ(get_refusal(robot).reason(), expected_reason);
+  }
+}
+
+TEST_F(FaultIsolationTest, FailedWarmUpEndsTheQuarantineOnEveryBrain) {
+  start_fleet().effect = kCrash;
+  run_for(1700ms);
+  ASSERT_EQ(get_load_report().second.quarantines_size(), 1);
+  EXPECT_GT(get_load_report().second.quarantines(0).remaining_ms(), 7000);
+  core->handle_worker_failure(now, 0);
+  run_for(300ms);
+  EXPECT_EQ(get_load_report().second.quarantines(0).remaining_ms(), 0);
+}
+
+TEST_F(FaultIsolationTest, AppliesAnotherBrainsQuarantineUntilItEnds) {
+  const Robot& robot = start_fleet();
+  proto::LedgerResponse response;
+  proto::Quarantine& quarantine = *response.mutable_load_report_reply()->add_quarantines();
+  quarantine.set_robot_id(robot.identity.robot_id.value);
+  quarantine.set_sequence(1);
+  quarantine.set_remaining_ms(3000);
+  core->handle_ledger_response(now, get_load_report().first, response);
+  run_for(2900ms);
+  EXPECT_EQ(get_refusal(robot).reason(), GoLocal::REASON_QUARANTINED);
+  run_for(500ms);
+  EXPECT_TRUE(robot.replies.back().has_chunk());
+}
+
+TEST_F(FaultIsolationTest, RobotThatHasLostItsTaskGetsATrialAtOnce) {
+  Robot& robot = start_fleet();
+  robot.has_task = true;
+  robot.effect = kCrash;
+  run_for(3s);
+  ASSERT_EQ(get_refusal(robot).reason(), GoLocal::REASON_QUARANTINED);
+  robot.has_task = false;
+  robot.effect.reset();
+  run_for(600ms);
+  EXPECT_TRUE(robot.replies.back().has_chunk());
+  EXPECT_EQ(core->get_status(now).quarantined_robot_count, 0);
+}
+
+TEST_F(FaultIsolationTest, PolicyThatIsSlowForAllRobotsQuarantinesNone) {
+  start_fleet();
+  batch_base = 900ms;
+  for (int step = 0; step < 1000; ++step) {
+    run_for(10ms);
+    ASSERT_EQ(core->get_status(now).quarantined_robot_count, 0);
+  }
+}
+
+TEST_F(FaultIsolationTest, UsableButSlowInputIsComparedWithRequestsOfItsKind) {
+  Robot& robot = start_fleet();
+  slow_input_delay = 250ms;
+  robot.effect = kSlow;
+  for (const bool has_task : {true, false}) {
+    robot.has_task = has_task;
+    std::size_t max_count = 0;
+    for (int step = 0; step < 200; ++step) {
+      run_for(10ms);
+      max_count = std::max(max_count, core->get_status(now).quarantined_robot_count);
+    }
+    EXPECT_EQ(max_count, has_task ? 0 : 1);
+    robot.effect.reset();
+    run_for(10s);
+    robot.effect = kSlow;
+  }
+}
+
+TEST_F(FaultIsolationTest, CalibrationReplaysNoBadInput) {
+  Robot& robot = add_robot();
+  for (const InputEffect effect : {kRefuse, kNan, kCrash}) {
+    robot.effect = effect;
+    effect_count = 0;
+    send_message(robot, make_request(robot));
+    run_for(5s);
+    EXPECT_EQ(effect_count, 1);
+    EXPECT_EQ(core->get_status(now).capacity_hz, 0);
+  }
+}
+
+TEST_F(FaultIsolationTest, BrainWhoseFirstInputWasSlowServesAgain) {
+  Robot& robot = add_robot();
+  robot.effect = kSlow;
+  send_message(robot, make_request(robot));
+  run_for(1500ms);
+  EXPECT_TRUE(core->get_status(now).can_serve);
+}
+
+}  // namespace
+}  // namespace fleetbrain

@@ -1,0 +1,155 @@
+#include <gtest/gtest.h>
+
+#include "brain/brain_harness.h"
+
+// The harness's policy computes 333 chunks a second: 33 robots at 10 Hz.
+namespace fleetbrain {
+namespace {
+
+class OverloadTest : public testing::Test, public BrainHarness {
+ protected:
+  void measure_steady_state(Duration duration) {
+    run_for(3s);
+    reset_counts();
+    run_for(duration);
+  }
+  int count_served_robots(SiteId site_id) const {
+    return static_cast<int>(std::ranges::count_if(robots, [&](const Robot& robot) {
+      return robot.identity.site_id == site_id && robot.chunk_count > 0;
+    }));
+  }
+  void TearDown() override {
+    for (const Robot& robot : robots) {
+      EXPECT_EQ(robot.late_chunk_count, 0);
+    }
+  }
+};
+
+TEST_F(OverloadTest, SpreadsSimultaneousRobotsOverThePeriod) {
+  start_robots(30);
+  measure_steady_state(2s);
+  for (const Robot& robot : robots) {
+    EXPECT_EQ(robot.chunk_count, 20);
+  }
+  EXPECT_LE(core->get_status(now).hold_time_p99, 42ms);
+  EXPECT_NEAR(core->get_status(now).capacity_hz, 333, 5);
+}
+
+TEST_F(OverloadTest, LowersRateAndAnnouncesDelayForTheDriverLimits) {
+  core->set_driver_limits({.capacity_hz = 200, .read_delay = 1s});
+  start_robots(25);
+  measure_steady_state(1s);
+  EXPECT_DOUBLE_EQ(core->get_status(now).capacity_hz, 200);
+  EXPECT_NEAR(core->get_status(now).rate_hz, 7.7, 0.1);
+  EXPECT_GT(Duration{robots[0].replies.back().chunk().schedule().expected_hold_time_ns()}, 1s);
+}
+
+TEST_F(OverloadTest, LowersRateEvenlyAndRestoresIt) {
+  start_robots(50);
+  measure_steady_state(5s);
+  for (const Robot& robot : robots) {
+    EXPECT_NEAR(robot.chunk_count, 32, 1);
+    EXPECT_EQ(robot.go_local_count, 0);
+  }
+  for (std::size_t index = 25; index < robots.size(); ++index) {
+    robots[index].is_running = false;
+  }
+  run_for(1s);
+  EXPECT_DOUBLE_EQ(core->get_status(now).rate_hz, 10);
+}
+
+TEST_F(OverloadTest, ShedsStableSubsetFairlyAndKeepsRobotsWithTasks) {
+  start_robots(75, SiteId{0});
+  run_for(1s);
+  start_robots(25, SiteId{1});
+  robots[74].has_task = robots[99].has_task = true;
+  measure_steady_state(10s);
+  for (const Robot& robot : robots) {
+    EXPECT_TRUE(robot.chunk_count == 0 || robot.go_local_count == 0);
+  }
+  EXPECT_NEAR(count_served_robots(SiteId{0}), 48, 2);
+  EXPECT_NEAR(count_served_robots(SiteId{1}), 16, 1);
+  EXPECT_GE(robots[74].chunk_count, 49);
+  EXPECT_GE(robots[99].chunk_count, 49);
+}
+
+TEST_F(OverloadTest, ShedsSlightExcessOnlyAfterOneHorizon) {
+  start_robots(60);
+  run_for(3s);
+  start_robots(12);
+  run_for(400ms);
+  EXPECT_EQ(core->get_status(now).shed_robot_count, 0);
+  run_for(1s);
+  EXPECT_NEAR(static_cast<int>(core->get_status(now).shed_robot_count), 7, 2);
+}
+
+TEST_F(OverloadTest, RotatesShedRobotsSlowly) {
+  start_robots(80);
+  measure_steady_state(35s);
+  EXPECT_EQ(count_served_robots(SiteId{0}), 80);
+}
+
+TEST_F(OverloadTest, FollowsPolicySlowdownAndRecovery) {
+  start_robots(27);
+  run_for(3s);
+  batch_base *= 2;
+  per_robot *= 2;
+  run_for(1s);
+  EXPECT_NEAR(core->get_status(now).rate_hz, 5.95, 0.4);
+  batch_base /= 2;
+  per_robot /= 2;
+  run_for(1s);
+  EXPECT_DOUBLE_EQ(core->get_status(now).rate_hz, 10);
+}
+
+TEST_F(OverloadTest, TakesRobotFromSheddingOwnerWhileItFitsAtMinimumRate) {
+  start_robots(60);
+  run_for(3s);
+  EXPECT_FALSE(send_probe(add_robot(), 1.95F).has_capacity());
+  EXPECT_TRUE(send_probe(add_robot(), 2.0F).has_capacity());
+  start_robots(5);
+  run_for(1s);
+  EXPECT_FALSE(send_probe(add_robot(), 2.0F).has_capacity());
+}
+
+TEST_F(OverloadTest, ReservesCapacityOnlyWhereMoveImprovesBalance) {
+  start_robots(30);
+  run_for(3s);
+  EXPECT_FALSE(send_probe(add_robot(), 0.9F).has_capacity());
+  EXPECT_TRUE(send_probe(add_robot(), 1.05F).has_capacity());
+  EXPECT_TRUE(send_probe(add_robot(), 1.05F).has_capacity());
+  EXPECT_FALSE(send_probe(add_robot(), 1.05F).has_capacity());
+  EXPECT_TRUE(send_probe(add_robot(), 3.0F).has_capacity());
+}
+
+TEST_F(OverloadTest, ANewRobotWhoseRequestsAreReplacedDoesNotStarve) {
+  start_robots(24);
+  run_for(1s);
+  Robot& new_robot = add_robot();
+  for (int step = 0; step < 100 && new_robot.chunk_count == 0; ++step) {
+    for (Robot& robot : robots) {
+      proto::UplinkMessage message = make_request(robot);
+      if (&robot == &new_robot) {
+        message.mutable_chunk_request()->set_delay_ns(Duration{250ms}.count());
+      }
+      send_message(robot, message);
+    }
+    run_for(10ms);
+  }
+  EXPECT_GT(new_robot.chunk_count, 0);
+  new_robot.late_chunk_count = 0;  // The harness assumes kDelay.
+}
+
+TEST_F(OverloadTest, CalibrationLeavesASlowWorkerIdleBetweenBatches) {
+  start_robots(1);
+  run_for(1s);
+  robots[0].is_running = false;
+  batch_base = 300ms;
+  batch_sizes.clear();
+  run_for(6s);
+  EXPECT_LE(batch_sizes.size(), 10);
+  EXPECT_GE(batch_sizes.size(), 7);
+}
+
+}  // namespace
+}  // namespace fleetbrain

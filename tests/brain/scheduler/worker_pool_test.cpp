@@ -1,0 +1,36 @@
+#include "brain/scheduler/worker_pool.h"
+
+#include <gtest/gtest.h>
+
+namespace fleetbrain {
+namespace {
+
+std::size_t measure_max_batch_size(Duration batch_base, Duration per_robot,
+                                   std::size_t batch_count = 100) {
+  ClusterConfig config;
+  config.control.horizon = 800ms;
+  config.policy.max_batch = 8;
+  WorkerPool workers(1);
+  workers.update_config(config);
+  workers.mark_ready({}, 0);
+  BrainTime now;
+  for (std::size_t index = 0; index < batch_count; ++index) {
+    const std::size_t size = 1 + index % 2;
+    workers.start_batch(now, 0, size, {});
+    now += batch_base + per_robot * static_cast<int>(size);
+    workers.finish_batch(now, 0, BatchOutcome::kComputed);
+  }
+  return workers.get_max_batch_size();
+}
+
+TEST(WorkerPoolTest, ASlowPolicyStillBatchesIfItsTimeIsMostlyFixed) {
+  EXPECT_EQ(measure_max_batch_size(170ms, 14ms), 5);
+  EXPECT_EQ(measure_max_batch_size(14ms, 170ms), 1);
+}
+
+TEST(WorkerPoolTest, AllowsLargeBatchesUntilTheirTimeIsKnown) {
+  EXPECT_EQ(measure_max_batch_size(170ms, 14ms, /*batch_count=*/1), 8);
+}
+
+}  // namespace
+}  // namespace fleetbrain

@@ -1,0 +1,184 @@
+#include "policy/openpi/action_resampler.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <functional>
+#include <map>
+
+#include "motion/interpolation.h"
+#include "policy/openpi/reference_tracker.h"
+
+namespace fleetbrain {
+namespace {
+
+using testing::HasSubstr;
+
+const JointSpecification kWrist{"wrist", JointType::kRevolute, -3, 3, 2, 3.75};
+const JointSpecification kGripper{"gripper", JointType::kGripper, 0, 0.08, 0.2, 2};
+constexpr Duration kActionStep = Duration(1s) / 15;
+constexpr Duration kTickPeriod = 5ms;
+
+// Returns the position that the model plans for `time_s` after it observed `position`.
+using Model = std::function<double(double position, double time_s)>;
+
+struct Servo {
+  double lag_s = 0;
+  double steady_error = 0;
+};
+
+// One joint under chunks at 10 Hz. The parameters are the action kind, the delay and the servo.
+class ActionLoopTest : public testing::TestWithParam<std::tuple<ActionKind, Duration, Servo>> {
+ protected:
+  // Returns the command of each tick of 8 s.
+  std::vector<JointWaypoint> run_model(const Model& model) {
+    std::vector<JointWaypoint> commands;
+    JointWaypoint measured{-servo.steady_error, 0};
+    for (Duration now{}; now < 8s; now += kTickPeriod) {
+      commands.push_back(get_command(now));
+      measured.velocity = (commands.back().position - servo.steady_error - measured.position) /
+                          (servo.lag_s + to_seconds(kTickPeriod));
+      measured.position += measured.velocity * to_seconds(kTickPeriod);
+      if (now % 100ms == 0ns) {
+        chunks[now + delay] = *resample_actions(
+            {.action_step = kActionStep, .action_joints = {{0, kind}}, .joints = {kWrist}},
+            make_input(now, measured), compute_actions(model, measured.position));
+      }
+    }
+    return commands;
+  }
+
+  [[nodiscard]] JointWaypoint get_command(Duration time) const {
+    JointWaypoint command;
+    if (auto chunk = chunks.upper_bound(time); chunk != chunks.begin()) {
+      --chunk;
+      sample_trajectory(chunk->second, time - chunk->first,
+                        {{&command.position, 1}, {&command.velocity, 1}});
+    }
+    return command;
+  }
+
+  [[nodiscard]] PolicyInput make_input(Duration now, JointWaypoint measured) const {
+    PolicyInput input{.joint_positions = {static_cast<float>(measured.position)},
+                      .joint_velocities = {static_cast<float>(measured.velocity)},
+                      .delay = delay,
+                      .horizon = 750ms,
+                      .committed_motion = {1, delay}};
+    for (const JointWaypoint command : {get_command(now), get_command(now + delay)}) {
+      input.committed_motion.positions.push_back(static_cast<float>(command.position));
+      input.committed_motion.velocities.push_back(static_cast<float>(command.velocity));
+    }
+    return input;
+  }
+
+  [[nodiscard]] ActionMatrix compute_actions(const Model& model, double position) const {
+    const double step_s = to_seconds(kActionStep);
+    ActionMatrix actions{15, 1, {}};
+    double previous = position;
+    for (int row = 1; row <= 15; ++row) {
+      const double planned = model(position, row * step_s);
+      const std::array values{planned, planned - position, (planned - previous) / step_s};
+      actions.values.push_back(values.at(static_cast<std::size_t>(kind)));
+      previous = planned;
+    }
+    return actions;
+  }
+
+  const ActionKind kind = std::get<0>(GetParam());
+  const Duration delay = std::get<1>(GetParam());
+  const Servo servo = std::get<2>(GetParam());
+  std::map<Duration, Trajectory> chunks;  // By start time.
+};
+
+TEST_P(ActionLoopTest, ConstantSpeedIsSteady) {
+  const auto commands =
+      run_model([](double position, double time_s) { return position + 0.3 * time_s; });
+  const auto [slowest, fastest] =
+      std::ranges::minmax(std::span(commands).last(1200), {}, &JointWaypoint::velocity);
+  EXPECT_NEAR(slowest.velocity, 0.3, 0.015);
+  EXPECT_NEAR(fastest.velocity, 0.3, 0.015);
+}
+
+TEST_P(ActionLoopTest, GoalIsReachedWithoutOvershoot) {
+  const Model approach_goal = [](double position, double time_s) {
+    return 0.5 + (position - 0.5) * std::exp(-1.5 * time_s);
+  };
+  const Model move_to_goal = [](double position, double time_s) {
+    return position + std::clamp(0.5 - position, -0.6 * time_s, 0.6 * time_s);
+  };
+  const Model jump_to_goal = [](double, double) { return 0.5; };
+  for (const Model& model : {approach_goal, move_to_goal, jump_to_goal}) {
+    chunks.clear();
+    const auto commands = run_model(model);
+    EXPECT_NEAR(commands.back().position, 0.5, servo.steady_error + 0.001);
+    EXPECT_NEAR(commands.end()[-200].position, commands.back().position, 0.001);
+    EXPECT_LT(std::ranges::max(commands, {}, &JointWaypoint::position).position,
+              commands.back().position + 0.01);
+  }
+}
+
+TEST_P(ActionLoopTest, SteadyErrorDoesNotAccumulate) {
+  const auto commands = run_model([](double position, double) { return position; });
+  EXPECT_NEAR(commands.back().position, 0, 1e-4);
+}
+
+INSTANTIATE_TEST_SUITE_P(AllKinds, ActionLoopTest,
+                         testing::Combine(testing::Values(ActionKind::kPosition, ActionKind::kDelta,
+                                                          ActionKind::kVelocity),
+                                          testing::Values<Duration>(30ms, 120ms, 250ms),
+                                          testing::Values(Servo{}, Servo{0.05, 0},
+                                                          Servo{0.05, 0.005})));
+
+// Plans from rest at position 0.04 for 15 equal rows.
+Result<Trajectory> resample_row(std::vector<JointSpecification> joints,
+                                std::vector<OpenpiJoint> mappings, const std::vector<double>& row) {
+  const std::vector<float> positions(joints.size(), 0.04F);
+  const std::vector<float> velocities(joints.size());
+  ActionMatrix actions{15, row.size(), {}};
+  for (std::size_t index = 0; index < actions.row_count; ++index) {
+    actions.values.insert(actions.values.end(), row.begin(), row.end());
+  }
+  return resample_actions({.action_step = kActionStep,
+                           .action_joints = std::move(mappings),
+                           .joints = std::move(joints)},
+                          {.joint_positions = positions,
+                           .joint_velocities = velocities,
+                           .delay = 100ms,
+                           .horizon = 1s,
+                           .committed_motion = {positions.size(), 100ms, positions, velocities}},
+                          actions);
+}
+
+TEST(ActionResamplerTest, VelocitiesAreClippedScaledAndLimitedTogether) {
+  OpenpiJoint first{.action_kind = ActionKind::kVelocity,
+                    .action_scale = 1.0 / 3,
+                    .action_min = -1,
+                    .action_max = 1};
+  OpenpiJoint second = first;
+  second.joint_index = 1;
+  const Trajectory slow = *resample_row({kWrist, kWrist}, {first, second}, {0.1, -0.2});
+  EXPECT_NEAR(slow.velocities.end()[-2], 0.3, 1e-6);
+  EXPECT_NEAR(slow.velocities.end()[-1], -0.6, 1e-6);
+  const Trajectory fast = *resample_row({kWrist, kWrist}, {first, second}, {4, -0.5});
+  EXPECT_NEAR(fast.velocities.end()[-2], 2, 1e-6);
+  EXPECT_NEAR(fast.velocities.end()[-1], -1, 1e-6);
+}
+
+TEST(ActionResamplerTest, ThresholdSelectsAnEndOfTheRange) {
+  const OpenpiJoint mapping{.scale = -12.5, .offset = 1, .threshold = 0.5};
+  EXPECT_NEAR(resample_row({kGripper}, {mapping}, {0.51})->positions.back(), 0, 1e-6);
+  EXPECT_NEAR(resample_row({kGripper}, {mapping}, {0.5})->positions.back(), 0.08, 1e-6);
+}
+
+TEST(ActionResamplerTest, RefusesActionsInOtherUnits) {
+  for (const ActionKind kind : {ActionKind::kPosition, ActionKind::kDelta, ActionKind::kVelocity}) {
+    for (const double value : {45.0, std::nan("")}) {
+      const Result<Trajectory> chunk = resample_row({kWrist}, {{0, kind}}, {value});
+      ASSERT_FALSE(chunk);
+      EXPECT_THAT(chunk.error().message, HasSubstr("joint \"wrist\""));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace fleetbrain

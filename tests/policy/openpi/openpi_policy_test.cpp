@@ -1,0 +1,179 @@
+#include "policy/openpi/openpi_policy.h"
+
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "config/secrets.h"
+#include "fixtures/policy_input.h"
+#include "fixtures/temporary_directory.h"
+#include "policy/openpi/stand_in_server.h"
+#include "support/common/file.h"
+
+namespace fleetbrain {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class OpenpiPolicyTest : public testing::Test {
+ protected:
+  void start_policy() {
+    policy.emplace(settings, server.address, /*joint_count=*/2);
+    ASSERT_EQ(get_error(policy->warm_up()), "");
+  }
+
+  static std::string get_error(const Result<>& result) {
+    return result ? "" : result.error().message;
+  }
+
+  // The stand-in's actions grow by pixel / 100 a row.
+  static PolicyInput make_input(const std::string& prompt, char pixel = 25) {
+    PolicyInput input = make_policy_input(0, "t1", R"({"prompt": ")" + prompt + R"("})");
+    input.tensors = {
+        {"camera", ElementType::kUint8, {224, 224, 3}, std::string(224 * 224 * 3, pixel)}};
+    return input;
+  }
+
+  std::string run_input(const PolicyInput& input) {
+    const Result<> result = policy->compute_chunks({&input, 1}, {&chunk, 1});
+    refusal = policy->get_input_faults().empty() ? "" : policy->get_input_faults()[0].message;
+    return get_error(result);
+  }
+
+  void expect_last_velocities(double first, double second) {
+    EXPECT_NEAR(chunk.velocities.end()[-2], first, 1e-5);
+    EXPECT_NEAR(chunk.velocities.end()[-1], second, 1e-5);
+  }
+
+  StandInServer server;
+  OpenpiSettings settings = make_stand_in_settings({224, 224, 3});
+  std::optional<OpenpiPolicy> policy;
+  Trajectory chunk;
+  std::string refusal;
+};
+
+TEST_F(OpenpiPolicyTest, SkipsElapsedActionsAndStartsAtTheCommittedMotion) {
+  start_policy();
+  for (const char* prompt : {"pick", "float32"}) {
+    ASSERT_EQ(run_input(make_input(prompt)), "");
+    EXPECT_THAT(std::vector(chunk.positions.begin(), chunk.positions.begin() + 2),
+                ElementsAre(1.0625, 0.0625));
+    expect_last_velocities(2, 2);
+  }
+  PolicyInput idle_input = make_input("");
+  idle_input.task.reset();
+  ASSERT_EQ(run_input(idle_input), "");
+  EXPECT_THAT(chunk.velocities, ElementsAre(0.25, 0, 0, 0));
+}
+
+TEST_F(OpenpiPolicyTest, MapsJointOrderAndUnits) {
+  settings.action_joints = settings.inputs[0].joints = {
+      {.joint_index = 1, .scale = -16, .offset = 2}, {.joint_index = 0, .scale = 2}};
+  start_policy();
+  ASSERT_EQ(run_input(make_input("pick")), "");
+  expect_last_velocities(2.0 / 2, -2.0 / 16);
+}
+
+TEST_F(OpenpiPolicyTest, RefusesOneRobotAndKeepsServing) {
+  start_policy();
+  PolicyInput input = make_input("pick");
+  input.tensors[0].shape = {3, 224, 224};
+  EXPECT_EQ(run_input(input), "");
+  EXPECT_TRUE(chunk.positions.empty());
+  EXPECT_THAT(refusal, HasSubstr("no tensor \"camera\""));
+  EXPECT_EQ(run_input(make_input("short")), "");
+  EXPECT_TRUE(chunk.positions.empty());
+  EXPECT_THAT(refusal, HasSubstr("beyond the delay of 125 ms"));
+}
+
+TEST_F(OpenpiPolicyTest, ServerErrorRefusesTheInputUnlessEveryInputFails) {
+  start_policy();
+  for (const auto& [prompt, expected_error] :
+       {std::pair{"raise", "RuntimeError: out of accelerator memory"},
+        std::pair{"narrow", "has 1 columns, expected at least 2"},
+        std::pair{"flat", "no two-dimensional array"}, std::pair{"integer", "dtype \"<i4\""}}) {
+    EXPECT_EQ(run_input(make_input(prompt)), "");
+    EXPECT_THAT(refusal, HasSubstr(expected_error));
+    EXPECT_TRUE(chunk.positions.empty());
+    EXPECT_EQ(run_input(make_input("pick")), "");
+    EXPECT_FALSE(chunk.positions.empty());
+  }
+  EXPECT_THAT(run_input(make_input("break")), HasSubstr("out of accelerator memory"));
+}
+
+TEST_F(OpenpiPolicyTest, LateReplyIsNotTakenForTheNextRobots) {
+  settings.request_timeout = 1s;  // Below the stand-in's SLOW_CALL_S.
+  start_policy();
+  EXPECT_THAT(run_input(make_input("slow", 100)), HasSubstr("timed out"));
+  // The server accepts no connection until its slow call returns.
+  const BrainTime deadline = read_brain_clock() + 60s;
+  while (!run_input(make_input("pick", 25)).empty()) {
+    ASSERT_LT(read_brain_clock(), deadline);
+  }
+  expect_last_velocities(2, 2);
+}
+
+TEST_F(OpenpiPolicyTest, DeadServerFailsTheWorker) {
+  start_policy();
+  server.process.reset();
+  EXPECT_THAT(run_input(make_input("pick")), HasSubstr(server.address.url));
+}
+
+TEST_F(OpenpiPolicyTest, IdleWorkerFindsADeadServer) {
+  start_policy();
+  server.process.reset();
+  const BrainTime deadline = read_brain_clock() + 60s;
+  while (policy->check_health()) {
+    ASSERT_LT(read_brain_clock(), deadline);
+    std::this_thread::sleep_for(20ms);
+  }
+}
+
+TEST_F(OpenpiPolicyTest, CancelEndsABlockedCall) {
+  start_policy();
+  auto call = std::async(std::launch::async, [&] { return run_input(make_input("slow")); });
+  policy->cancel_calls();
+  EXPECT_THAT(call.get(), HasSubstr("cancelled"));
+}
+
+TEST(OpenpiTlsTest, SendsTheApiKeyOnlyToAVerifiedServer) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path& path = directory.get_path();
+  ASSERT_TRUE(create_secrets(path / "server") && create_secrets(path / "other"));
+  const StandInServer server({"--secrets-directory", path / "server"});
+  const struct {
+    const char* host;
+    const char* ca_file;
+    const char* api_key;
+    const char* expected_error;
+  } cases[] = {
+      {"localhost:1", "server/tls.crt", "\xEF\xBB\xBFstand-in-key\r\n", nullptr},
+      {"localhost:1", "server/tls.crt", "other-key", "HTTP status 401"},
+      {"localhost:1", "server/tls.crt", "stand-in-key\nX: y", "expected an API key on one line"},
+      {"localhost:1", "other/tls.crt", "stand-in-key", "certificate verify failed"},
+      {"other.invalid:1", "server/tls.crt", "stand-in-key", "certificate verify failed"},
+      {"localhost:1", "absent.crt", "stand-in-key", "cannot load ca_file"},
+  };
+  for (const auto& [host, ca_file, api_key, expected_error] : cases) {
+    OpenpiSettings settings = make_stand_in_settings({224, 224, 3});
+    settings.ca_path = path / ca_file;
+    settings.api_key_path = path / "openpi.key";
+    ASSERT_TRUE(replace_file(settings.api_key_path, api_key));
+    OpenpiPolicy policy(settings, {"url", server.address.endpoint, host, "/", /*uses_tls=*/true},
+                        /*joint_count=*/2);
+    // The second round replaces the connection.
+    for (int round = 0; round < 2; ++round) {
+      const Result<> result = policy.warm_up();
+      if (expected_error == nullptr) {
+        EXPECT_TRUE(result) << result.error().message;
+      } else {
+        ASSERT_FALSE(result) << expected_error;
+        EXPECT_THAT(result.error().message, HasSubstr(expected_error));
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace fleetbrain

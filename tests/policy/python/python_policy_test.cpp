@@ -1,0 +1,215 @@
+#include "policy/python/python_policy.h"
+
+#include <gmock/gmock.h>
+
+#include <csignal>
+#include <future>
+
+#include "fixtures/policy_input.h"
+#include "fixtures/temporary_directory.h"
+
+namespace fleetbrain {
+namespace {
+
+using testing::ElementsAre;
+using testing::FieldsAre;
+using testing::HasSubstr;
+
+class PythonPolicyTest : public testing::Test {
+ protected:
+  void create_policy(std::vector<std::string> command, Duration batch_timeout = 60s) {
+    ClusterConfig config;
+    config.policy.joints = {{"shoulder", JointType::kRevolute, -3, 3, 2, 10},
+                            {"gripper", JointType::kGripper, 0, 0.125, 1, 10}};
+    policy.emplace(
+        PythonSettings{std::move(command), batch_timeout, 60s}, config,
+        FLEETBRAIN_SOURCE_DIRECTORY "/tests/policy/python", BrainId{0},
+        /*worker_index=*/5, [this](std::string_view text) { output += text; }, hidden_directories);
+  }
+
+  static std::vector<std::string> make_command(const std::string& argument = "") {
+    return {"env",
+            std::string("PYTHONPATH=") + FLEETBRAIN_SOURCE_DIRECTORY + "/python",
+            "/usr/bin/python3",
+            "-B",
+            "scripted_policy.py",
+            argument};
+  }
+
+  void start_policy(Duration batch_timeout = 60s) {
+    create_policy(make_command(), batch_timeout);
+    ASSERT_EQ(get_error(policy->warm_up()), "");
+  }
+
+  static std::string get_error(const Result<>& result) {
+    return result ? "" : result.error().message;
+  }
+
+  // Runs one robot for each task id, with robot ids from 0, and returns the error message.
+  std::string run_batch(std::initializer_list<const char*> task_ids) {
+    std::vector<PolicyInput> inputs;
+    for (const char* task_id : task_ids) {
+      inputs.push_back(make_policy_input(static_cast<std::uint32_t>(inputs.size()), task_id));
+    }
+    chunks.resize(inputs.size());
+    return get_error(policy->compute_chunks(inputs, chunks));
+  }
+
+  std::string output;  // Complete once the process has stopped.
+  std::vector<std::filesystem::path> hidden_directories;
+  std::optional<PythonPolicy> policy;
+  std::vector<Trajectory> chunks{1};
+};
+
+TEST_F(PythonPolicyTest, PassesTheWholeObservationAfterWarmingUpEveryBatchSize) {
+  start_policy();
+  PolicyInput input = make_policy_input(17, "describe", R"({"bin": 4})");
+  input.tensors = {{"jpeg", ElementType::kOpaque, {}, "\x01\x02"},
+                   {"\xff", ElementType::kUint8, {1 << 20}, std::string(1 << 20, 'x')},
+                   {"empty", ElementType::kFloat64, {0}, ""},
+                   {"depth", ElementType::kUint16, {2, 2}, std::string("\0\0\0\0\7\0\0\1", 8)}};
+  ASSERT_EQ(get_error(policy->compute_chunks({&input, 1}, chunks)), "");
+  EXPECT_EQ(chunks[0].step, 250ms);
+  EXPECT_EQ(chunks[0].joint_count, 2);
+  EXPECT_THAT(chunks[0].positions, ElementsAre(3, 17, 1, 0.0625, 0.5, 0, 1.0625, 0.0625, 0.25, 0,
+                                               0.125, 0.5, 0.125, 1, 4, 0.125, 7, 256, 1, 2, 9, 5));
+  EXPECT_TRUE(chunks[0].velocities.empty());
+}
+
+TEST_F(PythonPolicyTest, BadInputOrOutputRefusesOnlyThatRobot) {
+  start_policy();
+  ASSERT_EQ(run_batch({"", "raise", "\xff", "refuse", "nan", "", "shape", ""}), "");
+  for (const int index : {0, 2, 5, 7}) {
+    EXPECT_THAT(chunks[index].positions, ElementsAre(index, 0));
+    EXPECT_THAT(chunks[index].velocities, ElementsAre(0.25, 0));
+  }
+  for (const int index : {1, 3, 4, 6}) {
+    EXPECT_TRUE(chunks[index].positions.empty()) << index;
+  }
+  const std::span<const InputFault> faults = policy->get_input_faults();
+  EXPECT_THAT(std::vector(faults.begin(), faults.end()),
+              ElementsAre(FieldsAre(1, true, "RuntimeError: out of accelerator memory"),
+                          FieldsAre(3, false, "the policy returned None"),
+                          FieldsAre(4, false, HasSubstr("not finite")),
+                          FieldsAre(6, false, HasSubstr("shape (1, 1)"))));
+}
+
+TEST_F(PythonPolicyTest, RepeatedCallGetsTheOriginalInput) {
+  create_policy(make_command("in_place"));
+  ASSERT_EQ(get_error(policy->warm_up()), "");
+  ASSERT_EQ(run_batch({"count", "raise", "", "count"}), "");
+  EXPECT_EQ(chunks[0].positions.at(1), 11);
+  EXPECT_EQ(chunks[3].positions.at(1), 11);
+}
+
+TEST_F(PythonPolicyTest, InvalidChunkDoesNotRepeatTheCall) {
+  start_policy();
+  ASSERT_EQ(run_batch({"count", "nan", "shape", ""}), "");
+  const float call_count = chunks[0].positions.at(0);
+  ASSERT_EQ(run_batch({"count"}), "");
+  EXPECT_EQ(chunks[0].positions.at(0), call_count + 1);
+}
+
+TEST_F(PythonPolicyTest, PolicyWithOnlyInvalidChunksFailsTheWorker) {
+  start_policy();
+  const BrainTime deadline = read_brain_clock() + 60s;
+  std::string error;
+  while (error.empty() && read_brain_clock() < deadline) {
+    error = run_batch({"diverge"});
+  }
+  EXPECT_THAT(error, HasSubstr("not finite"));
+}
+
+TEST_F(PythonPolicyTest, IdleProcessIsFoundDeadAndLeavesNoDescendant) {
+  start_policy();
+  ASSERT_EQ(run_batch({"daemon"}), "");
+  const auto daemon_id = static_cast<pid_t>(chunks[0].positions.at(1));
+  ASSERT_EQ(kill(daemon_id, 0), 0);
+  ASSERT_EQ(get_error(policy->check_health()), "");
+  kill(static_cast<pid_t>(chunks[0].positions[0]), SIGKILL);
+  const BrainTime deadline = read_brain_clock() + 60s;
+  std::string error;
+  while (error.empty() && read_brain_clock() < deadline) {
+    error = get_error(policy->check_health());
+  }
+  EXPECT_THAT(error, HasSubstr("signal 9"));
+  EXPECT_NE(kill(daemon_id, 0), 0);
+}
+
+TEST_F(PythonPolicyTest, StartsThroughALauncherThatClosesDescriptors) {
+  const std::vector<std::string> launchers[] = {
+      {"/usr/bin/python3", "-c", "import subprocess, sys; subprocess.run(sys.argv[1:])"},
+      {"sh", "-c", R"(exec "$@" 3</dev/null)", "launcher"}};
+  for (std::vector<std::string> command : launchers) {
+    std::ranges::copy(make_command(), std::back_inserter(command));
+    create_policy(command);
+    ASSERT_EQ(get_error(policy->warm_up()), "") << command[0];
+    ASSERT_EQ(run_batch({"", ""}), "");
+    EXPECT_THAT(chunks[1].positions, ElementsAre(1, 0));
+  }
+}
+
+TEST_F(PythonPolicyTest, CapturesBothOutputStreams) {
+  create_policy({"sh", "-c", "echo first; echo second > /dev/stderr"});
+  EXPECT_THAT(get_error(policy->warm_up()), HasSubstr("exit status 0"));
+  EXPECT_EQ(output, "first\nsecond\n");
+}
+
+TEST_F(PythonPolicyTest, HiddenDirectoryCanBeNeitherReadNorWritten) {
+  const TemporaryDirectory directory;
+  const std::filesystem::path secrets = directory.get_path() / "secrets";
+  ASSERT_TRUE(create_durable_directory(secrets) && replace_file(secrets / "key", "hidden ") &&
+              replace_file(directory.get_path() / "linked", "hidden ") &&
+              replace_file(directory.get_path() / "model", "visible "));
+  std::filesystem::create_symlink("../linked", secrets / "link");
+  hidden_directories = {secrets};
+  create_policy({"sh", "-c",
+                 R"(exec 2>/dev/null; cd "$0"; cat secrets/key linked model; echo x > secrets/key)",
+                 directory.get_path()});
+  const std::string error = get_error(policy->warm_up());
+  if (error.find("cannot isolate the policy") != std::string::npos) {
+    EXPECT_EQ(output, "") << "the command must not run without its isolation";
+    GTEST_SKIP() << error;
+  }
+  EXPECT_EQ(output, "visible ");
+  EXPECT_EQ(*read_file(secrets / "key"), "hidden ");
+}
+
+TEST_F(PythonPolicyTest, FailedProcessIsReportedAndReplaced) {
+  start_policy();
+  for (const auto& [task_id, expected_error] :
+       {std::pair{"crash", "signal 9"}, std::pair{"break", "out of accelerator memory"},
+        std::pair{"garbage", "protocol version"}}) {
+    EXPECT_THAT(run_batch({task_id}), HasSubstr(expected_error));
+    EXPECT_THAT(run_batch({""}), HasSubstr("not running"));
+    ASSERT_EQ(get_error(policy->warm_up()), "");
+    EXPECT_EQ(run_batch({""}), "");
+  }
+}
+
+TEST_F(PythonPolicyTest, HungProcessTimesOut) {
+  start_policy(/*batch_timeout=*/100ms);
+  EXPECT_THAT(run_batch({"hang"}), HasSubstr("timed out (timeout 100 ms;"));
+  EXPECT_EQ(get_error(policy->warm_up()), "");
+}
+
+TEST_F(PythonPolicyTest, CancelEndsABlockedCall) {
+  start_policy(/*batch_timeout=*/1h);
+  auto call = std::async(std::launch::async, [&] { return run_batch({"hang"}); });
+  policy->cancel_calls();
+  EXPECT_THAT(call.get(), HasSubstr("cancelled"));
+}
+
+TEST_F(PythonPolicyTest, WarmUpNamesTheCauseOfItsFailure) {
+  create_policy(make_command("broken"));
+  EXPECT_THAT(get_error(policy->warm_up()), HasSubstr("RuntimeError: out of accelerator memory"));
+  create_policy({"./absent"});
+  EXPECT_THAT(get_error(policy->warm_up()), HasSubstr("cannot start ./absent: No such file"));
+  create_policy({"sh", "-c", "exit 7"});
+  EXPECT_THAT(get_error(policy->warm_up()), HasSubstr("(ended with exit status 7)"));
+  create_policy(make_command("no_list"));
+  EXPECT_THAT(get_error(policy->warm_up()), HasSubstr("returned NoneType, expected a list"));
+}
+
+}  // namespace
+}  // namespace fleetbrain

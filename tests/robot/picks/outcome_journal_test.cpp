@@ -1,0 +1,126 @@
+#include "robot/picks/outcome_journal.h"
+
+#include <gtest/gtest.h>
+
+namespace fleetbrain {
+namespace {
+
+using proto::Outcome;
+
+Outcome make_outcome(const std::string& task_id, Outcome::Kind kind = Outcome::KIND_PICKED) {
+  Outcome outcome;
+  outcome.mutable_key()->set_task_id(task_id);
+  outcome.mutable_key()->set_attempt(1);
+  outcome.set_kind(kind);
+  return outcome;
+}
+
+proto::LedgerPosition make_position(std::uint32_t generation, std::uint64_t pick_count) {
+  proto::LedgerPosition position;
+  position.set_generation(generation);
+  position.set_pick_count(pick_count);
+  return position;
+}
+
+class OutcomeJournalTest : public testing::Test, private RobotEnvironment {
+ protected:
+  void restart_robot() {
+    journal.emplace(file, static_cast<RobotEnvironment&>(*this));
+    flush_journal();
+  }
+  void flush_journal() {
+    journal->flush_records({});
+    journal->handle_completion({}, true);
+  }
+  void save_outcome(const Outcome& outcome, const std::optional<proto::LedgerPosition>& position) {
+    journal->add_outcome(outcome);
+    flush_journal();
+    proto::SyncReply reply;
+    *reply.add_saved_outcomes() = outcome.key();
+    if (position) {
+      *reply.mutable_position() = *position;
+    }
+    ASSERT_EQ(journal->handle_sync_reply(reply), 1);
+    flush_journal();
+  }
+  void restore_ledger(std::uint32_t generation, const proto::LedgerPosition& restored_position) {
+    proto::SyncReply reply;
+    *reply.mutable_position() = make_position(generation, restored_position.pick_count());
+    *reply.mutable_restored_position() = restored_position;
+    journal->handle_sync_reply(reply);
+    flush_journal();
+  }
+  std::string list_unsaved_ids() const {
+    std::string task_ids;
+    for (const Outcome& outcome : journal->get_unsaved_outcomes()) {
+      task_ids += outcome.key().task_id();
+    }
+    return task_ids;
+  }
+  void SetUp() override { restart_robot(); }
+
+  std::string file;
+  std::size_t written_bytes = 0;
+  std::optional<OutcomeJournal> journal;
+
+ private:
+  void send_datagram(const Endpoint&, std::string_view) override {}
+  Result<> capture_observation(RobotTime, std::size_t,
+                               google::protobuf::RepeatedPtrField<proto::Tensor>&) override {
+    return {};
+  }
+  void write_journal(JournalWriteMode mode, std::string_view bytes) override {
+    file.resize(mode == JournalWriteMode::kReplace ? 0 : file.size());
+    file += bytes;
+    written_bytes += bytes.size();
+  }
+};
+
+TEST_F(OutcomeJournalTest, ReportsWhatMayHaveMovedAnItemSinceTheBackup) {
+  save_outcome(make_outcome("a"), make_position(0, 1));
+  save_outcome(make_outcome("b", Outcome::KIND_UNKNOWN), make_position(0, 2));
+  save_outcome(make_outcome("c"), make_position(0, 3));
+  save_outcome(make_outcome("d", Outcome::KIND_FAILED), make_position(0, 3));
+  EXPECT_EQ(journal->get_saved_generation(), 0);
+  restore_ledger(7, make_position(0, 2));
+  EXPECT_EQ(list_unsaved_ids(), "bc");
+  restart_robot();
+  EXPECT_EQ(list_unsaved_ids(), "bc");
+  EXPECT_EQ(journal->get_saved_generation(), 7);
+  restore_ledger(9, make_position(7, 0));
+  EXPECT_EQ(list_unsaved_ids(), "bca");
+}
+
+TEST_F(OutcomeJournalTest, SavedPicksOutliveARestartWithoutBeingReported) {
+  save_outcome(make_outcome("a"), make_position(0, 1));
+  journal->add_outcome(make_outcome("b"));
+  flush_journal();
+  restart_robot();
+  EXPECT_EQ(list_unsaved_ids(), "b");
+  restore_ledger(1, make_position(0, 0));
+  EXPECT_EQ(list_unsaved_ids(), "ba");
+}
+
+TEST_F(OutcomeJournalTest, PickSavedByAVersion1LeaderIsReportedAfterAnyRestore) {
+  save_outcome(make_outcome("a"), std::nullopt);
+  restore_ledger(1, make_position(0, 100));
+  EXPECT_EQ(list_unsaved_ids(), "a");
+}
+
+TEST_F(OutcomeJournalTest, RetainsTheNewestPicksInABoundedFile) {
+  constexpr std::size_t kLimit = OutcomeJournal::kMaxSavedOutcomeCount;
+  constexpr std::size_t kMaxRecordBytes = 40;
+  std::size_t max_file_bytes = 0;
+  for (std::size_t index = 0; index < 3 * kLimit; ++index) {
+    save_outcome(make_outcome(std::to_string(index)), make_position(0, index + 1));
+    max_file_bytes = std::max(max_file_bytes, file.size());
+  }
+  EXPECT_LE(max_file_bytes, 2 * kLimit * kMaxRecordBytes);
+  EXPECT_LE(written_bytes / (3 * kLimit), 5 * kMaxRecordBytes);
+  restore_ledger(1, make_position(0, 0));
+  EXPECT_EQ(journal->get_unsaved_outcomes().size(), kLimit);
+  EXPECT_EQ(journal->get_unsaved_outcomes().front().key().task_id(), std::to_string(2 * kLimit));
+}
+
+}  // namespace
+}  // namespace fleetbrain
