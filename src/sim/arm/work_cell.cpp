@@ -136,6 +136,8 @@ void WorkCell::displace_item() {
 void WorkCell::stop_joints() {
   if (!scene_.is_holding) {
     positions_[kGripper] = commanded_positions_[kGripper] = toy_arm::kOpenWidth;
+  } else if (!has_gripping_force()) {
+    commanded_positions_[kGripper] = positions_[kGripper];
   }
   std::copy_n(positions_.begin(), kGripper, commanded_positions_.begin());
   commanded_velocities_ = velocities_ = {};
