@@ -2,10 +2,7 @@
 
 #include <algorithm>
 
-#include "motion/interpolation.h"
-#include "protocol/conversion.h"
 #include "protocol/refusal.h"
-#include "robot/session/chunk_validation.h"
 #include "support/common/check.h"
 
 namespace fleetbrain {
@@ -15,42 +12,10 @@ using Reason = proto::GoLocal;
 
 // Bounds what a faulty brain can ask for.
 constexpr Duration kMaxRetryDelay = 5s;
-constexpr std::size_t kMaxRefusalBytes = 600;
 constexpr std::uint32_t kSequenceCounterLimit = 0xF000'0000;
 
 Duration clamp_nanoseconds(std::int64_t nanoseconds, Duration min_value, Duration max_value) {
   return std::clamp(Duration{nanoseconds}, min_value, max_value);
-}
-
-// Names the first difference. Empty if there is none.
-std::string describe_joint_mismatch(const proto::GoLocal& message,
-                                    std::span<const JointSpecification> joints) {
-  const std::vector<std::string> robot_joints = describe_joints(joints);
-  const auto& policy_joints = message.policy_joints();
-  const auto [robot_joint, policy_joint] = std::ranges::mismatch(robot_joints, policy_joints);
-  const bool has_robot_joint = robot_joint != robot_joints.end();
-  const bool has_policy_joint = policy_joint != policy_joints.end();
-  if (!has_robot_joint && !has_policy_joint) {
-    return {};
-  }
-  return "the robot has " + std::to_string(robot_joints.size()) + " joints, and policy.joints " +
-         std::to_string(policy_joints.size()) + "; at index " +
-         std::to_string(robot_joint - robot_joints.begin()) + " the robot has " +
-         (has_robot_joint ? *robot_joint : "no joint") + ", and the policy has " +
-         (has_policy_joint ? *policy_joint : "no joint");
-}
-
-std::string describe_refusal(const proto::GoLocal& message,
-                             std::span<const JointSpecification> joints) {
-  std::string text = Reason::Reason_IsValid(message.reason())
-                         ? Reason::Reason_Name(message.reason())
-                         : "reason " + std::to_string(message.reason());
-  const std::string detail =
-      message.policy_joints().empty() ? message.detail() : describe_joint_mismatch(message, joints);
-  if (!detail.empty()) {
-    text += ": " + detail.substr(0, kMaxRefusalBytes);
-  }
-  return text;
 }
 
 }  // namespace
@@ -61,34 +26,33 @@ ChunkSession::ChunkSession(const SessionContext& context, double phase_fraction)
       pacer_(from_seconds(1 / context.options.rate_hz),
              from_seconds(phase_fraction / context.options.rate_hz)),
       delay_estimator_(pacer_.get_period(), context.options.horizon),
-      predictor_(context.options, context.shared.chunks),
-      joint_fingerprint_(compute_joint_fingerprint(context.options.joints)) {}
+      encoder_(context),
+      publisher_(context.options, context.shared) {}
 
 void ChunkSession::handle_timeout(RobotTime now) {
   const std::uint64_t scene_version = context_.shared.scene_version.load(std::memory_order_acquire);
   if (std::exchange(scene_version_, scene_version) != scene_version) {
-    coverage_end_ = {};
+    publisher_.handle_scene_change();
     pacer_.schedule_extra_request();
   }
-  for (PendingRequest& request : pending_requests_) {
-    if (request.is_awaited && now >= request.overdue_time) {
-      request.is_awaited = false;
-      advance_next_request(request.header);
-      context_.leases.get_detector().handle_overdue_request(now, request.header.observation_time);
-    }
+  while (const auto request = pending_requests_.poll_overdue_request(now)) {
+    advance_next_request(request->header);
+    context_.leases.get_detector().handle_overdue_request(now, request->header.observation_time);
   }
   if (context_.leases.get_active_grant() &&
       (now >= pacer_.get_next_request_time() ||
        (is_waiting_for_tick_ && context_.shared.snapshots.fetch_value()))) {
-    send_request(now);
+    refusal_.record_send_result(send_request(now));
   }
 }
 
 // Replaces the running chunk sooner after a miss. A saturated owner would refuse the early request.
 void ChunkSession::advance_next_request(const ChunkHeader& missed_request) {
   const bool is_rate_reduced = pacer_.get_period() > from_seconds(1 / context_.options.rate_hz);
-  const bool is_first_miss = missed_request.sequence.value == newest_chunk_sequence_.value + 1;
-  if (!is_rate_reduced && (is_first_miss || coverage_end_ < missed_request.start_time) &&
+  const bool is_first_miss =
+      missed_request.sequence.value == publisher_.get_newest_sequence().value + 1;
+  if (!is_rate_reduced &&
+      (is_first_miss || publisher_.get_coverage_end() < missed_request.start_time) &&
       missed_request.sequence == newest_sequence_ &&
       !context_.leases.get_detector().should_probe_owner()) {
     pacer_.advance_next_request();
@@ -97,17 +61,12 @@ void ChunkSession::advance_next_request(const ChunkHeader& missed_request) {
 }
 
 RobotTime ChunkSession::get_next_deadline() const {
-  RobotTime deadline =
+  const RobotTime deadline =
       context_.leases.get_active_grant() ? pacer_.get_next_request_time() : RobotTime::max();
-  for (const PendingRequest& request : pending_requests_) {
-    if (request.is_awaited) {
-      deadline = std::min(deadline, request.overdue_time);
-    }
-  }
-  return deadline;
+  return std::min(deadline, pending_requests_.get_next_deadline());
 }
 
-void ChunkSession::send_request(RobotTime now) {
+Result<> ChunkSession::send_request(RobotTime now) {
   const RobotOptions& options = context_.options;
   pacer_.record_request(now);
   // scene_version_ was read before the snapshot and the sensors are, so neither is older than it.
@@ -115,17 +74,16 @@ void ChunkSession::send_request(RobotTime now) {
   const MotionSnapshot& snapshot = context_.shared.snapshots.get_read_buffer();
   is_waiting_for_tick_ = !snapshot.time || now - *snapshot.time > options.horizon / 2;
   if (is_waiting_for_tick_) {
-    request_error_ = "compute_command is not being called with a finite joint state";
-    return;
+    return Error{"compute_command is not being called with a finite joint state"};
   }
-  request_error_.clear();
   demand_.observe_motion(snapshot);
   if (is_request_fragmented_ && context_.leases.get_detector().is_owner_silent()) {
-    return;
+    return {};
   }
 
   const HeldGrant& grant = *context_.leases.get_active_grant();
-  const Duration coverage = now < gap_end_ ? Duration{} : coverage_end_ - now;
+  const Duration coverage =
+      now < publisher_.get_gap_end() ? Duration{} : publisher_.get_coverage_end() - now;
   const Duration delay = delay_estimator_.choose_delay(coverage, pacer_.get_period());
   context_.leases.get_detector().set_fallback(coverage <= 0ns);
   newest_sequence_ =
@@ -141,100 +99,50 @@ void ChunkSession::send_request(RobotTime now) {
                      snapshot.motion_lag};
   // Shared by all cores of a thread, so that a request allocates nothing and a core stays small.
   thread_local proto::UplinkMessage message;
-  if (const auto result = encode_request(header, snapshot, *message.mutable_chunk_request());
-      !result) {
-    request_error_ = result.error().message;
-    return;
-  }
+  proto::ChunkRequest& request = *message.mutable_chunk_request();
+  encode_scheduling_fields(header, request);
+  RETURN_IF_ERROR(
+      encoder_.encode_request(header, snapshot, demand_.get_observation_budget(), request));
   if (!context_.message_sender.send_message(now, grant.endpoint, message, delay)) {
-    request_error_ = "request of " + std::to_string(message.ByteSizeLong()) +
-                     " bytes exceeds the limit of " + std::to_string(kMaxMessageBytes);
-    return;
+    return Error{"request of " + std::to_string(message.ByteSizeLong()) +
+                 " bytes exceeds the limit of " + std::to_string(kMaxMessageBytes)};
   }
   is_request_fragmented_ = static_cast<std::size_t>(message.GetCachedSize()) > kMaxPacketBytes;
   ++context_.counters.request_count;
-  std::erase_if(pending_requests_, [&](const PendingRequest& request) {
-    const bool is_expired = request.header.observation_time + options.horizon < now;
-    // The cause is now the missing answer.
-    if (is_expired && request.header.sequence > newest_replied_sequence_) {
-      clear_refusal();
-    }
-    return is_expired;
-  });
-  pending_requests_.push_back(
+  // A request without a reply supersedes an older refusal.
+  if (pending_requests_.erase_requests_before(now - options.horizon) > newest_replied_sequence_) {
+    clear_refusal();
+  }
+  pending_requests_.add_request(
       {header, now + std::min(delay, delay_estimator_.get_overdue_timeout())});
+  return {};
 }
 
-Result<> ChunkSession::encode_request(ChunkHeader& header, const MotionSnapshot& snapshot,
-                                      proto::ChunkRequest& request) {
+void ChunkSession::encode_scheduling_fields(const ChunkHeader& header,
+                                            proto::ChunkRequest& request) const {
   const RobotTime now = header.observation_time;
-  *request.mutable_grant() = context_.leases.get_active_grant()->message;
-  request.set_sequence(header.sequence.value);
-  request.set_observation_time_ns(to_nanoseconds(now));
-  request.set_delay_ns((header.start_time - now).count());
-  request.set_horizon_ns(context_.options.horizon.count());
-  request.set_scene_version(header.scene_version);
-  request.set_joint_fingerprint(joint_fingerprint_);
   request.set_activity(demand_.encode_activity());
-  request.set_coverage_ns(std::max(coverage_end_ - now, Duration{}).count());
+  request.set_coverage_ns(std::max(publisher_.get_coverage_end() - now, Duration{}).count());
   request.set_round_trip_ns(delay_estimator_.choose_round_trip(header.start_time - now).count());
   request.set_is_failover(is_failover_);
   request.set_trial_count(context_.leases.get_detector().get_trial_count());
   if (!is_failover_ && request.trial_count() == 0) {
     request.clear_trial_count();
   }
-  request.set_chunk_gap(header.sequence.value - newest_chunk_sequence_.value);
-
-  // The joints were measured at the newest tick, and are extrapolated to the observation time.
-  const double age =
-      to_seconds(std::clamp(now - *snapshot.time, Duration{}, context_.options.tick_period));
-  const auto positions = snapshot.get_block(MotionSnapshot::kMeasuredPositions);
-  const auto velocities = snapshot.get_block(MotionSnapshot::kMeasuredVelocities);
-  request.clear_joint_positions();
-  request.clear_joint_velocities();
-  for (std::size_t joint = 0; joint < positions.size(); ++joint) {
-    request.add_joint_positions(static_cast<float>(positions[joint] + velocities[joint] * age));
-    request.add_joint_velocities(static_cast<float>(velocities[joint]));
-  }
-  predictor_.predict_motion(snapshot, header, *request.mutable_committed_motion());
-  context_.attempts.fill_chunk_request(request);
-  request.clear_tensors();
-  RETURN_IF_ERROR(context_.environment.capture_observation(now, demand_.get_observation_budget(),
-                                                           *request.mutable_tensors()));
-  const SensorFrame frame = context_.environment.get_oldest_frame();
-  if (frame.capture_time >= now) {
-    return {};
-  }
-  header.expiry_time = frame.capture_time + context_.options.horizon;
-  if (header.expiry_time <= header.start_time) {
-    return Error{"stale observation: tensor \"" + std::string(frame.tensor_name) + "\" is " +
-                 std::to_string((now - frame.capture_time) / 1ms) + " ms old, and horizon is " +
-                 std::to_string(context_.options.horizon / 1ms) + " ms"};
-  }
-  return {};
+  request.set_chunk_gap(header.sequence.value - publisher_.get_newest_sequence().value);
 }
 
 void ChunkSession::clear_refusal() {
-  if (!refusal_.empty()) {
-    refusal_.clear();
-    refusal_reason_ = Reason::REASON_UNSPECIFIED;
+  if (refusal_.clear_reply()) {
     newest_reply_time_ = {};
   }
 }
 
 std::optional<ChunkHeader> ChunkSession::claim_request(PlanSequence sequence,
                                                        const Lease& claimed_lease) {
-  const auto request = std::ranges::find_if(pending_requests_, [&](const PendingRequest& entry) {
-    return entry.header.sequence == sequence;
-  });
-  if (request == pending_requests_.end() ||
-      !is_reply_authorized(claimed_lease, request->header.lease,
-                           context_.shared.adopted_epoch.load(std::memory_order_acquire))) {
-    return std::nullopt;
-  }
-  const ChunkHeader header = request->header;
-  pending_requests_.erase(request);
-  return header;
+  const std::optional<PendingRequest> request = pending_requests_.claim_request(
+      sequence, claimed_lease, context_.shared.adopted_epoch.load(std::memory_order_acquire));
+  return request ? std::optional(request->header) : std::nullopt;
 }
 
 void ChunkSession::handle_chunk(RobotTime now, const proto::Chunk& message) {
@@ -255,50 +163,18 @@ void ChunkSession::handle_chunk(RobotTime now, const proto::Chunk& message) {
     result = Error{"chunk arrived " + std::to_string((now - header->start_time) / 1us) +
                    " us after its start time"};
   } else {
-    result = publish_chunk(*header, message.trajectory());
+    result = publisher_.publish_chunk(*header, message.trajectory(), scene_version_);
     ++(result ? context_.counters.accepted_chunk_count : context_.counters.invalid_chunk_count);
   }
   if (accept_schedule(now, *header, message.schedule(), /*has_failed=*/!result)) {
     pacer_.suspend_until({});
     // A chunk with a shorter delay can end the fallback sooner.
-    if (result && now + delay_estimator_.get_recent_delay() < gap_end_) {
+    if (result && now + delay_estimator_.get_recent_delay() < publisher_.get_gap_end()) {
       pacer_.schedule_extra_request();
     }
     is_failover_ = is_failover_ && !result;
-    refusal_reason_ = Reason::REASON_UNSPECIFIED;
-    refusal_ = result ? std::string() : result.error().message;
+    refusal_.record_chunk_result(result);
   }
-}
-
-Result<> ChunkSession::publish_chunk(const ChunkHeader& header,
-                                     const proto::Trajectory& trajectory) {
-  Chunk* chunk = context_.shared.chunks.find_free_chunk();
-  if (chunk == nullptr) {
-    return Error{"every chunk buffer is in use, because compute_command is not being called"};
-  }
-  if (auto result =
-          decode_trajectory(trajectory, context_.options.joints.size(), chunk->trajectory);
-      !result) {
-    return result;
-  }
-  // Without a snapshot of its scene, the chunk is void.
-  if (const MotionSnapshot& snapshot = context_.shared.snapshots.get_read_buffer();
-      snapshot.time && header.scene_version == scene_version_) {
-    RETURN_IF_ERROR(fit_trajectory(context_.options.joints, snapshot.get_command(),
-                                   header.start_time - *snapshot.time, chunk->trajectory));
-  }
-  estimate_missing_velocities(chunk->trajectory);
-  chunk->header = header;
-  chunk->header.expiry_time = header.start_time + std::min(header.expiry_time - header.start_time,
-                                                           get_valid_duration(chunk->trajectory));
-  if (is_chunk_current(header, scene_version_, newest_chunk_sequence_)) {
-    newest_chunk_sequence_ = header.sequence;
-    gap_end_ = coverage_end_ < header.start_time ? header.start_time
-                                                 : std::min(gap_end_, header.start_time);
-    coverage_end_ = chunk->header.expiry_time;
-  }
-  context_.shared.chunks.publish_chunk(*chunk);
-  return {};
 }
 
 void ChunkSession::handle_go_local(RobotTime now, const proto::GoLocal& message) {
@@ -311,7 +187,7 @@ void ChunkSession::handle_go_local(RobotTime now, const proto::GoLocal& message)
   const Reason::Reason reason = message.reason();
   // An advanced request has probably met the same stall as the one before it.
   if (reason == Reason::REASON_DEADLINE && header->sequence == advanced_sequence_ &&
-      coverage_end_ >= header->start_time) {
+      publisher_.get_coverage_end() >= header->start_time) {
     return;
   }
   const bool requires_handover =
@@ -329,8 +205,7 @@ void ChunkSession::handle_go_local(RobotTime now, const proto::GoLocal& message)
     context_.leases.get_detector().request_handover(now, proto::RequestSchedule::HANDOVER_REQUIRED);
   }
   pacer_.suspend_until(now + clamp_nanoseconds(message.retry_after_ns(), {}, kMaxRetryDelay));
-  refusal_reason_ = reason;
-  refusal_ = describe_refusal(message, context_.options.joints);
+  refusal_.record_go_local(message, context_.options.joints);
 }
 
 bool ChunkSession::accept_schedule(RobotTime now, const ChunkHeader& request,
@@ -341,9 +216,7 @@ bool ChunkSession::accept_schedule(RobotTime now, const ChunkHeader& request,
   }
   newest_replied_sequence_ = request.sequence;
   newest_reply_time_ = now;
-  for (PendingRequest& pending : pending_requests_) {
-    pending.is_awaited = pending.is_awaited && pending.header.sequence > request.sequence;
-  }
+  pending_requests_.cancel_timeouts(request.sequence);
   const RobotOptions& options = context_.options;
   const Duration turnaround = now - request.observation_time;
   delay_estimator_.add_round_trip(turnaround -
@@ -377,9 +250,7 @@ void ChunkSession::handle_lease_change(RobotTime now, GrantManager::Change chang
   delay_estimator_.handle_owner_change();
   clear_refusal();
   is_failover_ = change == Change::kNewOwnerAfterFailover;
-  for (PendingRequest& request : pending_requests_) {
-    request.is_awaited = false;
-  }
+  pending_requests_.cancel_timeouts(newest_sequence_);
   pacer_.suspend_until({});
   pacer_.schedule_extra_request();
 }
@@ -387,20 +258,21 @@ void ChunkSession::handle_lease_change(RobotTime now, GrantManager::Change chang
 // Coverage is short if the next periodic request would be the last one in time to extend it, and
 // no request has been sent since the owner became reachable.
 bool ChunkSession::is_coverage_short(RobotTime now) const {
+  const PendingRequest* newest = pending_requests_.get_newest_request();
   const bool has_recent_request =
-      !pending_requests_.empty() && pending_requests_.back().is_awaited &&
-      now - pending_requests_.back().header.observation_time <= delay_estimator_.get_round_trip();
-  return !has_recent_request && coverage_end_ < pacer_.get_next_request_time() +
-                                                    delay_estimator_.get_delay() +
-                                                    pacer_.get_period() / 2;
+      newest != nullptr && newest->is_awaited &&
+      now - newest->header.observation_time <= delay_estimator_.get_round_trip();
+  return !has_recent_request && publisher_.get_coverage_end() < pacer_.get_next_request_time() +
+                                                                    delay_estimator_.get_delay() +
+                                                                    pacer_.get_period() / 2;
 }
 
 SessionState ChunkSession::get_state(RobotTime now) const {
   // The wait for the first chunk of a new scene is not a loss of cloud control.
-  const bool is_refused = !refusal_.empty() || !request_error_.empty();
-  const bool is_served = newest_chunk_sequence_ != PlanSequence{} && !is_refused &&
+  const bool is_refused = refusal_.is_refused();
+  const bool is_served = publisher_.get_newest_sequence() != PlanSequence{} && !is_refused &&
                          now < newest_reply_time_ + 2 * pacer_.get_period();
-  if (now < coverage_end_ || is_served) {
+  if (now < publisher_.get_coverage_end() || is_served) {
     return SessionState::kCloud;
   }
   if (is_refused && !context_.leases.get_detector().is_owner_silent()) {
@@ -408,17 +280,6 @@ SessionState ChunkSession::get_state(RobotTime now) const {
   }
   return newest_replied_sequence_ == PlanSequence{} ? SessionState::kStarting
                                                     : SessionState::kNoReply;
-}
-
-Reason::Reason ChunkSession::get_refusal_reason() const {
-  return request_error_.empty() ? refusal_reason_ : Reason::REASON_UNSPECIFIED;
-}
-
-std::string ChunkSession::get_refusal(SessionState state) const {
-  if (state == SessionState::kBooting || state == SessionState::kFenced) {
-    return {};
-  }
-  return request_error_.empty() && state != SessionState::kNoReply ? refusal_ : request_error_;
 }
 
 bool ChunkSession::needs_new_boot() const {

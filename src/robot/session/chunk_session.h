@@ -1,27 +1,17 @@
 #pragma once
 
 #include <string>
-#include <vector>
 
-#include "robot/picks/attempt_tracker.h"
+#include "robot/session/chunk_publisher.h"
 #include "robot/session/delay_estimator.h"
 #include "robot/session/demand_tracker.h"
-#include "robot/session/grant_manager.h"
-#include "robot/session/motion_predictor.h"
+#include "robot/session/pending_requests.h"
+#include "robot/session/refusal_state.h"
+#include "robot/session/request_encoder.h"
 #include "robot/session/request_pacer.h"
+#include "robot/session/session_context.h"
 
 namespace fleetbrain {
-
-// The session's parts that the chunk path and the ledger path both use.
-struct SessionContext {
-  const RobotOptions& options;
-  SharedState& shared;
-  RobotEnvironment& environment;
-  MessageSender& message_sender;
-  GrantManager& leases;
-  AttemptTracker& attempts;
-  RobotCounters& counters;
-};
 
 // Sends chunk requests to the owner, validates the answers, and passes chunks to the tick half.
 class ChunkSession {
@@ -38,37 +28,27 @@ class ChunkSession {
 
   // Never kBooting or kFenced.
   [[nodiscard]] SessionState get_state(RobotTime now) const;
-  [[nodiscard]] proto::GoLocal::Reason get_refusal_reason() const;
+  [[nodiscard]] proto::GoLocal::Reason get_refusal_reason() const { return refusal_.get_reason(); }
   // Empty unless the cause still applies in `state`.
-  [[nodiscard]] std::string get_refusal(SessionState state) const;
+  [[nodiscard]] std::string get_refusal(SessionState state) const {
+    return refusal_.get_description(state);
+  }
   [[nodiscard]] const DelayEstimator& get_delay_estimator() const { return delay_estimator_; }
   [[nodiscard]] const DemandTracker& get_demand() const { return demand_; }
   [[nodiscard]] Duration get_period() const { return pacer_.get_period(); }
   // True when the boot's 32-bit counter of sequences is nearly exhausted.
   [[nodiscard]] bool needs_new_boot() const;
   void prefetch_buffers() const noexcept {
-    prefetch_elements(pending_requests_);
-    predictor_.prefetch_buffers();
+    pending_requests_.prefetch_buffers();
+    encoder_.prefetch_buffers();
   }
 
  private:
-  struct PendingRequest {
-    ChunkHeader header;
-    RobotTime overdue_time;
-    // Cleared once the request is overdue, or once a later answer shows that the owner is alive.
-    bool is_awaited = true;
-  };
-
   void advance_next_request(const ChunkHeader& missed_request);
-  void send_request(RobotTime now);
+  Result<> send_request(RobotTime now);
+  void encode_scheduling_fields(const ChunkHeader& header, proto::ChunkRequest& request) const;
   void clear_refusal();
-  // Lowers the header's expiry time if the sensor data is older than the request.
-  Result<> encode_request(ChunkHeader& header, const MotionSnapshot& snapshot,
-                          proto::ChunkRequest& request);
-  // Removes and returns the record of the request that an answer refers to, unless the answer is
-  // unexpected or unauthorized.
   std::optional<ChunkHeader> claim_request(PlanSequence sequence, const Lease& claimed_lease);
-  Result<> publish_chunk(const ChunkHeader& header, const proto::Trajectory& trajectory);
   // Returns false for the answer of a previous owner, or one that a newer answer has overtaken.
   bool accept_schedule(RobotTime now, const ChunkHeader& request,
                        const proto::RequestSchedule& schedule, bool has_failed);
@@ -78,23 +58,18 @@ class ChunkSession {
   DemandTracker demand_;
   RequestPacer pacer_;
   DelayEstimator delay_estimator_;
-  MotionPredictor predictor_;
-  std::uint64_t joint_fingerprint_;
-  std::vector<PendingRequest> pending_requests_;  // Oldest first.
+  RequestEncoder encoder_;
+  PendingRequests pending_requests_;
+  ChunkPublisher publisher_;
+  RefusalState refusal_;
   PlanSequence newest_sequence_;
   PlanSequence newest_replied_sequence_;
-  PlanSequence newest_chunk_sequence_;
   PlanSequence advanced_sequence_;  // Of the newest request that advance_next_request moved.
   std::uint64_t scene_version_ = 0;
-  RobotTime coverage_end_;  // The expiry of the newest chunk.
-  RobotTime gap_end_;       // The start of the newest chunk that follows a time without one.
   RobotTime newest_reply_time_;
   bool is_failover_ = false;
   bool is_request_fragmented_ = false;
   bool is_waiting_for_tick_ = false;
-  proto::GoLocal::Reason refusal_reason_ = proto::GoLocal::REASON_UNSPECIFIED;
-  std::string refusal_;        // Why the owner's newest answer held no usable chunk.
-  std::string request_error_;  // Why the newest request was not sent.
 };
 
 }  // namespace fleetbrain
