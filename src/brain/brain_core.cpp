@@ -78,10 +78,10 @@ void BrainCore::handle_datagram(BrainTime now, BrainTime arrival_time, const End
     return;
   }
   if (message.has_chunk_request()) {
-    core.scheduler.handle_request(now, arrival_time, source, *robot,
-                                  *message.mutable_chunk_request());
+    core.scheduler.get_intake().handle_request(now, arrival_time, source, *robot,
+                                               *message.mutable_chunk_request());
   } else if (message.has_probe()) {
-    core.scheduler.handle_probe(now, source, *robot, message.probe());
+    core.scheduler.get_reply_sender().reply_to_probe(now, source, *robot, message.probe());
   } else if (message.has_boot_request() || message.has_sync_request()) {
     core.ledger_link.forward_call(now, robot->identity, source, message);
   }
@@ -108,8 +108,8 @@ void BrainCore::handle_batch_completion(BrainTime now, std::size_t worker_index,
                                         Duration delivery_delay,
                                         std::span<const InputFault> faults) {
   implementation_->detect_pause(now);
-  implementation_->scheduler.handle_batch_completion(now, worker_index, chunks, delivery_delay,
-                                                     faults);
+  implementation_->scheduler.get_dispatcher().handle_batch_completion(now, worker_index, chunks,
+                                                                      delivery_delay, faults);
 }
 
 void BrainCore::recycle_inputs(std::vector<PolicyInput> inputs) {

@@ -15,7 +15,7 @@ constexpr std::uint32_t kFirstBackoffFactor = 8;
 constexpr std::uint32_t kMaxBackoffFactor = 128;
 // From the newest failure, or from the end of the quarantine.
 constexpr Duration kRecordLifetime = 300s;
-// The answers tell a quarantined robot that its owner is alive, and find a change of its task.
+// Bounds retry_after, and with it the time until a changed task_hash is seen.
 constexpr Duration kMaxRetryTime = 400ms;
 
 }  // namespace
@@ -40,7 +40,7 @@ std::optional<FaultIsolation::Refusal> FaultIsolation::find_refusal(
     return Refusal{.cause = "the policy is still computing an earlier input of this robot"};
   }
   const Quarantine& quarantine = entry->second.quarantine;
-  // The task's payload may have been the cause, so a robot that has lost the task gets a trial.
+  // The cause may be the task's payload, so a request with another task_hash gets a trial.
   if (now >= quarantine.end_time ||
       (quarantine.task_hash != 0 && quarantine.task_hash != request_context.task_hash)) {
     return std::nullopt;
@@ -140,7 +140,7 @@ void FaultIsolation::handle_slow_input(BrainTime now, const WorkerBatch& batch,
   if (!batch.is_timed_trial()) {
     return;
   }
-  // Two stalls in a row look like a slow input, so the first quarantine is short.
+  // Two consecutive stalls also fail a timed trial, so the first quarantine lasts one period.
   const bool is_first = record.quarantine.duration == 0s;
   start_quarantine(now, request_context, is_first ? 1 : kFirstBackoffFactor,
                    is_first ? 0ns : batch.duration,

@@ -35,7 +35,7 @@ void WorkerPool::mark_ready(BrainTime now, std::size_t worker_index, Duration wa
       .is_ready = true, .warm_up_time = warm_up_time, .finish_time = now, .was_timely = true};
 }
 
-// A hang that made a robot need a trial began longer ago than this, on any brain.
+// The limit is below every hang_timeout, so finish_time is after the start of any detected hang.
 bool WorkerPool::has_finished_recently(BrainTime now, const Worker& worker) const {
   return now - worker.finish_time < scale_duration(horizon_, kHangFractionOfHorizon);
 }
@@ -115,7 +115,7 @@ WorkerBatch WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
     cost_model_.record_batch(batch.size, batch.duration);
     update_max_batch_size();
   } else if (batch.size == 0 && !exceeds_limit && is_policy_too_slow()) {
-    cost_model_ = {};  // The policy's own example runs in time, so real requests measure it anew.
+    cost_model_ = {};  // The policy's example input was within the limit: discard the fit.
     update_max_batch_size();
   }
   if (outcome == BatchOutcome::kComputed && !has_overrun) {
@@ -149,14 +149,14 @@ void WorkerPool::exclude_pause(Duration duration) {
 }
 
 std::size_t WorkerPool::count_usable_workers(BrainTime now) const {
-  // A policy that cannot answer even one robot in time is as good as hung.
+  // No worker is usable if a batch of size 1 exceeds the longest usable batch time.
   if (is_policy_too_slow()) {
     return 0;
   }
   const auto is_hung = [&](const Worker& worker) {
     return worker.batch && now - worker.batch->start_time >= worker.batch->hang_timeout;
   };
-  // Until a batch has completed, nothing suggests that the other workers would do better.
+  // Without a sample in cost_model_, one hung worker counts for all.
   if (!cost_model_.has_samples() && std::ranges::any_of(workers_, is_hung)) {
     return 0;
   }

@@ -1,0 +1,42 @@
+#pragma once
+
+#include "brain/scheduler/calibration_input.h"
+#include "brain/scheduler/reply_sender.h"
+
+namespace fleetbrain {
+
+// Starts batches of queued requests on idle workers, and replies with their results.
+class BatchDispatcher {
+ public:
+  BatchDispatcher(BrainTime now, SchedulerState& state, ReplySender& replies,
+                  BrainEnvironment& environment)
+      : state_(state), replies_(replies), environment_(environment), last_batch_time_(now) {}
+
+  void start_batches(BrainTime now);
+  // Refuses the requests whose deadline is before the end of a batch that starts at `now`.
+  void refuse_expired_requests(BrainTime now);
+  void calibrate_if_idle(BrainTime now);
+  void handle_batch_completion(BrainTime now, std::size_t worker_index,
+                               const Result<std::vector<Trajectory>>& chunks,
+                               Duration delivery_delay, std::span<const InputFault> faults);
+  // BrainTime::max() if no request is queued.
+  [[nodiscard]] BrainTime get_next_deadline() const;
+
+ private:
+  void reply_to_batch(BrainTime now, const WorkerBatch& batch,
+                      const Result<std::vector<Trajectory>>& chunks,
+                      std::span<const InputFault> faults);
+  void start_calibration(BrainTime now);
+  // Without a calibration input, the batch is empty.
+  void start_calibration_batch(BrainTime now, std::size_t worker_index);
+
+  SchedulerState& state_;
+  ReplySender& replies_;
+  BrainEnvironment& environment_;
+  // Of the newest start or completion, so that calibration cannot keep a slow worker busy.
+  BrainTime last_batch_time_;
+  CalibrationInput calibration_;
+  std::vector<bool> has_valid_chunk_;  // For each input of the newest finished batch.
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <array>
+
+#include "brain/scheduler/scheduler_state.h"
+
+namespace fleetbrain {
+
+// Encodes and sends chunks, refusals and probe replies.
+class ReplySender {
+ public:
+  explicit ReplySender(SchedulerState& state) : state_(state) {}
+  void update_config(const ClusterConfig& config);
+
+  void send_chunk(BrainTime now, const RequestContext& request_context,
+                  const Trajectory& trajectory);
+  void send_go_local(BrainTime now, const RequestContext& request_context,
+                     proto::GoLocal::Reason reason, const std::string& detail = {},
+                     Duration retry_after = {});
+  // Returns true if it has sent REASON_QUARANTINED.
+  bool refuse_if_quarantined(BrainTime now, const RequestContext& request_context);
+  void reply_to_probe(BrainTime now, const Endpoint& source, const RobotEntry& robot,
+                      const proto::Probe& probe);
+  [[nodiscard]] Duration compute_hold_time_p99() const;
+
+ private:
+  [[nodiscard]] std::uint32_t get_handover_trial_count(RobotKey robot_key) const;
+  void fill_schedule(BrainTime now, const RequestContext& request_context,
+                     proto::RequestSchedule& schedule);
+
+  SchedulerState& state_;
+  std::vector<std::string> joint_descriptions_;
+  proto::DownlinkMessage chunk_message_;    // Reused, so that its arrays are allocated once.
+  std::array<Duration, 256> hold_times_{};  // Of the newest chunks, by chunk_count.
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "brain/scheduler/reply_sender.h"
+#include "protocol/grant.h"
+
+namespace fleetbrain {
+
+// Validates each chunk request, and queues or refuses it.
+class RequestIntake {
+ public:
+  RequestIntake(const SecretKey& cluster_secret, SchedulerState& state, ReplySender& replies)
+      : grant_authority_(cluster_secret), state_(state), replies_(replies) {}
+  void update_config(const ClusterConfig& config);
+
+  // Moves the observation out of `request`.
+  void handle_request(BrainTime now, BrainTime arrival_time, const Endpoint& source,
+                      RobotEntry& robot, proto::ChunkRequest& request);
+
+ private:
+  bool verify_grant(RobotEntry& robot, const proto::ChunkRequest& request) const;
+  [[nodiscard]] RequestPriority choose_priority(BrainTime now, const RobotEntry& robot,
+                                                const proto::ChunkRequest& request) const;
+  [[nodiscard]] bool prefers_waiting_request(BrainTime now, const RequestContext& request_context,
+                                             const proto::ChunkRequest& request) const;
+  void admit_request(BrainTime now, const RequestContext& request_context, RobotEntry& robot,
+                     proto::ChunkRequest& request);
+
+  GrantAuthority grant_authority_;
+  SchedulerState& state_;
+  ReplySender& replies_;
+  std::size_t joint_count_ = 0;
+  std::uint64_t joint_fingerprint_ = 0;
+};
+
+}  // namespace fleetbrain
