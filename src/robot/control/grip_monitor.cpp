@@ -58,8 +58,7 @@ void GripMonitor::detect_release(RobotTime now) noexcept {
                               : !can_be_on_item(measured_width_));
   const double tolerance = was_unloaded_ ? kReleaseTravel : kItemWidthTolerance;
   if (has_opened || (unloaded_time_ && now - *unloaded_time_ >= kReleaseDuration)) {
-    mode_ = ClosingMode::kNone;
-    grip_.reset();
+    cancel_grasp();
   } else if (grip_ && measured_width_ < grip_->item_width - tolerance * range_) {
     // Under constant force the item may only be compressed, so the next stall renews the grip.
     // After a loss of force, the next contact is with another item.

@@ -23,6 +23,11 @@ class GripMonitor {
   // narrowest command that applies no gripping force, or infinity while a grasp is still ending.
   double allow_narrowing() noexcept;
   void end_approach() noexcept;
+  // Forgets the grip, and lets no further contact become one.
+  void cancel_grasp() noexcept {
+    mode_ = ClosingMode::kNone;
+    grip_.reset();
+  }
 
   // Takes over the grip of an earlier boot, if the fingers are still at the item's width.
   void restore_grip(const Grip& grip, double measured_width) noexcept;

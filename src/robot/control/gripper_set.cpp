@@ -14,10 +14,14 @@ constexpr double kInfinity = std::numeric_limits<double>::infinity();
 constexpr double kRoundingError = 1e-5;
 // Closing by this fraction of the range starts a grasp even if no force is measured.
 constexpr double kGraspTravel = 0.1;
+// The command of a held item counts as constant below this fraction of the range per second.
+constexpr double kMinTighteningSpeed = 0.01;
 // After a restart, fingers that have closed by this fraction of the range can hold an item.
 constexpr double kRestartTravel = 0.02;
 // A held item has moved once a joint has covered the distance of this time at its max_velocity.
 constexpr double kMovedSeconds = 0.01;
+// A grip opens only while every joint is within the distance of this time of its target.
+constexpr double kMaxReleaseErrorSeconds = 0.05;
 
 }  // namespace
 
@@ -50,8 +54,9 @@ TICK_CODE void GripperSet::observe_state(RobotTime now, const JointState& measur
     gripper.open_width = std::max(gripper.open_width, measured_width);
     has_started_grasp_ |=
         monitor.is_stalled() || commanded_width < gripper.open_width - kGraspTravel * gripper.range;
-    is_closing_ |= !monitor.get_grip() && (command.velocities[gripper.joint] < 0 ||
-                                           (monitor.is_pressing() && !monitor.is_stalled()));
+    const double min_speed = monitor.get_grip() ? kMinTighteningSpeed * gripper.range : 0;
+    is_closing_ |= command.velocities[gripper.joint] < -min_speed ||
+                   (monitor.is_pressing() && !monitor.is_stalled());
   }
 }
 
@@ -73,11 +78,12 @@ void GripperSet::track_held_item(const JointState& measured_state) noexcept {
 TICK_CODE void GripperSet::limit_closing(ClosingPermission permission, const Chunk* chunk,
                                          MotionLimiter& limiter) noexcept {
   const JointTarget target = limiter.get_target();
-  may_close_ = false;
+  may_close_ = is_tightening_ = false;
   for (Gripper& gripper : grippers_) {
     double limit = kInfinity;
     if (gripper.monitor.get_grip()) {
       limit = -kInfinity;
+      supervise_grip(gripper, limiter);
     } else if (permission != ClosingPermission::kNone) {
       limit = get_closing_limit(gripper, permission, *chunk,
                                 limiter.get_command().positions[gripper.joint]);
@@ -119,6 +125,25 @@ double GripperSet::get_closing_limit(Gripper& gripper, ClosingPermission permiss
   return std::max(gripper.min_approach_width, gripper.monitor.allow_narrowing());
 }
 
+void GripperSet::supervise_grip(const Gripper& gripper, MotionLimiter& limiter) noexcept {
+  const JointState command = limiter.get_command();
+  const JointTarget target = limiter.get_target();
+  const double width = command.positions[gripper.joint];
+  double& target_width = target.positions[gripper.joint];
+  double& target_velocity = target.velocities[gripper.joint];
+  is_tightening_ |= target_width < width - kRoundingError * gripper.range ||
+                    command.velocities[gripper.joint] < -kMinTighteningSpeed * gripper.range;
+  // A chunk can continue one that never ran. Its release must wait until the arm has caught up.
+  for (std::size_t joint = 0; joint < joints_.size() && target_width > width; ++joint) {
+    if (joints_[joint].type != JointType::kGripper &&
+        std::abs(target.positions[joint] - command.positions[joint]) >
+            kMaxReleaseErrorSeconds * joints_[joint].max_velocity) {
+      target_width = width;
+      target_velocity = 0;
+    }
+  }
+}
+
 void GripperSet::keep_grips(MotionLimiter& limiter) const noexcept {
   for (const Gripper& gripper : grippers_) {
     const double measured_width = limiter.get_command().positions[gripper.joint];
@@ -139,6 +164,13 @@ void GripperSet::start_permit() noexcept {
   has_contact_ = has_moved_item_ = has_released_moved_item_ = has_started_grasp_ = false;
   for (Gripper& gripper : grippers_) {
     gripper.open_width = joints_[gripper.joint].min_position;
+  }
+}
+
+void GripperSet::cancel_grasps() noexcept {
+  for (Gripper& gripper : grippers_) {
+    has_unwritten_grip_ |= gripper.monitor.get_grip().has_value();
+    gripper.monitor.cancel_grasp();
   }
 }
 

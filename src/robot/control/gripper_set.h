@@ -30,6 +30,8 @@ class GripperSet {
 
   void end_approach() noexcept;
   void start_permit() noexcept;
+  // Whatever the fingers touch is not a held item, so they may not tighten on it.
+  void cancel_grasps() noexcept;
 
   // Takes over the grips of an earlier boot. Returns true if a gripper can hold an item of
   // `snapshot.attempt`.
@@ -41,8 +43,10 @@ class GripperSet {
   [[nodiscard]] bool has_started_grasp() const noexcept { return has_started_grasp_; }
   // Since start_permit, an item has moved with the arm and then left a gripper.
   [[nodiscard]] bool has_released_moved_item() const noexcept { return has_released_moved_item_; }
-  // A gripper without an item is still closing, in its command or in its lagging fingers.
+  // A gripper is still closing, in its command or in its lagging fingers.
   [[nodiscard]] bool is_closing() const noexcept { return is_closing_; }
+  // The newest tick has increased the force on a held item.
+  [[nodiscard]] bool is_tightening() const noexcept { return is_tightening_; }
   // The newest limit_closing has left a gripper room to close.
   [[nodiscard]] bool may_close() const noexcept { return may_close_; }
 
@@ -61,6 +65,7 @@ class GripperSet {
 
   static double get_closing_limit(Gripper& gripper, ClosingPermission permission,
                                   const Chunk& chunk, double commanded_width) noexcept;
+  void supervise_grip(const Gripper& gripper, MotionLimiter& limiter) noexcept;
   void track_held_item(const JointState& measured_state) noexcept;
 
   std::span<const JointSpecification> joints_;
@@ -71,6 +76,7 @@ class GripperSet {
   bool has_released_moved_item_ = false;
   bool has_started_grasp_ = false;
   bool is_closing_ = false;
+  bool is_tightening_ = false;
   bool may_close_ = false;
   bool has_unwritten_grip_ = false;
 };

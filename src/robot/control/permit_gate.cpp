@@ -154,6 +154,12 @@ bool PermitGate::settle_attempt(PickOutcome outcome) noexcept {
 }
 
 void PermitGate::end_attempt(Stage stage) noexcept {
+  if (stage == Stage::kFailed && grippers_.is_tightening()) {
+    // The caller cannot know yet whether the command in progress takes the item.
+    stage = Stage::kUnknown;
+  } else if (stage == Stage::kFailed) {
+    grippers_.cancel_grasps();
+  }
   state_ = PickState::kIdle;
   publish_stage(stage);
 }

@@ -136,6 +136,39 @@ TEST_F(GripTest, BriefOpeningsDoNotRatchetTheFingersApart) {
   }
 }
 
+TEST_F(GripTest, FingersCannotTightenAfterAFailureIsReported) {
+  obtain_permit();
+  const double touching_width = move_gripper(kItemWidth - 0.002);
+  ASSERT_TRUE(cluster.get_core().report_outcome(PickOutcome::kFailed));
+  EXPECT_NEAR(move_gripper(kClosedWidth), touching_width, 1e-6);
+}
+
+TEST_F(GripTest, FailureDuringTighteningIsReportedAsUnknown) {
+  obtain_permit();
+  const double touching_width = move_gripper(kItemWidth - 0.002);
+  cluster.gripper_goal = kClosedWidth;
+  ASSERT_TRUE(cluster.run_until(
+      [&] { return cluster.ticks.back().gripper_width < touching_width - 1e-5; }));
+  ASSERT_TRUE(cluster.get_core().report_outcome(PickOutcome::kFailed));
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.saved_outcomes.at(0).kind(), proto::Outcome::KIND_UNKNOWN);
+}
+
+TEST_F(GripTest, ReleaseWaitsForAnArmThatIsBehindItsChunk) {
+  lift_item();
+  for (ScriptedBrain& brain : cluster.brains) {
+    brain.modify_reply = [](const auto&, proto::DownlinkMessage& reply) {
+      proto::Trajectory& trajectory = *reply.mutable_chunk()->mutable_trajectory();
+      for (int index = 0; index < trajectory.positions_size(); ++index) {
+        trajectory.set_positions(index, index % 2 == kArmJoint ? 2 : 0.07F);
+        trajectory.set_velocities(index, 0);
+      }
+    };
+  }
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.ticks.back().gripper_width > kItemWidth; }));
+  EXPECT_NEAR(cluster.ticks.back().arm_position, 2, 0.1);
+}
+
 TEST_F(GripTest, NoiseOnAnOpenGripperDoesNotUseThePermit) {
   obtain_permit();
   Random random(1);
