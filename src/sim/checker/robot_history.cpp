@@ -116,13 +116,17 @@ Duration RobotHistory::get_quarantine_end(const AppliedFault& bad_input) const {
           2 * (max_length + std::min<Duration>(applied.interval.get_length(), 1h)), 1h);
     }
   }
+  Duration max_end = bad_input.interval.end + max_length;
+  for (const AppliedFault& applied : context.faults) {
+    if (applied.fault->kind == FaultKind::kBadInput && applied.includes_robot(robot) &&
+        applied.interval.start >= bad_input.interval.end) {
+      max_end = std::min(max_end, applied.interval.start);
+    }
+  }
+  // A chunk does not end the quarantine: a restarted brain may not have learned of it yet.
   Duration end = bad_input.interval.end;
   for (const ReplyEvent& reply : events.replies) {
-    if (reply.is_chunk && reply.time > end + kSimulatedBatchTimeout) {
-      break;
-    }
-    if (reply.go_local_reason == kQuarantinedReason &&
-        reply.time <= bad_input.interval.end + max_length) {
+    if (reply.go_local_reason == kQuarantinedReason && reply.time <= max_end) {
       end = std::max(end, reply.time);
     }
   }
