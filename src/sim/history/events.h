@@ -204,9 +204,9 @@ struct TaskReadEvent {
 };
 BOOST_DESCRIBE_STRUCT(TaskReadEvent, (), (time, site, latency, task_id, state, is_final))
 
-// The low bits of a feed position are the pick's sequence, from 1. The high bits number the
-// ledger's generations in the order in which the client has seen them, from 0.
-inline constexpr int kFeedSequenceBits = 40;
+// The low bits of a feed position are the pick's sequence, from 1. The high bits are the low
+// 30 bits of its generation, which order the generations of the years 2005 to 2037.
+inline constexpr int kFeedSequenceBits = 34;
 
 struct FeedEntry {
   std::uint64_t position = 0;

@@ -24,6 +24,13 @@ TaskState parse_task_state(const nlohmann::json& task) {
   return states.at(task.at("state").get<std::string>());
 }
 
+// Converts a cursor of the API to a FeedEntry::position.
+std::uint64_t parse_position(std::string_view cursor) {
+  const auto generation = parse_integer<std::uint64_t>(take_token(cursor, '-')).value_or(0);
+  return (generation << kFeedSequenceBits) +
+         parse_integer<std::uint64_t>(take_token(cursor, '.')).value_or(0);
+}
+
 }  // namespace
 
 LedgerReader::LedgerReader(const Scenario& scenario, std::uint32_t site, Random random,
@@ -161,15 +168,6 @@ std::size_t LedgerReader::record_feed_page(const ApiReply& reply, FeedCursor& cu
   cursor.position = parse_position(cursor.text);
   history_.record_event(page);
   return page.entries.size();
-}
-
-std::uint64_t LedgerReader::parse_position(std::string_view cursor) {
-  const auto generation =
-      generation_indices_
-          .try_emplace(std::string(take_token(cursor, '-')), generation_indices_.size())
-          .first;
-  return (generation->second << kFeedSequenceBits) +
-         parse_integer<std::uint64_t>(take_token(cursor, '.')).value_or(0);
 }
 
 void LedgerReader::record_task(const ApiReply& reply, std::string task_id, TaskState state,

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <string>
 #include <unordered_set>
 
@@ -42,8 +41,6 @@ class LedgerReader {
   void record_task_page(const ApiReply& reply);
   // Advances `cursor`, and returns the number of picks on the page.
   std::size_t record_feed_page(const ApiReply& reply, FeedCursor& cursor, bool is_final);
-  // Converts a cursor of the API to a FeedEntry::position.
-  std::uint64_t parse_position(std::string_view cursor);
   void record_task(const ApiReply& reply, std::string task_id, TaskState state, bool is_final);
 
   std::uint32_t site_;
@@ -56,7 +53,6 @@ class LedgerReader {
   std::size_t task_count_ = 0;
   FeedCursor polled_feed_;
   FeedCursor final_feed_;
-  std::map<std::string, std::uint64_t> generation_indices_{{"0", 0}};  // By cursor prefix.
   std::string last_listed_task_id_;
   std::unordered_set<std::string> listed_task_ids_;
   Duration next_poll_time_ = Duration::max();

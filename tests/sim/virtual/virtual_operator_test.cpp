@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "sim/checker/checker.h"
 #include "sim/fuzz/fuzzer.h"
 #include "sim/scenario/scenario_file.h"
@@ -49,7 +51,11 @@ sites = [{name = "a", robots = 4}]
 
   // The number of generations that have added picks to the feed, less one.
   std::uint64_t get_last_generation_index() {
-    return list_events<FeedPageEvent>().back().after_position >> kFeedSequenceBits;
+    std::set<std::uint64_t> generations{0};
+    for (const FeedPageEvent& page : list_events<FeedPageEvent>()) {
+      generations.insert(page.after_position >> kFeedSequenceBits);
+    }
+    return generations.size() - 1;
   }
 
  private:
