@@ -11,6 +11,7 @@ namespace fleetbrain::sim {
 
 inline constexpr double kMaxSeconds = 604'800;
 inline constexpr double kMaxRobotCount = 1'000'000;
+inline constexpr std::uint32_t kMaxBrainCount = 10'000;
 
 // In the order of the enumerators.
 inline const std::vector<std::string_view> kFaultNames = {
@@ -36,7 +37,7 @@ void visit_keys(Keys& keys, Scenario& scenario) {
 
 template <typename Keys>
 void visit_keys(Keys& keys, BrainSettings& brains) {
-  keys.visit_number("count", brains.count, 1, 10'000);
+  keys.visit_number("count", brains.count, 1, kMaxBrainCount);
   keys.visit_number("replicas", brains.replica_count, 1, 9);
   keys.visit_number("racks", brains.rack_count, 1, 10'000);
   keys.visit_number("workers", brains.worker_count, 1, 256);

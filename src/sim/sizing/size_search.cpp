@@ -13,7 +13,6 @@ namespace {
 constexpr std::uint32_t kMaxGrowthFactor = 8;
 // At this nominal load, brains are not expected to limit a fleet.
 constexpr double kAmpleLoad = 0.5;
-constexpr std::uint32_t kMaxBrainCount = 10'000;
 
 struct SearchRange {
   std::uint32_t first = 0;
