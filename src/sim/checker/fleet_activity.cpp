@@ -13,6 +13,8 @@ struct StateChanges {
   std::vector<PowerOnEvent> power_ons;
   std::vector<Duration> power_off_times;
   std::vector<ActivityEvent> activities;
+  std::vector<Interval> interruptions;
+  std::map<std::uint32_t, Interval> request_times;
 };
 
 RobotActivity index_changes(StateChanges changes) {
@@ -21,7 +23,10 @@ RobotActivity index_changes(StateChanges changes) {
   std::ranges::stable_sort(changes.activities, {}, &ActivityEvent::time);
   changes.power_off_times.resize(changes.power_ons.size(), kEndOfTime);
   changes.activities.push_back({.time = kEndOfTime});
-  RobotActivity robot{.identity = changes.power_ons.front()};
+  std::ranges::sort(changes.interruptions, {}, &Interval::start);
+  RobotActivity robot{.identity = changes.power_ons.front(),
+                      .interruptions = std::move(changes.interruptions),
+                      .request_times = std::move(changes.request_times)};
   for (std::size_t index = 0; index < changes.power_ons.size(); ++index) {
     robot.powered_times.push_back({changes.power_ons[index].time, changes.power_off_times[index]});
   }
@@ -44,6 +49,16 @@ Result<RobotMap> load_shards(const HistorySource& history, std::uint32_t first_s
         changes[power_on->robot].power_ons.push_back(*power_on);
       } else if (const auto* power_off = std::get_if<PowerOffEvent>(&event)) {
         changes[power_off->robot].power_off_times.push_back(power_off->time);
+      } else if (const auto* gap = std::get_if<RoamingGapEvent>(&event)) {
+        changes[gap->robot].interruptions.push_back({gap->time, gap->time + gap->duration});
+      } else if (const auto* change = std::get_if<SceneChangeEvent>(&event)) {
+        changes[change->robot].interruptions.push_back({change->time, change->time});
+      } else if (const auto* request = std::get_if<RequestEvent>(&event)) {
+        const Duration time = request->time;
+        Interval& times = changes[request->robot]
+                              .request_times.try_emplace(request->brain, Interval{time, time})
+                              .first->second;
+        times = {std::min(times.start, time), std::max(times.end, time + 1ns)};
       }
     }));
   }

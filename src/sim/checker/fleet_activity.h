@@ -21,6 +21,8 @@ struct RobotActivity {
   PowerOnEvent identity;
   std::vector<Interval> powered_times;
   std::vector<ActivePeriod> active_periods;  // Sorted and disjoint.
+  std::vector<Interval> interruptions;       // Roaming gaps, and scene changes with a length of 0.
+  std::map<std::uint32_t, Interval> request_times;  // By brain, from the first request to the last.
 
   // nullptr if the robot is idle at `time`.
   [[nodiscard]] const ActivePeriod* find_active_period(Duration time) const;

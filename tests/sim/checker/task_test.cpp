@@ -10,6 +10,7 @@ using enum PickStep;
 class TaskTest : public CheckerTest {
  protected:
   TaskTest() {
+    scenario.tasks.pick_duration = 30s;  // A pick without a place is still in progress.
     add_boot_until(10s);
     add_submit(1s, "t", SubmitResult::kCreated);
   }
