@@ -15,6 +15,9 @@ void splice_chunk(SentChunk& chunk, RobotTime observation_time, PolicyInput& inp
       (!source.velocities.empty() && source.velocities.size() != source.positions.size())) {
     return;  // The robot rejects such a chunk.
   }
+  if (chunk.start_time < observation_time) {
+    return;  // It is in the committed motion already, or the robot will drop it as late.
+  }
   estimate_missing_velocities(source);
   std::vector<double> positions(joint_count);
   std::vector<double> velocities(joint_count);
