@@ -1,0 +1,46 @@
+# The permit gate, and arms with contact
+
+## Problem
+
+The first gate judged the command alone: close once, and after a reopening of 5% never again. On an arm
+with friction that failed in three ways. A policy's stray "open" passed and the following "close" did not,
+so the fingers ratcheted apart (5 drops of 5). Noise on an open gripper spent the permit. A reset or a
+restart set the command to the measured width, and the force fell from 40 N to 2.6 N.
+
+## Options
+
+Only the chosen one was built.
+
+| Option | Assessment |
+|---|---|
+| Wider thresholds on the command | The ratchet remains once the permit has expired |
+| The integrator says when an item is held | Exact, but every existing program would keep dropping items |
+| **Infer the item from the measured width** | Chosen. Needs a real width sensor |
+
+The thresholds are reasoned, not measured on hardware. A first-order servo whose error is 2% of the range
+advances by 0.5% in 100 ms unless its time constant exceeds 350 ms, so lag is not a stall. Narrowing without
+a permit may lead the measurement by 3%, just enough to detect a touch and retreat.
+
+The journal's grip record never decides an outcome, because a stale disk can hold it. It only restores a
+command, if the measured width matches, and blocks tasks.
+
+## What the fuzzers found
+
+`permit_fuzz_test.cpp` gives a random policy an endless supply of items. It passed 2,000 seeds
+(`PERMIT_LAST_SEED`). It fails within 12 seeds without the release rule, with a permit 1 s too long, or
+without the limit on narrowing.
+
+| Found by | Fault | Fix |
+|---|---|---|
+| That test, seed 92 | The first guess for a release, an opening of 20%, let the fingers drop one item and take a wider one within 500 ms | Unloaded fingers that move 5% have released. The test now assumes that fingers need 11% of clearance to get around a new item: a swap with less cannot be seen in the width |
+| `fleetsim fuzz`, 697 | The permit expired with the fingers touching the item. The arm reported a failure, and "a held item can always be held" then let them tighten: a double pick | A failure ends the grip. That alone did not fix the seed, because tightening began in the tick of the report. Such a report now counts as unknown |
+| `fleetsim fuzz`, 800189 | A brain continued a chunk that the robot had dropped as late, so the next chunk began at the bin and dropped the item | A release waits until the arm has caught up. That did not fix the seed, because the motion predictor does not model the wait. The brain now splices no chunk that started before the observation |
+
+## What the arm in MuJoCo found
+
+An arm that was blocked for 2 s passed at first, by the luck of its phase: each retry stored up to the full
+following-error limit. With blocks of 2.1 to 2.4 s, 2 of 6 releases reached 1.04 and 1.78 rad/s against a
+planned 0.8. Retries now use a tenth of the steady limit until the joint moves, and 15 of 15 releases stayed
+at or below 0.83 rad/s. A release during the first push, or during the one full retry every 5 s, is still fast.
+
+Blocking by a very high joint damping dropped the item; blocking by joint friction does not.
