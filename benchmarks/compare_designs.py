@@ -9,13 +9,13 @@ plot:      load from 50% to 300%, as a table and as docs/images/load_comparison.
 import argparse
 import itertools
 import os
-import statistics
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from run_scenarios import DEFAULT_FLEETSIM, format_value, run_scenario, scale_robot_counts
+from run_scenarios import DEFAULT_FLEETSIM, run_scenario, scale_robot_counts
+from sweep_plot import create_figure, draw_samples, format_range, save_figure
 
 REPOSITORY = Path(__file__).resolve().parent.parent
 DESIGN_OPTIONS: dict[str, list[str]] = {
@@ -64,13 +64,6 @@ def list_load_runs() -> Runs:
             for percent in LOAD_PERCENTS for design, options in DESIGN_OPTIONS.items()}
 
 
-def format_range(values: list[Any]) -> str:
-    if None in values:
-        return "-"
-    low, high = format_value(min(values)), format_value(max(values))
-    return low if low == high else f"{low} to {high}"
-
-
 def execute_runs(runs: Runs, arguments: argparse.Namespace) -> Reports:
     """Prints each row with the range of every key over the seeds."""
     reports: Reports = {}
@@ -92,27 +85,18 @@ def execute_runs(runs: Runs, arguments: argparse.Namespace) -> Reports:
 
 
 def draw_plot(reports: Reports, output_path: Path) -> None:
-    """Draws the mean over the seeds as a line, and their range as a band."""
-    from matplotlib import figure, rcParams  # type: ignore
-
-    rcParams.update({"svg.fonttype": "none", "svg.hashsalt": "fleetbrain"})
-    plot = figure.Figure(figsize=(12, 3.9), layout="constrained")
+    plot = create_figure()
     styles = [("#0b62c4", "o-"), ("#d1495b", "s-"), ("#e39b2d", "^--")]
     for axes, (key, title) in zip(plot.subplots(1, len(PLOT_LABELS)), PLOT_LABELS.items()):
-        for design, (color, line_format) in zip(DESIGN_OPTIONS, styles):
+        for design, style in zip(DESIGN_OPTIONS, styles):
             samples = [[report[key] for report in reports[f"{percent}%", design]]
                        for percent in LOAD_PERCENTS]
-            axes.plot(LOAD_PERCENTS, list(map(statistics.mean, samples)), line_format, color=color,
-                      markersize=4, label=design)
-            axes.fill_between(LOAD_PERCENTS, list(map(min, samples)), list(map(max, samples)),
-                              color=color, alpha=0.2, linewidth=0)
+            draw_samples(axes, LOAD_PERCENTS, samples, design, style)
         if key == "avoidable_fallback_ppm":
             axes.set_yscale("symlog", linthresh=1)
         axes.set(title=title, xlabel="Load (% of the pool's capacity at 10 Hz)", ylim=(0, None))
-        axes.grid(alpha=0.3)
     plot.axes[0].legend(loc="lower right", fontsize="small")
-    output_path.parent.mkdir(parents=True, exist_ok=True)
-    plot.savefig(output_path, metadata={"Date": None} if output_path.suffix == ".svg" else None)
+    save_figure(plot, output_path)
 
 
 def main() -> None:
