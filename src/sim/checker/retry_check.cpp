@@ -78,6 +78,9 @@ class RetryCheck {
       };
       if (is_shared(task) && !task.steps.empty() &&
           std::ranges::all_of(task.steps, is_of_failing_robot) &&
+          std::ranges::none_of(
+              task.steps,
+              [&](const PickEvent& event) { return is_grasp_of_working_gripper(event); }) &&
           std::ranges::count(task.reads, TaskState::kFailed, &TaskReadEvent::state) > 0) {
         report_step(task.steps.back(), "failed a task that no healthy robot had tried");
       }
@@ -96,6 +99,19 @@ class RetryCheck {
  private:
   static bool is_shared(const TaskEvents& task) {
     return !task.submits.empty() && task.submits.front().pinned_robot_id < 0;
+  }
+
+  // A robot is healthy outside the times of its gripper_failure faults.
+  [[nodiscard]] bool is_grasp_of_working_gripper(const PickEvent& event) const {
+    const auto is_robot = [&](std::uint32_t robot) {
+      return context_.robots[robot].robot_id == event.robot_id;
+    };
+    return event.step == PickStep::kFailedGrasp &&
+           std::ranges::none_of(context_.faults, [&](const AppliedFault& applied) {
+             return applied.fault->kind == FaultKind::kGripperFailure &&
+                    applied.fault->site == site_ && applied.interval.contains_time(event.time) &&
+                    std::ranges::any_of(applied.robots, is_robot);
+           });
   }
 
   // Whether another robot's pick of the task of `failure` was saved before `time`.

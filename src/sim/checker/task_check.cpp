@@ -238,9 +238,20 @@ class TaskCheck {
       return;
     }
     // After a restart, the outcome that was acknowledged may be "unknown" instead of "picked".
+    // An acknowledgement before the place shows that, and a later one can be its duplicate.
+    const auto find_first_saved_time = [&] {
+      return std::ranges::find_if(task_.steps,
+                                  [&](const PickEvent& step) {
+                                    return step.step == PickStep::kSaved &&
+                                           is_same_attempt(step, *place_);
+                                  })
+          ->time;
+    };
     if (saved_ != nullptr && saved_->time < read_time &&
         is_retained(resets_, {place_->time, saved_->time}, read_time) &&
-        !has_restarted(place_->robot_id, {place_->time, saved_->time})) {
+        !has_restarted(
+            place_->robot_id,
+            {find_first_saved_time() < place_->time ? grasp_->time : place_->time, saved_->time})) {
       report_step(*saved_, fmt::format("was told that its pick is saved, but the final state is {}",
                                        get_state_name(state)));
       return;

@@ -107,11 +107,14 @@ class Simulation {
     const Duration end_time = get_time() + scenario_.drain;
     const bool requires_recovery = scenario_.virtual_time.requires_full_recovery;
     std::string unrecovered_part;
+    // A robot that recovers can requeue a task, so only a later status shows the end of the drain.
+    Duration unrecovered_time{};
     while (get_time() < end_time) {
       run_until(std::min(get_time() + kDrainPollInterval, end_time));
       unrecovered_part = requires_recovery ? describe_unrecovered_part() : "";
-      if (unrecovered_part.empty() && warehouse_.is_drained() &&
-          get_time() >= min_drain_end_time_) {
+      unrecovered_time =
+          unrecovered_part.empty() ? unrecovered_time : get_time() + kDrainPollInterval;
+      if (warehouse_.is_drained(unrecovered_time) && get_time() >= min_drain_end_time_) {
         return;
       }
     }

@@ -22,8 +22,9 @@ void Warehouse::start_fault(Duration now, const Fault& fault) {
   schedule_timeout(fault.site);
 }
 
-bool Warehouse::is_drained() const {
-  return std::ranges::all_of(clients_, &WarehouseClient::is_drained);
+bool Warehouse::is_drained(Duration min_time) const {
+  return std::ranges::all_of(clients_,
+                             [&](const auto& client) { return client.is_drained(min_time); });
 }
 
 bool Warehouse::is_finished() const {

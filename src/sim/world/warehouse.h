@@ -14,7 +14,7 @@ class Warehouse : protected HttpTransport {
   void start_phase(Duration now, Phase phase);
   // Accepts every fault.
   void start_fault(Duration now, const Fault& fault);
-  [[nodiscard]] bool is_drained() const;
+  [[nodiscard]] bool is_drained(Duration min_time = {}) const;
   [[nodiscard]] bool is_finished() const;
 
  protected:

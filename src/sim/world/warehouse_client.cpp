@@ -117,6 +117,7 @@ void WarehouseClient::poll_open_tasks(Duration now) {
   caller_.call_api(now, "/status", {}, [this, kStatusInterval](const ApiReply& reply) {
     if (reply.status == 200) {
       const nlohmann::json& counts = reply.body.at("tasks");
+      status_request_time_ = reply.request_time;
       is_drained_ = counts.at("queued") == 0 && counts.at("assigned") == 0 &&
                     counts.at("started") == 0 &&
                     (reply.request_time >= late_outcome_deadline_ || counts.at("in_doubt") == 0);

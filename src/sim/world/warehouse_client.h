@@ -34,8 +34,11 @@ class WarehouseClient {
   // Duration::max() if there is none.
   [[nodiscard]] Duration get_next_deadline() const;
 
-  // True if, in the drain, every task is accepted and none is queued, assigned or started.
-  [[nodiscard]] bool is_drained() const { return is_drained_; }
+  // True if, in the drain, every task is accepted and none is queued, assigned or started, in a
+  // status that was requested at or after `min_time`.
+  [[nodiscard]] bool is_drained(Duration min_time = {}) const {
+    return is_drained_ && status_request_time_ >= min_time;
+  }
   // True once the final read has ended, or a malformed response has made it impossible.
   [[nodiscard]] bool is_finished() const { return has_failed_ || reader_.is_finished(); }
 
@@ -55,6 +58,7 @@ class WarehouseClient {
   Duration next_arrival_time_ = Duration::max();
   std::multiset<Duration> burst_times_;  // One for each task that has yet to arrive.
   Duration next_status_time_ = Duration::max();
+  Duration status_request_time_{};
   bool is_drained_ = false;
   bool has_failed_ = false;
   bool has_arrivals_ = false;
