@@ -4,6 +4,7 @@
 #include <string>
 
 #include "protocol/fragment_sender.h"
+#include "protocol/peer_version_cache.h"
 #include "protocol/reassembler.h"
 #include "support/common/bytes.h"
 #include "support/common/prefetch.h"
@@ -18,13 +19,20 @@ Channel::ReceiveStatus parse_message(std::string_view bytes,
              : Channel::ReceiveStatus::kRejected;
 }
 
+// A message's fragments have equal sizes, so all or none are bulk. A message that barely exceeds
+// one packet has small fragments, and is not worth another thread.
+bool is_bulk_frame(std::string_view frame) {
+  return static_cast<FrameType>(frame[0]) == FrameType::kFragment &&
+         frame.size() > kMinMtuPacketBytes * 3 / 4;
+}
+
 }  // namespace
 
 class Channel::Implementation final : private FrameSink {
  public:
-  Implementation(const PacketCipher& cipher, SecureRandom& random, DatagramSink& sink,
-                 const ChannelOptions& options)
-      : cipher_(cipher),
+  Implementation(ChannelRole role, const RobotIdentity& identity, const SecretKey& robot_key,
+                 SecureRandom& random, DatagramSink& sink, const ChannelOptions& options)
+      : cipher_(role, identity, robot_key),
         random_(random),
         sink_(sink),
         sender_(options, random.draw_integer(), *this),
@@ -36,8 +44,13 @@ class Channel::Implementation final : private FrameSink {
     if (message_bytes > kMaxMessageBytes) {
       return false;
     }
-    if (message_bytes >= kMaxFrameBytes) {
-      sender_.send_message(now, destination, message.SerializeAsString(), now + lifetime);
+    // A peer that has only kBase derives the fragment size from kMaxPacketBytes.
+    const std::size_t max_packet_bytes = versions_.get_version(destination) == PacketVersion::kBase
+                                             ? kMaxPacketBytes
+                                             : kMinMtuPacketBytes;
+    if (message_bytes >= max_packet_bytes - kPacketOverheadBytes) {
+      sender_.send_message(now, destination, message.SerializeAsString(), now + lifetime,
+                           max_packet_bytes);
       return true;
     }
     std::array<std::uint8_t, kMaxFrameBytes> frame;
@@ -48,18 +61,19 @@ class Channel::Implementation final : private FrameSink {
   }
 
   ReceiveStatus receive_packet(Duration now, const Endpoint& source, std::string_view packet,
-                               google::protobuf::MessageLite& message) {
+                               google::protobuf::MessageLite& message, FragmentFilter* filter) {
     PacketBuffer buffer;
     std::optional<std::string_view> frame = cipher_.open_packet(packet, buffer);
     std::uint8_t type = 0;
     if (!frame || !consume_fields(*frame, type)) {
       return ReceiveStatus::kRejected;
     }
+    versions_.record_version(source, negotiate_packet_version(packet));
     switch (static_cast<FrameType>(type)) {
       case FrameType::kWhole:
         return parse_message(*frame, message);
       case FrameType::kFragment:
-        return receive_fragment(now, source, *frame, message);
+        return receive_fragment(now, source, *frame, message, filter);
       case FrameType::kResend:
         return sender_.handle_resend_request(now, *frame) ? ReceiveStatus::kPartial
                                                           : ReceiveStatus::kRejected;
@@ -79,20 +93,28 @@ class Channel::Implementation final : private FrameSink {
  private:
   void send_frame(const Endpoint& destination, std::string_view frame) override {
     PacketBuffer buffer;
-    sink_.send_datagram(destination, cipher_.seal_frame(frame, random_, buffer));
+    const PacketVersion version =
+        is_bulk_frame(frame) ? versions_.get_version(destination) : PacketVersion::kBase;
+    sink_.send_datagram(destination, cipher_.seal_frame(frame, random_, buffer, version));
   }
 
+  [[nodiscard]] bool is_blocked() const override { return sink_.is_blocked(); }
+
   ReceiveStatus receive_fragment(Duration now, const Endpoint& source, std::string_view body,
-                                 google::protobuf::MessageLite& message) {
+                                 google::protobuf::MessageLite& message, FragmentFilter* filter) {
     const std::optional<Fragment> fragment = decode_fragment(body);
     if (!fragment) {
       return ReceiveStatus::kRejected;
+    }
+    if (filter != nullptr && !filter->admit_fragment(now, *fragment)) {
+      return ReceiveStatus::kPartial;
     }
     const std::optional<std::string> bytes = reassembler_.add_fragment(now, source, *fragment);
     return bytes ? parse_message(*bytes, message) : ReceiveStatus::kPartial;
   }
 
   PacketCipher cipher_;
+  PeerVersionCache versions_;
   SecureRandom& random_;
   DatagramSink& sink_;
   FragmentSender sender_;
@@ -101,8 +123,8 @@ class Channel::Implementation final : private FrameSink {
 
 Channel::Channel(ChannelRole role, const RobotIdentity& identity, const SecretKey& robot_key,
                  SecureRandom& random, DatagramSink& sink, const ChannelOptions& options)
-    : implementation_(std::make_unique<Implementation>(PacketCipher(role, identity, robot_key),
-                                                       random, sink, options)) {}
+    : implementation_(
+          std::make_unique<Implementation>(role, identity, robot_key, random, sink, options)) {}
 Channel::Channel(Channel&& other) noexcept = default;
 Channel& Channel::operator=(Channel&& other) noexcept = default;
 Channel::~Channel() = default;
@@ -114,8 +136,9 @@ bool Channel::send_message(Duration now, const Endpoint& destination,
 
 Channel::ReceiveStatus Channel::receive_packet(Duration now, const Endpoint& source,
                                                std::string_view packet,
-                                               google::protobuf::MessageLite& message) {
-  return implementation_->receive_packet(now, source, packet, message);
+                                               google::protobuf::MessageLite& message,
+                                               FragmentFilter* filter) {
+  return implementation_->receive_packet(now, source, packet, message, filter);
 }
 
 void Channel::prefetch_state() const { prefetch_object(*implementation_); }

@@ -15,6 +15,13 @@
 
 namespace fleetbrain {
 
+// Decides which authentic fragments a Channel reassembles.
+class FragmentFilter {
+ public:
+  virtual ~FragmentFilter() = default;
+  virtual bool admit_fragment(Duration now, const Fragment& fragment) = 0;
+};
+
 // One end of the traffic under one robot key: encodes, fragments and seals messages, and repairs
 // the loss of fragments. A robot has one Channel for all brains; a brain has one for each robot.
 // Performs no I/O and is not thread-safe. `now` is the time since the origin of the local clock.
@@ -40,7 +47,8 @@ class Channel {
 
   // A replayed packet can deliver its message again: the receiver deduplicates by sequence.
   ReceiveStatus receive_packet(Duration now, const Endpoint& source, std::string_view packet,
-                               google::protobuf::MessageLite& message);
+                               google::protobuf::MessageLite& message,
+                               FragmentFilter* filter = nullptr);
 
   // Starts to load the keys and the transfer state into the CPU's cache.
   void prefetch_state() const;

@@ -10,8 +10,12 @@ namespace {
 constexpr std::size_t kFragmentPrefixBytes = 16;
 // Fragments are whole words, so that parity is computed a word at a time.
 constexpr std::size_t kWordBytes = sizeof(std::uint64_t);
-constexpr std::size_t kMaxFragmentBytes =
-    (kMaxFrameBytes - kFragmentPrefixBytes) / kWordBytes * kWordBytes;
+// Keeps an index within 16 bits, and a resend request within one packet.
+constexpr std::size_t kMinFragmentBytes = 256;
+
+constexpr std::size_t get_max_fragment_bytes(std::size_t max_packet_bytes) {
+  return (max_packet_bytes - kPacketOverheadBytes - kFragmentPrefixBytes) / kWordBytes * kWordBytes;
+}
 
 constexpr std::size_t divide_rounding_up(std::size_t dividend, std::size_t divisor) {
   return (dividend + divisor - 1) / divisor;
@@ -30,10 +34,11 @@ void xor_words(char* destination, const char* source, std::size_t byte_count) {
 
 }  // namespace
 
-FragmentLayout::FragmentLayout(std::uint32_t message_size, std::uint8_t max_group_size)
+FragmentLayout::FragmentLayout(std::uint32_t message_size, std::uint8_t max_group_size,
+                               std::size_t max_packet_bytes)
     : message_bytes(message_size),
       group_size(max_group_size),
-      data_count(divide_rounding_up(message_bytes, kMaxFragmentBytes)),
+      data_count(divide_rounding_up(message_bytes, get_max_fragment_bytes(max_packet_bytes))),
       parity_count(group_size == 0 ? 0 : divide_rounding_up(data_count, group_size)),
       fragment_bytes(divide_rounding_up(message_bytes, data_count * kWordBytes) * kWordBytes) {}
 
@@ -70,10 +75,11 @@ std::optional<Fragment> decode_fragment(std::string_view body) {
   std::uint8_t group_size = 0;
   std::uint16_t index = 0;
   if (!consume_fields(body, message_id, message_bytes, group_size, index) || message_bytes == 0 ||
-      message_bytes > kMaxMessageBytes) {
+      message_bytes > kMaxMessageBytes || body.size() < kMinFragmentBytes) {
     return std::nullopt;
   }
-  const FragmentLayout layout(message_bytes, group_size);
+  const FragmentLayout layout(message_bytes, group_size,
+                              kPacketOverheadBytes + kFragmentPrefixBytes + body.size());
   if (index >= layout.get_fragment_count() || body.size() != layout.fragment_bytes) {
     return std::nullopt;
   }

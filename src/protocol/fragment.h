@@ -24,6 +24,8 @@ class FrameSink {
  public:
   virtual ~FrameSink() = default;
   virtual void send_frame(const Endpoint& destination, std::string_view frame) = 0;
+  // As DatagramSink::is_blocked.
+  [[nodiscard]] virtual bool is_blocked() const { return false; }
 };
 
 // A message, padded with zeros, is cut into data fragments of equal size, and parity fragments
@@ -31,7 +33,8 @@ class FrameSink {
 // different groups. A parity fragment is the XOR of its group, and repairs one loss in it.
 struct FragmentLayout {
   // Requires message_size > 0. A group has at most `max_group_size` data fragments; 0 means none.
-  FragmentLayout(std::uint32_t message_size, std::uint8_t max_group_size);
+  FragmentLayout(std::uint32_t message_size, std::uint8_t max_group_size,
+                 std::size_t max_packet_bytes = kMinMtuPacketBytes);
 
   [[nodiscard]] std::size_t get_fragment_count() const { return data_count + parity_count; }
   [[nodiscard]] std::size_t get_buffer_bytes() const {
@@ -60,7 +63,8 @@ struct Fragment {
 
 // Replaces `frame`.
 void encode_fragment(const Fragment& fragment, std::string& frame);
-// `body` is the frame without its type. Returns std::nullopt if the fields are inconsistent.
+// `body` is the frame without its type; its size gives the fragment size. Returns std::nullopt if
+// the fields are inconsistent.
 std::optional<Fragment> decode_fragment(std::string_view body);
 
 }  // namespace fleetbrain

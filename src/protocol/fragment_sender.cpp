@@ -14,8 +14,9 @@ constexpr std::size_t kMaxBurstPacketCount = 32;
 }  // namespace
 
 void FragmentSender::send_message(Duration now, const Endpoint& destination, std::string bytes,
-                                  Duration expiry) {
-  const FragmentLayout layout(static_cast<std::uint32_t>(bytes.size()), options_.parity_group_size);
+                                  Duration expiry, std::size_t max_packet_bytes) {
+  const FragmentLayout layout(static_cast<std::uint32_t>(bytes.size()), options_.parity_group_size,
+                              max_packet_bytes);
   bytes.resize(layout.get_buffer_bytes());
   for (std::size_t index = layout.data_count; index < layout.get_fragment_count(); ++index) {
     layout.compute_fragment(bytes, index);
@@ -57,6 +58,9 @@ bool FragmentSender::handle_resend_request(Duration now, std::string_view body) 
 void FragmentSender::handle_timeout(Duration now) {
   std::erase_if(transfers_, [&](const Transfer& transfer) { return transfer.expiry < now; });
   const Duration burst_end = now + get_send_time(kMaxBurstPacketCount);
+  if (sink_.is_blocked()) {
+    link_idle_time_ = burst_end;
+  }
   std::string frame;
   for (Transfer& transfer : transfers_) {
     while (transfer.has_unsent_fragment() && link_idle_time_ < burst_end) {
@@ -93,7 +97,7 @@ void FragmentSender::send_next_fragment(Duration now, Transfer& transfer, std::s
 }
 
 Duration FragmentSender::get_send_time(std::size_t packet_count) const {
-  return from_seconds(kMaxPacketBytes / options_.pacing_bytes_per_s) *
+  return from_seconds(kMinMtuPacketBytes / options_.pacing_bytes_per_s) *
          static_cast<std::int64_t>(packet_count);
 }
 

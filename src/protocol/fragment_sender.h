@@ -21,7 +21,8 @@ class FragmentSender {
 
   // `bytes` is not empty and at most kMaxMessageBytes long. Beyond a few unexpired messages, the
   // oldest is abandoned.
-  void send_message(Duration now, const Endpoint& destination, std::string bytes, Duration expiry);
+  void send_message(Duration now, const Endpoint& destination, std::string bytes, Duration expiry,
+                    std::size_t max_packet_bytes);
   // `body` is a kResend frame without its type. Returns false if it is malformed.
   bool handle_resend_request(Duration now, std::string_view body);
   void handle_timeout(Duration now);

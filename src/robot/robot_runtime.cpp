@@ -90,6 +90,7 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
         finish_journal_write();
       }
       core_.handle_timeout(read_robot_clock());
+      socket_.flush_packets();
       const RobotTime now = read_robot_clock();
       publish_status(now);
       const Duration max_wait_time = core_.has_permit() ? kMaxWaitTimeWithPermit : kMaxWaitTime;
@@ -98,6 +99,7 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
     core_.handle_timeout(read_robot_clock());
     while (journal_write_.valid() && finish_journal_write()) {
     }
+    socket_.flush_packets();
   }
 
   void receive_datagrams() {
@@ -127,6 +129,8 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
   void send_datagram(const Endpoint& destination, std::string_view packet) override {
     socket_.send_datagram(destination, packet);
   }
+
+  bool is_blocked() const override { return socket_.is_blocked(); }
 
   // There is about one write per pick, so each gets a thread of its own.
   void write_journal(JournalWriteMode mode, std::string_view bytes) override {

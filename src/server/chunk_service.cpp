@@ -21,7 +21,7 @@ constexpr Duration kHighRateSubmissionInterval = 16ms;
 
 // Probes and repair requests are smaller, and fragments are larger.
 constexpr std::uint32_t kMinDeferrableBytes = kPacketOverheadBytes + 32;
-constexpr std::uint32_t kMaxDeferrableBytes = kMaxPacketBytes - 100;
+constexpr std::uint32_t kMaxDeferrableBytes = kMinMtuPacketBytes - 100;
 
 void set_epoll_events(const FileDescriptor& epoll_descriptor, int operation, int descriptor,
                       std::uint32_t events) {

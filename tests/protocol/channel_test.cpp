@@ -9,7 +9,7 @@
 namespace fleetbrain {
 namespace {
 
-constexpr std::size_t kFrameBytes = 64 << 10;  // 50 data fragments and 4 parity fragments.
+constexpr std::size_t kFrameBytes = 64 << 10;  // 57 data fragments and 4 parity fragments.
 constexpr Duration kLifetime = 200ms;
 
 std::string make_data(std::size_t size, std::uint64_t seed = 1) {
@@ -23,7 +23,7 @@ std::string make_data(std::size_t size, std::uint64_t seed = 1) {
 class ChannelTest : public testing::Test {
  protected:
   std::optional<Duration> transmit_packet(bool is_uplink, std::size_t byte_count) {
-    EXPECT_LE(byte_count, kMaxPacketBytes);
+    EXPECT_LE(byte_count, kMinMtuPacketBytes);
     std::vector<std::string>& packets = is_uplink ? uplink_packets : downlink_packets;
     packets.push_back(pair.last_packet);
     const std::set<std::size_t>& losses = is_uplink ? uplink_losses : downlink_losses;
@@ -49,7 +49,8 @@ class ChannelTest : public testing::Test {
 };
 
 TEST_F(ChannelTest, DeliversEverySizeAroundTheBoundaries) {
-  for (std::size_t size = kMaxFrameBytes - 20; size < kMaxFrameBytes + 20; ++size) {
+  constexpr std::size_t kBoundary = kMinMtuPacketBytes - kPacketOverheadBytes;
+  for (std::size_t size = kBoundary - 20; size < kBoundary + 20; ++size) {
     expect_delivery(make_data(size));
     expect_delivery(make_data(2 * size - 40));
   }
@@ -63,7 +64,7 @@ TEST_F(ChannelTest, RefusesOversizedMessage) {
 }
 
 TEST_F(ChannelTest, ParityRepairsAnySingleLossWithoutARoundTrip) {
-  for (std::size_t index = 0; index < 54; ++index) {
+  for (std::size_t index = 0; index < 61; ++index) {
     uplink_losses = {uplink_packets.size() + index};
     expect_delivery(make_data(kFrameBytes, index));
   }
@@ -73,18 +74,18 @@ TEST_F(ChannelTest, ParityRepairsAnySingleLossWithoutARoundTrip) {
 TEST_F(ChannelTest, ParityRepairsConsecutiveLosses) {
   uplink_losses = {10, 11, 12, 13};
   expect_delivery(make_data(kFrameBytes));
-  EXPECT_EQ(uplink_packets.size(), 54);
+  EXPECT_EQ(uplink_packets.size(), 61);
 }
 
 TEST_F(ChannelTest, ResendsOnlyWhatParityCannotRepair) {
   uplink_losses = {0, 4, 9};
   expect_delivery(make_data(kFrameBytes));
-  EXPECT_EQ(uplink_packets.size(), 56);
+  EXPECT_EQ(uplink_packets.size(), 63);
   EXPECT_EQ(downlink_packets.size(), 1);
 }
 
 TEST_F(ChannelTest, RepeatsALostResendRequest) {
-  uplink_losses = {0, 4, 54, 55};
+  uplink_losses = {0, 4, 61, 62};
   downlink_losses = {0};
   expect_delivery(make_data(kFrameBytes));
   EXPECT_EQ(downlink_packets.size(), 3);
@@ -94,7 +95,7 @@ TEST_F(ChannelTest, ResendsNothingAfterTheLifetime) {
   uplink_losses = {0, 4};
   ASSERT_TRUE(pair.send_data(make_data(kFrameBytes), 10ms));
   pair.run_until(2s);
-  EXPECT_EQ(uplink_packets.size(), 54);
+  EXPECT_EQ(uplink_packets.size(), 61);
   EXPECT_TRUE(pair.deliveries.empty());
   EXPECT_EQ(pair.get_next_deadline(), Duration::max());
 }
@@ -103,7 +104,7 @@ TEST_F(ChannelTest, SendsEachFragmentOnceIntoADeadLink) {
   is_link_dead = true;
   ASSERT_TRUE(pair.send_data(make_data(kFrameBytes), kLifetime));
   pair.run_until(2s);
-  EXPECT_EQ(uplink_packets.size(), 54);
+  EXPECT_EQ(uplink_packets.size(), 61);
 }
 
 TEST_F(ChannelTest, SmallMessageOvertakesAPacedLargeOne) {
@@ -111,9 +112,22 @@ TEST_F(ChannelTest, SmallMessageOvertakesAPacedLargeOne) {
   ASSERT_TRUE(pair.send_data("probe", kLifetime));
   EXPECT_EQ(uplink_packets.size(), 33);
   pair.run_until(10ms);
-  EXPECT_EQ(uplink_packets.size(), 358 + 32 + 1);  // 10 ms at 50 MB/s, one burst, and the probe.
+  EXPECT_EQ(uplink_packets.size(), 406 + 32 + 1);  // 10 ms at 50 MB/s, one burst, and the probe.
   ASSERT_EQ(pair.deliveries.size(), 1);
   EXPECT_EQ(pair.deliveries[0].time, 5ms);
+}
+
+TEST_F(ChannelTest, BlockedSocketDelaysFragmentsUntilTheirMessageExpires) {
+  pair.is_socket_blocked = true;
+  ASSERT_TRUE(pair.send_data(make_data(kFrameBytes, 1), 10ms));
+  ASSERT_TRUE(pair.send_data(make_data(kFrameBytes, 2), kLifetime));
+  pair.run_until(20ms);
+  EXPECT_TRUE(uplink_packets.empty());
+  pair.is_socket_blocked = false;
+  pair.run_until(1s);
+  EXPECT_EQ(uplink_packets.size(), 61);
+  ASSERT_EQ(pair.deliveries.size(), 1);
+  EXPECT_TRUE(pair.deliveries[0].data == make_data(kFrameBytes, 2));
 }
 
 TEST_F(ChannelTest, ReplayedFragmentsDeliverNothingAndGetNoReply) {
@@ -134,7 +148,7 @@ TEST_F(ChannelTest, ReplayedResendRequestsAreBounded) {
     pair.receive_packet(false, downlink_packets[0]);
     pair.run_until(pair.now + 1ms);
   }
-  EXPECT_EQ(uplink_packets.size(), 54 + 16);
+  EXPECT_EQ(uplink_packets.size(), 61 + 18);
 }
 
 TEST(ChannelLossTest, OverlappingMessagesArriveIntactOverALossyReorderingLink) {

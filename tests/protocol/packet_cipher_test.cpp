@@ -7,13 +7,14 @@
 namespace fleetbrain {
 namespace {
 
-class PacketCipherTest : public testing::Test {
+class PacketCipherTest : public testing::TestWithParam<int> {
  protected:
+  static PacketVersion get_version() { return static_cast<PacketVersion>(GetParam()); }
   static PacketCipher make_cipher(ChannelRole role, const RobotIdentity& identity) {
     return {role, identity, derive_robot_key(SecretKey{1}, identity)};
   }
   std::string seal_frame(const PacketCipher& cipher, std::string_view frame) {
-    return std::string(cipher.seal_frame(frame, random, buffer));
+    return std::string(cipher.seal_frame(frame, random, buffer, get_version()));
   }
 
   const RobotIdentity identity{SiteId{2}, RobotId{3}, 4};
@@ -23,7 +24,7 @@ class PacketCipherTest : public testing::Test {
   PacketBuffer buffer{};
 };
 
-TEST_F(PacketCipherTest, RoundTripsLargestFrameAndHidesIt) {
+TEST_P(PacketCipherTest, RoundTripsLargestFrameAndHidesIt) {
   const std::string frame(kMaxFrameBytes, 'x');
   const std::string packet = seal_frame(robot, frame);
   EXPECT_EQ(packet.size(), kMaxPacketBytes);
@@ -32,7 +33,7 @@ TEST_F(PacketCipherTest, RoundTripsLargestFrameAndHidesIt) {
   EXPECT_EQ(brain.open_packet(packet, buffer), frame);
 }
 
-TEST_F(PacketCipherTest, RejectsEveryModifiedByteAndEveryTruncation) {
+TEST_P(PacketCipherTest, RejectsEveryModifiedByteAndEveryTruncation) {
   const std::string packet = seal_frame(robot, "frame");
   for (std::size_t index = 0; index < packet.size(); ++index) {
     std::string modified = packet;
@@ -42,12 +43,12 @@ TEST_F(PacketCipherTest, RejectsEveryModifiedByteAndEveryTruncation) {
   }
 }
 
-TEST_F(PacketCipherTest, RejectsReflectedPacket) {
+TEST_P(PacketCipherTest, RejectsReflectedPacket) {
   EXPECT_FALSE(robot.open_packet(seal_frame(robot, "frame"), buffer));
   EXPECT_FALSE(brain.open_packet(seal_frame(brain, "frame"), buffer));
 }
 
-TEST_F(PacketCipherTest, RejectsImpersonationWithAnotherKey) {
+TEST_P(PacketCipherTest, RejectsImpersonationWithAnotherKey) {
   for (const RobotIdentity& other :
        {RobotIdentity{SiteId{9}, RobotId{3}, 4}, RobotIdentity{SiteId{2}, RobotId{9}, 4},
         RobotIdentity{SiteId{2}, RobotId{3}, 3}}) {
@@ -57,7 +58,7 @@ TEST_F(PacketCipherTest, RejectsImpersonationWithAnotherKey) {
   }
 }
 
-TEST_F(PacketCipherTest, NeverRepeatsNonce) {
+TEST_P(PacketCipherTest, NeverRepeatsNonce) {
   std::set<std::string> packets;
   for (int index = 0; index < 1000; ++index) {
     EXPECT_TRUE(packets.insert(seal_frame(robot, "frame")).second);
@@ -65,10 +66,11 @@ TEST_F(PacketCipherTest, NeverRepeatsNonce) {
 }
 
 // Two restores of one memory snapshot have equal generators.
-TEST_F(PacketCipherTest, EqualGeneratorsRepeatANonceOnlyForAnEqualFrame) {
+TEST_P(PacketCipherTest, EqualGeneratorsRepeatANonceOnlyForAnEqualFrame) {
   const auto get_first_nonce = [&](std::string_view frame) {
     SecureRandom restored_random(SecretKey{5});
-    return std::string(robot.seal_frame(frame, restored_random, buffer).substr(13, 24));
+    return std::string(
+        robot.seal_frame(frame, restored_random, buffer, get_version()).substr(13, 12));
   };
   const std::string frame(kMaxFrameBytes, 'x');
   std::set<std::string> nonces = {get_first_nonce(frame)};
@@ -79,6 +81,25 @@ TEST_F(PacketCipherTest, EqualGeneratorsRepeatANonceOnlyForAnEqualFrame) {
     ASSERT_TRUE(nonces.insert(get_first_nonce(modified_frame)).second) << index;
   }
 }
+
+TEST_P(PacketCipherTest, AdvertisesTheHighestVersion) {
+  EXPECT_EQ(negotiate_packet_version(seal_frame(robot, "frame")), get_max_packet_version());
+}
+
+TEST_P(PacketCipherTest, OpensPacketsFromBeforeAndAfterASubkeyRotation) {
+  const std::string first_packet = seal_frame(robot, "first");
+  for (int index = 1; index < 1 << 16; ++index) {
+    seal_frame(robot, "frame");
+  }
+  const std::string last_packet = seal_frame(robot, "last");
+  EXPECT_EQ(first_packet.substr(29, 8) != last_packet.substr(29, 8),
+            get_version() == PacketVersion::kBulkAes);
+  EXPECT_EQ(brain.open_packet(last_packet, buffer), "last");
+  EXPECT_EQ(brain.open_packet(first_packet, buffer), "first");
+}
+
+INSTANTIATE_TEST_SUITE_P(Versions, PacketCipherTest,
+                         testing::Range(1, static_cast<int>(get_max_packet_version()) + 1));
 
 }  // namespace
 }  // namespace fleetbrain

@@ -11,8 +11,9 @@
 namespace fleetbrain {
 namespace {
 
-// Holds a whole 1 MiB observation, if net.core.wmem_max allows it.
-constexpr int kSendBufferBytes = 2 << 20;
+// Linux's default net.core.wmem_max, so that every host behaves alike. Fragments beyond it wait in
+// the Channel, where a probe overtakes them and an expired message is discarded.
+constexpr int kSendBufferBytes = 212'992;
 
 }  // namespace
 
@@ -36,11 +37,6 @@ Result<RobotSocket> RobotSocket::open_socket() {
   return RobotSocket(std::move(descriptor), std::move(event));
 }
 
-void RobotSocket::send_datagram(const Endpoint& destination, std::string_view packet) const {
-  const SocketAddress address = to_socket_address(destination);
-  sendto(socket_.get(), packet.data(), packet.size(), 0, address.get_pointer(), address.size);
-}
-
 std::optional<RobotSocket::Datagram> RobotSocket::receive_datagram() {
   SocketAddress address;
   const ssize_t size = recvfrom(socket_.get(), buffer_.data(), buffer_.size(), 0,
@@ -55,7 +51,8 @@ std::optional<RobotSocket::Datagram> RobotSocket::receive_datagram() {
 void RobotSocket::wait_for_input(Duration timeout) const {
   timeout = std::max(timeout, Duration{});
   const timespec time = to_timespec(timeout);
-  std::array<pollfd, 2> descriptors{{{socket_.get(), POLLIN}, {event_.get(), POLLIN}}};
+  const auto socket_events = static_cast<short>(is_blocked() ? POLLIN | POLLOUT : POLLIN);
+  std::array<pollfd, 2> descriptors{{{socket_.get(), socket_events}, {event_.get(), POLLIN}}};
   if (ppoll(descriptors.data(), descriptors.size(), &time, nullptr) > 0 &&
       descriptors[1].revents != 0) {
     eventfd_t count = 0;

@@ -6,7 +6,7 @@
 #include "fleetbrain/result.h"
 #include "fleetbrain/time.h"
 #include "robot/platform/process_descriptor.h"
-#include "support/common/datagram.h"
+#include "support/common/send_queue.h"
 
 namespace fleetbrain {
 
@@ -21,10 +21,16 @@ class RobotSocket {
 
   static Result<RobotSocket> open_socket();
 
-  // Drops the packet on any error, as the network may.
-  void send_datagram(const Endpoint& destination, std::string_view packet) const;
+  Result<> set_dscp(int dscp) const { return set_socket_dscp(socket_.get(), dscp); }
+  // Queues the packet until flush_packets.
+  void send_datagram(const Endpoint& destination, std::string_view packet) {
+    output_.push_packet(destination, packet);
+  }
+  void flush_packets() { output_.flush_packets(); }
+  [[nodiscard]] bool is_blocked() const { return output_.is_blocked(); }
   std::optional<Datagram> receive_datagram();
-  // Returns when a datagram is waiting, after `timeout`, or after interrupt_wait.
+  // Returns when a datagram is waiting, when a blocked socket is writable, after `timeout`, or
+  // after interrupt_wait.
   void wait_for_input(Duration timeout) const;
   // Any thread. Makes one system call, which never blocks.
   void interrupt_wait() const noexcept;
@@ -33,10 +39,11 @@ class RobotSocket {
 
  private:
   RobotSocket(ProcessDescriptor socket, ProcessDescriptor event)
-      : socket_(std::move(socket)), event_(std::move(event)) {}
+      : socket_(std::move(socket)), event_(std::move(event)), output_(socket_.get()) {}
 
   ProcessDescriptor socket_;
   ProcessDescriptor event_;
+  SendQueue output_;
   std::array<char, kMaxPacketBytes> buffer_{};
 };
 

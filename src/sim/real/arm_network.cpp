@@ -35,7 +35,7 @@ Result<> ArmNetwork::add_arm(std::uint32_t robot, const RobotLocation& location,
       epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor.get(), &event) != 0) {
     return make_system_error("cannot open the UDP socket of robot=" + std::to_string(robot));
   }
-  arms_.push_back({std::move(descriptor), robot, location, identity});
+  arms_.push_back({SendQueue(descriptor.get()), std::move(descriptor), robot, location, identity});
   return {};
 }
 
@@ -105,14 +105,20 @@ void ArmNetwork::release_packets(Duration time) {
       receiver_.deliver_packet(packet.arm_index, packet.brain_endpoint, packet.bytes);
     }
   }
+  std::erase_if(sending_arms_, [this](std::size_t arm_index) {
+    Arm& arm = arms_[arm_index];
+    arm.output.flush_packets();
+    arm.is_sending = arm.output.is_blocked();
+    return !arm.is_sending;
+  });
 }
 
 void ArmNetwork::write_packet(const DelayedPacket& packet) {
   Arm& arm = arms_[packet.arm_index];
-  const SocketAddress address = to_socket_address(packet.brain_endpoint);
-  // A failure is one more lost packet.
-  sendto(arm.socket.get(), packet.bytes.data(), packet.bytes.size(), 0, address.get_pointer(),
-         address.size);
+  arm.output.push_packet(packet.brain_endpoint, packet.bytes);
+  if (!std::exchange(arm.is_sending, true)) {
+    sending_arms_.push_back(packet.arm_index);
+  }
   for (auto& [fault_index, zombie] : arm.zombies) {
     if (const auto reply = zombie.forge_reply(packet.due_time, packet.bytes)) {
       enter_link(now_, 0ns, packet.arm_index, LinkDirection::kDownlink,

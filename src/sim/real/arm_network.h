@@ -8,6 +8,7 @@
 #include "sim/world/link_emulator.h"
 #include "sim/world/zombie.h"
 #include "support/common/file.h"
+#include "support/common/send_queue.h"
 
 namespace fleetbrain::sim {
 
@@ -47,11 +48,13 @@ class ArmNetwork {
 
  private:
   struct Arm {
+    SendQueue output;
     FileDescriptor socket;
     std::uint32_t robot;
     RobotLocation location;
     RobotIdentity identity;
     std::multimap<std::uint32_t, Zombie> zombies;  // By fault index.
+    bool is_sending = false;
   };
   struct DelayedPacket {
     Duration due_time;
@@ -74,6 +77,7 @@ class ArmNetwork {
   FileDescriptor epoll_;
   std::map<Endpoint, std::uint32_t> brains_by_endpoint_;
   std::vector<Arm> arms_;
+  std::vector<std::size_t> sending_arms_;       // The indices of the arms with queued output.
   std::vector<DelayedPacket> delayed_packets_;  // A heap with the earliest due_time on top.
   Duration now_{};                              // Of the last packet that entered a link.
 };

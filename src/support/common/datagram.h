@@ -7,8 +7,10 @@
 
 namespace fleetbrain {
 
-// The largest UDP payload that either side sends or accepts.
+// The largest UDP payload that either side accepts.
 inline constexpr std::size_t kMaxPacketBytes = 1400;
+// The largest UDP payload that fits an MTU of 1,280 bytes with the IPv6 and UDP headers.
+inline constexpr std::size_t kMinMtuPacketBytes = 1280 - 40 - 8;
 
 // Where a protocol core writes its packets: a socket, or a simulated link. It never blocks, and may
 // drop the packet. `packet` is valid only during the call.
@@ -16,6 +18,8 @@ class DatagramSink {
  public:
   virtual ~DatagramSink() = default;
   virtual void send_datagram(const Endpoint& destination, std::string_view packet) = 0;
+  // Whether earlier packets still wait for room in the socket's buffer. Fragments then wait too.
+  [[nodiscard]] virtual bool is_blocked() const { return false; }
 };
 
 }  // namespace fleetbrain

@@ -6,8 +6,8 @@
 #include <cstring>
 
 #include "support/common/check.h"
+#include "support/common/control_message.h"
 #include "support/common/timespec.h"
-#include "support/net/control_message.h"
 
 namespace fleetbrain {
 namespace {

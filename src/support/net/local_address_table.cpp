@@ -1,6 +1,6 @@
 #include "support/net/local_address_table.h"
 
-#include "support/net/control_message.h"
+#include "support/common/control_message.h"
 
 namespace fleetbrain {
 namespace {
@@ -41,10 +41,10 @@ void LocalAddressTable::set_source_address(const Endpoint& destination, msghdr& 
     return;
   }
   if (const auto* ipv4 = std::get_if<in_addr>(&entry->second)) {
-    set_control_message(header, IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = *ipv4});
+    append_control_message(header, IPPROTO_IP, IP_PKTINFO, in_pktinfo{.ipi_spec_dst = *ipv4});
   } else {
-    set_control_message(header, IPPROTO_IPV6, IPV6_PKTINFO,
-                        in6_pktinfo{.ipi6_addr = std::get<in6_addr>(entry->second)});
+    append_control_message(header, IPPROTO_IPV6, IPV6_PKTINFO,
+                           in6_pktinfo{.ipi6_addr = std::get<in6_addr>(entry->second)});
   }
 }
 

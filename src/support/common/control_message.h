@@ -21,11 +21,12 @@ std::optional<Value> find_control_message(msghdr& header, int level, int type) {
   return std::nullopt;
 }
 
-// `header.msg_control` must have room for CMSG_SPACE(sizeof(Value)) bytes.
+// `header.msg_control` must have room for CMSG_SPACE(sizeof(Value)) more bytes.
 template <typename Value>
-void set_control_message(msghdr& header, int level, int type, const Value& value) {
-  header.msg_controllen = CMSG_SPACE(sizeof(value));
-  auto* control = static_cast<cmsghdr*>(header.msg_control);
+void append_control_message(msghdr& header, int level, int type, const Value& value) {
+  auto* control =
+      reinterpret_cast<cmsghdr*>(static_cast<char*>(header.msg_control) + header.msg_controllen);
+  header.msg_controllen += CMSG_SPACE(sizeof(value));
   control->cmsg_len = CMSG_LEN(sizeof(value));
   control->cmsg_level = level;
   control->cmsg_type = type;
