@@ -27,6 +27,8 @@ struct RuntimeOptions {
   // RobotOptions::observation_bytes.
   std::function<void(std::vector<Tensor>& tensors, std::size_t byte_budget)>
       capture_sized_observation;
+  // The Differentiated Services code point of the packets to brains, from 0 to 63.
+  int dscp = 0;
 };
 
 // Connects one arm's control loop to a fleetbrain cluster. The network and the disk are served by

@@ -143,17 +143,18 @@ void bind_status(py::module_& module) {
       .def_readonly("counters", &RobotStatus::counters);
 }
 
-std::unique_ptr<PythonRuntime> create_runtime(std::vector<JointSpecification> joints,
-                                              std::filesystem::path credentials_path,
-                                              std::filesystem::path journal_path,
-                                              double tick_period_s, double rate_hz,
-                                              double horizon_s, std::string access_point,
-                                              py::object fallback, double min_approach_opening) {
+std::unique_ptr<PythonRuntime> create_runtime(
+    std::vector<JointSpecification> joints, std::filesystem::path credentials_path,
+    std::filesystem::path journal_path, double tick_period_s, double rate_hz, double horizon_s,
+    std::string access_point, py::object fallback, double min_approach_opening, int dscp) {
   return std::make_unique<PythonRuntime>(
       RobotOptions{std::move(joints), convert_seconds(tick_period_s, "tick_period_s"), rate_hz,
                    convert_seconds(horizon_s, "horizon_s"), std::move(access_point),
                    min_approach_opening},
-      RuntimeOptions{std::move(credentials_path), std::move(journal_path)}, std::move(fallback));
+      RuntimeOptions{.credentials_path = std::move(credentials_path),
+                     .journal_path = std::move(journal_path),
+                     .dscp = dscp},
+      std::move(fallback));
 }
 
 // Makes a function of RobotRuntime a method of PythonRuntime.
@@ -171,7 +172,7 @@ void bind_runtime(py::module_& module) {
            py::kw_only(), "tick_period_s"_a = to_seconds(defaults.tick_period),
            "rate_hz"_a = defaults.rate_hz, "horizon_s"_a = to_seconds(defaults.horizon),
            "access_point"_a = "", "fallback"_a = py::none(),
-           "min_approach_opening"_a = defaults.min_approach_opening)
+           "min_approach_opening"_a = defaults.min_approach_opening, "dscp"_a = 0)
       .def("compute_command", &PythonRuntime::compute_command, "positions"_a, "velocities"_a,
            "tick_time_s"_a = py::none())
       .def("set_observation", &PythonRuntime::set_observation, "tensors"_a,

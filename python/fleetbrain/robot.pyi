@@ -154,7 +154,8 @@ class RobotRuntime:
     def __init__(self, joints: Sequence[Joint], credentials_path: str | PathLike[str],
                  journal_path: str | PathLike[str], *, tick_period_s: float = 0.005,
                  rate_hz: float = 10, horizon_s: float = 0.8, access_point: str = "",
-                 fallback: _Fallback | None = None, min_approach_opening: float = 0.5) -> None:
+                 fallback: _Fallback | None = None, min_approach_opening: float = 0.5,
+                 dscp: int = 0) -> None:
         """Raises ValueError for an invalid option or file.
 
         `fallback` maps measured positions and velocities to target ones, on each tick without a

@@ -1,7 +1,9 @@
 #include "brain/brain_core.h"
 
 #include "brain/scheduler/chunk_scheduler.h"
+#include "brain/transport/bulk_receiver.h"
 #include "brain/transport/ledger_link.h"
+#include "brain/transport/packet_limit.h"
 #include "ledger/placement/site_subset.h"
 
 namespace fleetbrain {
@@ -45,7 +47,25 @@ class BrainCore::Implementation {
     last_event_time = now;
   }
 
+  // The backlog of a pause: every request in it is past its start time.
+  [[nodiscard]] bool is_stale(BrainTime now, BrainTime arrival_time) const {
+    return now - arrival_time > horizon / 2;
+  }
+
+  void dispatch_message(BrainTime now, BrainTime arrival_time, const Endpoint& source,
+                        RobotEntry& robot, proto::UplinkMessage& uplink) {
+    if (uplink.has_chunk_request()) {
+      scheduler.get_intake().handle_request(now, arrival_time, source, robot,
+                                            *uplink.mutable_chunk_request());
+    } else if (uplink.has_probe()) {
+      scheduler.get_reply_sender().reply_to_probe(now, source, robot, uplink.probe());
+    } else if (uplink.has_boot_request() || uplink.has_sync_request()) {
+      ledger_link.forward_call(now, robot.identity, source, uplink);
+    }
+  }
+
   RobotTable robots;
+  PacketLimit packet_limit;
   FaultIsolation isolation;
   ChunkScheduler scheduler;
   LedgerLink ledger_link;
@@ -68,8 +88,7 @@ void BrainCore::handle_datagram(BrainTime now, BrainTime arrival_time, const End
                                 std::string_view packet) {
   Implementation& core = *implementation_;
   core.detect_pause(now);
-  // The backlog of a pause: every request in it is past its start time.
-  if (now - arrival_time > core.horizon / 2) {
+  if (core.is_stale(now, arrival_time)) {
     return;
   }
   proto::UplinkMessage& message = core.message;
@@ -78,13 +97,28 @@ void BrainCore::handle_datagram(BrainTime now, BrainTime arrival_time, const End
     return;
   }
   if (message.has_chunk_request()) {
-    core.scheduler.get_intake().handle_request(now, arrival_time, source, *robot,
-                                               *message.mutable_chunk_request());
-  } else if (message.has_probe()) {
-    core.scheduler.get_reply_sender().reply_to_probe(now, source, *robot, message.probe());
-  } else if (message.has_boot_request() || message.has_sync_request()) {
-    core.ledger_link.forward_call(now, robot->identity, source, message);
+    core.packet_limit.count_small_request();
   }
+  core.dispatch_message(now, arrival_time, source, *robot, message);
+}
+
+void BrainCore::handle_bulk_output(BrainTime now, std::size_t receiver_index,
+                                   BulkReceiver& receiver) {
+  Implementation& core = *implementation_;
+  core.detect_pause(now);
+  if (receiver.take_load_update()) {
+    core.packet_limit.set_bulk_load(now, receiver_index, receiver.get_load());
+    core.scheduler.set_driver_limits(core.packet_limit.get_limits());
+    receiver.copy_revocations(core.robots);
+  }
+  for (BulkMessage& bulk : receiver.get_messages()) {
+    RobotEntry* robot = core.robots.accept_sender(now, bulk.identity);
+    if (robot != nullptr && !core.is_stale(now, bulk.arrival_time)) {
+      robot->channel.record_peer_version(bulk.source, bulk.version);
+      core.dispatch_message(now, bulk.arrival_time, bulk.source, *robot, bulk.message);
+    }
+  }
+  receiver.get_messages().clear();
 }
 
 void BrainCore::prefetch_sender(std::string_view packet) const {
@@ -157,7 +191,8 @@ void BrainCore::set_draining(BrainTime now, bool is_draining) {
 }
 
 void BrainCore::set_driver_limits(const DriverLimits& limits) {
-  implementation_->scheduler.set_driver_limits(limits);
+  implementation_->packet_limit.set_driver_limits(limits);
+  implementation_->scheduler.set_driver_limits(implementation_->packet_limit.get_limits());
 }
 
 std::uint64_t BrainCore::get_request_count() const {
@@ -165,7 +200,10 @@ std::uint64_t BrainCore::get_request_count() const {
 }
 
 BrainStatus BrainCore::get_status(BrainTime now) const {
-  return implementation_->scheduler.get_status(now);
+  BrainStatus status = implementation_->scheduler.get_status(now);
+  status.bulk_load = implementation_->packet_limit.get_total_load();
+  status.counters.rejected_packet_count += status.bulk_load.rejected_packet_count;
+  return status;
 }
 
 }  // namespace fleetbrain

@@ -11,6 +11,8 @@
 
 namespace fleetbrain {
 
+class BulkReceiver;
+
 // The chunk service of one brain. Performs no I/O and reads no clock; not thread-safe. After any
 // group of handle_* calls, call handle_timeout once get_next_deadline() has been reached.
 class BrainCore {
@@ -24,6 +26,9 @@ class BrainCore {
   // start in handle_timeout, so drain the socket first.
   void handle_datagram(BrainTime now, BrainTime arrival_time, const Endpoint& source,
                        std::string_view packet);
+  // Takes the messages and the load of one of the receivers to which the driver passes bulk
+  // packets, and updates its revoked keys.
+  void handle_bulk_output(BrainTime now, std::size_t receiver_index, BulkReceiver& receiver);
   // Starts to load the state of the packet's sender into the CPU's cache, and changes nothing. Call
   // it for a group of packets before handling them, so that their cache misses overlap.
   void prefetch_sender(std::string_view packet) const;

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "brain/transport/bulk_load.h"
 #include "fleetbrain/time.h"
 #include "support/common/endpoint.h"
 
@@ -41,6 +42,7 @@ struct BrainStatus {
   Duration hold_time_p99{};
   BrainCounters counters;
   VersionMismatches version_mismatches;
+  BulkLoad bulk_load;
 };
 
 }  // namespace fleetbrain

@@ -42,6 +42,7 @@ struct ControlConfig {
   std::optional<double> idle_rate_hz;
   // If absent, it is derived from the horizon and the measured delay.
   std::optional<double> min_idle_rate_hz;
+  int dscp = 0;  // Of the packets that brains send to robots.
 
   [[nodiscard]] double get_idle_rate_hz() const { return idle_rate_hz.value_or(rate_hz); }
 };

@@ -53,6 +53,7 @@ void read_control(const TomlTable& table, ControlConfig& control) {
       *rate_hz = table.get_number(key, 0.1, 0.1, 200);
     }
   }
+  control.dscp = table.get_integer("dscp", control.dscp, 0, 63);
   check_idle_rates(table, control);
   check_horizon(table, control);
 }

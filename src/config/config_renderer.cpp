@@ -42,10 +42,13 @@ min_rate_hz = {}  # In overload the rate drops to this before any robot is sent 
 horizon_ms = {}  # A chunk expires this long after its observation.
 {}  # The rate of an idle robot. Default: rate_hz.
 {}  # Its lowest rate. Default: derived from the horizon and the delay.
+{}  # Marks the packets to robots, from 0 to 63. Default: 0.
 )",
       control.rate_hz, control.min_rate_hz, to_milliseconds(control.horizon),
       render_optional("idle_rate_hz", control.idle_rate_hz, control.rate_hz),
-      render_optional("min_idle_rate_hz", control.min_idle_rate_hz, control.min_rate_hz));
+      render_optional("min_idle_rate_hz", control.min_idle_rate_hz, control.min_rate_hz),
+      render_optional("dscp",
+                      control.dscp != 0 ? std::optional<double>(control.dscp) : std::nullopt, 0));
 }
 
 std::string render_tasks(const TaskConfig& tasks) {

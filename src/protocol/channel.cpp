@@ -81,6 +81,8 @@ class Channel::Implementation final : private FrameSink {
     return ReceiveStatus::kRejected;
   }
 
+  PeerVersionCache& get_versions() { return versions_; }
+
   void handle_timeout(Duration now) {
     sender_.handle_timeout(now);
     reassembler_.handle_timeout(now);
@@ -139,6 +141,10 @@ Channel::ReceiveStatus Channel::receive_packet(Duration now, const Endpoint& sou
                                                google::protobuf::MessageLite& message,
                                                FragmentFilter* filter) {
   return implementation_->receive_packet(now, source, packet, message, filter);
+}
+
+void Channel::record_peer_version(const Endpoint& peer, PacketVersion version) {
+  implementation_->get_versions().record_version(peer, version);
 }
 
 void Channel::prefetch_state() const { prefetch_object(*implementation_); }

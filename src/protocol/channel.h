@@ -50,6 +50,9 @@ class Channel {
                                google::protobuf::MessageLite& message,
                                FragmentFilter* filter = nullptr);
 
+  // For a packet of `peer` that another Channel has opened.
+  void record_peer_version(const Endpoint& peer, PacketVersion version);
+
   // Starts to load the keys and the transfer state into the CPU's cache.
   void prefetch_state() const;
 

@@ -42,6 +42,10 @@ FragmentLayout::FragmentLayout(std::uint32_t message_size, std::uint8_t max_grou
       parity_count(group_size == 0 ? 0 : divide_rounding_up(data_count, group_size)),
       fragment_bytes(divide_rounding_up(message_bytes, data_count * kWordBytes) * kWordBytes) {}
 
+std::size_t FragmentLayout::get_sealed_bytes() const {
+  return get_fragment_count() * (kPacketOverheadBytes + kFragmentPrefixBytes + fragment_bytes);
+}
+
 std::size_t FragmentLayout::get_group(std::size_t index) const {
   if (parity_count == 0) {
     return 0;

@@ -40,6 +40,8 @@ struct FragmentLayout {
   [[nodiscard]] std::size_t get_buffer_bytes() const {
     return get_fragment_count() * fragment_bytes;
   }
+  // The total size of the packets.
+  [[nodiscard]] std::size_t get_sealed_bytes() const;
   // Without parity, all fragments are in group 0.
   [[nodiscard]] std::size_t get_group(std::size_t index) const;
   // Computes fragment `index` of `buffer`, which must be zero, from the others of its group.

@@ -196,6 +196,7 @@ Result<std::unique_ptr<RobotRuntime>> RobotRuntime::start_runtime(RobotOptions r
   }
   Result<RobotSocket> socket = RobotSocket::open_socket();
   RETURN_IF_ERROR(socket);
+  RETURN_IF_ERROR(socket->set_dscp(runtime_options.dscp));
   return std::unique_ptr<RobotRuntime>(new RobotRuntime(std::make_unique<Implementation>(
       std::move(robot_options), std::move(runtime_options), *credentials, *std::move(journal_file),
       *std::move(socket))));

@@ -4,7 +4,7 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
-#include "protocol/packet_cipher.h"
+#include "server/packet_steering.h"
 #include "server/policy_factory.h"
 #include "support/common/check.h"
 #include "support/logging/log.h"
@@ -18,10 +18,8 @@ constexpr Duration kHealthCheckInterval = 100ms;
 constexpr Duration kMaxDrainDuration = 10ms;
 // Between two wake-ups of the ledger thread, which can be on the same core.
 constexpr Duration kHighRateSubmissionInterval = 16ms;
-
-// Probes and repair requests are smaller, and fragments are larger.
-constexpr std::uint32_t kMinDeferrableBytes = kPacketOverheadBytes + 32;
-constexpr std::uint32_t kMaxDeferrableBytes = kMinMtuPacketBytes - 100;
+// After EAGAIN. A default send buffer drains in 2 ms at 1 Gbit/s.
+constexpr Duration kSendRetryInterval = 1ms;
 
 void set_epoll_events(const FileDescriptor& epoll_descriptor, int operation, int descriptor,
                       std::uint32_t events) {
@@ -78,12 +76,18 @@ ChunkService::ChunkService(ChunkServiceOptions options)
             generate_secret_key(), *this),
       wakeup_descriptor_(eventfd(1, EFD_NONBLOCK | EFD_CLOEXEC)),
       epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
-  if (auto socket = options_.socket->split_by_size(kMinDeferrableBytes, kMaxDeferrableBytes)) {
-    deferrable_socket_ = *std::move(socket);
+  // The threads wait for the end of the construction.
+  const std::lock_guard lock(mutex_);
+  if (auto sockets = steer_packets(*options_.socket, choose_bulk_shard_count())) {
+    deferrable_socket_ = std::move(sockets->deferrable_socket);
     set_polling(epoll_descriptor_, *deferrable_socket_, true);
+    bulk_service_ =
+        std::make_unique<BulkService>(std::move(sockets->bulk_sockets), options_.cluster_secret,
+                                      std::bind_front(&ChunkService::handle_bulk_output, this));
   } else {
-    log_event(LogLevel::kWarning, "packet_steering_failed", {{"error", socket.error().message}});
+    log_event(LogLevel::kWarning, "packet_steering_failed", {{"error", sockets.error().message}});
   }
+  set_dscp(options_.config->control.dscp);
   set_polling(epoll_descriptor_, *options_.socket, true);
   // These are edge-triggered, so they need no read call.
   for (const int descriptor : {timer_.get_descriptor(), wakeup_descriptor_.get()}) {
@@ -103,6 +107,7 @@ ChunkService::~ChunkService() {
   }
   wake_chunk_thread();
   chunk_thread_.join();
+  bulk_service_.reset();
   for (Worker& worker : workers_) {
     worker.wakeup.notify_one();
     worker.policy->cancel_calls();
@@ -126,6 +131,7 @@ void ChunkService::update_config(const std::shared_ptr<const ClusterConfig>& con
   for (Worker& worker : workers_) {
     update_policy(*worker.policy, *config);
   }
+  set_dscp(config->control.dscp);
   pacer_.set_max_batch_size(config->policy.max_batch);
   core_.update_config(read_brain_clock(), config);
   wake_chunk_thread();
@@ -158,6 +164,33 @@ void ChunkService::submit_ledger_request(std::uint64_t request_id, proto::Ledger
 }
 
 void ChunkService::wake_chunk_thread() { eventfd_write(wakeup_descriptor_.get(), 1); }
+
+void ChunkService::set_dscp(int dscp) {
+  Result<> result = set_socket_dscp(options_.socket->get_descriptor(), dscp);
+  if (result && bulk_service_) {
+    result = bulk_service_->set_dscp(dscp);
+  }
+  if (!result) {
+    log_event(LogLevel::kWarning, "dscp_failed", {{"error", result.error().message}});
+  }
+}
+
+void ChunkService::handle_bulk_output(const BulkOutput& output) {
+  const std::lock_guard lock(mutex_);
+  if (is_stopping_) {
+    return;
+  }
+  const BrainTime now = read_brain_clock();
+  for (const ReceivedDatagram& datagram : output.non_bulk_datagrams) {
+    options_.socket->copy_local_address(output.socket, datagram.source);
+    core_.handle_datagram(now, datagram.arrival_time, datagram.source, datagram.packet);
+  }
+  for (const BulkMessage& message : output.receiver.get_messages()) {
+    options_.socket->copy_local_address(output.socket, message.source);
+  }
+  core_.handle_bulk_output(now, output.shard_index, output.receiver);
+  finish_events(now);
+}
 
 void ChunkService::run_chunk_thread() {
   pthread_setname_np(pthread_self(), "chunk");
@@ -332,6 +365,7 @@ void ChunkService::finish_events(BrainTime start_time) {
   }
   deadline = is_deferring_ ? std::min(deadline, *read_time) : deadline;
   deadline = requests_.empty() ? deadline : std::min(deadline, next_submission_time_);
+  deadline = is_blocked() ? std::min(deadline, now + kSendRetryInterval) : deadline;
   // An expired edge-triggered timer does not fire again until it is set.
   if (deadline != timer_.get_deadline() || deadline <= now) {
     timer_.set_deadline(now, deadline);

@@ -12,6 +12,7 @@
 #include "brain/brain_core.h"
 #include "brain/transport/packet_capacity_meter.h"
 #include "brain/transport/read_pacer.h"
+#include "server/bulk_service.h"
 #include "support/net/datagram_socket.h"
 #include "support/net/timer_descriptor.h"
 
@@ -34,8 +35,9 @@ struct ChunkServiceOptions {
 // worker. One mutex guards the core. A worker takes it to send its own results and to fetch its
 // next batch, which saves two thread switches per batch. All methods are thread-safe.
 //
-// A ReadPacer decides when requests and ledger responses are read. Probes and fragments arrive on a
-// socket of their own, which wakes the chunk thread at once unless the packet rate is high.
+// A ReadPacer decides when requests and ledger responses are read. Probes arrive on a socket of
+// their own, which wakes the chunk thread at once unless the packet rate is high. A BulkService
+// opens and reassembles large requests without the mutex.
 class ChunkService final : private BrainEnvironment {
  public:
   explicit ChunkService(ChunkServiceOptions options);
@@ -63,6 +65,7 @@ class ChunkService final : private BrainEnvironment {
   using LedgerResponses = std::vector<std::pair<std::uint64_t, proto::LedgerResponse>>;
 
   void send_datagram(const Endpoint& destination, std::string_view packet) override;
+  [[nodiscard]] bool is_blocked() const override { return options_.socket->is_blocked(); }
   void start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) override;
   void submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) override;
   void observe_quarantine(const QuarantineEvent& event) override { quarantines_.push_back(event); }
@@ -74,6 +77,8 @@ class ChunkService final : private BrainEnvironment {
   // Returns when the worker has a batch or the service stops. Fails if the idle policy does.
   Result<> wait_for_batch(std::size_t worker_index, std::unique_lock<std::mutex>& lock);
   void wake_chunk_thread();
+  void handle_bulk_output(const BulkOutput& output);
+  void set_dscp(int dscp);
 
   // These require `mutex_`.
   void receive_input(bool includes_deferrable);
@@ -107,6 +112,7 @@ class ChunkService final : private BrainEnvironment {
   FileDescriptor wakeup_descriptor_;
   FileDescriptor epoll_descriptor_;
   std::thread chunk_thread_;
+  std::unique_ptr<BulkService> bulk_service_;  // nullptr if the kernel cannot steer.
 };
 
 }  // namespace fleetbrain

@@ -42,6 +42,19 @@ class MetricList {
   std::vector<prometheus::MetricFamily> families_;
 };
 
+void add_bulk_metrics(const BulkLoad& load, MetricList& list) {
+  list.add_metric("fleetbrain_bulk_utilization_ratio", "Traffic of large requests over its limit.",
+                  load.get_utilization());
+  list.add_metric("fleetbrain_bulk_bytes_per_second", "Received bytes of large requests.",
+                  load.bytes_per_s);
+  list.add_metric("fleetbrain_bulk_limit_bytes_per_second", "Measured byte limit; 0 if unknown.",
+                  load.compute_limit(load.bytes_per_s));
+  list.add_metric("fleetbrain_bulk_limit_packets_per_second",
+                  "Measured packet limit; 0 if unknown.", load.compute_limit(load.packets_per_s));
+  list.add_metric("fleetbrain_bulk_dropped_messages_total", "Requests dropped at the packet limit.",
+                  load.dropped_message_count);
+}
+
 void add_brain_metrics(const BrainStatus& brain, MetricList& list) {
   list.add_metric("fleetbrain_can_serve", "1 if a policy worker is ready.", brain.can_serve);
   list.add_metric("fleetbrain_draining", "1 while robots are handed over.", brain.is_draining);
@@ -57,6 +70,7 @@ void add_brain_metrics(const BrainStatus& brain, MetricList& list) {
   list.add_metric("fleetbrain_hold_time_p99_seconds",
                   "Recent 99th percentile from a request's arrival to its chunk.",
                   to_seconds(brain.hold_time_p99));
+  add_bulk_metrics(brain.bulk_load, list);
   const BrainCounters& counters = brain.counters;
   list.add_metric("fleetbrain_chunk_requests_total", "Chunk requests.", counters.request_count);
   list.add_metric("fleetbrain_chunks_total", "Chunks sent.", counters.chunk_count);

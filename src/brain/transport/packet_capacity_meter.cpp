@@ -3,12 +3,6 @@
 #include <algorithm>
 
 namespace fleetbrain {
-namespace {
-
-// The estimate follows a change in about a second, and so ignores the boots of a cold start.
-constexpr double kWindowWeight = 0.3;
-
-}  // namespace
 
 void PacketCapacityMeter::record_busy_interval(BrainTime start_time, BrainTime end_time,
                                                std::uint64_t request_count) {

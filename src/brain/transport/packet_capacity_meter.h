@@ -12,6 +12,8 @@ namespace fleetbrain {
 class PacketCapacityMeter {
  public:
   static constexpr Duration kWindow = 250ms;
+  // An average follows a change in a few windows, and so ignores the boots of a cold start.
+  static constexpr double kWindowWeight = 0.3;
   // Below this rate wake-ups dominate the time per request, and it says nothing about the limit.
   static constexpr double kMinRateHz = 3200;
   // The rest is left to the policy's call and the other threads, which can be on the same core.

@@ -9,18 +9,53 @@ constexpr Duration kEntryLifetime = 60s;
 
 }  // namespace
 
-bool RobotTable::is_revoked(const RobotIdentity& identity) const {
+bool RobotTable::is_obsolete(const RobotIdentity& identity, const RobotEntry* robot) const {
+  if (robot != nullptr && identity.key_generation < robot->identity.key_generation) {
+    return true;
+  }
   const auto entry = min_key_generations_.find(make_robot_key(identity.site_id, identity.robot_id));
   return entry != min_key_generations_.end() && identity.key_generation < entry->second;
 }
 
+Channel RobotTable::create_channel(const RobotIdentity& identity) {
+  return {ChannelRole::kBrain, identity, derive_robot_key(cluster_secret_, identity), random_,
+          sink_};
+}
+
+RobotEntry* RobotTable::store_channel(const RobotIdentity& identity, RobotEntry* robot,
+                                      Channel channel) {
+  if (robot != nullptr) {
+    robot->identity = identity;
+    robot->channel = std::move(channel);
+    return robot;
+  }
+  const RobotKey key = make_robot_key(identity.site_id, identity.robot_id);
+  auto entry = std::make_unique<RobotEntry>(RobotEntry{identity, std::move(channel)});
+  robot = robots_.emplace(key, std::move(entry)).first->second.get();
+  robot->service = {.key = key, .site_id = identity.site_id};
+  return robot;
+}
+
+RobotEntry* RobotTable::accept_sender(BrainTime now, const RobotIdentity& identity) {
+  RobotEntry* robot = find_robot(make_robot_key(identity.site_id, identity.robot_id));
+  if (is_obsolete(identity, robot)) {
+    ++rejected_packet_count_;
+    return nullptr;
+  }
+  if (robot == nullptr || robot->identity != identity) {
+    robot = store_channel(identity, robot, create_channel(identity));
+  }
+  robot->last_packet_time = now;
+  return robot;
+}
+
 RobotEntry* RobotTable::receive_packet(BrainTime now, const Endpoint& source,
-                                       std::string_view packet, proto::UplinkMessage& message) {
+                                       std::string_view packet, proto::UplinkMessage& message,
+                                       FragmentFilter* filter) {
   const std::optional<RobotIdentity> identity = parse_packet_identity(packet);
   const RobotKey key = identity ? make_robot_key(identity->site_id, identity->robot_id) : 0;
   RobotEntry* robot = find_robot(key);
-  if (!identity || is_revoked(*identity) ||
-      (robot != nullptr && identity->key_generation < robot->identity.key_generation)) {
+  if (!identity || is_obsolete(*identity, robot)) {
     ++rejected_packet_count_;
     if (const auto version = find_unsupported_version(packet)) {
       version_mismatches_ = {version_mismatches_.packet_count + 1, *version, source};
@@ -29,22 +64,17 @@ RobotEntry* RobotTable::receive_packet(BrainTime now, const Endpoint& source,
   }
   std::optional<Channel> new_channel;
   if (robot == nullptr || robot->identity != *identity) {
-    new_channel.emplace(ChannelRole::kBrain, *identity,
-                        derive_robot_key(cluster_secret_, *identity), random_, sink_);
+    new_channel = create_channel(*identity);
   }
   Channel& channel = new_channel ? *new_channel : robot->channel;
-  const auto status = channel.receive_packet(now.time_since_epoch(), source, packet, message);
+  const auto status =
+      channel.receive_packet(now.time_since_epoch(), source, packet, message, filter);
   if (status == Channel::ReceiveStatus::kRejected) {
     ++rejected_packet_count_;
     return nullptr;
   }
-  if (robot == nullptr) {
-    auto entry = std::make_unique<RobotEntry>(RobotEntry{*identity, std::move(*new_channel)});
-    robot = robots_.emplace(key, std::move(entry)).first->second.get();
-    robot->service = {.key = key, .site_id = identity->site_id};
-  } else if (new_channel) {
-    robot->identity = *identity;
-    robot->channel = std::move(*new_channel);
+  if (new_channel) {
+    robot = store_channel(*identity, robot, *std::move(new_channel));
   }
   robot->last_packet_time = now;
   track_transfer(key, *robot);

@@ -21,7 +21,9 @@ class RobotTable {
   // Returns the sender if the packet completes `message`, and nullptr otherwise. A packet that is
   // not authentic allocates no entry and gets no reply.
   RobotEntry* receive_packet(BrainTime now, const Endpoint& source, std::string_view packet,
-                             proto::UplinkMessage& message);
+                             proto::UplinkMessage& message, FragmentFilter* filter = nullptr);
+  // For a message that another table has authenticated. Returns nullptr if its key is obsolete.
+  RobotEntry* accept_sender(BrainTime now, const RobotIdentity& identity);
   void prefetch_sender(std::string_view packet) const;
   // Does nothing if the robot's entry is gone.
   void send_message(BrainTime now, RobotKey key, const Endpoint& destination,
@@ -31,19 +33,26 @@ class RobotTable {
   RobotEntry* find_robot(RobotKey key);
   // Replaces the site's list of revoked keys.
   void set_revocations(SiteId site_id, const proto::LoadReportReply& reply);
+  void copy_revocations(const RobotTable& other) {
+    min_key_generations_ = other.min_key_generations_;
+  }
   // Erases the entries of robots that have been absent for a long time.
   void erase_idle_robots(BrainTime now);
 
   // Drives the transfer of fragmented messages.
   void handle_timeout(BrainTime now);
   [[nodiscard]] BrainTime get_next_deadline() const;
+  [[nodiscard]] bool has_transfer() const { return !transferring_robots_.empty(); }
   [[nodiscard]] std::uint64_t get_rejected_packet_count() const { return rejected_packet_count_; }
   [[nodiscard]] const VersionMismatches& get_version_mismatches() const {
     return version_mismatches_;
   }
 
  private:
-  [[nodiscard]] bool is_revoked(const RobotIdentity& identity) const;
+  // In these, `robot` is the entry for `identity`, or nullptr.
+  [[nodiscard]] bool is_obsolete(const RobotIdentity& identity, const RobotEntry* robot) const;
+  RobotEntry* store_channel(const RobotIdentity& identity, RobotEntry* robot, Channel channel);
+  Channel create_channel(const RobotIdentity& identity);
   void track_transfer(RobotKey key, const RobotEntry& robot);
 
   SecretKey cluster_secret_;

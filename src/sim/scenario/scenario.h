@@ -19,6 +19,7 @@ struct BrainSettings {
   std::uint32_t rack_count = 5;
   std::uint32_t worker_count = 1;
   Duration peer_delay{};
+  Duration receive_time_per_mib{};  // Of large requests, in virtual time.
 };
 
 struct PolicySettings {

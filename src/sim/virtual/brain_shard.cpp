@@ -40,6 +40,9 @@ void BrainShard::run_window() {
       receive_event(queue_.pop_event());
     } else {
       now_ = std::exchange(deadline_, Duration::max());
+      if (bulk_thread_) {
+        bulk_thread_->handle_timeout(clock_.to_brain_time(now_));
+      }
       core_->handle_timeout(clock_.to_brain_time(now_));
     }
     update_deadline();
@@ -50,11 +53,9 @@ void BrainShard::start_process(Duration now, std::uint32_t start_count, const Br
   now_ = now;
   clock_ = clock;
   start_count_ = start_count;
-  const SecretKey random_seed =
-      derive_key(context_.cluster_secret, "brain", fmt::format("{} {}", machine_, start_count));
   core_.emplace(clock_.to_brain_time(now), context_.config,
                 BrainId{machine_ % context_.scenario.brains.count}, context_.cluster_secret,
-                random_seed, static_cast<BrainEnvironment&>(*this));
+                derive_random_seed("brain"), static_cast<BrainEnvironment&>(*this));
   for (std::size_t worker = 0; worker < worker_results_.size(); ++worker) {
     core_->handle_worker_ready(clock_.to_brain_time(now), worker);
   }
@@ -62,6 +63,7 @@ void BrainShard::start_process(Duration now, std::uint32_t start_count, const Br
 }
 
 void BrainShard::stop_process() {
+  bulk_thread_.reset();
   core_.reset();
   std::ranges::fill(completion_times_, Duration::max());
   is_paused_ = false;
@@ -187,10 +189,7 @@ void BrainShard::handle_event(Duration arrival_time, const BrainEvent& event) {
   const BrainTime now = clock_.to_brain_time(now_);
   switch (event.kind) {
     case BrainEvent::Kind::kDatagram:
-      core_->handle_datagram(
-          now, clock_.to_brain_time(arrival_time),
-          make_virtual_endpoint(static_cast<std::uint32_t>(event.subject), kRobotPort),
-          event.packet);
+      handle_datagram(now, clock_.to_brain_time(arrival_time), event);
       break;
     case BrainEvent::Kind::kBatchCompletion:
       finish_batch(event.subject);
@@ -204,10 +203,33 @@ void BrainShard::handle_event(Duration arrival_time, const BrainEvent& event) {
   }
 }
 
+void BrainShard::handle_datagram(BrainTime now, BrainTime arrival_time, const BrainEvent& event) {
+  const Endpoint source =
+      make_virtual_endpoint(static_cast<std::uint32_t>(event.subject), kRobotPort);
+  if (!is_bulk_packet(event.packet)) {
+    return core_->handle_datagram(now, arrival_time, source, event.packet);
+  }
+  if (!bulk_thread_) {
+    bulk_thread_ = std::make_unique<BulkThread>(
+        *core_, context_.cluster_secret, derive_random_seed("bulk"),
+        static_cast<BrainEnvironment&>(*this), context_.scenario.brains.receive_time_per_mib);
+  }
+  bulk_thread_->receive_packet(now, arrival_time, source, event.packet);
+}
+
+SecretKey BrainShard::derive_random_seed(std::string_view purpose) const {
+  return derive_key(context_.cluster_secret, purpose, fmt::format("{} {}", machine_, start_count_));
+}
+
 void BrainShard::update_deadline() {
-  deadline_ = core_ && !is_paused_ ? std::max(clock_.to_run_time(core_->get_next_deadline()),
-                                              std::min(deadline_, now_ + kMinTimeoutDelay))
-                                   : Duration::max();
+  if (!core_ || is_paused_) {
+    deadline_ = Duration::max();
+    return;
+  }
+  const BrainTime deadline =
+      std::min(core_->get_next_deadline(),
+               bulk_thread_ ? bulk_thread_->get_next_deadline() : BrainTime::max());
+  deadline_ = std::max(clock_.to_run_time(deadline), std::min(deadline_, now_ + kMinTimeoutDelay));
 }
 
 }  // namespace fleetbrain::sim

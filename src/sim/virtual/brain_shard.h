@@ -6,6 +6,7 @@
 
 #include "brain/brain_core.h"
 #include "policy/simulated/simulated_batch.h"
+#include "sim/virtual/bulk_thread.h"
 #include "sim/virtual/virtual_context.h"
 
 namespace fleetbrain::sim {
@@ -42,6 +43,8 @@ class BrainShard final : private BrainEnvironment {
   void schedule_completion(std::size_t worker_index, Duration delay);
   void receive_event(BrainEvent event);
   void handle_event(Duration arrival_time, const BrainEvent& event);
+  void handle_datagram(BrainTime now, BrainTime arrival_time, const BrainEvent& event);
+  [[nodiscard]] SecretKey derive_random_seed(std::string_view purpose) const;
   void update_deadline();
 
   VirtualContext& context_;
@@ -55,6 +58,7 @@ class BrainShard final : private BrainEnvironment {
   BrainClock clock_;
   std::uint32_t start_count_ = 0;
   std::optional<BrainCore> core_;
+  std::unique_ptr<BulkThread> bulk_thread_;  // From the first bulk packet of the process.
   std::vector<Result<std::vector<Trajectory>>> worker_results_;
   std::vector<SimulatedBatch> worker_batches_;
   std::vector<Duration> effect_delays_;  // Of those batches. No batch time factor applies to them.

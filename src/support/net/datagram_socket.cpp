@@ -1,9 +1,8 @@
 #include "support/net/datagram_socket.h"
 
-#include <linux/filter.h>
+#include <netinet/udp.h>
 
 #include <algorithm>
-#include <cstring>
 
 #include "support/common/check.h"
 #include "support/common/control_message.h"
@@ -39,6 +38,9 @@ Result<std::unique_ptr<DatagramSocket>> bind_socket(const Endpoint& endpoint, bo
       bind(descriptor.get(), address.get_pointer(), address.size) != 0) {
     return make_system_error("cannot listen on UDP " + format_endpoint(endpoint));
   }
+  // Optional: a kernel before 5.0 delivers each packet by itself.
+  const int is_enabled = 1;
+  setsockopt(descriptor.get(), SOL_UDP, UDP_GRO, &is_enabled, sizeof(is_enabled));
   return std::make_unique<DatagramSocket>(std::move(descriptor));
 }
 
@@ -49,88 +51,81 @@ Result<std::unique_ptr<DatagramSocket>> DatagramSocket::open_socket(const Endpoi
 }
 
 // The first socket was bound without SO_REUSEPORT, so that a port in use is still an error.
-Result<std::unique_ptr<DatagramSocket>> DatagramSocket::split_by_size(std::uint32_t min_bytes,
-                                                                      std::uint32_t max_bytes) {
+Result<std::unique_ptr<DatagramSocket>> DatagramSocket::open_sibling(bool shares_local_addresses) {
   set_option(descriptor_.get(), SO_REUSEPORT, 1);
-  auto second_socket = bind_socket(get_endpoint(), /*shares_port=*/true);
-  RETURN_IF_ERROR(second_socket);
-  (*second_socket)->local_addresses_ = local_addresses_;
-  // The program sees the UDP payload, and returns a socket's index in the order of binding.
-  std::array<sock_filter, 5> instructions = {
-      {BPF_STMT(BPF_LD | BPF_W | BPF_LEN, 0), BPF_JUMP(BPF_JMP | BPF_JGE | BPF_K, min_bytes, 0, 2),
-       BPF_JUMP(BPF_JMP | BPF_JGT | BPF_K, max_bytes, 1, 0), BPF_STMT(BPF_RET | BPF_K, 1),
-       BPF_STMT(BPF_RET | BPF_K, 0)}};
-  const sock_fprog program{instructions.size(), instructions.data()};
-  if (setsockopt(descriptor_.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program,
-                 sizeof(program)) != 0) {
-    return make_system_error("cannot steer packets by size");
+  auto sibling = bind_socket(get_endpoint(), /*shares_port=*/true);
+  if (sibling && shares_local_addresses) {
+    (*sibling)->local_addresses_ = local_addresses_;
   }
-  return second_socket;
+  return sibling;
 }
 
-DatagramSocket::DatagramSocket(FileDescriptor descriptor) : descriptor_(std::move(descriptor)) {
-  input_.size = kBatchSize;
+Result<> DatagramSocket::attach_steering_program(std::vector<sock_filter> instructions) {
+  const sock_fprog program{static_cast<std::uint16_t>(instructions.size()), instructions.data()};
+  if (setsockopt(descriptor_.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program,
+                 sizeof(program)) != 0) {
+    return make_system_error("cannot attach the packet steering program");
+  }
+  return {};
 }
+
+DatagramSocket::DatagramSocket(FileDescriptor descriptor)
+    : descriptor_(std::move(descriptor)),
+      output_(descriptor_.get(), [this](const Endpoint& destination, msghdr& header) {
+        local_addresses_->set_source_address(destination, header);
+      }) {}
 
 std::span<const ReceivedDatagram> DatagramSocket::receive_batch() {
   // The kernel has modified only the headers that the last call filled.
-  for (std::size_t index = 0; index < input_.size; ++index) {
-    Slot& slot = input_.slots[index];
-    slot.vector = {slot.packet.data(), slot.packet.size()};
-    input_.headers[index].msg_hdr = {.msg_name = slot.address.get_pointer(),
-                                     .msg_namelen = sizeof(slot.address.storage),
-                                     .msg_iov = &slot.vector,
-                                     .msg_iovlen = 1,
-                                     .msg_control = slot.control.data(),
-                                     .msg_controllen = slot.control.size()};
+  for (std::size_t index = 0; index < filled_slot_count_; ++index) {
+    Slot& slot = slots_[index];
+    slot.vector = {(*buffers_)[index].data(), kBufferBytes};
+    headers_[index].msg_hdr = {.msg_name = slot.address.get_pointer(),
+                               .msg_namelen = sizeof(slot.address.storage),
+                               .msg_iov = &slot.vector,
+                               .msg_iovlen = 1,
+                               .msg_control = slot.control.data(),
+                               .msg_controllen = slot.control.size()};
   }
   // Read before the call, so that it is a lower bound even if the process is paused after it.
   const BrainTime start_time = read_brain_clock();
-  input_.size =
-      std::max(0, recvmmsg(descriptor_.get(), input_.headers.data(), kBatchSize, 0, nullptr));
+  filled_slot_count_ =
+      std::max(0, recvmmsg(descriptor_.get(), headers_.data(), kBatchSize, 0, nullptr));
   const BrainTime now = read_brain_clock();
-  for (std::size_t index = input_.size; index-- > 0;) {
-    mmsghdr& header = input_.headers[index];
-    const Slot& slot = input_.slots[index];
-    const bool is_truncated = (header.msg_hdr.msg_flags & MSG_TRUNC) != 0;
-    received_[index] = {
-        arrival_clock_.convert_timestamp(get_timestamp(header.msg_hdr), empty_time_, now),
-        to_endpoint(*slot.address.get_pointer()),
-        {slot.packet.data(), is_truncated ? 0 : header.msg_len}};
-    local_addresses_->record_packet(received_[index].source, header.msg_hdr);
+  for (std::size_t index = filled_slot_count_; index-- > 0;) {
+    slots_[index].arrival_time =
+        arrival_clock_.convert_timestamp(get_timestamp(headers_[index].msg_hdr), empty_time_, now);
   }
-  if (input_.size < kBatchSize) {
+  received_.clear();
+  for (std::size_t index = 0; index < filled_slot_count_; ++index) {
+    split_buffer(index);
+  }
+  if (was_emptied()) {
     empty_time_ = start_time;
   }
-  return {received_.data(), input_.size};
+  return received_;
 }
 
-void DatagramSocket::send_datagram(const Endpoint& destination, std::string_view packet) {
-  CHECK(packet.size() <= kMaxPacketBytes);
-  Slot& slot = output_.slots[output_.size];
-  // Linux accepts an AF_INET destination on a dual-stack socket.
-  slot.address = to_socket_address(destination);
-  std::memcpy(slot.packet.data(), packet.data(), packet.size());
-  slot.vector = {slot.packet.data(), packet.size()};
-  output_.headers[output_.size].msg_hdr = {.msg_name = slot.address.get_pointer(),
-                                           .msg_namelen = slot.address.size,
-                                           .msg_iov = &slot.vector,
-                                           .msg_iovlen = 1,
-                                           .msg_control = slot.control.data()};
-  local_addresses_->set_source_address(destination, output_.headers[output_.size].msg_hdr);
-  if (++output_.size == kBatchSize) {
-    flush_batch();
-  }
+void DatagramSocket::split_buffer(std::size_t slot_index) {
+  msghdr& header = headers_[slot_index].msg_hdr;
+  const Slot& slot = slots_[slot_index];
+  const Endpoint source = to_endpoint(*slot.address.get_pointer());
+  local_addresses_->record_packet(source, header);
+  std::string_view bytes((*buffers_)[slot_index].data(), headers_[slot_index].msg_len);
+  const int segment_bytes = find_control_message<int>(header, SOL_UDP, UDP_GRO).value_or(0);
+  do {
+    const std::string_view packet = segment_bytes > 0 ? bytes.substr(0, segment_bytes) : bytes;
+    bytes.remove_prefix(packet.size());
+    received_.push_back(
+        {slot.arrival_time, source, packet.size() <= kMaxPacketBytes ? packet : ""});
+  } while (!bytes.empty());
 }
 
-void DatagramSocket::flush_batch() {
-  for (std::size_t index = 0; index < output_.size;) {
-    const int sent_count = sendmmsg(descriptor_.get(), &output_.headers[index],
-                                    static_cast<unsigned>(output_.size - index), 0);
-    // An error belongs to the first unsent packet, which is skipped.
-    index += std::max(sent_count, 1);
-  }
-  output_.size = 0;
+int DatagramSocket::get_receive_buffer_bytes() const {
+  int byte_count = 0;
+  socklen_t size = sizeof(byte_count);
+  CHECK(getsockopt(descriptor_.get(), SOL_SOCKET, SO_RCVBUF, &byte_count, &size) == 0);
+  return byte_count;
 }
 
 Endpoint DatagramSocket::get_endpoint() const {

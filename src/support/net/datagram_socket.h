@@ -1,5 +1,6 @@
 #pragma once
 
+#include <linux/filter.h>
 #include <sys/socket.h>
 
 #include <array>
@@ -7,9 +8,10 @@
 #include <memory>
 #include <span>
 #include <string_view>
+#include <vector>
 
-#include "support/common/datagram.h"
 #include "support/common/file.h"
+#include "support/common/send_queue.h"
 #include "support/net/arrival_clock.h"
 #include "support/net/local_address_table.h"
 
@@ -29,42 +31,58 @@ class DatagramSocket final : public DatagramSink {
   static Result<std::unique_ptr<DatagramSocket>> open_socket(const Endpoint& endpoint);
   explicit DatagramSocket(FileDescriptor descriptor);
 
-  // Opens a second socket on the same port. From then on it receives the packets of `min_bytes` to
-  // `max_bytes`, and this socket receives all others. Call it at most once, and never use the two
-  // sockets concurrently.
-  Result<std::unique_ptr<DatagramSocket>> split_by_size(std::uint32_t min_bytes,
-                                                        std::uint32_t max_bytes);
+  // Opens another socket on the same port. With `shares_local_addresses`, either socket can reply
+  // to the other's packets, and the two must not be used concurrently.
+  Result<std::unique_ptr<DatagramSocket>> open_sibling(bool shares_local_addresses);
+  // The program chooses among this socket and its siblings; see SO_ATTACH_REUSEPORT_CBPF.
+  Result<> attach_steering_program(std::vector<sock_filter> instructions);
+  // Lets this socket reply to a packet that `sibling` has received from `peer`.
+  void copy_local_address(const DatagramSocket& sibling, const Endpoint& peer) {
+    local_addresses_->copy_address(*sibling.local_addresses_, peer);
+  }
 
-  // Fewer than kBatchSize results mean that the socket is empty. They are valid until the next
-  // call. A packet above kMaxPacketBytes is returned empty.
+  // Reads up to kBatchSize buffers, each one packet or several that the kernel has coalesced
+  // (UDP_GRO). The results are valid until the next call. A packet above kMaxPacketBytes is
+  // returned empty.
   std::span<const ReceivedDatagram> receive_batch();
+  // Whether the last receive_batch has reached the end of the socket's queue.
+  [[nodiscard]] bool was_emptied() const { return filled_slot_count_ < kBatchSize; }
   // Queues the packet until flush_batch, or until the batch is full.
-  void send_datagram(const Endpoint& destination, std::string_view packet) override;
-  void flush_batch();
+  void send_datagram(const Endpoint& destination, std::string_view packet) override {
+    output_.push_packet(destination, packet);
+  }
+  void flush_batch() { output_.flush_packets(); }
+  [[nodiscard]] bool is_blocked() const override { return output_.is_blocked(); }
 
+  [[nodiscard]] int get_receive_buffer_bytes() const;
   [[nodiscard]] int get_descriptor() const { return descriptor_.get(); }
   [[nodiscard]] Endpoint get_endpoint() const;
 
  private:
+  static constexpr std::size_t kControlBytes =
+      CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int)) + kLocalAddressControlBytes;
+  // The largest UDP payload. The extra bytes put the buffers' starts into different cache sets.
+  static constexpr std::size_t kBufferBytes = (64 << 10) + 1408;
+  using Buffers = std::array<std::array<char, kBufferBytes>, kBatchSize>;
+
   struct Slot {
     SocketAddress address;
     iovec vector;
-    alignas(
-        cmsghdr) std::array<char, CMSG_SPACE(sizeof(timespec)) + kLocalAddressControlBytes> control;
-    std::array<char, kMaxPacketBytes> packet;
-  };
-  struct Batch {
-    std::array<mmsghdr, kBatchSize> headers{};
-    std::array<Slot, kBatchSize> slots{};
-    std::size_t size = 0;
+    alignas(cmsghdr) std::array<char, kControlBytes> control;
+    BrainTime arrival_time;
   };
 
+  void split_buffer(std::size_t slot_index);
+
   FileDescriptor descriptor_;
-  Batch input_;
-  Batch output_;
-  std::array<ReceivedDatagram, kBatchSize> received_;
+  std::array<mmsghdr, kBatchSize> headers_{};
+  std::array<Slot, kBatchSize> slots_{};
+  // Uninitialized, so that only the pages that packets reach become resident.
+  std::unique_ptr<Buffers> buffers_ = std::make_unique_for_overwrite<Buffers>();
+  std::size_t filled_slot_count_ = kBatchSize;
+  std::vector<ReceivedDatagram> received_;
+  SendQueue output_;
   ArrivalClock arrival_clock_;
-  // Shared by the two sockets of a port.
   std::shared_ptr<LocalAddressTable> local_addresses_ = std::make_shared<LocalAddressTable>();
   BrainTime empty_time_ = read_brain_clock();
 };

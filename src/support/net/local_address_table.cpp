@@ -23,10 +23,21 @@ bool request_local_addresses(int descriptor, const Endpoint& endpoint) {
           set_option(IPPROTO_IPV6, IPV6_RECVPKTINFO, 1));
 }
 
-void LocalAddressTable::record_packet(const Endpoint& source, msghdr& header) {
+void LocalAddressTable::clear_if_full() {
   if (addresses_.size() == kMaxPeerCount) {
     addresses_.clear();
   }
+}
+
+void LocalAddressTable::copy_address(const LocalAddressTable& other, const Endpoint& peer) {
+  if (const auto entry = other.addresses_.find(peer); entry != other.addresses_.end()) {
+    clear_if_full();
+    addresses_[peer] = entry->second;
+  }
+}
+
+void LocalAddressTable::record_packet(const Endpoint& source, msghdr& header) {
+  clear_if_full();
   if (const auto ipv4 = find_control_message<in_pktinfo>(header, IPPROTO_IP, IP_PKTINFO)) {
     addresses_[source] = ipv4->ipi_spec_dst;
   } else if (const auto ipv6 =

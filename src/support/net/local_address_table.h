@@ -22,10 +22,13 @@ bool request_local_addresses(int descriptor, const Endpoint& endpoint);
 class LocalAddressTable {
  public:
   void record_packet(const Endpoint& source, msghdr& header);
+  void copy_address(const LocalAddressTable& other, const Endpoint& peer);
   // `header.msg_control` must have room for kLocalAddressControlBytes.
   void set_source_address(const Endpoint& destination, msghdr& header) const;
 
  private:
+  void clear_if_full();
+
   std::map<Endpoint, std::variant<in_addr, in6_addr>> addresses_;
 };
 

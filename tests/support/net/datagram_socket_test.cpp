@@ -78,25 +78,14 @@ TEST_F(DatagramSocketTest, ReturnsAnOversizedPacketEmpty) {
   EXPECT_EQ(receive_packets(1), std::vector<std::string>{""});
 }
 
-TEST_F(DatagramSocketTest, SteersPacketsBySize) {
-  auto second_socket = *receiver->split_by_size(2, 3);
-  for (const char* packet : {"1", "22", "333", "4444"}) {
-    sender->send_datagram(receiver->get_endpoint(), packet);
-  }
-  sender->flush_batch();
-  EXPECT_EQ(receive_packets(2), (std::vector<std::string>{"1", "4444"}));
-  receiver.swap(second_socket);
-  EXPECT_EQ(receive_packets(2), (std::vector<std::string>{"22", "333"}));
-  EXPECT_FALSE(DatagramSocket::open_socket(receiver->get_endpoint()));
-}
-
 TEST_F(DatagramSocketTest, WildcardSocketRepliesFromTheAddressThatTheRequestWasSentTo) {
   for (const Endpoint& wildcard : {make_ipv4_endpoint(INADDR_ANY, 0), Endpoint{}}) {
     const auto server = DatagramSocket::open_socket(wildcard);
     if (!server && !is_ipv4(wildcard)) {
       GTEST_SKIP() << server.error().message;
     }
-    const auto second_socket = *(*server)->split_by_size(1, kMaxPacketBytes);
+    const auto second_socket = *(*server)->open_sibling(/*shares_local_addresses=*/true);
+    ASSERT_TRUE((*server)->attach_steering_program({BPF_STMT(BPF_RET | BPF_K, 1)}));
     const Endpoint address =
         make_ipv4_endpoint(INADDR_LOOPBACK + 1, (*server)->get_endpoint().port);
     sender->send_datagram(address, "request");

@@ -1,0 +1,43 @@
+#include "brain/transport/packet_limit.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "brain/transport/packet_capacity_meter.h"
+
+namespace fleetbrain {
+namespace {
+
+// An extrapolation from a lower utilization is too noisy to place robots by.
+constexpr double kMinMeasuredUtilization = 0.25;
+
+}  // namespace
+
+void PacketLimit::set_bulk_load(BrainTime now, std::size_t receiver_index, const BulkLoad& load) {
+  loads_.resize(std::max(loads_.size(), receiver_index + 1));
+  loads_[receiver_index] = load;
+  total_load_ = {};
+  for (const BulkLoad& receiver_load : loads_) {
+    total_load_.busy_fraction = std::max(total_load_.busy_fraction, receiver_load.busy_fraction);
+    total_load_.bytes_per_s += receiver_load.bytes_per_s;
+    total_load_.packets_per_s += receiver_load.packets_per_s;
+    total_load_.messages_per_s += receiver_load.messages_per_s;
+    total_load_.dropped_message_count += receiver_load.dropped_message_count;
+    total_load_.rejected_packet_count += receiver_load.rejected_packet_count;
+  }
+  if (const Duration window = now - window_start_time_; window >= PacketCapacityMeter::kWindow) {
+    small_request_rate_hz_ = std::exchange(small_request_count_, 0) / to_seconds(window);
+    window_start_time_ = now;
+  }
+}
+
+DriverLimits PacketLimit::get_limits() const {
+  DriverLimits limits = driver_limits_;
+  if (total_load_.get_utilization() >= kMinMeasuredUtilization) {
+    const double rate_hz = std::max(total_load_.messages_per_s + small_request_rate_hz_, 1.0);
+    limits.capacity_hz = std::min(limits.capacity_hz, total_load_.compute_limit(rate_hz));
+  }
+  return limits;
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <vector>
+
+#include "brain/brain_environment.h"
+#include "brain/transport/bulk_load.h"
+
+namespace fleetbrain {
+
+// Converts the loads of a brain's BulkReceivers into a limit on its request rate, for the current
+// mix of request sizes, and combines it with the driver's limit for small packets.
+class PacketLimit {
+ public:
+  void set_driver_limits(const DriverLimits& limits) { driver_limits_ = limits; }
+  // For each chunk request that has not passed through a BulkReceiver.
+  void count_small_request() { ++small_request_count_; }
+  void set_bulk_load(BrainTime now, std::size_t receiver_index, const BulkLoad& load);
+
+  [[nodiscard]] DriverLimits get_limits() const;
+  [[nodiscard]] const BulkLoad& get_total_load() const { return total_load_; }
+
+ private:
+  DriverLimits driver_limits_;
+  std::vector<BulkLoad> loads_;
+  BulkLoad total_load_;
+  BrainTime window_start_time_;
+  double small_request_count_ = 0;  // Since window_start_time_.
+  double small_request_rate_hz_ = 0;
+};
+
+}  // namespace fleetbrain

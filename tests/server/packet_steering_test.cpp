@@ -1,0 +1,70 @@
+#include "server/packet_steering.h"
+
+#include <gtest/gtest.h>
+
+#include <map>
+#include <thread>
+
+#include "protocol/packet_cipher.h"
+
+namespace fleetbrain {
+namespace {
+
+class PacketSteeringTest : public testing::Test {
+ protected:
+  // Returns 0 for the urgent socket, 1 for the deferrable one, and 2 to 5 for the bulk sockets.
+  std::size_t find_receiving_socket(std::uint32_t robot_id, PacketVersion version,
+                                    std::size_t packet_bytes) {
+    const PacketCipher cipher(ChannelRole::kRobot, {SiteId{1}, RobotId{robot_id}}, SecretKey{1});
+    PacketBuffer buffer;
+    const std::string frame(packet_bytes - kPacketOverheadBytes, 'x');
+    sender->send_datagram(socket->get_endpoint(),
+                          cipher.seal_frame(frame, random, buffer, version));
+    sender->flush_batch();
+    std::vector<DatagramSocket*> receivers = {socket.get(), sockets.deferrable_socket.get()};
+    for (const auto& bulk_socket : sockets.bulk_sockets) {
+      receivers.push_back(bulk_socket.get());
+    }
+    for (const BrainTime deadline = read_brain_clock() + 30s; read_brain_clock() < deadline;) {
+      for (std::size_t index = 0; index < receivers.size(); ++index) {
+        if (!receivers[index]->receive_batch().empty()) {
+          return index;
+        }
+      }
+      std::this_thread::sleep_for(1ms);
+    }
+    return SIZE_MAX;
+  }
+
+  SecureRandom random{SecretKey{2}};
+  Endpoint loopback = make_ipv4_endpoint(INADDR_LOOPBACK, 0);
+  std::unique_ptr<DatagramSocket> sender = *DatagramSocket::open_socket(loopback);
+  std::unique_ptr<DatagramSocket> socket = *DatagramSocket::open_socket(loopback);
+  SteeredSockets sockets = *steer_packets(*socket, /*bulk_socket_count=*/4);
+};
+
+TEST_F(PacketSteeringTest, SeparatesProbesFromSmallRequests) {
+  EXPECT_EQ(find_receiving_socket(0, PacketVersion::kBase, kPacketOverheadBytes + 12), 0);
+  EXPECT_EQ(find_receiving_socket(0, PacketVersion::kBase, 600), 1);
+  EXPECT_EQ(find_receiving_socket(0, PacketVersion::kBase, kMaxNonBulkPacketBytes), 1);
+  EXPECT_FALSE(DatagramSocket::open_socket(socket->get_endpoint()));
+}
+
+TEST_F(PacketSteeringTest, SpreadsRobotsEvenlyAndKeepsEachOnOneBulkSocket) {
+  for (const std::uint32_t stride : {1, 4, 256}) {
+    std::map<std::size_t, int> robot_counts;
+    for (std::uint32_t robot_id = 0; robot_id < 80 * stride; robot_id += stride) {
+      const std::size_t index = find_receiving_socket(robot_id, PacketVersion::kBulk, 1000);
+      EXPECT_EQ(find_receiving_socket(robot_id, get_max_packet_version(), 1000), index);
+      EXPECT_EQ(find_receiving_socket(robot_id, PacketVersion::kBase, kMaxNonBulkPacketBytes + 1),
+                index);
+      ++robot_counts[index];
+    }
+    for (std::size_t index = 2; index < 6; ++index) {
+      EXPECT_NEAR(robot_counts[index], 20, 3) << "stride=" << stride;
+    }
+  }
+}
+
+}  // namespace
+}  // namespace fleetbrain
