@@ -19,6 +19,12 @@ struct SensorFrame {
   RobotTime capture_time = RobotTime::max();  // The default stands for data that does not age.
 };
 
+struct UpcomingRequest {
+  RobotTime send_time;  // In the past if the request is due.
+  std::size_t byte_budget = 0;
+  std::uint64_t scene_version = 0;
+};
+
 // The outside world of one RobotCore. Only the session half calls it, and no function may call
 // back into the session half of any core.
 class RobotEnvironment : public DatagramSink {
@@ -27,6 +33,11 @@ class RobotEnvironment : public DatagramSink {
   // calls RobotCore::handle_journal_completion. At most one write is in progress.
   virtual void write_journal(JournalWriteMode mode, std::string_view bytes) = 0;
 
+  // Announces the next request, so that slow work on its observation can start early. False holds
+  // the request back; the environment calls RobotCore::handle_timeout when that may have changed.
+  virtual bool prepare_observation(RobotTime /*now*/, const UpcomingRequest& /*request*/) {
+    return true;
+  }
   // Adds the sensor data for a request that is about to be sent. `tensors` is empty on entry; its
   // Add() reuses the memory of earlier requests. An Error skips the request. The data should total
   // at most `byte_budget`, unless that is 0.
