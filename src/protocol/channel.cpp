@@ -71,6 +71,7 @@ class Channel::Implementation final : private FrameSink {
     versions_.record_version(source, negotiate_packet_version(packet));
     switch (static_cast<FrameType>(type)) {
       case FrameType::kWhole:
+        is_message_whole_ = true;
         return parse_message(*frame, message);
       case FrameType::kFragment:
         return receive_fragment(now, source, *frame, message, filter);
@@ -82,6 +83,10 @@ class Channel::Implementation final : private FrameSink {
   }
 
   PeerVersionCache& get_versions() { return versions_; }
+  FragmentSender& get_sender() { return sender_; }
+  [[nodiscard]] Duration get_reassembly_time() const {
+    return is_message_whole_ ? 0ns : reassembler_.get_reassembly_time();
+  }
 
   void handle_timeout(Duration now) {
     sender_.handle_timeout(now);
@@ -112,6 +117,7 @@ class Channel::Implementation final : private FrameSink {
       return ReceiveStatus::kPartial;
     }
     const std::optional<std::string> bytes = reassembler_.add_fragment(now, source, *fragment);
+    is_message_whole_ = is_message_whole_ && !bytes;
     return bytes ? parse_message(*bytes, message) : ReceiveStatus::kPartial;
   }
 
@@ -121,6 +127,7 @@ class Channel::Implementation final : private FrameSink {
   DatagramSink& sink_;
   FragmentSender sender_;
   Reassembler reassembler_;
+  bool is_message_whole_ = true;  // The most recently completed one.
 };
 
 Channel::Channel(ChannelRole role, const RobotIdentity& identity, const SecretKey& robot_key,
@@ -142,6 +149,12 @@ Channel::ReceiveStatus Channel::receive_packet(Duration now, const Endpoint& sou
                                                FragmentFilter* filter) {
   return implementation_->receive_packet(now, source, packet, message, filter);
 }
+
+void Channel::set_parity_group_size(std::uint8_t size) {
+  implementation_->get_sender().set_parity_group_size(size);
+}
+
+Duration Channel::get_reassembly_time() const { return implementation_->get_reassembly_time(); }
 
 void Channel::record_peer_version(const Endpoint& peer, PacketVersion version) {
   implementation_->get_versions().record_version(peer, version);

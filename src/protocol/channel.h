@@ -45,10 +45,16 @@ class Channel {
   bool send_message(Duration now, const Endpoint& destination,
                     const google::protobuf::MessageLite& message, Duration lifetime = 250ms);
 
+  // Replaces ChannelOptions::parity_group_size for later messages.
+  void set_parity_group_size(std::uint8_t size);
+
   // A replayed packet can deliver its message again: the receiver deduplicates by sequence.
   ReceiveStatus receive_packet(Duration now, const Endpoint& source, std::string_view packet,
                                google::protobuf::MessageLite& message,
                                FragmentFilter* filter = nullptr);
+
+  // From the first packet of the most recently completed message to its last.
+  [[nodiscard]] Duration get_reassembly_time() const;
 
   // For a packet of `peer` that another Channel has opened.
   void record_peer_version(const Endpoint& peer, PacketVersion version);

@@ -23,6 +23,7 @@ class FragmentSender {
   // oldest is abandoned.
   void send_message(Duration now, const Endpoint& destination, std::string bytes, Duration expiry,
                     std::size_t max_packet_bytes);
+  void set_parity_group_size(std::uint8_t size) { options_.parity_group_size = size; }
   // `body` is a kResend frame without its type. Returns false if it is malformed.
   bool handle_resend_request(Duration now, std::string_view body);
   void handle_timeout(Duration now);

@@ -29,6 +29,7 @@ Reassembler::Reassembly::Reassembly(Duration now, const Fragment& fragment)
       is_received(layout.get_fragment_count()),
       deficits(std::max<std::size_t>(layout.parity_count, 1)),
       total_deficit(layout.data_count),
+      first_arrival(now),
       last_arrival(now) {
   for (std::size_t index = 0; index < layout.data_count; ++index) {
     ++deficits[layout.get_group(index)];
@@ -62,6 +63,7 @@ std::optional<std::string> Reassembler::add_fragment(Duration now, const Endpoin
   if (reassembly->total_deficit > 0) {
     return std::nullopt;
   }
+  reassembly_time_ = now - reassembly->first_arrival;
   return finish_reassembly(*reassembly);
 }
 

@@ -29,6 +29,8 @@ class Reassembler {
   void handle_timeout(Duration now);
   [[nodiscard]] Duration get_next_deadline() const;
   [[nodiscard]] std::size_t get_buffer_bytes() const;
+  // From the first fragment of the most recently completed message to its last.
+  [[nodiscard]] Duration get_reassembly_time() const { return reassembly_time_; }
 
  private:
   struct Reassembly {
@@ -42,6 +44,7 @@ class Reassembler {
     std::vector<std::uint16_t> deficits;
     std::size_t total_deficit;
     Endpoint source;
+    Duration first_arrival;
     Duration last_arrival;
     Duration max_arrival_gap{};
     Duration deadline{};
@@ -60,6 +63,7 @@ class Reassembler {
   bool requests_resends_;
   FrameSink& sink_;
   std::vector<Reassembly> reassemblies_;
+  Duration reassembly_time_{};
   // Moving average of a message's longest pause between fragments.
   Duration arrival_gap_ = 5ms;
   // Bit i is set if message newest_finished_id_ - i has been delivered.

@@ -78,7 +78,14 @@ RobotEntry* RobotTable::receive_packet(BrainTime now, const Endpoint& source,
   }
   robot->last_packet_time = now;
   track_transfer(key, *robot);
-  return status == Channel::ReceiveStatus::kComplete ? robot : nullptr;
+  if (status != Channel::ReceiveStatus::kComplete) {
+    return nullptr;
+  }
+  if (message.has_chunk_request()) {
+    message.mutable_chunk_request()->set_reassembly_time_ns(
+        robot->channel.get_reassembly_time().count());
+  }
+  return robot;
 }
 
 void RobotTable::prefetch_sender(std::string_view packet) const {
