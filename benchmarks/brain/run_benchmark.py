@@ -43,9 +43,13 @@ BRAIN_GROUPS: dict[str, Callable[[Sample], bool]] = {
 }
 
 
-def read_sample(cluster: LocalCluster, brain_id: int) -> Sample:
+def read_metrics(cluster: LocalCluster, brain_id: int) -> dict[str, float]:
     lines = cluster.send_request("GET", "/metrics", brain_id=brain_id).text.splitlines()
-    values = {line.split()[0]: float(line.split()[1]) for line in lines if line[0] != "#"}
+    return {line.split()[0]: float(line.split()[1]) for line in lines if line[0] != "#"}
+
+
+def read_sample(cluster: LocalCluster, brain_id: int) -> Sample:
+    values = read_metrics(cluster, brain_id)
     return Sample(time.monotonic(), values["process_cpu_seconds_total"],
                   values["fleetbrain_chunks_total"],
                   values["process_resident_memory_bytes"] / 2**20,
