@@ -126,7 +126,8 @@ void Recovery::handle_recovery_reply(const Message& message) {
 }
 
 void Recovery::send_recovery_requests(bool is_retry_due) {
-  std::vector<MemberId> members = get_members(find_most_advanced(replies_).second.configuration);
+  const Configuration& configuration = find_most_advanced(replies_).second.configuration;
+  std::vector<MemberId> members = get_members(configuration);
   members.insert(members.end(), contacts_.begin(), contacts_.end());
   members.insert(members.end(), state_.seed_members.begin(), state_.seed_members.end());
   // A member that has answered is asked again, because it may have recovered since.
@@ -139,6 +140,8 @@ void Recovery::send_recovery_requests(bool is_retry_due) {
   for (const MemberId receiver_id : receivers) {
     Message message = state_.make_message(receiver_id);
     message.mutable_recovery_request()->set_nonce(*nonce_);
+    message.mutable_recovery_request()->set_is_receiver_member(
+        is_voter(configuration, receiver_id) || is_target_voter(configuration, receiver_id));
     state_.send_message(std::move(message));
   }
 }

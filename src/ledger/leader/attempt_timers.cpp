@@ -4,6 +4,7 @@
 
 #include "ledger/state/state_records.h"
 #include "ledger/state/task_attempts.h"
+#include "ledger/state/unreported_attempts.h"
 
 namespace fleetbrain {
 namespace {
@@ -13,8 +14,6 @@ constexpr Duration kAssignmentTimeout = 5s;
 // Covers clock drift, and a gripper that is still closing when its permit expires.
 constexpr double kPermitMarginFactor = 1.2;
 constexpr Duration kPermitMargin = 1s;
-// The highest permit_duration_s that a leader of ledger version 1 can have had.
-constexpr Duration kMaxVersion1PermitDuration = 3600s;
 
 Duration add_permit_margin(Duration permit_duration) {
   return scale_duration(permit_duration, kPermitMarginFactor) + kPermitMargin;

@@ -6,7 +6,6 @@
 #include "ledger/replica/replica_supervisor.h"
 #include "ledger/replica/router.h"
 #include "ledger/state/responses.h"
-#include "raft/configuration.h"
 
 namespace fleetbrain {
 namespace {
@@ -29,8 +28,7 @@ bool addresses_member(const raft::Message& message, const SiteConfig& site) {
   // See raft::MemberState::make_message for the inverted group_id.
   return message.has_recovery_request() &&
          (message.group_id() == site.group_id || message.group_id() == ~site.group_id) &&
-         std::ranges::count(raft::get_members(message.configuration()),
-                            BrainId{message.receiver_id()}) > 0;
+         message.recovery_request().is_receiver_member();
 }
 
 }  // namespace

@@ -50,6 +50,11 @@ std::optional<proto::TaskState> take_restored_attempts(proto::Task& task) {
 }
 
 void doubt_restored_task(TaskTransaction& transaction, proto::Task task) {
+  const bool may_have_permit =
+      task.state() == TASK_STATE_STARTED || task.doubt_reason() == proto::DOUBT_REASON_ROBOT_SILENT;
+  if (may_have_permit && task.permit_duration_ns() == 0 && !transaction.is_version_1()) {
+    task.set_permit_duration_ns(kMaxVersion1PermitDuration.count());
+  }
   transaction.advance_attempt(task);
   task.clear_robot_id();
   task.set_doubt_reason(proto::DOUBT_REASON_LEDGER_RESTORED);

@@ -9,6 +9,9 @@
 // The attempts of a task that an operator or a restore has closed before their robots' reports.
 namespace fleetbrain {
 
+// The highest permit_duration_s that a leader of ledger version 1 can have had.
+inline constexpr Duration kMaxVersion1PermitDuration = 3600s;
+
 constexpr std::uint64_t get_attempt_generation(std::uint64_t attempt) {
   return kAttemptSeries.get_generation(attempt);
 }

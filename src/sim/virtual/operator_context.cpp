@@ -50,12 +50,14 @@ ProcedureStep OperatorContext::repeat_request(std::uint32_t site,
           retry_time = Duration{}]() mutable {
     if (!pending && get_time() >= retry_time) {
       pending = send_request(*this, site, make_request());
+      pending_write_count += pending->request.body.is_null() ? 0 : 1;
     }
     if (!pending || (!pending->response && get_time() < pending->deadline)) {
       return false;
     }
     const HttpResponse response = pending->response.value_or(HttpResponse{0});
     if (!pending->request.body.is_null()) {
+      --pending_write_count;
       ledger.get_context().write_trace(
           get_time(),
           fmt::format("operator site={} POST {} {}: status={} {:.160}", site, pending->request.path,

@@ -45,6 +45,7 @@ struct OperatorContext {
   HistoryWriter& history;
   Random random;
   std::set<std::uint32_t> reenrolled_robots;  // Their last revocation has ended.
+  int pending_write_count = 0;                // Requests in flight that can change the ledger.
 };
 
 }  // namespace fleetbrain::sim

@@ -25,6 +25,7 @@ class VirtualOperator {
     return procedures_.empty() ? std::nullopt : std::optional(procedures_.begin()->first);
   }
   void stop_resolving_doubts() { doubt_resolutions_.clear(); }
+  [[nodiscard]] bool has_pending_write() const { return context_.pending_write_count > 0; }
 
  private:
   OperatorContext context_;

@@ -132,6 +132,9 @@ class Simulation {
     if (!steps_.empty() || !delayed_ends_.empty()) {
       return "a fault has not ended";
     }
+    if (operator_.has_pending_write()) {
+      return "a request of the operator has no response";
+    }
     std::string description = brains_.describe_unrecovered_replica();
     if (description.empty()) {
       description = fleet_.describe_unrecovered_robot(get_time());
