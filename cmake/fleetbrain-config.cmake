@@ -5,9 +5,11 @@ find_dependency(Threads)
 find_dependency(Protobuf)
 find_dependency(PkgConfig)
 pkg_check_modules(sodium QUIET IMPORTED_TARGET libsodium)
-if(NOT TARGET PkgConfig::sodium)
+pkg_check_modules(turbojpeg QUIET IMPORTED_TARGET libturbojpeg)
+if(NOT TARGET PkgConfig::sodium OR NOT TARGET PkgConfig::turbojpeg)
   set(fleetbrain_FOUND FALSE)
-  set(fleetbrain_NOT_FOUND_MESSAGE "pkg-config did not find libsodium; install libsodium-dev")
+  set(fleetbrain_NOT_FOUND_MESSAGE
+      "pkg-config did not find libsodium or libturbojpeg; install libsodium-dev and libturbojpeg0-dev")
   return()
 endif()
 

@@ -40,8 +40,9 @@ class CmakeBuild(build_ext):  # type: ignore[misc]
             compile_module(build_directory)
         except (OSError, subprocess.CalledProcessError) as error:
             message = ("fleetbrain.robot was not built. On Linux, install g++, cmake, make, "
-                       "pkg-config, protobuf-compiler, libprotobuf-dev, libsodium-dev and "
-                       "python3-dev, and reinstall the package. The build failed with:\n" +
+                       "pkg-config, protobuf-compiler, libprotobuf-dev, libsodium-dev, "
+                       "libturbojpeg0-dev and python3-dev, and reinstall the package. "
+                       "The build failed with:\n" +
                        getattr(error, "output", str(error))[-MAX_LOG_CHARACTERS:])
             print(message, file=sys.stderr)
             module_path.with_name("robot.py").write_text(f"raise ImportError({message!r})\n")

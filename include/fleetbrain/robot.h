@@ -29,6 +29,8 @@ struct RuntimeOptions {
       capture_sized_observation;
   // The Differentiated Services code point of the packets to brains, from 0 to 63.
   int dscp = 0;
+  // By default no image is compressed.
+  JpegOptions jpeg;
 };
 
 // Connects one arm's control loop to a fleetbrain cluster. The network and the disk are served by

@@ -36,6 +36,16 @@ struct RobotOptions {
 
 Result<> validate_robot_options(const RobotOptions& options);
 
+// Allows the runtime to compress images. It sends them raw if the observation fits its byte budget,
+// and otherwise at the highest quality that fits; without a budget, at max_quality.
+struct JpegOptions {
+  // Tensors of kUint8 with a shape that ElementType::kJpeg allows. No other tensor is changed.
+  std::vector<std::string> tensor_names;
+  // From 1 to 100. An observation exceeds its budget rather than fall below min_quality.
+  int min_quality = 50;
+  int max_quality = 90;
+};
+
 // One value per joint, in the order of RobotOptions::joints and in SI units.
 struct JointState {
   std::span<const double> positions;
@@ -157,6 +167,9 @@ struct RobotStatus {
   Duration period{};
   Activity activity = Activity::kIdle;
   std::size_t observation_budget_bytes = 0;  // For the next request; 0 for no budget.
+  // Of the newest request: its tensor data, and its JPEG quality or 0 if nothing was compressed.
+  std::size_t observation_bytes = 0;
+  int jpeg_quality = 0;
   std::uint64_t tick_count = 0;
   std::uint64_t fallback_tick_count = 0;
   std::size_t unsaved_outcome_count = 0;

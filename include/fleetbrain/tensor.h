@@ -11,7 +11,7 @@ namespace fleetbrain {
 
 // The values are part of the wire format.
 enum class ElementType : std::uint8_t {
-  kOpaque = 0,  // Bytes that are passed through, such as a JPEG image; the shape is empty.
+  kOpaque = 0,  // Bytes that are passed to the model unchanged; the shape is empty.
   kUint8 = 1,
   kInt32 = 2,
   kInt64 = 3,
@@ -19,6 +19,9 @@ enum class ElementType : std::uint8_t {
   kFloat64 = 5,
   kBool = 6,
   kUint16 = 7,
+  // A JPEG file, which the model receives as kUint8 of the tensor's shape: (height, width),
+  // (height, width, channels) or (channels, height, width), with 1 or 3 channels.
+  kJpeg = 8,
 };
 
 // One named part of an observation.

@@ -4,14 +4,13 @@
 #include <cmath>
 
 #include "protocol/numpy_types.h"
+#include "robot/observation/image_compressor.h"
 #include "robot/session/frame_tracker.h"
 
 namespace fleetbrain {
 namespace {
 
 namespace py = pybind11;
-
-constexpr std::size_t kMaxObservationBytes = 1 << 20;
 
 Duration convert_time(double seconds, const std::string& name) {
   constexpr double kMaxSeconds = 4e9;  // Any difference of two such times fits a Duration.
@@ -43,7 +42,9 @@ Tensor convert_tensor(const std::string& name, py::handle value) {
 
 PythonRuntime::PythonRuntime(RobotOptions robot_options, RuntimeOptions runtime_options,
                              py::object fallback)
-    : joint_count_(robot_options.joints.size()), fallback_(std::move(fallback)) {
+    : joint_count_(robot_options.joints.size()),
+      jpeg_options_(runtime_options.jpeg),
+      fallback_(std::move(fallback)) {
   runtime_options.fallback = fallback_.is_none() ? nullptr : static_cast<Fallback*>(this);
   runtime_options.capture_observation = [this](std::vector<Tensor>& tensors) {
     const std::lock_guard lock(observation_mutex_);
@@ -120,10 +121,17 @@ void PythonRuntime::set_observation(const py::dict& values, const CaptureTimes& 
   const RobotTime now = read_robot_clock();
   std::vector<Tensor> tensors;
   std::size_t total_bytes = 0;
+  std::size_t image_bytes = 0;
   for (const auto& [name, value] : values) {
     Tensor& tensor = tensors.emplace_back(convert_tensor(py::str(name), value));
     tensor.capture_time = is_image(tensor) ? now : RobotTime::max();
-    total_bytes += tensor.data.size();
+    if (!is_compressible(jpeg_options_, tensor)) {
+      total_bytes += tensor.data.size();
+    } else if (const Result<> result =
+                   add_decoded_bytes(tensor, kMaxDecodedImageBytes, image_bytes);
+               !result) {
+      throw py::value_error(result.error().message);
+    }
   }
   for (const auto& [name, seconds] : capture_times_s) {
     const std::string parameter = "capture_times_s[\"" + name + "\"]";

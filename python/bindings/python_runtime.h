@@ -49,6 +49,7 @@ class PythonRuntime final : private Fallback {
   [[nodiscard]] std::span<const double> get_values(const NumpyArray& array, const char* name) const;
 
   std::size_t joint_count_;
+  JpegOptions jpeg_options_;
   pybind11::object fallback_;
   bool is_in_fallback_ = false;
   std::mutex observation_mutex_;

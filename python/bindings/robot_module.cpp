@@ -90,6 +90,10 @@ void bind_values(py::module_& module) {
       .def_readonly("max_acceleration", &JointSpecification::max_acceleration)
       .def_readonly("max_jerk", &JointSpecification::max_jerk)
       .def_readonly("max_following_error", &JointSpecification::max_following_error);
+  py::class_<JpegOptions>(module, "JpegOptions")
+      .def(py::init<std::vector<std::string>, int, int>(), "tensor_names"_a, py::kw_only(),
+           "min_quality"_a = JpegOptions{}.min_quality,
+           "max_quality"_a = JpegOptions{}.max_quality);
   py::class_<RobotTask>(module, "Task")
       .def_readonly("id", &RobotTask::id)
       .def_readonly("attempt", &RobotTask::attempt)
@@ -136,6 +140,9 @@ void bind_status(py::module_& module) {
       .def_property_readonly("delay_s", [](Status status) { return to_seconds(status.delay); })
       .def_property_readonly("period_s", [](Status status) { return to_seconds(status.period); })
       .def_readonly("activity", &RobotStatus::activity)
+      .def_readonly("observation_budget_bytes", &RobotStatus::observation_budget_bytes)
+      .def_readonly("observation_bytes", &RobotStatus::observation_bytes)
+      .def_readonly("jpeg_quality", &RobotStatus::jpeg_quality)
       .def_readonly("tick_count", &RobotStatus::tick_count)
       .def_readonly("fallback_tick_count", &RobotStatus::fallback_tick_count)
       .def_readonly("unsaved_outcome_count", &RobotStatus::unsaved_outcome_count)
@@ -146,14 +153,18 @@ void bind_status(py::module_& module) {
 std::unique_ptr<PythonRuntime> create_runtime(
     std::vector<JointSpecification> joints, std::filesystem::path credentials_path,
     std::filesystem::path journal_path, double tick_period_s, double rate_hz, double horizon_s,
-    std::string access_point, py::object fallback, double min_approach_opening, int dscp) {
+    std::string access_point, py::object fallback, double min_approach_opening, int dscp,
+    std::size_t observation_bytes, std::optional<std::size_t> min_observation_bytes,
+    std::optional<JpegOptions> jpeg) {
   return std::make_unique<PythonRuntime>(
       RobotOptions{std::move(joints), convert_seconds(tick_period_s, "tick_period_s"), rate_hz,
                    convert_seconds(horizon_s, "horizon_s"), std::move(access_point),
-                   min_approach_opening},
+                   min_approach_opening, /*is_simulated=*/false, observation_bytes,
+                   min_observation_bytes},
       RuntimeOptions{.credentials_path = std::move(credentials_path),
                      .journal_path = std::move(journal_path),
-                     .dscp = dscp},
+                     .dscp = dscp,
+                     .jpeg = std::move(jpeg).value_or(JpegOptions{})},
       std::move(fallback));
 }
 
@@ -172,7 +183,8 @@ void bind_runtime(py::module_& module) {
            py::kw_only(), "tick_period_s"_a = to_seconds(defaults.tick_period),
            "rate_hz"_a = defaults.rate_hz, "horizon_s"_a = to_seconds(defaults.horizon),
            "access_point"_a = "", "fallback"_a = py::none(),
-           "min_approach_opening"_a = defaults.min_approach_opening, "dscp"_a = 0)
+           "min_approach_opening"_a = defaults.min_approach_opening, "dscp"_a = 0,
+           "observation_bytes"_a = 0, "min_observation_bytes"_a = py::none(), "jpeg"_a = py::none())
       .def("compute_command", &PythonRuntime::compute_command, "positions"_a, "velocities"_a,
            "tick_time_s"_a = py::none())
       .def("set_observation", &PythonRuntime::set_observation, "tensors"_a,

@@ -140,12 +140,22 @@ class Status:
     standby_id: Final[int]
     delay_s: Final[float]
     period_s: Final[float]
+    observation_budget_bytes: Final[int]
+    observation_bytes: Final[int]
+    jpeg_quality: Final[int]
     tick_count: Final[int]
     fallback_tick_count: Final[int]
     unsaved_outcome_count: Final[int]
     activity: Final[Activity]
     has_journal_failed: Final[bool]
     counters: Final[Counters]
+
+
+class JpegOptions:
+    """Allows the runtime to compress the named uint8 images; the model receives arrays."""
+
+    def __init__(self, tensor_names: Sequence[str], *, min_quality: int = 50,
+                 max_quality: int = 90) -> None: ...
 
 
 class RobotRuntime:
@@ -155,11 +165,15 @@ class RobotRuntime:
                  journal_path: str | PathLike[str], *, tick_period_s: float = 0.005,
                  rate_hz: float = 10, horizon_s: float = 0.8, access_point: str = "",
                  fallback: _Fallback | None = None, min_approach_opening: float = 0.5,
-                 dscp: int = 0) -> None:
+                 dscp: int = 0, observation_bytes: int = 0,
+                 min_observation_bytes: int | None = None, jpeg: JpegOptions | None = None) -> None:
         """Raises ValueError for an invalid option or file.
 
         `fallback` maps measured positions and velocities to target ones, on each tick without a
         chunk. If it raises an exception, the arm brakes and sys.unraisablehook is called.
+
+        The link sets Status.observation_budget_bytes between `min_observation_bytes` and
+        `observation_bytes`. Fit the tensors to it, or let `jpeg` do so.
         """
 
     def compute_command(self, positions: ArrayLike, velocities: ArrayLike,
@@ -172,7 +186,8 @@ class RobotRuntime:
 
     def set_observation(self, tensors: dict[str, NDArray[Any] | bytes],
                         capture_times_s: Mapping[str, float | None] = ...) -> None:
-        """Copies the sensor data, at most 1 MiB, that requests carry from now on.
+        """Copies the sensor data that requests carry from now on: at most 32 MiB of images that
+        JpegOptions names, and 1 MiB of other tensors.
 
         Images age from this call, and other tensors stay valid. `capture_times_s` overrides that
         by name: with a time of read_clock(), or with None for a tensor that stays valid.

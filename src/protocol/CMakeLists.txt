@@ -1,1 +1,2 @@
-fleetbrain_add_library(protocol fleetbrain::motion fleetbrain::robot_proto PkgConfig::sodium)
+fleetbrain_add_library(protocol fleetbrain::motion fleetbrain::robot_proto PkgConfig::sodium
+                       PkgConfig::turbojpeg)

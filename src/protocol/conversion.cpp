@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "motion/joint_limits.h"
+#include "protocol/jpeg_codec.h"
 #include "protocol/keys.h"
 #include "support/common/bytes.h"
 
@@ -24,6 +25,7 @@ bool are_finite(const google::protobuf::RepeatedField<float>& values) {
 std::size_t get_element_bytes(ElementType type) {
   switch (type) {
     case ElementType::kOpaque:
+    case ElementType::kJpeg:
     case ElementType::kUint8:
     case ElementType::kBool:
       return 1;
@@ -100,6 +102,10 @@ Result<> validate_tensor(const Tensor& tensor) {
   }
   if (tensor.element_type == ElementType::kOpaque) {
     return tensor.shape.empty() ? Result<>{} : make_error("is opaque but has a shape");
+  }
+  if (tensor.element_type == ElementType::kJpeg) {
+    const Result<ImageLayout> layout = parse_image_layout(tensor);
+    return layout ? Result<>{} : layout.error();
   }
   if (tensor.shape.size() > kMaxDimensionCount) {
     return make_error("has more than " + std::to_string(kMaxDimensionCount) + " dimensions");

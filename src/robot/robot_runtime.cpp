@@ -6,11 +6,10 @@
 
 #include "fleetbrain/robot.h"
 #include "motion/tick_code.h"
-#include "protocol/conversion.h"
+#include "robot/observation/observation_pipeline.h"
 #include "robot/picks/journal_file.h"
 #include "robot/platform/robot_socket.h"
 #include "robot/robot_core.h"
-#include "robot/session/frame_tracker.h"
 #include "support/common/check.h"
 
 namespace fleetbrain {
@@ -94,7 +93,9 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
       const RobotTime now = read_robot_clock();
       publish_status(now);
       const Duration max_wait_time = core_.has_permit() ? kMaxWaitTimeWithPermit : kMaxWaitTime;
-      socket_.wait_for_input(std::min(core_.get_next_deadline(), now + max_wait_time) - now);
+      socket_.wait_for_input(std::min({core_.get_next_deadline(), observations_.take_deadline(),
+                                       now + max_wait_time}) -
+                             now);
     }
     core_.handle_timeout(read_robot_clock());
     while (journal_write_.valid() && finish_journal_write()) {
@@ -114,6 +115,7 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
 
   void publish_status(RobotTime now) {
     RobotStatus status = core_.get_session_status(now);
+    observations_.add_status(status);
     const std::lock_guard lock(status_mutex_);
     status_ = std::move(status);
   }
@@ -142,41 +144,23 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
     });
   }
 
-  Result<> capture_observation(RobotTime /*now*/, std::size_t byte_budget,
-                               google::protobuf::RepeatedPtrField<proto::Tensor>& output) override {
-    if (!options_.capture_observation && !options_.capture_sized_observation) {
-      return {};
-    }
-    try {
-      if (options_.capture_sized_observation) {
-        options_.capture_sized_observation(tensors_, byte_budget);
-      } else {
-        options_.capture_observation(tensors_);
-      }
-    } catch (const std::exception& exception) {
-      return Error{std::string("capture_observation failed: ") + exception.what()};
-    }
-    for (const Tensor& tensor : tensors_) {
-      RETURN_IF_ERROR(validate_tensor(tensor));
-      encode_tensor(tensor, *output.Add());
-    }
-    const Result<SensorFrame> frame =
-        frame_tracker_.find_oldest_frame(read_robot_clock(), tensors_);
-    RETURN_IF_ERROR(frame);
-    oldest_frame_ = *frame;
-    return {};
+  bool prepare_observation(RobotTime now, const UpcomingRequest& request) override {
+    return observations_.prepare_observation(now, request);
   }
 
-  SensorFrame get_oldest_frame() const override { return oldest_frame_; }
+  Result<> capture_observation(RobotTime /*now*/, std::size_t byte_budget,
+                               google::protobuf::RepeatedPtrField<proto::Tensor>& output) override {
+    return observations_.take_observation(byte_budget, output);
+  }
+
+  SensorFrame get_oldest_frame() const override { return observations_.get_oldest_frame(); }
 
   RuntimeOptions options_;
   JournalFile journal_file_;
   RobotSocket socket_;
   SecureRandom random_{generate_secret_key()};
   RobotCore core_;
-  std::vector<Tensor> tensors_;
-  FrameTracker frame_tracker_;
-  SensorFrame oldest_frame_;
+  ObservationPipeline observations_{options_, [this] { socket_.interrupt_wait(); }};
   std::atomic<bool> is_journal_write_done_ = false;
   std::future<bool> journal_write_;
   mutable std::mutex status_mutex_;
@@ -188,6 +172,7 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
 Result<std::unique_ptr<RobotRuntime>> RobotRuntime::start_runtime(RobotOptions robot_options,
                                                                   RuntimeOptions runtime_options) {
   RETURN_IF_ERROR(validate_robot_options(robot_options));
+  RETURN_IF_ERROR(validate_jpeg_options(runtime_options.jpeg));
   const Result<RobotCredentials> credentials = read_credentials(runtime_options.credentials_path);
   RETURN_IF_ERROR(credentials);
   Result<JournalFile> journal_file = JournalFile::open_journal(runtime_options.journal_path);

@@ -1,5 +1,6 @@
 #include "server/policy_factory.h"
 
+#include "policy/images/image_decoding_policy.h"
 #include "policy/openpi/openpi_policy.h"
 #include "policy/python/python_policy.h"
 #include "policy/simulated/simulated_policy.h"
@@ -28,14 +29,14 @@ Result<std::unique_ptr<Policy>> create_policy(
     const std::vector<std::filesystem::path>& hidden_directories) {
   const AdapterSettings& adapter = config.adapter;
   if (adapter.kind == PolicyKind::kPython) {
-    return {std::make_unique<PythonPolicy>(
+    return {std::make_unique<ImageDecodingPolicy>(std::make_unique<PythonPolicy>(
         adapter.python, config.cluster, config.path.parent_path(), brain_id, worker_index,
-        std::bind_front(log_output, worker_index), hidden_directories)};
+        std::bind_front(log_output, worker_index), hidden_directories))};
   }
   if (adapter.kind == PolicyKind::kOpenpi) {
-    return {std::make_unique<OpenpiPolicy>(adapter.openpi,
-                                           adapter.openpi.servers.at(brain_id).at(worker_index),
-                                           config.cluster.policy.joints.size())};
+    return {std::make_unique<ImageDecodingPolicy>(std::make_unique<OpenpiPolicy>(
+        adapter.openpi, adapter.openpi.servers.at(brain_id).at(worker_index),
+        config.cluster.policy.joints.size()))};
   }
   const std::uint64_t random_seed = SecureRandom(generate_secret_key()).draw_integer();
   return {std::make_unique<SimulatedPolicy>(config.cluster.policy.simulated, random_seed)};

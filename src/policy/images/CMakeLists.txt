@@ -1,0 +1,1 @@
+fleetbrain_add_library(image_policy fleetbrain::protocol)

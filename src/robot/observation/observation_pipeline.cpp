@@ -1,0 +1,126 @@
+#include "robot/observation/observation_pipeline.h"
+
+#include <algorithm>
+
+#include "protocol/conversion.h"
+#include "support/common/check.h"
+
+namespace fleetbrain {
+namespace {
+
+// A job starts this many mean durations before its request, which covers a second pass.
+constexpr int kLeadFactor = 2;
+// The inverse of the newest job's weight in that mean.
+constexpr int kLeadSmoothingCount = 8;
+constexpr Duration kMaxFirstLeadTime = 20ms;
+
+}  // namespace
+
+bool ObservationPipeline::prepare_observation(RobotTime now, const UpcomingRequest& request) {
+  if (options_.jpeg.tensor_names.empty()) {
+    return true;
+  }
+  deadline_ = RobotTime::max();
+  if (job_.valid()) {
+    if (!is_job_done_) {
+      return false;
+    }
+    finish_job(now);
+  }
+  // The request can have been postponed or skipped. No job starts before its lead time, so twice
+  // that time tolerates a wake-up that is late by as much as a new job would take.
+  const bool is_fresh = std::max(now, request.send_time) - finish_time_ <= 2 * lead_time_;
+  if (!is_fresh || request.scene_version != scene_version_) {
+    prepared_observation_.reset();
+  }
+  if (!prepared_observation_) {
+    if (now + lead_time_ >= request.send_time) {
+      start_job(now, request);
+    } else {
+      deadline_ = request.send_time - lead_time_;
+    }
+  }
+  return prepared_observation_.has_value();
+}
+
+void ObservationPipeline::start_job(RobotTime now, const UpcomingRequest& request) {
+  scene_version_ = request.scene_version;
+  start_time_ = now;
+  if (const Result<> result = call_integrator(request.byte_budget); !result) {
+    prepared_observation_ = result.error();
+    finish_time_ = now;
+    return;
+  }
+  is_job_done_ = false;
+  job_ = std::async(std::launch::async, [this, byte_budget = request.byte_budget] {
+    Result<Observation> observation = process_tensors(byte_budget);
+    is_job_done_ = true;
+    wake_session_();
+    return observation;
+  });
+}
+
+void ObservationPipeline::finish_job(RobotTime now) {
+  prepared_observation_ = job_.get();
+  finish_time_ = now;
+  // One job that spans a pause of the process must not make the following images old.
+  const Duration lead_time = kLeadFactor * (now - start_time_);
+  lead_time_ += lead_time_ == 0ns
+                    ? std::min(lead_time, kMaxFirstLeadTime)
+                    : std::min(lead_time - lead_time_, lead_time_) / kLeadSmoothingCount;
+}
+
+Result<> ObservationPipeline::call_integrator(std::size_t byte_budget) {
+  try {
+    if (options_.capture_sized_observation) {
+      options_.capture_sized_observation(tensors_, byte_budget);
+    } else if (options_.capture_observation) {
+      options_.capture_observation(tensors_);
+    }
+  } catch (const std::exception& exception) {
+    return Error{std::string("capture_observation failed: ") + exception.what()};
+  }
+  return {};
+}
+
+Result<ObservationPipeline::Observation> ObservationPipeline::process_tensors(
+    std::size_t byte_budget) {
+  for (const Tensor& tensor : tensors_) {
+    RETURN_IF_ERROR(validate_tensor(tensor));
+  }
+  const Result<SensorFrame> frame = frame_tracker_.find_oldest_frame(read_robot_clock(), tensors_);
+  RETURN_IF_ERROR(frame);
+  const Result<int> quality = compressor_.compress_images(tensors_, byte_budget, images_);
+  RETURN_IF_ERROR(quality);
+  return Observation{*frame, *quality};
+}
+
+Result<> ObservationPipeline::take_observation(
+    std::size_t byte_budget, google::protobuf::RepeatedPtrField<proto::Tensor>& output) {
+  CHECK(!job_.valid());
+  if (!prepared_observation_) {
+    RETURN_IF_ERROR(call_integrator(byte_budget));
+    prepared_observation_ = process_tensors(byte_budget);
+  }
+  const Result<Observation> observation = *std::move(prepared_observation_);
+  prepared_observation_.reset();
+  RETURN_IF_ERROR(observation);
+  oldest_frame_ = observation->oldest_frame;
+  jpeg_quality_ = observation->jpeg_quality;
+  observation_bytes_ = 0;
+  auto image = images_.begin();
+  for (const Tensor& tensor : tensors_) {
+    const bool is_compressed = jpeg_quality_ > 0 && is_compressible(options_.jpeg, tensor);
+    const Tensor& sent_tensor = is_compressed ? *image++ : tensor;
+    encode_tensor(sent_tensor, *output.Add());
+    observation_bytes_ += sent_tensor.data.size();
+  }
+  return {};
+}
+
+void ObservationPipeline::add_status(RobotStatus& status) const {
+  status.observation_bytes = observation_bytes_;
+  status.jpeg_quality = jpeg_quality_;
+}
+
+}  // namespace fleetbrain

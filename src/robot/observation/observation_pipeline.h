@@ -1,0 +1,64 @@
+#pragma once
+
+#include <atomic>
+#include <future>
+
+#include "fleetbrain/robot.h"
+#include "robot/observation/image_compressor.h"
+#include "robot/session/frame_tracker.h"
+
+namespace fleetbrain {
+
+// Turns the integrator's tensors into those of requests. Only the session thread calls it. Images
+// are compressed on another thread, which starts early enough to finish when the request is due.
+class ObservationPipeline {
+ public:
+  // `options` must outlive the pipeline. The other thread calls `wake_session` when it finishes.
+  ObservationPipeline(const RuntimeOptions& options, std::function<void()> wake_session)
+      : options_(options), wake_session_(std::move(wake_session)), compressor_(options.jpeg) {}
+
+  // See RobotEnvironment.
+  bool prepare_observation(RobotTime now, const UpcomingRequest& request);
+  Result<> take_observation(std::size_t byte_budget,
+                            google::protobuf::RepeatedPtrField<proto::Tensor>& output);
+  [[nodiscard]] SensorFrame get_oldest_frame() const { return oldest_frame_; }
+
+  // When the newest call of prepare_observation must be repeated; RobotTime::max() if it need not
+  // be, or if this function has returned that time before.
+  RobotTime take_deadline() { return std::exchange(deadline_, RobotTime::max()); }
+  void add_status(RobotStatus& status) const;
+
+ private:
+  struct Observation {
+    SensorFrame oldest_frame;
+    int jpeg_quality = 0;
+  };
+
+  Result<> call_integrator(std::size_t byte_budget);
+  Result<Observation> process_tensors(std::size_t byte_budget);
+  void start_job(RobotTime now, const UpcomingRequest& request);
+  void finish_job(RobotTime now);
+
+  const RuntimeOptions& options_;
+  std::function<void()> wake_session_;
+  // The job's thread owns these four while job_ is valid.
+  std::vector<Tensor> tensors_;
+  std::vector<Tensor> images_;
+  FrameTracker frame_tracker_;
+  ImageCompressor compressor_;
+
+  std::optional<Result<Observation>> prepared_observation_;
+  std::uint64_t scene_version_ = 0;  // At the start of the newest job.
+  RobotTime start_time_;
+  RobotTime finish_time_;
+  Duration lead_time_{};
+  RobotTime deadline_ = RobotTime::max();
+  // Of the newest request.
+  SensorFrame oldest_frame_;
+  std::size_t observation_bytes_ = 0;
+  int jpeg_quality_ = 0;
+  std::atomic<bool> is_job_done_ = false;
+  std::future<Result<Observation>> job_;  // Last, because its destructor waits for the thread.
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,1 @@
+fleetbrain_add_test(image_policy fleetbrain::image_policy)
