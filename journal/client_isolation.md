@@ -63,6 +63,5 @@ Single writes from 256 clients, new over old in eight alternating pairs: 0.67, 1
 - **Charging a long poll its `limit`** would let four polls fill the window. A waiting read asks for 16
   picks instead, and a full page is read again with the client's limit.
 - **A fixed rate for bulk tasks** suits one machine only.
-- **A connection quota for each token.** A valid token can still occupy every request slot of one
-  brain, for up to `request_timeout_s` or a long poll's `wait` at a time. Health checks and robots are
-  not affected.
+- **A fixed quota of request slots for each token.** Two tokens would fill the brain together. A token
+  gets 3/4 of what the others leave instead, so of 3,840 slots, three such tokens still leave 60.

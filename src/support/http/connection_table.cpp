@@ -2,6 +2,8 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
+
 namespace fleetbrain {
 
 ConnectionTable::Entry::~Entry() {
@@ -9,12 +11,19 @@ ConnectionTable::Entry::~Entry() {
   table_->connections_[position_->state].erase(position_);
 }
 
-bool ConnectionTable::Entry::try_mark_busy() {
+bool ConnectionTable::Entry::try_mark_busy(const std::string& client_key) {
+  constexpr std::size_t kMaxHeldSlotsPerFreeSlot = 3;
   const std::scoped_lock lock(table_->mutex_);
-  if (table_->connections_[kBusy].size() + table_->get_reserved_count() >= table_->max_count_) {
+  const std::size_t used_count = table_->connections_[kBusy].size() + table_->get_reserved_count();
+  const std::size_t free_count = table_->max_count_ - std::min(used_count, table_->max_count_);
+  const auto client = table_->busy_counts_.find(client_key);
+  const std::size_t held_count = client == table_->busy_counts_.end() ? 0 : client->second;
+  if (position_->state == kClosing || held_count >= kMaxHeldSlotsPerFreeSlot * free_count) {
     return false;
   }
   table_->set_state(position_, kBusy);
+  position_->client = table_->busy_counts_.try_emplace(client_key).first;
+  ++position_->client->second;
   return true;
 }
 
@@ -71,6 +80,9 @@ std::size_t ConnectionTable::get_reserved_count() const { return max_count_ / 16
 void ConnectionTable::set_state(Position position, State state) {
   if (position->state == kClosing) {
     return;
+  }
+  if (position->state == kBusy && --position->client->second == 0) {
+    busy_counts_.erase(position->client);
   }
   connections_[state].splice(connections_[state].end(), connections_[position->state], position);
   position->state = state;

@@ -3,8 +3,10 @@
 #include <array>
 #include <cstdint>
 #include <list>
+#include <map>
 #include <memory>
 #include <mutex>
+#include <string>
 
 namespace fleetbrain {
 
@@ -14,9 +16,12 @@ namespace fleetbrain {
 class ConnectionTable : public std::enable_shared_from_this<ConnectionTable> {
   enum State : std::uint8_t { kUnauthenticated, kIdle, kBusy, kClosing, kStateCount };
 
+  using BusyCounts = std::map<std::string, std::size_t>;  // By client key.
+
   struct Connection {
     int descriptor = -1;
     State state = kUnauthenticated;
+    BusyCounts::iterator client{};  // Valid in kBusy.
   };
   using Position = std::list<Connection>::iterator;
 
@@ -30,8 +35,9 @@ class ConnectionTable : public std::enable_shared_from_this<ConnectionTable> {
     Entry& operator=(const Entry&) = delete;
     ~Entry();
 
-    // Protects the connection from eviction. Returns false if too few would remain evictable.
-    [[nodiscard]] bool try_mark_busy();
+    // Protects the connection from eviction. Returns false if too few would remain evictable, or if
+    // `client_key` holds 3/4 of the request slots that other clients do not hold.
+    [[nodiscard]] bool try_mark_busy(const std::string& client_key);
     void mark_idle(bool is_authenticated);
     // Makes the pending and all later operations on the socket fail.
     void shut_down_socket();
@@ -57,6 +63,7 @@ class ConnectionTable : public std::enable_shared_from_this<ConnectionTable> {
 
   mutable std::mutex mutex_;
   std::size_t max_count_ = 0;
+  BusyCounts busy_counts_;
   std::array<std::list<Connection>, kStateCount> connections_;  // Least recently used first.
 };
 

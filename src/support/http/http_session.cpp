@@ -175,7 +175,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   std::optional<HttpResponse> admit_input(bool had_header) {
     if (!had_header) {
       convert_header(parser_->get(), request_);
-      if (!authenticate_client() && !entry_->try_mark_busy()) {
+      if (!authenticate_client() && !entry_->try_mark_busy(client_key_)) {
         return make_problem_response(429, "too many requests are in progress on this server");
       }
     }

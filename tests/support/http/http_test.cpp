@@ -212,9 +212,24 @@ TEST_F(HttpTest, NewConnectionEvictsASilentOneBeforeAnAuthenticatedOne) {
 TEST_F(HttpTest, RequestsInProgressLeaveAConnectionForHealthChecks) {
   start_server({.max_connections = 16, .request_timeout = kTimeout});
   for (int index = 0; index < 20; ++index) {
-    ASSERT_EQ(start_request(make_upload_header("a", 1)), index < 15 ? 100 : 429);
+    ASSERT_EQ(start_request(make_upload_header(std::to_string(index), 1)), index < 15 ? 100 : 429);
   }
   EXPECT_EQ(start_request("GET / HTTP/1.1\r\nAuthorization: invalid\r\n\r\n"), 200);
+}
+
+TEST_F(HttpTest, OneTokenLeavesRequestSlotsForOthers) {
+  start_server({.max_connections = 16, .request_timeout = kTimeout});
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_THAT(read_until_closed(
+                    send_bytes("GET / HTTP/1.1\r\nAuthorization: a\r\nConnection: close\r\n\r\n")),
+                StartsWith("HTTP/1.1 200"));
+  }
+  for (int index = 0; index < 20; ++index) {
+    ASSERT_EQ(start_request(make_upload_header("a", 1)), index < 12 ? 100 : 429);
+  }
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_EQ(start_request(make_upload_header("b", 1)), 100);
+  }
 }
 
 TEST_F(HttpTest, RefusesAConnectionIfAllOthersAreBusy) {
