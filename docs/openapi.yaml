@@ -702,6 +702,7 @@ components:
             properties:
               brain: {type: integer}
               role: {enum: [stopped, recovering, follower, candidate, leader, absent, unreachable]}
+              generation: {$ref: "#/components/schemas/OptionalCount"}
               term: {$ref: "#/components/schemas/OptionalCount"}
               last_index: {$ref: "#/components/schemas/OptionalCount"}
               commit_index: {$ref: "#/components/schemas/OptionalCount"}
@@ -742,6 +743,7 @@ components:
               role: {enum: [stopped, recovering, follower, candidate, leader]}
               leader: {$ref: "#/components/schemas/OptionalCount"}
               members: {$ref: "#/components/schemas/BrainIds"}
+              generation: {$ref: "#/components/schemas/Count"}
               term: {$ref: "#/components/schemas/Count"}
               commit_index: {$ref: "#/components/schemas/Count"}
               applied_index: {$ref: "#/components/schemas/Count"}

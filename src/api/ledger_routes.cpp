@@ -4,6 +4,7 @@
 #include "api/replica_query.h"
 #include "api/request_input.h"
 #include "api/routes.h"
+#include "ledger/numbering/generation.h"
 #include "ledger/state/ledger_version.h"
 #include "ledger/state/recovery.h"
 #include "ledger/state/responses.h"
@@ -51,7 +52,8 @@ void write_replica(JsonWriter& writer, BrainId brain_id, const proto::LedgerResp
   writer.begin_object()
       .add_number("brain", brain_id.value)
       .add_string("role", has_report ? report.role() : failure_role)
-      .add_number_or_null("term", has_report, report.term())
+      .add_number_or_null("generation", has_report, kTermSeries.get_generation(report.term()))
+      .add_number_or_null("term", has_report, kTermSeries.get_offset_in_generation(report.term()))
       .add_number_or_null("last_index", has_report, report.last_index())
       .add_number_or_null("commit_index", has_report, report.commit_index())
       .add_number_or_null("applied_index", has_report, report.applied_index())

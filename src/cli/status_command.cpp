@@ -26,16 +26,18 @@ Json summarize_pool(const Json& brains) {
 // Finds the leader of the highest term, and counts the replicas that have caught up.
 Json summarize_ledger(const SiteConfig& site, const Json& brains) {
   Json leader_id;
-  std::uint64_t leader_term = 0;
+  using GenerationAndTerm = std::pair<std::uint32_t, std::uint64_t>;
+  GenerationAndTerm leader_term;
   std::size_t working_count = 0;
   std::size_t member_count = site.replicas.size();
   for (const Json& brain : brains) {
     for (const Json& replica : brain.value("replicas", Json::array())) {
       const std::string role = replica.at("site") == site.name ? replica.at("role") : "";
       working_count += role == "leader" || role == "follower" || role == "candidate" ? 1 : 0;
-      if (role == "leader" && replica.at("term") >= leader_term) {
+      const GenerationAndTerm term{replica.value("generation", 0U), replica.at("term")};
+      if (role == "leader" && term >= leader_term) {
         leader_id = brain.at("id");
-        leader_term = replica.at("term");
+        leader_term = term;
         member_count = replica.at("members").size();
       }
     }

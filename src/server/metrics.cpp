@@ -100,8 +100,7 @@ void add_replica_metrics(const ReplicaStatus& replica, const Labels& labels, Met
   list.add_metric("fleetbrain_replica_ledger_version", "The site's active ledger version.",
                   replica.ledger_version, labels);
   list.add_metric("fleetbrain_replica_term", "Consensus term, counted within the generation.",
-                  replica.term - kTermSeries.get_base(kTermSeries.get_generation(replica.term)),
-                  labels);
+                  kTermSeries.get_offset_in_generation(replica.term), labels);
   list.add_metric("fleetbrain_replica_commit_index", "Newest committed log entry.",
                   replica.commit_index, labels);
   list.add_metric("fleetbrain_replica_applied_index", "Newest applied log entry.",

@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "ledger/numbering/generation.h"
+
 namespace fleetbrain {
 namespace {
 
@@ -27,7 +29,8 @@ Json render_replica(const ReplicaStatus& replica, const ClusterConfig& config) {
           {"role", get_role_name(replica.role)},
           {"leader", replica.leader_id ? Json(replica.leader_id->value) : Json()},
           {"members", members},
-          {"term", replica.term},
+          {"generation", kTermSeries.get_generation(replica.term)},
+          {"term", kTermSeries.get_offset_in_generation(replica.term)},
           {"commit_index", replica.commit_index},
           {"applied_index", replica.applied_index},
           {"detail", replica.detail}};

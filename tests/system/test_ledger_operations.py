@@ -161,6 +161,9 @@ def test_force_recovery_after_loss_of_quorum(cluster: LocalCluster) -> None:
         status = cluster.run_json_command(*force_recovery)
         assert start_time < status["generation"] <= time.time()
         assert status["members"] == [survivor_id]
+        [leader] = (replica for replica in status["replicas"] if replica["role"] == "leader")
+        assert leader["generation"] == status["generation"]
+        assert 0 < leader["term"] < 2**28
         for brain_id in set(range(3)) - {survivor_id}:
             cluster.start_brain(brain_id)
         cluster.run_command("ledger", "set-members", "north", "0,1,2")

@@ -48,6 +48,9 @@ struct NumberSeries {
                                           ? number >> counted_range_bits
                                           : (number - get_counted_end()) >> range_bits);
   }
+  [[nodiscard]] constexpr std::uint64_t get_offset_in_generation(std::uint64_t number) const {
+    return number - get_base(get_generation(number));
+  }
   [[nodiscard]] constexpr std::uint64_t get_counted_end() const {
     return std::uint64_t{kMaxCountedGeneration + 1} << counted_range_bits;
   }
