@@ -106,6 +106,10 @@ bool SimulatedArm::run_tick(Duration scheduled_time, Duration now) {
     resume_pick(output);
   } else if (event == WorkCell::Event::kNone && output.task != nullptr) {
     advance_pick(now, output);
+    if (task_defect_ == TaskDefect::kCrash) {
+      power_off(now + 1ns);  // The history assigns a tick to the boot that ends after it.
+      return true;
+    }
   }
   if (now - traffic_.time >= kTrafficInterval) {
     flush_traffic(now);

@@ -55,6 +55,7 @@ class SimulatedArm final : private RobotEnvironment {
 
   // Within a boot, values of `scheduled_time` are multiples of kTickPeriod apart; the caller skips
   // the ticks that it misses. Returns true if the tick may have changed get_next_deadline().
+  // A task with TaskDefect::kCrash powers the arm off, and the caller must restart it.
   bool run_tick(Duration scheduled_time, Duration now);
 
   // No tick before this time is expected to leave work for the session. A driver in virtual time

@@ -147,11 +147,14 @@ void RobotHistory::index_link_faults() {
       bad_input_times.push_back({applied.interval.start, get_quarantine_end(applied)});
     } else if (kind == FaultKind::kBadTasks && applied.fault->defect == TaskDefect::kRefused &&
                applied.fault->site == identity.site) {
-      // Only the time of the requests that the policy refused for their input.
+      // Only the time of the requests that the policy refused while the robot held a task.
       constexpr std::uint32_t kInputRefusedReason = 8;
       const Duration period = from_seconds(1 / context.scenario->control.min_rate_hz);
       for (const ReplyEvent& reply : events.replies) {
-        if (reply.go_local_reason == kInputRefusedReason) {
+        const Exchange* exchange = find_exchange(reply.sequence);
+        if (reply.go_local_reason == kInputRefusedReason && exchange != nullptr &&
+            context.activity.robots.at(robot).find_active_period(exchange->request.time + 1ns) !=
+                nullptr) {
           bad_input_times.push_back({reply.time - period, reply.time});
         }
       }

@@ -2,6 +2,7 @@
 
 #include "ledger/numbering/generation.h"
 #include "sim/checker/site_check.h"
+#include "sim/scenario/scenario_keys.h"
 
 namespace fleetbrain::sim {
 namespace {
@@ -15,6 +16,31 @@ bool is_same_attempt(const auto& left, const auto& right) {
 
 const char* get_state_name(TaskState state) {
   return boost::describe::enum_to_string(state, "kUnknown") + 1;
+}
+
+bool includes_robot_id(const RunContext& context, const AppliedFault& applied, std::uint32_t site,
+                       std::uint32_t robot_id) {
+  return std::ranges::any_of(applied.robots, [&](std::uint32_t robot) {
+    return robot < context.robots.size() && context.robots[robot].site == site &&
+           context.robots[robot].robot_id == robot_id;
+  });
+}
+
+// Whether the robot of `grasp` can have failed to report it to a restored ledger before `time`.
+bool may_miss_report(const RunContext& context, const PickEvent& grasp, Duration time) {
+  using enum FaultKind;
+  return context.scenario->virtual_time.journal_failure_fraction > 0 ||
+         std::ranges::any_of(context.faults, [&](const AppliedFault& applied) {
+           const Fault& fault = *applied.fault;
+           const bool is_robot_fault =
+               is_kind(fault, kRobotRestart, kRobotClone, kRobotRevoke, kRobotPause) &&
+               includes_robot_id(context, applied, grasp.site, grasp.robot_id);
+           const bool is_link_fault =
+               fault.kind == kPartition ||
+               (is_kind(fault, kApOutage, kWifiDegrade) && fault.site == grasp.site);
+           return (is_robot_fault || is_link_fault) && applied.interval.start <= time &&
+                  grasp.time <= applied.interval.end;
+         });
 }
 
 class TaskCheck {
@@ -157,21 +183,27 @@ class TaskCheck {
   }
 
   // Whether the promises allow `second` after `first` has moved the item: the task was submitted
-  // again after a reset had erased it, or the item moved while the operator's requeue was in
-  // flight.
+  // again after a reset had erased it and the robot could not report it, or the item moved while
+  // the operator's requeue was in flight.
   [[nodiscard]] bool may_run_again(const PickEvent& first, const PickEvent& second) const {
     if (kAttemptSeries.get_generation(first.attempt) !=
             kAttemptSeries.get_generation(second.attempt) &&
-        may_be_erased()) {
+        may_be_erased() && may_miss_report(context_, first, second.time)) {
       return true;
     }
-    return std::ranges::any_of(task_.resolves, [&](const ResolveEvent& resolve) {
-      const bool is_in_flight = resolve.status == 200
-                                    ? get_interval(resolve).contains_time(first.time)
-                                    : resolve.status / 100 != 4 && resolve.time <= first.time;
-      return resolve.resolution == TaskState::kQueued && is_in_flight &&
-             first.attempt <= resolve.attempt && resolve.attempt < second.attempt;
-    });
+    std::map<std::uint64_t, Interval>
+        requeues;  // By attempt; from the first request to status 200.
+    for (const ResolveEvent& resolve : task_.resolves) {
+      if (resolve.resolution == TaskState::kQueued && resolve.status / 100 != 4 &&
+          first.attempt <= resolve.attempt && resolve.attempt < second.attempt) {
+        Interval& interval =
+            requeues.try_emplace(resolve.attempt, Interval{resolve.time, kEndOfTime}).first->second;
+        interval.start = std::min(interval.start, resolve.time);
+        interval.end = resolve.status == 200 ? get_interval(resolve).end : interval.end;
+      }
+    }
+    return std::ranges::any_of(
+        requeues, [&](const auto& entry) { return entry.second.contains_time(first.time); });
   }
 
   [[nodiscard]] bool was_picked(const FeedEntry& entry) const {
@@ -181,7 +213,8 @@ class TaskCheck {
                                         is_same_attempt(event, entry);
                                }) ||
            std::ranges::any_of(task_.resolves, [&](const ResolveEvent& resolve) {
-             return resolve.resolution == TaskState::kPicked && resolve.attempt == entry.attempt;
+             return resolve.resolution == TaskState::kPicked && resolve.attempt == entry.attempt &&
+                    resolve.status / 100 != 4;
            });
   }
 
@@ -202,6 +235,13 @@ class TaskCheck {
   void check_grasp(const PickEvent& event) {
     if (!has_earlier_step(event, PickStep::kPermit)) {
       report_step(event, "closed its gripper without a permit");
+    }
+    if (std::ranges::any_of(task_.resolves, [&](const ResolveEvent& resolve) {
+          return resolve.resolution == TaskState::kCancelled && resolve.status == 200 &&
+                 must_observe({get_interval(resolve)}, {event.time, event.time}) &&
+                 !may_be_erased();
+        })) {
+      report_step(event, "grasped for a cancelled task");
     }
     if (grasp_ != nullptr && !may_run_again(*grasp_, event)) {
       report_step(event, "grasped an item that had been moved already");
@@ -234,24 +274,16 @@ class TaskCheck {
   // The item has moved, and the final state is not Picked.
   void check_unsaved_pick(TaskState state) {
     const Duration read_time = final_read_ != nullptr ? final_read_->time : kEndOfTime;
-    if (grasp_->time >= read_time || may_be_erased()) {
+    if (grasp_->time >= read_time ||
+        (may_be_erased() && may_miss_report(context_, *grasp_, read_time))) {
       return;
     }
     // After a restart, the outcome that was acknowledged may be "unknown" instead of "picked".
-    // An acknowledgement before the place shows that, and a later one can be its duplicate.
-    const auto find_first_saved_time = [&] {
-      return std::ranges::find_if(task_.steps,
-                                  [&](const PickEvent& step) {
-                                    return step.step == PickStep::kSaved &&
-                                           is_same_attempt(step, *place_);
-                                  })
-          ->time;
-    };
+    // So is one that was acknowledged before the place, and the acknowledgement can repeat.
     if (saved_ != nullptr && saved_->time < read_time &&
         is_retained(resets_, {place_->time, saved_->time}, read_time) &&
-        !has_restarted(
-            place_->robot_id,
-            {find_first_saved_time() < place_->time ? grasp_->time : place_->time, saved_->time})) {
+        !has_earlier_step(*place_, PickStep::kSaved) &&
+        !has_restarted(place_->robot_id, {place_->time, saved_->time})) {
       report_step(*saved_, fmt::format("was told that its pick is saved, but the final state is {}",
                                        get_state_name(state)));
       return;
@@ -272,16 +304,12 @@ class TaskCheck {
   }
 
   [[nodiscard]] bool has_restarted(std::uint32_t robot_id, const Interval& interval) const {
-    const auto is_robot = [&](std::uint32_t robot) {
-      return robot < context_.robots.size() && context_.robots[robot].site == site_ &&
-             context_.robots[robot].robot_id == robot_id;
-    };
     return std::ranges::any_of(context_.faults, [&](const AppliedFault& applied) {
       const FaultKind kind = applied.fault->kind;
       return (kind == FaultKind::kRobotRestart || kind == FaultKind::kRobotClone ||
               kind == FaultKind::kRobotRevoke) &&
              applied.interval.start <= interval.end && interval.start <= applied.interval.end &&
-             std::ranges::any_of(applied.robots, is_robot);
+             includes_robot_id(context_, applied, site_, robot_id);
     });
   }
 

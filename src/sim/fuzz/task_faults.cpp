@@ -25,7 +25,7 @@ void draw_task_faults(ScenarioDraft& draft) {
                 .count = draft.draw_choice({1U, 1U, 2U}),
                 .wifi = scenario.wifi};
     if (fault.kind == FaultKind::kBadTasks) {
-      fault.defect = draft.draw_choice({kGivenBack, kRefused, kUngraspable});
+      fault.defect = draft.draw_choice({kGivenBack, kRefused, kUngraspable, kCrash});
     } else {
       fault.duration = draft.draw_milliseconds(1, 25'000);
     }

@@ -52,6 +52,9 @@ std::string HostedArm::read_journal() const {
 void HostedArm::run_tick(Duration scheduled_time) {
   if (real_task_id_.empty() && scheduled_time >= first_tick_time_ &&
       arm_.run_tick(scheduled_time, read_time())) {
+    if (!arm_.is_powered_on()) {
+      schedule_power_on(read_time() + kCrashRestartDelay, DiskState::kKeep);
+    }
     update_deadline();
   }
 }

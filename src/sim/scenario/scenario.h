@@ -125,8 +125,10 @@ enum class FaultKind : std::uint8_t {
   kLedgerBackup,    // site.
   kLedgerRestore,   // site, duration: all replicas stop, and restart from the newest backup.
   kReplicaRestore,  // site, duration: by mistake, only one replica does so.
+  kMemberLoss,      // site, count, duration: all replicas stop, and `count` are declared lost.
   kForcedRecovery,  // site, count, duration: all but `count` replicas stop until it has ended.
   kRobotRevoke,     // site, duration: one robot is disabled, and then enrolled with a new key.
+  kTaskCancel,      // site, count: a client tries to cancel that many open tasks in turn.
   kRobotPause,      // site, count, duration: the robots' processes are suspended.
 };
 

@@ -15,12 +15,12 @@ inline constexpr std::uint32_t kMaxBrainCount = 10'000;
 
 // In the order of the enumerators.
 inline const std::vector<std::string_view> kFaultNames = {
-    "ap_outage",     "wifi_degrade",  "brain_pause",    "brain_kill",      "brain_slow",
-    "brain_zombie",  "brain_drain",   "partition",      "clock_jump",      "robot_restart",
-    "robot_join",    "task_burst",    "bad_input",      "bad_tasks",       "gripper_failure",
-    "disk_slow",     "disk_full",     "brain_clone",    "robot_clone",     "config_change",
-    "member_change", "ledger_backup", "ledger_restore", "replica_restore", "forced_recovery",
-    "robot_revoke",  "robot_pause"};
+    "ap_outage",       "wifi_degrade",  "brain_pause",    "brain_kill",      "brain_slow",
+    "brain_zombie",    "brain_drain",   "partition",      "clock_jump",      "robot_restart",
+    "robot_join",      "task_burst",    "bad_input",      "bad_tasks",       "gripper_failure",
+    "disk_slow",       "disk_full",     "brain_clone",    "robot_clone",     "config_change",
+    "member_change",   "ledger_backup", "ledger_restore", "replica_restore", "member_loss",
+    "forced_recovery", "robot_revoke",  "task_cancel",    "robot_pause"};
 inline const std::vector<std::string_view> kDiskNames = {"keep", "empty", "stale", "corrupt"};
 inline const std::vector<std::string_view> kEffectNames = {"refuse", "nan",   "raise",
                                                            "slow",   "crash", "hang"};
@@ -141,7 +141,8 @@ constexpr bool is_kind(const Fault& fault, Kinds... kinds) {
 inline bool has_site_key(const Fault& fault) {
   using enum FaultKind;
   return is_kind(fault, kApOutage, kWifiDegrade, kBadInput, kBadTasks, kGripperFailure,
-                 kRobotRestart, kRobotJoin, kTaskBurst, kRobotClone, kRobotPause, kRobotRevoke) ||
+                 kRobotRestart, kRobotJoin, kTaskBurst, kRobotClone, kRobotPause, kRobotRevoke,
+                 kTaskCancel) ||
          is_ledger_procedure(fault);
 }
 
@@ -164,7 +165,7 @@ void visit_keys(Keys& keys, Fault& fault) {
   if (is_kind(fault, kApOutage, kWifiDegrade)) {
     keys.require_key("access_point")
         .visit_number("access_point", fault.access_point, 0, kMaxRobotCount);
-  } else if (is_kind(fault, kMemberChange, kForcedRecovery)) {
+  } else if (is_kind(fault, kMemberChange, kMemberLoss, kForcedRecovery)) {
     keys.require_key("count").visit_number("count", fault.count, 1, 9);
   } else if (has_count_key(fault)) {
     keys.require_key("count").visit_number("count", fault.count, 1, 10'000'000);
@@ -173,7 +174,7 @@ void visit_keys(Keys& keys, Fault& fault) {
     keys.visit_number("restart_after_s", fault.restart_after, 0, kMaxSeconds);
     keys.visit_boolean("upgrade", fault.is_upgrade);
   } else if (!is_kind(fault, kBadTasks, kClockJump, kConfigChange, kMemberChange, kLedgerBackup,
-                      kRobotJoin, kTaskBurst)) {
+                      kRobotJoin, kTaskBurst, kTaskCancel)) {
     keys.require_key("duration_s").visit_number("duration_s", fault.duration, 0, kMaxSeconds);
   }
   if (is_kind(fault, kBrainKill, kPartition)) {

@@ -6,6 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "fleetbrain/time.h"
+
 namespace fleetbrain::sim {
 
 // What is wrong with the tasks of a bad_tasks fault.
@@ -13,10 +15,14 @@ enum class TaskDefect : std::uint8_t {
   kGivenBack,    // Every arm gives the task back.
   kRefused,      // The policy refuses the input of an arm that holds the task.
   kUngraspable,  // Every grasp fails.
+  kCrash,        // The arm's program crashes, and restarts after kCrashRestartDelay.
 };
 
+inline constexpr Duration kCrashRestartDelay = 500ms;
+
 // In the order of the enumerators. A bad task's payload is its defect's name, as a JSON string.
-inline const std::vector<std::string_view> kDefectNames = {"given_back", "refused", "ungraspable"};
+inline const std::vector<std::string_view> kDefectNames = {"given_back", "refused", "ungraspable",
+                                                           "crash"};
 
 inline std::optional<TaskDefect> parse_task_defect(std::string_view payload) {
   const auto name = std::ranges::find_if(kDefectNames, [&](std::string_view candidate) {

@@ -42,7 +42,8 @@ Result<BrainList> LedgerProcedures::choose_stopped_brains(const Fault& fault) {
   if (fault.kind == FaultKind::kMemberChange) {
     return BrainList{};
   }
-  if (fault.kind != FaultKind::kForcedRecovery && !backup_) {
+  if (fault.kind != FaultKind::kForcedRecovery && fault.kind != FaultKind::kMemberLoss &&
+      !backup_) {
     return Error{"no ledger_backup of the site is complete"};
   }
   if (fault.kind == FaultKind::kReplicaRestore) {
@@ -63,7 +64,10 @@ Result<BrainList> LedgerProcedures::choose_stopped_brains(const Fault& fault) {
       return Error{fmt::format("the clock of brain={} is before generation={}", brain, generation)};
     }
   }
-  if (fault.kind == FaultKind::kLedgerRestore) {
+  if (fault.kind == FaultKind::kMemberLoss && 2 * std::size_t{fault.count} >= members.size()) {
+    return Error{fmt::format("count={} is no minority of {} members", fault.count, members.size())};
+  }
+  if (fault.kind != FaultKind::kForcedRecovery) {
     return members;
   }
   if (2 * std::size_t{fault.count} > members.size()) {
@@ -80,13 +84,40 @@ Procedure LedgerProcedures::plan_member_change(std::size_t member_count) {
   BrainList possible_voters;
   std::ranges::set_union(get_members(), target_members, std::back_inserter(possible_voters));
   context_.ledger.set_members(site_, possible_voters, std::min(get_members().size(), member_count));
-  return {context_.repeat_request(
-              site_,
-              [=] {
-                return OperatorRequest{"/ledger/members", {{"members", target_members}}};
-              },
-              [](const HttpResponse& response) { return response.status == 202; }),
-          publish_members()};
+  return {request_members(target_members), publish_members()};
+}
+
+ProcedureStep LedgerProcedures::request_members(const BrainList& members) {
+  return context_.repeat_request(
+      site_,
+      [=] {
+        return OperatorRequest{"/ledger/members", {{"members", members}}};
+      },
+      [](const HttpResponse& response) { return response.status == 202; });
+}
+
+Procedure LedgerProcedures::plan_member_loss(std::size_t lost_count, Duration outage) {
+  const BrainList members = get_members();
+  const BrainList lost_brains = draw_brains(members, lost_count);
+  BrainList survivors;
+  std::ranges::set_difference(members, lost_brains, std::back_inserter(survivors));
+  context_.brains.hold_stopped(members);
+  // The operator asserts that no disk is rolled back, so no other fault may damage one.
+  context_.ledger.set_members(site_, members, /*min_voter_count=*/1);
+  // A survivor that restarts forgets the declaration, so it repeats until the removal is complete.
+  const ProcedureStep declare_lost = context_.repeat_request(
+      site_,
+      [=] {
+        return OperatorRequest{"/ledger/declare-lost", {{"members", lost_brains}}};
+      },
+      [](const HttpResponse&) { return false; });
+  auto remove_members =
+      [declare_lost, removal = Procedure{request_members(survivors), publish_members()}]() mutable {
+        declare_lost();
+        return advance_procedure(removal);
+      };
+  return {context_.wait_for(outage), release_brains(context_, survivors), std::move(remove_members),
+          release_brains(context_, lost_brains)};
 }
 
 Procedure LedgerProcedures::plan_backup() {

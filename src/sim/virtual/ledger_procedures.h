@@ -22,6 +22,7 @@ class LedgerProcedures {
   Procedure plan_member_change(std::size_t member_count);
   Procedure plan_backup();
   Procedure plan_restore(const std::vector<std::uint32_t>& brains, Duration outage);
+  Procedure plan_member_loss(std::size_t lost_count, Duration outage);
   Procedure plan_forced_recovery(const std::vector<std::uint32_t>& lost_brains, Duration outage);
 
  private:
@@ -39,6 +40,7 @@ class LedgerProcedures {
   // In ascending order.
   [[nodiscard]] std::vector<std::uint32_t> get_members() const;
   std::vector<std::uint32_t> draw_brains(std::vector<std::uint32_t> candidates, std::size_t count);
+  ProcedureStep request_members(const std::vector<std::uint32_t>& members);
   OperatorRequest make_chunk_request();
   // Returns true once the backup is complete.
   bool handle_chunk_response(const HttpResponse& response);

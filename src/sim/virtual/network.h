@@ -34,7 +34,7 @@ struct BrainEvent {
 };
 
 struct RobotEvent {
-  enum class Kind : std::uint8_t { kLinkEntry, kDatagram, kTimeout, kJournalCompletion };
+  enum class Kind : std::uint8_t { kLinkEntry, kDatagram, kTimeout, kJournalCompletion, kRestart };
   Kind kind = Kind::kDatagram;
   std::uint32_t arm_index = 0;  // Within the shard.
   std::uint32_t subject = 0;    // The sending brain, or the boot that wrote the journal.

@@ -33,6 +33,18 @@ struct RobotShard::Arm final : ArmEnvironment {
                   *this),
         identity(shard_robot) {}
 
+  void start_boot() {
+    ++boot_count;
+    is_restart_pending = false;
+    simulated.power_on(shard.now_, disk.get_content(),
+                       draw_boot_clock(shard.context_.scenario, shard.now_, shard.random_));
+  }
+  void schedule_restart() {
+    is_restart_pending = true;
+    disk.interrupt_write(shard.random_);
+    shard.queue_.push_event(shard.now_ + kCrashRestartDelay,
+                            {RobotEvent::Kind::kRestart, index, boot_count});
+  }
   void send_datagram(const Endpoint& destination, std::string_view packet) override {
     shard.transmit_uplink(*this, get_endpoint_index(destination), packet);
   }
@@ -48,6 +60,7 @@ struct RobotShard::Arm final : ArmEnvironment {
   RobotShard& shard;
   std::uint32_t index;
   bool is_paused = false;
+  bool is_restart_pending = false;  // After a crash, unless a fault has powered the arm off since.
   SimulatedArm simulated;
   ShardRobot identity;
   std::uint32_t boot_count = 0;
@@ -106,11 +119,9 @@ void RobotShard::run_window() {
 void RobotShard::power_on(Duration now, std::uint32_t arm_index, std::uint32_t key_generation) {
   now_ = now;
   Arm& arm = run_ticks(arm_index, now);
-  ++arm.boot_count;
   arm.simulated.set_credentials(make_credentials(*context_.config, context_.cluster_secret,
                                                  arm.identity.location, key_generation));
-  arm.simulated.power_on(now, arm.disk.get_content(),
-                         draw_boot_clock(context_.scenario, now, random_));
+  arm.start_boot();
   update_schedule(arm);
 }
 
@@ -118,6 +129,7 @@ void RobotShard::power_off(Duration now, std::uint32_t arm_index, DiskState disk
   now_ = now;
   Arm& arm = run_ticks(arm_index, now);
   arm.simulated.power_off(now);
+  arm.is_restart_pending = false;
   arm.disk.interrupt_write(random_);
   arm.disk.apply_disk_state(disk, random_);
 }
@@ -217,6 +229,9 @@ RobotShard::Arm& RobotShard::run_ticks(std::uint32_t arm_index, Duration end_tim
     has_session_run |= !arm.is_paused && arm.simulated.run_tick(time, time);
   }
   if (has_session_run) {
+    if (!arm.simulated.is_powered_on()) {
+      arm.schedule_restart();
+    }
     schedules_[arm_index].deadline = arm.simulated.get_next_deadline();
     schedule_timeout(arm_index);
   }
@@ -242,6 +257,10 @@ void RobotShard::handle_event(RobotEvent event) {
   } else if (is_datagram) {
     arm.simulated.handle_datagram(now_, make_virtual_endpoint(event.subject, kBrainPort),
                                   event.packet);
+  } else if (event.kind == RobotEvent::Kind::kRestart) {
+    if (event.subject == arm.boot_count && arm.is_restart_pending) {
+      arm.start_boot();
+    }
   } else if (event.subject == arm.boot_count && arm.simulated.is_powered_on()) {
     finish_journal_write(arm);
   }

@@ -7,6 +7,7 @@
 #include "sim/scenario/scenario_file.h"
 #include "sim/virtual/doubt_resolver.h"
 #include "sim/virtual/key_revocation.h"
+#include "sim/virtual/task_cancellation.h"
 #include "sim/world/random_streams.h"
 
 namespace fleetbrain::sim {
@@ -32,6 +33,8 @@ Result<std::vector<std::uint32_t>> VirtualOperator::start_fault(std::uint32_t fa
   if (fault.kind == FaultKind::kRobotRevoke) {
     procedures_[fault_index] = plan_key_revocation(
         context_, context_.fleet.get_fault_robots(fault_index).front(), fault.duration);
+  } else if (fault.kind == FaultKind::kTaskCancel) {
+    procedures_[fault_index] = plan_cancellations(context_, fault.site, fault.count);
   }
   if (!is_ledger_procedure(fault)) {
     return std::vector<std::uint32_t>{};
@@ -47,6 +50,8 @@ Result<std::vector<std::uint32_t>> VirtualOperator::start_fault(std::uint32_t fa
     procedure = ledger.plan_member_change(fault.count);
   } else if (fault.kind == FaultKind::kLedgerBackup) {
     procedure = ledger.plan_backup();
+  } else if (fault.kind == FaultKind::kMemberLoss) {
+    procedure = ledger.plan_member_loss(fault.count, fault.duration);
   } else if (fault.kind != FaultKind::kForcedRecovery) {
     procedure = ledger.plan_restore(*brains, fault.duration);
   } else {

@@ -195,6 +195,10 @@ class Simulation {
     }
   }
 
+  static bool loses_members(const Fault& fault) {
+    return fault.kind == FaultKind::kForcedRecovery || fault.kind == FaultKind::kMemberLoss;
+  }
+
   // A procedure has no fixed duration, so a later fault can find its ledger or its robot in use.
   [[nodiscard]] bool is_blocked(std::uint32_t fault_index) const {
     const Fault& fault = scenario_.faults[fault_index];
@@ -202,8 +206,8 @@ class Simulation {
     return std::ranges::any_of(active_faults_, [&](std::uint32_t active_index) {
       const Fault& active = scenario_.faults[active_index];
       if (is_ledger_procedure(active)) {
-        // One forced recovery could declare the survivors of another one lost.
-        return (fault.kind == FaultKind::kForcedRecovery && active.kind == fault.kind) ||
+        // One recovery could declare the survivors of another one lost.
+        return (loses_members(fault) && loses_members(active)) ||
                ((is_ledger_procedure(fault) || fault.kind == FaultKind::kRobotRevoke) &&
                 fault.site == active.site);
       }

@@ -25,6 +25,7 @@ std::optional<Duration> get_fault_length(const Fault& fault) {
     case FaultKind::kRobotJoin:
     case FaultKind::kTaskBurst:
     case FaultKind::kBadTasks:
+    case FaultKind::kTaskCancel:
     case FaultKind::kConfigChange:
       return std::nullopt;
     default:

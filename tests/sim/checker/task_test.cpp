@@ -115,12 +115,14 @@ TEST_F(TaskTest, AResetMayLoseOnlyWhatWasConfirmedAfterItsRetainedTime) {
   expect_violation("P5: .* a later read missed it");
 }
 
-TEST_F(TaskTest, DetectsASecondPickAfterAResetThatRetainedTheTask) {
+TEST_F(TaskTest, AResetExplainsASecondPickOnlyIfTheRobotCouldNotReportTheFirst) {
   add_pick();
   add_event(LedgerResetEvent{5s, 0, /*retained_time=*/1500ms});
   add_steps(6s, {kPermit, kGrasp}, kAttemptSeries.get_next_number(0, /*generation=*/1));
   expect_violation("P3: .* had been moved already");
   add_event(LedgerResetEvent{5500ms, 0, /*retained_time=*/0s});
+  expect_violation("P3: .* had been moved already");
+  scenario.virtual_time.journal_failure_fraction = 0.5;
   expect_no_violation();
 }
 
@@ -145,11 +147,20 @@ TEST_F(TaskTest, DetectsOneAttemptOnTwoRobots) {
 TEST_F(TaskTest, ARequeueExplainsASecondGraspOnlyIfTheFirstOverlappedIt) {
   add_steps(2s, {kPermit, kGrasp});
   add_steps(6s, {kPermit, kGrasp}, 2);
+  add_event(ResolveEvent{1500ms, 0, 10ms, "t", 1, TaskState::kQueued, 503});
   add_event(ResolveEvent{2s, 0, 99ms, "t", 1, TaskState::kQueued, 200});
   add_event(ResolveEvent{2s, 0, 1s, "t", 1, TaskState::kQueued, 409});
   expect_violation("P3: .* had been moved already");
   add_event(ResolveEvent{2s, 0, 3s, "t", 1, TaskState::kQueued, 200});
   expect_no_violation();
+}
+
+TEST_F(TaskTest, DetectsAGraspAfterAConfirmedCancellation) {
+  add_steps(2s, {kPermit, kGrasp});
+  add_event(ResolveEvent{1500ms, 0, 10ms, "t", 0, TaskState::kCancelled, 409});
+  expect_no_violation();
+  add_event(ResolveEvent{1600ms, 0, 10ms, "t", 0, TaskState::kCancelled, 200});
+  expect_violation("P3: .* grasped for a cancelled task");
 }
 
 TEST_F(TaskTest, DetectsGraspWithoutPermit) {

@@ -92,6 +92,30 @@ TEST_F(VirtualOperatorTest, ForcesARecovery) {
   EXPECT_EQ(get_last_generation_index(), 1);
 }
 
+TEST_F(VirtualOperatorTest, DeclaresAMemberLostWithinTheGeneration) {
+  ASSERT_EQ(
+      run_faults(R"({at_s = 1, kind = "member_loss", site = "a", count = 1, duration_s = 1})"), "");
+  EXPECT_EQ(get_last_generation_index(), 0);
+  EXPECT_THAT(list_events<ReplicasEvent>().back().brains, SizeIs(2));
+}
+
+TEST_F(VirtualOperatorTest, CancelsOpenTasks) {
+  ASSERT_EQ(run_faults(R"({at_s = 1, kind = "task_cancel", site = "a", count = 40})"), "");
+  for (const std::uint32_t status : {200, 409}) {
+    EXPECT_GT(std::ranges::count(list_events<ResolveEvent>(), status, &ResolveEvent::status), 0);
+  }
+}
+
+TEST_F(VirtualOperatorTest, TaskThatCrashesEveryArmFails) {
+  ASSERT_EQ(
+      run_faults(R"({at_s = 1, kind = "bad_tasks", site = "a", count = 2, defect = "crash"})"), "");
+  EXPECT_EQ(std::ranges::count_if(list_events<TaskReadEvent>(),
+                                  [](const TaskReadEvent& read) {
+                                    return read.is_final && read.state == TaskState::kFailed;
+                                  }),
+            2);
+}
+
 TEST_F(VirtualOperatorTest, ARevocationOutlivesARestore) {
   ASSERT_EQ(run_faults(std::string(kBackup) + R"(
       {at_s = 1, kind = "robot_revoke", site = "a", duration_s = 9},
