@@ -13,11 +13,11 @@
 namespace fleetbrain {
 namespace {
 
-// Chunks wait for at most half the horizon; the constant covers the running chunk, its predecessor
+// Chunks wait for less than the horizon; the constant covers the running chunk, its predecessor
 // and extra requests.
 std::size_t get_chunk_slot_count(const RobotOptions& options) {
   const auto waiting_count =
-      static_cast<std::size_t>(to_seconds(options.horizon) / 2 * options.rate_hz);
+      static_cast<std::size_t>(to_seconds(options.horizon) * options.rate_hz);
   return std::min(waiting_count + 5, ChunkPool::kMaxSlotCount);
 }
 
@@ -31,7 +31,7 @@ struct RobotCore::Implementation {
         shared(options->joints.size(), get_chunk_slot_count(*options)),
         executor(*options, shared, fallback),
         message_sender(credentials, random, environment),
-        leases(from_seconds(1 / options->rate_hz), options->horizon, message_sender),
+        leases(message_sender),
         journal(journal_content, environment),
         attempts(shared, journal),
         grips(options->joints, shared, journal, attempts),
@@ -59,8 +59,7 @@ struct RobotCore::Implementation {
         return chunks.handle_go_local(now, message.go_local());
       case proto::DownlinkMessage::kProbeReply:
         ledger.get_router().handle_probe_reply(now, source);
-        return chunks.handle_lease_change(now,
-                                          leases.handle_probe_reply(now, message.probe_reply()));
+        return chunks.handle_probe_reply(now, message.probe_reply());
       case proto::DownlinkMessage::kBootReply:
         return ledger.handle_boot_reply(now, source, message.boot_reply());
       case proto::DownlinkMessage::kSyncReply:

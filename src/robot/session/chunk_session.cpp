@@ -12,6 +12,9 @@ using Reason = proto::GoLocal;
 
 // Bounds what a faulty brain can ask for.
 constexpr Duration kMaxRetryDelay = 5s;
+// Coverage is short unless it leaves one start delay each for the next periodic request, a retry
+// and a failover.
+constexpr int kReservedDelayCount = 3;
 constexpr std::uint32_t kSequenceCounterLimit = 0xF000'0000;
 
 Duration clamp_nanoseconds(std::int64_t nanoseconds, Duration min_value, Duration max_value) {
@@ -27,47 +30,70 @@ ChunkSession::ChunkSession(const SessionContext& context, double phase_fraction)
              from_seconds(phase_fraction / context.options.rate_hz)),
       delay_estimator_(pacer_.get_period(), context.options.horizon),
       encoder_(context),
-      publisher_(context.options, context.shared) {}
+      publisher_(context.options, context.shared),
+      continuity_(context.options, context.shared),
+      active_period_(pacer_.get_period()) {}
 
 void ChunkSession::handle_timeout(RobotTime now) {
   const std::uint64_t scene_version = context_.shared.scene_version.load(std::memory_order_acquire);
   if (std::exchange(scene_version_, scene_version) != scene_version) {
-    publisher_.handle_scene_change();
-    pacer_.schedule_extra_request();
+    handle_scene_change(now);
+  }
+  if (const Activity activity = demand_.get_activity();
+      std::exchange(activity_, activity) == Activity::kIdle && activity == Activity::kActive) {
+    handle_activation(now);
   }
   while (const auto request = pending_requests_.poll_overdue_request(now)) {
-    advance_next_request(request->header);
-    context_.leases.get_detector().handle_overdue_request(now, request->header.observation_time);
+    update_detector().handle_overdue_request(now, request->header.observation_time,
+                                             is_request_fragmented_);
   }
-  if (context_.leases.get_active_grant() &&
+  if (can_send_request() && prepare_observation(now) &&
       (now >= pacer_.get_next_request_time() ||
        (is_waiting_for_tick_ && context_.shared.snapshots.fetch_value()))) {
     refusal_.record_send_result(send_request(now));
+    prepare_observation(now);
   }
 }
 
-// Replaces the running chunk sooner after a miss. A saturated owner would refuse the early request.
-void ChunkSession::advance_next_request(const ChunkHeader& missed_request) {
-  const bool is_rate_reduced = pacer_.get_period() > from_seconds(1 / context_.options.rate_hz);
-  const bool is_first_miss =
-      missed_request.sequence.value == publisher_.get_newest_sequence().value + 1;
-  if (!is_rate_reduced &&
-      (is_first_miss || publisher_.get_coverage_end() < missed_request.start_time) &&
-      missed_request.sequence == newest_sequence_ &&
-      !context_.leases.get_detector().should_probe_owner()) {
-    pacer_.advance_next_request();
-    advanced_sequence_.value = newest_sequence_.value + 1;
+bool ChunkSession::prepare_observation(RobotTime now) {
+  is_observation_ready_ = context_.environment.prepare_observation(
+      now, {pacer_.get_next_request_time(), demand_.get_observation_budget(), scene_version_});
+  return is_observation_ready_;
+}
+
+// The arm holds for the whole delay of the next request. A probe costs one round trip, and replaces
+// the longest wait for a batch by the actual one, which is half as long on average.
+void ChunkSession::handle_scene_change(RobotTime now) {
+  publisher_.handle_scene_change();
+  const Duration round_trip = delay_estimator_.get_round_trip() + kSchedulingSlack;
+  const bool should_probe = context_.leases.get_active_grant() &&
+                            delay_estimator_.get_unscheduled_wait() / 2 > round_trip;
+  if (should_probe) {
+    update_detector().suspect_owner(now);
   }
+  pacer_.reset_backoff();
+  pacer_.schedule_extra_request(should_probe ? now + round_trip : now);
+}
+
+void ChunkSession::handle_activation(RobotTime now) {
+  pacer_.set_period(active_period_);
+  if (refusal_.get_reason() == Reason::REASON_SHED) {
+    pacer_.suspend_until({});
+  }
+  pacer_.schedule_extra_request(now);
 }
 
 RobotTime ChunkSession::get_next_deadline() const {
-  const RobotTime deadline =
-      context_.leases.get_active_grant() ? pacer_.get_next_request_time() : RobotTime::max();
+  const RobotTime deadline = can_send_request() && is_observation_ready_
+                                 ? pacer_.get_next_request_time()
+                                 : RobotTime::max();
   return std::min(deadline, pending_requests_.get_next_deadline());
 }
 
 Result<> ChunkSession::send_request(RobotTime now) {
   const RobotOptions& options = context_.options;
+  const Duration lateness = now - pacer_.get_periodic_time();
+  const bool is_scheduled = lateness >= 0ns && lateness <= kSchedulingSlack;
   pacer_.record_request(now);
   // scene_version_ was read before the snapshot and the sensors are, so neither is older than it.
   context_.shared.snapshots.fetch_value();
@@ -77,53 +103,71 @@ Result<> ChunkSession::send_request(RobotTime now) {
     return Error{"compute_command is not being called with a finite joint state"};
   }
   demand_.observe_motion(snapshot);
+  activity_ = demand_.get_activity();
   if (is_request_fragmented_ && context_.leases.get_detector().is_owner_silent()) {
     return {};
   }
 
-  const HeldGrant& grant = *context_.leases.get_active_grant();
-  const Duration coverage =
-      now < publisher_.get_gap_end() ? Duration{} : publisher_.get_coverage_end() - now;
-  const Duration delay = delay_estimator_.choose_delay(coverage, pacer_.get_period());
-  context_.leases.get_detector().set_fallback(coverage <= 0ns);
-  newest_sequence_ =
-      std::max(newest_sequence_, make_plan_sequence(context_.leases.get_boot_count(), 0));
-  ++newest_sequence_.value;
-  ChunkHeader header{newest_sequence_,
-                     grant.lease,
-                     now,
-                     now + delay,
-                     now + options.horizon,
-                     scene_version_,
-                     context_.attempts.get_permitted_attempt(),
-                     snapshot.motion_lag};
+  PendingRequest pending = create_request(now, snapshot, is_scheduled);
+  ChunkHeader& header = pending.header;
   // Shared by all cores of a thread, so that a request allocates nothing and a core stays small.
   thread_local proto::UplinkMessage message;
   proto::ChunkRequest& request = *message.mutable_chunk_request();
-  encode_scheduling_fields(header, request);
+  encode_scheduling_fields(pending, request);
   RETURN_IF_ERROR(
       encoder_.encode_request(header, snapshot, demand_.get_observation_budget(), request));
-  if (!context_.message_sender.send_message(now, grant.endpoint, message, delay)) {
+  if (!context_.message_sender.send_message(now, context_.leases.get_active_grant()->endpoint,
+                                            message, header.start_time - now)) {
     return Error{"request of " + std::to_string(message.ByteSizeLong()) +
                  " bytes exceeds the limit of " + std::to_string(kMaxMessageBytes)};
   }
-  is_request_fragmented_ = static_cast<std::size_t>(message.GetCachedSize()) > kMaxPacketBytes;
+  is_request_fragmented_ = static_cast<std::size_t>(message.GetCachedSize()) >=
+                           kMinMtuPacketBytes - kPacketOverheadBytes;
   ++context_.counters.request_count;
   // A request without a reply supersedes an older refusal.
   if (pending_requests_.erase_requests_before(now - options.horizon) > newest_replied_sequence_) {
     clear_refusal();
   }
-  pending_requests_.add_request(
-      {header, now + std::min(delay, delay_estimator_.get_overdue_timeout())});
+  if (pending_requests_.has_open_request(now)) {
+    pending.start_state = copy_final_state(request.committed_motion());
+  }
+  pending_requests_.add_request(std::move(pending));
   return {};
 }
 
-void ChunkSession::encode_scheduling_fields(const ChunkHeader& header,
+PendingRequest ChunkSession::create_request(RobotTime now, const MotionSnapshot& snapshot,
+                                            bool is_scheduled) {
+  const Duration horizon = context_.options.horizon;
+  const Duration hold_time = get_hold_time(now, is_scheduled);
+  Duration coverage = now < publisher_.get_gap_end() ? 0ns : publisher_.get_coverage_end() - now;
+  if (coverage > 0ns && pending_requests_.is_chunk_awaited(scene_version_)) {
+    coverage += pacer_.get_period();
+  }
+  // While brains miss their announced hold times, the assumed one grows with the duration of the
+  // failure. It reaches any true hold time within as long again.
+  const Duration backoff =
+      std::min(now - failure_time_.value_or(now), std::min(horizon, kRecoveryTimeLimit / 2) / 2);
+  const Duration delay = delay_estimator_.choose_delay(hold_time, coverage, backoff);
+  newest_sequence_ =
+      std::max(newest_sequence_, make_plan_sequence(context_.leases.get_boot_count(), 0));
+  ++newest_sequence_.value;
+  return {.header = {newest_sequence_, context_.leases.get_active_grant()->lease, now, now + delay,
+                     now + horizon, scene_version_, context_.attempts.get_permitted_attempt(),
+                     snapshot.motion_lag},
+          .hold_time = hold_time,
+          .overdue_time = now + delay_estimator_.choose_overdue_timeout(hold_time, delay),
+          .is_scheduled = is_scheduled,
+          .activity = activity_};
+}
+
+void ChunkSession::encode_scheduling_fields(const PendingRequest& pending,
                                             proto::ChunkRequest& request) const {
+  const ChunkHeader& header = pending.header;
   const RobotTime now = header.observation_time;
   request.set_activity(demand_.encode_activity());
   request.set_coverage_ns(std::max(publisher_.get_coverage_end() - now, Duration{}).count());
-  request.set_round_trip_ns(delay_estimator_.choose_round_trip(header.start_time - now).count());
+  request.set_round_trip_ns(
+      delay_estimator_.choose_round_trip(pending.hold_time, header.start_time - now).count());
   request.set_is_failover(is_failover_);
   request.set_trial_count(context_.leases.get_detector().get_trial_count());
   if (!is_failover_ && request.trial_count() == 0) {
@@ -138,110 +182,158 @@ void ChunkSession::clear_refusal() {
   }
 }
 
-std::optional<ChunkHeader> ChunkSession::claim_request(PlanSequence sequence,
-                                                       const Lease& claimed_lease) {
-  const std::optional<PendingRequest> request = pending_requests_.claim_request(
-      sequence, claimed_lease, context_.shared.adopted_epoch.load(std::memory_order_acquire));
-  return request ? std::optional(request->header) : std::nullopt;
+std::optional<PendingRequest> ChunkSession::claim_request(const auto& reply) {
+  return pending_requests_.claim_request(
+      PlanSequence{reply.sequence()}, {Epoch{reply.epoch()}, BrainId{reply.brain_id()}},
+      context_.shared.adopted_epoch.load(std::memory_order_acquire));
 }
 
 void ChunkSession::handle_chunk(RobotTime now, const proto::Chunk& message) {
-  const Lease claimed_lease{Epoch{message.epoch()}, BrainId{message.brain_id()}};
-  std::optional<ChunkHeader> header =
-      claim_request(PlanSequence{message.sequence()}, claimed_lease);
-  if (!header) {
+  std::optional<PendingRequest> request = claim_request(message);
+  if (!request) {
     const Epoch adopted_epoch = context_.shared.adopted_epoch.load(std::memory_order_acquire);
-    context_.counters.fenced_chunk_count += claimed_lease.epoch < adopted_epoch ? 1 : 0;
+    context_.counters.fenced_chunk_count += Epoch{message.epoch()} < adopted_epoch ? 1 : 0;
     return;
   }
-  header->lease = claimed_lease;
-  delay_estimator_.add_turnaround(now - header->observation_time);
-  Result<> result;
-  if (now > header->start_time) {
-    ++context_.counters.late_chunk_count;
-    delay_estimator_.handle_missed_deadline(header->start_time - header->observation_time);
-    result = Error{"chunk arrived " + std::to_string((now - header->start_time) / 1us) +
-                   " us after its start time"};
-  } else {
-    result = publisher_.publish_chunk(*header, message.trajectory(), scene_version_);
-    ++(result ? context_.counters.accepted_chunk_count : context_.counters.invalid_chunk_count);
+  request->header.lease = {Epoch{message.epoch()}, BrainId{message.brain_id()}};
+  const Result<> result = accept_chunk(now, *request, message.trajectory());
+  if (!accept_schedule(now, *request, message.schedule(), /*has_missed_deadline=*/false)) {
+    return;
   }
-  if (accept_schedule(now, *header, message.schedule(), /*has_failed=*/!result)) {
-    pacer_.suspend_until({});
-    // A chunk with a shorter delay can end the fallback sooner.
-    if (result && now + delay_estimator_.get_recent_delay() < publisher_.get_gap_end()) {
-      pacer_.schedule_extra_request();
+  // A brain sends no chunk after its deadline, so a late chunk is the link's fault.
+  const bool is_invalid = !result && now <= request->header.start_time;
+  update_detector().handle_reply(now, is_invalid, message.schedule());
+  refusal_.record_chunk_result(result);
+  pacer_.suspend_until({});
+  if (!result) {
+    if (is_coverage_short()) {
+      schedule_retry(now);
     }
-    is_failover_ = is_failover_ && !result;
-    refusal_.record_chunk_result(result);
+    return;
+  }
+  is_failover_ = false;
+  failure_time_.reset();
+  pacer_.reset_backoff();
+  // A request with a shorter delay can end the fallback before this chunk starts.
+  const Duration delay =
+      delay_estimator_.choose_delay(delay_estimator_.get_hold_time(/*is_scheduled=*/false), {});
+  if (now + delay + pacer_.get_min_gap() < publisher_.get_gap_end()) {
+    pacer_.schedule_extra_request(now);
   }
 }
 
+Result<> ChunkSession::accept_chunk(RobotTime now, const PendingRequest& request,
+                                    const proto::Trajectory& trajectory) {
+  const ChunkHeader& header = request.header;
+  if (now > header.start_time) {
+    ++context_.counters.late_chunk_count;
+    return Error{"chunk arrived " + std::to_string((now - header.start_time) / 1us) +
+                 " us after its start time"};
+  }
+  if (continuity_.is_superseded(request, trajectory)) {
+    return {};
+  }
+  Result<> result = publisher_.publish_chunk(header, trajectory, scene_version_);
+  ++(result ? context_.counters.accepted_chunk_count : context_.counters.invalid_chunk_count);
+  return result;
+}
+
 void ChunkSession::handle_go_local(RobotTime now, const proto::GoLocal& message) {
-  const std::optional<ChunkHeader> header = claim_request(
-      PlanSequence{message.sequence()}, {Epoch{message.epoch()}, BrainId{message.brain_id()}});
-  if (!header) {
+  const std::optional<PendingRequest> request = claim_request(message);
+  if (!request) {
     return;
   }
   ++context_.counters.go_local_count;
   const Reason::Reason reason = message.reason();
-  // An advanced request has probably met the same stall as the one before it.
-  if (reason == Reason::REASON_DEADLINE && header->sequence == advanced_sequence_ &&
-      publisher_.get_coverage_end() >= header->start_time) {
+  const bool has_failed = is_owner_failure(message);
+  if (!accept_schedule(now, *request, message.schedule(),
+                       has_failed && reason == Reason::REASON_DEADLINE)) {
     return;
   }
-  const bool requires_handover =
-      reason == Reason::REASON_DRAINING || reason == Reason::REASON_INVALID_GRANT;
-  if (!accept_schedule(now, *header, message.schedule(), is_owner_failure(message))) {
-    return;
+  if (has_failed && !failure_time_) {
+    failure_time_ = now;
   }
-  if (reason == Reason::REASON_DEADLINE) {
-    delay_estimator_.handle_missed_deadline(header->start_time - header->observation_time);
-  } else if (reason == Reason::REASON_SHED || reason == Reason::REASON_POLICY_FAILURE ||
-             is_input_fault(reason)) {
-    delay_estimator_.handle_refusal();
-  }
-  if (requires_handover) {
-    context_.leases.get_detector().request_handover(now, proto::RequestSchedule::HANDOVER_REQUIRED);
+  FailoverDetector& detector = update_detector();
+  detector.handle_reply(now, has_failed, message.schedule());
+  if (reason == Reason::REASON_DRAINING || reason == Reason::REASON_INVALID_GRANT) {
+    detector.request_handover(now, proto::RequestSchedule::HANDOVER_REQUIRED);
   }
   pacer_.suspend_until(now + clamp_nanoseconds(message.retry_after_ns(), {}, kMaxRetryDelay));
   refusal_.record_go_local(message, context_.options.joints);
+  const bool is_transient = reason == Reason::REASON_DEADLINE ||
+                            reason == Reason::REASON_POLICY_FAILURE || message.retry_after_ns() > 0;
+  if (is_transient && is_coverage_short()) {
+    schedule_retry(now);
+  }
 }
 
-bool ChunkSession::accept_schedule(RobotTime now, const ChunkHeader& request,
-                                   const proto::RequestSchedule& schedule, bool has_failed) {
-  if (request.lease.epoch != context_.leases.get_active_epoch() ||
-      request.sequence < newest_replied_sequence_) {
+bool ChunkSession::accept_schedule(RobotTime now, const PendingRequest& request,
+                                   const proto::RequestSchedule& schedule,
+                                   bool has_missed_deadline) {
+  const ChunkHeader& header = request.header;
+  if (header.lease.epoch != context_.leases.get_active_epoch() ||
+      header.sequence < newest_replied_sequence_) {
     return false;
   }
-  newest_replied_sequence_ = request.sequence;
+  newest_replied_sequence_ = header.sequence;
   newest_reply_time_ = now;
-  pending_requests_.cancel_timeouts(request.sequence);
+  pending_requests_.cancel_timeouts(header.sequence);
+
   const RobotOptions& options = context_.options;
-  const Duration turnaround = now - request.observation_time;
-  delay_estimator_.add_round_trip(turnaround -
-                                  clamp_nanoseconds(schedule.hold_time_ns(), {}, turnaround));
-  delay_estimator_.set_expected_hold_time(
-      clamp_nanoseconds(schedule.expected_hold_time_ns(), {}, options.horizon));
-  if (schedule.period_ns() > 0) {
-    pacer_.set_period(
-        clamp_nanoseconds(schedule.period_ns(), options.tick_period, options.horizon));
+  const auto read_duration = [&](std::int64_t nanoseconds) {
+    return clamp_nanoseconds(nanoseconds, {}, options.horizon);
+  };
+  if (schedule.active_period_ns() > 0) {
+    active_period_ = std::max(read_duration(schedule.active_period_ns()), options.tick_period);
   }
-  if (schedule.has_phase_ns()) {
-    pacer_.set_grid_origin(request.observation_time +
-                           Duration{schedule.phase_ns()} % pacer_.get_period());
+  // The schedule of an idle request does not apply after an activation.
+  if (request.activity == Activity::kActive || activity_ == Activity::kIdle) {
+    if (schedule.period_ns() > 0) {
+      pacer_.set_period(std::max(read_duration(schedule.period_ns()), options.tick_period));
+    }
+    if (schedule.has_next_request_ns() && header.sequence == newest_sequence_) {
+      pacer_.set_periodic_time(header.observation_time + read_duration(schedule.next_request_ns()));
+    } else if (schedule.has_phase_ns()) {
+      pacer_.align_schedule(header.observation_time +
+                            read_duration(schedule.phase_ns()) % pacer_.get_period());
+    }
   }
-  FailoverDetector& detector = context_.leases.get_detector();
-  detector.set_trial_count(schedule.trial_count());
-  detector.handle_reply(has_failed, schedule.load());
-  detector.request_handover(now, schedule.handover());
+
+  delay_estimator_.set_schedule(pacer_.get_period(),
+                                read_duration(schedule.expected_hold_time_ns()),
+                                read_duration(schedule.unscheduled_wait_ns()));
+  const Duration turnaround = now - header.observation_time;
+  const Duration round_trip =
+      turnaround - clamp_nanoseconds(schedule.hold_time_ns(), {}, turnaround);
+  // A missed deadline shows only that the turnaround would have exceeded the delay.
+  const RobotTime finish_time = has_missed_deadline ? std::max(now, header.start_time) : now;
+  const Duration announced_hold_time =
+      std::max(request.hold_time, delay_estimator_.get_hold_time(request.is_scheduled));
+  delay_estimator_.add_sample(
+      round_trip, finish_time - header.observation_time - round_trip - announced_hold_time);
   return true;
+}
+
+void ChunkSession::handle_probe_reply(RobotTime now, const proto::ProbeReply& message) {
+  update_detector();
+  const GrantManager::Change change = context_.leases.handle_probe_reply(now, message);
+  if (const auto round_trip = context_.leases.get_detector().get_probe_round_trip();
+      round_trip && delay_estimator_.get_round_trips().is_empty()) {
+    delay_estimator_.add_first_round_trip(*round_trip);
+  }
+  if (change != GrantManager::Change::kNone) {
+    probe_reply_time_ = now;
+    probed_hold_time_ = clamp_nanoseconds(message.hold_time_ns(), {}, context_.options.horizon);
+    handle_lease_change(now, change);
+  }
 }
 
 void ChunkSession::handle_lease_change(RobotTime now, GrantManager::Change change) {
   using Change = GrantManager::Change;
-  if (change == Change::kOwnerReplied && is_coverage_short(now)) {
-    pacer_.schedule_extra_request();
+  // At the active rate, a lost request is retried for the plan's age too.
+  if (change == Change::kOwnerReplied &&
+      (is_coverage_short() || pacer_.get_period() <= active_period_)) {
+    schedule_retry(now);
   }
   if (change != Change::kNewOwner && change != Change::kNewOwnerAfterFailover) {
     return;
@@ -252,19 +344,51 @@ void ChunkSession::handle_lease_change(RobotTime now, GrantManager::Change chang
   is_failover_ = change == Change::kNewOwnerAfterFailover;
   pending_requests_.cancel_timeouts(newest_sequence_);
   pacer_.suspend_until({});
-  pacer_.schedule_extra_request();
+  pacer_.reset_backoff();
+  pacer_.schedule_extra_request(now);
+  if (!can_send_request()) {
+    update_detector().suspect_owner(now);
+  }
 }
 
-// Coverage is short if the next periodic request would be the last one in time to extend it, and
-// no request has been sent since the owner became reachable.
-bool ChunkSession::is_coverage_short(RobotTime now) const {
-  const PendingRequest* newest = pending_requests_.get_newest_request();
-  const bool has_recent_request =
-      newest != nullptr && newest->is_awaited &&
-      now - newest->header.observation_time <= delay_estimator_.get_round_trip();
-  return !has_recent_request && publisher_.get_coverage_end() < pacer_.get_next_request_time() +
-                                                                    delay_estimator_.get_delay() +
-                                                                    pacer_.get_period() / 2;
+Duration ChunkSession::get_hold_time(RobotTime now, bool is_scheduled) const {
+  return now == probe_reply_time_ && probed_hold_time_ > 0ns
+             ? probed_hold_time_
+             : delay_estimator_.get_hold_time(is_scheduled);
+}
+
+// Called only after a reply of the owner, so no retry is sent into an outage. Does nothing unless
+// the retry's chunk would start before that of the next periodic request.
+void ChunkSession::schedule_retry(RobotTime now) {
+  const bool has_failed =
+      publisher_.get_newest_sequence() != newest_sequence_ || publisher_.get_coverage_end() <= now;
+  if (has_failed && !pending_requests_.is_chunk_awaited(scene_version_) &&
+      now + get_hold_time(now, /*is_scheduled=*/false) <
+          pacer_.get_periodic_time() + delay_estimator_.get_hold_time(/*is_scheduled=*/true)) {
+    pacer_.schedule_retry();
+  }
+}
+
+bool ChunkSession::is_coverage_short() const {
+  return publisher_.get_coverage_end() <
+         pacer_.get_periodic_time() + kReservedDelayCount * delay_estimator_.get_delay();
+}
+
+FailoverDetector& ChunkSession::update_detector() {
+  FailoverDetector& detector = context_.leases.get_detector();
+  const Duration delay = delay_estimator_.get_delay();
+  const Duration round_trip = can_send_request() ? delay_estimator_.get_round_trip() : delay;
+  // A probe of the standby, and a request to it.
+  const Duration failover_time =
+      2 * round_trip + delay_estimator_.get_hold_time(/*is_scheduled=*/false);
+  const RobotTime coverage_end = publisher_.get_coverage_end();
+  detector.set_timing(
+      {.min_round_trip = delay_estimator_.get_round_trips().get_minimum(),
+       .round_trip = round_trip,
+       .start_delay = delay,
+       .coverage_end = coverage_end,
+       .is_coverage_critical = coverage_end < pacer_.get_periodic_time() + delay + failover_time});
+  return detector;
 }
 
 SessionState ChunkSession::get_state(RobotTime now) const {

@@ -3,6 +3,7 @@
 #include <string>
 
 #include "robot/session/chunk_publisher.h"
+#include "robot/session/continuity_check.h"
 #include "robot/session/delay_estimator.h"
 #include "robot/session/demand_tracker.h"
 #include "robot/session/pending_requests.h"
@@ -21,6 +22,7 @@ class ChunkSession {
 
   void handle_chunk(RobotTime now, const proto::Chunk& message);
   void handle_go_local(RobotTime now, const proto::GoLocal& message);
+  void handle_probe_reply(RobotTime now, const proto::ProbeReply& message);
   void handle_lease_change(RobotTime now, GrantManager::Change change);
   // Reports overdue requests to the FailoverDetector, and sends the request that is due.
   void handle_timeout(RobotTime now);
@@ -44,15 +46,32 @@ class ChunkSession {
   }
 
  private:
-  void advance_next_request(const ChunkHeader& missed_request);
+  void handle_scene_change(RobotTime now);
+  void handle_activation(RobotTime now);
+  bool prepare_observation(RobotTime now);
   Result<> send_request(RobotTime now);
-  void encode_scheduling_fields(const ChunkHeader& header, proto::ChunkRequest& request) const;
+  PendingRequest create_request(RobotTime now, const MotionSnapshot& snapshot, bool is_scheduled);
+  void encode_scheduling_fields(const PendingRequest& pending, proto::ChunkRequest& request) const;
   void clear_refusal();
-  std::optional<ChunkHeader> claim_request(PlanSequence sequence, const Lease& claimed_lease);
-  // Returns false for the answer of a previous owner, or one that a newer answer has overtaken.
-  bool accept_schedule(RobotTime now, const ChunkHeader& request,
-                       const proto::RequestSchedule& schedule, bool has_failed);
-  [[nodiscard]] bool is_coverage_short(RobotTime now) const;
+  // `reply` is a Chunk or a GoLocal.
+  std::optional<PendingRequest> claim_request(const auto& reply);
+  Result<> accept_chunk(RobotTime now, const PendingRequest& request,
+                        const proto::Trajectory& trajectory);
+  // Returns false for the reply of a previous owner, or one that a newer reply has overtaken.
+  // `has_missed_deadline` means that the owner needed longer than the request's delay allowed.
+  bool accept_schedule(RobotTime now, const PendingRequest& request,
+                       const proto::RequestSchedule& schedule, bool has_missed_deadline);
+  void schedule_retry(RobotTime now);
+  // Of a request that is sent at `now`.
+  [[nodiscard]] Duration get_hold_time(RobotTime now, bool is_scheduled) const;
+  // The first request waits for a probe to measure the link, because a brain needs the round trip
+  // to withhold a late chunk.
+  [[nodiscard]] bool can_send_request() const {
+    return context_.leases.get_active_grant() && !delay_estimator_.get_round_trips().is_empty();
+  }
+  [[nodiscard]] bool is_coverage_short() const;
+  // Passes the current measurements to the detector, and returns it.
+  FailoverDetector& update_detector();
 
   SessionContext context_;
   DemandTracker demand_;
@@ -61,14 +80,20 @@ class ChunkSession {
   RequestEncoder encoder_;
   PendingRequests pending_requests_;
   ChunkPublisher publisher_;
+  ContinuityCheck continuity_;
   RefusalState refusal_;
   PlanSequence newest_sequence_;
   PlanSequence newest_replied_sequence_;
-  PlanSequence advanced_sequence_;  // Of the newest request that advance_next_request moved.
+  Duration active_period_;
+  Activity activity_ = Activity::kIdle;  // As last seen.
+  RobotTime probe_reply_time_;
+  Duration probed_hold_time_{};  // Applies to a request that is sent at probe_reply_time_.
   std::uint64_t scene_version_ = 0;
   RobotTime newest_reply_time_;
+  std::optional<RobotTime> failure_time_;  // Of the first refusal by a brain's fault since a chunk.
   bool is_failover_ = false;
   bool is_request_fragmented_ = false;
+  bool is_observation_ready_ = true;
   bool is_waiting_for_tick_ = false;
 };
 

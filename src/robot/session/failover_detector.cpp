@@ -1,234 +1,265 @@
 #include "robot/session/failover_detector.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace fleetbrain {
 namespace {
 
-constexpr auto kNoHandover = proto::RequestSchedule::HANDOVER_NONE;
-constexpr auto kHandoverIfCapacity = proto::RequestSchedule::HANDOVER_IF_CAPACITY;
-constexpr auto kHandoverRequired = proto::RequestSchedule::HANDOVER_REQUIRED;
+using enum FailoverDetector::State;
 
-// Rounds that the standby must answer, and the owner not, before the robot moves.
-constexpr int kDecisionRoundCount = 3;
-// Rounds without an answer after which the ledger is told that a brain is unusable.
-constexpr int kUnusableRoundCount = 5;
-// The interval between rounds is this fraction of the horizon: 20 ms at 500 ms.
-constexpr int kRoundsPerHorizon = 25;
-// The 2 s of P4 do not grow with the horizon, so neither does the interval beyond this.
-constexpr Duration kMaxRoundInterval = 40ms;
-// After this many horizons of silence, rounds slow down to one per period.
-constexpr int kFastProbingHorizonCount = 2;
-// An owner that is alive but fails requests in a row is left, if the standby has room, once this
-// many periods of the horizon remain. An earlier move would mostly react to packet loss.
-constexpr int kRemainingPeriodCount = 3;
-constexpr int kMinFailedRequestCount = 3;
-// The least load that a robot reports for such an owner. An overloaded standby still refuses it.
+// The accepted probability that packet loss alone looks like a failed brain.
+constexpr double kFalseFailureRate = 1e-4;
+// The fewest consecutive losses that count as a failure, on a link without loss.
+constexpr int kMinFailureCount = 3;
+// The weight of one request in the loss rate, and the rate's upper bound.
+constexpr double kLossRateWeight = 1.0 / 32;
+constexpr double kMaxLossRate = 0.5;
+// The interval between rounds of probes. It starts between the first two bounds, and backs off to
+// the third as kBackoffFraction of the time without progress.
+constexpr Duration kMinRoundInterval = 10ms;
+constexpr Duration kMaxInitialRoundInterval = 30ms;
+constexpr Duration kMaxRoundInterval = 100ms;
+constexpr double kBackoffFraction = 0.1;
+// The least load that a robot reports for a failing owner. An overloaded standby still declines.
 constexpr float kFailingOwnerLoad = 1.5;
-// Unanswered rounds after which several seeds are probed at once.
-constexpr int kProbeAllRoundCount = 8;
-// A round whose first answer takes this fraction of the horizon shows a congested link. The
-// interval between rounds is then that delay, up to the limit, until a timely answer or two silent
-// intervals.
-constexpr int kCongestionDelaysPerHorizon = 4;
-constexpr Duration kMaxCongestedInterval = 500ms;
+// The shortest wait for a round while the owner serves, and half of the longest under congestion.
+constexpr Duration kSlowRoundInterval = kRecoveryTimeLimit / 8;
+
+static_assert(kMinRoundInterval <= kMaxInitialRoundInterval &&
+              kMaxInitialRoundInterval <= kMaxRoundInterval &&
+              kMaxRoundInterval <= kSlowRoundInterval);
 
 }  // namespace
 
-bool FailoverDetector::has_failed_repeatedly() const {
-  const std::int64_t spare_period_count =
-      is_in_fallback_ ? 0 : horizon_ / nominal_period_ - kRemainingPeriodCount;
-  // A refusal, unlike silence, cannot be packet loss.
-  return owner_.failed_request_count + (owner_.refusal_count > 1 ? 1 : 0) >=
-         std::max<std::int64_t>(kMinFailedRequestCount, spare_period_count);
+void FailoverDetector::enter_state(RobotTime now, State state) {
+  state_ = state;
+  owner_ = standby_ = {};
+  service_.is_loss_suspected = false;
+  progress_time_ = now;
+  if (state != kServed) {
+    first_round_ = round_ + 1;
+  }
 }
 
-// A robot that is waiting to move probes its new standby without the slow rounds' delay, and does
-// not wait for the owner's next answer to repeat its offer.
+void FailoverDetector::reset_owner() {
+  enter_state(round_time_, kServed);
+  first_round_ = round_ + 1;
+  service_ = {};
+}
+
 void FailoverDetector::reset_standby() {
   standby_ = {};
-  next_round_time_ = std::min(next_round_time_, round_time_ + get_round_interval());
-  if (owner_.is_move_due && owner_.handover != kHandoverRequired) {
-    owner_.handover = kHandoverIfCapacity;
-    owner_.handover_round = round_ + 1;
+  progress_time_ = round_time_;
+  if (state_ == kServed && service_.is_move_requested) {
+    enter_state(round_time_, kOffering);
   }
 }
 
-void FailoverDetector::handle_overdue_request(RobotTime now, RobotTime send_time) {
-  if (owner_.is_suspected) {
-    return;
+void FailoverDetector::suspect_owner(RobotTime now) {
+  if (!should_probe_owner()) {
+    enter_state(now, kSuspected);
   }
-  next_round_time_ = now;
-  owner_.is_suspected = true;
-  owner_.suspicion_time = now;
-  owner_.was_reachable = send_time >= owner_.reachable_time;
-  owner_.first_round = round_ + 1;
-  owner_.reference_reply_count = 0;
-  standby_.missed_probe_count = 0;
-  standby_.streak_length = 0;
-  standby_.unanswered_round_count = 0;
 }
 
-void FailoverDetector::handle_reply(bool has_failed, float load) {
-  owner_.is_suspected = false;
-  owner_.failed_request_count = has_failed ? owner_.failed_request_count + 1 : 0;
-  owner_.refusal_count = has_failed ? owner_.refusal_count + 1 : 0;
-  owner_.load = load;
-  owner_.is_move_due = false;
-  if (owner_.handover == kHandoverRequired && !has_failed) {
-    owner_.handover = kNoHandover;  // An owner that still wants it says so in every answer.
+void FailoverDetector::handle_overdue_request(RobotTime now, RobotTime send_time,
+                                              bool is_fragmented) {
+  if (!should_probe_owner()) {
+    enter_state(now, kSuspected);
+    service_.is_loss_suspected = !is_fragmented && send_time >= service_.outage_end_time;
   }
+}
+
+void FailoverDetector::handle_reply(RobotTime now, bool has_failed,
+                                    const proto::RequestSchedule& schedule) {
+  // The owner replies again, so the link lost the requests since its previous reply.
+  for (int index = 0; index < service_.lost_request_count; ++index) {
+    loss_rate_ += kLossRateWeight * (1 - loss_rate_);
+  }
+  loss_rate_ = std::min(loss_rate_ * (1 - kLossRateWeight), kMaxLossRate);
+  service_ = {.reply_time = now,
+              .refusal_count = has_failed ? service_.refusal_count + 1 : 0,
+              .load = schedule.load()};
+  trial_count_ = schedule.trial_count();
+  owner_ = {};
+  const bool can_serve =
+      !has_failed && schedule.handover() != proto::RequestSchedule::HANDOVER_REQUIRED;
+  if (state_ == kSuspected || (state_ == kLeaving && can_serve)) {
+    enter_state(now, kServed);
+  }
+  request_handover(now, schedule.handover());
 }
 
 void FailoverDetector::request_handover(RobotTime now, Handover handover) {
-  if (handover != kHandoverRequired && has_failed_repeatedly()) {
-    handover = kHandoverIfCapacity;
-  }
-  owner_.is_move_due |= handover == kHandoverIfCapacity;
-  const bool is_offer = handover == kHandoverIfCapacity && now >= next_offer_time_;
-  if ((!is_offer && handover != kHandoverRequired) || handover <= owner_.handover) {
-    return;
-  }
-  owner_.handover = handover;
-  owner_.handover_round = round_ + 1;
-  next_round_time_ = std::min(next_round_time_, now);
-  next_offer_time_ = now + nominal_period_ / 2;
-}
-
-Duration FailoverDetector::get_round_interval() const {
-  return std::min(horizon_ / kRoundsPerHorizon, kMaxRoundInterval);
-}
-
-RobotTime FailoverDetector::get_next_round_time() const {
-  const RobotTime earliest_time = std::min(round_time_ + congested_interval_, congestion_end_time_);
-  return is_probing() ? std::max(next_round_time_, earliest_time) : RobotTime::max();
-}
-
-std::uint32_t FailoverDetector::start_round(RobotTime now) {
-  ++round_;
-  round_time_ = round_times_[round_ % round_times_.size()] = now;
-  ++standby_.unanswered_round_count;
-  if (owner_.handover == kHandoverIfCapacity &&
-      round_ > owner_.handover_round + kUnusableRoundCount) {
-    owner_.handover = kNoHandover;
-  }
-  is_long_wait_ = owner_.is_suspected
-                      ? now - owner_.suspicion_time > kFastProbingHorizonCount * horizon_
-                      : standby_.unanswered_round_count > kUnusableRoundCount;
-  next_round_time_ = now + (is_long_wait_ ? std::max(get_round_interval(), nominal_period_)
-                                          : get_round_interval());
-  return round_;
-}
-
-std::optional<float> FailoverDetector::get_offered_load() const {
-  if (owner_.handover != kHandoverIfCapacity) {
-    return std::nullopt;
-  }
-  return has_failed_repeatedly() ? std::max(kFailingOwnerLoad, owner_.load) : owner_.load;
-}
-
-void FailoverDetector::record_probe_delay(RobotTime now, std::uint32_t round) {
-  if (round <= newest_replied_round_ || round > round_) {
-    return;
-  }
-  newest_replied_round_ = round;
-  const Duration delay = round_ - round < round_times_.size()
-                             ? now - round_times_[round % round_times_.size()]
-                             : Duration::max();
-  const bool is_late = delay > horizon_ / kCongestionDelaysPerHorizon;
-  congested_interval_ = is_late ? std::min(delay, kMaxCongestedInterval) : 0ns;
-  congestion_end_time_ = now + 2 * congested_interval_;
-}
-
-FailoverDetector::Decision FailoverDetector::handle_owner_reply(RobotTime now, std::uint32_t round,
-                                                                const proto::ProbeReply& reply) {
-  if (!owner_.is_suspected || round < owner_.first_round || round > round_) {
-    return Decision::kStay;
-  }
-  // An owner that answers one of the first rounds was reachable when it failed the request. After
-  // a longer silence the link is the likelier cause.
-  if (owner_.was_reachable && round < owner_.first_round + kDecisionRoundCount) {
-    ++owner_.failed_request_count;
-  }
-  owner_.reachable_time = round == round_ ? round_time_ : now;
-  owner_.is_suspected = false;
-  trial_count_ = reply.trial_count();
-  request_handover(now, reply.can_serve() ? kNoHandover : kHandoverRequired);
-  return Decision::kOwnerReplied;
-}
-
-FailoverDetector::Decision FailoverDetector::handle_standby_reply(std::uint32_t round,
-                                                                  const proto::ProbeReply& reply) {
-  if (round <= standby_.replied_round || round > round_) {
-    return Decision::kStay;
-  }
-  if (owner_.is_suspected && round >= owner_.first_round) {
-    const bool continues_streak = round - standby_.replied_round <= kDecisionRoundCount;
-    standby_.streak_length = continues_streak ? standby_.streak_length + 1 : 1;
-    handle_other_reply();
-  }
-  standby_.replied_round = round;
-  standby_.unanswered_round_count = 0;
-  standby_.missed_probe_count = 0;
-  standby_.can_serve = reply.can_serve();
-
-  const Handover handover = round >= owner_.handover_round ? owner_.handover : kNoHandover;
-  if (handover == kHandoverIfCapacity) {
-    owner_.handover = kNoHandover;
-  }
-  if (!reply.can_serve()) {
-    return Decision::kStay;
-  }
-  if (handover == kHandoverRequired ||
-      (owner_.is_suspected && standby_.streak_length >= kDecisionRoundCount)) {
-    return Decision::kFailOver;
-  }
-  return handover == kHandoverIfCapacity && reply.has_capacity() ? Decision::kMove
-                                                                 : Decision::kStay;
-}
-
-void FailoverDetector::handle_other_reply() {
-  if (owner_.is_suspected && owner_.reference_round != round_) {
-    owner_.reference_round = round_;
-    ++owner_.reference_reply_count;
-    ++standby_.missed_probe_count;
-    // The link is back after a long outage, and the owner may have failed meanwhile.
-    if (owner_.reference_reply_count < kUnusableRoundCount) {
-      next_round_time_ = std::min(next_round_time_, round_time_ + get_round_interval());
+  if (handover == proto::RequestSchedule::HANDOVER_REQUIRED && state_ != kLeaving) {
+    enter_state(now, kLeaving);
+  } else if (handover == proto::RequestSchedule::HANDOVER_IF_CAPACITY || is_owner_failing()) {
+    service_.is_move_requested = true;
+    if (state_ == kServed) {
+      enter_state(now, kOffering);
     }
   }
 }
 
+// Detection may take half of the coverage that a request to the standby leaves.
+Duration FailoverDetector::get_round_interval() const {
+  const Duration spare_time =
+      timing_.coverage_end - progress_time_ - timing_.round_trip - timing_.start_delay;
+  const Duration initial_interval = std::clamp<Duration>(
+      spare_time / 2 / get_failure_threshold(), kMinRoundInterval, kMaxInitialRoundInterval);
+  return std::clamp(scale_duration(round_time_ - progress_time_, kBackoffFraction),
+                    initial_interval, kMaxRoundInterval);
+}
+
+RobotTime FailoverDetector::get_next_round_time() const {
+  if (state_ == kServed) {
+    // At a low rate, requests alone would detect a failure too late for P4. After the detection,
+    // one start delay each is left for the failover, the next chunk and a scene change.
+    const Duration timeout =
+        std::max(kRecoveryTimeLimit - 3 * timing_.start_delay, kSlowRoundInterval);
+    return service_.reply_time ? *service_.reply_time + timeout : RobotTime::max();
+  }
+  const RobotTime time =
+      round_ < first_round_ ? progress_time_ : round_time_ + get_round_interval();
+  return std::max(time, std::min(round_time_ + queueing_delay_, congestion_end_time_));
+}
+
+std::uint32_t FailoverDetector::start_round(RobotTime now) {
+  if (state_ == kServed) {
+    enter_state(now, kSuspected);
+  } else if (state_ == kOffering && is_standby_silent()) {
+    enter_state(now, kServed);
+  }
+  ++round_;
+  round_time_ = round_times_[round_ % round_times_.size()] = now;
+  const auto record_probe = [&](Peer& peer) {
+    peer.first_probe_time = peer.first_probe_time.value_or(now);
+    peer.timeout_count += now > *peer.first_probe_time + timing_.round_trip ? 1 : 0;
+  };
+  record_probe(standby_);
+  if (should_probe_owner()) {
+    record_probe(owner_);
+  }
+  return round_;
+}
+
+std::optional<float> FailoverDetector::get_offered_load() const {
+  if (state_ != kOffering) {
+    return std::nullopt;
+  }
+  return is_owner_failing() ? std::max(kFailingOwnerLoad, service_.load) : service_.load;
+}
+
+// Only the time above min_round_trip is queueing: a long link is not a congested one.
+bool FailoverDetector::record_probe_reply(RobotTime now, std::uint32_t round) {
+  if (round > newest_replied_round_ && round <= round_) {
+    newest_replied_round_ = round;
+    const std::size_t age = std::min<std::size_t>(round_ - round, round_times_.size() - 1);
+    const bool is_first_sample = !probe_round_trip_;
+    probe_round_trip_ = now - round_times_[(round_ - age) % round_times_.size()];
+    const Duration delay = is_first_sample ? 0ns : *probe_round_trip_ - timing_.min_round_trip;
+    queueing_delay_ = delay > kMaxRoundInterval ? std::min(delay, 2 * kSlowRoundInterval) : 0ns;
+    congestion_end_time_ = now + 2 * queueing_delay_;
+  }
+  return round >= first_round_ && round <= round_;
+}
+
+FailoverDetector::Decision FailoverDetector::handle_owner_reply(RobotTime now, std::uint32_t round,
+                                                                const proto::ProbeReply& reply) {
+  if (!record_probe_reply(now, round)) {
+    return Decision::kStay;
+  }
+  if (state_ == kSuspected) {
+    if (is_owner_silent() || is_link_congested(now)) {
+      service_.outage_end_time = now;
+    } else if (service_.is_loss_suspected) {
+      ++service_.lost_request_count;
+    }
+    enter_state(now, kServed);
+  }
+  owner_ = {};
+  service_.reply_time = now;
+  trial_count_ = reply.trial_count();
+  request_handover(now, reply.can_serve() ? proto::RequestSchedule::HANDOVER_NONE
+                                          : proto::RequestSchedule::HANDOVER_REQUIRED);
+  return reply.can_serve() ? Decision::kOwnerReplied : Decision::kStay;
+}
+
+FailoverDetector::Decision FailoverDetector::handle_standby_reply(RobotTime now,
+                                                                  std::uint32_t round,
+                                                                  const proto::ProbeReply& reply) {
+  if (!record_probe_reply(now, round) || state_ == kServed) {
+    return Decision::kStay;
+  }
+  standby_ = {.can_serve = reply.can_serve()};
+  record_missed_round(owner_);
+  if (state_ == kOffering) {
+    enter_state(now, kServed);
+    return reply.can_serve() && reply.has_capacity() ? Decision::kMove : Decision::kStay;
+  }
+  return reply.can_serve() && (state_ == kLeaving || has_failed(owner_)) ? Decision::kFailOver
+                                                                         : Decision::kStay;
+}
+
+void FailoverDetector::handle_other_reply() {
+  for (Peer* peer : {&owner_, &standby_}) {
+    if (peer->timeout_count > 0) {
+      record_missed_round(*peer);
+    }
+  }
+}
+
+void FailoverDetector::record_missed_round(Peer& peer) {
+  if (peer.missed_round != round_) {
+    peer.missed_round = round_;
+    if (peer.missed_round_count == 0) {
+      peer.first_missed_time = round_time_;
+    }
+    if (++peer.missed_round_count <= get_failure_threshold()) {
+      progress_time_ = round_time_;
+    }
+  }
+}
+
+int FailoverDetector::get_failure_threshold() const {
+  const double count = loss_rate_ > 0 ? std::log(kFalseFailureRate) / std::log(loss_rate_) : 0;
+  return std::max(kMinFailureCount, static_cast<int>(std::ceil(count)));
+}
+
+bool FailoverDetector::is_silent(const Peer& peer) {
+  return peer.timeout_count >= kMinFailureCount - 1;
+}
+
+// The link's jitter alone can put another brain's replies first.
+bool FailoverDetector::has_failed(const Peer& peer) const {
+  return is_silent(peer) && peer.missed_round_count >= get_failure_threshold() &&
+         round_time_ - peer.first_missed_time >= timing_.round_trip - timing_.min_round_trip;
+}
+
+// Unlike lost_request_count, refusal_count does not depend on the link.
+bool FailoverDetector::is_owner_failing() const {
+  return timing_.is_coverage_critical && (service_.refusal_count >= kMinFailureCount ||
+                                          service_.lost_request_count >= get_failure_threshold());
+}
+
+// During a long outage, the retries of ledger calls probe the seeds instead.
 bool FailoverDetector::needs_reference_probe() const {
-  return owner_.is_suspected && standby_.unanswered_round_count > 1 &&
-         (!is_long_wait_ || owner_.reference_round + 1 == round_);
+  return owner_.timeout_count > 0 && standby_.timeout_count > 0 &&
+         get_round_interval() < kMaxRoundInterval;
 }
 
 bool FailoverDetector::needs_all_reference_probes() const {
-  return round_ - newest_replied_round_ > kProbeAllRoundCount;
-}
-
-bool FailoverDetector::is_owner_silent() const {
-  return owner_.is_suspected && round_ + 1 >= owner_.first_round + kDecisionRoundCount;
-}
-
-bool FailoverDetector::is_standby_silent() const {
-  return is_probing() && standby_.unanswered_round_count >= kDecisionRoundCount;
+  return standby_.timeout_count - standby_.missed_round_count > 2 * kMinFailureCount;
 }
 
 bool FailoverDetector::is_owner_unusable() const {
-  if (owner_.is_suspected) {
-    return owner_.reference_reply_count >= kDecisionRoundCount;
-  }
-  return owner_.handover == kHandoverRequired &&
-         round_ >= owner_.handover_round + kUnusableRoundCount;
+  return has_failed(owner_) || (state_ == kLeaving && is_standby_unusable());
 }
 
+// In kOffering and kLeaving, the owner's replies show that the link works.
 bool FailoverDetector::is_standby_unusable() const {
-  const bool is_silent = owner_.is_suspected
-                             ? standby_.missed_probe_count >= kDecisionRoundCount
-                             : standby_.unanswered_round_count > kUnusableRoundCount;
-  return is_probing() && (!standby_.can_serve || is_silent);
+  return !standby_.can_serve || has_failed(standby_) ||
+         (state_ != kSuspected && is_standby_silent() && !is_owner_silent());
 }
 
 }  // namespace fleetbrain

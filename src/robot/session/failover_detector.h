@@ -1,6 +1,5 @@
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -10,113 +9,132 @@
 
 namespace fleetbrain {
 
+// The limit of promise P4.
+inline constexpr Duration kRecoveryTimeLimit = 2s;
+
 // Decides when to probe, when to move to the standby, and when to ask the ledger for other brains.
-// Silence counts against a brain only while another brain answers; otherwise the link is down.
+// Silence counts against a brain only while another brain replies; otherwise the link is down.
+//
+//   State       Entered when                        Left when
+//   kServed     the owner replies
+//   kSuspected  a reply is overdue                  the owner replies or has failed
+//   kOffering   a move is requested, or the owner   the standby accepts, declines or is silent
+//               keeps failing on critical coverage
+//   kLeaving    the owner reports it cannot serve   it serves again, or the standby can serve
 class FailoverDetector {
  public:
-  enum class Decision : std::uint8_t {
-    kStay,
-    kOwnerReplied,  // The owner is reachable again after an overdue request.
-    kMove,
-    kFailOver,
-  };
+  enum class State : std::uint8_t { kServed, kSuspected, kOffering, kLeaving };
+  enum class Decision : std::uint8_t { kStay, kOwnerReplied, kMove, kFailOver };
   using Handover = proto::RequestSchedule::Handover;
 
-  FailoverDetector(Duration nominal_period, Duration horizon)
-      : nominal_period_(nominal_period), horizon_(horizon) {}
+  // The session's measurements, from which every timeout is derived.
+  struct Timing {
+    Duration min_round_trip{};
+    Duration round_trip{};  // A high quantile.
+    Duration start_delay{};
+    RobotTime coverage_end;
+    // After one more failed request, a failover would be too late to prevent fallback.
+    bool is_coverage_critical = true;
+  };
 
   // Forgets all evidence about the previous owner or standby.
-  void reset_owner() { owner_ = {}; }
+  void reset_owner();
   void reset_standby();
-  // A robot in fallback has no time to spare for a failing owner.
-  void set_fallback(bool is_in_fallback) { is_in_fallback_ = is_in_fallback; }
+  void set_timing(const Timing& timing) { timing_ = timing; }
 
-  void handle_overdue_request(RobotTime now, RobotTime send_time);
-  // The owner has answered its newest answered request. `has_failed` means that it could not serve
-  // it, for a reason that another brain may not have.
-  void handle_reply(bool has_failed, float load);
-  // The owner or the ledger wants the robot to move.
+  // Probes until the owner replies.
+  void suspect_owner(RobotTime now);
+  // `is_fragmented` means that the link can lose the request although it delivers every probe.
+  void handle_overdue_request(RobotTime now, RobotTime send_time, bool is_fragmented);
+  // The owner has replied to a request. `has_failed` means that it could not serve it, for a reason
+  // that another brain may not have.
+  void handle_reply(RobotTime now, bool has_failed, const proto::RequestSchedule& schedule);
+  // The owner or the ledger requests a move.
   void request_handover(RobotTime now, Handover handover);
 
   // The owner's newest RequestSchedule.trial_count. It outlives the owner, to reach the next one.
-  void set_trial_count(std::uint32_t trial_count) { trial_count_ = trial_count; }
   [[nodiscard]] std::uint32_t get_trial_count() const { return trial_count_; }
+  [[nodiscard]] State get_state() const { return state_; }
 
-  // RobotTime::max() while there is no reason to probe.
   [[nodiscard]] RobotTime get_next_round_time() const;
-  // Returns the number of the new round, in which each probe carries get_offered_load().
+  // Returns the number of the new round of probes, each of which carries get_offered_load().
   std::uint32_t start_round(RobotTime now);
-  [[nodiscard]] bool should_probe_owner() const { return owner_.is_suspected; }
-  // Owner and standby are silent: only a third brain can tell whether the link works.
+  [[nodiscard]] bool should_probe_owner() const {
+    return state_ == State::kSuspected || state_ == State::kLeaving;
+  }
+  // Neither owner nor standby replies: only a third brain can show whether the link works.
   [[nodiscard]] bool needs_reference_probe() const;
-  // They have been silent for longer than a short stall of the link explains.
+  // That third brain does not reply either.
   [[nodiscard]] bool needs_all_reference_probes() const;
-  // Set if the standby should reserve room for this robot.
+  // Set if the standby should reserve capacity for this robot.
   [[nodiscard]] std::optional<float> get_offered_load() const;
-
-  // Call it for each reply of the owner or the standby, before its handler.
-  void record_probe_delay(RobotTime now, std::uint32_t round);
-  // Probes are answered too late to be of use. More of them would only lengthen the link's queue.
+  // Probes wait in the link's queue, which more of them would lengthen.
   [[nodiscard]] bool is_link_congested(RobotTime now) const { return now < congestion_end_time_; }
 
+  // Of the newest round with a reply.
+  [[nodiscard]] std::optional<Duration> get_probe_round_trip() const { return probe_round_trip_; }
+
   Decision handle_owner_reply(RobotTime now, std::uint32_t round, const proto::ProbeReply& reply);
-  Decision handle_standby_reply(std::uint32_t round, const proto::ProbeReply& reply);
-  // A brain other than the owner has answered, so the link works.
+  Decision handle_standby_reply(RobotTime now, std::uint32_t round, const proto::ProbeReply& reply);
+  // A third brain has replied, so the link works.
   void handle_other_reply();
 
-  // The brain has answered none of several rounds.
-  [[nodiscard]] bool is_owner_silent() const;
-  [[nodiscard]] bool is_standby_silent() const;
+  // Several probes of the brain have timed out.
+  [[nodiscard]] bool is_owner_silent() const { return is_silent(owner_); }
+  [[nodiscard]] bool is_standby_silent() const { return is_silent(standby_); }
+  // The ledger should replace the brain.
   [[nodiscard]] bool is_owner_unusable() const;
   [[nodiscard]] bool is_standby_unusable() const;
 
  private:
-  struct OwnerState {
-    bool is_suspected = false;
-    RobotTime suspicion_time;
-    RobotTime reachable_time;  // When the newest probe that the owner answered was sent.
-    // The overdue request was sent after that, so no link gap before that probe explains it.
-    bool was_reachable = false;
-    std::uint32_t first_round = 0;  // Of the current suspicion.
-    // Rounds of the suspicion during which another brain answered, and the newest of them.
-    int reference_reply_count = 0;
-    std::uint32_t reference_round = 0;
-    int failed_request_count = 0;  // Consecutive.
-    int refusal_count = 0;         // Those of them that were answered.
-    Handover handover = proto::RequestSchedule::HANDOVER_NONE;
-    std::uint32_t handover_round = 0;
-    bool is_move_due = false;  // If there is room. Valid until the owner's next answer.
-    float load = 0;
-  };
-  struct StandbyState {
-    std::uint32_t replied_round = 0;
-    int streak_length = 0;  // Answered rounds in the current suspicion, with at most short gaps.
-    int unanswered_round_count = 0;
-    int missed_probe_count = 0;  // Rounds since its last answer in which another brain answered.
+  // The evidence against one brain since its newest reply in the current state.
+  struct Peer {
+    std::optional<RobotTime> first_probe_time;
+    int timeout_count = 0;       // Rounds that started a round trip or more after first_probe_time.
+    int missed_round_count = 0;  // Rounds during which another brain replied.
+    std::uint32_t missed_round = 0;  // The newest of them.
+    RobotTime first_missed_time;
     bool can_serve = true;
   };
+  // What the owner's replies to requests have shown.
+  struct Service {
+    std::optional<RobotTime> reply_time;  // Of the newest reply, to a probe too.
+    RobotTime outage_end_time;            // Of the newest probe reply that ended a silence.
+    int lost_request_count = 0;           // Consecutive, while the owner replied to probes.
+    int refusal_count = 0;                // Consecutive, by the owner's fault.
+    bool is_loss_suspected = false;       // A timely probe reply increments lost_request_count.
+    bool is_move_requested = false;       // Valid until the owner's next reply to a request.
+    float load = 0;
+  };
 
-  [[nodiscard]] bool is_probing() const {
-    return owner_.is_suspected || owner_.handover != proto::RequestSchedule::HANDOVER_NONE;
-  }
-  [[nodiscard]] bool has_failed_repeatedly() const;
+  void enter_state(RobotTime now, State state);
+  // Returns false for a round of an earlier state.
+  bool record_probe_reply(RobotTime now, std::uint32_t round);
+  void record_missed_round(Peer& peer);
+  // The number of consecutive losses that the link's loss rate does not explain.
+  [[nodiscard]] int get_failure_threshold() const;
+  [[nodiscard]] static bool is_silent(const Peer& peer);
+  [[nodiscard]] bool has_failed(const Peer& peer) const;
+  [[nodiscard]] bool is_owner_failing() const;
   [[nodiscard]] Duration get_round_interval() const;
 
-  Duration nominal_period_;
-  Duration horizon_;
-  std::uint32_t round_ = 0;
-  RobotTime round_time_;
-  std::array<RobotTime, 16> round_times_{};  // Of the newest rounds, by round modulo the size.
-  std::uint32_t newest_replied_round_ = 0;
-  Duration congested_interval_{};
-  RobotTime congestion_end_time_ = RobotTime::min();
+  State state_ = State::kServed;
+  Timing timing_;
+  Peer owner_;
+  Peer standby_;
+  Service service_;
+  double loss_rate_ = 0;  // Of requests or their replies. A property of the link.
   std::uint32_t trial_count_ = 0;
-  bool is_long_wait_ = false;
-  bool is_in_fallback_ = false;
-  RobotTime next_round_time_;
-  RobotTime next_offer_time_;
-  OwnerState owner_;
-  StandbyState standby_;
+
+  std::uint32_t round_ = 0;
+  std::uint32_t first_round_ = 0;  // Of the current or, in kServed, the previous state.
+  std::uint32_t newest_replied_round_ = 0;
+  RobotTime round_time_;
+  std::array<RobotTime, 32> round_times_{};  // Of the newest rounds, by round modulo the size.
+  RobotTime progress_time_;                  // Of the newest change of state, standby or evidence.
+  std::optional<Duration> probe_round_trip_;
+  Duration queueing_delay_{};
+  RobotTime congestion_end_time_ = RobotTime::min();
 };
 
 }  // namespace fleetbrain

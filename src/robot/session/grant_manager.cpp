@@ -65,6 +65,7 @@ bool GrantManager::send_due_probes(RobotTime now, Duration round_trip) {
   proto::UplinkMessage message;
   proto::Probe& probe = *message.mutable_probe();
   probe.set_probe_id(make_plan_sequence(boot_count_, round << 1).value);
+  probe.set_round_trip_ns(round_trip.count());
   if (active_ && detector_.should_probe_owner()) {
     message_sender_.send_message(now, active_->endpoint, message, round_trip);
   }
@@ -88,8 +89,7 @@ GrantManager::Change GrantManager::handle_probe_reply(RobotTime now,
     return Change::kNone;
   }
   const std::uint32_t round = static_cast<std::uint32_t>(reply.probe_id()) >> 1;
-  detector_.record_probe_delay(now, round);
-  const Decision decision = is_from_standby ? detector_.handle_standby_reply(round, reply)
+  const Decision decision = is_from_standby ? detector_.handle_standby_reply(now, round, reply)
                                             : detector_.handle_owner_reply(now, round, reply);
   if (decision == Decision::kStay || decision == Decision::kOwnerReplied) {
     return decision == Decision::kStay ? Change::kNone : Change::kOwnerReplied;

@@ -21,8 +21,7 @@ class GrantManager {
   // What the requests must react to.
   enum class Change : std::uint8_t { kNone, kOwnerReplied, kNewOwner, kNewOwnerAfterFailover };
 
-  GrantManager(Duration nominal_period, Duration horizon, MessageSender& message_sender)
-      : message_sender_(message_sender), detector_(nominal_period, horizon) {}
+  explicit GrantManager(MessageSender& message_sender) : message_sender_(message_sender) {}
 
   [[nodiscard]] BootCount get_boot_count() const { return boot_count_; }
   [[nodiscard]] const std::optional<HeldGrant>& get_active_grant() const { return active_; }

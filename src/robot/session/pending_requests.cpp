@@ -13,7 +13,7 @@ std::optional<PendingRequest> PendingRequests::claim_request(PlanSequence sequen
       !is_reply_authorized(claimed_lease, iterator->header.lease, adopted_epoch)) {
     return std::nullopt;
   }
-  const PendingRequest request = *iterator;
+  PendingRequest request = std::move(*iterator);
   requests_.erase(iterator);
   return request;
 }
@@ -42,6 +42,11 @@ void PendingRequests::cancel_timeouts(PlanSequence sequence) {
   for (PendingRequest& request : requests_) {
     request.is_awaited = request.is_awaited && request.header.sequence > sequence;
   }
+}
+
+bool PendingRequests::has_open_request(RobotTime now) const {
+  return std::ranges::any_of(
+      requests_, [&](const PendingRequest& request) { return request.header.start_time >= now; });
 }
 
 RobotTime PendingRequests::get_next_deadline() const {

@@ -3,21 +3,27 @@
 #include <optional>
 #include <vector>
 
+#include "fleetbrain/robot_types.h"
 #include "robot/control/chunk_pool.h"
 
 namespace fleetbrain {
 
 struct PendingRequest {
   ChunkHeader header;
+  Duration hold_time;  // The announced one, on which header.start_time is based.
   RobotTime overdue_time;
-  // False once the request is overdue, or once a later request has a reply.
+  bool is_scheduled = false;
+  Activity activity = Activity::kIdle;
+  // The end of the committed motion, if the chunk of an earlier request could still change it.
+  std::vector<float> start_state;
+  // False once overdue_time has passed, or once a later request has a reply.
   bool is_awaited = true;
 };
 
 // The robot's record of the requests that have no reply yet.
 class PendingRequests {
  public:
-  void add_request(const PendingRequest& request) { requests_.push_back(request); }
+  void add_request(PendingRequest request) { requests_.push_back(std::move(request)); }
   // Removes and returns the request that a reply refers to, unless the reply is unexpected or
   // unauthorized.
   std::optional<PendingRequest> claim_request(PlanSequence sequence, const Lease& claimed_lease,
@@ -30,10 +36,13 @@ class PendingRequests {
   void cancel_timeouts(PlanSequence sequence);
 
   [[nodiscard]] RobotTime get_next_deadline() const;
-  // nullptr if there is none.
-  [[nodiscard]] const PendingRequest* get_newest_request() const {
-    return requests_.empty() ? nullptr : &requests_.back();
+  // True if the newest request for `scene_version` is not overdue.
+  [[nodiscard]] bool is_chunk_awaited(std::uint64_t scene_version) const {
+    return !requests_.empty() && requests_.back().is_awaited &&
+           requests_.back().header.scene_version == scene_version;
   }
+  // True if a chunk can still arrive before its start_time.
+  [[nodiscard]] bool has_open_request(RobotTime now) const;
   void prefetch_buffers() const noexcept { prefetch_elements(requests_); }
 
  private:

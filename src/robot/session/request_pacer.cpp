@@ -1,51 +1,49 @@
 #include "robot/session/request_pacer.h"
 
-#include <algorithm>
-#include <utility>
-
 namespace fleetbrain {
 namespace {
 
-// Shares of the period. A grid point this soon after a request is skipped, so a new phase or an
-// extra request stretches a gap to at most 1.3 periods.
-constexpr double kMinPeriodicGap = 0.3;
-// Bounds the rate of extra requests, for example under continuous scene changes.
-constexpr double kMinExtraGap = 0.15;
+// Of the nominal period. Bounds the rate of extra requests, as under continuous scene changes.
+constexpr double kMinGapFraction = 0.15;
+// Allows several retries within the 2 s of P4, at any rate.
+constexpr Duration kMaxRetryGap = 250ms;
 
 }  // namespace
 
-RobotTime RequestPacer::find_grid_point(RobotTime time) const {
-  const Duration remainder = (time - grid_origin_) % period_;
-  return time - remainder + (remainder < 0ns ? 0ns : period_);
-}
+RequestPacer::RequestPacer(Duration nominal_period, Duration initial_phase)
+    : min_gap_(scale_duration(std::min(nominal_period, kMaxRetryGap), kMinGapFraction)),
+      retry_gap_(min_gap_),
+      period_(nominal_period),
+      periodic_time_(initial_phase) {}
 
-RobotTime RequestPacer::find_next_periodic_time() const {
-  return find_grid_point(std::max(previous_request_time_, replaced_grid_point_) +
-                         scale_duration(period_, kMinPeriodicGap));
-}
-
-RobotTime RequestPacer::get_next_request_time() const {
-  const RobotTime earliest_time =
-      std::max(resume_time_, previous_request_time_ + scale_duration(period_, kMinExtraGap));
-  if (has_extra_request_) {
-    return earliest_time;
-  }
-  return std::max(earliest_time,
-                  find_next_periodic_time() - (is_next_request_advanced_ ? period_ / 2 : 0ns));
+void RequestPacer::align_schedule(RobotTime time) {
+  const Duration shortfall = previous_request_time_ + min_gap_ - time;
+  periodic_time_ = shortfall < 0ns ? time : time + (shortfall / get_period() + 1) * get_period();
 }
 
 void RequestPacer::record_request(RobotTime now) {
-  if (std::exchange(is_next_request_advanced_, false) && !has_extra_request_) {
-    replaced_grid_point_ = find_next_periodic_time();
-  }
   previous_request_time_ = now;
-  has_extra_request_ = false;
+  extra_time_ = RobotTime::max();
+  align_schedule(periodic_time_);
+}
+
+void RequestPacer::schedule_extra_request(RobotTime time) {
+  extra_time_ = std::min(extra_time_, std::max(time, previous_request_time_ + min_gap_));
+}
+
+void RequestPacer::schedule_retry() {
+  const bool is_new_retry = extra_time_ == RobotTime::max();
+  schedule_extra_request(previous_request_time_ + retry_gap_);
+  if (is_new_retry) {
+    retry_gap_ = std::min(2 * retry_gap_, kMaxRetryGap);
+  }
 }
 
 void RequestPacer::set_period(Duration period) {
   if (period != period_) {
-    grid_origin_ = find_grid_point(previous_request_time_) - period_;
+    const RobotTime origin = periodic_time_ - get_period();
     period_ = period;
+    align_schedule(origin);
   }
 }
 

@@ -1,48 +1,57 @@
 #pragma once
 
+#include <algorithm>
+
 #include "fleetbrain/time.h"
 
 namespace fleetbrain {
 
-// Decides when the next chunk request is sent. Periodic requests lie on a grid that the owner
-// chooses; an extra request does not move the grid.
+// Decides when the next chunk request is sent. Periodic requests follow the owner's schedule; an
+// extra request does not move it.
 class RequestPacer {
  public:
-  // `initial_phase` is the offset of the grid from the clock's origin.
-  RequestPacer(Duration period, Duration initial_phase)
-      : period_(period), grid_origin_(initial_phase) {}
+  // `initial_phase` is the offset of the schedule from the clock's origin.
+  RequestPacer(Duration nominal_period, Duration initial_phase);
 
   // In the past if a request is due.
-  [[nodiscard]] RobotTime get_next_request_time() const;
-  [[nodiscard]] Duration get_period() const { return period_; }
+  [[nodiscard]] RobotTime get_next_request_time() const {
+    return std::max(resume_time_, std::min(periodic_time_, extra_time_));
+  }
+  [[nodiscard]] RobotTime get_periodic_time() const { return periodic_time_; }
+  [[nodiscard]] Duration get_period() const { return std::max(period_, min_period_); }
+  // The shortest interval before an extra request.
+  [[nodiscard]] Duration get_min_gap() const { return min_gap_; }
 
   // Also called for a request that is skipped.
   void record_request(RobotTime now);
-  // Asks for a request outside the grid, as soon as the rate limit and the owner allow.
-  void schedule_extra_request() { has_extra_request_ = true; }
-  // Sends the next periodic request up to half a period early. The request rate does not change.
-  void advance_next_request() { is_next_request_advanced_ = true; }
+  // Requests an extra request at `time`, or later if the minimum gap or a suspension requires it.
+  void schedule_extra_request(RobotTime time);
+  // As schedule_extra_request, with a gap that doubles with each retry since reset_backoff.
+  void schedule_retry();
+  void reset_backoff() { retry_gap_ = min_gap_; }
 
-  // Keeps the most recent grid point.
+  // Keeps the most recent periodic time.
   void set_period(Duration period);
-  void set_grid_origin(RobotTime origin) { grid_origin_ = origin; }
+  // The link's limit. It applies from the next request.
+  void set_min_period(Duration period) { min_period_ = period; }
+  // The next periodic request is at `time`.
+  void set_periodic_time(RobotTime time) { periodic_time_ = time; }
+  // The next one is at the first of time + k * period, k >= 0, that keeps the minimum gap.
+  void align_schedule(RobotTime time);
   // No request is sent before `time`. A time in the past ends the suspension.
   void suspend_until(RobotTime time) { resume_time_ = time; }
 
  private:
-  // The first grid point after `time`.
-  [[nodiscard]] RobotTime find_grid_point(RobotTime time) const;
-  [[nodiscard]] RobotTime find_next_periodic_time() const;
-
   static constexpr RobotTime kDistantPast{-24h};
 
+  Duration min_gap_;
+  Duration retry_gap_;
   Duration period_;
-  RobotTime grid_origin_;
+  Duration min_period_{};
+  RobotTime periodic_time_;
+  RobotTime extra_time_ = RobotTime::max();
   RobotTime previous_request_time_ = kDistantPast;
-  RobotTime replaced_grid_point_ = kDistantPast;  // Of the newest advanced request.
   RobotTime resume_time_ = kDistantPast;
-  bool has_extra_request_ = false;
-  bool is_next_request_advanced_ = false;
 };
 
 }  // namespace fleetbrain

@@ -59,7 +59,9 @@ TEST_F(GripTest, ResetDoesNotCloseAGripperThatWasForcedOpen) {
   item_width = 0.07;
   cluster.run_for(1s);
   cluster.get_core().reset_motion();
-  EXPECT_EQ(move_gripper(kClosedWidth), 0.07);
+  const double final_width = move_gripper(kClosedWidth);
+  EXPECT_GE(final_width, 0.07);
+  EXPECT_LE(final_width, 0.07F);  // A chunk holds the width as a float, which rounds up.
 }
 
 TEST_F(GripTest, RestartsKeepTheGripAndBlockTasksUntilTheAttemptIsSettled) {

@@ -22,7 +22,7 @@ TEST_F(ChunkTest, RunsTenChunksASecondWithoutProbesOrFallback) {
   EXPECT_EQ(cluster.count_fallback_ticks(start_time), 0);
   EXPECT_NEAR(static_cast<double>(cluster.find_messages(kRequestCase, start_time).size()), 100, 1);
   EXPECT_NEAR(static_cast<double>(cluster.find_messages(kSyncCase, start_time).size()), 10, 2);
-  EXPECT_TRUE(cluster.find_messages(kProbeCase).empty());
+  EXPECT_TRUE(cluster.find_messages(kProbeCase, start_time).empty());
   EXPECT_EQ(cluster.get_status().state, SessionState::kCloud);
 }
 
@@ -61,6 +61,7 @@ TEST_F(ChunkTest, ChunkExpiresAtTheHorizonAndTheArmBrakesToAHold) {
 
 TEST_F(ChunkTest, ChunkRunsOnlyIfItArrivesByItsStartTime) {
   cluster.run_for(100ms);
+  const std::uint64_t initial_count = cluster.get_status().counters.late_chunk_count;
   for (const Duration lateness : {0ns, 1ns}) {
     PlanSequence sequence;
     cluster.brains[0].modify_reply = [&](const auto& request, auto& /*reply*/) {
@@ -75,7 +76,8 @@ TEST_F(ChunkTest, ChunkRunsOnlyIfItArrivesByItsStartTime) {
     cluster.run_for(1s);
     EXPECT_EQ(std::ranges::count(cluster.ticks, sequence, &TickRecord::sequence) > 0,
               lateness == 0ns);
-    EXPECT_EQ(cluster.get_status().counters.late_chunk_count, lateness == 0ns ? 0 : 1);
+    EXPECT_EQ(cluster.get_status().counters.late_chunk_count - initial_count,
+              lateness == 0ns ? 0 : 1);
   }
 }
 
@@ -91,7 +93,8 @@ TEST_F(ChunkTest, SceneChangeVoidsRunningAndInFlightChunks) {
   for (const TickRecord& tick : std::span(cluster.ticks).subspan(tick_count)) {
     ASSERT_TRUE(tick.source == CommandSource::kFallback || tick.observation_time >= change_time);
   }
-  EXPECT_NEAR(static_cast<double>(cluster.count_fallback_ticks(change_time)), 20, 1);
+  // The turnaround is 36 ms.
+  EXPECT_NEAR(static_cast<double>(cluster.count_fallback_ticks(change_time)), 8, 1);
 }
 
 TEST_F(ChunkTest, ContinuousSceneChangesDoNotFloodTheBrain) {
@@ -151,7 +154,7 @@ TEST_F(ChunkTest, OvertakenChunkNeverRuns) {
   EXPECT_EQ(cluster.count_fallback_ticks(start_time), 0);
 }
 
-TEST_F(ChunkTest, DelayFollowsTheTurnaroundUpToHalfTheHorizon) {
+TEST_F(ChunkTest, DelayFollowsTheTurnaroundUpToTheHorizonLessOnePeriod) {
   cluster.brains[1].has_capacity = false;
   cluster.brains[0].hold_time = 150ms;
   cluster.run_for(2s);
@@ -161,7 +164,7 @@ TEST_F(ChunkTest, DelayFollowsTheTurnaroundUpToHalfTheHorizon) {
   EXPECT_GT(cluster.get_status().delay, 156ms);
   cluster.brains[0].hold_time = 400ms;
   cluster.run_for(2s);
-  EXPECT_EQ(cluster.get_status().delay, 250ms);
+  EXPECT_EQ(cluster.get_status().delay, 400ms);
   EXPECT_EQ(cluster.ticks.back().source, CommandSource::kFallback);
   cluster.brains[0].hold_time = 10ms;
   cluster.run_for(20s);
@@ -202,18 +205,18 @@ RobotTime drop_periodic_request(ScriptedCluster& cluster, Duration period) {
   return lost_time;
 }
 
-TEST_F(ChunkTest, LostRequestAdvancesTheNextOneOnlyAtTheFullRate) {
+TEST_F(ChunkTest, LostRequestWithAmpleCoverageIsRetriedOnlyAtTheActiveRate) {
   for (const Duration period : {100ms, 120ms}) {
     const RobotTime lost_time = drop_periodic_request(cluster, period);
     cluster.run_for(500ms);
     const auto requests = cluster.find_messages(kRequestCase, lost_time + 1ms);
     ASSERT_GE(requests.size(), 2);
     EXPECT_EQ(requests[0].time < lost_time + period, period == 100ms);
-    EXPECT_EQ(requests[1].time, lost_time + 2 * period);
+    EXPECT_EQ(requests.at(period == 100ms ? 2 : 1).time, lost_time + 2 * period);
   }
 }
 
-TEST_F(ChunkTest, RefusalOfAnAdvancedRequestDoesNotCountAgainstTheOwner) {
+TEST_F(ChunkTest, RefusedRetryChangesNeitherDelayNorOwner) {
   drop_periodic_request(cluster, 100ms);
   const Duration delay = cluster.get_status().delay;
   cluster.brains[0].modify_reply = [is_first = true](const auto&, auto& reply) mutable {

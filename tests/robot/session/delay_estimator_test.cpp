@@ -2,113 +2,105 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+
+#include "support/common/random.h"
+
 namespace fleetbrain {
 namespace {
 
-TEST(DelayEstimatorTest, UsesRemainingCoverageOnlyAfterMissedDeadline) {
-  DelayEstimator estimator(100ms, 500ms);
-  EXPECT_EQ(estimator.choose_delay(200ms, 100ms), 100ms);
-  estimator.handle_missed_deadline(100ms);
-  EXPECT_EQ(estimator.choose_delay(300ms, 100ms), 115ms);
-  EXPECT_EQ(estimator.choose_delay(200ms, 100ms), 195ms);
-  EXPECT_EQ(estimator.choose_delay(50ms, 100ms), 115ms);
-  estimator.add_turnaround(50ms);
-  EXPECT_LT(estimator.choose_delay(200ms, 100ms), 115ms);
-}
-
-TEST(DelayEstimatorTest, UsesTheLongestDelayAfterRepeatedRefusals) {
-  DelayEstimator estimator(100ms, 1s);
-  estimator.handle_refusal();
-  EXPECT_EQ(estimator.choose_delay(50ms, 100ms), 100ms);
-  estimator.handle_refusal();
-  EXPECT_EQ(estimator.choose_delay(50ms, 100ms), 500ms);
-  EXPECT_EQ(estimator.choose_delay(800ms, 100ms), 100ms);
-}
-
-TEST(DelayEstimatorTest, RefusalsDoNotSelectHalfOfALongHorizon) {
-  DelayEstimator estimator(100ms, 3s);
-  estimator.handle_refusal();
-  estimator.handle_refusal();
-  EXPECT_EQ(estimator.choose_delay(0ms, 100ms), 500ms);
-  estimator.set_expected_hold_time(700ms);
-  EXPECT_EQ(estimator.choose_delay(0ms, 100ms), 700ms);
-}
-
-TEST(DelayEstimatorTest, UsesANarrowerMarginInFallback) {
-  DelayEstimator estimator(100ms, 1s);
-  for (std::size_t count = 0; count < SampleWindow::kCapacity; ++count) {
-    estimator.add_turnaround(200ms);
+void fill_window(DelayEstimator& estimator, Duration round_trip, Duration overrun = {}) {
+  for (std::size_t count = 0; count < QuantileTracker::kWindowSize; ++count) {
+    estimator.add_sample(round_trip, overrun);
   }
-  EXPECT_NEAR(to_milliseconds(estimator.choose_delay(800ms, 100ms)), 245, 0.01);
-  EXPECT_NEAR(to_milliseconds(estimator.choose_delay(0ms, 100ms)), 220, 0.01);
-  estimator.set_expected_hold_time(230ms);
-  EXPECT_EQ(estimator.choose_delay(0ms, 100ms), 230ms);
+}
+
+TEST(QuantileTrackerTest, MeetsTheMissRateOnSeveralDistributions) {
+  Random random(1);
+  const std::function<double()> distributions[] = {
+      [&] { return random.draw_exponential(1); },
+      [&] { return 30 + random.draw_exponential(1) + random.draw_exponential(1); },
+      [&] { return random.draw_uniform(1, 2); },
+  };
+  for (const auto& draw_sample : distributions) {
+    QuantileTracker tracker;
+    constexpr int kSampleCount = 100'000;
+    int miss_count = 0;
+    for (int index = 0; index < kSampleCount; ++index) {
+      const Duration sample = scale_duration(10ms, draw_sample());
+      miss_count += sample > tracker.get_quantile() ? 1 : 0;
+      tracker.add_sample(sample);
+    }
+    const double expected_count = QuantileTracker::kMissRate * kSampleCount;
+    EXPECT_LE(miss_count, expected_count + 3 * std::sqrt(expected_count));
+  }
+}
+
+TEST(DelayEstimatorTest, AddsOnlyTheSchedulingSlackToAPredictableTurnaround) {
+  DelayEstimator estimator(100ms, 1s);
+  estimator.set_schedule(900ms, 90ms, 80ms);
+  fill_window(estimator, 10ms);
+  estimator.add_sample(400ms, {});
+  EXPECT_EQ(estimator.get_delay(), 100ms + kSchedulingSlack);
+  EXPECT_EQ(estimator.get_hold_time(/*is_scheduled=*/false), 170ms);
+}
+
+TEST(DelayEstimatorTest, ShortensTheDelayToTheCoverageOnlyIfThatUsuallySuffices) {
+  DelayEstimator estimator(100ms, 1s);
+  for (Duration round_trip = 10ms; round_trip < 42ms; round_trip += 1ms) {
+    estimator.add_sample(round_trip, {});
+  }
+  const Duration delay = estimator.choose_delay(100ms, 800ms);
+  EXPECT_GT(delay, 150ms);
+  EXPECT_EQ(estimator.choose_delay(100ms, 140ms), 140ms);
+  EXPECT_EQ(estimator.choose_delay(100ms, 120ms), delay);
+}
+
+TEST(DelayEstimatorTest, LeavesOnePeriodOfCoverage) {
+  DelayEstimator estimator(100ms, 800ms);
+  fill_window(estimator, 300ms);
+  EXPECT_EQ(estimator.choose_delay(300ms, 800ms), 600ms + kSchedulingSlack);
+  EXPECT_EQ(estimator.choose_delay(600ms, 800ms), 700ms);
 }
 
 TEST(DelayEstimatorTest, IgnoresRepliesThatWaitedThroughAPause) {
   DelayEstimator estimator(100ms, 500ms);
-  estimator.add_round_trip(10ms);
-  estimator.add_round_trip(10ms);
-  for (int count = 0; count < 3; ++count) {
-    estimator.add_round_trip(3s);
-    estimator.add_turnaround(3s);
-  }
-  EXPECT_EQ(estimator.get_round_trip(), 10ms);
-  EXPECT_EQ(estimator.get_delay(), 100ms);
+  fill_window(estimator, 60ms);
+  fill_window(estimator, 3s);
+  EXPECT_EQ(estimator.get_round_trip(), 60ms);
+  EXPECT_EQ(estimator.get_delay(), 60ms + kSchedulingSlack);
 }
 
 TEST(DelayEstimatorTest, OneFastReplyEndsTheEffectOfASlowLinkOnFallback) {
   DelayEstimator estimator(100ms, 1s);
-  for (const Duration round_trip : {800ms, 800ms, 800ms, 10ms}) {
-    estimator.add_round_trip(round_trip);
-    estimator.add_turnaround(round_trip + 5ms);
-  }
-  EXPECT_EQ(estimator.choose_delay(0ms, 100ms), 150ms);
-  EXPECT_EQ(estimator.choose_round_trip(150ms), 10ms);
-  EXPECT_EQ(estimator.get_overdue_timeout(), 150ms);
+  fill_window(estimator, 800ms);
+  estimator.add_sample(10ms, {});
+  const Duration delay = estimator.choose_delay(30ms, 0ms);
+  EXPECT_LE(delay, 70ms);
+  EXPECT_LE(estimator.choose_round_trip(30ms, delay), delay - 30ms);
+  EXPECT_LE(estimator.choose_overdue_timeout(30ms, delay), delay);
 }
 
-TEST(DelayEstimatorTest, ReportsALongRoundTripToANewOwner) {
-  DelayEstimator estimator(100ms, 500ms);
-  for (const Duration round_trip : {210ms, 205ms, 210ms}) {
-    estimator.add_round_trip(round_trip);
-    estimator.handle_missed_deadline(250ms);
-  }
+TEST(DelayEstimatorTest, KeepsTheRoundTripAndForgetsTheOverrunsAtAnOwnerChange) {
+  DelayEstimator estimator(100ms, 800ms);
+  fill_window(estimator, 310ms, 200ms);
+  EXPECT_EQ(estimator.get_delay(), 510ms + kSchedulingSlack);
   estimator.handle_owner_change();
-  EXPECT_EQ(estimator.choose_round_trip(250ms), 205ms);
+  EXPECT_EQ(estimator.choose_delay(20ms, 0ms), 330ms + kSchedulingSlack);
+  EXPECT_EQ(estimator.choose_round_trip(20ms, 340ms), 310ms);
 }
 
-TEST(DelayEstimatorTest, ForgetsOverloadWithinTenSeconds) {
-  DelayEstimator estimator(100ms, 800ms);
-  for (int count = 0; count < 20; ++count) {
-    estimator.handle_missed_deadline(estimator.get_delay());
+TEST(DelayEstimatorTest, ForgetsAStallAfterOneHorizonAtAnyRate) {
+  for (const Duration period : {50ms, 100ms, 700ms}) {
+    DelayEstimator estimator(100ms, 800ms);
+    estimator.set_schedule(period, 40ms, {});
+    fill_window(estimator, 10ms, 300ms);
+    for (Duration time{}; time <= 800ms; time += period) {
+      EXPECT_GT(estimator.get_delay(), 350ms);
+      estimator.add_sample(10ms, {});
+    }
+    EXPECT_LT(estimator.get_delay(), 80ms);
   }
-  EXPECT_EQ(estimator.get_delay(), 400ms);
-  for (int count = 0; count < 100; ++count) {
-    estimator.add_turnaround(50ms);
-  }
-  EXPECT_LT(estimator.get_delay(), 90ms);
-}
-
-TEST(DelayEstimatorTest, ForgetsAStallAfterSixTimelyChunks) {
-  DelayEstimator estimator(100ms, 800ms);
-  for (int count = 0; count < 8; ++count) {
-    estimator.add_turnaround(350ms);
-    estimator.handle_missed_deadline(estimator.get_delay());
-  }
-  for (int count = 0; count < 6; ++count) {
-    EXPECT_EQ(estimator.get_delay(), 400ms);
-    estimator.add_turnaround(50ms);
-  }
-  EXPECT_LT(estimator.get_delay(), 150ms);
-}
-
-TEST(DelayEstimatorTest, UsesTheLongestDelayInFallbackOnlyAfterTwoRefusals) {
-  DelayEstimator estimator(100ms, 800ms);
-  estimator.handle_missed_deadline(100ms);
-  EXPECT_EQ(estimator.choose_delay(0ms, 100ms), 115ms);
-  estimator.handle_missed_deadline(115ms);
-  EXPECT_EQ(estimator.choose_delay(0ms, 100ms), 400ms);
 }
 
 }  // namespace

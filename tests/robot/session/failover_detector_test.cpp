@@ -6,41 +6,110 @@ namespace fleetbrain {
 namespace {
 
 using Schedule = proto::RequestSchedule;
+using Decision = FailoverDetector::Decision;
+using State = FailoverDetector::State;
 
-TEST(FailoverDetectorTest, ARobotInFallbackOffersItselfAfterTwoRefusals) {
-  for (const bool is_in_fallback : {false, true}) {
-    FailoverDetector detector(100ms, 1s);
-    detector.set_fallback(is_in_fallback);
-    for (const RobotTime now : {RobotTime{1s}, RobotTime{1100ms}}) {
-      EXPECT_FALSE(detector.get_offered_load());
-      detector.handle_reply(/*has_failed=*/true, 0.1F);
-      detector.request_handover(now, Schedule::HANDOVER_NONE);
+class FailoverDetectorTest : public testing::Test {
+ protected:
+  FailoverDetectorTest() {
+    reply.set_can_serve(true);
+    detector.set_timing({.min_round_trip = 5ms, .round_trip = 5ms});
+  }
+
+  std::uint32_t start_next_round() {
+    now = std::max(now, detector.get_next_round_time());
+    return detector.start_round(now);
+  }
+
+  void lose_request(bool is_fragmented) {
+    now += 100ms;
+    detector.handle_overdue_request(now, now - 50ms, is_fragmented);
+    detector.handle_owner_reply(now, detector.start_round(now), reply);
+  }
+
+  int count_rounds_until_failover() {
+    detector.suspect_owner(now);
+    for (int round_count = 1; round_count < 100; ++round_count) {
+      const std::uint32_t round = start_next_round();
+      if (detector.handle_standby_reply(now, round, reply) == Decision::kFailOver) {
+        detector.reset_owner();
+        return round_count;
+      }
     }
-    EXPECT_EQ(detector.get_offered_load().has_value(), is_in_fallback);
+    return 0;
+  }
+
+  FailoverDetector detector;
+  proto::ProbeReply reply;
+  RobotTime now{1s};
+};
+
+TEST_F(FailoverDetectorTest, RefusalsMoveTheRobotOnlyOnCriticalCoverage) {
+  for (const bool is_coverage_critical : {false, true}) {
+    detector.reset_owner();
+    detector.set_timing({.is_coverage_critical = is_coverage_critical});
+    for (int count = 0; count < 3; ++count) {
+      EXPECT_EQ(detector.get_state(), State::kServed);
+      detector.handle_reply(now, /*has_failed=*/true, {});
+    }
+    EXPECT_EQ(detector.get_offered_load().has_value(), is_coverage_critical);
   }
 }
 
-TEST(FailoverDetectorTest, ARejectedOfferIsRepeatedToANewStandbyAtOnce) {
-  FailoverDetector detector(100ms, 500ms);
-  const RobotTime now{1s};
-  detector.handle_reply(/*has_failed=*/false, 3);
-  detector.request_handover(now, Schedule::HANDOVER_IF_CAPACITY);
-  proto::ProbeReply reply;
-  reply.set_can_serve(true);
-  EXPECT_EQ(detector.handle_standby_reply(detector.start_round(now), reply),
-            FailoverDetector::Decision::kStay);
+TEST_F(FailoverDetectorTest, ARejectedOfferIsRepeatedToANewStandbyAtOnce) {
+  Schedule schedule;
+  schedule.set_load(3);
+  schedule.set_handover(Schedule::HANDOVER_IF_CAPACITY);
+  detector.handle_reply(now, /*has_failed=*/false, schedule);
+  EXPECT_EQ(detector.handle_standby_reply(now, detector.start_round(now), reply), Decision::kStay);
   EXPECT_FALSE(detector.get_offered_load());
   detector.reset_standby();
   EXPECT_EQ(detector.get_offered_load(), 3);
   EXPECT_LE(detector.get_next_round_time(), now + 20ms);
 }
 
-TEST(FailoverDetectorTest, RoundIntervalDoesNotGrowWithALongHorizon) {
-  FailoverDetector detector(500ms, 3s);
-  const RobotTime overdue_time{10s};
-  detector.handle_overdue_request(overdue_time, overdue_time - 500ms);
-  detector.start_round(overdue_time);
-  EXPECT_EQ(detector.get_next_round_time(), overdue_time + 40ms);
+TEST_F(FailoverDetectorTest, RoundIntervalDoesNotGrowWithALongHorizon) {
+  detector.set_timing({.coverage_end = now + 3s});
+  detector.suspect_owner(now);
+  detector.start_round(now);
+  EXPECT_LE(detector.get_next_round_time(), now + 40ms);
+}
+
+TEST_F(FailoverDetectorTest, LossyLinkNeedsMoreEvidence) {
+  EXPECT_EQ(count_rounds_until_failover(), 3);
+  for (int index = 0; index < 100; ++index) {
+    if (index % 2 == 0) {
+      lose_request(/*is_fragmented=*/false);
+    }
+    detector.handle_reply(now, /*has_failed=*/false, {});
+  }
+  EXPECT_GE(count_rounds_until_failover(), 8);
+}
+
+TEST_F(FailoverDetectorTest, LostFragmentedRequestsDoNotCountAgainstTheOwner) {
+  for (int index = 0; index < 20; ++index) {
+    lose_request(/*is_fragmented=*/true);
+    EXPECT_EQ(detector.get_state(), State::kServed);
+  }
+}
+
+TEST_F(FailoverDetectorTest, OnlyDelayAboveTheMinimumRoundTripIsCongestion) {
+  detector.set_timing({.min_round_trip = 300ms, .round_trip = 320ms});
+  for (const Duration round_trip : {310ms, 310ms, 500ms}) {
+    detector.suspect_owner(now);
+    const std::uint32_t round = start_next_round();
+    now += round_trip;
+    detector.handle_owner_reply(now, round, reply);
+    EXPECT_EQ(detector.is_link_congested(now), round_trip == 500ms);
+  }
+}
+
+TEST_F(FailoverDetectorTest, ProbesBetweenRequestsIfTheStartDelayIsLong) {
+  detector.set_timing({.start_delay = 650ms});
+  detector.handle_reply(now, /*has_failed=*/false, {});
+  EXPECT_EQ(detector.get_next_round_time(), now + 250ms);
+  start_next_round();
+  EXPECT_EQ(detector.get_state(), State::kSuspected);
 }
 
 }  // namespace

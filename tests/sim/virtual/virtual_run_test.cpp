@@ -59,9 +59,10 @@ TEST(VirtualRunTest, ForgedPacketsLeaveTheHistoryUnchanged) {
   EXPECT_EQ(run_to_success(scenario).history_hash, hash);
 }
 
-// A round trip and a batch together exceed the longest delay, so no chunk can be in time.
+// At wan_delay_ms=180, a round trip and a batch exceed the longest delay, so no chunk can be in
+// time.
 TEST(VirtualRunTest, ADistantPoolRefusesInsteadOfSendingLateChunks) {
-  const Result<Scenario> scenario = parse_scenario(R"(
+  Result<Scenario> scenario = parse_scenario(R"(
 duration_s = 10
 brains = {count = 3, replicas = 3}
 policy = {batch_base_ms = 60, per_robot_ms = 0.5, max_batch = 32}
@@ -70,12 +71,15 @@ wifi = {burst_interval_s = 0}
 tasks = {per_robot_hour = 0}
 sites = [{name = "a", robots = 45, wan_delay_ms = 100}]
 )",
-                                                   "test.toml");
+                                             "test.toml");
   ASSERT_TRUE(scenario) << scenario.error().message;
-  const Result<Report> report = simulate_and_check(*scenario);
-  ASSERT_TRUE(report) << report.error().message;
-  EXPECT_EQ(report->metrics.violation_count, 0);
-  EXPECT_GT(report->metrics.go_local_count, 1000);
+  for (const Duration wan_delay : {100ms, 180ms}) {
+    scenario->sites.front().wan_delay = wan_delay;
+    const Result<Report> report = simulate_and_check(*scenario);
+    ASSERT_TRUE(report) << report.error().message;
+    EXPECT_EQ(report->metrics.violation_count, 0);
+    EXPECT_EQ(report->metrics.go_local_count > 1000, wan_delay == 180ms);
+  }
 }
 
 TEST(VirtualRunTest, ReplayedPacketsCostNoTickAndNoOwnerChange) {
