@@ -6,6 +6,8 @@
 // disk sync (journal/brain_wakeups.md). A robot under cloud control adds both to its timeout.
 namespace fleetbrain {
 
+// The mean interval between the syncs of a robot whose state does not change.
+inline constexpr Duration kSyncInterval = 1s;
 // In the brain, for a sync with is_periodic.
 inline constexpr Duration kMaxSyncForwardingDelay = 125ms;
 // In the site's leader, for the operation of a sync that changes no lease. It waits for the next

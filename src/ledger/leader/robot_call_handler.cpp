@@ -50,6 +50,12 @@ bool is_cloud(const proto::SyncRequest& sync) {
   return sync.control_state() == proto::SyncRequest::CONTROL_STATE_CLOUD;
 }
 
+// A robot that states no activity cannot regain cloud control by becoming active.
+bool can_wake_up(const proto::SyncRequest& sync) {
+  return sync.go_local_reason() == proto::GoLocal::REASON_SHED && !sync.has_current_attempt() &&
+         sync.activity() != proto::ACTIVITY_UNSPECIFIED;
+}
+
 bool has_change(const proto::RobotOperation& operation) {
   return !operation.outcomes().empty() || operation.has_lease_change() ||
          operation.has_started_attempt() || operation.has_release() || operation.claims_task();
@@ -115,7 +121,7 @@ void RobotCallHandler::handle_boot(BrainTime now, const proto::RobotCall& call,
   boot.set_key_generation(call.key_generation());
   *boot.mutable_request() = call.boot_request();
   *boot.mutable_lease_change() = plan_boot_leases(now, context_, robot_id);
-  context_.commands.submit_operation(operation, defer_reply(call, {}, false, std::move(callback)));
+  context_.commands.submit_operation(operation, defer_reply(call, {}, {}, std::move(callback)));
 }
 
 void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
@@ -127,13 +133,14 @@ void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
   plan.set_boot_count(get_sync_boot_count(sync));
   const bool is_current_boot = get_boot_status(call) == SyncReply::BOOT_STATUS_CURRENT;
   plan_outcomes(sync, is_current_boot, plan);
-  bool moves_to_standby = false;
+  Advice advice;
   if (std::uint64_t& sync_id = sessions_[robot_id].sync_id;
       is_current_boot && sync.leader_term() == context_.term && sync.sync_id() > sync_id) {
     sync_id = sync.sync_id();
     monitor_.record_sync(now, robot_id, sync);
-    moves_to_standby = plan_sync_leases(now, context_, call, plan);
+    advice.moves_to_standby = plan_sync_leases(now, context_, call, plan);
     plan_attempt(now, sync, plan);
+    advice.has_waiting_task = can_wake_up(sync) && dispatcher_.plan_wake_up(now, robot_id);
   }
   const bool skips_boot =
       !is_current_boot && context_.commands.get_ledger_version() >= kLedgerVersion2 &&
@@ -141,7 +148,7 @@ void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
                             BootCount{plan.boot_count()}, context_.state.get_generation(),
                             to_unix_milliseconds(context_.host.get_wall_time()));
   if (has_change(plan) || skips_boot) {
-    LedgerCallback reply = defer_reply(call, plan, moves_to_standby, std::move(callback));
+    LedgerCallback reply = defer_reply(call, plan, advice, std::move(callback));
     const BrainTime deadline =
         plan.has_lease_change()
             ? now
@@ -151,9 +158,9 @@ void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
     context_.commands.submit_operation(operation, std::move(reply), deadline);
   } else if (!sync.outcomes().empty() || !is_current_boot) {
     // A deposed leader may not know the attempt or the boot, and these answers are irrevocable.
-    context_.commands.confirm_read(defer_reply(call, plan, moves_to_standby, std::move(callback)));
+    context_.commands.confirm_read(defer_reply(call, plan, advice, std::move(callback)));
   } else {
-    callback(now, make_sync_response(call, moves_to_standby));
+    callback(now, make_sync_response(call, advice));
   }
 }
 
@@ -199,7 +206,7 @@ void RobotCallHandler::plan_attempt(BrainTime now, const proto::SyncRequest& syn
   const bool is_idle = !sync.has_current_attempt() || has_outcome(sync, sync.current_attempt());
   if (report_barrier_.handle_sync(now, robot_id, sync) && is_free && is_idle && is_cloud(sync) &&
       sync.accepts_task()) {
-    dispatcher_.plan_claim(now, operation);
+    dispatcher_.plan_claim(now, compute_link_pressure(sync.link()), operation);
   }
 }
 
@@ -225,10 +232,10 @@ void RobotCallHandler::plan_progress(BrainTime now, const proto::SyncRequest& sy
 }
 
 LedgerCallback RobotCallHandler::defer_reply(const proto::RobotCall& call,
-                                             const proto::RobotOperation& plan,
-                                             bool moves_to_standby, LedgerCallback callback) {
+                                             const proto::RobotOperation& plan, Advice advice,
+                                             LedgerCallback callback) {
   sessions_[RobotId{call.robot_id()}].is_busy = true;
-  return [this, call, moves_to_standby, claims_task = plan.claims_task(),
+  return [this, call, advice, claims_task = plan.claims_task(),
           changes_lease = plan.has_lease_change() || call.has_boot_request(),
           callback = std::move(callback)](BrainTime now, const LedgerResponse& result) {
     const RobotId robot_id{call.robot_id()};
@@ -243,7 +250,7 @@ LedgerCallback RobotCallHandler::defer_reply(const proto::RobotCall& call,
       callback(now, result);
     } else {
       callback(now, call.has_boot_request() ? make_boot_response(call)
-                                            : make_sync_response(call, moves_to_standby));
+                                            : make_sync_response(call, advice));
     }
     resume_session(now, robot_id, result);
   };
@@ -292,7 +299,7 @@ LedgerResponse RobotCallHandler::make_boot_response(const proto::RobotCall& call
 }
 
 LedgerResponse RobotCallHandler::make_sync_response(const proto::RobotCall& call,
-                                                    bool moves_to_standby) const {
+                                                    Advice advice) const {
   const RobotId robot_id{call.robot_id()};
   const proto::SyncRequest& sync = call.sync_request();
   LedgerResponse response;
@@ -308,7 +315,8 @@ LedgerResponse RobotCallHandler::make_sync_response(const proto::RobotCall& call
     return response;
   }
   add_grants(context_, robot_id, sync, reply);
-  reply.set_move_to_standby(moves_to_standby);
+  reply.set_move_to_standby(advice.moves_to_standby);
+  reply.set_has_waiting_task(advice.has_waiting_task);
   const proto::Task* task = context_.state.get_tasks().find_robot_task(robot_id);
   if (task == nullptr || task->boot_count() != get_sync_boot_count(sync)) {
     return response;

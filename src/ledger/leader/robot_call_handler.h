@@ -28,6 +28,11 @@ class RobotCallHandler {
     proto::RobotCall call;
     LedgerCallback callback;
   };
+  // The parts of a SyncReply that are not committed state.
+  struct Advice {
+    bool moves_to_standby = false;
+    bool has_waiting_task = false;
+  };
   struct Session {
     std::uint64_t sync_id = 0;
     // A call awaits its commit. Later calls wait, so that each is planned on committed state.
@@ -46,14 +51,14 @@ class RobotCallHandler {
                      proto::RobotOperation& operation);
   // Blocks the robot's session. The returned callback replies to `call`, and unblocks it.
   LedgerCallback defer_reply(const proto::RobotCall& call, const proto::RobotOperation& plan,
-                             bool moves_to_standby, LedgerCallback callback);
+                             Advice advice, LedgerCallback callback);
   void resume_session(BrainTime now, RobotId robot_id, const proto::LedgerResponse& result);
 
   [[nodiscard]] proto::SyncReply::BootStatus get_boot_status(const proto::RobotCall& call) const;
   [[nodiscard]] proto::LedgerResponse make_boot_response(const proto::RobotCall& call) const;
   // Acknowledges the call's outcomes, so these must have been committed.
   [[nodiscard]] proto::LedgerResponse make_sync_response(const proto::RobotCall& call,
-                                                         bool moves_to_standby) const;
+                                                         Advice advice) const;
 
   LeaderContext& context_;
   AttemptTimers& timers_;

@@ -79,7 +79,7 @@ void SiteLeader::fail_requests(BrainTime now) {
 LedgerResponse SiteLeader::handle_load_report(BrainTime now, const proto::LoadReport& report) {
   LedgerResponse response;
   proto::LoadReportReply& reply = *response.mutable_load_report_reply();
-  reply.set_placed_robot_count(context_.placement.handle_load_report(now, report));
+  reply = context_.placement.handle_load_report(now, report);
   quarantines_.exchange_quarantines(now, report, reply);
   // A deposed leader must not replace the brain's list with an older one.
   reply.set_revocation_version(std::max(

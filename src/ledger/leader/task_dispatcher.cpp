@@ -3,15 +3,14 @@
 #include <algorithm>
 
 #include "ledger/state/retry_policy.h"
+#include "protocol/sync_delays.h"
 
 namespace fleetbrain {
 namespace {
 
-// Three sync periods.
-constexpr Duration kCandidateSyncTimeout = 3s;
+constexpr Duration kCandidateSyncTimeout = 3 * kSyncInterval;
 // A retry does not wait for a robot that has spent longer than this on one attempt.
 constexpr Duration kCandidateBusyTimeout = 60s;
-constexpr Duration kExpiryInterval = 1s;
 // Bounds the work for one sync. Each skipped retry has a better candidate, which will take it.
 constexpr std::size_t kMaxSkippedRetryCount = 64;
 
@@ -38,7 +37,8 @@ void TaskDispatcher::refresh_candidate(BrainTime now, RobotId robot_id) {
   }
 }
 
-void TaskDispatcher::plan_claim(BrainTime now, proto::RobotOperation& operation) {
+void TaskDispatcher::plan_claim(BrainTime now, double link_pressure,
+                                proto::RobotOperation& operation) {
   const RobotId robot_id{operation.robot_id()};
   const proto::RobotRecord& robot = context_.state.get_robots().get_robot(robot_id);
   const bool has_failed = has_failed_last_grasp(robot, operation);
@@ -51,17 +51,48 @@ void TaskDispatcher::plan_claim(BrainTime now, proto::RobotOperation& operation)
   }
   expire_candidates(now);
   release_due_retries(now);
-  const TaskTable& tasks = context_.state.get_tasks();
+  TaskCandidate candidate = describe_candidate(robot_id, operation.excludes_shared_queue());
+  candidate.link_pressure = link_pressure;
+  BrainView* owner = context_.placement.find_owner(now, robot_id);
+  if (owner == nullptr || !leveler_.has_task_capacity(now, *owner, candidate)) {
+    return;
+  }
   if (std::optional<Retry> retry = take_retry(operation, has_failed)) {
     operation.set_retry_task_id(retry->task_id);
     claimed_retries_[robot_id] = std::move(*retry);
-  } else if ((operation.excludes_shared_queue() ||
-              tasks.get_shared_queue_size() <= pending_claim_count_ - claimed_retries_.size()) &&
-             tasks.get_pinned_queue_size(robot_id) == 0) {
+  } else if (!leveler_.select_candidate(now, *owner, candidate)) {
     return;
   }
+  leveler_.record_claim(now, *owner, robot_id);
   operation.set_claims_task(true);
   ++pending_claim_count_;
+}
+
+bool TaskDispatcher::plan_wake_up(BrainTime now, RobotId robot_id) {
+  release_due_retries(now);
+  const bool excludes_shared_queue = is_suspended(context_.state.get_robots().get_robot(robot_id));
+  TaskCandidate candidate = describe_candidate(robot_id, excludes_shared_queue);
+  candidate.has_pinned_task |= has_due_retry(robot_id);
+  candidate.shared_task_count += !excludes_shared_queue && has_due_retry(std::nullopt) ? 1 : 0;
+  BrainView* owner = context_.placement.find_owner(now, robot_id);
+  return owner != nullptr && leveler_.select_shed_candidate(now, *owner, candidate);
+}
+
+TaskCandidate TaskDispatcher::describe_candidate(RobotId robot_id,
+                                                 bool excludes_shared_queue) const {
+  const TaskTable& tasks = context_.state.get_tasks();
+  const std::size_t queued_count = excludes_shared_queue ? 0 : tasks.get_shared_queue_size();
+  const std::size_t claimed_count = pending_claim_count_ - claimed_retries_.size();
+  return {.robot_id = robot_id,
+          .has_pinned_task = tasks.get_pinned_queue_size(robot_id) > 0,
+          .shared_task_count = queued_count - std::min(queued_count, claimed_count)};
+}
+
+bool TaskDispatcher::has_due_retry(std::optional<RobotId> pinned_robot_id) const {
+  const auto queue = due_retries_.find(pinned_robot_id);
+  return queue != due_retries_.end() && std::ranges::any_of(queue->second, [&](const auto& entry) {
+           return context_.state.get_tasks().get_retry_queue().contains(entry.second.sequence);
+         });
 }
 
 void TaskDispatcher::finish_claim(BrainTime now, RobotId robot_id) {
@@ -93,7 +124,7 @@ void TaskDispatcher::expire_candidates(BrainTime now) {
   if (now < next_expiry_time_) {
     return;
   }
-  next_expiry_time_ = now + kExpiryInterval;
+  next_expiry_time_ = now + kSyncInterval;
   for (auto entry = candidates_.begin(); entry != candidates_.end();) {
     const auto [robot_id, candidate] = *entry++;
     if (now - candidate.sync_time >= kCandidateSyncTimeout ||

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "ledger/leader/leader_context.h"
+#include "ledger/placement/task_leveler.h"
 
 namespace fleetbrain {
 
@@ -15,12 +16,14 @@ namespace fleetbrain {
 // take. A new leader starts every backoff again, so one can be late but never early.
 class TaskDispatcher {
  public:
-  explicit TaskDispatcher(const LeaderContext& context) : context_(context) {}
+  explicit TaskDispatcher(LeaderContext& context) : context_(context) {}
 
   // Call it for each sync of a robot that works on an attempt.
   void refresh_candidate(BrainTime now, RobotId robot_id);
   // For a robot that is idle and accepts a task: sets the claim of `operation`.
-  void plan_claim(BrainTime now, proto::RobotOperation& operation);
+  void plan_claim(BrainTime now, double link_pressure, proto::RobotOperation& operation);
+  // For an idle robot that its owner has shed. Returns the value of SyncReply.has_waiting_task.
+  bool plan_wake_up(BrainTime now, RobotId robot_id);
   // Call it once an operation with claims_task has been applied, or has failed.
   void finish_claim(BrainTime now, RobotId robot_id);
 
@@ -46,17 +49,21 @@ class TaskDispatcher {
     BrainTime next_time;
   };
 
+  [[nodiscard]] TaskCandidate describe_candidate(RobotId robot_id,
+                                                 bool excludes_shared_queue) const;
   void add_candidate(BrainTime now, RobotId robot_id, bool has_failed_last_grasp);
   void remove_candidate(RobotId robot_id);
   void expire_candidates(BrainTime now);
   bool is_trial_due(BrainTime now, const proto::RobotOperation& operation);
   void release_due_retries(BrainTime now);
+  [[nodiscard]] bool has_due_retry(std::optional<RobotId> pinned_robot_id) const;
   [[nodiscard]] bool has_better_candidate(const Retry& retry, RobotId robot_id,
                                           bool has_failed_last_grasp) const;
   // Removes and returns the first due retry that the robot may take.
   std::optional<Retry> take_retry(const proto::RobotOperation& claim, bool has_failed_last_grasp);
 
-  const LeaderContext& context_;
+  LeaderContext& context_;
+  TaskLeveler leveler_;
   std::uint64_t next_retry_sequence_ = 0;
   std::multimap<BrainTime, Retry> delayed_retries_;           // By the end of the backoff.
   std::map<std::optional<RobotId>, RetryQueue> due_retries_;  // By pinned_robot_id.

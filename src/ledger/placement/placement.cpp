@@ -4,24 +4,22 @@
 #include <tuple>
 #include <unordered_map>
 
-#include "ledger/placement/pool_view.h"
 #include "ledger/placement/site_subset.h"
 #include "support/common/random.h"
 
 namespace fleetbrain {
 namespace {
 
-// A robot stays on a brain at least this long before it is rebalanced. It covers the time that the
-// other sites' placements take to show in the reports.
+// Exceeds the time until a move shows in the reports of both brains to every site.
 constexpr Duration kMinOwnershipDuration = kLoadReportInterval * 5;
-// The share of a brain's excess robots that leave per sync of all its robots, about once a second.
-// Below 1, so that leaders acting on the same delayed reports do not overshoot together.
+// The fraction of a brain's excess robots that leave per kSyncInterval. It is below 1, so that
+// leaders that act on the same delayed reports do not overshoot together.
 constexpr double kRebalancingGain = 0.7;
-constexpr double kMinRefusedMoveRatio = 1.5;
-constexpr double kMaxReachableOwnerLoad = 0.8;
-// Scales the chance of a rebalancing target that shares a failure domain with the owner, because
-// the target is the standby during the move. Above 0, so that every imbalance can be corrected.
-constexpr double kSharedDomainWeight = 0.02;
+// The hysteresis per unit of distance from the loads at which imbalance lowers a request rate.
+constexpr double kHysteresisSlope = 0.2;
+// Scales the probability of a move's target that is kSuspect or shares a failure domain with the
+// owner: the target is the standby during the move. Above 0, so that every imbalance is corrected.
+constexpr double kRiskyTargetWeight = 0.02;
 
 struct RobotRecord {
   RobotBrains brains;
@@ -29,24 +27,15 @@ struct RobotRecord {
   BrainTime next_move_time;
 };
 
-// The load difference that justifies a handover. Imbalance costs latency only near saturation, and
-// in overload it only shifts the rate reduction between robots.
-double compute_min_gain(const BrainView& source) {
-  const double load = source.get_load();
-  return source.load_per_robot / 2 + std::max(0.25 * (1 - load), 0.15 * (load - 1));
-}
-
 // How likely one failure takes both of a robot's brains; 0 is best. The site's replicas are the
 // worst domain to share: without them, a robot can get no further grant.
 int rank_shared_domains(const BrainView& owner, const BrainView& standby) {
   return (owner.is_replica && standby.is_replica ? 2 : 0) + (owner.rack == standby.rack ? 1 : 0);
 }
 
-// The placed counts lack the robots of a site whose ledger has not recorded their failover yet.
-double get_peak_load(const BrainView& brain, int added_count) {
-  const double reported_count = brain.report ? brain.report->robot_count() : 0;
-  return std::max(brain.get_load(added_count),
-                  (reported_count + added_count) * brain.load_per_robot);
+// The cost that moves minimize. A refused robot needs capacity now, so the current load counts too.
+double compute_move_cost(const BrainView& brain, bool is_urgent) {
+  return std::max(brain.get_mean_load(), is_urgent ? brain.get_current_load() : 0);
 }
 
 // A brain that has never run a batch cannot tell that its policy has hung, and each such brain in a
@@ -68,10 +57,20 @@ class Placement::Implementation {
     expected_robot_count_ = site != nullptr ? static_cast<int>(site->expected_robot_count) : 0;
   }
 
-  std::uint32_t handle_load_report(BrainTime now, const proto::LoadReport& report) {
+  proto::LoadReportReply handle_load_report(BrainTime now, const proto::LoadReport& report) {
     pool_.record_report(now, report);
-    const BrainView& brain = pool_.get_brain(now, BrainId{report.brain_id()});
-    return brain.placed_count;
+    pool_.refresh_loads(now);
+    const int placed_count = pool_.get_brain(now, BrainId{report.brain_id()}).placed_count;
+    proto::LoadReportReply reply;
+    reply.set_placed_robot_count(placed_count);
+    reply.set_placed_demand_hz(static_cast<float>(placed_count * pool_.get_robot_demand_hz()));
+    return reply;
+  }
+
+  BrainView* find_owner(BrainTime now, RobotId robot_id) {
+    pool_.refresh_loads(now);
+    const std::optional<BrainId> owner = robots_[robot_id].brains.owner;
+    return owner ? &pool_.get_brain(now, *owner) : nullptr;
   }
 
   void set_robot_brains(BrainTime now, RobotId robot_id, const RobotBrains& brains) {
@@ -99,12 +98,13 @@ class Placement::Implementation {
     if (!brains.owner || (has_failed_owner && needs_standby)) {
       return replace_owner(now, robot_id, brains, failure_report);
     }
-    if (const std::optional<BrainId> target =
-            failure_report.is_refused ? find_brain_with_capacity(now, brains, needs_standby)
-                                      : std::nullopt) {
-      set_robot_brains(now, robot_id, {brains.owner, target});
-      return {.new_standby = target != brains.standby ? target : std::nullopt,
-              .move_to_standby = true};
+    if (failure_report.is_refused &&
+        compute_move_cost(pool_.get_brain(now, *brains.owner), /*is_urgent=*/true) > 1) {
+      const PlacementDecision decision = plan_move(now, robot_id, /*is_urgent=*/true,
+                                                   needs_standby ? brains.standby : std::nullopt);
+      if (decision.move_to_standby || !needs_standby) {
+        return decision;
+      }
     }
     if (needs_standby ||
         (failure_report.is_empty() && has_better_standby(now, robots_[robot_id]))) {
@@ -115,7 +115,8 @@ class Placement::Implementation {
       }
       return {.new_standby = standby};
     }
-    return has_failed_owner ? PlacementDecision{} : rebalance_robot(now, robot_id);
+    return has_failed_owner ? PlacementDecision{}
+                            : plan_move(now, robot_id, /*is_urgent=*/false, std::nullopt);
   }
 
   [[nodiscard]] std::vector<BrainLoad> get_brain_loads(BrainTime now) const {
@@ -129,7 +130,7 @@ class Placement::Implementation {
   }
 
  private:
-  // Also makes the brain a last resort for other robots if this robot has complained about it.
+  // With `has_failure_report`, the brain also becomes kSuspect for all other robots.
   bool is_unusable(BrainTime now, std::optional<BrainId> brain_id, bool has_failure_report) {
     if (!brain_id) {
       return true;
@@ -182,12 +183,13 @@ class Placement::Implementation {
   std::optional<std::size_t> find_least_loaded_brain(BrainTime now, const RobotBrains& excluded,
                                                      const FailureReport& failure_report) {
     return choose_brain(now, excluded, [&](const BrainView& brain, BrainHealth health) {
-      return std::tuple(health, is_untested(brain, failure_report), brain.get_load(1));
+      return std::tuple(health, is_untested(brain, failure_report),
+                        brain.get_mean_load() + brain.load_per_robot);
     });
   }
 
-  // The last resort of a robot without a usable brain: a brain that is only cut off from the ledger
-  // can still serve. If it is dead, the robot complains again.
+  // Makes a lost brain the standby, for lack of a usable one: it may be partitioned from the ledger
+  // only. If it has failed, the robot reports standby_unusable again.
   PlacementDecision offer_lost_brain(BrainTime now, RobotId robot_id, const RobotBrains& failed) {
     std::vector<BrainId> lost_ids;
     for (const std::size_t index : pool_.get_subset()) {
@@ -204,39 +206,13 @@ class Placement::Implementation {
     return {.new_standby = standby};
   }
 
-  // A robot that an overloaded owner refuses cannot wait for its turn in rebalancing. Returns the
-  // standby if that would take the robot, or else another brain that would.
-  std::optional<BrainId> find_brain_with_capacity(BrainTime now, const RobotBrains& brains,
-                                                  bool needs_standby) {
-    const double owner_load = get_peak_load(pool_.get_brain(now, *brains.owner), 0);
-    if (owner_load <= 1) {
-      return std::nullopt;
-    }
-    const std::optional<std::size_t> index =
-        choose_brain(now, brains, [](const BrainView& brain, BrainHealth health) {
-          return std::tuple(std::max(1.0, get_peak_load(brain, 1)), health);
-        });
-    // A saturated brain must be clearly better, so that overload of the whole pool moves nobody.
-    double max_load = std::max(1.0, owner_load / kMinRefusedMoveRatio);
-    std::optional<BrainId> target;
-    if (const double load =
-            needs_standby ? HUGE_VAL : get_peak_load(pool_.get_brain(now, *brains.standby), 1);
-        load <= max_load) {
-      target = brains.standby;
-      max_load = load <= 1 ? 0 : std::max(1.0, load / kMinRefusedMoveRatio);
-    }
-    return index && get_peak_load(pool_.get_brains()[*index], 1) <= max_load
-               ? std::optional(pool_.get_brains()[*index].id)
-               : target;
-  }
-
   // While a site starts, the reports lack the robots that other sites are placing at the same time,
   // so the subset's weights decide. A brain that has not reported yet keeps its share.
   std::optional<std::size_t> find_starting_brain(BrainTime now, const RobotBrains& excluded) {
     return choose_brain(now, excluded, [&](const BrainView& brain, BrainHealth health) {
       const bool is_doubtful = health != BrainHealth::kHealthy && brain.report;
       const double fraction = (brain.placed_count + 0.5) / std::max(brain.weight, 1e-6);
-      return std::tuple(is_doubtful, fraction * brain.load_per_robot, brain.get_load());
+      return std::tuple(is_doubtful, fraction * brain.load_per_robot, brain.get_mean_load());
     });
   }
 
@@ -258,10 +234,11 @@ class Placement::Implementation {
                                      reachable != failed.standby &&
                                      !is_unusable(now, reachable, false) &&
                                      !is_untested(pool_.get_brain(now, *reachable), failure_report);
-    const BrainId owner = is_reachable_usable && pool_.get_brain(now, *reachable).get_load(1) <=
-                                                     kMaxReachableOwnerLoad
-                              ? *reachable
-                              : pool_.get_brains()[*index].id;
+    const BrainId owner =
+        is_reachable_usable && pool_.get_brain(now, *reachable).get_mean_load() <
+                                   kAmpleCapacityLoad * pool_.get_nominal_rate_load()
+            ? *reachable
+            : pool_.get_brains()[*index].id;
     const bool uses_reachable = is_reachable_usable && reachable != owner;
     const std::optional<BrainId> standby =
         uses_reachable ? reachable : choose_standby(now, owner, failed.owner, failure_report);
@@ -296,9 +273,9 @@ class Placement::Implementation {
       const int rack_failover_count =
           rack_entry != brain.standby_counts_by_rack.end() ? rack_entry->second : 0;
       const double fraction = (rack_failover_count + 0.5) / std::max(brain.weight, 0.25);
-      const bool is_doubtful = health != BrainHealth::kHealthy &&
-                               (brain.report || excluded.has_value() ||
-                                now - brain.report_time > kLoadReportInterval * 3 / 2);
+      const bool is_doubtful =
+          health != BrainHealth::kHealthy &&
+          (brain.report || excluded.has_value() || PoolView::is_report_overdue(now, brain));
       return std::tuple(is_doubtful, is_untested(brain, failure_report),
                         rank_shared_domains(owner, brain),
                         (fraction + 2 * owner_failover_count) * brain.load_per_robot);
@@ -307,16 +284,22 @@ class Placement::Implementation {
     return index ? std::optional(pool_.get_brains()[*index].id) : std::nullopt;
   }
 
-  // Draws a healthy brain in proportion to the number of robots that it lacks to reach the mean.
-  const BrainView* draw_target(BrainTime now, const BrainView& source) {
+  // Draws a brain in proportion to the demand that it lacks to reach `level`.
+  const BrainView* draw_target(BrainTime now, const BrainView& source, double level, bool is_urgent,
+                               std::optional<BrainId> excluded) {
+    const BrainHealth worst_health = is_urgent ? BrainHealth::kSuspect : BrainHealth::kHealthy;
     const BrainView* target = nullptr;
     double total_weight = 0;
     for (const std::size_t index : pool_.get_subset()) {
       const BrainView& brain = pool_.get_brains()[index];
-      const double deficit = (pool_.get_mean_load() - brain.get_load()) / brain.load_per_robot;
-      if (deficit > 0 && PoolView::get_health(now, brain) == BrainHealth::kHealthy) {
+      const double cost = compute_move_cost(brain, is_urgent);
+      const BrainHealth health = PoolView::get_health(now, brain);
+      if (cost < level && health <= worst_health && brain.id != excluded &&
+          exceeds_hysteresis(source, brain, is_urgent)) {
+        const bool is_risky =
+            health != BrainHealth::kHealthy || rank_shared_domains(source, brain) > 0;
         const double weight =
-            deficit * (rank_shared_domains(source, brain) > 0 ? kSharedDomainWeight : 1);
+            (level - cost) * brain.capacity_hz * (is_risky ? kRiskyTargetWeight : 1);
         total_weight += weight;
         target = random_.draw_bernoulli(weight / total_weight) ? &brain : target;
       }
@@ -324,17 +307,31 @@ class Placement::Implementation {
     return target;
   }
 
-  // Each robot decides independently, so the flows out of a brain and into a brain are proportional
-  // to their distances from the mean, however many sites share them.
-  PlacementDecision rebalance_robot(BrainTime now, RobotId robot_id) {
+  // Imbalance lowers no rate below get_nominal_rate_load(), and above a load of 1 it only shifts
+  // the reduction between robots, so the hysteresis grows with the distance from that interval.
+  [[nodiscard]] bool exceeds_hysteresis(const BrainView& source, const BrainView& target,
+                                        bool is_urgent) const {
+    const double source_cost = compute_move_cost(source, is_urgent);
+    const double target_cost = compute_move_cost(target, is_urgent) + target.load_per_robot;
+    const double distance =
+        std::max({pool_.get_nominal_rate_load() - source_cost, source_cost - 1, source_cost / 10});
+    return source_cost - target_cost > source.load_per_robot / 2 + kHysteresisSlope * distance;
+  }
+
+  // The only rule that moves a robot for load. Each robot draws independently, so the flows out of
+  // and into a brain are proportional to its distance from the subset's load, however many sites
+  // share it. An urgent move skips that draw and kMinOwnershipDuration.
+  PlacementDecision plan_move(BrainTime now, RobotId robot_id, bool is_urgent,
+                              std::optional<BrainId> excluded) {
     RobotRecord& robot = robots_[robot_id];
     const BrainView& source = pool_.get_brain(now, *robot.brains.owner);
-    const double excess_fraction = 1 - pool_.get_mean_load() / source.get_load();
-    if (now < robot.next_move_time || !random_.draw_bernoulli(kRebalancingGain * excess_fraction)) {
-      return {};
-    }
-    const BrainView* target = draw_target(now, source);
-    if (target == nullptr || source.get_load() - target->get_load(1) <= compute_min_gain(source)) {
+    const double level = std::max(pool_.get_subset_load(), is_urgent ? 1.0 : 0.0);
+    const double excess_fraction = 1 - level / compute_move_cost(source, is_urgent);
+    const bool is_due = is_urgent || (now >= robot.next_move_time &&
+                                      random_.draw_bernoulli(kRebalancingGain * excess_fraction));
+    const BrainView* target =
+        is_due ? draw_target(now, source, level, is_urgent, excluded) : nullptr;
+    if (target == nullptr) {
       return {};
     }
     robot.next_move_time = now + kMinOwnershipDuration;
@@ -365,7 +362,8 @@ void Placement::update_config(BrainTime now, const std::shared_ptr<const Cluster
   implementation_->update_config(now, *config);
 }
 
-std::uint32_t Placement::handle_load_report(BrainTime now, const proto::LoadReport& report) {
+proto::LoadReportReply Placement::handle_load_report(BrainTime now,
+                                                     const proto::LoadReport& report) {
   return implementation_->handle_load_report(now, report);
 }
 
@@ -376,6 +374,10 @@ void Placement::set_robot_brains(BrainTime now, RobotId robot_id, const RobotBra
 PlacementDecision Placement::decide_placement(BrainTime now, RobotId robot_id,
                                               const FailureReport& failure_report) {
   return implementation_->decide_placement(now, robot_id, failure_report);
+}
+
+BrainView* Placement::find_owner(BrainTime now, RobotId robot_id) {
+  return implementation_->find_owner(now, robot_id);
 }
 
 std::vector<BrainLoad> Placement::get_brain_loads(BrainTime now) const {

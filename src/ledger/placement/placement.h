@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "config/cluster_config.h"
+#include "ledger/placement/pool_view.h"
 #include "proto/load.pb.h"
 
 namespace fleetbrain {
@@ -51,14 +52,16 @@ class Placement {
   ~Placement();
 
   void update_config(BrainTime now, const std::shared_ptr<const ClusterConfig>& config);
-  // Returns the value of LoadReportReply.placed_robot_count.
-  std::uint32_t handle_load_report(BrainTime now, const proto::LoadReport& report);
+  // Returns a reply with placed_robot_count and placed_demand_hz.
+  proto::LoadReportReply handle_load_report(BrainTime now, const proto::LoadReport& report);
   // Mirrors the lease table. Call it for every robot at the start of a term, and after each change.
   void set_robot_brains(BrainTime now, RobotId robot_id, const RobotBrains& brains);
   // Call it on each boot, after clearing the robot's brains, and on each sync with no lease change
   // in progress. The advised brains count as the robot's from this call on.
   PlacementDecision decide_placement(BrainTime now, RobotId robot_id,
                                      const FailureReport& failure_report);
+  // nullptr if the robot has no owner. Valid until the next call of another method.
+  BrainView* find_owner(BrainTime now, RobotId robot_id);
   // The newest report of each brain that has sent one.
   [[nodiscard]] std::vector<BrainLoad> get_brain_loads(BrainTime now) const;
 

@@ -3,20 +3,31 @@
 #include <cmath>
 
 #include "ledger/placement/site_subset.h"
+#include "protocol/sync_delays.h"
 
 namespace fleetbrain {
 namespace {
 
-constexpr Duration kSuspectTimeout = kLoadReportInterval * 3 / 2;
+constexpr Duration kOverdueTimeout = kLoadReportInterval * 3 / 2;
 constexpr Duration kLostTimeout = kLoadReportInterval * 4;
 constexpr Duration kRefreshInterval = kLoadReportInterval / 5;
-// A capacity this close to the median, plus some standard errors, counts as the median. Otherwise
-// the measurement noise of equal machines would move robots back and forth.
+// From a claim until the robot's owner has its first active request.
+constexpr Duration kActivationDelay = 2 * kMaxSyncProposalDelay;
+// Of the moving average of the robots' demand. A shorter wave of tasks moves few robots.
+constexpr Duration kDemandTimeConstant = 5s;
+// A capacity within this fraction plus three standard errors of the median counts as the median, so
+// that the measurement noise of equal machines moves no robot.
 constexpr double kCapacityTolerance = 0.04;
-constexpr double kStandardErrorCount = 3;
-constexpr double kMaxCapacityTolerance = 0.5;
-// Used until any brain has measured its capacity; only ratios matter then.
-constexpr double kAssumedWorkerCapacityHz = 1000;
+
+double filter_capacity(const BrainView& brain, double median_worker_capacity_hz) {
+  const double typical_hz = median_worker_capacity_hz * brain.worker_count;
+  if (!brain.report || brain.report->capacity_hz() <= 0) {
+    return typical_hz;
+  }
+  const double measured_hz = brain.report->capacity_hz();
+  const double tolerance = std::min(kCapacityTolerance + 3.0 * brain.report->capacity_error(), 0.5);
+  return std::abs(std::log(measured_hz / typical_hz)) < tolerance ? typical_hz : measured_hz;
+}
 
 }  // namespace
 
@@ -68,17 +79,31 @@ void PoolView::record_report(BrainTime now, const proto::LoadReport& report) {
   }
   brain.report = report;
   brain.report_time = now;
+  // During an upgrade, a brain of release 0.1.0 serves every robot at rate_hz_.
+  if (report.min_rate_hz() <= 0) {
+    brain.report->set_active_robot_count(report.robot_count());
+    brain.report->set_idle_rate_hz(report.rate_hz());
+    brain.report->set_demand_hz(static_cast<float>(report.robot_count() * rate_hz_));
+    brain.report->set_site_demand_hz(static_cast<float>(report.site_robot_count() * rate_hz_));
+    brain.report->set_other_site_demand_hz(
+        static_cast<float>(report.other_site_robot_count() * robot_demand_hz_));
+  }
+  refresh_brain(now, brain);
 }
 
 bool PoolView::is_lost(BrainTime now, const BrainView& brain) {
   return now - brain.report_time > kLostTimeout;
 }
 
+bool PoolView::is_report_overdue(BrainTime now, const BrainView& brain) {
+  return now - brain.report_time > kOverdueTimeout;
+}
+
 BrainHealth PoolView::get_health(BrainTime now, const BrainView& brain) {
   if (!brain.is_configured || is_lost(now, brain) || (brain.report && !brain.report->can_serve())) {
     return BrainHealth::kUnusable;
   }
-  return !brain.report || now - brain.report_time > kSuspectTimeout || now < brain.suspect_until
+  return !brain.report || is_report_overdue(now, brain) || now < brain.suspect_until
              ? BrainHealth::kSuspect
              : BrainHealth::kHealthy;
 }
@@ -91,11 +116,33 @@ double PoolView::compute_median_worker_capacity(BrainTime now) const {
     }
   }
   if (capacities.empty()) {
-    return kAssumedWorkerCapacityHz;
+    return 100 * rate_hz_;  // Until a brain has measured its capacity, only ratios matter.
   }
   const auto median = capacities.begin() + std::ssize(capacities) / 2;
   std::ranges::nth_element(capacities, median);
   return *median;
+}
+
+void PoolView::update_robot_demand(BrainTime now) {
+  demand_sample_weight_ *= 1 - to_seconds(kRefreshInterval) / to_seconds(kDemandTimeConstant);
+  double demand_sum_hz = robot_demand_hz_ * demand_sample_weight_;
+  for (const BrainView& brain : brains_) {
+    if (brain.report && !is_report_overdue(now, brain)) {
+      demand_sum_hz += brain.report->site_demand_hz();
+      demand_sample_weight_ += brain.report->site_robot_count();
+    }
+  }
+  robot_demand_hz_ = demand_sum_hz > 0 ? demand_sum_hz / demand_sample_weight_ : rate_hz_;
+}
+
+void PoolView::refresh_brain(BrainTime now, BrainView& brain) const {
+  brain.capacity_hz = filter_capacity(brain, median_worker_capacity_hz_);
+  brain.load_per_robot = robot_demand_hz_ / brain.capacity_hz;
+  brain.load_per_activation =
+      (rate_hz_ - (brain.report ? brain.report->min_idle_rate_hz() : 0)) / brain.capacity_hz;
+  const BrainTime reported_until =
+      std::max(brain.report_time - kActivationDelay, now - kLostTimeout);
+  std::erase_if(brain.activation_times, [&](BrainTime time) { return time < reported_until; });
 }
 
 void PoolView::refresh_loads(BrainTime now) {
@@ -103,25 +150,20 @@ void PoolView::refresh_loads(BrainTime now) {
     return;
   }
   next_refresh_time_ = now + kRefreshInterval;
-  const double median_capacity = compute_median_worker_capacity(now);
+  update_robot_demand(now);
+  median_worker_capacity_hz_ = compute_median_worker_capacity(now);
   for (BrainView& brain : brains_) {
-    const double typical = median_capacity * brain.worker_count;
-    const double measured = brain.report ? brain.report->capacity_hz() : 0;
-    const double error = brain.report ? brain.report->capacity_error() : 0;
-    const double tolerance =
-        std::min(kMaxCapacityTolerance, kCapacityTolerance + kStandardErrorCount * error);
-    const bool is_typical = measured <= 0 || std::abs(std::log(measured / typical)) < tolerance;
-    brain.load_per_robot = rate_hz_ / (is_typical ? typical : measured);
+    refresh_brain(now, brain);
   }
-  double robot_count = 0;
-  double slot_count = 0;
+  double demand_hz = 0;
+  double capacity_hz = 0;
   for (const std::size_t index : subset_) {
     if (const BrainView& brain = brains_[index]; get_health(now, brain) == BrainHealth::kHealthy) {
-      robot_count += brain.get_load() / brain.load_per_robot;
-      slot_count += 1 / brain.load_per_robot;
+      demand_hz += brain.get_mean_load() * brain.capacity_hz;
+      capacity_hz += brain.capacity_hz;
     }
   }
-  mean_load_ = slot_count > 0 ? robot_count / slot_count : 0;
+  subset_load_ = capacity_hz > 0 ? demand_hz / capacity_hz : 0;
 }
 
 }  // namespace fleetbrain

@@ -17,10 +17,12 @@ enum class BrainHealth : std::uint8_t {
   kUnusable  // Lost, draining, unable to compute, or no longer configured.
 };
 
-// What a site's leader knows about one brain.
-// How long a brain is a last resort after a robot or the brain itself has reported it unusable.
+// How long a brain is kSuspect after a robot or the brain itself has reported it unusable.
 inline constexpr Duration kSuspicionDuration = 3s;
+// Up to this load, a brain takes one more robot or task as well as any other brain would.
+inline constexpr double kAmpleCapacityLoad = 0.8;
 
+// What a site's leader knows about one brain. A load is a demand in Hz divided by capacity_hz.
 struct BrainView {
   BrainId id;
   std::size_t index = 0;  // In PoolView::get_brains().
@@ -33,17 +35,27 @@ struct BrainView {
   std::optional<proto::LoadReport> report;
   BrainTime report_time;  // Until the first report, the time at which the brain became known.
   BrainTime suspect_until;
-  double load_per_robot = 0;
+  double capacity_hz = 1;
+  double load_per_robot = 0;       // At the mean demand of this site's robots.
+  double load_per_activation = 0;  // What an idle robot adds when it becomes active.
 
   int placed_count = 0;  // This site's robots that the brain owns.
   // This site's standby grants on the brain, by the owner's rack.
   std::map<std::uint32_t, int> standby_counts_by_rack;
   // Standby grants of the robots that the brain owns, by the standby's index.
   std::vector<int> standby_counts_by_brain;
+  // Of this site's task assignments that `report` does not include yet.
+  std::vector<BrainTime> activation_times;
 
-  [[nodiscard]] double get_load(int extra_robot_count = 0) const {
-    const int other_count = report ? static_cast<int>(report->other_site_robot_count()) : 0;
-    return (placed_count + other_count + extra_robot_count) * load_per_robot;
+  // The robots of all sites at their sites' mean demands. Single tasks do not change it.
+  [[nodiscard]] double get_mean_load() const {
+    return placed_count * load_per_robot +
+           (report ? report->other_site_demand_hz() / capacity_hz : 0);
+  }
+  // The robots that send requests to the brain, at their present activity.
+  [[nodiscard]] double get_current_load() const {
+    return static_cast<double>(activation_times.size()) * load_per_activation +
+           (report ? report->demand_hz() / capacity_hz : 0);
   }
 };
 
@@ -52,28 +64,37 @@ class PoolView {
  public:
   void update_config(BrainTime now, const ClusterConfig& config, SiteId site_id);
   void record_report(BrainTime now, const proto::LoadReport& report);
-  // Recomputes capacities and the mean load, at a bounded rate.
+  // Recomputes capacities, the robots' mean demand and the subset's load, at a bounded rate.
   void refresh_loads(BrainTime now);
 
   // Adds the brain if it is unknown, which invalidates references to other brains.
   BrainView& get_brain(BrainTime now, BrainId brain_id);
-  [[nodiscard]] std::vector<BrainView>& get_brains() { return brains_; }
   [[nodiscard]] const std::vector<BrainView>& get_brains() const { return brains_; }
   // Indices of the site's subset.
   [[nodiscard]] const std::vector<std::size_t>& get_subset() const { return subset_; }
-  // Over the healthy brains of the subset.
-  [[nodiscard]] double get_mean_load() const { return mean_load_; }
+  // BrainView::get_mean_load() of the subset's healthy brains together.
+  [[nodiscard]] double get_subset_load() const { return subset_load_; }
+  // The mean demand of this site's robots.
+  [[nodiscard]] double get_robot_demand_hz() const { return robot_demand_hz_; }
+  // The load above which a brain with this site's robots lowers the idle rate.
+  [[nodiscard]] double get_nominal_rate_load() const { return robot_demand_hz_ / rate_hz_; }
   [[nodiscard]] static BrainHealth get_health(BrainTime now, const BrainView& brain);
   [[nodiscard]] static bool is_lost(BrainTime now, const BrainView& brain);
+  [[nodiscard]] static bool is_report_overdue(BrainTime now, const BrainView& brain);
 
  private:
   [[nodiscard]] double compute_median_worker_capacity(BrainTime now) const;
+  void refresh_brain(BrainTime now, BrainView& brain) const;
+  void update_robot_demand(BrainTime now);
 
   std::vector<BrainView> brains_;  // Append-only, so that indices stay valid.
   std::map<BrainId, std::size_t> indices_;
   std::vector<std::size_t> subset_;
   double rate_hz_ = 0;
-  double mean_load_ = 0;
+  double median_worker_capacity_hz_ = 0;
+  double robot_demand_hz_ = 0;
+  double demand_sample_weight_ = 0;  // The decayed number of robots in robot_demand_hz_.
+  double subset_load_ = 0;
   BrainTime next_refresh_time_ = BrainTime::min();
 };
 

@@ -59,6 +59,7 @@ bool AttemptTracker::is_open_attempt(const proto::AttemptKey& key) const {
 }
 
 void AttemptTracker::handle_sync_reply(const proto::SyncReply& reply, bool may_accept_assignment) {
+  has_waiting_task_ = reply.has_waiting_task();
   if (reply.has_assignment() && is_open_attempt(reply.assignment().key())) {
     if (reply.permit_duration_ns() > 0 && permit_request_time_ && !offer_.permit_expiry) {
       offer_.permit_expiry = *permit_request_time_ +

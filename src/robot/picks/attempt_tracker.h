@@ -30,6 +30,8 @@ class AttemptTracker {
   void fill_chunk_request(proto::ChunkRequest& request) const;
 
   [[nodiscard]] bool has_attempt() const { return offer_.number != AttemptNumber{}; }
+  // The newest SyncReply.has_waiting_task.
+  [[nodiscard]] bool has_waiting_task() const { return has_waiting_task_; }
   [[nodiscard]] bool is_waiting_for_permit() const {
     return is_permit_requested_ && !offer_.permit_expiry;
   }
@@ -54,6 +56,7 @@ class AttemptTracker {
   OutcomeJournal& journal_;
   AttemptOffer offer_;
   AttemptNumber newest_number_;
+  bool has_waiting_task_ = false;
   bool is_permit_requested_ = false;
   bool is_restored_ =
       false;  // The ledger holds the attempt as in_doubt, and needs only its outcome.

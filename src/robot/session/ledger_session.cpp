@@ -10,7 +10,6 @@
 namespace fleetbrain {
 namespace {
 
-constexpr Duration kSyncInterval = 1s;
 // The first syncs after a refusal. Lasting overload adds no load to the ledger.
 constexpr Duration kRefusedSyncInterval = 200ms;
 constexpr int kMaxRefusedSyncCount = 8;

@@ -61,6 +61,12 @@ class PlacementTest : public testing::Test {
       report.set_brain_id(brain_id.value);
       report.set_capacity_hz(capacity_hz);
       report.set_can_serve(true);
+      report.set_min_rate_hz(5);
+      report.set_site_robot_count(count_robots(brain_id));
+      report.set_site_demand_hz(robot_demand_hz * static_cast<float>(count_robots(brain_id)) +
+                                extra_demands_hz[brain_id]);
+      report.set_other_site_demand_hz(other_site_demands_hz[brain_id]);
+      report.set_demand_hz(report.site_demand_hz() + report.other_site_demand_hz());
       placement.handle_load_report(now, report);
     }
   }
@@ -109,6 +115,9 @@ class PlacementTest : public testing::Test {
     }
     return result;
   }();
+  float robot_demand_hz = 10;
+  std::map<BrainId, float> extra_demands_hz;  // Of this site's robots.
+  std::map<BrainId, float> other_site_demands_hz;
   BrainTime now{100s};
   Placement placement{now, std::make_shared<ClusterConfig>(make_config(kBrainCount, 4, {400})),
                       SiteId{0}, 1};
@@ -171,6 +180,21 @@ TEST_F(PlacementTest, MovesRobotsInProportionToMeasuredCapacity) {
   capacities[BrainId{3}] = 220;
   run_for(10s);
   EXPECT_NEAR(count_robots(BrainId{3}), 19, 1);
+}
+
+TEST_F(PlacementTest, BalancesDemandInsteadOfRobotCounts) {
+  robot_demand_hz = 5;
+  run_for(20s);
+  other_site_demands_hz[BrainId{3}] = 60;
+  run_for(10s);
+  EXPECT_NEAR(count_robots(BrainId{3}), 9, 1);
+}
+
+TEST_F(PlacementTest, MovesNoRobotForTheTasksOfOneBrain) {
+  robot_demand_hz = 5;
+  extra_demands_hz[BrainId{3}] = 60;
+  run_for(10s);
+  EXPECT_EQ(move_count, 0);
 }
 
 TEST_F(PlacementTest, ReplacesLostStandbyButNotOwnerThatRobotStillUses) {

@@ -1,0 +1,100 @@
+#include "ledger/placement/task_leveler.h"
+
+#include <cmath>
+
+#include "protocol/sync_delays.h"
+
+namespace fleetbrain {
+namespace {
+
+// The fraction of a brain's capacity that robots with tasks may need at the minimum rate. The rest
+// covers the assignments of other sites that no report shows yet.
+constexpr double kMaxTaskLoad = 0.9;
+// Higher, so that a backlog of shared tasks does not starve pinned ones.
+constexpr double kMaxPinnedTaskLoad = (1 + kMaxTaskLoad) / 2;
+static_assert(kAmpleCapacityLoad < kMaxTaskLoad && kMaxPinnedTaskLoad < 1);
+
+// All candidates with ample capacity have the same cost, so that no task waits for one of them.
+double compute_activation_cost(const BrainView& owner, double link_pressure) {
+  return std::max(owner.get_current_load(), std::lerp(kAmpleCapacityLoad, 1.0, link_pressure));
+}
+
+}  // namespace
+
+double compute_link_pressure(const proto::LinkReport& link) {
+  const double reduction =
+      link.size_reduction_percent() / 200.0 + link.rate_reduction_percent() / 200.0;
+  const double level = static_cast<int>(link.degradation()) + reduction;
+  return std::clamp(level / static_cast<int>(proto::LINK_DEGRADATION_SHEDDING), 0.0, 1.0);
+}
+
+bool TaskLeveler::has_task_capacity(BrainTime now, const BrainView& owner,
+                                    const TaskCandidate& candidate) const {
+  if (!owner.report || PoolView::is_lost(now, owner) || owner.report->capacity_hz() <= 0 ||
+      wake_up_times_.contains(candidate.robot_id)) {
+    return true;
+  }
+  const proto::LoadReport& report = *owner.report;
+  const bool can_serve_all =
+      report.shed_robot_count() == 0 &&
+      report.robot_count() * static_cast<double>(report.min_rate_hz()) <= owner.capacity_hz;
+  const std::size_t task_count = report.task_robot_count() + owner.activation_times.size();
+  const double max_load = candidate.has_pinned_task ? kMaxPinnedTaskLoad : kMaxTaskLoad;
+  return can_serve_all || task_count == 0 ||
+         static_cast<double>(task_count + 1) * report.min_rate_hz() <= max_load * owner.capacity_hz;
+}
+
+// A candidate is selected unless kSelectionWindow has had a cheaper one for every waiting task.
+// The selection rate is then shared_task_count / kSelectionWindow, for a site of any size.
+bool TaskLeveler::select_candidate(BrainTime now, const BrainView& owner,
+                                   const TaskCandidate& candidate) {
+  expire_wake_ups(now);
+  if (candidate.has_pinned_task) {
+    return true;
+  }
+  while (!rejections_.empty() && now - rejections_.front().time >= kSelectionWindow) {
+    rejections_.pop_front();
+  }
+  const double cost = compute_activation_cost(owner, candidate.link_pressure);
+  std::size_t remaining_count = candidate.shared_task_count;
+  for (auto entry = rejections_.begin(); remaining_count > 0 && entry != rejections_.end();
+       ++entry) {
+    remaining_count -= entry->cost < cost ? 1 : 0;
+  }
+  if (remaining_count == 0) {
+    rejections_.push_back({now, cost});
+  }
+  return remaining_count > 0;
+}
+
+// A wake-up sheds another robot, so shared tasks cause one only if no served robot is left idle.
+bool TaskLeveler::select_shed_candidate(BrainTime now, BrainView& owner,
+                                        const TaskCandidate& candidate) {
+  expire_wake_ups(now);
+  if (wake_up_times_.contains(candidate.robot_id)) {
+    return true;
+  }
+  const bool has_served_candidate =
+      !rejections_.empty() && now - rejections_.back().time < kSyncInterval;
+  const bool is_needed =
+      candidate.has_pinned_task ||
+      (!has_served_candidate && candidate.shared_task_count > wake_up_times_.size());
+  if (!is_needed || !has_task_capacity(now, owner, candidate)) {
+    return false;
+  }
+  wake_up_times_.emplace(candidate.robot_id, now);
+  owner.activation_times.push_back(now);
+  return true;
+}
+
+void TaskLeveler::record_claim(BrainTime now, BrainView& owner, RobotId robot_id) {
+  wake_up_times_.erase(robot_id);
+  owner.activation_times.push_back(now);
+}
+
+void TaskLeveler::expire_wake_ups(BrainTime now) {
+  std::erase_if(wake_up_times_,
+                [&](const auto& entry) { return now - entry.second >= kSyncInterval; });
+}
+
+}  // namespace fleetbrain

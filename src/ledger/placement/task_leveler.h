@@ -1,0 +1,50 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "ledger/placement/pool_view.h"
+#include "proto/robot_control.pb.h"
+
+namespace fleetbrain {
+
+// From 0 for a link that carries the robot's nominal demand, to 1 for one below the minimum demand.
+double compute_link_pressure(const proto::LinkReport& link);
+
+// A robot without a task, at one of its syncs.
+struct TaskCandidate {
+  RobotId robot_id;
+  double link_pressure = 0;  // See compute_link_pressure.
+  bool has_pinned_task = false;
+  std::size_t shared_task_count = 0;  // Unclaimed tasks that any robot may take.
+};
+
+// Decides which idle robots become active, so that the demand on brains and access points stays
+// level without a lease change. In each method, `owner` is the candidate's owner.
+class TaskLeveler {
+ public:
+  // The mean time that a shared task waits for a better candidate.
+  static constexpr Duration kSelectionWindow = 50ms;
+
+  // False if one more task could make `owner` shed a robot that holds a task.
+  [[nodiscard]] bool has_task_capacity(BrainTime now, const BrainView& owner,
+                                       const TaskCandidate& candidate) const;
+  // For a candidate under cloud control: true if it should claim a task now.
+  bool select_candidate(BrainTime now, const BrainView& owner, const TaskCandidate& candidate);
+  // For a candidate that `owner` has shed: true if it should regain cloud control for a task.
+  bool select_shed_candidate(BrainTime now, BrainView& owner, const TaskCandidate& candidate);
+  void record_claim(BrainTime now, BrainView& owner, RobotId robot_id);
+
+ private:
+  struct Rejection {
+    BrainTime time;
+    double cost = 0;
+  };
+
+  void expire_wake_ups(BrainTime now);
+
+  std::deque<Rejection> rejections_;            // Candidates that got no task, oldest first.
+  std::map<RobotId, BrainTime> wake_up_times_;  // Of selected shed robots, until their claims.
+};
+
+}  // namespace fleetbrain

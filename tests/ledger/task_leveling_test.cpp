@@ -1,0 +1,104 @@
+#include "ledger/ledger_fixture.h"
+#include "ledger/placement/task_leveler.h"
+#include "protocol/sync_delays.h"
+
+namespace fleetbrain {
+namespace {
+
+// Both robots are idle, and each has its own owner with a capacity of 333 Hz.
+class TaskLevelingTest : public LedgerFixture {
+ protected:
+  void SetUp() override {
+    LedgerFixture::SetUp();
+    robot.state.set_activity(proto::ACTIVITY_IDLE);
+    other_robot.state.set_activity(proto::ACTIVITY_IDLE);
+    ASSERT_NE(get_robot(1).owner().brain_id(), get_robot(2).owner().brain_id());
+  }
+
+  void report_owner_load(std::uint32_t robot_id, double load, std::uint32_t task_robot_count = 0) {
+    proto::LedgerRequest request;
+    proto::LoadReport& report = *request.mutable_load_report();
+    report.set_brain_id(get_robot(robot_id).owner().brain_id());
+    report.set_can_serve(true);
+    report.set_capacity_hz(333);
+    report.set_demand_hz(static_cast<float>(333 * load));
+    report.set_min_rate_hz(5);
+    report.set_min_idle_rate_hz(2);
+    report.set_robot_count(100);
+    report.set_task_robot_count(task_robot_count);
+    site.call_ledger(request);
+  }
+
+  static void set_shed(ScriptedRobot& target, bool is_shed) {
+    target.state.set_control_state(is_shed ? proto::SyncRequest::CONTROL_STATE_REFUSED
+                                           : proto::SyncRequest::CONTROL_STATE_CLOUD);
+    target.state.set_go_local_reason(is_shed ? proto::GoLocal::REASON_SHED
+                                             : proto::GoLocal::REASON_UNSPECIFIED);
+  }
+};
+
+TEST_F(TaskLevelingTest, AssignsToTheFirstRobotWhileCapacityIsAmple) {
+  report_owner_load(1, 0.7);
+  report_owner_load(2, 0.1);
+  other_robot.take_task();
+  submit_task("a");
+  EXPECT_EQ(robot.take_task().task_id(), "a");
+}
+
+TEST_F(TaskLevelingTest, PrefersTheRobotWhoseOwnerHasTheLowerLoad) {
+  report_owner_load(1, 0.95);
+  report_owner_load(2, 0.85);
+  other_robot.take_task();
+  submit_task("a");
+  EXPECT_EQ(robot.take_task().task_id(), "");
+  EXPECT_EQ(other_robot.take_task().task_id(), "a");
+}
+
+TEST_F(TaskLevelingTest, WaitsOneSelectionWindowForARobotWithABetterLink) {
+  robot.state.mutable_link()->set_degradation(proto::LINK_DEGRADATION_ACTIVE_SIZE);
+  other_robot.take_task();
+  submit_task("a");
+  EXPECT_EQ(robot.take_task().task_id(), "");
+  site.advance_time(TaskLeveler::kSelectionWindow);
+  EXPECT_EQ(robot.take_task().task_id(), "a");
+}
+
+TEST_F(TaskLevelingTest, AssignsNoTaskThatTheOwnerCannotServeAtTheMinimumRate) {
+  submit_task("shared");
+  report_owner_load(1, 2, 59);  // 60 robots at 5 Hz exceed 90% of 333 Hz.
+  EXPECT_EQ(robot.take_task().task_id(), "");
+  report_owner_load(1, 2, 58);
+  EXPECT_EQ(robot.take_task().task_id(), "shared");
+
+  submit_task("pinned", {.robot_id = 2});
+  report_owner_load(2, 2, 63);
+  EXPECT_EQ(other_robot.take_task().task_id(), "");
+  report_owner_load(2, 2, 59);
+  EXPECT_EQ(other_robot.take_task().task_id(), "pinned");
+}
+
+TEST_F(TaskLevelingTest, WakesAShedRobotBeforeItGetsItsPinnedTask) {
+  set_shed(robot, true);
+  EXPECT_FALSE(robot.send_sync().has_waiting_task());
+  submit_task("a", {.robot_id = 1});
+  const proto::SyncReply reply = robot.send_sync();
+  EXPECT_TRUE(reply.has_waiting_task());
+  EXPECT_FALSE(reply.has_assignment());
+  set_shed(robot, false);
+  EXPECT_EQ(robot.take_task().task_id(), "a");
+  EXPECT_FALSE(robot.send_sync().has_waiting_task());
+}
+
+TEST_F(TaskLevelingTest, WakesOneShedRobotPerSharedTaskOnceNoServedRobotIsIdle) {
+  set_shed(robot, true);
+  other_robot.take_task();
+  submit_task("a");
+  EXPECT_FALSE(robot.send_sync().has_waiting_task());
+  site.advance_time(kSyncInterval);
+  set_shed(other_robot, true);
+  EXPECT_TRUE(robot.send_sync().has_waiting_task());
+  EXPECT_FALSE(other_robot.send_sync().has_waiting_task());
+}
+
+}  // namespace
+}  // namespace fleetbrain
