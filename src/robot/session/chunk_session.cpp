@@ -156,7 +156,6 @@ PendingRequest ChunkSession::create_request(RobotTime now, const MotionSnapshot&
                      snapshot.motion_lag},
           .hold_time = hold_time,
           .overdue_time = now + delay_estimator_.choose_overdue_timeout(hold_time, delay),
-          .is_scheduled = is_scheduled,
           .activity = activity_};
 }
 
@@ -197,7 +196,7 @@ void ChunkSession::handle_chunk(RobotTime now, const proto::Chunk& message) {
   }
   request->header.lease = {Epoch{message.epoch()}, BrainId{message.brain_id()}};
   const Result<> result = accept_chunk(now, *request, message.trajectory());
-  if (!accept_schedule(now, *request, message.schedule(), /*has_missed_deadline=*/false)) {
+  if (!accept_schedule(now, *request, message.schedule())) {
     return;
   }
   // A brain sends no chunk after its deadline, so a late chunk is the link's fault.
@@ -246,8 +245,7 @@ void ChunkSession::handle_go_local(RobotTime now, const proto::GoLocal& message)
   ++context_.counters.go_local_count;
   const Reason::Reason reason = message.reason();
   const bool has_failed = is_owner_failure(message);
-  if (!accept_schedule(now, *request, message.schedule(),
-                       has_failed && reason == Reason::REASON_DEADLINE)) {
+  if (!accept_schedule(now, *request, message.schedule())) {
     return;
   }
   if (has_failed && !failure_time_) {
@@ -268,8 +266,7 @@ void ChunkSession::handle_go_local(RobotTime now, const proto::GoLocal& message)
 }
 
 bool ChunkSession::accept_schedule(RobotTime now, const PendingRequest& request,
-                                   const proto::RequestSchedule& schedule,
-                                   bool has_missed_deadline) {
+                                   const proto::RequestSchedule& schedule) {
   const ChunkHeader& header = request.header;
   if (header.lease.epoch != context_.leases.get_active_epoch() ||
       header.sequence < newest_replied_sequence_) {
@@ -299,27 +296,25 @@ bool ChunkSession::accept_schedule(RobotTime now, const PendingRequest& request,
     }
   }
 
-  delay_estimator_.set_schedule(pacer_.get_period(),
-                                read_duration(schedule.expected_hold_time_ns()),
-                                read_duration(schedule.unscheduled_wait_ns()));
   const Duration turnaround = now - header.observation_time;
-  const Duration round_trip =
-      turnaround - clamp_nanoseconds(schedule.hold_time_ns(), {}, turnaround);
-  // A missed deadline shows only that the turnaround would have exceeded the delay.
-  const RobotTime finish_time = has_missed_deadline ? std::max(now, header.start_time) : now;
-  const Duration announced_hold_time =
-      std::max(request.hold_time, delay_estimator_.get_hold_time(request.is_scheduled));
-  delay_estimator_.add_sample(
-      round_trip, finish_time - header.observation_time - round_trip - announced_hold_time);
+  delay_estimator_.add_round_trip(turnaround -
+                                  clamp_nanoseconds(schedule.hold_time_ns(), {}, turnaround));
+  // A brain that has measured no batch announces no hold time.
+  const Duration hold_time =
+      read_duration(schedule.expected_hold_time_ns() > 0 ? schedule.expected_hold_time_ns()
+                                                         : schedule.hold_time_ns());
+  delay_estimator_.set_schedule(pacer_.get_period(), hold_time,
+                                read_duration(schedule.unscheduled_wait_ns()));
   return true;
 }
 
 void ChunkSession::handle_probe_reply(RobotTime now, const proto::ProbeReply& message) {
   update_detector();
   const GrantManager::Change change = context_.leases.handle_probe_reply(now, message);
+  // A probe is smaller than a request, so its round trip counts only as the first sample.
   if (const auto round_trip = context_.leases.get_detector().get_probe_round_trip();
       round_trip && delay_estimator_.get_round_trips().is_empty()) {
-    delay_estimator_.add_first_round_trip(*round_trip);
+    delay_estimator_.add_round_trip(*round_trip);
   }
   if (change != GrantManager::Change::kNone) {
     probe_reply_time_ = now;

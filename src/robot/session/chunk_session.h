@@ -58,9 +58,8 @@ class ChunkSession {
   Result<> accept_chunk(RobotTime now, const PendingRequest& request,
                         const proto::Trajectory& trajectory);
   // Returns false for the reply of a previous owner, or one that a newer reply has overtaken.
-  // `has_missed_deadline` means that the owner needed longer than the request's delay allowed.
   bool accept_schedule(RobotTime now, const PendingRequest& request,
-                       const proto::RequestSchedule& schedule, bool has_missed_deadline);
+                       const proto::RequestSchedule& schedule);
   void schedule_retry(RobotTime now);
   // Of a request that is sent at `now`.
   [[nodiscard]] Duration get_hold_time(RobotTime now, bool is_scheduled) const;

@@ -27,34 +27,25 @@ DelayEstimator::DelayEstimator(Duration nominal_period, Duration horizon)
 }
 
 // A miss costs at most one period, so a margin above the recent samples is never longer than that.
-Duration DelayEstimator::estimate_quantile(const QuantileTracker& tracker,
-                                           std::size_t recent_count) const {
-  const Duration recent = tracker.find_newest_maximum(recent_count);
+Duration DelayEstimator::estimate_round_trip(std::size_t recent_count) const {
+  const Duration recent = round_trips_.find_newest_maximum(recent_count);
   const Duration upper_bound = std::min(kMaxQuantileRatio * recent, recent + nominal_period_);
-  if (!tracker.has_tail()) {
+  if (!round_trips_.has_tail()) {
     return upper_bound;
   }
-  const Duration observed = tracker.get_second_largest();
-  return std::min({tracker.get_quantile(), upper_bound,
+  const Duration observed = round_trips_.get_second_largest();
+  return std::min({round_trips_.get_quantile(), upper_bound,
                    observed + scale_duration(horizon_ - observed, kMaxExtrapolationFraction)});
-}
-
-Duration DelayEstimator::get_turnaround() const {
-  return hold_time_ + estimate_quantile(overheads_, recent_count_);
-}
-
-Duration DelayEstimator::get_round_trip() const {
-  return estimate_quantile(round_trips_, recent_count_);
 }
 
 Duration DelayEstimator::choose_delay(Duration hold_time, Duration coverage,
                                       Duration min_hold_time) const {
   // Without coverage, all of the delay is fallback time, so only the newest sample is recent.
-  const Duration overhead = estimate_quantile(overheads_, coverage > 0ns ? recent_count_ : 1);
-  Duration delay = std::max(std::max(hold_time, min_hold_time) + overhead + kSchedulingSlack,
+  const Duration round_trip = estimate_round_trip(coverage > 0ns ? recent_count_ : 1);
+  Duration delay = std::max(std::max(hold_time, min_hold_time) + round_trip + kSchedulingSlack,
                             initial_delay_ / 2);
   // delay > coverage makes fallback certain, so any delay that usually suffices is better.
-  if (coverage >= hold_time + overheads_.get_upper_quartile() + kSchedulingSlack) {
+  if (coverage >= hold_time + round_trips_.get_upper_quartile() + kSchedulingSlack) {
     delay = std::min(delay, coverage);
   }
   // A chunk covers horizon - delay, which must reach the start of the next chunk.
@@ -70,21 +61,19 @@ Duration DelayEstimator::choose_round_trip(Duration hold_time, Duration delay) c
 }
 
 Duration DelayEstimator::choose_overdue_timeout(Duration hold_time, Duration delay) const {
-  return overheads_.has_tail()
-             ? std::min(delay, hold_time + overheads_.get_upper_quartile() + kSchedulingSlack)
+  return round_trips_.has_tail()
+             ? std::min(delay, hold_time + round_trips_.get_upper_quartile() + kSchedulingSlack)
              : delay;
 }
 
-void DelayEstimator::add_sample(Duration round_trip, Duration overrun) {
-  // A longer overhead measures an outage, or a pause of a process.
-  if (const Duration overhead = round_trip + std::max(overrun, 0ns); overhead <= horizon_) {
-    round_trips_.add_sample(round_trip);
-    overheads_.add_sample(overhead);
+void DelayEstimator::add_round_trip(Duration round_trip) {
+  // round_trip > horizon_ measures an outage, or a pause of a process.
+  if (round_trip <= horizon_ || round_trips_.is_empty()) {
+    round_trips_.add_sample(std::min(round_trip, horizon_));
   }
 }
 
 void DelayEstimator::handle_owner_change() {
-  overheads_ = round_trips_;
   hold_time_ = std::max(hold_time_, initial_delay_ - unscheduled_wait_);
 }
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <algorithm>
-
 #include "robot/session/quantile_tracker.h"
 
 namespace fleetbrain {
@@ -10,8 +8,7 @@ namespace fleetbrain {
 inline constexpr Duration kSchedulingSlack = 4ms;
 
 // Chooses the start delay, from an observation to the start of its chunk: the hold time that the
-// owner announces, plus a quantile of the overhead. The overhead is the link's round trip and the
-// time by which the owner exceeds its announcement.
+// owner announces, plus a quantile of the link's round trip, which outlives the owner.
 class DelayEstimator {
  public:
   DelayEstimator(Duration nominal_period, Duration horizon);
@@ -31,29 +28,20 @@ class DelayEstimator {
   // After this long without a reply, the robot starts to probe.
   [[nodiscard]] Duration choose_overdue_timeout(Duration hold_time, Duration delay) const;
   // High quantiles; 0 if unknown.
-  [[nodiscard]] Duration get_turnaround() const;
-  [[nodiscard]] Duration get_round_trip() const;
+  [[nodiscard]] Duration get_turnaround() const { return hold_time_ + get_round_trip(); }
+  [[nodiscard]] Duration get_round_trip() const { return estimate_round_trip(recent_count_); }
   [[nodiscard]] const QuantileTracker& get_round_trips() const { return round_trips_; }
 
-  // `overrun` is the request's hold time less the announced one.
-  void add_sample(Duration round_trip, Duration overrun);
-  // A probe is smaller than a request, so its round trip counts only as the link's first sample.
-  void add_first_round_trip(Duration round_trip) {
-    round_trips_.add_sample(std::min(round_trip, horizon_));
-    overheads_ = round_trips_;
-  }
+  void add_round_trip(Duration round_trip);
   void set_schedule(Duration period, Duration hold_time, Duration unscheduled_wait);
-  // Keeps the link's round trips, and forgets the previous owner's overruns.
   void handle_owner_change();
 
  private:
-  [[nodiscard]] Duration estimate_quantile(const QuantileTracker& tracker,
-                                           std::size_t recent_count) const;
+  [[nodiscard]] Duration estimate_round_trip(std::size_t recent_count) const;
 
   Duration nominal_period_;
   Duration horizon_;
   Duration initial_delay_;
-  QuantileTracker overheads_;
   QuantileTracker round_trips_;
   Duration hold_time_{};
   Duration unscheduled_wait_{};

@@ -12,7 +12,6 @@ struct PendingRequest {
   ChunkHeader header;
   Duration hold_time;  // The announced one, on which header.start_time is based.
   RobotTime overdue_time;
-  bool is_scheduled = false;
   Activity activity = Activity::kIdle;
   // The end of the committed motion, if the chunk of an earlier request could still change it.
   std::vector<float> start_state;

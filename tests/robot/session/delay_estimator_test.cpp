@@ -9,9 +9,9 @@
 namespace fleetbrain {
 namespace {
 
-void fill_window(DelayEstimator& estimator, Duration round_trip, Duration overrun = {}) {
+void fill_window(DelayEstimator& estimator, Duration round_trip) {
   for (std::size_t count = 0; count < QuantileTracker::kWindowSize; ++count) {
-    estimator.add_sample(round_trip, overrun);
+    estimator.add_round_trip(round_trip);
   }
 }
 
@@ -40,7 +40,7 @@ TEST(DelayEstimatorTest, AddsOnlyTheSchedulingSlackToAPredictableTurnaround) {
   DelayEstimator estimator(100ms, 1s);
   estimator.set_schedule(900ms, 90ms, 80ms);
   fill_window(estimator, 10ms);
-  estimator.add_sample(400ms, {});
+  estimator.add_round_trip(400ms);
   EXPECT_EQ(estimator.get_delay(), 100ms + kSchedulingSlack);
   EXPECT_EQ(estimator.get_hold_time(/*is_scheduled=*/false), 170ms);
 }
@@ -48,7 +48,7 @@ TEST(DelayEstimatorTest, AddsOnlyTheSchedulingSlackToAPredictableTurnaround) {
 TEST(DelayEstimatorTest, ShortensTheDelayToTheCoverageOnlyIfThatUsuallySuffices) {
   DelayEstimator estimator(100ms, 1s);
   for (Duration round_trip = 10ms; round_trip < 42ms; round_trip += 1ms) {
-    estimator.add_sample(round_trip, {});
+    estimator.add_round_trip(round_trip);
   }
   const Duration delay = estimator.choose_delay(100ms, 800ms);
   EXPECT_GT(delay, 150ms);
@@ -74,17 +74,16 @@ TEST(DelayEstimatorTest, IgnoresRepliesThatWaitedThroughAPause) {
 TEST(DelayEstimatorTest, OneFastReplyEndsTheEffectOfASlowLinkOnFallback) {
   DelayEstimator estimator(100ms, 1s);
   fill_window(estimator, 800ms);
-  estimator.add_sample(10ms, {});
+  estimator.add_round_trip(10ms);
   const Duration delay = estimator.choose_delay(30ms, 0ms);
   EXPECT_LE(delay, 70ms);
   EXPECT_LE(estimator.choose_round_trip(30ms, delay), delay - 30ms);
   EXPECT_LE(estimator.choose_overdue_timeout(30ms, delay), delay);
 }
 
-TEST(DelayEstimatorTest, KeepsTheRoundTripAndForgetsTheOverrunsAtAnOwnerChange) {
+TEST(DelayEstimatorTest, KeepsTheRoundTripAtAnOwnerChange) {
   DelayEstimator estimator(100ms, 800ms);
-  fill_window(estimator, 310ms, 200ms);
-  EXPECT_EQ(estimator.get_delay(), 510ms + kSchedulingSlack);
+  fill_window(estimator, 310ms);
   estimator.handle_owner_change();
   EXPECT_EQ(estimator.choose_delay(20ms, 0ms), 330ms + kSchedulingSlack);
   EXPECT_EQ(estimator.choose_round_trip(20ms, 340ms), 310ms);
@@ -94,10 +93,10 @@ TEST(DelayEstimatorTest, ForgetsAStallAfterOneHorizonAtAnyRate) {
   for (const Duration period : {50ms, 100ms, 700ms}) {
     DelayEstimator estimator(100ms, 800ms);
     estimator.set_schedule(period, 40ms, {});
-    fill_window(estimator, 10ms, 300ms);
+    fill_window(estimator, 310ms);
     for (Duration time{}; time <= 800ms; time += period) {
       EXPECT_GT(estimator.get_delay(), 350ms);
-      estimator.add_sample(10ms, {});
+      estimator.add_round_trip(10ms);
     }
     EXPECT_LT(estimator.get_delay(), 80ms);
   }
