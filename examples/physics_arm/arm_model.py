@@ -16,7 +16,7 @@ JOINTS = (*(Joint(name, "revolute", -2.9, 2.9, 2.0, 8.0) for name in ARM_JOINT_N
           Joint("gripper", "gripper", 0.0, 0.08, 0.2, 4.0))
 HOME_POSITIONS = np.array([0, 0.5, 0, 1.6, 0, np.pi - 2.1, 0])
 CAMERA_NAMES = ("wrist", "overhead")
-IMAGE_SHAPE = (48, 64, 3)
+IMAGE_SHAPE = (224, 224, 3)
 ITEM_WIDTH = 0.04
 ITEM_HALF_HEIGHT = 0.025
 ITEM_COLORS = {"red": (0.85, 0.1, 0.1, 1), "blue": (0.1, 0.2, 0.85, 1)}

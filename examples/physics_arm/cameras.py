@@ -14,6 +14,7 @@ from arm_model import CAMERA_NAMES, IMAGE_SHAPE, ITEM_COLORS, load_model
 from simulation import Scene
 
 VIDEO_SPEEDUP = 2
+SENSOR_NOISE = 3  # The standard deviation of a pixel's value.
 
 
 @dataclass
@@ -37,13 +38,21 @@ class SceneRenderer:
         return np.asarray(self.renderer.render())
 
 
+def add_sensor_noise(image: NDArray[np.uint8], random: np.random.Generator) -> NDArray[np.uint8]:
+    """Without noise, a rendered image compresses far better than a camera's."""
+    noise = SENSOR_NOISE * random.standard_normal(image.shape, np.float32)
+    return np.array(np.rint(image + noise).clip(0, 255), np.uint8)
+
+
 def serve_cameras(connection: Connection) -> None:
     """Answers each (capture_time_s, scene) with CameraFrames."""
     renderer = SceneRenderer(*IMAGE_SHAPE[:2], has_shadows=False)
+    random = np.random.default_rng(1)
     while True:
         capture_time_s, scene = connection.recv()
-        connection.send(CameraFrames(
-            capture_time_s, {name: renderer.render_image(scene, name) for name in CAMERA_NAMES}))
+        connection.send(CameraFrames(capture_time_s, {
+            name: add_sensor_noise(renderer.render_image(scene, name), random)
+            for name in CAMERA_NAMES}))
 
 
 def write_video(path: Path, scenes: Sequence[tuple[Scene, str]], period_s: float) -> None:

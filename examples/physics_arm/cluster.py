@@ -19,7 +19,7 @@ SITE = "main"
 
 
 class Cluster:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, link_mbit_s: float) -> None:
         self.directory = directory
         self.config_path = directory / "fleetbrain.toml"
         # All of 127.0.0.0/8 is local, so concurrent runs do not compete for ports.
@@ -31,7 +31,7 @@ class Cluster:
             (directory / "secrets/admin.token").read_text().strip(), SITE)
         self.relay = ChildProcess(relay_packets, {
             (self.host, BASE_PORT + 3 * brain_id): (self.host, LISTEN_PORT + brain_id)
-            for brain_id in BRAIN_IDS})
+            for brain_id in BRAIN_IDS}, link_mbit_s)
 
     def write_config(self) -> None:
         self.run_command("init", self.directory, "--base-port", BASE_PORT,

@@ -8,10 +8,12 @@ from pathlib import Path
 
 import numpy as np
 
-from arm_model import ITEM_COLORS, ITEM_WIDTH, JOINTS, Array, load_model
+from arm_model import CAMERA_NAMES, ITEM_COLORS, ITEM_WIDTH, JOINTS, Array, load_model
 from cameras import CameraFrames
 from fleetbrain.robot import (
-    CommandSource, Joint, JointType, PickOutcome, PickState, RobotRuntime, TickOutput, TickTimer)
+    CommandSource, Joint, JointType, JpegOptions, PickOutcome, PickState, RobotRuntime, TickOutput,
+    TickTimer)
+from image_monitor import RequestSample
 from simulation import Measurement
 
 TICK_PERIOD_S = 0.005
@@ -34,6 +36,7 @@ class CommandMessage:
     positions: Array
     is_on_chunk: bool
     owner_id: int
+    request: RequestSample
 
 
 class Controller:
@@ -53,8 +56,11 @@ class Controller:
             self.runtime.set_observation(
                 {**frames.images, "is_holding": np.array([self.is_holding])},
                 capture_times_s=dict.fromkeys(frames.images, frames.capture_time_s))
-        return CommandMessage(output.positions, output.source == CommandSource.CHUNK,
-                              self.runtime.get_status().owner_id)
+        status = self.runtime.get_status()
+        return CommandMessage(
+            output.positions, output.source == CommandSource.CHUNK, status.owner_id,
+            RequestSample(status.counters.request_count, status.observation_bytes,
+                          status.jpeg_quality))
 
     def advance_pick(self, output: TickOutput, measurement: Measurement) -> None:
         state, tool_position = output.pick_state, measurement.tool_position
@@ -82,7 +88,9 @@ def run_controller(drives: Connection, credentials_path: Path, journal_path: Pat
     joints = [Joint(joint.name, getattr(JointType, joint.type.upper()), joint.min_position,
                     joint.max_position, joint.max_velocity, joint.max_acceleration)
               for joint in JOINTS]
-    with RobotRuntime(joints, credentials_path, journal_path) as runtime:
+    with RobotRuntime(joints, credentials_path, journal_path, observation_bytes=24000,
+                      min_observation_bytes=4000,
+                      jpeg=JpegOptions(CAMERA_NAMES, min_quality=30)) as runtime:
         controller = Controller(runtime)
         timer = TickTimer(TICK_PERIOD_S)
         while True:

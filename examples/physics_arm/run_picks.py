@@ -1,6 +1,7 @@
 """Runs one pick for each fault. Fails on a dropped item, excess speed or a wrong pick count."""
 
 import argparse
+import math
 import shutil
 import sys
 import tempfile
@@ -12,6 +13,7 @@ from arm_model import ITEM_COLORS, PLANNED_JOINT_SPEED, PLANNED_TOOL_SPEED
 from cameras import write_video
 from cluster import Cluster
 from faults import FAULTS, GRIPPER_NOISE
+from image_monitor import COLUMN_TITLES, ImageMonitor
 from pick_monitor import LIFTED_HEIGHT, PickMonitor
 from work_cell import TIMEOUT_S, VIDEO_PERIOD_S, WorkCell
 
@@ -59,16 +61,18 @@ def read_picked_ids(cluster: Cluster, expected_count: int) -> list[str]:
 
 def run_picks(cell: WorkCell, cluster: Cluster, fault_names: list[str]) -> list[str]:
     """Returns the violations of the first pick that has any."""
-    print(f"{'fault':14} {'joint rad/s':>11} {'tool m/s':>9} {'weakest grip N':>15}")
+    print(f"{'fault':14} {'joint rad/s':>11} {'tool m/s':>9} {'weakest grip N':>15}", COLUMN_TITLES)
     print(f"{'(plan)':14} {PLANNED_JOINT_SPEED:11.2f} {PLANNED_TOOL_SPEED:9.2f}")
     for index, fault_name in enumerate(fault_names):
+        cell.image_monitor = ImageMonitor()
         try:
             violations = run_pick(cell, cluster, index, fault_name)
         except TimeoutError as error:
             violations = [str(error)]
         monitor = cell.monitor
         print(f"{fault_name:14} {monitor.max_joint_speed:11.2f} {monitor.max_tool_speed:9.2f} "
-              f"{monitor.min_gripping_force:15.1f}", flush=True)
+              f"{monitor.min_gripping_force:15.1f}", cell.image_monitor.format_columns(),
+              flush=True)
         if violations:
             return violations
     return []
@@ -78,12 +82,16 @@ def main() -> None:
     parser = argparse.ArgumentParser(prog="run.sh", description=__doc__)
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS),
                         help="default: all")
+    parser.add_argument("--link-mbit-s", type=float, default=math.inf,
+                        help="the rate of the robot's link; default: no limit")
     parser.add_argument("--output-directory", type=Path, default=Path("out/physics_arm"),
                         help="for the video and the cluster's files; default: %(default)s")
     arguments = parser.parse_args()
+    if not arguments.link_mbit_s > 0:
+        parser.error(f"--link-mbit-s={arguments.link_mbit_s}, expected more than 0")
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     directory = Path(tempfile.mkdtemp(prefix="cluster-", dir=arguments.output_directory.resolve()))
-    with closing(Cluster(directory)) as cluster:
+    with closing(Cluster(directory, arguments.link_mbit_s)) as cluster:
         with closing(WorkCell(cluster.start_site(), directory / "journal")) as cell:
             violations = run_picks(cell, cluster, arguments.faults)
     video_path = arguments.output_directory / "picks.gif"

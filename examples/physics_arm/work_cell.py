@@ -9,6 +9,7 @@ from cameras import CameraFrames, serve_cameras
 from child_process import ChildProcess
 from controller import CommandMessage, SensorMessage, run_controller
 from fleetbrain.robot import RobotRuntime
+from image_monitor import ImageMonitor
 from pick_monitor import PickMonitor
 from simulation import Scene, Simulation
 
@@ -22,6 +23,7 @@ class WorkCell:
     def __init__(self, credentials_path: Path, journal_path: Path) -> None:
         self.simulation = Simulation()
         self.monitor = PickMonitor()
+        self.image_monitor = ImageMonitor()
         self.command: CommandMessage | None = None
         self.caption = ""
         self.video_scenes: list[tuple[Scene, str]] = []
@@ -69,6 +71,7 @@ class WorkCell:
     def serve_controller(self) -> None:
         if command := self.controller.connection.recv():
             self.command = command
+            self.image_monitor.add_tick(command.request, command.is_on_chunk)
             if not self.is_stopped and not self.was_stopped:
                 self.simulation.set_command(command.positions)
             return
@@ -80,6 +83,7 @@ class WorkCell:
     def serve_cameras(self, has_frames: bool) -> None:
         if has_frames:
             self.frames = frames = self.cameras.connection.recv()
+            self.image_monitor.images = list(frames.images.values())
             self.next_capture_time_s = frames.capture_time_s + CAMERA_PERIOD_S
         if (time_s := RobotRuntime.read_clock()) >= self.next_capture_time_s:
             self.cameras.connection.send((time_s, self.simulation.get_scene()))
