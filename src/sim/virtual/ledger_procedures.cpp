@@ -110,11 +110,11 @@ Procedure LedgerProcedures::plan_member_loss(std::size_t lost_count, Duration ou
       [=] {
         return OperatorRequest{"/ledger/declare-lost", {{"members", lost_brains}}};
       },
-      [](const HttpResponse&) { return false; });
+      [](const HttpResponse&) { return true; });
   auto remove_members =
       [declare_lost, removal = Procedure{request_members(survivors), publish_members()}]() mutable {
-        declare_lost();
-        return advance_procedure(removal);
+        const bool has_response = declare_lost();
+        return advance_procedure(removal) && has_response;
       };
   return {context_.wait_for(outage), release_brains(context_, survivors), std::move(remove_members),
           release_brains(context_, lost_brains)};
@@ -163,7 +163,17 @@ Procedure LedgerProcedures::plan_forced_recovery(const BrainList& lost_brains, D
         return OperatorRequest{"/ledger/force-recover",
                                {{"accept_data_loss", true}, {"generation", generation}}};
       },
-      [](const HttpResponse& response) { return response.status == 202; });
+      [this](const HttpResponse& response) {
+        if (response.status != 202) {
+          return false;
+        }
+        // A survivor that has missed a membership change continues with the members that it knows.
+        const std::set<std::uint32_t> known_members = json::parse(response.body).at("members");
+        BrainList possible_voters;
+        std::ranges::set_union(get_members(), known_members, std::back_inserter(possible_voters));
+        context_.ledger.set_members(site_, possible_voters, /*min_voter_count=*/1);
+        return true;
+      });
   auto recover = [=, this, &auditor, retry_time = Duration{}]() mutable {
     constexpr Duration kRecoveryTimeout = 15s;
     if (context_.get_time() >= retry_time && request_recovery()) {
