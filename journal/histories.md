@@ -67,6 +67,12 @@ The second rule does not prove that a log has diverged: a member that was down d
 also copies the state again. It keeps its term and vote, so it does not count as a lost disk. 5,000 seeds
 of the core's simulation pass with it.
 
+Until first contact, the second group could still run tasks. Robots ignored it only if its term was lower,
+which is chance. Each sync now carries the newest pick count that the robot has seen, and a leader with
+fewer picks in that generation refuses it. It refuses that robot alone, or one stolen key could stop a
+site. The count is not in the journal: a robot that moves to a newly created cluster would be refused for
+ever. Clients keep no such state, so the second group still accepts tasks.
+
 ## Delayed messages
 
 The first rule let any message with a leader prove a running quorum. [The fuzzer](operator_fuzzing.md)

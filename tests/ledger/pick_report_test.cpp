@@ -65,6 +65,70 @@ TEST_F(PickReportTest, SilentRobotDelaysOnlyTheFirstAssignment) {
   EXPECT_EQ(site.now - start_time, PickReportBarrier::kSilentRobotTimeout);
 }
 
+TEST_F(PickReportTest, LeaderThatLacksAKnownPickNeitherAssignsNorSaves) {
+  submit_task("new");
+  proto::LedgerPosition& position = *other_robot.state.mutable_known_position();
+  position = other_robot.send_sync().position();
+  position.set_pick_count(position.pick_count() + 1);
+  other_robot.add_outcome(lost_key, Outcome::KIND_PICKED);
+  EXPECT_EQ(other_robot.wait_for_task().task_id(), "");
+  EXPECT_THAT(get_picked_ids(), ElementsAre("saved"));
+  position.set_generation(0);  // A restore is allowed to lack the picks of an earlier generation.
+  EXPECT_EQ(other_robot.wait_for_task().task_id(), "new");
+}
+
+TEST_F(PickReportTest, SilentRobotsReportWithdrawsAnAssignmentWithoutAPermit) {
+  submit_lost_task();
+  ASSERT_EQ(other_robot.wait_for_task().task_id(), "lost");
+  robot.report_outcome(lost_key, Outcome::KIND_PICKED);
+  other_robot.state.set_requests_permit(true);
+  EXPECT_EQ(other_robot.send_sync().permit_duration_ns(), 0);
+  EXPECT_THAT(get_picked_ids(), ElementsAre("saved", "lost"));
+}
+
+TEST_F(PickReportTest, SilentRobotsDoubtWithdrawsAnAssignmentWithoutAPermit) {
+  submit_lost_task();
+  ASSERT_EQ(other_robot.wait_for_task().task_id(), "lost");
+  robot.report_outcome(lost_key, Outcome::KIND_UNKNOWN);
+  other_robot.state.set_requests_permit(true);
+  EXPECT_EQ(other_robot.send_sync().permit_duration_ns(), 0);
+  EXPECT_EQ(get_task("lost").state(), TASK_STATE_IN_DOUBT);
+}
+
+TEST_F(PickReportTest, SilentRobotsReportDuringASecondPickRaisesAnAlarm) {
+  submit_lost_task();
+  const proto::AttemptKey second_key = other_robot.start_task();
+  robot.report_outcome(lost_key, Outcome::KIND_PICKED);
+  EXPECT_EQ(get_task("lost").alarm(), proto::ALARM_PICKED_AFTER_RESTART);
+  other_robot.report_outcome(second_key, Outcome::KIND_PICKED);
+  EXPECT_EQ(get_task("lost").alarm(), proto::ALARM_PICKED_TWICE);
+  EXPECT_THAT(get_picked_ids(), ElementsAre("saved", "lost"));
+}
+
+TEST_F(PickReportTest, SilentRobotsReportAfterASecondPickRaisesAnAlarm) {
+  submit_lost_task();
+  ASSERT_EQ(other_robot.pick_task(), "lost");
+  robot.report_outcome(lost_key, Outcome::KIND_FAILED);
+  EXPECT_EQ(get_task("lost").alarm(), proto::ALARM_NONE);
+  robot.report_outcome(lost_key, Outcome::KIND_PICKED);
+  EXPECT_EQ(get_task("lost").alarm(), proto::ALARM_PICKED_TWICE);
+  EXPECT_THAT(get_picked_ids(), ElementsAre("saved", "lost"));
+}
+
+TEST_F(PickReportTest, OnlyAnErasedAttemptThatMayHaveMovedAnItemCreatesATask) {
+  robot.report_outcome(lost_key, Outcome::KIND_FAILED);
+  robot.report_outcome(lost_key, Outcome::KIND_PERMIT_UNUSED);
+  submit_task("new");
+  proto::AttemptKey current_key = other_robot.start_task();
+  current_key.set_task_id("lost");
+  other_robot.report_outcome(current_key, Outcome::KIND_PICKED);
+  other_robot.report_outcome(current_key, Outcome::KIND_UNKNOWN);
+  EXPECT_EQ(submit_lost_task().state(), TASK_STATE_QUEUED);
+  robot.report_outcome(lost_key, Outcome::KIND_FAILED);
+  other_robot.report_outcome(current_key, Outcome::KIND_PICKED);
+  EXPECT_EQ(get_task("lost").state(), TASK_STATE_QUEUED);
+}
+
 TEST_F(PickReportTest, ErasedDoubtReturnsAndNeedsItsPayloadForARequeue) {
   robot.report_outcome(lost_key, Outcome::KIND_UNKNOWN);
   site.advance_time(kSilenceDuration);

@@ -46,6 +46,12 @@ bool is_well_formed(const proto::RobotCall& call) {
          std::ranges::all_of(sync.outcomes(), has_valid_task_id, &proto::Outcome::key);
 }
 
+// Only a deposed leader, or one that was elected from old disks, can lack a committed pick.
+bool lacks_known_pick(const SiteState& state, const proto::LedgerPosition& known_position) {
+  return known_position.generation() == state.get_generation() &&
+         known_position.pick_count() > state.get_history().get_record().pick_count();
+}
+
 bool is_cloud(const proto::SyncRequest& sync) {
   return sync.control_state() == proto::SyncRequest::CONTROL_STATE_CLOUD;
 }
@@ -83,6 +89,14 @@ void RobotCallHandler::handle_call(BrainTime now, const proto::RobotCall& call,
     return callback(
         now, make_error_response(LedgerResponse::STATUS_INVALID,
                                  fmt::format("malformed call from robot={}", robot_id.value)));
+  }
+  if (const auto& position = call.sync_request().known_position();
+      lacks_known_pick(context_.state, position)) {
+    return callback(
+        now,
+        make_error_response(LedgerResponse::STATUS_CONFLICT,
+                            fmt::format("robot={} has seen pick_count={}, and this leader has less",
+                                        robot_id.value, position.pick_count())));
   }
   Session& session = sessions_[robot_id];
   if (session.is_busy) {

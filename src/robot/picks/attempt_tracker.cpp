@@ -59,6 +59,7 @@ bool AttemptTracker::is_open_attempt(const proto::AttemptKey& key) const {
 }
 
 void AttemptTracker::handle_sync_reply(const proto::SyncReply& reply, bool may_accept_assignment) {
+  ledger_position_ = reply.position();
   has_waiting_task_ = reply.has_waiting_task();
   if (reply.has_assignment() && is_open_attempt(reply.assignment().key())) {
     if (reply.permit_duration_ns() > 0 && permit_request_time_ && !offer_.permit_expiry) {
@@ -127,6 +128,7 @@ void AttemptTracker::publish_offer() {
 }
 
 void AttemptTracker::fill_sync_request(RobotTime now, proto::SyncRequest& request) {
+  *request.mutable_known_position() = ledger_position_;
   if (!has_attempt() || is_restored_) {
     return;
   }

@@ -62,6 +62,7 @@ class AttemptTracker {
       false;  // The ledger holds the attempt as in_doubt, and needs only its outcome.
   std::optional<RobotTime> permit_request_time_;
   std::uint32_t revision_ = 0;
+  proto::LedgerPosition ledger_position_;  // Of the newest reply.
   // Oldest first. A deposed or restored ledger can offer one of these attempts again.
   std::vector<proto::Outcome> recent_outcomes_;
 };

@@ -188,6 +188,16 @@ TEST_F(PickTest, FailedDiskBlocksNewTasksButNotTheReport) {
   EXPECT_TRUE(cluster.run_until(PickState::kAssigned));
 }
 
+TEST_F(PickTest, SyncNamesTheNewestLedgerPosition) {
+  std::uint64_t known_pick_count = 0;
+  cluster.modify_sync_reply = [&](const proto::SyncRequest& request, proto::SyncReply& reply) {
+    known_pick_count = request.known_position().pick_count();
+    reply.mutable_position()->set_pick_count(7);
+  };
+  cluster.run_for(3s);
+  EXPECT_EQ(known_pick_count, 7);
+}
+
 TEST_F(PickTest, SavedPicksAreReportedAgainAfterARestore) {
   for (int index = 0; index < 50; ++index) {
     obtain_permit();
