@@ -5,6 +5,7 @@
 
 #include "brain/transport/bulk_load.h"
 #include "fleetbrain/time.h"
+#include "proto/load.pb.h"
 #include "support/common/endpoint.h"
 
 namespace fleetbrain {
@@ -33,12 +34,20 @@ struct BrainStatus {
   bool can_serve = false;
   bool is_draining = false;
   std::size_t robot_count = 0;
+  std::size_t active_robot_count = 0;  // It includes robots that state no activity.
   std::size_t shed_robot_count = 0;
   std::size_t quarantined_robot_count = 0;  // By this brain. They are not in robot_count.
   double capacity_hz = 0;
   double capacity_error = 0;  // Relative standard error of capacity_hz.
-  double load = 0;            // Demand at the nominal rate over capacity.
-  double rate_hz = 0;         // The announced request rate.
+  // Active robots at the nominal rate and idle ones at min_idle_rate_hz, shed ones included.
+  double demand_hz = 0;
+  double load = 0;  // demand_hz over capacity_hz.
+  proto::Degradation degradation = proto::DEGRADATION_NONE;
+  // The announced request rates of active and of idle robots, and their lower bounds.
+  double rate_hz = 0;
+  double idle_rate_hz = 0;
+  double min_rate_hz = 0;
+  double min_idle_rate_hz = 0;
   Duration hold_time_p99{};
   BrainCounters counters;
   VersionMismatches version_mismatches;

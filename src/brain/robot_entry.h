@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <limits>
 #include <optional>
 
 #include "brain/sent_chunk.h"
@@ -46,16 +47,39 @@ enum class ServiceState : std::uint8_t {
   kShed,
 };
 
-// A robot's share of a brain's capacity, which Admission decides.
+// A lower rank is shed first.
+enum class ShedRank : std::uint8_t { kIdle, kActive, kTask };
+
+// What a robot's newest request asks of the brain.
+struct RobotDemand {
+  bool states_activity = false;  // False for the SDK of release 0.1.0.
+  bool is_active = true;         // Also true if the robot states no activity.
+  ShedRank shed_rank = ShedRank::kIdle;
+  double max_rate_hz = std::numeric_limits<double>::infinity();  // What its link allows.
+  Duration round_trip{};
+};
+
+// When a served robot sends, which RequestPlanner decides.
+struct RobotTiming {
+  std::optional<std::size_t> cycle_index;
+  double phase = 0;                    // Position of the robot's requests in that cycle, in [0, 1).
+  Duration request_gap{};              // The newest next_request_ns.
+  Duration hold_time{};                // The newest expected_hold_time_ns.
+  Duration delay_overhead{};           // What the robot adds to that for its start delay.
+  std::optional<BrainTime> slot_time;  // Of the slot that is reserved for the next request.
+};
+
+// A robot's allocation of a brain's capacity, which Admission decides.
 struct RobotService {
   RobotKey key = 0;
   SiteId site_id;
   ServiceState state = ServiceState::kAbsent;
   BrainTime state_time;
   BrainTime last_request_time;
-  bool has_task = false;
-  double phase = 0;  // Position of the robot's requests in the period, in [0, 1).
-  bool is_asked_to_move = false;
+  RobotDemand demand;
+  RobotTiming timing;
+  // From the observation of its newest chunk to the expiry, which a short trajectory advances.
+  Duration chunk_horizon = Duration::max();
 };
 
 // What a brain keeps about a robot. All of it can be rebuilt from the next request.

@@ -24,6 +24,12 @@ BrainHarness::BrainHarness() : config_(std::make_shared<ClusterConfig>()) {
   core->handle_worker_ready(now, 0);
 }
 
+void BrainHarness::update_config(const ControlConfig& control, std::uint32_t max_batch) {
+  config_->control = control;
+  config_->policy.max_batch = max_batch;
+  core->update_config(now, config_);
+}
+
 BrainHarness::Robot& BrainHarness::add_robot(SiteId site_id) {
   const RobotIdentity identity{site_id, RobotId{static_cast<std::uint32_t>(robots.size())}};
   robots.push_back(
@@ -50,16 +56,16 @@ proto::UplinkMessage BrainHarness::make_request(Robot& robot) {
       make_plan_sequence(kBootCount, static_cast<std::uint32_t>(robot.request_times.size())).value);
   robot.request_times.push_back(now);
   request.set_observation_time_ns(to_nanoseconds(now + kRobotClockOffset));
-  request.set_delay_ns(kDelay.count());
+  request.set_delay_ns(delay.count());
+  request.set_activity(robot.activity);
+  request.set_min_period_ns(robot.min_period.count());
   request.set_horizon_ns(config_->control.horizon.count());
   request.set_round_trip_ns(1);
   request.add_joint_positions(0);
   request.add_joint_velocities(0);
   encode_trajectory(make_trajectory(0), *request.mutable_committed_motion());
   request.set_joint_fingerprint(compute_joint_fingerprint(config_->policy.joints));
-  if (robot.chunk_count > 0) {
-    request.set_coverage_ns(Duration{700ms}.count());
-  }
+  request.set_coverage_ns(std::max(robot.coverage_end - now, 0ns).count());
   if (robot.has_task) {
     request.mutable_task()->set_task_id("task");
   }
@@ -79,12 +85,9 @@ void BrainHarness::send_message(Robot& robot, const proto::UplinkMessage& messag
   deliver_packet(seal_message(robot, message));
 }
 
-proto::ProbeReply BrainHarness::send_probe(Robot& robot, std::optional<float> owner_load) {
+proto::ProbeReply BrainHarness::send_probe(Robot& robot) {
   proto::UplinkMessage message;
   message.mutable_probe()->set_probe_id(1);
-  if (owner_load) {
-    message.mutable_probe()->set_owner_load(*owner_load);
-  }
   send_message(robot, message);
   CHECK(!robot.replies.empty() && robot.replies.back().has_probe_reply());
   return robot.replies.back().probe_reply();
@@ -103,7 +106,7 @@ void BrainHarness::run_for(Duration duration) {
     }
     for (Robot& robot : robots) {
       if (robot.is_running && robot.next_request_time <= now) {
-        robot.next_request_time = now + from_seconds(1 / core->get_status(now).rate_hz);
+        robot.next_request_time = now + robot.period;
         send_message(robot, make_request(robot));
       }
     }
@@ -124,6 +127,7 @@ void BrainHarness::run_for(Duration duration) {
 void BrainHarness::reset_counts() {
   for (Robot& robot : robots) {
     robot.chunk_count = robot.go_local_count = 0;
+    robot.uncovered_time = robot.max_hold_time = {};
     robot.replies.clear();
   }
 }
@@ -136,7 +140,10 @@ void BrainHarness::send_datagram(const Endpoint& /*destination*/, std::string_vi
   if (reply.has_chunk()) {
     const BrainTime request_time = robot.request_times.at(reply.chunk().sequence() & UINT32_MAX);
     ++robot.chunk_count;
-    robot.late_chunk_count += now > request_time + kDelay ? 1 : 0;
+    robot.late_chunk_count += now > request_time + delay ? 1 : 0;
+    robot.uncovered_time += std::max(request_time + delay - robot.coverage_end, 0ns);
+    robot.coverage_end = request_time + config_->control.horizon;
+    robot.max_hold_time = std::max(robot.max_hold_time, now - request_time);
     apply_schedule(robot, reply.chunk().sequence(), reply.chunk().schedule());
   } else if (reply.has_go_local()) {
     ++robot.go_local_count;
@@ -151,7 +158,12 @@ void BrainHarness::apply_schedule(Robot& robot, std::uint64_t sequence,
   if (!schedule.has_phase_ns()) {
     return;
   }
-  const Duration period{schedule.period_ns()};
+  const Duration period = robot.period = Duration{schedule.period_ns()};
+  if (robot.activity != proto::ACTIVITY_UNSPECIFIED &&
+      (sequence & UINT32_MAX) + 1 == robot.request_times.size()) {
+    robot.next_request_time = robot.request_times.back() + Duration{schedule.next_request_ns()};
+    return;
+  }
   BrainTime time = robot.request_times.at(sequence & UINT32_MAX) + Duration{schedule.phase_ns()};
   while (time < std::max(now, robot.request_times.back() + period * 3 / 10)) {
     time += period;
@@ -161,7 +173,9 @@ void BrainHarness::apply_schedule(Robot& robot, std::uint64_t sequence,
 
 void BrainHarness::start_batch(std::size_t /*worker_index*/, std::vector<PolicyInput> inputs) {
   batch_sizes.push_back(inputs.size());
-  batch_end_time_ = now + batch_base + per_robot * std::ssize(inputs);
+  batch_end_time_ =
+      now + batch_base +
+      per_robot * ((std::ssize(inputs) + padding_size - 1) / padding_size * padding_size);
   chunks_ = std::vector(inputs.size(), make_trajectory(kPlannedPosition));
   for (std::size_t index = 0; index < inputs.size() && chunks_; ++index) {
     newest_input = inputs[index];

@@ -21,6 +21,12 @@ class BrainHarness : public BrainEnvironment {
     Channel channel;
     bool is_running = false;
     bool has_task = false;
+    proto::Activity activity = proto::ACTIVITY_UNSPECIFIED;
+    Duration min_period{};
+    Duration period = 100ms;
+    BrainTime coverage_end;
+    Duration uncovered_time{};  // Between the expiry of one chunk and the start of the next.
+    Duration max_hold_time{};
     std::optional<InputEffect> effect;  // Also applies when a calibration replays its input.
     BrainTime next_request_time;
     std::vector<BrainTime> request_times;  // By the sequence's counter.
@@ -34,6 +40,7 @@ class BrainHarness : public BrainEnvironment {
   static constexpr float kPlannedPosition = 0.5F;  // Of every waypoint of every chunk.
 
   BrainHarness();
+  void update_config(const ControlConfig& control, std::uint32_t max_batch);
 
   Robot& add_robot(SiteId site_id = SiteId{0});
   // Adds robots that all send their first request now.
@@ -42,7 +49,7 @@ class BrainHarness : public BrainEnvironment {
   std::string seal_message(Robot& robot, const proto::UplinkMessage& message);
   void deliver_packet(const std::string& packet, Duration age = 0s);
   void send_message(Robot& robot, const proto::UplinkMessage& message);
-  proto::ProbeReply send_probe(Robot& robot, std::optional<float> owner_load = std::nullopt);
+  proto::ProbeReply send_probe(Robot& robot);
   void run_for(Duration duration);
   void reset_counts();
 
@@ -53,6 +60,8 @@ class BrainHarness : public BrainEnvironment {
   BrainTime now{1000s};
   Duration batch_base = 8ms;
   Duration per_robot = 2ms;
+  std::int64_t padding_size = 1;  // A batch costs as much as the next multiple of this size.
+  Duration delay = kDelay;
   Duration slow_input_delay = 800ms;
   std::deque<Robot> robots;
   std::vector<std::size_t> batch_sizes;

@@ -1,167 +1,143 @@
 #include "brain/scheduler/admission.h"
 
 #include <algorithm>
-#include <cmath>
+#include <limits>
 
 #include "brain/scheduler/shedding.h"
 
 namespace fleetbrain {
 namespace {
 
-// The remaining capacity drains the backlog that jitter and stalls leave.
-constexpr double kTargetUtilization = 0.965;
-// Robots are readmitted up to the first utilization and shed above the second, so that noise in the
-// measured capacity does not change the shed subset.
-constexpr double kAdmitUtilization = 0.945;
-constexpr double kShedUtilization = 0.99;
-// For one horizon, the running chunks cover the refusals that this much overload causes. By then
-// moves, or a corrected capacity, have often removed it.
+// Robots are shed above kMaxUtilization, and a part of them is readmitted only up to this, so that
+// changes of activity and noise in the measured capacity rarely change the shed subset.
+constexpr double kReadmitUtilization = 0.9;
+// The shed limit for the first horizon of an overload, during which running chunks cover refusals.
+// By then moves, or a corrected capacity, have often ended it.
 constexpr double kBriefShedUtilization = 1.25;
-// A saturated brain takes a robot only from an owner whose load is higher by this factor, so that
-// fleet-wide overload causes no handovers.
-constexpr double kSaturatedMoveRatio = 1.3;
-constexpr int kAbsentPeriodCount = 3;
-constexpr int kMaxExchangeCount = 4;
+
+bool is_served(const RobotService* robot) { return robot->state == ServiceState::kServed; }
 
 }  // namespace
 
-Admission::Admission(BrainTime now, const ControlConfig& control)
-    : control_(control),
-      phase_plan_(now, from_seconds(1 / control.rate_hz)),
-      next_move_time_(now) {}
-
-double Admission::compute_load(std::size_t robot_count) const {
-  return capacity_hz_ > 0 ? static_cast<double>(robot_count) * control_.rate_hz / capacity_hz_ : 0;
+double Admission::compute_budget_hz(double utilization) const {
+  return capacity_hz_ > 0 ? utilization * capacity_hz_ : std::numeric_limits<double>::infinity();
 }
 
-std::size_t Admission::compute_served_limit(double utilization) const {
-  if (capacity_hz_ <= 0) {
-    return SIZE_MAX;
-  }
-  return std::max<std::size_t>(
-      1, static_cast<std::size_t>(utilization * capacity_hz_ / control_.min_rate_hz));
-}
-
-std::size_t Admission::compute_shed_limit(BrainTime now) const {
+double Admission::compute_shed_limit_hz(BrainTime now) const {
   const bool is_sustained = overload_time_ && now - *overload_time_ >= control_.horizon;
-  return compute_served_limit(is_sustained ? kShedUtilization : kBriefShedUtilization);
+  return compute_budget_hz(is_sustained ? kMaxUtilization : kBriefShedUtilization);
 }
 
-void Admission::record_request(BrainTime now, BrainTime observation_time, bool has_task,
-                               RobotService& robot) {
+void Admission::record_request(BrainTime now, const RobotDemand& demand, RobotService& robot) {
+  const bool is_new = robot.state == ServiceState::kAbsent;
+  const ShedRank previous_rank = is_new ? ShedRank::kIdle : robot.demand.shed_rank;
   robot.last_request_time = now;
-  robot.has_task = has_task;
-  if (robot.state != ServiceState::kAbsent) {
+  robot.demand = demand;
+  if (is_new) {
+    robots_.push_back(&robot);
+    robot.state = ServiceState::kShed;
+    robot.state_time = now;
+    robot.timing = {};
+  }
+  if (is_served(&robot)) {
     return;
   }
-  // A robot with a task is admitted above the limit; the next plan sheds an idle one for it.
-  const bool is_admitted = has_task || served_count_ < compute_shed_limit(now);
-  robot.state = is_admitted ? ServiceState::kServed : ServiceState::kShed;
-  robot.state_time = now;
-  robot.phase = phase_plan_.get_phase(observation_time);
-  robot.is_asked_to_move = false;
-  robots_.push_back(&robot);
-  served_count_ += is_admitted ? 1 : 0;
-  has_membership_changed_ = true;
-  reservations_.erase(robot.key);
+  const double min_demand_hz = served_min_demand_hz_ + min_rates_.get_demand_hz(robot);
+  // A robot that becomes active is served above the limit; update_plan sheds idle ones for it.
+  if (demand.shed_rank > previous_rank || (is_new && degradation_ < proto::DEGRADATION_SHEDDING &&
+                                           min_demand_hz <= compute_shed_limit_hz(now))) {
+    robot.state = ServiceState::kServed;
+    robot.state_time = now;
+    served_min_demand_hz_ = min_demand_hz;
+  }
 }
 
 void Admission::exclude_pause(Duration duration) {
   for (RobotService* robot : robots_) {
-    robot->last_request_time += std::min(duration, phase_plan_.get_period());
+    robot->last_request_time += std::min(duration, rates_.get_period(/*is_active=*/true));
   }
 }
 
-void Admission::update_plan(BrainTime now, double capacity_hz) {
+void Admission::update_plan(BrainTime now, double capacity_hz, Duration hold_time) {
   capacity_hz_ = capacity_hz;
-  std::erase_if(reservations_, [&](const auto& entry) { return entry.second <= now; });
   remove_absent_robots(now);
+  update_min_rates(hold_time);
   update_shedding(now);
-  update_period(now);
-  ask_robots_to_move(now);
-  if (std::exchange(has_membership_changed_, false)) {
-    std::vector<RobotService*> served_robots;
-    std::ranges::copy_if(robots_, std::back_inserter(served_robots), [](const RobotService* robot) {
-      return robot->state == ServiceState::kServed;
-    });
-    spread_phases(served_robots);
-  }
+  served_robots_.clear();
+  std::ranges::copy_if(robots_, std::back_inserter(served_robots_), is_served);
+  served_min_demand_hz_ = compute_demand_hz(served_robots_, min_rates_);
+  demand_hz_ = compute_demand_hz(robots_, {control_.rate_hz, min_rates_.idle_hz});
+  // Unplanned requests, and idle robots that do not know a lower rate yet, leave a backlog. The
+  // rates leave capacity to drain it within one horizon.
+  const double drain_hz =
+      static_cast<double>(std::exchange(min_backlog_, std::nullopt).value_or(0)) /
+      to_seconds(control_.horizon);
+  rates_ = plan_rates(served_robots_, compute_budget_hz(1) - drain_hz, min_rates_,
+                      get_nominal_rates(control_));
+  degradation_ = classify_degradation();
 }
 
+// A robot is absent once its next request is overdue by two active periods.
 void Admission::remove_absent_robots(BrainTime now) {
-  const Duration timeout = phase_plan_.get_period() * kAbsentPeriodCount;
+  const Duration active_period = rates_.get_period(/*is_active=*/true);
   std::erase_if(robots_, [&](RobotService* robot) {
-    const bool is_served = robot->state == ServiceState::kServed;
-    // A readmitted robot is still waiting for its retry time.
-    const bool may_be_waiting = !is_served || robot->last_request_time < robot->state_time;
-    if (now - robot->last_request_time <= timeout + (may_be_waiting ? kShedRetryTime : 0s)) {
+    // A readmitted robot sends nothing until its retry_after has elapsed.
+    const bool is_suspended = !is_served(robot) || robot->last_request_time < robot->state_time;
+    const Duration gap =
+        std::max({robot->timing.request_gap, from_seconds(1 / rates_.get_demand_hz(*robot)),
+                  is_suspended ? kShedRetryTime : 0ns});
+    if (now - robot->last_request_time <= gap + 2 * active_period) {
       return false;
     }
-    served_count_ -= is_served ? 1 : 0;
     robot->state = ServiceState::kAbsent;
-    has_membership_changed_ = true;
     return true;
   });
 }
 
+void Admission::update_min_rates(Duration hold_time) {
+  CoverageTimes mean{control_.horizon, hold_time, hold_time};
+  const std::int64_t robot_count = std::ssize(robots_);
+  for (const RobotService* robot : robots_) {
+    mean.horizon -=
+        (control_.horizon - std::min(robot->chunk_horizon, control_.horizon)) / robot_count;
+    mean.min_delay += robot->demand.round_trip / robot_count;
+    mean.delay += std::max(robot->timing.delay_overhead, robot->demand.round_trip) / robot_count;
+  }
+  min_rates_ = compute_min_rates(control_, mean);
+}
+
 void Admission::update_shedding(BrainTime now) {
-  const bool is_overloaded = robots_.size() > compute_served_limit(kShedUtilization);
+  const double min_demand_hz = compute_demand_hz(robots_, min_rates_);
+  const bool is_overloaded = min_demand_hz > compute_budget_hz(kMaxUtilization);
   overload_time_ = is_overloaded ? std::optional(overload_time_.value_or(now)) : std::nullopt;
-  const std::size_t shed_limit = compute_shed_limit(now);
-  if (served_count_ == robots_.size() && served_count_ <= shed_limit) {
+  const double shed_limit_hz = compute_shed_limit_hz(now);
+  if (min_demand_hz <= shed_limit_hz && std::ranges::all_of(robots_, is_served)) {
     return;
   }
-  const std::size_t admit_limit = std::min(robots_.size(), compute_served_limit(kAdmitUtilization));
-  const std::size_t served_count = std::clamp(served_count_, admit_limit, shed_limit);
-  has_membership_changed_ |= served_count != served_count_;
-  served_count_ = served_count;
-  SheddingPlan plan(now, robots_);
-  plan.set_served_count(served_count_);
-  for (int count = 0; count < kMaxExchangeCount && plan.exchange_robots(); ++count) {
-    has_membership_changed_ = true;
-  }
+  const bool can_readmit_all = min_demand_hz <= compute_budget_hz(kTargetUtilization);
+  SheddingPlan plan(now, robots_, min_rates_);
+  plan.readmit_robots(can_readmit_all ? shed_limit_hz : compute_budget_hz(kReadmitUtilization));
+  plan.exchange_robots();
+  plan.shed_robots(shed_limit_hz);
 }
 
-void Admission::update_period(BrainTime now) {
-  const double load = compute_load(served_count_);
-  const double rate_hz =
-      load > kTargetUtilization ? control_.rate_hz * kTargetUtilization / load : control_.rate_hz;
-  phase_plan_.set_period(now, from_seconds(1 / std::max(rate_hz, control_.min_rate_hz)));
-}
-
-// Asks as many robots as are in excess, and waits for those that leave to be noticed as absent.
-void Admission::ask_robots_to_move(BrainTime now) {
-  if (get_load() <= 1 || now < next_move_time_) {
-    return;
+proto::Degradation Admission::classify_degradation() const {
+  if (served_robots_.size() < robots_.size()) {
+    const bool is_active_shed = std::ranges::any_of(robots_, [](const RobotService* robot) {
+      return !is_served(robot) && robot->demand.shed_rank != ShedRank::kIdle;
+    });
+    return is_active_shed ? proto::DEGRADATION_ACTIVE_SHEDDING : proto::DEGRADATION_SHEDDING;
   }
-  next_move_time_ = now + phase_plan_.get_period() * (kAbsentPeriodCount + 2);
-  const double excess_fraction = 1 - kTargetUtilization / get_load();
-  const auto count =
-      static_cast<std::size_t>(excess_fraction * static_cast<double>(robots_.size()));
-  for (std::size_t index = 0; index < count; ++index) {
-    robots_[next_move_index_++ % robots_.size()]->is_asked_to_move = true;
+  if (rates_.active_hz < control_.rate_hz) {
+    return proto::DEGRADATION_ACTIVE_RATE;
   }
-}
-
-double Admission::get_reported_load(const RobotService& robot) const {
-  return std::max(get_load(), robot.state == ServiceState::kShed ? get_max_served_load() : 0);
+  return rates_.idle_hz < control_.get_idle_rate_hz() ? proto::DEGRADATION_IDLE_RATE
+                                                      : proto::DEGRADATION_NONE;
 }
 
 bool Admission::has_capacity() const {
-  return compute_load(robots_.size() + reservations_.size() + 1) <= kTargetUtilization;
-}
-
-bool Admission::reserve_capacity(BrainTime now, RobotKey robot_key, double owner_load) {
-  if (!reservations_.contains(robot_key)) {
-    const double load = compute_load(robots_.size() + reservations_.size() + 1);
-    const bool avoids_shedding = load <= kAdmitUtilization * get_max_served_load() &&
-                                 owner_load > kShedUtilization * get_max_served_load();
-    if (!avoids_shedding && load * (has_capacity() ? 1 : kSaturatedMoveRatio) >= owner_load) {
-      return false;
-    }
-    reservations_[robot_key] = now + phase_plan_.get_period() * kAbsentPeriodCount;
-  }
-  return true;
+  return degradation_ < proto::DEGRADATION_SHEDDING &&
+         served_min_demand_hz_ + min_rates_.active_hz <= compute_budget_hz(kTargetUtilization);
 }
 
 }  // namespace fleetbrain

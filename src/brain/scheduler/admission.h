@@ -1,73 +1,73 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <vector>
 
-#include "brain/robot_entry.h"
-#include "brain/scheduler/phase_plan.h"
-#include "config/cluster_config.h"
+#include "brain/scheduler/rate_plan.h"
+#include "proto/load.pb.h"
 
 namespace fleetbrain {
 
-// Divides a brain's capacity among its robots. In overload it asks robots to move, then lowers the
-// rate evenly, then sheds a stable subset.
+// Divides a brain's capacity among its robots. When capacity is short it lowers the idle rate, then
+// the active rate, and then sheds a stable subset.
 class Admission {
  public:
-  // A shed robot asks again after this long, which bounds its return once there is room.
+  // The retry_after of a shed robot, which bounds the time from its readmission to its next
+  // request.
   static constexpr Duration kShedRetryTime = 400ms;
 
-  Admission(BrainTime now, const ControlConfig& control);
+  explicit Admission(const ControlConfig& control)
+      : control_(control), min_rates_(get_nominal_rates(control)), rates_(min_rates_) {}
   void update_config(const ControlConfig& control) { control_ = control; }
 
   // Decides robot.state. `robot` must stay valid until its state is kAbsent again.
-  void record_request(BrainTime now, BrainTime observation_time, bool has_task,
-                      RobotService& robot);
-  // Recomputes rate, shed subset and phases; call it once a period. `capacity_hz` is 0 if unknown.
-  void update_plan(BrainTime now, double capacity_hz);
-  // The whole process was stopped for `duration`, so the robots' silence means nothing.
+  void record_request(BrainTime now, const RobotDemand& demand, RobotService& robot);
+  // A batch has started, and left `request_count` requests in the queue.
+  void record_backlog(std::size_t request_count) {
+    min_backlog_ = std::min(min_backlog_.value_or(request_count), request_count);
+  }
+  // Recomputes the rates and the shed subset. `capacity_hz` is 0 if unknown, and `hold_time` is the
+  // brain's part of a start delay.
+  void update_plan(BrainTime now, double capacity_hz, Duration hold_time);
+  // The whole process was stopped for `duration`, which does not count toward a robot's absence.
   void exclude_pause(Duration duration);
 
-  // Whether a robot whose owner has `owner_load` is better off here. If so, reserves its share.
-  bool reserve_capacity(BrainTime now, RobotKey robot_key, double owner_load);
+  // Whether one more active robot fits without shedding.
   [[nodiscard]] bool has_capacity() const;
-
-  [[nodiscard]] const PhasePlan& get_phase_plan() const { return phase_plan_; }
-  [[nodiscard]] double get_load() const { return compute_load(robots_.size()); }
-  // The load that the robot passes to its standby's reserve_capacity. For a shed robot it is at
-  // least the load at which brains shed, so that any standby that can serve the minimum rate
-  // accepts it.
-  [[nodiscard]] double get_reported_load(const RobotService& robot) const;
-  [[nodiscard]] double get_rate_hz() const { return 1 / to_seconds(phase_plan_.get_period()); }
-  [[nodiscard]] std::size_t get_served_count() const { return served_count_; }
+  // Active robots at the nominal rate and idle ones at their minimum, shed ones included.
+  [[nodiscard]] double get_demand_hz() const { return demand_hz_; }
+  [[nodiscard]] double get_load() const { return capacity_hz_ > 0 ? demand_hz_ / capacity_hz_ : 0; }
+  [[nodiscard]] proto::Degradation get_degradation() const { return degradation_; }
+  [[nodiscard]] const RequestRates& get_rates() const { return rates_; }
+  [[nodiscard]] const RequestRates& get_min_rates() const { return min_rates_; }
   // The served and the shed robots.
   [[nodiscard]] const std::vector<RobotService*>& get_robots() const { return robots_; }
+  // As of the newest update_plan.
+  [[nodiscard]] const std::vector<RobotService*>& get_served_robots() const {
+    return served_robots_;
+  }
 
  private:
-  [[nodiscard]] double compute_load(std::size_t robot_count) const;
-  // The load that fills the capacity at the minimum rate.
-  [[nodiscard]] double get_max_served_load() const {
-    return control_.rate_hz / control_.min_rate_hz;
-  }
-  // The number of robots that fit at the minimum rate and the given utilization.
-  [[nodiscard]] std::size_t compute_served_limit(double utilization) const;
-  // The number of served robots above which the brain sheds.
-  [[nodiscard]] std::size_t compute_shed_limit(BrainTime now) const;
+  // Infinite while the capacity is unknown.
+  [[nodiscard]] double compute_budget_hz(double utilization) const;
+  // The value of served_min_demand_hz_ above which the brain sheds.
+  [[nodiscard]] double compute_shed_limit_hz(BrainTime now) const;
+  [[nodiscard]] proto::Degradation classify_degradation() const;
   void remove_absent_robots(BrainTime now);
+  void update_min_rates(Duration hold_time);
   void update_shedding(BrainTime now);
-  void update_period(BrainTime now);
-  void ask_robots_to_move(BrainTime now);
 
   ControlConfig control_;
-  PhasePlan phase_plan_;
+  RequestRates min_rates_;
+  RequestRates rates_;
+  proto::Degradation degradation_ = proto::DEGRADATION_NONE;
   double capacity_hz_ = 0;
+  double demand_hz_ = 0;
+  std::optional<std::size_t> min_backlog_;  // Since the previous update_plan.
+  double served_min_demand_hz_ = 0;         // Of the served robots at min_rates_.
   std::vector<RobotService*> robots_;
-  std::size_t served_count_ = 0;
-  std::optional<BrainTime> overload_time_;  // Since when the robots do not fit at the minimum rate.
-  bool has_membership_changed_ = false;
-  std::map<RobotKey, BrainTime> reservations_;  // The value is the expiry.
-  BrainTime next_move_time_;
-  std::size_t next_move_index_ = 0;
+  std::vector<RobotService*> served_robots_;
+  std::optional<BrainTime> overload_time_;  // Since when robots_ do not fit at min_rates_.
 };
 
 }  // namespace fleetbrain

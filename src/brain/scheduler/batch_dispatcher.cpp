@@ -86,8 +86,13 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
   last_batch_time_ = now;
   for (std::size_t index = 0; index < batch.request_contexts.size(); ++index) {
     const RequestContext& request_context = batch.request_contexts[index];
+    state_.planner.record_finish(request_context, now);
     RobotEntry* robot = state_.robots.find_robot(request_context.robot_key);
-    if (robot != nullptr && has_valid_chunk_[index] && now <= request_context.deadline &&
+    // The robot may drop a chunk whose batch overlapped that of an earlier one, so such a chunk is
+    // not
+    // spliced.
+    if (robot != nullptr && robot->sent_chunk.send_time <= batch.start_time &&
+        has_valid_chunk_[index] && now <= request_context.deadline &&
         request_context.sequence > robot->sent_chunk.sequence) {
       record_sent_chunk(now, request_context, (*chunks)[index], robot->sent_chunk);
     }
@@ -106,6 +111,9 @@ void BatchDispatcher::refuse_expired_requests(BrainTime now) {
   const BrainTime earliest_finish = now + predict_required_time(state_.workers.get_cost_model(), 1);
   while (const std::optional<RequestContext> request_context =
              state_.queue.take_expired_request(earliest_finish)) {
+    state_.planner.record_finish(*request_context,
+                                 now + state_.workers.get_cost_model().predict_time(
+                                           state_.planner.get_batch_plan().batch_size));
     // Unlike REASON_DEADLINE, REASON_QUARANTINED does not count toward a failover.
     const WorkerBatch* trial = state_.workers.find_running_trial(request_context->robot_key);
     replies_.send_go_local(now, *request_context,
@@ -119,11 +127,18 @@ BrainTime BatchDispatcher::get_next_deadline() const {
   if (state_.queue.is_empty()) {
     return BrainTime::max();
   }
-  if (state_.workers.find_idle_worker()) {
-    return last_batch_time_;  // In the past: a batch can start now.
+  const BrainTime expiry_time = state_.queue.get_earliest_deadline() + 1ns -
+                                predict_required_time(state_.workers.get_cost_model(), 1);
+  return state_.workers.find_idle_worker() ? std::min(expiry_time, find_start_time()) : expiry_time;
+}
+
+BrainTime BatchDispatcher::find_start_time() const {
+  const BatchPlan& plan = state_.planner.get_batch_plan();
+  const RequestQueue& queue = state_.queue;
+  if (!plan.is_aligned() || queue.is_empty()) {
+    return last_batch_time_;
   }
-  return state_.queue.get_earliest_deadline() + 1ns -
-         predict_required_time(state_.workers.get_cost_model(), 1);
+  return state_.planner.get_slots().find_start_time(queue.find_earliest_arrival_time());
 }
 
 void BatchDispatcher::start_batches(BrainTime now) {
@@ -131,6 +146,9 @@ void BatchDispatcher::start_batches(BrainTime now) {
     return state_.isolation.get_trial_count(key) > 0;
   };
   while (const std::optional<std::size_t> worker_index = state_.workers.find_idle_worker()) {
+    if (now < find_start_time()) {
+      return;
+    }
     if (state_.workers.needs_calibration(now, *worker_index) &&
         state_.queue.contains_robot(needs_trial)) {
       start_calibration_batch(now, *worker_index);
@@ -156,6 +174,12 @@ void BatchDispatcher::start_batches(BrainTime now) {
       }
     }
     calibration_.handle_batch_start(now, *worker_index, inputs.front());
+    if (!is_trial) {
+      state_.planner.record_batch_start(now);
+      // Aligned requests that remain in the queue wait for a later slot.
+      state_.admission.record_backlog(
+          state_.planner.get_batch_plan().is_aligned() ? 0 : state_.queue.get_size());
+    }
     ++state_.counters.batch_count;
     last_batch_time_ = now;
     state_.workers.start_batch(now, *worker_index, inputs.size(), std::move(request_contexts),
@@ -165,7 +189,8 @@ void BatchDispatcher::start_batches(BrainTime now) {
 }
 
 void BatchDispatcher::calibrate_if_idle(BrainTime now) {
-  if (state_.queue.is_empty() && now - last_batch_time_ > kCalibrationInterval) {
+  if (state_.queue.is_empty() && !state_.planner.get_batch_plan().is_aligned() &&
+      now - last_batch_time_ > kCalibrationInterval) {
     start_calibration(now);
   }
 }

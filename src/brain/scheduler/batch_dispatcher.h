@@ -26,6 +26,8 @@ class BatchDispatcher {
   void reply_to_batch(BrainTime now, const WorkerBatch& batch,
                       const Result<std::vector<Trajectory>>& chunks,
                       std::span<const InputFault> faults);
+  // In the past if the queued requests can start at once.
+  [[nodiscard]] BrainTime find_start_time() const;
   void start_calibration(BrainTime now);
   // Without a calibration input, the batch is empty.
   void start_calibration_batch(BrainTime now, std::size_t worker_index);

@@ -1,6 +1,11 @@
 #include "brain/scheduler/chunk_scheduler.h"
 
 namespace fleetbrain {
+namespace {
+
+constexpr Duration kMaxPlanInterval = 100ms;
+
+}  // namespace
 
 ChunkScheduler::ChunkScheduler(BrainTime now, const ClusterConfig& config, BrainId brain_id,
                                const SecretKey& cluster_secret, RobotTable& robots,
@@ -8,7 +13,8 @@ ChunkScheduler::ChunkScheduler(BrainTime now, const ClusterConfig& config, Brain
     : state_{.brain_id = brain_id,
              .robots = robots,
              .isolation = isolation,
-             .admission = Admission(now, config.control),
+             .admission = Admission(config.control),
+             .planner = RequestPlanner(now, config.control),
              .workers = WorkerPool(config.find_brain(brain_id)->worker_count)},
       replies_(state_),
       intake_(cluster_secret, state_, replies_),
@@ -55,28 +61,38 @@ BrainTime ChunkScheduler::get_next_deadline() const {
 }
 
 void ChunkScheduler::update_plan(BrainTime now) {
-  state_.admission.update_plan(now, state_.workers.compute_capacity_hz(now));
-  next_plan_time_ = now + std::min<Duration>(state_.admission.get_phase_plan().get_period(), 100ms);
-  state_.expected_hold_time = state_.workers.predict_hold_time(
-      static_cast<double>(state_.admission.get_served_count()) * state_.admission.get_rate_hz());
+  state_.admission.update_plan(now, state_.workers.compute_capacity_hz(now),
+                               state_.planner.get_planned_delay());
+  state_.planner.update_plan(now, state_.admission, state_.workers);
+  next_plan_time_ =
+      now + std::min(state_.admission.get_rates().get_period(/*is_active=*/true), kMaxPlanInterval);
   dispatcher_.calibrate_if_idle(now);
 }
 
 BrainStatus ChunkScheduler::get_status(BrainTime now) const {
-  const std::size_t robot_count = state_.admission.get_robots().size();
+  const Admission& admission = state_.admission;
+  const std::size_t robot_count = admission.get_robots().size();
   BrainStatus status{
       .can_serve = state_.can_serve(now),
       .is_draining = state_.is_draining,
       .robot_count = robot_count,
-      .shed_robot_count = robot_count - state_.admission.get_served_count(),
       .quarantined_robot_count = state_.isolation.count_quarantines(now),
       .capacity_hz = state_.workers.compute_capacity_hz(now),
       .capacity_error = state_.workers.get_cost_model().compute_relative_error(
           state_.workers.get_max_batch_size()),
-      .load = state_.admission.get_load(),
-      .rate_hz = state_.admission.get_rate_hz(),
+      .demand_hz = admission.get_demand_hz(),
+      .load = admission.get_load(),
+      .degradation = admission.get_degradation(),
+      .rate_hz = admission.get_rates().active_hz,
+      .idle_rate_hz = admission.get_rates().idle_hz,
+      .min_rate_hz = admission.get_min_rates().active_hz,
+      .min_idle_rate_hz = admission.get_min_rates().idle_hz,
       .hold_time_p99 = robot_count > 0 ? replies_.compute_hold_time_p99() : Duration{},
       .counters = state_.counters};
+  for (const RobotService* robot : admission.get_robots()) {
+    status.active_robot_count += robot->demand.is_active ? 1 : 0;
+    status.shed_robot_count += robot->state == ServiceState::kShed ? 1 : 0;
+  }
   status.counters.rejected_packet_count = state_.robots.get_rejected_packet_count();
   status.version_mismatches = state_.robots.get_version_mismatches();
   return status;

@@ -36,13 +36,42 @@ double CostModel::get_deviation() const {
   return std::clamp(std::sqrt(log_variance_), kMinDeviation, kMaxDeviation);
 }
 
+double CostModel::predict_linear_seconds(std::size_t batch_size) const {
+  return mean_seconds_ + seconds_per_robot_ * (static_cast<double>(batch_size) - mean_size_);
+}
+
+// A batch takes at least as long as one of the smaller `measured_size`, and has at least its
+// throughput. The second bound makes load try each size, however pessimistic the fit is.
+double CostModel::predict_unmeasured_seconds(std::size_t batch_size,
+                                             std::size_t measured_size) const {
+  if (measured_size == 0) {
+    return predict_linear_seconds(batch_size);
+  }
+  const double seconds = size_means_[measured_size].predicted_seconds;
+  return std::clamp(predict_linear_seconds(batch_size), seconds,
+                    seconds * static_cast<double>(batch_size) / static_cast<double>(measured_size));
+}
+
 Duration CostModel::predict_time(std::size_t batch_size) const {
-  return from_seconds(mean_seconds_ +
-                      seconds_per_robot_ * (static_cast<double>(batch_size) - mean_size_));
+  return from_seconds(batch_size < size_means_.size()
+                          ? size_means_[batch_size].predicted_seconds
+                          : predict_unmeasured_seconds(batch_size, largest_measured_size_));
 }
 
 Duration CostModel::predict_upper_time(std::size_t batch_size, double deviation_count) const {
-  return scale_duration(predict_time(batch_size), 1 + deviation_count * get_deviation());
+  return scale_duration(predict_time(batch_size),
+                        1 + deviation_count * std::min(std::sqrt(log_variance_), kMaxDeviation));
+}
+
+std::size_t CostModel::find_efficient_size(std::size_t max_size) const {
+  std::size_t best_size = max_size;
+  for (std::size_t size = std::min(max_size, largest_measured_size_); size > 0; --size) {
+    if ((to_seconds(predict_time(size)) + kNoiseSeconds) * static_cast<double>(best_size) <
+        to_seconds(predict_time(best_size)) * static_cast<double>(size)) {
+      best_size = size;
+    }
+  }
+  return best_size;
 }
 
 Duration CostModel::predict_mean_time(std::size_t batch_size) const {
@@ -74,9 +103,7 @@ void CostModel::record_batch(std::size_t batch_size, Duration batch_time) {
       return;
     }
     const double limit = kMaxScoreStep * get_deviation();
-    deviation_weight_ = std::min(deviation_weight_ + 1, kMaxDeviationWeight);
-    log_variance_ +=
-        (std::min(log_ratio * log_ratio, limit * limit) - log_variance_) / deviation_weight_;
+    update_deviation(recent_batches_.back(), limit);
     const double max_seconds =
         predicted * std::exp(limit + kMaxScoreStep * compute_relative_error(batch_size));
     const double stall_ratio = std::clamp((seconds - max_seconds) / predicted, 0.0, kMaxStallRatio);
@@ -84,6 +111,51 @@ void CostModel::record_batch(std::size_t batch_size, Duration batch_time) {
     seconds = std::min(seconds, max_seconds);
   }
   update_fit(static_cast<double>(batch_size), seconds);
+  update_size_means(batch_size, seconds);
+  update_predictions();
+}
+
+// Compares the batch with others of its size, so that errors of the fit do not count as jitter.
+void CostModel::update_deviation(const Batch& batch, double max_log_ratio) {
+  if (batch.size >= size_means_.size() || size_means_[batch.size].weight < 1) {
+    return;
+  }
+  const SizeMean& mean = size_means_[batch.size];
+  const double log_ratio =
+      std::min(std::abs(std::log((batch.seconds + kNoiseSeconds) / (mean.seconds + kNoiseSeconds))),
+               max_log_ratio);
+  // A weight below the sample count forgets the prior sooner.
+  deviation_weight_ =
+      std::min(deviation_weight_ + kMaxDeviationWeight / kMaxWeight, kMaxDeviationWeight);
+  log_variance_ +=
+      (log_ratio * log_ratio * mean.weight / (mean.weight + 1) - log_variance_) / deviation_weight_;
+}
+
+void CostModel::update_size_means(std::size_t batch_size, double seconds) {
+  size_means_.resize(std::max(size_means_.size(), batch_size + 1));
+  for (SizeMean& mean : size_means_) {
+    mean.weight *= 1 - 1 / kMaxWeight;
+  }
+  SizeMean& mean = size_means_[batch_size];
+  mean.weight += 1;
+  mean.seconds += (seconds - mean.seconds) / mean.weight;
+}
+
+void CostModel::update_predictions() {
+  largest_measured_size_ = 0;
+  for (std::size_t size = 0; size < size_means_.size(); ++size) {
+    SizeMean& mean = size_means_[size];
+    if (!is_measured(size)) {
+      mean.predicted_seconds = predict_unmeasured_seconds(size, largest_measured_size_);
+      continue;
+    }
+    const double linear_seconds = predict_linear_seconds(size);
+    const double tolerance =
+        kNoiseSeconds + linear_seconds * kMaxScoreStep * get_deviation() / std::sqrt(mean.weight);
+    mean.predicted_seconds =
+        std::abs(mean.seconds - linear_seconds) > tolerance ? mean.seconds : linear_seconds;
+    largest_measured_size_ = size;
+  }
 }
 
 double CostModel::compute_log_ratio(const Batch& batch) const {
@@ -103,6 +175,13 @@ bool CostModel::detect_shift(double log_ratio) {
   }
   // The first batches after the shift have already moved the fit, and widened the deviation.
   log_variance_ = std::min(log_variance_, recent_batches_.front().earlier_log_variance);
+  for (const Batch& batch : recent_batches_) {
+    if (batch.size < size_means_.size() &&
+        size_means_[batch.size].weight < static_cast<double>(recent_batches_.size())) {
+      size_means_[batch.size] = {};
+    }
+  }
+  update_predictions();
   std::array<double, 3> sorted_log_ratios{};
   std::ranges::transform(recent_batches_, sorted_log_ratios.begin(),
                          [this](const Batch& batch) { return compute_log_ratio(batch); });
@@ -112,6 +191,11 @@ bool CostModel::detect_shift(double log_ratio) {
   covariance_ *= factor;
   seconds_per_robot_ *= factor;
   weight_ = std::min(weight_, kWeightAfterShift);
+  for (SizeMean& mean : size_means_) {
+    mean.seconds *= factor;
+    mean.weight = std::min(mean.weight, kWeightAfterShift);
+  }
+  update_predictions();
   slowdown_score_ = speedup_score_ = 0;
   return true;
 }

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstddef>
+#include <vector>
 
 #include "fleetbrain/time.h"
 
@@ -9,7 +10,8 @@ namespace fleetbrain {
 
 // Learns the batch time as base + per_robot * size, by exponentially weighted least squares. A
 // change detector (CUSUM) rescales the fit within a few batches when the policy changes speed.
-// Stalls are kept out of the fit, and averaged over a longer time.
+// Stalls are kept out of the fit, and averaged over a longer time. A size whose own mean differs
+// significantly from the fit, as next to a padded size, is predicted by that mean.
 class CostModel {
  public:
   void record_batch(std::size_t batch_size, Duration batch_time);
@@ -24,6 +26,12 @@ class CostModel {
   // The standard error of predict_time, over predict_time. It grows with the distance from the
   // batch sizes that have run.
   [[nodiscard]] double compute_relative_error(std::size_t batch_size) const;
+  // The size, up to `max_size`, with the highest throughput. The larger one wins a tie.
+  [[nodiscard]] std::size_t find_efficient_size(std::size_t max_size) const;
+  // Whether batches of `batch_size` have run recently. A single sample may be a stall.
+  [[nodiscard]] bool is_measured(std::size_t batch_size) const {
+    return batch_size < size_means_.size() && size_means_[batch_size].weight > 1;
+  }
   // The newest batch was much faster than predicted.
   [[nodiscard]] bool is_overestimating() const;
 
@@ -34,6 +42,18 @@ class CostModel {
     double earlier_log_variance = 0;
   };
 
+  struct SizeMean {
+    double weight = 0;
+    double seconds = 0;
+    double predicted_seconds = 0;
+  };
+
+  [[nodiscard]] double predict_linear_seconds(std::size_t batch_size) const;
+  [[nodiscard]] double predict_unmeasured_seconds(std::size_t batch_size,
+                                                  std::size_t measured_size) const;
+  void update_deviation(const Batch& batch, double max_log_ratio);
+  void update_size_means(std::size_t batch_size, double seconds);
+  void update_predictions();
   // Of the measured over the predicted time.
   [[nodiscard]] double compute_log_ratio(const Batch& batch) const;
   [[nodiscard]] double get_deviation() const;
@@ -47,6 +67,8 @@ class CostModel {
   double size_variance_ = 0;
   double covariance_ = 0;
   double seconds_per_robot_ = 0;
+  std::vector<SizeMean> size_means_;  // By size, up to the largest that has run.
+  std::size_t largest_measured_size_ = 0;
   double stall_fraction_ = 0;  // Time in stalls, over the rest of the batch time.
 
   // Of the logarithm of measured over predicted time.

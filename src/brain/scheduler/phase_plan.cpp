@@ -26,14 +26,15 @@ Duration PhasePlan::compute_time_to_phase(BrainTime time, double phase) const {
 }
 
 void spread_phases(std::vector<RobotService*>& robots) {
-  std::ranges::stable_sort(robots, {}, &RobotService::phase);
+  std::ranges::stable_sort(robots, {},
+                           [](const RobotService* robot) { return robot->timing.phase; });
   const double spacing = 1 / static_cast<double>(std::max<std::size_t>(robots.size(), 1));
   double offset = 0;
   for (std::size_t index = 0; index < robots.size(); ++index) {
-    offset += (robots[index]->phase - static_cast<double>(index) * spacing) * spacing;
+    offset += (robots[index]->timing.phase - static_cast<double>(index) * spacing) * spacing;
   }
   for (std::size_t index = 0; index < robots.size(); ++index) {
-    robots[index]->phase = wrap_phase(offset + static_cast<double>(index) * spacing);
+    robots[index]->timing.phase = wrap_phase(offset + static_cast<double>(index) * spacing);
   }
 }
 

@@ -25,8 +25,9 @@ class ReplySender {
 
  private:
   [[nodiscard]] std::uint32_t get_handover_trial_count(RobotKey robot_key) const;
+  // `chunk_horizon` is as in RobotService, and nullopt for a refusal.
   void fill_schedule(BrainTime now, const RequestContext& request_context,
-                     proto::RequestSchedule& schedule);
+                     std::optional<Duration> chunk_horizon, proto::RequestSchedule& schedule);
 
   SchedulerState& state_;
   std::vector<std::string> joint_descriptions_;

@@ -8,6 +8,7 @@ namespace {
 
 // The retry_after of errors that only an operator can correct.
 constexpr Duration kErrorRetryTime = 1s;
+constexpr std::uint32_t kMaxExtraReplyCount = 2;
 
 // Updates the estimate of the robot's clock, and converts the request's times with it.
 RequestContext make_request_context(BrainTime arrival_time, const Endpoint& source,
@@ -32,10 +33,33 @@ RequestContext make_request_context(BrainTime arrival_time, const Endpoint& sour
           .received_sequence = PlanSequence{request.sequence() - request.chunk_gap()},
           .robot_observation_time = RobotTime{observation_time},
           .start_time = RobotTime{observation_time + delay},
+          .horizon = Duration{request.horizon_ns()},
+          .coverage = Duration{request.coverage_ns()},
           .round_trip = round_trip,
+          .first_packet_time = arrival_time - std::clamp(Duration{request.reassembly_time_ns()},
+                                                         0ns, Duration{request.horizon_ns()}),
           .arrival_time = arrival_time,
           .observation_time = local_time,
-          .deadline = local_time + delay - round_trip};
+          .deadline = local_time + delay - round_trip,
+          .extra_reply_count = std::min(request.extra_reply_count(), kMaxExtraReplyCount)};
+}
+
+RobotDemand decode_demand(const RequestContext& request_context,
+                          const proto::ChunkRequest& request) {
+  RobotDemand demand{
+      .states_activity = request.activity() != proto::ACTIVITY_UNSPECIFIED,
+      .is_active = request.activity() != proto::ACTIVITY_IDLE,
+      .round_trip = std::min(request_context.round_trip, Duration{request.delay_ns()})};
+  if (request.has_task()) {
+    demand.shed_rank = ShedRank::kTask;
+  } else if (request.activity() == proto::ACTIVITY_ACTIVE) {
+    demand.shed_rank = ShedRank::kActive;
+  }
+  if (request.min_period_ns() > 0) {
+    demand.max_rate_hz =
+        1 / to_seconds(std::min(Duration{request.min_period_ns()}, request_context.horizon));
+  }
+  return demand;
 }
 
 }  // namespace
@@ -104,16 +128,23 @@ void RequestIntake::admit_request(BrainTime now, const RequestContext& request_c
   }
   input.site_id = robot.identity.site_id;
   input.robot_id = robot.identity.robot_id;
-  state_.admission.record_request(now, request_context.observation_time, request.has_task(),
-                                  robot.service);
+  state_.admission.record_request(now, decode_demand(request_context, request), robot.service);
   if (state_.workers.count_usable_workers(now) == 0) {
     replies_.send_go_local(now, request_context, proto::GoLocal::REASON_POLICY_FAILURE);
   } else if (robot.service.state == ServiceState::kShed) {
     replies_.send_go_local(now, request_context, proto::GoLocal::REASON_SHED, {},
                            Admission::kShedRetryTime);
   } else if (!prefers_waiting_request(now, request_context, request)) {
-    state_.queue.insert_request(choose_priority(now, robot, request), request_context,
-                                std::move(input));
+    RequestContext queued = request_context;
+    queued.release_time = state_.planner.get_slots().find_start_time(queued.arrival_time);
+    state_.planner.record_request(queued, robot.service);
+    queued.cycle_index = robot.service.timing.cycle_index.value_or(0);
+    const RequestContext* waiting = state_.queue.find_request(queued.robot_key);
+    queued.replaced_count = waiting != nullptr ? waiting->replaced_count + 1 : 0;
+    state_.queue.insert_request(queued.replaced_count > 1
+                                    ? RequestPriority::kStarved
+                                    : choose_priority(now, queued, robot, request),
+                                queued, std::move(input));
   }
 }
 
@@ -129,24 +160,33 @@ bool RequestIntake::prefers_waiting_request(BrainTime now, const RequestContext&
          waiting->source == request_context.source &&
          waiting->scene_version == request_context.scene_version &&
          waiting->start_time < request_context.start_time &&
-         waiting->deadline >= state_.workers.predict_next_finish_time(now);
+         waiting->deadline >= state_.predict_finish_time(now, waiting->arrival_time);
 }
 
-RequestPriority RequestIntake::choose_priority(BrainTime now, const RobotEntry& robot,
+RequestPriority RequestIntake::choose_priority(BrainTime now, const RequestContext& request_context,
+                                               const RobotEntry& robot,
                                                const proto::ChunkRequest& request) const {
   const Duration coverage{request.coverage_ns()};
-  const Duration period = state_.admission.get_phase_plan().get_period();
-  // A refusal or a wait also gives standing, so that a new robot cannot starve. A request with a
-  // long delay is replaced by the next one, and never refused.
-  const bool is_established =
-      coverage > 0s || request.is_failover() || now - robot.service.state_time > period * 3 / 2 ||
-      (robot.last_reply_time && now - *robot.last_reply_time < 2 * Duration{request.horizon_ns()});
+  const Duration horizon{request.horizon_ns()};
+  const RobotService& service = robot.service;
+  const RequestRates& rates = state_.admission.get_rates();
+  const Duration period = rates.get_period(/*is_active=*/true);
+  // A refusal also establishes a robot, so that it cannot starve as kNewRobot.
+  const bool is_established = coverage > 0s || request.is_failover() || request.has_task() ||
+                              (robot.last_reply_time && now - *robot.last_reply_time < 2 * horizon);
   if (!is_established) {
     return RequestPriority::kNewRobot;
   }
-  // A robot that received its previous chunk has a horizon less one period of coverage.
-  const bool has_missed_chunk = coverage < Duration{request.horizon_ns()} - period * 3 / 2;
-  return has_missed_chunk ? RequestPriority::kExpiring : RequestPriority::kNormal;
+  // A request outside its reserved slot must not displace one that is also expiring.
+  if (state_.planner.is_scheduled(request_context, service) && coverage > 0s &&
+      coverage < kReservedDelayCount * Duration{request.delay_ns()}) {
+    return RequestPriority::kExpiring;
+  }
+  // A robot that has missed no chunk has at least horizon - period - delay of coverage.
+  const bool has_missed_chunk =
+      coverage < std::min(horizon, service.chunk_horizon) - period - period / 2;
+  return service.demand.is_active && has_missed_chunk ? RequestPriority::kUrgent
+                                                      : RequestPriority::kNormal;
 }
 
 }  // namespace fleetbrain

@@ -18,7 +18,9 @@ class RequestIntake {
 
  private:
   bool verify_grant(RobotEntry& robot, const proto::ChunkRequest& request) const;
-  [[nodiscard]] RequestPriority choose_priority(BrainTime now, const RobotEntry& robot,
+  [[nodiscard]] RequestPriority choose_priority(BrainTime now,
+                                                const RequestContext& request_context,
+                                                const RobotEntry& robot,
                                                 const proto::ChunkRequest& request) const;
   [[nodiscard]] bool prefers_waiting_request(BrainTime now, const RequestContext& request_context,
                                              const proto::ChunkRequest& request) const;

@@ -1,5 +1,7 @@
 #include "brain/scheduler/request_queue.h"
 
+#include <bit>
+
 namespace fleetbrain {
 
 void RequestQueue::insert_request(RequestPriority priority, const RequestContext& request_context,
@@ -36,6 +38,12 @@ RequestQueue::QueuedRequest& RequestQueue::take_request(Lane& lane, Lane::iterat
   return spare_nodes_.emplace_back(lane.extract(entry)).mapped();
 }
 
+void RequestQueue::move_to_batch(Lane& lane, Lane::iterator entry, RequestBatch& batch) {
+  QueuedRequest& request = take_request(lane, entry);
+  batch.request_contexts.push_back(request.request_context);
+  batch.inputs.push_back(std::move(request.input));
+}
+
 bool RequestQueue::has_requests(std::size_t count, BrainTime min_deadline) const {
   for (const Lane& lane : lanes_) {
     for (auto entry = lane.lower_bound(min_deadline); entry != lane.end() && count > 0; ++entry) {
@@ -48,9 +56,29 @@ bool RequestQueue::has_requests(std::size_t count, BrainTime min_deadline) const
 RequestBatch RequestQueue::take_batch(BrainTime now, std::size_t max_size,
                                       const CostModel& cost_model,
                                       const RobotPredicate& runs_alone) {
+  if (const auto skipped = positions_.find(std::exchange(skipped_robot_, kNoRobot));
+      skipped != positions_.end() && runs_alone(skipped->first) &&
+      skipped->second.entry->first >= now + predict_required_time(cost_model, 1)) {
+    RequestBatch batch;
+    move_to_batch(*skipped->second.lane, skipped->second.entry, batch);
+    return batch;
+  }
   std::size_t size = std::min(max_size, positions_.size());
   while (size > 0 && !has_requests(size, now + predict_required_time(cost_model, size))) {
     --size;
+  }
+  // Saturated workers would run only max_size, and never measure the padded size below it.
+  const bool should_explore = size == max_size && cost_model.is_measured(size) &&
+                              !cost_model.is_measured(std::bit_floor(size));
+  const std::size_t efficient_size =
+      should_explore ? std::bit_floor(size) : cost_model.find_efficient_size(size);
+  if (efficient_size < size) {
+    // Padding is still better than refusing the requests that cannot wait for a second batch.
+    const BrainTime second_finish_time = now + cost_model.predict_time(efficient_size) +
+                                         predict_required_time(cost_model, efficient_size);
+    if (has_requests(size - efficient_size, second_finish_time)) {
+      size = efficient_size;
+    }
   }
   RequestBatch batch;
   batch.request_contexts.reserve(size);
@@ -60,14 +88,12 @@ RequestBatch RequestQueue::take_batch(BrainTime now, std::size_t max_size,
     while (entry != lane.end() && batch.request_contexts.size() < size) {
       if (runs_alone(entry->second.request_context.robot_key)) {
         if (!batch.request_contexts.empty()) {
-          ++entry;
+          skipped_robot_ = entry++->second.request_context.robot_key;
           continue;
         }
         size = 1;
       }
-      QueuedRequest& request = take_request(lane, entry++);
-      batch.request_contexts.push_back(request.request_context);
-      batch.inputs.push_back(std::move(request.input));
+      move_to_batch(lane, entry++, batch);
     }
   }
   return batch;
@@ -82,6 +108,14 @@ std::optional<RequestContext> RequestQueue::take_expired_request(BrainTime time)
     }
   }
   return std::nullopt;
+}
+
+BrainTime RequestQueue::find_earliest_arrival_time() const {
+  BrainTime time = BrainTime::max();
+  for (const auto& [robot_key, position] : positions_) {
+    time = std::min(time, position.entry->second.request_context.arrival_time);
+  }
+  return time;
 }
 
 BrainTime RequestQueue::get_earliest_deadline() const {

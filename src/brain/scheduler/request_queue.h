@@ -14,9 +14,11 @@ namespace fleetbrain {
 
 // Served in this order; within a priority, by deadline.
 enum class RequestPriority : std::uint8_t {
-  kExpiring,  // The robot is in good standing, and has no chunk to spare.
+  kStarved,   // Two consecutive requests of the robot were replaced while they waited.
+  kExpiring,  // The robot's coverage is below kReservedDelayCount start delays.
+  kUrgent,    // The robot is active and has missed a chunk, or has just become active.
   kNormal,
-  kNewRobot,  // A new or returning robot, served from spare capacity.
+  kNewRobot,  // A new or returning robot without a task, served from spare capacity.
 };
 
 // Where and by when a request must be answered.
@@ -30,10 +32,18 @@ struct RequestContext {
   PlanSequence received_sequence;  // Of the newest chunk that the robot held.
   RobotTime robot_observation_time;
   RobotTime start_time;
+  Duration horizon{};
+  Duration coverage{};  // From the observation to the expiry of the chunk that the robot held.
   Duration round_trip{};
+  BrainTime first_packet_time;
   BrainTime arrival_time;
-  BrainTime observation_time;  // When a request sent at that time would have arrived.
-  BrainTime deadline;          // The last time at which the chunk can be sent.
+  BrainTime observation_time;   // When a request sent at that time would have arrived.
+  BrainTime deadline;           // The last time at which the chunk can be sent.
+  BrainTime release_time;       // Its slot if requests are aligned, and otherwise arrival_time.
+  std::size_t cycle_index = 0;  // As in RobotTiming.
+  std::uint32_t extra_reply_count = 0;  // Copies of the chunk, for a lossy link.
+  std::uint32_t replaced_count =
+      0;  // Consecutive earlier requests that were replaced in the queue.
 };
 
 // Element i of both vectors belongs to one request.
@@ -53,7 +63,8 @@ class RequestQueue {
 
   // Removes the largest batch, of at most `max_size`, that is predicted to meet the deadline of
   // each of its requests. It is empty if no request can meet its deadline. A robot for which
-  // `runs_alone` holds shares no batch.
+  // `runs_alone` holds shares no batch. A smaller batch is preferred if it has a higher throughput,
+  // as below a padded size.
   RequestBatch take_batch(BrainTime now, std::size_t max_size, const CostModel& cost_model,
                           const RobotPredicate& runs_alone);
   // Removes one request whose deadline is before `time`.
@@ -63,8 +74,10 @@ class RequestQueue {
   [[nodiscard]] const RequestContext* find_request(RobotKey robot_key) const;
   [[nodiscard]] bool contains_robot(const RobotPredicate& predicate) const;
   [[nodiscard]] bool is_empty() const { return positions_.empty(); }
-  // BrainTime::max() if the queue is empty.
+  [[nodiscard]] std::size_t get_size() const { return positions_.size(); }
+  // Each is BrainTime::max() if the queue is empty.
   [[nodiscard]] BrainTime get_earliest_deadline() const;
+  [[nodiscard]] BrainTime find_earliest_arrival_time() const;
 
  private:
   struct QueuedRequest {
@@ -80,9 +93,15 @@ class RequestQueue {
   [[nodiscard]] bool has_requests(std::size_t count, BrainTime min_deadline) const;
   // The result is valid until the next insertion.
   QueuedRequest& take_request(Lane& lane, Lane::iterator entry);
+  void move_to_batch(Lane& lane, Lane::iterator entry, RequestBatch& batch);
 
-  std::array<Lane, 3> lanes_;  // By RequestPriority.
+  static constexpr RobotKey kNoRobot = ~RobotKey{0};
+
+  std::array<Lane, static_cast<std::size_t>(RequestPriority::kNewRobot) + 1>
+      lanes_;  // By RequestPriority.
   boost::unordered_flat_map<RobotKey, Position> positions_;
+  // The previous batch skipped this robot because it runs alone. It is next, so it cannot starve.
+  RobotKey skipped_robot_ = kNoRobot;
   std::vector<Lane::node_type> spare_nodes_;  // At most as many as requests have waited at once.
 };
 

@@ -4,6 +4,7 @@
 #include "brain/scheduler/admission.h"
 #include "brain/scheduler/fault_isolation.h"
 #include "brain/scheduler/input_pool.h"
+#include "brain/scheduler/request_planner.h"
 #include "brain/scheduler/request_queue.h"
 #include "brain/scheduler/worker_pool.h"
 #include "brain/transport/robot_table.h"
@@ -16,15 +17,23 @@ struct SchedulerState {
   RobotTable& robots;
   FaultIsolation& isolation;
   Admission admission;
+  RequestPlanner planner;
   WorkerPool workers;
   RequestQueue queue;
   InputPool input_pool;
   bool is_draining = false;
-  Duration expected_hold_time{};
   BrainCounters counters;
 
   [[nodiscard]] bool can_serve(BrainTime now) const {
     return !is_draining && workers.count_usable_workers(now) > 0;
+  }
+  // When the batch of a request that arrives at `arrival_time` will probably have finished.
+  // BrainTime::max() if every worker is overdue or not ready.
+  [[nodiscard]] BrainTime predict_finish_time(BrainTime now, BrainTime arrival_time) const {
+    const std::size_t batch_size =
+        std::max(planner.get_batch_plan().batch_size, queue.get_size()) + 1;
+    return workers.predict_next_finish_time(now, planner.get_slots().find_start_time(arrival_time),
+                                            batch_size);
   }
   // Call it before any reply, whose trial_count must include the trials of an overdue batch.
   void detect_overdue_batches(BrainTime now) {

@@ -6,9 +6,17 @@
 namespace fleetbrain {
 namespace {
 
-// A robot that has been shed this long takes the place of an idle one, so that the tasks pinned to
-// it progress.
+// A robot that states no activity cannot announce a task that is pinned to it. After being shed for
+// this long, it is exchanged for a served idle robot.
 constexpr Duration kRotationTime = 30s;
+
+// The robot with the lowest key is the next to change its state.
+auto get_candidate_key(const RobotService* robot) {
+  const int rank = static_cast<int>(robot->demand.shed_rank);
+  const bool is_shed = robot->state == ServiceState::kShed;
+  return std::tuple(is_shed ? -rank : rank, is_shed && robot->demand.states_activity,
+                    robot->state_time);
+}
 
 }  // namespace
 
@@ -17,29 +25,36 @@ double SheddingPlan::Site::get_served_fraction(int change) const {
          static_cast<double>(served.size() + shed.size());
 }
 
-SheddingPlan::SheddingPlan(BrainTime now, const std::vector<RobotService*>& robots) : now_(now) {
+void SheddingPlan::Site::insert_robot(RobotService* robot) {
+  std::vector<RobotService*>& list = robot->state == ServiceState::kServed ? served : shed;
+  list.insert(
+      std::ranges::upper_bound(list, get_candidate_key(robot), std::greater{}, get_candidate_key),
+      robot);
+}
+
+SheddingPlan::SheddingPlan(BrainTime now, const std::vector<RobotService*>& robots,
+                           const RequestRates& min_rates)
+    : now_(now), min_rates_(min_rates) {
   for (RobotService* robot : robots) {
-    Site& site = sites_[robot->site_id];
-    (robot->state == ServiceState::kServed ? site.served : site.shed).push_back(robot);
+    sites_[robot->site_id].insert_robot(robot);
   }
-  for (auto& [site_id, site] : sites_) {
-    served_count_ += site.served.size();
-    std::ranges::stable_sort(site.served, std::greater{}, [](const RobotService* robot) {
-      return std::tuple(robot->has_task, robot->state_time);
-    });
-    std::ranges::stable_sort(site.shed, std::greater{}, [](const RobotService* robot) {
-      return std::tuple(!robot->has_task, robot->state_time);
-    });
+  for (const auto& [site_id, site] : sites_) {
+    served_count_ += std::ssize(site.served);
+    served_demand_hz_ += compute_demand_hz(site.served, min_rates);
   }
 }
 
+bool SheddingPlan::is_rotation_due(const RobotService& robot) const {
+  return !robot.demand.states_activity && now_ - robot.state_time >= kRotationTime;
+}
+
 SheddingPlan::Site* SheddingPlan::find_site_to_shed() {
-  const auto get_rank = [](const Site& site) {
-    return std::tuple(!site.served.back()->has_task, site.get_served_fraction(-1));
+  const auto get_key = [](const Site& site) {
+    return std::tuple(site.served.back()->demand.shed_rank, -site.get_served_fraction(-1));
   };
   Site* best = nullptr;
   for (auto& [site_id, site] : sites_) {
-    if (!site.served.empty() && (best == nullptr || get_rank(site) > get_rank(*best))) {
+    if (!site.served.empty() && (best == nullptr || get_key(site) < get_key(*best))) {
       best = &site;
     }
   }
@@ -47,56 +62,61 @@ SheddingPlan::Site* SheddingPlan::find_site_to_shed() {
 }
 
 SheddingPlan::Site* SheddingPlan::find_site_to_readmit() {
-  const auto get_rank = [&](const Site& site) {
+  const auto get_key = [&](const Site& site) {
     const RobotService& robot = *site.shed.back();
-    return std::tuple(!robot.has_task, now_ - robot.state_time < kRotationTime,
-                      site.get_served_fraction(1));
+    return std::tuple(robot.demand.shed_rank, is_rotation_due(robot), -site.get_served_fraction(1));
   };
   Site* best = nullptr;
   for (auto& [site_id, site] : sites_) {
-    if (!site.shed.empty() && (best == nullptr || get_rank(site) < get_rank(*best))) {
+    if (!site.shed.empty() && (best == nullptr || get_key(site) > get_key(*best))) {
       best = &site;
     }
   }
   return best;
 }
 
-void SheddingPlan::move_robot(std::vector<RobotService*>& source,
-                              std::vector<RobotService*>& target, ServiceState state) {
+void SheddingPlan::change_state(Site& site, ServiceState state) {
+  const int change = state == ServiceState::kServed ? 1 : -1;
+  std::vector<RobotService*>& source = change > 0 ? site.shed : site.served;
   RobotService* robot = source.back();
   source.pop_back();
   robot->state = state;
   robot->state_time = now_;
-  target.insert(target.begin(), robot);
+  site.insert_robot(robot);
+  served_count_ += change;
+  served_demand_hz_ += change * min_rates_.get_demand_hz(*robot);
 }
 
-void SheddingPlan::set_served_count(std::size_t served_count) {
-  for (; served_count_ > served_count; --served_count_) {
-    Site& site = *find_site_to_shed();
-    move_robot(site.served, site.shed, ServiceState::kShed);
-  }
-  for (Site* site = nullptr;
-       served_count_ < served_count && (site = find_site_to_readmit()) != nullptr;
-       ++served_count_) {
-    move_robot(site->shed, site->served, ServiceState::kServed);
+void SheddingPlan::shed_robots(double limit_hz) {
+  while (served_count_ > 1 && served_demand_hz_ > limit_hz) {
+    change_state(*find_site_to_shed(), ServiceState::kShed);
   }
 }
 
-bool SheddingPlan::exchange_robots() {
-  Site* source_member = find_site_to_shed();
-  Site* recipient = find_site_to_readmit();
-  if (source_member == nullptr || recipient == nullptr || source_member->served.back()->has_task) {
-    return false;
+void SheddingPlan::readmit_robots(double limit_hz) {
+  while (Site* site = find_site_to_readmit()) {
+    if (served_count_ > 0 &&
+        served_demand_hz_ + min_rates_.get_demand_hz(*site->shed.back()) > limit_hz) {
+      return;
+    }
+    change_state(*site, ServiceState::kServed);
   }
-  const RobotService& candidate = *recipient->shed.back();
-  const bool is_unfair =
-      source_member->get_served_fraction(-1) >= recipient->get_served_fraction(1);
-  if (!candidate.has_task && !is_unfair && now_ - candidate.state_time < kRotationTime) {
-    return false;
+}
+
+void SheddingPlan::exchange_robots() {
+  Site* source = find_site_to_shed();
+  Site* target = find_site_to_readmit();
+  if (source == nullptr || target == nullptr) {
+    return;
   }
-  move_robot(recipient->shed, recipient->served, ServiceState::kServed);
-  move_robot(source_member->served, source_member->shed, ServiceState::kShed);
-  return true;
+  const RobotService& candidate = *target->shed.back();
+  const ShedRank served_rank = source->served.back()->demand.shed_rank;
+  const bool is_unfair = source->get_served_fraction(-1) >= target->get_served_fraction(1);
+  if (candidate.demand.shed_rank > served_rank ||
+      (served_rank == ShedRank::kIdle && (is_unfair || is_rotation_due(candidate)))) {
+    change_state(*target, ServiceState::kServed);
+    change_state(*source, ServiceState::kShed);
+  }
 }
 
 }  // namespace fleetbrain

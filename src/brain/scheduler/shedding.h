@@ -3,22 +3,24 @@
 #include <map>
 #include <vector>
 
-#include "brain/robot_entry.h"
+#include "brain/scheduler/rate_plan.h"
 
 namespace fleetbrain {
 
-// Chooses which robots are served when not all of them fit at the minimum rate. Robots with a task
-// come first, sites get equal fractions, and the shed subset changes slowly.
+// Chooses which robots are served when not all of them fit at the minimum rates. A higher ShedRank
+// is served first, sites get equal fractions, and the shed subset changes slowly. At least one
+// robot is served, whatever the limits are.
 class SheddingPlan {
  public:
   // `robots` are the served and shed ones; they must outlive the plan.
-  SheddingPlan(BrainTime now, const std::vector<RobotService*>& robots);
+  SheddingPlan(BrainTime now, const std::vector<RobotService*>& robots,
+               const RequestRates& min_rates);
 
-  // Sheds or readmits robots until `served_count` are served, if there are that many.
-  void set_served_count(std::size_t served_count);
-  // Exchanges one served robot for a shed one that has the better claim. Returns false if there is
-  // no such pair.
-  bool exchange_robots();
+  // Each `limit_hz` bounds the demand of the served robots at `min_rates`.
+  void shed_robots(double limit_hz);
+  void readmit_robots(double limit_hz);
+  // Exchanges one served robot for a shed one that precedes it, if there is such a pair.
+  void exchange_robots();
 
  private:
   // Each list has its next candidate for a change of state at the back.
@@ -26,17 +28,21 @@ class SheddingPlan {
     std::vector<RobotService*> served;
     std::vector<RobotService*> shed;
     [[nodiscard]] double get_served_fraction(int change) const;
+    void insert_robot(RobotService* robot);
   };
 
   // Each returns nullptr if no site has a candidate.
   Site* find_site_to_shed();
   Site* find_site_to_readmit();
-  void move_robot(std::vector<RobotService*>& source, std::vector<RobotService*>& target,
-                  ServiceState state);
+  [[nodiscard]] bool is_rotation_due(const RobotService& robot) const;
+  // Gives `state` to the site's next candidate for it.
+  void change_state(Site& site, ServiceState state);
 
   BrainTime now_;
+  RequestRates min_rates_;
   std::map<SiteId, Site> sites_;
-  std::size_t served_count_ = 0;
+  std::ptrdiff_t served_count_ = 0;
+  double served_demand_hz_ = 0;
 };
 
 }  // namespace fleetbrain

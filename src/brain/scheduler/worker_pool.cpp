@@ -7,15 +7,10 @@
 namespace fleetbrain {
 namespace {
 
-// A robot allows half the horizon between observation and start; the network needs part of that.
-constexpr double kMaxHoldFractionOfHorizon = 0.42;
-// When even a batch of one is near that limit, batches that take only this much longer are allowed.
-// They multiply the capacity of a policy whose time is mostly fixed.
-constexpr double kMinBatchingHoldRatio = 1.35;
 // The time of a size far from those that have run is uncertain, and only running it corrects that.
 // The size limit therefore assumes a time that is lower by this many standard errors.
 constexpr double kExplorationErrorCount = 2;
-constexpr double kIgnoredFitError = 0.05;
+
 // A batch that overruns by this share of the horizon counts as hung. A failover still completes
 // before the chunks of its robots expire.
 constexpr double kHangFractionOfHorizon = 0.2;
@@ -26,6 +21,11 @@ constexpr Duration kComparisonLifetime = 10s;
 
 void WorkerPool::update_config(const ClusterConfig& config) {
   horizon_ = config.control.horizon;
+  // The next chunk starts one period later, or when the next worker has finished.
+  const std::int64_t worker_count = std::ssize(workers_);
+  max_batch_time_ =
+      std::clamp(horizon_ - from_seconds(1 / config.control.rate_hz), horizon_ / 2,
+                 std::max(horizon_ / 2, horizon_ * worker_count / (worker_count + 1)));
   configured_batch_size_ = config.policy.max_batch;
   update_max_batch_size();
 }
@@ -57,7 +57,7 @@ void WorkerPool::start_batch(BrainTime now, std::size_t worker_index, std::size_
   const Duration expected_time =
       cost_model_.has_samples()
           ? cost_model_.predict_upper_time(std::max<std::size_t>(batch_size, 1), 3)
-          : scale_duration(horizon_, kMaxHoldFractionOfHorizon - kHangFractionOfHorizon);
+          : max_batch_time_ - scale_duration(horizon_, kHangFractionOfHorizon);
   Worker& worker = workers_[worker_index];
   worker.batch =
       WorkerBatch{.worker_index = worker_index,
@@ -104,7 +104,7 @@ WorkerBatch WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
   WorkerBatch batch = *std::exchange(worker.batch, std::nullopt);
   batch.duration = now - batch.start_time;
   const bool has_overrun = batch.duration >= batch.hang_timeout || is_policy_too_slow();
-  const bool exceeds_limit = batch.duration > scale_duration(horizon_, kMaxHoldFractionOfHorizon);
+  const bool exceeds_limit = batch.duration > max_batch_time_;
   batch.is_too_slow = has_overrun && !batch.was_paused && (exceeds_limit || is_outlier(now, batch));
   worker.is_ready = outcome != BatchOutcome::kFailed;
   worker.finish_time = now;
@@ -136,7 +136,7 @@ bool WorkerPool::is_outlier(BrainTime now, const WorkerBatch& batch) const {
 }
 
 bool WorkerPool::is_policy_too_slow() const {
-  return cost_model_.predict_time(1) > scale_duration(horizon_, kMaxHoldFractionOfHorizon);
+  return predict_required_time(cost_model_, 1) > max_batch_time_;
 }
 
 void WorkerPool::exclude_pause(Duration duration) {
@@ -168,28 +168,16 @@ double WorkerPool::compute_capacity_hz(BrainTime now) const {
   if (!cost_model_.has_samples()) {
     return 0;
   }
+  const std::size_t size = cost_model_.find_efficient_size(max_batch_size_);
   return std::min(driver_limits_.capacity_hz,
-                  static_cast<double>(count_usable_workers(now) * max_batch_size_) /
-                      to_seconds(cost_model_.predict_mean_time(max_batch_size_)));
+                  static_cast<double>(count_usable_workers(now) * size) /
+                      to_seconds(cost_model_.predict_mean_time(size)));
 }
 
-// A request waits for the next worker to finish, then for its own batch.
-Duration WorkerPool::predict_batch_hold_time(std::size_t batch_size) const {
-  const Duration batch_time = cost_model_.predict_upper_time(batch_size, 1);
-  return batch_time + batch_time / std::ssize(workers_);
-}
-
-Duration WorkerPool::predict_hold_time(double demand_hz) const {
-  // Batches grow until the workers keep up with the arrivals.
-  std::size_t size = 1;
-  while (size < max_batch_size_ && static_cast<double>(size * workers_.size()) <
-                                       demand_hz * to_seconds(cost_model_.predict_time(size))) {
-    ++size;
-  }
-  return driver_limits_.read_delay + predict_batch_hold_time(size);
-}
-
-BrainTime WorkerPool::predict_next_finish_time(BrainTime now) const {
+BrainTime WorkerPool::predict_next_finish_time(BrainTime now, BrainTime start_time,
+                                               std::size_t batch_size) const {
+  const Duration batch_time =
+      cost_model_.predict_upper_time(std::min(batch_size, max_batch_size_), 1);
   BrainTime finish_time = BrainTime::max();
   for (const Worker& worker : workers_) {
     const BrainTime free_time =
@@ -197,26 +185,33 @@ BrainTime WorkerPool::predict_next_finish_time(BrainTime now) const {
             ? worker.batch->start_time + cost_model_.predict_upper_time(worker.batch->size, 1)
             : now;
     if (worker.is_ready && free_time >= now) {
-      finish_time =
-          std::min(finish_time, free_time + predict_required_time(cost_model_, max_batch_size_));
+      finish_time = std::min(finish_time, std::max(free_time, start_time) + batch_time);
     }
   }
   return finish_time;
 }
 
+// The number of robots that keep their coverage is the throughput times the longest period, which
+// is horizon - hold time. Time beyond half of the horizon is reserved for retries, and not counted.
 void WorkerPool::update_max_batch_size() {
-  const Duration limit = scale_duration(horizon_, kMaxHoldFractionOfHorizon);
-  const Duration hold_limit =
-      std::max(limit, scale_duration(predict_batch_hold_time(1), kMinBatchingHoldRatio));
-  const auto is_too_large = [&](std::size_t size) {
-    const double error = std::max(0.0, cost_model_.compute_relative_error(size) - kIgnoredFitError);
-    const double factor = 1 - kExplorationErrorCount * error;
-    return scale_duration(predict_batch_hold_time(size), factor) > hold_limit ||
-           scale_duration(cost_model_.predict_upper_time(size, 1), factor) > limit;
-  };
-  max_batch_size_ = configured_batch_size_;
-  while (max_batch_size_ > 1 && is_too_large(max_batch_size_)) {
-    --max_batch_size_;
+  double best_robot_count = 0;
+  max_batch_size_ = cost_model_.has_samples() ? 1 : configured_batch_size_;
+  for (std::size_t size = configured_batch_size_; size > 0 && cost_model_.has_samples(); --size) {
+    const Duration batch_time = scale_duration(
+        cost_model_.predict_upper_time(size, TUNE(MAXDEV, 2)),
+        std::exp(-kExplorationErrorCount * cost_model_.compute_relative_error(size)));
+    // A request waits for the next worker to finish, then for its own batch.
+    const Duration period =
+        std::min(horizon_ - batch_time - batch_time / std::ssize(workers_), horizon_ / 2);
+    const double robot_count =
+        static_cast<double>(size) * to_seconds(period) / to_seconds(batch_time + 1ns);
+    if (robot_count > best_robot_count) {
+      best_robot_count = robot_count;
+      max_batch_size_ = size;
+    }
+    if (period == horizon_ / 2) {
+      return;
+    }
   }
 }
 

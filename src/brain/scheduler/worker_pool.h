@@ -49,7 +49,7 @@ class WorkerPool {
   // Whether a calibration must first show that the worker is healthy, if the time of a trial on it
   // is to say anything about the input.
   [[nodiscard]] bool needs_calibration(BrainTime now, std::size_t worker_index) const;
-  // `tickets` is empty for a calibration, which only measures the policy.
+  // `request_contexts` is empty for a calibration, which only measures the policy.
   void start_batch(BrainTime now, std::size_t worker_index, std::size_t batch_size,
                    std::vector<RequestContext> request_contexts, bool is_trial = false);
   // Whether a running batch holds one of the robot's requests.
@@ -71,15 +71,15 @@ class WorkerPool {
 
   // Workers that are ready and not hung.
   [[nodiscard]] std::size_t count_usable_workers(BrainTime now) const;
-  // Chunks per second at the largest usable batch size, up to the driver's limit; 0 if unknown.
+  // Chunks per second at the most efficient batch size, up to the driver's limit; 0 if unknown.
   [[nodiscard]] double compute_capacity_hz(BrainTime now) const;
-  // The largest batch whose queueing and compute time leave a chunk useful.
+  // The batch size, up to policy.max_batch, at which the most robots keep their coverage.
   [[nodiscard]] std::size_t get_max_batch_size() const { return max_batch_size_; }
-  // A high quantile of the time from arrival to answer, at `demand_hz` evenly spaced requests.
-  [[nodiscard]] Duration predict_hold_time(double demand_hz) const;
-  // When a full batch that starts on the next free worker will have finished. BrainTime::max() if
-  // every worker is overdue or not ready.
-  [[nodiscard]] BrainTime predict_next_finish_time(BrainTime now) const;
+  // When a batch that starts on the next idle worker, and not before `start_time`, will probably
+  // have finished. BrainTime::max() if every worker is overdue or not ready.
+  [[nodiscard]] BrainTime predict_next_finish_time(BrainTime now, BrainTime start_time,
+                                                   std::size_t batch_size) const;
+  [[nodiscard]] const DriverLimits& get_driver_limits() const { return driver_limits_; }
   [[nodiscard]] const CostModel& get_cost_model() const { return cost_model_; }
 
  private:
@@ -99,7 +99,7 @@ class WorkerPool {
 
   [[nodiscard]] bool has_finished_recently(BrainTime now, const Worker& worker) const;
   [[nodiscard]] bool is_outlier(BrainTime now, const WorkerBatch& batch) const;
-  [[nodiscard]] Duration predict_batch_hold_time(std::size_t batch_size) const;
+
   void update_max_batch_size();
 
   std::vector<Worker> workers_;
@@ -108,6 +108,8 @@ class WorkerPool {
   CostModel cost_model_;
   DriverLimits driver_limits_;
   Duration horizon_{};
+  // With a longer batch time, even a single robot's chunk expires before its next one starts.
+  Duration max_batch_time_{};
   std::size_t configured_batch_size_ = 1;
   std::size_t max_batch_size_ = 1;
 };

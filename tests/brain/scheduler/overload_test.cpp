@@ -36,12 +36,12 @@ TEST_F(OverloadTest, SpreadsSimultaneousRobotsOverThePeriod) {
 }
 
 TEST_F(OverloadTest, LowersRateAndAnnouncesDelayForTheDriverLimits) {
-  core->set_driver_limits({.capacity_hz = 200, .read_delay = 1s});
+  core->set_driver_limits({.capacity_hz = 200, .read_delay = 300ms});
   start_robots(25);
   measure_steady_state(1s);
   EXPECT_DOUBLE_EQ(core->get_status(now).capacity_hz, 200);
   EXPECT_NEAR(core->get_status(now).rate_hz, 7.7, 0.1);
-  EXPECT_GT(Duration{robots[0].replies.back().chunk().schedule().expected_hold_time_ns()}, 1s);
+  EXPECT_GT(Duration{robots[0].replies.back().chunk().schedule().expected_hold_time_ns()}, 300ms);
 }
 
 TEST_F(OverloadTest, LowersRateEvenlyAndRestoresIt) {
@@ -102,24 +102,13 @@ TEST_F(OverloadTest, FollowsPolicySlowdownAndRecovery) {
   EXPECT_DOUBLE_EQ(core->get_status(now).rate_hz, 10);
 }
 
-TEST_F(OverloadTest, TakesRobotFromSheddingOwnerWhileItFitsAtMinimumRate) {
+TEST_F(OverloadTest, HasCapacityWhileOneMoreRobotFitsAtMinimumRate) {
   start_robots(60);
   run_for(3s);
-  EXPECT_FALSE(send_probe(add_robot(), 1.95F).has_capacity());
-  EXPECT_TRUE(send_probe(add_robot(), 2.0F).has_capacity());
+  EXPECT_TRUE(send_probe(add_robot()).has_capacity());
   start_robots(5);
   run_for(1s);
-  EXPECT_FALSE(send_probe(add_robot(), 2.0F).has_capacity());
-}
-
-TEST_F(OverloadTest, ReservesCapacityOnlyWhereMoveImprovesBalance) {
-  start_robots(30);
-  run_for(3s);
-  EXPECT_FALSE(send_probe(add_robot(), 0.9F).has_capacity());
-  EXPECT_TRUE(send_probe(add_robot(), 1.05F).has_capacity());
-  EXPECT_TRUE(send_probe(add_robot(), 1.05F).has_capacity());
-  EXPECT_FALSE(send_probe(add_robot(), 1.05F).has_capacity());
-  EXPECT_TRUE(send_probe(add_robot(), 3.0F).has_capacity());
+  EXPECT_FALSE(send_probe(add_robot()).has_capacity());
 }
 
 TEST_F(OverloadTest, ANewRobotWhoseRequestsAreReplacedDoesNotStarve) {

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <vector>
+
+#include "brain/robot_entry.h"
+#include "config/cluster_config.h"
+
+namespace fleetbrain {
+
+// Rates are planned for this fraction of the capacity. The rest serves extra requests, and drains
+// the backlog that jitter and stalls leave.
+inline constexpr double kTargetUtilization = 0.965;
+// No plan keeps the workers busy for more than this fraction of the time.
+inline constexpr double kMaxUtilization = 0.99;
+
+// Sufficient coverage has one start delay each for the next request, a retry and a failover.
+inline constexpr int kReservedDelayCount = 3;
+
+struct RequestRates {
+  double active_hz = 0;
+  double idle_hz = 0;
+
+  [[nodiscard]] double get_rate_hz(bool is_active) const { return is_active ? active_hz : idle_hz; }
+  [[nodiscard]] Duration get_period(bool is_active) const {
+    return from_seconds(1 / get_rate_hz(is_active));
+  }
+  [[nodiscard]] bool is_link_limited(const RobotService& robot) const {
+    return robot.demand.max_rate_hz < get_rate_hz(robot.demand.is_active);
+  }
+  // The rate at which `robot` sends when it is offered these rates.
+  [[nodiscard]] double get_demand_hz(const RobotService& robot) const {
+    return std::min(get_rate_hz(robot.demand.is_active), robot.demand.max_rate_hz);
+  }
+};
+
+[[nodiscard]] inline RequestRates get_nominal_rates(const ControlConfig& control) {
+  return {control.rate_hz, control.get_idle_rate_hz()};
+}
+
+// Each is counted from a chunk's observation.
+struct CoverageTimes {
+  Duration horizon{};    // To its expiry.
+  Duration delay{};      // To its start, with the margin that the robot prefers.
+  Duration min_delay{};  // To its start, when the robot's coverage is short.
+};
+
+[[nodiscard]] RequestRates compute_min_rates(const ControlConfig& control,
+                                             const CoverageTimes& times);
+
+[[nodiscard]] double compute_demand_hz(const std::vector<RobotService*>& robots,
+                                       const RequestRates& rates);
+
+// The highest rates at which `robots` fit kTargetUtilization of `capacity_hz`, or `minimum`. The
+// active rate falls only once the idle rate is at its minimum.
+[[nodiscard]] RequestRates plan_rates(const std::vector<RobotService*>& robots, double capacity_hz,
+                                      const RequestRates& minimum, const RequestRates& nominal);
+
+}  // namespace fleetbrain
