@@ -46,6 +46,12 @@ void ChunkSession::handle_timeout(RobotTime now) {
   while (const auto request = pending_requests_.poll_overdue_request(now)) {
     update_detector().handle_overdue_request(now, request->header.observation_time,
                                              is_request_fragmented_);
+    // A retry waits for the reply to a probe, unless that round trip alone would cause fallback.
+    const Duration spare_time = publisher_.get_coverage_end() - now - delay_estimator_.get_delay();
+    if (!is_request_fragmented_ && spare_time >= 0ns &&
+        spare_time < delay_estimator_.get_round_trip()) {
+      schedule_retry(now);
+    }
   }
   if (can_send_request() && prepare_observation(now) &&
       (now >= pacer_.get_next_request_time() ||
@@ -143,7 +149,7 @@ PendingRequest ChunkSession::create_request(RobotTime now, const MotionSnapshot&
   if (coverage > 0ns && pending_requests_.is_chunk_awaited(scene_version_)) {
     coverage += pacer_.get_period();
   }
-  // While brains miss their announced hold times, the assumed one grows with the duration of the
+  // While requests miss their deadlines, the assumed hold time grows with the duration of the
   // failure. It reaches any true hold time within as long again.
   const Duration backoff =
       std::min(now - failure_time_.value_or(now), std::min(horizon, kRecoveryTimeLimit / 2) / 2);
@@ -248,7 +254,7 @@ void ChunkSession::handle_go_local(RobotTime now, const proto::GoLocal& message)
   if (!accept_schedule(now, *request, message.schedule())) {
     return;
   }
-  if (has_failed && !failure_time_) {
+  if ((has_failed || reason == Reason::REASON_DEADLINE) && !failure_time_) {
     failure_time_ = now;
   }
   FailoverDetector& detector = update_detector();
@@ -352,8 +358,7 @@ Duration ChunkSession::get_hold_time(RobotTime now, bool is_scheduled) const {
              : delay_estimator_.get_hold_time(is_scheduled);
 }
 
-// Called only after a reply of the owner, so no retry is sent into an outage. Does nothing unless
-// the retry's chunk would start before that of the next periodic request.
+// Does nothing unless the retry's chunk would start before that of the next periodic request.
 void ChunkSession::schedule_retry(RobotTime now) {
   const bool has_failed =
       publisher_.get_newest_sequence() != newest_sequence_ || publisher_.get_coverage_end() <= now;

@@ -8,6 +8,8 @@ namespace {
 // An owner that has not announced its hold time gets one period, or this fraction of the horizon if
 // that is less. Half of that is the minimum delay: the period dominates the plan's age anyway.
 constexpr double kInitialDelayFraction = 0.125;
+// Bounds each part of the delay that no sample supports, because P4 does not scale with the period.
+constexpr Duration kMaxMargin = 100ms;
 // A quantile above this multiple of the recent samples describes a disturbance that has ended.
 constexpr int kMaxQuantileRatio = 3;
 // A margin above the observed samples may cost this fraction of a chunk's coverage, which is what
@@ -22,14 +24,16 @@ constexpr double kDownlinkJitterFraction = 2.0 / 3;
 DelayEstimator::DelayEstimator(Duration nominal_period, Duration horizon)
     : nominal_period_(nominal_period),
       horizon_(horizon),
-      initial_delay_(std::min(nominal_period, scale_duration(horizon, kInitialDelayFraction))) {
+      initial_delay_(
+          std::min({nominal_period, scale_duration(horizon, kInitialDelayFraction), kMaxMargin})) {
   set_schedule(nominal_period, {}, {});
 }
 
 // A miss costs at most one period, so a margin above the recent samples is never longer than that.
 Duration DelayEstimator::estimate_round_trip(std::size_t recent_count) const {
   const Duration recent = round_trips_.find_newest_maximum(recent_count);
-  const Duration upper_bound = std::min(kMaxQuantileRatio * recent, recent + nominal_period_);
+  const Duration upper_bound =
+      std::min(kMaxQuantileRatio * recent, recent + std::min(nominal_period_, kMaxMargin));
   if (!round_trips_.has_tail()) {
     return upper_bound;
   }
