@@ -198,7 +198,7 @@ void WorkerPool::update_max_batch_size() {
   max_batch_size_ = cost_model_.has_samples() ? 1 : configured_batch_size_;
   for (std::size_t size = configured_batch_size_; size > 0 && cost_model_.has_samples(); --size) {
     const Duration batch_time = scale_duration(
-        cost_model_.predict_upper_time(size, TUNE(MAXDEV, 2)),
+        cost_model_.predict_upper_time(size, 2),
         std::exp(-kExplorationErrorCount * cost_model_.compute_relative_error(size)));
     // A request waits for the next worker to finish, then for its own batch.
     const Duration period =
