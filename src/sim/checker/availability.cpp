@@ -224,7 +224,10 @@ std::vector<Duration> list_recovery_times(const RunContext& context) {
 }  // namespace
 
 Availability::Availability(const RunContext& context)
-    : recovery_times_(list_recovery_times(context)) {
+    : minimum_demand_(context),
+      worker_capacity_hz_(get_brain_capacity_hz(*context.scenario) /
+                          context.scenario->brains.worker_count),
+      recovery_times_(list_recovery_times(context)) {
   std::vector<QuorumModel> ledgers;
   for (std::uint32_t site = 0; site < context.scenario->sites.size(); ++site) {
     ledgers.emplace_back(context, site);
@@ -234,16 +237,15 @@ Availability::Availability(const RunContext& context)
   for (auto end = std::next(times.begin()); end != times.end(); ++end) {
     Segment& segment = segments_.emplace_back(Segment{.interval = {*std::prev(end), *end}});
     const std::vector<BrainState> brains = get_brain_states(context, segment.interval.start);
-    double reachable_capacity_hz = 0;
     for (const BrainState& brain : brains) {
       segment.capacity_hz += brain.is_running() ? brain_capacity_hz / brain.slow_factor : 0;
-      reachable_capacity_hz +=
+      segment.reachable_capacity_hz +=
           brain.is_reachable() ? get_timely_capacity_hz(*context.scenario, brain.slow_factor) : 0;
       segment.usable_brains.push_back(brain.is_reachable() && brain.slow_factor <= 1);
     }
     segment.spare_worker_count =
-        (reachable_capacity_hz - get_demand_hz(context, segment.interval.start)) /
-        brain_capacity_hz * context.scenario->brains.worker_count;
+        (segment.reachable_capacity_hz - get_demand_hz(context, segment.interval.start)) /
+        worker_capacity_hz_;
     for (QuorumModel& ledger : ledgers) {
       segment.site_quorums.push_back(ledger.advance_through(segment.interval, brains));
     }
@@ -261,6 +263,15 @@ double Availability::get_chunk_capacity(const Interval& interval) const {
 
 bool Availability::is_overloaded(Duration time, std::uint32_t failed_worker_count) const {
   return find_segment(time).spare_worker_count < failed_worker_count;
+}
+
+bool Availability::is_capacity_short(const PowerOnEvent& robot, Duration time,
+                                     std::uint32_t failed_worker_count) const {
+  // The spare tenth never excuses a pool that has the capacity for the nominal rate.
+  return minimum_demand_.is_airtime_short(robot, time) ||
+         (is_overloaded(time, failed_worker_count) &&
+          find_segment(time).reachable_capacity_hz - failed_worker_count * worker_capacity_hz_ <
+              minimum_demand_.get_required_capacity_hz(time));
 }
 
 bool Availability::is_brain_usable(std::uint32_t brain, Duration time) const {

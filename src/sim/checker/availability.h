@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "sim/checker/interval_set.h"
+#include "sim/checker/minimum_demand.h"
 #include "sim/checker/run_context.h"
 
 namespace fleetbrain::sim {
@@ -19,6 +20,9 @@ class Availability {
   // Whether the brains that robots can reach have less capacity than the nominal demand, without
   // `failed_worker_count` of their workers.
   [[nodiscard]] bool is_overloaded(Duration time, std::uint32_t failed_worker_count = 0) const;
+  // Whether those brains, or the access point of `robot`, cannot carry even the MinimumDemand.
+  [[nodiscard]] bool is_capacity_short(const PowerOnEvent& robot, Duration time,
+                                       std::uint32_t failed_worker_count) const;
   // Whether the brain runs at full speed and robots can reach it.
   [[nodiscard]] bool is_brain_usable(std::uint32_t brain, Duration time) const;
   // Whether the site's ledger can commit a robot's request.
@@ -45,6 +49,7 @@ class Availability {
   struct Segment {
     Interval interval;
     double capacity_hz = 0;
+    double reachable_capacity_hz = 0;
     double spare_worker_count = 0;  // Negative in overload.
     std::vector<bool> usable_brains;
     std::vector<bool> site_quorums;
@@ -52,6 +57,8 @@ class Availability {
 
   [[nodiscard]] const Segment& find_segment(Duration time) const;
 
+  MinimumDemand minimum_demand_;
+  double worker_capacity_hz_;
   std::vector<Segment> segments_;
   std::vector<Duration> recovery_times_;
 };

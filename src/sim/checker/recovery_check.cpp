@@ -130,7 +130,7 @@ class RecoveryCheck {
 
   [[nodiscard]] bool is_promise_suspended(const Boot& boot, Duration time) const {
     const std::uint32_t failed_worker_count = count_failed_workers(robot_.context, time);
-    return availability_.is_overloaded(time, failed_worker_count) ||
+    return availability_.is_capacity_short(robot_.identity, time, failed_worker_count) ||
            (!availability_.has_quorum(robot_.identity.site, time) &&
             (failed_worker_count > 0 || !has_usable_grant(boot, time)));
   }

@@ -51,7 +51,7 @@ bool is_excused(const RunContext& context, const Availability& availability,
     return true;
   }
   for (Duration time = interval.start; time < interval.end; time += kTickPeriod) {
-    if (availability.is_overloaded(time, count_failed_workers(context, time))) {
+    if (availability.is_capacity_short(robot.identity, time, count_failed_workers(context, time))) {
       return true;
     }
   }

@@ -56,12 +56,39 @@ TEST_F(RecoveryTest, RestartsAtARoamingGap) {
 }
 
 TEST_F(RecoveryTest, IsSuspendedWhileCapacityIsBelowDemand) {
+  scenario.control.min_idle_rate_hz = 7;
   add_fault({.kind = kBrainKill}, 1s, std::nullopt, {0, 1});
   add_fault({.kind = kBrainSlow, .factor = 40}, 1s, 6s, {2, 3, 4});  // 7.5 Hz in all.
   add_run_with_fallback(1s, 8s);
   expect_no_violation();
   EXPECT_EQ(get_recovery_ms(), 7000);
   EXPECT_EQ(make_report().metrics.promised_recovery_max_ms, 2000);
+}
+
+TEST_F(RecoveryTest, IsSuspendedOnlyUnlessTheMinimumRatesFitWithATenthToSpare) {
+  add_fault({.kind = kBrainKill}, 1s, std::nullopt, {0, 1});
+  add_fault({.kind = kBrainSlow, .factor = 40}, 1s, 6s, {2, 3, 4});  // 7.5 Hz in all.
+  add_run_with_fallback(1s, 8s);
+  scenario.control.min_rate_hz = 6.9;
+  expect_violation("P4");  // The idle arm needs 2 / horizon, which is 2.5 Hz.
+  add_event(ActivityEvent{0s, 0, "task-0"});
+  expect_no_violation();
+  scenario.control.min_rate_hz = 6.8;
+  expect_violation("P4");
+}
+
+TEST_F(RecoveryTest, IsSuspendedWhileTheAccessPointCannotCarryTheMinimumSize) {
+  add_fault({.kind = kApOutage}, 1s, 3s);
+  add_run_with_fallback(1100ms, 8s);
+  // 1.1 * 2.5 Hz * (1.15 * 20,000 + 1,000) bytes is 0.528 Mbit/s.
+  scenario.control.observation_bytes = 60'000;
+  scenario.control.min_observation_bytes = 20'000;
+  scenario.wifi.access_point_mbit_s = 0.52;
+  expect_no_violation();
+  scenario.wifi.access_point_mbit_s = 0.53;
+  expect_violation("P4");
+  scenario.wifi.background_mbit_s = 0.01;
+  expect_no_violation();
 }
 
 TEST_F(RecoveryTest, IsNotSuspendedWhileCapacityCoversDemand) {

@@ -1,0 +1,43 @@
+#pragma once
+
+#include <map>
+#include <utility>
+#include <vector>
+
+#include "sim/checker/run_context.h"
+
+namespace fleetbrain::sim {
+
+// The capacity and the airtime that carry every arm at its minimum rate and size, with a tenth to
+// spare. It uses the recorded activity, and no figure that the product derives.
+class MinimumDemand {
+ public:
+  // `context` must outlive the object.
+  explicit MinimumDemand(const RunContext& context);
+
+  [[nodiscard]] double get_required_capacity_hz(Duration time) const;
+  // Whether the access point of `robot` has too little airtime.
+  [[nodiscard]] bool is_airtime_short(const PowerOnEvent& robot, Duration time) const;
+
+ private:
+  struct RobotCounts {
+    Duration time{};
+    std::int32_t powered_count = 0;
+    std::int32_t active_count = 0;
+  };
+  using CountSeries = std::vector<RobotCounts>;  // Each element applies from its time on.
+
+  static void append_changes(const RobotActivity& robot, CountSeries& changes);
+  static void accumulate_changes(CountSeries& changes);
+  [[nodiscard]] double get_required_rate_hz(const CountSeries& series, Duration time) const;
+  [[nodiscard]] const WifiSettings& get_wifi_settings(const PowerOnEvent& robot,
+                                                      Duration time) const;
+
+  const RunContext& context_;
+  double min_idle_rate_hz_;
+  CountSeries fleet_;
+  // By site and index. Empty if the airtime is never limited.
+  std::map<std::pair<std::uint32_t, std::uint32_t>, CountSeries> access_points_;
+};
+
+}  // namespace fleetbrain::sim
