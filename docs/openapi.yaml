@@ -587,17 +587,20 @@ components:
       additionalProperties: {$ref: "#/components/schemas/Count"}
     Brain:
       type: object
-      required: [id, state, robots, site_robots, shed_robots, capacity_hz, load, rate_hz,
-                 hold_time_p99_ms]
+      required: [id, state, robots, site_robots, active_robots, shed_robots, demand_hz, capacity_hz,
+                 load, rate_hz, idle_rate_hz, hold_time_p99_ms]
       properties:
         id: {type: integer}
         state: {enum: [serving, not_ready, draining, lost]}
         robots: {$ref: "#/components/schemas/Count"}
         site_robots: {$ref: "#/components/schemas/Count"}
         shed_robots: {$ref: "#/components/schemas/Count"}
+        active_robots: {$ref: "#/components/schemas/Count"}
+        demand_hz: {type: number}
         capacity_hz: {type: number}
         load: {type: [number, "null"]}
         rate_hz: {type: number}
+        idle_rate_hz: {type: number}
         hold_time_p99_ms: {type: number}
     Sample:
       type: object
@@ -611,7 +614,8 @@ components:
     SiteStatus:
       type: object
       required: [site, generation, tasks, alarms, retrying_tasks, suspended_robots,
-                 unreported_robots, robots, access_points, brains, history]
+                 unreported_robots, robots, demand_hz, rate_hz, idle_rate_hz, access_points, brains,
+                 history]
       properties:
         site: {type: string}
         generation: {$ref: "#/components/schemas/Count"}
@@ -623,6 +627,11 @@ components:
         retrying_tasks: {$ref: "#/components/schemas/Count"}
         suspended_robots: {$ref: "#/components/schemas/Count"}
         unreported_robots: {$ref: "#/components/schemas/Count"}
+        demand_hz:
+          type: number
+          description: Active robots at the nominal rate plus idle robots at their minimum rate.
+        rate_hz: {type: [number, "null"], description: The mean rate announced to active robots.}
+        idle_rate_hz: {type: [number, "null"], description: The mean rate announced to idle robots.}
         robots: {$ref: "#/components/schemas/ModeCounts"}
         access_points:
           type: array
@@ -728,9 +737,12 @@ components:
         detail: {type: string}
         robots: {$ref: "#/components/schemas/Count"}
         shed_robots: {$ref: "#/components/schemas/Count"}
+        active_robots: {$ref: "#/components/schemas/Count"}
+        demand_hz: {type: number}
         capacity_hz: {type: number}
         load: {type: number}
         rate_hz: {type: number}
+        idle_rate_hz: {type: number}
         hold_time_p99_ms: {type: number}
         chunks: {$ref: "#/components/schemas/Count"}
         replicas:

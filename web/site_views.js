@@ -29,6 +29,11 @@ function formatCloudShare(counts) {
   return `${formatNumber(counts.cloud)} / ${formatNumber(countRobots(counts))}`;
 }
 
+/** @param {number | null} rate */
+function formatRate(rate) {
+  return typeof rate === "number" ? rate.toFixed(1) : "-";
+}
+
 /**
  * @param {string} site
  * @param {SiteStatus | null | undefined} status null if the site does not answer.
@@ -48,7 +53,8 @@ export function renderSiteLink(site, status, isCurrent) {
 }
 
 /** @param {SiteStatus} status */
-export function renderSummary({ robots, tasks, alarms, suspended_robots }) {
+export function renderSummary(status) {
+  const { robots, tasks, alarms, suspended_robots } = status;
   /** @type {(name: string, text: string, tone?: string | null) => Element} */
   const createTile = (name, text, tone = null) => createElement("div", {},
     createElement("small", {}, name), createElement("strong", { class: tone }, text));
@@ -58,6 +64,9 @@ export function renderSummary({ robots, tasks, alarms, suspended_robots }) {
   return [
     createTile("Under cloud control", formatCloudShare(robots)),
     createProblemTile("Local or offline", countRobots(robots, LOCAL_MODES), "warning"),
+    createTile("Demand, Hz", formatNumber(Math.round(status.demand_hz))),
+    createTile("Active / idle, Hz",
+      `${formatRate(status.rate_hz)} / ${formatRate(status.idle_rate_hz)}`),
     createTile("Tasks queued", formatNumber(tasks.queued)),
     createTile("Tasks running", formatNumber(tasks.assigned + tasks.started)),
     createTile("Picks saved", formatNumber(tasks.picked)),
@@ -119,8 +128,10 @@ export function renderBrains({ brains }) {
       name: `brain ${brain.id}`,
       percent,
       tone: BRAIN_TONES[condition],
-      detail: `${condition}, load ${Math.round(percent)}%, ${brain.robots} arms at ` +
-        `${formatNumber(brain.rate_hz)} Hz, ${brain.shed_robots} sent local`,
+      detail: `${condition}, load ${Math.round(percent)}%, ` +
+        `${brain.active_robots} active arms at ${formatRate(brain.rate_hz)} Hz, ` +
+        `${brain.robots - brain.active_robots} idle at ${formatRate(brain.idle_rate_hz)} Hz, ` +
+        `${brain.shed_robots} sent local`,
     };
   });
   const legend = Object.entries(BRAIN_TONES).flatMap(([condition, tone]) => {

@@ -10,9 +10,11 @@ interface Brain {
   id: number;
   state: "serving" | "not_ready" | "draining" | "lost";
   robots: number;
+  active_robots: number;
   shed_robots: number;
   load: number | null;
   rate_hz: number;
+  idle_rate_hz: number;
 }
 
 interface Sample {
@@ -25,6 +27,9 @@ interface Sample {
 }
 
 interface SiteStatus {
+  demand_hz: number;
+  rate_hz: number | null;
+  idle_rate_hz: number | null;
   tasks: Record<"queued" | "assigned" | "started" | "in_doubt" | "picked" | "failed", number>;
   alarms: number;
   suspended_robots: number;

@@ -28,20 +28,44 @@ std::string_view get_brain_state(const proto::BrainSummary& brain) {
   return brain.report().can_serve() ? "serving" : "not_ready";
 }
 
-void write_brain(JsonWriter& writer, const proto::BrainSummary& brain, double nominal_rate_hz) {
+void write_brain(JsonWriter& writer, const proto::BrainSummary& brain) {
   const proto::LoadReport& report = brain.report();
   writer.begin_object()
       .add_number("id", report.brain_id())
       .add_string("state", get_brain_state(brain))
       .add_number("robots", report.robot_count())
       .add_number("site_robots", report.site_robot_count())
+      .add_number("active_robots", report.active_robot_count())
       .add_number("shed_robots", report.shed_robot_count())
+      .add_number("demand_hz", report.demand_hz())
       .add_number("capacity_hz", report.capacity_hz())
       .add_number_or_null("load", report.capacity_hz() > 0,
-                          report.robot_count() * nominal_rate_hz / report.capacity_hz())
+                          report.demand_hz() / report.capacity_hz())
       .add_number("rate_hz", report.rate_hz())
+      .add_number("idle_rate_hz", report.idle_rate_hz())
       .add_number("hold_time_p99_ms", report.hold_time_p99_ms())
       .end_object();
+}
+
+// The rates are means over the site's robots, and null if no brain reports one of them.
+void write_site_demand(JsonWriter& writer, const proto::SiteStatus& status) {
+  double robot_count = 0;
+  double demand_hz = 0;
+  double rate_sum_hz = 0;
+  double idle_rate_sum_hz = 0;
+  for (const proto::BrainSummary& brain : status.brains()) {
+    if (!brain.is_lost()) {
+      const double count = brain.report().site_robot_count();
+      robot_count += count;
+      demand_hz += brain.report().site_demand_hz();
+      rate_sum_hz += count * brain.report().rate_hz();
+      idle_rate_sum_hz += count * brain.report().idle_rate_hz();
+    }
+  }
+  writer.add_number("demand_hz", demand_hz)
+      .add_number_or_null("rate_hz", robot_count > 0, rate_sum_hz / std::max(robot_count, 1.0))
+      .add_number_or_null("idle_rate_hz", robot_count > 0,
+                          idle_rate_sum_hz / std::max(robot_count, 1.0));
 }
 
 void write_sample(JsonWriter& writer, const proto::FleetSample& sample) {
@@ -56,8 +80,7 @@ void write_sample(JsonWriter& writer, const proto::FleetSample& sample) {
       .end_object();
 }
 
-HttpResponse render_status(const std::string& site_name, double nominal_rate_hz,
-                           const proto::LedgerResponse& response) {
+HttpResponse render_status(const std::string& site_name, const proto::LedgerResponse& response) {
   const proto::SiteStatus& status = response.site_status();
   JsonWriter writer;
   writer.begin_object().add_string("site", site_name).add_number("generation", status.generation());
@@ -67,6 +90,7 @@ HttpResponse render_status(const std::string& site_name, double nominal_rate_hz,
       .add_number("suspended_robots", status.suspended_robot_count())
       .add_number("unreported_robots", status.unreported_robot_count());
   write_counts(writer, "robots", kRobotModeNames, status.robot_counts());
+  write_site_demand(writer, status);
   writer.begin_array("access_points");
   for (const proto::AccessPointStatus& access_point : status.access_points()) {
     writer.begin_object().add_string("name", access_point.name());
@@ -75,7 +99,7 @@ HttpResponse render_status(const std::string& site_name, double nominal_rate_hz,
   }
   writer.end_array().begin_array("brains");
   for (const proto::BrainSummary& brain : status.brains()) {
-    write_brain(writer, brain, nominal_rate_hz);
+    write_brain(writer, brain);
   }
   writer.end_array().begin_array("history");
   for (const proto::FleetSample& sample : status.history()) {
@@ -90,9 +114,8 @@ Result<> get_site_status(ApiHandler& api, const RouteRequest& request, HttpCallb
   RETURN_IF_ERROR(sample_count);
   proto::LedgerRequest call = make_site_request(request);
   call.mutable_get_site_status()->set_sample_count(sample_count->value_or(0));
-  api.call_ledger(
-      request.now, std::move(call), std::move(callback),
-      std::bind_front(render_status, request.site->name, api.get_config().control.rate_hz));
+  api.call_ledger(request.now, std::move(call), std::move(callback),
+                  std::bind_front(render_status, request.site->name));
   return {};
 }
 

@@ -74,6 +74,9 @@ Json query_site(GlobalOptions options, const ConfigFile& config, Json row, const
   row["retrying"] = status->value("retrying_tasks", 0);
   row["suspended"] = status->value("suspended_robots", 0);
   row["unreported"] = status->value("unreported_robots", 0);
+  for (const char* key : {"demand_hz", "rate_hz", "idle_rate_hz"}) {
+    row[key] = status->value(key, Json());
+  }
   return row;
 }
 
@@ -103,7 +106,7 @@ Result<> run_status(const GlobalOptions& options) {
   if (!options.is_json) {
     print_table(sites, {"site", "leader", "replicas", "cloud", "local", "offline", "suspended",
                         "unreported", "queued", "retrying", "started", "in_doubt", "picked",
-                        "failed", "alarms", "detail"});
+                        "failed", "alarms", "demand_hz", "rate_hz", "idle_rate_hz", "detail"});
   }
   if (status["brains"]["down"] == brains->size()) {
     return Error{"no brain answers: " + format_cell(brains->front().at("detail"))};

@@ -65,8 +65,16 @@ void add_brain_metrics(const BrainStatus& brain, MetricList& list) {
                   brain.quarantined_robot_count);
   list.add_metric("fleetbrain_capacity_hertz", "Measured chunks per second at full batches.",
                   brain.capacity_hz);
-  list.add_metric("fleetbrain_load_ratio", "Demand at the nominal rate over capacity.", brain.load);
-  list.add_metric("fleetbrain_rate_hertz", "Request rate announced to robots.", brain.rate_hz);
+  list.add_metric("fleetbrain_active_robots", "Robots that hold a task or move.",
+                  brain.active_robot_count);
+  list.add_metric("fleetbrain_demand_hertz",
+                  "Active robots at the nominal rate plus idle robots at their minimum rate.",
+                  brain.demand_hz);
+  list.add_metric("fleetbrain_load_ratio", "Demand over capacity.", brain.load);
+  list.add_metric("fleetbrain_rate_hertz", "Request rate announced to active robots.",
+                  brain.rate_hz);
+  list.add_metric("fleetbrain_idle_rate_hertz", "Request rate announced to idle robots.",
+                  brain.idle_rate_hz);
   list.add_metric("fleetbrain_hold_time_p99_seconds",
                   "Recent 99th percentile from a request's arrival to its chunk.",
                   to_seconds(brain.hold_time_p99));

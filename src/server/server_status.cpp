@@ -63,10 +63,13 @@ HttpResponse render_server_status(const ServerStatus& status, const ClusterConfi
                      {"stopping", status.is_stopping},
                      {"detail", get_unready_reason(status)},
                      {"robots", status.brain.robot_count},
+                     {"active_robots", status.brain.active_robot_count},
                      {"shed_robots", status.brain.shed_robot_count},
+                     {"demand_hz", status.brain.demand_hz},
                      {"capacity_hz", status.brain.capacity_hz},
                      {"load", status.brain.load},
                      {"rate_hz", status.brain.rate_hz},
+                     {"idle_rate_hz", status.brain.idle_rate_hz},
                      {"hold_time_p99_ms", to_milliseconds(status.brain.hold_time_p99)},
                      {"chunks", status.brain.counters.chunk_count},
                      {"replicas", replicas}};

@@ -52,6 +52,29 @@ TEST_F(StatusRoutesTest, FilteredPageHasBoundedWork) {
   EXPECT_EQ(get_json(kSitePath + "/robots?access_point=far&after=2000")["robots"].size(), 1);
 }
 
+TEST_F(StatusRoutesTest, ShowsDemandAndBothRates) {
+  EXPECT_EQ(get_json(kSitePath + "/status")["rate_hz"], nullptr);
+  for (const std::uint32_t brain_id : {0, 1}) {
+    proto::LedgerRequest request;
+    proto::LoadReport& report = *request.mutable_load_report();
+    report.set_brain_id(site.reporting_brains[brain_id].value);
+    report.set_capacity_hz(400);
+    report.set_demand_hz(300);
+    report.set_site_demand_hz(100);
+    report.set_site_robot_count(brain_id == 0 ? 30 : 10);
+    report.set_rate_hz(10);
+    report.set_min_rate_hz(5);
+    report.set_idle_rate_hz(brain_id == 0 ? 3 : 7);
+    site.call_ledger(request);
+  }
+  const json status = get_json(kSitePath + "/status");
+  EXPECT_EQ(status["demand_hz"], 200);
+  EXPECT_EQ(status["rate_hz"], 10);
+  EXPECT_EQ(status["idle_rate_hz"], 4);
+  EXPECT_EQ(status["brains"][0]["load"], 0.75);
+  EXPECT_EQ(status["brains"][1]["idle_rate_hz"], 7);
+}
+
 TEST_F(StatusRoutesTest, ReportsASilentBrainAsLost) {
   site.reporting_brains.pop_back();
   site.advance_time(10s);
