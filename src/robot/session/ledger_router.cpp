@@ -10,7 +10,6 @@ namespace {
 constexpr std::uint32_t kRouteCount = 4;
 // After this many answered calls on another route, the owner is tried again.
 constexpr int kMaxAlternateRouteCallCount = 16;
-constexpr Duration kProbeTimeout = 80ms;
 
 }  // namespace
 
@@ -85,7 +84,7 @@ void LedgerRouter::record_reply(RobotTime now, const Endpoint& source) {
 void LedgerRouter::send_probe(RobotTime now, const Endpoint& endpoint) {
   proto::UplinkMessage message;
   message.mutable_probe();  // The id 0 belongs to no round of the FailoverDetector.
-  context_.message_sender.send_message(now, endpoint, message, kProbeTimeout);
+  context_.message_sender.send_message(now, endpoint, message, SeedSelector::kMinProbeInterval);
 }
 
 bool LedgerRouter::probe_seeds(RobotTime now) {

@@ -10,9 +10,6 @@
 namespace fleetbrain {
 namespace {
 
-// The first syncs after a refusal. Lasting overload adds no load to the ledger.
-constexpr Duration kRefusedSyncInterval = 200ms;
-constexpr int kMaxRefusedSyncCount = 8;
 // Calls are repeated at an interval that grows between these bounds, so a robot finds a recovered
 // ledger through a live brain well within the 2 s of promise P4.
 constexpr Duration kMinRetryInterval = 80ms;
@@ -24,6 +21,14 @@ constexpr double kJitter = 0.25;
 constexpr std::size_t kNonceBytes = 16;
 // Keeps a sync within one packet.
 constexpr std::size_t kMaxOutcomeBytes = 800;
+
+// Returns the interval after `step_count` steps, and increments that until max_interval is reached.
+Duration advance_backoff(Duration first_interval, Duration max_interval, int& step_count) {
+  const Duration interval = std::min(
+      scale_duration(first_interval, std::pow(kRetryGrowthFactor, step_count)), max_interval);
+  step_count += interval < max_interval ? 1 : 0;
+  return interval;
+}
 
 proto::SyncRequest::ControlState to_control_state(SessionState state) {
   switch (state) {
@@ -187,17 +192,15 @@ void LedgerSession::handle_sync_reply(RobotTime now, const Endpoint& source,
   }
 }
 
-// The ledger can name a brain with room only once the load reports show why the owner refuses.
+// The ledger moves a refused robot only once a load report shows the owner's overload, so the first
+// syncs are early. They back off to kSyncInterval, so sustained overload adds no ledger load.
 Duration LedgerSession::choose_sync_interval() {
   if (reported_state_.session_state == SessionState::kCloud) {
     refused_sync_count_ = 0;
   }
-  if (reported_state_.session_state != SessionState::kRefused ||
-      refused_sync_count_ == kMaxRefusedSyncCount) {
-    return kSyncInterval;
-  }
-  ++refused_sync_count_;
-  return kRefusedSyncInterval;
+  return reported_state_.session_state == SessionState::kRefused
+             ? advance_backoff(kMaxUrgentRetryInterval, kSyncInterval, refused_sync_count_)
+             : kSyncInterval;
 }
 
 bool LedgerSession::has_pending_work() const {
@@ -294,9 +297,7 @@ Duration LedgerSession::draw_retry_interval() {
                                     : kMaxRetryInterval;
   const Duration first_interval =
       std::max(2 * chunks_.get_delay_estimator().get_round_trip(), kMinRetryInterval);
-  const Duration interval = std::min(
-      scale_duration(first_interval, std::pow(kRetryGrowthFactor, retry_count_)), max_interval);
-  retry_count_ += interval < max_interval ? 1 : 0;
+  const Duration interval = advance_backoff(first_interval, max_interval, retry_count_);
   return scale_duration(interval, random_.draw_uniform(1 - kJitter, 1 + kJitter));
 }
 

@@ -7,9 +7,8 @@ namespace fleetbrain {
 namespace {
 
 constexpr std::size_t kMaxProbeTargetCount = 8;
-constexpr Duration kMinProbeInterval = 150ms;
-// A seed counts as silent once another one has answered this much later. Two rounds of probes.
-constexpr Duration kMaxReplyLag = 400ms;
+// A seed counts as silent once another one has answered this much later: it has missed two rounds.
+constexpr Duration kMaxReplyLag = SeedSelector::kMinProbeInterval * 5 / 2;
 
 }  // namespace
 

@@ -12,6 +12,9 @@ namespace fleetbrain {
 // reach. Calls rotate through those, because one of them may be cut off from the ledger.
 class SeedSelector {
  public:
+  // Between rounds of probes.
+  static constexpr Duration kMinProbeInterval = 150ms;
+
   // `endpoints` is not empty.
   SeedSelector(std::vector<Endpoint> endpoints, std::uint64_t first_index);
 
