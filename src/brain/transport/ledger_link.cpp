@@ -1,5 +1,6 @@
 #include "brain/transport/ledger_link.h"
 
+#include "brain/scheduler/rate_plan.h"
 #include "ledger/placement/site_subset.h"
 #include "protocol/sync_delays.h"
 
@@ -12,6 +13,7 @@ constexpr std::size_t kMaxDelayedCallCount = 64;  // Of one site.
 }  // namespace
 
 void LedgerLink::update_config(const ClusterConfig& config) {
+  nominal_rate_hz_ = config.control.rate_hz;
   std::erase_if(sites_, [&](const auto& site) { return config.find_site(site.first) == nullptr; });
   for (const SiteConfig& site : config.sites) {
     const std::vector<SubsetMember> subset = compute_site_subset(config, site.id);
@@ -98,40 +100,62 @@ void LedgerLink::forward_call(BrainTime now, const RobotIdentity& identity, cons
   }
 }
 
+proto::LoadReport LedgerLink::count_robots(BrainTime now, const BrainStatus& status,
+                                           const std::vector<RobotService*>& robots) {
+  for (auto& [site_id, site] : sites_) {
+    site.present = {};
+  }
+  const RequestRates demand_rates{nominal_rate_hz_, status.min_idle_rate_hz};
+  std::uint32_t task_robot_count = 0;
+  for (const RobotService* robot : robots) {
+    task_robot_count += robot->demand.shed_rank == ShedRank::kTask ? 1 : 0;
+    if (const auto site = sites_.find(robot->site_id); site != sites_.end()) {
+      ++site->second.present.robot_count;
+      site->second.present.demand_hz += demand_rates.get_demand_hz(*robot);
+    }
+  }
+  proto::LoadReport report;
+  report.set_brain_id(brain_id_.value);
+  report.set_send_time_ns(to_nanoseconds(now));
+  report.set_can_serve(status.can_serve);
+  report.set_is_draining(status.is_draining);
+  report.set_capacity_hz(static_cast<float>(status.capacity_hz));
+  report.set_capacity_error(static_cast<float>(status.capacity_error));
+  report.set_demand_hz(static_cast<float>(status.demand_hz));
+  report.set_degradation(status.degradation);
+  report.set_robot_count(static_cast<std::uint32_t>(status.robot_count));
+  report.set_active_robot_count(static_cast<std::uint32_t>(status.active_robot_count));
+  report.set_task_robot_count(task_robot_count);
+  report.set_shed_robot_count(static_cast<std::uint32_t>(status.shed_robot_count));
+  report.set_rate_hz(static_cast<float>(status.rate_hz));
+  report.set_min_rate_hz(static_cast<float>(status.min_rate_hz));
+  report.set_idle_rate_hz(static_cast<float>(status.idle_rate_hz));
+  report.set_min_idle_rate_hz(static_cast<float>(status.min_idle_rate_hz));
+  report.set_hold_time_p99_ms(static_cast<float>(to_milliseconds(status.hold_time_p99)));
+  return report;
+}
+
 void LedgerLink::send_load_reports(BrainTime now, const BrainStatus& status,
                                    const std::vector<RobotService*>& robots) {
   expire_requests(now);
   forward_delayed_calls(now);
-  for (auto& [site_id, site] : sites_) {
-    site.active_robot_count = 0;
-  }
-  for (const RobotService* robot : robots) {
-    if (const auto site = sites_.find(robot->site_id); site != sites_.end()) {
-      ++site->second.active_robot_count;
-    }
-  }
-  std::uint32_t total_count = 0;
+  const proto::LoadReport shared_fields = count_robots(now, status, robots);
+  RobotTotals totals;
   for (const auto& [site_id, site] : sites_) {
-    total_count += site.get_robot_count(now);
+    totals.robot_count += site.get_totals(now).robot_count;
+    totals.demand_hz += site.get_totals(now).demand_hz;
   }
   for (const auto& [site_id, site] : sites_) {
-    if (!site.uses_brain && site.active_robot_count == 0) {
+    if (!site.uses_brain && site.present.robot_count == 0) {
       continue;
     }
     proto::LedgerRequest request;
-    proto::LoadReport& report = *request.mutable_load_report();
-    report.set_brain_id(brain_id_.value);
-    report.set_send_time_ns(to_nanoseconds(now));
-    report.set_capacity_hz(static_cast<float>(status.capacity_hz));
-    report.set_capacity_error(static_cast<float>(status.capacity_error));
-    report.set_robot_count(static_cast<std::uint32_t>(status.robot_count));
-    report.set_site_robot_count(site.active_robot_count);
-    report.set_other_site_robot_count(total_count - site.get_robot_count(now));
-    report.set_can_serve(status.can_serve);
-    report.set_is_draining(status.is_draining);
-    report.set_shed_robot_count(static_cast<std::uint32_t>(status.shed_robot_count));
-    report.set_rate_hz(static_cast<float>(status.rate_hz));
-    report.set_hold_time_p99_ms(static_cast<float>(to_milliseconds(status.hold_time_p99)));
+    proto::LoadReport& report = *request.mutable_load_report() = shared_fields;
+    report.set_site_robot_count(site.present.robot_count);
+    report.set_site_demand_hz(static_cast<float>(site.present.demand_hz));
+    report.set_other_site_robot_count(totals.robot_count - site.get_totals(now).robot_count);
+    report.set_other_site_demand_hz(
+        static_cast<float>(totals.demand_hz - site.get_totals(now).demand_hz));
     report.set_revocation_version(site.revocation_version);
     isolation_.report_quarantines(now, site_id, report);
     submit_request(now, {.site_id = site_id}, std::move(request));
@@ -170,8 +194,10 @@ void LedgerLink::handle_report_reply(BrainTime now, std::uint64_t request_id, Si
   }
   Site& site = entry->second;
   site.last_replied_report_id = request_id;
-  site.placed_robot_count = reply.placed_robot_count();
-  site.placed_count_expiry = now + kRequestTimeout;
+  // During an upgrade, a leader of release 0.1.0 states no demand.
+  site.placed = {reply.placed_robot_count(),
+                 reply.has_placed_demand_hz() ? reply.placed_demand_hz() : site.present.demand_hz};
+  site.placed_expiry = now + kRequestTimeout;
   isolation_.merge_quarantines(now, site_id, reply);
   if (reply.revocation_version() != site.revocation_version) {
     site.revocation_version = reply.revocation_version();

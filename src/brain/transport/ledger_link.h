@@ -32,18 +32,22 @@ class LedgerLink {
   [[nodiscard]] BrainTime get_next_deadline() const { return forwarding_deadline_; }
 
  private:
+  struct RobotTotals {
+    std::uint32_t robot_count = 0;
+    double demand_hz = 0;
+  };
   struct Site {
     bool uses_brain = false;
     std::uint64_t revocation_version = 0;
-    std::uint32_t active_robot_count = 0;
-    std::uint32_t placed_robot_count = 0;  // According to the site's leader.
-    BrainTime placed_count_expiry = BrainTime::min();
+    RobotTotals present;  // The robots that send requests to this brain.
+    RobotTotals placed;   // According to the site's leader.
+    BrainTime placed_expiry = BrainTime::min();
     std::uint64_t last_replied_report_id = 0;
     CallWindow calls;
     std::vector<CallWindow::Call> delayed_calls;
 
-    [[nodiscard]] std::uint32_t get_robot_count(BrainTime now) const {
-      return now < placed_count_expiry ? placed_robot_count : active_robot_count;
+    [[nodiscard]] const RobotTotals& get_totals(BrainTime now) const {
+      return now < placed_expiry ? placed : present;
     }
   };
   struct PendingRequest {
@@ -53,6 +57,9 @@ class LedgerLink {
     Endpoint source;
   };
 
+  // Sets Site::present, and returns the fields that the reports to all sites share.
+  proto::LoadReport count_robots(BrainTime now, const BrainStatus& status,
+                                 const std::vector<RobotService*>& robots);
   void expire_requests(BrainTime now);
   void forward_delayed_calls(BrainTime now);
   void forward_site_calls(BrainTime now, SiteId site_id, Site& site);
@@ -63,6 +70,7 @@ class LedgerLink {
                            const proto::LoadReportReply& reply);
 
   BrainId brain_id_;
+  double nominal_rate_hz_ = 0;
   RobotTable& robots_;
   FaultIsolation& isolation_;
   BrainEnvironment& environment_;
