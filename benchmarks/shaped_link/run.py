@@ -111,8 +111,8 @@ def run_kernel_link(robot_count: int, arguments: argparse.Namespace) -> Report:
             arguments.warm_up_s, arguments.duration_s, arguments.observation_bytes,
             arguments.min_observation_bytes, *directory.glob("main-*.toml")]))))
         [queue] = json.loads(run_command(f"tc -n {prefix}-router -s -j qdisc show dev brains"))
-        report["dropped_percent"] = 100 * queue["drops"] / (queue["drops"] + queue["packets"])
-        return report
+    report["dropped_percent"] = 100 * queue["drops"] / (queue["drops"] + queue["packets"])
+    return report
 
 
 def run_emulated_link(scenario: Scenario) -> Report:
