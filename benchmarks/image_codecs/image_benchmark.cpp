@@ -1,0 +1,94 @@
+// Times the compression of three cameras at 20 Hz, on the session thread and ahead of the request
+// on another, and their decoding. The budget is 1/16 of the raw size.
+
+#include <algorithm>
+#include <cstdio>
+#include <thread>
+
+#include "fixtures/test_image.h"
+#include "protocol/conversion.h"
+#include "robot/observation/observation_pipeline.h"
+#include "robot/platform/robot_socket.h"
+#include "support/common/check.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr int kRequestCount = 100;
+
+void print_quantiles(std::vector<Duration>& durations) {
+  std::ranges::sort(durations);
+  std::printf(" %.2f, %.2f |", 1e3 * to_seconds(durations[durations.size() / 2]),
+              1e3 * to_seconds(durations[durations.size() * 9 / 10]));
+}
+
+// Returns the time inside the pipeline's functions.
+Duration wait_until_prepared(ObservationPipeline& pipeline, const UpcomingRequest& request,
+                             RobotSocket& socket) {
+  for (Duration busy_time{};;) {
+    const RobotTime now = read_robot_clock();
+    const bool is_ready = pipeline.prepare_observation(now, request);
+    busy_time += read_robot_clock() - now;
+    if (is_ready && now >= request.send_time) {
+      return busy_time;
+    }
+    const RobotTime deadline = is_ready ? request.send_time : pipeline.take_deadline();
+    socket.wait_for_input(std::min(deadline, now + 1s) - now);
+  }
+}
+
+void measure_shape(const std::vector<std::uint32_t>& shape, bool is_prepared_early) {
+  RuntimeOptions options{.jpeg = {{"a", "b", "c"}}};
+  std::vector<Tensor> images(options.jpeg.tensor_names.size());
+  std::ranges::transform(options.jpeg.tensor_names, images.begin(),
+                         [&](const std::string& name) { return make_test_image(name, shape); });
+  UpcomingRequest request{.byte_budget = images.size() * images[0].data.size() / 16};
+  options.capture_observation = [&](std::vector<Tensor>& tensors) {
+    if (tensors.empty()) {
+      tensors.swap(images);
+    }
+  };
+  RobotSocket socket = *RobotSocket::open_socket();
+  ObservationPipeline pipeline(options, [&] { socket.interrupt_wait(); });
+  JpegCodec codec;
+  Tensor jpeg;
+  Tensor decoded;
+  std::array<std::vector<Duration>, 3> columns;
+  for (int index = 0; index < kRequestCount; ++index) {
+    request.send_time = read_robot_clock() + 50ms;
+    const Duration busy_time =
+        is_prepared_early ? wait_until_prepared(pipeline, request, socket) : 0ns;
+    std::this_thread::sleep_for(request.send_time - read_robot_clock());
+    google::protobuf::RepeatedPtrField<proto::Tensor> output;
+    const RobotTime start_time = read_robot_clock();
+    CHECK(pipeline.take_observation(request.byte_budget, output));
+    const RobotTime send_time = read_robot_clock();
+    std::size_t sent_bytes = 0;
+    for (proto::Tensor& tensor : output) {
+      CHECK(decode_tensor(tensor, jpeg) && codec.decompress_image(jpeg, decoded));
+      sent_bytes += jpeg.data.size();
+    }
+    CHECK(sent_bytes <= request.byte_budget);
+    columns[0].push_back(busy_time + (send_time - start_time));
+    columns[1].push_back(send_time - request.send_time);
+    columns[2].push_back(read_robot_clock() - send_time);
+  }
+  std::printf("| %u x %u x %u | %s |", shape[0], shape[1], shape[2],
+              is_prepared_early ? "ahead" : "inline");
+  std::ranges::for_each(columns, print_quantiles);
+  std::puts("");
+}
+
+}  // namespace
+}  // namespace fleetbrain
+
+int main() {
+  std::puts(
+      "Milliseconds: median, p90\n| Shape | Mode | Session thread busy | Request late | Decoding "
+      "|");
+  for (const std::vector<std::uint32_t>& shape :
+       {std::vector<std::uint32_t>{224, 224, 3}, {3, 224, 224}, {480, 640, 3}, {1080, 1920, 3}}) {
+    fleetbrain::measure_shape(shape, /*is_prepared_early=*/false);
+    fleetbrain::measure_shape(shape, /*is_prepared_early=*/true);
+  }
+}
