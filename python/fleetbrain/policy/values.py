@@ -42,8 +42,8 @@ class Observation:
 
     The chunk starts `delay_s` after the observation, and expires `horizon_s` after it. Until it
     starts, the robot runs the committed motion, whose rows are `committed_step_s` apart: the first
-    is at the observation, and the last is where the chunk must begin. An opaque tensor, such as a
-    JPEG image, is `bytes`.
+    is at the observation, and the last is where the chunk must begin. An opaque tensor is `bytes`,
+    and an image that the robot's runtime has compressed is an array.
     """
 
     site_id: int
