@@ -53,6 +53,17 @@ void draw_forced_recovery(ScenarioDraft& draft) {
   fault.duration = draw_outage(draft);
 }
 
+void draw_member_loss(ScenarioDraft& draft) {
+  Fault& fault = add_fault(draft, kMemberLoss);
+  fault.count = draft.draw_choice({1U, 1U, 2U});
+  fault.duration = draw_outage(draft);
+}
+
+void draw_cancellations(ScenarioDraft& draft) {
+  Fault& fault = add_fault(draft, kTaskCancel);
+  fault.count = draft.draw_integer(1, 10);
+}
+
 // A long permit that a silent robot holds is followed by a short one under another leader.
 void draw_config_change(ScenarioDraft& draft) {
   Scenario& scenario = draft.get_scenario();
@@ -102,8 +113,9 @@ void draw_operator_faults(ScenarioDraft& draft) {
     return;
   }
   draft.get_scenario().virtual_time.resolves_doubts = draft.draw_bernoulli(0.7);
-  for (const auto draw_fault : {draw_member_change, draw_member_change, draw_backup, draw_restores,
-                                draw_forced_recovery, draw_config_change, draw_revocation}) {
+  for (const auto draw_fault :
+       {draw_member_change, draw_member_change, draw_backup, draw_restores, draw_forced_recovery,
+        draw_config_change, draw_revocation, draw_member_loss, draw_cancellations}) {
     const int count = draft.draw_bernoulli(0.25) ? draft.draw_choice({1, 1, 2, 3}) : 0;
     for (int index = 0; index < count; ++index) {
       draw_fault(draft);

@@ -168,7 +168,9 @@ Procedure LedgerProcedures::plan_forced_recovery(const BrainList& lost_brains, D
           return false;
         }
         // A survivor that has missed a membership change continues with the members that it knows.
-        const std::set<std::uint32_t> known_members = json::parse(response.body).at("members");
+        const json status = json::parse(response.body);
+        std::set<std::uint32_t> known_members = status.at("members");
+        known_members.merge(status.at("target_members").get<std::set<std::uint32_t>>());
         BrainList possible_voters;
         std::ranges::set_union(get_members(), known_members, std::back_inserter(possible_voters));
         context_.ledger.set_members(site_, possible_voters, /*min_voter_count=*/1);

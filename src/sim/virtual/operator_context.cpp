@@ -47,17 +47,17 @@ ProcedureStep OperatorContext::repeat_request(std::uint32_t site,
                                               ResponseHandler handle_response) {
   return [this, site, make_request = std::move(make_request),
           handle_response = std::move(handle_response), pending = std::shared_ptr<PendingRequest>(),
-          retry_time = Duration{}]() mutable {
+          write_token = std::shared_ptr<bool>(), retry_time = Duration{}]() mutable {
     if (!pending && get_time() >= retry_time) {
       pending = send_request(*this, site, make_request());
-      pending_write_count += pending->request.body.is_null() ? 0 : 1;
+      write_token = pending->request.body.is_null() ? nullptr : pending_write_token;
     }
     if (!pending || (!pending->response && get_time() < pending->deadline)) {
       return false;
     }
     const HttpResponse response = pending->response.value_or(HttpResponse{0});
     if (!pending->request.body.is_null()) {
-      --pending_write_count;
+      write_token.reset();
       ledger.get_context().write_trace(
           get_time(),
           fmt::format("operator site={} POST {} {}: status={} {:.160}", site, pending->request.path,

@@ -45,7 +45,8 @@ struct OperatorContext {
   HistoryWriter& history;
   Random random;
   std::set<std::uint32_t> reenrolled_robots;  // Their last revocation has ended.
-  int pending_write_count = 0;                // Requests in flight that can change the ledger.
+  // Each step that awaits the response to a POST holds a copy, until it is destroyed at the latest.
+  std::shared_ptr<bool> pending_write_token = std::make_shared<bool>();
 };
 
 }  // namespace fleetbrain::sim

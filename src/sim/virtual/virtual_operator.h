@@ -25,7 +25,9 @@ class VirtualOperator {
     return procedures_.empty() ? std::nullopt : std::optional(procedures_.begin()->first);
   }
   void stop_resolving_doubts() { doubt_resolutions_.clear(); }
-  [[nodiscard]] bool has_pending_write() const { return context_.pending_write_count > 0; }
+  [[nodiscard]] bool has_pending_write() const {
+    return context_.pending_write_token.use_count() > 1;
+  }
 
  private:
   OperatorContext context_;
