@@ -60,6 +60,10 @@ TEST_F(OpenpiPolicyTest, SkipsElapsedActionsAndStartsAtTheCommittedMotion) {
     EXPECT_THAT(std::vector(chunk.positions.begin(), chunk.positions.begin() + 2),
                 ElementsAre(1.0625, 0.0625));
     expect_last_velocities(2, 2);
+    // 2 rad/s for the 375 ms after the delay, less what the first step of 25 ms takes to
+    // accelerate.
+    EXPECT_NEAR(chunk.positions.end()[-2], 1.0625 + 0.75 - (2 - 0.25) * 0.025 / 2, 1e-5);
+    EXPECT_NEAR(chunk.positions.back(), 0.0625 + 0.75 - 2 * 0.025 / 2, 1e-5);
   }
   PolicyInput idle_input = make_input("");
   idle_input.task.reset();
