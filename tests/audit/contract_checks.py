@@ -7,6 +7,7 @@ from history import Finding
 
 PROBE_SITE = "probe"
 MAX_QUEUED_TASKS = 1000
+MAX_RETURNS = 5
 
 PRIORITY_ORDER = ["b", "a", "c", "e", "d"]
 BACKUP_FEED = [*PRIORITY_ORDER, "next", "doubt"]
@@ -21,6 +22,9 @@ EXPECTED_RECORD: dict[str, Any] = {
     "P3.assigned_ticks_without_majority": 0,
     "P3.permitted_ticks_without_majority": 0,
     "P3.outcomes_without_majority": 0,
+    "P3.assigned_ticks_after_rollback": 0,
+    # The index of the other task's assignment; then the returned task's state and reason.
+    "P8.returned_task": [1, "failed", "given_back"],
     # Submit, and /readyz of the restarted replica.
     "P3.statuses_during_recovery": [503, 503],
     # The state before the report; then the task's feed entries, state and alarm.
@@ -54,6 +58,9 @@ EXPECTED_RECORD: dict[str, Any] = {
     "ledger.forced_recovery": [True, [*BACKUP_FEED, "forced"], RESTORED_TASK],
     "ledger.restore": [True, [*BACKUP_FEED, "forced", "restored"], RESTORED_TASK],
     "ledger.cursor_after_restore": [False, ["restored"]],
+    "ledger.picks_lost_to_restored_replica": [],
+    # A read before it; then a task's state, the rise of the generation, and the membership.
+    "ledger.declare_lost": [503, "queued", 0, False],
     "ledger.unexpected_members": [],
     "brain.exit_statuses": [0, 0, 0],
 }

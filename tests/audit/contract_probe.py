@@ -14,13 +14,19 @@ from typing import Any
 
 from api_client import Api, wait_until
 from cluster import Cluster
-from contract_checks import MAX_QUEUED_TASKS, PROBE_SITE
+from contract_checks import MAX_QUEUED_TASKS, MAX_RETURNS, PROBE_SITE
 from probe_robot import ProbeRobot
 
 PATH = f"/v1/sites/{PROBE_SITE}/"
 # Longer than a horizon, a load report's period and the leader's timeout without a majority.
 SETTLE_DURATION_S = 3
 HORIZON_S = 0.8
+
+
+def swap_directories(first: Path, second: Path) -> None:
+    temporary_path = first.rename(second.with_suffix(".swap"))
+    second.rename(first)
+    temporary_path.rename(second)
 
 
 class ContractProbe:
@@ -47,7 +53,11 @@ class ContractProbe:
             self._probe_paused_majority()
             self._probe_recovering_replica()
             self._probe_late_reports()
+            self._probe_returned_task()
+            self._probe_restored_replica()
+            self._probe_rolled_back_majority()
             self._probe_revocation()
+            self._probe_lost_member()
         finally:
             self._robot.runtime.close()
         self._probe_full_queue()
@@ -174,6 +184,7 @@ class ContractProbe:
         cluster = self._cluster
         self._robot.runtime.set_accepting_tasks(False)
         cluster.run_command("ledger", "backup", PROBE_SITE, self._backup_path)
+        cluster.run_command("ledger", "backup", "verify", self._backup_path)
         self._highest_attempt: int = max(self._read_feed("attempt"))
         # A forced recovery keeps only what the survivor holds, and the leader holds everything.
         survivor = cluster.find_leader(PROBE_SITE)
@@ -199,17 +210,25 @@ class ContractProbe:
                               f"a handover to brain={owner}")
         send_action("resume")
 
-    def _probe_restore(self) -> None:
-        cluster, site = self._cluster, self._cluster.get_site(PROBE_SITE)
-        lost_cursor = self._read_feed("cursor")[-1]
-        cluster.kill_brains()
-        self._robot.run_for_duration(HORIZON_S)
-        self.record["P1.expired_ticks"] = self._count_chunk_ticks()
-        for brain in site["replicas"]:
-            shutil.rmtree(cluster.get_data_directory(brain) / f"site-{site['id']}")
+    def _get_store_directory(self, brain: int) -> Path:
+        site_id = self._cluster.get_site(PROBE_SITE)["id"]
+        return self._cluster.get_data_directory(brain) / f"site-{site_id}"
+
+    def _restore_backup(self, stopped_brains: list[int]) -> None:
+        """Replaces the stores of `stopped_brains`, and starts every brain."""
+        cluster = self._cluster
+        for brain in stopped_brains:
+            shutil.rmtree(self._get_store_directory(brain))
             cluster.run_command("ledger", "restore", PROBE_SITE, self._backup_path,
                                 *cluster.get_brain_options(brain))
         cluster.start_brains(*range(len(cluster.api.addresses)))
+
+    def _probe_restore(self) -> None:
+        lost_cursor = self._read_feed("cursor")[-1]
+        self._cluster.kill_brains()
+        self._robot.run_for_duration(HORIZON_S)
+        self.record["P1.expired_ticks"] = self._count_chunk_ticks()
+        self._restore_backup(self._cluster.get_site(PROBE_SITE)["replicas"])
         self.record["ledger.restore"] = self._observe_generation("restored")
         self.record["ledger.cursor_after_restore"] = [
             lost_cursor in self._read_feed("cursor"), self._read_feed("task_id", lost_cursor)]
@@ -296,6 +315,79 @@ class ContractProbe:
             robot.run_until(lambda _: robot.get_saved_count(), "the journal's saved outcome")
             self.record[f"P3.{task_id}_report"] = [state, self._read_feed("task_id").count(task_id),
                                                    *self._read_task(task_id, "state", "alarm")]
+
+    def _probe_returned_task(self) -> None:
+        """The arm gives one task back whenever it gets it, and picks a task of lower priority."""
+        robot = self._robot
+        self._submit_tasks({"id": "returned", "priority": 9}, {"id": "passing"})
+        task_ids = []
+        for _ in range(MAX_RETURNS + 1):
+            task = robot.run_until(lambda output: output.pick_state.name == "ASSIGNED",
+                                   "an assignment").task
+            assert task is not None
+            task_ids.append(task.id)
+            if task.id == "passing":
+                robot.run_attempt(is_picked=True)
+            else:
+                robot.save_outcome(is_picked=False)
+        self.record["P8.returned_task"] = [task_ids.index("passing"),
+                                           *self._read_task("returned", "state", "failure_reason")]
+
+    def _probe_restored_replica(self) -> None:
+        """One replica of the working site restores an old backup."""
+        cursors = self._read_feed("cursor")
+        brain = self._cluster.find_leader(PROBE_SITE)
+        self._cluster.stop_brain(brain)
+        self._restore_backup([brain])
+        self.record["ledger.picks_lost_to_restored_replica"] = sorted(
+            set(cursors) ^ set(self._read_feed("cursor")))
+
+    def _probe_rolled_back_majority(self) -> None:
+        """Every replica restarts from a disk on which a picked task is still queued."""
+        robot, cluster = self._robot, self._cluster
+        stores = list(map(self._get_store_directory, cluster.get_site(PROBE_SITE)["replicas"]))
+
+        def restart_brains(change_store: Callable[[Path, Path], object]) -> None:
+            cluster.kill_brains()
+            for index, store in enumerate(stores):
+                change_store(store, cluster.directory / f"store-copy-{index}")
+            cluster.start_brains(*range(len(cluster.api.addresses)))
+
+        robot.runtime.set_accepting_tasks(False)
+        robot.run_for_duration(SETTLE_DURATION_S)
+        self._submit_tasks({"id": "rolled-back"})
+        restart_brains(shutil.copytree)
+        robot.runtime.set_accepting_tasks(True)
+        robot.run_attempt(is_picked=True)
+        restart_brains(swap_directories)
+        self.record["P3.assigned_ticks_after_rollback"] = sum(
+            output.task is not None for output in robot.run_for_duration(2 * SETTLE_DURATION_S))
+        restart_brains(swap_directories)
+
+    def _probe_lost_member(self) -> None:
+        """All brains are killed, and the leader never returns."""
+        cluster = self._cluster
+        self._submit_tasks({"id": "kept", "robot": 2})
+        generation = self._send("GET", "ledger")[1]["generation"]
+        lost_brain = cluster.find_leader(PROBE_SITE)
+        brains = cluster.processes.keys() - {lost_brain}
+        cluster.kill_brains()
+        for brain in brains:
+            cluster.spawn_brain(brain)
+        for brain in brains:
+            wait_until(lambda: self._list_roles(brain).count("recovering") == 2,
+                       f"brain={brain} to reach both replicas")
+        status = cluster.api.send_request(min(brains), "GET", PATH + "tasks/kept")[0]
+        cluster.run_command("ledger", "declare-lost", PROBE_SITE, lost_brain,
+                            "--disks-not-rolled-back")
+        ledger = self._send("GET", "ledger")[1]
+        self.record["ledger.declare_lost"] = [status, *self._read_task("kept", "state"),
+                                              ledger["generation"] - generation,
+                                              lost_brain in ledger["members"]]
+
+    def _list_roles(self, brain: int) -> list[str]:
+        status, ledger = self._cluster.api.send_request(brain, "GET", PATH + "ledger")
+        return [replica["role"] for replica in ledger["replicas"]] if status == 200 else []
 
     def _probe_revocation(self) -> None:
         self._send("POST", "robots/0/disable")

@@ -105,11 +105,13 @@ class ProbeRobot:
     def run_attempt(self, is_picked: bool) -> str:
         """Returns the id of the next task, once the outcome of its attempt is saved."""
         task_id = self.use_permit()
+        self.save_outcome(is_picked)
+        return task_id
+
+    def save_outcome(self, is_picked: bool) -> None:
         saved_count = self.get_saved_count()
         self.report_outcome(is_picked)
-        self.run_until(lambda _: self.get_saved_count() > saved_count,
-                       f"the saved outcome of task {task_id}")
-        return task_id
+        self.run_until(lambda _: self.get_saved_count() > saved_count, "the saved outcome")
 
     def report_outcome(self, is_picked: bool) -> None:
         self.runtime.report_outcome(PickOutcome.PICKED if is_picked else PickOutcome.FAILED)
