@@ -3,7 +3,9 @@
 #include <sodium.h>
 
 #include <algorithm>
+#include <atomic>
 
+#include "protocol/aes_decryptor.h"
 #include "support/common/bytes.h"
 #include "support/common/check.h"
 
@@ -43,7 +45,11 @@ PacketVersion read_version(std::string_view packet, std::size_t offset) {
   return PacketVersion{get_bytes(packet)[offset]};
 }
 
+std::atomic<AesDecryptorFactory> aes_decryptor_factory = nullptr;
+
 }  // namespace
+
+void set_aes_decryptor_factory(AesDecryptorFactory factory) { aes_decryptor_factory = factory; }
 
 PacketVersion get_max_packet_version() {
   static const bool has_aes = sodium_init() >= 0 && crypto_aead_aes256gcm_is_available() != 0;
@@ -52,23 +58,10 @@ PacketVersion get_max_packet_version() {
 
 std::optional<std::uint8_t> find_unsupported_version(std::string_view packet) {
   std::uint8_t version = 0;
-  if (consume_fields(packet, version) && (PacketVersion{version} < PacketVersion::kBase ||
-                                          PacketVersion{version} > get_max_packet_version())) {
+  if (consume_fields(packet, version) && !is_supported_version(PacketVersion{version})) {
     return version;
   }
   return std::nullopt;
-}
-
-std::optional<RobotIdentity> parse_packet_identity(std::string_view packet) {
-  std::uint8_t version = 0;
-  RobotIdentity identity;
-  if (packet.size() < kPacketOverheadBytes || packet.size() > kMaxPacketBytes ||
-      find_unsupported_version(packet) ||
-      !consume_fields(packet, version, identity.site_id.value, identity.robot_id.value,
-                      identity.key_generation)) {
-    return std::nullopt;
-  }
-  return identity;
 }
 
 bool is_bulk_packet(std::string_view packet) {
@@ -85,19 +78,23 @@ PacketVersion negotiate_packet_version(std::string_view packet) {
 }
 
 struct PacketCipher::AesSubkey {
-  AesSubkey(const SecretKey& parent_key, std::string_view subkey_salt) : salt(subkey_salt) {
-    crypto_aead_aes256gcm_beforenm(&state, derive_key(parent_key, "aes-gcm", salt).data());
+  AesSubkey(const SecretKey& parent_key, std::string_view subkey_salt,
+            AesDecryptorFactory create_decryptor = nullptr)
+      : salt(subkey_salt) {
+    const SecretKey key = derive_key(parent_key, "aes-gcm", salt);
+    crypto_aead_aes256gcm_beforenm(&state, key.data());
+    decryptor = create_decryptor != nullptr ? create_decryptor(key) : nullptr;
   }
 
   crypto_aead_aes256gcm_state state{};
+  std::unique_ptr<AesDecryptor> decryptor;
   std::string salt;
   std::uint32_t sealed_packet_count = 0;
 };
 
 PacketCipher::PacketCipher(ChannelRole role, const RobotIdentity& identity,
                            const SecretKey& robot_key)
-    : identity_(identity),
-      send_key_(derive_key(robot_key, role == ChannelRole::kRobot ? "uplink" : "downlink")),
+    : send_key_(derive_key(robot_key, role == ChannelRole::kRobot ? "uplink" : "downlink")),
       receive_key_(derive_key(robot_key, role == ChannelRole::kRobot ? "downlink" : "uplink")),
       nonce_key_(derive_key(send_key_, "nonce")) {
   append_fields(header_, static_cast<std::uint8_t>(PacketVersion::kBase), identity.site_id.value,
@@ -137,29 +134,65 @@ std::string_view PacketCipher::seal_frame(std::string_view frame, SecureRandom& 
   return {buffer.data(), frame.size() + kPacketOverheadBytes};
 }
 
-std::optional<std::string_view> PacketCipher::open_packet(std::string_view packet,
-                                                          PacketBuffer& buffer) const {
-  if (parse_packet_identity(packet) != identity_) {
-    return std::nullopt;
-  }
-  const std::uint8_t* const header = get_bytes(packet);
-  const std::string_view ciphertext = packet.substr(kHeaderBytes + kNonceBytes);
-  const auto decrypt_frame = [&](auto decrypt, const auto* key) -> std::optional<std::string_view> {
-    if (decrypt(reinterpret_cast<std::uint8_t*>(buffer.data()), nullptr, nullptr,
-                get_bytes(ciphertext), ciphertext.size(), header, kHeaderBytes,
-                header + kHeaderBytes, key) != 0) {
-      return std::nullopt;
-    }
-    return std::string_view(buffer.data(), packet.size() - kPacketOverheadBytes);
-  };
-  if (read_version(packet, 0) != PacketVersion::kBulkAes) {
-    return decrypt_frame(crypto_aead_xchacha20poly1305_ietf_decrypt, receive_key_.data());
-  }
+bool PacketCipher::has_own_header(std::string_view packet) const {
+  return parse_packet_identity(packet) &&
+         packet.substr(1).starts_with(std::string_view(header_).substr(1));
+}
+
+PacketCipher::AesSubkey& PacketCipher::load_receive_subkey(std::string_view packet) const {
   if (const std::string_view salt = packet.substr(kSaltOffset, kSaltBytes);
       !receive_subkey_ || receive_subkey_->salt != salt) {
-    receive_subkey_ = std::make_unique<AesSubkey>(receive_key_, salt);
+    receive_subkey_ = std::make_unique<AesSubkey>(receive_key_, salt, aes_decryptor_factory);
   }
-  return decrypt_frame(crypto_aead_aes256gcm_decrypt_afternm, &receive_subkey_->state);
+  return *receive_subkey_;
+}
+
+std::optional<std::string_view> PacketCipher::open_packet(std::string_view packet,
+                                                          PacketBuffer& buffer) const {
+  if (!has_own_header(packet)) {
+    return std::nullopt;
+  }
+  const std::string_view body = packet.substr(kHeaderBytes + kNonceBytes);
+  const std::size_t frame_bytes = packet.size() - kPacketOverheadBytes;
+  const auto decrypt_with_sodium = [&](auto decrypt, const auto* key) {
+    return decrypt(reinterpret_cast<std::uint8_t*>(buffer.data()), nullptr, nullptr,
+                   get_bytes(body), body.size(), get_bytes(packet), kHeaderBytes,
+                   get_bytes(packet) + kHeaderBytes, key) == 0;
+  };
+  bool is_authentic = false;
+  if (read_version(packet, 0) != PacketVersion::kBulkAes) {
+    is_authentic =
+        decrypt_with_sodium(crypto_aead_xchacha20poly1305_ietf_decrypt, receive_key_.data());
+  } else if (const AesSubkey& subkey = load_receive_subkey(packet); subkey.decryptor) {
+    is_authentic = subkey.decryptor->decrypt_bytes(
+        packet.substr(kHeaderBytes, kSaltOffset - kHeaderBytes), packet.substr(0, kHeaderBytes),
+        body.substr(0, frame_bytes), body.substr(frame_bytes), buffer.data());
+  } else {
+    is_authentic = decrypt_with_sodium(crypto_aead_aes256gcm_decrypt_afternm, &subkey.state);
+  }
+  return is_authentic ? std::optional(std::string_view(buffer.data(), frame_bytes)) : std::nullopt;
+}
+
+// Both ciphers XOR a key stream, so the encryption of the ciphertext is the plaintext.
+std::optional<std::string_view> PacketCipher::peek_packet(std::string_view packet,
+                                                          PacketBuffer& buffer) const {
+  if (!has_own_header(packet)) {
+    return std::nullopt;
+  }
+  const std::uint8_t* const nonce = get_bytes(packet) + kHeaderBytes;
+  const std::size_t frame_bytes = packet.size() - kPacketOverheadBytes;
+  const auto apply_key_stream = [&](auto encrypt, const auto* key) {
+    std::array<std::uint8_t, crypto_aead_aes256gcm_ABYTES> unused_tag{};
+    encrypt(reinterpret_cast<std::uint8_t*>(buffer.data()), unused_tag.data(), nullptr,
+            nonce + kNonceBytes, std::min(frame_bytes, kPeekBytes), nonce, 0, nullptr, nonce, key);
+  };
+  if (read_version(packet, 0) == PacketVersion::kBulkAes) {
+    apply_key_stream(crypto_aead_aes256gcm_encrypt_detached_afternm,
+                     &load_receive_subkey(packet).state);
+  } else {
+    apply_key_stream(crypto_aead_xchacha20poly1305_ietf_encrypt_detached, receive_key_.data());
+  }
+  return std::string_view(buffer.data(), frame_bytes);
 }
 
 }  // namespace fleetbrain

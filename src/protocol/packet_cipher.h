@@ -1,6 +1,8 @@
 #pragma once
 
 #include <array>
+#include <bit>
+#include <cstring>
 #include <memory>
 #include <optional>
 #include <string_view>
@@ -33,10 +35,24 @@ enum class ChannelRole : std::uint8_t { kRobot, kBrain };
 
 // The highest version that this process reads: kBulkAes if libsodium has AES for this CPU.
 PacketVersion get_max_packet_version();
+inline bool is_supported_version(PacketVersion version) {
+  return version == PacketVersion::kBase ||
+         (version > PacketVersion::kBase && version <= get_max_packet_version());
+}
 
 // These read cleartext, which is unauthenticated until the packet has been opened.
 std::optional<std::uint8_t> find_unsupported_version(std::string_view packet);
-std::optional<RobotIdentity> parse_packet_identity(std::string_view packet);
+inline std::optional<RobotIdentity> parse_packet_identity(std::string_view packet) {
+  if (packet.size() < kPacketOverheadBytes || packet.size() > kMaxPacketBytes ||
+      !is_supported_version(static_cast<PacketVersion>(packet[0]))) {
+    return std::nullopt;
+  }
+  // One copy, because this runs several times for each packet.
+  static_assert(sizeof(RobotIdentity) == 12);
+  std::array<char, sizeof(RobotIdentity)> bytes{};
+  std::memcpy(bytes.data(), &packet[1], bytes.size());
+  return std::bit_cast<RobotIdentity>(bytes);
+}
 bool is_bulk_packet(std::string_view packet);
 // The highest version that both this process and the sender of the opened `packet` read.
 PacketVersion negotiate_packet_version(std::string_view packet);
@@ -45,6 +61,8 @@ PacketVersion negotiate_packet_version(std::string_view packet);
 // is reflected to its sender does not open. Not thread-safe: const methods cache AES subkeys.
 class PacketCipher {
  public:
+  static constexpr std::size_t kPeekBytes = 32;
+
   PacketCipher(ChannelRole role, const RobotIdentity& identity, const SecretKey& robot_key);
   ~PacketCipher();
 
@@ -54,11 +72,16 @@ class PacketCipher {
                               PacketVersion version = PacketVersion::kBase) const;
   // Returns std::nullopt if the packet is not authentic. The result points into `buffer`.
   std::optional<std::string_view> open_packet(std::string_view packet, PacketBuffer& buffer) const;
+  // Like open_packet at a tenth of its cost, but the result is unauthenticated, and only its first
+  // kPeekBytes are valid. Use it only to decide whether to discard the packet.
+  std::optional<std::string_view> peek_packet(std::string_view packet, PacketBuffer& buffer) const;
 
  private:
   struct AesSubkey;
 
-  RobotIdentity identity_;
+  [[nodiscard]] bool has_own_header(std::string_view packet) const;
+  AesSubkey& load_receive_subkey(std::string_view packet) const;
+
   std::string header_;
   SecretKey send_key_;
   SecretKey receive_key_;

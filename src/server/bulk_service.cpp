@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "server/gcrypt_decryptor.h"
 #include "support/common/check.h"
 #include "support/common/timespec.h"
 
@@ -20,6 +21,8 @@ constexpr Duration kMaxReadInterval = 2ms;
 constexpr double kMaxBufferFillBytesPerSecond = 2 * 1.25e9;
 // Lets a shard measure its new load before its dedicated thread can end.
 constexpr Duration kMinDedicatedTime = 250ms;
+// The sum over all shards that one thread serves with room for bursts.
+constexpr double kMaxSharedUtilization = 0.8;
 
 }  // namespace
 
@@ -37,6 +40,7 @@ BulkService::BulkService(std::vector<std::unique_ptr<DatagramSocket>> sockets,
           std::min(kMaxReadInterval, from_seconds(sockets.front()->get_receive_buffer_bytes() /
                                                   kMaxBufferFillBytesPerSecond))),
       wakeup_event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
+  set_aes_decryptor_factory(&create_gcrypt_decryptor);
   for (std::unique_ptr<DatagramSocket>& socket : sockets) {
     shards_.emplace_back(shards_.size(), std::move(socket), cluster_secret);
   }
@@ -61,14 +65,18 @@ void BulkService::run_shared_thread() {
   Duration drain_time{};  // Of the work since the sockets were last empty.
   while (!is_stopping_) {
     shards.clear();
+    double utilization = 0;
     for (Shard& shard : shards_) {
       if (!shard.has_dedicated_thread) {
         shards.push_back(&shard);
+        utilization += shard.receiver.get_load().get_utilization();
       }
     }
     const PassResult result = serve_shards(shards, wakeup_event_);
     drain_time += result.work_time;
-    if (drain_time > read_interval_) {
+    // Under a light load, a long pass without a backlog was a preemption.
+    if (drain_time > read_interval_ &&
+        (result.has_backlog || utilization > kMaxSharedUtilization)) {
       for (Shard* shard : std::span(shards).subspan(1)) {
         shard->has_dedicated_thread = true;
         shard->thread = std::jthread([this, shard] { run_dedicated_thread(*shard); });
@@ -81,7 +89,7 @@ void BulkService::run_shared_thread() {
 // A receiver with recent packets always has a deadline, so the thread notices is_stopping_.
 void BulkService::run_dedicated_thread(Shard& shard) {
   const BrainTime min_end_time = read_brain_clock() + kMinDedicatedTime;
-  const double max_shared_utilization = 1 / static_cast<double>(shards_.size());
+  const double max_shared_utilization = kMaxSharedUtilization / static_cast<double>(shards_.size());
   while (!is_stopping_ && shard.receiver.get_next_deadline() != BrainTime::max() &&
          (read_brain_clock() < min_end_time ||
           shard.receiver.get_load().get_utilization() > max_shared_utilization)) {

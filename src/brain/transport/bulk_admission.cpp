@@ -32,9 +32,10 @@ void BulkAdmission::record_busy_time(Duration duration) {
   window_.busy_time += std::min(duration, PacketCapacityMeter::kMaxBusyInterval);
 }
 
-bool BulkAdmission::admit_message(BrainTime now, std::size_t byte_count, int drop_count) {
+bool BulkAdmission::admit_message(BrainTime now, std::size_t byte_count, int drop_count,
+                                  bool is_shed) {
   if (is_near_limit_) {
-    if (bucket_empty_time_ > now + (drop_count + 1) * kBucketDuration) {
+    if (is_shed || bucket_empty_time_ > now + (drop_count + 1) * kBucketDuration) {
       ++load_.dropped_message_count;
       return false;
     }

@@ -9,7 +9,7 @@ namespace fleetbrain {
 
 enum class PacketOutcome : std::uint8_t {
   kOpened,
-  kSkipped,  // Discarded without decryption, as part of a dropped message.
+  kSkipped,  // Discarded without authentication, as part of a dropped message.
   kRejected,
 };
 
@@ -21,8 +21,8 @@ class BulkAdmission {
   // The time that it took to read and handle one batch of packets.
   void record_busy_time(Duration duration);
   // `drop_count` is the number of the robot's messages dropped in a row. Each enlarges the bucket,
-  // so robots take turns, and the scheduler learns of every robot's demand.
-  bool admit_message(BrainTime now, std::size_t byte_count, int drop_count);
+  // so robots take turns. Near the limit, no message of a robot that `is_shed` is admitted.
+  bool admit_message(BrainTime now, std::size_t byte_count, int drop_count, bool is_shed);
 
   // Call it at get_window_end_time(), which is BrainTime::max() without recent packets.
   void finish_window(BrainTime now);

@@ -2,12 +2,12 @@
 
 #include <algorithm>
 
+#include "brain/transport/request_prefix.h"
+#include "support/common/bytes.h"
+
 namespace fleetbrain {
 namespace {
 
-// The message id is encrypted. After a fragment of a dropped message, its robot's packets of this
-// interval, about one burst, count as that message's and are not opened.
-constexpr Duration kSkipInterval = 1ms;
 // Far beyond the lifetime of any message.
 constexpr Duration kSenderLifetime = 10s;
 
@@ -15,15 +15,16 @@ constexpr Duration kSenderLifetime = 10s;
 
 PacketOutcome BulkReceiver::receive_packet(BrainTime arrival_time, const Endpoint& source,
                                            std::string_view packet) {
-  const RobotIdentity identity = parse_packet_identity(packet).value_or(RobotIdentity{});
-  current_key_ = make_robot_key(identity.site_id, identity.robot_id);
+  current_identity_ = parse_packet_identity(packet).value_or(RobotIdentity{});
+  current_key_ = make_robot_key(current_identity_.site_id, current_identity_.robot_id);
   PacketOutcome outcome = PacketOutcome::kSkipped;
-  if (const auto sender = senders_.find(current_key_);
-      sender == senders_.end() || arrival_time >= sender->second.skip_end_time) {
+  if (!is_skippable(packet)) {
     const std::uint64_t rejected_count = robots_.get_rejected_packet_count();
-    if (robots_.receive_packet(arrival_time, source, packet, current_message_, this) != nullptr) {
-      messages_.push_back({arrival_time, source, identity, negotiate_packet_version(packet),
-                           std::move(current_message_)});
+    if (robots_.receive_packet(arrival_time, source, packet, current_message_, this) != nullptr ||
+        has_dropped_request_) {
+      messages_.push_back({arrival_time, source, current_identity_,
+                           negotiate_packet_version(packet), std::move(current_message_),
+                           std::exchange(has_dropped_request_, false)});
     }
     outcome = robots_.get_rejected_packet_count() == rejected_count ? PacketOutcome::kOpened
                                                                     : PacketOutcome::kRejected;
@@ -32,20 +33,43 @@ PacketOutcome BulkReceiver::receive_packet(BrainTime arrival_time, const Endpoin
   return outcome;
 }
 
+bool BulkReceiver::is_skippable(std::string_view packet) {
+  const auto entry = senders_.find(current_key_);
+  if (entry == senders_.end() || entry->second.drop_count == 0) {
+    return false;
+  }
+  const Sender& sender = entry->second;
+  PacketBuffer buffer;
+  std::string_view frame = sender.cipher->peek_packet(packet, buffer).value_or("");
+  std::uint8_t type = 0;
+  if (!consume_fields(frame, type) || FrameType{type} != FrameType::kFragment) {
+    return false;
+  }
+  const std::optional<Fragment> fragment = decode_fragment(frame);
+  return fragment && fragment->index != 0 && fragment->message_id == sender.decisions[0].message_id;
+}
+
 bool BulkReceiver::admit_fragment(Duration now, const Fragment& fragment) {
   Sender& sender = senders_[current_key_];
   auto* decision = std::ranges::find(sender.decisions, fragment.message_id, &Decision::message_id);
   if (decision == sender.decisions.end()) {
     const bool is_admitted = admission_.admit_message(
-        BrainTime{now}, fragment.layout.get_sealed_bytes(), sender.drop_count);
+        BrainTime{now}, fragment.layout.get_sealed_bytes(), sender.drop_count, sender.is_shed);
     sender.drop_count = is_admitted ? 0 : sender.drop_count + 1;
     sender.last_decision_time = BrainTime{now};
     std::shift_right(sender.decisions.begin(), sender.decisions.end(), 1);
     decision = sender.decisions.begin();
     *decision = {fragment.message_id, is_admitted};
+    if (sender.drop_count == 1) {
+      sender.cipher =
+          std::make_unique<PacketCipher>(ChannelRole::kBrain, current_identity_,
+                                         derive_robot_key(cluster_secret_, current_identity_));
+    }
   }
-  if (!decision->is_admitted) {
-    sender.skip_end_time = BrainTime{now} + kSkipInterval;
+  if (!decision->is_admitted && fragment.index == 0) {
+    current_message_.Clear();
+    has_dropped_request_ =
+        parse_request_prefix(fragment.payload, *current_message_.mutable_chunk_request());
   }
   return decision->is_admitted;
 }

@@ -10,13 +10,16 @@
 
 namespace fleetbrain {
 
-// An authentic, reassembled message.
+// An authentic message.
 struct BulkMessage {
   BrainTime arrival_time;
   Endpoint source;
   RobotIdentity identity;
   PacketVersion version;  // Negotiated with the robot.
   proto::UplinkMessage message;
+  // The message was dropped at the packet limit. It is a chunk request with only the fields of its
+  // first fragment, which suffice to refuse it.
+  bool is_dropped = false;
 };
 
 // Opens, reassembles and parses the bulk packets (is_bulk_packet) of a subset of a brain's robots.
@@ -29,7 +32,7 @@ class BulkReceiver final : private FragmentFilter {
  public:
   // `sink` gets the resend requests, and must outlive the receiver.
   BulkReceiver(const SecretKey& cluster_secret, const SecretKey& random_seed, DatagramSink& sink)
-      : robots_(cluster_secret, random_seed, sink) {}
+      : cluster_secret_(cluster_secret), robots_(cluster_secret, random_seed, sink) {}
 
   // Requires is_bulk_packet(packet).
   PacketOutcome receive_packet(BrainTime arrival_time, const Endpoint& source,
@@ -46,6 +49,8 @@ class BulkReceiver final : private FragmentFilter {
   bool take_load_update() { return std::exchange(has_new_load_, false); }
   [[nodiscard]] const BulkLoad& get_load() const { return admission_.get_load(); }
   void copy_revocations(const RobotTable& robots) { robots_.copy_revocations(robots); }
+  // Whether the scheduler refuses the robot's requests.
+  void set_shed(RobotKey key, bool is_shed) { senders_[key].is_shed = is_shed; }
 
  private:
   struct Decision {
@@ -56,16 +61,23 @@ class BulkReceiver final : private FragmentFilter {
     std::array<Decision, 4> decisions;  // Newest first. A sender has at most 4 transfers.
     int drop_count = 0;                 // In a row.
     BrainTime last_decision_time;
-    BrainTime skip_end_time = BrainTime::min();
+    bool is_shed = false;
+    std::unique_ptr<PacketCipher> cipher;  // For is_skippable; exists if drop_count > 0.
   };
 
   bool admit_fragment(Duration now, const Fragment& fragment) override;
+  // Whether the packet is a fragment, other than the first, of a dropped message.
+  bool is_skippable(std::string_view packet);
 
+  SecretKey cluster_secret_;
   RobotTable robots_;
   BulkAdmission admission_;
   boost::unordered_flat_map<RobotKey, Sender> senders_;
-  RobotKey current_key_ = 0;  // Of the packet in receive_packet.
+  // Of the packet in receive_packet.
+  RobotIdentity current_identity_;
+  RobotKey current_key_ = 0;
   proto::UplinkMessage current_message_;
+  bool has_dropped_request_ = false;  // In current_message_.
   std::vector<BulkMessage> messages_;
   bool has_new_load_ = false;
   BrainTime next_sweep_time_ = BrainTime::min();

@@ -19,7 +19,6 @@ struct BrainSettings {
   std::uint32_t rack_count = 5;
   std::uint32_t worker_count = 1;
   Duration peer_delay{};
-  Duration receive_time_per_mib{};  // Of large requests, in virtual time.
 };
 
 struct PolicySettings {
@@ -68,7 +67,8 @@ inline constexpr Duration kMaxReplayDelay = 8s;
 
 // The [virtual] table: conditions that only virtual time can produce.
 struct VirtualSettings {
-  double clock_drift_ppm = 0;  // Each monotonic clock's rate is off by at most this much.
+  Duration receive_time_per_mib{};  // A brain's CPU time for large requests.
+  double clock_drift_ppm = 0;       // Each monotonic clock's rate is off by at most this much.
   // Per message between brains, until the measured time ends.
   double peer_loss = 0;
   double peer_duplicate = 0;

@@ -212,7 +212,7 @@ void BrainShard::handle_datagram(BrainTime now, BrainTime arrival_time, const Br
   if (!bulk_thread_) {
     bulk_thread_ = std::make_unique<BulkThread>(
         *core_, context_.cluster_secret, derive_random_seed("bulk"),
-        static_cast<BrainEnvironment&>(*this), context_.scenario.brains.receive_time_per_mib);
+        static_cast<BrainEnvironment&>(*this), context_.scenario.virtual_time.receive_time_per_mib);
   }
   bulk_thread_->receive_packet(now, arrival_time, source, event.packet);
 }
