@@ -113,9 +113,15 @@ void BrainCore::handle_bulk_output(BrainTime now, std::size_t receiver_index,
   }
   for (BulkMessage& bulk : receiver.get_messages()) {
     RobotEntry* robot = core.robots.accept_sender(now, bulk.identity);
-    if (robot != nullptr && !bulk.is_dropped && !core.is_stale(now, bulk.arrival_time)) {
+    if (robot != nullptr && !core.is_stale(now, bulk.arrival_time)) {
       robot->channel.record_peer_version(bulk.source, bulk.version);
-      core.dispatch_message(now, bulk.arrival_time, bulk.source, *robot, bulk.message);
+      if (bulk.is_dropped) {
+        core.scheduler.get_intake().refuse_dropped_request(now, bulk.arrival_time, bulk.source,
+                                                           *robot, bulk.message.chunk_request());
+      } else {
+        core.dispatch_message(now, bulk.arrival_time, bulk.source, *robot, bulk.message);
+      }
+      receiver.set_shed(robot->service.key, robot->service.state == ServiceState::kShed);
     }
   }
   receiver.get_messages().clear();

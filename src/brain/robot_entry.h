@@ -89,7 +89,8 @@ struct RobotEntry {
   BrainTime last_packet_time;
 
   PlanSequence last_sequence;
-  Epoch verified_epoch;  // The newest grant whose MAC was checked.
+  Epoch verified_epoch;          // The newest grant whose MAC was checked.
+  Epoch complete_request_epoch;  // Of the newest request that was not dropped.
   ClockOffsetEstimator clock;
   std::optional<BrainTime> last_reply_time;
   SentChunk sent_chunk;

@@ -87,22 +87,63 @@ bool RequestIntake::verify_grant(RobotEntry& robot, const proto::ChunkRequest& r
   return true;
 }
 
-void RequestIntake::handle_request(BrainTime now, BrainTime arrival_time, const Endpoint& source,
-                                   RobotEntry& robot, proto::ChunkRequest& request) {
+std::optional<RequestContext> RequestIntake::authorize_request(BrainTime now,
+                                                               BrainTime arrival_time,
+                                                               const Endpoint& source,
+                                                               RobotEntry& robot,
+                                                               const proto::ChunkRequest& request) {
   // A duplicate, a replay, or a request that a newer one has overtaken.
   if (PlanSequence{request.sequence()} <= robot.last_sequence || !has_valid_times(request)) {
-    return;
+    return std::nullopt;
   }
   ++state_.counters.request_count;
   state_.detect_overdue_batches(now);
   const RequestContext request_context = make_request_context(arrival_time, source, robot, request);
-  const bool is_new_lease = request_context.epoch != robot.verified_epoch;
   if (!verify_grant(robot, request)) {
     replies_.send_go_local(now, request_context, proto::GoLocal::REASON_INVALID_GRANT, {},
                            kErrorRetryTime);
-    return;
+    return std::nullopt;
   }
   robot.last_sequence = request_context.sequence;
+  return request_context;
+}
+
+// Without an answer the robot would send more requests, and its demand would go uncounted.
+void RequestIntake::refuse_dropped_request(BrainTime now, BrainTime arrival_time,
+                                           const Endpoint& source, RobotEntry& robot,
+                                           const proto::ChunkRequest& request) {
+  // The first fragment arrives earlier than a whole request does, so it is no sample of the offset.
+  const ClockOffsetEstimator clock = robot.clock;
+  const BootCount boot_count = get_boot_count(robot.last_sequence);
+  const std::optional<RequestContext> request_context =
+      authorize_request(now, arrival_time, source, robot, request);
+  robot.clock = get_boot_count(robot.last_sequence) == boot_count ? clock : ClockOffsetEstimator{};
+  if (!request_context || replies_.refuse_if_quarantined(now, *request_context)) {
+    return;
+  }
+  RobotDemand demand = robot.service.demand;
+  if (request.has_task()) {
+    demand.is_active = true;
+    demand.shed_rank = ShedRank::kTask;
+  } else if (demand.shed_rank == ShedRank::kTask) {
+    demand.shed_rank = ShedRank::kIdle;
+  }
+  state_.admission.record_request(now, demand, robot.service);
+  replies_.send_go_local(
+      now, *request_context, proto::GoLocal::REASON_SHED, "the brain is at its packet limit",
+      robot.service.state == ServiceState::kShed ? Admission::kShedRetryTime : 0ns);
+}
+
+void RequestIntake::handle_request(BrainTime now, BrainTime arrival_time, const Endpoint& source,
+                                   RobotEntry& robot, proto::ChunkRequest& request) {
+  const std::optional<RequestContext> authorized =
+      authorize_request(now, arrival_time, source, robot, request);
+  if (!authorized) {
+    return;
+  }
+  const RequestContext& request_context = *authorized;
+  const bool is_new_lease =
+      std::exchange(robot.complete_request_epoch, request_context.epoch) != request_context.epoch;
   if (request.joint_fingerprint() != joint_fingerprint_) {
     replies_.send_go_local(
         now, request_context, proto::GoLocal::REASON_JOINT_MISMATCH,

@@ -15,8 +15,16 @@ class RequestIntake {
   // Moves the observation out of `request`.
   void handle_request(BrainTime now, BrainTime arrival_time, const Endpoint& source,
                       RobotEntry& robot, proto::ChunkRequest& request);
+  // `request` has only the fields that precede its tensors, because the brain is at its packet
+  // limit.
+  void refuse_dropped_request(BrainTime now, BrainTime arrival_time, const Endpoint& source,
+                              RobotEntry& robot, const proto::ChunkRequest& request);
 
  private:
+  // Returns std::nullopt for an old request, and after it has refused an invalid grant.
+  std::optional<RequestContext> authorize_request(BrainTime now, BrainTime arrival_time,
+                                                  const Endpoint& source, RobotEntry& robot,
+                                                  const proto::ChunkRequest& request);
   bool verify_grant(RobotEntry& robot, const proto::ChunkRequest& request) const;
   [[nodiscard]] RequestPriority choose_priority(BrainTime now,
                                                 const RequestContext& request_context,

@@ -18,18 +18,21 @@ PacketOutcome BulkReceiver::receive_packet(BrainTime arrival_time, const Endpoin
   current_identity_ = parse_packet_identity(packet).value_or(RobotIdentity{});
   current_key_ = make_robot_key(current_identity_.site_id, current_identity_.robot_id);
   PacketOutcome outcome = PacketOutcome::kSkipped;
+  has_dropped_request_ = false;
   if (!is_skippable(packet)) {
     const std::uint64_t rejected_count = robots_.get_rejected_packet_count();
     if (robots_.receive_packet(arrival_time, source, packet, current_message_, this) != nullptr ||
         has_dropped_request_) {
       messages_.push_back({arrival_time, source, current_identity_,
                            negotiate_packet_version(packet), std::move(current_message_),
-                           std::exchange(has_dropped_request_, false)});
+                           has_dropped_request_});
     }
     outcome = robots_.get_rejected_packet_count() == rejected_count ? PacketOutcome::kOpened
                                                                     : PacketOutcome::kRejected;
   }
-  admission_.record_packet(arrival_time, packet.size(), outcome);
+  // The first fragment of a dropped request is overhead, not throughput.
+  admission_.record_packet(arrival_time, packet.size(),
+                           has_dropped_request_ ? PacketOutcome::kSkipped : outcome);
   return outcome;
 }
 
