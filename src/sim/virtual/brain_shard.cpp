@@ -34,15 +34,15 @@ void BrainShard::run_window() {
   if (context_.exceeds_cache && core_) {
     prefetch_packets(window_end);
   }
-  while (std::min(queue_.get_next_time(), deadline_) < window_end) {
-    if (queue_.get_next_time() <= deadline_) {
+  while (std::min({queue_.get_next_time(), deadline_, bulk_deadline_}) < window_end) {
+    if (queue_.get_next_time() <= std::min(deadline_, bulk_deadline_)) {
       now_ = queue_.get_next_time();
       receive_event(queue_.pop_event());
+    } else if (bulk_deadline_ <= deadline_) {
+      now_ = std::exchange(bulk_deadline_, Duration::max());
+      bulk_thread_->handle_timeout(clock_.to_brain_time(now_));
     } else {
       now_ = std::exchange(deadline_, Duration::max());
-      if (bulk_thread_) {
-        bulk_thread_->handle_timeout(clock_.to_brain_time(now_));
-      }
       core_->handle_timeout(clock_.to_brain_time(now_));
     }
     update_deadline();
@@ -222,14 +222,13 @@ SecretKey BrainShard::derive_random_seed(std::string_view purpose) const {
 }
 
 void BrainShard::update_deadline() {
-  if (!core_ || is_paused_) {
-    deadline_ = Duration::max();
-    return;
-  }
-  const BrainTime deadline =
-      std::min(core_->get_next_deadline(),
-               bulk_thread_ ? bulk_thread_->get_next_deadline() : BrainTime::max());
-  deadline_ = std::max(clock_.to_run_time(deadline), std::min(deadline_, now_ + kMinTimeoutDelay));
+  const auto compute_deadline = [this](const auto& component, Duration previous_deadline) {
+    return component && !is_paused_ ? std::max(clock_.to_run_time(component->get_next_deadline()),
+                                               std::min(previous_deadline, now_ + kMinTimeoutDelay))
+                                    : Duration::max();
+  };
+  deadline_ = compute_deadline(core_, deadline_);
+  bulk_deadline_ = compute_deadline(bulk_thread_, bulk_deadline_);
 }
 
 }  // namespace fleetbrain::sim

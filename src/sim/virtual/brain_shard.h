@@ -51,6 +51,7 @@ class BrainShard final : private BrainEnvironment {
   std::uint32_t machine_;
   EventQueue<BrainEvent>& queue_;
   Duration deadline_ = Duration::max();
+  Duration bulk_deadline_ = Duration::max();
   Duration now_{};
   std::uint64_t next_serial_ = 0;
   Random random_;
