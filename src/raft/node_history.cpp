@@ -67,7 +67,13 @@ bool Node::Implementation::accept_other_generation(BrainTime now, const Message&
     own_reply.set_incarnation(find_incarnation(message.incarnations(), sender_id));
     own_reply.set_is_from_leader(leader.has_value());
     own_reply.set_requests_reply(must_yield && !message.has_history_reply());
+    if (const auto leader_id = election.get_leader_id(); leader_id && !leader && state.has_leader) {
+      own_reply.set_leader_id(leader_id->value);
+    }
     state.send_message(std::move(reply));
+  } else if (must_yield && response.has_leader_id()) {
+    // A former member can be unknown to that leader, and the leader to it.
+    state.send_message(state.make_message(MemberId{response.leader_id()}));
   }
   return false;
 }

@@ -298,5 +298,21 @@ TEST_F(SafetyRuleTest, IgnoresMalformedMessages) {
   }
 }
 
+TEST_F(SafetyRuleTest, ContactsTheLeaderThatAFollowerOfALaterGenerationNames) {
+  advance_time(3 * Options{}.max_election_timeout);
+  Message message = make_message(1);
+  message.set_term(get_first_term(kMaxCountedGeneration + 1) + 1);
+  message.set_has_leader(true);
+  message.mutable_configuration()->add_voters(1);
+  message.mutable_configuration()->add_voters(9);
+  *message.mutable_configuration()->mutable_target_voters() = message.configuration().voters();
+  message.mutable_history_reply()->set_leader_id(9);
+  sent_messages.clear();
+  deliver_message(message);
+  ASSERT_EQ(sent_messages.size(), 1);
+  EXPECT_EQ(sent_messages[0].receiver_id(), 9);
+  EXPECT_FALSE(node->is_obsolete());
+}
+
 }  // namespace
 }  // namespace fleetbrain::raft
