@@ -68,7 +68,7 @@ def load_textured_model(contrast: float) -> mujoco.MjModel:
                         height="{TEXTURE_SIZE}"/>
         <material name="table" texture="table" texuniform="true" texrepeat="2 2"/></asset>
         <worldbody>"""))
-    frequencies = np.fft.fftfreq(TEXTURE_SIZE)
+    frequencies = np.fft.fftfreq(TEXTURE_SIZE, 1)
     spectra = np.fft.fft2(np.random.default_rng(1).normal(size=(4, TEXTURE_SIZE, TEXTURE_SIZE)))
     fields = np.fft.ifft2(spectra / np.hypot(frequencies, frequencies[:, None]).clip(0.01)).real.T
     texture = fields[..., :1] + 0.3 * fields[..., 1:]  # Brightness varies more than color.
