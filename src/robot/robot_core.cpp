@@ -30,7 +30,7 @@ struct RobotCore::Implementation {
       : options(std::move(robot_options)),
         shared(options->joints.size(), get_chunk_slot_count(*options)),
         executor(*options, shared, fallback),
-        message_sender(credentials, random, environment),
+        message_sender(*options, credentials, random, environment),
         leases(message_sender),
         journal(journal_content, environment),
         attempts(shared, journal),
@@ -231,7 +231,8 @@ RobotStatus RobotCore::get_session_status(RobotTime now) const {
       .delay = core.chunks.get_delay_estimator().get_delay(),
       .period = core.chunks.get_period(),
       .activity = core.chunks.get_demand().get_activity(),
-      .observation_budget_bytes = core.chunks.get_demand().get_observation_budget(),
+      .observation_budget_bytes = core.message_sender.get_link().get_observation_budget(
+          core.chunks.get_demand().get_activity()),
       .unsaved_outcome_count = core.journal.get_unsaved_outcomes().size(),
       .has_journal_failed = core.journal.has_failed(),
       .counters = core.counters,

@@ -94,6 +94,7 @@ void FleetMonitor::record_sync(BrainTime now, RobotId robot_id, const proto::Syn
   view.fallback_tick_count = sync.fallback_tick_count();
   view.turnaround_us = sync.turnaround_us();
   view.access_point.assign(sync.access_point(), 0, kMaxAccessPointBytes);
+  view.link = sync.has_link() ? std::optional(sync.link()) : std::nullopt;
   const proto::RobotMode mode = get_reported_mode(sync);
   set_mode(robot_id, view, mode,
            mode == ROBOT_MODE_REFUSED ? sync.go_local_reason() : proto::GoLocal::Reason{});
@@ -106,16 +107,19 @@ void FleetMonitor::refresh_robot(BrainTime now, RobotId robot_id) {
 void FleetMonitor::sample_fleet(BrainTime now) {
   site_counts_ = {};
   suspended_robot_count_ = unreported_robot_count_ = 0;
-  access_point_counts_.clear();
+  access_points_.clear();
   std::vector<std::uint32_t> turnarounds;
-  auto counts = access_point_counts_.end();
+  auto entry = access_points_.end();
   for (const auto& [robot_id, robot] : context_.state.get_robots().get_robots()) {
     const RobotView& view = refresh_view(now, robot_id, robot);
     const proto::RobotMode mode = view.mode;
-    if (counts == access_point_counts_.end() || counts->first != view.access_point) {
-      counts = access_point_counts_.try_emplace(view.access_point).first;
+    if (entry == access_points_.end() || entry->first != view.access_point) {
+      entry = access_points_.try_emplace(view.access_point).first;
     }
-    ++counts->second[mode];
+    ++entry->second.robot_counts[mode];
+    if (view.link && mode != ROBOT_MODE_OFFLINE && mode != ROBOT_MODE_DISABLED) {
+      entry->second.link.add_report(*view.link);
+    }
     ++site_counts_[mode];
     suspended_robot_count_ += is_suspended(robot) ? 1 : 0;
     unreported_robot_count_ +=
@@ -139,6 +143,12 @@ void FleetMonitor::sample_fleet(BrainTime now) {
   }
 }
 
+std::optional<float> FleetMonitor::get_mean_congestion_level(const proto::SyncRequest& sync) const {
+  const auto entry = access_points_.find(sync.access_point());
+  return entry != access_points_.end() ? entry->second.link.get_mean_congestion_level()
+                                       : std::nullopt;
+}
+
 proto::SiteStatus FleetMonitor::get_site_status(BrainTime now, std::size_t sample_count) const {
   const proto::SiteRecord& record = context_.state.get_history().get_record();
   proto::SiteStatus status;
@@ -155,10 +165,13 @@ proto::SiteStatus FleetMonitor::get_site_status(BrainTime now, std::size_t sampl
   status.set_suspended_robot_count(suspended_robot_count_);
   status.set_unreported_robot_count(unreported_robot_count_);
   status.mutable_robot_counts()->Add(site_counts_.begin(), site_counts_.end());
-  for (const auto& [name, counts] : access_point_counts_) {
+  for (const auto& [name, view] : access_points_) {
     proto::AccessPointStatus& access_point = *status.add_access_points();
     access_point.set_name(name);
-    access_point.mutable_robot_counts()->Add(counts.begin(), counts.end());
+    access_point.mutable_robot_counts()->Add(view.robot_counts.begin(), view.robot_counts.end());
+    if (const auto link = view.link.get_status()) {
+      *access_point.mutable_link() = *link;
+    }
   }
   for (BrainLoad& load : context_.placement.get_brain_loads(now)) {
     proto::BrainSummary& brain = *status.add_brains();

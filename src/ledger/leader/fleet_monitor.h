@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "ledger/leader/leader_context.h"
+#include "ledger/leader/link_summary.h"
 
 namespace fleetbrain {
 
@@ -33,6 +34,9 @@ class FleetMonitor {
   // Counts the robots by mode. Call it about once a second; get_site_status reads the result.
   void sample_fleet(BrainTime now);
 
+  // As SyncReply.mean_congestion_level.
+  [[nodiscard]] std::optional<float> get_mean_congestion_level(
+      const proto::SyncRequest& sync) const;
   [[nodiscard]] proto::SiteStatus get_site_status(BrainTime now, std::size_t sample_count) const;
   [[nodiscard]] proto::LedgerResponse get_robot_status(BrainTime now, RobotId robot_id) const;
   [[nodiscard]] proto::RobotPage list_robots(BrainTime now,
@@ -47,6 +51,10 @@ class FleetMonitor {
     proto::RobotMode mode = proto::ROBOT_MODE_UNKNOWN;
     proto::GoLocal::Reason reason = proto::GoLocal::REASON_UNSPECIFIED;
   };
+  struct AccessPointView {
+    ModeCounts robot_counts{};
+    LinkSummary link;
+  };
   struct RobotView {
     std::optional<BrainTime> sync_time;
     BootCount boot_count;
@@ -58,6 +66,7 @@ class FleetMonitor {
     proto::RobotMode mode = proto::ROBOT_MODE_UNKNOWN;
     proto::GoLocal::Reason reason = proto::GoLocal::REASON_UNSPECIFIED;
     std::string access_point;
+    std::optional<proto::LinkReport> link;
     std::vector<ModeChange> mode_changes;
   };
 
@@ -78,7 +87,7 @@ class FleetMonitor {
   ModeCounts site_counts_{};
   std::uint32_t suspended_robot_count_ = 0;
   std::uint32_t unreported_robot_count_ = 0;
-  std::map<std::string, ModeCounts> access_point_counts_;
+  std::map<std::string, AccessPointView> access_points_;
   proto::FleetSample next_sample_;
   std::deque<proto::FleetSample> samples_;
 };

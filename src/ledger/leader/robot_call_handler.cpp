@@ -329,6 +329,9 @@ LedgerResponse RobotCallHandler::make_sync_response(const proto::RobotCall& call
     return response;
   }
   add_grants(context_, robot_id, sync, reply);
+  if (const std::optional<float> level = monitor_.get_mean_congestion_level(sync)) {
+    reply.set_mean_congestion_level(*level);
+  }
   reply.set_move_to_standby(advice.moves_to_standby);
   reply.set_has_waiting_task(advice.has_waiting_task);
   const proto::Task* task = context_.state.get_tasks().find_robot_task(robot_id);

@@ -43,6 +43,7 @@ void ChunkSession::handle_timeout(RobotTime now) {
       std::exchange(activity_, activity) == Activity::kIdle && activity == Activity::kActive) {
     handle_activation(now);
   }
+  pacer_.set_min_period(get_link().get_min_period(activity_));
   while (const auto request = pending_requests_.poll_overdue_request(now)) {
     update_detector().handle_overdue_request(now, request->header.observation_time,
                                              is_request_fragmented_);
@@ -63,7 +64,8 @@ void ChunkSession::handle_timeout(RobotTime now) {
 
 bool ChunkSession::prepare_observation(RobotTime now) {
   is_observation_ready_ = context_.environment.prepare_observation(
-      now, {pacer_.get_next_request_time(), demand_.get_observation_budget(), scene_version_});
+      now, {pacer_.get_next_request_time(), get_link().get_observation_budget(activity_),
+            scene_version_});
   return is_observation_ready_;
 }
 
@@ -99,7 +101,8 @@ RobotTime ChunkSession::get_next_deadline() const {
 Result<> ChunkSession::send_request(RobotTime now) {
   const RobotOptions& options = context_.options;
   const Duration lateness = now - pacer_.get_periodic_time();
-  const bool is_scheduled = lateness >= 0ns && lateness <= kSchedulingSlack;
+  const bool is_scheduled =
+      lateness >= 0ns && lateness <= kSchedulingSlack && !pacer_.is_link_limited();
   pacer_.record_request(now);
   // scene_version_ was read before the snapshot and the sensors are, so neither is older than it.
   context_.shared.snapshots.fetch_value();
@@ -113,6 +116,10 @@ Result<> ChunkSession::send_request(RobotTime now) {
   if (is_request_fragmented_ && context_.leases.get_detector().is_owner_silent()) {
     return {};
   }
+  if (!get_link().admits_request(now, activity_)) {
+    update_detector().suspect_owner(now);
+    return Error{"the access point has no airtime for this robot's requests"};
+  }
 
   PendingRequest pending = create_request(now, snapshot, is_scheduled);
   ChunkHeader& header = pending.header;
@@ -120,8 +127,8 @@ Result<> ChunkSession::send_request(RobotTime now) {
   thread_local proto::UplinkMessage message;
   proto::ChunkRequest& request = *message.mutable_chunk_request();
   encode_scheduling_fields(pending, request);
-  RETURN_IF_ERROR(
-      encoder_.encode_request(header, snapshot, demand_.get_observation_budget(), request));
+  RETURN_IF_ERROR(encoder_.encode_request(header, snapshot,
+                                          get_link().get_observation_budget(activity_), request));
   if (!context_.message_sender.send_message(now, context_.leases.get_active_grant()->endpoint,
                                             message, header.start_time - now)) {
     return Error{"request of " + std::to_string(message.ByteSizeLong()) +
@@ -153,7 +160,12 @@ PendingRequest ChunkSession::create_request(RobotTime now, const MotionSnapshot&
   // failure. It reaches any true hold time within as long again.
   const Duration backoff =
       std::min(now - failure_time_.value_or(now), std::min(horizon, kRecoveryTimeLimit / 2) / 2);
-  const Duration delay = delay_estimator_.choose_delay(hold_time, coverage, backoff);
+  // A queue can be newer than the round trips that the estimator knows.
+  const Duration queue_margin =
+      std::max(delay_estimator_.get_round_trips().get_minimum() +
+                   get_link().get_queueing_allowance() - delay_estimator_.get_round_trip(),
+               0ns);
+  const Duration delay = delay_estimator_.choose_delay(hold_time + queue_margin, coverage, backoff);
   newest_sequence_ =
       std::max(newest_sequence_, make_plan_sequence(context_.leases.get_boot_count(), 0));
   ++newest_sequence_.value;
@@ -161,7 +173,8 @@ PendingRequest ChunkSession::create_request(RobotTime now, const MotionSnapshot&
                      now + horizon, scene_version_, context_.attempts.get_permitted_attempt(),
                      snapshot.motion_lag},
           .hold_time = hold_time,
-          .overdue_time = now + delay_estimator_.choose_overdue_timeout(hold_time, delay),
+          .overdue_time = now + delay_estimator_.choose_overdue_timeout(
+                                    hold_time + get_link().get_queueing_allowance(), delay),
           .activity = activity_};
 }
 
@@ -170,9 +183,12 @@ void ChunkSession::encode_scheduling_fields(const PendingRequest& pending,
   const ChunkHeader& header = pending.header;
   const RobotTime now = header.observation_time;
   request.set_activity(demand_.encode_activity());
+  request.set_min_period_ns(get_link().get_min_period(activity_).count());
+  request.set_extra_reply_count(get_link().get_reply_copy_count() - 1);
   request.set_coverage_ns(std::max(publisher_.get_coverage_end() - now, Duration{}).count());
-  request.set_round_trip_ns(
-      delay_estimator_.choose_round_trip(pending.hold_time, header.start_time - now).count());
+  const Duration round_trip =
+      delay_estimator_.choose_round_trip(pending.hold_time, header.start_time - now);
+  request.set_round_trip_ns(std::max(round_trip, get_link().get_queueing_allowance() / 2).count());
   request.set_is_failover(is_failover_);
   request.set_trial_count(context_.leases.get_detector().get_trial_count());
   if (!is_failover_ && request.trial_count() == 0) {
@@ -294,7 +310,11 @@ bool ChunkSession::accept_schedule(RobotTime now, const PendingRequest& request,
     if (schedule.period_ns() > 0) {
       pacer_.set_period(std::max(read_duration(schedule.period_ns()), options.tick_period));
     }
-    if (schedule.has_next_request_ns() && header.sequence == newest_sequence_) {
+    pacer_.set_min_period(get_link().get_min_period(activity_));
+    if (pacer_.is_link_limited()) {
+      // The schedule reflects the limit of one period ago, and that lag makes the queue oscillate.
+      pacer_.restart_period();
+    } else if (schedule.has_next_request_ns() && header.sequence == newest_sequence_) {
       pacer_.set_periodic_time(header.observation_time + read_duration(schedule.next_request_ns()));
     } else if (schedule.has_phase_ns()) {
       pacer_.align_schedule(header.observation_time +
@@ -362,7 +382,8 @@ Duration ChunkSession::get_hold_time(RobotTime now, bool is_scheduled) const {
 void ChunkSession::schedule_retry(RobotTime now) {
   const bool has_failed =
       publisher_.get_newest_sequence() != newest_sequence_ || publisher_.get_coverage_end() <= now;
-  if (has_failed && !pending_requests_.is_chunk_awaited(scene_version_) &&
+  if (has_failed && get_link().admits_request(now, activity_) &&
+      !pending_requests_.is_chunk_awaited(scene_version_) &&
       now + get_hold_time(now, /*is_scheduled=*/false) <
           pacer_.get_periodic_time() + delay_estimator_.get_hold_time(/*is_scheduled=*/true)) {
     pacer_.schedule_retry();
@@ -386,6 +407,7 @@ FailoverDetector& ChunkSession::update_detector() {
       {.min_round_trip = delay_estimator_.get_round_trips().get_minimum(),
        .round_trip = round_trip,
        .start_delay = delay,
+       .min_round_interval = get_link().get_min_probe_interval(),
        .coverage_end = coverage_end,
        .is_coverage_critical = coverage_end < pacer_.get_periodic_time() + delay + failover_time});
   return detector;

@@ -69,6 +69,9 @@ class ChunkSession {
     return context_.leases.get_active_grant() && !delay_estimator_.get_round_trips().is_empty();
   }
   [[nodiscard]] bool is_coverage_short() const;
+  [[nodiscard]] const LinkController& get_link() const {
+    return context_.message_sender.get_link();
+  }
   // Passes the current measurements to the detector, and returns it.
   FailoverDetector& update_detector();
 

@@ -4,7 +4,7 @@
 
 namespace fleetbrain {
 
-// What the robot asks of its brain and its link: its activity and the size of its observations.
+// Tracks the robot's activity, which sets what it asks of its brain and its link.
 class DemandTracker {
  public:
   DemandTracker(const RobotOptions& options, const SharedState& shared,
@@ -18,8 +18,6 @@ class DemandTracker {
   [[nodiscard]] proto::Activity encode_activity() const {
     return get_activity() == Activity::kActive ? proto::ACTIVITY_ACTIVE : proto::ACTIVITY_IDLE;
   }
-  // In bytes of tensor data; 0 for no budget.
-  [[nodiscard]] std::size_t get_observation_budget() const { return options_.observation_bytes; }
 
  private:
   const RobotOptions& options_;

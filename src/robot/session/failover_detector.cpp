@@ -119,8 +119,9 @@ RobotTime FailoverDetector::get_next_round_time() const {
         std::max(kRecoveryTimeLimit - 3 * timing_.start_delay, kSlowRoundInterval);
     return service_.reply_time ? *service_.reply_time + timeout : RobotTime::max();
   }
-  const RobotTime time =
-      round_ < first_round_ ? progress_time_ : round_time_ + get_round_interval();
+  const RobotTime time = round_ < first_round_ ? progress_time_
+                                               : round_time_ + std::max(get_round_interval(),
+                                                                        timing_.min_round_interval);
   return std::max(time, std::min(round_time_ + queueing_delay_, congestion_end_time_));
 }
 

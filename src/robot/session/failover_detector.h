@@ -32,6 +32,7 @@ class FailoverDetector {
     Duration min_round_trip{};
     Duration round_trip{};  // A high quantile.
     Duration start_delay{};
+    Duration min_round_interval{};  // Set by link control.
     RobotTime coverage_end;
     // After one more failed request, a failover would be too late to prevent fallback.
     bool is_coverage_critical = true;

@@ -3,35 +3,21 @@
 #include "protocol/channel.h"
 #include "robot/platform/robot_environment.h"
 #include "robot/session/credentials.h"
+#include "robot/session/link_controller.h"
 
 namespace fleetbrain {
 
-// The robot's Channel, with every message shown to the environment's observer.
-class MessageSender {
+// The robot's Channel, with every message shown to link control and to the environment's observer.
+class MessageSender final : private DatagramSink {
  public:
-  MessageSender(const RobotCredentials& credentials, SecureRandom& random,
-                RobotEnvironment& environment)
-      : environment_(environment),
-        channel_(ChannelRole::kRobot, credentials.identity, credentials.key, random, environment) {}
+  MessageSender(const RobotOptions& options, const RobotCredentials& credentials,
+                SecureRandom& random, RobotEnvironment& environment);
 
   // Returns false if the message exceeds kMaxMessageBytes.
   bool send_message(RobotTime now, const Endpoint& destination, const proto::UplinkMessage& message,
-                    Duration lifetime) {
-    if (!channel_.send_message(now.time_since_epoch(), destination, message, lifetime)) {
-      return false;
-    }
-    environment_.observe_uplink(now, destination, message);
-    return true;
-  }
-
+                    Duration lifetime);
   Channel::ReceiveStatus receive_packet(RobotTime now, const Endpoint& source,
-                                        std::string_view packet, proto::DownlinkMessage& message) {
-    const auto status = channel_.receive_packet(now.time_since_epoch(), source, packet, message);
-    if (status == Channel::ReceiveStatus::kComplete) {
-      environment_.observe_downlink(now, source, message);
-    }
-    return status;
-  }
+                                        std::string_view packet, proto::DownlinkMessage& message);
 
   void handle_timeout(RobotTime now) {
     if (now >= get_next_deadline()) {
@@ -43,9 +29,20 @@ class MessageSender {
   }
   void prefetch_state() const { channel_.prefetch_state(); }
 
+  [[nodiscard]] const LinkController& get_link() const { return link_; }
+  // bytes_per_s covers the time between calls that are at least a second apart.
+  void fill_link_report(RobotTime now, proto::LinkReport& report);
+
  private:
+  void send_datagram(const Endpoint& destination, std::string_view packet) override;
+  [[nodiscard]] bool is_blocked() const override { return environment_.is_blocked(); }
+
   RobotEnvironment& environment_;
   Channel channel_;
+  LinkController link_;
+  RobotTime interval_start_time_;
+  std::size_t interval_byte_count_ = 0;  // Of packets in both directions.
+  std::uint32_t bytes_per_s_ = 0;        // In the previous interval.
 };
 
 }  // namespace fleetbrain

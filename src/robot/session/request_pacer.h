@@ -19,6 +19,7 @@ class RequestPacer {
   }
   [[nodiscard]] RobotTime get_periodic_time() const { return periodic_time_; }
   [[nodiscard]] Duration get_period() const { return std::max(period_, min_period_); }
+  [[nodiscard]] bool is_link_limited() const { return min_period_ > period_; }
   // The shortest interval before an extra request.
   [[nodiscard]] Duration get_min_gap() const { return min_gap_; }
 
@@ -36,6 +37,8 @@ class RequestPacer {
   void set_min_period(Duration period) { min_period_ = period; }
   // The next periodic request is at `time`.
   void set_periodic_time(RobotTime time) { periodic_time_ = time; }
+  // The next one is a period after the previous request.
+  void restart_period() { periodic_time_ = previous_request_time_ + get_period(); }
   // The next one is at the first of time + k * period, k >= 0, that keeps the minimum gap.
   void align_schedule(RobotTime time);
   // No request is sent before `time`. A time in the past ends the suspension.

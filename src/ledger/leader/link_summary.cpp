@@ -1,0 +1,54 @@
+#include "ledger/leader/link_summary.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace fleetbrain {
+namespace {
+
+// Above the level of any correct robot. Bounds the effect of a faulty one on the mean.
+constexpr float kMaxReportedLevel = 16;
+
+}  // namespace
+
+void LinkSummary::add_report(const proto::LinkReport& report) {
+  const int degradation = std::clamp<int>(report.degradation(), 0, proto::LinkDegradation_MAX);
+  ++degradation_counts_[degradation];
+  ++report_count_;
+  bytes_per_s_ += report.bytes_per_s();
+  queueing_delay_sum_us_ += report.queueing_delay_us();
+  rate_reduction_sum_percent_ += std::min(report.rate_reduction_percent(), 100U);
+  size_reduction_sum_percent_ += std::min(report.size_reduction_percent(), 100U);
+  // The comparison is false for NaN.
+  if (degradation != proto::LINK_DEGRADATION_NONE && report.congestion_level() > 0) {
+    level_sum_ += std::min(report.congestion_level(), kMaxReportedLevel);
+  }
+}
+
+std::optional<proto::AccessPointLink> LinkSummary::get_status() const {
+  if (report_count_ == 0) {
+    return std::nullopt;
+  }
+  int median = 0;
+  for (std::uint32_t count = degradation_counts_[0]; 2 * count < report_count_;) {
+    count += degradation_counts_[++median];
+  }
+  const auto compute_mean = [&](std::uint64_t sum) {
+    return static_cast<float>(sum) / static_cast<float>(report_count_);
+  };
+  proto::AccessPointLink status;
+  status.set_degradation(static_cast<proto::LinkDegradation>(median));
+  status.set_bytes_per_s(bytes_per_s_);
+  status.set_queueing_delay_ms(compute_mean(queueing_delay_sum_us_) / 1000);
+  status.set_active_rate_fraction(1 - compute_mean(rate_reduction_sum_percent_) / 100);
+  status.set_active_size_fraction(1 - compute_mean(size_reduction_sum_percent_) / 100);
+  status.set_congestion_level(get_mean_congestion_level().value_or(0));
+  return status;
+}
+
+std::optional<float> LinkSummary::get_mean_congestion_level() const {
+  const std::uint32_t count = report_count_ - degradation_counts_[proto::LINK_DEGRADATION_NONE];
+  return count > 0 ? std::optional(static_cast<float>(level_sum_ / count)) : std::nullopt;
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "proto/site_status.pb.h"
+
+namespace fleetbrain {
+
+// Aggregates the LinkReports of the robots with one access point label.
+class LinkSummary {
+ public:
+  void add_report(const proto::LinkReport& report);
+
+  // Absent without a report.
+  [[nodiscard]] std::optional<proto::AccessPointLink> get_status() const;
+  // Of the robots that have given up airtime; absent if none has.
+  [[nodiscard]] std::optional<float> get_mean_congestion_level() const;
+
+ private:
+  std::array<std::uint32_t, proto::LinkDegradation_ARRAYSIZE> degradation_counts_{};
+  std::uint32_t report_count_ = 0;
+  std::uint64_t bytes_per_s_ = 0;
+  std::uint64_t queueing_delay_sum_us_ = 0;
+  std::uint64_t rate_reduction_sum_percent_ = 0;
+  std::uint64_t size_reduction_sum_percent_ = 0;
+  double level_sum_ = 0;
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,124 @@
+#include "robot/session/link_monitor.h"
+
+#include <algorithm>
+#include <type_traits>
+#include <utility>
+
+#include "protocol/packet_cipher.h"
+
+namespace fleetbrain {
+namespace {
+
+// Bounds the memory for requests and probes without a reply.
+constexpr std::size_t kMaxExchangeCount = 64;
+// A longer pause between samples is an outage, which says nothing about the queue.
+constexpr Duration kMaxSampleInterval = 1s;
+
+std::uint32_t to_wrapped_microseconds(RobotTime time) {
+  return static_cast<std::uint32_t>(time.time_since_epoch() / 1us);
+}
+
+}  // namespace
+
+void LinkMonitor::record_uplink(RobotTime now, const Endpoint& destination,
+                                const proto::UplinkMessage& message) {
+  // Probes of the standby have odd ids, and those of other brains have the id 0.
+  if (const std::uint64_t id = message.probe().probe_id(); id != 0 && id % 2 == 0) {
+    if (std::exchange(owner_, destination) != destination) {
+      reset_owner(now);
+    }
+    add_exchange({id,
+                  now,
+                  now,
+                  {1, 0},
+                  /*is_probe=*/true,
+                  /*needs_report=*/false});
+  }
+  if (!message.has_chunk_request()) {
+    return;
+  }
+  const proto::ChunkRequest& request = message.chunk_request();
+  if (owner_ != destination || (epoch_ != 0 && epoch_ != request.grant().epoch())) {
+    reset_owner(now);
+  }
+  owner_ = destination;
+  epoch_ = request.grant().epoch();
+  request_packet_count_ = static_cast<std::size_t>(message.GetCachedSize()) /
+                              (kMinMtuPacketBytes - kPacketOverheadBytes) +
+                          1;
+  add_exchange({request.sequence(),
+                now,
+                now + Duration{request.delay_ns()},
+                {static_cast<int>(request.extra_reply_count()) + 1, 0},
+                /*is_probe=*/false,
+                /*needs_report=*/reply_time_ >= request_time_});
+  request_time_ = now + 1ns;
+}
+
+void LinkMonitor::reset_owner(RobotTime now) {
+  uplink_.reset_clock();
+  exchanges_.clear();
+  reply_time_ = request_time_ = now;
+}
+
+void LinkMonitor::add_exchange(const Exchange& exchange) {
+  if (exchanges_.size() == kMaxExchangeCount) {
+    exchanges_.erase(exchanges_.begin());
+  }
+  exchanges_.push_back(exchange);
+}
+
+std::optional<LinkMonitor::QueueSample> LinkMonitor::record_reply(RobotTime now, std::uint64_t id,
+                                                                  const auto& timing) {
+  constexpr bool kIsProbe = std::is_same_v<decltype(timing), const proto::ProbeReply&>;
+  const auto exchange = std::ranges::find_if(exchanges_, [&](const Exchange& entry) {
+    return entry.id == id && entry.is_probe == kIsProbe;
+  });
+  if (exchange == exchanges_.end() || ++exchange->delivery.received_copy_count > 1) {
+    return std::nullopt;
+  }
+  const RobotTime send_time = exchange->send_time;
+  std::erase_if(exchanges_, [&](const Exchange& entry) {
+    return !entry.needs_report && entry.send_time <= send_time && (entry.is_probe || !kIsProbe);
+  });
+  const Duration elapsed = std::min(now - sample_time_.value_or(now), kMaxSampleInterval);
+  sample_time_ = now;
+  if (timing.has_arrival_time_us()) {
+    uplink_.add_sample(timing.arrival_time_us() - to_wrapped_microseconds(send_time),
+                       now - send_time, elapsed);
+  }
+  return QueueSample{uplink_.get_queueing_delay(kIsProbe ? 1 : request_packet_count_), elapsed,
+                     kIsProbe};
+}
+
+std::optional<LinkMonitor::QueueSample> LinkMonitor::record_downlink(
+    RobotTime now, const Endpoint& source, const proto::DownlinkMessage& message) {
+  if (source != owner_) {
+    return std::nullopt;
+  }
+  reply_time_ = now;
+  switch (message.body_case()) {
+    case proto::DownlinkMessage::kChunk:
+      return record_reply(now, message.chunk().sequence(), message.chunk().schedule());
+    case proto::DownlinkMessage::kGoLocal:
+      return record_reply(now, message.go_local().sequence(), message.go_local().schedule());
+    case proto::DownlinkMessage::kProbeReply:
+      return record_reply(now, message.probe_reply().probe_id(), message.probe_reply());
+    default:
+      return std::nullopt;
+  }
+}
+
+std::optional<LinkMonitor::Delivery> LinkMonitor::poll_delivery() {
+  for (Exchange& exchange : exchanges_) {
+    const Delivery delivery = exchange.delivery;
+    if (exchange.needs_report && (exchange.deadline < reply_time_ ||
+                                  delivery.received_copy_count >= delivery.expected_copy_count)) {
+      exchange.needs_report = false;
+      return delivery;
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,56 @@
+#include "robot/session/message_sender.h"
+
+#include "support/common/random.h"
+
+namespace fleetbrain {
+
+MessageSender::MessageSender(const RobotOptions& options, const RobotCredentials& credentials,
+                             SecureRandom& random, RobotEnvironment& environment)
+    : environment_(environment),
+      channel_(ChannelRole::kRobot, credentials.identity, credentials.key, random, *this),
+      link_(options, Random(credentials.identity.robot_id.value).draw_fraction()) {}
+
+bool MessageSender::send_message(RobotTime now, const Endpoint& destination,
+                                 const proto::UplinkMessage& message, Duration lifetime) {
+  channel_.set_parity_group_size(link_.get_parity_group_size());
+  if (!channel_.send_message(now.time_since_epoch(), destination, message, lifetime)) {
+    return false;
+  }
+  link_.record_uplink(now, destination, message);
+  const int copy_count = message.has_chunk_request() ? link_.get_request_copy_count() : 1;
+  for (int index = 1; index < copy_count; ++index) {
+    channel_.send_message(now.time_since_epoch(), destination, message, lifetime);
+  }
+  environment_.observe_uplink(now, destination, message);
+  return true;
+}
+
+Channel::ReceiveStatus MessageSender::receive_packet(RobotTime now, const Endpoint& source,
+                                                     std::string_view packet,
+                                                     proto::DownlinkMessage& message) {
+  interval_byte_count_ += packet.size();
+  const auto status = channel_.receive_packet(now.time_since_epoch(), source, packet, message);
+  if (status == Channel::ReceiveStatus::kComplete) {
+    environment_.observe_downlink(now, source, message);
+    link_.record_downlink(now, source, message);
+  }
+  return status;
+}
+
+void MessageSender::send_datagram(const Endpoint& destination, std::string_view packet) {
+  interval_byte_count_ += packet.size();
+  environment_.send_datagram(destination, packet);
+}
+
+void MessageSender::fill_link_report(RobotTime now, proto::LinkReport& report) {
+  if (const Duration interval = now - interval_start_time_; interval >= 1s) {
+    bytes_per_s_ = static_cast<std::uint32_t>(static_cast<double>(interval_byte_count_) /
+                                              to_seconds(interval));
+    interval_start_time_ = now;
+    interval_byte_count_ = 0;
+  }
+  link_.fill_report(report);
+  report.set_bytes_per_s(bytes_per_s_);
+}
+
+}  // namespace fleetbrain
