@@ -7,6 +7,7 @@
 #include "sim/fuzz/operator_faults.h"
 #include "sim/fuzz/scenario_draft.h"
 #include "sim/fuzz/task_faults.h"
+#include "sim/fuzz/timing_stage.h"
 #include "sim/fuzz/upgrade_stage.h"
 #include "sim/world/fault_plan.h"
 
@@ -181,7 +182,8 @@ void draw_base_scenario(ScenarioDraft& draft) { BaseGenerator(draft).draw_scenar
 
 // Each stage has its own random stream, so a stage that is appended changes no earlier draw.
 constexpr std::array kStages = {
-    &draw_base_scenario, &draw_upgrades, &draw_operator_faults, &draw_bad_inputs, &draw_task_faults,
+    &draw_base_scenario, &draw_upgrades,    &draw_operator_faults,
+    &draw_bad_inputs,    &draw_task_faults, &draw_timing,
 };
 
 }  // namespace

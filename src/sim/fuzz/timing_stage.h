@@ -1,0 +1,11 @@
+#pragma once
+
+#include "sim/fuzz/scenario_draft.h"
+
+namespace fleetbrain::sim {
+
+// In some seeds, replaces the rate, the horizon, the policy's cost and the links' delays. The load
+// at the nominal rate can then exceed the pool's capacity.
+void draw_timing(ScenarioDraft& draft);
+
+}  // namespace fleetbrain::sim
