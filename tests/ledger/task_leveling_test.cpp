@@ -100,5 +100,23 @@ TEST_F(TaskLevelingTest, WakesOneShedRobotPerSharedTaskOnceNoServedRobotIsIdle) 
   EXPECT_FALSE(other_robot.send_sync().has_waiting_task());
 }
 
+TEST(TaskLevelerTest, TakesOnlyTheSitesFractionOfTheFreeCapacityPerReport) {
+  const BrainTime now{1s};
+  BrainView owner{.report = proto::LoadReport(), .report_time = now};
+  owner.report->set_capacity_hz(500);
+  owner.report->set_min_rate_hz(5);
+  owner.report->set_task_robot_count(70);  // Of at most 90.
+  owner.report->set_robot_count(199);
+  owner.report->set_site_robot_count(49);
+  TaskLeveler leveler;
+  leveler.record_claim(now, owner, RobotId{100});
+  int wake_up_count = 0;
+  for (std::uint32_t index = 0; index < 40; ++index) {
+    const TaskCandidate candidate{.robot_id = RobotId{index}, .shared_task_count = 100};
+    wake_up_count += leveler.select_shed_candidate(now, owner, candidate) ? 1 : 0;
+  }
+  EXPECT_EQ(wake_up_count, 4);
+}
+
 }  // namespace
 }  // namespace fleetbrain

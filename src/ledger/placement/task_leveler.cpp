@@ -31,17 +31,25 @@ double compute_link_pressure(const proto::LinkReport& link) {
 bool TaskLeveler::has_task_capacity(BrainTime now, const BrainView& owner,
                                     const TaskCandidate& candidate) const {
   if (!owner.report || PoolView::is_lost(now, owner) || owner.report->capacity_hz() <= 0 ||
-      wake_up_times_.contains(candidate.robot_id)) {
+      owner.report->min_rate_hz() <= 0 || wake_ups_.contains(candidate.robot_id)) {
     return true;
   }
   const proto::LoadReport& report = *owner.report;
-  const bool can_serve_all =
-      report.shed_robot_count() == 0 &&
-      report.robot_count() * static_cast<double>(report.min_rate_hz()) <= owner.capacity_hz;
-  const std::size_t task_count = report.task_robot_count() + owner.activation_times.size();
+  const double slot_count = report.capacity_hz() / report.min_rate_hz();
+  if (report.shed_robot_count() == 0 && report.robot_count() <= slot_count) {
+    return true;
+  }
+  const auto pending_count =
+      static_cast<double>(std::ssize(owner.activation_times) +
+                          std::ranges::count(wake_ups_, owner.id, [](const auto& entry) {
+                            return entry.second.owner_id;
+                          }));
   const double max_load = candidate.has_pinned_task ? kMaxPinnedTaskLoad : kMaxTaskLoad;
-  return can_serve_all || task_count == 0 ||
-         static_cast<double>(task_count + 1) * report.min_rate_hz() <= max_load * owner.capacity_hz;
+  const double free_count =
+      std::max(std::floor(max_load * slot_count), 1.0) - report.task_robot_count();
+  // Every site acts on the same report, so each takes only its fraction of free_count.
+  const double site_fraction = (report.site_robot_count() + 1.0) / (report.robot_count() + 1.0);
+  return pending_count < free_count * site_fraction;
 }
 
 // A candidate is selected unless kSelectionWindow has had a cheaper one for every waiting task.
@@ -68,33 +76,31 @@ bool TaskLeveler::select_candidate(BrainTime now, const BrainView& owner,
 }
 
 // A wake-up sheds another robot, so shared tasks cause one only if no served robot is left idle.
-bool TaskLeveler::select_shed_candidate(BrainTime now, BrainView& owner,
+bool TaskLeveler::select_shed_candidate(BrainTime now, const BrainView& owner,
                                         const TaskCandidate& candidate) {
   expire_wake_ups(now);
-  if (wake_up_times_.contains(candidate.robot_id)) {
+  if (wake_ups_.contains(candidate.robot_id)) {
     return true;
   }
   const bool has_served_candidate =
       !rejections_.empty() && now - rejections_.back().time < kSyncInterval;
-  const bool is_needed =
-      candidate.has_pinned_task ||
-      (!has_served_candidate && candidate.shared_task_count > wake_up_times_.size());
+  const bool is_needed = candidate.has_pinned_task ||
+                         (!has_served_candidate && candidate.shared_task_count > wake_ups_.size());
   if (!is_needed || !has_task_capacity(now, owner, candidate)) {
     return false;
   }
-  wake_up_times_.emplace(candidate.robot_id, now);
-  owner.activation_times.push_back(now);
+  wake_ups_.emplace(candidate.robot_id, WakeUp{now, owner.id});
   return true;
 }
 
 void TaskLeveler::record_claim(BrainTime now, BrainView& owner, RobotId robot_id) {
-  wake_up_times_.erase(robot_id);
+  wake_ups_.erase(robot_id);
   owner.activation_times.push_back(now);
 }
 
 void TaskLeveler::expire_wake_ups(BrainTime now) {
-  std::erase_if(wake_up_times_,
-                [&](const auto& entry) { return now - entry.second >= kSyncInterval; });
+  std::erase_if(wake_ups_,
+                [&](const auto& entry) { return now - entry.second.time >= kSyncInterval; });
 }
 
 }  // namespace fleetbrain

@@ -32,7 +32,7 @@ class TaskLeveler {
   // For a candidate under cloud control: true if it should claim a task now.
   bool select_candidate(BrainTime now, const BrainView& owner, const TaskCandidate& candidate);
   // For a candidate that `owner` has shed: true if it should regain cloud control for a task.
-  bool select_shed_candidate(BrainTime now, BrainView& owner, const TaskCandidate& candidate);
+  bool select_shed_candidate(BrainTime now, const BrainView& owner, const TaskCandidate& candidate);
   void record_claim(BrainTime now, BrainView& owner, RobotId robot_id);
 
  private:
@@ -40,11 +40,15 @@ class TaskLeveler {
     BrainTime time;
     double cost = 0;
   };
+  struct WakeUp {
+    BrainTime time;
+    BrainId owner_id;
+  };
 
   void expire_wake_ups(BrainTime now);
 
-  std::deque<Rejection> rejections_;            // Candidates that got no task, oldest first.
-  std::map<RobotId, BrainTime> wake_up_times_;  // Of selected shed robots, until their claims.
+  std::deque<Rejection> rejections_;    // Candidates that got no task, oldest first.
+  std::map<RobotId, WakeUp> wake_ups_;  // Of selected shed robots, until their claims.
 };
 
 }  // namespace fleetbrain
