@@ -38,6 +38,30 @@ TEST_F(DemandTest, IntegratorForcesEitherActivity) {
   expect_activity(Activity::kIdle);
 }
 
+TEST_F(DemandTest, ShedRobotRegainsCloudControlBeforeItAcceptsAWaitingTask) {
+  stop_arm();
+  expect_activity(Activity::kIdle);
+  cluster.brains[0].modify_reply = [](const proto::ChunkRequest& request, auto& reply) {
+    if (request.activity() == proto::ACTIVITY_IDLE) {
+      refuse_request(reply, proto::GoLocal::REASON_SHED, 400ms);
+    }
+  };
+  const auto accepts_task = [&] {
+    return cluster.find_messages(kSyncCase).back().message.sync_request().accepts_task();
+  };
+  ASSERT_TRUE(cluster.run_until([&] { return !accepts_task(); }));
+  EXPECT_EQ(cluster.get_status().state, SessionState::kCloud);
+  cluster.run_for(1s);
+
+  cluster.modify_sync_reply = [](const auto& /*request*/, proto::SyncReply& reply) {
+    reply.set_has_waiting_task(true);
+  };
+  ASSERT_TRUE(cluster.run_until(accepts_task));
+  const RobotTime accept_time = cluster.find_messages(kSyncCase).back().time;
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.count_fallback_ticks(accept_time), 0);
+}
+
 TEST(ObservationBudgetTest, StartsAtTheNominalSizeWhichBoundsTheMinimum) {
   RobotOptions options = make_test_options();
   options.observation_bytes = 900;

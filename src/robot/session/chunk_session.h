@@ -36,6 +36,7 @@ class ChunkSession {
     return refusal_.get_description(state);
   }
   [[nodiscard]] const DelayEstimator& get_delay_estimator() const { return delay_estimator_; }
+  [[nodiscard]] RobotTime get_gap_end() const { return publisher_.get_gap_end(); }
   [[nodiscard]] const DemandTracker& get_demand() const { return demand_; }
   [[nodiscard]] Duration get_period() const { return pacer_.get_period(); }
   // True when the boot's 32-bit counter of sequences is nearly exhausted.

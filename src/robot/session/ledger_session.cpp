@@ -224,6 +224,7 @@ LedgerSession::ReportedState LedgerSession::collect_state(RobotTime now) const {
       .is_standby_unusable = context_.leases.get_standby_grant() && detector.is_standby_unusable(),
       .accepts_task = session_state == SessionState::kCloud && !context_.attempts.has_attempt() &&
                       !journal_.has_failed() &&
+                      chunks_.get_refusal_reason() != proto::GoLocal::REASON_SHED &&
                       context_.shared.is_accepting_tasks.load(std::memory_order_relaxed),
   };
 }
@@ -242,7 +243,9 @@ void LedgerSession::handle_timeout(RobotTime now) {
     reported_state_ = state;
     is_next_call_periodic_ = false;
     retry_count_ = 0;
-    next_call_time_ = now;
+    // A task that waits for cloud control is claimed only once the first chunk has started.
+    const bool claims_waiting_task = state.accepts_task && context_.attempts.has_waiting_task();
+    next_call_time_ = claims_waiting_task ? std::max(now, chunks_.get_gap_end()) : now;
   }
   if (now < next_call_time_) {
     return;
