@@ -19,6 +19,8 @@ constexpr double kMaxApproachError = kPressingError * 1.5;
 // Pressing fingers have stalled if they advance by less than kResolution in kStallDuration.
 constexpr double kResolution = 0.005;
 constexpr Duration kStallDuration = 100ms;
+// A contact is journaled after this time already, so that a restart keeps its force.
+constexpr Duration kContactDuration = 10ms;
 // Fingers within this distance of an item's width can still be on that item.
 constexpr double kItemWidthTolerance = 0.1;
 // Unloaded fingers have left the item once they move this far in either direction, or stay unloaded
@@ -41,7 +43,23 @@ TICK_CODE bool GripMonitor::update_widths(RobotTime now, double measured_width,
   if (is_stalled_ && can_be_on_item(measured_width)) {
     handle_contact();
   }
+  detect_early_contact(now);
   return has_lost_grip;
+}
+
+TICK_CODE void GripMonitor::detect_early_contact(RobotTime now) noexcept {
+  if (mode_ != ClosingMode::kGrasp || grip_ || !progress_time_) {
+    contact_.reset();
+  } else if (now - *progress_time_ >= kContactDuration && can_be_on_item(measured_width_)) {
+    update_grip(contact_);
+  }
+}
+
+// Each change is journaled, so sensor noise must not cause one.
+void GripMonitor::update_grip(std::optional<Grip>& grip) const noexcept {
+  if (!grip || commanded_width_ < grip->commanded_width - kUnloadedError * range_) {
+    grip = Grip{progress_width_, commanded_width_};
+  }
 }
 
 void GripMonitor::detect_release(RobotTime now) noexcept {
@@ -89,12 +107,7 @@ void GripMonitor::handle_contact() noexcept {
     clearance_width_ = progress_width_ + kPressingError * range_;
   } else if (mode_ == ClosingMode::kGrasp) {
     was_unloaded_ = false;
-    // Each change of the grip is journaled, so sensor noise must not change it.
-    const Grip current{progress_width_, commanded_width_};
-    Grip& grip = grip_ ? *grip_ : grip_.emplace(current);
-    if (current.commanded_width < grip.commanded_width - kUnloadedError * range_) {
-      grip = current;
-    }
+    update_grip(grip_);
   }
 }
 
@@ -116,7 +129,9 @@ double GripMonitor::allow_narrowing() noexcept {
 void GripMonitor::end_approach() noexcept { clearance_width_.reset(); }
 
 void GripMonitor::restore_grip(const Grip& grip, double measured_width) noexcept {
-  if (std::abs(measured_width - grip.item_width) <= kReleaseTravel * range_) {
+  // Empty fingers have reached the command that their drive has held since then.
+  if (std::abs(measured_width - grip.item_width) <= kReleaseTravel * range_ &&
+      measured_width - grip.commanded_width > kUnloadedError * range_) {
     mode_ = ClosingMode::kGrasp;
     grip_ = grip;
     // The journal can be stale, so the item counts as unconfirmed until the next stall.

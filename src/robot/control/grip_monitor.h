@@ -27,6 +27,7 @@ class GripMonitor {
   void cancel_grasp() noexcept {
     mode_ = ClosingMode::kNone;
     grip_.reset();
+    contact_.reset();
   }
 
   // Takes over the grip of an earlier boot, if the fingers are still at the item's width.
@@ -35,6 +36,10 @@ class GripMonitor {
   [[nodiscard]] double get_restart_width(double measured_width) const noexcept;
 
   [[nodiscard]] const std::optional<Grip>& get_grip() const noexcept { return grip_; }
+  // The grip, or else a contact that is too recent to count as one.
+  [[nodiscard]] const std::optional<Grip>& get_restorable_grip() const noexcept {
+    return grip_ ? grip_ : contact_;
+  }
   // The width that clears an obstacle which the fingers have touched on the approach.
   [[nodiscard]] std::optional<double> get_clearance_width() const noexcept {
     return clearance_width_;
@@ -47,7 +52,9 @@ class GripMonitor {
   enum class ClosingMode : std::uint8_t { kNone, kApproach, kGrasp };
 
   void detect_stall(RobotTime now) noexcept;
+  void detect_early_contact(RobotTime now) noexcept;
   void handle_contact() noexcept;
+  void update_grip(std::optional<Grip>& grip) const noexcept;
   void detect_release(RobotTime now) noexcept;
   [[nodiscard]] bool can_be_on_item(double measured_width) const noexcept;
 
@@ -64,6 +71,7 @@ class GripMonitor {
   bool was_unloaded_ = false;               // Since the newest stall.
   double unloaded_width_ = 0;               // At which they first were.
   std::optional<Grip> grip_;
+  std::optional<Grip> contact_;
   std::optional<double> clearance_width_;
 };
 

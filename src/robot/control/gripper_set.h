@@ -3,8 +3,10 @@
 #include <vector>
 
 #include "fleetbrain/robot_types.h"
+#include "robot/control/echo_detector.h"
 #include "robot/control/grip_monitor.h"
 #include "robot/control/motion_limiter.h"
+#include "robot/control/presumed_grip.h"
 
 namespace fleetbrain {
 
@@ -61,16 +63,30 @@ class GripperSet {
     double open_width = 0;  // The widest measurement since start_permit.
     PlanSequence scanned_sequence;
     double planned_width = 0;  // The narrowest of the chunk with scanned_sequence.
+    EchoDetector echo_detector;
+    PresumedGrip presumed_grip;  // Only while the measured width is not trusted.
   };
 
-  static double get_closing_limit(Gripper& gripper, ClosingPermission permission,
-                                  const Chunk& chunk, double commanded_width) noexcept;
+  double get_closing_limit(Gripper& gripper, ClosingPermission permission, const Chunk& chunk,
+                           double commanded_width) const noexcept;
   void supervise_grip(const Gripper& gripper, MotionLimiter& limiter) noexcept;
   void track_held_item(const JointState& measured_state) noexcept;
+  void track_presumed_grips(const JointState& measured_state, const JointState& command) noexcept;
+  [[nodiscard]] bool has_arm_moved(const JointState& measured_state,
+                                   std::span<const double> start_positions) const noexcept;
+  [[nodiscard]] bool is_width_trusted(const Gripper& gripper) const noexcept {
+    return may_trust_widths_ && gripper.echo_detector.has_sensor();
+  }
 
   std::span<const JointSpecification> joints_;
   std::vector<Gripper> grippers_;
   std::vector<double> contact_positions_;  // Of every joint, valid if has_contact_.
+  std::vector<double> closing_positions_;  // Of every joint, valid if has_presumed_grip_.
+  Duration tick_period_;
+  bool may_trust_widths_;
+  bool may_presume_grips_ = false;  // From start_permit until cancel_grasps.
+  bool has_presumed_grip_ = false;
+  bool has_moved_presumed_item_ = false;
   bool has_contact_ = false;
   bool has_moved_item_ = false;
   bool has_released_moved_item_ = false;

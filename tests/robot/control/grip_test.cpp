@@ -105,6 +105,23 @@ TEST_F(GripTest, RestartAtTheMomentOfContactInterruptsTheAttempt) {
   EXPECT_TRUE(cluster.run_until(PickState::kInterrupted));
 }
 
+TEST_F(GripTest, RestartShortlyAfterTheContactKeepsTheGrip) {
+  obtain_permit();
+  cluster.gripper_goal = kClosedWidth;
+  ASSERT_TRUE(cluster.run_until([&] { return width == kItemWidth; }));
+  cluster.run_for(20ms);
+  cluster.reboot_robot();
+  EXPECT_NEAR(move_gripper(kClosedWidth), kClosedWidth, kTolerance);
+}
+
+TEST_F(GripTest, RestartBeforeTheContactGraspsNothing) {
+  obtain_permit();
+  cluster.gripper_goal = kClosedWidth;
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.ticks.back().gripper_width < 0.045; }));
+  cluster.reboot_robot();
+  EXPECT_GT(move_gripper(kClosedWidth), kItemWidth);
+}
+
 TEST_F(GripTest, RestartKeepsTheGripOfAReportedAttempt) {
   lift_item();
   cluster.get_core().report_outcome(PickOutcome::kUnknown);

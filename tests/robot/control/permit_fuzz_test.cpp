@@ -1,5 +1,6 @@
 // A random policy tries to take items from an endless supply, through resets, restarts, pauses and
 // link losses, while the integrator is slow to report. The oracle sees only items and permits.
+#include <deque>
 #include <set>
 
 #include "robot/robot_fixture.h"
@@ -16,10 +17,16 @@ constexpr double kMinGripError = 0.04 * kOpenWidth;
 constexpr Duration kSlipDuration = 50ms;
 // Fingers must be this much wider than an item in order to get around it.
 constexpr double kClearance = 0.11 * kOpenWidth;
+constexpr double kEchoResolution = kOpenWidth / 255;
 
 class PermitFuzzRun {
  public:
-  explicit PermitFuzzRun(std::uint64_t seed) : random_(seed) {
+  // With `is_echo`, the measured width is the command, delayed and quantized.
+  PermitFuzzRun(std::uint64_t seed, bool is_echo) : random_(seed), is_echo_(is_echo) {
+    if (is_echo) {
+      next_item_width_ = random_.draw_uniform(0.01, 0.07);
+      echoes_.assign(seed % 19, kOpenWidth);
+    }
     cluster_.arm_goal = 0;
     cluster_.permit_duration = random_.draw_duration(300ms, 20s);
     cluster_.measure_joints = [this](const JointTarget& state) { simulate_tick(state); };
@@ -54,11 +61,20 @@ class PermitFuzzRun {
     const double distance = std::abs(state.positions[kArmJoint]);
     const bool is_at_supply = distance < kSupplyRadius;
     if (!item_ && is_at_supply && std::min(width_, command) > next_item_width_ + kClearance) {
-      item_ = Item{std::exchange(next_item_width_, random_.draw_uniform(0.01, 0.07)), now};
+      item_ = Item{next_item_width_, now};
+      // To an echo, a lost item followed by a narrower one is a single closing motion.
+      if (!is_echo_) {
+        next_item_width_ = random_.draw_uniform(0.01, 0.07);
+      }
     }
     width_ = std::max(item_ ? item_->width : 0, width_ + servo_gain_ * (command - width_));
     state.positions[kGripperJoint] = width_ + random_.draw_uniform(-1e-4, 1e-4);
     state.velocities[kGripperJoint] = 0;
+    if (is_echo_) {
+      echoes_.push_back(std::round(command / kEchoResolution) * kEchoResolution);
+      state.positions[kGripperJoint] = echoes_.front();
+      echoes_.pop_front();
+    }
     if (!item_) {
       return;
     }
@@ -115,6 +131,8 @@ class PermitFuzzRun {
   }
 
   Random random_;
+  bool is_echo_;
+  std::deque<double> echoes_;
   ScriptedCluster cluster_;
   double servo_gain_ = 1 / random_.draw_uniform(1, 16);  // A lag of up to 75 ms.
   double width_ = kOpenWidth;
@@ -126,17 +144,21 @@ class PermitFuzzRun {
   std::string stale_journal_;
 };
 
-TEST(PermitFuzzTest, EachMovedItemHasAValidPermitOfItsOwn) {
+using PermitFuzzTest = testing::TestWithParam<bool>;
+
+TEST_P(PermitFuzzTest, EachMovedItemHasAValidPermitOfItsOwn) {
   const char* text = secure_getenv("PERMIT_LAST_SEED");
   const std::uint64_t last_seed = text != nullptr ? std::stoull(text) : 100;
   std::size_t moved_count = 0;
   for (std::uint64_t seed = 1; seed <= last_seed && !HasFailure(); ++seed) {
     SCOPED_TRACE("seed=" + std::to_string(seed));
-    moved_count += PermitFuzzRun(seed).run_steps(300);
+    moved_count += PermitFuzzRun(seed, /*is_echo=*/GetParam()).run_steps(300);
   }
   RecordProperty("moved_count", std::to_string(moved_count));
   EXPECT_GT(moved_count, last_seed);
 }
+
+INSTANTIATE_TEST_SUITE_P(SensorAndEcho, PermitFuzzTest, testing::Bool());
 
 }  // namespace
 }  // namespace fleetbrain
