@@ -19,13 +19,22 @@ constexpr double kSteadyErrorSeconds = 0.05;
 // limit, which a joint with backlash or stiction can need in order to start.
 constexpr double kProbeErrorSeconds = 0.005;
 constexpr Duration kProbeDuration = 5s;
+// A joint is blocked once it has run below this fraction of its commanded velocity for longer than
+// kServoLagSeconds. For the same time after that, a speed above the plan's is a following error.
+constexpr double kBlockedVelocityFraction = 0.25;
+// Fractions of max_velocity: of a command at rest, and of a measured velocity's noise.
+constexpr double kMinCommandedVelocityFraction = 0.02;
+constexpr double kVelocityNoiseFraction = 0.05;
 
 bool is_valid(double value) { return std::abs(value) < kMaxMagnitude; }
 
 }  // namespace
 
 MeasurementMonitor::MeasurementMonitor(std::span<const JointSpecification> joints)
-    : joints_(joints), values_(3 * joints.size()), blocked_positions_(joints.size()) {
+    : joints_(joints),
+      values_(3 * joints.size()),
+      blocked_positions_(joints.size()),
+      blockages_(joints.size()) {
   std::fill_n(values_.begin(), joints.size(), std::numeric_limits<double>::quiet_NaN());
 }
 
@@ -59,6 +68,37 @@ void MeasurementMonitor::start_probing() noexcept {
   if (remaining_probe_time_ == 0ns) {
     remaining_probe_time_ = kProbeDuration;
   }
+  for (BlockageRecord& record : blockages_) {
+    record = {.is_retry = record.blocked_seconds > 0 || record.is_retry};
+  }
+}
+
+TICK_CODE bool MeasurementMonitor::detect_release(std::size_t index, double commanded_velocity,
+                                                  double excess_error, double step) noexcept {
+  const double max_velocity = joints_[index].max_velocity;
+  const double commanded_speed = std::abs(commanded_velocity);
+  BlockageRecord& record = blockages_[index];
+  if (commanded_speed < kMinCommandedVelocityFraction * max_velocity) {
+    record = {.is_retry = record.is_retry};
+    return false;
+  }
+  const std::int8_t direction = commanded_velocity > 0 ? 1 : -1;
+  const double speed = direction * values_[joints_.size() + index];
+  if (speed < kBlockedVelocityFraction * commanded_speed) {
+    // A joint with stiction starts late and with a jump, which is no blockage.
+    if (record.direction == direction || record.is_retry) {
+      record.blocked_seconds += static_cast<float>(step);
+    }
+    return false;
+  }
+  const double remaining_seconds = record.blocked_seconds > kServoLagSeconds
+                                       ? kServoLagSeconds
+                                       : std::max(record.remaining_release_seconds - step, 0.0);
+  record = {.direction = direction,
+            .remaining_release_seconds = static_cast<float>(remaining_seconds)};
+  const double lagging_speed = values_[2 * joints_.size() + index] * (1 / kServoLagSeconds);
+  return remaining_seconds > 0 && excess_error > 0 &&
+         speed > std::max(commanded_speed, lagging_speed) + kVelocityNoiseFraction * max_velocity;
 }
 
 TICK_CODE std::optional<std::size_t> MeasurementMonitor::find_following_error(
@@ -70,6 +110,9 @@ TICK_CODE std::optional<std::size_t> MeasurementMonitor::find_following_error(
   std::size_t error_index = joint_count;
   for (std::size_t index = 0; index < joint_count; ++index) {
     const JointSpecification& joint = joints_[index];
+    if (joint.type == JointType::kGripper) {  // It applies its force through this very error.
+      continue;
+    }
     double& lag_distance = values_[2 * joint_count + index];
     // The lower bound keeps the decay out of the subnormal numbers, which are slow.
     lag_distance =
@@ -84,9 +127,10 @@ TICK_CODE std::optional<std::size_t> MeasurementMonitor::find_following_error(
       }
     }
     const double limit = joint.max_following_error.value_or(steady_error + lag_distance);
-    // A gripper applies its force through this very error.
-    if (std::abs(command.positions[index] - values_[index]) > limit &&
-        joint.type != JointType::kGripper) {
+    const double error = std::abs(command.positions[index] - values_[index]);
+    if ((!joint.max_following_error &&
+         detect_release(index, command.velocities[index], error - lag_distance, step)) ||
+        error > limit) {
       error_index = index;
     }
   }

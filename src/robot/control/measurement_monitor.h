@@ -28,22 +28,43 @@ class MeasurementMonitor {
   [[nodiscard]] bool has_positions() const noexcept;
 
   // Call it once a tick with the previous tick's `command`. Returns the index of a joint that is
-  // beyond its following-error limit.
+  // beyond its following-error limit, or was blocked and now makes up its error above the plan's
+  // speed.
   std::optional<std::size_t> find_following_error(const JointState& command,
                                                   Duration step) noexcept;
+  // True shortly after a blockage of the joint has ended, which confirms its following error.
+  [[nodiscard]] bool was_blocked(std::size_t index) const noexcept {
+    return blockages_[index].remaining_release_seconds > 0;
+  }
   // Call it after a following error. For some seconds, each joint has a small default limit until
   // it moves, so that a retry against an obstacle stores no error for the servo to make up at
   // speed.
   void start_probing() noexcept;
 
-  [[gnu::always_inline]] void prefetch_buffers() const noexcept { prefetch_elements(values_); }
+  [[gnu::always_inline]] void prefetch_buffers() const noexcept {
+    prefetch_elements(values_);
+    prefetch_elements(blockages_);
+  }
 
  private:
+  struct BlockageRecord {
+    // 1 or -1 if the joint has moved that way since its command was at rest, and otherwise 0.
+    std::int8_t direction = 0;
+    bool is_retry = false;  // It has not moved since a following error.
+    float blocked_seconds = 0;
+    float remaining_release_seconds = 0;
+  };
+
+  // `excess_error` is the following error less the distance by which a lagging servo trails.
+  bool detect_release(std::size_t index, double commanded_velocity, double excess_error,
+                      double step) noexcept;
+
   std::span<const JointSpecification> joints_;
   // Three blocks: positions, velocities, and the distances by which a lagging servo trails.
   std::vector<double> values_;
   Duration remaining_probe_time_{};
   std::vector<double> blocked_positions_;  // At start_probing; NaN once the joint has moved.
+  std::vector<BlockageRecord> blockages_;
 };
 
 }  // namespace fleetbrain

@@ -135,7 +135,8 @@ TICK_CODE bool TickExecutor::supervise_motion(RobotTime now, const TickGrid::Tic
   const auto joint_index = monitor_.find_following_error(command, tick.step);
   if (!joint_index || has_hold_yielded_ || invalid_tick_count_ != 0) {
     following_error_tick_count_ = 0;
-  } else if (++following_error_tick_count_ == kConfirmationTickCount || has_stalled) {
+  } else if (++following_error_tick_count_ == kConfirmationTickCount || has_stalled ||
+             monitor_.was_blocked(*joint_index)) {
     increment_counter(shared_.following_error_count);
     report_stop(
         now, StopCause::kFollowingError, *joint_index,
@@ -160,7 +161,14 @@ void TickExecutor::restart_motion(StopCause cause) noexcept {
       (cause == StopCause::kLoopStall ? limiter_.get_command() : measured_state).positions;
   for (std::size_t index = 0; index < options_.joints.size(); ++index) {
     if (cause == StopCause::kNone || options_.joints[index].type != JointType::kGripper) {
-      limiter_.reset_joint(index, positions[index], measured_state.velocities[index]);
+      double velocity = measured_state.velocities[index];
+      if (cause != StopCause::kNone) {
+        // A servo that makes up its error is faster than the plan, and the command must not be.
+        const double planned_velocity = limiter_.get_command().velocities[index];
+        velocity =
+            std::clamp(velocity, std::min(planned_velocity, 0.0), std::max(planned_velocity, 0.0));
+      }
+      limiter_.reset_joint(index, positions[index], velocity);
     }
   }
   if (cause == StopCause::kNone) {

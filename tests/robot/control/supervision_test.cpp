@@ -149,6 +149,45 @@ TEST_F(RestartTest, BlockedArmIsReplannedFromItsMeasuredPosition) {
   EXPECT_EQ(cluster.get_status().refusal, "");
 }
 
+TEST(FollowingErrorTest, ReleasedArmExceedsThePlannedSpeedForOnlyOneTick) {
+  std::vector<Duration> durations{60ms, 80ms, 100ms, 120ms, 140ms};
+  for (Duration duration = 5s; duration < 5600ms; duration += 20ms) {  // Around the full retry.
+    durations.push_back(duration);
+  }
+  for (const Duration duration : durations) {
+    ScriptedCluster cluster;
+    const RobotTime block_time = cluster.get_time() + 2s;
+    double position = 0;
+    int fast_tick_count = 0;
+    cluster.measure_joints = [&](const JointTarget& state) {
+      const Duration offset = cluster.get_time() - block_time;
+      const double velocity =
+          offset >= 0s && offset < duration ? 0 : (state.positions[kArmJoint] - position) / 0.04;
+      state.positions[kArmJoint] = position += velocity * kStep;
+      state.velocities[kArmJoint] = velocity;
+      fast_tick_count += velocity > 1.25 * kPlannedSpeed ? 1 : 0;
+    };
+    cluster.run_for(3s + duration);
+    EXPECT_LE(fast_tick_count, 1) << duration / 1ms;
+    EXPECT_LE(std::ranges::max(cluster.ticks, {}, &TickRecord::arm_velocity).arm_velocity,
+              1.01 * kPlannedSpeed);
+    EXPECT_NEAR(cluster.ticks.back().arm_velocity, kPlannedSpeed, 1e-3);
+  }
+}
+
+TEST(FollowingErrorTest, StartAgainstStictionIsNoBlockage) {
+  ScriptedCluster cluster;
+  double position = 0;
+  cluster.measure_joints = [&](const JointTarget& state) {
+    const double error = state.positions[kArmJoint] - position;
+    state.velocities[kArmJoint] = position == 0 && error < 0.08 ? 0 : error / 0.04;
+    state.positions[kArmJoint] = position += state.velocities[kArmJoint] * kStep;
+  };
+  cluster.run_for(2s);
+  EXPECT_GT(position, 1);
+  EXPECT_EQ(cluster.get_status().counters.following_error_count, 0);
+}
+
 TEST_F(RestartTest, HoldDoesNotSinkWithAnArmThatSags) {
   cluster.is_link_up = false;
   cluster.run_for(1s);
