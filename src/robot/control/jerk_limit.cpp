@@ -45,10 +45,27 @@ double get_tracking_acceleration(const JointSpecification& joint, double max_jer
   }
   // The position loop must be slower than the velocity loop's ramps.
   const double response_time = 1.5 * joint.max_acceleration / max_jerk + 2 * step;
-  const double correction = get_correction(error, kCorrectionFraction * joint.max_acceleration,
-                                           response_time, 1 / response_time);
+  // A joint that ramps up to a target's speed falls behind it. To remove that error at once it
+  // would have to exceed the plan's speed, so the error stays until the target slows down.
+  const double speed = std::abs(target.velocity);
+  const double ramp_time =
+      std::max(2 * std::sqrt(speed / (kRampFraction * max_jerk)), speed / joint.max_acceleration);
+  const double ramp_distance = target.velocity * ramp_time;
+  const double deferred_error =
+      std::clamp(error, std::min(ramp_distance, 0.0), std::max(ramp_distance, 0.0));
+  const double correction =
+      get_correction(error - deferred_error, kCorrectionFraction * joint.max_acceleration,
+                     response_time, 1 / response_time);
+  // A joint that caught up with the target's velocity at full acceleration would overshoot it when
+  // that acceleration ends, which it can as abruptly as it began.
+  const double velocity_deficit = target.velocity - target.acceleration * step - command.velocity;
+  const bool is_catching_up =
+      target.acceleration * target.velocity > 0 &&
+      velocity_deficit * std::copysign(1.0, target.velocity) > max_jerk * step * step;
   const double feedforward =
-      std::clamp(target.acceleration, -joint.max_acceleration, joint.max_acceleration);
+      is_catching_up
+          ? 0
+          : std::clamp(target.acceleration, -joint.max_acceleration, joint.max_acceleration);
   return feedforward +
          get_ramp_acceleration(target.velocity + correction - command.velocity - feedforward * step,
                                max_jerk, step);

@@ -55,6 +55,28 @@ TEST(JerkLimitTest, FollowsAFeasibleTargetWithoutLag) {
   }
 }
 
+TEST(JerkLimitTest, StaysBelowTheSpeedOfAPlanThatExceedsTheLimit) {
+  for (const double max_jerk : {2, 20, 200}) {
+    for (const double planned_velocity : {0.1, -0.5, 1.5}) {
+      const std::vector<JointSpecification> joints{
+          {"elbow", JointType::kRevolute, -9, 9, 2.175, 3.75, max_jerk}};
+      MotionLimiter limiter(joints);
+      double position = 0;
+      double velocity = 0;
+      double max_speed = 0;
+      for (int tick = 0; tick < 8000; ++tick) {
+        const double change =
+            std::clamp((tick < 800 ? planned_velocity : 0) - velocity, -0.015, 0.015);
+        position += (velocity + change / 2) * to_seconds(kTick);
+        advance_joint(limiter, position, velocity += change);
+        max_speed = std::max(max_speed, std::abs(limiter.get_command().velocities[0]));
+      }
+      EXPECT_LE(max_speed, 1.01 * std::abs(planned_velocity)) << max_jerk;
+      EXPECT_NEAR(limiter.get_command().positions[0], position, 1e-4) << max_jerk;
+    }
+  }
+}
+
 TEST(JerkLimitTest, ReachesAStepWithoutOvershoot) {
   for (const double max_jerk : {20, 200, 2000, 1'000'000}) {
     for (const double goal : {0.001, 0.1, 3.0}) {
