@@ -124,7 +124,9 @@ void PythonRuntime::set_observation(const py::dict& values, const CaptureTimes& 
   std::size_t image_bytes = 0;
   for (const auto& [name, value] : values) {
     Tensor& tensor = tensors.emplace_back(convert_tensor(py::str(name), value));
-    tensor.capture_time = is_image(tensor) ? now : RobotTime::max();
+    tensor.capture_time = is_image(tensor) && !capture_times_s.contains(tensor.name)
+                              ? frames_[tensor.name].add_frame(now, value, tensor)
+                              : RobotTime::max();
     if (!is_compressible(jpeg_options_, tensor)) {
       total_bytes += tensor.data.size();
     } else if (const Result<> result =
@@ -133,6 +135,7 @@ void PythonRuntime::set_observation(const py::dict& values, const CaptureTimes& 
       throw py::value_error(result.error().message);
     }
   }
+  std::erase_if(frames_, [&](const auto& entry) { return !values.contains(entry.first); });
   for (const auto& [name, seconds] : capture_times_s) {
     const std::string parameter = "capture_times_s[\"" + name + "\"]";
     const auto tensor = std::ranges::find(tensors, name, &Tensor::name);

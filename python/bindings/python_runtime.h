@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "fleetbrain/robot.h"
+#include "frame_repetition.h"
 #include "numpy_array.h"
 
 namespace fleetbrain {
@@ -52,6 +53,7 @@ class PythonRuntime final : private Fallback {
   JpegOptions jpeg_options_;
   pybind11::object fallback_;
   bool is_in_fallback_ = false;
+  std::map<std::string, FrameRepetition> frames_;  // Of the images without a capture time.
   std::mutex observation_mutex_;
   std::optional<std::vector<Tensor>> new_observation_;
   std::unique_ptr<RobotRuntime> runtime_;  // Last, because its thread reads the members above.

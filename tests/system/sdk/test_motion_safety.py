@@ -60,6 +60,23 @@ def test_only_a_tensor_that_ages_stops_the_arm(cluster: LocalCluster) -> None:
             runtime.set_observation({}, {"force": None})
 
 
+def test_camera_that_returns_its_last_frame_again_stops_the_arm(cluster: LocalCluster) -> None:
+    with start_runtime(cluster) as runtime:
+        arm = FrozenSensorArm(runtime)
+        run_until_cloud_control(arm)
+        goal, frame = np.ones((16, 16, 3), np.uint8), np.zeros((16, 16, 3), np.uint8)
+
+        def publish_frames() -> str:
+            # The refusal names the first of the oldest tensors, and only the last one may age.
+            runtime.set_observation({"goal": goal, "rendering": frame.copy(), "wrist": frame})
+            return runtime.get_status().refusal
+
+        for _ in range(10):
+            frame += 1
+            publish_frames()
+        run_until(arm, lambda _: 'stale observation: tensor "wrist"' in publish_frames())
+
+
 def list_descriptors() -> set[str]:
     return {path.name for path in Path("/proc/self/fd").iterdir() if path.is_symlink()}
 
