@@ -3,9 +3,9 @@
 #include <filesystem>
 #include <string>
 
-#include "robot/platform/process_descriptor.h"
 #include "robot/platform/robot_environment.h"
 #include "support/common/file.h"
+#include "support/common/process_descriptor.h"
 
 namespace fleetbrain {
 

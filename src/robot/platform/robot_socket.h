@@ -5,7 +5,7 @@
 
 #include "fleetbrain/result.h"
 #include "fleetbrain/time.h"
-#include "robot/platform/process_descriptor.h"
+#include "support/common/process_descriptor.h"
 #include "support/common/send_queue.h"
 
 namespace fleetbrain {

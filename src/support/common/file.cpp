@@ -11,6 +11,7 @@
 #include <system_error>
 
 #include "support/common/check.h"
+#include "support/common/process_descriptor.h"
 
 namespace fleetbrain {
 namespace {
@@ -19,7 +20,7 @@ namespace {
 Result<> rename_new_file(const std::filesystem::path& path, std::string_view content,
                          const std::function<bool(int descriptor)>& set_attributes) {
   std::string temporary_path = path.string() + ".XXXXXX";
-  const FileDescriptor file(mkostemp(temporary_path.data(), O_CLOEXEC));
+  const ProcessDescriptor file([&] { return mkostemp(temporary_path.data(), O_CLOEXEC); });
   if (!file) {
     return make_system_error("cannot create " + path.string());
   }
@@ -106,7 +107,8 @@ Result<FileDescriptor> lock_file(const std::filesystem::path& path) {
 }
 
 Result<> sync_directory(const std::filesystem::path& path) {
-  const FileDescriptor directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  const ProcessDescriptor directory(
+      [&] { return open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC); });
   if (!directory || fsync(directory.get()) != 0) {
     return make_system_error("cannot sync directory " + path.string());
   }

@@ -1,4 +1,4 @@
-#include "robot/platform/process_descriptor.h"
+#include "support/common/process_descriptor.h"
 
 #include <pthread.h>
 #include <sys/file.h>
