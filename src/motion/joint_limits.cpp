@@ -11,6 +11,17 @@ constexpr double kGripperMargin = 1;
 
 }  // namespace
 
+double unwrap_waypoint(const JointSpecification& joint, double position, double previous_position,
+                       Duration step) {
+  const PositionRange range = get_position_range(joint);
+  const double unwrapped_position = unwrap_angle(position, previous_position);
+  const bool is_wrapped =
+      std::abs(position) <= static_cast<float>(kFullTurn) &&
+      std::abs(position - previous_position) > joint.max_velocity * to_seconds(step) &&
+      unwrapped_position >= range.min_position && unwrapped_position <= range.max_position;
+  return is_wrapped ? unwrapped_position : position;
+}
+
 Result<> validate_planned_position(const JointSpecification& joint, double position,
                                    double start_position, Duration offset) {
   const PositionRange range = get_position_range(joint);

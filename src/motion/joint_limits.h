@@ -30,6 +30,12 @@ inline double unwrap_angle(double angle, double reference_angle) noexcept {
   return angle + kFullTurn * std::rint((reference_angle - angle) / kFullTurn);
 }
 
+// Returns the meaning of a continuous joint's waypoint, `step` after `previous_position`. One
+// within a turn of 0 may be wrapped, and is reached the shorter way round, unless the joint can
+// reach it as given, or the shorter way leaves the range.
+double unwrap_waypoint(const JointSpecification& joint, double position, double previous_position,
+                       Duration step);
+
 // The highest speed at the end of a step from which `acceleration` stops within `distance`, where
 // `distance` is what remains if the step ends at speed 0.
 inline double get_stopping_speed(double distance, double acceleration, double step) {

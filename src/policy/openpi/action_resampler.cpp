@@ -90,12 +90,16 @@ Result<ActionMatrix> convert_actions(const OpenpiSettings& settings, const Polic
 std::vector<double> compute_positions(const OpenpiSettings& settings, const PolicyInput& input,
                                       const ActionMatrix& actions, std::size_t column) {
   const OpenpiJoint& mapping = settings.action_joints[column];
+  const JointSpecification& joint = settings.joints[mapping.joint_index];
   std::vector<double> positions{input.joint_positions[mapping.joint_index]};
   for (std::size_t row = 0; row < actions.row_count; ++row) {
     const double value = actions.values[row * actions.column_count + column];
     switch (mapping.action_kind) {
       case ActionKind::kPosition:
-        positions.push_back(value);
+        positions.push_back(
+            joint.type == JointType::kContinuous
+                ? unwrap_waypoint(joint, value, positions.back(), settings.action_step)
+                : value);
         break;
       case ActionKind::kDelta:
         positions.push_back(positions.front() + value);

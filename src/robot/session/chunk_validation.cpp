@@ -9,21 +9,13 @@ namespace {
 // The limiter absorbs a plan that is somewhat too fast. Degrees per second are 57 times too fast.
 constexpr double kMaxVelocityRatio = 10;
 
-// A waypoint within one turn of 0 may be wrapped, and is reached the shorter way round, unless the
-// joint can reach it as given, or the shorter way leaves the range.
 void unwrap_waypoints(const JointSpecification& joint, std::size_t joint_index,
                       double previous_position, Trajectory& trajectory) {
-  const PositionRange range = get_position_range(joint);
-  const double max_distance = joint.max_velocity * to_seconds(trajectory.step);
   for (std::size_t index = joint_index; index < trajectory.positions.size();
        index += trajectory.joint_count) {
     float& position = trajectory.positions[index];
-    const double unwrapped_position = unwrap_angle(position, previous_position);
-    if (std::abs(position) <= static_cast<float>(kFullTurn) &&
-        std::abs(position - previous_position) > max_distance &&
-        unwrapped_position >= range.min_position && unwrapped_position <= range.max_position) {
-      position = static_cast<float>(unwrapped_position);
-    }
+    position =
+        static_cast<float>(unwrap_waypoint(joint, position, previous_position, trajectory.step));
     previous_position = position;
   }
 }

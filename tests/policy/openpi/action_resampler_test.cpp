@@ -5,6 +5,7 @@
 #include <cmath>
 #include <functional>
 #include <map>
+#include <numbers>
 
 #include "motion/interpolation.h"
 #include "policy/openpi/reference_tracker.h"
@@ -147,6 +148,12 @@ Result<Trajectory> resample_row(std::vector<JointSpecification> joints,
                            .horizon = 1s,
                            .committed_motion = {positions.size(), 100ms, positions, velocities}},
                           actions);
+}
+
+TEST(ActionResamplerTest, WrappedPositionOfAContinuousJointIsReachedTheShorterWay) {
+  const auto chunk = resample_row({{"wrist", JointType::kContinuous, 0, 0, 2, 10}},
+                                  {{0, ActionKind::kPosition}}, {2 * std::numbers::pi - 0.1});
+  EXPECT_NEAR(chunk->positions.back(), -0.1, 0.01);
 }
 
 TEST(ActionResamplerTest, VelocitiesAreClippedScaledAndLimitedTogether) {
