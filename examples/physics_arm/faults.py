@@ -2,6 +2,7 @@
 
 import signal
 from collections.abc import Callable
+from functools import partial
 
 from cluster import Cluster
 from work_cell import WorkCell
@@ -41,10 +42,11 @@ def stall_controller(cell: WorkCell, _: Cluster) -> None:
     cell.controller.send_signal(signal.SIGCONT)
 
 
-def block_arm(cell: WorkCell, _: Cluster) -> None:
+def block_arm(duration_s: float, cell: WorkCell, _: Cluster) -> None:
     cell.simulation.set_blocked(True)
-    cell.run_for(2)
+    cell.run_for(duration_s)
     cell.simulation.set_blocked(False)
+    cell.monitor.speeds.skip_reaction_time()
 
 
 # The policy applies this fault, throughout a task whose payload asks for it.
@@ -56,6 +58,8 @@ FAULTS: dict[str, Callable[[WorkCell, Cluster], None] | None] = {
     "reset": trigger_protective_stop,
     "restart": restart_controller,
     "stall": stall_controller,
-    "blocked_arm": block_arm,
+    "blocked_arm": partial(block_arm, 2),
+    # It ends before the following-error limit is reached, with nearly that error stored.
+    "brief_block": partial(block_arm, 0.12),
     GRIPPER_NOISE: None,
 }

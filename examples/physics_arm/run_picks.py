@@ -69,8 +69,8 @@ def run_picks(cell: WorkCell, cluster: Cluster, fault_names: list[str]) -> list[
             violations = run_pick(cell, cluster, index, fault_name)
         except TimeoutError as error:
             violations = [str(error)]
-        monitor = cell.monitor
-        print(f"{fault_name:14} {monitor.max_joint_speed:11.2f} {monitor.max_tool_speed:9.2f} "
+        monitor, speeds = cell.monitor, cell.monitor.speeds
+        print(f"{fault_name:14} {speeds.max_joint_speed:11.2f} {speeds.max_tool_speed:9.2f} "
               f"{monitor.min_gripping_force:15.1f}", cell.image_monitor.format_columns(),
               flush=True)
         if violations:

@@ -71,6 +71,7 @@ class WorkCell:
     def serve_controller(self) -> None:
         if command := self.controller.connection.recv():
             self.command = command
+            self.monitor.speeds.add_command(self.simulation.get_time())
             self.image_monitor.add_tick(command.request, command.is_on_chunk)
             if not self.is_stopped and not self.was_stopped:
                 self.simulation.set_command(command.positions)
