@@ -172,13 +172,15 @@ void RobotCore::prefetch_state() const {
 
 void RobotCore::handle_datagram(RobotTime now, const Endpoint& source, std::string_view packet) {
   Implementation& core = *implementation_;
-  core.read_tick_events();
   proto::DownlinkMessage message;
   const auto status = core.message_sender.receive_packet(now, source, packet, message);
+  if (status == Channel::ReceiveStatus::kRejected) {
+    ++core.counters.rejected_packet_count;
+    return;
+  }
+  core.read_tick_events();
   if (status == Channel::ReceiveStatus::kComplete) {
     core.dispatch_message(now, source, message);
-  } else if (status == Channel::ReceiveStatus::kRejected) {
-    ++core.counters.rejected_packet_count;
   }
   core.run_due_work(now);
 }

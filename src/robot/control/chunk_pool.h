@@ -24,6 +24,8 @@ struct ChunkHeader {
   std::uint64_t scene_version = 0;
   AttemptNumber permitted_attempt;  // The attempt whose permit the request announced.
   Duration motion_lag{};            // TickGrid::get_lag, as the committed motion assumes it.
+  // The chunk does not run before this, although its trajectory begins at start_time.
+  RobotTime deferral_end_time = RobotTime::min();
 };
 
 struct Chunk {

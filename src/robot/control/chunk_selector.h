@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "robot/control/chunk_pool.h"
 
 // The rule for which chunk runs. The tick applies it; the session uses it to predict the tick.
@@ -41,7 +43,8 @@ class ChunkSelector {
           !is_chunk_current(header, scene_version, started_sequence_) ||
           is_epoch_fenced(header.lease.epoch, adopted_epoch_)) {
         selection.obsolete_slots |= pool.get_slot(chunk);
-      } else if (header.start_time <= instant.time && get_chunk_offset(header, instant) >= 0ns &&
+      } else if (std::max(header.start_time, header.deferral_end_time) <= instant.time &&
+                 get_chunk_offset(header, instant) >= 0ns &&
                  (selection.chunk == nullptr ||
                   header.sequence > selection.chunk->header.sequence)) {
         selection.chunk = &chunk;

@@ -3,6 +3,7 @@
 #include "fleetbrain/result.h"
 #include "proto/robot_control.pb.h"
 #include "robot/control/shared_state.h"
+#include "robot/session/pending_requests.h"
 
 namespace fleetbrain {
 
@@ -13,20 +14,31 @@ class ChunkPublisher {
       : options_(options), shared_(shared) {}
 
   // `scene_version` is the current one.
-  Result<> publish_chunk(const ChunkHeader& header, const proto::Trajectory& trajectory,
+  Result<> publish_chunk(const PendingRequest& request, const proto::Trajectory& trajectory,
                          std::uint64_t scene_version);
   void handle_scene_change() { coverage_end_ = {}; }
 
   [[nodiscard]] PlanSequence get_newest_sequence() const { return newest_sequence_; }
+  // Of the newest chunk that is not deferred, which later chunks must continue.
+  [[nodiscard]] PlanSequence get_base_sequence() const { return base_sequence_; }
   // The expiry_time of the newest chunk.
   [[nodiscard]] RobotTime get_coverage_end() const { return coverage_end_; }
+  // The time until fallback if no further chunk arrives; at most 0 during fallback.
+  [[nodiscard]] Duration get_coverage(RobotTime now) const {
+    return now < gap_end_ ? 0ns : coverage_end_ - now;
+  }
   // The start_time of the newest chunk that follows an interval without one.
   [[nodiscard]] RobotTime get_gap_end() const { return gap_end_; }
 
  private:
+  // Returns false if the chunk may run from its start.
+  bool defer_if_superseded(const PendingRequest& request, Chunk& chunk) const;
+
   const RobotOptions& options_;
   SharedState& shared_;
   PlanSequence newest_sequence_;
+  PlanSequence base_sequence_;
+  const Chunk* base_chunk_ = nullptr;  // Holds another sequence once its slot has been reused.
   RobotTime coverage_end_;
   RobotTime gap_end_;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "protocol/refusal.h"
+#include "robot/session/continuity_check.h"
 #include "support/common/check.h"
 
 namespace fleetbrain {
@@ -31,7 +32,6 @@ ChunkSession::ChunkSession(const SessionContext& context, double phase_fraction)
       delay_estimator_(pacer_.get_period(), context.options.horizon),
       encoder_(context),
       publisher_(context.options, context.shared),
-      continuity_(context.options, context.shared),
       active_period_(pacer_.get_period()) {}
 
 void ChunkSession::handle_timeout(RobotTime now) {
@@ -45,8 +45,8 @@ void ChunkSession::handle_timeout(RobotTime now) {
   }
   pacer_.set_min_period(get_link().get_min_period(activity_));
   while (const auto request = pending_requests_.poll_overdue_request(now)) {
-    update_detector().handle_overdue_request(now, request->header.observation_time,
-                                             is_request_fragmented_);
+    update_detector(now).handle_overdue_request(now, request->header.observation_time,
+                                                is_request_fragmented_);
     // A retry waits for the reply to a probe, unless that round trip alone would cause fallback.
     const Duration spare_time = publisher_.get_coverage_end() - now - delay_estimator_.get_delay();
     if (!is_request_fragmented_ && spare_time >= 0ns &&
@@ -69,15 +69,15 @@ bool ChunkSession::prepare_observation(RobotTime now) {
   return is_observation_ready_;
 }
 
-// The arm holds for the whole delay of the next request. A probe costs one round trip, and replaces
-// the longest wait for a batch by the actual one, which is half as long on average.
+// The arm holds for the whole delay of the next request. Up to half of the announced hold time is
+// the wait for a worker. A probe costs one round trip, and halves that wait on average.
 void ChunkSession::handle_scene_change(RobotTime now) {
   publisher_.handle_scene_change();
   const Duration round_trip = delay_estimator_.get_round_trip() + kSchedulingSlack;
   const bool should_probe = context_.leases.get_active_grant() &&
-                            delay_estimator_.get_unscheduled_wait() / 2 > round_trip;
+                            delay_estimator_.get_hold_time(/*is_scheduled=*/false) / 4 > round_trip;
   if (should_probe) {
-    update_detector().suspect_owner(now);
+    update_detector(now).suspect_owner(now);
   }
   pacer_.reset_backoff();
   pacer_.schedule_extra_request(should_probe ? now + round_trip : now);
@@ -117,7 +117,7 @@ Result<> ChunkSession::send_request(RobotTime now) {
     return {};
   }
   if (!get_link().admits_request(now, activity_)) {
-    update_detector().suspect_owner(now);
+    update_detector(now).suspect_owner(now);
     return Error{"the access point has no airtime for this robot's requests"};
   }
 
@@ -144,6 +144,10 @@ Result<> ChunkSession::send_request(RobotTime now) {
   if (pending_requests_.has_open_request(now)) {
     pending.start_state = copy_final_state(request.committed_motion());
   }
+  // A periodic request would replace this one in the owner's queue, with a later start.
+  if (!is_scheduled) {
+    pacer_.skip_until(std::min(pending.overdue_time, now + pacer_.get_period()));
+  }
   pending_requests_.add_request(std::move(pending));
   return {};
 }
@@ -152,7 +156,8 @@ PendingRequest ChunkSession::create_request(RobotTime now, const MotionSnapshot&
                                             bool is_scheduled) {
   const Duration horizon = context_.options.horizon;
   const Duration hold_time = get_hold_time(now, is_scheduled);
-  Duration coverage = now < publisher_.get_gap_end() ? 0ns : publisher_.get_coverage_end() - now;
+  Duration coverage = publisher_.get_coverage(now);
+  delay_estimator_.set_covered(coverage > 0ns);
   if (coverage > 0ns && pending_requests_.is_chunk_awaited(scene_version_)) {
     coverage += pacer_.get_period();
   }
@@ -175,7 +180,8 @@ PendingRequest ChunkSession::create_request(RobotTime now, const MotionSnapshot&
           .hold_time = hold_time,
           .overdue_time = now + delay_estimator_.choose_overdue_timeout(
                                     hold_time + get_link().get_queueing_allowance(), delay),
-          .activity = activity_};
+          .activity = activity_,
+          .base_sequence = publisher_.get_base_sequence()};
 }
 
 void ChunkSession::encode_scheduling_fields(const PendingRequest& pending,
@@ -223,7 +229,7 @@ void ChunkSession::handle_chunk(RobotTime now, const proto::Chunk& message) {
   }
   // A brain sends no chunk after its deadline, so a late chunk is the link's fault.
   const bool is_invalid = !result && now <= request->header.start_time;
-  update_detector().handle_reply(now, is_invalid, message.schedule());
+  update_detector(now).handle_reply(now, is_invalid, message.schedule());
   refusal_.record_chunk_result(result);
   pacer_.suspend_until({});
   if (!result) {
@@ -251,10 +257,7 @@ Result<> ChunkSession::accept_chunk(RobotTime now, const PendingRequest& request
     return Error{"chunk arrived " + std::to_string((now - header.start_time) / 1us) +
                  " us after its start time"};
   }
-  if (continuity_.is_superseded(request, trajectory)) {
-    return {};
-  }
-  Result<> result = publisher_.publish_chunk(header, trajectory, scene_version_);
+  Result<> result = publisher_.publish_chunk(request, trajectory, scene_version_);
   ++(result ? context_.counters.accepted_chunk_count : context_.counters.invalid_chunk_count);
   return result;
 }
@@ -273,7 +276,7 @@ void ChunkSession::handle_go_local(RobotTime now, const proto::GoLocal& message)
   if ((has_failed || reason == Reason::REASON_DEADLINE) && !failure_time_) {
     failure_time_ = now;
   }
-  FailoverDetector& detector = update_detector();
+  FailoverDetector& detector = update_detector(now);
   detector.handle_reply(now, has_failed, message.schedule());
   if (reason == Reason::REASON_DRAINING || reason == Reason::REASON_INVALID_GRANT) {
     detector.request_handover(now, proto::RequestSchedule::HANDOVER_REQUIRED);
@@ -335,12 +338,10 @@ bool ChunkSession::accept_schedule(RobotTime now, const PendingRequest& request,
 }
 
 void ChunkSession::handle_probe_reply(RobotTime now, const proto::ProbeReply& message) {
-  update_detector();
+  update_detector(now);
   const GrantManager::Change change = context_.leases.handle_probe_reply(now, message);
-  // A probe is smaller than a request, so its round trip counts only as the first sample.
-  if (const auto round_trip = context_.leases.get_detector().get_probe_round_trip();
-      round_trip && delay_estimator_.get_round_trips().is_empty()) {
-    delay_estimator_.add_round_trip(*round_trip);
+  if (const auto round_trip = context_.leases.get_detector().take_probe_round_trip()) {
+    delay_estimator_.add_probe_round_trip(*round_trip, is_request_fragmented_);
   }
   if (change != GrantManager::Change::kNone) {
     probe_reply_time_ = now;
@@ -368,7 +369,7 @@ void ChunkSession::handle_lease_change(RobotTime now, GrantManager::Change chang
   pacer_.reset_backoff();
   pacer_.schedule_extra_request(now);
   if (!can_send_request()) {
-    update_detector().suspect_owner(now);
+    update_detector(now).suspect_owner(now);
   }
 }
 
@@ -395,7 +396,8 @@ bool ChunkSession::is_coverage_short() const {
          pacer_.get_periodic_time() + kReservedDelayCount * delay_estimator_.get_delay();
 }
 
-FailoverDetector& ChunkSession::update_detector() {
+FailoverDetector& ChunkSession::update_detector(RobotTime now) {
+  delay_estimator_.set_covered(publisher_.get_coverage(now) > 0ns);
   FailoverDetector& detector = context_.leases.get_detector();
   const Duration delay = delay_estimator_.get_delay();
   const Duration round_trip = can_send_request() ? delay_estimator_.get_round_trip() : delay;

@@ -3,7 +3,6 @@
 #include <string>
 
 #include "robot/session/chunk_publisher.h"
-#include "robot/session/continuity_check.h"
 #include "robot/session/delay_estimator.h"
 #include "robot/session/demand_tracker.h"
 #include "robot/session/pending_requests.h"
@@ -74,7 +73,7 @@ class ChunkSession {
     return context_.message_sender.get_link();
   }
   // Passes the current measurements to the detector, and returns it.
-  FailoverDetector& update_detector();
+  FailoverDetector& update_detector(RobotTime now);
 
   SessionContext context_;
   DemandTracker demand_;
@@ -83,7 +82,6 @@ class ChunkSession {
   RequestEncoder encoder_;
   PendingRequests pending_requests_;
   ChunkPublisher publisher_;
-  ContinuityCheck continuity_;
   RefusalState refusal_;
   PlanSequence newest_sequence_;
   PlanSequence newest_replied_sequence_;

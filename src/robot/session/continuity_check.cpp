@@ -9,6 +9,12 @@ namespace {
 // time.
 constexpr double kContinuityToleranceSeconds = 0.01;
 
+// The distance from `requested` is the policy's own, which a later request would not remove.
+bool is_discontinuous(double planned, double actual, double requested, double limit) {
+  return std::abs(planned - actual) - std::abs(planned - requested) >
+         limit * kContinuityToleranceSeconds;
+}
+
 }  // namespace
 
 std::vector<float> copy_final_state(const proto::Trajectory& motion) {
@@ -18,35 +24,28 @@ std::vector<float> copy_final_state(const proto::Trajectory& motion) {
   return state;
 }
 
-bool ContinuityCheck::is_superseded(const PendingRequest& request,
-                                    const proto::Trajectory& trajectory) {
-  const auto joint_count = static_cast<int>(options_.joints.size());
-  if (request.start_state.empty() || trajectory.positions_size() < joint_count) {
-    return false;
-  }
-  shared_.snapshots.fetch_value();
-  const MotionSnapshot& snapshot = shared_.snapshots.get_read_buffer();
-  if (!snapshot.time) {
-    return false;
-  }
-  const JointState state = predictor_.predict_start_state(snapshot, request.header);
-  // The distance from `requested` is the policy's own, which a later request would not remove.
-  const auto is_discontinuous = [](double planned, double predicted, double requested,
-                                   double limit) {
-    return std::abs(planned - predicted) - std::abs(planned - requested) >
-           limit * kContinuityToleranceSeconds;
-  };
-  for (int index = 0; index < joint_count; ++index) {
-    const JointSpecification& joint = options_.joints[index];
-    if (is_discontinuous(trajectory.positions(index), state.positions[index],
-                         request.start_state[index], joint.max_velocity) ||
-        (index < trajectory.velocities_size() &&
-         is_discontinuous(trajectory.velocities(index), state.velocities[index],
-                          request.start_state[joint_count + index], joint.max_acceleration))) {
+bool is_superseded(std::span<const JointSpecification> joints, const Trajectory& trajectory,
+                   std::span<const float> requested_state, const JointState& state) {
+  for (std::size_t index = 0; index < joints.size(); ++index) {
+    if (is_discontinuous(trajectory.positions[index], state.positions[index],
+                         requested_state[index], joints[index].max_velocity) ||
+        is_discontinuous(trajectory.velocities[index], state.velocities[index],
+                         requested_state[joints.size() + index], joints[index].max_acceleration)) {
       return true;
     }
   }
   return false;
+}
+
+void hold_grippers(std::span<const JointSpecification> joints, std::span<const double> positions,
+                   Trajectory& trajectory) {
+  for (std::size_t index = 0; index < trajectory.positions.size(); ++index) {
+    if (const std::size_t joint = index % joints.size();
+        joints[joint].type == JointType::kGripper) {
+      trajectory.positions[index] = static_cast<float>(positions[joint]);
+      trajectory.velocities[index] = 0;
+    }
+  }
 }
 
 }  // namespace fleetbrain

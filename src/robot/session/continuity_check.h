@@ -1,28 +1,26 @@
 #pragma once
 
-#include "robot/session/motion_predictor.h"
-#include "robot/session/pending_requests.h"
+#include <span>
+#include <vector>
 
+#include "fleetbrain/motion.h"
+#include "fleetbrain/robot_types.h"
+#include "proto/robot_control.pb.h"
+
+// When the turnaround exceeds the period, a request's committed motion lacks the chunks that are
+// still being computed. Running every chunk from its start would alternate between independent
+// plans.
 namespace fleetbrain {
 
 // The positions and then the velocities of the last waypoint of `motion`.
 std::vector<float> copy_final_state(const proto::Trajectory& motion);
 
-// When the turnaround exceeds the period, a request's committed motion lacks the chunks that are
-// still being computed. Running every chunk would then alternate between independent plans.
-class ContinuityCheck {
- public:
-  ContinuityCheck(const RobotOptions& options, SharedState& shared)
-      : options_(options), shared_(shared), predictor_(options, shared.chunks) {}
+// True if `trajectory` continues `requested_state`, a result of copy_final_state, and not `state`.
+bool is_superseded(std::span<const JointSpecification> joints, const Trajectory& trajectory,
+                   std::span<const float> requested_state, const JointState& state);
 
-  // True if `trajectory` continues request.start_state, and a chunk that has arrived since the
-  // request takes the arm elsewhere.
-  bool is_superseded(const PendingRequest& request, const proto::Trajectory& trajectory);
-
- private:
-  const RobotOptions& options_;
-  SharedState& shared_;
-  MotionPredictor predictor_;
-};
+// Replaces the waypoints of each gripper by its element of `positions`.
+void hold_grippers(std::span<const JointSpecification> joints, std::span<const double> positions,
+                   Trajectory& trajectory);
 
 }  // namespace fleetbrain

@@ -45,7 +45,8 @@ Duration DelayEstimator::estimate_round_trip(std::size_t recent_count) const {
 Duration DelayEstimator::choose_delay(Duration hold_time, Duration coverage,
                                       Duration min_hold_time) const {
   // Without coverage, all of the delay is fallback time, so only the newest sample is recent.
-  const Duration round_trip = estimate_round_trip(coverage > 0ns ? recent_count_ : 1);
+  const Duration round_trip =
+      estimate_round_trip(is_covered_ && coverage > 0ns ? recent_count_ : 1);
   Duration delay = std::max(std::max(hold_time, min_hold_time) + round_trip + kSchedulingSlack,
                             initial_delay_ / 2);
   // delay > coverage makes fallback certain, so any delay that usually suffices is better.
@@ -65,15 +66,23 @@ Duration DelayEstimator::choose_round_trip(Duration hold_time, Duration delay) c
 }
 
 Duration DelayEstimator::choose_overdue_timeout(Duration hold_time, Duration delay) const {
-  return round_trips_.has_tail()
-             ? std::min(delay, hold_time + round_trips_.get_upper_quartile() + kSchedulingSlack)
-             : delay;
+  const Duration round_trip = round_trips_.has_tail()
+                                  ? std::min(round_trips_.get_upper_quartile(), get_round_trip())
+                                  : get_round_trip();
+  return std::min(delay, hold_time + round_trip + kSchedulingSlack);
 }
 
 void DelayEstimator::add_round_trip(Duration round_trip) {
   // round_trip > horizon_ measures an outage, or a pause of a process.
   if (round_trip <= horizon_ || round_trips_.is_empty()) {
     round_trips_.add_sample(std::min(round_trip, horizon_));
+  }
+}
+
+void DelayEstimator::add_probe_round_trip(Duration round_trip, bool is_request_fragmented) {
+  const Duration newest = round_trips_.find_newest_maximum(1);
+  if (round_trips_.is_empty() || (!is_request_fragmented && newest > 2 * round_trip + kMaxMargin)) {
+    add_round_trip(round_trip);
   }
 }
 

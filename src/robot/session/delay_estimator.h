@@ -29,10 +29,17 @@ class DelayEstimator {
   [[nodiscard]] Duration choose_overdue_timeout(Duration hold_time, Duration delay) const;
   // High quantiles; 0 if unknown.
   [[nodiscard]] Duration get_turnaround() const { return hold_time_ + get_round_trip(); }
-  [[nodiscard]] Duration get_round_trip() const { return estimate_round_trip(recent_count_); }
+  [[nodiscard]] Duration get_round_trip() const {
+    return estimate_round_trip(is_covered_ ? recent_count_ : 1);
+  }
   [[nodiscard]] const QuantileTracker& get_round_trips() const { return round_trips_; }
 
   void add_round_trip(Duration round_trip);
+  // A probe is smaller than a request, so it counts only as the first sample, or if it shows that a
+  // disturbance has ended. It cannot show that if requests are fragmented.
+  void add_probe_round_trip(Duration round_trip, bool is_request_fragmented);
+  // Without coverage, the round trip follows the newest sample.
+  void set_covered(bool is_covered) { is_covered_ = is_covered; }
   void set_schedule(Duration period, Duration hold_time, Duration unscheduled_wait);
   void handle_owner_change();
 
@@ -45,6 +52,7 @@ class DelayEstimator {
   QuantileTracker round_trips_;
   Duration hold_time_{};
   Duration unscheduled_wait_{};
+  bool is_covered_ = true;
   std::size_t recent_count_ = 0;  // The number of samples that span one horizon.
 };
 

@@ -77,9 +77,11 @@ void FailoverDetector::handle_reply(RobotTime now, bool has_failed,
     loss_rate_ += kLossRateWeight * (1 - loss_rate_);
   }
   loss_rate_ = std::min(loss_rate_ * (1 - kLossRateWeight), kMaxLossRate);
-  service_ = {.reply_time = now,
-              .refusal_count = has_failed ? service_.refusal_count + 1 : 0,
-              .load = schedule.load()};
+  service_ = {
+      .reply_time = now,
+      .refusal_count =
+          has_failed ? service_.refusal_count + std::min(service_.lost_request_count, 1) + 1 : 0,
+      .load = schedule.load()};
   trial_count_ = schedule.trial_count();
   owner_ = {};
   const bool can_serve =
@@ -154,9 +156,8 @@ std::optional<float> FailoverDetector::get_offered_load() const {
 // Only the time above min_round_trip is queueing: a long link is not a congested one.
 bool FailoverDetector::record_probe_reply(RobotTime now, std::uint32_t round) {
   if (round > newest_replied_round_ && round <= round_) {
-    newest_replied_round_ = round;
+    const bool is_first_sample = std::exchange(newest_replied_round_, round) == 0;
     const std::size_t age = std::min<std::size_t>(round_ - round, round_times_.size() - 1);
-    const bool is_first_sample = !probe_round_trip_;
     probe_round_trip_ = now - round_times_[(round_ - age) % round_times_.size()];
     const Duration delay = is_first_sample ? 0ns : *probe_round_trip_ - timing_.min_round_trip;
     queueing_delay_ = delay > kMaxRoundInterval ? std::min(delay, 2 * kSlowRoundInterval) : 0ns;
@@ -245,7 +246,11 @@ bool FailoverDetector::is_owner_failing() const {
 
 // During a long outage, the retries of ledger calls probe the seeds instead.
 bool FailoverDetector::needs_reference_probe() const {
-  return owner_.timeout_count > 0 && standby_.timeout_count > 0 &&
+  const auto is_unanswered = [&](const Peer& peer) {
+    return peer.first_probe_time && round_time_ - *peer.first_probe_time >
+                                        std::min(timing_.round_trip, kMaxInitialRoundInterval);
+  };
+  return is_unanswered(owner_) && is_unanswered(standby_) &&
          get_round_interval() < kMaxRoundInterval;
 }
 

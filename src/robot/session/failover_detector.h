@@ -3,6 +3,7 @@
 #include <array>
 #include <cstdint>
 #include <optional>
+#include <utility>
 
 #include "fleetbrain/time.h"
 #include "proto/robot_control.pb.h"
@@ -72,8 +73,8 @@ class FailoverDetector {
   // Probes wait in the link's queue, which more of them would lengthen.
   [[nodiscard]] bool is_link_congested(RobotTime now) const { return now < congestion_end_time_; }
 
-  // Of the newest round with a reply.
-  [[nodiscard]] std::optional<Duration> get_probe_round_trip() const { return probe_round_trip_; }
+  // Returns the round trip of each round once, after its first reply.
+  std::optional<Duration> take_probe_round_trip() { return std::exchange(probe_round_trip_, {}); }
 
   Decision handle_owner_reply(RobotTime now, std::uint32_t round, const proto::ProbeReply& reply);
   Decision handle_standby_reply(RobotTime now, std::uint32_t round, const proto::ProbeReply& reply);
@@ -102,9 +103,9 @@ class FailoverDetector {
     std::optional<RobotTime> reply_time;  // Of the newest reply, to a probe too.
     RobotTime outage_end_time;            // Of the newest probe reply that ended a silence.
     int lost_request_count = 0;           // Consecutive, while the owner replied to probes.
-    int refusal_count = 0;                // Consecutive, by the owner's fault.
-    bool is_loss_suspected = false;       // A timely probe reply increments lost_request_count.
-    bool is_move_requested = false;       // Valid until the owner's next reply to a request.
+    int refusal_count = 0;  // Consecutive, by the owner's fault, and the gaps between them.
+    bool is_loss_suspected = false;  // A timely probe reply increments lost_request_count.
+    bool is_move_requested = false;  // Valid until the owner's next reply to a request.
     float load = 0;
   };
 

@@ -16,7 +16,8 @@ constexpr std::int64_t kMaxSegmentCount = 8;
 
 }  // namespace
 
-void MotionPredictor::start_prediction(const MotionSnapshot& snapshot) {
+void MotionPredictor::predict_motion(const MotionSnapshot& snapshot, const ChunkHeader& request,
+                                     proto::Trajectory& output) {
   slots_ = chunks_.get_published_slots();
   time_ = *snapshot.time;
   is_following_chunk_ = snapshot.is_following_chunk;
@@ -27,18 +28,7 @@ void MotionPredictor::start_prediction(const MotionSnapshot& snapshot) {
                          snapshot.get_block(MotionSnapshot::kVelocities)[joint],
                          snapshot.get_block(MotionSnapshot::kAccelerations)[joint]);
   }
-}
 
-JointState MotionPredictor::predict_start_state(const MotionSnapshot& snapshot,
-                                                const ChunkHeader& request) {
-  start_prediction(snapshot);
-  advance_time(request, request.start_time);
-  return limiter_.get_command();
-}
-
-void MotionPredictor::predict_motion(const MotionSnapshot& snapshot, const ChunkHeader& request,
-                                     proto::Trajectory& output) {
-  start_prediction(snapshot);
   const Duration delay = request.start_time - request.observation_time;
   const std::int64_t segment_count =
       std::clamp<std::int64_t>((delay + kPreferredStep / 2) / kPreferredStep, 1, kMaxSegmentCount);

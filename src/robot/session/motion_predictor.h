@@ -16,12 +16,9 @@ class MotionPredictor {
   // Writes the motion from the observation time to the start time of `request`.
   void predict_motion(const MotionSnapshot& snapshot, const ChunkHeader& request,
                       proto::Trajectory& output);
-  // The command at request.start_time. Valid until the next prediction.
-  JointState predict_start_state(const MotionSnapshot& snapshot, const ChunkHeader& request);
   void prefetch_buffers() const noexcept { limiter_.prefetch_buffers(); }
 
  private:
-  void start_prediction(const MotionSnapshot& snapshot);
   // Sets the limiter's target from the chunk that runs at `time`, if there is one.
   const Chunk* sample_chunk(const ChunkHeader& request, RobotTime time);
   void advance_time(const ChunkHeader& request, RobotTime end_time);

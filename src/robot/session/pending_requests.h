@@ -13,6 +13,7 @@ struct PendingRequest {
   Duration hold_time;  // The announced one, on which header.start_time is based.
   RobotTime overdue_time;
   Activity activity = Activity::kIdle;
+  PlanSequence base_sequence;  // ChunkPublisher::get_base_sequence at the observation.
   // The end of the committed motion, if the chunk of an earlier request could still change it.
   std::vector<float> start_state;
   // False once overdue_time has passed, or once a later request has a reply.

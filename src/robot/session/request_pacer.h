@@ -41,6 +41,8 @@ class RequestPacer {
   void restart_period() { periodic_time_ = previous_request_time_ + get_period(); }
   // The next one is at the first of time + k * period, k >= 0, that keeps the minimum gap.
   void align_schedule(RobotTime time);
+  // Skips the next periodic request if it is due before `time`.
+  void skip_until(RobotTime time) { periodic_time_ += periodic_time_ < time ? get_period() : 0ns; }
   // No request is sent before `time`. A time in the past ends the suspension.
   void suspend_until(RobotTime time) { resume_time_ = time; }
 
