@@ -30,6 +30,8 @@ Resubmitting the day's tasks after a restore moved items twice. Only the robots 
 - **The first version counted picks twice in the consumer.** A pick that is saved again is a new feed
   entry, and a consumer that follows the documented method had already stored the erased one. The robot now
   keeps each pick's cursor, and a consumer's cursor records how far it had read before the restore.
+- **A newer backup after an older one** brought back picks that the consumer had read, and sent them
+  again. The fuzzer found it in 1 of 20,000 seeds. A pick's own cursor is now compared too.
 - **The record that marks an outcome as saved** first waited for the next outcome's write, to save a
   sync. A robot that restarted before a restore would then lack the cursor of its last pick, so the record
   is written at once. That costs the robot a second sync per pick.

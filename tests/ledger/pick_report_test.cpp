@@ -169,6 +169,24 @@ TEST_F(PickReportTest, ConsumerSkipsAnErasedPickOnlyIfItHasReadIt) {
   EXPECT_THAT(get_picked_ids(0, 2), ElementsAre("lost"));
 }
 
+TEST_F(PickReportTest, ConsumerSkipsAReadPickThatANewerBackupBringsBack) {
+  robot.report_outcome(lost_key, Outcome::KIND_PICKED);
+  proto::LedgerRequest request;
+  proto::FeedCursor& cursor = *request.mutable_read_picks()->mutable_after();
+  cursor = read_picks(0, 1).pick_page().next();
+  const MemoryStateStore newer_backup = site.store;
+  site.advance_time(kSilenceDuration);
+  restore_backup();
+  submit_task("new");
+  other_robot.pick_task();
+  cursor = site.call_ledger(request).pick_page().next();
+  site.advance_time(kSilenceDuration);
+  site.restore_backup(newer_backup);
+  const LedgerResponse response = site.call_ledger(request);
+  ASSERT_EQ(response.status(), LedgerResponse::STATUS_OK);
+  EXPECT_THAT(response.pick_page().picks(), IsEmpty());
+}
+
 TEST_F(PickReportTest, TwoErasedPicksOfOneTaskRaiseAnAlarm) {
   submit_lost_task();
   const proto::AttemptKey second_key = other_robot.start_task();

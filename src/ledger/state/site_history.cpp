@@ -10,14 +10,17 @@
 namespace fleetbrain {
 namespace {
 
-// Whether the consumer read `pick` before a restore erased it and its robot reported it again.
+// Whether the consumer read `pick` before a restore erased it.
 bool has_read_pick(const proto::FeedCursor& consumer, const proto::Pick& pick) {
-  return std::ranges::any_of(pick.erased_cursors(), [&](const proto::FeedCursor& pick_cursor) {
+  const auto has_read_cursor = [&](const proto::FeedCursor& pick_cursor) {
     return std::ranges::any_of(consumer.erased_cursors(), [&](const proto::FeedCursor& cursor) {
       return cursor.generation() == pick_cursor.generation() &&
              cursor.sequence() >= pick_cursor.sequence();
     });
-  });
+  };
+  // The restore of a newer backup brings an erased pick back under its original cursor.
+  return has_read_cursor(pick.cursor()) ||
+         std::ranges::any_of(pick.erased_cursors(), has_read_cursor);
 }
 
 // Returns the consumer's last position in each generation of its history, newest first.
@@ -58,8 +61,9 @@ Result<proto::PickPage> SiteHistory::read_picks(const proto::ReadPicksRequest& r
     store_.scan_range(
         make_key(KeyPrefix::kPick, *position + 1), make_key(KeyPrefix::kPick, last_sequence + 1),
         [&](std::string_view key, std::string_view value) {
-          if (auto pick = parse_record<proto::Pick>(value); !has_read_pick(consumer, pick)) {
-            (*pick.mutable_cursor() = make_cursor(get_key_number(key))).MergeFrom(consumer);
+          auto pick = parse_record<proto::Pick>(value);
+          (*pick.mutable_cursor() = make_cursor(get_key_number(key))).MergeFrom(consumer);
+          if (!has_read_pick(consumer, pick)) {
             *page.add_picks() = std::move(pick);
           }
           return true;

@@ -30,9 +30,14 @@ class FeedCheck {
                               get_sequence(entry.position) <= get_sequence(position);
       // The consumer is not sent a pick that it read before a reset. check_consumer judges the gap.
       const bool may_skip = !page.is_final && entry.position != get_sequence(entry.position);
-      if (entry.position <= position ||
-          (get_sequence(entry.position) != get_sequence(position) + 1 && !is_rewound &&
-           !may_skip)) {
+      // A second reset can bring back the picks of an earlier generation.
+      const bool is_reinstated =
+          position == page.after_position && resets_.size() > 1 && !page.is_final &&
+          entry.position >> kFeedSequenceBits < position >> kFeedSequenceBits &&
+          !consumed_task_ids_.contains(entry.task_id);
+      if (!is_reinstated && (entry.position <= position ||
+                             (get_sequence(entry.position) != get_sequence(position) + 1 &&
+                              !is_rewound && !may_skip))) {
         report_violation(page.time, entry,
                          fmt::format("feed position {} follows {}", entry.position, position));
       }
@@ -53,8 +58,8 @@ class FeedCheck {
   // The consumer keeps its cursor across generations.
   void check_consumer() {
     for (const auto& [position, record] : records_) {
-      if (record.is_final && position != get_sequence(position) && position <= consumer_position_ &&
-          !consumed_task_ids_.contains(record.entry.task_id)) {
+      if (record.is_final && (position != get_sequence(position) || !resets_.empty()) &&
+          position <= consumer_position_ && !consumed_task_ids_.contains(record.entry.task_id)) {
         report_violation(record.first_read.start, record.entry,
                          fmt::format("the consumer's cursor skipped feed position {}", position));
       }
