@@ -81,6 +81,7 @@ class RetryCheck {
           std::ranges::none_of(
               task.steps,
               [&](const PickEvent& event) { return is_grasp_of_working_gripper(event); }) &&
+          !is_unforeseeable_failure(task) &&
           std::ranges::count(task.reads, TaskState::kFailed, &TaskReadEvent::state) > 0) {
         report_step(task.steps.back(), "failed a task that no healthy robot had tried");
       }
@@ -99,6 +100,29 @@ class RetryCheck {
  private:
   static bool is_shared(const TaskEvents& task) {
     return !task.submits.empty() && task.submits.front().pinned_robot_id < 0;
+  }
+
+  // Whether several robots tried the task once each, and the last had not failed its previous
+  // grasp. No ledger can tell that from an item that cannot be grasped.
+  [[nodiscard]] bool is_unforeseeable_failure(const TaskEvents& task) const {
+    std::set<std::uint32_t> robot_ids;
+    for (const PickEvent& event : task.steps) {
+      if (event.step == PickStep::kFailedGrasp && !robot_ids.insert(event.robot_id).second) {
+        return false;
+      }
+    }
+    const PickEvent& last_step = task.steps.back();
+    std::pair previous_grasp{-kEndOfTime, PickStep::kGrasp};
+    for (const auto& [task_id, other_task] : events_.tasks) {
+      for (const PickEvent& event : other_task.steps) {
+        if (&other_task != &task && event.robot_id == last_step.robot_id &&
+            event.time < last_step.time &&
+            (event.step == PickStep::kGrasp || event.step == PickStep::kFailedGrasp)) {
+          previous_grasp = std::max(previous_grasp, std::pair(event.time, event.step));
+        }
+      }
+    }
+    return robot_ids.size() > 1 && previous_grasp.second == PickStep::kGrasp;
   }
 
   // A robot is healthy outside the times of its gripper_failure faults.

@@ -2,6 +2,9 @@
 
 #include <fmt/core.h>
 
+#include "api/api_handler.h"
+#include "sim/world/api_caller.h"
+
 namespace fleetbrain::sim {
 
 namespace {
@@ -56,7 +59,17 @@ Procedure plan_key_revocation(OperatorContext& context, std::uint32_t robot, Dur
                           location.site, location.robot_id));
     return true;
   };
-  return {change_access("disable", /*installs_key=*/false), std::move(check_lockout),
+  // A request that has timed out can still take effect, and would undo the enrollment.
+  const auto enrollment_time = std::make_shared<Duration>();
+  const auto schedule_enrollment = [=, &context, start_time = context.get_time()] {
+    if (context.get_time() - start_time >= kHttpTimeout) {
+      *enrollment_time = context.get_time() + kLedgerTimeout;
+    }
+    return true;
+  };
+  return {change_access("disable", /*installs_key=*/false), schedule_enrollment,
+          std::move(check_lockout),
+          [=, &context] { return context.get_time() >= *enrollment_time; },
           change_access("enroll", /*installs_key=*/true)};
 }
 
