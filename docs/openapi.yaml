@@ -638,9 +638,24 @@ components:
           items:
             type: object
             required: [name, robots]
-            properties: {name: {type: string}, robots: {$ref: "#/components/schemas/ModeCounts"}}
+            properties:
+              name: {type: string}
+              robots: {$ref: "#/components/schemas/ModeCounts"}
+              link: {$ref: "#/components/schemas/AccessPointLink"}
         brains: {type: array, items: {$ref: "#/components/schemas/Brain"}}
         history: {type: array, items: {$ref: "#/components/schemas/Sample"}}
+
+    AccessPointLink:
+      description: Absent if no online robot reports its link. See link_control.md.
+      type: object
+      required: [degradation, bytes_per_s, queueing_delay_ms, active_rate_fraction,
+                 active_size_fraction]
+      properties:
+        degradation: {enum: [none, idle, active_size, active_rate, shedding]}
+        bytes_per_s: {$ref: "#/components/schemas/Count"}
+        queueing_delay_ms: {type: number}
+        active_rate_fraction: {type: number}
+        active_size_fraction: {type: number}
 
     Lease:
       type: [object, "null"]

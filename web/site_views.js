@@ -141,6 +141,20 @@ export function renderBrains({ brains }) {
   return [createBarChart("Load of each brain", bars), createRow(legend)];
 }
 
+/**
+ * What the access point's arms give up for lack of airtime.
+ * @param {AccessPointLink} link
+ */
+function createLinkLabel(link) {
+  if (link.degradation === "none" || link.degradation === "idle") {
+    return createLabel("good", link.degradation === "none" ? "none" : "idle arms");
+  }
+  const size = Math.round(100 * link.active_size_fraction);
+  const rate = Math.round(100 * link.active_rate_fraction);
+  const tone = link.degradation === "shedding" ? "bad" : "warning";
+  return createLabel(tone, `${size}% size, ${rate}% rate`);
+}
+
 /** @param {SiteStatus} status */
 export function renderAccessPoints({ robots, access_points: accessPoints }) {
   if (accessPoints.length === 0) {
@@ -155,14 +169,16 @@ export function renderAccessPoints({ robots, access_points: accessPoints }) {
   const rows = [...accessPoints]
     .sort((left, right) => getRank(left.robots) - getRank(right.robots) ||
       NAME_ORDER.compare(left.name, right.name))
-    .map(({ name, robots: counts }) => [
+    .map(({ name, robots: counts, link }) => [
       name === "" ? "unknown" : createLink({ access_point: name, after: null }, name),
       createStackedBar(getParts(counts)),
       formatCloudShare(counts),
+      link ? (link.bytes_per_s * 8e-6).toFixed(1) : "",
+      link ? createLinkLabel(link) : "",
     ]);
   return [
     createRow(getParts(robots).map(({ tone, detail }) => createLabel(tone, detail))),
-    createTable(["Access point", "Modes", "Cloud"], rows),
+    createTable(["Access point", "Modes", "Cloud", "Mbit/s", "Limit"], rows),
   ];
 }
 

@@ -26,6 +26,13 @@ interface Sample {
   turnaround_p99_ms: number;
 }
 
+interface AccessPointLink {
+  degradation: "none" | "idle" | "active_size" | "active_rate" | "shedding";
+  bytes_per_s: number;
+  active_rate_fraction: number;
+  active_size_fraction: number;
+}
+
 interface SiteStatus {
   demand_hz: number;
   rate_hz: number | null;
@@ -34,7 +41,7 @@ interface SiteStatus {
   alarms: number;
   suspended_robots: number;
   robots: ModeCounts;
-  access_points: { name: string; robots: ModeCounts }[];
+  access_points: { name: string; robots: ModeCounts; link?: AccessPointLink }[];
   brains: Brain[];
   history: Sample[];
 }

@@ -148,6 +148,15 @@ groups:
           summary: "A robot's input keeps making the policy of {{ $labels.instance }} fail."
           runbook: runbook.md#fleetbrainrobotquarantined
 
+      - alert: FleetbrainAccessPointSaturated
+        expr: >-
+          max by (site, access_point) (avg_over_time(fleetbrain_access_point_degradation[2m])) > 2.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Access point {{ $labels.access_point }} of {{ $labels.site }} lacks airtime."
+          runbook: runbook.md#fleetbrainaccesspointsaturated
+
       - alert: FleetbrainReloadFailed
         expr: fleetbrain_config_reload_failed == 1
         for: 1m

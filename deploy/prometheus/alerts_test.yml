@@ -109,6 +109,18 @@ tests:
         eval_time: 4m
         exp_samples: [{labels: '{site="south"}', value: 2}]
 
+  # Smaller images at the dock are normal operation. The aisle's working arms have a lower rate.
+  - interval: 1m
+    input_series:
+      - {series: 'fleetbrain_access_point_degradation{site="a",access_point="dock"}', values: 2x9}
+      - {series: 'fleetbrain_access_point_degradation{site="a",access_point="aisle"}', values: 3x9}
+    promql_expr_test:
+      - expr: >-
+          count by (access_point)
+          (ALERTS{alertname="FleetbrainAccessPointSaturated",alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{access_point="aisle"}', value: 1}]
+
   # 4% of north's robots are local, and 10% of south's.
   - interval: 1m
     input_series:

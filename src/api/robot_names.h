@@ -11,4 +11,8 @@ namespace fleetbrain {
 inline constexpr std::array<std::string_view, proto::RobotMode_ARRAYSIZE> kRobotModeNames = {
     "unknown", "cloud", "starting", "no_reply", "refused", "offline", "disabled"};
 
+// Indexed by proto::LinkDegradation.
+inline constexpr std::array<std::string_view, proto::LinkDegradation_ARRAYSIZE>
+    kLinkDegradationNames = {"none", "idle", "active_size", "active_rate", "shedding"};
+
 }  // namespace fleetbrain

@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "api/json_writer.h"
 #include "api/request_input.h"
 #include "api/robot_names.h"
@@ -68,6 +70,17 @@ void write_site_demand(JsonWriter& writer, const proto::SiteStatus& status) {
                           idle_rate_sum_hz / std::max(robot_count, 1.0));
 }
 
+void write_link(JsonWriter& writer, const proto::AccessPointLink& link) {
+  const int degradation = std::clamp<int>(link.degradation(), 0, proto::LinkDegradation_MAX);
+  writer.begin_object("link")
+      .add_string("degradation", kLinkDegradationNames.at(degradation))
+      .add_number("bytes_per_s", link.bytes_per_s())
+      .add_number("queueing_delay_ms", link.queueing_delay_ms())
+      .add_number("active_rate_fraction", link.active_rate_fraction())
+      .add_number("active_size_fraction", link.active_size_fraction())
+      .end_object();
+}
+
 void write_sample(JsonWriter& writer, const proto::FleetSample& sample) {
   writer.begin_object()
       .add_time("time", sample.time_ms())
@@ -95,6 +108,9 @@ HttpResponse render_status(const std::string& site_name, const proto::LedgerResp
   for (const proto::AccessPointStatus& access_point : status.access_points()) {
     writer.begin_object().add_string("name", access_point.name());
     write_counts(writer, "robots", kRobotModeNames, access_point.robot_counts());
+    if (access_point.has_link()) {
+      write_link(writer, access_point.link());
+    }
     writer.end_object();
   }
   writer.end_array().begin_array("brains");

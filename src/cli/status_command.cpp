@@ -74,6 +74,12 @@ Json query_site(GlobalOptions options, const ConfigFile& config, Json row, const
   row["retrying"] = status->value("retrying_tasks", 0);
   row["suspended"] = status->value("suspended_robots", 0);
   row["unreported"] = status->value("unreported_robots", 0);
+  row["congested_aps"] =
+      std::ranges::count_if(status->at("access_points"), [](const Json& access_point) {
+        const Json link = access_point.value("link", Json::object());
+        const std::string degradation = link.value("degradation", "none");
+        return degradation != "none" && degradation != "idle";
+      });
   for (const char* key : {"demand_hz", "rate_hz", "idle_rate_hz"}) {
     row[key] = status->value(key, Json());
   }
@@ -104,9 +110,10 @@ Result<> run_status(const GlobalOptions& options) {
       options, status,
       fmt::format("Brains: {}. Load: {}.\n", fmt::join(counts, ", "), format_cell(status["load"])));
   if (!options.is_json) {
-    print_table(sites, {"site", "leader", "replicas", "cloud", "local", "offline", "suspended",
-                        "unreported", "queued", "retrying", "started", "in_doubt", "picked",
-                        "failed", "alarms", "demand_hz", "rate_hz", "idle_rate_hz", "detail"});
+    print_table(sites, {"site",      "leader",    "replicas",     "cloud",         "local",
+                        "offline",   "suspended", "unreported",   "queued",        "retrying",
+                        "started",   "in_doubt",  "picked",       "failed",        "alarms",
+                        "demand_hz", "rate_hz",   "idle_rate_hz", "congested_aps", "detail"});
   }
   if (status["brains"]["down"] == brains->size()) {
     return Error{"no brain answers: " + format_cell(brains->front().at("detail"))};

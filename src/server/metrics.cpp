@@ -2,6 +2,7 @@
 #include <prometheus/text_serializer.h>
 
 #include <fstream>
+#include <nlohmann/json.hpp>
 #include <sstream>
 
 #include "api/robot_names.h"
@@ -115,7 +116,36 @@ void add_replica_metrics(const ReplicaStatus& replica, const Labels& labels, Met
                   replica.applied_index, labels);
 }
 
+// A robot chooses its label, and one invalid byte would make Prometheus reject the whole response.
+std::string replace_invalid_utf8(const std::string& text) {
+  using nlohmann::json;
+  return json::parse(json(text).dump(-1, ' ', false, json::error_handler_t::replace));
+}
+
+void add_link_metrics(const proto::AccessPointLink& link, const Labels& labels, MetricList& list) {
+  list.add_metric("fleetbrain_access_point_degradation",
+                  "0 none, 1 idle robots, 2 active size, 3 active rate, 4 shedding.",
+                  link.degradation(), labels);
+  list.add_metric("fleetbrain_access_point_bytes_per_second", "Its robots' traffic, both ways.",
+                  link.bytes_per_s(), labels);
+  list.add_metric("fleetbrain_access_point_queueing_delay_seconds", "Mean over its robots.",
+                  link.queueing_delay_ms() / 1e3, labels);
+  list.add_metric("fleetbrain_access_point_active_rate_ratio",
+                  "Share of an active robot's rate that the link allows.",
+                  link.active_rate_fraction(), labels);
+  list.add_metric("fleetbrain_access_point_active_size_ratio",
+                  "Share of an active robot's observation size that the link allows.",
+                  link.active_size_fraction(), labels);
+}
+
 void add_site_metrics(const proto::SiteStatus& site, const std::string& name, MetricList& list) {
+  for (const proto::AccessPointStatus& access_point : site.access_points()) {
+    if (access_point.has_link()) {
+      add_link_metrics(
+          access_point.link(),
+          {{"site", name}, {"access_point", replace_invalid_utf8(access_point.name())}}, list);
+    }
+  }
   for (int state = 0; state < std::ssize(kTaskStateNames); ++state) {
     list.add_metric("fleetbrain_site_tasks", "Tasks by state.",
                     state < site.task_counts_size() ? site.task_counts(state) : 0,

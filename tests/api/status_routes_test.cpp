@@ -37,6 +37,34 @@ TEST_F(StatusRoutesTest, CountsRobotsByModeAndAccessPoint) {
   EXPECT_EQ(get_json(kSitePath + "/robots?access_point=dock")["robots"].size(), 2);
 }
 
+TEST_F(StatusRoutesTest, SummarizesTheLinkReportsOfAnAccessPoint) {
+  std::deque<ScriptedRobot> robots;
+  for (std::uint32_t index = 0; index < 4; ++index) {
+    ScriptedRobot& reporting_robot = robots.emplace_back(site, 10 + index);
+    reporting_robot.boot_robot();
+    reporting_robot.state.set_access_point("dock");
+    proto::LinkReport& report = *reporting_robot.state.mutable_link();
+    report.set_degradation(static_cast<proto::LinkDegradation>(index + 1));
+    report.set_bytes_per_s(1000);
+    report.set_queueing_delay_us(2000 * index);
+    report.set_rate_reduction_percent(25 * index);
+    report.set_size_reduction_percent(50);
+    reporting_robot.send_sync();
+  }
+  robots.pop_back();  // It goes offline, and its report no longer counts.
+  for (int second = 0; second < 4; ++second) {
+    for (ScriptedRobot& reporting_robot : robots) {
+      reporting_robot.send_sync();
+    }
+    site.advance_time(1s);
+  }
+  const json access_points = get_json(kSitePath + "/status")["access_points"];
+  EXPECT_FALSE(access_points.front().contains("link"));
+  EXPECT_EQ(access_points.back()["link"], json::parse(R"({"degradation": "active_size",
+      "bytes_per_s": 3000, "queueing_delay_ms": 2, "active_rate_fraction": 0.75,
+      "active_size_fraction": 0.5})"));
+}
+
 TEST_F(StatusRoutesTest, FilteredPageHasBoundedWork) {
   std::deque<ScriptedRobot> robots;
   for (std::uint32_t robot_id = 2; robot_id <= 2500; ++robot_id) {
