@@ -57,6 +57,7 @@ bool TaskLeveler::has_task_capacity(BrainTime now, const BrainView& owner,
 bool TaskLeveler::select_candidate(BrainTime now, const BrainView& owner,
                                    const TaskCandidate& candidate) {
   expire_wake_ups(now);
+  served_candidate_time_ = now;
   if (candidate.has_pinned_task) {
     return true;
   }
@@ -75,15 +76,14 @@ bool TaskLeveler::select_candidate(BrainTime now, const BrainView& owner,
   return remaining_count > 0;
 }
 
-// A wake-up sheds another robot, so shared tasks cause one only if no served robot is left idle.
+// A wake-up sheds another robot, so shared tasks cause one only if no served robot takes them.
 bool TaskLeveler::select_shed_candidate(BrainTime now, const BrainView& owner,
                                         const TaskCandidate& candidate) {
   expire_wake_ups(now);
   if (wake_ups_.contains(candidate.robot_id)) {
     return true;
   }
-  const bool has_served_candidate =
-      !rejections_.empty() && now - rejections_.back().time < kSyncInterval;
+  const bool has_served_candidate = now < served_candidate_time_ + kSyncInterval;
   const bool is_needed = candidate.has_pinned_task ||
                          (!has_served_candidate && candidate.shared_task_count > wake_ups_.size());
   if (!is_needed || !has_task_capacity(now, owner, candidate)) {

@@ -47,6 +47,7 @@ class TaskLeveler {
 
   void expire_wake_ups(BrainTime now);
 
+  BrainTime served_candidate_time_ = BrainTime::min();  // Of the newest select_candidate call.
   std::deque<Rejection> rejections_;    // Candidates that got no task, oldest first.
   std::map<RobotId, WakeUp> wake_ups_;  // Of selected shed robots, until their claims.
 };
