@@ -88,10 +88,6 @@ std::optional<Goal> choose_goal(const PolicyInput& input, const ArmState& state,
     goal.pose[kGripper] = kClosedWidth;
   } else if (input.task->has_permit) {
     goal.final_gripper_width = kClosedWidth;
-    // The fingers may reach the item before this chunk starts, so a grasp is never called off.
-    if (state.positions[kGripper] < kOpenWidth - kArrivalTolerance) {
-      goal.pose[kGripper] = kClosedWidth;
-    }
   }
   return goal;
 }
@@ -131,7 +127,11 @@ double get_gripper_target(const ArmState& state, double width, double step_secon
 void advance_state(const Goal& goal, double step_seconds, ArmState& state) {
   const std::vector<JointSpecification>& joints = get_joints();
   JointVector target = goal.pose;
-  const double width = has_arrived(state, goal) ? goal.final_gripper_width : goal.pose[kGripper];
+  // The fingers may already hold the item, so a grasp continues even if the arm overshoots it.
+  const bool is_grasping = goal.final_gripper_width == kClosedWidth &&
+                           state.positions[kGripper] < kOpenWidth - kArrivalTolerance;
+  const double width =
+      is_grasping || has_arrived(state, goal) ? goal.final_gripper_width : goal.pose[kGripper];
   target[kGripper] = get_gripper_target(state, width, step_seconds);
   for (std::size_t index = 0; index < kJointCount; ++index) {
     const double velocity = state.velocities[index];

@@ -78,6 +78,19 @@ TEST_F(ToyPlannerTest, ClosesTheGripperOnlyAtTheItemAndWithThePermit) {
   EXPECT_NEAR(input.joint_positions[kGripper], kClosedWidth - kMaxOvershoot / 2, kMaxOvershoot / 2);
 }
 
+TEST_F(ToyPlannerTest, GraspContinuesWhenTheArmOvershootsTheItem) {
+  const JointVector pose = *solve_pose(kItem);
+  input.joint_positions.assign(pose.begin(), pose.end());
+  input.joint_velocities[kBaseX] = 0.5F;
+  input.task = PolicyTask{.id = "t1", .has_permit = true};
+  encode_scene(scene, input.tensors[0]);
+  plan_chunk(input, chunk);
+  for (std::size_t index = kGripper; index < chunk.velocities.size(); index += kJointCount) {
+    EXPECT_LE(chunk.velocities[index], 1e-6) << index;
+  }
+  EXPECT_LT(chunk.positions.back(), kItemWidth);
+}
+
 TEST_F(ToyPlannerTest, CarriesAHeldItemAndReleasesItAtTheBin) {
   input.task = PolicyTask{.id = "t1", .has_permit = true};
   run_motion(3s);
