@@ -2,8 +2,10 @@
 
 #include "support/common/prefetch.h"
 
-// Marks a function that an ordinary tick runs. The linker puts these in one range of about 4 KiB.
+// Marks a function that an ordinary tick runs. The linker puts these in one range of about 8 KiB.
 #define TICK_CODE [[gnu::section("fleetbrain_tick")]]
+// The same for a private function with one caller. Position-independent code would not inline it.
+#define TICK_INLINE [[gnu::always_inline]] inline
 
 namespace fleetbrain {
 

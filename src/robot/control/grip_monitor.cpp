@@ -47,7 +47,7 @@ TICK_CODE bool GripMonitor::update_widths(RobotTime now, double measured_width,
   return has_lost_grip;
 }
 
-TICK_CODE void GripMonitor::detect_early_contact(RobotTime now) noexcept {
+TICK_INLINE void GripMonitor::detect_early_contact(RobotTime now) noexcept {
   if (mode_ != ClosingMode::kGrasp || grip_ || !progress_time_) {
     contact_.reset();
   } else if (now - *progress_time_ >= kContactDuration && can_be_on_item(measured_width_)) {
@@ -85,7 +85,7 @@ void GripMonitor::detect_release(RobotTime now) noexcept {
   }
 }
 
-TICK_CODE void GripMonitor::detect_stall(RobotTime now) noexcept {
+TICK_INLINE void GripMonitor::detect_stall(RobotTime now) noexcept {
   if (measured_width_ - commanded_width_ <= kPressingError * range_) {
     progress_width_ = measured_width_;
     progress_time_.reset();

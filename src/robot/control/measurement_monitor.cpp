@@ -73,8 +73,8 @@ void MeasurementMonitor::start_probing() noexcept {
   }
 }
 
-TICK_CODE bool MeasurementMonitor::detect_release(std::size_t index, double commanded_velocity,
-                                                  double excess_error, double step) noexcept {
+TICK_INLINE bool MeasurementMonitor::detect_release(std::size_t index, double commanded_velocity,
+                                                    double excess_error, double step) noexcept {
   const double max_velocity = joints_[index].max_velocity;
   const double commanded_speed = std::abs(commanded_velocity);
   BlockageRecord& record = blockages_[index];

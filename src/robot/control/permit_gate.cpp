@@ -63,7 +63,7 @@ TICK_CODE void PermitGate::update_state(RobotTime now) noexcept {
   apply_expiry(now);
 }
 
-TICK_CODE void PermitGate::fetch_offer() noexcept {
+TICK_INLINE void PermitGate::fetch_offer() noexcept {
   if (!shared_.offers.fetch_value()) {
     return;
   }

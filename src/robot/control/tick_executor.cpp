@@ -66,8 +66,8 @@ void TickExecutor::reset_motion() noexcept {
   withdraw_snapshot();
 }
 
-TICK_CODE void TickExecutor::accept_measurement(RobotTime now,
-                                                const JointState& measured_state) noexcept {
+TICK_INLINE void TickExecutor::accept_measurement(RobotTime now,
+                                                  const JointState& measured_state) noexcept {
   const auto invalid_joint = monitor_.add_measurement(measured_state, phase_ != Phase::kRunning);
   if (!invalid_joint) {
     if (std::exchange(invalid_tick_count_, 0) != 0) {
@@ -93,8 +93,8 @@ TICK_CODE void TickExecutor::accept_measurement(RobotTime now,
   }
 }
 
-TICK_CODE void TickExecutor::advance_motion(RobotTime now, Duration tick_time,
-                                            TickOutput& output) noexcept {
+TICK_INLINE void TickExecutor::advance_motion(RobotTime now, Duration tick_time,
+                                              TickOutput& output) noexcept {
   increment_counter(shared_.tick_count);
   const TickGrid::Tick tick = grid_.advance_time(now, tick_time);
   const TickInstant instant{now, grid_.get_lag()};
@@ -129,7 +129,8 @@ TICK_CODE void TickExecutor::advance_motion(RobotTime now, Duration tick_time,
   }
 }
 
-TICK_CODE bool TickExecutor::supervise_motion(RobotTime now, const TickGrid::Tick& tick) noexcept {
+TICK_INLINE bool TickExecutor::supervise_motion(RobotTime now,
+                                                const TickGrid::Tick& tick) noexcept {
   const JointState command = limiter_.get_command();
   const bool has_stalled = tick.stall_time > kMaxStallTime;
   const auto joint_index = monitor_.find_following_error(command, tick.step);
@@ -199,7 +200,7 @@ void TickExecutor::withdraw_snapshot() noexcept {
   void_chunks();
 }
 
-TICK_CODE const Chunk* TickExecutor::select_chunk(const TickInstant& instant) noexcept {
+TICK_INLINE const Chunk* TickExecutor::select_chunk(const TickInstant& instant) noexcept {
   if (shared_.is_boot_fenced.load(std::memory_order_relaxed)) {
     return nullptr;
   }
@@ -219,8 +220,8 @@ TICK_CODE const Chunk* TickExecutor::select_chunk(const TickInstant& instant) no
   return chunk;
 }
 
-TICK_CODE bool TickExecutor::follow_chunk(const Chunk& chunk, const TickInstant& instant,
-                                          Duration step) noexcept {
+TICK_INLINE bool TickExecutor::follow_chunk(const Chunk& chunk, const TickInstant& instant,
+                                            Duration step) noexcept {
   has_hold_yielded_ = false;
   const JointTarget target = limiter_.get_target();
   sample_trajectory(chunk.trajectory, get_chunk_offset(chunk.header, instant), target);
@@ -239,8 +240,8 @@ void TickExecutor::follow_fallback(RobotTime now, Duration step) noexcept {
   limiter_.advance_command(step);
 }
 
-TICK_CODE void TickExecutor::publish_snapshot(const TickInstant& instant,
-                                              bool is_following_chunk) noexcept {
+TICK_INLINE void TickExecutor::publish_snapshot(const TickInstant& instant,
+                                                bool is_following_chunk) noexcept {
   MotionSnapshot& snapshot = shared_.snapshots.get_write_buffer();
   snapshot.time = instant.time;
   snapshot.motion_lag = instant.motion_lag;
