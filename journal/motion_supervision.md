@@ -32,9 +32,6 @@ real brain, one run each. Undisturbed, the servo peaks at 0.53 rad/s.
 
 The alternatives in the last column were reasoned about, not built.
 
-A plan that exceeds the jerk limit leaves a position error, which the limiter then removes. With
-`max_jerk` 20 the run above peaked at 0.64 rad/s, and with 500 at 0.50.
-
 ## What went wrong
 
 1. **Jitter returned on a busy host**: 11% of 761 punctual cycles exceeded the acceleration limit. A burst
@@ -44,6 +41,28 @@ A plan that exceeds the jerk limit leaves a position error, which the limiter th
    found. A step that covers skipped ticks is now capped by its interval.
 3. **Refusing velocities above 5 times the limit** failed the test of a field report, whose model jumps to
    7 times. The bound is 10 times.
+
+## Second review
+
+| Finding | Change | Result |
+|---|---|---|
+| A block of 120 ms ends below the following-error limit. In MuJoCo the joint reached 2.03 rad/s over 20 ms, against a planned 0.8 | A joint that stood still for 50 ms and then outruns the plan is a following error at once. The restart's velocity is capped by the plan's | At most 0.83 rad/s in six releases. The instantaneous peak before the next command was 1.65 rad/s, and only a drive can limit that. A block under 50 ms cannot be told from servo lag |
+| With `max_jerk` 20, a plan of 0.5 rad/s was overtaken at 0.64 | The lag of a ramp stays until the plan slows down | 0.58 in a unit test: the feedforward still overshot when the plan's acceleration ended |
+| | No feedforward while the velocity is behind | Within 1% for jerk limits of 2 to 200 |
+| Python's usual loop passes a frozen camera's last frame on every tick | The same object with the same data keeps its time, once the image has been a stream | Comparing only the data was rejected: a rendered static scene would stop the arm for good |
+| openpi positions that wrap sent a continuous joint back at 2 rad/s | The adapter unwraps them by the robot's rule | A steady 0.8 rad/s, as planned |
+
+`robot_benchmark`, medians of three alternating runs at load average 30, in ns, with one clock reading:
+
+| Version | Tick code | After a sleep | Back to back |
+|---|---|---|---|
+| 0.1.0 | 4.2 kB | 1,598-1,704 | 298-348 |
+| Before this review | 8.1 kB | 2,607-2,669 | 575-632 |
+| With the rules above and echo detection | 9.3 kB | 3,079-3,282 | 615-698 |
+| Also prefetching the grasp's functions (dropped) | 11.6 kB | 3,022-3,139 | 651-654 |
+| Inlining the private functions instead (kept) | 9.1 kB | 2,967-3,168 | 504-583 |
+
+The time follows the size of the code. It is 0.06% of a 5 ms tick, so nothing larger was tried.
 
 ## Cost
 

@@ -36,11 +36,32 @@ without the limit on narrowing.
 | `fleetsim fuzz`, 697 | The permit expired with the fingers touching the item. The arm reported a failure, and "a held item can always be held" then let them tighten: a double pick | A failure ends the grip. That alone did not fix the seed, because tightening began in the tick of the report. Such a report now counts as unknown |
 | `fleetsim fuzz`, 800189 | A brain continued a chunk that the robot had dropped as late, so the next chunk began at the bin and dropped the item | A release waits until the arm has caught up. That did not fix the seed, because the motion predictor does not model the wait. The brain now splices no chunk that started before the observation |
 
+## A gripper that echoes its command
+
+An echo shows no item, so it could grasp while narrowing, and move any number of items under one permit.
+
+| Option | Assessment |
+|---|---|
+| Always judge the command alone | Needs no sensor, but forbids narrowing and a second try after a lift |
+| Trust a sensor after its first carried item | The first pick of each boot has neither, and a noisy policy may never complete it |
+| Compare the measurement with recent commands | A quantized echo and a lagging servo are both within 0.5 mm of one |
+| **Assume an echo until the width changes under a constant command, or an item is carried** | Chosen; the only one built. A servo with a 30 ms lag proved itself in its first approach |
+
+The gate's fuzzer passed 1,000 seeds with an 8-bit echo delayed by up to 90 ms, and 1,000 with a sensor.
+Three pairs of cases give identical measurements, so no rule can separate them: a sheet of paper and a
+grasp that found nothing; for an echo, a lost item followed by a narrower one, and one closing motion; and
+without a journal, a held item and half-open fingers. Probing after a restart was rejected, because it
+tightens on whatever the fingers touch. Instead a contact is journaled after 10 ms, not 100.
+
+**Wrong guess.** Seed 7219464 dropped an item after two lost chunks, and the splice was suspected. A trace
+showed that one chunk closed and reopened the fingers: the toy planner cancelled the grasp when the arm
+overshot its arrival tolerance. The next chunk normally hid that.
+
 ## What the arm in MuJoCo found
 
 An arm that was blocked for 2 s passed at first, by the luck of its phase: each retry stored up to the full
 following-error limit. With blocks of 2.1 to 2.4 s, 2 of 6 releases reached 1.04 and 1.78 rad/s against a
 planned 0.8. Retries now use a tenth of the steady limit until the joint moves, and 15 of 15 releases stayed
-at or below 0.83 rad/s. A release during the first push, or during the one full retry every 5 s, is still fast.
+at or below 0.83 rad/s. A release during the first push needed [another rule](motion_supervision.md#second-review).
 
 Blocking by a very high joint damping dropped the item; blocking by joint friction does not.
