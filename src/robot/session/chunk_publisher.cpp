@@ -33,13 +33,18 @@ Result<> ChunkPublisher::publish_chunk(const PendingRequest& request,
   chunk->header.expiry_time = header.start_time + std::min(header.expiry_time - header.start_time,
                                                            get_valid_duration(chunk->trajectory));
   if (is_chunk_current(header, scene_version, newest_sequence_)) {
+    const Continuity continuity = check_continuity(request, *chunk);
+    if (continuity == Continuity::kWronglySpliced) {
+      wrongly_spliced_sequence_ = header.sequence;
+      return {};
+    }
     newest_sequence_ = header.sequence;
-    if (!defer_if_superseded(request, *chunk)) {
+    if (continuity == Continuity::kContinuous) {
       base_sequence_ = header.sequence;
       base_chunk_ = chunk;
     }
-    gap_end_ = coverage_end_ < header.start_time ? header.start_time
-                                                 : std::min(gap_end_, header.start_time);
+    const RobotTime run_time = std::max(header.start_time, chunk->header.deferral_end_time);
+    gap_end_ = coverage_end_ < run_time ? run_time : std::min(gap_end_, run_time);
     coverage_end_ = chunk->header.expiry_time;
   } else if (header.start_time < gap_end_) {
     // The chunk has been overtaken by one that may not continue it, so it only replaces fallback.
@@ -54,31 +59,42 @@ Result<> ChunkPublisher::publish_chunk(const PendingRequest& request,
 
 // A superseded chunk runs only where the alternative is fallback. Like the fallback, it cannot move
 // a gripper, because it would do so at another pose than it was planned for.
-bool ChunkPublisher::defer_if_superseded(const PendingRequest& request, Chunk& chunk) const {
-  if (request.base_sequence == base_sequence_ || request.start_state.empty() ||
-      base_chunk_->header.sequence != base_sequence_ ||
-      base_chunk_->header.scene_version != chunk.header.scene_version) {
-    return false;
+ChunkPublisher::Continuity ChunkPublisher::check_continuity(const PendingRequest& request,
+                                                            Chunk& chunk) const {
+  const bool has_new_base = request.base_sequence != base_sequence_;
+  const bool lacks_predecessor = newest_sequence_.value + 1 != chunk.header.sequence.value ||
+                                 coverage_end_ < chunk.header.start_time;
+  if (request.start_state.empty() || (!has_new_base && !lacks_predecessor)) {
+    return Continuity::kContinuous;
   }
-  const ChunkHeader& base = base_chunk_->header;
-  if (base.start_time >= chunk.header.start_time) {
-    return false;  // The base chunk never runs.
+  // Once the base chunk has ended, the newest command stands for it.
+  const MotionSnapshot& snapshot = shared_.snapshots.get_read_buffer();
+  const JointState command = snapshot.get_command();
+  std::vector positions(command.positions.begin(), command.positions.end());
+  std::vector velocities(command.velocities.begin(), command.velocities.end());
+  const auto sample_base_chunk = [&](RobotTime time) {
+    if (base_chunk_ != nullptr && base_chunk_->header.sequence == base_sequence_ &&
+        base_chunk_->header.scene_version == chunk.header.scene_version &&
+        base_chunk_->header.expiry_time > snapshot.time) {
+      const ChunkHeader& base = base_chunk_->header;
+      const TickInstant instant{std::min(time, base.expiry_time), chunk.header.motion_lag};
+      sample_trajectory(base_chunk_->trajectory, std::max(get_chunk_offset(base, instant), 0ns),
+                        {positions, velocities});
+    }
+  };
+  sample_base_chunk(chunk.header.start_time);
+  if (lacks_predecessor &&
+      starts_elsewhere(options_.joints, chunk.trajectory, request.start_state, positions)) {
+    return Continuity::kWronglySpliced;
   }
-  std::vector<double> positions(options_.joints.size());
-  std::vector<double> velocities(positions.size());
-  const TickInstant instant{std::min(chunk.header.start_time, base.expiry_time),
-                            chunk.header.motion_lag};
-  sample_trajectory(base_chunk_->trajectory, std::max(get_chunk_offset(base, instant), 0ns),
-                    {positions, velocities});
-  if (!is_superseded(options_.joints, chunk.trajectory, request.start_state,
-                     {positions, velocities})) {
-    return false;
+  if (!has_new_base || !is_superseded(options_.joints, chunk.trajectory, request.start_state,
+                                      {positions, velocities})) {
+    return Continuity::kContinuous;
   }
-  sample_trajectory(base_chunk_->trajectory, base.expiry_time - base.start_time,
-                    {positions, velocities});
+  sample_base_chunk(RobotTime::max());
   hold_grippers(options_.joints, positions, chunk.trajectory);
   chunk.header.deferral_end_time = coverage_end_;
-  return true;
+  return Continuity::kDeferred;
 }
 
 }  // namespace fleetbrain

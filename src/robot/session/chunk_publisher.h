@@ -16,6 +16,11 @@ class ChunkPublisher {
   // `scene_version` is the current one.
   Result<> publish_chunk(const PendingRequest& request, const proto::Trajectory& trajectory,
                          std::uint64_t scene_version);
+  // Of the newest chunk that was dropped, because the brain had added a chunk to its committed
+  // motion that the robot does not run.
+  [[nodiscard]] PlanSequence get_wrongly_spliced_sequence() const {
+    return wrongly_spliced_sequence_;
+  }
   void handle_scene_change() { coverage_end_ = {}; }
 
   [[nodiscard]] PlanSequence get_newest_sequence() const { return newest_sequence_; }
@@ -31,12 +36,15 @@ class ChunkPublisher {
   [[nodiscard]] RobotTime get_gap_end() const { return gap_end_; }
 
  private:
-  // Returns false if the chunk may run from its start.
-  bool defer_if_superseded(const PendingRequest& request, Chunk& chunk) const;
+  enum class Continuity : std::uint8_t { kContinuous, kDeferred, kWronglySpliced };
+
+  // Adapts a chunk that is kDeferred.
+  Continuity check_continuity(const PendingRequest& request, Chunk& chunk) const;
 
   const RobotOptions& options_;
   SharedState& shared_;
   PlanSequence newest_sequence_;
+  PlanSequence wrongly_spliced_sequence_;
   PlanSequence base_sequence_;
   const Chunk* base_chunk_ = nullptr;  // Holds another sequence once its slot has been reused.
   RobotTime coverage_end_;

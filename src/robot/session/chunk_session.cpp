@@ -141,7 +141,8 @@ Result<> ChunkSession::send_request(RobotTime now) {
   if (pending_requests_.erase_requests_before(now - options.horizon) > newest_replied_sequence_) {
     clear_refusal();
   }
-  if (pending_requests_.has_open_request(now)) {
+  if (header.sequence != unspliced_sequence_ &&
+      pending_requests_.contains_start_time(now, RobotTime::max())) {
     pending.start_state = copy_final_state(request.committed_motion());
   }
   // A periodic request would replace this one in the owner's queue, with a later start.
@@ -200,7 +201,9 @@ void ChunkSession::encode_scheduling_fields(const PendingRequest& pending,
   if (!is_failover_ && request.trial_count() == 0) {
     request.clear_trial_count();
   }
-  request.set_chunk_gap(header.sequence.value - publisher_.get_newest_sequence().value);
+  request.set_chunk_gap(header.sequence == unspliced_sequence_
+                            ? 0
+                            : header.sequence.value - publisher_.get_newest_sequence().value);
 }
 
 void ChunkSession::clear_refusal() {
@@ -244,7 +247,8 @@ void ChunkSession::handle_chunk(RobotTime now, const proto::Chunk& message) {
   // A request with a shorter delay can end the fallback before this chunk starts.
   const Duration delay =
       delay_estimator_.choose_delay(delay_estimator_.get_hold_time(/*is_scheduled=*/false), {});
-  if (now + delay + pacer_.get_min_gap() < publisher_.get_gap_end()) {
+  if (now + delay + pacer_.get_min_gap() < publisher_.get_gap_end() &&
+      !pending_requests_.contains_start_time(now, now + delay)) {
     pacer_.schedule_extra_request(now);
   }
 }
@@ -258,6 +262,11 @@ Result<> ChunkSession::accept_chunk(RobotTime now, const PendingRequest& request
                  " us after its start time"};
   }
   Result<> result = publisher_.publish_chunk(request, trajectory, scene_version_);
+  // The brain would splice each dropped chunk into the next one.
+  if (publisher_.get_wrongly_spliced_sequence() > unspliced_sequence_) {
+    unspliced_sequence_.value = newest_sequence_.value + 1;
+    pacer_.schedule_extra_request(now);
+  }
   ++(result ? context_.counters.accepted_chunk_count : context_.counters.invalid_chunk_count);
   return result;
 }

@@ -37,6 +37,20 @@ bool is_superseded(std::span<const JointSpecification> joints, const Trajectory&
   return false;
 }
 
+bool starts_elsewhere(std::span<const JointSpecification> joints, const Trajectory& trajectory,
+                      std::span<const float> requested_state, std::span<const double> positions) {
+  const auto differs_from = [&](const auto& values) {
+    for (std::size_t index = 0; index < joints.size(); ++index) {
+      if (std::abs(trajectory.positions[index] - values[index]) >
+          joints[index].max_velocity * kContinuityToleranceSeconds) {
+        return true;
+      }
+    }
+    return false;
+  };
+  return differs_from(requested_state) && differs_from(positions);
+}
+
 void hold_grippers(std::span<const JointSpecification> joints, std::span<const double> positions,
                    Trajectory& trajectory) {
   for (std::size_t index = 0; index < trajectory.positions.size(); ++index) {

@@ -19,6 +19,10 @@ std::vector<float> copy_final_state(const proto::Trajectory& motion);
 bool is_superseded(std::span<const JointSpecification> joints, const Trajectory& trajectory,
                    std::span<const float> requested_state, const JointState& state);
 
+// True if `trajectory` starts neither at `requested_state` nor at `positions`.
+bool starts_elsewhere(std::span<const JointSpecification> joints, const Trajectory& trajectory,
+                      std::span<const float> requested_state, std::span<const double> positions);
+
 // Replaces the waypoints of each gripper by its element of `positions`.
 void hold_grippers(std::span<const JointSpecification> joints, std::span<const double> positions,
                    Trajectory& trajectory);

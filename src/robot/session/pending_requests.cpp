@@ -44,9 +44,10 @@ void PendingRequests::cancel_timeouts(PlanSequence sequence) {
   }
 }
 
-bool PendingRequests::has_open_request(RobotTime now) const {
-  return std::ranges::any_of(
-      requests_, [&](const PendingRequest& request) { return request.header.start_time >= now; });
+bool PendingRequests::contains_start_time(RobotTime min_time, RobotTime max_time) const {
+  return std::ranges::any_of(requests_, [&](const PendingRequest& request) {
+    return request.header.start_time >= min_time && request.header.start_time <= max_time;
+  });
 }
 
 RobotTime PendingRequests::get_next_deadline() const {

@@ -41,8 +41,8 @@ class PendingRequests {
     return !requests_.empty() && requests_.back().is_awaited &&
            requests_.back().header.scene_version == scene_version;
   }
-  // True if a chunk can still arrive before its start_time.
-  [[nodiscard]] bool has_open_request(RobotTime now) const;
+  // True if a request has a start_time in [min_time, max_time].
+  [[nodiscard]] bool contains_start_time(RobotTime min_time, RobotTime max_time) const;
   void prefetch_buffers() const noexcept { prefetch_elements(requests_); }
 
  private:

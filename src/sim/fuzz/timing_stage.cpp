@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "sim/world/fault_plan.h"
 
@@ -10,17 +11,22 @@ namespace {
 
 // The longest turnaround for which docs/guarantees.md promises P4.
 constexpr Duration kMaxTurnaround = 650ms;
+// The longest one for which it promises P4 through several failures in a row.
+constexpr Duration kMaxDenseTurnaround = 200ms;
+constexpr Duration kFaultSeparation = 2s;
 // Of the demand at min_rate_hz, so that the pool can serve every robot once the faults have ended.
 constexpr double kMaxMinimumLoad = 0.7;
 
+Duration get_max_wan_delay(const Scenario& scenario) {
+  return std::ranges::max(scenario.sites, {}, &SiteSettings::wan_delay).wan_delay;
+}
+
 // A round trip, the wait for a worker, and a batch, each at a high quantile.
 Duration estimate_turnaround(const Scenario& scenario) {
-  const Duration wan_delay =
-      std::ranges::max(scenario.sites, {}, &SiteSettings::wan_delay).wan_delay;
   const SimulatedPolicyConfig& delay = scenario.policy.delay;
   const Duration batch_time = scale_duration(delay.get_mean_batch_time(scenario.policy.max_batch),
                                              std::exp(2 * delay.jitter_sigma));
-  return 2 * (wan_delay + scenario.wifi.base_delay + 3 * scenario.wifi.jitter) +
+  return 2 * (get_max_wan_delay(scenario) + scenario.wifi.base_delay + 3 * scenario.wifi.jitter) +
          batch_time / scenario.brains.worker_count + batch_time;
 }
 
@@ -33,13 +39,38 @@ bool is_feasible(const Scenario& scenario) {
          min_demand_hz <= kMaxMinimumLoad * scenario.brains.count * get_brain_capacity_hz(scenario);
 }
 
+// Each further failure or scene change during a recovery costs up to three turnarounds, and P4's
+// clock keeps running through them.
+void separate_disturbances(Scenario& scenario) {
+  double& scene_rate = scenario.tasks.scene_changes_per_robot_hour;
+  scene_rate = std::min(scene_rate, TaskSettings{}.scene_changes_per_robot_hour);
+  std::vector<Fault> faults = std::exchange(scenario.faults, {});
+  Duration next_time = kFaultSeparation;
+  for (Fault& fault : faults) {
+    // An operator's procedures depend on each other.
+    if (fault.kind >= FaultKind::kConfigChange && fault.kind != FaultKind::kRobotPause) {
+      continue;
+    }
+    fault.at = next_time + fault.at % 1s;
+    if (fault.at >= 2 * scenario.duration) {
+      break;
+    }
+    scenario.faults.push_back(fault);
+    if (!plan_fault_robots(scenario)) {
+      scenario.faults.pop_back();
+    }
+    next_time = fault.at + fault.restart_after.value_or(fault.duration) + kFaultSeparation;
+  }
+  scenario.duration *= 2;
+}
+
 }  // namespace
 
 void draw_timing(ScenarioDraft& draft) {
-  if (!draft.draw_bernoulli(0.4)) {
+  Scenario& scenario = draft.get_scenario();
+  if (!draft.draw_bernoulli(0.4) || scenario.virtual_time.outdated_brain_count > 0) {
     return;
   }
-  Scenario& scenario = draft.get_scenario();
   ControlSettings& control = scenario.control;
   do {
     control.rate_hz = draft.draw_choice({1, 2, 3, 5, 10, 20, 30});
@@ -51,10 +82,17 @@ void draw_timing(ScenarioDraft& draft) {
       site.wan_delay = draft.draw_choice<Duration>({2ms, 2ms, 25ms, 75ms, 150ms});
     }
   } while (!is_feasible(scenario));
-  // Each scene change holds the arm for one turnaround, so a series of them can fill P4's 2 s.
-  if (estimate_turnaround(scenario) > kMaxTurnaround / 3) {
-    double& rate = scenario.tasks.scene_changes_per_robot_hour;
-    rate = std::min(rate, TaskSettings{}.scene_changes_per_robot_hour);
+  if (estimate_turnaround(scenario) > kMaxDenseTurnaround) {
+    separate_disturbances(scenario);
+  }
+  // The simulated replay has no link delay, and would arrive before its original.
+  if (get_max_wan_delay(scenario) > 25ms) {
+    scenario.virtual_time.replay_fraction = 0;
+  }
+  // A permit must last through the ledger's reply, the next request and the chunk that closes.
+  for (Fault& fault : scenario.faults) {
+    fault.tasks.permit_duration +=
+        fault.kind == FaultKind::kConfigChange ? 2 * control.horizon : 0ns;
   }
 }
 

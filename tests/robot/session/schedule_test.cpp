@@ -40,7 +40,8 @@ TEST(IdleScheduleTest, ActivationSendsAtOnceAndIgnoresTheIdleReplyInFlight) {
   set_idle_schedule(cluster, 350ms);
   cluster.run_for(5s);
   const RobotTime idle_time = cluster.get_time();
-  ASSERT_TRUE(cluster.run_until([&] { return !cluster.find_messages(kRequestCase, idle_time).empty(); }));
+  ASSERT_TRUE(
+      cluster.run_until([&] { return !cluster.find_messages(kRequestCase, idle_time).empty(); }));
   cluster.run_for(20ms);
   const RobotTime activation_time = cluster.get_time();
   cluster.get_core().set_activity_mode(ActivityMode::kForceActive);
@@ -58,7 +59,8 @@ TEST(OverlappingRequestsTest, ArmRunsNoChunkThatStartsFromAnotherPlansState) {
   cluster.brains[0].schedule.set_expected_hold_time_ns(Duration{280ms}.count());
   std::map<PlanSequence, double> start_positions;
   cluster.brains[0].modify_reply = [&](const auto& request, auto& reply) {
-    start_positions[PlanSequence{request.sequence()}] = reply.chunk().trajectory().positions(kArmJoint);
+    start_positions[PlanSequence{request.sequence()}] =
+        reply.chunk().trajectory().positions(kArmJoint);
     cluster.arm_goal = request.sequence() % 7 < 3 ? 50 : -50;
   };
   cluster.run_for(3s);
@@ -73,14 +75,47 @@ TEST(OverlappingRequestsTest, ArmRunsNoChunkThatStartsFromAnotherPlansState) {
   }
 }
 
-TEST(LongLinkTest, FirstRequestIsInTimeAndFailoverTakesThreeRoundTrips) {
-  RobotOptions options = make_test_options();
-  options.horizon = 800ms;
-  ScriptedCluster cluster(options);
-  cluster.link_delay = 150ms;
-  cluster.arm_goal = 0;
-  set_idle_schedule(cluster, 100ms);
-  cluster.run_for(5s);
+// A link whose round trip is three periods, with the arm at rest.
+class LongLinkTest : public testing::Test {
+ protected:
+  static RobotOptions make_options() {
+    RobotOptions options = make_test_options();
+    options.horizon = 800ms;
+    return options;
+  }
+
+  LongLinkTest() {
+    cluster.link_delay = 150ms;
+    cluster.arm_goal = 0;
+    set_idle_schedule(cluster, 100ms);
+    cluster.run_for(5s);
+  }
+
+  ScriptedCluster cluster{make_options()};
+};
+
+TEST_F(LongLinkTest, ChunksThatContinueALostChunkNeverRun) {
+  // The first chunk is lost. The brain continues it, 1 rad away, until a request forbids splicing.
+  int spliced_count = -1;
+  bool is_splicing = true;
+  cluster.brains[0].modify_reply = [&](const auto& request, auto& reply) {
+    is_splicing = is_splicing && request.chunk_gap() > 0;
+    if (is_splicing && ++spliced_count == 0) {
+      reply.mutable_chunk()->set_sequence(0);
+    }
+    proto::Trajectory& motion = *reply.mutable_chunk()->mutable_trajectory();
+    for (int index = kArmJoint; is_splicing && index < motion.positions_size(); index += 2) {
+      motion.set_positions(index, 1);
+    }
+  };
+  cluster.run_for(2s);
+  EXPECT_GT(spliced_count, 0);
+  EXPECT_FALSE(is_splicing);
+  EXPECT_EQ(cluster.ticks.back().source, CommandSource::kChunk);
+  EXPECT_EQ(std::ranges::max(cluster.ticks, {}, &TickRecord::arm_position).arm_position, 0);
+}
+
+TEST_F(LongLinkTest, FirstRequestIsInTimeAndFailoverTakesThreeRoundTrips) {
   cluster.brains[0].is_silent = true;
   EXPECT_TRUE(cluster.run_until([&] { return cluster.ticks.back().epoch == Epoch{2}; }, 1100ms));
   EXPECT_EQ(cluster.get_status().counters.late_chunk_count, 0);
