@@ -147,7 +147,11 @@ Result<> ChunkSession::send_request(RobotTime now) {
   }
   // A periodic request would replace this one in the owner's queue, with a later start.
   if (!is_scheduled) {
-    pacer_.skip_until(std::min(pending.overdue_time, now + pacer_.get_period()));
+    pacer_.skip_until(now + std::min(pending.hold_time, pacer_.get_period()));
+  }
+  if (is_coverage_short() && !is_request_fragmented_ &&
+      delay_estimator_.get_round_trips().get_minimum() > 2 * pacer_.get_period()) {
+    context_.leases.get_detector().schedule_paired_probe(pending.overdue_time);
   }
   pending_requests_.add_request(std::move(pending));
   return {};
@@ -355,6 +359,10 @@ void ChunkSession::handle_probe_reply(RobotTime now, const proto::ProbeReply& me
   if (change != GrantManager::Change::kNone) {
     probe_reply_time_ = now;
     probed_hold_time_ = clamp_nanoseconds(message.hold_time_ns(), {}, context_.options.horizon);
+    // The failed owner's other robots arrive together with this one, and add a batch.
+    if (change == GrantManager::Change::kNewOwnerAfterFailover) {
+      probed_hold_time_ += std::min(probed_hold_time_, pacer_.get_period() / 2);
+    }
     handle_lease_change(now, change);
   }
 }

@@ -34,6 +34,7 @@ static_assert(kMinRoundInterval <= kMaxInitialRoundInterval &&
 
 void FailoverDetector::enter_state(RobotTime now, State state) {
   state_ = state;
+  paired_probe_time_ = RobotTime::max();
   owner_ = standby_ = {};
   service_.is_loss_suspected = false;
   progress_time_ = now;
@@ -46,6 +47,7 @@ void FailoverDetector::reset_owner() {
   enter_state(round_time_, kServed);
   first_round_ = round_ + 1;
   service_ = {};
+  paired_rounds_.reset();
 }
 
 void FailoverDetector::reset_standby() {
@@ -119,7 +121,8 @@ RobotTime FailoverDetector::get_next_round_time() const {
     // one start delay each is left for the failover, the next chunk and a scene change.
     const Duration timeout =
         std::max(kRecoveryTimeLimit - 3 * timing_.start_delay, kSlowRoundInterval);
-    return service_.reply_time ? *service_.reply_time + timeout : RobotTime::max();
+    return service_.reply_time ? std::min(*service_.reply_time + timeout, paired_probe_time_)
+                               : RobotTime::max();
   }
   const RobotTime time = round_ < first_round_ ? progress_time_
                                                : round_time_ + std::max(get_round_interval(),
@@ -128,7 +131,9 @@ RobotTime FailoverDetector::get_next_round_time() const {
 }
 
 std::uint32_t FailoverDetector::start_round(RobotTime now) {
-  if (state_ == kServed) {
+  paired_rounds_ <<= 1;
+  paired_rounds_[0] = std::exchange(paired_probe_time_, RobotTime::max()) <= now;
+  if (state_ == kServed && !paired_rounds_[0]) {
     enter_state(now, kSuspected);
   } else if (state_ == kOffering && is_standby_silent()) {
     enter_state(now, kServed);
@@ -139,7 +144,9 @@ std::uint32_t FailoverDetector::start_round(RobotTime now) {
     peer.first_probe_time = peer.first_probe_time.value_or(now);
     peer.timeout_count += now > *peer.first_probe_time + timing_.round_trip ? 1 : 0;
   };
-  record_probe(standby_);
+  if (state_ != kServed) {
+    record_probe(standby_);
+  }
   if (should_probe_owner()) {
     record_probe(owner_);
   }
@@ -174,7 +181,8 @@ FailoverDetector::Decision FailoverDetector::handle_owner_reply(RobotTime now, s
   if (state_ == kSuspected) {
     if (is_owner_silent() || is_link_congested(now)) {
       service_.outage_end_time = now;
-    } else if (service_.is_loss_suspected) {
+    } else if (service_.is_loss_suspected && reply.trial_count() == 0) {
+      // Otherwise the request is being computed, or waits for the robot's own trial.
       ++service_.lost_request_count;
     }
     enter_state(now, kServed);
@@ -190,8 +198,14 @@ FailoverDetector::Decision FailoverDetector::handle_owner_reply(RobotTime now, s
 FailoverDetector::Decision FailoverDetector::handle_standby_reply(RobotTime now,
                                                                   std::uint32_t round,
                                                                   const proto::ProbeReply& reply) {
-  if (!record_probe_reply(now, round) || state_ == kServed) {
+  const std::uint32_t age = round_ - round;
+  const bool is_paired = state_ == kSuspected && age < paired_rounds_.size() && paired_rounds_[age];
+  if ((!record_probe_reply(now, round) && !is_paired) || state_ == kServed) {
     return Decision::kStay;
+  }
+  if (is_paired) {
+    paired_rounds_.reset(age);
+    ++owner_.timeout_count;
   }
   standby_ = {.can_serve = reply.can_serve()};
   record_missed_round(owner_);

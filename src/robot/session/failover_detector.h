@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <cstdint>
 #include <optional>
 #include <utility>
@@ -44,6 +45,12 @@ class FailoverDetector {
   void reset_standby();
   void set_timing(const Timing& timing) { timing_ = timing; }
 
+  // Probes the standby so that its reply arrives just after the `overdue_time` of a request. On a
+  // long link, the requests in flight then serve as the owner's probes.
+  void schedule_paired_probe(RobotTime overdue_time) {
+    paired_probe_time_ =
+        state_ == State::kServed ? overdue_time - timing_.min_round_trip : RobotTime::max();
+  }
   // Probes until the owner replies.
   void suspect_owner(RobotTime now);
   // `is_fragmented` means that the link can lose the request although it delivers every probe.
@@ -132,6 +139,8 @@ class FailoverDetector {
   std::uint32_t first_round_ = 0;  // Of the current or, in kServed, the previous state.
   std::uint32_t newest_replied_round_ = 0;
   RobotTime round_time_;
+  RobotTime paired_probe_time_ = RobotTime::max();
+  std::bitset<64> paired_rounds_;            // Bit i stands for round_ - i.
   std::array<RobotTime, 32> round_times_{};  // Of the newest rounds, by round modulo the size.
   RobotTime progress_time_;                  // Of the newest change of state, standby or evidence.
   std::optional<Duration> probe_round_trip_;

@@ -117,7 +117,7 @@ TEST_F(LongLinkTest, ChunksThatContinueALostChunkNeverRun) {
 
 TEST_F(LongLinkTest, FirstRequestIsInTimeAndFailoverTakesThreeRoundTrips) {
   cluster.brains[0].is_silent = true;
-  EXPECT_TRUE(cluster.run_until([&] { return cluster.ticks.back().epoch == Epoch{2}; }, 1100ms));
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.ticks.back().epoch == Epoch{2}; }, 1s));
   EXPECT_EQ(cluster.get_status().counters.late_chunk_count, 0);
 }
 
