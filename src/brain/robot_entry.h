@@ -89,6 +89,7 @@ struct RobotEntry {
   BrainTime last_packet_time;
 
   PlanSequence last_sequence;
+  std::uint64_t scene_version = 0;
   Epoch verified_epoch;          // The newest grant whose MAC was checked.
   Epoch complete_request_epoch;  // Of the newest request that was not dropped.
   ClockOffsetEstimator clock;

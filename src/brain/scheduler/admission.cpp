@@ -1,6 +1,7 @@
 #include "brain/scheduler/admission.h"
 
 #include <algorithm>
+#include <cmath>
 #include <limits>
 
 #include "brain/scheduler/shedding.h"
@@ -58,8 +59,10 @@ void Admission::exclude_pause(Duration duration) {
   }
 }
 
-void Admission::update_plan(BrainTime now, double capacity_hz, Duration hold_time) {
-  capacity_hz_ = capacity_hz;
+void Admission::update_plan(BrainTime now, const WorkerPool& workers, Duration hold_time) {
+  capacity_hz_ = workers.compute_capacity_hz(now);
+  scene_change_count_ *= std::exp(-to_seconds(std::max(now - std::exchange(plan_time_, now), 0ns)) /
+                                  to_seconds(kSceneChangeWindow));
   remove_absent_robots(now);
   update_min_rates(hold_time);
   update_shedding(now);
@@ -72,8 +75,12 @@ void Admission::update_plan(BrainTime now, double capacity_hz, Duration hold_tim
   const double drain_hz =
       static_cast<double>(std::exchange(min_backlog_, std::nullopt).value_or(0)) /
       to_seconds(control_.horizon);
-  rates_ = plan_rates(served_robots_, compute_budget_hz(1) - drain_hz, min_rates_,
-                      get_nominal_rates(control_));
+  const auto compute_capacity_hz = [&](double rate_hz) {
+    return capacity_hz_ > 0 ? workers.compute_capacity_hz(now, rate_hz) - drain_hz
+                            : compute_budget_hz(1);
+  };
+  rates_ = plan_rates(served_robots_, compute_capacity_hz, min_rates_, get_nominal_rates(control_),
+                      workers.is_aligned() ? 0 : get_scene_change_hz());
   degradation_ = classify_degradation();
 }
 

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "brain/scheduler/rate_plan.h"
+#include "brain/scheduler/worker_pool.h"
 #include "proto/load.pb.h"
 
 namespace fleetbrain {
@@ -26,9 +27,10 @@ class Admission {
   void record_backlog(std::size_t request_count) {
     min_backlog_ = std::min(min_backlog_.value_or(request_count), request_count);
   }
-  // Recomputes the rates and the shed subset. `capacity_hz` is 0 if unknown, and `hold_time` is the
+  void record_scene_change() { ++scene_change_count_; }
+  // Recomputes the rates and the shed subset.  `hold_time` is the
   // brain's part of a start delay.
-  void update_plan(BrainTime now, double capacity_hz, Duration hold_time);
+  void update_plan(BrainTime now, const WorkerPool& workers, Duration hold_time);
   // The whole process was stopped for `duration`, which does not count toward a robot's absence.
   void exclude_pause(Duration duration);
 
@@ -38,6 +40,9 @@ class Admission {
   [[nodiscard]] double get_demand_hz() const { return demand_hz_; }
   [[nodiscard]] double get_load() const { return capacity_hz_ > 0 ? demand_hz_ / capacity_hz_ : 0; }
   [[nodiscard]] proto::Degradation get_degradation() const { return degradation_; }
+  [[nodiscard]] double get_scene_change_hz() const {
+    return scene_change_count_ / to_seconds(kSceneChangeWindow);
+  }
   [[nodiscard]] const RequestRates& get_rates() const { return rates_; }
   [[nodiscard]] const RequestRates& get_min_rates() const { return min_rates_; }
   // The served and the shed robots.
@@ -48,6 +53,8 @@ class Admission {
   }
 
  private:
+  static constexpr Duration kSceneChangeWindow = 4s;
+
   // Infinite while the capacity is unknown.
   [[nodiscard]] double compute_budget_hz(double utilization) const;
   // The value of served_min_demand_hz_ above which the brain sheds.
@@ -59,10 +66,13 @@ class Admission {
 
   ControlConfig control_;
   RequestRates min_rates_;
+
   RequestRates rates_;
   proto::Degradation degradation_ = proto::DEGRADATION_NONE;
   double capacity_hz_ = 0;
   double demand_hz_ = 0;
+  double scene_change_count_ = 0;  // It decays with the time constant kSceneChangeWindow.
+  BrainTime plan_time_;
   std::optional<std::size_t> min_backlog_;  // Since the previous update_plan.
   double served_min_demand_hz_ = 0;         // Of the served robots at min_rates_.
   std::vector<RobotService*> robots_;

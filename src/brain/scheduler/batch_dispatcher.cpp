@@ -97,6 +97,9 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
       record_sent_chunk(now, request_context, (*chunks)[index], robot->sent_chunk);
     }
   }
+  if (batch.has_changed_speed) {
+    state_.update_plan(now);
+  }
   // start_batches precedes reply_to_batch, so that the worker does not wait for the sealing.
   start_batches(now);
   reply_to_batch(now, batch, chunks, faults);
@@ -107,8 +110,19 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
   }
 }
 
+// An aligned request cannot have a smaller batch, or an earlier one than that of the next slot.
+BrainTime BatchDispatcher::find_earliest_finish_time(BrainTime now) const {
+  const CostModel& cost_model = state_.workers.get_cost_model();
+  const BatchPlan& plan = state_.planner.get_batch_plan();
+  const BrainTime finish_time = now + predict_required_time(cost_model, 1);
+  if (!plan.is_aligned() || state_.queue.is_empty()) {
+    return finish_time;
+  }
+  return std::max(finish_time, find_start_time() + cost_model.predict_time(plan.batch_size - 1));
+}
+
 void BatchDispatcher::refuse_expired_requests(BrainTime now) {
-  const BrainTime earliest_finish = now + predict_required_time(state_.workers.get_cost_model(), 1);
+  const BrainTime earliest_finish = find_earliest_finish_time(now);
   while (const std::optional<RequestContext> request_context =
              state_.queue.take_expired_request(earliest_finish)) {
     state_.planner.record_finish(*request_context,
@@ -135,8 +149,10 @@ BrainTime BatchDispatcher::get_next_deadline() const {
 BrainTime BatchDispatcher::find_start_time() const {
   const BatchPlan& plan = state_.planner.get_batch_plan();
   const RequestQueue& queue = state_.queue;
-  if (!plan.is_aligned() || queue.is_empty()) {
-    return last_batch_time_;
+  // Workers that are late by more than a slot do not wait for the next one.
+  if (!plan.is_aligned() || queue.is_empty() ||
+      (state_.workers.get_worker_count() > 1 && queue.get_size() >= 2 * plan.slot_capacity)) {
+    return std::max(last_batch_time_, state_.planner.get_expected_request_time());
   }
   return state_.planner.get_slots().find_start_time(queue.find_earliest_arrival_time());
 }

@@ -28,6 +28,7 @@ class BatchDispatcher {
                       std::span<const InputFault> faults);
   // In the past if the queued requests can start at once.
   [[nodiscard]] BrainTime find_start_time() const;
+  [[nodiscard]] BrainTime find_earliest_finish_time(BrainTime now) const;
   void start_calibration(BrainTime now);
   // Without a calibration input, the batch is empty.
   void start_calibration_batch(BrainTime now, std::size_t worker_index);

@@ -7,8 +7,6 @@
 namespace fleetbrain {
 namespace {
 
-// Standard deviations of the batch time that a planned hold time includes.
-constexpr double kHoldDeviationCount = 2.5;
 // Alignment starts if it saves this fraction of the wait for a worker, and ends below its square.
 constexpr double kMinAlignmentGain = 0.75;
 
@@ -36,10 +34,12 @@ class BatchPlanner {
            count_requests(predict_interval(size, kTargetUtilization)) > size) {
       ++size;
     }
+    // Twice the mean wait for workers whose batches start at independent times.
+    const double wait_fraction = 2 / (worker_count_ + 1);
+    const Duration wait_time = scale_duration(cost_model_.predict_time(size), wait_fraction);
     return {.batch_size = size,
-            .hold_time = predict_interval(size) +
-                         cost_model_.predict_upper_time(
-                             size, kHoldDeviationCount * std::hypot(1.0, 1 / worker_count_))};
+            .wait_time = wait_time,
+            .hold_time = predict_upper_total(size, wait_fraction)};
   }
 
   // Prefers an interval that divides the period, so that each robot keeps its period exactly: the
@@ -49,28 +49,46 @@ class BatchPlanner {
     double best_capacity = 0;  // In requests for each period.
     for (std::size_t size = 2; size <= input_.max_batch_size; ++size) {
       const double slot_count =
-          std::floor(divide_durations(input_.period, predict_interval(size, kMaxUtilization)));
+          std::floor(divide_durations(input_.period, compute_min_slot_interval(size)));
       const double capacity = slot_count * static_cast<double>(size);
-      if (capacity > best_capacity &&
-          capacity >= static_cast<double>(count_requests(input_.period))) {
+      if (capacity > best_capacity) {
         best = make_slot_plan(scale_duration(input_.period, 1 / slot_count), size);
-        best_capacity = capacity;
+        best_capacity = slot_count * static_cast<double>(best.slot_capacity);
         if (best.slot_capacity > best.batch_size) {
           break;
         }
       }
     }
-    if (best.is_aligned()) {
+    if (best_capacity >= static_cast<double>(count_requests(input_.period))) {
       return best;
     }
-    // With any other interval, each reply must arrive before the request whose slot it names.
-    best =
-        make_slot_plan(predict_interval(efficient_size_, kMaxUtilization) + 1ns, efficient_size_);
-    const Duration shortest_gap = input_.period - input_.period % best.slot_interval;
-    return best.hold_time + input_.round_trip < shortest_gap ? best : BatchPlan{};
+    // Any other interval varies each robot's period by as much as it shortens the hold time, which
+    // pays only if coverage is short. Each reply must arrive before the request whose slot it
+    // names.
+    if (input_.period + 2 * (plan_even_arrivals().hold_time + input_.round_trip) <=
+        input_.horizon) {
+      return {};
+    }
+    const BatchPlan saturated =
+        make_slot_plan(compute_min_slot_interval(efficient_size_) + 1ns, efficient_size_);
+    const Duration shortest_gap = input_.period - input_.period % saturated.slot_interval;
+    return saturated.hold_time + input_.round_trip < shortest_gap ? saturated : BatchPlan{};
   }
 
  private:
+  // High quantile of the time of one batch plus `wait_fraction` of another.
+  [[nodiscard]] Duration predict_upper_total(std::size_t size, double wait_fraction) const {
+    const double batch_count = 1 + wait_fraction;
+    return scale_duration(
+        cost_model_.predict_upper_time(
+            size, kHoldDeviationCount * std::hypot(1.0, wait_fraction) / batch_count),
+        batch_count);
+  }
+
+  [[nodiscard]] Duration compute_min_slot_interval(std::size_t size) const {
+    return scale_duration(cost_model_.predict_slot_time(size), 1 / worker_count_);
+  }
+
   [[nodiscard]] std::size_t count_requests(Duration interval) const {
     return static_cast<std::size_t>(
         std::ceil(input_.demand_hz * to_seconds(interval) * (1 - 1e-6)));
@@ -78,16 +96,13 @@ class BatchPlanner {
 
   [[nodiscard]] BatchPlan make_slot_plan(Duration interval, std::size_t capacity) const {
     while (capacity < input_.max_batch_size &&
-           predict_interval(capacity + 1, kMaxUtilization) <= interval) {
+           compute_min_slot_interval(capacity + 1) <= interval) {
       ++capacity;
     }
     const std::size_t size = std::clamp<std::size_t>(count_requests(interval), 1, capacity);
-    // Either the request's own batch is slow, or that and the worker's previous one are.
-    const Duration slack = scale_duration(interval - predict_interval(size), worker_count_);
-    const Duration compute_time = std::max(
-        cost_model_.predict_upper_time(size, kHoldDeviationCount),
-        cost_model_.predict_upper_time(size, kHoldDeviationCount * std::sqrt(2.0)) - slack);
-    return {size, input_.guard_time + compute_time, interval, capacity};
+    // The worker's previous batch can be late too.
+    const Duration compute_time = predict_upper_total(size, 1) - cost_model_.predict_time(size);
+    return {size, interval, input_.guard_time + compute_time, interval, capacity};
   }
 
   const CostModel& cost_model_;
@@ -101,12 +116,14 @@ class BatchPlanner {
 BatchPlan plan_batches(const CostModel& cost_model, const BatchPlanInput& input) {
   const BatchPlanner planner(cost_model, input);
   const BatchPlan even = planner.plan_even_arrivals();
-  if (even.batch_size == 1) {
+  // The request after a scene change is never aligned, and waits longer for a slot than for a
+  // worker.
+  if (even.batch_size == 1 || !input.can_align ||
+      input.scene_change_hz * to_seconds(even.wait_time) > 1 - kMinAlignmentGain) {
     return even;
   }
   const BatchPlan aligned = planner.plan_slots();
-  const double gain = divide_durations(even.hold_time - aligned.hold_time,
-                                       planner.predict_interval(even.batch_size));
+  const double gain = divide_durations(even.hold_time - aligned.hold_time, even.wait_time);
   return aligned.is_aligned() &&
                  gain >= kMinAlignmentGain * (input.was_aligned ? kMinAlignmentGain : 1)
              ? aligned

@@ -61,9 +61,7 @@ BrainTime ChunkScheduler::get_next_deadline() const {
 }
 
 void ChunkScheduler::update_plan(BrainTime now) {
-  state_.admission.update_plan(now, state_.workers.compute_capacity_hz(now),
-                               state_.planner.get_planned_delay());
-  state_.planner.update_plan(now, state_.admission, state_.workers);
+  state_.update_plan(now);
   next_plan_time_ =
       now + std::min(state_.admission.get_rates().get_period(/*is_active=*/true), kMaxPlanInterval);
   dispatcher_.calibrate_if_idle(now);
@@ -77,11 +75,11 @@ BrainStatus ChunkScheduler::get_status(BrainTime now) const {
       .is_draining = state_.is_draining,
       .robot_count = robot_count,
       .quarantined_robot_count = state_.isolation.count_quarantines(now),
-      .capacity_hz = state_.workers.compute_capacity_hz(now),
+      .capacity_hz = state_.workers.compute_nominal_capacity_hz(now),
       .capacity_error = state_.workers.get_cost_model().compute_relative_error(
           state_.workers.get_max_batch_size()),
       .demand_hz = admission.get_demand_hz(),
-      .load = admission.get_load(),
+
       .degradation = admission.get_degradation(),
       .rate_hz = admission.get_rates().active_hz,
       .idle_rate_hz = admission.get_rates().idle_hz,
@@ -93,6 +91,7 @@ BrainStatus ChunkScheduler::get_status(BrainTime now) const {
     status.active_robot_count += robot->demand.is_active ? 1 : 0;
     status.shed_robot_count += robot->state == ServiceState::kShed ? 1 : 0;
   }
+  status.load = status.capacity_hz > 0 ? status.demand_hz / status.capacity_hz : 0;
   status.counters.rejected_packet_count = state_.robots.get_rejected_packet_count();
   status.version_mismatches = state_.robots.get_version_mismatches();
   return status;

@@ -14,6 +14,8 @@ constexpr double kStallWeight = 1000;
 
 constexpr double kMinDeviation = 0.05;
 constexpr double kMaxDeviation = 0.6;
+// With this slack, the mean lateness of consecutive batches is below one standard deviation.
+constexpr double kSlotDeviationCount = 0.75;
 // Until batches of several sizes have run, one more robot is assumed to cost this share of a batch
 // of one. It is optimistic for most policies, and load corrects it by forming larger batches.
 constexpr double kPriorRobotFraction = 0.15;
@@ -59,8 +61,14 @@ Duration CostModel::predict_time(std::size_t batch_size) const {
 }
 
 Duration CostModel::predict_upper_time(std::size_t batch_size, double deviation_count) const {
+  const double deviation = std::min(std::sqrt(log_variance_), kMaxDeviation);
   return scale_duration(predict_time(batch_size),
-                        1 + deviation_count * std::min(std::sqrt(log_variance_), kMaxDeviation));
+                        std::exp(deviation * (deviation_count - deviation / 2)));
+}
+
+Duration CostModel::predict_slot_time(std::size_t batch_size) const {
+  return std::max(predict_upper_time(batch_size, kSlotDeviationCount),
+                  scale_duration(predict_time(batch_size), 1 / kMaxUtilization));
 }
 
 std::size_t CostModel::find_efficient_size(std::size_t max_size) const {
@@ -93,19 +101,23 @@ bool CostModel::is_overestimating() const {
   return newest_log_ratio_ < std::log(kOverestimateRatio);
 }
 
-void CostModel::record_batch(std::size_t batch_size, Duration batch_time) {
+bool CostModel::record_batch(std::size_t batch_size, Duration batch_time, bool is_urgent) {
   double seconds = std::max(to_seconds(batch_time), 1e-6);
   recent_batches_ = {recent_batches_[1], recent_batches_[2], {batch_size, seconds, log_variance_}};
   if (has_samples()) {
     const double predicted = to_seconds(predict_time(batch_size)) + kNoiseSeconds;
     const double log_ratio = newest_log_ratio_ = compute_log_ratio(recent_batches_.back());
-    if (detect_shift(log_ratio)) {
-      return;
-    }
     const double limit = kMaxScoreStep * get_deviation();
+    const double outlier_limit = limit + kMaxScoreStep * compute_relative_error(batch_size);
+    if (is_urgent && std::abs(log_ratio) > outlier_limit) {
+      rescale_fit(std::exp(log_ratio));
+      return true;
+    }
+    if (detect_shift(log_ratio)) {
+      return true;
+    }
     update_deviation(recent_batches_.back(), limit);
-    const double max_seconds =
-        predicted * std::exp(limit + kMaxScoreStep * compute_relative_error(batch_size));
+    const double max_seconds = predicted * std::exp(outlier_limit);
     const double stall_ratio = std::clamp((seconds - max_seconds) / predicted, 0.0, kMaxStallRatio);
     stall_fraction_ += (stall_ratio - stall_fraction_) / kStallWeight;
     seconds = std::min(seconds, max_seconds);
@@ -113,6 +125,7 @@ void CostModel::record_batch(std::size_t batch_size, Duration batch_time) {
   update_fit(static_cast<double>(batch_size), seconds);
   update_size_means(batch_size, seconds);
   update_predictions();
+  return false;
 }
 
 // Compares the batch with others of its size, so that errors of the fit do not count as jitter.
@@ -186,7 +199,11 @@ bool CostModel::detect_shift(double log_ratio) {
   std::ranges::transform(recent_batches_, sorted_log_ratios.begin(),
                          [this](const Batch& batch) { return compute_log_ratio(batch); });
   std::ranges::sort(sorted_log_ratios);
-  const double factor = std::exp(sorted_log_ratios[1]);
+  rescale_fit(std::exp(sorted_log_ratios[1]));
+  return true;
+}
+
+void CostModel::rescale_fit(double factor) {
   mean_seconds_ *= factor;
   covariance_ *= factor;
   seconds_per_robot_ *= factor;
@@ -197,7 +214,6 @@ bool CostModel::detect_shift(double log_ratio) {
   }
   update_predictions();
   slowdown_score_ = speedup_score_ = 0;
-  return true;
 }
 
 void CostModel::update_fit(double batch_size, double seconds) {

@@ -8,19 +8,25 @@
 
 namespace fleetbrain {
 
+// No plan keeps the workers busy for more than this fraction of the time.
+inline constexpr double kMaxUtilization = 0.99;
+
 // Learns the batch time as base + per_robot * size, by exponentially weighted least squares. A
 // change detector (CUSUM) rescales the fit within a few batches when the policy changes speed.
 // Stalls are kept out of the fit, and averaged over a longer time. A size whose own mean differs
 // significantly from the fit, as next to a padded size, is predicted by that mean.
 class CostModel {
  public:
-  void record_batch(std::size_t batch_size, Duration batch_time);
+  // Returns true if the fit was rescaled. If `is_urgent`, a single outlier counts as a shift.
+  bool record_batch(std::size_t batch_size, Duration batch_time, bool is_urgent = false);
 
   [[nodiscard]] bool has_samples() const { return weight_ > 0; }
   // The expected time of a batch that does not stall; zero before the first sample.
   [[nodiscard]] Duration predict_time(std::size_t batch_size) const;
   // The batch time that lies `deviation_count` standard deviations above that prediction.
   [[nodiscard]] Duration predict_upper_time(std::size_t batch_size, double deviation_count) const;
+  // The time to allot to each of consecutive batches, so that their lateness does not accumulate.
+  [[nodiscard]] Duration predict_slot_time(std::size_t batch_size) const;
   // The expected time including stalls, which decides the throughput.
   [[nodiscard]] Duration predict_mean_time(std::size_t batch_size) const;
   // The standard error of predict_time, over predict_time. It grows with the distance from the
@@ -59,6 +65,7 @@ class CostModel {
   [[nodiscard]] double get_deviation() const;
   // Returns true if the fit was rescaled.
   bool detect_shift(double log_ratio);
+  void rescale_fit(double factor);
   void update_fit(double batch_size, double seconds);
 
   double weight_ = 0;
@@ -73,7 +80,7 @@ class CostModel {
 
   // Of the logarithm of measured over predicted time.
   double log_variance_ = 0.15 * 0.15;
-  double deviation_weight_ = 4;
+  double deviation_weight_ = 2;
   double newest_log_ratio_ = 0;
   std::array<Batch, 3> recent_batches_{};  // The newest is last.
   double slowdown_score_ = 0;

@@ -5,6 +5,10 @@
 namespace fleetbrain {
 namespace {
 
+// After a scene change the arm holds still until its next chunk, which smaller batches deliver
+// sooner. For the idle rate, a scene change therefore counts as this many requests.
+constexpr double kSceneChangeWeight = 4;
+
 // The highest rate in [low_hz, high_hz] that `fits`, to a relative error of 1e-3, or low_hz.
 double find_highest_rate(double low_hz, double high_hz, const auto& fits) {
   if (fits(high_hz)) {
@@ -20,10 +24,10 @@ double find_highest_rate(double low_hz, double high_hz, const auto& fits) {
 }  // namespace
 
 RequestRates compute_min_rates(const ControlConfig& control, const CoverageTimes& times) {
-  // The reserve takes at most half of the horizon: shedding for more would cost more fallback than
-  // a failure does.
-  const Duration idle_period =
-      std::max(times.horizon - kReservedDelayCount * times.delay, times.horizon / 2);
+  // The reserve for a retry and a failover takes at most half of the horizon: shedding for more
+  // would cost more fallback than failures do.
+  const Duration idle_period = std::max(
+      times.horizon - scale_duration(times.delay, 1 + 2 * kRetryDelayFraction), times.horizon / 2);
   const double idle_hz =
       control.min_idle_rate_hz.value_or(std::min(1 / to_seconds(idle_period), control.min_rate_hz));
   // Below this rate, each chunk expires before the next one starts.
@@ -40,28 +44,28 @@ double compute_demand_hz(const std::vector<RobotService*>& robots, const Request
   return demand_hz;
 }
 
-RequestRates plan_rates(const std::vector<RobotService*>& robots, double capacity_hz,
-                        const RequestRates& minimum, const RequestRates& nominal) {
-  const double budget_hz = kTargetUtilization * capacity_hz;
-  const double min_demand_hz = compute_demand_hz(robots, minimum);
-  const double active_hz =
-      find_highest_rate(minimum.active_hz, nominal.active_hz, [&](double rate_hz) {
-        return compute_demand_hz(robots, {rate_hz, minimum.idle_hz}) <=
-               std::max(budget_hz, min_demand_hz);
-      });
-  if (active_hz < nominal.active_hz) {
-    return {active_hz, minimum.idle_hz};
-  }
-  // An idle robot learns of a lower rate only with its next reply, so the idle rate leaves capacity
-  // for one standard deviation more active robots.
+RequestRates plan_rates(const std::vector<RobotService*>& robots,
+                        const CapacityFunction& compute_capacity_hz, const RequestRates& minimum,
+                        const RequestRates& nominal, double scene_change_hz) {
   const auto active_count = static_cast<double>(std::ranges::count_if(
       robots, [](const RobotService* robot) { return robot->demand.is_active; }));
+  const auto fits = [&](const RequestRates& rates, double reserved_hz) {
+    const double highest_hz = rates.get_rate_hz(active_count > 0);
+    return compute_demand_hz(robots, rates) + reserved_hz <=
+           kTargetUtilization * compute_capacity_hz(highest_hz);
+  };
+  const double active_hz =
+      find_highest_rate(minimum.active_hz, nominal.active_hz, [&](double rate_hz) {
+        return active_count == 0 || fits({rate_hz, minimum.idle_hz}, 0);
+      });
+  // An idle robot learns of a lower rate only with its next reply, so the idle rate leaves capacity
+  // for one standard deviation more active robots.
   const double idle_fraction = 1 - active_count / std::max(1.0, static_cast<double>(robots.size()));
   const double reserved_count = std::sqrt(active_count * idle_fraction);
-  return {active_hz, find_highest_rate(minimum.idle_hz, nominal.idle_hz, [&](double rate_hz) {
-            return compute_demand_hz(robots, {active_hz, rate_hz}) +
-                       reserved_count * (active_hz - rate_hz) <=
-                   budget_hz;
+  const double max_idle_hz = std::clamp(active_hz, minimum.idle_hz, nominal.idle_hz);
+  return {active_hz, find_highest_rate(minimum.idle_hz, max_idle_hz, [&](double rate_hz) {
+            const double activation_hz = reserved_count * (active_hz - rate_hz);
+            return fits({active_hz, rate_hz}, activation_hz + kSceneChangeWeight * scene_change_hz);
           })};
 }
 

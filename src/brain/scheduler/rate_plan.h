@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <vector>
 
 #include "brain/robot_entry.h"
@@ -10,11 +11,9 @@ namespace fleetbrain {
 // Rates are planned for this fraction of the capacity. The rest serves extra requests, and drains
 // the backlog that jitter and stalls leave.
 inline constexpr double kTargetUtilization = 0.965;
-// No plan keeps the workers busy for more than this fraction of the time.
-inline constexpr double kMaxUtilization = 0.99;
-
-// Sufficient coverage has one start delay each for the next request, a retry and a failover.
-inline constexpr int kReservedDelayCount = 3;
+// The coverage that a retry or a failover takes, in start delays. It is below 1 because a request
+// is overdue before its start time.
+inline constexpr double kRetryDelayFraction = 0.75;
 
 struct RequestRates {
   double active_hz = 0;
@@ -44,15 +43,21 @@ struct CoverageTimes {
   Duration min_delay{};  // To its start, when the robot's coverage is short.
 };
 
+// The rates below which a brain sheds robots instead.
 [[nodiscard]] RequestRates compute_min_rates(const ControlConfig& control,
                                              const CoverageTimes& times);
 
 [[nodiscard]] double compute_demand_hz(const std::vector<RobotService*>& robots,
                                        const RequestRates& rates);
 
-// The highest rates at which `robots` fit kTargetUtilization of `capacity_hz`, or `minimum`. The
+// The capacity in chunks a second, given the highest rate of any robot.
+using CapacityFunction = std::function<double(double)>;
+
+// The highest rates at which `robots` fit kTargetUtilization of the capacity, or `minimum`. The
 // active rate falls only once the idle rate is at its minimum.
-[[nodiscard]] RequestRates plan_rates(const std::vector<RobotService*>& robots, double capacity_hz,
-                                      const RequestRates& minimum, const RequestRates& nominal);
+[[nodiscard]] RequestRates plan_rates(const std::vector<RobotService*>& robots,
+                                      const CapacityFunction& compute_capacity_hz,
+                                      const RequestRates& minimum, const RequestRates& nominal,
+                                      double scene_change_hz);
 
 }  // namespace fleetbrain

@@ -65,8 +65,10 @@ void ReplySender::reply_to_probe(BrainTime now, const Endpoint& source, const Ro
   reply.set_has_capacity(reply.can_serve() && !is_quarantined && state_.admission.has_capacity());
   const BrainTime arrival_time =
       now + std::clamp<Duration>(Duration{probe.round_trip_ns()}, 0s, 1min);
-  if (const BrainTime finish_time = state_.predict_finish_time(now, arrival_time);
+  if (const BrainTime finish_time = state_.predict_finish_time(
+          now, arrival_time + state_.planner.get_guard_time() / 2, kHoldDeviationCount);
       finish_time != BrainTime::max()) {
+    state_.planner.expect_request(now, arrival_time, robot.service);
     reply.set_hold_time_ns((finish_time - arrival_time).count());
   }
   state_.robots.send_message(now, robot.service.key, source, message, kShortReplyLifetime);

@@ -128,6 +128,7 @@ void RequestIntake::refuse_dropped_request(BrainTime now, BrainTime arrival_time
   } else if (demand.shed_rank == ShedRank::kTask) {
     demand.shed_rank = ShedRank::kIdle;
   }
+
   state_.admission.record_request(now, demand, robot.service);
   replies_.send_go_local(
       now, *request_context, proto::GoLocal::REASON_SHED, "the brain is at its packet limit",
@@ -169,6 +170,11 @@ void RequestIntake::admit_request(BrainTime now, const RequestContext& request_c
   }
   input.site_id = robot.identity.site_id;
   input.robot_id = robot.identity.robot_id;
+  if (std::exchange(robot.scene_version, request.scene_version()) != request.scene_version() &&
+      robot.service.state == ServiceState::kServed) {
+    state_.admission.record_scene_change();
+  }
+
   state_.admission.record_request(now, decode_demand(request_context, request), robot.service);
   if (state_.workers.count_usable_workers(now) == 0) {
     replies_.send_go_local(now, request_context, proto::GoLocal::REASON_POLICY_FAILURE);
@@ -182,10 +188,8 @@ void RequestIntake::admit_request(BrainTime now, const RequestContext& request_c
     queued.cycle_index = robot.service.timing.cycle_index.value_or(0);
     const RequestContext* waiting = state_.queue.find_request(queued.robot_key);
     queued.replaced_count = waiting != nullptr ? waiting->replaced_count + 1 : 0;
-    state_.queue.insert_request(queued.replaced_count > 1
-                                    ? RequestPriority::kStarved
-                                    : choose_priority(now, queued, robot, request),
-                                queued, std::move(input));
+    state_.queue.insert_request(choose_priority(now, queued, robot, request), queued,
+                                std::move(input));
   }
 }
 
@@ -201,33 +205,40 @@ bool RequestIntake::prefers_waiting_request(BrainTime now, const RequestContext&
          waiting->source == request_context.source &&
          waiting->scene_version == request_context.scene_version &&
          waiting->start_time < request_context.start_time &&
-         waiting->deadline >= state_.predict_finish_time(now, waiting->arrival_time);
+         waiting->deadline >=
+             state_.predict_finish_time(now, waiting->arrival_time, /*deviation_count=*/0.5);
 }
 
 RequestPriority RequestIntake::choose_priority(BrainTime now, const RequestContext& request_context,
                                                const RobotEntry& robot,
                                                const proto::ChunkRequest& request) const {
-  const Duration coverage{request.coverage_ns()};
-  const Duration horizon{request.horizon_ns()};
-  const RobotService& service = robot.service;
-  const RequestRates& rates = state_.admission.get_rates();
-  const Duration period = rates.get_period(/*is_active=*/true);
+  const Duration coverage = request_context.coverage;
+  const Duration delay{request.delay_ns()};
+  const bool is_starved = request_context.replaced_count > 1;
   // A refusal also establishes a robot, so that it cannot starve as kNewRobot.
-  const bool is_established = coverage > 0s || request.is_failover() || request.has_task() ||
-                              (robot.last_reply_time && now - *robot.last_reply_time < 2 * horizon);
+  const bool is_established =
+      coverage > 0s || is_starved || request.is_failover() || request.has_task() ||
+      (robot.last_reply_time && now - *robot.last_reply_time < 2 * request_context.horizon);
   if (!is_established) {
     return RequestPriority::kNewRobot;
   }
   // A request outside its reserved slot must not displace one that is also expiring.
-  if (state_.planner.is_scheduled(request_context, service) && coverage > 0s &&
-      coverage < kReservedDelayCount * Duration{request.delay_ns()}) {
+  const bool can_expire = state_.planner.get_batch_plan().is_aligned()
+                              ? state_.planner.is_scheduled(request_context, robot.service)
+                              : coverage > 0s;
+  if (can_expire && coverage < scale_duration(delay, 1 + kRetryDelayFraction)) {
     return RequestPriority::kExpiring;
   }
-  // A robot that has missed no chunk has at least horizon - period - delay of coverage.
-  const bool has_missed_chunk =
-      coverage < std::min(horizon, service.chunk_horizon) - period - period / 2;
-  return service.demand.is_active && has_missed_chunk ? RequestPriority::kUrgent
-                                                      : RequestPriority::kNormal;
+  const bool has_new_scene = robot.sent_chunk.sequence != PlanSequence{} &&
+                             robot.sent_chunk.scene_version != request_context.scene_version;
+  if (is_starved || has_new_scene) {
+    return RequestPriority::kUrgent;
+  }
+  if (request_context.cycle_index > 0) {
+    return RequestPriority::kIdle;
+  }
+  return coverage < scale_duration(delay, 1 + 2 * kRetryDelayFraction) ? RequestPriority::kUrgent
+                                                                       : RequestPriority::kNormal;
 }
 
 }  // namespace fleetbrain

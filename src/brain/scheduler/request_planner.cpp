@@ -38,6 +38,7 @@ void RequestPlanner::update_phases(BrainTime now, const std::vector<RobotService
       members[robot->timing.cycle_index.value_or(0)].push_back(robot);
     }
   }
+  has_idle_cycle_ = !members[1].empty();
   std::ranges::for_each(members, spread_phases);
 }
 
@@ -47,10 +48,12 @@ void RequestPlanner::update_plan(BrainTime now, const Admission& admission,
   rates_ = admission.get_rates();
   update_phases(now, robots);
   guard_time_ = kTimerSlack + scale_duration(mean_jitter_, kGuardJitterCount);
-  bool has_active_robot = false;
+  has_active_robot_ = false;
   Duration round_trip{};
+  std::size_t aligned_count = 0;
   for (const RobotService* robot : robots) {
-    has_active_robot |= robot->demand.is_active;
+    aligned_count += can_follow_slots(*robot) ? 1 : 0;
+    has_active_robot_ |= robot->demand.is_active;
     round_trip += robot->demand.round_trip / std::ssize(robots);
   }
   const Duration read_delay = workers.get_driver_limits().read_delay;
@@ -59,16 +62,43 @@ void RequestPlanner::update_plan(BrainTime now, const Admission& admission,
                    {.worker_count = std::max<std::size_t>(workers.count_usable_workers(now), 1),
                     .max_batch_size = workers.get_max_batch_size(),
                     .demand_hz = compute_demand_hz(robots, rates_),
-                    .period = rates_.get_period(has_active_robot),
+                    .scene_change_hz = admission.get_scene_change_hz(),
+                    .horizon = control_.horizon,
+                    .period = rates_.get_period(has_active_robot_),
                     .round_trip = round_trip,
                     .guard_time = guard_time_ + read_delay,
+                    .can_align = 2 * aligned_count > robots.size(),
                     .was_aligned = batch_plan_.is_aligned()});
-  planned_hold_time_ = batch_plan_.hold_time + read_delay;
+  // The robot's margin for its round trip already includes the jitter in the guard time.
+  planned_hold_time_ = batch_plan_.hold_time + read_delay -
+                       (batch_plan_.is_aligned() ? guard_time_ - kTimerSlack : 0ns);
+  batch_time_ = workers.get_cost_model().predict_slot_time(batch_plan_.batch_size) + read_delay;
   slots_.update_plan(now, batch_plan_, control_.horizon);
   std::ranges::for_each(hold_estimators_, &HoldEstimator::finish_interval);
 }
 
+void RequestPlanner::expect_request(BrainTime now, BrainTime arrival_time,
+                                    const RobotService& robot) {
+  const BrainTime end_time = arrival_time + kTimerSlack;
+  const bool is_cheap = end_time - now < batch_plan_.wait_time / 2;
+  // At most one futile wait for each batch, so that probes cannot stop the workers.
+  if (is_cheap && robot.state == ServiceState::kServed &&
+      std::exchange(can_expect_request_, false)) {
+    expected_robot_ = robot.key;
+    expected_request_time_ = end_time;
+  }
+}
+
+void RequestPlanner::record_batch_start(BrainTime now) {
+  slots_.record_batch_start(now + guard_time_);
+  can_expect_request_ = true;
+}
+
 void RequestPlanner::record_request(const RequestContext& request, RobotService& robot) {
+  if (robot.key == expected_robot_ && request.arrival_time <= expected_request_time_) {
+    expected_request_time_ = BrainTime::min();
+    can_expect_request_ = true;
+  }
   mean_jitter_ +=
       (request.arrival_time - request.observation_time - mean_jitter_) / kJitterSampleCount;
   assign_cycle(request.observation_time, robot);
@@ -81,7 +111,7 @@ void RequestPlanner::record_request(const RequestContext& request, RobotService&
 void RequestPlanner::record_finish(const RequestContext& request, BrainTime finish_time) {
   // The wait for the next slot is announced separately, as unscheduled_wait_ns.
   const Duration hold_time =
-      finish_time - std::max(request.arrival_time, request.release_time - guard_time_);
+      finish_time - std::max(request.arrival_time, request.release_time - kTimerSlack);
   hold_estimators_[request.cycle_index].record_excess(hold_time - planned_hold_time_);
 }
 
@@ -131,30 +161,47 @@ Duration RequestPlanner::choose_request_gap(const RequestContext& request, Durat
     }
     slots_.cancel_reservation(*slot_time);
   }
-  slot_time = slots_.reserve_slot(origin + min_gap, origin + gap,
-                                  origin + (is_fallback_certain ? phase_limit : max_gap));
+  // An active robot can displace an idle one from a full slot. Any other takes a later slot, since
+  // a displaced robot's retry would displace the next one.
+  const bool can_displace = robot.demand.is_active && has_idle_cycle_;
+  slot_time =
+      slots_.reserve_slot(origin + min_gap, origin + gap, origin + max_gap,
+                          origin + (can_displace ? max_gap : std::max(max_gap, control_.horizon)));
   return slot_time ? *slot_time - origin : gap;
+}
+
+Duration RequestPlanner::choose_hold_time(Duration coverage, const RobotService& robot) const {
+  const std::size_t cycle_index = robot.timing.cycle_index.value_or(0);
+  // Active requests can displace an idle one into the next batch.
+  const Duration excess =
+      std::max(hold_estimators_[cycle_index].get_excess(),
+               cycle_index > 0 && has_active_robot_ ? batch_plan_.wait_time : 0ns);
+  // A hold time that the coverage cannot absorb would only preserve the backlog.
+  const Duration spare_time = compute_spare_time(rates_.get_period(robot.demand.is_active), robot);
+  const Duration hold_time = planned_hold_time_ + std::clamp(spare_time / 2, 0ns, excess);
+  // A longer hold time than covered_time makes fallback certain, so any that can suffice is better.
+  const Duration covered_time =
+      coverage - robot.timing.request_gap - robot.demand.round_trip - 2 * kTimerSlack;
+  return covered_time >= batch_time_ ? std::min(hold_time, covered_time) : hold_time;
 }
 
 void RequestPlanner::fill_schedule(const RequestContext& request, Duration coverage,
                                    RobotService& robot, proto::RequestSchedule& schedule) {
-  const Duration period = rates_.get_period(robot.demand.is_active);
-  // A hold time that the coverage cannot absorb would only preserve the backlog.
-  const Duration max_excess = std::max(compute_spare_time(period, robot), 0ns);
-  Duration hold_time =
-      planned_hold_time_ +
-      std::min(hold_estimators_[robot.timing.cycle_index.value_or(0)].get_excess(), max_excess / 2);
+  const bool is_served = robot.state == ServiceState::kServed;
+  Duration period = rates_.get_period(robot.demand.is_active);
+  robot.timing.request_gap = is_served ? choose_request_gap(request, coverage, robot) : period;
+  robot.timing.hold_time = choose_hold_time(coverage, robot);
+  if (can_follow_slots(robot)) {
+    schedule.set_unscheduled_wait_ns(batch_plan_.slot_interval.count());
+    period =
+        batch_plan_.round_to_slots(period);  // So that a request after a lost reply is aligned.
+  } else {
+    robot.timing.hold_time += batch_plan_.slot_interval;
+  }
   schedule.set_period_ns(period.count());
   schedule.set_active_period_ns(rates_.get_period(/*is_active=*/true).count());
-  if (robot.demand.states_activity && !rates_.is_link_limited(robot)) {
-    schedule.set_unscheduled_wait_ns(batch_plan_.slot_interval.count());
-  } else {
-    hold_time += batch_plan_.slot_interval;
-  }
-  robot.timing.hold_time = hold_time;
-  schedule.set_expected_hold_time_ns(hold_time.count());
-  if (robot.state == ServiceState::kServed) {
-    robot.timing.request_gap = choose_request_gap(request, coverage, robot);
+  schedule.set_expected_hold_time_ns(robot.timing.hold_time.count());
+  if (is_served) {
     schedule.set_next_request_ns(robot.timing.request_gap.count());
     schedule.set_phase_ns((robot.timing.request_gap % period).count());
   }

@@ -19,11 +19,14 @@ class RequestPlanner {
   void update_config(const ControlConfig& control) { control_ = control; }
   void update_plan(BrainTime now, const Admission& admission, const WorkerPool& workers);
 
+  // A probe has announced a request. Batches wait for it if that takes much less than a batch.
+  void expect_request(BrainTime now, BrainTime arrival_time, const RobotService& robot);
+  [[nodiscard]] BrainTime get_expected_request_time() const { return expected_request_time_; }
   // Call it for each request of a served robot.
   void record_request(const RequestContext& request, RobotService& robot);
   // The request was answered at `finish_time`, or would have been without its deadline.
   void record_finish(const RequestContext& request, BrainTime finish_time);
-  void record_batch_start(BrainTime now) { slots_.record_batch_start(now + guard_time_); }
+  void record_batch_start(BrainTime now);
   // `coverage` runs from the request's observation to the expiry of the robot's newest chunk.
   void fill_schedule(const RequestContext& request, Duration coverage, RobotService& robot,
                      proto::RequestSchedule& schedule);
@@ -34,10 +37,14 @@ class RequestPlanner {
   }
   // The brain's part of a periodic request's start delay, without a backlog.
   [[nodiscard]] Duration get_planned_delay() const;
+  [[nodiscard]] Duration get_guard_time() const { return guard_time_; }
   [[nodiscard]] const BatchPlan& get_batch_plan() const { return batch_plan_; }
   [[nodiscard]] const SlotTable& get_slots() const { return slots_; }
 
  private:
+  [[nodiscard]] bool can_follow_slots(const RobotService& robot) const {
+    return robot.demand.states_activity && !rates_.is_link_limited(robot);
+  }
   // Robots with equal periods share one cycle. A robot that changes its cycle keeps `request_time`
   // as one of its phase times.
   void assign_cycle(BrainTime request_time, RobotService& robot);
@@ -47,8 +54,7 @@ class RequestPlanner {
                                             RobotService& robot);
   // From the start of a periodic chunk to the expiry of the one before it.
   [[nodiscard]] Duration compute_spare_time(Duration period, const RobotService& robot) const;
-  [[nodiscard]] Duration compute_max_gap(Duration coverage, Duration period,
-                                         const RobotService& robot) const;
+  [[nodiscard]] Duration choose_hold_time(Duration coverage, const RobotService& robot) const;
 
   ControlConfig control_;
   RequestRates rates_;
@@ -56,7 +62,13 @@ class RequestPlanner {
   std::array<HoldEstimator, 2> hold_estimators_;  // By cycle.
   BatchPlan batch_plan_;
   SlotTable slots_;
+  bool can_expect_request_ = false;
+  RobotKey expected_robot_ = 0;
+  BrainTime expected_request_time_ = BrainTime::min();
   Duration planned_hold_time_{};
+  Duration batch_time_{};  // The hold time of a request that does not wait.
+  bool has_active_robot_ = false;
+  bool has_idle_cycle_ = false;
   Duration guard_time_{};
   Duration mean_jitter_{};  // Of the uplink delay above each robot's minimum.
 };

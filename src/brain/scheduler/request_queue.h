@@ -14,10 +14,10 @@ namespace fleetbrain {
 
 // Served in this order; within a priority, by deadline.
 enum class RequestPriority : std::uint8_t {
-  kStarved,   // Two consecutive requests of the robot were replaced while they waited.
-  kExpiring,  // The robot's coverage is below kReservedDelayCount start delays.
-  kUrgent,    // The robot is active and has missed a chunk, or has just become active.
+  kExpiring,  // A retry would start after the robot's chunk expires.
+  kUrgent,  // The scene has changed, requests were replaced twice, or a failover would be too late.
   kNormal,
+  kIdle,      // The robot's rate is below the active rate.
   kNewRobot,  // A new or returning robot without a task, served from spare capacity.
 };
 

@@ -28,16 +28,16 @@ void SlotTable::extend_slots(BrainTime time) {
 }
 
 std::optional<BrainTime> SlotTable::reserve_slot(BrainTime earliest, BrainTime preferred,
-                                                 BrainTime latest) {
-  extend_slots(latest);
+                                                 BrainTime latest, BrainTime limit) {
+  extend_slots(limit);
   const auto begin = std::ranges::lower_bound(slots_, earliest, {}, &Slot::time);
-  const auto end = std::ranges::upper_bound(begin, slots_.end(), latest, {}, &Slot::time);
+  const auto end = std::ranges::upper_bound(begin, slots_.end(), limit, {}, &Slot::time);
   if (begin == end) {
     return std::nullopt;
   }
   Slot& slot = *std::ranges::min_element(begin, end, {}, [&](const Slot& candidate) {
-    return std::pair(candidate.request_count >= plan_.slot_capacity,
-                     std::chrono::abs(candidate.time - preferred));
+    return std::tuple(candidate.request_count >= plan_.slot_capacity, candidate.time > latest,
+                      std::chrono::abs(candidate.time - preferred));
   });
   ++slot.request_count;
   return slot.time;

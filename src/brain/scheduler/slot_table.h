@@ -14,9 +14,10 @@ class SlotTable {
   // Keeps the slots of the last `horizon`: a reply can be later than the request that it schedules.
   void update_plan(BrainTime now, const BatchPlan& plan, Duration horizon);
 
-  // Reserves the slot in [earliest, latest] that is nearest to `preferred` and not full, or else
-  // the nearest full one. Returns its time, or nullopt if there is no slot in that range.
-  std::optional<BrainTime> reserve_slot(BrainTime earliest, BrainTime preferred, BrainTime latest);
+  // Reserves the slot in [earliest, limit] that is not full, then not after `latest`, then nearest
+  // to `preferred`. Returns its time, or nullopt if there is no slot in that range.
+  std::optional<BrainTime> reserve_slot(BrainTime earliest, BrainTime preferred, BrainTime latest,
+                                        BrainTime limit);
   void cancel_reservation(BrainTime slot_time);
   // The time of the first slot, at or after `arrival_time`, whose batch has not started.
   // `arrival_time` itself if requests are not aligned.

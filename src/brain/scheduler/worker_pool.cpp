@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "brain/scheduler/rate_plan.h"
 #include "support/common/check.h"
 
 namespace fleetbrain {
@@ -21,13 +22,20 @@ constexpr Duration kComparisonLifetime = 10s;
 
 void WorkerPool::update_config(const ClusterConfig& config) {
   horizon_ = config.control.horizon;
+  nominal_period_ = from_seconds(1 / config.control.rate_hz);
   // The next chunk starts one period later, or when the next worker has finished.
   const std::int64_t worker_count = std::ssize(workers_);
   max_batch_time_ =
-      std::clamp(horizon_ - from_seconds(1 / config.control.rate_hz), horizon_ / 2,
+      std::clamp(horizon_ - nominal_period_, horizon_ / 2,
                  std::max(horizon_ / 2, horizon_ * worker_count / (worker_count + 1)));
   configured_batch_size_ = config.policy.max_batch;
   update_max_batch_size();
+}
+
+void WorkerPool::set_aligned(bool is_aligned) {
+  if (std::exchange(is_aligned_, is_aligned) != is_aligned) {
+    update_max_batch_size();
+  }
 }
 
 void WorkerPool::mark_ready(BrainTime now, std::size_t worker_index, Duration warm_up_time) {
@@ -112,7 +120,8 @@ WorkerBatch WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
   worker.was_calibration = batch.request_contexts.empty();
   if (outcome == BatchOutcome::kComputed && !batch.was_paused &&
       !(batch.is_too_slow && batch.is_timed_trial())) {
-    cost_model_.record_batch(batch.size, batch.duration);
+    batch.has_changed_speed =
+        cost_model_.record_batch(batch.size, batch.duration, is_shift_urgent(batch));
     update_max_batch_size();
   } else if (batch.size == 0 && !exceeds_limit && is_policy_too_slow()) {
     cost_model_ = {};  // The policy's example input was within the limit: discard the fit.
@@ -124,6 +133,14 @@ WorkerBatch WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
     }
   }
   return batch;
+}
+
+// With samples this far apart, chunks would expire before three of them have confirmed a shift.
+bool WorkerPool::is_shift_urgent(const WorkerBatch& batch) const {
+  const Duration predicted_time = cost_model_.predict_time(batch.size);
+  const Duration interval = std::max(batch.duration, predicted_time) / std::ssize(workers_);
+  return batch.duration < batch.hang_timeout &&
+         interval > scale_duration(horizon_, kHangFractionOfHorizon);
 }
 
 // A policy may skip its model for an idle robot, so only requests of the same kind are compared.
@@ -164,26 +181,65 @@ std::size_t WorkerPool::count_usable_workers(BrainTime now) const {
       workers_, [&](const Worker& worker) { return worker.is_ready && !is_hung(worker); });
 }
 
-double WorkerPool::compute_capacity_hz(BrainTime now) const {
+std::size_t WorkerPool::find_batch_size(Duration max_time) const {
+  std::size_t size = max_batch_size_;
+  while (size > 1 && cost_model_.predict_slot_time(size) > max_time) {
+    --size;
+  }
+  return cost_model_.find_efficient_size(size);
+}
+
+double WorkerPool::compute_throughput_hz(BrainTime now, std::size_t batch_size) const {
   if (!cost_model_.has_samples()) {
     return 0;
   }
-  const std::size_t size = cost_model_.find_efficient_size(max_batch_size_);
   return std::min(driver_limits_.capacity_hz,
-                  static_cast<double>(count_usable_workers(now) * size) /
-                      to_seconds(cost_model_.predict_mean_time(size)));
+                  static_cast<double>(count_usable_workers(now) * batch_size) /
+                      to_seconds(cost_model_.predict_mean_time(batch_size)));
+}
+
+double WorkerPool::compute_capacity_hz(BrainTime now) const {
+  return compute_throughput_hz(now, find_batch_size(Duration::max()));
+}
+
+double WorkerPool::compute_capacity_hz(BrainTime now, double rate_hz) const {
+  const Duration period = from_seconds(1 / rate_hz);
+  const Duration worker_time = period * static_cast<std::int64_t>(count_usable_workers(now));
+  const std::size_t size = find_batch_size(worker_time);
+  const double capacity_hz = compute_throughput_hz(now, size);
+  // If a request that misses a batch leaves no time for a retry, the rates must keep the alignment,
+  // with one or two batches in each period.
+  const bool allows_retry =
+      period + 2 * predict_hold_time(cost_model_.predict_upper_time(size, 2)) <= horizon_;
+  if (!is_aligned_ || allows_retry || capacity_hz >= 2 * rate_hz * static_cast<double>(size)) {
+    return capacity_hz;
+  }
+  const std::size_t request_count = std::max(size, 2 * find_batch_size(worker_time / 2));
+  return std::min(capacity_hz,
+                  rate_hz * (static_cast<double>(request_count) + 1e-9) / kTargetUtilization);
+}
+
+double WorkerPool::compute_nominal_capacity_hz(BrainTime now) const {
+  return compute_throughput_hz(now, find_batch_size(std::max(nominal_period_ * std::ssize(workers_),
+                                                             2 * cost_model_.predict_time(0))));
+}
+
+// A request waits for the next worker to finish, then for its own batch.
+Duration WorkerPool::predict_hold_time(Duration batch_time) const {
+  return batch_time + batch_time / std::ssize(workers_);
 }
 
 BrainTime WorkerPool::predict_next_finish_time(BrainTime now, BrainTime start_time,
-                                               std::size_t batch_size) const {
+                                               std::size_t batch_size,
+                                               double deviation_count) const {
   const Duration batch_time =
-      cost_model_.predict_upper_time(std::min(batch_size, max_batch_size_), 1);
+      cost_model_.predict_upper_time(std::min(batch_size, max_batch_size_), deviation_count);
   BrainTime finish_time = BrainTime::max();
   for (const Worker& worker : workers_) {
     const BrainTime free_time =
-        worker.batch
-            ? worker.batch->start_time + cost_model_.predict_upper_time(worker.batch->size, 1)
-            : now;
+        worker.batch ? worker.batch->start_time +
+                           cost_model_.predict_upper_time(worker.batch->size, deviation_count / 2)
+                     : now;
     if (worker.is_ready && free_time >= now) {
       finish_time = std::min(finish_time, std::max(free_time, start_time) + batch_time);
     }
@@ -200,9 +256,10 @@ void WorkerPool::update_max_batch_size() {
     const Duration batch_time = scale_duration(
         cost_model_.predict_upper_time(size, 2),
         std::exp(-kExplorationErrorCount * cost_model_.compute_relative_error(size)));
-    // A request waits for the next worker to finish, then for its own batch.
-    const Duration period =
-        std::min(horizon_ - batch_time - batch_time / std::ssize(workers_), horizon_ / 2);
+    // Aligned requests do not wait, but a period still has at least one batch.
+    const Duration even_period = horizon_ - predict_hold_time(batch_time);
+    const Duration period = std::min(
+        is_aligned_ && even_period > 0ns ? horizon_ - batch_time : even_period, horizon_ / 2);
     const double robot_count =
         static_cast<double>(size) * to_seconds(period) / to_seconds(batch_time + 1ns);
     if (robot_count > best_robot_count) {

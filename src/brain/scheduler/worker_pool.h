@@ -31,6 +31,7 @@ struct WorkerBatch {
   Duration duration{};
   // It overran, and either no robot could use such a chunk, or other robots' inputs do not overrun.
   bool is_too_slow = false;
+  bool has_changed_speed = false;  // Its duration has rescaled the cost model.
 
   // The worker ran at its normal speed just before, so an overrun is due to the input.
   [[nodiscard]] bool is_timed_trial() const { return is_trial && follows_timely_batch; }
@@ -43,6 +44,8 @@ class WorkerPool {
 
   void update_config(const ClusterConfig& config);
   void set_driver_limits(const DriverLimits& limits) { driver_limits_ = limits; }
+  void set_aligned(bool is_aligned);
+  [[nodiscard]] bool is_aligned() const { return is_aligned_; }
   void mark_ready(BrainTime now, std::size_t worker_index, Duration warm_up_time = {});
   void mark_failed(std::size_t worker_index) { workers_.at(worker_index).is_ready = false; }
   [[nodiscard]] std::optional<std::size_t> find_idle_worker() const;
@@ -69,16 +72,24 @@ class WorkerPool {
   // The whole process was stopped for `duration`, which says nothing about the policy.
   void exclude_pause(Duration duration);
 
+  [[nodiscard]] std::size_t get_worker_count() const { return workers_.size(); }
   // Workers that are ready and not hung.
   [[nodiscard]] std::size_t count_usable_workers(BrainTime now) const;
   // Chunks per second at the most efficient batch size, up to the driver's limit; 0 if unknown.
   [[nodiscard]] double compute_capacity_hz(BrainTime now) const;
+  // The queue holds one request of each robot, so for robots to be served at `rate_hz`, batches
+  // must start at least that often. A size of 1 is always allowed.
+  [[nodiscard]] double compute_capacity_hz(BrainTime now, double rate_hz) const;
+  // For placement: without the batch sizes that only a rate below control.rate_hz allows, except
+  // those whose time is mostly the policy's fixed cost.
+  [[nodiscard]] double compute_nominal_capacity_hz(BrainTime now) const;
   // The batch size, up to policy.max_batch, at which the most robots keep their coverage.
   [[nodiscard]] std::size_t get_max_batch_size() const { return max_batch_size_; }
   // When a batch that starts on the next idle worker, and not before `start_time`, will probably
   // have finished. BrainTime::max() if every worker is overdue or not ready.
   [[nodiscard]] BrainTime predict_next_finish_time(BrainTime now, BrainTime start_time,
-                                                   std::size_t batch_size) const;
+                                                   std::size_t batch_size,
+                                                   double deviation_count) const;
   [[nodiscard]] const DriverLimits& get_driver_limits() const { return driver_limits_; }
   [[nodiscard]] const CostModel& get_cost_model() const { return cost_model_; }
 
@@ -100,6 +111,11 @@ class WorkerPool {
   [[nodiscard]] bool has_finished_recently(BrainTime now, const Worker& worker) const;
   [[nodiscard]] bool is_outlier(BrainTime now, const WorkerBatch& batch) const;
 
+  [[nodiscard]] bool is_shift_urgent(const WorkerBatch& batch) const;
+  [[nodiscard]] Duration predict_hold_time(Duration batch_time) const;
+  // The most efficient size whose slot takes at most `max_time`, or 1.
+  [[nodiscard]] std::size_t find_batch_size(Duration max_time) const;
+  [[nodiscard]] double compute_throughput_hz(BrainTime now, std::size_t batch_size) const;
   void update_max_batch_size();
 
   std::vector<Worker> workers_;
@@ -107,7 +123,9 @@ class WorkerPool {
   std::array<TimelyRequest, 2> timely_requests_;
   CostModel cost_model_;
   DriverLimits driver_limits_;
+  bool is_aligned_ = false;
   Duration horizon_{};
+  Duration nominal_period_{};
   // With a longer batch time, even a single robot's chunk expires before its next one starts.
   Duration max_batch_time_{};
   std::size_t configured_batch_size_ = 1;
