@@ -19,10 +19,13 @@ constexpr int kMaxShardCount = 8;
 constexpr Duration kMaxReadInterval = 2ms;
 // 10 Gbit/s. The kernel charges a socket's buffer about twice a packet's size.
 constexpr double kMaxBufferFillBytesPerSecond = 2 * 1.25e9;
-// Lets a shard measure its new load before its dedicated thread can end.
-constexpr Duration kMinDedicatedTime = 250ms;
-// The sum over all shards that one thread serves with room for bursts.
-constexpr double kMaxSharedUtilization = 0.8;
+// A backlog that lasts this long is not the result of one preemption.
+constexpr Duration kMaxDrainTime = 4 * kMaxReadInterval;
+// Lets the shards measure a new load before the thread count can fall.
+constexpr Duration kMinThreadLifetime = 250ms;
+// Of one thread, summed over its shards. The gap is hysteresis.
+constexpr double kMaxThreadUtilization = 0.8;
+constexpr double kMaxMergedUtilization = 0.65;
 
 }  // namespace
 
@@ -44,7 +47,7 @@ BulkService::BulkService(std::vector<std::unique_ptr<DatagramSocket>> sockets,
   for (std::unique_ptr<DatagramSocket>& socket : sockets) {
     shards_.emplace_back(shards_.size(), std::move(socket), cluster_secret);
   }
-  shared_thread_ = std::jthread([this] { run_shared_thread(); });
+  first_thread_ = std::jthread([this] { run_threads(); });
 }
 
 BulkService::~BulkService() {
@@ -59,48 +62,57 @@ Result<> BulkService::set_dscp(int dscp) const {
   return {};
 }
 
-void BulkService::run_shared_thread() {
+void BulkService::run_threads() {
   pthread_setname_np(pthread_self(), "bulk");
-  std::vector<Shard*> shards;
-  Duration drain_time{};  // Of the work since the sockets were last empty.
-  while (!is_stopping_) {
-    shards.clear();
-    double utilization = 0;
-    for (Shard& shard : shards_) {
-      if (!shard.has_dedicated_thread) {
-        shards.push_back(&shard);
-        utilization += shard.receiver.get_load().get_utilization();
-      }
+  for (std::size_t thread_count = 1; !is_stopping_;) {
+    std::vector<std::jthread> threads;
+    for (std::size_t index = 1; index < thread_count; ++index) {
+      threads.emplace_back([=, this] { run_thread(index, thread_count); });
     }
-    const PassResult result = serve_shards(shards, wakeup_event_);
-    drain_time += result.work_time;
-    // Under a light load, a long pass without a backlog was a preemption.
-    if (drain_time > read_interval_ &&
-        (result.has_backlog || utilization > kMaxSharedUtilization)) {
-      for (Shard* shard : std::span(shards).subspan(1)) {
-        shard->has_dedicated_thread = true;
-        shard->thread = std::jthread([this, shard] { run_dedicated_thread(*shard); });
-      }
-    }
-    drain_time = result.has_backlog ? drain_time : Duration{};
+    run_thread(0, thread_count);
+    threads.clear();
+    thread_count = requested_thread_count_.exchange(0);
+    eventfd_t event_count = 0;
+    eventfd_read(wakeup_event_.get(), &event_count);
   }
 }
 
-// A receiver with recent packets always has a deadline, so the thread notices is_stopping_.
-void BulkService::run_dedicated_thread(Shard& shard) {
-  const BrainTime min_end_time = read_brain_clock() + kMinDedicatedTime;
-  const double max_shared_utilization = kMaxSharedUtilization / static_cast<double>(shards_.size());
-  while (!is_stopping_ && shard.receiver.get_next_deadline() != BrainTime::max() &&
-         (read_brain_clock() < min_end_time ||
-          shard.receiver.get_load().get_utilization() > max_shared_utilization)) {
-    serve_shards(std::array{&shard}, FileDescriptor());
+void BulkService::run_thread(std::size_t thread_index, std::size_t thread_count) {
+  std::vector<Shard*> shards;
+  for (std::size_t index = thread_index; index < shards_.size(); index += thread_count) {
+    shards.push_back(&shards_[index]);
   }
-  shard.has_dedicated_thread = false;
+  const BrainTime min_end_time = read_brain_clock() + kMinThreadLifetime;
+  const std::size_t half_count = (thread_count + 1) / 2;
+  Duration drain_time{};  // Of the work since the sockets were last empty.
+  while (!is_stopping_ && requested_thread_count_ == 0) {
+    const PassResult result = serve_shards(shards);
+    drain_time = result.has_backlog ? drain_time + result.work_time : Duration{};
+    if (thread_count < shards_.size() &&
+        (drain_time > kMaxDrainTime ||
+         compute_max_thread_utilization(thread_count) > kMaxThreadUtilization)) {
+      request_thread_count(std::min(2 * thread_count, shards_.size()));
+    } else if (thread_count > 1 && read_brain_clock() > min_end_time &&
+               compute_max_thread_utilization(half_count) < kMaxMergedUtilization) {
+      request_thread_count(half_count);
+    }
+  }
+}
+
+void BulkService::request_thread_count(std::size_t thread_count) {
+  requested_thread_count_ = thread_count;
   eventfd_write(wakeup_event_.get(), 1);
 }
 
-BulkService::PassResult BulkService::serve_shards(std::span<Shard* const> shards,
-                                                  const FileDescriptor& event) {
+double BulkService::compute_max_thread_utilization(std::size_t thread_count) const {
+  std::array<double, kMaxShardCount> utilizations{};
+  for (const Shard& shard : shards_) {
+    utilizations.at(shard.index % thread_count) += shard.utilization;
+  }
+  return std::ranges::max(utilizations);
+}
+
+BulkService::PassResult BulkService::serve_shards(std::span<Shard* const> shards) {
   std::vector<pollfd> descriptors;
   descriptors.reserve(shards.size() + 1);
   BrainTime deadline = read_brain_clock() + 1h;
@@ -108,12 +120,9 @@ BulkService::PassResult BulkService::serve_shards(std::span<Shard* const> shards
     descriptors.push_back({shard->socket->get_descriptor(), POLLIN});
     deadline = std::min(deadline, shard->receiver.get_next_deadline());
   }
-  descriptors.push_back({event.get(), POLLIN});
+  descriptors.push_back({wakeup_event_.get(), POLLIN});
   const timespec timeout = to_timespec(std::max(deadline - read_brain_clock(), Duration{}));
   ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr);
-  if (eventfd_t count = 0; descriptors.back().revents != 0) {
-    eventfd_read(event.get(), &count);
-  }
   const BrainTime start_time = read_brain_clock();
   bool has_backlog = false;
   bool has_partial_message = false;
@@ -126,7 +135,7 @@ BulkService::PassResult BulkService::serve_shards(std::span<Shard* const> shards
     }
   }
   const Duration work_time = read_brain_clock() - start_time;
-  if (has_partial_message && !has_backlog) {
+  if (has_partial_message && !has_backlog && requested_thread_count_ == 0) {
     std::this_thread::sleep_for(read_interval_ - work_time);
   }
   return {work_time, has_backlog};
@@ -152,6 +161,7 @@ void BulkService::receive_batch(Shard& shard) {
                                                             : datagrams.back().arrival_time);
   shard.socket->flush_batch();
   if (shard.receiver.has_output() || !non_bulk_datagrams.empty()) {
+    shard.utilization = shard.receiver.get_load().get_utilization();
     handle_output_({shard.index, shard.receiver, *shard.socket, non_bulk_datagrams});
   }
 }

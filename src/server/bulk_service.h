@@ -22,8 +22,8 @@ struct BulkOutput {
 // One shard for each core that the process may use, up to the number that fills a fast NIC.
 std::uint32_t choose_bulk_shard_count();
 
-// Drives shards, each a socket and its BulkReceiver. One thread serves all of them while it keeps
-// up, because wake-ups cost more than a light load does. Otherwise each shard gets its own thread.
+// Drives shards, each a socket and its BulkReceiver. Wake-ups are costly, so it uses as few threads
+// as keep up: their number doubles or halves with the load, and the shards are divided among them.
 class BulkService {
  public:
   // Called on the service's threads, concurrently for different shards.
@@ -49,27 +49,29 @@ class BulkService {
     std::size_t index;
     std::unique_ptr<DatagramSocket> socket;
     BulkReceiver receiver;
-    // The shared thread sets it, and then leaves the shard alone until `thread` has cleared it.
-    std::atomic<bool> has_dedicated_thread = false;
-    std::jthread thread;
+    std::atomic<double> utilization = 0;  // A copy of the receiver's, for other threads.
   };
   struct PassResult {
     Duration work_time;  // Without the waits.
     bool has_backlog;
   };
 
-  void run_shared_thread();
-  void run_dedicated_thread(Shard& shard);
-  // Waits for packets, a deadline or `event`, and serves `shards` once.
-  PassResult serve_shards(std::span<Shard* const> shards, const FileDescriptor& event);
+  void run_threads();
+  // Returns when the service stops, or when a thread has requested another thread count.
+  void run_thread(std::size_t thread_index, std::size_t thread_count);
+  void request_thread_count(std::size_t thread_count);
+  [[nodiscard]] double compute_max_thread_utilization(std::size_t thread_count) const;
+  // Waits for packets, a deadline or wakeup_event_, and serves `shards` once.
+  PassResult serve_shards(std::span<Shard* const> shards);
   void receive_batch(Shard& shard);
 
   OutputHandler handle_output_;
   Duration read_interval_;
   std::atomic<bool> is_stopping_ = false;
-  FileDescriptor wakeup_event_;  // For the shared thread.
+  std::atomic<std::size_t> requested_thread_count_ = 0;  // 0 while the count is to stay.
+  FileDescriptor wakeup_event_;
   std::deque<Shard> shards_;
-  std::jthread shared_thread_;  // Last, so that it is joined before the threads that it starts.
+  std::jthread first_thread_;  // Last, so that it is joined first.
 };
 
 }  // namespace fleetbrain
