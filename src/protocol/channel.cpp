@@ -12,11 +12,8 @@
 namespace fleetbrain {
 namespace {
 
-Channel::ReceiveStatus parse_message(std::string_view bytes,
-                                     google::protobuf::MessageLite& message) {
-  return message.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))
-             ? Channel::ReceiveStatus::kComplete
-             : Channel::ReceiveStatus::kRejected;
+Channel::ReceiveStatus to_receive_status(bool is_parsed) {
+  return is_parsed ? Channel::ReceiveStatus::kComplete : Channel::ReceiveStatus::kRejected;
 }
 
 // A message's fragments have equal sizes, so all or none are bulk. A message that barely exceeds
@@ -72,7 +69,8 @@ class Channel::Implementation final : private FrameSink {
     switch (static_cast<FrameType>(type)) {
       case FrameType::kWhole:
         is_message_whole_ = true;
-        return parse_message(*frame, message);
+        return to_receive_status(
+            message.ParseFromArray(frame->data(), static_cast<int>(frame->size())));
       case FrameType::kFragment:
         return receive_fragment(now, source, *frame, message, filter);
       case FrameType::kResend:
@@ -116,9 +114,9 @@ class Channel::Implementation final : private FrameSink {
     if (filter != nullptr && !filter->admit_fragment(now, *fragment)) {
       return ReceiveStatus::kPartial;
     }
-    const std::optional<std::string> bytes = reassembler_.add_fragment(now, source, *fragment);
-    is_message_whole_ = is_message_whole_ && !bytes;
-    return bytes ? parse_message(*bytes, message) : ReceiveStatus::kPartial;
+    std::optional<FragmentBuffer> buffer = reassembler_.add_fragment(now, source, *fragment);
+    is_message_whole_ = is_message_whole_ && !buffer;
+    return buffer ? to_receive_status(buffer->parse_message(message)) : ReceiveStatus::kPartial;
   }
 
   PacketCipher cipher_;

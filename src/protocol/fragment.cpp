@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "support/common/bytes.h"
+#include "support/common/prefetch.h"
 
 namespace fleetbrain {
 namespace {
@@ -22,6 +23,7 @@ constexpr std::size_t divide_rounding_up(std::size_t dividend, std::size_t divis
 }
 
 void xor_words(char* destination, const char* source, std::size_t byte_count) {
+  prefetch_bytes(source, byte_count);
   for (std::size_t offset = 0; offset < byte_count; offset += kWordBytes) {
     std::uint64_t destination_word = 0;
     std::uint64_t source_word = 0;
@@ -53,10 +55,13 @@ std::size_t FragmentLayout::get_group(std::size_t index) const {
   return index < data_count ? index % parity_count : index - data_count;
 }
 
-void FragmentLayout::compute_fragment(std::string& buffer, std::size_t index) const {
+void FragmentLayout::compute_fragment(std::size_t index,
+                                      const std::function<char*(std::size_t)>& get_address) const {
+  char* const destination = get_address(index);
+  std::memset(destination, 0, fragment_bytes);
   const auto add_fragment = [&](std::size_t other) {
     if (other != index) {
-      xor_words(&buffer[index * fragment_bytes], &buffer[other * fragment_bytes], fragment_bytes);
+      xor_words(destination, get_address(other), fragment_bytes);
     }
   };
   const std::size_t group = get_group(index);

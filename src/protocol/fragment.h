@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -44,8 +45,9 @@ struct FragmentLayout {
   [[nodiscard]] std::size_t get_sealed_bytes() const;
   // Without parity, all fragments are in group 0.
   [[nodiscard]] std::size_t get_group(std::size_t index) const;
-  // Computes fragment `index` of `buffer`, which must be zero, from the others of its group.
-  void compute_fragment(std::string& buffer, std::size_t index) const;
+  // Computes fragment `index` from the others of its group. `get_address` takes a fragment index.
+  void compute_fragment(std::size_t index,
+                        const std::function<char*(std::size_t)>& get_address) const;
 
   friend bool operator==(const FragmentLayout&, const FragmentLayout&) = default;
 

@@ -19,7 +19,8 @@ void FragmentSender::send_message(Duration now, const Endpoint& destination, std
                               max_packet_bytes);
   bytes.resize(layout.get_buffer_bytes());
   for (std::size_t index = layout.data_count; index < layout.get_fragment_count(); ++index) {
-    layout.compute_fragment(bytes, index);
+    layout.compute_fragment(
+        index, [&](std::size_t other) { return &bytes[other * layout.fragment_bytes]; });
   }
   if (transfers_.size() == kMaxTransferCount) {
     transfers_.erase(transfers_.begin());

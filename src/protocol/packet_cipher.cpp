@@ -65,8 +65,8 @@ std::optional<std::uint8_t> find_unsupported_version(std::string_view packet) {
 }
 
 bool is_bulk_packet(std::string_view packet) {
-  return parse_packet_identity(packet) && (read_version(packet, 0) != PacketVersion::kBase ||
-                                           packet.size() > kMaxNonBulkPacketBytes);
+  return has_valid_header(packet) && (read_version(packet, 0) != PacketVersion::kBase ||
+                                      packet.size() > kMaxNonBulkPacketBytes);
 }
 
 PacketVersion negotiate_packet_version(std::string_view packet) {
@@ -135,7 +135,7 @@ std::string_view PacketCipher::seal_frame(std::string_view frame, SecureRandom& 
 }
 
 bool PacketCipher::has_own_header(std::string_view packet) const {
-  return parse_packet_identity(packet) &&
+  return has_valid_header(packet) &&
          packet.substr(1).starts_with(std::string_view(header_).substr(1));
 }
 

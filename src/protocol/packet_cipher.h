@@ -1,7 +1,6 @@
 #pragma once
 
 #include <array>
-#include <bit>
 #include <cstring>
 #include <memory>
 #include <optional>
@@ -42,16 +41,21 @@ inline bool is_supported_version(PacketVersion version) {
 
 // These read cleartext, which is unauthenticated until the packet has been opened.
 std::optional<std::uint8_t> find_unsupported_version(std::string_view packet);
+inline bool has_valid_header(std::string_view packet) {
+  return packet.size() >= kPacketOverheadBytes && packet.size() <= kMaxPacketBytes &&
+         is_supported_version(static_cast<PacketVersion>(packet[0]));
+}
+// Requires has_valid_header(packet). A std::optional here costs a store-forwarding stall.
+inline RobotIdentity read_packet_identity(std::string_view packet) {
+  const auto read_field = [packet](std::size_t offset) {
+    std::uint32_t value = 0;
+    std::memcpy(&value, &packet[offset], sizeof(value));
+    return value;
+  };
+  return {SiteId{read_field(1)}, RobotId{read_field(5)}, read_field(9)};
+}
 inline std::optional<RobotIdentity> parse_packet_identity(std::string_view packet) {
-  if (packet.size() < kPacketOverheadBytes || packet.size() > kMaxPacketBytes ||
-      !is_supported_version(static_cast<PacketVersion>(packet[0]))) {
-    return std::nullopt;
-  }
-  // One copy, because this runs several times for each packet.
-  static_assert(sizeof(RobotIdentity) == 12);
-  std::array<char, sizeof(RobotIdentity)> bytes{};
-  std::memcpy(bytes.data(), &packet[1], bytes.size());
-  return std::bit_cast<RobotIdentity>(bytes);
+  return has_valid_header(packet) ? std::optional(read_packet_identity(packet)) : std::nullopt;
 }
 bool is_bulk_packet(std::string_view packet);
 // The highest version that both this process and the sender of the opened `packet` read.

@@ -25,8 +25,7 @@ constexpr std::uint64_t kSenderIdRange = std::uint64_t{1} << 40;
 Reassembler::Reassembly::Reassembly(Duration now, const Fragment& fragment)
     : message_id(fragment.message_id),
       layout(fragment.layout),
-      buffer(layout.get_buffer_bytes(), '\0'),
-      is_received(layout.get_fragment_count()),
+      buffer(layout),
       deficits(std::max<std::size_t>(layout.parity_count, 1)),
       total_deficit(layout.data_count),
       first_arrival(now),
@@ -36,16 +35,14 @@ Reassembler::Reassembly::Reassembly(Duration now, const Fragment& fragment)
   }
 }
 
-std::optional<std::string> Reassembler::add_fragment(Duration now, const Endpoint& source,
-                                                     const Fragment& fragment) {
+std::optional<FragmentBuffer> Reassembler::add_fragment(Duration now, const Endpoint& source,
+                                                        const Fragment& fragment) {
   Reassembly* reassembly = find_reassembly(now, fragment);
-  if (reassembly == nullptr || reassembly->is_received[fragment.index]) {
+  if (reassembly == nullptr || reassembly->buffer.has_fragment(fragment.index)) {
     return std::nullopt;
   }
   const FragmentLayout& layout = reassembly->layout;
-  reassembly->is_received[fragment.index] = true;
-  fragment.payload.copy(&reassembly->buffer[fragment.index * layout.fragment_bytes],
-                        layout.fragment_bytes);
+  reassembly->buffer.add_fragment(fragment.index, fragment.payload);
   reassembly->source = source;
   // After a request, a fragment that fills a hole may be a resent one, whose pause says nothing.
   if (reassembly->request_count == 0 || fragment.index > reassembly->max_index) {
@@ -87,7 +84,7 @@ Duration Reassembler::get_next_deadline() const {
 std::size_t Reassembler::get_buffer_bytes() const {
   std::size_t byte_count = 0;
   for (const Reassembly& reassembly : reassemblies_) {
-    byte_count += reassembly.buffer.size();
+    byte_count += reassembly.layout.get_buffer_bytes();
   }
   return byte_count;
 }
@@ -110,15 +107,8 @@ Reassembler::Reassembly* Reassembler::find_reassembly(Duration now, const Fragme
   return &reassemblies_.emplace_back(now, fragment);
 }
 
-std::string Reassembler::finish_reassembly(Reassembly& reassembly) {
-  const FragmentLayout& layout = reassembly.layout;
-  for (std::size_t index = 0; index < layout.data_count; ++index) {
-    if (!reassembly.is_received[index]) {
-      layout.compute_fragment(reassembly.buffer, index);
-    }
-  }
-  std::string message = std::move(reassembly.buffer);
-  message.resize(layout.message_bytes);
+FragmentBuffer Reassembler::finish_reassembly(Reassembly& reassembly) {
+  FragmentBuffer message = std::move(reassembly.buffer);
   arrival_gap_ += (reassembly.max_arrival_gap - arrival_gap_) / 8;
   mark_finished(reassembly.message_id);
   reassemblies_.erase(reassemblies_.begin() + (&reassembly - reassemblies_.data()));
@@ -131,7 +121,8 @@ void Reassembler::request_resend(Duration now, Reassembly& reassembly) {
   const FragmentLayout& layout = reassembly.layout;
   std::string bitmap((layout.data_count + 7) / 8, '\0');
   for (std::size_t index = 0; index < layout.data_count; ++index) {
-    if (!reassembly.is_received[index] && reassembly.deficits[layout.get_group(index)] > 0) {
+    if (!reassembly.buffer.has_fragment(index) &&
+        reassembly.deficits[layout.get_group(index)] > 0) {
       get_mutable_bytes(bitmap)[index / 8] |= static_cast<std::uint8_t>(1U << index % 8);
     }
   }

@@ -8,7 +8,7 @@
 
 #include "fleetbrain/time.h"
 #include "protocol/channel_options.h"
-#include "protocol/fragment.h"
+#include "protocol/fragment_buffer.h"
 
 namespace fleetbrain {
 
@@ -24,8 +24,8 @@ class Reassembler {
       : requests_resends_(options.requests_resends), sink_(sink) {}
 
   // Returns the message that `fragment` completes.
-  std::optional<std::string> add_fragment(Duration now, const Endpoint& source,
-                                          const Fragment& fragment);
+  std::optional<FragmentBuffer> add_fragment(Duration now, const Endpoint& source,
+                                             const Fragment& fragment);
   void handle_timeout(Duration now);
   [[nodiscard]] Duration get_next_deadline() const;
   [[nodiscard]] std::size_t get_buffer_bytes() const;
@@ -38,8 +38,7 @@ class Reassembler {
 
     std::uint64_t message_id;
     FragmentLayout layout;
-    std::string buffer;
-    std::vector<bool> is_received;
+    FragmentBuffer buffer;
     // For each group, how many more of its fragments, data or parity, complete it.
     std::vector<std::uint16_t> deficits;
     std::size_t total_deficit;
@@ -53,7 +52,7 @@ class Reassembler {
   };
 
   Reassembly* find_reassembly(Duration now, const Fragment& fragment);
-  std::string finish_reassembly(Reassembly& reassembly);
+  FragmentBuffer finish_reassembly(Reassembly& reassembly);
   void request_resend(Duration now, Reassembly& reassembly);
   void schedule_deadline(Duration now, Reassembly& reassembly) const;
   [[nodiscard]] bool can_request_resend(const Reassembly& reassembly) const;

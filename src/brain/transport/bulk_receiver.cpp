@@ -15,7 +15,7 @@ constexpr Duration kSenderLifetime = 10s;
 
 PacketOutcome BulkReceiver::receive_packet(BrainTime arrival_time, const Endpoint& source,
                                            std::string_view packet) {
-  current_identity_ = parse_packet_identity(packet).value_or(RobotIdentity{});
+  current_identity_ = read_packet_identity(packet);
   current_key_ = make_robot_key(current_identity_.site_id, current_identity_.robot_id);
   PacketOutcome outcome = PacketOutcome::kSkipped;
   has_dropped_request_ = false;

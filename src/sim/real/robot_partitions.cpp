@@ -14,13 +14,13 @@ namespace {
 // observations, or about a quarter of a core.
 constexpr double kMaxPacketsPerSecond = 8000;
 constexpr double kMaxArmsPerPartition = 400;
-// Fragments share system calls and the work of their request, so each costs less than a packet.
-constexpr std::size_t kFragmentsPerPacketCost = 4;
+// The fragments of a large observation share system calls, and cost far less than other packets.
+constexpr double kMinArmsPerPartition = 4;
 
 double get_max_partition_size(const Scenario& scenario) {
-  const std::size_t packets_per_chunk = scenario.control.observation_bytes / (kFragmentsPerPacketCost * kMinMtuPacketBytes) + 2;
+  const std::size_t packets_per_chunk = scenario.control.observation_bytes / kMaxPacketBytes + 2;
   const double packet_rate = scenario.control.rate_hz * static_cast<double>(packets_per_chunk);
-  return std::clamp(kMaxPacketsPerSecond / packet_rate, 1.0, kMaxArmsPerPartition);
+  return std::clamp(kMaxPacketsPerSecond / packet_rate, kMinArmsPerPartition, kMaxArmsPerPartition);
 }
 
 }  // namespace
