@@ -3,7 +3,6 @@
 #include <poll.h>
 #include <pthread.h>
 #include <sched.h>
-#include <sys/eventfd.h>
 
 #include <algorithm>
 
@@ -21,8 +20,8 @@ constexpr Duration kMaxReadInterval = 2ms;
 constexpr double kMaxBufferFillBytesPerSecond = 2 * 1.25e9;
 // A backlog that lasts this long is not the result of one preemption.
 constexpr Duration kMaxDrainTime = 4 * kMaxReadInterval;
-// Lets the shards measure a new load before the thread count can fall.
-constexpr Duration kMinThreadLifetime = 250ms;
+// The thread count rises at once, and falls only this long after its last change.
+constexpr Duration kReductionDelay = 1s;
 // Of one thread, summed over its shards. The gap is hysteresis.
 constexpr double kMaxThreadUtilization = 0.8;
 constexpr double kMaxMergedUtilization = 0.65;
@@ -42,17 +41,21 @@ BulkService::BulkService(std::vector<std::unique_ptr<DatagramSocket>> sockets,
       read_interval_(
           std::min(kMaxReadInterval, from_seconds(sockets.front()->get_receive_buffer_bytes() /
                                                   kMaxBufferFillBytesPerSecond))),
-      wakeup_event_(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)) {
+      threads_(sockets.size()) {
   set_aes_decryptor_factory(&create_gcrypt_decryptor);
   for (std::unique_ptr<DatagramSocket>& socket : sockets) {
     shards_.emplace_back(shards_.size(), std::move(socket), cluster_secret);
   }
-  first_thread_ = std::jthread([this] { run_threads(); });
+  for (std::size_t index = 0; index < threads_.size(); ++index) {
+    threads_[index].thread = std::jthread([this, index] { run_thread(index); });
+  }
 }
 
 BulkService::~BulkService() {
-  is_stopping_ = true;
-  eventfd_write(wakeup_event_.get(), 1);
+  set_thread_count(0);
+  for (Thread& thread : threads_) {
+    thread.thread.join();
+  }
 }
 
 Result<> BulkService::set_dscp(int dscp) const {
@@ -62,46 +65,44 @@ Result<> BulkService::set_dscp(int dscp) const {
   return {};
 }
 
-void BulkService::run_threads() {
+void BulkService::run_thread(std::size_t thread_index) {
   pthread_setname_np(pthread_self(), "bulk");
-  for (std::size_t thread_count = 1; !is_stopping_;) {
-    std::vector<std::jthread> threads;
-    for (std::size_t index = 1; index < thread_count; ++index) {
-      threads.emplace_back([=, this] { run_thread(index, thread_count); });
-    }
-    run_thread(0, thread_count);
-    threads.clear();
-    thread_count = requested_thread_count_.exchange(0);
-    eventfd_t event_count = 0;
-    eventfd_read(wakeup_event_.get(), &event_count);
-  }
-}
-
-void BulkService::run_thread(std::size_t thread_index, std::size_t thread_count) {
   std::vector<Shard*> shards;
-  for (std::size_t index = thread_index; index < shards_.size(); index += thread_count) {
-    shards.push_back(&shards_[index]);
-  }
-  const BrainTime min_end_time = read_brain_clock() + kMinThreadLifetime;
-  const std::size_t half_count = (thread_count + 1) / 2;
   Duration drain_time{};  // Of the work since the sockets were last empty.
-  while (!is_stopping_ && requested_thread_count_ == 0) {
-    const PassResult result = serve_shards(shards);
+  while (const std::size_t thread_count = thread_count_) {
+    shards.clear();
+    for (Shard& shard : shards_) {
+      if (shard.index % thread_count == thread_index) {
+        shards.push_back(&shard);
+      }
+    }
+    const PassResult result = serve_shards(shards, threads_[thread_index].wakeup_event);
     drain_time = result.has_backlog ? drain_time + result.work_time : Duration{};
-    if (thread_count < shards_.size() &&
-        (drain_time > kMaxDrainTime ||
-         compute_max_thread_utilization(thread_count) > kMaxThreadUtilization)) {
-      request_thread_count(std::min(2 * thread_count, shards_.size()));
-    } else if (thread_count > 1 && read_brain_clock() > min_end_time &&
+    if (thread_count != thread_count_) {
+      drain_time = {};
+    } else if (thread_count < shards_.size() &&
+               (drain_time > kMaxDrainTime ||
+                compute_max_thread_utilization(thread_count) > kMaxThreadUtilization)) {
+      set_thread_count(std::min(2 * thread_count, shards_.size()));
+      drain_time = {};
+    } else if (const std::size_t half_count = (thread_count + 1) / 2;
+               thread_count > 1 && read_brain_clock() > next_reduction_time_.load() &&
                compute_max_thread_utilization(half_count) < kMaxMergedUtilization) {
-      request_thread_count(half_count);
+      set_thread_count(half_count);
     }
   }
 }
 
-void BulkService::request_thread_count(std::size_t thread_count) {
-  requested_thread_count_ = thread_count;
-  eventfd_write(wakeup_event_.get(), 1);
+void BulkService::set_thread_count(std::size_t thread_count) {
+  next_reduction_time_ = read_brain_clock() + kReductionDelay;
+  // A stopped service stays stopped.
+  std::size_t previous_count = thread_count_;
+  while (previous_count != 0 &&
+         !thread_count_.compare_exchange_weak(previous_count, thread_count)) {
+  }
+  for (const Thread& thread : threads_) {
+    eventfd_write(thread.wakeup_event.get(), 1);
+  }
 }
 
 double BulkService::compute_max_thread_utilization(std::size_t thread_count) const {
@@ -112,22 +113,28 @@ double BulkService::compute_max_thread_utilization(std::size_t thread_count) con
   return std::ranges::max(utilizations);
 }
 
-BulkService::PassResult BulkService::serve_shards(std::span<Shard* const> shards) {
+BulkService::PassResult BulkService::serve_shards(std::span<Shard* const> shards,
+                                                  const FileDescriptor& event) {
   std::vector<pollfd> descriptors;
   descriptors.reserve(shards.size() + 1);
   BrainTime deadline = read_brain_clock() + 1h;
-  for (const Shard* shard : shards) {
+  for (Shard* shard : shards) {
+    const std::lock_guard lock(shard->mutex);
     descriptors.push_back({shard->socket->get_descriptor(), POLLIN});
     deadline = std::min(deadline, shard->receiver.get_next_deadline());
   }
-  descriptors.push_back({wakeup_event_.get(), POLLIN});
+  descriptors.push_back({event.get(), POLLIN});
   const timespec timeout = to_timespec(std::max(deadline - read_brain_clock(), Duration{}));
   ppoll(descriptors.data(), descriptors.size(), &timeout, nullptr);
+  if (eventfd_t count = 0; descriptors.back().revents != 0) {
+    eventfd_read(event.get(), &count);
+  }
   const BrainTime start_time = read_brain_clock();
   bool has_backlog = false;
   bool has_partial_message = false;
   for (std::size_t index = 0; index < shards.size(); ++index) {
     Shard& shard = *shards[index];
+    const std::lock_guard lock(shard.mutex);
     if (descriptors[index].revents != 0 || shard.receiver.get_next_deadline() <= start_time) {
       receive_batch(shard);
       has_backlog |= !shard.socket->was_emptied();
@@ -135,7 +142,7 @@ BulkService::PassResult BulkService::serve_shards(std::span<Shard* const> shards
     }
   }
   const Duration work_time = read_brain_clock() - start_time;
-  if (has_partial_message && !has_backlog && requested_thread_count_ == 0) {
+  if (has_partial_message && !has_backlog) {
     std::this_thread::sleep_for(read_interval_ - work_time);
   }
   return {work_time, has_backlog};

@@ -1,8 +1,11 @@
 #pragma once
 
+#include <sys/eventfd.h>
+
 #include <atomic>
 #include <deque>
 #include <functional>
+#include <mutex>
 #include <thread>
 #include <vector>
 
@@ -47,6 +50,8 @@ class BulkService {
           receiver(cluster_secret, generate_secret_key(), *socket) {}
 
     std::size_t index;
+    // Guards `socket` and `receiver`. It is contended only while the thread count changes.
+    std::mutex mutex;
     std::unique_ptr<DatagramSocket> socket;
     BulkReceiver receiver;
     std::atomic<double> utilization = 0;  // A copy of the receiver's, for other threads.
@@ -56,22 +61,26 @@ class BulkService {
     bool has_backlog;
   };
 
-  void run_threads();
-  // Returns when the service stops, or when a thread has requested another thread count.
-  void run_thread(std::size_t thread_index, std::size_t thread_count);
-  void request_thread_count(std::size_t thread_count);
+  struct Thread {
+    FileDescriptor wakeup_event{eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC)};
+    std::jthread thread;
+  };
+
+  void run_thread(std::size_t thread_index);
+  void set_thread_count(std::size_t thread_count);
   [[nodiscard]] double compute_max_thread_utilization(std::size_t thread_count) const;
-  // Waits for packets, a deadline or wakeup_event_, and serves `shards` once.
-  PassResult serve_shards(std::span<Shard* const> shards);
+  // Waits for packets, a deadline or `event`, and serves `shards` once.
+  PassResult serve_shards(std::span<Shard* const> shards, const FileDescriptor& event);
   void receive_batch(Shard& shard);
 
   OutputHandler handle_output_;
   Duration read_interval_;
-  std::atomic<bool> is_stopping_ = false;
-  std::atomic<std::size_t> requested_thread_count_ = 0;  // 0 while the count is to stay.
-  FileDescriptor wakeup_event_;
+  // Of the threads that have shards; 0 stops the service.
+  std::atomic<std::size_t> thread_count_ = 1;
+  std::atomic<BrainTime> next_reduction_time_{BrainTime{}};
   std::deque<Shard> shards_;
-  std::jthread first_thread_;  // Last, so that it is joined first.
+  // One for each shard. An unused one waits, and so keeps its allocator's warm memory.
+  std::vector<Thread> threads_;
 };
 
 }  // namespace fleetbrain
