@@ -213,8 +213,12 @@ class TaskCheck {
                                         is_same_attempt(event, entry);
                                }) ||
            std::ranges::any_of(task_.resolves, [&](const ResolveEvent& resolve) {
+             // A request can commit before a reset, and its retry be refused after it.
+             const bool spans_reset = std::ranges::any_of(resets_, [&](const auto& reset) {
+               return get_interval(resolve).contains_time(reset.time);
+             });
              return resolve.resolution == TaskState::kPicked && resolve.attempt == entry.attempt &&
-                    resolve.status / 100 != 4;
+                    (resolve.status / 100 != 4 || spans_reset);
            });
   }
 
