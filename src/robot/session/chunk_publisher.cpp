@@ -62,8 +62,13 @@ Result<> ChunkPublisher::publish_chunk(const PendingRequest& request,
 ChunkPublisher::Continuity ChunkPublisher::check_continuity(const PendingRequest& request,
                                                             Chunk& chunk) const {
   const bool has_new_base = request.base_sequence != base_sequence_;
-  const bool lacks_predecessor = newest_sequence_.value + 1 != chunk.header.sequence.value ||
-                                 coverage_end_ < chunk.header.start_time;
+  // The first chunk above splice_floor_ always counts as unspliced, so that the robot makes
+  // progress.
+  const bool is_unspliced =
+      newest_sequence_ <= splice_floor_ && splice_floor_ < chunk.header.sequence;
+  const bool lacks_predecessor =
+      !is_unspliced && (base_sequence_.value + 1 != chunk.header.sequence.value ||
+                        coverage_end_ < chunk.header.start_time);
   if (request.start_state.empty() || (!has_new_base && !lacks_predecessor)) {
     return Continuity::kContinuous;
   }

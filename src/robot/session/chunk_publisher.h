@@ -21,6 +21,11 @@ class ChunkPublisher {
   [[nodiscard]] PlanSequence get_wrongly_spliced_sequence() const {
     return wrongly_spliced_sequence_;
   }
+  // The brain may splice only chunks with a higher sequence.
+  [[nodiscard]] PlanSequence get_splice_floor() const {
+    return std::max(splice_floor_, newest_sequence_);
+  }
+  void set_splice_floor(PlanSequence sequence) { splice_floor_ = sequence; }
   void handle_scene_change() { coverage_end_ = {}; }
 
   [[nodiscard]] PlanSequence get_newest_sequence() const { return newest_sequence_; }
@@ -45,6 +50,7 @@ class ChunkPublisher {
   SharedState& shared_;
   PlanSequence newest_sequence_;
   PlanSequence wrongly_spliced_sequence_;
+  PlanSequence splice_floor_;
   PlanSequence base_sequence_;
   const Chunk* base_chunk_ = nullptr;  // Holds another sequence once its slot has been reused.
   RobotTime coverage_end_;

@@ -141,8 +141,7 @@ Result<> ChunkSession::send_request(RobotTime now) {
   if (pending_requests_.erase_requests_before(now - options.horizon) > newest_replied_sequence_) {
     clear_refusal();
   }
-  if (header.sequence != unspliced_sequence_ &&
-      pending_requests_.contains_start_time(now, RobotTime::max())) {
+  if (pending_requests_.contains_start_time(now, RobotTime::max())) {
     pending.start_state = copy_final_state(request.committed_motion());
   }
   // A periodic request would replace this one in the owner's queue, with a later start.
@@ -205,9 +204,7 @@ void ChunkSession::encode_scheduling_fields(const PendingRequest& pending,
   if (!is_failover_ && request.trial_count() == 0) {
     request.clear_trial_count();
   }
-  request.set_chunk_gap(header.sequence == unspliced_sequence_
-                            ? 0
-                            : header.sequence.value - publisher_.get_newest_sequence().value);
+  request.set_chunk_gap(header.sequence.value - publisher_.get_splice_floor().value);
 }
 
 void ChunkSession::clear_refusal() {
@@ -267,8 +264,8 @@ Result<> ChunkSession::accept_chunk(RobotTime now, const PendingRequest& request
   }
   Result<> result = publisher_.publish_chunk(request, trajectory, scene_version_);
   // The brain would splice each dropped chunk into the next one.
-  if (publisher_.get_wrongly_spliced_sequence() > unspliced_sequence_) {
-    unspliced_sequence_.value = newest_sequence_.value + 1;
+  if (publisher_.get_wrongly_spliced_sequence() > publisher_.get_splice_floor()) {
+    publisher_.set_splice_floor(newest_sequence_);
     pacer_.schedule_extra_request(now);
   }
   ++(result ? context_.counters.accepted_chunk_count : context_.counters.invalid_chunk_count);

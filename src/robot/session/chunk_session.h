@@ -85,7 +85,6 @@ class ChunkSession {
   RefusalState refusal_;
   PlanSequence newest_sequence_;
   PlanSequence newest_replied_sequence_;
-  PlanSequence unspliced_sequence_;  // Of the newest request that forbids splicing.
   Duration active_period_;
   Activity activity_ = Activity::kIdle;  // As last seen.
   RobotTime probe_reply_time_;

@@ -98,8 +98,11 @@ TEST_F(LongLinkTest, ChunksThatContinueALostChunkNeverRun) {
   // The first chunk is lost. The brain continues it, 1 rad away, until a request forbids splicing.
   int spliced_count = -1;
   bool is_splicing = true;
+  std::optional<std::uint64_t> sent_sequence;
   cluster.brains[0].modify_reply = [&](const auto& request, auto& reply) {
-    is_splicing = is_splicing && request.chunk_gap() > 0;
+    is_splicing = is_splicing && sent_sequence.value_or(request.sequence()) >
+                                     request.sequence() - request.chunk_gap();
+    sent_sequence = request.sequence();
     if (is_splicing && ++spliced_count == 0) {
       reply.mutable_chunk()->set_sequence(0);
     }
