@@ -49,7 +49,7 @@ Result<Json> parse_body(const Result<HttpResponse>& response) {
   RETURN_IF_ERROR(response);
   Json body = Json::parse(response->body, nullptr, /*allow_exceptions=*/false);
   if (body.is_discarded()) {
-    return Error{"the response is not JSON"};
+    return Error{"the response is not JSON: size=" + std::to_string(response->body.size())};
   }
   return Result<Json>(std::move(body));
 }

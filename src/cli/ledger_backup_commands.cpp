@@ -36,7 +36,8 @@ class SnapshotDownload {
     RETURN_IF_ERROR(response);
     proto::AdminReply reply;
     if (!reply.ParseFromString(response->body)) {
-      return Error{"the response is not a snapshot chunk"};
+      return Error{"the response is not a snapshot chunk: size=" +
+                   std::to_string(response->body.size())};
     }
     brain_id_ = reply.report().brain_id();
     ledger_version_ = std::max(reply.report().ledger_version(), kLedgerVersion1);

@@ -77,7 +77,7 @@ Result<> restore_replica(Disk& disk, const SiteConfig& site, std::uint32_t gener
                                  kMaxGeneration, generation)};
       }
       if (position.index == 0 || !store.stage_records(chunk->records())) {
-        return Error{"the snapshot is malformed"};
+        return Error{fmt::format("the snapshot is malformed: index={}", position.index)};
       }
       if (chunk->next_key().empty()) {
         store.initialize_group(

@@ -176,7 +176,9 @@ Result<> encode_openpi_observation(const OpenpiSettings& settings, const PolicyI
 Result<ActionMatrix> decode_openpi_actions(std::string_view message) {
   const std::string_view reply = consume_value(message);
   if (reply.empty() || !message.empty()) {
-    return Error{"the reply is not one MessagePack value"};
+    return Error{
+        "the reply is not one MessagePack value: value_bytes=" + std::to_string(reply.size()) +
+        " trailing_bytes=" + std::to_string(message.size())};
   }
   const std::string_view array = find_value(reply, "actions");
   ActionMatrix actions;

@@ -112,7 +112,9 @@ Result<> PeerReceiver::consume_frames(const ConnectionPointer& connection) {
     }
     if (header->type != PeerFrameType::kData ||
         header->body_size > (connection->cipher ? kMaxBodyBytes : kMaxUnauthenticatedBodyBytes)) {
-      return Error{"the frame header has an unsupported type or size"};
+      return Error{"the frame header has an unsupported type or size: type=" +
+                   std::to_string(static_cast<int>(header->type)) +
+                   " body_size=" + std::to_string(header->body_size)};
     }
     const std::size_t frame_size = kPeerHeaderBytes + header->body_size;
     if (input.size() < frame_size) {
