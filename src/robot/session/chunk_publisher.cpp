@@ -34,8 +34,7 @@ Result<> ChunkPublisher::publish_chunk(const PendingRequest& request,
                                                            get_valid_duration(chunk->trajectory));
   if (is_chunk_current(header, scene_version, newest_sequence_)) {
     const Continuity continuity = check_continuity(request, *chunk);
-    if (continuity == Continuity::kWronglySpliced) {
-      wrongly_spliced_sequence_ = header.sequence;
+    if (continuity == Continuity::kDropped) {
       return {};
     }
     newest_sequence_ = header.sequence;
@@ -60,15 +59,16 @@ Result<> ChunkPublisher::publish_chunk(const PendingRequest& request,
 // A superseded chunk runs only where the alternative is fallback. Like the fallback, it cannot move
 // a gripper, because it would do so at another pose than it was planned for.
 ChunkPublisher::Continuity ChunkPublisher::check_continuity(const PendingRequest& request,
-                                                            Chunk& chunk) const {
+                                                            Chunk& chunk) {
   const bool has_new_base = request.base_sequence != base_sequence_;
   // The first chunk above splice_floor_ always counts as unspliced, so that the robot makes
   // progress.
   const bool is_unspliced =
       newest_sequence_ <= splice_floor_ && splice_floor_ < chunk.header.sequence;
-  const bool lacks_predecessor =
-      !is_unspliced && (base_sequence_.value + 1 != chunk.header.sequence.value ||
-                        coverage_end_ < chunk.header.start_time);
+  const PlanSequence predecessor{chunk.header.sequence.value - 1};
+  const bool follows_gap =
+      newest_sequence_ != predecessor || coverage_end_ < chunk.header.start_time;
+  const bool lacks_predecessor = !is_unspliced && (follows_gap || base_sequence_ != predecessor);
   if (request.start_state.empty() || (!has_new_base && !lacks_predecessor)) {
     return Continuity::kContinuous;
   }
@@ -90,10 +90,12 @@ ChunkPublisher::Continuity ChunkPublisher::check_continuity(const PendingRequest
   sample_base_chunk(chunk.header.start_time);
   if (lacks_predecessor &&
       starts_elsewhere(options_.joints, chunk.trajectory, request.start_state, positions)) {
-    return Continuity::kWronglySpliced;
-  }
-  if (!has_new_base || !is_superseded(options_.joints, chunk.trajectory, request.start_state,
-                                      {positions, velocities})) {
+    wrongly_spliced_sequence_ = chunk.header.sequence;
+    if (follows_gap) {
+      return Continuity::kDropped;
+    }
+  } else if (!has_new_base || !is_superseded(options_.joints, chunk.trajectory, request.start_state,
+                                             {positions, velocities})) {
     return Continuity::kContinuous;
   }
   sample_base_chunk(RobotTime::max());

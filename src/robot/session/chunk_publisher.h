@@ -16,8 +16,7 @@ class ChunkPublisher {
   // `scene_version` is the current one.
   Result<> publish_chunk(const PendingRequest& request, const proto::Trajectory& trajectory,
                          std::uint64_t scene_version);
-  // Of the newest chunk that was dropped, because the brain had added a chunk to its committed
-  // motion that the robot does not run.
+  // Of the newest chunk into whose committed motion the brain spliced one that does not run.
   [[nodiscard]] PlanSequence get_wrongly_spliced_sequence() const {
     return wrongly_spliced_sequence_;
   }
@@ -41,10 +40,10 @@ class ChunkPublisher {
   [[nodiscard]] RobotTime get_gap_end() const { return gap_end_; }
 
  private:
-  enum class Continuity : std::uint8_t { kContinuous, kDeferred, kWronglySpliced };
+  enum class Continuity : std::uint8_t { kContinuous, kDeferred, kDropped };
 
   // Adapts a chunk that is kDeferred.
-  Continuity check_continuity(const PendingRequest& request, Chunk& chunk) const;
+  Continuity check_continuity(const PendingRequest& request, Chunk& chunk);
 
   const RobotOptions& options_;
   SharedState& shared_;

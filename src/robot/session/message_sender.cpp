@@ -28,8 +28,8 @@ bool MessageSender::send_message(RobotTime now, const Endpoint& destination,
 Channel::ReceiveStatus MessageSender::receive_packet(RobotTime now, const Endpoint& source,
                                                      std::string_view packet,
                                                      proto::DownlinkMessage& message) {
-  interval_byte_count_ += packet.size();
   const auto status = channel_.receive_packet(now.time_since_epoch(), source, packet, message);
+  interval_byte_count_ += status != Channel::ReceiveStatus::kRejected ? packet.size() : 0;
   if (status == Channel::ReceiveStatus::kComplete) {
     environment_.observe_downlink(now, source, message);
     link_.record_downlink(now, source, message);
