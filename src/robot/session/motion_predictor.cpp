@@ -74,9 +74,10 @@ void MotionPredictor::advance_time(const ChunkHeader& request, RobotTime end_tim
     }
     const bool has_permit = chunk != nullptr && request.permitted_attempt != AttemptNumber{} &&
                             chunk->header.permitted_attempt == request.permitted_attempt;
-    constexpr double kInfinity = std::numeric_limits<double>::infinity();
+    constexpr double kUnboundedWidth = std::numeric_limits<double>::infinity();
     for (std::size_t joint = 0; joint < options_.joints.size(); ++joint) {
-      limiter_.set_closing_limit(joint, has_permit || may_close_gripper_ ? -kInfinity : kInfinity);
+      limiter_.set_closing_limit(
+          joint, has_permit || may_close_gripper_ ? -kUnboundedWidth : kUnboundedWidth);
     }
     is_following_chunk_ = limiter_.advance_command(step) && chunk != nullptr;
   }

@@ -52,7 +52,8 @@ void QuantileTracker::add_sample(Duration sample) {
   minimum_ = 1us * samples.back();
   upper_quartile_ = 1us * samples[quartile_rank - 1];
   second_largest_ = 1us * samples[tail_rank - 1];
-  quantile_ = second_largest_ + scale_duration(second_largest_ - upper_quartile_, kExtrapolationFactors[samples.size()]);
+  quantile_ = second_largest_ + scale_duration(second_largest_ - upper_quartile_,
+                                               kExtrapolationFactors[samples.size()]);
 }
 
 bool QuantileTracker::has_tail() const { return get_quartile_rank(sample_count_) > kTailRank; }
