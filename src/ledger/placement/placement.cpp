@@ -16,7 +16,9 @@ constexpr Duration kMinOwnershipDuration = kLoadReportInterval * 5;
 // leaders that act on the same delayed reports do not overshoot together.
 constexpr double kRebalancingGain = 0.7;
 // The hysteresis per unit of distance from the loads at which imbalance lowers a request rate.
-constexpr double kHysteresisSlope = 0.2;
+constexpr double kHysteresisSlope = 0.25;
+// The least hysteresis, as a fraction of the load. It exceeds the noise of the sites' mean demands.
+constexpr double kMinHysteresisFraction = 0.05;
 // Scales the probability of a move's target that is kSuspect or shares a failure domain with the
 // owner: the target is the standby during the move. Above 0, so that every imbalance is corrected.
 constexpr double kRiskyTargetWeight = 0.02;
@@ -313,9 +315,10 @@ class Placement::Implementation {
                                         bool is_urgent) const {
     const double source_cost = compute_move_cost(source, is_urgent);
     const double target_cost = compute_move_cost(target, is_urgent) + target.load_per_robot;
-    const double distance =
-        std::max({pool_.get_nominal_rate_load() - source_cost, source_cost - 1, source_cost / 10});
-    return source_cost - target_cost > source.load_per_robot / 2 + kHysteresisSlope * distance;
+    const double distance = std::max(pool_.get_nominal_rate_load() - source_cost, source_cost - 1);
+    const double hysteresis =
+        std::max(kHysteresisSlope * distance, kMinHysteresisFraction * source_cost);
+    return source_cost - target_cost > source.load_per_robot / 2 + hysteresis;
   }
 
   // The only rule that moves a robot for load. Each robot draws independently, so the flows out of
