@@ -1,5 +1,7 @@
 # Placement without a global master
 
+This entry describes placement by robot counts; [task_leveling.md](task_leveling.md) continues it.
+
 ## Problem
 
 At 90% load a brain has room for 3.3 more robots, so the pool must be even to about one robot. Six to
