@@ -21,6 +21,9 @@ constexpr double kResolution = 0.005;
 constexpr Duration kStallDuration = 100ms;
 // A contact is journaled after this time already, so that a restart keeps its force.
 constexpr Duration kContactDuration = 10ms;
+// Fingers have settled within this distance of their command, or once they advance by less in
+// kStallDuration.
+constexpr double kSettlingTolerance = 1e-6;
 // Fingers within this distance of an item's width can still be on that item.
 constexpr double kItemWidthTolerance = 0.1;
 // Unloaded fingers have left the item once they move this far in either direction, or stay unloaded
@@ -33,7 +36,8 @@ constexpr Duration kReleaseDuration = 500ms;
 TICK_CODE bool GripMonitor::update_widths(RobotTime now, double measured_width,
                                           double commanded_width) noexcept {
   measured_width_ = measured_width;
-  commanded_width_ = commanded_width;
+  track_settling(now, std::abs(std::exchange(commanded_width_, commanded_width) - commanded_width) >
+                          kSettlingTolerance * range_);
   const bool had_grip = grip_.has_value();
   if (mode_ == ClosingMode::kGrasp) {
     detect_release(now);
@@ -52,6 +56,16 @@ TICK_INLINE void GripMonitor::detect_early_contact(RobotTime now) noexcept {
     contact_.reset();
   } else if (now - *progress_time_ >= kContactDuration && can_be_on_item(measured_width_)) {
     update_grip(contact_);
+  }
+}
+
+TICK_INLINE void GripMonitor::track_settling(RobotTime now, bool has_command_changed) noexcept {
+  const double tolerance = kSettlingTolerance * range_;
+  if (measured_width_ <= commanded_width_ + tolerance) {
+    settled_time_ = now;
+  } else if (has_command_changed || measured_width_ < settling_width_ - tolerance) {
+    settling_width_ = measured_width_;
+    settled_time_ = now + kStallDuration;
   }
 }
 

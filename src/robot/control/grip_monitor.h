@@ -47,12 +47,17 @@ class GripMonitor {
   // The measured width exceeds the command, because of an item or of servo lag.
   [[nodiscard]] bool is_pressing() const noexcept { return progress_time_.has_value(); }
   [[nodiscard]] bool is_stalled() const noexcept { return is_stalled_; }
+  // The fingers still approach a narrower command, however slowly.
+  [[nodiscard]] bool is_settling(RobotTime now) const noexcept {
+    return !is_stalled_ && now < settled_time_;
+  }
 
  private:
   enum class ClosingMode : std::uint8_t { kNone, kApproach, kGrasp };
 
   void detect_stall(RobotTime now) noexcept;
   void detect_early_contact(RobotTime now) noexcept;
+  void track_settling(RobotTime now, bool has_command_changed) noexcept;
   void handle_contact() noexcept;
   void update_grip(std::optional<Grip>& grip) const noexcept;
   void detect_release(RobotTime now) noexcept;
@@ -70,6 +75,8 @@ class GripMonitor {
   std::optional<RobotTime> unloaded_time_;  // Since when the fingers have applied no force.
   bool was_unloaded_ = false;               // Since the newest stall.
   double unloaded_width_ = 0;               // At which they first were.
+  double settling_width_ = 0;               // The narrowest measurement under the current command.
+  RobotTime settled_time_;
   std::optional<Grip> grip_;
   std::optional<Grip> contact_;
   std::optional<double> clearance_width_;

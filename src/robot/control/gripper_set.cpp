@@ -53,7 +53,8 @@ TICK_CODE void GripperSet::observe_state(RobotTime now, const JointState& measur
     const double measured_width = measured_state.positions[gripper.joint];
     const double commanded_width = command.positions[gripper.joint];
     const std::optional<Grip> previous_grip = monitor.get_restorable_grip();
-    if (monitor.get_grip()) {
+    const bool had_grip = monitor.get_grip().has_value();
+    if (had_grip) {
       track_held_item(measured_state);
       if (has_moved_item_ && monitor.is_stalled()) {
         gripper.echo_detector.confirm_sensor();
@@ -69,6 +70,7 @@ TICK_CODE void GripperSet::observe_state(RobotTime now, const JointState& measur
     const double min_speed = monitor.get_grip() ? kMinTighteningSpeed * gripper.range : 0;
     is_closing_ |= command.velocities[gripper.joint] < -min_speed ||
                    (monitor.is_pressing() && !monitor.is_stalled());
+    is_closing_ |= monitor.get_grip() && !had_grip;  // This tick can start to tighten it.
     has_untrusted_width |= !is_width_trusted(gripper);
   }
   if (has_untrusted_width || has_presumed_grip_) {
@@ -208,6 +210,12 @@ void GripperSet::keep_grips(MotionLimiter& limiter) const noexcept {
       limiter.reset_joint(gripper.joint, std::max(width, joints_[gripper.joint].min_position), 0);
     }
   }
+}
+
+bool GripperSet::is_settling(RobotTime now) const noexcept {
+  return is_closing_ || is_tightening_ ||
+         std::ranges::any_of(
+             grippers_, [now](const Gripper& gripper) { return gripper.monitor.is_settling(now); });
 }
 
 void GripperSet::end_approach() noexcept {

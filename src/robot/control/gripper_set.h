@@ -47,6 +47,8 @@ class GripperSet {
   [[nodiscard]] bool has_released_moved_item() const noexcept { return has_released_moved_item_; }
   // A gripper is still closing, in its command or in its lagging fingers.
   [[nodiscard]] bool is_closing() const noexcept { return is_closing_; }
+  // The same, including a tightening grip and the end of the lag, which can still reach an item.
+  [[nodiscard]] bool is_settling(RobotTime now) const noexcept;
   // The newest tick has increased the force on a held item.
   [[nodiscard]] bool is_tightening() const noexcept { return is_tightening_; }
   // The newest limit_closing has left a gripper room to close.

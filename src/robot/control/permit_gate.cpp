@@ -87,7 +87,7 @@ TICK_CODE void PermitGate::apply_expiry(RobotTime now) noexcept {
   }
   has_permit_ended_ |= now >= closing_deadline_ || grippers_.has_released_moved_item() ||
                        shared_.is_boot_fenced.load(std::memory_order_relaxed);
-  if (!has_permit_ended_ || grippers_.is_closing()) {
+  if (!has_permit_ended_ || grippers_.is_settling(now)) {
     return;
   }
   if (state_ == PickState::kGrasping) {

@@ -242,5 +242,43 @@ TEST_F(GripTest, PermitIsSpentOnlyOnceTheLaggingFingersHaveStopped) {
   EXPECT_LE(width - move_gripper(0), 0.02 * kOpenWidth);
 }
 
+// A caller that feels no item at kPermitSpent reports kFailed, so the grip must be firm by then.
+TEST_F(GripTest, TouchAtTheExpiryIsTightenedBeforeThePermitIsSpent) {
+  cluster.permit_duration = 500ms;
+  cluster.measure_joints = [this](const JointTarget& state) {
+    // The item is 3% wider than the command at which the expiry stops the fingers.
+    const double command = state.positions[kGripperJoint];
+    if (item_width == 0) {
+      width = std::min(kOpenWidth, command + 0.03 * kOpenWidth);
+      item_width = command < 0.07 && state.velocities[kGripperJoint] == 0 ? width : 0;
+    }
+    state.positions[kGripperJoint] = width;
+  };
+  item_width = 0;
+  cluster.gripper_goal = 0;
+  obtain_permit();
+  ASSERT_TRUE(cluster.run_until(PickState::kPermitSpent));
+  EXPECT_GT(item_width, 0.005);
+  EXPECT_LT(cluster.ticks.back().gripper_width, kTolerance);
+}
+
+// The permit can expire at any width, also one just below an item's.
+TEST_F(GripTest, FingersAreAtRestWhenAnExpiredPermitEnds) {
+  item_width = 0;
+  for (Duration duration = 150ms; duration < 700ms; duration += 10ms) {
+    cluster.permit_duration = duration;
+    cluster.gripper_goal = 0;
+    obtain_permit();
+    ASSERT_TRUE(cluster.run_until(
+        [&] { return get_state() == PickState::kPermitSpent || get_state() == PickState::kIdle; }));
+    const double end_width = width;
+    cluster.get_core().report_outcome(PickOutcome::kFailed);
+    cluster.assign_task("task-" + std::to_string(duration / 1ms));
+    move_gripper(0);
+    ASSERT_NEAR(width, end_width, 1e-7) << duration / 1ms;
+    move_gripper(kOpenWidth);
+  }
+}
+
 }  // namespace
 }  // namespace fleetbrain
