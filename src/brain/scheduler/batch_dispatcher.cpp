@@ -141,6 +141,9 @@ BrainTime BatchDispatcher::get_next_deadline() const {
   if (state_.queue.is_empty()) {
     return BrainTime::max();
   }
+  if (state_.queue.get_earliest_deadline() < find_earliest_finish_time(last_batch_time_)) {
+    return last_batch_time_;
+  }
   const BrainTime expiry_time = state_.queue.get_earliest_deadline() + 1ns -
                                 predict_required_time(state_.workers.get_cost_model(), 1);
   return state_.workers.find_idle_worker() ? std::min(expiry_time, find_start_time()) : expiry_time;
@@ -205,8 +208,10 @@ void BatchDispatcher::start_batches(BrainTime now) {
 }
 
 void BatchDispatcher::calibrate_if_idle(BrainTime now) {
-  if (state_.queue.is_empty() && !state_.planner.get_batch_plan().is_aligned() &&
-      now - last_batch_time_ > kCalibrationInterval) {
+  // A calibration would delay the batch of the next slot.
+  const bool has_slots = state_.planner.get_batch_plan().is_aligned() &&
+                         now - last_batch_time_ < 2 * state_.planner.get_batch_plan().slot_interval;
+  if (state_.queue.is_empty() && !has_slots && now - last_batch_time_ > kCalibrationInterval) {
     start_calibration(now);
   }
 }
@@ -223,7 +228,10 @@ void BatchDispatcher::start_calibration(BrainTime now) {
 
 void BatchDispatcher::start_calibration_batch(BrainTime now, std::size_t worker_index) {
   std::vector<PolicyInput> inputs;
-  if (const PolicyInput* input = calibration_.get_input()) {
+  // The calibration input may be what is slow, so every second attempt uses the policy's example.
+  should_use_example_ = state_.workers.is_policy_too_slow() && !should_use_example_;
+  if (const PolicyInput* input = calibration_.get_input();
+      input != nullptr && !should_use_example_) {
     inputs.push_back(*input);
   }
   last_batch_time_ = now;

@@ -39,6 +39,7 @@ class BatchDispatcher {
   // Of the newest start or completion, so that calibration cannot keep a slow worker busy.
   BrainTime last_batch_time_;
   CalibrationInput calibration_;
+  bool should_use_example_ = false;
   std::vector<bool> has_valid_chunk_;  // For each input of the newest finished batch.
 };
 

@@ -69,8 +69,14 @@ class BatchPlanner {
         input_.horizon) {
       return {};
     }
-    const BatchPlan saturated =
-        make_slot_plan(compute_min_slot_interval(efficient_size_) + 1ns, efficient_size_);
+    // The slack for jitter is given up as far as the demand requires.
+    const Duration required_interval =
+        from_seconds(kMaxUtilization * kMaxUtilization * static_cast<double>(efficient_size_) /
+                     input_.demand_hz);
+    const Duration interval =
+        std::max(std::min(required_interval, compute_min_slot_interval(efficient_size_)),
+                 predict_interval(efficient_size_, kMaxUtilization));
+    const BatchPlan saturated = make_slot_plan(interval + 1ns, efficient_size_);
     const Duration shortest_gap = input_.period - input_.period % saturated.slot_interval;
     return saturated.hold_time + input_.round_trip < shortest_gap ? saturated : BatchPlan{};
   }

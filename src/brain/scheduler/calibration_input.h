@@ -21,6 +21,7 @@ class CalibrationInput {
  private:
   std::optional<PolicyInput> input_;
   BrainTime adoption_time_;
+  bool was_too_slow_ = false;  // The newest calibration ran input_, and was too slow.
   std::optional<PolicyInput> candidate_;
   std::size_t candidate_worker_index_ = 0;
 };

@@ -149,8 +149,7 @@ Duration RequestPlanner::choose_request_gap(const RequestContext& request, Durat
   const Duration phase_gap =
       period / 2 +
       cycle.compute_time_to_phase(request.observation_time + period / 2, robot.timing.phase);
-  const Duration gap =
-      std::min(max_gap, std::max(phase_gap, scale_duration(period, 1 - kMinGapFraction)));
+  const Duration gap = std::max(phase_gap, scale_duration(period, 1 - kMinGapFraction));
 
   const BrainTime origin = request.observation_time + guard_time_;
   std::optional<BrainTime>& slot_time = robot.timing.slot_time;
@@ -161,13 +160,18 @@ Duration RequestPlanner::choose_request_gap(const RequestContext& request, Durat
     }
     slots_.cancel_reservation(*slot_time);
   }
+  // The reserve must not exclude the first slot after one period, or the mean rate would rise.
+  const Duration max_slot_gap =
+      is_refused ? max_gap
+                 : std::max(max_gap, std::min(covered_gap,
+                                              period + batch_plan_.slot_interval - guard_time_));
   // An active robot can displace an idle one from a full slot. Any other takes a later slot, since
   // a displaced robot's retry would displace the next one.
   const bool can_displace = robot.demand.is_active && has_idle_cycle_;
-  slot_time =
-      slots_.reserve_slot(origin + min_gap, origin + gap, origin + max_gap,
-                          origin + (can_displace ? max_gap : std::max(max_gap, control_.horizon)));
-  return slot_time ? *slot_time - origin : gap;
+  slot_time = slots_.reserve_slot(
+      origin + min_gap, origin + std::min(gap, max_slot_gap), origin + max_slot_gap,
+      origin + (can_displace ? max_gap : std::max(max_gap, control_.horizon)));
+  return slot_time ? *slot_time - origin : std::min(gap, max_gap);
 }
 
 Duration RequestPlanner::choose_hold_time(Duration coverage, const RobotService& robot) const {

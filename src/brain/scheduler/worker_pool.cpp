@@ -207,16 +207,21 @@ double WorkerPool::compute_capacity_hz(BrainTime now, double rate_hz) const {
   const Duration worker_time = period * static_cast<std::int64_t>(count_usable_workers(now));
   const std::size_t size = find_batch_size(worker_time);
   const double capacity_hz = compute_throughput_hz(now, size);
-  // If a request that misses a batch leaves no time for a retry, the rates must keep the alignment,
-  // with one or two batches in each period.
   const bool allows_retry =
       period + 2 * predict_hold_time(cost_model_.predict_upper_time(size, 2)) <= horizon_;
-  if (!is_aligned_ || allows_retry || capacity_hz >= 2 * rate_hz * static_cast<double>(size)) {
+  if (!is_aligned_ || allows_retry) {
     return capacity_hz;
   }
-  const std::size_t request_count = std::max(size, 2 * find_batch_size(worker_time / 2));
-  return std::min(capacity_hz,
-                  rate_hz * (static_cast<double>(request_count) + 1e-9) / kTargetUtilization);
+  // Unaligned requests would have no time for a retry, so the rates must fit the slots. Fewer than
+  // two slots in a period must be a whole number.
+  const double slot_count =
+      to_seconds(worker_time) / to_seconds(cost_model_.predict_slot_time(size));
+  const double request_count =
+      slot_count >= 2
+          ? slot_count * static_cast<double>(size) / kMaxUtilization
+          : (static_cast<double>(std::max(size, 2 * find_batch_size(worker_time / 2))) + 1e-9) /
+                kTargetUtilization;
+  return std::min(capacity_hz, rate_hz * request_count);
 }
 
 double WorkerPool::compute_nominal_capacity_hz(BrainTime now) const {

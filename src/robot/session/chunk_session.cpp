@@ -283,7 +283,12 @@ void ChunkSession::handle_go_local(RobotTime now, const proto::GoLocal& message)
   if (!accept_schedule(now, *request, message.schedule())) {
     return;
   }
-  if ((has_failed || reason == Reason::REASON_DEADLINE) && !failure_time_) {
+  // A brain with slots refuses a request for a full one, and names another. A longer delay would
+  // only postpone that chunk's start.
+  const bool is_slot_full = reason == Reason::REASON_DEADLINE && !message.is_link_fault() &&
+                            message.schedule().unscheduled_wait_ns() > 0 &&
+                            now < request->header.start_time;
+  if ((has_failed || reason == Reason::REASON_DEADLINE) && !is_slot_full && !failure_time_) {
     failure_time_ = now;
   }
   FailoverDetector& detector = update_detector(now);

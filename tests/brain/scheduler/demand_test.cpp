@@ -125,13 +125,18 @@ TEST_F(DemandTest, AlignsRequestsToBatches) {
   }
 }
 
-TEST_F(DemandTest, CoversRobotsUpToNearTheLimitOfTheBatchTimes) {
+class SaturatedDemandTest : public DemandTest, public testing::WithParamInterface<int> {};
+
+// The batch times allow at most 52 robots.
+TEST_P(SaturatedDemandTest, CoversEveryRobot) {
   use_slow_policy();
-  delay = 100ms;
-  start_fleet(48, proto::ACTIVITY_IDLE);
+  delay = 95ms;
+  start_fleet(GetParam(), proto::ACTIVITY_IDLE);
   measure_steady_state();
   expect_full_coverage();
 }
+
+INSTANTIATE_TEST_SUITE_P(RobotCounts, SaturatedDemandTest, testing::Range(36, 51));
 
 TEST_F(DemandTest, AvoidsBatchesJustAbovePaddedSize) {
   padding_size = 4;

@@ -129,6 +129,19 @@ TEST_F(OverloadTest, ANewRobotWhoseRequestsAreReplacedDoesNotStarve) {
   new_robot.late_chunk_count = 0;  // The harness assumes kDelay.
 }
 
+TEST_F(OverloadTest, RecoversFromSlowPolicyAlthoughCalibrationInputStaysSlow) {
+  start_robots(1);
+  run_for(2s);
+  batch_base = 500ms;
+  robots[0].is_running = false;
+  run_for(5s);
+  ASSERT_FALSE(core->get_status(now).can_serve);
+  robots[0].effect = InputEffect::kSlow;
+  batch_base = 8ms;
+  run_for(3s);
+  EXPECT_TRUE(core->get_status(now).can_serve);
+}
+
 TEST_F(OverloadTest, CalibrationLeavesASlowWorkerIdleBetweenBatches) {
   start_robots(1);
   run_for(1s);
