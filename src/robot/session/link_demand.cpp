@@ -73,6 +73,18 @@ std::size_t LinkDemand::get_observation_budget(double level, Activity activity) 
                                                std::exp(-std::clamp(exponent, 0.0, size_range_))));
 }
 
+double LinkDemand::find_activation_level(double idle_level, Duration transfer_time) const {
+  const double size_ratio = std::exp(std::clamp(idle_level / kIdleLevel, 0.0, 1.0) * size_range_);
+  const double excess =
+      compute_log_ratio(scale_duration(transfer_time, size_ratio), nominal_period_);
+  return excess > 0 ? std::max(idle_level, std::min(kIdleLevel + excess, get_min_rate_level()))
+                    : idle_level;
+}
+
+double LinkDemand::get_size_fraction(double level) const {
+  return std::exp(-std::clamp(level - kIdleLevel, 0.0, size_range_));
+}
+
 void LinkDemand::fill_report(double level, proto::LinkReport& report) const {
   // The values of LinkDegradation count the thresholds below the level.
   const auto thresholds = {0.0, kIdleLevel, get_min_size_level(), get_min_rate_level()};
@@ -81,8 +93,7 @@ void LinkDemand::fill_report(double level, proto::LinkReport& report) const {
   const Duration period = std::max(get_min_period(level, Activity::kActive), nominal_period_);
   report.set_rate_reduction_percent(
       to_reduction_percent(to_seconds(nominal_period_) / to_seconds(period)));
-  report.set_size_reduction_percent(
-      to_reduction_percent(std::exp(-std::clamp(level - kIdleLevel, 0.0, size_range_))));
+  report.set_size_reduction_percent(to_reduction_percent(get_size_fraction(level)));
 }
 
 }  // namespace fleetbrain

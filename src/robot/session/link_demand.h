@@ -31,6 +31,11 @@ class LinkDemand {
   [[nodiscard]] Duration get_control_period(double level) const;
   // In bytes of tensor data; 0 for no budget.
   [[nodiscard]] std::size_t get_observation_budget(double level, Activity activity) const;
+  // The lowest level from `idle_level` up at which the robot's own active demand fits a link that
+  // carries one of its idle requests in `transfer_time`.
+  [[nodiscard]] double find_activation_level(double idle_level, Duration transfer_time) const;
+  // Of an active robot's nominal size.
+  [[nodiscard]] double get_size_fraction(double level) const;
   // Sets the degradation and the reductions.
   void fill_report(double level, proto::LinkReport& report) const;
 

@@ -43,9 +43,14 @@ void LinkMonitor::record_uplink(RobotTime now, const Endpoint& destination,
   }
   owner_ = destination;
   epoch_ = request.grant().epoch();
-  request_packet_count_ = static_cast<std::size_t>(message.GetCachedSize()) /
-                              (kMinMtuPacketBytes - kPacketOverheadBytes) +
-                          1;
+  // A brain replaces a request that still waits for its batch, and does not answer it.
+  if (now - request_time_ < expected_hold_time_ / 2) {
+    for (Exchange& exchange : exchanges_) {
+      exchange.needs_report &= exchange.id != request.sequence() - 1;
+    }
+  }
+  request_bytes_ = message.ByteSizeLong();
+  request_packet_count_ = request_bytes_ / (kMinMtuPacketBytes - kPacketOverheadBytes) + 1;
   add_exchange({request.sequence(),
                 now,
                 now + Duration{request.delay_ns()},
@@ -56,9 +61,20 @@ void LinkMonitor::record_uplink(RobotTime now, const Endpoint& destination,
 }
 
 void LinkMonitor::reset_owner(RobotTime now) {
-  uplink_.reset_clock();
+  queue_.reset_clock();
   exchanges_.clear();
   reply_time_ = request_time_ = now;
+}
+
+// It rises slowly, because a repaired request takes a further round trip.
+void LinkMonitor::update_transfer_time(Duration round_trip, bool is_probe) {
+  if (is_probe) {
+    min_probe_round_trip_ = std::min(min_probe_round_trip_, round_trip);
+    return;
+  }
+  const Duration other_time = min_probe_round_trip_ + 2 * queue_.get_excess_delay();
+  const Duration time = is_request_fragmented() ? std::max(round_trip - other_time, 0ns) : 0ns;
+  transfer_time_ = std::min(time, (7 * transfer_time_.value_or(time) + time) / 8);
 }
 
 void LinkMonitor::add_exchange(const Exchange& exchange) {
@@ -78,17 +94,24 @@ std::optional<LinkMonitor::QueueSample> LinkMonitor::record_reply(RobotTime now,
     return std::nullopt;
   }
   const RobotTime send_time = exchange->send_time;
+  const bool follows_lost_probe = std::any_of(exchanges_.begin(), exchange,
+                                              [](const Exchange& entry) { return entry.is_probe; });
   std::erase_if(exchanges_, [&](const Exchange& entry) {
     return !entry.needs_report && entry.send_time <= send_time && (entry.is_probe || !kIsProbe);
   });
   const Duration elapsed = std::min(now - sample_time_.value_or(now), kMaxSampleInterval);
   sample_time_ = now;
   if (timing.has_arrival_time_us()) {
-    uplink_.add_sample(timing.arrival_time_us() - to_wrapped_microseconds(send_time),
-                       now - send_time, elapsed);
+    // In a ProbeReply, hold_time_ns is a prediction for the next request.
+    const Duration hold_time =
+        kIsProbe ? 0ns : std::clamp(Duration{timing.hold_time_ns()}, 0ns, now - send_time);
+    const Duration round_trip = now - send_time - hold_time;
+    queue_.add_sample(timing.arrival_time_us() - to_wrapped_microseconds(send_time), round_trip,
+                      kIsProbe);
+    update_transfer_time(round_trip, kIsProbe);
   }
-  return QueueSample{uplink_.get_queueing_delay(kIsProbe ? 1 : request_packet_count_), elapsed,
-                     kIsProbe};
+  return QueueSample{queue_.get_queueing_delay(kIsProbe ? 1 : request_packet_count_), elapsed,
+                     kIsProbe, follows_lost_probe};
 }
 
 std::optional<LinkMonitor::QueueSample> LinkMonitor::record_downlink(
@@ -99,6 +122,7 @@ std::optional<LinkMonitor::QueueSample> LinkMonitor::record_downlink(
   reply_time_ = now;
   switch (message.body_case()) {
     case proto::DownlinkMessage::kChunk:
+      expected_hold_time_ = Duration{message.chunk().schedule().expected_hold_time_ns()};
       return record_reply(now, message.chunk().sequence(), message.chunk().schedule());
     case proto::DownlinkMessage::kGoLocal:
       return record_reply(now, message.go_local().sequence(), message.go_local().schedule());

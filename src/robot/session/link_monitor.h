@@ -16,6 +16,7 @@ class LinkMonitor {
     Duration queueing_delay;
     Duration elapsed;  // Since the previous sample, without the length of an outage.
     bool is_probe;
+    bool follows_lost_probe;
   };
   // What had arrived of a request's reply at its start time.
   struct Delivery {
@@ -33,9 +34,16 @@ class LinkMonitor {
   std::optional<Delivery> poll_delivery();
 
   // Of the newest request.
+  [[nodiscard]] RobotTime get_request_time() const { return request_time_; }
+  [[nodiscard]] std::size_t get_request_bytes() const { return request_bytes_; }
   [[nodiscard]] bool is_request_fragmented() const { return request_packet_count_ > 1; }
-  // Of the newest sample, with its jitter.
-  [[nodiscard]] Duration get_uplink_excess_delay() const { return uplink_.get_excess_delay(); }
+  [[nodiscard]] bool is_request_large() const {
+    return request_packet_count_ >= kLargeMessagePacketCount;
+  }
+  // About how long the link takes to carry a fragmented request, without queueing; otherwise 0.
+  [[nodiscard]] Duration get_transfer_time() const { return transfer_time_.value_or(0ns); }
+  QueueEstimator& get_queue() { return queue_; }
+  [[nodiscard]] const QueueEstimator& get_queue() const { return queue_; }
 
  private:
   struct Exchange {
@@ -48,6 +56,7 @@ class LinkMonitor {
   };
 
   void reset_owner(RobotTime now);
+  void update_transfer_time(Duration round_trip, bool is_probe);
   void add_exchange(const Exchange& exchange);
   // `timing` is a RequestSchedule or a ProbeReply.
   std::optional<QueueSample> record_reply(RobotTime now, std::uint64_t id, const auto& timing);
@@ -55,10 +64,14 @@ class LinkMonitor {
   Endpoint owner_;
   std::uint64_t epoch_ = 0;
   std::vector<Exchange> exchanges_;  // Oldest first.
-  QueueEstimator uplink_;
+  QueueEstimator queue_;
   RobotTime request_time_;  // Of the newest request.
   RobotTime reply_time_;    // Of the owner's newest message.
   std::optional<RobotTime> sample_time_;
+  Duration min_probe_round_trip_ = 1h;
+  std::optional<Duration> transfer_time_;
+  Duration expected_hold_time_{};
+  std::size_t request_bytes_ = 0;
   std::size_t request_packet_count_ = 1;
 };
 

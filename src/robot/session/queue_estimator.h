@@ -8,19 +8,25 @@
 
 namespace fleetbrain {
 
-// The queueing delay that counts as full congestion. It is above the scheduling jitter of a host,
-// and below the shortest queue of an access point.
-inline constexpr Duration kCongestedQueueingDelay = 12ms;
+// The first of this many packets to arrive has almost no jitter.
+inline constexpr std::size_t kLargeMessagePacketCount = 8;
 
-// Estimates the queueing delay of one direction of the path to one brain: the one-way delay above
-// its minimum. The offset between the two clocks cancels.
+// Estimates the queueing delay on the way to the owner: the one-way delay above its minimum, the
+// base delay. The offset between the two clocks cancels.
 class QueueEstimator {
  public:
   // `transit_time_us` is the arrival time of a message's first packet less its send time, each on
-  // its own clock, modulo 2^32. `elapsed` is the time that the sample stands for.
-  void add_sample(std::uint32_t transit_time_us, Duration round_trip, Duration elapsed);
+  // its own clock, modulo 2^32. `round_trip` excludes the time that the brain held the message.
+  void add_sample(std::uint32_t transit_time_us, Duration round_trip, bool is_probe);
   // The next sample is from another brain's clock, and is assumed to find the same queue.
   void reset_clock() { transit_time_us_.reset(); }
+
+  // The standing delay is the minimum since the last reset.
+  void reset_standing_delay() { standing_range_.reset(); }
+  // The samples since then differ by less than `tolerance`, besides the jitter of small messages.
+  [[nodiscard]] bool is_delay_constant(Duration tolerance, bool is_message_large) const;
+  // Takes the standing delay as the path's own.
+  void accept_standing_delay();
 
   // Of the newest sample, with its jitter.
   [[nodiscard]] Duration get_excess_delay() const { return delay_ - base_delay_; }
@@ -30,14 +36,15 @@ class QueueEstimator {
 
  private:
   std::optional<std::uint32_t> transit_time_us_;
-  // These three delays are relative to the first sample.
+  // These three are relative to the first sample.
   Duration delay_{};
   Duration base_delay_{};
-  Duration standing_delay_{};  // The minimum during standing_time_.
-  Duration standing_time_{};   // For which every sample has been congested.
-  Duration change_{};          // From the previous sample to the newest.
-  Duration jitter_{};          // About the mean of an exponential extra delay.
+  std::optional<std::pair<Duration, Duration>> standing_range_;
+  Duration min_round_trip_ = 1h;  // Of requests.
+  Duration change_{};             // From the previous sample to the newest.
+  Duration jitter_{};             // About the mean of an exponential extra delay.
   int jitter_sample_count_ = 0;
+  bool is_below_base_ = false;  // The newest sample was, by more than jitter explains.
 };
 
 }  // namespace fleetbrain
