@@ -34,7 +34,9 @@ bool is_feasible(const Scenario& scenario) {
   const ControlSettings& control = scenario.control;
   const double min_demand_hz =
       static_cast<double>(list_robots(scenario).size()) * control.min_rate_hz;
-  return estimate_turnaround(scenario) <= std::min(control.horizon / 2, kMaxTurnaround) &&
+  const Duration turnaround = estimate_turnaround(scenario);
+  return (turnaround > kMaxDenseTurnaround) == (scenario.seed >= kFirstSlowSeed) &&
+         turnaround <= std::min(control.horizon / 2, kMaxTurnaround) &&
          from_seconds(1 / control.min_rate_hz) <= control.horizon / 2 &&
          min_demand_hz <= kMaxMinimumLoad * scenario.brains.count * get_brain_capacity_hz(scenario);
 }
@@ -44,6 +46,7 @@ bool is_feasible(const Scenario& scenario) {
 void separate_disturbances(Scenario& scenario) {
   double& scene_rate = scenario.tasks.scene_changes_per_robot_hour;
   scene_rate = std::min(scene_rate, TaskSettings{}.scene_changes_per_robot_hour);
+  scenario.virtual_time.outdated_brain_count = 0;
   std::vector<Fault> faults = std::exchange(scenario.faults, {});
   Duration next_time = kFaultSeparation;
   for (Fault& fault : faults) {
@@ -68,7 +71,8 @@ void separate_disturbances(Scenario& scenario) {
 
 void draw_timing(ScenarioDraft& draft) {
   Scenario& scenario = draft.get_scenario();
-  if (!draft.draw_bernoulli(0.4) || scenario.virtual_time.outdated_brain_count > 0) {
+  const bool is_slow = scenario.seed >= kFirstSlowSeed;
+  if (!is_slow && !draft.draw_bernoulli(0.3)) {
     return;
   }
   ControlSettings& control = scenario.control;
@@ -82,7 +86,7 @@ void draw_timing(ScenarioDraft& draft) {
       site.wan_delay = draft.draw_choice<Duration>({2ms, 2ms, 25ms, 75ms, 150ms});
     }
   } while (!is_feasible(scenario));
-  if (estimate_turnaround(scenario) > kMaxDenseTurnaround) {
+  if (is_slow) {
     separate_disturbances(scenario);
   }
   // The simulated replay has no link delay, and would arrive before its original.

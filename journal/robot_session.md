@@ -1,0 +1,3 @@
+# The robot's session
+
+## The wider fuzzer
