@@ -35,6 +35,8 @@ without the limit on narrowing.
 | That test, seed 92 | The first guess for a release, an opening of 20%, let the fingers drop one item and take a wider one within 500 ms | Unloaded fingers that move 5% have released. The test now assumes that fingers need 11% of clearance to get around a new item: a swap with less cannot be seen in the width |
 | `fleetsim fuzz`, 697 | The permit expired with the fingers touching the item. The arm reported a failure, and "a held item can always be held" then let them tighten: a double pick | A failure ends the grip. That alone did not fix the seed, because tightening began in the tick of the report. Such a report now counts as unknown |
 | `fleetsim fuzz`, 2021 | A permit expired during the closing. It ended once the fingers were within 2% of their command, and they reached the item's width 70 ms later, in the next task | A permit ends only once the fingers have stopped advancing, or have stalled |
+| `fleetsim fuzz`, 9204496 | The stall that turned a light touch into a grip also spent the expired permit, so the arm reported a failure as the grip began to tighten | The permit ends after the tightening |
+| `fleetsim fuzz`, 9202279 | With nine requests in flight, a chunk started with open fingers just after another had gripped the item | Unless the plan is opening, a grip opens no further than the chunk's last waypoint. The motion predictor needs the same rule, or the next chunk continues the opening |
 | `fleetsim fuzz`, 800189 | A brain continued a chunk that the robot had dropped as late, so the next chunk began at the bin and dropped the item | A release waits until the arm has caught up. That did not fix the seed, because the motion predictor does not model the wait. The brain now splices no chunk that started before the observation |
 
 ## A gripper that echoes its command

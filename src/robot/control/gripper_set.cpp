@@ -128,8 +128,12 @@ bool GripperSet::has_arm_moved(const JointState& measured_state,
 TICK_CODE void GripperSet::limit_closing(ClosingPermission permission, const Chunk* chunk,
                                          MotionLimiter& limiter) noexcept {
   const JointTarget target = limiter.get_target();
-  may_close_ = is_tightening_ = false;
+  may_close_ = is_tightening_ = is_holding_ = false;
   for (Gripper& gripper : grippers_) {
+    is_holding_ |= gripper.monitor.get_restorable_grip().has_value();
+    if (chunk != nullptr && gripper.monitor.get_restorable_grip()) {
+      limiter.ignore_unplanned_opening(gripper.joint, chunk->trajectory);
+    }
     double limit = kInfinity;
     if (gripper.monitor.get_grip()) {
       limit = -kInfinity;

@@ -53,6 +53,7 @@ class GripperSet {
   [[nodiscard]] bool is_tightening() const noexcept { return is_tightening_; }
   // The newest limit_closing has left a gripper room to close.
   [[nodiscard]] bool may_close() const noexcept { return may_close_; }
+  [[nodiscard]] bool is_holding() const noexcept { return is_holding_; }
 
   [[gnu::always_inline]] void prefetch_buffers() const noexcept { prefetch_elements(grippers_); }
 
@@ -96,6 +97,7 @@ class GripperSet {
   bool is_closing_ = false;
   bool is_tightening_ = false;
   bool may_close_ = false;
+  bool is_holding_ = false;
   bool has_unwritten_grip_ = false;
 };
 

@@ -16,6 +16,8 @@ namespace {
 
 // A lower speed is rounding error.
 constexpr double kRestSpeed = 1e-14;
+// A gripper's target is opening above this fraction of its max_velocity.
+constexpr double kMinOpeningVelocityFraction = 0.002;
 
 // `coasted_position` is the position after a step that ends at velocity 0.
 double limit_near_bounds(const JointSpecification& joint, const PositionRange& range,
@@ -131,6 +133,17 @@ void MotionLimiter::sanitize_fallback_target(Duration step) noexcept {
     if (joints_[joint].type == JointType::kGripper || !std::isfinite(magnitude * magnitude)) {
       brake_joint(joint, to_seconds(step), fraction);
     }
+  }
+}
+
+void MotionLimiter::ignore_unplanned_opening(std::size_t joint, const Trajectory& plan) noexcept {
+  const JointTarget target = get_target();
+  const double final_width = std::span(plan.positions).last(plan.joint_count)[joint];
+  const double max_width = std::max(get_block(kPositions)[joint], final_width);
+  if (target.positions[joint] > max_width &&
+      target.velocities[joint] < kMinOpeningVelocityFraction * joints_[joint].max_velocity) {
+    target.positions[joint] = max_width;
+    target.velocities[joint] = 0;
   }
 }
 

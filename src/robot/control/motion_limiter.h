@@ -50,6 +50,11 @@ class MotionLimiter {
     get_block(kClosingLimits)[joint] = width;
   }
 
+  // For a gripper that holds an item, whose target is from `plan`. A plan that was made without
+  // knowledge of the previous one can start wider than the command. Unless the target is opening,
+  // it is limited to the plan's final width.
+  void ignore_unplanned_opening(std::size_t joint, const Trajectory& plan) noexcept;
+
   // Advances the command by `step` > 0. Returns true if the command has reached the target.
   bool advance_command(Duration step) noexcept;
 

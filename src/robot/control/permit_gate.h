@@ -34,6 +34,7 @@ class PermitGate {
 
   [[nodiscard]] bool is_braking() const noexcept { return has_permit() && has_permit_ended_; }
   [[nodiscard]] bool may_close_gripper() const noexcept { return grippers_.may_close(); }
+  [[nodiscard]] bool is_holding_item() const noexcept { return grippers_.is_holding(); }
   [[nodiscard]] PickState get_state() const noexcept { return state_; }
   [[nodiscard]] const RobotTask* get_task() const noexcept {
     return state_ == PickState::kIdle ? nullptr : &shared_.offers.get_read_buffer().task;

@@ -35,6 +35,7 @@ struct MotionSnapshot {
   ChunkSelector selector;
   bool is_following_chunk = false;  // The limiter did not alter the running chunk's motion.
   bool may_close_gripper = false;
+  bool is_holding_item = false;
   std::vector<double> values;
 };
 

@@ -248,6 +248,7 @@ TICK_INLINE void TickExecutor::publish_snapshot(const TickInstant& instant,
   snapshot.selector = selector_;
   snapshot.is_following_chunk = is_following_chunk;
   snapshot.may_close_gripper = permit_gate_.may_close_gripper();
+  snapshot.is_holding_item = permit_gate_.is_holding_item();
   const JointState measured_state = monitor_.get_state();
   const JointState command = limiter_.get_command();
   const std::span<const double> accelerations = limiter_.get_accelerations();

@@ -22,6 +22,7 @@ void MotionPredictor::predict_motion(const MotionSnapshot& snapshot, const Chunk
   time_ = *snapshot.time;
   is_following_chunk_ = snapshot.is_following_chunk;
   may_close_gripper_ = snapshot.may_close_gripper;
+  is_holding_item_ = snapshot.is_holding_item;
   selector_ = snapshot.selector;
   for (std::size_t joint = 0; joint < options_.joints.size(); ++joint) {
     limiter_.reset_joint(joint, snapshot.get_block(MotionSnapshot::kPositions)[joint],
@@ -52,6 +53,11 @@ const Chunk* MotionPredictor::sample_chunk(const ChunkHeader& request, RobotTime
   if (chunk != nullptr) {
     sample_trajectory(chunk->trajectory, get_chunk_offset(chunk->header, instant),
                       limiter_.get_target());
+    for (std::size_t joint = 0; is_holding_item_ && joint < options_.joints.size(); ++joint) {
+      if (options_.joints[joint].type == JointType::kGripper) {
+        limiter_.ignore_unplanned_opening(joint, chunk->trajectory);
+      }
+    }
   }
   return chunk;
 }

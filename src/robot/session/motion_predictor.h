@@ -31,6 +31,7 @@ class MotionPredictor {
   ChunkSelector selector_;
   RobotTime time_;
   bool may_close_gripper_ = false;  // At the snapshot.
+  bool is_holding_item_ = false;
   bool is_following_chunk_ = false;
 };
 

@@ -188,6 +188,19 @@ TEST_F(GripTest, ReleaseWaitsForAnArmThatIsBehindItsChunk) {
   EXPECT_NEAR(cluster.ticks.back().arm_position, 2, 0.1);
 }
 
+TEST_F(GripTest, ChunksThatStartOpenAndOnlyCloseKeepTheGrip) {
+  lift_item();
+  for (ScriptedBrain& brain : cluster.brains) {
+    brain.modify_reply = [](const auto&, proto::DownlinkMessage& reply) {
+      proto::Trajectory& trajectory = *reply.mutable_chunk()->mutable_trajectory();
+      for (int index = kGripperJoint; index < trajectory.positions_size() / 2; index += 2) {
+        trajectory.set_positions(index, 0.07F);
+      }
+    };
+  }
+  expect_constant_grip(2s);
+}
+
 TEST_F(GripTest, NoiseOnAnOpenGripperDoesNotUseThePermit) {
   obtain_permit();
   Random random(1);
