@@ -56,6 +56,9 @@ Three results are unfavorable.
 | Each site takes its fraction, and counts its wake-ups | 6,700 | A woken robot reported cloud control when its first chunk arrived, about 50 ms before the chunk started |
 | The robot accepts a task only once a chunk runs, and not while it is shed | 117, 205 | |
 
+The wait for the first chunk at first applied only to woken robots, and `overload_600` had 115 to 339 active ppm on
+seeds 2-5, against its limit of 300. Robots that a brain readmits by itself had the same gap. With them it has 13 to 21.
+
 Waking a robot for a shared task whenever no candidate had been *declined* for a second gave 2.6 mode switches per
 robot-minute in the wave, because a backlog declines nobody. Requiring that no candidate has *synced* gives 0.46.
 

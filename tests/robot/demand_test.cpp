@@ -7,6 +7,15 @@ class DemandTest : public RobotFixture {
  protected:
   void stop_arm() { cluster.arm_goal = cluster.ticks.back().arm_position; }
 
+  [[nodiscard]] bool accepts_task() const {
+    return cluster.find_messages(kSyncCase).back().message.sync_request().accepts_task();
+  }
+  void expect_no_fallback_after_newest_sync() {
+    const RobotTime sync_time = cluster.find_messages(kSyncCase).back().time;
+    cluster.run_for(1s);
+    EXPECT_EQ(cluster.count_fallback_ticks(sync_time), 0);
+  }
+
   // The status, the newest request and the newest sync must agree.
   void expect_activity(Activity expected) {
     cluster.run_for(5s);
@@ -46,9 +55,6 @@ TEST_F(DemandTest, ShedRobotRegainsCloudControlBeforeItAcceptsAWaitingTask) {
       refuse_request(reply, proto::GoLocal::REASON_SHED, 400ms);
     }
   };
-  const auto accepts_task = [&] {
-    return cluster.find_messages(kSyncCase).back().message.sync_request().accepts_task();
-  };
   ASSERT_TRUE(cluster.run_until([&] { return !accepts_task(); }));
   EXPECT_EQ(cluster.get_status().state, SessionState::kCloud);
   cluster.run_for(1s);
@@ -56,10 +62,18 @@ TEST_F(DemandTest, ShedRobotRegainsCloudControlBeforeItAcceptsAWaitingTask) {
   cluster.modify_sync_reply = [](const auto& /*request*/, proto::SyncReply& reply) {
     reply.set_has_waiting_task(true);
   };
-  ASSERT_TRUE(cluster.run_until(accepts_task));
-  const RobotTime accept_time = cluster.find_messages(kSyncCase).back().time;
-  cluster.run_for(1s);
-  EXPECT_EQ(cluster.count_fallback_ticks(accept_time), 0);
+  ASSERT_TRUE(cluster.run_until([&] { return accepts_task(); }));
+  expect_no_fallback_after_newest_sync();
+}
+
+TEST_F(DemandTest, ReadmittedRobotAcceptsATaskOnlyOnceItsFirstChunkRuns) {
+  cluster.brains[0].modify_reply = [](const auto& /*request*/, auto& reply) {
+    refuse_request(reply, proto::GoLocal::REASON_SHED, 400ms);
+  };
+  cluster.run_for(3s);
+  cluster.brains[0].modify_reply = nullptr;
+  ASSERT_TRUE(cluster.run_until([&] { return accepts_task(); }));
+  expect_no_fallback_after_newest_sync();
 }
 
 TEST(ObservationBudgetTest, StartsAtTheNominalSizeWhichBoundsTheMinimum) {

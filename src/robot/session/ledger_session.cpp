@@ -240,12 +240,14 @@ void LedgerSession::handle_timeout(RobotTime now) {
       // A complaint about both brains goes to a seed that has answered.
       router_.expire_unanswered_call(now);
     }
+    // After a refusal, the robot claims a task only once its first chunk has started.
+    const bool is_readmitted = state.accepts_task && journal_.get_unsaved_outcomes().empty() &&
+                               state.active_epoch == reported_state_.active_epoch &&
+                               reported_state_.session_state == SessionState::kRefused;
+    next_call_time_ = is_readmitted ? std::max(now, chunks_.get_gap_end()) : now;
     reported_state_ = state;
     is_next_call_periodic_ = false;
     retry_count_ = 0;
-    // A task that waits for cloud control is claimed only once the first chunk has started.
-    const bool claims_waiting_task = state.accepts_task && context_.attempts.has_waiting_task();
-    next_call_time_ = claims_waiting_task ? std::max(now, chunks_.get_gap_end()) : now;
   }
   if (now < next_call_time_) {
     return;
