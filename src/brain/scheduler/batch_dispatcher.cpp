@@ -157,7 +157,8 @@ BrainTime BatchDispatcher::find_start_time() const {
       (state_.workers.get_worker_count() > 1 && queue.get_size() >= 2 * plan.slot_capacity)) {
     return std::max(last_batch_time_, state_.planner.get_expected_request_time());
   }
-  return state_.planner.get_slots().find_start_time(queue.find_earliest_arrival_time());
+  return std::max(state_.planner.get_slots().find_start_time(queue.find_earliest_arrival_time()),
+                  state_.planner.get_expected_request_time());
 }
 
 void BatchDispatcher::start_batches(BrainTime now) {

@@ -42,6 +42,10 @@ class BatchPlanner {
             .hold_time = predict_upper_total(size, wait_fraction)};
   }
 
+  [[nodiscard]] bool allows_retry(const BatchPlan& plan) const {
+    return input_.period + 2 * (plan.hold_time + input_.round_trip) <= input_.horizon;
+  }
+
   // Prefers an interval that divides the period, so that each robot keeps its period exactly: the
   // shortest one with capacity for an extra request, or else the one with the most capacity.
   [[nodiscard]] BatchPlan plan_slots() const {
@@ -65,8 +69,7 @@ class BatchPlanner {
     // Any other interval varies each robot's period by as much as it shortens the hold time, which
     // pays only if coverage is short. Each reply must arrive before the request whose slot it
     // names.
-    if (input_.period + 2 * (plan_even_arrivals().hold_time + input_.round_trip) <=
-        input_.horizon) {
+    if (allows_retry(plan_even_arrivals())) {
       return {};
     }
     // The slack for jitter is given up as far as the demand requires.
@@ -106,8 +109,12 @@ class BatchPlanner {
       ++capacity;
     }
     const std::size_t size = std::clamp<std::size_t>(count_requests(interval), 1, capacity);
-    // The worker's previous batch can be late too.
-    const Duration compute_time = predict_upper_total(size, 1) - cost_model_.predict_time(size);
+    // The worker's previous batch can be late too, unless the slot has more than the minimum slack.
+    const Duration slack = scale_duration(
+        std::max(interval - compute_min_slot_interval(capacity), 0ns), worker_count_);
+    const Duration compute_time =
+        std::max(cost_model_.predict_upper_time(size, kHoldDeviationCount),
+                 predict_upper_total(size, 1) - cost_model_.predict_time(size) - slack);
     return {size, interval, input_.guard_time + compute_time, interval, capacity};
   }
 
@@ -131,7 +138,9 @@ BatchPlan plan_batches(const CostModel& cost_model, const BatchPlanInput& input)
   const BatchPlan aligned = planner.plan_slots();
   const double gain = divide_durations(even.hold_time - aligned.hold_time, even.wait_time);
   return aligned.is_aligned() &&
-                 gain >= kMinAlignmentGain * (input.was_aligned ? kMinAlignmentGain : 1)
+                 gain >=
+                     kMinAlignmentGain *
+                         (input.was_aligned || !planner.allows_retry(even) ? kMinAlignmentGain : 1)
              ? aligned
              : even;
 }

@@ -66,7 +66,7 @@ void ReplySender::reply_to_probe(BrainTime now, const Endpoint& source, const Ro
   const BrainTime arrival_time =
       now + std::clamp<Duration>(Duration{probe.round_trip_ns()}, 0s, 1min);
   if (const BrainTime finish_time = state_.predict_finish_time(
-          now, arrival_time + state_.planner.get_guard_time() / 2, kHoldDeviationCount);
+          now, state_.planner.find_announced_start_time(arrival_time), kHoldDeviationCount);
       finish_time != BrainTime::max()) {
     state_.planner.expect_request(now, arrival_time, robot.service);
     reply.set_hold_time_ns((finish_time - arrival_time).count());

@@ -205,8 +205,10 @@ bool RequestIntake::prefers_waiting_request(BrainTime now, const RequestContext&
          waiting->source == request_context.source &&
          waiting->scene_version == request_context.scene_version &&
          waiting->start_time < request_context.start_time &&
-         waiting->deadline >=
-             state_.predict_finish_time(now, waiting->arrival_time, /*deviation_count=*/0.5);
+         waiting->deadline >= state_.predict_finish_time(
+                                  now,
+                                  state_.planner.get_slots().find_start_time(waiting->arrival_time),
+                                  /*deviation_count=*/0.5);
 }
 
 RequestPriority RequestIntake::choose_priority(BrainTime now, const RequestContext& request_context,

@@ -80,7 +80,9 @@ void RequestPlanner::update_plan(BrainTime now, const Admission& admission,
 void RequestPlanner::expect_request(BrainTime now, BrainTime arrival_time,
                                     const RobotService& robot) {
   const BrainTime end_time = arrival_time + kTimerSlack;
-  const bool is_cheap = end_time - now < batch_plan_.wait_time / 2;
+  const bool is_cheap =
+      end_time - now < batch_plan_.wait_time / 2 &&
+      (!batch_plan_.is_aligned() || slots_.find_start_time(now) >= arrival_time - guard_time_);
   // At most one futile wait for each batch, so that probes cannot stop the workers.
   if (is_cheap && robot.state == ServiceState::kServed &&
       std::exchange(can_expect_request_, false)) {

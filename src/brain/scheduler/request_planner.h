@@ -37,7 +37,10 @@ class RequestPlanner {
   }
   // The brain's part of a periodic request's start delay, without a backlog.
   [[nodiscard]] Duration get_planned_delay() const;
-  [[nodiscard]] Duration get_guard_time() const { return guard_time_; }
+  // The earliest start of the batch of an announced request. A slot waits up to guard_time_ for it.
+  [[nodiscard]] BrainTime find_announced_start_time(BrainTime arrival_time) const {
+    return std::max(arrival_time, slots_.find_start_time(arrival_time - guard_time_));
+  }
   [[nodiscard]] const BatchPlan& get_batch_plan() const { return batch_plan_; }
   [[nodiscard]] const SlotTable& get_slots() const { return slots_; }
 

@@ -27,15 +27,14 @@ struct SchedulerState {
   [[nodiscard]] bool can_serve(BrainTime now) const {
     return !is_draining && workers.count_usable_workers(now) > 0;
   }
-  // When the batch of a request that arrives at `arrival_time` will have finished, with a margin of
+  // When the first batch from `start_time` on will have finished, with a margin of
   // `deviation_count` standard deviations. BrainTime::max() if every worker is overdue or not
   // ready.
-  [[nodiscard]] BrainTime predict_finish_time(BrainTime now, BrainTime arrival_time,
+  [[nodiscard]] BrainTime predict_finish_time(BrainTime now, BrainTime start_time,
                                               double deviation_count) const {
     const std::size_t batch_size =
         std::max(planner.get_batch_plan().batch_size, queue.get_size()) + 1;
-    return workers.predict_next_finish_time(now, planner.get_slots().find_start_time(arrival_time),
-                                            batch_size, deviation_count);
+    return workers.predict_next_finish_time(now, start_time, batch_size, deviation_count);
   }
   void update_plan(BrainTime now) {
     admission.update_plan(now, workers, planner.get_planned_delay());

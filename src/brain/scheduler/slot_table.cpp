@@ -1,6 +1,7 @@
 #include "brain/scheduler/slot_table.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace fleetbrain {
 
@@ -36,8 +37,8 @@ std::optional<BrainTime> SlotTable::reserve_slot(BrainTime earliest, BrainTime p
     return std::nullopt;
   }
   Slot& slot = *std::ranges::min_element(begin, end, {}, [&](const Slot& candidate) {
-    return std::tuple(candidate.request_count >= plan_.slot_capacity, candidate.time > latest,
-                      std::chrono::abs(candidate.time - preferred));
+    return std::make_tuple(candidate.request_count >= plan_.slot_capacity, candidate.time > latest,
+                           std::chrono::abs(candidate.time - preferred));
   });
   ++slot.request_count;
   return slot.time;
