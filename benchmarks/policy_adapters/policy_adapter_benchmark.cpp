@@ -66,7 +66,7 @@ void measure_openpi_policy() {
     OpenpiPolicy policy(make_stand_in_settings({1, 1, image_bytes}), server.address,
                         /*joint_count=*/2);
     measure_policy("openpi", policy, /*batch_size=*/1, image_bytes,
-                   [](const Trajectory& chunk) { return (chunk.positions.at(2) - 1) * 50.0; });
+                   [](const Trajectory& chunk) { return chunk.velocities.back() * 12.5; });
   }
 }
 
