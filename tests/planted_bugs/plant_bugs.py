@@ -60,7 +60,9 @@ def run_detector(copy: SourceCopy, detector: str, first_seed: int, last_seed: in
         options = ["--gtest_filter=*.IsSafe*"]
         failure_pattern = r"(?:^failure=|(?=CHECK failed))(.+)"
     elif kind == "scenario":
-        options = ["run", parameters[0], "--virtual", "--threads", "1", "--output", "build/run"]
+        # Threads run the unchanged copy concurrently, so each has its own output directory.
+        options = ["run", parameters[0], "--virtual", "--threads", "1",
+                   "--output", f"build/runs/{threading.current_thread().name}"]
         failure_pattern = r"^violation: (.*)"
     else:
         options = [f"--gtest_filter={parameters[1]}"]
@@ -84,11 +86,9 @@ def run_detector(copy: SourceCopy, detector: str, first_seed: int, last_seed: in
 class BugTester:
     original: SourceCopy
     seed_count: int
-    original_lock: threading.Lock = dataclasses.field(default_factory=threading.Lock)
 
     def passes_without_bug(self, detector: str, seed: int) -> bool:
-        with self.original_lock:
-            return not list(run_detector(self.original, detector, seed, seed))
+        return not list(run_detector(self.original, detector, seed, seed))
 
     def find_catch(self, copy: SourceCopy, bug: Bug, detector: str) -> tuple[int, str] | None:
         try:
