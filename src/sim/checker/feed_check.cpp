@@ -23,6 +23,8 @@ class FeedCheck {
 
   // Requires pages in the order of their requests.
   void add_page(const FeedPageEvent& page) {
+    const auto reset_count = std::ranges::count_if(
+        resets_, [&](const auto& reset) { return reset.time <= get_interval(page).end; });
     std::uint64_t position = page.after_position;
     for (const FeedEntry& entry : page.entries) {
       // A cursor that a reset has erased continues with the first pick of a later generation.
@@ -32,7 +34,7 @@ class FeedCheck {
       const bool may_skip = !page.is_final && entry.position != get_sequence(entry.position);
       // A second reset can bring back the picks of an earlier generation.
       const bool is_reinstated =
-          position == page.after_position && resets_.size() > 1 && !page.is_final &&
+          position == page.after_position && reset_count > 1 && !page.is_final &&
           entry.position >> kFeedSequenceBits < position >> kFeedSequenceBits &&
           !consumed_task_ids_.contains(entry.task_id);
       if (!is_reinstated && (entry.position <= position ||

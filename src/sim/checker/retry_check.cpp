@@ -10,6 +10,7 @@ namespace fleetbrain::sim {
 namespace {
 
 // The figures of docs/ledger.md. The durations leave a margin for clock drift.
+constexpr std::size_t kMaxFailedGraspCount = 3;
 constexpr std::size_t kMaxReturnCount = 20;
 constexpr Duration kMinBackoff = 950ms;
 constexpr Duration kMinTrialInterval = 14s;
@@ -102,7 +103,7 @@ class RetryCheck {
     return !task.submits.empty() && task.submits.front().pinned_robot_id < 0;
   }
 
-  // Whether several robots tried the task once each, and the last had not failed its previous
+  // Whether each allowed grasp had a distinct robot, and the last had not failed its previous
   // grasp. No ledger can tell that from an item that cannot be grasped.
   [[nodiscard]] bool is_unforeseeable_failure(const TaskEvents& task) const {
     std::set<std::uint32_t> robot_ids;
@@ -122,7 +123,7 @@ class RetryCheck {
         }
       }
     }
-    return robot_ids.size() > 1 && previous_grasp.second == PickStep::kGrasp;
+    return robot_ids.size() >= kMaxFailedGraspCount && previous_grasp.second == PickStep::kGrasp;
   }
 
   // A robot is healthy outside the times of its gripper_failure faults.

@@ -275,6 +275,17 @@ class TaskCheck {
     place_ = &event;
   }
 
+  // Whether `saved_` can duplicate the acknowledgement of an "unknown" outcome that preceded the
+  // place. Only a new boot reports that outcome, after a restart, a clone or a ledger reset.
+  [[nodiscard]] bool may_repeat_acknowledgement() const {
+    const auto first_step = std::ranges::find_if(
+        task_.steps, [&](const PickEvent& step) { return is_same_attempt(step, *place_); });
+    return has_earlier_step(*place_, PickStep::kSaved) &&
+           (has_restarted(place_->robot_id, {first_step->time, place_->time}) ||
+            std::ranges::any_of(resets_,
+                                [&](const auto& reset) { return reset.time < place_->time; }));
+  }
+
   // The item has moved, and the final state is not Picked.
   void check_unsaved_pick(TaskState state) {
     const Duration read_time = final_read_ != nullptr ? final_read_->time : kEndOfTime;
@@ -283,10 +294,9 @@ class TaskCheck {
       return;
     }
     // After a restart, the outcome that was acknowledged may be "unknown" instead of "picked".
-    // So is one that was acknowledged before the place, and the acknowledgement can repeat.
     if (saved_ != nullptr && saved_->time < read_time &&
         is_retained(resets_, {place_->time, saved_->time}, read_time) &&
-        !has_earlier_step(*place_, PickStep::kSaved) &&
+        !may_repeat_acknowledgement() &&
         !has_restarted(place_->robot_id, {place_->time, saved_->time})) {
       report_step(*saved_, fmt::format("was told that its pick is saved, but the final state is {}",
                                        get_state_name(state)));

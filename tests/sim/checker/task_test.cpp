@@ -214,6 +214,38 @@ TEST_F(TaskTest, DetectsAcknowledgedPickThatEndsInDoubt) {
   expect_violation("P3: .* was told that its pick is saved");
 }
 
+TEST_F(TaskTest, AcceptsAnAcknowledgementBeforeThePlaceOnlyAfterANewBoot) {
+  add_steps(2s, {kPermit, kGrasp, kSaved, kPlace, kSaved});
+  add_final_read(TaskState::kInDoubt);
+  expect_violation("P3: .* was told that its pick is saved");
+  add_fault({.kind = FaultKind::kRobotClone, .count = 1}, 2110ms, 2190ms, {}, {0});
+  expect_no_violation();
+}
+
+TEST_F(TaskTest, ARefusedResolutionExplainsAPickOnlyIfItSpansAReset) {
+  add_steps(2s, {kPermit, kGrasp});
+  add_event(LedgerResetEvent{5s, 0, /*retained_time=*/5s});
+  add_event(ResolveEvent{3s, 0, 1s, "t", 1, TaskState::kPicked, 409});
+  add_final_read(TaskState::kPicked, {first_entry});
+  expect_violation("P3: robot=0 did not physically pick");
+  add_event(ResolveEvent{4s, 0, 2s, "t", 1, TaskState::kPicked, 409});
+  expect_no_violation();
+}
+
+TEST_F(TaskTest, AcceptsAnUnreadPickOfAnEarlierGenerationOnlyAfterTwoResets) {
+  constexpr std::uint64_t kPosition = (std::uint64_t{1} << kFeedSequenceBits) + 1;
+  add_pick();
+  add_event(LedgerResetEvent{5s, 0, /*retained_time=*/2s});
+  add_event(FeedPageEvent{8s, 0, 10ms, kPosition, {first_entry}});
+  expect_violation("P3: feed position 1 follows");
+  add_event(LedgerResetEvent{9s, 0, /*retained_time=*/4s});
+  expect_violation("P3: feed position 1 follows");
+  add_event(LedgerResetEvent{7s, 0, /*retained_time=*/4s});
+  expect_no_violation();
+  add_event(FeedPageEvent{3s, 0, 10ms, 0, {first_entry}});
+  expect_violation("P3: feed position 1 follows");
+}
+
 TEST_F(TaskTest, AcceptsPickInDoubtAfterARobotRestart) {
   add_steps(2s, {kPermit, kGrasp, kPlace});
   add_fault({.kind = FaultKind::kRobotRestart, .count = 1}, 2201ms, 3s, {}, {0});
