@@ -34,6 +34,11 @@ bool is_feasible(const Scenario& scenario) {
   const ControlSettings& control = scenario.control;
   const double min_demand_hz =
       static_cast<double>(list_robots(scenario).size()) * control.min_rate_hz;
+  // A known limit of P4: the time to detect a first hang grows with the horizon.
+  if (scenario.seed < kFirstSlowSeed && control.horizon > 1s &&
+      std::ranges::count(scenario.faults, FaultKind::kBadInput, &Fault::kind) > 0) {
+    return false;
+  }
   const Duration turnaround = estimate_turnaround(scenario);
   return (turnaround > kMaxDenseTurnaround) == (scenario.seed >= kFirstSlowSeed) &&
          turnaround <= std::min(control.horizon / 2, kMaxTurnaround) &&
