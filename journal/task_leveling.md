@@ -93,6 +93,8 @@ Virtual time, seed 1.
 | `design_point_100k` | 9.79 Hz | 5 | 81 ms | 0.11 |
 
 `design_point_100k` took 7 minutes with 8 threads on a busy host, 2,000 s of CPU time and 4 GB.
+It meets every limit on seeds 1 and 2. `vla_fleet` misses its plan age, with 448 ms against 420.
+`mixed_brains` misses its limit of 300 ppm, with 3,800 to 4,900 on seeds 1-5.
 
 ## Call routing
 
