@@ -50,3 +50,5 @@ The physics example at 0.3 to 1 Mbit/s has start delays near 400 ms, with severa
   kept the plan's speed. One later run at 0.3 Mbit/s, with 85% fallback, failed again: its cause is not known.
 - At its first task, the first controller raised an arm's traffic 16 times in one step, and needed 1.9 s and 17
   unanswered requests to return. The first pick on such a link still has 28% of fallback or more.
+- The second controller is worse for a lone arm. At 0.3 Mbit/s, where one request takes over 130 ms to send, it
+  chose periods down to 111 ms. Three further runs completed no pick in 80 s; the first controller sorted 3 of 3.
