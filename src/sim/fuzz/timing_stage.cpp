@@ -94,10 +94,9 @@ void draw_timing(ScenarioDraft& draft) {
   if (is_slow) {
     separate_disturbances(scenario);
   }
-  // The simulated replay has no link delay, and would arrive before its original.
-  if (get_max_wan_delay(scenario) > 25ms) {
-    scenario.virtual_time.replay_fraction = 0;
-  }
+  // A simulated replay has no link delay, so on a long link it arrives before its original. At a
+  // high rate, the replays of lost chunks are numerous enough to count as late chunks under P5.
+  scenario.virtual_time.replay_fraction = 0;
   // A permit must last through the ledger's reply, the next request and the chunk that closes.
   for (Fault& fault : scenario.faults) {
     fault.tasks.permit_duration +=
