@@ -22,7 +22,7 @@ constexpr double kIntegralGain = 0.45;
 // The queueing delay at which randomly timed camera requests use 85% of a fast access point. The
 // target rises toward the minimum demand, so that a robot that has yielded more recovers sooner.
 constexpr Duration kTargetDelay = 5ms;
-constexpr double kMinTargetFraction = 0.4;  // With smaller observations.
+constexpr double kMinTargetFraction = 0.35;  // With smaller observations.
 constexpr Duration kMaxDelayError = 4 * kCongestedQueueingDelay;
 // A link that loses a higher fraction of large requests is assumed to have a full queue.
 constexpr double kMaxOverflowRate = 0.25;
@@ -103,12 +103,13 @@ void LinkController::record_downlink(RobotTime now, const Endpoint& source,
 // Requests that take more airtime need a longer queue to fill the link. The robot's own size cannot
 // lower the target: the robot that has yielded most would yield more.
 Duration LinkController::get_target_delay() const {
-  const double size_fraction = std::max(demand_.get_size_fraction(mean_level_), kMinTargetFraction);
+  const double size_fraction =
+      std::max(std::pow(demand_.get_size_fraction(mean_level_), 1.5), kMinTargetFraction);
   const Duration transfer_delay =
       std::min(2 * (monitor_.get_transfer_time() - kTargetDelay), kMaxDelayError / 3);
   const double yielded_fraction = std::clamp(level_ / demand_.get_min_rate_level(), 0.0, 1.0);
-  return scale_duration(std::max(scale_duration(kTargetDelay, size_fraction), transfer_delay),
-                        1 + std::pow(yielded_fraction, 3) / 2);
+  return scale_duration(std::max(kTargetDelay, transfer_delay),
+                        size_fraction * (1 + std::pow(yielded_fraction, 3) / 2));
 }
 
 // The queueing delay that the controller acts on.
@@ -185,7 +186,8 @@ void LinkController::handle_delivery(const LinkMonitor::Delivery& delivery) {
   overflow_rate_ += ((is_overflow ? 1 : 0) - overflow_rate_) / 8;
   // A full queue drops a fragment of almost every large request, and its delay no longer changes.
   // Halving the distance to the minimum demand also brings the robots' levels together.
-  if (consecutive_loss_count_ > 1 && (monitor_.is_request_large() || is_congested())) {
+  if (consecutive_loss_count_ > 1 &&
+      (monitor_.is_request_large() || (is_congested() && level_ > 0))) {
     const double min_step = consecutive_loss_count_ > 2 ? kMaxLevelStep : 0;
     change_level(std::max((demand_.get_min_rate_level() - level_) / 2, min_step));
     empty_queue_time_ = {};

@@ -26,7 +26,8 @@ void QueueEstimator::add_sample(std::uint32_t transit_time_us, Duration round_tr
   jitter_ += ((is_reversal ? std::chrono::abs(change) : 0ns) - jitter_) / jitter_sample_count_;
 
   // A queue lengthens the round trip too. Any excess beyond that is drift, or a new clock.
-  min_round_trip_ = is_probe ? min_round_trip_ : std::min(min_round_trip_, round_trip);
+  // The first requests may all find a queue, so a probe counts too, with time for a larger message.
+  min_round_trip_ = std::min(min_round_trip_, round_trip + (is_probe ? 8ms : 0ms));
   const Duration max_excess = is_probe ? round_trip : round_trip - min_round_trip_;
   base_delay_ = std::clamp(base_delay_, delay_ - max_excess, delay_);
 }
