@@ -149,12 +149,11 @@ groups:
           runbook: runbook.md#fleetbrainrobotquarantined
 
       - alert: FleetbrainAccessPointSaturated
-        expr: >-
-          max by (site, access_point) (avg_over_time(fleetbrain_access_point_degradation[2m])) > 2.5
+        expr: max by (site) (avg_over_time(fleetbrain_site_saturated_access_points[2m])) > 0.5
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Access point {{ $labels.access_point }} of {{ $labels.site }} lacks airtime."
+          summary: "An access point of {{ $labels.site }} lacks airtime."
           runbook: runbook.md#fleetbrainaccesspointsaturated
 
       - alert: FleetbrainReloadFailed

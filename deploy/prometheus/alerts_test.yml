@@ -109,17 +109,16 @@ tests:
         eval_time: 4m
         exp_samples: [{labels: '{site="south"}', value: 2}]
 
-  # Smaller images at the dock are normal operation. The aisle's working arms have a lower rate.
+  # An access point is saturated for one minute at north, and throughout at south.
   - interval: 1m
     input_series:
-      - {series: 'fleetbrain_access_point_degradation{site="a",access_point="dock"}', values: 2x9}
-      - {series: 'fleetbrain_access_point_degradation{site="a",access_point="aisle"}', values: 3x9}
+      - {series: 'fleetbrain_site_saturated_access_points{site="north"}', values: 0x6 1 0x1}
+      - {series: 'fleetbrain_site_saturated_access_points{site="south"}', values: 1x9}
     promql_expr_test:
       - expr: >-
-          count by (access_point)
-          (ALERTS{alertname="FleetbrainAccessPointSaturated",alertstate="firing"})
+          count by (site) (ALERTS{alertname="FleetbrainAccessPointSaturated",alertstate="firing"})
         eval_time: 8m
-        exp_samples: [{labels: '{access_point="aisle"}', value: 1}]
+        exp_samples: [{labels: '{site="south"}', value: 1}]
 
   # 4% of north's robots are local, and 10% of south's.
   - interval: 1m

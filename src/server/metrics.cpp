@@ -139,13 +139,19 @@ void add_link_metrics(const proto::AccessPointLink& link, const Labels& labels, 
 }
 
 void add_site_metrics(const proto::SiteStatus& site, const std::string& name, MetricList& list) {
+  int saturated_count = 0;
   for (const proto::AccessPointStatus& access_point : site.access_points()) {
+    saturated_count +=
+        access_point.link().degradation() >= proto::LINK_DEGRADATION_ACTIVE_RATE ? 1 : 0;
     if (access_point.has_link()) {
       add_link_metrics(
           access_point.link(),
           {{"site", name}, {"access_point", replace_invalid_utf8(access_point.name())}}, list);
     }
   }
+  list.add_metric("fleetbrain_site_saturated_access_points",
+                  "Access points that limit the rate of active robots.", saturated_count,
+                  {{"site", name}});
   for (int state = 0; state < std::ssize(kTaskStateNames); ++state) {
     list.add_metric("fleetbrain_site_tasks", "Tasks by state.",
                     state < site.task_counts_size() ? site.task_counts(state) : 0,
