@@ -4,7 +4,7 @@
 
 namespace fleetbrain::sim {
 
-// From this seed on, every scenario has a turnaround above 200 ms. About 1 in 1,000 of them fails
+// From this seed on, every scenario has a turnaround above 200 ms. About 1 in 100 of them fails
 // (journal/robot_session.md), so lower seeds stay below that turnaround.
 inline constexpr std::uint64_t kFirstSlowSeed = 1'000'000'000'000;
 
