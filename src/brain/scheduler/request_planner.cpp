@@ -197,6 +197,10 @@ void RequestPlanner::fill_schedule(const RequestContext& request, Duration cover
   Duration period = rates_.get_period(robot.demand.is_active);
   robot.timing.request_gap = is_served ? choose_request_gap(request, coverage, robot) : period;
   robot.timing.hold_time = choose_hold_time(coverage, robot);
+  // A refusal suggests that the robot's own margin does not include the guard time.
+  if (batch_plan_.is_aligned() && coverage == request.coverage) {
+    robot.timing.hold_time += guard_time_ - kTimerSlack;
+  }
   if (can_follow_slots(robot)) {
     schedule.set_unscheduled_wait_ns(batch_plan_.slot_interval.count());
     period =
