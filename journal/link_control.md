@@ -1,0 +1,78 @@
+# Link control
+
+## Problem
+
+A 300 Mbit/s access point carried 49 arms with 64 KiB frames and then collapsed: its full queue dropped a fragment
+of nearly every request. Before, `camera_300` had 99.7% fallback, `saturated_access_point` 68% and `lossy_link`
+115,000 ppm, and `access_point_recovery` stayed congested after its outage.
+
+All figures here are single runs in virtual time, on seed 1 unless stated. The scheduler and the session changed
+during this work, so only figures within one row compare. [shaped_link.md](shaped_link.md) has runs through the kernel.
+
+## Two designs
+
+**Alone.** Each robot runs a PI controller from the queueing delay to a congestion level, which sets its rate and
+size. Fairness comes from a target delay that rises with the level.
+
+**With the leader.** In addition, the leader returns the mean level of each label with every sync, and robots move
+halfway to it. Equal levels are equal shares, so this divides the airtime without knowing the link's rate, which
+changes with interference. A leader that hands out byte rates was not built.
+
+Commit 2ac6b93 has both: remove the call of `follow_mean_level` for the first. Measured shortly before that commit:
+
+| Scenario | Alone | With the leader |
+|---|---|---|
+| `saturated_access_point`: ppm; active plan age | 5,485; 551 ms | 5; 477 ms |
+| `camera_300`: ppm; 10th percentile of the size | 18,248; 12.9 kB | 6,653; 21.5 kB |
+| `access_point_recovery`: ppm | 12,966 | 12,778 |
+| Goodput in `saturated_access_point` | 97% | 99% |
+
+Alone is stable and fills the link, but a power-on into overload spreads the levels by 0.8, and that spread halves
+only every 15 s. Faster convergence needs a longer queue. With the leader it is 0.07 after 5 s. The leader's part
+stays, as a bounded correction: a robot that finds no queue does not yield to it, so a wrong label costs it nothing.
+
+## What was tried
+
+| Step | Before | After |
+|---|---|---|
+| A fifth of the integral gain. The saturated signal oscillated with a period of 3.3 s | `saturated_access_point`: 74% goodput | 94% |
+| The robot paces itself; the brain's schedule is one period old | The same: 29,082 ppm | 15,649 |
+| Slower probes in a queue, and a stronger response to long delays and losses | `access_point_recovery`: 267,000 ppm, 5,000 probe replies a second | 16,276 |
+| After an outage: a longer start delay, slower probes, less idle demand | The same: 7,563 ppm | 465 |
+| Jitter from reversals, confirmation by a second sample, a third copy | `lossy_link`: 30,264 ppm | 545 |
+| Idle arms too send and receive a second copy after any loss | `wide_batch`: plan age 255 ms (258 with copies of requests only) | 229 ms, for twice the bytes |
+| The target delay falls with the image size | `camera_300`: plan age 359 ms, 92% goodput | 343 ms, 88% |
+| The first request no longer discards the first probe's base delay | 600% load: 58% goodput | 92% |
+
+Rows with several changes were not separated. Slow start, the parity rule and the activation rule were not ablated.
+
+## Wrong guesses
+
+- **A base delay that creeps up**, against clock drift and route changes, hid a standing queue of 30 ms. Drift is
+  now bounded by the round trip, which does not drift, and a longer path is accepted only after the robot has yielded.
+- **Robots that start behind a full queue cannot know the base delay**, we concluded at 600% load, and built three
+  ways to guess it: 35% to 87% goodput, and unfair. They did know it, from their first probe. The bound against
+  drift discarded it at the first request. The rules on overflow and on lost probes date from this guess, and may
+  now be unnecessary.
+- **No requests during an outage** left 7,563 ppm: the first replies to probes released all robots at once.
+  Periodic requests are already spread evenly.
+- **Every fragmented request is large.** The first of 3 packets still has jitter, and a brain replaces waiting
+  requests in silence. The fuzzer found such robots shed on unlimited links.
+- **A period of at least the robot's own transfer time** did not help one arm on a slow link, and was dropped.
+
+## Results at b0b5c33
+
+[The manual](../docs/link_control.md#measurements) has the sweep and the misses.
+
+| Seeds 1-5 | Result |
+|---|---|
+| `saturated_access_point` | All pass: 0-17 ppm, 4.8 Hz |
+| `access_point_recovery` | All pass: 487-976 ppm, median latency 46-51 ms |
+| `lossy_link` | All pass: 224-429 ppm |
+| `camera_300` | Three pass: 9.8 Hz with 29-31 kB, 2,311-2,525 ppm. Seed 2 has a plan age of 354 ms (limit 350), and seed 4 a bystander ratio of 1.31 (limit 1.2) |
+
+With 20 us of airtime for each packet, a full packet takes 1.6 times as long. `saturated_access_point` then no longer
+fits at its minimum rate (2.9 Hz, 21,695 ppm), and `access_point_recovery` has 8,031 ppm. At 600% load with a minimum of
+12 KiB, working arms keep 9.9 Hz, and their images fall from 35 to 18 kB.
+
+The code has 20 named constants and some literal factors; the aim was 10.
