@@ -116,7 +116,10 @@ WorkerBatch WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
   batch.is_too_slow = has_overrun && !batch.was_paused && (exceeds_limit || is_outlier(now, batch));
   worker.is_ready = outcome != BatchOutcome::kFailed;
   worker.finish_time = now;
-  worker.was_timely = !has_overrun;
+  // Without a fit, an example input that takes most of hang_timeout suggests a slow worker.
+  const bool is_inconclusive =
+      batch.size == 0 && !cost_model_.has_samples() && 2 * batch.duration > batch.hang_timeout;
+  worker.was_timely = !has_overrun && !is_inconclusive;
   worker.was_calibration = batch.request_contexts.empty();
   if (outcome == BatchOutcome::kComputed && !batch.was_paused &&
       !(batch.is_too_slow && batch.is_timed_trial())) {
