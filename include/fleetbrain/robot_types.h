@@ -131,7 +131,7 @@ struct TickOutput {
 
 enum class SessionState : std::uint8_t {
   kBooting,   // Waiting for the ledger to issue a boot count and a grant.
-  kStarting,  // Waiting for the first answer from a brain.
+  kStarting,  // Waiting for the first reply from a brain.
   kCloud,     // Holds an unexpired chunk.
   kNoReply,
   kRefused,  // See RobotStatus::refusal.

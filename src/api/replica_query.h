@@ -9,7 +9,7 @@
 
 namespace fleetbrain {
 
-// The answers of a site's replicas to one AdminRequest.
+// The replies of a site's replicas to one AdminRequest.
 struct ReplicaQueryResult {
   std::map<BrainId, proto::LedgerResponse> responses;
 

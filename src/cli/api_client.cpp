@@ -102,7 +102,7 @@ Result<HttpResponse> ApiClient::send_request(HttpRequest request, Duration hold_
   request.headers.push_back(authorization_);
   const BrainTime deadline = read_brain_clock() + timeout_ + hold_time;
   Progress progress;
-  std::optional<Error> problem;  // A brain's answer says more than another's connection error.
+  std::optional<Error> problem;  // A brain's reply says more than another's connection error.
   for (std::size_t attempt_count = 1;; ++attempt_count) {
     if (!client_) {
       client_ = std::make_unique<HttpClient>(origins_[origin_index_], ca_path_);

@@ -31,7 +31,7 @@ struct SiteConfig {
   std::uint64_t group_id = 0;  // Random; every consensus message carries it.
   // The members at bootstrap, and the brains that others ask for the leader.
   std::vector<BrainId> replicas;
-  // Sizes the site's share of the pool. It is an estimate, not a limit.
+  // Sizes the site's fraction of the pool. It is an estimate, not a limit.
   std::uint32_t expected_robot_count = 0;
 };
 

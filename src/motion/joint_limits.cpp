@@ -5,7 +5,7 @@
 namespace fleetbrain {
 namespace {
 
-// Shares of the range. A policy commands a gripper beyond its range to apply force.
+// Fractions of the range. A policy commands a gripper beyond its range to apply force.
 constexpr double kArmMargin = 0.1;
 constexpr double kGripperMargin = 1;
 

@@ -73,7 +73,7 @@ std::optional<LogPosition> Log::find_possible_match(LogPosition position) const 
     return std::nullopt;
   }
   // Binary search for the last entry with at most that term and index. The first probe is the
-  // upper end, which is the usual answer.
+  // upper end, which is the usual reply.
   LogPosition low = compacted_;
   LogIndex high_index = std::min(position.index, last_.index);
   LogIndex probe_index = high_index;

@@ -42,7 +42,7 @@ void MemberState::learn_quorum_start(std::uint32_t time_s) {
 Message MemberState::make_message(MemberId receiver_id) const {
   Message message;
   // A build of ledger version 1 discards its store on any message of a later generation, but
-  // ignores another group_id. So it hears of such a generation only once that has a leader.
+  // ignores another group_id. So it learns of such a generation only once that has a leader.
   const bool is_provisional = !has_leader && get_generation(get_term()) > kMaxCountedGeneration;
   message.set_group_id(is_provisional ? ~options.group_id : options.group_id);
   message.set_sender_id(get_id().value);

@@ -73,7 +73,7 @@ class Node {
   // leader continues it. New members catch up and are added one at a time, then old ones are
   // removed. The caller starts a Node with an empty StoredState on each new member.
   Result<> change_membership(BrainTime now, const std::vector<MemberId>& target_voters);
-  // Operator's override for a group that has lost its quorum for good; it can lose committed
+  // Operator's override for a group that has lost its quorum permanently; it can lose committed
   // entries. This member copies the most advanced log of the members that answer within a few
   // seconds, then leads a new generation with those members as target voters. It is
   // cancelled if a leader answers. Call it on one member only.

@@ -48,7 +48,7 @@ bool Node::Implementation::accept_other_generation(BrainTime now, const Message&
     return true;
   }
   // A delayed message can outlive its generation's quorum, and can make a remaining follower report
-  // a leader. Only an answer from the leader itself shows that the generation still runs.
+  // a leader. Only a reply from the leader itself shows that the generation still runs.
   const proto::RaftHistoryReply& response = message.history_reply();
   const bool is_fresh = response.incarnation() == state.get_incarnation(state.get_id());
   const bool is_from_version_1 = !message.has_configuration();

@@ -235,7 +235,7 @@ void Node::Implementation::advance_term(BrainTime now, Term term) {
   step_down(now);
   if (is_new_generation) {
     state.quorum_start_time_s.reset();
-    start_recovery(now);  // The answers so far describe another history.
+    start_recovery(now);  // The replies so far describe another history.
   }
 }
 

@@ -60,9 +60,9 @@ void Recovery::start_round(BrainTime now) {
   }
 }
 
-// Every answer of a round then comes from an incarnation that had started before the round, so the
-// answers describe one instant. Dropping only the restarted member's answer is not enough: two
-// members could each answer from a lost disk at different times, and be counted as one loss.
+// Every reply of a round then comes from an incarnation that had started before the round, so the
+// answers describe one instant. Dropping only the restarted member's reply is not enough: two
+// members could each reply from a lost disk at different times, and be counted as one loss.
 void Recovery::handle_restart(BrainTime now) {
   if (nonce_) {
     start_round(now);
@@ -194,7 +194,7 @@ void Recovery::adopt_target(BrainTime now) {
   progress_time_ = now;
   fetch_hint_.reset();
   is_fetch_due_ = true;
-  // The term is at least that of every answer, and an earlier incarnation may have voted in it.
+  // The term is at least that of every reply, and an earlier incarnation may have voted in it.
   state_.edit_hard_state().set_voted_for(state_.get_id().value);
 }
 

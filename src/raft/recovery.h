@@ -29,7 +29,7 @@ class Recovery {
   bool handle_fetch_reply(BrainTime now, Message& message);
   // Called when any member has a new incarnation.
   void handle_restart(BrainTime now);
-  // Waives the quorum for the answers that arrive by `deadline`.
+  // Waives the quorum for the replies that arrive by `deadline`.
   void force_completion(BrainTime now, BrainTime deadline);
   void declare_lost_members(const std::vector<MemberId>& member_ids);
   void record_other_generation(const Message& message);

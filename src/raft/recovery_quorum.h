@@ -18,10 +18,10 @@ struct RecoveryReply {
   bool is_leader = false;
 };
 
-// Includes the recovering member's own answer.
+// Includes the recovering member's own reply.
 using RecoveryReplies = std::map<MemberId, RecoveryReply>;
 
-// What the recovery rule knows apart from the answers.
+// What the recovery rule knows apart from the replies.
 struct RecoveryScope {
   std::size_t seed_count = 0;
   // The seed members that no disk and no message has ever mentioned.
@@ -31,13 +31,13 @@ struct RecoveryScope {
   std::set<MemberId> lost_members;  // See Node::declare_lost_members.
 };
 
-// Erases each answer whose configuration another answer supersedes.
+// Erases each reply whose configuration another reply supersedes.
 void erase_superseded_replies(RecoveryReplies& replies);
 
-// Returns the answer with the most advanced log. Its configuration defines the quorum.
+// Returns the reply with the most advanced log. Its configuration defines the quorum.
 const RecoveryReplies::value_type& find_most_advanced(const RecoveryReplies& replies);
 
-// The recovery rule. The answers cover every promise that the member may have forgotten if they
+// The recovery rule. The replies cover every promise that the member may have forgotten if they
 // come from a majority of voters that are not recovering, or from all voters, of which at most a
 // minority has lost its disk (spec/recovery.pml). In the second case the voters may all have been
 // replaced since their disks were written, so most seed members must be known to them.

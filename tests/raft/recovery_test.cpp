@@ -119,7 +119,7 @@ TEST_F(RecoveryTest, DoesNotCombineRepliesFromDifferentTimes) {
   const DiskImage old_first = first.disk.get_synced_image();
   const DiskImage old_slow = slow.disk.get_synced_image();
   const std::set holder_ids{first.id.value, second.id.value, slow.id.value};
-  // `slow` gets no answer from a member that holds the entry, and no entry spreads.
+  // `slow` gets no reply from a member that holds the entry, and no entry spreads.
   const LogIndex index = group->get_status(first).last_position.index + 1;
   group->message_filter = [&](const Message& message) {
     const bool has_entry =

@@ -22,7 +22,7 @@ struct ScriptedBrain {
   bool has_capacity = true;
   Duration hold_time = 30ms;
   proto::RequestSchedule schedule;
-  // Applied to the answer of each chunk request, which is a valid chunk on entry.
+  // Applied to the reply of each chunk request, which is a valid chunk on entry.
   std::function<void(const proto::ChunkRequest&, proto::DownlinkMessage&)> modify_reply;
 };
 

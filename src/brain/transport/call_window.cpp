@@ -7,7 +7,7 @@ namespace {
 
 // Of all brains together. A leader answers this many calls well within an election timeout.
 constexpr std::size_t kSiteSlotCount = 2048;
-// By then a robot that still needs an answer has called again, here or at another brain.
+// By then a robot that still needs a reply has called again, here or at another brain.
 constexpr Duration kMaxWaitDuration = 500ms;
 
 }  // namespace

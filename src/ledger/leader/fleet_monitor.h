@@ -18,7 +18,7 @@ namespace fleetbrain {
 inline constexpr std::array kLocalModes = {proto::ROBOT_MODE_STARTING, proto::ROBOT_MODE_NO_REPLY,
                                            proto::ROBOT_MODE_REFUSED, proto::ROBOT_MODE_OFFLINE};
 
-// What the leader has heard from its robots during this term. It informs operators and decides
+// What the leader has received from its robots during this term. It informs operators and decides
 // nothing.
 class FleetMonitor {
  public:

@@ -171,7 +171,7 @@ void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
     *operation.mutable_update_robot() = std::move(plan);
     context_.commands.submit_operation(operation, std::move(reply), deadline);
   } else if (!sync.outcomes().empty() || !is_current_boot) {
-    // A deposed leader may not know the attempt or the boot, and these answers are irrevocable.
+    // A deposed leader may not know the attempt or the boot, and these replies are irrevocable.
     context_.commands.confirm_read(defer_reply(call, plan, advice, std::move(callback)));
   } else {
     callback(now, make_sync_response(call, advice));

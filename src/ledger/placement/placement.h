@@ -21,7 +21,7 @@ struct RobotBrains {
 struct FailureReport {
   bool owner_unusable = false;
   bool standby_unusable = false;
-  bool is_unanswered = false;  // The robot gets no answer, and its own link may be the cause.
+  bool is_unanswered = false;  // The robot gets no reply, and its own link may be the cause.
   bool is_refused = false;     // The owner answers with go_local.
   std::optional<BrainId> forwarding_brain;  // The brain through which the report came.
 

@@ -19,7 +19,7 @@ constexpr Duration kLocalRequestTimeout = 1s;
 // Less than the interval at which a Router repeats a request, so that no copy of it queues too.
 constexpr Duration kMaxAdmissionDelay = 400ms;
 
-// A leader replicates only to members. Without a leader, a recovery can need the answer of a new
+// A leader replicates only to members. Without a leader, a recovery can need the reply of a new
 // member that has no store and is not yet in site.replicas.
 bool addresses_member(const raft::Message& message, const SiteConfig& site) {
   if (message.has_append_request()) {
@@ -235,7 +235,7 @@ class LedgerNode::Implementation {
     }
     if (supervisor != nullptr) {
       supervisor->access_replica(now, [&](Replica& replica) {
-        // Without answers it gets no entry or snapshot, on which a version 1 build would abort.
+        // Without replies it gets no entry or snapshot, on which a version 1 build would abort.
         if (const Result<> support = context_.peer_versions.check_support(
                 now, sender_id, replica.get_ledger_version())) {
           replica.handle_item(now, sender_id, item);
@@ -298,7 +298,7 @@ class LedgerNode::Implementation {
         });
   }
 
-  // The report names the members that this brain last heard of, so that a survey finds them.
+  // The report names the members that this brain last learned of, so that a survey finds them.
   proto::LedgerResponse make_absence_response(SiteId site_id) {
     proto::LedgerResponse response = make_error_response(
         proto::LedgerResponse::STATUS_NOT_FOUND,

@@ -30,7 +30,7 @@ class ReplicaSupervisor {
     }
   }
 
-  // Creates the group, unless this replica holds data or has heard of an election.
+  // Creates the group, unless this replica holds data or has learned of an election.
   Result<> bootstrap_group(BrainTime now);
   // Sends LeaderInfo to `client_id` now, and again if this replica is elected soon.
   void reply_to_leader_query(BrainTime now, BrainId client_id);

@@ -31,7 +31,8 @@ constexpr int kMaxEarlyRetryCount = 4;
 constexpr Duration kEarlyRetryTokenInterval = 8ms;
 constexpr int kMaxEarlyRetryTokenCount = 32;
 // Every brain of a site reacts to a slow leader at once. In a larger subset, each therefore gets a
-// share of the queries and early retries of this many brains, or they would saturate every member.
+// fraction of the queries and early retries of this many brains, or they would saturate every
+// member.
 constexpr double kFullRateBrainCount = 40;
 constexpr int kMaxQueryTokenCount = 2;
 // A new leader announces itself to the brains that have queried it within a second.
@@ -198,7 +199,7 @@ void Router::handle_leader_info(BrainTime now, BrainId sender_id, SiteId site_id
   if (!is_from_leader) {
     route.forget_leader(now, sender_id);
   }
-  // A term that no leader reached must not hide a live leader for good.
+  // A term that no leader reached must not hide a live leader permanently.
   if (info.term() < route.term && !(is_from_leader && !route.leader_id)) {
     return;
   }

@@ -41,7 +41,7 @@ class Router {
   void handle_timeout(BrainTime now);
   [[nodiscard]] BrainTime get_next_deadline() const;
 
-  // The term and members last heard of, without a leader.
+  // The term and members last learned of, without a leader.
   [[nodiscard]] proto::LeaderInfo get_member_hint(SiteId site_id) const;
   [[nodiscard]] std::size_t get_pending_count() const { return requests_.size(); }
 

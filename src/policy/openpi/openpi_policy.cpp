@@ -48,7 +48,7 @@ Result<std::string> read_authorization(const std::filesystem::path& api_key_path
 OpenpiPolicy::OpenpiPolicy(OpenpiSettings settings, OpenpiServer server, std::size_t joint_count)
     : settings_(std::move(settings)), server_(std::move(server)), joint_count_(joint_count) {}
 
-// The server speaks first, with metadata that holds nothing that the adapter needs.
+// The server's first message is metadata, which the adapter ignores.
 Result<> OpenpiPolicy::connect_server(BrainTime deadline) {
   const Result<std::string> authorization = read_authorization(settings_.api_key_path);
   RETURN_IF_ERROR(authorization);
@@ -90,7 +90,7 @@ Result<> OpenpiPolicy::finish_call(const Result<>& result) {
 
 Result<> OpenpiPolicy::warm_up() { return finish_call(run_warm_up()); }
 
-// The first call may compile the model. The second shows that the server is up to speed.
+// The first call may compile the model. The second shows that the server has its normal latency.
 Result<> OpenpiPolicy::run_warm_up() {
   RETURN_IF_ERROR(connect_server(read_brain_clock() + settings_.request_timeout));
   RETURN_IF_ERROR(run_blank_input(settings_.warm_up_timeout));

@@ -13,7 +13,7 @@ constexpr Duration kPreferredStep = 100ms;
 constexpr std::int64_t kMaxStepCount = 11;
 
 // Fractions of a joint's limits. Plans brake more gently than they may accelerate, which leaves
-// room for a correction when the next chunk starts between two waypoints.
+// a margin for a correction when the next chunk starts between two waypoints.
 constexpr double kBrakingFraction = 0.5;
 constexpr double kAccelerationFraction = 0.7;
 constexpr double kMinSpeedFraction = 1e-4;

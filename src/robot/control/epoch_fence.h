@@ -14,7 +14,7 @@ struct Lease {
 // Once a tick has run a chunk of `adopted_epoch`, no lower epoch runs again.
 constexpr bool is_epoch_fenced(Epoch epoch, Epoch adopted_epoch) { return epoch < adopted_epoch; }
 
-// An answer counts only under the lease that its request was sent under.
+// A reply counts only under the lease that its request was sent under.
 constexpr bool is_reply_authorized(const Lease& claimed_lease, const Lease& request_lease,
                                    Epoch adopted_epoch) {
   return claimed_lease == request_lease && !is_epoch_fenced(claimed_lease.epoch, adopted_epoch);

@@ -8,8 +8,8 @@
 // control; one derivative higher, the same function controls a velocity under a jerk limit.
 namespace fleetbrain {
 
-// Share of the acceleration limit that is planned for removing a position error; the rest is left
-// for the target's own acceleration.
+// Fraction of the acceleration limit that is planned for removing a position error; the rest is
+// left for the target's own acceleration.
 inline constexpr double kCorrectionFraction = 0.5;
 // Share that is planned for stopping before a position limit; the rest absorbs discretization.
 inline constexpr double kStoppingFraction = 0.9;

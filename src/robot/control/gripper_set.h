@@ -51,7 +51,7 @@ class GripperSet {
   [[nodiscard]] bool is_settling(RobotTime now) const noexcept;
   // The newest tick has increased the force on a held item.
   [[nodiscard]] bool is_tightening() const noexcept { return is_tightening_; }
-  // The newest limit_closing has left a gripper room to close.
+  // The newest limit_closing has allowed a gripper to close.
   [[nodiscard]] bool may_close() const noexcept { return may_close_; }
   [[nodiscard]] bool is_holding() const noexcept { return is_holding_; }
 

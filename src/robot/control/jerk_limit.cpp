@@ -6,7 +6,7 @@
 namespace fleetbrain {
 namespace {
 
-// Share of the jerk limit that a ramp is planned with. Its last steps need up to 9/8 of that.
+// Fraction of the jerk limit that a ramp is planned with. Its last steps need up to 9/8 of that.
 constexpr double kRampFraction = 0.85;
 constexpr double kPositionTolerance = 1e-11;
 

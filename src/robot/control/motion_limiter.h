@@ -82,7 +82,7 @@ class MotionLimiter {
   [[nodiscard]] std::span<const double> get_block(Block block) const noexcept {
     return {&values_[block * joints_.size()], joints_.size()};
   }
-  // The share of its velocity, at most 1, that every joint of the arm can lose in one step.
+  // The fraction of its velocity, at most 1, that every joint of the arm can lose in one step.
   [[nodiscard]] double get_braking_fraction(double step) const noexcept;
   void brake_joint(std::size_t joint, double step, double fraction) noexcept;
   // Returns the velocity after the step, which is `unlimited_velocity` without max_jerk.

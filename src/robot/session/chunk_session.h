@@ -13,7 +13,7 @@
 
 namespace fleetbrain {
 
-// Sends chunk requests to the owner, validates the answers, and passes chunks to the tick half.
+// Sends chunk requests to the owner, validates the replies, and passes chunks to the tick half.
 class ChunkSession {
  public:
   // `phase_fraction`, from 0 to 1, places the first grid of requests within the period.

@@ -64,7 +64,7 @@ void LedgerRouter::change_route(RobotTime now, SessionState session_state) {
   }
 }
 
-// A brain that has relayed an answer reaches the ledger, even if the robot has since moved on.
+// A brain that has relayed a reply reaches the ledger, even if the robot has since moved on.
 void LedgerRouter::record_reply(RobotTime now, const Endpoint& source) {
   timeout_time_ = RobotTime::max();
   seeds_.record_reply(now, source);

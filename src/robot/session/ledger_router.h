@@ -9,7 +9,7 @@
 namespace fleetbrain {
 
 // Chooses the brain that forwards a robot's ledger calls: the owner while it answers, otherwise the
-// standby or a seed brain. Another brain's answer also tells the FailoverDetector that the robot's
+// standby or a seed brain. Another brain's reply also tells the FailoverDetector that the robot's
 // own link works.
 class LedgerRouter {
  public:
@@ -19,7 +19,7 @@ class LedgerRouter {
   // A call that is still unanswered at `retry_time` moves the next one to another route.
   void send_call(RobotTime now, const proto::UplinkMessage& message, RobotTime retry_time,
                  SessionState session_state);
-  // `source` has relayed the ledger's answer to a call.
+  // `source` has relayed the ledger's reply to a call.
   void record_reply(RobotTime now, const Endpoint& source);
   // Sends the next call to the owner, and forgets the unanswered calls.
   void reset_route();

@@ -82,7 +82,7 @@ LedgerSession::LedgerSession(const SessionContext& context, ChunkSession& chunks
 }
 
 // Each expected boot count has its own nonce, so that a delayed reply to an earlier request cannot
-// be taken for the answer to this one.
+// be taken for the reply to this one.
 void LedgerSession::start_boot(RobotTime now, BootCount expected_boot_count) {
   boot_nonce_.resize(kNonceBytes);
   secure_random_.fill_bytes({get_mutable_bytes(boot_nonce_), boot_nonce_.size()});
@@ -113,7 +113,7 @@ SessionState LedgerSession::get_state(RobotTime now) const {
 
 void LedgerSession::handle_boot_reply(RobotTime now, const Endpoint& source,
                                       const proto::BootReply& reply) {
-  // The answer to a repeated request can hold a newer standby than the first answer did.
+  // The reply to a repeated request can hold a newer standby than the first reply did.
   if (!is_booting() && !is_fenced() && reply.accepted()) {
     context_.leases.accept_grants({}, reply.standby_grant());
   }

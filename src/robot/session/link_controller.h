@@ -5,9 +5,9 @@
 
 namespace fleetbrain {
 
-// Fits the robot's traffic to its share of the access point; see docs/link_control.md. All robots
-// behind one queue measure the same delay, and so approach the same congestion level. The mean
-// level from the site's leader only makes that faster.
+// Fits the robot's traffic to its fraction of the access point; see docs/link_control.md. All
+// robots behind one queue measure the same delay, and so approach the same congestion level. The
+// mean level from the site's leader only makes that faster.
 class LinkController {
  public:
   // `shedding_rank`, from 0 to 1, orders the idle robots that go local: the lowest goes first.

@@ -28,7 +28,7 @@ class SeedSelector {
   }
   // Returns false unless `source` is a seed.
   bool record_reply(RobotTime now, const Endpoint& source);
-  // Discards the brain's earlier answers.
+  // Discards the brain's earlier replies.
   void record_silence(const Endpoint& endpoint);
 
  private:

@@ -43,7 +43,7 @@ class RecoveryCheck {
     for (const Interval& interval : robot.bad_input_times) {
       link_faults_.add_interval(interval);
     }
-    // The ledger fences one of two copies of a robot for good, and either may be that one.
+    // The ledger fences one of two copies of a robot permanently, and either may be that one.
     if (robot.robot >= robot.context.robots.size()) {
       clone_time_ = -kEndOfTime;
     }

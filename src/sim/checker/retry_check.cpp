@@ -19,7 +19,7 @@ constexpr std::ptrdiff_t kSuspensionPickedCount = 3;
 // An assignment that the leader decided before the suspension arrives within this time.
 constexpr Duration kAssignmentLatency = 1s;
 
-// Whether the leader hears every robot in time, so that it knows which ones can take a retry.
+// Whether the leader receives every sync in time, so that it knows which ones can take a retry.
 bool is_undisturbed(const Scenario& scenario) {
   using enum FaultKind;
   const VirtualSettings& settings = scenario.virtual_time;

@@ -28,7 +28,7 @@ struct RobotEvents {
   void add_event(const Event& event);
 };
 
-// A request and its answer under the same epoch.
+// A request and its reply under the same epoch.
 struct Exchange {
   RequestEvent request;
   std::optional<Duration> chunk_arrival;  // Of the first copy.

@@ -63,7 +63,7 @@ class Cluster {
       context_.schedule_event(scenario_.warmup + step.at, [this, step] { apply_step(step); });
     }
     run_ticks();
-    // The last requests get their answers.
+    // The last requests get their replies.
     while (context_.events.get_next_time() < end_time + scenario_.control.horizon) {
       context_.now = context_.events.get_next_time();
       context_.events.pop_event()();
@@ -101,7 +101,7 @@ class Cluster {
                           });
   }
 
-  // As the brain_zombie fault is defined: a timely answer to a pending sequence, under the old
+  // As the brain_zombie fault is defined: a timely reply to a pending sequence, under the old
   // lease.
   void reply_as_zombie(const Request& request) {
     const auto zombie = zombie_leases_.find(request.robot);

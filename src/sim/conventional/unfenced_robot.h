@@ -7,7 +7,7 @@
 
 namespace fleetbrain::sim::conventional {
 
-// Requests chunks at a random phase, and runs the first timely answer to each request whatever its
+// Requests chunks at a random phase, and runs the first timely reply to each request whatever its
 // epoch. Like fleetbrain's robot, it drops a chunk that is late, expired or of an earlier scene.
 class UnfencedRobot {
  public:

@@ -165,7 +165,7 @@ enum class SubmitResult : std::uint8_t {
   kDuplicate,  // Accepted before.
   kRefused,    // 429: certainly not stored.
   kUnknown,    // 503, a timeout or a failed connection.
-  kRejected,   // 409 or another 4xx, which the feed's valid requests never deserve.
+  kRejected,   // 409 or another 4xx, which the feed's valid requests must never get.
 };
 BOOST_DESCRIBE_ENUM(SubmitResult, kCreated, kDuplicate, kRefused, kUnknown, kRejected)
 

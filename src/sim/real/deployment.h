@@ -53,7 +53,7 @@ std::filesystem::path get_program_directory();
 // Returns "http://ADDRESS" or "https://ADDRESS".
 std::string format_api_url(const BrainConfig& brain);
 
-// A robot host's subscriber id is the index of its share.
+// A robot host's subscriber id is the index of its partition.
 constexpr std::uint32_t get_machine_subscriber_id(std::uint32_t machine_index) {
   return 0x80000000 + machine_index;
 }

@@ -125,7 +125,7 @@ class Director {
     warehouse_.start_phase(control_.get_time(), phase);
   }
 
-  // A machine that an external fault has taken away for good has no history to write.
+  // A machine that an external fault has taken away permanently has no history to write.
   void wait_for_histories(Duration now) {
     const std::string unfinished = describe_subscriber_without(SubscriberStatus::kFinished);
     if (unfinished.empty()) {

@@ -45,7 +45,7 @@ class MachineAgent {
   ControlSubscriber control_;
   RelayPool relays_;
   std::map<std::uint32_t, BrainProcess> brains_;
-  std::map<std::uint32_t, ChildProcess> robot_hosts_;                 // By share index.
+  std::map<std::uint32_t, ChildProcess> robot_hosts_;                 // By partition index.
   std::map<std::uint32_t, std::vector<std::uint32_t>> fault_brains_;  // Local; by fault index.
   std::map<std::uint32_t, Duration> site_clock_offsets_;
   // They are written at the end, so that a machine that loses power leaves no partial history.

@@ -40,7 +40,7 @@ struct RealOptions {
   std::function<void(const ConfigFile& config)> keep_running;
 };
 
-// Runs this machine's share of the scenario with real processes, and writes its history. Every
+// Runs this machine's fraction of the scenario with real processes, and writes its history. Every
 // process that it starts has ended when it returns, or when this process dies.
 Result<> run_real(const Scenario& scenario, const RealOptions& options);
 

@@ -19,7 +19,7 @@ struct RobotHostOptions {
   bool keeps_running = false;
 };
 
-// Runs one share of the arms on the calling thread, until the director ends the run.
+// Runs one partition of the arms on the calling thread, until the director ends the run.
 Result<> run_robot_host(const RobotHostOptions& options);
 
 }  // namespace fleetbrain::sim

@@ -314,7 +314,7 @@ bool BrainPool::tolerates_disk_loss(std::uint32_t brain) const {
   return true;
 }
 
-// A superseded original can believe for a while that it is still a member in good standing, so the
+// A superseded original can believe for a while that it is still a recovered member, so the
 // test is that it has caught up with a leader.
 bool BrainPool::has_recovered(std::uint32_t brain) {
   LedgerProcess* process = ledger_.find_process(brain);

@@ -120,7 +120,7 @@ void Fleet::end_fault(Duration now, std::uint32_t fault_index) {
       continue;
     }
     if (kind == FaultKind::kRobotClone) {
-      // The clone's boot has fenced the original for good, so the operator restarts it.
+      // The clone's boot has fenced the original permanently, so the operator restarts it.
       power_off(now, clones_.at({fault_index, robot}), DiskState::kKeep);
       power_off(now, robot, DiskState::kKeep);
     }

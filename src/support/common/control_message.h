@@ -21,7 +21,7 @@ std::optional<Value> find_control_message(msghdr& header, int level, int type) {
   return std::nullopt;
 }
 
-// `header.msg_control` must have room for CMSG_SPACE(sizeof(Value)) more bytes.
+// `header.msg_control` must have a capacity of CMSG_SPACE(sizeof(Value)) more bytes.
 template <typename Value>
 void append_control_message(msghdr& header, int level, int type, const Value& value) {
   auto* control =

@@ -23,7 +23,7 @@ class LocalAddressTable {
  public:
   void record_packet(const Endpoint& source, msghdr& header);
   void copy_address(const LocalAddressTable& other, const Endpoint& peer);
-  // `header.msg_control` must have room for kLocalAddressControlBytes.
+  // `header.msg_control` must have a capacity of kLocalAddressControlBytes.
   void set_source_address(const Endpoint& destination, msghdr& header) const;
 
  private:

@@ -45,7 +45,7 @@ TEST(SiteSubsetTest, LoadsEveryBrainEquallyWithFewSitesEach) {
   }
 }
 
-// 400 robots on 20 brains in 4 racks. The robots follow all advice at once.
+// 400 robots on 20 brains in 4 racks. The robots apply each decision at once.
 class PlacementTest : public testing::Test {
  protected:
   static constexpr std::uint32_t kBrainCount = 20;
