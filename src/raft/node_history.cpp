@@ -104,14 +104,19 @@ bool Node::Implementation::must_yield_to_generation(BrainTime now, const Message
     return true;
   }
   if (sender_claim.generation > own_claim.generation) {
-    return now - leader_presence_time_ > 2 * state.options.max_election_timeout;
+    return is_leader_overdue(now);
   }
   return has_never_had_leader;
 }
 
-// A brain that is not a member may run another history, which nothing else would reach.
-void Node::Implementation::announce_leadership(BrainTime now) {
-  if (now < announcement_time_) {
+bool Node::Implementation::is_leader_overdue(BrainTime now) const {
+  return now - leader_presence_time_ > 2 * state.options.max_election_timeout;
+}
+
+// A brain that is not a member may run another history, or lead this one after all members of this
+// configuration have left. A recovery contacts such brains itself.
+void Node::Implementation::announce_to_non_members(BrainTime now) {
+  if (now < announcement_time_ || recovery || (!leader && !is_leader_overdue(now))) {
     return;
   }
   announcement_time_ = now + state.options.max_election_timeout / 4;

@@ -283,10 +283,10 @@ void Node::Implementation::drain_output(BrainTime now, Output& output) {
   update_leader_presence(now);
   if (leader) {
     leader->flush_messages(now);
-    announce_leadership(now);
   } else if (follower) {
     follower->flush_reply();
   }
+  announce_to_non_members(now);
   state.drain_output(now, output);
   if (const std::optional<ReadResult> confirmed =
           leader ? leader->take_confirmed_reads() : std::nullopt) {

@@ -49,7 +49,8 @@ class Node::Implementation {
   bool accept_other_generation(BrainTime now, const Message& message);
   [[nodiscard]] bool can_join_generation(const Message& message) const;
   [[nodiscard]] bool must_yield_to_generation(BrainTime now, const Message& message) const;
-  void announce_leadership(BrainTime now);
+  [[nodiscard]] bool is_leader_overdue(BrainTime now) const;
+  void announce_to_non_members(BrainTime now);
 
   bool merge_incarnations(BrainTime now, const Message& message);
   void announce_state(const Message& message);
