@@ -208,8 +208,8 @@ paths:
       operationId: getRobot
       summary: Read a robot and its timeline
       x-role: read
-      responses: &robot_responses
-        "200":
+      responses:
+        "200": &robot_response
           description: The robot, with `timeline`
           content: {application/json: {schema: {$ref: "#/components/schemas/Robot"}}}
         "429": {$ref: "#/components/responses/Full"}
@@ -222,7 +222,19 @@ paths:
       operationId: enrollRobot
       summary: Record a robot, or allow a disabled one again
       x-role: admin
-      responses: *robot_responses
+      requestBody: &access_body
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                key_generation: {type: integer, minimum: 0, description: The expected generation}
+      responses: &access_responses
+        "200": *robot_response
+        "409": {$ref: "#/components/responses/Conflict"}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
 
   /v1/sites/{site}/robots/{robot}/disable:
     parameters: [{$ref: "#/components/parameters/site"}, {$ref: "#/components/parameters/robot"}]
@@ -230,7 +242,8 @@ paths:
       operationId: disableRobot
       summary: Revoke a robot's key, its grants and its unstarted task
       x-role: admin
-      responses: *robot_responses
+      requestBody: *access_body
+      responses: *access_responses
 
   /v1/sites/{site}/ledger:
     parameters: [{$ref: "#/components/parameters/site"}]

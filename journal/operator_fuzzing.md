@@ -31,9 +31,16 @@ in `tests/sim_virtual/regressions`.
 | A forced survivor restarted, and waited for a member of the earlier generation | That member counts as having answered |
 | A removed follower of an earlier generation stayed unready | Every message of another generation is answered |
 | No status showed a leader once all configured replicas were replaced | A removal notice tells the router the members |
+| The members went from {0} to {1} to {2}, and 2 was restored. Brain 0 had missed its removal and asked only brain 1, which had no replica; the restored leader knew neither | A member without a leader for 2 s announces itself to the configured replicas and former members, as a leader does |
 
 Errors of the model: two forced recoveries stopped each other's survivors; the operator did not repeat an
 enrollment that a restore had erased; the drain ended on a status from before a restore.
+
+A `disable` that had timed out and was handled late undid a later enrollment, because the brain read the
+generation for its compare-and-swap itself. We first took that for an error of the model, and let the operator
+wait out the timeout. But the API promised otherwise, and no wait bounds a paused brain. Clients now send the
+generation that they have read. It is in the body, because brains of the previous release refuse an unknown
+query parameter.
 
 ## Not checked
 

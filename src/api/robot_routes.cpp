@@ -1,3 +1,5 @@
+#include <fmt/core.h>
+
 #include <limits>
 
 #include "api/json_writer.h"
@@ -167,12 +169,25 @@ Result<> get_robot(ApiHandler& api, const RouteRequest& request, HttpCallback ca
   return {};
 }
 
+Result<std::optional<std::int64_t>> read_expected_key_generation(const RouteRequest& request) {
+  if (request.http.body.empty()) {
+    return std::optional<std::int64_t>();
+  }
+  const Result<nlohmann::json> body = parse_json_body(request.http.body);
+  RETURN_IF_ERROR(body);
+  RETURN_IF_ERROR(check_fields(*body, {}, {"key_generation"}));
+  return read_integer_field(*body, {}, "key_generation", 0,
+                            std::numeric_limits<std::uint32_t>::max());
+}
+
 // Reads the key generation, then writes with a compare-and-swap on it. The comparison fails only if
 // the robot has been disabled since the read, and the request then counts as ordered before that.
 template <bool IsDisabled>
 Result<> set_robot_access(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
   const auto robot_id = read_integer_parameter(request, "robot", 0, kMaxRobotId);
   RETURN_IF_ERROR(robot_id);
+  const auto expected_generation = read_expected_key_generation(request);
+  RETURN_IF_ERROR(expected_generation);
   proto::LedgerRequest read = make_site_request(request);
   read.mutable_get_robot()->set_robot_id(**robot_id);
   proto::LedgerRequest write = make_site_request(request);
@@ -180,8 +195,9 @@ Result<> set_robot_access(ApiHandler& api, const RouteRequest& request, HttpCall
   write.mutable_set_robot_access()->set_is_disabled(IsDisabled);
   api.get_ledger().submit_request(
       request.now, std::move(read), kLedgerTimeout,
-      [&api, write = std::move(write), callback = std::move(callback)](
-          BrainTime now, const proto::LedgerResponse& current) mutable {
+      [&api, expected_generation = *expected_generation, write = std::move(write),
+       callback = std::move(callback)](BrainTime now,
+                                       const proto::LedgerResponse& current) mutable {
         if (!is_ok(current) && current.status() != proto::LedgerResponse::STATUS_NOT_FOUND) {
           return callback(now, make_problem_response(current));
         }
@@ -189,8 +205,14 @@ Result<> set_robot_access(ApiHandler& api, const RouteRequest& request, HttpCall
         if (IsDisabled && current.robot().mode() == ROBOT_MODE_DISABLED) {
           return callback(now, render_robot(current));
         }
-        write.mutable_set_robot_access()->set_expected_key_generation(
-            current.robot().key_generation());
+        const std::uint32_t generation = current.robot().key_generation();
+        if (expected_generation && *expected_generation != generation) {
+          const std::string detail =
+              fmt::format("key_generation={} differs from the robot's key_generation={}",
+                          *expected_generation, generation);
+          return callback(now, make_problem_response(409, detail));
+        }
+        write.mutable_set_robot_access()->set_expected_key_generation(generation);
         api.call_ledger(now, std::move(write), std::move(callback), render_robot);
       });
   return {};

@@ -51,20 +51,22 @@ struct Enrollment {
   bool keeps_disabled = false;
 };
 
-// Returns the robot's status, after recording a new robot or enabling a disabled one.
-Result<Json> admit_robot(const Enrollment& enrollment, ApiClient& client, std::uint32_t robot_id) {
-  const std::string path = enrollment.arguments.get_robot_path(robot_id);
-  if (enrollment.keeps_disabled) {
-    if (auto robot = client.get_json(path); robot || robot.error().code != 404) {
-      return robot;
-    }
+// Posts `action` with the current key generation, so that a delayed copy cannot undo a later
+// request. Returns the robot's status. With `keeps_disabled`, a disabled robot needs no request.
+Result<Json> change_robot_access(ApiClient& client, const std::string& path,
+                                 std::string_view action, bool keeps_disabled) {
+  auto robot = client.get_json(path);
+  if (robot ? keeps_disabled && robot->at("mode") == "disabled" : robot.error().code != 404) {
+    return robot;
   }
-  return client.post_json(path + "/enroll");
+  return client.post_json(fmt::format("{}/{}", path, action),
+                          {{"key_generation", robot ? robot->at("key_generation") : Json(0)}});
 }
 
 Result<Json> enroll_robot(const Enrollment& enrollment, ApiClient& client, std::uint32_t robot_id) {
   const RobotArguments& arguments = enrollment.arguments;
-  const auto robot = admit_robot(enrollment, client, robot_id);
+  const auto robot = change_robot_access(client, arguments.get_robot_path(robot_id), "enroll",
+                                         enrollment.keeps_disabled);
   RETURN_IF_ERROR(robot);
   if (robot->at("mode") == "disabled") {
     fmt::print(stderr, "Robot {1} stays disabled. `robot enroll {0} {1}` issues it a new key.\n",
@@ -190,7 +192,10 @@ Result<> record_revocation(const GlobalOptions& options, const RobotArguments& a
 }
 
 Result<> run_disable(const GlobalOptions& options, const RobotArguments& arguments) {
-  const auto robot = post_json(options, arguments.get_robot_path(arguments.robot) + "/disable");
+  auto client = ApiClient::create_client(options);
+  RETURN_IF_ERROR(client);
+  const auto robot = change_robot_access(*client, arguments.get_robot_path(arguments.robot),
+                                         "disable", /*keeps_disabled=*/true);
   RETURN_IF_ERROR(robot);
   if (const Result<> result = record_revocation(options, arguments, robot->at("key_generation"));
       !result) {

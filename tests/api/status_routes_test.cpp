@@ -138,6 +138,23 @@ TEST_F(StatusRoutesTest, EnrollsAndDisablesRobots) {
   EXPECT_EQ(post_json(kSitePath + "/robots/1/enroll", "")["key_generation"], 1);
 }
 
+TEST_F(StatusRoutesTest, DelayedHttpRequestWithAKeyGenerationCannotUndoALaterOne) {
+  const std::string robot_path = kSitePath + "/robots/1";
+  const auto change_access = [&](const char* action, int key_generation, int expected_status) {
+    return post_json(robot_path + action, json{{"key_generation", key_generation}}.dump(),
+                     expected_status);
+  };
+  EXPECT_EQ(change_access("/disable", 0, 200)["key_generation"], 1);
+  EXPECT_EQ(change_access("/disable", 0, 200)["key_generation"], 1);
+  change_access("/enroll", 1, 200);
+  change_access("/disable", 0, 409);
+  change_access("/disable", -1, 400);
+  EXPECT_NE(get_json(robot_path)["mode"], "disabled");
+  change_access("/disable", 1, 200);
+  change_access("/enroll", 1, 409);
+  EXPECT_EQ(get_json(robot_path)["mode"], "disabled");
+}
+
 // Keeps a copy of each request, to deliver it again later.
 struct RecordingLedger : LedgerClient {
   explicit RecordingLedger(TestSite& test_site) : site(test_site) {}

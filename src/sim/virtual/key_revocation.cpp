@@ -2,18 +2,37 @@
 
 #include <fmt/core.h>
 
-#include "api/api_handler.h"
-#include "sim/world/api_caller.h"
-
 namespace fleetbrain::sim {
 
 namespace {
 
-std::function<OperatorRequest()> bind_access_request(const RobotLocation& location,
-                                                     std::string_view action) {
-  return [path = fmt::format("/robots/{}/{}", location.robot_id, action)] {
-    return OperatorRequest{path, nlohmann::json::object()};
-  };
+// Reads the robot's key generation, and posts `action` with it until that is confirmed, as the CLI
+// does. `handle_success` receives the resulting generation.
+ProcedureStep request_access_change(OperatorContext& context, const RobotLocation& location,
+                                    std::string_view action,
+                                    std::function<void(std::uint32_t)> handle_success) {
+  const std::string path = fmt::format("/robots/{}", location.robot_id);
+  const auto request = std::make_shared<OperatorRequest>(OperatorRequest{path, nullptr});
+  return context.repeat_request(
+      location.site, [request] { return *request; },
+      [=, handle_success = std::move(handle_success)](const HttpResponse& response) {
+        const bool is_read = request->body.is_null();
+        std::uint32_t key_generation = 0;
+        if (response.status == 200) {
+          const auto robot = nlohmann::json::parse(response.body);
+          key_generation = robot.at("key_generation");
+          if (!is_read || (action == "disable" && robot.at("mode") == "disabled")) {
+            handle_success(key_generation);
+            return true;
+          }
+        }
+        if (is_read && (response.status == 200 || response.status == 404)) {
+          *request = {fmt::format("{}/{}", path, action), {{"key_generation", key_generation}}};
+        } else if (response.status == 409) {
+          *request = {path, nullptr};
+        }
+        return false;
+      });
 }
 
 // The CLI records a confirmed change with the secrets, which the operator copies to every brain.
@@ -31,14 +50,8 @@ Procedure plan_key_revocation(OperatorContext& context, std::uint32_t robot, Dur
   context.reenrolled_robots.erase(robot);
   // Repeats the request until it is confirmed, and then reboots the robot.
   const auto change_access = [&](std::string_view action, bool installs_key) {
-    return context.repeat_request(
-        location.site, bind_access_request(location, action),
-        [=, &context](const HttpResponse& response) {
-          if (response.status != 200) {
-            return false;
-          }
-          const std::uint32_t key_generation =
-              nlohmann::json::parse(response.body).at("key_generation");
+    return request_access_change(
+        context, location, action, [=, &context](std::uint32_t key_generation) {
           distribute_revocation(
               context, SiteId{location.site},
               {RobotId{location.robot_id}, key_generation, /*is_disabled=*/!installs_key});
@@ -47,7 +60,6 @@ Procedure plan_key_revocation(OperatorContext& context, std::uint32_t robot, Dur
             context.fleet.install_key(robot, key_generation);
           }
           context.fleet.restart_robot(context.get_time(), robot);
-          return true;
         });
   };
   auto check_lockout = [=, &context, has_elapsed = context.wait_for(duration)] {
@@ -59,17 +71,7 @@ Procedure plan_key_revocation(OperatorContext& context, std::uint32_t robot, Dur
                           location.site, location.robot_id));
     return true;
   };
-  // A request that has timed out can still take effect, and would undo the enrollment.
-  const auto enrollment_time = std::make_shared<Duration>();
-  const auto schedule_enrollment = [=, &context, start_time = context.get_time()] {
-    if (context.get_time() - start_time >= kHttpTimeout) {
-      *enrollment_time = context.get_time() + kLedgerTimeout;
-    }
-    return true;
-  };
-  return {change_access("disable", /*installs_key=*/false), schedule_enrollment,
-          std::move(check_lockout),
-          [=, &context] { return context.get_time() >= *enrollment_time; },
+  return {change_access("disable", /*installs_key=*/false), std::move(check_lockout),
           change_access("enroll", /*installs_key=*/true)};
 }
 
@@ -80,9 +82,8 @@ ProcedureStep repeat_enrollments(OperatorContext& context, std::uint32_t site) {
       for (const std::uint32_t robot : context.reenrolled_robots) {
         if (const RobotLocation& location = context.fleet.get_location(robot);
             location.site == site) {
-          requests->push_back(context.repeat_request(
-              site, bind_access_request(location, "enroll"),
-              [](const HttpResponse& response) { return response.status == 200; }));
+          requests->push_back(
+              request_access_change(context, location, "enroll", [](std::uint32_t) {}));
         }
       }
     }
