@@ -76,3 +76,17 @@ fits at its minimum rate (2.9 Hz, 21,695 ppm), and `access_point_recovery` has 8
 12 KiB, working arms keep 9.9 Hz, and their images fall from 35 to 18 kB.
 
 The code has 20 named constants and some literal factors; the aim was 10.
+
+## False congestion on a link with spare airtime
+
+`camera.toml` uses half of its airtime, and missed its limit of 25 ppm with 47.5 (seed 1). A 197 ms roaming gap
+lost two large requests, which the controller took for a full queue: the robot fell to 1.5 Hz, and held for 625 ms
+after a scene change. After the access point's outage, robots that had once seen a queue added 108 ms to their delay.
+
+| Rule | `camera`, ppm, seeds 1-3 | `access_point_recovery` |
+|---|---|---|
+| A third loss is needed while airtime is spare | 27.8, 26.9, 26.6 | Passes |
+| Also: the outage margin only while the level is above 0 | 6.6, 10.0, 1.6 | 7,043 ppm at seed 1 |
+
+The second rule is kept for fragmented requests only. With small requests, the probes and syncs of a return
+multiply the traffic.

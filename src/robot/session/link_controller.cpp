@@ -76,7 +76,10 @@ void LinkController::record_uplink(RobotTime now, const Endpoint& destination,
   if (message.has_probe()) {
     silence_time_ = silence_time_.value_or(now);
     // All robots of the access point will return at once, each with a request, probes and a sync.
-    if (has_been_congested_ && now - *silence_time_ > horizon_ / 4 &&
+    // That adds little to fragmented requests, so only their present congestion counts.
+    const bool may_congest =
+        has_been_congested_ && (level_ > 0 || !monitor_.is_request_fragmented());
+    if (may_congest && now - *silence_time_ > horizon_ / 4 &&
         !std::exchange(is_after_outage_, true)) {
       change_level(std::clamp(demand_.get_min_size_level() - level_, 0.0, kMaxLevelStep));
     }
@@ -186,7 +189,8 @@ void LinkController::handle_delivery(const LinkMonitor::Delivery& delivery) {
   overflow_rate_ += ((is_overflow ? 1 : 0) - overflow_rate_) / 8;
   // A full queue drops a fragment of almost every large request, and its delay no longer changes.
   // Halving the distance to the minimum demand also brings the robots' levels together.
-  if (consecutive_loss_count_ > 1 &&
+  // A roaming gap also loses two requests, so a robot with spare airtime waits for a third.
+  if (consecutive_loss_count_ > (has_spare_airtime() && !is_congested() ? 2 : 1) &&
       (monitor_.is_request_large() || (is_congested() && level_ > 0))) {
     const double min_step = consecutive_loss_count_ > 2 ? kMaxLevelStep : 0;
     change_level(std::max((demand_.get_min_rate_level() - level_) / 2, min_step));
