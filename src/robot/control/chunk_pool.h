@@ -30,7 +30,8 @@ struct ChunkHeader {
 
 struct Chunk {
   ChunkHeader header;
-  Trajectory trajectory;  // With velocities.
+  Trajectory trajectory;        // With velocities.
+  bool holds_grippers = false;  // The grippers' waypoints are from hold_grippers, not the policy.
 };
 
 // Fixed set of chunk buffers. The session fills a free one and publishes it; from then on both

@@ -132,7 +132,7 @@ TICK_CODE void GripperSet::limit_closing(ClosingPermission permission, const Chu
   for (Gripper& gripper : grippers_) {
     is_holding_ |= gripper.monitor.get_restorable_grip().has_value();
     if (chunk != nullptr && gripper.monitor.get_restorable_grip()) {
-      limiter.ignore_unplanned_opening(gripper.joint, chunk->trajectory);
+      limiter.ignore_unplanned_opening(gripper.joint, *chunk);
     }
     double limit = kInfinity;
     if (gripper.monitor.get_grip()) {

@@ -6,6 +6,7 @@
 
 #include "motion/joint_limits.h"
 #include "motion/tick_code.h"
+#include "robot/control/chunk_pool.h"
 #include "robot/control/error_correction.h"
 #include "robot/control/jerk_limit.h"
 
@@ -136,10 +137,12 @@ void MotionLimiter::sanitize_fallback_target(Duration step) noexcept {
   }
 }
 
-void MotionLimiter::ignore_unplanned_opening(std::size_t joint, const Trajectory& plan) noexcept {
+void MotionLimiter::ignore_unplanned_opening(std::size_t joint, const Chunk& chunk) noexcept {
   const JointTarget target = get_target();
+  const Trajectory& plan = chunk.trajectory;
+  const double width = get_block(kPositions)[joint];
   const double final_width = std::span(plan.positions).last(plan.joint_count)[joint];
-  const double max_width = std::max(get_block(kPositions)[joint], final_width);
+  const double max_width = chunk.holds_grippers ? width : std::max(width, final_width);
   if (target.positions[joint] > max_width &&
       target.velocities[joint] < kMinOpeningVelocityFraction * joints_[joint].max_velocity) {
     target.positions[joint] = max_width;

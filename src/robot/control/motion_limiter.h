@@ -8,6 +8,8 @@
 
 namespace fleetbrain {
 
+struct Chunk;
+
 // Holds the commanded state, and moves it toward a target within every joint's position, velocity,
 // acceleration and jerk limits. A target that respects the limits is followed without lag. Only the
 // constructor allocates.
@@ -50,10 +52,10 @@ class MotionLimiter {
     get_block(kClosingLimits)[joint] = width;
   }
 
-  // For a gripper that holds an item, whose target is from `plan`. A plan that was made without
+  // For a gripper that holds an item, whose target is from `chunk`. A plan that was made without
   // knowledge of the previous one can start wider than the command. Unless the target is opening,
-  // it is limited to the plan's final width.
-  void ignore_unplanned_opening(std::size_t joint, const Trajectory& plan) noexcept;
+  // it is limited to the plan's final width, or to the command if the chunk holds_grippers.
+  void ignore_unplanned_opening(std::size_t joint, const Chunk& chunk) noexcept;
 
   // Advances the command by `step` > 0. Returns true if the command has reached the target.
   bool advance_command(Duration step) noexcept;

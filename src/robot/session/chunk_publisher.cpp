@@ -30,6 +30,7 @@ Result<> ChunkPublisher::publish_chunk(const PendingRequest& request,
   }
   estimate_missing_velocities(chunk->trajectory);
   chunk->header = header;
+  chunk->holds_grippers = false;
   chunk->header.expiry_time = header.start_time + std::min(header.expiry_time - header.start_time,
                                                            get_valid_duration(chunk->trajectory));
   if (is_chunk_current(header, scene_version, newest_sequence_)) {
@@ -39,6 +40,7 @@ Result<> ChunkPublisher::publish_chunk(const PendingRequest& request,
     }
     newest_sequence_ = header.sequence;
     if (continuity == Continuity::kContinuous) {
+      skipped_sequence_ = find_skipped_sequence(header.sequence);
       base_sequence_ = header.sequence;
       base_chunk_ = chunk;
     }
@@ -49,11 +51,17 @@ Result<> ChunkPublisher::publish_chunk(const PendingRequest& request,
     // The chunk has been overtaken by one that may not continue it, so it only replaces fallback.
     hold_grippers(options_.joints, shared_.snapshots.get_read_buffer().get_command().positions,
                   chunk->trajectory);
+    chunk->holds_grippers = true;
   } else {
     return {};
   }
   shared_.chunks.publish_chunk(*chunk);
   return {};
+}
+
+PlanSequence ChunkPublisher::find_skipped_sequence(PlanSequence sequence) const {
+  const PlanSequence predecessor{sequence.value - 1};
+  return predecessor != base_sequence_ ? predecessor : skipped_sequence_;
 }
 
 // A superseded chunk runs only where the alternative is fallback. Like the fallback, it cannot move
@@ -88,9 +96,16 @@ ChunkPublisher::Continuity ChunkPublisher::check_continuity(const PendingRequest
     }
   };
   sample_base_chunk(chunk.header.start_time);
-  if (lacks_predecessor &&
+  // A brain with several workers can splice any chunk that was in flight, not only the predecessor.
+  const bool is_gripper_discontinuous =
+      !is_unspliced && find_skipped_sequence(chunk.header.sequence) > request.base_sequence &&
+      has_gripper_discontinuity(options_.joints, chunk.trajectory, positions);
+  if ((lacks_predecessor || is_gripper_discontinuous) &&
       starts_elsewhere(options_.joints, chunk.trajectory, request.start_state, positions)) {
-    wrongly_spliced_sequence_ = chunk.header.sequence;
+    // The arm converges to a series of deferred chunks, but a held gripper never does.
+    if (follows_gap || is_gripper_discontinuous) {
+      wrongly_spliced_sequence_ = chunk.header.sequence;
+    }
     if (follows_gap) {
       return Continuity::kDropped;
     }
@@ -100,6 +115,7 @@ ChunkPublisher::Continuity ChunkPublisher::check_continuity(const PendingRequest
   }
   sample_base_chunk(RobotTime::max());
   hold_grippers(options_.joints, positions, chunk.trajectory);
+  chunk.holds_grippers = true;
   chunk.header.deferral_end_time = coverage_end_;
   return Continuity::kDeferred;
 }

@@ -16,9 +16,9 @@ class ChunkPublisher {
   // `scene_version` is the current one.
   Result<> publish_chunk(const PendingRequest& request, const proto::Trajectory& trajectory,
                          std::uint64_t scene_version);
-  // Of the newest chunk into whose committed motion the brain spliced one that does not run.
-  [[nodiscard]] PlanSequence get_wrongly_spliced_sequence() const {
-    return wrongly_spliced_sequence_;
+  // The brain has spliced motion that does not run into a chunk above the last set_splice_floor.
+  [[nodiscard]] bool needs_splice_floor() const {
+    return wrongly_spliced_sequence_ > splice_floor_;
   }
   // The brain may splice only chunks with a higher sequence.
   [[nodiscard]] PlanSequence get_splice_floor() const {
@@ -42,6 +42,8 @@ class ChunkPublisher {
  private:
   enum class Continuity : std::uint8_t { kContinuous, kDeferred, kDropped };
 
+  // The highest sequence below `sequence` whose chunk was lost, dropped or deferred.
+  [[nodiscard]] PlanSequence find_skipped_sequence(PlanSequence sequence) const;
   // Adapts a chunk that is kDeferred.
   Continuity check_continuity(const PendingRequest& request, Chunk& chunk);
 
@@ -51,6 +53,7 @@ class ChunkPublisher {
   PlanSequence wrongly_spliced_sequence_;
   PlanSequence splice_floor_;
   PlanSequence base_sequence_;
+  PlanSequence skipped_sequence_;      // The highest one below base_sequence_.
   const Chunk* base_chunk_ = nullptr;  // Holds another sequence once its slot has been reused.
   RobotTime coverage_end_;
   RobotTime gap_end_;

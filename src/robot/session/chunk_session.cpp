@@ -264,7 +264,7 @@ Result<> ChunkSession::accept_chunk(RobotTime now, const PendingRequest& request
   }
   Result<> result = publisher_.publish_chunk(request, trajectory, scene_version_);
   // The brain would splice each dropped chunk into the next one.
-  if (publisher_.get_wrongly_spliced_sequence() > publisher_.get_splice_floor()) {
+  if (publisher_.needs_splice_floor()) {
     publisher_.set_splice_floor(newest_sequence_);
     pacer_.schedule_extra_request(now);
   }

@@ -15,6 +15,10 @@ bool is_discontinuous(double planned, double actual, double requested, double li
          limit * kContinuityToleranceSeconds;
 }
 
+bool exceeds_tolerance(const JointSpecification& joint, double position_error) {
+  return std::abs(position_error) > joint.max_velocity * kContinuityToleranceSeconds;
+}
+
 }  // namespace
 
 std::vector<float> copy_final_state(const proto::Trajectory& motion) {
@@ -41,14 +45,24 @@ bool starts_elsewhere(std::span<const JointSpecification> joints, const Trajecto
                       std::span<const float> requested_state, std::span<const double> positions) {
   const auto differs_from = [&](const auto& values) {
     for (std::size_t index = 0; index < joints.size(); ++index) {
-      if (std::abs(trajectory.positions[index] - values[index]) >
-          joints[index].max_velocity * kContinuityToleranceSeconds) {
+      if (exceeds_tolerance(joints[index], trajectory.positions[index] - values[index])) {
         return true;
       }
     }
     return false;
   };
   return differs_from(requested_state) && differs_from(positions);
+}
+
+bool has_gripper_discontinuity(std::span<const JointSpecification> joints,
+                               const Trajectory& trajectory, std::span<const double> positions) {
+  for (std::size_t index = 0; index < joints.size(); ++index) {
+    if (joints[index].type == JointType::kGripper &&
+        exceeds_tolerance(joints[index], trajectory.positions[index] - positions[index])) {
+      return true;
+    }
+  }
+  return false;
 }
 
 void hold_grippers(std::span<const JointSpecification> joints, std::span<const double> positions,

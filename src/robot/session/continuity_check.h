@@ -23,6 +23,10 @@ bool is_superseded(std::span<const JointSpecification> joints, const Trajectory&
 bool starts_elsewhere(std::span<const JointSpecification> joints, const Trajectory& trajectory,
                       std::span<const float> requested_state, std::span<const double> positions);
 
+// True if a gripper of `trajectory` does not start at its element of `positions`.
+bool has_gripper_discontinuity(std::span<const JointSpecification> joints,
+                               const Trajectory& trajectory, std::span<const double> positions);
+
 // Replaces the waypoints of each gripper by its element of `positions`.
 void hold_grippers(std::span<const JointSpecification> joints, std::span<const double> positions,
                    Trajectory& trajectory);

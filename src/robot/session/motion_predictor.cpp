@@ -55,7 +55,7 @@ const Chunk* MotionPredictor::sample_chunk(const ChunkHeader& request, RobotTime
                       limiter_.get_target());
     for (std::size_t joint = 0; is_holding_item_ && joint < options_.joints.size(); ++joint) {
       if (options_.joints[joint].type == JointType::kGripper) {
-        limiter_.ignore_unplanned_opening(joint, chunk->trajectory);
+        limiter_.ignore_unplanned_opening(joint, *chunk);
       }
     }
   }
