@@ -59,6 +59,17 @@ continuous sequence of chunks can cover that.
 400) over seeds 1-5, with no violation. The hold after a scene change, 480 ms against a grace of 250 ms, explains
 about 800 to 1,600 ppm. The 250 ms policy has no violation and at most 515 ppm on five seeds.
 
+### Dropped items
+
+| Found by | Cause | Fix |
+|---|---|---|
+| Fuzzer seeds 8004523, 8027348 | A brain with several workers spliced a deferred chunk that was not the predecessor. Only the predecessor was checked, so two plans alternated, one of them with open fingers | A chunk whose gripper is discontinuous is checked if any chunk since its request's base was lost, dropped or deferred |
+| Seed 8008770 | A wrong splice raised the floor only for a dropped chunk. Each deferred chunk continued the previous one, so the gripper stayed held while the arm left | A discontinuous gripper raises the floor too |
+| That seed, and `mixed_brains` seed 3 | A deferred or overtaken chunk held the width of its arrival, sampled during the closing, and so loosened a later grip | Such a chunk cannot widen the command of a gripper that holds an item |
+
+The three fixes were measured only together. Over seeds 4-15, `slow_call` averages 2,781 ppm and 401.7 picks,
+against 2,747 ppm and 401.3 before. The fallback of `long_wan_crash` and `lossy_link` is unchanged.
+
 ## Each mechanism alone
 
 From `benchmarks/mechanisms/variants.toml`, one run each.
@@ -90,9 +101,14 @@ Other failures were arithmetic: P4's clock runs through further faults, and each
 **4 of the first 500 still fail**: three recoveries of 2.04 to 2.26 s, and one run that ends with a task in
 progress. None is diagnosed. One earlier run dropped an item at a 300 ms policy, also undiagnosed.
 
+The wider timing first excluded replays and short permits. Without those exclusions, four more of 3,000 seeds
+failed, none of them P3 since the [permit waits for the fingers](permit_gate.md):
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 1782 | The checker counted the replay of a lost chunk as a late chunk of its brain | The history marks replays |
+| 390, 1507, 1826 | At a 2 s horizon, a 1 s permit expires before most grasps. The documented backoffs then take up to 183 s, and the drain had 120 s | Those scenarios drain for 183 s more |
+
 Left out of the wider timing:
 
-- Replays. They have no link delay, and the checker counts the replay of a lost chunk as a late one.
-- Permits shorter than two horizons. With 1 s permits, tasks never finished, and three seeds reported a gripper
-  that closed without a permit. The cause of the latter is not established.
 - In the usual seeds, bad inputs at horizons above 1 s: a first hang took 1.05 s to detect, and P4 was missed by 59 ms.

@@ -139,7 +139,9 @@ Duration SimulatedArm::get_next_event_tick_time() const {
   return std::min(next_scene_change_time_, last_tick_time_ + quiet_time);
 }
 
-void SimulatedArm::handle_datagram(Duration now, const Endpoint& source, std::string_view packet) {
+void SimulatedArm::handle_datagram(Duration now, const Endpoint& source, std::string_view packet,
+                                   bool is_injected) {
+  is_datagram_injected_ = is_injected;
   if (core_) {
     core_->handle_datagram(clock_.to_robot_time(now), source, packet);
   }
@@ -208,6 +210,10 @@ void SimulatedArm::observe_downlink(RobotTime now, const Endpoint& /*source*/,
     unadopted_epoch_ = std::max(unadopted_epoch_, epoch);
   }
   record_downlink(message, clock_.to_run_time(now), robot_, location_, context_.history);
+  if (is_datagram_injected_ && message.has_chunk()) {
+    context_.history.record_event(
+        ChunkReplayEvent{clock_.to_run_time(now), robot_, message.chunk().sequence()});
+  }
 }
 
 void SimulatedArm::change_scene(Duration now) {

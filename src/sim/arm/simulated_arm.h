@@ -70,7 +70,8 @@ class SimulatedArm final : private RobotEnvironment {
   }
 
   // Each of these can change get_next_deadline().
-  void handle_datagram(Duration now, const Endpoint& source, std::string_view packet);
+  void handle_datagram(Duration now, const Endpoint& source, std::string_view packet,
+                       bool is_injected = false);
   void handle_timeout(Duration now);
   void handle_journal_completion(Duration now, bool is_synced);
   // Duration::max() if there is none.
@@ -124,8 +125,9 @@ class SimulatedArm final : private RobotEnvironment {
   PickState pick_state_ = PickState::kIdle;
   bool is_first_tick_ = false;       // Of this boot.
   bool has_session_update_ = false;  // The next tick can act on a boot or a sync reply.
-  Epoch unadopted_epoch_;            // Of a chunk that has arrived and may yet start; 0 for none.
-  std::string active_task_id_;       // Of the newest ActivityEvent.
+  bool is_datagram_injected_ = false;
+  Epoch unadopted_epoch_;       // Of a chunk that has arrived and may yet start; 0 for none.
+  std::string active_task_id_;  // Of the newest ActivityEvent.
   TickRecorder tick_recorder_;
   TrafficEvent traffic_;
   MotionMonitor motion_monitor_;

@@ -8,10 +8,10 @@ namespace {
 constexpr Duration kBystanderTimeBefore = 5s;
 constexpr Duration kBystanderTimeAfter = 2s;
 
-// Counts a chunk for P5, unless the robot's side explains a delay.
+// Counts a chunk for P5, unless a replay or the robot's side explains a delay.
 void count_lateness(const RobotHistory& robot, const Exchange& exchange, Totals& totals) {
   const Interval round_trip{exchange.request.time, *exchange.chunk_arrival + 1ns};
-  if (robot.degraded_times.overlaps_with(round_trip) ||
+  if (exchange.is_chunk_replayed || robot.degraded_times.overlaps_with(round_trip) ||
       robot.stalled_times.overlaps_with(round_trip)) {
     return;
   }

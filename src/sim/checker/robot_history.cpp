@@ -9,8 +9,8 @@ namespace {
 
 auto tie_vectors(RobotEvents& events) {
   return std::tie(events.power_ons, events.power_offs, events.tick_runs, events.requests,
-                  events.replies, events.grants, events.scene_changes, events.roaming_gaps,
-                  events.traffic, events.motion);
+                  events.replies, events.chunk_replays, events.grants, events.scene_changes,
+                  events.roaming_gaps, events.traffic, events.motion);
 }
 
 template <typename T>
@@ -99,6 +99,10 @@ void RobotHistory::index_exchanges() {
     exchange.has_go_local |= !reply.is_chunk;
     if (reply.is_chunk && !exchange.chunk_arrival) {
       exchange.chunk_arrival = reply.time;
+      const auto replays =
+          std::ranges::equal_range(events.chunk_replays, reply.time, {}, &ChunkReplayEvent::time);
+      exchange.is_chunk_replayed =
+          std::ranges::count(replays, reply.sequence, &ChunkReplayEvent::sequence) > 0;
     }
   }
 }

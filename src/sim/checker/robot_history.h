@@ -18,6 +18,7 @@ struct RobotEvents {
   std::vector<TickRunEvent> tick_runs;
   std::vector<RequestEvent> requests;
   std::vector<ReplyEvent> replies;
+  std::vector<ChunkReplayEvent> chunk_replays;
   std::vector<GrantEvent> grants;
   std::vector<SceneChangeEvent> scene_changes;
   std::vector<RoamingGapEvent> roaming_gaps;
@@ -33,6 +34,7 @@ struct Exchange {
   RequestEvent request;
   std::optional<Duration> chunk_arrival;  // Of the first copy.
   bool has_go_local = false;
+  bool is_chunk_replayed = false;  // The first copy is a replay, whose delay the simulator chose.
 
   [[nodiscard]] Duration get_start_time() const { return request.time + request.delay; }
   [[nodiscard]] bool has_timely_chunk() const {

@@ -16,6 +16,8 @@ constexpr Duration kMaxDenseTurnaround = 200ms;
 constexpr Duration kFaultSeparation = 2s;
 // Of the demand at min_rate_hz, so that the pool can serve every robot once the faults have ended.
 constexpr double kMaxMinimumLoad = 0.7;
+// The sum of the 8 backoffs that max_attempts = 5 and max_returns = 5 allow; see docs/ledger.md.
+constexpr Duration kMaxTotalRetryBackoff = 183s;
 
 Duration get_max_wan_delay(const Scenario& scenario) {
   return std::ranges::max(scenario.sites, {}, &SiteSettings::wan_delay).wan_delay;
@@ -94,13 +96,12 @@ void draw_timing(ScenarioDraft& draft) {
   if (is_slow) {
     separate_disturbances(scenario);
   }
-  // A simulated replay has no link delay, so on a long link it arrives before its original. At a
-  // high rate, the replays of lost chunks are numerous enough to count as late chunks under P5.
-  scenario.virtual_time.replay_fraction = 0;
-  // A permit must last through the ledger's reply, the next request and the chunk that closes.
-  for (Fault& fault : scenario.faults) {
-    fault.tasks.permit_duration +=
-        fault.kind == FaultKind::kConfigChange ? 2 * control.horizon : 0ns;
+  // Such a permit can expire before most grasps, so that a task ends only at its retry limits.
+  if (std::ranges::any_of(scenario.faults, [&](const Fault& fault) {
+        return fault.kind == FaultKind::kConfigChange &&
+               fault.tasks.permit_duration <= control.horizon;
+      })) {
+    scenario.drain += kMaxTotalRetryBackoff;
   }
 }
 

@@ -78,6 +78,14 @@ struct ReplyEvent {
 BOOST_DESCRIBE_STRUCT(ReplyEvent, (),
                       (time, robot, sequence, epoch, brain, is_chunk, go_local_reason))
 
+// Marks the chunk's ReplyEvent of the same time as a copy that the simulator injected.
+struct ChunkReplayEvent {
+  Duration time{};
+  std::uint32_t robot = 0;
+  std::uint64_t sequence = 0;
+};
+BOOST_DESCRIBE_STRUCT(ChunkReplayEvent, (), (time, robot, sequence))
+
 // An active or standby grant in a BootReply or SyncReply.
 struct GrantEvent {
   Duration time{};
@@ -320,6 +328,6 @@ using Event =
                  SceneChangeEvent, RoamingGapEvent, TrafficEvent, MotionEvent, PickEvent,
                  SubmitEvent, TaskReadEvent, FeedPageEvent, PhaseEvent, ReplicasEvent,
                  FaultStartEvent, FaultEndEvent, BrainUsageEvent, ViolationEvent, RunErrorEvent,
-                 ResolveEvent, LedgerResetEvent, ActivityEvent, RealTimeEvent>;
+                 ResolveEvent, LedgerResetEvent, ActivityEvent, RealTimeEvent, ChunkReplayEvent>;
 
 }  // namespace fleetbrain::sim

@@ -39,6 +39,7 @@ struct RobotEvent {
   std::uint32_t arm_index = 0;  // Within the shard.
   std::uint32_t subject = 0;    // The sending brain, or the boot that wrote the journal.
   std::string packet;
+  bool is_injected = false;  // The datagram is a replay or a forgery.
 };
 
 class LedgerProcess;

@@ -256,7 +256,7 @@ void RobotShard::handle_event(RobotEvent event) {
     }
   } else if (is_datagram) {
     arm.simulated.handle_datagram(now_, make_virtual_endpoint(event.subject, kBrainPort),
-                                  event.packet);
+                                  event.packet, event.is_injected);
   } else if (event.kind == RobotEvent::Kind::kRestart) {
     if (event.subject == arm.boot_count && arm.is_restart_pending) {
       arm.start_boot();
@@ -382,10 +382,10 @@ void RobotShard::inject_packet(const Arm& arm, LinkDirection direction, std::uin
     return;
   }
   const auto other_arm = static_cast<std::uint32_t>(random.draw_index(arms_.size()));
-  queue_.push_event(
-      now_ + packet.delay,
-      {RobotEvent::Kind::kDatagram, packet.route == kOtherReceiver ? other_arm : arm.index,
-       packet.route == kOtherSource ? other_brain : brain, std::move(packet.bytes)});
+  queue_.push_event(now_ + packet.delay, {RobotEvent::Kind::kDatagram,
+                                          packet.route == kOtherReceiver ? other_arm : arm.index,
+                                          packet.route == kOtherSource ? other_brain : brain,
+                                          std::move(packet.bytes), /*is_injected=*/true});
 }
 
 }  // namespace fleetbrain::sim

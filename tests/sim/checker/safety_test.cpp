@@ -166,6 +166,13 @@ TEST_F(LatenessTest, DetectsBrainThatSendsLateChunksAsARule) {
   expect_violation("P5: brain=1 sent 16 late chunks of 100");
 }
 
+TEST_F(LatenessTest, IgnoresAChunkOnlyIfItsFirstCopyIsAReplay) {
+  add_exchanges(15);
+  add_event(ChunkReplayEvent{7s + 2 * kDelay, 0, add_exchange(7s, 1, 2 * kDelay)});
+  add_event(ChunkReplayEvent{8s + 3 * kDelay, 0, add_exchange(8s, 1, 2 * kDelay)});
+  expect_violation("P5: brain=1 sent 16 late chunks of 101");
+}
+
 TEST_F(LatenessTest, AcceptsLateChunksOnADegradedLink) {
   add_exchanges(100);
   add_fault({.kind = FaultKind::kWifiDegrade}, 4s, 9s);
