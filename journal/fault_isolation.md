@@ -52,3 +52,5 @@ Trials also follow ordinary stalls. On `heavy_tail.toml`, seeds 1-7, avoidable f
 - **"Two failed batches" is not a strict bound.** In one fuzzed history, a ledger that had just recovered gave
   the robot a new owner during its trial, so the trial ran on two brains. The new owner cannot know of the
   other. The promise and the checker allow a third failure while another brain fault is recent.
+- **Counting a warm-up as a timely batch** let a brain that had restarted while slowed quarantine its first
+  robot (fuzzer seed 8021466). A brain without a measured batch now runs the example before any trial.

@@ -39,8 +39,11 @@ void WorkerPool::set_aligned(bool is_aligned) {
 }
 
 void WorkerPool::mark_ready(BrainTime now, std::size_t worker_index, Duration warm_up_time) {
-  workers_.at(worker_index) = {
-      .is_ready = true, .warm_up_time = warm_up_time, .finish_time = now, .was_timely = true};
+  // A warm-up is not timed, so it shows nothing about the speed of a brain that has run no batch.
+  workers_.at(worker_index) = {.is_ready = true,
+                               .warm_up_time = warm_up_time,
+                               .finish_time = now,
+                               .was_timely = cost_model_.has_samples()};
 }
 
 // The limit is below every hang_timeout, so finish_time is after the start of any detected hang.
