@@ -34,6 +34,12 @@ class Boot:
                 return float(change["time_ns"])
         return math.inf
 
+    def find_active_intervals(self) -> list[Interval]:
+        changes = self.events["activity"]
+        end_times = [*(change["time_ns"] for change in changes[1:]), self.end]
+        return [(change["time_ns"], end) for change, end in zip(changes, end_times)
+                if change["task_id"]]
+
     def find_skipped_intervals(self) -> Iterator[tuple[int, int]]:
         """Yields half-open intervals of scheduled times whose ticks did not execute."""
         # The first tick is scheduled less than one period after the power-on.

@@ -1,7 +1,8 @@
 """The avoidable fallback of docs/scenarios.md, and P4."""
 
 import bisect
-import math
+import itertools
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 from operator import itemgetter
@@ -12,6 +13,7 @@ from history import (SECOND_NS, TICK_NS, Event, Finding, Interval, contains_time
                      find_longest_gap, get_first_tick_time, get_last_tick_time, get_run_end)
 
 RECOVERY_LIMIT_NS = 2 * SECOND_NS
+SPARE_CAPACITY_FACTOR = 1.1
 
 
 def count_ticks(boot: Boot, outages: list[Interval]) -> tuple[int, int]:
@@ -102,19 +104,34 @@ def find_missing_grants(boot: Boot, start: float, end: float) -> Iterator[Interv
             yield segment.start, segment.end
 
 
-def check_recovery(periods: list[FallbackPeriod], powered_on: list[Interval],
-                   environment: Environment) -> Iterator[Finding]:
-    """`powered_on` has one interval for each boot of each robot."""
-    changes = sorted((time, step) for start, end in powered_on
-                     for time, step in ((start, 1), (end, -1)))
+def find_overloads(powered_on: list[Interval], active: list[Interval],
+                   environment: Environment) -> list[Interval]:
+    """Returns the intervals in which the brains carry neither the nominal nor the minimum demand.
+
+    `powered_on` has one interval for each boot, and `active` one for each active period.
+    """
+    control = environment.scenario["control"]
+    idle_rate_hz = control.get("min_idle_rate_hz", min(
+        control["min_rate_hz"], 2 * SECOND_NS / environment.horizon_ns))
+    changes = sorted((time, step, state)
+                     for state, intervals in (("powered_on", powered_on), ("active", active))
+                     for start, end in intervals for time, step in ((start, 1), (end, -1)))
     overloads: list[Interval] = []
-    robot_count = 0
-    for (start, step), (end, _) in zip(changes, [*changes[1:], (math.inf, 0)]):
-        robot_count += step
+    counts: Counter[str] = Counter()
+    for (start, step, state), (end, _, _) in itertools.pairwise(changes):
+        counts[state] += step
+        minimum_demand_hz = (counts["active"] * control["min_rate_hz"] +
+                             (counts["powered_on"] - counts["active"]) * idle_rate_hz)
+        demand_hz = min(counts["powered_on"] * environment.rate_hz,
+                        SPARE_CAPACITY_FACTOR * minimum_demand_hz)
         overloads.extend(
             (max(start, segment.start), min(end, segment.end)) for segment in environment.segments
-            if segment.start < end and start < segment.end and robot_count * environment.rate_hz >
-            sum(segment.speeds.values()) * environment.brain_capacity_hz)
+            if segment.start < end and start < segment.end and
+            demand_hz > sum(segment.speeds.values()) * environment.brain_capacity_hz)
+    return overloads
+
+
+def check_recovery(periods: list[FallbackPeriod], overloads: list[Interval]) -> Iterator[Finding]:
     for period in periods:
         gap = find_longest_gap(period.suspensions + overloads, period.recovery_time, period.end)
         if gap > RECOVERY_LIMIT_NS:

@@ -15,8 +15,11 @@ from boot import find_outages, split_boots
 from chunk_checks import (LateChunkCounter, check_chunk_runs, check_motion, check_order,
                           check_ownership)
 from environment import Environment
-from fallback_checks import FallbackPeriod, check_recovery, count_ticks, find_long_fallbacks
+from fallback_checks import (FallbackPeriod, check_recovery, count_ticks, find_long_fallbacks,
+                             find_overloads)
 from figures import Figures, check_limits
+from grasp_checks import (UnplacedItem, check_unplaced_items, find_unplaced_grasps,
+                          find_unplaced_items)
 from history import Event, Finding, Interval
 from quorum_checks import (check_boot_without_majority, check_issuance_without_majority,
                            check_site_without_majority)
@@ -50,6 +53,9 @@ class HistoryAudit:
         self._late_chunks = LateChunkCounter()
         self._long_fallbacks: list[FallbackPeriod] = []
         self._boot_intervals: dict[tuple[int, int], list[Interval]] = defaultdict(list)
+        self._active_intervals: list[Interval] = []
+        self._unplaced_grasps: dict[tuple[int, int], list[Event]] = defaultdict(list)
+        self._unplaced_items: list[UnplacedItem] = []
         self._first_permits: dict[tuple[int, int], list[Event]] = defaultdict(list)
         self._doubtful_places: dict[tuple[int, int], list[Event]] = defaultdict(list)
         self._unconfirmed_picks: list[tuple[Event, Event]] = []
@@ -79,6 +85,8 @@ class HistoryAudit:
             self._first_permits[index, permit["robot_id"]].append(permit)
         for place in find_doubtful_places(site, final_read_time):
             self._doubtful_places[index, place["robot_id"]].append(place)
+        for grasp in find_unplaced_grasps(site):
+            self._unplaced_grasps[index, grasp["robot_id"]].append(grasp)
         name = scenario["sites"][index]["name"]
         self.majority_losses[name] = self._environment.find_majority_losses(index)
         self.findings += check_site_without_majority(site, self.majority_losses[name])
@@ -102,6 +110,9 @@ class HistoryAudit:
             self.figures.add_chunk_runs(boot)
             self._late_chunks.add_boot(boot)
             self._long_fallbacks += find_long_fallbacks(boot, outages)
+            self._unplaced_items += find_unplaced_items(boot, self._unplaced_grasps[robot_key],
+                                                        outages)
+            self._active_intervals += boot.find_active_intervals()
             self._boot_intervals[robot_key].append((boot.start, boot.end))
 
     def _check_totals(self) -> None:
@@ -109,7 +120,9 @@ class HistoryAudit:
         self.findings += check_limits(self.figures.compute_values(),
                                       self._environment.scenario.get("expect", {}))
         powered_on = list(itertools.chain(*self._boot_intervals.values()))
-        self.findings += check_recovery(self._long_fallbacks, powered_on, self._environment)
+        overloads = find_overloads(powered_on, self._active_intervals, self._environment)
+        self.findings += [*check_recovery(self._long_fallbacks, overloads),
+                          *check_unplaced_items(self._unplaced_items, overloads, self._environment)]
         for place, saved in self._unconfirmed_picks:
             # After a reboot, `saved` can acknowledge the outcome "unknown" instead.
             if any(start <= place["time_ns"] and saved["time_ns"] <= end

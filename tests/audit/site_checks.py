@@ -89,6 +89,8 @@ def check_grasps(task: dict[str, list[Event]]) -> Iterator[str]:
         yield "P3.permit_reused"
     if len(task["place"]) > len(task["grasp"]):
         yield "P3.place_without_grasp"
+    if task["drop"]:
+        yield "P3.item_dropped"
 
 
 def find_first_reply_time(events: list[Event], key: str, *values: str) -> float:

@@ -10,6 +10,7 @@ import pytest
 
 from cluster import FLEETSIM
 from environment import Environment
+from fallback_checks import find_overloads
 from figures import compare_report
 from history import SECOND_NS, Event
 from history_audit import HistoryAudit, export_history
@@ -105,6 +106,14 @@ def repeat_permit(events: Events, step: str, offset_ns: int, **changes: Any) -> 
     insert_copy(events, event, step="permit", time_ns=event["time_ns"] + offset_ns, **changes)
 
 
+def remove_places(events: Events) -> None:
+    """Removes every place, and extends each robot's last boot by 10 s."""
+    events[:] = [event for event in events if event.get("step") != "place"]
+    last_power_offs = {event["robot"]: event for event in find_events(events, type="power_off")}
+    for power_off in last_power_offs.values():
+        shift_time(power_off, 10 * SECOND_NS)
+
+
 def set_limit(events: Events, line: str) -> None:
     events[0]["scenario"] = events[0]["scenario"].replace("[expect]", "") + f"\n[expect]\n{line}"
 
@@ -130,6 +139,8 @@ MUTATIONS: dict[str, Callable[[Events], object]] = {
     "P3.permit_reused": repeat_grasp,
     "P3.place_without_grasp": lambda events: events.remove(find_task_event(events, step="grasp")),
     "P3.saved_without_pick": lambda events: events.remove(find_task_event(events, step="place")),
+    "P3.item_not_placed": remove_places,
+    "P3.item_dropped": lambda events: find_task_event(events, step="place").update(step="drop"),
     "P3.feed_gap": lambda events: find_feed(events)[1].update(position=999),
     "P3.feed_changed": lambda events: find_feed(events)[0].update(attempt=99),
     "P3.counted_twice": lambda events: find_feed(events)[1].update(
@@ -196,6 +207,21 @@ def test_restart_ends_a_pause(history_json: str) -> None:
                for event_type, time_s in zip(("fault_start", "fault_end"), times_s)]
     assert Environment(scenario, events).find_majority_losses(0) == [
         (0.2 * SECOND_NS, 1.8 * SECOND_NS)]
+
+
+@pytest.mark.parametrize("control, robot_count, active_count, is_overloaded", [
+    ({}, 72, 0, False), ({}, 73, 0, True), ({}, 36, 36, False), ({}, 37, 36, True),
+    ({"min_idle_rate_hz": 2}, 90, 0, False), ({"min_idle_rate_hz": 2}, 91, 0, True),
+    ({"min_rate_hz": 10}, 20, 20, False), ({"min_rate_hz": 10}, 21, 21, True)])
+def test_overload_starts_at_the_minimum_demand(
+        history_json: str, control: dict[str, float], robot_count: int, active_count: int,
+        is_overloaded: bool) -> None:
+    """The capacity is 200 Hz. The default minimum rates are 5 Hz if active and 2.5 Hz if idle."""
+    scenario = tomllib.loads(json.loads(history_json)[0]["scenario"])
+    scenario["control"] |= control
+    overloads = find_overloads([(0, SECOND_NS)] * robot_count, [(0, SECOND_NS)] * active_count,
+                               Environment(scenario, []))
+    assert ((0, SECOND_NS) in overloads) == is_overloaded
 
 
 def test_each_figure_is_compared(history_json: str, output_directory: Path) -> None:
