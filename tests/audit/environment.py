@@ -37,6 +37,7 @@ class Segment:
     end: float
     # For each brain that runs and that robots can reach, the fraction of its full speed.
     speeds: dict[int, float]
+    # The sites whose quorum is connected to a brain that robots can reach.
     sites_with_quorum: set[int]
 
 
@@ -146,6 +147,7 @@ class Environment:
 
     def _mark_quorum(self, site: int, segments: list[Segment]) -> None:
         members = self.replicas[site]
+        all_brains = set(range(self.scenario["brains"]["count"]))
         restart_times: dict[int, float] = {}
         disk_losses: set[int] = set()
         quorum_start = -math.inf
@@ -155,12 +157,15 @@ class Environment:
                     restart_times.update(dict.fromkeys(fault.brains, fault.end))
                     if fault.settings.get("disk", "keep") != "keep":
                         disk_losses |= fault.brains
-            if not any(2 * len(group - restart_times.keys()) > len(members) or
-                       (group == members and 2 * len(group - disk_losses) > len(members))
-                       for group in self._find_connected_groups(members, segment.start)):
+            quorum_groups = [
+                group for group in self._find_connected_groups(all_brains, segment.start)
+                if 2 * len((group & members) - restart_times.keys()) > len(members) or
+                (members <= group and 2 * len(members - disk_losses) > len(members))]
+            if not quorum_groups:
                 quorum_start = segment.end
                 continue
-            segment.sites_with_quorum.add(site)
+            if quorum_groups[0] & segment.speeds.keys():
+                segment.sites_with_quorum.add(site)
             restart_times = {brain: time for brain, time in restart_times.items()
                              if max(time, quorum_start) + 2 * SECOND_NS > segment.end}
             disk_losses &= restart_times.keys()

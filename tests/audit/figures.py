@@ -45,22 +45,11 @@ class Figures:
         start, end = boot.environment.get_measured_interval()
         outages = boot.environment.get_link_faults(boot.power_on, "ap_outage")
         intervals = list(subtract_intervals((max(start, boot.start), min(end, boot.end)), outages))
-        active_intervals = boot.find_active_intervals()
-        for interval in intervals:
-            idle_ns = int(sum(last - first
-                              for first, last in subtract_intervals(interval, active_intervals)))
-            self.counts.update(idle_ns=idle_ns, active_ns=int(interval[1] - interval[0]) - idle_ns)
-        for sequence, run in {run["sequence"]: run for run in reversed(boot.chunk_runs)}.items():
-            if any(first <= run["time_ns"] < last for first, last in intervals):
-                observation_time = boot.requests.get(sequence, run)["time_ns"]
-                is_active = any(first <= observation_time < last
-                                for first, last in active_intervals)
-                self.counts["active_chunks" if is_active else "idle_chunks"] += 1
-
-    def _compute_chunk_rate(self, *activities: str) -> float:
-        chunk_count = sum(self.counts[f"{activity}_chunks"] for activity in activities)
-        duration_ns = sum(self.counts[f"{activity}_ns"] for activity in activities)
-        return chunk_count * SECOND_NS / duration_ns if duration_ns else 0
+        self.counts["connected_ns"] += int(sum(last - first for first, last in intervals))
+        first_runs = {run["sequence"]: run for run in reversed(boot.chunk_runs)}
+        self.counts["chunks_run"] += sum(first <= run["time_ns"] < last
+                                         for run in first_runs.values()
+                                         for first, last in intervals)
 
     def compute_values(self) -> dict[str, float]:
         counts, latencies = self.counts, sorted(self._latencies_ns) or [0]
@@ -69,9 +58,7 @@ class Figures:
             "avoidable_fallback_ppm": 1e6 * counts["avoidable_ticks"] / counts["tick_count"],
             "late_chunk_fraction": counts["late_chunks"] / len(latencies),
             "latency_p99_ms": latencies[math.ceil(0.99 * len(latencies)) - 1] / MILLISECOND_NS,
-            "chunk_rate_hz": self._compute_chunk_rate("active", "idle"),
-            "active_chunk_rate_hz": self._compute_chunk_rate("active"),
-            "idle_chunk_rate_hz": self._compute_chunk_rate("idle")}
+            "chunk_rate_hz": counts["chunks_run"] * SECOND_NS / counts["connected_ns"]}
 
 
 def subtract_intervals(interval: Interval, others: list[Interval]) -> Iterator[Interval]:
@@ -88,7 +75,7 @@ def compare_report(values: dict[str, float], report: dict[str, Any]) -> Iterator
         yield Finding(f"{violation['promise']}.fleetsim", str(violation))
     for key, value in values.items():
         # The documents do not say how exactly an outage's edges bound the connected time.
-        tolerance = QUANTILE_TOLERANCE if key.endswith(("latency_p99_ms", "chunk_rate_hz")) else 0
+        tolerance = QUANTILE_TOLERANCE if key in ("latency_p99_ms", "chunk_rate_hz") else 0
         if not math.isclose(value, report[key], rel_tol=tolerance, abs_tol=1e-6):
             yield Finding(f"report.{key}", f"recomputed {value}, reported {report[key]}")
 

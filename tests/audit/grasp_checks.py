@@ -1,4 +1,4 @@
-"""An arm that no fault interrupts places each item that it has grasped."""
+"""An arm places each grasped item, given enough time without a fault or under cloud control."""
 
 import math
 from collections.abc import Iterator
@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from boot import Boot
 from environment import Environment
-from history import SECOND_NS, Event, Finding, Interval, find_longest_gap
+from history import SECOND_NS, TICK_NS, Event, Finding, Interval, find_longest_gap
 from site_checks import Site
 
 
@@ -16,6 +16,7 @@ class UnplacedItem:
 
     grasp: Event
     boot_end: int
+    cloud_tick_count: int
     interruptions: list[Interval]
 
 
@@ -29,12 +30,16 @@ def find_unplaced_items(boot: Boot, grasps: list[Event],
     environment = boot.environment
     interruptions = [
         *outages, *environment.get_link_faults(boot.power_on, "wifi_degrade"),
+        *((start, end) for start, end in boot.find_skipped_intervals()
+          if end - start > environment.grace_ns),
         *((change["time_ns"], change["time_ns"]) for change in boot.events["scene_change"]),
         # A brain that never returns interrupts only until the failover.
         *((fault.start, fault.end if fault.end < math.inf else fault.start)
           for fault in environment.brain_faults)]
-    return [UnplacedItem(grasp, boot.end, interruptions) for grasp in grasps
-            if boot.start <= grasp["time_ns"] <= boot.end]
+    return [UnplacedItem(grasp, boot.end,
+                         sum(run["tick_count"] for run in boot.chunk_runs
+                             if run["time_ns"] >= grasp["time_ns"]), interruptions)
+            for grasp in grasps if boot.start <= grasp["time_ns"] <= boot.end]
 
 
 def check_unplaced_items(items: list[UnplacedItem], overloads: list[Interval],
@@ -42,6 +47,7 @@ def check_unplaced_items(items: list[UnplacedItem], overloads: list[Interval],
     limit_ns = ((environment.scenario["tasks"]["pick_duration_s"] + 2) * SECOND_NS +
                 2 * environment.horizon_ns)
     for item in items:
-        if find_longest_gap(item.interruptions + overloads, item.grasp["time_ns"],
-                            item.boot_end) > limit_ns:
+        uninterrupted_ns = find_longest_gap(item.interruptions + overloads, item.grasp["time_ns"],
+                                            item.boot_end)
+        if max(uninterrupted_ns, item.cloud_tick_count * TICK_NS) > limit_ns:
             yield Finding("P3.item_not_placed", str(item.grasp))

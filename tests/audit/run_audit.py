@@ -106,10 +106,14 @@ def audit_run(directories: list[Path]) -> list[Finding]:
 
 
 def remove_timing_findings(findings: list[Finding]) -> list[Finding]:
-    """Keeps what holds on an overloaded host, where even a page fault can block a tick."""
+    """Keeps what holds on an overloaded host, where even a page fault can block a tick.
+
+    fleetsim's deadline for a place counts the host's stalls. P3.item_not_placed does not.
+    """
     return [finding for finding in findings
             if not finding.check.startswith(("P1.blocked", "P4.", "P5.late_chunks", "limit.")) and
-            not (finding.check == "P5.fleetsim" and "late" in finding.detail)]
+            not (finding.check == "P5.fleetsim" and "late" in finding.detail) and
+            not (finding.check == "P3.fleetsim" and "never placed it" in finding.detail)]
 
 
 def audit_scenario(scenario: Path, mode: str, output: Path, seed: int) -> list[Finding]:

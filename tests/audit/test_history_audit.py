@@ -196,6 +196,14 @@ def test_pick_after_the_final_feed(history_json: str, latency_ns: int, expected:
     assert {finding.check for finding in HistoryAudit(events).findings} == expected
 
 
+def test_cloud_ticks_reveal_an_unplaced_item_during_a_fault(history_json: str) -> None:
+    events = json.loads(history_json)
+    remove_places(events)
+    find_events(events, type="fault_start", fault=0)[0]["time_ns"] = 0
+    shift_time(find_events(events, type="fault_end", fault=0)[0], 100 * SECOND_NS)
+    assert "P3.item_not_placed" in {finding.check for finding in HistoryAudit(events).findings}
+
+
 def test_restart_ends_a_pause(history_json: str) -> None:
     """Two of three replicas are paused from 0 s to 9 s, killed at 1 s and restarted at 2 s."""
     scenario = tomllib.loads(json.loads(history_json)[0]["scenario"])
@@ -207,6 +215,18 @@ def test_restart_ends_a_pause(history_json: str) -> None:
                for event_type, time_s in zip(("fault_start", "fault_end"), times_s)]
     assert Environment(scenario, events).find_majority_losses(0) == [
         (0.2 * SECOND_NS, 1.8 * SECOND_NS)]
+
+
+@pytest.mark.parametrize("brains, peers, has_quorum", [
+    ([0], "all", True), ([0, 1], "all", False), ([0, 1], "brains", True), ([0, 1], "robots", True)])
+def test_robots_must_reach_the_quorum(history_json: str, brains: list[int], peers: str,
+                                      has_quorum: bool) -> None:
+    scenario = tomllib.loads(json.loads(history_json)[0]["scenario"])
+    scenario["faults"] = [{"kind": "partition", "peers": peers}]
+    environment = Environment(scenario, [
+        {"type": "replicas", "time_ns": 0, "site": 0, "brains": [0, 1, 2]},
+        {"type": "fault_start", "time_ns": 0, "fault": 0, "brains": brains, "robots": []}])
+    assert bool(environment.segments[-1].sites_with_quorum) == has_quorum
 
 
 @pytest.mark.parametrize("control, robot_count, active_count, is_overloaded", [
