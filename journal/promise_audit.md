@@ -4,7 +4,7 @@
 in `tests/audit` ([manual](../docs/audit.md)) was written without reading `src/sim/checker`, by a
 model that had written none of the product. The README did not exist yet. A
 [second audit](#second-audit) added it, the operator procedures and separate machines, and a
-[third](#third-audit) what stops without a majority.
+[third](#third-audit) what stops without a majority. A [fourth](#fourth-audit) followed the scheduling by demand.
 
 ## What is promised
 
@@ -193,6 +193,65 @@ about a second to sync. The cuts of one machine and of all five have no such del
 
 ### Runs
 
-The runs at 56d5fd5 are in [the manual](../docs/audit.md#results). While the checks were written, 7
+The runs at 56d5fd5 are in `docs/audit.md` of e194939. While the checks were written, 7
 virtual runs, real runs of `quorum_faults` and `single_faults`, and the second audit's record from
 separate machines had no finding. `audit.short` passed in 91 s on 2 cores beside two busy loops.
+
+## Fourth audit
+
+It followed the redesigns of the scheduler, the link control and the failover. Its author wrote none of the
+product, but had reviewed the changes to `src/sim/checker` before writing these checks.
+
+| Outdated rule | Now |
+|---|---|
+| P4 was suspended at any load above 100% | Only while the minimum rates do not fit with a tenth to spare |
+| An item could be dropped, or stay in the gripper | `P3.item_dropped`, `P3.item_not_placed` |
+| 240% load stood for shedding. It now costs about 600 ppm of fallback | It stays, and checks P4. `shedding_faults.toml` adds 540% load, with about 300,000 ppm |
+| No whole machine was paused | A further fault in `power_and_network.toml` |
+
+### Findings
+
+| Finding | Cause | Fix |
+|---|---|---|
+| `P4.slow_recovery` 49 and 68 times on separate machines, and never in `fleetsim` | The audit and the document. The traced arm's owner, its standby and the ledger's majority were all behind one partition, and the audit counted that majority as a quorum. The old suspension had hidden this | A quorum must be connected to a brain that robots reach, as in `fleetsim`. The same records were checked again |
+| `fleetsim` reports 20 items as never placed "without any fault", in 3 of 6 stalled runs | Its deadline counts the host's stalls. All 20 arms were restarted after 0.5 to 1.1 s of cloud control | `stalled` omits that finding, and keeps the audit's own check, which counts cloud ticks. `fleetsim` is unchanged |
+| A recomputed `idle_chunk_rate_hz` was 10.787 against 10.776, in a run of 12,000 ticks | Not found. Both activities' rates agreed within 0.1% in every full-size run | None: the comparison was not kept |
+
+### Runs
+
+Besides those in [the manual](../docs/audit.md#results), at 1ce2d71 and with the corrected quorum:
+
+| Run | Result |
+|---|---|
+| 6 real runs and 1 operations run | No finding: 23,467 picks, 41,939 calls |
+| Separate machines, with each external fault 30 s late by mistake | No finding in the history: 24,310 picks. The HTTP record was not kept |
+| The same seed, with timely faults | No finding: 24,340 picks, 31,750 calls |
+
+The programs listed as 9de61bc may include the next change, to a brain's warm-up. Their contract probe
+used the Python SDK of 1ce2d71.
+
+The fuzzer's seeds from 10^12, which CI omits, have turnarounds of 200 to 650 ms. Of the first 10,000:
+
+| First violation | 1ce2d71 | 9de61bc |
+|---|---|---|
+| A recovery above 2 s | 29, up to 2,974 ms | 103, up to 3,255 ms |
+| Open work after the drain; in the one traced seed, only a backlog | 16 | 3 |
+| An item is never placed | 5 | 0 |
+| An item is dropped | 3 | 0 |
+| Late chunks (P5), or fallback from a bad input (P8) | 0 | 7 and 1 |
+
+9de61bc also replays packets on long links. Of its 111 failures other than open work, 87 pass without
+replays, and 91 fail with the product of 1ce2d71 too.
+
+### Review of the test changes, 4aaa687 to 49f4ef7
+
+| Change | Verdict |
+|---|---|
+| The fuzzer's default seeds omit turnarounds above 200 ms (a01547b), and bad inputs at horizons above 1 s (49f4ef7) | **Weaker than P4.** Both ranges are within its assumptions, and were moved because they failed |
+| The physical arm's speed: 4% over 20 and 100 ms, instead of 20% over 100 ms | Stricter, except that two commands after a blocked arm's release are skipped. One late command raises the limits for 250 ms, to at most 84% and 20% |
+| The openpi benchmark reads its pixel from the last velocity | As strict: every chunk, with the same tolerance. A unit test asserts the positions |
+| The checker: P4's suspension, unplaced items, cancelled tasks, erased picks | Stricter |
+| The checker: a chunk no longer ends a quarantine; first failures of distinct arms may fail a task; a requeue lasts from its first request; an acknowledgement may repeat; a second reset may rewind the feed | Looser, each for one bounded case |
+| Fragment counts, the batch size, the scene hold, the longest delay, the distant pool | As strict, with the new design's values |
+| A driver's read delay is tested at 300 ms instead of 1 s; probes and late chunks during the start are not counted; a robot in fallback offers itself after three refusals instead of two | Looser |
+| Tests of a delay that rises after refusals, and of balancing through probes | Deleted with their mechanisms |
