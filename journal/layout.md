@@ -24,3 +24,7 @@ parsed and instantiated the same headers again. A precompiled header saves the p
 generation, so it was not tried. With one translation unit a target, the same directories took 619 s on a
 busy host, although they had grown by then. Twelve names in anonymous namespaces had to change.
 The cost is that an edit recompiles its whole target, 10 to 60 s; the `incremental` preset avoids that.
+
+`CCACHE_DISABLE=1 taskset -c A,B scripts/demo.sh` at 4dae93a took 307, 310 and 311 s on an otherwise idle AMD EPYC
+guest, three copies side by side, of which 280 to 284 s were the build. On a saturated host it took 375 s. The release
+took 863 s on another 2-core machine, with its packages' installation.
