@@ -11,6 +11,6 @@ install(TARGETS fleetbrain_robot fleetbrain_protocol fleetbrain_robot_proto flee
 install(EXPORT fleetbrain-targets NAMESPACE fleetbrain:: DESTINATION ${package_directory}
         COMPONENT sdk)
 install(DIRECTORY include/fleetbrain TYPE INCLUDE COMPONENT sdk PATTERN policy.h EXCLUDE)
-write_basic_package_version_file(fleetbrain-config-version.cmake COMPATIBILITY SameMinorVersion)
+write_basic_package_version_file(fleetbrain-config-version.cmake COMPATIBILITY SameMajorVersion)
 install(FILES cmake/fleetbrain-config.cmake ${PROJECT_BINARY_DIR}/fleetbrain-config-version.cmake
         DESTINATION ${package_directory} COMPONENT sdk)
