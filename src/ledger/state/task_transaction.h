@@ -10,8 +10,9 @@ namespace fleetbrain {
 // The state that the task transitions of one command read and write. Each transition checks its own
 // precondition, and changes nothing if that fails or if it is repeated.
 struct TaskTransaction {
-  // Every replica of a site, of any release, must store the same bytes for a version 1 command.
+  // Every replica of a site, of any release, must store the same bytes for a command of its version.
   [[nodiscard]] bool is_version_1() const { return command.format_version() < kLedgerVersion2; }
+  [[nodiscard]] bool has_version_3() const { return command.format_version() >= kLedgerVersion3; }
 
   // Stores `task` in `state`, and clears the fields that `state` does not use.
   void change_state(proto::Task task, proto::TaskState state) const;

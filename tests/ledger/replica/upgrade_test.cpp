@@ -31,7 +31,7 @@ class UpgradeTest : public testing::Test {
 
   void upgrade_replicas() {
     for (std::uint32_t index = 0; index < 3; ++index) {
-      restart_brain(index, kLedgerVersion2);
+      restart_brain(index, kMaxLedgerVersion);
     }
   }
 
@@ -77,14 +77,14 @@ class UpgradeTest : public testing::Test {
 };
 
 TEST_F(UpgradeTest, ActivatesTheVersionOnceEveryMemberSupportsIt) {
-  restart_brain(0, kLedgerVersion2);
-  restart_brain(1, kLedgerVersion2);
+  restart_brain(0, kMaxLedgerVersion);
+  restart_brain(1, kMaxLedgerVersion);
   restart_brain(2, kLedgerVersion1);
   submit_tasks(cluster, 3, "mixed-", 3);
   EXPECT_THAT(get_ledger_versions(), ElementsAre(1, 1, 1));
 
-  restart_brain(2, kLedgerVersion2);
-  EXPECT_THAT(get_ledger_versions(), ElementsAre(2, 2, 2));
+  restart_brain(2, kMaxLedgerVersion);
+  EXPECT_THAT(get_ledger_versions(), ElementsAre(3, 3, 3));
   submit_tasks(cluster, 3, "new-", 3);
   expect_tasks(cluster, 4, "old-", 20);
   expect_tasks(cluster, 4, "mixed-", 3);
@@ -92,13 +92,13 @@ TEST_F(UpgradeTest, ActivatesTheVersionOnceEveryMemberSupportsIt) {
 }
 
 TEST_F(UpgradeTest, SilentMemberDelaysTheActivationSoThatItCanBeRolledBack) {
-  restart_brain(0, kLedgerVersion2);
-  restart_brain(1, kLedgerVersion2);
+  restart_brain(0, kMaxLedgerVersion);
+  restart_brain(1, kMaxLedgerVersion);
   restart_brain(2, kLedgerVersion1);
   const std::uint32_t follower_index = 1 - cluster.find_leader().value();
   ASSERT_LT(follower_index, 2);
   restart_brain(follower_index, kLedgerVersion1);
-  restart_brain(2, kLedgerVersion2);
+  restart_brain(2, kMaxLedgerVersion);
   cluster.kill_brain(follower_index);
   cluster.run_for(5s);
   restart_brain(follower_index, kLedgerVersion1);
@@ -111,10 +111,10 @@ TEST_F(UpgradeTest, DowngradedReplicaStopsAloneAndItsBrainStillForwards) {
   restart_brain(1, kLedgerVersion1);
   EXPECT_EQ(cluster.get_status(1).role, ReplicaRole::kStopped);
   EXPECT_THAT(cluster.get_status(1).detail,
-              HasSubstr("ledger_version=2, and this build supports up to 1"));
+              HasSubstr("ledger_version=3, and this build supports up to 1"));
   submit_tasks(cluster, 1, "new-", 3);
 
-  restart_brain(1, kLedgerVersion2);
+  restart_brain(1, kMaxLedgerVersion);
   EXPECT_TRUE(cluster.is_converged());
 }
 
@@ -136,7 +136,7 @@ TEST_F(UpgradeTest, AddedOldBrainGetsNoDataAndNoVoteUntilItIsUpgraded) {
   EXPECT_THAT(cluster.get_status(leader_index).detail, HasSubstr("brain 4 supports up to 1"));
   EXPECT_THAT(cluster.warnings, Contains(HasSubstr("brain 4 supports up to 1")));
 
-  restart_brain(4, kLedgerVersion2);
+  restart_brain(4, kMaxLedgerVersion);
   EXPECT_EQ(cluster.get_status(leader_index).members.size(), 4);
 }
 
@@ -183,7 +183,7 @@ TEST_P(UnsupportedEntryTest, StopsOnlyThatReplicaWithTheReason) {
 INSTANTIATE_TEST_SUITE_P(
     Entries, UnsupportedEntryTest,
     testing::Values(UnsupportedEntry{make_unknown_command(99), "ledger_version=99"},
-                    UnsupportedEntry{make_unknown_command(kLedgerVersion2), "unknown type"},
+                    UnsupportedEntry{make_unknown_command(kMaxLedgerVersion), "unknown type"},
                     UnsupportedEntry{"\xff", "unknown encoding"}));
 
 }  // namespace
