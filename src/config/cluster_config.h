@@ -68,11 +68,17 @@ struct SimulatedPolicyConfig {
   }
 };
 
+// Whether the model runs for an arm that is at rest without a task.
+enum class IdleMode : std::uint8_t { kRun, kHold };
+// In the order of the enumerators.
+inline const std::vector<std::string_view> kIdleModeNames = {"run", "hold"};
+
 struct PolicyConfig {
   std::uint32_t max_batch = 8;
   // The joints that the policy drives. A robot with other joints gets no chunk.
   std::vector<JointSpecification> joints;
   SimulatedPolicyConfig simulated;
+  IdleMode idle_mode = IdleMode::kRun;
 };
 
 struct TaskConfig {

@@ -24,6 +24,7 @@ struct BrainSettings {
 struct PolicySettings {
   SimulatedPolicyConfig delay;
   std::uint32_t max_batch = 8;
+  IdleMode idle_mode = IdleMode::kRun;
 };
 
 struct ControlSettings : ControlConfig {

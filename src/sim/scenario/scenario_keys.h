@@ -53,6 +53,7 @@ void visit_keys(Keys& keys, PolicySettings& policy) {
   keys.visit_number("jitter_sigma", policy.delay.jitter_sigma, 0, 5);
   keys.visit_number("stall_probability", policy.delay.stall_probability, 0, 1);
   keys.visit_number("stall_ms", policy.delay.stall, 0, 60'000);
+  keys.visit_keyword("idle", policy.idle_mode, kIdleModeNames);
 }
 
 template <typename Keys>

@@ -12,7 +12,8 @@ namespace fleetbrain::sim {
 ClusterConfig make_cluster_config(const Scenario& scenario) {
   ClusterConfig config;
   config.control = static_cast<const ControlConfig&>(scenario.control);
-  config.policy = {scenario.policy.max_batch, toy_arm::get_joints(), scenario.policy.delay};
+  config.policy = {scenario.policy.max_batch, toy_arm::get_joints(), scenario.policy.delay,
+                   scenario.policy.idle_mode};
   for (std::uint32_t brain = 0; brain < scenario.brains.count; ++brain) {
     config.brains.push_back(
         {BrainId{brain}, get_rack(scenario.brains, brain), scenario.brains.worker_count});
