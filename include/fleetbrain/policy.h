@@ -34,6 +34,9 @@ struct PolicyInput {
   // The motion that the robot runs during `delay`, with velocities. The chunk continues from its
   // last waypoint.
   Trajectory committed_motion;
+  // The rest of the robot's previous chunk, for real-time chunking. Its first waypoint is at the
+  // start of the new chunk. It has no positions if none remains, and may have no velocities.
+  Trajectory previous_plan;
 };
 
 // Why one input of a batch got no chunk.

@@ -234,7 +234,9 @@ AdapterSettings read_adapter_settings(const TomlTable& root, const std::filesyst
     settings.openpi = read_openpi(root, directory, cluster);
     // The protocol has no batches, so a larger one would only hold back its first results.
     cluster.policy.max_batch = 1;
+    cluster.policy.idle_mode = IdleMode::kHold;
   }
+  cluster.policy.idle_mode = policy.get_keyword("idle", cluster.policy.idle_mode, kIdleModeNames);
   return settings;
 }
 

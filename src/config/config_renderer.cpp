@@ -80,10 +80,12 @@ max_acceleration = {}
 
 std::string render_policy(const PolicyConfig& policy) {
   const SimulatedPolicyConfig& simulated = policy.simulated;
-  std::string text = fmt::format(R"(
+  std::string text =
+      fmt::format(R"(
 [policy]
 kind = "simulated"  # Or python or openpi; see docs/policies.md.
 max_batch = {}  # Robots in one call of the policy.
+{}idle = "hold"  # Skips the policy for an arm at rest without a task. Default: run; hold for openpi.
 
 # Batch time = (batch_base_ms + per_robot_ms * size) * lognormal jitter, plus occasional stalls.
 [policy.simulated]
@@ -95,10 +97,10 @@ stall_ms = {}
 {}
 # One [[policy.joints]] table for each joint that the policy drives; none means the simulated arm.
 )",
-                                 policy.max_batch, to_milliseconds(simulated.batch_base),
-                                 to_milliseconds(simulated.per_robot), simulated.jitter_sigma,
-                                 simulated.stall_probability, to_milliseconds(simulated.stall),
-                                 render_batch_times(simulated.batch_times));
+                  policy.max_batch, policy.idle_mode == IdleMode::kHold ? "" : "# ",
+                  to_milliseconds(simulated.batch_base), to_milliseconds(simulated.per_robot),
+                  simulated.jitter_sigma, simulated.stall_probability,
+                  to_milliseconds(simulated.stall), render_batch_times(simulated.batch_times));
   for (const JointSpecification& joint : policy.joints) {
     text += render_joint(joint);
   }

@@ -39,6 +39,7 @@ TEST(ConfigFileTest, RenderedFileReadsBack) {
   config.cluster.policy.joints = {{"grip \"a\"", JointType::kGripper, 0, 0.08, 0.1, 1e-3}};
   config.cluster.policy.simulated.per_robot = 125us;
   config.cluster.policy.simulated.batch_times = {{1, 1500us}, {8, 9ms}};
+  config.cluster.policy.idle_mode = IdleMode::kHold;
   config.server.secrets_directory = "other secrets";
 
   const auto parsed = parse_config_file(render_config_file(config), "/etc/a/fleetbrain.toml");
@@ -48,6 +49,7 @@ TEST(ConfigFileTest, RenderedFileReadsBack) {
   EXPECT_EQ(parsed->cluster.policy.joints, config.cluster.policy.joints);
   EXPECT_EQ(parsed->cluster.policy.simulated.per_robot, 125us);
   EXPECT_EQ(parsed->cluster.policy.simulated.get_mean_batch_time(2), 9ms);
+  EXPECT_EQ(parsed->cluster.policy.idle_mode, IdleMode::kHold);
   EXPECT_EQ(parsed->cluster.control.get_idle_rate_hz(), 6);
   EXPECT_FALSE(parsed->cluster.control.min_idle_rate_hz);
   EXPECT_EQ(parsed->get_secrets_directory(), "/etc/a/other secrets");
@@ -70,6 +72,7 @@ TEST(ConfigFileTest, RefusesInconsistentFiles) {
   const std::pair<std::string, std::string> cases[] = {
       {"[control]\nrate_hz = 1.25", "control.horizon_ms: 800 must exceed the period"},
       {"[control]\nmin_rate_hz = 11", "a.toml:8: control.min_rate_hz: expected a number"},
+      {"[policy]\nidle = 'sleep'", "a.toml:8: policy.idle: expected"},
       {brain + "id = 4\npeer_address = '127.0.0.2:2'", "a.toml:10: brains[1].id: the value is"},
       {brain + "id = 5\npeer_address = '127.0.0.1:7402'", ":11: brains[1].peer_address: the value"},
       {brain + "id = 5\npeer_address = '0.0.0.0:2'", "other machines cannot connect"},
