@@ -187,7 +187,8 @@ paths:
           in: query
           description: A mode, or `local` for starting, no_reply, refused and offline together
           schema:
-            enum: [unknown, cloud, starting, no_reply, refused, offline, disabled, local]
+            enum: [unknown, cloud, starting, no_reply, refused, offline, disabled, local,
+                   quarantined, suspended]
         - {name: access_point, in: query, schema: {type: string}}
         - name: after
           in: query
@@ -244,6 +245,18 @@ paths:
       x-role: admin
       requestBody: *access_body
       responses: *access_responses
+
+  /v1/sites/{site}/robots/{robot}/release:
+    parameters: [{$ref: "#/components/parameters/site"}, {$ref: "#/components/parameters/robot"}]
+    post:
+      operationId: releaseRobot
+      summary: End a robot's quarantine, and let a suspended robot take its trial task now
+      x-role: admin
+      responses:
+        "200": *robot_response
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
 
   /v1/sites/{site}/ledger:
     parameters: [{$ref: "#/components/parameters/site"}]
@@ -637,6 +650,7 @@ components:
           required: [queued, assigned, started, in_doubt, picked, failed, cancelled]
           additionalProperties: {$ref: "#/components/schemas/Count"}
         alarms: {$ref: "#/components/schemas/Count"}
+        quarantined_robots: {$ref: "#/components/schemas/Count"}
         retrying_tasks: {$ref: "#/components/schemas/Count"}
         suspended_robots: {$ref: "#/components/schemas/Count"}
         unreported_robots: {$ref: "#/components/schemas/Count"}
@@ -702,6 +716,10 @@ components:
         task_id: {type: [string, "null"]}
         failed_grasps: {$ref: "#/components/schemas/Count"}
         suspended: {type: boolean}
+        trial_task_in_ms: {$ref: "#/components/schemas/OptionalCount"}
+        quarantined: {type: boolean}
+        quarantine_cause: {type: [string, "null"]}
+        quarantine_ends_in_ms: {$ref: "#/components/schemas/OptionalCount"}
         sync_age_ms: {type: [integer, "null"]}
         turnaround_ms: {type: [number, "null"]}
         timeline: {type: array, items: {$ref: "#/components/schemas/RobotEvent"}}

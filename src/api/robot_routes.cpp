@@ -33,9 +33,13 @@ constexpr std::array<std::string_view, proto::GoLocal::Reason_ARRAYSIZE> kRefusa
     "the policy has no valid chunk for its input",
     "it is quarantined, because its input makes the policy fail"};
 
-// Why the robot is not under cloud control; empty if it is.
-std::string_view get_local_reason(proto::RobotMode mode, proto::GoLocal::Reason reason) {
-  switch (mode) {
+// Why the robot is not under cloud control; empty if it is. `state` is a RobotStatus or a
+// RobotEvent.
+std::string_view get_local_reason(const auto& state) {
+  if (state.is_link_fault()) {
+    return "its link is congested: the access point lacks airtime for its requests and replies";
+  }
+  switch (state.mode()) {
     case ROBOT_MODE_CLOUD:
       return "";
     case ROBOT_MODE_STARTING:
@@ -43,7 +47,7 @@ std::string_view get_local_reason(proto::RobotMode mode, proto::GoLocal::Reason 
     case ROBOT_MODE_NO_REPLY:
       return "it gets no answer from its brain";
     case ROBOT_MODE_REFUSED:
-      return get_enum_name(kRefusalReasons, reason);
+      return get_enum_name(kRefusalReasons, state.go_local_reason());
     case ROBOT_MODE_OFFLINE:
       return "it does not report to the ledger: it is powered off or has lost its link";
     case ROBOT_MODE_DISABLED:
@@ -54,7 +58,7 @@ std::string_view get_local_reason(proto::RobotMode mode, proto::GoLocal::Reason 
 }
 
 std::string describe_local_reason(const proto::RobotStatus& robot) {
-  std::string reason(get_local_reason(robot.mode(), robot.go_local_reason()));
+  std::string reason(get_local_reason(robot));
   if (robot.has_quarantine() && robot.go_local_reason() == proto::GoLocal::REASON_QUARANTINED) {
     reason += " (next trial in " +
               std::to_string((robot.quarantine().remaining_ms() + 999) / 1000) +
@@ -88,6 +92,11 @@ void write_robot_fields(JsonWriter& writer, const proto::RobotStatus& robot) {
   writer.add_string_or_null("task_id", robot.task_id())
       .add_number("failed_grasps", robot.consecutive_failure_count())
       .add_boolean("suspended", robot.is_suspended())
+      .add_number_or_null("trial_task_in_ms", robot.has_trial_delay_ms(), robot.trial_delay_ms())
+      .add_boolean("quarantined", robot.has_quarantine())
+      .add_string_or_null("quarantine_cause", robot.quarantine().cause())
+      .add_number_or_null("quarantine_ends_in_ms", robot.has_quarantine(),
+                          robot.quarantine().remaining_ms())
       .add_number_or_null("sync_age_ms", robot.has_sync_age_ms(), robot.sync_age_ms())
       .add_number_or_null("turnaround_ms", robot.turnaround_us() > 0, robot.turnaround_us() / 1e3);
 }
@@ -98,8 +107,7 @@ void write_event(JsonWriter& writer, const proto::RobotEvent& event) {
       .add_time("time", event.time_ms())
       .add_string("event", get_enum_name(kEventNames, event.kind()))
       .add_string_or_null("mode", has_mode ? get_enum_name(kRobotModeNames, event.mode()) : "")
-      .add_string_or_null("reason",
-                          has_mode ? get_local_reason(event.mode(), event.go_local_reason()) : "");
+      .add_string_or_null("reason", has_mode ? get_local_reason(event) : "");
   write_lease(writer, "owner", event.owner());
   writer.end_object();
 }
@@ -128,11 +136,15 @@ HttpResponse render_robot_page(const proto::LedgerResponse& response) {
 
 Result<> parse_mode_filter(std::string_view text, proto::ListRobotsRequest& list) {
   std::vector<std::string_view> filters(kRobotModeNames.begin(), kRobotModeNames.end());
-  filters.emplace_back("local");
+  filters.insert(filters.end(), {"local", "quarantined", "suspended"});
   const Result<std::size_t> index = parse_keyword("mode", text, filters);
   RETURN_IF_ERROR(index);
   if (*index < kRobotModeNames.size()) {
     list.add_modes(static_cast<proto::RobotMode>(*index));
+  } else if (filters[*index] == "quarantined") {
+    list.set_requires_quarantine(true);
+  } else if (filters[*index] == "suspended") {
+    list.set_requires_suspension(true);
   } else {
     list.mutable_modes()->Add(kLocalModes.begin(), kLocalModes.end());
   }
@@ -160,11 +172,13 @@ Result<> list_robots(ApiHandler& api, const RouteRequest& request, HttpCallback 
   return {};
 }
 
-Result<> get_robot(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+// ModifyBody selects the request.
+template <proto::RobotReference* (proto::LedgerRequest::*ModifyBody)()>
+Result<> call_with_robot(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
   const auto robot_id = read_integer_parameter(request, "robot", 0, kMaxRobotId);
   RETURN_IF_ERROR(robot_id);
   proto::LedgerRequest call = make_site_request(request);
-  call.mutable_get_robot()->set_robot_id(**robot_id);
+  (call.*ModifyBody)()->set_robot_id(**robot_id);
   api.call_ledger(request.now, std::move(call), std::move(callback), render_robot);
   return {};
 }
@@ -227,7 +241,16 @@ void add_robot_routes(ApiHandler& api) {
                  ApiRole::kRead,
                  {"mode", "access_point", "after", "limit"},
                  bind_api(api, list_robots)});
-  api.add_route({"GET", robots + "/{robot}", ApiRole::kRead, {}, bind_api(api, get_robot)});
+  api.add_route({"GET",
+                 robots + "/{robot}",
+                 ApiRole::kRead,
+                 {},
+                 bind_api(api, call_with_robot<&proto::LedgerRequest::mutable_get_robot>)});
+  api.add_route({"POST",
+                 robots + "/{robot}/release",
+                 ApiRole::kAdmin,
+                 {},
+                 bind_api(api, call_with_robot<&proto::LedgerRequest::mutable_release_robot>)});
   api.add_route({"POST",
                  robots + "/{robot}/enroll",
                  ApiRole::kAdmin,

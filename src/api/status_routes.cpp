@@ -100,6 +100,7 @@ HttpResponse render_status(const std::string& site_name, const proto::LedgerResp
   write_counts(writer, "tasks", kTaskStateNames, status.task_counts());
   writer.add_number("alarms", status.alarm_count());
   writer.add_number("retrying_tasks", status.retrying_task_count())
+      .add_number("quarantined_robots", status.quarantined_robot_count())
       .add_number("suspended_robots", status.suspended_robot_count())
       .add_number("unreported_robots", status.unreported_robot_count());
   write_counts(writer, "robots", kRobotModeNames, status.robot_counts());

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include "ledger/state/ledger_version.h"
 #include "support/common/bytes.h"
@@ -23,16 +24,25 @@ std::string update_checksum(SecretKey& checksum, std::string_view body) {
 
 Result<std::unique_ptr<BackupWriter>> BackupWriter::create_file(const std::filesystem::path& path,
                                                                 const proto::BackupHeader& header) {
-  if (std::filesystem::exists(path)) {
-    return Error{fmt::format("{} already exists; a backup never overwrites a file", path.string())};
-  }
   std::unique_ptr<BackupWriter> writer(new BackupWriter);
   writer->path_ = std::filesystem::absolute(path);
   writer->partial_path_ = writer->path_.string() + ".partial";
-  writer->file_ = FileDescriptor(
-      open(writer->partial_path_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600));
-  if (!writer->file_) {
+  FileDescriptor file(
+      open(writer->partial_path_.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+  if (!file) {
     return make_system_error("cannot create " + writer->partial_path_.string());
+  }
+  // The lock ends with its process, so it tells a running backup from an interrupted one.
+  if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) {
+    return make_system_error("another backup is writing " + writer->partial_path_.string());
+  }
+  writer->file_ = std::move(file);
+  // After the lock, because its previous holder may have renamed the open file to `path`.
+  if (std::filesystem::exists(path)) {
+    return Error{fmt::format("{} already exists; a backup never overwrites a file", path.string())};
+  }
+  if (fchmod(writer->file_.get(), 0600) != 0 || ftruncate(writer->file_.get(), 0) != 0) {
+    return make_system_error("cannot replace " + writer->partial_path_.string());
   }
   RETURN_IF_ERROR(write_all(writer->file_.get(), kMagic));
   RETURN_IF_ERROR(writer->write_frame(header));

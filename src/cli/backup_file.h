@@ -14,7 +14,8 @@ namespace fleetbrain {
 
 class BackupWriter {
  public:
-  // Fails if `path` exists. It appears only in finish_file; until then the file is `path`.partial.
+  // Fails if `path` exists. It appears only in finish_file; until then the file is `path`.partial,
+  // which replaces that of an interrupted backup.
   static Result<std::unique_ptr<BackupWriter>> create_file(const std::filesystem::path& path,
                                                            const proto::BackupHeader& header);
   // Removes an unfinished file.

@@ -161,7 +161,7 @@ Result<> run_list(const GlobalOptions& options, const RobotArguments& arguments)
   }
   print_rows(options, rows,
              {"id", "mode", "access_point", "owner", "standby", "turnaround_ms", "task_id",
-              "suspended", "reason"});
+              "suspended", "quarantined", "reason"});
   return {};
 }
 
@@ -178,6 +178,20 @@ Result<> run_show(const GlobalOptions& options, const RobotArguments& arguments)
   print_fields(flatten_leases(*robot));
   fmt::print("\n");
   print_table(timeline, {"time", "event", "owner", "mode", "reason"});
+  return {};
+}
+
+Result<> run_release(const GlobalOptions& options, const RobotArguments& arguments) {
+  auto client = ApiClient::create_client(options);
+  RETURN_IF_ERROR(client);
+  const auto robot =
+      client->post_json(arguments.get_robot_path(arguments.robot) + "/release", Json::object());
+  RETURN_IF_ERROR(robot);
+  print_outcome(options, *robot,
+                fmt::format("Robot {} has no quarantine now.{}", arguments.robot,
+                            robot->at("suspended") == true
+                                ? " It may take one shared task, whose pick ends its suspension."
+                                : ""));
   return {};
 }
 
@@ -224,12 +238,17 @@ void add_robot_commands(CLI::App& app, const GlobalOptions& options) {
   enroll.add_option("--output-directory", arguments.output_directory, "Gets SITE-NUMBER.toml [.]");
 
   CLI::App& list = group.add_command("list", "List a site's robots", run_list);
-  list.add_option("--mode", arguments.mode, "Only this mode; `local` is any without cloud control");
+  list.add_option(
+      "--mode", arguments.mode,
+      "Only this mode, or `local` (any without cloud control), `quarantined` or `suspended`");
   list.add_option("--access-point", arguments.access_point, "Only robots on this access point");
 
   CLI::App& show = group.add_command("show", "Show a robot, and why it is local", run_show);
   CLI::App& disable = group.add_command("disable", "Revoke a robot's key", run_disable);
-  for (CLI::App* command : {&show, &disable}) {
+  CLI::App& release = group.add_command(
+      "release", "After a repair: end a robot's quarantine, or let a suspended robot try a task",
+      run_release);
+  for (CLI::App* command : {&show, &disable, &release}) {
     command->add_option("robot", arguments.robot, "The robot's number")->required();
   }
 }

@@ -64,6 +64,8 @@ struct RobotCore::Implementation {
         return ledger.handle_boot_reply(now, source, message.boot_reply());
       case proto::DownlinkMessage::kSyncReply:
         return ledger.handle_sync_reply(now, source, message.sync_reply());
+      case proto::DownlinkMessage::kSyncPrompt:
+        return ledger.handle_sync_prompt(now, message.sync_prompt());
       case proto::DownlinkMessage::BODY_NOT_SET:
         return;
     }

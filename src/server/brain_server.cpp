@@ -91,6 +91,9 @@ class BrainServer {
     options.submit_ledger_requests =
         std::bind_front(&RobotCallForwarder::post_requests, &robot_calls_);
     chunks_.emplace(std::move(options));
+    ledger_.set_prompt_handler([this](const proto::LedgerResponse& response) {
+      chunks_->post_ledger_response(/*request_id=*/0, response);
+    });
     drain_.emplace(loop_, *chunks_, ledger_, http_);
     return {};
   }

@@ -14,6 +14,8 @@ namespace fleetbrain {
 // Drives a LedgerNode with an event loop, the peer connections and a RocksDB data directory.
 class LedgerService final : public LedgerClient, private LedgerEnvironment {
  public:
+  using PromptHandler = std::function<void(const proto::LedgerResponse&)>;
+
   LedgerService(EventLoop& loop, const std::shared_ptr<const ClusterConfig>& config,
                 Duration peer_timeout, BrainId brain_id, const SecretKey& cluster_secret,
                 const std::filesystem::path& data_directory,
@@ -24,6 +26,7 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
                       LedgerCallback callback) override;
   void update_config(const std::shared_ptr<const ClusterConfig>& config, Duration peer_timeout);
   void begin_graceful_stop();
+  void set_prompt_handler(PromptHandler handler) { handle_prompt_ = std::move(handler); }
 
   [[nodiscard]] const LedgerNode& get_node() const { return node_; }
   [[nodiscard]] const PeerSender& get_sender() const { return sender_; }
@@ -31,6 +34,7 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
 
  private:
   void send_peer_message(BrainId receiver_id, proto::PeerMessage message) override;
+  void deliver_prompt(const proto::LedgerResponse& response) override { handle_prompt_(response); }
   WallTime get_wall_time() override;
   void log_event(Severity severity, SiteId site_id, std::string_view message) override;
   void save_revocations(SiteId site_id, const std::vector<KeyRevocation>& revocations) override;
@@ -47,6 +51,7 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
   PeerSender sender_;
   PeerReceiver receiver_;
   LoopTimer timer_;
+  PromptHandler handle_prompt_ = [](const proto::LedgerResponse&) {};
   bool is_timeout_posted_ = false;
   std::string message_buffer_;
   std::filesystem::path data_directory_;

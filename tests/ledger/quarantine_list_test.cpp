@@ -40,6 +40,18 @@ TEST_F(QuarantineListTest, RelaysTheNewestQuarantineWithoutFurtherReports) {
   EXPECT_EQ(send_report().quarantines_size(), 0);
 }
 
+TEST_F(QuarantineListTest, EndReachesABrainThatWasCutOffAndSparesALaterQuarantine) {
+  report_quarantine(3, /*sequence=*/20, 60'000);
+  list.end_quarantine(now, RobotId{3});
+  report_quarantine(3, /*sequence=*/20, 0);
+  now += 30s;
+  EXPECT_EQ(send_report().quarantines().at(0).remaining_ms(), 0);
+  report_quarantine(3, /*sequence=*/20, 30'000);
+  EXPECT_FALSE(list.is_quarantined(now, RobotId{3}));
+  report_quarantine(3, /*sequence=*/21, 30'000);
+  EXPECT_TRUE(list.is_quarantined(now, RobotId{3}));
+}
+
 TEST_F(QuarantineListTest, LongListTakesSeveralReplies) {
   for (std::uint32_t robot_id = 0; robot_id < 2 * QuarantineList::kMaxReplyCount; ++robot_id) {
     report_quarantine(robot_id, /*sequence=*/1, 8000);

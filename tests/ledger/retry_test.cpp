@@ -134,6 +134,23 @@ TEST_F(RetryTest, RetryDoesNotWaitForAStalledRobot) {
   EXPECT_EQ(get_task("t1").attempt(), 2);
 }
 
+TEST_F(RetryTest, RetryPrefersTheRobotWithFewerFailedGrasps) {
+  ScriptedRobot third_robot(site, 3);
+  third_robot.boot_robot();
+  for (ScriptedRobot* arm : {&robot, &robot, &robot, &other_robot}) {
+    submit_tasks(1);
+    fail_grasp(*arm);
+    cancel_task("t" + std::to_string(submitted_count - 1));
+  }
+  submit_task("a");
+  fail_grasp(third_robot);
+  for (int step = 0; step < 5; ++step) {
+    EXPECT_EQ(robot.take_task().task_id(), "");
+    site.advance_time(400ms);
+  }
+  EXPECT_EQ(other_robot.take_task().task_id(), "a");
+}
+
 TEST_F(RetryTest, PinnedRetryStaysWithItsRobot) {
   submit_task("a", {.robot_id = 1});
   fail_grasp(robot);
@@ -169,6 +186,21 @@ TEST_F(RetryTest, RestartOfASuspendedRobotStartsATrial) {
   submit_task("a");
   EXPECT_EQ(robot.take_task().task_id(), "");
   robot.boot_robot();
+  EXPECT_EQ(robot.take_task().task_id(), "a");
+}
+
+TEST_F(RetryTest, SuspendedRobotIsListedAndItsReleaseStartsATrial) {
+  suspend_robot();
+  submit_task("a");
+  EXPECT_EQ(robot.take_task().task_id(), "");
+  proto::LedgerRequest request;
+  request.mutable_list_robots()->set_limit(10);
+  request.mutable_list_robots()->set_requires_suspension(true);
+  const proto::RobotPage page = site.call_ledger(request).robot_page();
+  ASSERT_EQ(page.robots_size(), 1);
+  EXPECT_EQ(page.robots(0).trial_delay_ms(), 15'000);
+  request.mutable_release_robot()->set_robot_id(1);
+  site.call_ledger(request);
   EXPECT_EQ(robot.take_task().task_id(), "a");
 }
 

@@ -28,6 +28,10 @@ void FaultIsolation::handle_new_lease(BrainTime now, RobotKey robot_key,
   if (trial_count > 0) {
     require_trials(now, robot_key, trial_count);
   }
+  // A new leader, and so an operator, must see the quarantine even if the previous owner is down.
+  if (const auto entry = records_.find(robot_key); entry != records_.end()) {
+    entry->second.quarantine.is_imposed_here |= now < entry->second.quarantine.end_time;
+  }
 }
 
 std::optional<FaultIsolation::Refusal> FaultIsolation::find_refusal(

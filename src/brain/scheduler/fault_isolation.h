@@ -23,7 +23,7 @@ class FaultIsolation {
   explicit FaultIsolation(BrainEnvironment& environment) : environment_(environment) {}
   void update_config(const ControlConfig& control) { control_ = control; }
 
-  // Takes over the trials that the previous owner required. Call it for a lease's first request.
+  // Takes over the previous owner's trials and quarantine. Call it for a lease's first request.
   void handle_new_lease(BrainTime now, RobotKey robot_key, const proto::ChunkRequest& request);
   // Set if the request must not reach the policy.
   [[nodiscard]] std::optional<Refusal> find_refusal(BrainTime now,

@@ -81,6 +81,7 @@ void LedgerLink::forward_call(BrainTime now, const RobotIdentity& identity, cons
   if (site == sites_.end()) {
     return;
   }
+  site->second.call_sources[identity.robot_id.value] = source;
   proto::RobotCall call;
   call.set_robot_id(identity.robot_id.value);
   call.set_key_generation(identity.key_generation);
@@ -164,6 +165,9 @@ void LedgerLink::send_load_reports(BrainTime now, const BrainStatus& status,
 
 void LedgerLink::handle_response(BrainTime now, std::uint64_t request_id,
                                  const proto::LedgerResponse& response) {
+  if (response.has_robot_prompt()) {
+    return relay_prompt(now, response.robot_prompt());
+  }
   const auto node = pending_requests_.extract(request_id);
   if (node.empty()) {
     return;
@@ -184,6 +188,18 @@ void LedgerLink::handle_response(BrainTime now, std::uint64_t request_id,
   }
   robots_.send_message(now, make_robot_key(pending.site_id, pending.robot_id.value_or(RobotId{})),
                        pending.source, message, kRequestTimeout / 4);
+}
+
+void LedgerLink::relay_prompt(BrainTime now, const proto::RobotPrompt& prompt) {
+  const auto site = sites_.find(SiteId{prompt.site_id()});
+  if (site == sites_.end() || !site->second.call_sources.contains(prompt.robot_id())) {
+    return;
+  }
+  proto::DownlinkMessage message;
+  *message.mutable_sync_prompt() = prompt.prompt();
+  robots_.send_message(now, make_robot_key(site->first, RobotId{prompt.robot_id()}),
+                       site->second.call_sources.at(prompt.robot_id()), message,
+                       kRequestTimeout / 4);
 }
 
 void LedgerLink::handle_report_reply(BrainTime now, std::uint64_t request_id, SiteId site_id,

@@ -43,6 +43,7 @@ class LedgerLink {
     RobotTotals placed;   // According to the site's leader.
     BrainTime placed_expiry = BrainTime::min();
     std::uint64_t last_replied_report_id = 0;
+    boost::unordered_flat_map<std::uint32_t, Endpoint> call_sources;  // The newest, by robot id.
     CallWindow calls;
     std::vector<CallWindow::Call> delayed_calls;
 
@@ -66,6 +67,7 @@ class LedgerLink {
   void start_calls(BrainTime now, SiteId site_id, Site& site);
   void end_call(BrainTime now, const PendingRequest& pending);
   void submit_request(BrainTime now, PendingRequest pending, proto::LedgerRequest request);
+  void relay_prompt(BrainTime now, const proto::RobotPrompt& prompt);
   void handle_report_reply(BrainTime now, std::uint64_t request_id, SiteId site_id,
                            const proto::LoadReportReply& reply);
 

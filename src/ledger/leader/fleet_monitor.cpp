@@ -37,6 +37,17 @@ proto::RobotMode get_reported_mode(const proto::SyncRequest& sync) {
   }
 }
 
+// Congestion loses replies, delays requests beyond their deadline, or stops the robot from sending.
+// Every other refusal is the brain's own decision.
+bool is_link_fault(proto::RobotMode mode, proto::GoLocal::Reason reason,
+                   const std::optional<proto::LinkReport>& link) {
+  return link && link->degradation() != proto::LINK_DEGRADATION_NONE &&
+         (mode == ROBOT_MODE_STARTING || mode == ROBOT_MODE_NO_REPLY ||
+          mode == ROBOT_MODE_REFUSED) &&
+         (reason == proto::GoLocal::REASON_UNSPECIFIED ||
+          reason == proto::GoLocal::REASON_DEADLINE);
+}
+
 // Reorders `values`.
 std::uint32_t compute_percentile(std::vector<std::uint32_t>& values, std::size_t percent) {
   if (values.empty()) {
@@ -105,6 +116,7 @@ void FleetMonitor::refresh_robot(BrainTime now, RobotId robot_id) {
 }
 
 void FleetMonitor::sample_fleet(BrainTime now) {
+  quarantined_robot_count_ = 0;
   site_counts_ = {};
   suspended_robot_count_ = unreported_robot_count_ = 0;
   access_points_.clear();
@@ -120,6 +132,7 @@ void FleetMonitor::sample_fleet(BrainTime now) {
     if (view.link && mode != ROBOT_MODE_OFFLINE && mode != ROBOT_MODE_DISABLED) {
       entry->second.link.add_report(*view.link);
     }
+    quarantined_robot_count_ += quarantines_.is_quarantined(now, robot_id) ? 1 : 0;
     ++site_counts_[mode];
     suspended_robot_count_ += is_suspended(robot) ? 1 : 0;
     unreported_robot_count_ +=
@@ -162,6 +175,7 @@ proto::SiteStatus FleetMonitor::get_site_status(BrainTime now, std::size_t sampl
   status.add_task_counts(record.cancelled_count());
   status.set_alarm_count(record.alarm_count());
   status.set_retrying_task_count(context_.state.get_tasks().get_retry_queue().size());
+  status.set_quarantined_robot_count(quarantined_robot_count_);
   status.set_suspended_robot_count(suspended_robot_count_);
   status.set_unreported_robot_count(unreported_robot_count_);
   status.mutable_robot_counts()->Add(site_counts_.begin(), site_counts_.end());
@@ -204,6 +218,7 @@ proto::LedgerResponse FleetMonitor::get_robot_status(BrainTime now, RobotId robo
     event.mutable_owner()->set_brain_id(change.brain_id);
     event.set_mode(change.mode);
     event.set_go_local_reason(change.reason);
+    event.set_is_link_fault(change.is_link_fault);
   }
   std::stable_sort(
       status.mutable_events()->begin(), status.mutable_events()->end(),
@@ -219,7 +234,9 @@ proto::RobotPage FleetMonitor::list_robots(BrainTime now,
     const RobotView& view = get_view(robot_id);
     const int mode = get_mode(now, robot, view);
     if ((request.modes().empty() || std::ranges::count(request.modes(), mode) > 0) &&
-        (!request.has_access_point() || request.access_point() == view.access_point)) {
+        (!request.has_access_point() || request.access_point() == view.access_point) &&
+        (!request.requires_quarantine() || quarantines_.is_quarantined(now, robot_id)) &&
+        (!request.requires_suspension() || is_suspended(robot))) {
       *page.add_robots() = describe_robot(now, robot_id, robot);
     }
   };
@@ -248,11 +265,13 @@ FleetMonitor::RobotView& FleetMonitor::refresh_view(BrainTime now, RobotId robot
 
 void FleetMonitor::set_mode(RobotId robot_id, RobotView& view, proto::RobotMode mode,
                             proto::GoLocal::Reason reason) {
-  if (view.mode == mode && view.reason == reason) {
+  const bool has_link_fault = is_link_fault(mode, reason, view.link);
+  if (view.mode == mode && view.reason == reason && view.is_link_fault == has_link_fault) {
     return;
   }
   view.mode = mode;
   view.reason = reason;
+  view.is_link_fault = has_link_fault;
   if (mode == ROBOT_MODE_CLOUD) {
     exceptional_robot_ids_.erase(robot_id);
   } else {
@@ -263,7 +282,7 @@ void FleetMonitor::set_mode(RobotId robot_id, RobotView& view, proto::RobotMode 
   }
   const proto::Lease& owner = context_.state.get_robots().get_robot(robot_id).owner();
   view.mode_changes.push_back({to_unix_milliseconds(context_.host.get_wall_time()), owner.epoch(),
-                               owner.brain_id(), mode, reason});
+                               owner.brain_id(), mode, reason, has_link_fault});
 }
 
 const FleetMonitor::RobotView& FleetMonitor::get_view(RobotId robot_id) const {
@@ -300,6 +319,12 @@ proto::RobotStatus FleetMonitor::describe_robot(BrainTime now, RobotId robot_id,
   status.set_turnaround_us(view.turnaround_us);
   status.set_consecutive_failure_count(robot.consecutive_failure_count());
   status.set_is_suspended(is_suspended(robot));
+  if (const auto trial_time = dispatcher_.find_trial_time(robot_id);
+      trial_time && is_suspended(robot)) {
+    status.set_trial_delay_ms(static_cast<std::uint32_t>((std::max(*trial_time, now) - now) / 1ms));
+  }
+  quarantines_.describe_quarantine(now, status);
+  status.set_is_link_fault(is_link_fault(status.mode(), view.reason, view.link));
   if (const proto::Task* task = context_.state.get_tasks().find_robot_task(robot_id)) {
     status.set_task_id(task->id());
   }

@@ -11,6 +11,8 @@
 
 #include "ledger/leader/leader_context.h"
 #include "ledger/leader/link_summary.h"
+#include "ledger/leader/quarantine_list.h"
+#include "ledger/leader/task_dispatcher.h"
 
 namespace fleetbrain {
 
@@ -25,7 +27,9 @@ class FleetMonitor {
   static constexpr std::uint32_t kMaxSampleCount = 600;
   static constexpr std::uint32_t kMaxPageSize = 1000;
 
-  explicit FleetMonitor(const LeaderContext& context) : context_(context) {}
+  FleetMonitor(const LeaderContext& context, const QuarantineList& quarantines,
+               const TaskDispatcher& dispatcher)
+      : context_(context), quarantines_(quarantines), dispatcher_(dispatcher) {}
 
   // Requires a sync of the current boot that is newer than all earlier ones.
   void record_sync(BrainTime now, RobotId robot_id, const proto::SyncRequest& sync);
@@ -50,6 +54,7 @@ class FleetMonitor {
     std::uint32_t brain_id = 0;
     proto::RobotMode mode = proto::ROBOT_MODE_UNKNOWN;
     proto::GoLocal::Reason reason = proto::GoLocal::REASON_UNSPECIFIED;
+    bool is_link_fault = false;
   };
   struct AccessPointView {
     ModeCounts robot_counts{};
@@ -65,6 +70,7 @@ class FleetMonitor {
     std::uint32_t turnaround_us = 0;
     proto::RobotMode mode = proto::ROBOT_MODE_UNKNOWN;
     proto::GoLocal::Reason reason = proto::GoLocal::REASON_UNSPECIFIED;
+    bool is_link_fault = false;
     std::string access_point;
     std::optional<proto::LinkReport> link;
     std::vector<ModeChange> mode_changes;
@@ -81,10 +87,13 @@ class FleetMonitor {
                                                   const proto::RobotRecord& robot) const;
 
   const LeaderContext& context_;
+  const QuarantineList& quarantines_;
+  const TaskDispatcher& dispatcher_;
   std::unordered_map<RobotId, RobotView> views_;
   // The views in any other mode than cloud. They are few, and are the ones that operators list.
   std::set<RobotId> exceptional_robot_ids_;
   ModeCounts site_counts_{};
+  std::uint32_t quarantined_robot_count_ = 0;
   std::uint32_t suspended_robot_count_ = 0;
   std::uint32_t unreported_robot_count_ = 0;
   std::map<std::string, AccessPointView> access_points_;

@@ -8,14 +8,15 @@ void QuarantineList::exchange_quarantines(BrainTime now, const proto::LoadReport
                                           proto::LoadReportReply& reply) {
   for (const proto::Quarantine& message : report.quarantines()) {
     Entry& entry = entries_[message.robot_id()];
+    const BrainTime end_time = get_end_time(now, message);
     if (message.sequence() > entry.message.sequence()) {
-      entry = {message, get_end_time(now, message)};
-    } else if (message.sequence() == entry.message.sequence()) {
-      entry.end_time = std::min(entry.end_time, get_end_time(now, message));
+      entry = {message, end_time, end_time};
+    } else if (message.sequence() == entry.message.sequence() && end_time < entry.end_time) {
+      entry.end_time = entry.reported_end_time = end_time;
     }
   }
   std::erase_if(entries_, [&](const auto& entry) {
-    return now >= entry.second.end_time + kEndedQuarantineLifetime;
+    return now >= entry.second.reported_end_time + kEndedQuarantineLifetime;
   });
   for (std::size_t count = std::min(entries_.size(), kMaxReplyCount); count > 0; --count) {
     std::uint32_t& robot_id = last_sent_robot_ids_[report.brain_id()];
@@ -27,11 +28,21 @@ void QuarantineList::exchange_quarantines(BrainTime now, const proto::LoadReport
   }
 }
 
+void QuarantineList::end_quarantine(BrainTime now, RobotId robot_id) {
+  if (is_quarantined(now, robot_id)) {
+    entries_.at(robot_id.value).end_time = now;
+  }
+}
+
+bool QuarantineList::is_quarantined(BrainTime now, RobotId robot_id) const {
+  const auto entry = entries_.find(robot_id.value);
+  return entry != entries_.end() && now < entry->second.end_time;
+}
+
 void QuarantineList::describe_quarantine(BrainTime now, proto::RobotStatus& robot) const {
-  if (const auto entry = entries_.find(robot.robot_id());
-      entry != entries_.end() && now < entry->second.end_time) {
-    set_remaining_time(now, entry->second.end_time,
-                       *robot.mutable_quarantine() = entry->second.message);
+  if (is_quarantined(now, RobotId{robot.robot_id()})) {
+    const Entry& entry = entries_.at(robot.robot_id());
+    set_remaining_time(now, entry.end_time, *robot.mutable_quarantine() = entry.message);
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "fleetbrain/identifiers.h"
 #include "fleetbrain/time.h"
 #include "proto/site_status.pb.h"
 
@@ -16,6 +17,9 @@ class QuarantineList {
 
   void exchange_quarantines(BrainTime now, const proto::LoadReport& report,
                             proto::LoadReportReply& reply);
+  // Ends the robot's quarantine, if it has one, on every brain.
+  void end_quarantine(BrainTime now, RobotId robot_id);
+  [[nodiscard]] bool is_quarantined(BrainTime now, RobotId robot_id) const;
   // Sets robot.quarantine if one is in force.
   void describe_quarantine(BrainTime now, proto::RobotStatus& robot) const;
 
@@ -23,6 +27,8 @@ class QuarantineList {
   struct Entry {
     proto::Quarantine message;
     BrainTime end_time;
+    // Later than end_time if an operator has ended it: a brain that was cut off must learn of that.
+    BrainTime reported_end_time;
   };
 
   std::map<std::uint32_t, Entry> entries_;                      // By robot id.

@@ -70,8 +70,8 @@ bool has_change(const proto::RobotOperation& operation) {
 }  // namespace
 
 RobotCallHandler::RobotCallHandler(LeaderContext& context, AttemptTimers& timers,
-                                   FleetMonitor& monitor)
-    : context_(context), timers_(timers), monitor_(monitor) {
+                                   FleetMonitor& monitor, TaskDispatcher& dispatcher)
+    : context_(context), timers_(timers), monitor_(monitor), dispatcher_(dispatcher) {
   for (const auto& entry : context.state.get_robots().get_robots()) {
     mirror_leases(context.start_time, context, entry.first);
   }
@@ -152,6 +152,7 @@ void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
       is_current_boot && sync.leader_term() == context_.term && sync.sync_id() > sync_id) {
     sync_id = sync.sync_id();
     monitor_.record_sync(now, robot_id, sync);
+    dispatcher_.record_sync(call);
     advice.moves_to_standby = plan_sync_leases(now, context_, call, plan);
     plan_attempt(now, sync, plan);
     advice.has_waiting_task = can_wake_up(sync) && dispatcher_.plan_wake_up(now, robot_id);

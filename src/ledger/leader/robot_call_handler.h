@@ -19,7 +19,8 @@ namespace fleetbrain {
 // nothing, although no sync_id is stored.
 class RobotCallHandler {
  public:
-  RobotCallHandler(LeaderContext& context, AttemptTimers& timers, FleetMonitor& monitor);
+  RobotCallHandler(LeaderContext& context, AttemptTimers& timers, FleetMonitor& monitor,
+                   TaskDispatcher& dispatcher);
 
   void handle_call(BrainTime now, const proto::RobotCall& call, LedgerCallback callback);
 
@@ -63,8 +64,8 @@ class RobotCallHandler {
   LeaderContext& context_;
   AttemptTimers& timers_;
   FleetMonitor& monitor_;
+  TaskDispatcher& dispatcher_;
   std::unordered_map<RobotId, Session> sessions_;
-  TaskDispatcher dispatcher_{context_};
   PickReportBarrier report_barrier_{context_.state};
 };
 

@@ -24,8 +24,8 @@ SiteLeader::SiteLeader(BrainTime now, std::uint64_t term,
                .commands = CommandQueue(host, state.get_ledger_version()),
                .placement = Placement(now, config, site_id, random_seed)},
       timers_(context_),
-      monitor_(context_),
-      robots_(context_, timers_, monitor_),
+      monitor_(context_, quarantines_, dispatcher_),
+      robots_(context_, timers_, monitor_, dispatcher_),
       feed_reader_(state.get_history()),
       sweep_time_(now) {
   context_.commands.raise_ledger_version(now, config->tasks);
@@ -52,6 +52,7 @@ void SiteLeader::handle_timeout(BrainTime now) {
     timers_.expire_attempts(now);
     monitor_.sample_fleet(now);
   }
+  dispatcher_.prompt_idle_robots(now);
   feed_reader_.release_requests(now);
   if (now >= context_.commands.get_flush_deadline()) {
     context_.commands.flush_requests(context_.config->tasks);
@@ -62,7 +63,7 @@ BrainTime SiteLeader::get_next_deadline() const {
   if (feed_reader_.has_new_picks()) {
     return context_.start_time;
   }
-  return std::min({sweep_time_, feed_reader_.get_next_deadline(),
+  return std::min({sweep_time_, feed_reader_.get_next_deadline(), dispatcher_.get_next_deadline(),
                    std::max(context_.commands.get_flush_deadline(), context_.start_time)});
 }
 
@@ -178,6 +179,11 @@ void SiteLeader::handle_read(const LedgerRequest& request, LedgerCallback callba
           callback(now, result);
         } else if (request.has_read_picks()) {
           feed_reader_.read_picks(now, request.read_picks(), callback);
+        } else if (request.has_release_robot()) {
+          const RobotId robot_id{request.release_robot().robot_id()};
+          quarantines_.end_quarantine(now, robot_id);
+          dispatcher_.allow_trial(now, robot_id);
+          callback(now, monitor_.get_robot_status(now, robot_id));
         } else {
           callback(now, read_state(now, request));
         }
@@ -204,16 +210,9 @@ LedgerResponse SiteLeader::read_state(BrainTime now, const LedgerRequest& reques
       return response;
     case LedgerRequest::kListRobots:
       *response.mutable_robot_page() = monitor_.list_robots(now, request.list_robots());
-      for (proto::RobotStatus& robot : *response.mutable_robot_page()->mutable_robots()) {
-        quarantines_.describe_quarantine(now, robot);
-      }
       return response;
     case LedgerRequest::kGetRobot:
-      response = monitor_.get_robot_status(now, RobotId{request.get_robot().robot_id()});
-      if (response.has_robot()) {
-        quarantines_.describe_quarantine(now, *response.mutable_robot());
-      }
-      return response;
+      return monitor_.get_robot_status(now, RobotId{request.get_robot().robot_id()});
     default:
       return make_error_response(LedgerResponse::STATUS_INVALID,
                                  "the site's leader does not know this type of request");

@@ -36,10 +36,11 @@ class SiteLeader {
 
   LeaderContext context_;
   AttemptTimers timers_;
+  QuarantineList quarantines_;
+  TaskDispatcher dispatcher_{context_};
   FleetMonitor monitor_;
   RobotCallHandler robots_;
   FeedReader feed_reader_;
-  QuarantineList quarantines_;
   BrainTime sweep_time_;
   proto::Operation submit_operation_;  // Reused, so that a submission allocates no task.
 };

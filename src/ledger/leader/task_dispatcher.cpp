@@ -1,6 +1,7 @@
 #include "ledger/leader/task_dispatcher.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "ledger/state/retry_policy.h"
 #include "protocol/sync_delays.h"
@@ -13,19 +14,37 @@ constexpr Duration kCandidateSyncTimeout = 3 * kSyncInterval;
 constexpr Duration kCandidateBusyTimeout = 60s;
 // Bounds the work for one sync. Each skipped retry has a better candidate, which will take it.
 constexpr std::size_t kMaxSkippedRetryCount = 64;
+// Prompts raise the rate of idle robots' syncs to this many in each interval. More would only
+// synchronize the robots that a wave of tasks activates.
+constexpr std::size_t kMaxPromptCount = 4;
+constexpr Duration kPromptInterval = TaskLeveler::kSelectionWindow;
+// Another robot is then prompted for the same shared task.
+constexpr Duration kPromptTimeout = kSyncInterval / 4;
 
-// `operation` holds the outcomes that `robot` does not include yet.
-bool has_failed_last_grasp(const proto::RobotRecord& robot,
-                           const proto::RobotOperation& operation) {
-  bool has_failed = robot.consecutive_failure_count() > 0;
+// Counts the failed grasps since the robot's last pick. `operation` holds the outcomes that `robot`
+// does not include yet.
+std::uint32_t count_failed_grasps(const proto::RobotRecord& robot,
+                                  const proto::RobotOperation& operation) {
+  std::uint32_t failure_count = robot.consecutive_failure_count();
   for (const proto::Outcome& outcome : operation.outcomes()) {
-    has_failed = outcome.kind() == proto::Outcome::KIND_FAILED ||
-                 (has_failed && outcome.kind() != proto::Outcome::KIND_PICKED);
+    if (outcome.kind() == proto::Outcome::KIND_FAILED) {
+      ++failure_count;
+    } else if (outcome.kind() == proto::Outcome::KIND_PICKED) {
+      failure_count = 0;
+    }
   }
-  return has_failed;
+  return failure_count;
 }
 
 }  // namespace
+
+void TaskDispatcher::record_sync(const proto::RobotCall& call) {
+  const RobotId robot_id{call.robot_id()};
+  shared_prompt_times_.erase(robot_id);
+  last_syncs_[robot_id] = {
+      call.has_brain_id() ? std::optional(BrainId{call.brain_id()}) : std::nullopt,
+      call.sync_request().sync_id()};
+}
 
 void TaskDispatcher::refresh_candidate(BrainTime now, RobotId robot_id) {
   if (const auto entry = candidates_.find(robot_id); entry != candidates_.end()) {
@@ -33,7 +52,7 @@ void TaskDispatcher::refresh_candidate(BrainTime now, RobotId robot_id) {
   } else if (now - context_.start_time < kCandidateSyncTimeout) {
     // The previous leader assigned its task.
     const proto::RobotRecord& robot = context_.state.get_robots().get_robot(robot_id);
-    add_candidate(now, robot_id, robot.consecutive_failure_count() > 0);
+    add_candidate(now, robot_id, robot.consecutive_failure_count());
   }
 }
 
@@ -41,28 +60,33 @@ void TaskDispatcher::plan_claim(BrainTime now, double link_pressure,
                                 proto::RobotOperation& operation) {
   const RobotId robot_id{operation.robot_id()};
   const proto::RobotRecord& robot = context_.state.get_robots().get_robot(robot_id);
-  const bool has_failed = has_failed_last_grasp(robot, operation);
-  if (has_failed && is_suspended(robot)) {
+  const std::uint32_t failure_count = count_failed_grasps(robot, operation);
+  if (failure_count > 0 && is_suspended(robot)) {
     remove_candidate(robot_id);
     operation.set_excludes_shared_queue(!is_trial_due(now, operation));
   } else {
     trials_.erase(robot_id);
-    add_candidate(now, robot_id, has_failed);
+    add_candidate(now, robot_id, failure_count);
   }
   expire_candidates(now);
   release_due_retries(now);
+  LastSync& sync = last_syncs_[robot_id];
+  sync = {sync.brain_id, sync.sync_id,  now,
+          link_pressure, failure_count, operation.excludes_shared_queue()};
   TaskCandidate candidate = describe_candidate(robot_id, operation.excludes_shared_queue());
   candidate.link_pressure = link_pressure;
   BrainView* owner = context_.placement.find_owner(now, robot_id);
   if (owner == nullptr || !leveler_.has_task_capacity(now, *owner, candidate)) {
     return;
   }
-  if (std::optional<Retry> retry = take_retry(operation, has_failed)) {
+  if (const Retry* retry = find_retry(robot_id, sync)) {
     operation.set_retry_task_id(retry->task_id);
-    claimed_retries_[robot_id] = std::move(*retry);
+    claimed_retries_[robot_id] =
+        std::move(due_retries_[retry->pinned_robot_id].extract(retry->queue_key).mapped());
   } else if (!leveler_.select_candidate(now, *owner, candidate)) {
     return;
   }
+  sync.idle_time.reset();
   leveler_.record_claim(now, *owner, robot_id);
   operation.set_claims_task(true);
   ++pending_claim_count_;
@@ -76,6 +100,71 @@ bool TaskDispatcher::plan_wake_up(BrainTime now, RobotId robot_id) {
   candidate.shared_task_count += !excludes_shared_queue && has_due_retry(std::nullopt) ? 1 : 0;
   BrainView* owner = context_.placement.find_owner(now, robot_id);
   return owner != nullptr && leveler_.select_shed_candidate(now, *owner, candidate);
+}
+
+BrainTime TaskDispatcher::get_next_deadline() const {
+  return context_.state.get_tasks().get_task_count(proto::TASK_STATE_QUEUED) > 0 ? next_prompt_time_
+                                                                                 : BrainTime::max();
+}
+
+void TaskDispatcher::prompt_idle_robots(BrainTime now) {
+  if (now < get_next_deadline()) {
+    return;
+  }
+  next_prompt_time_ = now + kPromptInterval;
+  release_due_retries(now);
+  std::erase_if(shared_prompt_times_,
+                [&](const auto& entry) { return now - entry.second >= kPromptTimeout; });
+  std::int64_t idle_count = 0;
+  for (auto& [robot_id, sync] : last_syncs_) {
+    if (sync.idle_time && now - *sync.idle_time >= kCandidateSyncTimeout) {
+      sync.idle_time.reset();
+    }
+    idle_count += sync.idle_time ? 1 : 0;
+  }
+  const bool has_few_syncs =
+      std::cmp_less(idle_count * kPromptInterval / kSyncInterval, kMaxPromptCount);
+  for (const Claimant& claimant : list_claimants(now, has_few_syncs)) {
+    if (claimant.needs_shared_task) {
+      const std::size_t task_count =
+          describe_candidate(claimant.robot_id, /*excludes_shared_queue=*/false).shared_task_count +
+          (has_due_retry(std::nullopt) ? 1 : 0);
+      if (shared_prompt_times_.size() >= task_count) {
+        return;
+      }
+      shared_prompt_times_[claimant.robot_id] = now;
+    }
+    LastSync& sync = last_syncs_.at(claimant.robot_id);
+    sync.idle_time.reset();
+    proto::RobotPrompt prompt;
+    prompt.set_site_id(context_.site_id.value);
+    prompt.set_robot_id(claimant.robot_id.value);
+    prompt.mutable_prompt()->set_sync_id(sync.sync_id);
+    context_.host.send_prompt(claimant.brain_id, prompt);
+  }
+}
+
+std::vector<TaskDispatcher::Claimant> TaskDispatcher::list_claimants(BrainTime now,
+                                                                     bool includes_shared_tasks) {
+  std::vector<Claimant> claimants;
+  for (const auto& [robot_id, sync] : last_syncs_) {
+    if (!sync.idle_time || !sync.brain_id) {
+      continue;
+    }
+    const TaskCandidate candidate = describe_candidate(robot_id, sync.excludes_shared_queue);
+    const bool has_pinned_task = candidate.has_pinned_task || has_due_retry(robot_id);
+    const bool has_task =
+        has_pinned_task || (includes_shared_tasks && (candidate.shared_task_count > 0 ||
+                                                      find_retry(robot_id, sync) != nullptr));
+    const BrainView* owner = has_task ? context_.placement.find_owner(now, robot_id) : nullptr;
+    if (owner != nullptr && leveler_.has_task_capacity(now, *owner, candidate)) {
+      claimants.push_back({!has_pinned_task, compute_activation_cost(*owner, sync.link_pressure),
+                           now - *sync.idle_time, robot_id, *sync.brain_id});
+    }
+  }
+  std::ranges::sort(claimants, std::less{});
+  claimants.resize(std::min(claimants.size(), kMaxPromptCount));
+  return claimants;
 }
 
 TaskCandidate TaskDispatcher::describe_candidate(RobotId robot_id,
@@ -97,7 +186,7 @@ bool TaskDispatcher::has_due_retry(std::optional<RobotId> pinned_robot_id) const
 
 void TaskDispatcher::finish_claim(BrainTime now, RobotId robot_id) {
   --pending_claim_count_;
-  // The robot may have been given another task. take_retry drops the entry otherwise.
+  // The robot may have been given another task. find_retry drops the entry otherwise.
   if (const auto claim = claimed_retries_.extract(robot_id)) {
     delayed_retries_.emplace(now, std::move(claim.mapped()));
   }
@@ -107,16 +196,16 @@ void TaskDispatcher::finish_claim(BrainTime now, RobotId robot_id) {
   }
 }
 
-void TaskDispatcher::add_candidate(BrainTime now, RobotId robot_id, bool has_failed_last_grasp) {
-  Candidate& candidate = candidates_[robot_id];
-  failing_candidate_count_ -= candidate.has_failed_last_grasp ? 1 : 0;
-  failing_candidate_count_ += has_failed_last_grasp ? 1 : 0;
-  candidate = {now, now, has_failed_last_grasp};
+void TaskDispatcher::add_candidate(BrainTime now, RobotId robot_id, std::uint32_t failure_count) {
+  ++candidate_counts_[failure_count];
+  remove_candidate(robot_id);
+  candidates_[robot_id] = {now, now, failure_count};
 }
 
 void TaskDispatcher::remove_candidate(RobotId robot_id) {
-  if (const auto entry = candidates_.extract(robot_id)) {
-    failing_candidate_count_ -= entry.mapped().has_failed_last_grasp ? 1 : 0;
+  if (const auto entry = candidates_.extract(robot_id);
+      entry && --candidate_counts_.at(entry.mapped().failure_count) == 0) {
+    candidate_counts_.erase(entry.mapped().failure_count);
   }
 }
 
@@ -142,6 +231,18 @@ bool TaskDispatcher::is_trial_due(BrainTime now, const proto::RobotOperation& op
     trials.next_time = now;
   }
   return now >= trials.next_time;
+}
+
+void TaskDispatcher::allow_trial(BrainTime now, RobotId robot_id) {
+  if (const proto::RobotRecord& robot = context_.state.get_robots().get_robot(robot_id);
+      is_suspended(robot)) {
+    trials_[robot_id] = {robot.boot_count(), 0, now};
+  }
+}
+
+std::optional<BrainTime> TaskDispatcher::find_trial_time(RobotId robot_id) const {
+  const auto entry = trials_.find(robot_id);
+  return entry != trials_.end() ? std::optional(entry->second.next_time) : std::nullopt;
 }
 
 void TaskDispatcher::release_due_retries(BrainTime now) {
@@ -170,33 +271,33 @@ void TaskDispatcher::release_due_retries(BrainTime now) {
   }
 }
 
-// A robot that has not tried the task is best. Among equals, one whose last grasp succeeded is.
+// A robot that has not tried the task is best. Among equals, the one with the fewest failed grasps
+// since its last pick is: a healthy arm also fails grasps, but a broken one fails all of them.
 bool TaskDispatcher::has_better_candidate(const Retry& retry, RobotId robot_id,
-                                          bool has_failed_last_grasp) const {
-  const auto get_rank = [](bool has_tried, bool has_failed) {
-    return (has_tried ? 2 : 0) + (has_failed ? 1 : 0);
-  };
-  std::array<std::size_t, 4> rank_counts = {candidates_.size() - failing_candidate_count_,
-                                            failing_candidate_count_};
+                                          std::uint32_t failure_count) const {
+  std::size_t healthier_count = 0;
+  for (auto entry = candidate_counts_.begin();
+       entry != candidate_counts_.end() && entry->first < failure_count; ++entry) {
+    healthier_count += entry->second;
+  }
+  std::size_t tried_count = 0;
+  std::size_t healthier_tried_count = 0;
   for (const std::uint32_t tried_id : retry.tried_robot_ids) {
     if (const auto entry = candidates_.find(RobotId{tried_id}); entry != candidates_.end()) {
-      --rank_counts.at(get_rank(false, entry->second.has_failed_last_grasp));
-      ++rank_counts.at(get_rank(true, entry->second.has_failed_last_grasp));
+      ++tried_count;
+      healthier_tried_count += entry->second.failure_count < failure_count ? 1 : 0;
     }
   }
-  const int rank = get_rank(std::ranges::count(retry.tried_robot_ids, robot_id.value) > 0,
-                            has_failed_last_grasp);
-  return std::any_of(rank_counts.begin(), rank_counts.begin() + rank,
-                     [](std::size_t count) { return count > 0; });
+  return std::ranges::count(retry.tried_robot_ids, robot_id.value) > 0
+             ? candidates_.size() > tried_count || healthier_count > 0
+             : healthier_count > healthier_tried_count;
 }
 
-std::optional<TaskDispatcher::Retry> TaskDispatcher::take_retry(const proto::RobotOperation& claim,
-                                                                bool has_failed_last_grasp) {
-  const RobotId robot_id{claim.robot_id()};
+const TaskDispatcher::Retry* TaskDispatcher::find_retry(RobotId robot_id, const LastSync& sync) {
   const Retry* first_retry = nullptr;
   for (const auto pinned_robot_id : {std::optional(robot_id), std::optional<RobotId>()}) {
     const auto queue = due_retries_.find(pinned_robot_id);
-    if (queue == due_retries_.end() || (!pinned_robot_id && claim.excludes_shared_queue())) {
+    if (queue == due_retries_.end() || (!pinned_robot_id && sync.excludes_shared_queue)) {
       continue;
     }
     std::size_t skipped_count = 0;
@@ -205,7 +306,7 @@ std::optional<TaskDispatcher::Retry> TaskDispatcher::take_retry(const proto::Rob
       const Retry& retry = entry->second;
       if (!context_.state.get_tasks().get_retry_queue().contains(retry.sequence)) {
         entry = queue->second.erase(entry);
-      } else if (!pinned_robot_id && has_better_candidate(retry, robot_id, has_failed_last_grasp)) {
+      } else if (!pinned_robot_id && has_better_candidate(retry, robot_id, sync.failure_count)) {
         ++entry;
         ++skipped_count;
       } else {
@@ -216,11 +317,7 @@ std::optional<TaskDispatcher::Retry> TaskDispatcher::take_retry(const proto::Rob
       }
     }
   }
-  if (first_retry == nullptr) {
-    return std::nullopt;
-  }
-  return std::move(
-      due_retries_[first_retry->pinned_robot_id].extract(first_retry->queue_key).mapped());
+  return first_retry;
 }
 
 }  // namespace fleetbrain

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <array>
 #include <map>
 #include <optional>
 #include <string>
@@ -18,6 +17,8 @@ class TaskDispatcher {
  public:
   explicit TaskDispatcher(LeaderContext& context) : context_(context) {}
 
+  // Call it first for each sync that takes effect.
+  void record_sync(const proto::RobotCall& call);
   // Call it for each sync of a robot that works on an attempt.
   void refresh_candidate(BrainTime now, RobotId robot_id);
   // For a robot that is idle and accepts a task: sets the claim of `operation`.
@@ -26,6 +27,14 @@ class TaskDispatcher {
   bool plan_wake_up(BrainTime now, RobotId robot_id);
   // Call it once an operation with claims_task has been applied, or has failed.
   void finish_claim(BrainTime now, RobotId robot_id);
+
+  // Makes idle robots sync at once for the tasks that would otherwise wait for a periodic sync.
+  void prompt_idle_robots(BrainTime now);
+  [[nodiscard]] BrainTime get_next_deadline() const;
+
+  // Lets a suspended robot take its next shared task now.
+  void allow_trial(BrainTime now, RobotId robot_id);
+  [[nodiscard]] std::optional<BrainTime> find_trial_time(RobotId robot_id) const;
 
  private:
   struct Retry {
@@ -40,7 +49,24 @@ class TaskDispatcher {
   struct Candidate {
     BrainTime idle_time;
     BrainTime sync_time;
-    bool has_failed_last_grasp = false;
+    std::uint32_t failure_count = 0;  // Of grasps since its last pick.
+  };
+  struct LastSync {
+    std::optional<BrainId> brain_id;  // That has forwarded it.
+    std::uint64_t sync_id = 0;
+    // Set if it asked for a task and got none, until the robot is prompted.
+    std::optional<BrainTime> idle_time;
+    double link_pressure = 0;
+    std::uint32_t failure_count = 0;
+    bool excludes_shared_queue = false;
+  };
+  struct Claimant {
+    bool needs_shared_task = false;
+    double activation_cost = 0;
+    Duration sync_age{};
+    RobotId robot_id;
+    BrainId brain_id;
+    friend auto operator<=>(const Claimant&, const Claimant&) = default;
   };
   // A suspended robot gets single shared tasks, so that a pick can end the suspension.
   struct Trials {
@@ -51,16 +77,18 @@ class TaskDispatcher {
 
   [[nodiscard]] TaskCandidate describe_candidate(RobotId robot_id,
                                                  bool excludes_shared_queue) const;
-  void add_candidate(BrainTime now, RobotId robot_id, bool has_failed_last_grasp);
+  void add_candidate(BrainTime now, RobotId robot_id, std::uint32_t failure_count);
   void remove_candidate(RobotId robot_id);
   void expire_candidates(BrainTime now);
   bool is_trial_due(BrainTime now, const proto::RobotOperation& operation);
   void release_due_retries(BrainTime now);
   [[nodiscard]] bool has_due_retry(std::optional<RobotId> pinned_robot_id) const;
   [[nodiscard]] bool has_better_candidate(const Retry& retry, RobotId robot_id,
-                                          bool has_failed_last_grasp) const;
-  // Removes and returns the first due retry that the robot may take.
-  std::optional<Retry> take_retry(const proto::RobotOperation& claim, bool has_failed_last_grasp);
+                                          std::uint32_t failure_count) const;
+  // Returns the first due retry that the robot may take, or nullptr.
+  const Retry* find_retry(RobotId robot_id, const LastSync& sync);
+  // Returns the best few idle robots that could claim a task now, in order.
+  std::vector<Claimant> list_claimants(BrainTime now, bool includes_shared_tasks);
 
   LeaderContext& context_;
   TaskLeveler leveler_;
@@ -72,9 +100,12 @@ class TaskDispatcher {
   // commit would claim the same task.
   std::size_t pending_claim_count_ = 0;
   std::unordered_map<RobotId, Candidate> candidates_;
-  std::size_t failing_candidate_count_ = 0;  // With has_failed_last_grasp.
+  std::map<std::uint32_t, std::size_t> candidate_counts_;  // By failure_count; none is 0.
   BrainTime next_expiry_time_;
   std::unordered_map<RobotId, Trials> trials_;
+  std::unordered_map<RobotId, LastSync> last_syncs_;
+  std::map<RobotId, BrainTime> shared_prompt_times_;  // Of unanswered prompts for shared tasks.
+  BrainTime next_prompt_time_ = context_.start_time;
 };
 
 }  // namespace fleetbrain

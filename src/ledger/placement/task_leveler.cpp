@@ -14,12 +14,11 @@ constexpr double kMaxTaskLoad = 0.9;
 constexpr double kMaxPinnedTaskLoad = (1 + kMaxTaskLoad) / 2;
 static_assert(kAmpleCapacityLoad < kMaxTaskLoad && kMaxPinnedTaskLoad < 1);
 
-// All candidates with ample capacity have the same cost, so that no task waits for one of them.
+}  // namespace
+
 double compute_activation_cost(const BrainView& owner, double link_pressure) {
   return std::max(owner.get_current_load(), std::lerp(kAmpleCapacityLoad, 1.0, link_pressure));
 }
-
-}  // namespace
 
 double compute_link_pressure(const proto::LinkReport& link) {
   const double reduction =

@@ -11,6 +11,9 @@ namespace fleetbrain {
 // From 0 for a link that carries the robot's nominal demand, to 1 for one below the minimum demand.
 double compute_link_pressure(const proto::LinkReport& link);
 
+// All candidates with ample capacity have the same cost, so that no task waits for one of them.
+double compute_activation_cost(const BrainView& owner, double link_pressure);
+
 // A robot without a task, at one of its syncs.
 struct TaskCandidate {
   RobotId robot_id;

@@ -30,6 +30,8 @@ class LedgerEnvironment {
   virtual ~LedgerEnvironment() = default;
   // The message may be lost, delayed, reordered or duplicated. `receiver_id` is never this brain.
   virtual void send_peer_message(BrainId receiver_id, proto::PeerMessage message) = 0;
+  // Passes a response with robot_prompt to this brain's BrainCore::handle_ledger_response.
+  virtual void deliver_prompt(const proto::LedgerResponse& /*response*/) {}
   virtual WallTime get_wall_time() = 0;
   // Reports a role change, a snapshot transfer or a storage failure.
   virtual void log_event(Severity severity, SiteId site_id, std::string_view message) = 0;

@@ -203,6 +203,8 @@ class LedgerNode::Implementation {
                    proto::PeerItem& item) {
     if (item.has_forwarded_request()) {
       handle_forwarded_request(now, sender_id, site.id, item.forwarded_request());
+    } else if (item.forwarded_response().response().has_robot_prompt()) {
+      context_.environment.deliver_prompt(item.forwarded_response().response());
     } else if (item.has_forwarded_response()) {
       proto::ForwardedResponse& forwarded = *item.mutable_forwarded_response();
       router_.handle_response(now, sender_id, forwarded.request_id(),

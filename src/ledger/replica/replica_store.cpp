@@ -276,6 +276,9 @@ void ReplicaStore::initialize_group(const raft::StoredState& state, bool uses_st
 bool visit_records(
     std::string_view records,
     const std::function<void(std::string_view key, std::string_view value)>& visitor) {
+  if (records.starts_with(kBackupRecordsPrefix)) {
+    records.remove_prefix(kBackupRecordsPrefix.size());
+  }
   while (!records.empty()) {
     std::uint32_t key_size = 0;
     std::uint32_t value_size = 0;

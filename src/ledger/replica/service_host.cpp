@@ -35,6 +35,17 @@ std::uint32_t ServiceHost::get_common_ledger_version(BrainTime now) const {
   return version;
 }
 
+void ServiceHost::send_prompt(BrainId brain_id, const proto::RobotPrompt& prompt) {
+  proto::LedgerResponse response;
+  *response.mutable_robot_prompt() = prompt;
+  if (brain_id == context_.brain_id) {
+    context_.environment.deliver_prompt(response);
+  } else {
+    *context_.outbox.add_item(brain_id, site_id_).mutable_forwarded_response()->mutable_response() =
+        std::move(response);
+  }
+}
+
 void ServiceHost::propose_command(std::string command, CommitCallback callback) {
   unsent_proposals_.push_back({.command = std::move(command), .callback = std::move(callback)});
   has_new_work_ = true;

@@ -23,6 +23,7 @@ class ServiceHost : public SiteHost {
   [[nodiscard]] std::uint32_t get_common_ledger_version(BrainTime now) const override;
   void propose_command(std::string command, CommitCallback callback) override;
   void confirm_read(ReadCallback callback) override;
+  void send_prompt(BrainId brain_id, const proto::RobotPrompt& prompt) override;
 
   SiteService& get_service() { return service_; }
   // True between SiteService::start_leadership and stop_leadership.

@@ -6,6 +6,7 @@
 #include <string_view>
 #include <vector>
 
+#include "fleetbrain/identifiers.h"
 #include "fleetbrain/time.h"
 #include "proto/ledger.pb.h"
 
@@ -49,6 +50,8 @@ class SiteHost {
   [[nodiscard]] virtual std::uint32_t get_common_ledger_version(BrainTime now) const = 0;
   virtual void propose_command(std::string command, CommitCallback callback) = 0;
   virtual void confirm_read(ReadCallback callback) = 0;
+  // The prompt may be lost.
+  virtual void send_prompt(BrainId brain_id, const proto::RobotPrompt& prompt) = 0;
 };
 
 }  // namespace fleetbrain

@@ -203,6 +203,14 @@ Duration LedgerSession::choose_sync_interval() {
              : kSyncInterval;
 }
 
+// A replayed prompt names an earlier sync, and so causes no traffic.
+void LedgerSession::handle_sync_prompt(RobotTime now, const proto::SyncPrompt& prompt) {
+  if (prompt.sync_id() == newest_sync_id_ && !is_booting()) {
+    next_call_time_ = now;
+    is_next_call_periodic_ = false;
+  }
+}
+
 bool LedgerSession::has_pending_work() const {
   if (!journal_.get_unsaved_outcomes().empty()) {
     return true;

@@ -17,6 +17,7 @@ class LedgerSession {
 
   void handle_boot_reply(RobotTime now, const Endpoint& source, const proto::BootReply& reply);
   void handle_sync_reply(RobotTime now, const Endpoint& source, const proto::SyncReply& reply);
+  void handle_sync_prompt(RobotTime now, const proto::SyncPrompt& prompt);
   // Sends the call that is due, or a sync if the state has changed.
   void handle_timeout(RobotTime now);
   [[nodiscard]] RobotTime get_next_deadline() const { return next_call_time_; }

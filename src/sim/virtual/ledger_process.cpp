@@ -50,14 +50,20 @@ LedgerProcess::LedgerProcess(LedgerShard& shard, std::uint32_t machine, std::uin
 void LedgerProcess::submit_brain_request(std::uint64_t request_id, proto::LedgerRequest request) {
   node_.submit_request(get_time(), std::move(request), kBrainRequestTimeout,
                        [this, request_id](BrainTime /*now*/, proto::LedgerResponse response) {
-                         shard_.post_to_brain(
-                             machine_,
-                             {BrainEvent::Kind::kLedgerResponse,
-                              start_count_,
-                              request_id,
-                              {},
-                              std::make_unique<proto::LedgerResponse>(std::move(response))});
+                         post_response(request_id, std::move(response));
                        });
+}
+
+void LedgerProcess::deliver_prompt(const proto::LedgerResponse& response) {
+  post_response(/*request_id=*/0, response);
+}
+
+void LedgerProcess::post_response(std::uint64_t request_id, proto::LedgerResponse response) {
+  shard_.post_to_brain(machine_, {BrainEvent::Kind::kLedgerResponse,
+                                  start_count_,
+                                  request_id,
+                                  {},
+                                  std::make_unique<proto::LedgerResponse>(std::move(response))});
 }
 
 void LedgerProcess::reload_config() {

@@ -32,6 +32,8 @@ class LedgerProcess final : private LedgerEnvironment {
 
  private:
   void send_peer_message(BrainId receiver_id, proto::PeerMessage message) override;
+  void deliver_prompt(const proto::LedgerResponse& response) override;
+  void post_response(std::uint64_t request_id, proto::LedgerResponse response);
   WallTime get_wall_time() override;
   void log_event(Severity severity, SiteId site_id, std::string_view message) override;
   void save_revocations(SiteId site_id, const std::vector<KeyRevocation>& revocations) override;

@@ -74,6 +74,16 @@ def test_quarantine_shows_its_cause_and_outlives_the_owner(cluster: LocalCluster
         run_until(ToyArm(runtime), lambda _: runtime.get_status().owner_id != owner_id and
                   "REASON_QUARANTINED" in runtime.get_status().refusal)
 
+        # A new leader must learn of the quarantine from the new owner.
+        for brain_id in {owner_id, cluster.find_leader()} - {runtime.get_status().owner_id}:
+            cluster.stop_brain(brain_id)
+            cluster.start_brains()
+        [robot] = wait_until(
+            lambda: cluster.run_json_command("robot", "list", "north", "--mode", "quarantined"))
+        assert "exit status 139" in robot["quarantine_cause"]
+        assert not cluster.run_json_command("robot", "release", "north", 0)["quarantined"]
+        run_until_cloud_control(ToyArm(runtime))
+
 
 def test_no_descendant_outlives_a_killed_brain(cluster: LocalCluster) -> None:
     cluster.start_brain(0)
