@@ -76,6 +76,7 @@ class Cluster {
 
  private:
   void run_ticks() {
+    context_.links.advance_cells(context_.now);
     for (UnfencedRobot& robot : robots_) {
       robot.run_tick();
     }

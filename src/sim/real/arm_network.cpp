@@ -51,6 +51,8 @@ void ArmNetwork::send_packet(Duration now, std::size_t arm_index, const Endpoint
 }
 
 void ArmNetwork::receive_packets(Duration now, Duration arrival_time) {
+  now_ = std::max(now_, now);
+  emulator_.advance_cells(now_);
   // The events are level-triggered, so one read per event suffices. The bound keeps ticks running.
   constexpr int kMaxPollCount = 8;
   std::array<epoll_event, 256> events;
@@ -86,12 +88,13 @@ void ArmNetwork::enter_link(Duration now, Duration age, std::size_t arm_index,
   const std::uint32_t brain = entry != brains_by_endpoint_.end()
                                   ? entry->second
                                   : std::numeric_limits<std::uint32_t>::max();
-  for (const Duration delay :
-       emulator_.transmit_packet(now_, arm_index, direction, brain, packet.size())) {
-    delayed_packets_.push_back(
-        {now_ - age + delay, arm_index, direction, brain_endpoint, std::string(packet)});
-    std::ranges::push_heap(delayed_packets_, std::greater(), &DelayedPacket::due_time);
-  }
+  emulator_.transmit_packet(
+      now_, arm_index, direction, brain, packet.size(),
+      bind_packet(std::string(packet), [=, this](Duration time, std::string bytes) {
+        delayed_packets_.push_back(
+            {time - age, arm_index, direction, brain_endpoint, std::move(bytes)});
+        std::ranges::push_heap(delayed_packets_, std::greater(), &DelayedPacket::due_time);
+      }));
 }
 
 void ArmNetwork::release_packets(Duration time) {

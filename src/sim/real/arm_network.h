@@ -37,7 +37,8 @@ class ArmNetwork {
 
   void send_packet(Duration now, std::size_t arm_index, const Endpoint& destination,
                    std::string_view packet);
-  // Reads the sockets. The packets count as having arrived at `arrival_time`.
+  // Advances the links and reads the sockets. The packets count as having arrived at
+  // `arrival_time`.
   void receive_packets(Duration now, Duration arrival_time);
   // Sends or delivers the packets that leave the link by `time`.
   void release_packets(Duration time);

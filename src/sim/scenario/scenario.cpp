@@ -45,11 +45,18 @@ double get_brain_capacity_hz(const Scenario& scenario) {
   return capacity_hz;
 }
 
+std::vector<const WifiSettings*> list_wifi_settings(const Scenario& scenario) {
+  std::vector<const WifiSettings*> settings{&scenario.wifi};
+  for (const Fault& fault : scenario.faults) {
+    if (fault.kind == FaultKind::kWifiDegrade) {
+      settings.push_back(&fault.wifi);
+    }
+  }
+  return settings;
+}
+
 bool has_limited_airtime(const Scenario& scenario) {
-  return scenario.wifi.access_point_mbit_s > 0 ||
-         std::ranges::any_of(scenario.faults, [](const Fault& fault) {
-           return fault.kind == FaultKind::kWifiDegrade && fault.wifi.access_point_mbit_s > 0;
-         });
+  return std::ranges::any_of(list_wifi_settings(scenario), &WifiSettings::has_limited_airtime);
 }
 
 std::string get_task_id_prefix(const TaskSettings& tasks) {

@@ -36,6 +36,8 @@ struct ControlSettings : ControlConfig {
   }
 };
 
+enum class WifiModel : std::uint8_t { kQueue, kContention };
+
 struct WifiSettings {
   Duration base_delay = 3ms;
   Duration jitter = 2ms;
@@ -48,6 +50,16 @@ struct WifiSettings {
   std::uint32_t mtu = 1500;
   double packet_overhead_us = 0;  // Airtime of each packet, besides that of its bytes.
   double background_mbit_s = 0;   // Other traffic in the same queue, which never slows down.
+  // kContention ignores the rate, the queue, the overhead and the background traffic above.
+  WifiModel model = WifiModel::kQueue;
+  std::uint32_t mcs = 7;
+  std::uint32_t spatial_streams = 1;
+  bool use_rts = false;
+  double slow_station_fraction = 0;
+
+  [[nodiscard]] bool has_limited_airtime() const {
+    return model == WifiModel::kContention || access_point_mbit_s > 0;
+  }
 };
 
 struct TaskSettings {
@@ -221,6 +233,9 @@ std::uint32_t get_rack(const BrainSettings& brains, std::uint32_t brain);
 
 // Chunks per second of one brain at its most efficient batch size.
 double get_brain_capacity_hz(const Scenario& scenario);
+
+// Returns Scenario::wifi, then the settings of each wifi_degrade fault.
+std::vector<const WifiSettings*> list_wifi_settings(const Scenario& scenario);
 
 // Whether the robots of an access point compete for airtime at any time of the run.
 bool has_limited_airtime(const Scenario& scenario);

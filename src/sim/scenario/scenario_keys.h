@@ -3,6 +3,7 @@
 #include <string_view>
 #include <vector>
 
+#include "sim/scenario/phy_rate.h"
 #include "sim/scenario/scenario.h"
 
 // The keys of each table with their inclusive ranges, shared by the parser and the renderer. The
@@ -25,6 +26,7 @@ inline const std::vector<std::string_view> kDiskNames = {"keep", "empty", "stale
 inline const std::vector<std::string_view> kEffectNames = {"refuse", "nan",   "raise",
                                                            "slow",   "crash", "hang"};
 inline const std::vector<std::string_view> kPeerNames = {"brains", "robots", "all"};
+inline const std::vector<std::string_view> kWifiModelNames = {"queue", "contention"};
 
 template <typename Keys>
 void visit_keys(Keys& keys, Scenario& scenario) {
@@ -81,6 +83,11 @@ void visit_keys(Keys& keys, WifiSettings& wifi) {
   keys.visit_number("mtu", wifi.mtu, 68, 65'535);
   keys.visit_number("packet_overhead_us", wifi.packet_overhead_us, 0, 1e6);
   keys.visit_number("background_mbit_s", wifi.background_mbit_s, 0, 1e6);
+  keys.visit_keyword("model", wifi.model, kWifiModelNames);
+  keys.visit_number("mcs", wifi.mcs, 0, kSubcarrierBits.size() - 1);
+  keys.visit_number("spatial_streams", wifi.spatial_streams, 1, 8);
+  keys.visit_boolean("use_rts", wifi.use_rts);
+  keys.visit_number("slow_station_fraction", wifi.slow_station_fraction, 0, 1);
 }
 
 template <typename Keys>

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <limits>
+#include <utility>
 
 #include "config/batch_time_table.h"
 #include "config/horizon_check.h"
@@ -98,11 +99,33 @@ void apply_limit(const TomlTable& table, std::string_view key, T& value, std::st
   value = std::min(value, limit);
 }
 
+// Resets the inherited values that wifi.model does not use, and refuses explicit ones.
+void apply_wifi_model(const TomlTable& table, WifiSettings& wifi) {
+  using enum WifiModel;
+  const auto restrict_key = [&](WifiModel model, std::string_view key, auto member) {
+    const auto default_value = WifiSettings{}.*member;
+    if (wifi.model != model && std::exchange(wifi.*member, default_value) != default_value &&
+        table.has_key(key)) {
+      table.report_error(key, fmt::format("needs model = \"{}\"",
+                                          kWifiModelNames[static_cast<std::size_t>(model)]));
+    }
+  };
+  restrict_key(kQueue, "access_point_mbit_s", &WifiSettings::access_point_mbit_s);
+  restrict_key(kQueue, "queue_ms", &WifiSettings::queue);
+  restrict_key(kQueue, "packet_overhead_us", &WifiSettings::packet_overhead_us);
+  restrict_key(kQueue, "background_mbit_s", &WifiSettings::background_mbit_s);
+  restrict_key(kContention, "mcs", &WifiSettings::mcs);
+  restrict_key(kContention, "spatial_streams", &WifiSettings::spatial_streams);
+  restrict_key(kContention, "use_rts", &WifiSettings::use_rts);
+  restrict_key(kContention, "slow_station_fraction", &WifiSettings::slow_station_fraction);
+}
+
 void read_settings(const TomlTable& root, Scenario& scenario) {
   read_keys(root, scenario, scenario);
   visit_tables(scenario, [&](std::string_view name, auto& settings) {
     read_keys(root.get_table(name), scenario, settings);
   });
+  apply_wifi_model(root.get_table("wifi"), scenario.wifi);
   BrainSettings& brains = scenario.brains;
   apply_limit(root.get_table("brains"), "replicas", brains.replica_count, "count", brains.count);
   apply_limit(root.get_table("brains"), "racks", brains.rack_count, "count", brains.count);
@@ -171,6 +194,7 @@ void read_faults(const TomlTable& root, Scenario& scenario) {
   for (const TomlTable& table : tables) {
     Fault fault{.wifi = scenario.wifi};
     read_keys(table, scenario, fault);
+    apply_wifi_model(table, fault.wifi);
     scenario.faults.push_back(fault);
     robot_count += fault.kind == FaultKind::kRobotJoin ? fault.count : 0;
   }

@@ -130,7 +130,7 @@ Result<std::vector<SizeSearch>> size_scenario(Scenario scenario, const SizeTrial
         "the scenario has no [expect] limit to size for, such as max_avoidable_fallback_ppm"};
   }
   std::vector<SizeSearch> searches;
-  if (scenario.wifi.access_point_mbit_s > 0) {
+  if (scenario.wifi.has_limited_airtime()) {
     Result<SizeSearch> search = search_access_point_size(scenario, run_trial);
     RETURN_IF_ERROR(search);
     const std::optional<std::uint32_t> size = searches.emplace_back(*std::move(search)).result;

@@ -79,7 +79,7 @@ RobotShard::RobotShard(VirtualContext& context, std::uint32_t shard_index,
       forgery_random_(random_()),
       secure_random_(derive_key(context.cluster_secret, "robots", std::to_string(shard_index))),
       arm_context_{context.scenario, history, secure_random_},
-      links_(context.scenario, history),
+      links_(context.scenario, history, context.cell_factory),
       tick_spacing_(kTickPeriod / robots.size()) {
   std::shared_ptr<const RobotOptions> options;
   for (const ShardRobot& robot : robots) {
@@ -105,6 +105,8 @@ void RobotShard::run_window() {
         tick_round_start_ + tick_spacing_ * static_cast<std::int64_t>(next_tick_arm_);
     const Duration next_time = std::min(tick_time, queue_.get_next_time());
     if (next_time >= window_end) {
+      now_ = window_end;
+      links_.advance_cells(now_);
       return;
     }
     now_ = next_time;
@@ -317,10 +319,11 @@ void RobotShard::finish_journal_write(Arm& arm) {
 }
 
 void RobotShard::transmit_uplink(Arm& arm, std::uint32_t brain, std::string_view packet) {
-  for (const Duration delay :
-       links_.transmit_packet(now_, arm.index, LinkDirection::kUplink, brain, packet.size())) {
-    post_uplink(delay, arm.identity.robot, brain, std::string(packet), random_);
-  }
+  links_.transmit_packet(
+      now_, arm.index, LinkDirection::kUplink, brain, packet.size(),
+      bind_packet(std::string(packet), [this, &arm, brain](Duration time, std::string bytes) {
+        post_uplink(time, arm.identity.robot, brain, std::move(bytes), random_);
+      }));
   for (Arm::ActiveZombie& active : arm.zombies) {
     if (auto reply = active.zombie.forge_reply(now_, packet)) {
       queue_.push_event(now_, {RobotEvent::Kind::kLinkEntry, arm.index,
@@ -333,24 +336,22 @@ void RobotShard::transmit_uplink(Arm& arm, std::uint32_t brain, std::string_view
 void RobotShard::transmit_downlink(Arm& arm, std::uint32_t brain, std::string packet) {
   arm.simulated.count_downlink_bytes(packet.size());
   tamper_with_packet(arm, LinkDirection::kDownlink, brain, packet);
-  const PacketDelays delays =
-      links_.transmit_packet(now_, arm.index, LinkDirection::kDownlink, brain, packet.size());
-  if (delays.size() > 1) {
-    queue_.push_event(now_ + delays[1], {RobotEvent::Kind::kDatagram, arm.index, brain, packet});
-  }
-  if (!delays.empty()) {
-    queue_.push_event(now_ + delays[0],
-                      {RobotEvent::Kind::kDatagram, arm.index, brain, std::move(packet)});
-  }
+  const std::size_t byte_count = packet.size();
+  links_.transmit_packet(
+      now_, arm.index, LinkDirection::kDownlink, brain, byte_count,
+      bind_packet(std::move(packet), [this, &arm, brain](Duration time, std::string bytes) {
+        queue_.push_event(std::max(time, now_),
+                          {RobotEvent::Kind::kDatagram, arm.index, brain, std::move(bytes)});
+      }));
 }
 
-void RobotShard::post_uplink(Duration delay, std::uint32_t robot, std::uint32_t brain,
+void RobotShard::post_uplink(Duration time, std::uint32_t robot, std::uint32_t brain,
                              std::string packet, Random& routing_random) {
   Network& network = context_.network;
   const auto machines = network.route_to_brain(brain, routing_random);
   const auto post_packet = [&](std::uint32_t machine, std::string bytes) {
     ++origin_.serial;
-    network.post_to_brain(machine, now_ + delay, origin_,
+    network.post_to_brain(machine, time, origin_,
                           {BrainEvent::Kind::kDatagram, 0, robot, std::move(bytes)});
   };
   if (machines.size() > 1) {
@@ -376,9 +377,10 @@ void RobotShard::inject_packet(const Arm& arm, LinkDirection direction, std::uin
   const auto other_brain =
       static_cast<std::uint32_t>(random.draw_index(context_.scenario.brains.count));
   if ((direction == LinkDirection::kUplink) != (packet.route == kReflected)) {
-    post_uplink(
-        packet.delay, packet.route == kOtherSource ? kUnusedRobotAddress : arm.identity.robot,
-        packet.route == kOtherReceiver ? other_brain : brain, std::move(packet.bytes), random);
+    post_uplink(now_ + packet.delay,
+                packet.route == kOtherSource ? kUnusedRobotAddress : arm.identity.robot,
+                packet.route == kOtherReceiver ? other_brain : brain, std::move(packet.bytes),
+                random);
     return;
   }
   const auto other_arm = static_cast<std::uint32_t>(random.draw_index(arms_.size()));

@@ -74,7 +74,7 @@ class RobotShard {
   void finish_journal_write(Arm& arm);
   void transmit_uplink(Arm& arm, std::uint32_t brain, std::string_view packet);
   void transmit_downlink(Arm& arm, std::uint32_t brain, std::string packet);
-  void post_uplink(Duration delay, std::uint32_t robot, std::uint32_t brain, std::string packet,
+  void post_uplink(Duration time, std::uint32_t robot, std::uint32_t brain, std::string packet,
                    Random& routing_random);
   void tamper_with_packet(const Arm& arm, LinkDirection direction, std::uint32_t brain,
                           std::string_view packet);

@@ -10,6 +10,7 @@
 #include "sim/arm/robot_clock.h"
 #include "sim/scenario/scenario.h"
 #include "sim/virtual/network.h"
+#include "sim/world/wifi_cell.h"
 
 namespace fleetbrain::sim {
 
@@ -19,6 +20,7 @@ struct VirtualContext {
   std::shared_ptr<const ClusterConfig> config;
   SecretKey cluster_secret{};
   std::FILE* trace = nullptr;
+  WifiCellFactory cell_factory;
   // The [virtual] table's loss and failure rates apply. Changes only between windows.
   bool injects_errors = false;
   // Whether the shards prefetch the state of their events, which only slows down a small fleet.

@@ -18,7 +18,7 @@
 namespace fleetbrain::sim {
 namespace {
 
-// With a shorter link delay than kMinWindow, an uplink packet can take that long instead.
+// With a shorter link delay than kMinWindow, a packet can take that long instead.
 constexpr Duration kMinWindow = 500us;
 constexpr Duration kMaxWindow = 5ms;
 // In a smaller cluster, a step of the ledger lanes holds too few events to pay for its barrier.
@@ -284,12 +284,12 @@ class Simulation {
 }  // namespace
 
 Result<> run_virtual(const Scenario& scenario, HistorySink& history, unsigned thread_count,
-                     std::FILE* trace) {
+                     std::FILE* trace, const WifiCellFactory& cell_factory) {
   auto fault_robots = plan_fault_robots(scenario);
   RETURN_IF_ERROR(fault_robots);
   auto writer = history.open_writer("cluster");
   RETURN_IF_ERROR(writer);
-  VirtualContext context{.scenario = scenario, .trace = trace};
+  VirtualContext context{.scenario = scenario, .trace = trace, .cell_factory = cell_factory};
   create_cluster(context);
   Fleet fleet(context, *std::move(fault_robots));
   RETURN_IF_ERROR(fleet.create_shards(history));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "sim/world/contention_cell.h"
 #include "sim/world/random_streams.h"
 
 namespace fleetbrain::sim {
@@ -13,54 +14,86 @@ Duration draw_exponential_duration(Random& random, Duration mean) {
   return scale_duration(mean, random.draw_exponential(1));
 }
 
+bool has_contention(const Scenario& scenario) {
+  return std::ranges::count(list_wifi_settings(scenario), WifiModel::kContention,
+                            &WifiSettings::model) > 0;
+}
+
 }  // namespace
 
 std::size_t LinkEmulator::add_link(Duration now, std::uint32_t robot,
                                    const RobotLocation& location) {
-  links_.push_back({.access_point = &get_access_point(location.site, location.access_point),
+  AccessPoint& access_point = get_access_point(location.site, location.access_point);
+  WifiCell* const cell = access_point.cell;
+  links_.push_back({.access_point = &access_point,
                     .wan_delay = scenario_.sites[location.site].wan_delay,
                     .packet_random = make_random(scenario_.seed, RandomStream::kPackets, robot),
                     .roaming_random = make_random(scenario_.seed, RandomStream::kRoaming, robot),
                     .gap_end = now,
-                    .robot = robot});
+                    .robot = robot,
+                    .station_index = cell != nullptr ? cell->add_station(location.robot_id) : 0});
   schedule_gap(now, links_.back());
   return links_.size() - 1;
 }
 
-PacketDelays LinkEmulator::transmit_packet(Duration now, std::size_t link_index,
-                                           LinkDirection direction, std::uint32_t brain,
-                                           std::size_t byte_count) {
+bool LinkEmulator::transmit_packet(Duration now, std::size_t link_index, LinkDirection direction,
+                                   std::uint32_t brain, std::size_t byte_count,
+                                   ArrivalHandler handler) {
   Link& link = links_[link_index];
   AccessPoint& access_point = *link.access_point;
   const WifiSettings& wifi = *access_point.wifi;
   advance_gaps(now, link);
   if (access_point.outage_count > 0 || now < link.gap_end || byte_count + kHeaderBytes > wifi.mtu ||
       partitions_.blocks_robot_packet(brain, direction)) {
-    return {};
+    return false;
   }
-  Duration delay = link.wan_delay + wifi.base_delay;
-  if (wifi.access_point_mbit_s > 0) {
-    access_point.advance_queue(now);
-    if (access_point.backlog > wifi.queue) {
-      return {};
-    }
-    const double bit_count = 8 * static_cast<double>(byte_count);
-    access_point.backlog +=
-        scale_duration(1us, wifi.packet_overhead_us + bit_count / wifi.access_point_mbit_s);
-    delay += access_point.backlog;
+  if (wifi.model == WifiModel::kContention) {
+    access_point.cell->advance_time(now);
+    access_point.cell->enqueue_packet(
+        link.station_index, direction, byte_count + kHeaderBytes,
+        [this, link_index, handler = std::move(handler)](Duration time) {
+          if (links_[link_index].access_point->outage_count == 0) {
+            forward_packet(time, links_[link_index], handler);
+          }
+        });
+    return true;
   }
-  PacketDelays delays;
-  if (!link.packet_random.draw_bernoulli(wifi.loss)) {
-    const int copy_count = link.packet_random.draw_bernoulli(wifi.duplicate) ? 2 : 1;
-    for (int copy = 0; copy < copy_count; ++copy) {
-      delays.push_back(delay + draw_exponential_duration(link.packet_random, wifi.jitter));
-    }
+  if (wifi.access_point_mbit_s <= 0) {
+    return forward_packet(now, link, handler);
   }
-  return delays;
+  access_point.advance_queue(now);
+  if (access_point.backlog > wifi.queue) {
+    return false;
+  }
+  const double bit_count = 8 * static_cast<double>(byte_count);
+  access_point.backlog +=
+      scale_duration(1us, wifi.packet_overhead_us + bit_count / wifi.access_point_mbit_s);
+  return forward_packet(now + access_point.backlog, link, handler);
+}
+
+void LinkEmulator::advance_cells(Duration now) {
+  for (const auto& cell : cells_) {
+    cell->advance_time(now);
+  }
+}
+
+bool LinkEmulator::forward_packet(Duration time, Link& link, const ArrivalHandler& handler) {
+  const WifiSettings& wifi = *link.access_point->wifi;
+  if (link.packet_random.draw_bernoulli(wifi.loss)) {
+    return false;
+  }
+  ArrivalTimes times(link.packet_random.draw_bernoulli(wifi.duplicate) ? 2 : 1);
+  for (Duration& arrival_time : times) {
+    arrival_time = time + link.wan_delay + wifi.base_delay +
+                   draw_exponential_duration(link.packet_random, wifi.jitter);
+  }
+  handler(times);
+  return true;
 }
 
 void LinkEmulator::start_fault(Duration now, std::uint32_t fault_index,
                                const std::vector<std::uint32_t>& brains) {
+  advance_cells(now);
   const Fault& fault = scenario_.faults[fault_index];
   if (fault.kind == FaultKind::kPartition) {
     partitions_.add_partition(fault_index, fault, brains);
@@ -74,6 +107,7 @@ void LinkEmulator::start_fault(Duration now, std::uint32_t fault_index,
 }
 
 void LinkEmulator::end_fault(Duration now, std::uint32_t fault_index) {
+  advance_cells(now);
   const Fault& fault = scenario_.faults[fault_index];
   if (fault.kind == FaultKind::kPartition) {
     partitions_.remove_partition(fault_index);
@@ -109,7 +143,17 @@ void LinkEmulator::AccessPoint::advance_queue(Duration now) {
 }
 
 LinkEmulator::AccessPoint& LinkEmulator::get_access_point(std::uint32_t site, std::uint32_t index) {
-  return access_points_.try_emplace({site, index}, AccessPoint{&scenario_.wifi}).first->second;
+  const auto [entry, is_new] =
+      access_points_.try_emplace({site, index}, AccessPoint{&scenario_.wifi});
+  if (is_new && has_contention(scenario_)) {
+    const Random random =
+        make_random(scenario_.seed, RandomStream::kContention, std::uint64_t{site} << 32 | index);
+    cells_.push_back(cell_factory_ ? cell_factory_(random)
+                                   : std::make_unique<ContentionCell>(random));
+    cells_.back()->apply_settings(scenario_.wifi);
+    entry->second.cell = cells_.back().get();
+  }
+  return entry->second;
 }
 
 void LinkEmulator::select_wifi_settings(Duration now, AccessPoint& access_point) {
@@ -120,6 +164,9 @@ void LinkEmulator::select_wifi_settings(Duration now, AccessPoint& access_point)
   access_point.wifi = access_point.degrade_faults.empty()
                           ? &scenario_.wifi
                           : &scenario_.faults[access_point.degrade_faults.back()].wifi;
+  if (access_point.cell != nullptr) {
+    access_point.cell->apply_settings(*access_point.wifi);
+  }
   for (Link& link : links_) {
     if (link.access_point == &access_point) {
       // The interval is exponential, so a new draw does not bias it.
@@ -147,13 +194,7 @@ void LinkEmulator::schedule_gap(Duration now, Link& link) {
 }
 
 Duration get_min_link_delay(const Scenario& scenario) {
-  Duration base_delay = scenario.wifi.base_delay;
-  for (const Fault& fault : scenario.faults) {
-    if (fault.kind == FaultKind::kWifiDegrade) {
-      base_delay = std::min(base_delay, fault.wifi.base_delay);
-    }
-  }
-  return base_delay +
+  return std::ranges::min(list_wifi_settings(scenario), {}, &WifiSettings::base_delay)->base_delay +
          std::ranges::min_element(scenario.sites, {}, &SiteSettings::wan_delay)->wan_delay;
 }
 

@@ -9,28 +9,47 @@
 #include "sim/history/history.h"
 #include "sim/scenario/scenario.h"
 #include "sim/world/partition_set.h"
+#include "sim/world/wifi_cell.h"
 #include "support/common/prefetch.h"
 #include "support/common/random.h"
 
 namespace fleetbrain::sim {
 
-// One delay for each copy of a packet that arrives: none if it is lost, and two if duplicated.
-using PacketDelays = boost::container::static_vector<Duration, 2>;
+// One time for each copy of a packet: two if it is duplicated.
+using ArrivalTimes = boost::container::static_vector<Duration, 2>;
+// Must not call the emulator.
+using ArrivalHandler = std::function<void(const ArrivalTimes& times)>;
+
+// Returns a handler that calls `deliver(time, packet)` for each copy.
+template <typename Function>
+ArrivalHandler bind_packet(std::string packet, Function deliver) {
+  return [packet = std::move(packet), deliver](const ArrivalTimes& times) mutable {
+    if (times.size() > 1) {
+      deliver(times.front(), packet);
+    }
+    deliver(times.back(), std::move(packet));
+  };
+}
 
 // The Wi-Fi and WAN links of some robots. Records their RoamingGapEvents. Airtime
 // is shared only among the robots of one emulator. Times are on the run's timeline, and must not
 // decrease for one access point. Not thread-safe.
 class LinkEmulator {
  public:
-  // `scenario` and `history` must outlive the emulator.
-  LinkEmulator(const Scenario& scenario, HistoryWriter& history)
-      : scenario_(scenario), history_(history) {}
+  // `scenario` and `history` must outlive the emulator. `cell_factory` replaces ContentionCell.
+  LinkEmulator(const Scenario& scenario, HistoryWriter& history, WifiCellFactory cell_factory = {})
+      : scenario_(scenario), history_(history), cell_factory_(std::move(cell_factory)) {}
 
   // `robot` is the index in the history. Returns the link's index, which counts from 0.
   std::size_t add_link(Duration now, std::uint32_t robot, const RobotLocation& location);
 
-  PacketDelays transmit_packet(Duration now, std::size_t link_index, LinkDirection direction,
-                               std::uint32_t brain, std::size_t byte_count);
+  // Runs `handler` unless the packet is lost: at once, or with contention in a later call of any
+  // method that takes `now`. Returns false if the packet is already lost.
+  bool transmit_packet(Duration now, std::size_t link_index, LinkDirection direction,
+                       std::uint32_t brain, std::size_t byte_count, ArrivalHandler handler);
+  // Runs the handlers of the packets that have left a cell. They learn of an arrival in advance if
+  // the calls are at most get_min_link_delay apart.
+  void advance_cells(Duration now);
 
   void prefetch_link(std::size_t link_index) const { prefetch_object(links_[link_index]); }
 
@@ -50,6 +69,7 @@ class LinkEmulator {
     std::uint32_t outage_count = 0;
     Duration backlog{};  // The airtime of the queued traffic at `backlog_time`.
     Duration backlog_time{};
+    WifiCell* cell = nullptr;  // Null if the scenario has no contention.
 
     void advance_queue(Duration now);
   };
@@ -61,15 +81,20 @@ class LinkEmulator {
     Duration gap_end;
     Duration next_gap_start;
     std::uint32_t robot;
+    std::uint32_t station_index;  // In the access point's cell.
   };
 
   AccessPoint& get_access_point(std::uint32_t site, std::uint32_t index);
+  // Applies the loss, the duplication and the delays to a packet whose airtime ends at `time`.
+  static bool forward_packet(Duration time, Link& link, const ArrivalHandler& handler);
   void select_wifi_settings(Duration now, AccessPoint& access_point);
   void advance_gaps(Duration now, Link& link);
   static void schedule_gap(Duration now, Link& link);
 
   const Scenario& scenario_;
   HistoryWriter& history_;
+  WifiCellFactory cell_factory_;
+  std::vector<std::unique_ptr<WifiCell>> cells_;
   std::map<std::pair<std::uint32_t, std::uint32_t>, AccessPoint> access_points_;
   std::vector<Link> links_;
   PartitionSet partitions_;

@@ -21,6 +21,7 @@ enum class RandomStream : std::uint8_t {
   kPeerNetwork,
   kRobotHost,
   kOperator,
+  kContention,
 };
 
 // `index` names the robot, site, brain or fault.

@@ -121,6 +121,9 @@ TEST(ScenarioTest, ErrorNamesLineAndCause) {
   } cases[] = {
       {"speed = 1\n" + kSite, "s:1:", "speed"},
       {kSite + "[wifi]\nloss = 1.5", "s:6:", "loss"},
+      {kSite + "[wifi]\nuse_rts = true", "s:6:", "use_rts: needs model = \"contention\""},
+      {kSite + "[wifi]\nmodel = 'contention'\nqueue_ms = 5", "s:7:", "needs model = \"queue\""},
+      {kSite + "[wifi]\nmodel = 'contention'\nmcs = 12", "s:7:", "11"},
       {kSite + "[brains]\ncount = 2\nreplicas = 3", "s:7:", "3 exceeds count = 2"},
       {kSite + "[control]\nmin_rate_hz = 11", "s:6:", "exceeds rate_hz"},
       {kSite + "[control]\nrate_hz = 1", "s:5:", "horizon_ms: 800 must exceed the period"},

@@ -19,9 +19,20 @@ class LinkEmulatorTest : public WorldFixture {
       links.add_link(0s, robot, list_robots(scenario)[robot]);
     }
   }
+  // Returns the delay of each copy of a packet in the queue model.
+  std::vector<Duration> measure_delays(Duration now, std::size_t link, LinkDirection direction,
+                                       std::uint32_t brain, std::size_t byte_count) {
+    std::vector<Duration> delays;
+    links.transmit_packet(now, link, direction, brain, byte_count, [&](const ArrivalTimes& times) {
+      for (const Duration time : times) {
+        delays.push_back(time - now);
+      }
+    });
+    return delays;
+  }
   bool is_delivered(Duration now, std::size_t link, LinkDirection direction = kUplink,
                     std::uint32_t brain = 0) {
-    return !links.transmit_packet(now, link, direction, brain, 100).empty();
+    return !measure_delays(now, link, direction, brain, 100).empty();
   }
 
   LinkEmulator links{scenario, *writer};
@@ -35,7 +46,7 @@ TEST_F(LinkEmulatorTest, DelayLossAndDuplicationMatchTheSettings) {
   std::array<double, 3> counts_by_copies{};
   Duration total_delay{};
   for (int index = 0; index < 100'000; ++index) {
-    const PacketDelays delays = links.transmit_packet(index * 1ms, 0, kUplink, 0, 100);
+    const std::vector<Duration> delays = measure_delays(index * 1ms, 0, kUplink, 0, 100);
     ++counts_by_copies[delays.size()];
     for (const Duration delay : delays) {
       ASSERT_GE(delay, get_min_link_delay(scenario));
@@ -68,8 +79,7 @@ TEST_F(LinkEmulatorTest, AirtimeIsSharedWithinAnAccessPointUpToAQueueOf100Ms) {
   scenario.wifi.access_point_mbit_s = 1;
   add_links();
   for (int index = 0; index <= 10; ++index) {
-    EXPECT_EQ(links.transmit_packet(0s, index % 2, kUplink, 0, 1250).at(0),
-              5ms + (index + 1) * 10ms);
+    EXPECT_EQ(measure_delays(0s, index % 2, kUplink, 0, 1250).at(0), 5ms + (index + 1) * 10ms);
   }
   EXPECT_FALSE(is_delivered(0s, 0, kDownlink));
   EXPECT_TRUE(is_delivered(0s, 2));
@@ -81,16 +91,16 @@ TEST_F(LinkEmulatorTest, PacketOverheadFillsAConfiguredQueue) {
   scenario.wifi.packet_overhead_us = 2000;
   scenario.wifi.queue = 20ms;
   add_links();
-  EXPECT_EQ(links.transmit_packet(0s, 0, kUplink, 0, 1250).at(0), 17ms);
-  EXPECT_EQ(links.transmit_packet(0s, 0, kUplink, 0, 1250).at(0), 29ms);
+  EXPECT_EQ(measure_delays(0s, 0, kUplink, 0, 1250).at(0), 17ms);
+  EXPECT_EQ(measure_delays(0s, 0, kUplink, 0, 1250).at(0), 29ms);
   EXPECT_FALSE(is_delivered(0s, 1));
 }
 
 TEST_F(LinkEmulatorTest, DropsAPacketThatExceedsTheMtuWithItsHeaders) {
   scenario.wifi.mtu = 1280;
   add_links();
-  EXPECT_EQ(links.transmit_packet(0s, 0, kUplink, 0, 1252).size(), 1);
-  EXPECT_EQ(links.transmit_packet(0s, 0, kDownlink, 0, 1253).size(), 0);
+  EXPECT_EQ(measure_delays(0s, 0, kUplink, 0, 1252).size(), 1);
+  EXPECT_EQ(measure_delays(0s, 0, kDownlink, 0, 1253).size(), 0);
 }
 
 TEST_F(LinkEmulatorTest, BackgroundTrafficKeepsItsRateInOverload) {
@@ -121,10 +131,38 @@ TEST_F(LinkEmulatorTest, DegradedSettingsApplyOnlyDuringTheFault) {
   scenario.faults[0].wifi.base_delay = 50ms;
   add_links();
   links.start_fault(1s, 0, {});
-  EXPECT_EQ(links.transmit_packet(1s, 0, kUplink, 0, 100).at(0), 52ms);
-  EXPECT_EQ(links.transmit_packet(1s, 2, kUplink, 0, 100).at(0), 5ms);
+  EXPECT_EQ(measure_delays(1s, 0, kUplink, 0, 100).at(0), 52ms);
+  EXPECT_EQ(measure_delays(1s, 2, kUplink, 0, 100).at(0), 5ms);
   links.end_fault(2s, 0);
-  EXPECT_EQ(links.transmit_packet(2s, 0, kUplink, 0, 100).at(0), 5ms);
+  EXPECT_EQ(measure_delays(2s, 0, kUplink, 0, 100).at(0), 5ms);
+}
+
+TEST_F(LinkEmulatorTest, ContentionPrecedesThePathDelayAndFollowsFaults) {
+  scenario.wifi.model = WifiModel::kContention;
+  scenario.faults = {{.kind = FaultKind::kWifiDegrade, .wifi = scenario.wifi},
+                     {.kind = FaultKind::kWifiDegrade, .wifi = scenario.wifi},
+                     {.kind = FaultKind::kApOutage}};
+  scenario.faults[0].wifi.mcs = 0;
+  scenario.faults[1].wifi.loss = 1;
+  add_links();
+  std::vector<double> delays_ms;
+  const auto send_packet = [&](Duration now) {
+    links.transmit_packet(now, 0, kDownlink, 0, 1000, [&, now](const ArrivalTimes& times) {
+      delays_ms.push_back(to_milliseconds(times.at(0) - now));
+    });
+  };
+  send_packet(1s);
+  links.start_fault(2s, 0, {});
+  send_packet(2s);
+  links.start_fault(3s, 1, {});
+  send_packet(3s);
+  links.end_fault(4s, 1);
+  send_packet(4s);
+  links.start_fault(4s, 2, {});
+  links.advance_cells(5s);
+  ASSERT_EQ(delays_ms.size(), 2);
+  EXPECT_NEAR(delays_ms[0], 5 + 0.044 + 2 * 0.0136, 0.009);
+  EXPECT_NEAR(delays_ms[1], 5 + 0.044 + 18 * 0.0136, 0.009);
 }
 
 TEST_F(LinkEmulatorTest, OneWayPartitionDropsOnlyWhatTheTargetSends) {
