@@ -140,8 +140,7 @@ def test_every_operation_matches_its_schemas(create_cluster: Callable[..., Local
     client.call("cancelTask", expected_status=409, id=task["id"])
     client.call("resolveTask", {"resolution": "failed", "attempt": 99}, 409, id=task["id"])
     client.call("resolveTask", {"resolution": "picked", "attempt": task["attempt"]}, id=task["id"])
-    for name in ("listSites", "readCounts", "enrollRobot", "releaseRobot"):
-    for name in ("listSites", "readCounts", "enrollRobot", "disableRobot"):
+    for name in ("listSites", "readCounts", "enrollRobot", "disableRobot", "releaseRobot"):
         client.call(name)
     assert {name for name, status in client.statuses
             if status == 200} == OPERATIONS.keys() - CLUSTER_OPERATION_NAMES
