@@ -13,5 +13,8 @@ inline constexpr Duration kMaxSyncForwardingDelay = 125ms;
 // In the site's leader, for the operation of a sync that changes no lease. It waits for the next
 // heartbeat or command.
 inline constexpr Duration kMaxSyncProposalDelay = 30ms;
+// On Wi-Fi, packets that are sent back to back share one channel access. A sync that is not urgent
+// waits at most this long for the robot's next message, and its reply for the brain's.
+inline constexpr Duration kMaxSyncDeferral = 500ms;
 
 }  // namespace fleetbrain

@@ -91,6 +91,7 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
       core_.handle_timeout(read_robot_clock());
       socket_.flush_packets();
       const RobotTime now = read_robot_clock();
+      socket_.replace_unanswered_port(now);
       publish_status(now);
       const Duration max_wait_time = core_.has_permit() ? kMaxWaitTimeWithPermit : kMaxWaitTime;
       socket_.wait_for_input(std::min({core_.get_next_deadline(), observations_.take_deadline(),
@@ -150,7 +151,12 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
 
   Result<> capture_observation(RobotTime /*now*/, std::size_t byte_budget,
                                google::protobuf::RepeatedPtrField<proto::Tensor>& output) override {
-    return observations_.take_observation(byte_budget, output);
+    RETURN_IF_ERROR(observations_.take_observation(byte_budget, output));
+    std::size_t observation_bytes = 0;
+    for (const proto::Tensor& tensor : output) {
+      observation_bytes += tensor.data().size();
+    }
+    return validate_dscp(options_.dscp, observation_bytes);
   }
 
   SensorFrame get_oldest_frame() const override { return observations_.get_oldest_frame(); }
@@ -179,9 +185,9 @@ Result<std::unique_ptr<RobotRuntime>> RobotRuntime::start_runtime(RobotOptions r
   if (!journal_file) {
     return Error{"journal_path: " + journal_file.error().message};
   }
-  Result<RobotSocket> socket = RobotSocket::open_socket();
+  Result<RobotSocket> socket = RobotSocket::open_socket(runtime_options.dscp);
   RETURN_IF_ERROR(socket);
-  RETURN_IF_ERROR(socket->set_dscp(runtime_options.dscp));
+  RETURN_IF_ERROR(validate_dscp(runtime_options.dscp, robot_options.observation_bytes));
   return std::unique_ptr<RobotRuntime>(new RobotRuntime(std::make_unique<Implementation>(
       std::move(robot_options), std::move(runtime_options), *credentials, *std::move(journal_file),
       *std::move(socket))));

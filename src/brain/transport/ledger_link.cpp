@@ -10,6 +10,12 @@ namespace {
 constexpr Duration kRequestTimeout = 2s;
 constexpr std::size_t kMaxDelayedCallCount = 64;  // Of one site.
 
+bool is_urgent_reply(const proto::SyncReply& reply, bool has_attempt) {
+  return reply.boot_status() != proto::SyncReply::BOOT_STATUS_CURRENT || reply.has_active_grant() ||
+         reply.has_standby_grant() || reply.move_to_standby() || reply.has_waiting_task() ||
+         reply.has_assignment() != has_attempt;
+}
+
 }  // namespace
 
 void LedgerLink::update_config(const ClusterConfig& config) {
@@ -31,11 +37,15 @@ void LedgerLink::expire_requests(BrainTime now) {
 
 void LedgerLink::start_calls(BrainTime now, SiteId site_id, Site& site) {
   while (std::optional<CallWindow::Call> call = site.calls.start_call(now)) {
-    const RobotId robot_id{call->message.robot_id()};
+    const proto::SyncRequest& sync = call->message.sync_request();
+    const PendingRequest pending{.site_id = site_id,
+                                 .robot_id = RobotId{call->message.robot_id()},
+                                 .source = call->source,
+                                 .allows_deferred_reply = sync.allows_deferred_reply(),
+                                 .has_attempt = sync.has_current_attempt()};
     proto::LedgerRequest request;
     *request.mutable_robot_call() = std::move(call->message);
-    submit_request(now, {.site_id = site_id, .robot_id = robot_id, .source = call->source},
-                   std::move(request));
+    submit_request(now, pending, std::move(request));
   }
 }
 
@@ -186,8 +196,13 @@ void LedgerLink::handle_response(BrainTime now, std::uint64_t request_id,
     handle_report_reply(now, request_id, pending.site_id, response.load_report_reply());
     return;
   }
-  robots_.send_message(now, make_robot_key(pending.site_id, pending.robot_id.value_or(RobotId{})),
-                       pending.source, message, kRequestTimeout / 4);
+  const RobotKey key = make_robot_key(pending.site_id, pending.robot_id.value_or(RobotId{}));
+  if (pending.allows_deferred_reply &&
+      !is_urgent_reply(message.sync_reply(), pending.has_attempt)) {
+    robots_.defer_message(now, key, pending.source, std::move(message));
+  } else {
+    robots_.send_message(now, key, pending.source, message, kRequestTimeout / 4);
+  }
 }
 
 void LedgerLink::relay_prompt(BrainTime now, const proto::RobotPrompt& prompt) {

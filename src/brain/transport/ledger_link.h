@@ -56,6 +56,8 @@ class LedgerLink {
     SiteId site_id;
     std::optional<RobotId> robot_id;  // Absent for a load report.
     Endpoint source;
+    bool allows_deferred_reply = false;
+    bool has_attempt = false;  // The sync reports an open attempt.
   };
 
   // Sets Site::present, and returns the fields that the reports to all sites share.

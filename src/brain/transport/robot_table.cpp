@@ -1,5 +1,6 @@
 #include "brain/transport/robot_table.h"
 
+#include "protocol/sync_delays.h"
 #include "support/common/prefetch.h"
 
 namespace fleetbrain {
@@ -106,7 +107,28 @@ void RobotTable::send_message(BrainTime now, RobotKey key, const Endpoint& desti
   if (RobotEntry* robot = find_robot(key)) {
     robot->channel.send_message(now.time_since_epoch(), destination, message, lifetime);
     track_transfer(key, *robot);
+    send_deferred_message(now, key);
   }
+}
+
+void RobotTable::defer_message(BrainTime now, RobotKey key, const Endpoint& destination,
+                               proto::DownlinkMessage message) {
+  send_deferred_message(now, key);
+  deferred_messages_[key] = {now + kMaxSyncDeferral, destination, std::move(message)};
+  deferral_deadlines_.emplace_back(now + kMaxSyncDeferral, key);
+}
+
+void RobotTable::send_deferred_message(BrainTime now, RobotKey key) {
+  const auto entry = deferred_messages_.find(key);
+  if (entry == deferred_messages_.end()) {
+    return;
+  }
+  if (RobotEntry* robot = find_robot(key)) {
+    robot->channel.send_message(now.time_since_epoch(), entry->second.destination,
+                                entry->second.message);
+    track_transfer(key, *robot);
+  }
+  deferred_messages_.erase(entry);
 }
 
 void RobotTable::track_transfer(RobotKey key, const RobotEntry& robot) {
@@ -140,6 +162,16 @@ void RobotTable::erase_idle_robots(BrainTime now) {
 }
 
 void RobotTable::handle_timeout(BrainTime now) {
+  for (; !deferral_deadlines_.empty(); deferral_deadlines_.pop_front()) {
+    const auto [deadline, key] = deferral_deadlines_.front();
+    const auto entry = deferred_messages_.find(key);
+    if (entry != deferred_messages_.end() && entry->second.deadline == deadline) {
+      if (now < deadline) {
+        break;
+      }
+      send_deferred_message(now, key);
+    }
+  }
   std::erase_if(transferring_robots_, [&](RobotKey key) {
     Channel& channel = robots_.at(key)->channel;
     if (channel.get_next_deadline() <= now.time_since_epoch()) {
@@ -150,7 +182,9 @@ void RobotTable::handle_timeout(BrainTime now) {
 }
 
 BrainTime RobotTable::get_next_deadline() const {
-  Duration deadline = Duration::max();
+  Duration deadline = deferral_deadlines_.empty()
+                          ? Duration::max()
+                          : deferral_deadlines_.front().first.time_since_epoch();
   for (const RobotKey key : transferring_robots_) {
     deadline = std::min(deadline, robots_.at(key)->channel.get_next_deadline());
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <deque>
 #include <map>
 #include <memory>
 #include <set>
@@ -28,6 +29,9 @@ class RobotTable {
   // Does nothing if the robot's entry is gone.
   void send_message(BrainTime now, RobotKey key, const Endpoint& destination,
                     const proto::DownlinkMessage& message, Duration lifetime);
+  // Sends the message right after the next one to that robot, or after kMaxSyncDeferral.
+  void defer_message(BrainTime now, RobotKey key, const Endpoint& destination,
+                     proto::DownlinkMessage message);
 
   // Returns nullptr if there is no entry.
   RobotEntry* find_robot(RobotKey key);
@@ -39,7 +43,7 @@ class RobotTable {
   // Erases the entries of robots that have been absent for a long time.
   void erase_idle_robots(BrainTime now);
 
-  // Drives the transfer of fragmented messages.
+  // Drives the transfer of fragmented and deferred messages.
   void handle_timeout(BrainTime now);
   [[nodiscard]] BrainTime get_next_deadline() const;
   [[nodiscard]] bool has_transfer() const { return !transferring_robots_.empty(); }
@@ -49,10 +53,17 @@ class RobotTable {
   }
 
  private:
+  struct DeferredMessage {
+    BrainTime deadline;
+    Endpoint destination;
+    proto::DownlinkMessage message;
+  };
+
   // In these, `robot` is the entry for `identity`, or nullptr.
   [[nodiscard]] bool is_obsolete(const RobotIdentity& identity, const RobotEntry* robot) const;
   RobotEntry* store_channel(const RobotIdentity& identity, RobotEntry* robot, Channel channel);
   Channel create_channel(const RobotIdentity& identity);
+  void send_deferred_message(BrainTime now, RobotKey key);
   void track_transfer(RobotKey key, const RobotEntry& robot);
 
   SecretKey cluster_secret_;
@@ -60,6 +71,9 @@ class RobotTable {
   DatagramSink& sink_;
   boost::unordered_flat_map<RobotKey, std::unique_ptr<RobotEntry>> robots_;
   std::set<RobotKey> transferring_robots_;  // Their channels have a deadline.
+  boost::unordered_flat_map<RobotKey, DeferredMessage> deferred_messages_;
+  // Oldest first. An entry may belong to a message that has been sent.
+  std::deque<std::pair<BrainTime, RobotKey>> deferral_deadlines_;
   std::map<RobotKey, std::uint32_t> min_key_generations_;
   std::uint64_t rejected_packet_count_ = 0;
   VersionMismatches version_mismatches_;

@@ -1,10 +1,13 @@
 #include "robot/platform/robot_socket.h"
 
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <unistd.h>
 
 #include <algorithm>
 
+#include "support/common/check.h"
 #include "support/common/file.h"
 #include "support/common/timespec.h"
 
@@ -15,9 +18,12 @@ namespace {
 // the Channel, where a probe overtakes them and an expired message is discarded.
 constexpr int kSendBufferBytes = 212'992;
 
-}  // namespace
+// A port that stays unanswered is kept twice as long as its predecessor, so that a site's outage
+// does not fill the table of its NAT.
+constexpr Duration kMinPortTimeout = 2s;
+constexpr int kMaxPortTimeoutDoublings = 3;
 
-Result<RobotSocket> RobotSocket::open_socket() {
+Result<ProcessDescriptor> open_udp_descriptor(int dscp) {
   constexpr int kType = SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC;
   // Linux accepts AF_INET destinations on a dual-stack socket. A kernel without IPv6 has none.
   ProcessDescriptor descriptor([] { return socket(AF_INET6, kType, 0); });
@@ -30,11 +36,47 @@ Result<RobotSocket> RobotSocket::open_socket() {
                                 sizeof(kSendBufferBytes)) != 0) {
     return make_system_error("cannot open a UDP socket");
   }
+  RETURN_IF_ERROR(set_socket_dscp(descriptor.get(), dscp));
+  return descriptor;
+}
+
+}  // namespace
+
+Result<> validate_dscp(int dscp, std::size_t observation_bytes) {
+  constexpr int kMinVoiceDscp = 46;
+  if (dscp >= kMinVoiceDscp && observation_bytes > kMinMtuPacketBytes) {
+    return Error{"dscp=" + std::to_string(dscp) + " must be below " +
+                 std::to_string(kMinVoiceDscp) + " for an observation of " +
+                 std::to_string(observation_bytes) +
+                 " bytes: Wi-Fi's voice class does not aggregate packets"};
+  }
+  return {};
+}
+
+Result<RobotSocket> RobotSocket::open_socket(int dscp) {
+  Result<ProcessDescriptor> descriptor = open_udp_descriptor(dscp);
+  RETURN_IF_ERROR(descriptor);
   ProcessDescriptor event([] { return eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC); });
   if (!event) {
     return make_system_error("cannot open an eventfd");
   }
-  return RobotSocket(std::move(descriptor), std::move(event));
+  return RobotSocket(*std::move(descriptor), std::move(event), dscp);
+}
+
+void RobotSocket::replace_unanswered_port(RobotTime now) {
+  if (!is_reply_awaited_) {
+    return;
+  }
+  silence_start_time_ = std::min(silence_start_time_, now);
+  if (now - silence_start_time_ < kMinPortTimeout * (1 << timeout_doubling_count_)) {
+    return;
+  }
+  silence_start_time_ = now;
+  timeout_doubling_count_ = std::min(timeout_doubling_count_ + 1, kMaxPortTimeoutDoublings);
+  // After a failure, the present socket stays in use until the next timeout.
+  if (const Result<ProcessDescriptor> descriptor = open_udp_descriptor(dscp_)) {
+    dup3(descriptor->get(), socket_.get(), O_CLOEXEC);
+  }
 }
 
 std::optional<RobotSocket::Datagram> RobotSocket::receive_datagram() {
@@ -44,6 +86,9 @@ std::optional<RobotSocket::Datagram> RobotSocket::receive_datagram() {
   if (size < 0) {
     return std::nullopt;
   }
+  is_reply_awaited_ = false;
+  silence_start_time_ = RobotTime::max();
+  timeout_doubling_count_ = 0;
   return Datagram{to_endpoint(*address.get_pointer()),
                   {buffer_.data(), static_cast<std::size_t>(size)}};
 }

@@ -10,6 +10,9 @@
 
 namespace fleetbrain {
 
+// Fails if packets with this code point cannot carry such an observation efficiently over Wi-Fi.
+Result<> validate_dscp(int dscp, std::size_t observation_bytes);
+
 // An unconnected, non-blocking UDP socket on an ephemeral port, and the means to wait for it. Being
 // unbound to an address, it keeps working when the robot's address changes.
 class RobotSocket {
@@ -19,13 +22,16 @@ class RobotSocket {
     std::string_view packet;  // Valid until the next receive_datagram.
   };
 
-  static Result<RobotSocket> open_socket();
+  static Result<RobotSocket> open_socket(int dscp = 0);
 
-  Result<> set_dscp(int dscp) const { return set_socket_dscp(socket_.get(), dscp); }
   // Queues the packet until flush_packets.
   void send_datagram(const Endpoint& destination, std::string_view packet) {
     output_.push_packet(destination, packet);
+    is_reply_awaited_ = true;
   }
+  // Moves to a new port if nothing has arrived for seconds after a packet was sent: a robot's
+  // retries would keep a dead entry of a NAT alive for good. Call it regularly.
+  void replace_unanswered_port(RobotTime now);
   void flush_packets() { output_.flush_packets(); }
   [[nodiscard]] bool is_blocked() const { return output_.is_blocked(); }
   std::optional<Datagram> receive_datagram();
@@ -38,12 +44,16 @@ class RobotSocket {
   [[nodiscard]] bool is_open() const noexcept { return static_cast<bool>(socket_); }
 
  private:
-  RobotSocket(ProcessDescriptor socket, ProcessDescriptor event)
-      : socket_(std::move(socket)), event_(std::move(event)), output_(socket_.get()) {}
+  RobotSocket(ProcessDescriptor socket, ProcessDescriptor event, int dscp)
+      : socket_(std::move(socket)), event_(std::move(event)), output_(socket_.get()), dscp_(dscp) {}
 
   ProcessDescriptor socket_;
   ProcessDescriptor event_;
   SendQueue output_;
+  int dscp_;
+  bool is_reply_awaited_ = false;
+  RobotTime silence_start_time_ = RobotTime::max();
+  int timeout_doubling_count_ = 0;
   std::array<char, kMaxPacketBytes> buffer_{};
 };
 

@@ -52,7 +52,8 @@ Duration get_batching_delay(const proto::UplinkMessage& message) {
       sync.standby_unusable()) {
     return 0ns;
   }
-  return kMaxSyncProposalDelay + (sync.is_periodic() ? kMaxSyncForwardingDelay : 0ns);
+  return kMaxSyncProposalDelay + (sync.is_periodic() ? kMaxSyncForwardingDelay : 0ns) +
+         (sync.allows_deferred_reply() ? kMaxSyncDeferral : 0ns);
 }
 
 void encode_outcomes(const std::deque<proto::Outcome>& outcomes, proto::SyncRequest& request) {
@@ -90,8 +91,13 @@ void LedgerSession::start_boot(RobotTime now, BootCount expected_boot_count) {
     std::ranges::copy(kSimulatedNoncePrefix, boot_nonce_.begin());
   }
   expected_boot_count_ = expected_boot_count;
-  next_call_time_ = now;
+  schedule_call(now);
   retry_count_ = 0;
+}
+
+void LedgerSession::schedule_call(RobotTime time, Duration max_deferral) {
+  next_call_time_ = time;
+  max_deferral_ = max_deferral;
 }
 
 void LedgerSession::stop_boot() {
@@ -141,7 +147,7 @@ void LedgerSession::handle_boot_reply(RobotTime now, const Endpoint& source,
   reported_state_ = collect_state(now);
   router_.reset_route();
   retry_count_ = 0;
-  next_call_time_ = now + (has_pending_work() ? draw_retry_interval() : kMaxRetryInterval);
+  schedule_call(now + (has_pending_work() ? draw_retry_interval() : kMaxRetryInterval));
 }
 
 void LedgerSession::handle_sync_reply(RobotTime now, const Endpoint& source,
@@ -182,13 +188,19 @@ void LedgerSession::handle_sync_reply(RobotTime now, const Endpoint& source,
   }
   is_next_call_periodic_ = false;
   if (has_new_leader || (saved_count > 0 && !journal_.get_unsaved_outcomes().empty())) {
-    next_call_time_ = now;
+    schedule_call(now);
   } else if (replied_sync_id_ == newest_sync_id_ && !has_pending_work()) {
     retry_count_ = 0;
     is_next_call_periodic_ = true;
     const double factor = random_.draw_uniform(1 - kJitter, 1 + kJitter);
     const Duration interval = choose_sync_interval();
-    next_call_time_ = is_fenced() ? RobotTime::max() : now + scale_duration(interval, factor);
+    // The mean wait for a request is half a period, and must not lengthen the interval.
+    const Duration max_deferral = std::min(2 * chunks_.get_period(), interval / 2);
+    if (is_fenced()) {
+      schedule_call(RobotTime::max());
+    } else {
+      schedule_call(now + scale_duration(interval, factor) - max_deferral / 3, max_deferral);
+    }
   }
 }
 
@@ -206,7 +218,7 @@ Duration LedgerSession::choose_sync_interval() {
 // A replayed prompt names an earlier sync, and so causes no traffic.
 void LedgerSession::handle_sync_prompt(RobotTime now, const proto::SyncPrompt& prompt) {
   if (prompt.sync_id() == newest_sync_id_ && !is_booting()) {
-    next_call_time_ = now;
+    schedule_call(now);
     is_next_call_periodic_ = false;
   }
 }
@@ -252,12 +264,13 @@ void LedgerSession::handle_timeout(RobotTime now) {
     const bool is_readmitted = state.accepts_task && journal_.get_unsaved_outcomes().empty() &&
                                state.active_epoch == reported_state_.active_epoch &&
                                reported_state_.session_state == SessionState::kRefused;
-    next_call_time_ = is_readmitted ? std::max(now, chunks_.get_gap_end()) : now;
+    schedule_call(is_readmitted ? std::max(now, chunks_.get_gap_end()) : now);
     reported_state_ = state;
     is_next_call_periodic_ = false;
     retry_count_ = 0;
   }
-  if (now < next_call_time_) {
+  if (now <
+      (context_.message_sender.get_send_time() == now ? next_call_time_ : get_next_deadline())) {
     return;
   }
   proto::UplinkMessage message;
@@ -268,7 +281,10 @@ void LedgerSession::handle_timeout(RobotTime now) {
     encode_sync_request(now, *message.mutable_sync_request());
   }
   is_next_call_periodic_ = false;
-  next_call_time_ = now + draw_retry_interval() + get_batching_delay(message);
+  // On a congested link, a retry travels with the next round of probes.
+  schedule_call(
+      now + draw_retry_interval() + get_batching_delay(message),
+      std::min(context_.message_sender.get_link().get_min_probe_interval(), kMaxSyncDeferral));
   router_.send_call(now, message, next_call_time_, get_state(now));
 }
 
@@ -287,6 +303,8 @@ void LedgerSession::encode_sync_request(RobotTime now, proto::SyncRequest& reque
   request.set_accepts_task(reported_state_.accepts_task);
   request.set_is_periodic(is_next_call_periodic_ &&
                           reported_state_.session_state == SessionState::kCloud);
+  request.set_allows_deferred_reply(request.is_periodic() &&
+                                    !context_.message_sender.get_link().has_spare_airtime());
   request.set_activity(chunks_.get_demand().encode_activity());
   request.set_access_point(context_.options.access_point);
   context_.message_sender.fill_link_report(now, *request.mutable_link());

@@ -20,7 +20,7 @@ class LedgerSession {
   void handle_sync_prompt(RobotTime now, const proto::SyncPrompt& prompt);
   // Sends the call that is due, or a sync if the state has changed.
   void handle_timeout(RobotTime now);
-  [[nodiscard]] RobotTime get_next_deadline() const { return next_call_time_; }
+  [[nodiscard]] RobotTime get_next_deadline() const { return next_call_time_ + max_deferral_; }
   [[nodiscard]] SessionState get_state(RobotTime now) const;
   LedgerRouter& get_router() { return router_; }
 
@@ -39,6 +39,7 @@ class LedgerSession {
 
   void start_boot(RobotTime now, BootCount expected_boot_count);
   void stop_boot();
+  void schedule_call(RobotTime time, Duration max_deferral = {});
   [[nodiscard]] bool is_booting() const { return !boot_nonce_.empty(); }
   [[nodiscard]] bool is_fenced() const;
   [[nodiscard]] ReportedState collect_state(RobotTime now) const;
@@ -64,6 +65,7 @@ class LedgerSession {
   ReportedState reported_state_;
 
   RobotTime next_call_time_;
+  Duration max_deferral_{};  // For which the call then waits for another message of the robot.
   bool is_next_call_periodic_ = false;
   int retry_count_ = 0;         // Since the last change or progress.
   int refused_sync_count_ = 0;  // Since the last sync under cloud control.

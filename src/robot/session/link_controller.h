@@ -30,6 +30,7 @@ class LinkController {
   [[nodiscard]] bool admits_request(RobotTime now, Activity activity) const;
   // The newest sample found a queue, so a missed deadline is the link's fault.
   [[nodiscard]] bool is_congested() const;
+  [[nodiscard]] bool has_spare_airtime() const;
   // The time that a request and its reply may spend in a queue that still grows.
   [[nodiscard]] Duration get_queueing_allowance() const;
   // More frequent probes would only wait in the queue, and lengthen it.
@@ -58,7 +59,6 @@ class LinkController {
   // In units of the level per second.
   [[nodiscard]] double get_recovery_speed() const;
   [[nodiscard]] Duration predict_queueing_delay() const;
-  [[nodiscard]] bool has_spare_airtime() const;
   [[nodiscard]] int get_copy_count() const;
   [[nodiscard]] bool is_shed(RobotTime now) const { return now < shedding_end_time_.value_or(now); }
 

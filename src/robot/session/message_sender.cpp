@@ -16,6 +16,7 @@ bool MessageSender::send_message(RobotTime now, const Endpoint& destination,
   if (!channel_.send_message(now.time_since_epoch(), destination, message, lifetime)) {
     return false;
   }
+  send_time_ = now;
   link_.record_uplink(now, destination, message);
   const int copy_count = message.has_chunk_request() ? link_.get_request_copy_count() : 1;
   for (int index = 1; index < copy_count; ++index) {

@@ -29,6 +29,8 @@ class MessageSender final : private DatagramSink {
   }
   void prefetch_state() const { channel_.prefetch_state(); }
 
+  // Of the newest message. Another message at that time shares its channel access.
+  [[nodiscard]] RobotTime get_send_time() const { return send_time_; }
   [[nodiscard]] const LinkController& get_link() const { return link_; }
   // bytes_per_s covers the time between calls that are at least a second apart.
   void fill_link_report(RobotTime now, proto::LinkReport& report);
@@ -40,6 +42,7 @@ class MessageSender final : private DatagramSink {
   RobotEnvironment& environment_;
   Channel channel_;
   LinkController link_;
+  RobotTime send_time_;
   RobotTime interval_start_time_;
   std::size_t interval_byte_count_ = 0;  // Of packets in both directions.
   std::uint32_t bytes_per_s_ = 0;        // In the previous interval.

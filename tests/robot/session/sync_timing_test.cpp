@@ -16,6 +16,16 @@ TEST_F(SyncTimingTest, RetryOfPeriodicSyncAllowsForBatchingAndIsNotPeriodic) {
   EXPECT_FALSE(syncs[1].message.sync_request().is_periodic());
 }
 
+TEST_F(SyncTimingTest, PeriodicSyncsTravelWithRequests) {
+  cluster.run_for(20s);
+  const std::vector<SentMessage> requests = cluster.find_messages(kRequestCase, start_time);
+  const std::vector<SentMessage> syncs = cluster.find_messages(kSyncCase, start_time);
+  EXPECT_NEAR(static_cast<double>(syncs.size()), 20, 2);
+  for (const SentMessage& sync : syncs) {
+    EXPECT_EQ(std::ranges::count(requests, sync.time, &SentMessage::time), 1);
+  }
+}
+
 TEST_F(SyncTimingTest, SyncAfterAChangeIsNotPeriodic) {
   cluster.get_core().set_accepting_tasks(false);
   cluster.run_for(10ms);

@@ -55,6 +55,10 @@ def check_camera_arm(directory: Path) -> None:
             assert dscps == {False: ROBOT_DSCP, True: BRAIN_DSCP}
         with pytest.raises(ValueError, match="dscp=64 must be from 0 to 63"):
             start_runtime(cluster, dscp=64)
+        with pytest.raises(ValueError, match="dscp=46 must be below 46"):
+            start_runtime(cluster, dscp=46, observation_bytes=30_000)
+        with start_runtime(cluster, dscp=46) as runtime:
+            run_until(CameraArm(runtime), lambda _: "dscp=46" in runtime.get_status().refusal)
     finally:
         cluster.stop_brains()
 
