@@ -1,12 +1,14 @@
 """One boot of one robot, from `power_on` to `power_off`, indexed for the checks."""
 
 import bisect
+import functools
 import math
 from collections import defaultdict
 from collections.abc import Iterator
+from operator import itemgetter
 
 from environment import Environment
-from history import TICK_NS, Event, Interval, get_run_end
+from history import TICK_NS, Event, Interval, get_run_end, get_start_time
 
 
 class Boot:
@@ -33,6 +35,36 @@ class Boot:
             if change["scene_version"] > request["scene_version"]:
                 return float(change["time_ns"])
         return math.inf
+
+    def is_timely(self, request: Event, chunk: Event) -> bool:
+        """Whether the chunk arrived by its start time, and starts before its expiry."""
+        return bool(chunk["time_ns"] <= get_start_time(request, chunk) <
+                    request["time_ns"] + self.environment.horizon_ns)
+
+    def is_active(self, time_ns: int) -> bool:
+        index = bisect.bisect(self.events["activity"], time_ns, key=itemgetter("time_ns"))
+        return index > 0 and bool(self.events["activity"][index - 1]["task_id"])
+
+    def is_fallback(self, event: Event) -> bool:
+        """`event` is a `tick_run` or a chunk. A held chunk is no cloud control of an active arm."""
+        chunk = self.chunks.get((event["sequence"], event["epoch"]), {})
+        return not event["sequence"] or (
+            chunk.get("is_hold", False) and
+            self.is_active(self.requests.get(event["sequence"], event)["time_ns"]))
+
+    def count_scheduled_ticks(self, interval: Interval) -> int:
+        """Returns the number of executed and skipped ticks in the half-open `interval`."""
+        return sum(bisect.bisect_left(ticks, interval[1]) - bisect.bisect_left(ticks, interval[0])
+                   for ticks in self._tick_ranges)
+
+    @functools.cached_property
+    def _tick_ranges(self) -> list[range]:
+        ranges: list[range] = []
+        for start, end in sorted([*self.find_skipped_intervals(),
+                                  *((run["time_ns"], get_run_end(run)) for run in self.runs)]):
+            is_adjacent = ranges and ranges[-1].stop == start
+            ranges.append(range(ranges.pop().start if is_adjacent else start, end, TICK_NS))
+        return ranges
 
     def find_active_intervals(self) -> list[Interval]:
         changes = self.events["activity"]

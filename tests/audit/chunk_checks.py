@@ -6,10 +6,13 @@ from collections.abc import Iterator
 
 from boot import Boot
 from history import (SECOND_NS, Event, Finding, contains_time, get_first_tick_time,
-                     get_last_tick_time, get_run_end)
+                     get_last_tick_time, get_run_end, get_start_time)
 
 
 def check_chunk_runs(boot: Boot) -> Iterator[Finding]:
+    # By sequence, the run before that chunk's first.
+    previous_runs = {run["sequence"]: previous_run
+                     for run, previous_run in itertools.pairwise(reversed(boot.runs))}
     for run in boot.chunk_runs:
         request = boot.requests.get(run["sequence"])
         chunk = boot.chunks.get((run["sequence"], run["epoch"]))
@@ -17,11 +20,14 @@ def check_chunk_runs(boot: Boot) -> Iterator[Finding]:
             yield Finding("P1.unrequested", str(run))
             continue
         first_time, last_time = get_first_tick_time(run), get_last_tick_time(run)
-        start_time = request["time_ns"] + request["delay_ns"]
+        start_time = get_start_time(request, chunk or {})
         if chunk is None or chunk["time_ns"] > first_time:
             yield Finding("P1.not_arrived", f"{run} {chunk}")
         elif chunk["time_ns"] > start_time:
             yield Finding("P7.late_chunk", f"{run} {request} {chunk}")
+        elif run["sequence"] in previous_runs and get_last_tick_time(
+                previous_runs[run["sequence"]]) >= max(start_time, chunk["time_ns"] + 1):
+            yield Finding("P2.after_start", f"{run} {request} {chunk}")
         if last_time > request["time_ns"] + boot.environment.horizon_ns:
             yield Finding("P1.expired", f"{run} {request}")
         if first_time < start_time:
@@ -72,7 +78,7 @@ class LateChunkCounter:
             request = boot.requests.get(sequence)
             if request is None or contains_time(degradations, request["time_ns"]):
                 continue
-            is_late = chunk["time_ns"] > request["time_ns"] + request["delay_ns"]
+            is_late = not boot.is_timely(request, chunk)
             if not (is_late and any(start <= chunk["time_ns"] and end >= request["time_ns"]
                                     for start, end in [*stalls, *degradations])):
                 self._counts[chunk["brain"], chunk["time_ns"] // (5 * SECOND_NS)][is_late] += 1

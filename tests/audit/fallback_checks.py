@@ -10,10 +10,10 @@ from operator import itemgetter
 from boot import Boot
 from environment import Environment
 from history import (SECOND_NS, TICK_NS, Event, Finding, Interval, contains_time,
-                     find_longest_gap, get_first_tick_time, get_last_tick_time, get_run_end)
+                     find_longest_gap, get_first_tick_time, get_last_tick_time, get_run_end,
+                     get_start_time)
 
 RECOVERY_LIMIT_NS = 2 * SECOND_NS
-SPARE_CAPACITY_FACTOR = 1.1
 
 
 def count_ticks(boot: Boot, outages: list[Interval]) -> tuple[int, int]:
@@ -34,7 +34,7 @@ def count_ticks(boot: Boot, outages: list[Interval]) -> tuple[int, int]:
     for run in boot.runs:
         ticks = clip_ticks(run["time_ns"], get_run_end(run))
         tick_count += len(ticks)
-        if not run["sequence"]:
+        if boot.is_fallback(run):
             fallback_times.extend(get_first_tick_time(run) if time == run["time_ns"] else time
                                   for time in ticks)
     usable_chunks = sorted(find_usable_intervals(boot))
@@ -55,9 +55,8 @@ def find_usable_intervals(boot: Boot) -> Iterator[Interval]:
         request = boot.requests.get(sequence)
         if request is None or request["epoch"] != epoch:
             continue
-        start_time = request["time_ns"] + request["delay_ns"]
-        if chunk["time_ns"] <= start_time:
-            yield start_time, min(
+        if boot.is_timely(request, chunk) and not boot.is_fallback(chunk):
+            yield get_start_time(request, chunk), min(
                 request["time_ns"] + boot.environment.horizon_ns, boot.find_scene_end(request),
                 *(time for later_epoch, time in adoptions.items() if later_epoch > epoch)) - 1
 
@@ -80,9 +79,9 @@ def find_long_fallbacks(boot: Boot, outages: list[Interval]) -> Iterator[Fallbac
         recoveries.append(boot.start)
     observation_time = boot.start
     for run, next_run in zip(boot.runs, [*boot.runs[1:], None]):
-        if run["sequence"]:
+        if not boot.is_fallback(run):
             observation_time = boot.requests.get(run["sequence"], run)["time_ns"]
-        elif next_run is None or next_run["sequence"]:
+        elif next_run is None or not boot.is_fallback(next_run):
             end = get_last_tick_time(run)
             start = min((time for time in recoveries if time >= observation_time), default=end)
             if end - start > RECOVERY_LIMIT_NS:
@@ -106,13 +105,15 @@ def find_missing_grants(boot: Boot, start: float, end: float) -> Iterator[Interv
 
 def find_overloads(powered_on: list[Interval], active: list[Interval],
                    environment: Environment) -> list[Interval]:
-    """Returns the intervals in which the brains carry neither the nominal nor the minimum demand.
+    """Returns the intervals in which the brains cannot carry the minimum demand.
 
     `powered_on` has one interval for each boot, and `active` one for each active period.
     """
     control = environment.scenario["control"]
     idle_rate_hz = control.get("min_idle_rate_hz", min(
         control["min_rate_hz"], 2 * SECOND_NS / environment.horizon_ns))
+    if environment.scenario["policy"].get("idle") == "hold":
+        idle_rate_hz = 0
     changes = sorted((time, step, state)
                      for state, intervals in (("powered_on", powered_on), ("active", active))
                      for start, end in intervals for time, step in ((start, 1), (end, -1)))
@@ -120,14 +121,13 @@ def find_overloads(powered_on: list[Interval], active: list[Interval],
     counts: Counter[str] = Counter()
     for (start, step, state), (end, _, _) in itertools.pairwise(changes):
         counts[state] += step
-        minimum_demand_hz = (counts["active"] * control["min_rate_hz"] +
-                             (counts["powered_on"] - counts["active"]) * idle_rate_hz)
-        demand_hz = min(counts["powered_on"] * environment.rate_hz,
-                        SPARE_CAPACITY_FACTOR * minimum_demand_hz)
+        demand_hz = (counts["active"] * control["min_rate_hz"] +
+                     (counts["powered_on"] - counts["active"]) * idle_rate_hz)
         overloads.extend(
             (max(start, segment.start), min(end, segment.end)) for segment in environment.segments
             if segment.start < end and start < segment.end and
-            demand_hz > sum(segment.speeds.values()) * environment.brain_capacity_hz)
+            (not segment.speeds or
+             demand_hz > sum(segment.speeds.values()) * environment.brain_capacity_hz))
     return overloads
 
 

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from boot import Boot
-from history import MILLISECOND_NS, SECOND_NS, Finding, Interval
+from history import MILLISECOND_NS, SECOND_NS, TICK_NS, Finding, Interval
 from site_checks import Site, get_final_state
 
 # fleetsim's quantiles are at most this much too high.
@@ -39,17 +39,27 @@ class Figures:
                 self.counts["go_local_count"] += sequence in refused
                 if chunk := chunks.get((sequence, request["epoch"])):
                     self._latencies_ns.append(chunk["time_ns"] - request["time_ns"])
-                    self.counts["late_chunks"] += self._latencies_ns[-1] > request["delay_ns"]
+                    self.counts["late_chunks"] += not boot.is_timely(request, chunk)
 
     def add_chunk_runs(self, boot: Boot) -> None:
         start, end = boot.environment.get_measured_interval()
         outages = boot.environment.get_link_faults(boot.power_on, "ap_outage")
         intervals = list(subtract_intervals((max(start, boot.start), min(end, boot.end)), outages))
-        self.counts["connected_ns"] += int(sum(last - first for first, last in intervals))
-        first_runs = {run["sequence"]: run for run in reversed(boot.chunk_runs)}
-        self.counts["chunks_run"] += sum(first <= run["time_ns"] < last
-                                         for run in first_runs.values()
-                                         for first, last in intervals)
+        for interval in intervals:
+            idle_intervals = subtract_intervals(interval, boot.find_active_intervals())
+            idle_tick_count = sum(map(boot.count_scheduled_ticks, idle_intervals))
+            self.counts.update(idle_ticks=idle_tick_count,
+                               active_ticks=boot.count_scheduled_ticks(interval) - idle_tick_count)
+        for sequence, run in {run["sequence"]: run for run in reversed(boot.chunk_runs)}.items():
+            if not boot.is_fallback(run) and any(first <= run["time_ns"] < last
+                                                 for first, last in intervals):
+                is_active = boot.is_active(boot.requests.get(sequence, run)["time_ns"])
+                self.counts["active_chunks" if is_active else "idle_chunks"] += 1
+
+    def _compute_chunk_rate(self, *activities: str) -> float:
+        chunk_count = sum(self.counts[f"{activity}_chunks"] for activity in activities)
+        tick_count = sum(self.counts[f"{activity}_ticks"] for activity in activities)
+        return chunk_count * SECOND_NS / (tick_count * TICK_NS) if tick_count else 0
 
     def compute_values(self) -> dict[str, float]:
         counts, latencies = self.counts, sorted(self._latencies_ns) or [0]
@@ -58,7 +68,9 @@ class Figures:
             "avoidable_fallback_ppm": 1e6 * counts["avoidable_ticks"] / counts["tick_count"],
             "late_chunk_fraction": counts["late_chunks"] / len(latencies),
             "latency_p99_ms": latencies[math.ceil(0.99 * len(latencies)) - 1] / MILLISECOND_NS,
-            "chunk_rate_hz": counts["chunks_run"] * SECOND_NS / counts["connected_ns"]}
+            "chunk_rate_hz": self._compute_chunk_rate("active", "idle"),
+            "active_chunk_rate_hz": self._compute_chunk_rate("active"),
+            "idle_chunk_rate_hz": self._compute_chunk_rate("idle")}
 
 
 def subtract_intervals(interval: Interval, others: list[Interval]) -> Iterator[Interval]:
@@ -74,8 +86,7 @@ def compare_report(values: dict[str, float], report: dict[str, Any]) -> Iterator
     for violation in report["violations"]:
         yield Finding(f"{violation['promise']}.fleetsim", str(violation))
     for key, value in values.items():
-        # The documents do not say how exactly an outage's edges bound the connected time.
-        tolerance = QUANTILE_TOLERANCE if key in ("latency_p99_ms", "chunk_rate_hz") else 0
+        tolerance = QUANTILE_TOLERANCE if key == "latency_p99_ms" else 0
         if not math.isclose(value, report[key], rel_tol=tolerance, abs_tol=1e-6):
             yield Finding(f"report.{key}", f"recomputed {value}, reported {report[key]}")
 

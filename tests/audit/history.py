@@ -36,6 +36,11 @@ def get_run_end(run: Event) -> int:
     return int(run["time_ns"] + run["tick_count"] * TICK_NS)
 
 
+def get_start_time(request: Event, chunk: Event) -> int:
+    """Returns the start time that the chunk carries or, if it carries none, the request's."""
+    return int(request["time_ns"] + chunk.get("delay_ns", request["delay_ns"]))
+
+
 def contains_time(intervals: Iterable[Interval], time_ns: float) -> bool:
     """Both ends of each interval are included."""
     return any(start <= time_ns <= end for start, end in intervals)

@@ -12,7 +12,7 @@ from cluster import FLEETSIM
 from environment import Environment
 from fallback_checks import find_overloads
 from figures import compare_report
-from history import SECOND_NS, Event
+from history import SECOND_NS, TICK_NS, Event
 from history_audit import HistoryAudit, export_history
 from run_audit import AUDIT_DIRECTORY, audit_run, run_virtual
 
@@ -71,6 +71,12 @@ def stay_in_fallback(events: Events) -> None:
         run.update(sequence=0, epoch=0)
 
 
+def postpone_first_tick(events: Events) -> None:
+    run = find_run(events)
+    insert_copy(events, run, time_ns=run["time_ns"] + TICK_NS, tick_count=run["tick_count"] - 1)
+    run.update(tick_count=1, sequence=0, epoch=0)
+
+
 def delay_chunks(events: Events) -> None:
     for reply in find_events(events, type="reply"):
         shift_time(reply, SECOND_NS)
@@ -124,7 +130,8 @@ MUTATIONS: dict[str, Callable[[Events], object]] = {
     "P1.expired": lambda events: find_run(events).update(last_lag_ns=SECOND_NS),
     "P1.fenced_epoch": lambda events: find_run(events).update(epoch=2**60),
     "P2.run_order": lambda events: find_run(events).update(sequence=1),
-    "P2.before_start": lambda events: find_message(events, "request").update(delay_ns=SECOND_NS),
+    "P2.before_start": lambda events: find_message(events, "reply").update(delay_ns=SECOND_NS),
+    "P2.after_start": postpone_first_tick,
     "P2.request_order": lambda events: insert_copy(events, find_message(events, "request")),
     "P2.boot_without_majority": kill_every_brain,
     "P3.saved_without_majority": kill_every_brain,
@@ -160,7 +167,7 @@ MUTATIONS: dict[str, Callable[[Events], object]] = {
     "P5.late_chunks": delay_chunks,
     "P6.two_brains": lambda events: find_message(events, "reply").update(brain=99),
     "P6.grant_without_majority": kill_every_brain,
-    "P7.late_chunk": lambda events: find_message(events, "request").update(delay_ns=0),
+    "P7.late_chunk": lambda events: find_message(events, "reply").update(delay_ns=0),
     "P7.old_scene": change_scene,
     "api.read_without_majority": kill_every_brain,
     "robot.joint_limit": lambda events: find_events(events, type="motion")[0].update(
@@ -230,8 +237,8 @@ def test_robots_must_reach_the_quorum(history_json: str, brains: list[int], peer
 
 
 @pytest.mark.parametrize("control, robot_count, active_count, is_overloaded", [
-    ({}, 72, 0, False), ({}, 73, 0, True), ({}, 36, 36, False), ({}, 37, 36, True),
-    ({"min_idle_rate_hz": 2}, 90, 0, False), ({"min_idle_rate_hz": 2}, 91, 0, True),
+    ({}, 80, 0, False), ({}, 81, 0, True), ({}, 40, 40, False), ({}, 41, 40, True),
+    ({"min_idle_rate_hz": 2}, 100, 0, False), ({"min_idle_rate_hz": 2}, 101, 0, True),
     ({"min_rate_hz": 10}, 20, 20, False), ({"min_rate_hz": 10}, 21, 21, True)])
 def test_overload_starts_at_the_minimum_demand(
         history_json: str, control: dict[str, float], robot_count: int, active_count: int,
