@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs scenarios with several seeds, and prints chosen keys of every report as a Markdown table.
 
-Exits with the highest exit status of any run.
+Lists the failed runs below it. Exits with the highest exit status of any run.
 """
 
 import argparse
@@ -10,6 +10,7 @@ import re
 import subprocess
 import sys
 import tempfile
+import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -23,6 +24,10 @@ def scale_robot_counts(scenario_text: str, factor: float) -> str:
     """Returns the scenario with every site's `robots` multiplied by `factor`."""
     return re.sub(r"(?m)^robots *= *(\d+)",
                   lambda match: f"robots = {round(int(match[1]) * factor)}", scenario_text)
+
+
+def read_seed(path: Path) -> str:
+    return str(tomllib.loads(path.read_text(encoding="utf-8-sig")).get("seed", 1))
 
 
 def run_scenario(fleetsim: Path, scenario_text: str, options: list[str],
@@ -48,11 +53,18 @@ def format_value(value: Any) -> str:
     return "-" if value is None else str(value)
 
 
+def describe_failure(report: dict[str, Any]) -> str:
+    """Names every violated promise first, so that a prefix of the result identifies them."""
+    promises = sorted({violation["promise"] for violation in report.get("violations", ())})
+    return (f"exit status {report['exit_status']} [{' '.join(promises)}] " +
+            "; ".join([*report.get("errors", ()), *report.get("missed_limits", ())]))
+
+
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenarios", nargs="+", type=Path)
     parser.add_argument("--virtual", action="store_true", help="run in virtual time")
-    parser.add_argument("--seeds", default="1", help="comma-separated seeds (default: 1)")
+    parser.add_argument("--seeds", help="comma-separated seeds (default: each file's own)")
     parser.add_argument("--keys", default=DEFAULT_KEYS, help="comma-separated report keys")
     parser.add_argument("--scale", type=float, default=1, help="factor on every site's robots")
     parser.add_argument("--jobs", type=int, default=1,
@@ -68,7 +80,8 @@ def main() -> int:
     arguments = parse_arguments()
     keys = ["exit_status", *arguments.keys.split(",")]
     options = ["--virtual"] * arguments.virtual + ["--threads", "1"] * (arguments.jobs > 1)
-    runs = [(path, seed) for path in arguments.scenarios for seed in arguments.seeds.split(",")]
+    runs = [(path, seed) for path in arguments.scenarios
+            for seed in (arguments.seeds or read_seed(path)).split(",")]
 
     def execute_run(run: tuple[Path, str]) -> dict[str, Any]:
         text = scale_robot_counts(run[0].read_text(encoding="utf-8"), arguments.scale)
@@ -76,11 +89,15 @@ def main() -> int:
 
     print("| scenario | seed | " + " | ".join(keys) + " |\n" + "|---" * (len(keys) + 2) + "|")
     worst_status = 0
+    failures = []
     with ThreadPoolExecutor(arguments.jobs) as executor:
         for (path, seed), report in zip(runs, executor.map(execute_run, runs)):
             cells = [path.stem, seed, *(format_value(report.get(key)) for key in keys)]
             print("| " + " | ".join(cells) + " |", flush=True)
             worst_status = max(worst_status, abs(report["exit_status"]))
+            if report["exit_status"]:
+                failures.append(f"{path} seed {seed} failed: {describe_failure(report)}")
+    print("", *failures, f"{len(failures)} of {len(runs)} runs failed", sep="\n")
     return worst_status
 
 

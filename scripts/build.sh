@@ -21,5 +21,9 @@ case $preset in
 esac
 (($# > 0)) || set -- "${default_targets[@]}"
 
+# CI stages run concurrently, and a build directory allows only one build at a time.
+mkdir -p "build/$preset"
+exec 9<"build/$preset"
+flock 9
 cmake --preset "$preset" --log-level=WARNING >/dev/null
 cmake --build "build/$preset" --parallel "$(scripts/job_count.sh)" --target "$@"

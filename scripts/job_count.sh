@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Prints the number of parallel jobs: $FLEETBRAIN_JOBS if set, else one per usable core and per
 # 1.5 GiB of memory, within the limits of the process's cgroup.
+# Usage: job_count.sh [JOBS_PER_CORE]
 set -euo pipefail
 
 if [[ -n ${FLEETBRAIN_JOBS:-} ]]; then
@@ -18,4 +19,5 @@ if [[ -r /sys/fs/cgroup/memory.max ]] && read -r limit_bytes </sys/fs/cgroup/mem
   memory_kib=$((limit_bytes / 1024))
 fi
 job_count=$((memory_kib / (1536 * 1024)))
-echo $((job_count < 1 ? 1 : job_count < core_count ? job_count : core_count))
+max_job_count=$((core_count * ${1:-1}))
+echo $((job_count < 1 ? 1 : job_count < max_job_count ? job_count : max_job_count))

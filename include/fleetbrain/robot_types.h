@@ -127,6 +127,9 @@ struct TickOutput {
   // kInvalidMeasurement lasts while the measurement is invalid. The others last until the next
   // chunk starts, and at most one horizon.
   StopCause stop_cause = StopCause::kNone;
+  // The running chunk's positions at this tick, after the permit gate and before the joint limits.
+  // Empty for kFallback. Valid for as long as `command`.
+  std::span<const double> planned_positions;
 };
 
 enum class SessionState : std::uint8_t {

@@ -19,7 +19,11 @@ SimulatedBatch simulate_batch(std::span<const PolicyInput> inputs, std::span<Tra
     if (tensor == input.tensors.end() || tensor->data.size() != 1) {
       continue;
     }
-    switch (static_cast<InputEffect>(tensor->data[0])) {
+    const auto effect = static_cast<InputEffect>(tensor->data[0]);
+    if (effect >= InputEffect::kRaise && effect <= InputEffect::kHang) {
+      batch.failing_robots.emplace_back(input.site_id, input.robot_id);
+    }
+    switch (effect) {
       case InputEffect::kRefuse:
         chunks[index].positions.clear();
         batch.faults.push_back({index, /*has_raised=*/false, "simulated refusal"});

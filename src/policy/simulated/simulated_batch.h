@@ -8,6 +8,8 @@ struct SimulatedBatch {
   Duration duration{};
   Result<> result;
   std::vector<InputFault> faults;
+  // The robots whose inputs made the batch raise, overrun, crash or hang.
+  std::vector<std::pair<SiteId, RobotId>> failing_robots;
 };
 
 // Plans the toy arm's chunks, and applies each input's InputEffect to a batch that would otherwise

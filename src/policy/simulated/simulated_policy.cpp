@@ -1,10 +1,34 @@
 #include "policy/simulated/simulated_policy.h"
 
+#include <cstdlib>
+#include <fstream>
+
 #include "policy/simulated/batch_delay.h"
 #include "policy/simulated/input_effect.h"
 #include "support/common/check.h"
 
 namespace fleetbrain {
+namespace {
+
+// The server's wait between a worker's failure and its warm-up.
+constexpr Duration kServerRestartDelay = 200ms;
+
+// Runs at the start of the batch, so that the line survives a kill during it.
+void append_failure_log(const SimulatedBatch& batch) {
+  const char* path = secure_getenv(kFailureLogVariable);
+  if (path == nullptr) {
+    return;
+  }
+  const Duration restart_time = batch.result ? 0s : kServerRestartDelay + kSimulatedRestartTime;
+  std::ofstream file(path, std::ios::app);
+  file << read_boot_clock().count() << ' ' << (batch.duration + restart_time).count();
+  for (const auto& [site_id, robot_id] : batch.failing_robots) {
+    file << ' ' << site_id.value << ' ' << robot_id.value;
+  }
+  file << '\n';
+}
+
+}  // namespace
 
 Result<> SimulatedPolicy::compute_chunks(std::span<const PolicyInput> inputs,
                                          std::span<Trajectory> chunks) {
@@ -14,6 +38,9 @@ Result<> SimulatedPolicy::compute_chunks(std::span<const PolicyInput> inputs,
   const Duration delay = draw_batch_delay(config_, inputs.size(), random_);
   lock.unlock();
   batch_ = simulate_batch(inputs, chunks, delay);
+  if (!batch_.failing_robots.empty()) {
+    append_failure_log(batch_);
+  }
   RETURN_IF_ERROR(wait_until(start_time + batch_.duration));
   return batch_.result;
 }

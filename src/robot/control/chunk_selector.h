@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "motion/interpolation.h"
 #include "robot/control/chunk_pool.h"
 
 // The rule for which chunk runs. The tick applies it; the session uses it to predict the tick.
@@ -17,6 +18,17 @@ struct TickInstant {
 // the request delays the trajectory, but not its expiry.
 inline Duration get_chunk_offset(const ChunkHeader& header, const TickInstant& instant) noexcept {
   return instant.time - header.start_time - (instant.motion_lag - header.motion_lag);
+}
+
+// A chunk starts at its start time even if lost motion time makes its offset negative. It then
+// approaches its first waypoint at that waypoint's velocity.
+inline void sample_chunk_target(const Chunk& chunk, const TickInstant& instant,
+                                const JointTarget& target) noexcept {
+  const Duration offset = get_chunk_offset(chunk.header, instant);
+  sample_trajectory(chunk.trajectory, std::max(offset, 0ns), target);
+  for (std::size_t joint = 0; offset < 0ns && joint < chunk.trajectory.joint_count; ++joint) {
+    target.positions[joint] += target.velocities[joint] * to_seconds(offset);
+  }
 }
 
 // True if the chunk may run in the scene `scene_version`, once `started_sequence` has run.
@@ -44,7 +56,6 @@ class ChunkSelector {
           is_epoch_fenced(header.lease.epoch, adopted_epoch_)) {
         selection.obsolete_slots |= pool.get_slot(chunk);
       } else if (std::max(header.start_time, header.deferral_end_time) <= instant.time &&
-                 get_chunk_offset(header, instant) >= 0ns &&
                  (selection.chunk == nullptr ||
                   header.sequence > selection.chunk->header.sequence)) {
         selection.chunk = &chunk;

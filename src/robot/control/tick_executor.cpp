@@ -113,6 +113,7 @@ TICK_INLINE void TickExecutor::advance_motion(RobotTime now, Duration tick_time,
     output.sequence = chunk->header.sequence;
     output.brain_id = chunk->header.lease.brain_id;
     output.observation_time = chunk->header.observation_time;
+    output.planned_positions = limiter_.get_target().positions;
   } else {
     follow_fallback(now, tick.step);
   }
@@ -224,7 +225,7 @@ TICK_INLINE bool TickExecutor::follow_chunk(const Chunk& chunk, const TickInstan
                                             Duration step) noexcept {
   has_hold_yielded_ = false;
   const JointTarget target = limiter_.get_target();
-  sample_trajectory(chunk.trajectory, get_chunk_offset(chunk.header, instant), target);
+  sample_chunk_target(chunk, instant, target);
   permit_gate_.limit_closing(&chunk, limiter_);
   return limiter_.advance_command(step);
 }

@@ -51,8 +51,7 @@ const Chunk* MotionPredictor::sample_chunk(const ChunkHeader& request, RobotTime
   const Chunk* chunk =
       selector_.select_chunk(chunks_, slots_, request.scene_version, instant).chunk;
   if (chunk != nullptr) {
-    sample_trajectory(chunk->trajectory, get_chunk_offset(chunk->header, instant),
-                      limiter_.get_target());
+    sample_chunk_target(*chunk, instant, limiter_.get_target());
     for (std::size_t joint = 0; is_holding_item_ && joint < options_.joints.size(); ++joint) {
       if (options_.joints[joint].type == JointType::kGripper) {
         limiter_.ignore_unplanned_opening(joint, *chunk);

@@ -46,11 +46,18 @@ void record_uplink(const proto::UplinkMessage& message, const RobotClock& clock,
                                     request.scene_version(), observation_bytes});
 }
 
-void record_downlink(const proto::DownlinkMessage& message, Duration now, std::uint32_t robot,
-                     const RobotLocation& location, HistoryWriter& history) {
+void record_downlink(const proto::DownlinkMessage& message, RobotTime arrival_time,
+                     const RobotClock& clock, std::uint32_t robot, const RobotLocation& location,
+                     HistoryWriter& history) {
+  const Duration now = clock.to_run_time(arrival_time);
   if (message.has_chunk()) {
     const proto::Chunk& chunk = message.chunk();
-    history.record_event(ReplyEvent{now, robot, chunk.sequence(), chunk.epoch(), chunk.brain_id()});
+    ReplyEvent reply{now, robot, chunk.sequence(), chunk.epoch(), chunk.brain_id()};
+    if (chunk.has_start_delay_ns()) {
+      reply.delay = clock.to_run_time(arrival_time + Duration{chunk.start_delay_ns()}) - now;
+    }
+    reply.is_hold = chunk.is_hold();
+    history.record_event(reply);
   } else if (message.has_go_local()) {
     const proto::GoLocal& refusal = message.go_local();
     history.record_event(ReplyEvent{now, robot, refusal.sequence(), refusal.epoch(),

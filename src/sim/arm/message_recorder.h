@@ -13,7 +13,8 @@ namespace fleetbrain::sim {
 void record_uplink(const proto::UplinkMessage& message, const RobotClock& clock,
                    std::uint32_t robot, HistoryWriter& history);
 
-void record_downlink(const proto::DownlinkMessage& message, Duration now, std::uint32_t robot,
-                     const RobotLocation& location, HistoryWriter& history);
+void record_downlink(const proto::DownlinkMessage& message, RobotTime arrival_time,
+                     const RobotClock& clock, std::uint32_t robot, const RobotLocation& location,
+                     HistoryWriter& history);
 
 }  // namespace fleetbrain::sim

@@ -8,6 +8,10 @@
 namespace fleetbrain::sim {
 namespace {
 
+constexpr double kMinMovingVelocity = 1e-3;
+// The distance from the chunk, as a time at the joint's max_velocity.
+constexpr double kMaxPlanErrorSeconds = 0.01;
+
 struct InverseLimits {
   toy_arm::JointVector velocity{};
   toy_arm::JointVector acceleration{};
@@ -52,6 +56,31 @@ void MotionMonitor::flush_events(Duration now, std::uint32_t robot, HistoryWrite
       history.record_event(MotionEvent{now, robot, static_cast<Transition>(index),
                                        maxima.position_jump_ratio, maxima.acceleration_ratio});
     }
+  }
+}
+
+void MotionMonitor::compare_with_plan(const TickOutput& output) {
+  static const InverseLimits inverse_limits = compute_inverse_limits();
+  bool is_moving = false;
+  bool is_off_plan = false;
+  for (std::size_t index = 0; index < output.planned_positions.size(); ++index) {
+    // The permit gate overrides the gripper's plan by design.
+    if (index != toy_arm::kGripper) {
+      const double error = output.command.positions[index] - output.planned_positions[index];
+      is_moving |= std::abs(output.command.velocities[index]) > kMinMovingVelocity;
+      is_off_plan |= std::abs(error) * inverse_limits.velocity[index] > kMaxPlanErrorSeconds;
+    }
+  }
+  moving_tick_count_ += is_moving ? 1 : 0;
+  off_plan_tick_count_ += is_moving && is_off_plan ? 1 : 0;
+}
+
+void MotionMonitor::flush_tracking(Duration start_time, Duration now, std::uint32_t robot,
+                                   HistoryWriter& history) {
+  if (moving_tick_count_ > 0) {
+    history.record_event(TrackingEvent{start_time, robot, now - start_time,
+                                       std::exchange(moving_tick_count_, 0),
+                                       std::exchange(off_plan_tick_count_, 0)});
   }
 }
 

@@ -209,7 +209,7 @@ void SimulatedArm::observe_downlink(RobotTime now, const Endpoint& /*source*/,
   if (const Epoch epoch{message.chunk().epoch()}; epoch > epoch_) {
     unadopted_epoch_ = std::max(unadopted_epoch_, epoch);
   }
-  record_downlink(message, clock_.to_run_time(now), robot_, location_, context_.history);
+  record_downlink(message, now, clock_, robot_, location_, context_.history);
   if (is_datagram_injected_ && message.has_chunk()) {
     context_.history.record_event(
         ChunkReplayEvent{clock_.to_run_time(now), robot_, message.chunk().sequence()});
@@ -249,6 +249,7 @@ void SimulatedArm::measure_motion(Duration now, const TickOutput& output) {
   // A drive applies each command for a whole period, however soon the next one is computed.
   motion_monitor_.add_tick(transition, cell_.get_command(), output.command,
                            std::max(now - last_tick_time_, kTickPeriod));
+  motion_monitor_.compare_with_plan(output);
   last_tick_time_ = now;
 }
 
@@ -335,6 +336,7 @@ void SimulatedArm::record_activity(Duration now, const RobotTask* task) {
 void SimulatedArm::flush_traffic(Duration now) {
   traffic_.duration = now - traffic_.time;
   context_.history.record_event(traffic_);
+  motion_monitor_.flush_tracking(traffic_.time, now, robot_, context_.history);
   traffic_ = {.time = now, .robot = robot_};
   if (now >= next_motion_flush_time_) {
     motion_monitor_.flush_events(now, robot_, context_.history);

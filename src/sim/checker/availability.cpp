@@ -3,6 +3,8 @@
 #include <map>
 #include <set>
 
+#include "sim/checker/bad_input_model.h"
+
 namespace fleetbrain::sim {
 namespace {
 
@@ -64,20 +66,16 @@ double get_timely_capacity_hz(const Scenario& scenario, double slow_factor) {
   return capacity_hz;
 }
 
-double get_demand_hz(const RunContext& context, Duration time) {
-  double robot_count = 0;
-  for (const SiteSettings& site : context.scenario->sites) {
-    robot_count += site.robot_count;
-  }
+// A process that is killed starts with new workers.
+Interval get_outage_interval(const RunContext& context, const WorkerFailureEvent& failure) {
+  Interval interval{failure.time, failure.time + failure.duration};
   for (const AppliedFault& applied : context.faults) {
-    const Fault& fault = *applied.fault;
-    if (fault.kind == kRobotJoin && time >= applied.interval.start) {
-      robot_count += fault.count;
-    } else if (fault.kind == kRobotRestart && applied.interval.contains_time(time)) {
-      robot_count -= fault.count;
+    if (applied.fault->kind == kBrainKill && applied.includes_brain(failure.brain) &&
+        interval.contains_time(applied.interval.start)) {
+      interval.end = applied.interval.start;
     }
   }
-  return robot_count * context.scenario->control.rate_hz;
+  return interval;
 }
 
 // Follows one ledger through time. It commits with a connected majority of members that have not
@@ -224,10 +222,12 @@ std::vector<Duration> list_recovery_times(const RunContext& context) {
 }  // namespace
 
 Availability::Availability(const RunContext& context)
-    : minimum_demand_(context),
-      worker_capacity_hz_(get_brain_capacity_hz(*context.scenario) /
-                          context.scenario->brains.worker_count),
-      recovery_times_(list_recovery_times(context)) {
+    : context_(context), minimum_demand_(context), recovery_times_(list_recovery_times(context)) {
+  for (const WorkerFailureEvent& failure : context.worker_failures) {
+    if (failure.brain < context.scenario->brains.count) {
+      worker_outages_.emplace_back(get_outage_interval(context, failure), failure.brain);
+    }
+  }
   std::vector<QuorumModel> ledgers;
   for (std::uint32_t site = 0; site < context.scenario->sites.size(); ++site) {
     ledgers.emplace_back(context, site);
@@ -239,13 +239,12 @@ Availability::Availability(const RunContext& context)
     const std::vector<BrainState> brains = get_brain_states(context, segment.interval.start);
     for (const BrainState& brain : brains) {
       segment.capacity_hz += brain.is_running() ? brain_capacity_hz / brain.slow_factor : 0;
-      segment.reachable_capacity_hz +=
+      const double capacity_hz =
           brain.is_reachable() ? get_timely_capacity_hz(*context.scenario, brain.slow_factor) : 0;
+      segment.reachable_capacity_hz += capacity_hz;
+      segment.worker_capacities_hz.push_back(capacity_hz / context.scenario->brains.worker_count);
       segment.usable_brains.push_back(brain.is_reachable() && brain.slow_factor <= 1);
     }
-    segment.spare_worker_count =
-        (segment.reachable_capacity_hz - get_demand_hz(context, segment.interval.start)) /
-        worker_capacity_hz_;
     for (QuorumModel& ledger : ledgers) {
       segment.site_quorums.push_back(ledger.advance_through(segment.interval, brains));
     }
@@ -261,22 +260,39 @@ double Availability::get_chunk_capacity(const Interval& interval) const {
   return chunk_count;
 }
 
-bool Availability::is_overloaded(Duration time, std::uint32_t failed_worker_count) const {
-  return find_segment(time).spare_worker_count < failed_worker_count;
-}
-
-bool Availability::is_capacity_short(const PowerOnEvent& robot, Duration time,
-                                     std::uint32_t failed_worker_count) const {
-  // The spare tenth never excuses a pool that has the capacity for the nominal rate.
-  return minimum_demand_.is_airtime_short(robot, time) ||
-         (is_overloaded(time, failed_worker_count) &&
-          find_segment(time).reachable_capacity_hz - failed_worker_count * worker_capacity_hz_ <
-              minimum_demand_.get_required_capacity_hz(time));
+bool Availability::is_capacity_short(const PowerOnEvent& robot, Duration time) const {
+  // Above the rounding error of the sum. Even an arm that only holds needs one worker that runs.
+  constexpr double kMinCapacityHz = 1e-3;
+  const Segment& segment = find_segment(time);
+  double capacity_hz = segment.reachable_capacity_hz;
+  for (const std::uint32_t brain : list_failed_workers(time)) {
+    capacity_hz -= segment.worker_capacities_hz[brain];
+  }
+  if (!context_.has_worker_failures()) {
+    capacity_hz -= get_max_failed_worker_count(context_, time) *
+                   std::ranges::max(segment.worker_capacities_hz);
+  }
+  return capacity_hz < std::max(minimum_demand_.get_required_capacity_hz(time), kMinCapacityHz) ||
+         minimum_demand_.is_airtime_short(robot, time);
 }
 
 bool Availability::is_brain_usable(std::uint32_t brain, Duration time) const {
   const std::vector<bool>& usable_brains = find_segment(time).usable_brains;
-  return brain < usable_brains.size() && usable_brains[brain];
+  const bool may_have_failed_worker = context_.has_worker_failures()
+                                          ? std::ranges::count(list_failed_workers(time), brain) > 0
+                                          : get_max_failed_worker_count(context_, time) > 0;
+  return brain < usable_brains.size() && usable_brains[brain] && !may_have_failed_worker;
+}
+
+std::vector<std::uint32_t> Availability::list_failed_workers(Duration time) const {
+  std::vector<std::uint32_t> brains;
+  for (const auto& [interval, brain] : worker_outages_) {
+    if (interval.contains_time(time) &&
+        brains.size() < get_max_failed_worker_count(context_, time)) {
+      brains.push_back(brain);
+    }
+  }
+  return brains;
 }
 
 bool Availability::has_quorum(std::uint32_t site, Duration time) const {

@@ -13,17 +13,15 @@ namespace fleetbrain::sim {
 // reports about itself.
 class Availability {
  public:
+  // `context` must outlive the object.
   explicit Availability(const RunContext& context);
 
   // The chunks that the running brains could compute in `interval`.
   [[nodiscard]] double get_chunk_capacity(const Interval& interval) const;
-  // Whether the brains that robots can reach have less capacity than the nominal demand, without
-  // `failed_worker_count` of their workers.
-  [[nodiscard]] bool is_overloaded(Duration time, std::uint32_t failed_worker_count = 0) const;
-  // Whether those brains, or the access point of `robot`, cannot carry even the MinimumDemand.
-  [[nodiscard]] bool is_capacity_short(const PowerOnEvent& robot, Duration time,
-                                       std::uint32_t failed_worker_count) const;
-  // Whether the brain runs at full speed and robots can reach it.
+  // Whether the workers that run and that robots can reach, or the access point of `robot`, cannot
+  // carry the MinimumDemand.
+  [[nodiscard]] bool is_capacity_short(const PowerOnEvent& robot, Duration time) const;
+  // Whether all workers of the brain run at full speed, and robots can reach it.
   [[nodiscard]] bool is_brain_usable(std::uint32_t brain, Duration time) const;
   // Whether the site's ledger can commit a robot's request.
   [[nodiscard]] bool has_quorum(std::uint32_t site, Duration time) const;
@@ -50,15 +48,20 @@ class Availability {
     Interval interval;
     double capacity_hz = 0;
     double reachable_capacity_hz = 0;
-    double spare_worker_count = 0;  // Negative in overload.
+    std::vector<double>
+        worker_capacities_hz;  // Per brain: one worker's part of the previous member.
     std::vector<bool> usable_brains;
     std::vector<bool> site_quorums;
   };
 
   [[nodiscard]] const Segment& find_segment(Duration time) const;
+  // The brain of each worker that is out of service at `time`, as far as P8 allows its failure.
+  [[nodiscard]] std::vector<std::uint32_t> list_failed_workers(Duration time) const;
 
+  const RunContext& context_;
   MinimumDemand minimum_demand_;
-  double worker_capacity_hz_;
+  std::vector<std::pair<Interval, std::uint32_t>>
+      worker_outages_;  // With the brain; by start time.
   std::vector<Segment> segments_;
   std::vector<Duration> recovery_times_;
 };

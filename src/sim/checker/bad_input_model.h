@@ -9,10 +9,12 @@ namespace fleetbrain::sim {
 inline constexpr Duration kRecoveryLimit = 2s;
 // The failed batches that it takes to find the robot.
 inline constexpr int kDetectionFailureCount = 2;
-// The first quarantine over the time that the failure cost a worker.
+// The first and the longest quarantine over the time that the failure cost a worker.
 inline constexpr int kQuarantineFactor = 8;
+inline constexpr int kMaxQuarantineFactor = 128;
 
-// How long one batch with the input keeps a worker from serving; 0 for any other fault.
+// The longest time for which one batch with the input keeps a worker from serving; 0 for any other
+// fault.
 inline Duration get_worker_outage(const Scenario& scenario, const Fault& fault) {
   // Of the batch itself, and of the pause before a restart.
   constexpr Duration kOverhead = 300ms;
@@ -28,21 +30,27 @@ inline Duration get_worker_outage(const Scenario& scenario, const Fault& fault) 
   }
 }
 
+// The faults of brains that can move a robot to another owner within `interval`.
+inline std::ptrdiff_t count_brain_faults(const RunContext& context, const Interval& interval) {
+  return std::ranges::count_if(context.faults, [&](const AppliedFault& applied) {
+    return !applied.brains.empty() && applied.fault->kind != FaultKind::kClockJump &&
+           applied.fault->kind != FaultKind::kConfigChange &&
+           applied.interval.start <= interval.end &&
+           applied.interval.end + kRecoveryLimit > interval.start;
+  });
+}
+
 // The workers that bad inputs may have out of service at `time`. A brain's fault can move a robot
 // during its trial, which then runs on two brains.
-inline std::uint32_t count_failed_workers(const RunContext& context, Duration time) {
+inline std::uint32_t get_max_failed_worker_count(const RunContext& context, Duration time) {
   std::uint32_t count = 0;
   for (const AppliedFault& applied : context.faults) {
     const Duration outage = get_worker_outage(*context.scenario, *applied.fault);
-    if (outage > 0s &&
-        Interval{applied.interval.start, applied.interval.end + outage}.contains_time(time)) {
-      const auto other_count = std::ranges::count_if(context.faults, [&](const auto& other) {
-        return &other != &applied && !other.brains.empty() &&
-               other.fault->kind != FaultKind::kClockJump &&
-               other.fault->kind != FaultKind::kConfigChange && other.interval.start <= time &&
-               other.interval.end + kRecoveryLimit + outage > time;
-      });
-      count += (kDetectionFailureCount + (other_count > 0 ? 1 : 0)) * applied.fault->count;
+    // With recorded failures, their own intervals apply: a slowed or paused brain extends them.
+    const Duration end = context.has_worker_failures() ? kEndOfTime : applied.interval.end + outage;
+    if (outage > 0s && Interval{applied.interval.start, end}.contains_time(time)) {
+      const bool has_other_fault = count_brain_faults(context, {time - outage, time}) > 0;
+      count += (kDetectionFailureCount + (has_other_fault ? 1 : 0)) * applied.fault->count;
     }
   }
   return count;

@@ -18,7 +18,7 @@ void count_lateness(const RobotHistory& robot, const Exchange& exchange, Totals&
   const std::int64_t window = (round_trip.end - robot.context.warmup_start) / kLatenessWindow;
   Lateness& lateness = totals.lateness[{exchange.request.brain, window}];
   ++lateness.chunk_count;
-  lateness.late_count += exchange.has_timely_chunk() ? 0 : 1;
+  lateness.late_count += robot.has_timely_chunk(exchange) ? 0 : 1;
 }
 
 void measure_exchange(const RobotHistory& robot, const Exchange& exchange, Totals& totals) {
@@ -31,7 +31,7 @@ void measure_exchange(const RobotHistory& robot, const Exchange& exchange, Total
     return;
   }
   ++bin.counters.arrived_chunks;
-  bin.counters.late_chunks += exchange.has_timely_chunk() ? 0 : 1;
+  bin.counters.late_chunks += robot.has_timely_chunk(exchange) ? 0 : 1;
   count_lateness(robot, exchange, totals);
   if (robot.context.measured.contains_time(time)) {
     bin.latency.add_sample(*exchange.chunk_arrival - time);

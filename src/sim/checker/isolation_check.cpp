@@ -5,17 +5,16 @@
 #include "sim/checker/bad_input_model.h"
 #include "sim/checker/robot_checks.h"
 #include "sim/scenario/scenario_keys.h"
+#include "sim/scenario/turnaround.h"
 
 namespace fleetbrain::sim {
 namespace {
 
-// P4 judges the recovery from another fault, which may take this long.
-constexpr Duration kRecoveryTime = 2s;
 // Packet loss and stalls cause some fallback and some moves without any fault.
 constexpr double kBackgroundFallbackFraction = 0.02;
 constexpr double kBackgroundMovesPerSecond = 0.5;
 
-// The times at which something other than `judged` can explain the robot's fallback or moves.
+// The times at which something other than `checked` can explain the robot's fallback or moves.
 IntervalSet list_disturbed_times(const RobotHistory& robot, const AppliedFault& checked) {
   using enum FaultKind;
   IntervalSet times;
@@ -27,14 +26,14 @@ IntervalSet list_disturbed_times(const RobotHistory& robot, const AppliedFault& 
                                ? robot.get_quarantine_end(applied)
                                : applied.interval.end;
       times.add_interval(
-          {applied.interval.start, end + get_worker_outage(scenario, fault) + kRecoveryTime});
+          {applied.interval.start, end + get_worker_outage(scenario, fault) + kRecoveryLimit});
     }
   }
   for (const Interval& gap : robot.link_gaps) {
-    times.add_interval({gap.start, gap.end + kRecoveryTime});
+    times.add_interval({gap.start, gap.end + kRecoveryLimit});
   }
   for (const Boot& boot : robot.boots) {
-    times.add_interval({boot.interval.start, boot.interval.start + kRecoveryTime});
+    times.add_interval({boot.interval.start, boot.interval.start + kRecoveryLimit});
   }
   for (const SceneChangeEvent& change : robot.events.scene_changes) {
     times.add_interval({change.time, change.time + scenario.control.horizon});
@@ -42,14 +41,62 @@ IntervalSet list_disturbed_times(const RobotHistory& robot, const AppliedFault& 
   return times;
 }
 
-// Those of the detection, one early trial, and one trial after each doubling quarantine.
-double get_allowed_failure_count(Duration fault_length, Duration worker_outage) {
-  if (worker_outage == 0s) {
-    return 0;
+// The times at which the workers cannot carry the minimum demand, and one turnaround after each,
+// before which no chunk can arrive.
+void add_shortages(const RobotHistory& robot, const Availability& availability,
+                   const Interval& interval, IntervalSet& times) {
+  const Duration turnaround = get_checked_turnaround(*robot.context.scenario);
+  for (Duration time = interval.start; time < interval.end; time += kTickPeriod) {
+    if (availability.is_capacity_short(robot.identity, time)) {
+      times.add_interval({time, time + kTickPeriod + turnaround});
+    }
   }
-  return kDetectionFailureCount + 1 +
-         std::floor(std::log2(1 + to_seconds(fault_length) /
-                                      to_seconds(kQuarantineFactor * worker_outage)));
+}
+
+// The batches that the robot's input may fail within `interval`, which starts at the first of them,
+// if each costs a worker at least `cost`.
+std::ptrdiff_t get_max_failure_count(const RobotHistory& robot, const Fault& fault,
+                                     const Interval& interval, Duration cost) {
+  // After a first slow trial, the quarantine lasts only one period.
+  std::ptrdiff_t count = kDetectionFailureCount + (fault.effect == InputEffect::kSlow ? 1 : 0) +
+                         count_brain_faults(robot.context, interval);
+  // A robot that has lost its task gets an early trial.
+  count += std::ranges::count_if(robot.context.activity.robots.at(robot.robot).active_periods,
+                                 [&](const ActivePeriod& period) {
+                                   return period.interval.end > interval.start &&
+                                          period.interval.end <= interval.end + kTickPeriod;
+                                 });
+  // One trial follows each quarantine. 2% covers the clock drift.
+  Duration remaining_time = scale_duration(interval.get_length(), 1.02);
+  for (int factor = kQuarantineFactor; (remaining_time -= factor * cost) >= 0s;
+       factor = std::min(2 * factor, kMaxQuarantineFactor)) {
+    ++count;
+  }
+  return count;
+}
+
+// Returns the number of batches that the robot's input has failed during `applied`.
+int check_failed_batches(const RobotHistory& robot, const AppliedFault& applied, Totals& totals) {
+  int count = 0;
+  Duration first_time = kEndOfTime;
+  Duration cost = kEndOfTime;
+  for (const WorkerFailureEvent& failure : robot.context.worker_failures) {
+    if (!applied.interval.contains_time(failure.time) ||
+        std::ranges::count(failure.robots, robot.robot) == 0) {
+      continue;
+    }
+    first_time = std::min(first_time, failure.time);
+    cost = std::clamp<Duration>(failure.duration, 1ms, cost);
+    const std::ptrdiff_t max_count =
+        get_max_failure_count(robot, *applied.fault, {first_time, failure.time}, cost);
+    if (++count > max_count) {
+      robot.report_violation(totals, failure.time, "P8",
+                             fmt::format("its input failed {} batches within {} ms, limit {}",
+                                         count, (failure.time - first_time) / 1ms, max_count));
+      break;
+    }
+  }
+  return count;
 }
 
 template <typename Predicate>
@@ -83,28 +130,29 @@ void check_bad_input(const RobotHistory& robot, const AppliedFault& applied,
   const Scenario& scenario = *robot.context.scenario;
   const Interval interval =
       applied.interval.intersect_with({-kEndOfTime, robot.boots.back().interval.end});
-  const IntervalSet disturbed_times = list_disturbed_times(robot, applied);
+  IntervalSet disturbed_times = list_disturbed_times(robot, applied);
+  add_shortages(robot, availability, interval, disturbed_times);
   const auto is_checked = [&](Duration time) {
     return interval.contains_time(time) && !disturbed_times.contains_time(time) &&
-           !robot.stalled_times.contains_time(time) && !availability.is_overloaded(time);
+           !robot.stalled_times.contains_time(time);
   };
-  const Duration outage = get_worker_outage(scenario, *applied.fault);
-  const double failure_count =
-      applied.fault->count * get_allowed_failure_count(interval.get_length(), outage);
-
-  const int move_count = count_owner_changes(robot, is_checked);
-  const double max_move_count = kDetectionFailureCount + 2 * failure_count +
-                                kBackgroundMovesPerSecond * to_seconds(interval.get_length());
-  if (move_count > max_move_count && applied.includes_robot(robot.robot)) {
-    robot.report_violation(
-        totals, interval.start, "P8",
-        fmt::format("changed its owner {} times during its bad input, limit {:.0f}", move_count,
-                    std::floor(max_move_count)));
+  if (applied.includes_robot(robot.robot)) {
+    const int move_count = count_owner_changes(robot, is_checked);
+    const double max_move_count = kDetectionFailureCount +
+                                  2 * check_failed_batches(robot, applied, totals) +
+                                  kBackgroundMovesPerSecond * to_seconds(interval.get_length());
+    if (move_count > max_move_count) {
+      robot.report_violation(
+          totals, interval.start, "P8",
+          fmt::format("changed its owner {} times during its bad input, limit {:.0f}", move_count,
+                      std::floor(max_move_count)));
+    }
+    return;
   }
   const Duration fallback = measure_fallback(robot, is_checked);
-  const Duration max_fallback = scenario.control.horizon + scale_duration(outage, failure_count) +
-                                scale_duration(interval.get_length(), kBackgroundFallbackFraction);
-  if (fallback > max_fallback && !applied.includes_robot(robot.robot)) {
+  const Duration max_fallback =
+      scenario.control.horizon + scale_duration(interval.get_length(), kBackgroundFallbackFraction);
+  if (fallback > max_fallback) {
     robot.report_violation(
         totals, interval.start, "P8",
         fmt::format("spent {} ms in fallback during another robot's bad input, limit {} ms",

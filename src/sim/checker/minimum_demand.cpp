@@ -22,6 +22,12 @@ double get_min_idle_rate_hz(const RunContext& context) {
       std::min(control.min_rate_hz, 2 / to_seconds(control.horizon)));
 }
 
+double get_exchange_airtime_us(const WifiSettings& wifi, std::uint32_t observation_bytes) {
+  const double byte_count = kExchangeSizeFactor * observation_bytes + kExchangeOverheadBytes;
+  const double packet_count = std::ceil(byte_count / kPacketBytes) + 1;
+  return 8 * byte_count / wifi.access_point_mbit_s + packet_count * wifi.packet_overhead_us;
+}
+
 }  // namespace
 
 MinimumDemand::MinimumDemand(const RunContext& context)
@@ -40,7 +46,7 @@ MinimumDemand::MinimumDemand(const RunContext& context)
 }
 
 double MinimumDemand::get_required_capacity_hz(Duration time) const {
-  return get_required_rate_hz(fleet_, time);
+  return get_required_rates(fleet_, time).model_hz;
 }
 
 bool MinimumDemand::is_airtime_short(const PowerOnEvent& robot, Duration time) const {
@@ -51,15 +57,12 @@ bool MinimumDemand::is_airtime_short(const PowerOnEvent& robot, Duration time) c
   if (wifi.access_point_mbit_s <= 0) {
     return false;
   }
-  const double byte_count =
-      kExchangeSizeFactor * context_.scenario->control.get_min_observation_bytes() +
-      kExchangeOverheadBytes;
-  const double packet_count = std::ceil(byte_count / kPacketBytes) + 1;
-  const double airtime_us =
-      8 * byte_count / wifi.access_point_mbit_s + packet_count * wifi.packet_overhead_us;
-  const double rate_hz =
-      get_required_rate_hz(access_points_.at({robot.site, robot.access_point}), time);
-  return rate_hz * airtime_us / 1e6 + wifi.background_mbit_s / wifi.access_point_mbit_s > 1;
+  const auto [model_hz, hold_hz] =
+      get_required_rates(access_points_.at({robot.site, robot.access_point}), time);
+  const std::uint32_t observation_bytes = context_.scenario->control.get_min_observation_bytes();
+  const double airtime_us = model_hz * get_exchange_airtime_us(wifi, observation_bytes) +
+                            hold_hz * get_exchange_airtime_us(wifi, 0);
+  return kSpareFactor * airtime_us / 1e6 + wifi.background_mbit_s / wifi.access_point_mbit_s > 1;
 }
 
 void MinimumDemand::append_changes(const RobotActivity& robot, CountSeries& changes) {
@@ -79,11 +82,15 @@ void MinimumDemand::accumulate_changes(CountSeries& changes) {
   }
 }
 
-double MinimumDemand::get_required_rate_hz(const CountSeries& series, Duration time) const {
+MinimumDemand::RequestRates MinimumDemand::get_required_rates(const CountSeries& series,
+                                                              Duration time) const {
   const auto next = std::ranges::upper_bound(series, time, {}, &RobotCounts::time);
   const RobotCounts counts = next == series.begin() ? RobotCounts{} : next[-1];
-  return kSpareFactor * (counts.active_count * context_.scenario->control.min_rate_hz +
-                         (counts.powered_count - counts.active_count) * min_idle_rate_hz_);
+  const double active_hz = counts.active_count * context_.scenario->control.min_rate_hz;
+  const double idle_hz = (counts.powered_count - counts.active_count) * min_idle_rate_hz_;
+  return context_.scenario->policy.idle_mode == IdleMode::kHold
+             ? RequestRates{active_hz, idle_hz}
+             : RequestRates{active_hz + idle_hz, 0};
 }
 
 // Of overlapping wifi_degrade faults, the one that started last applies.

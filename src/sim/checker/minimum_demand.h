@@ -8,8 +8,8 @@
 
 namespace fleetbrain::sim {
 
-// The capacity and the airtime that carry every arm at its minimum rate and size, with a tenth to
-// spare. It uses the recorded activity, and no figure that the product derives.
+// The capacity and, with a tenth to spare, the airtime that carry every arm at its minimum rate and
+// size. It uses the recorded activity, and no figure that the product derives.
 class MinimumDemand {
  public:
   // `context` must outlive the object.
@@ -25,11 +25,15 @@ class MinimumDemand {
     std::int32_t powered_count = 0;
     std::int32_t active_count = 0;
   };
+  struct RequestRates {
+    double model_hz = 0;
+    double hold_hz = 0;  // Of the requests that need no worker and carry no tensors.
+  };
   using CountSeries = std::vector<RobotCounts>;  // Each element applies from its time on.
 
   static void append_changes(const RobotActivity& robot, CountSeries& changes);
   static void accumulate_changes(CountSeries& changes);
-  [[nodiscard]] double get_required_rate_hz(const CountSeries& series, Duration time) const;
+  [[nodiscard]] RequestRates get_required_rates(const CountSeries& series, Duration time) const;
   [[nodiscard]] const WifiSettings& get_wifi_settings(const PowerOnEvent& robot,
                                                       Duration time) const;
 

@@ -6,7 +6,6 @@
 namespace fleetbrain::sim {
 namespace {
 
-constexpr Duration kRecoveryLimit = 2s;
 constexpr Duration kSuspensionSampleInterval = 50ms;
 
 // A maximal sequence of fallback ticks.
@@ -129,10 +128,8 @@ class RecoveryCheck {
   }
 
   [[nodiscard]] bool is_promise_suspended(const Boot& boot, Duration time) const {
-    const std::uint32_t failed_worker_count = count_failed_workers(robot_.context, time);
-    return availability_.is_capacity_short(robot_.identity, time, failed_worker_count) ||
-           (!availability_.has_quorum(robot_.identity.site, time) &&
-            (failed_worker_count > 0 || !has_usable_grant(boot, time)));
+    return availability_.is_capacity_short(robot_.identity, time) ||
+           (!availability_.has_quorum(robot_.identity.site, time) && !has_usable_grant(boot, time));
   }
 
   // The robot holds the grant of its latest request, and its highest grant.

@@ -55,6 +55,10 @@ void set_tick_metrics(const Counters& sum, const Totals& totals, ReportMetrics& 
   metrics.power_on_fallback_ppm = get_ppm(sum.power_on_ticks, sum);
   metrics.mode_switches_per_robot_minute =
       get_ratio(sum.mode_switches * 60, to_robot_seconds(sum.ticks));
+  metrics.quarantined_ppm =
+      1e6 * get_ratio(sum.quarantined_ticks, sum.ticks + sum.quarantined_ticks);
+  metrics.off_plan_ppm = 1e6 * get_ratio(sum.off_plan_ticks, sum.moving_ticks);
+  metrics.held_chunk_fraction = get_ratio(sum.held_chunks_run, sum.chunks_run);
   metrics.chunk_rate_hz = get_chunk_rate_hz(sum);
   metrics.plan_age_p99_ms = totals.plan_age.get_quantile_ms(0.99);
   metrics.late_tick_fraction = get_ratio(sum.late_ticks, sum.ticks);
@@ -206,11 +210,14 @@ Report build_report(const RunContext& context, const Availability& availability,
   ReportMetrics& metrics = report.metrics;
   metrics.violation_count = totals.fleet.violations;
   metrics.robot_count = totals.fleet.robots;
-  metrics.goodput_fraction =
-      get_ratio(sum.chunks_run, availability.get_chunk_capacity(context.measured));
+  metrics.goodput_fraction = get_ratio(sum.chunks_run - sum.held_chunks_run,
+                                       availability.get_chunk_capacity(context.measured));
   set_tick_metrics(sum, totals, metrics);
   if (context.history_version > 1) {
     set_activity_metrics(sum, totals, metrics);
+  }
+  if (context.history_version < 3) {
+    metrics.off_plan_ppm.reset();
   }
   set_exchange_metrics(sum, totals, metrics);
   set_task_metrics(totals, metrics);

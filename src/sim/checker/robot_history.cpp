@@ -10,7 +10,7 @@ namespace {
 auto tie_vectors(RobotEvents& events) {
   return std::tie(events.power_ons, events.power_offs, events.tick_runs, events.requests,
                   events.replies, events.chunk_replays, events.grants, events.scene_changes,
-                  events.roaming_gaps, events.traffic, events.motion);
+                  events.roaming_gaps, events.traffic, events.motion, events.tracking);
 }
 
 template <typename T>
@@ -97,6 +97,11 @@ void RobotHistory::index_exchanges() {
     }
     Exchange& exchange = exchanges[found - exchanges.data()];
     exchange.has_go_local |= !reply.is_chunk;
+    if (reply.is_chunk && !has_timely_chunk(exchange) &&
+        (exchange.chunk == nullptr ||
+         exchange.is_timely(reply, context.scenario->control.horizon))) {
+      exchange.chunk = &reply;
+    }
     if (reply.is_chunk && !exchange.chunk_arrival) {
       exchange.chunk_arrival = reply.time;
       const auto replays =
@@ -183,9 +188,11 @@ void RobotHistory::index_boots() {
       const Duration rounding = boot.spans.empty() ? Duration{} : kTickPeriod / 2;
       const std::int64_t skipped_count = (run->time - next_tick + rounding) / kTickPeriod;
       append_skipped_ticks(boot, run->time - skipped_count * kTickPeriod, skipped_count);
-      const bool is_cloud = run->epoch != 0 || run->sequence != 0;
-      boot.spans.push_back({run->time, run->tick_count, is_cloud,
-                            is_cloud ? find_exchange(run->sequence) : nullptr, &*run});
+      const Exchange* exchange = find_exchange(run->sequence);
+      const bool is_cloud =
+          (run->epoch != 0 || run->sequence != 0) && !is_hold_of_active_arm(exchange);
+      boot.spans.push_back(
+          {run->time, run->tick_count, is_cloud, is_cloud ? exchange : nullptr, &*run});
       next_tick = boot.spans.back().get_end();
       if (run->late_count > 0) {
         stalled_times.add_interval({run->time, next_tick});
@@ -196,6 +203,11 @@ void RobotHistory::index_boots() {
                             : std::min(next_start, std::max(next_tick, context.measured.end));
     append_skipped_ticks(boot, next_tick, (boot.interval.end - next_tick) / kTickPeriod);
   }
+}
+
+bool RobotHistory::is_hold_of_active_arm(const Exchange* exchange) const {
+  return exchange != nullptr && exchange->is_hold() &&
+         context.activity.robots.at(robot).find_active_period(exchange->request.time) != nullptr;
 }
 
 void RobotHistory::append_skipped_ticks(Boot& boot, Duration start, std::int64_t tick_count) {
@@ -215,10 +227,10 @@ const Exchange* RobotHistory::find_covering_chunk(const Boot& boot, Duration tim
       std::max(boot.interval.start, time - context.scenario->control.horizon + 1ns);
   auto exchange = std::ranges::upper_bound(exchanges, time, {}, get_observation_time);
   while (exchange != exchanges.begin() && (--exchange)->request.time >= min_observation_time) {
-    if (exchange->has_timely_chunk() && exchange->get_start_time() <= time &&
+    if (has_timely_chunk(*exchange) && exchange->get_start_time(*exchange->chunk) <= time &&
         exchange->request.epoch >= get_adopted_epoch(time) &&
         time < get_scene_end(exchange->request)) {
-      return &*exchange;
+      return is_hold_of_active_arm(&*exchange) ? nullptr : &*exchange;
     }
   }
   return nullptr;

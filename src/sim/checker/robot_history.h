@@ -24,6 +24,7 @@ struct RobotEvents {
   std::vector<RoamingGapEvent> roaming_gaps;
   std::vector<TrafficEvent> traffic;
   std::vector<MotionEvent> motion;
+  std::vector<TrackingEvent> tracking;
 
   // Ignores events that belong to no robot, and those that RunContext::activity holds.
   void add_event(const Event& event);
@@ -33,20 +34,26 @@ struct RobotEvents {
 struct Exchange {
   RequestEvent request;
   std::optional<Duration> chunk_arrival;  // Of the first copy.
+  // The copy that may run. Two copies of a brain can stamp different start times, so it is the
+  // first one that is not late or, if all are late, the first.
+  const ReplyEvent* chunk = nullptr;
   bool has_go_local = false;
   bool is_chunk_replayed = false;  // The first copy is a replay, whose delay the simulator chose.
 
-  [[nodiscard]] Duration get_start_time() const { return request.time + request.delay; }
-  [[nodiscard]] bool has_timely_chunk() const {
-    return chunk_arrival && *chunk_arrival <= get_start_time();
+  [[nodiscard]] Duration get_start_time(const ReplyEvent& copy) const {
+    return request.time + copy.delay.value_or(request.delay);
   }
+  [[nodiscard]] bool is_timely(const ReplyEvent& copy, Duration horizon) const {
+    return copy.time <= get_start_time(copy) && get_start_time(copy) < request.time + horizon;
+  }
+  [[nodiscard]] bool is_hold() const { return chunk != nullptr && chunk->is_hold; }
 };
 
 // Consecutive ticks with one source, either all executed or all skipped.
 struct TickSpan {
   Duration start{};
   std::int64_t tick_count = 0;
-  bool is_cloud = false;
+  bool is_cloud = false;  // False too for a held chunk that was requested while the arm was active.
   const Exchange* exchange = nullptr;  // Null for the fallback, and for a chunk never requested.
   const TickRunEvent* run = nullptr;   // Null for skipped ticks.
 
@@ -69,6 +76,10 @@ class RobotHistory {
   RobotHistory& operator=(const RobotHistory&) = delete;
 
   [[nodiscard]] const Exchange* find_exchange(std::uint64_t sequence) const;
+  [[nodiscard]] bool has_timely_chunk(const Exchange& exchange) const {
+    return exchange.chunk != nullptr &&
+           exchange.is_timely(*exchange.chunk, context.scenario->control.horizon);
+  }
   // The time of the first scene change after the request's observation, or kEndOfTime.
   [[nodiscard]] Duration get_scene_end(const RequestEvent& request) const;
   // The highest epoch that a tick has run before `time`.
@@ -95,6 +106,7 @@ class RobotHistory {
   void index_exchanges();
   void index_link_faults();
   void index_boots();
+  [[nodiscard]] bool is_hold_of_active_arm(const Exchange* exchange) const;
   void append_skipped_ticks(Boot& boot, Duration start, std::int64_t tick_count);
   [[nodiscard]] const Exchange* find_covering_chunk(const Boot& boot, Duration time) const;
 

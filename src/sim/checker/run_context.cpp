@@ -33,6 +33,7 @@ class RunEventCollector {
   void operator()(const ReplicasEvent& event) { context_.replicas.push_back(event); }
   void operator()(const RealTimeEvent& /*event*/) { context_.is_real_time = true; }
   void operator()(const BrainUsageEvent& event) { context_.usage.push_back(event); }
+  void operator()(const WorkerFailureEvent& event) { context_.worker_failures.push_back(event); }
   void operator()(const ViolationEvent& event) { context_.violations.push_back(event); }
   void operator()(const RunErrorEvent& event) { context_.errors.push_back(event.message); }
   void operator()(const auto& /*event of another shard*/) {}
@@ -97,6 +98,9 @@ Result<RunContext> load_run_context(const Scenario& scenario, const HistorySourc
   RETURN_IF_ERROR(collector.resolve_phases());
   collector.resolve_faults();
   std::ranges::stable_sort(context.replicas, {}, &ReplicasEvent::time);
+  std::ranges::sort(context.worker_failures, {}, [](const WorkerFailureEvent& failure) {
+    return std::tie(failure.time, failure.brain, failure.duration);
+  });
   return context;
 }
 

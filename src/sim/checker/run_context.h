@@ -39,7 +39,8 @@ struct RunContext {
   Duration warmup_start{};
   Interval measured;
   std::vector<AppliedFault> faults;
-  std::vector<ReplicasEvent> replicas;  // In time order.
+  std::vector<ReplicasEvent> replicas;              // In time order.
+  std::vector<WorkerFailureEvent> worker_failures;  // In time order.
   std::vector<BrainUsageEvent> usage;
   std::vector<ViolationEvent> violations;
   std::vector<std::string> errors;
@@ -48,6 +49,8 @@ struct RunContext {
   bool is_real_time = false;
   FleetActivity activity;
 
+  // Whether the history's format records them.
+  [[nodiscard]] bool has_worker_failures() const { return history_version >= 3; }
   [[nodiscard]] Duration get_end_time() const {
     return std::max(measured.end, activity.last_power_off_time);
   }

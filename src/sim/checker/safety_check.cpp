@@ -52,11 +52,16 @@ class SafetyCheck {
 
   void check_ticks() {
     for (const Boot& boot : robot_.boots) {
+      const TickRunEvent* previous_run = nullptr;
       for (const TickSpan& span : boot.spans) {
-        if (span.is_cloud && span.run != nullptr) {
-          check_order(boot, *span.run);
-          check_chunk(boot, span);
+        if (span.run == nullptr) {
+          continue;
         }
+        if (span.run->epoch != 0 || span.run->sequence != 0) {
+          check_order(boot, *span.run);
+          check_chunk(boot, *span.run, previous_run);
+        }
+        previous_run = span.run;
       }
     }
   }
@@ -98,10 +103,9 @@ class SafetyCheck {
     max_sequence_ = std::max(max_sequence_, run.sequence);
   }
 
-  void check_chunk(const Boot& boot, const TickSpan& span) {
-    const TickRunEvent& run = *span.run;
+  void check_chunk(const Boot& boot, const TickRunEvent& run, const TickRunEvent* previous_run) {
     const Duration first_time = run.time + run.first_lag;
-    const Exchange* exchange = span.exchange;
+    const Exchange* exchange = robot_.find_exchange(run.sequence);
     if (exchange == nullptr || exchange->request.time < boot.interval.start) {
       report_violation(first_time, "P1", "sequence={} ran, but this boot never requested it",
                        run.sequence);
@@ -109,22 +113,43 @@ class SafetyCheck {
       report_violation(first_time, "P1",
                        "sequence={} ran under epoch={}, but was requested under epoch={}",
                        run.sequence, run.epoch, exchange->request.epoch);
-    } else if (!exchange->chunk_arrival || *exchange->chunk_arrival > first_time) {
+    } else if (exchange->chunk == nullptr || exchange->chunk->time > first_time) {
       report_violation(first_time, "P1",
                        "sequence={} ran before a chunk of epoch={} had arrived for it",
                        run.sequence, run.epoch);
     } else {
-      check_times(*exchange, first_time, span.get_end() - kTickPeriod + run.last_lag);
+      check_times(*exchange, first_time, get_last_tick_time(run));
+      if (previous_run != nullptr &&
+          run.sequence > std::exchange(started_sequence_, run.sequence)) {
+        check_first_tick(*exchange, get_last_tick_time(*previous_run), first_time);
+      }
+    }
+  }
+
+  static Duration get_last_tick_time(const TickRunEvent& run) {
+    return run.time + (run.tick_count - 1) * kTickPeriod + run.last_lag;
+  }
+
+  // A chunk starts on time or never. One that arrived late is left to P7.
+  void check_first_tick(const Exchange& exchange, Duration previous_tick_time,
+                        Duration first_time) {
+    const Duration start_time = exchange.get_start_time(*exchange.chunk);
+    if (previous_tick_time >= start_time + tolerance_ &&
+        exchange.chunk->time <= std::min(start_time, previous_tick_time - 1ns)) {
+      report_violation(first_time, "P2",
+                       "sequence={} first ran {:.3f} ms after its start time, and not at the first "
+                       "tick after it",
+                       exchange.request.sequence, to_milliseconds(first_time - start_time));
     }
   }
 
   void check_times(const Exchange& exchange, Duration first_time, Duration last_time) {
     const RequestEvent& request = exchange.request;
-    const Duration start_time = exchange.get_start_time();
-    if (*exchange.chunk_arrival > start_time + tolerance_) {
+    const Duration start_time = exchange.get_start_time(*exchange.chunk);
+    if (exchange.chunk->time > start_time + tolerance_) {
       report_violation(first_time, "P7",
                        "sequence={} ran although it arrived {:.3f} ms after its start time",
-                       request.sequence, to_milliseconds(*exchange.chunk_arrival - start_time));
+                       request.sequence, to_milliseconds(exchange.chunk->time - start_time));
     }
     if (first_time < start_time - tolerance_) {
       report_violation(first_time, "P2", "sequence={} ran {:.3f} ms before its start time",
@@ -148,6 +173,7 @@ class SafetyCheck {
   std::uint64_t max_epoch_ = 0;
   Duration adoption_time_{};  // Of the latest run under max_epoch_.
   std::uint64_t max_sequence_ = 0;
+  std::uint64_t started_sequence_ = 0;  // Of the latest run of a chunk.
 };
 
 }  // namespace

@@ -61,6 +61,7 @@ class TickClassifier {
       ++counters.chunks_run;
       counters.chunks_run_in_outage += robot_.outages.contains_time(run.time) ? 1 : 0;
       if (exchange != nullptr) {
+        counters.held_chunks_run += exchange->is_hold() ? 1 : 0;
         count_chunk_demand(run, exchange->request);
       }
     }
@@ -79,10 +80,11 @@ class TickClassifier {
         (interval.start - span.start + kTickPeriod - 1ns) / kTickPeriod;
     for (Duration time = span.start + first_index * kTickPeriod; time < interval.end;
          time += kTickPeriod) {
+      Counters& counters = totals_.get_bin(time).counters;
       if (bad_input_times_.contains_time(time)) {
+        ++counters.quarantined_ticks;
         continue;
       }
-      Counters& counters = totals_.get_bin(time).counters;
       const ActivePeriod* period = activity_.find_active_period(time);
       const auto count_tick = [&](Counter counter) {
         ++(counters.*counter);
@@ -159,6 +161,11 @@ void measure_ticks(const RobotHistory& robot, Totals& totals) {
   if (classifier.get_avoidable_count() > 0) {
     totals.avoidable_ticks_by_robot.emplace_back(classifier.get_avoidable_count(),
                                                  robot.get_name());
+  }
+  for (const TrackingEvent& event : robot.events.tracking) {
+    Counters& counters = totals.get_bin(event.time + event.duration / 2).counters;
+    counters.moving_ticks += event.moving_tick_count;
+    counters.off_plan_ticks += event.off_plan_tick_count;
   }
   for (const MotionEvent& event : robot.events.motion) {
     // An event follows the ticks that it summarizes.

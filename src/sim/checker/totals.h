@@ -20,10 +20,14 @@ struct Counters {
   std::uint64_t link_ticks = 0;
   std::uint64_t scene_ticks = 0;
   std::uint64_t power_on_ticks = 0;
-  std::uint64_t outage_ticks = 0;  // Of either mode.
+  std::uint64_t outage_ticks = 0;       // Of either mode.
+  std::uint64_t quarantined_ticks = 0;  // Not part of `ticks`.
+  std::uint64_t moving_ticks = 0;
+  std::uint64_t off_plan_ticks = 0;
   std::uint64_t mode_switches = 0;
   std::uint64_t chunks_run = 0;
   std::uint64_t chunks_run_in_outage = 0;
+  std::uint64_t held_chunks_run = 0;
   std::uint64_t adoptions = 0;
   std::uint64_t requests = 0;
   std::uint64_t unanswered_requests = 0;
@@ -39,9 +43,10 @@ struct Counters {
 };
 BOOST_DESCRIBE_STRUCT(Counters, (),
                       (ticks, late_ticks, avoidable_ticks, link_ticks, scene_ticks, power_on_ticks,
-                       outage_ticks, mode_switches, chunks_run, chunks_run_in_outage, adoptions,
-                       requests, unanswered_requests, arrived_chunks, late_chunks, fenced_chunks,
-                       go_locals, uplink_bytes, downlink_bytes, picks))
+                       outage_ticks, quarantined_ticks, moving_ticks, off_plan_ticks, mode_switches,
+                       chunks_run, chunks_run_in_outage, held_chunks_run, adoptions, requests,
+                       unanswered_requests, arrived_chunks, late_chunks, fenced_chunks, go_locals,
+                       uplink_bytes, downlink_bytes, picks))
 
 // Over the whole run.
 struct FleetCounters {

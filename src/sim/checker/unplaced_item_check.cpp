@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "sim/checker/bad_input_model.h"
-
 namespace fleetbrain::sim {
 namespace {
 
@@ -51,7 +49,7 @@ bool is_excused(const RunContext& context, const Availability& availability,
     return true;
   }
   for (Duration time = interval.start; time < interval.end; time += kTickPeriod) {
-    if (availability.is_capacity_short(robot.identity, time, count_failed_workers(context, time))) {
+    if (availability.is_capacity_short(robot.identity, time)) {
       return true;
     }
   }

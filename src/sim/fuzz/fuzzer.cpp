@@ -84,11 +84,11 @@ std::string describe_failure(const Result<Report>& report) {
     return report.error().message;
   }
   if (!report->violations.empty()) {
-    // A breach of safety matters more than a slow recovery that precedes it.
-    const auto violation = std::ranges::find_if(
-        report->violations, [](const Violation& other) { return other.promise != "P4"; });
-    return format_violation(violation != report->violations.end() ? *violation
-                                                                  : report->violations.front());
+    // The first violation of the most severe kind, which an earlier one must not hide.
+    return format_violation(
+        std::ranges::min(report->violations, {}, [](const Violation& violation) {
+          return std::string_view("P3 P1 P6 P7 P5 P2 P8 P4").find(violation.promise);
+        }));
   }
   if (!report->errors.empty()) {
     return report->errors.front();

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "sim/scenario/turnaround.h"
 #include "sim/world/fault_plan.h"
 
 namespace fleetbrain::sim {
@@ -18,19 +19,6 @@ constexpr Duration kFaultSeparation = 2s;
 constexpr double kMaxMinimumLoad = 0.7;
 // The sum of the 8 backoffs that max_attempts = 5 and max_returns = 5 allow; see docs/ledger.md.
 constexpr Duration kMaxTotalRetryBackoff = 183s;
-
-Duration get_max_wan_delay(const Scenario& scenario) {
-  return std::ranges::max(scenario.sites, {}, &SiteSettings::wan_delay).wan_delay;
-}
-
-// A round trip, the wait for a worker, and a batch, each at a high quantile.
-Duration estimate_turnaround(const Scenario& scenario) {
-  const SimulatedPolicyConfig& delay = scenario.policy.delay;
-  const Duration batch_time = scale_duration(delay.get_mean_batch_time(scenario.policy.max_batch),
-                                             std::exp(2 * delay.jitter_sigma));
-  return 2 * (get_max_wan_delay(scenario) + scenario.wifi.base_delay + 3 * scenario.wifi.jitter) +
-         batch_time / scenario.brains.worker_count + batch_time;
-}
 
 bool is_feasible(const Scenario& scenario) {
   const ControlSettings& control = scenario.control;

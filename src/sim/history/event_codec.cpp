@@ -41,6 +41,11 @@ template <typename T>
 void append_value(std::string& output, const T& value) {
   if constexpr (std::is_same_v<T, Duration>) {
     append_value(output, value.count());
+  } else if constexpr (requires { value.has_value(); }) {
+    append_value(output, value.has_value());
+    if (value) {
+      append_value(output, *value);
+    }
   } else if constexpr (std::is_same_v<T, double>) {
     append_fields(output, value);
   } else if constexpr (std::is_same_v<T, std::int64_t>) {
@@ -87,6 +92,10 @@ template <typename T>
 bool consume_value(std::string_view& input, T& value) {
   if constexpr (std::is_same_v<T, double>) {
     return consume_fields(input, value);
+  } else if constexpr (requires { value.has_value(); }) {
+    bool has_value = false;
+    return consume_integer(input, has_value) &&
+           (!has_value || consume_value(input, value.emplace()));
   } else if constexpr (std::is_scalar_v<T> || std::is_same_v<T, Duration>) {
     return consume_integer(input, value);
   } else if constexpr (requires { value.size(); }) {
@@ -110,10 +119,12 @@ bool consume_value(std::string_view& input, T& value) {
   }
 }
 
-bool consume_version_1_request(std::string_view& input, RequestEvent& request) {
+// For an event of a format version in which it had only its first kMemberCount members.
+template <std::size_t kMemberCount, typename T>
+bool consume_first_members(std::string_view& input, T& event) {
   bool is_valid = true;
-  boost::mp11::mp_for_each<boost::mp11::mp_take_c<Members<RequestEvent>, 7>>(
-      [&](auto member) { is_valid = is_valid && consume_value(input, request.*member.pointer); });
+  boost::mp11::mp_for_each<boost::mp11::mp_take_c<Members<T>, kMemberCount>>(
+      [&](auto member) { is_valid = is_valid && consume_value(input, event.*member.pointer); });
   return is_valid;
 }
 
@@ -130,7 +141,10 @@ bool consume_event(std::string_view& input, Event& event, std::uint32_t version)
     return false;
   }
   if (version == 1 && type == boost::mp11::mp_find<Event, RequestEvent>::value) {
-    return consume_version_1_request(input, event.emplace<RequestEvent>());
+    return consume_first_members<7>(input, event.emplace<RequestEvent>());
+  }
+  if (version <= 2 && type == boost::mp11::mp_find<Event, ReplyEvent>::value) {
+    return consume_first_members<7>(input, event.emplace<ReplyEvent>());
   }
   return boost::mp11::mp_with_index<std::variant_size_v<Event>>(
       type, [&](auto index) { return consume_value(input, event.emplace<index>()); });

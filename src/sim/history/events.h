@@ -2,6 +2,7 @@
 
 #include <boost/describe.hpp>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <variant>
 #include <vector>
@@ -15,8 +16,9 @@
 namespace fleetbrain::sim {
 
 inline constexpr Duration kTickPeriod = 5ms;
-// Version 1 lacks ActivityEvent and RequestEvent::observation_bytes.
-inline constexpr std::uint32_t kHistoryVersion = 2;
+// Version 1 lacks ActivityEvent and RequestEvent::observation_bytes. Versions 1 and 2 lack
+// WorkerFailureEvent, TrackingEvent, ReplyEvent::delay and ReplyEvent::is_hold.
+inline constexpr std::uint32_t kHistoryVersion = 3;
 
 // Events of one robot.
 
@@ -74,9 +76,13 @@ struct ReplyEvent {
   std::uint32_t brain = 0;
   bool is_chunk = true;
   std::uint32_t go_local_reason = 0;  // A value of proto::GoLocal::Reason.
+  // A chunk's stamped start time - the request's observation time. If absent, the request's delay.
+  std::optional<Duration> delay;
+  bool is_hold = false;
 };
 BOOST_DESCRIBE_STRUCT(ReplyEvent, (),
-                      (time, robot, sequence, epoch, brain, is_chunk, go_local_reason))
+                      (time, robot, sequence, epoch, brain, is_chunk, go_local_reason, delay,
+                       is_hold))
 
 // Marks the chunk's ReplyEvent of the same time as a copy that the simulator injected.
 struct ChunkReplayEvent {
@@ -142,6 +148,18 @@ struct MotionEvent {
 };
 BOOST_DESCRIBE_STRUCT(MotionEvent, (),
                       (time, robot, transition, position_jump_ratio, acceleration_ratio))
+
+// The ticks in [time, time + duration] that ran a chunk and moved a joint other than the gripper.
+struct TrackingEvent {
+  Duration time{};
+  std::uint32_t robot = 0;
+  Duration duration{};
+  std::uint32_t moving_tick_count = 0;
+  // Those at which such a joint's command was further from the chunk than 10 ms at max_velocity.
+  std::uint32_t off_plan_tick_count = 0;
+};
+BOOST_DESCRIBE_STRUCT(TrackingEvent, (),
+                      (time, robot, duration, moving_tick_count, off_plan_tick_count))
 
 // Events of one site's tasks.
 
@@ -307,6 +325,15 @@ struct BrainUsageEvent {
 };
 BOOST_DESCRIBE_STRUCT(BrainUsageEvent, (), (time, brain, cpu_time, max_rss_bytes))
 
+// A batch that raised, overran, crashed or hung.
+struct WorkerFailureEvent {
+  Duration time{};  // The start of the batch.
+  std::uint32_t brain = 0;
+  Duration duration{};                // Until the worker can run another batch.
+  std::vector<std::uint32_t> robots;  // Those whose inputs caused it.
+};
+BOOST_DESCRIBE_STRUCT(WorkerFailureEvent, (), (time, brain, duration, robots))
+
 // A breach that only the simulator can see, such as an acknowledgement before a majority's sync.
 struct ViolationEvent {
   Duration time{};
@@ -328,6 +355,7 @@ using Event =
                  SceneChangeEvent, RoamingGapEvent, TrafficEvent, MotionEvent, PickEvent,
                  SubmitEvent, TaskReadEvent, FeedPageEvent, PhaseEvent, ReplicasEvent,
                  FaultStartEvent, FaultEndEvent, BrainUsageEvent, ViolationEvent, RunErrorEvent,
-                 ResolveEvent, LedgerResetEvent, ActivityEvent, RealTimeEvent, ChunkReplayEvent>;
+                 ResolveEvent, LedgerResetEvent, ActivityEvent, RealTimeEvent, ChunkReplayEvent,
+                 WorkerFailureEvent, TrackingEvent>;
 
 }  // namespace fleetbrain::sim

@@ -12,11 +12,11 @@ namespace {
 
 // In the order of Event's alternatives.
 constexpr auto kTypeNames = std::to_array<std::string_view>(
-    {"power_on",     "power_off",   "tick_run",  "request",  "reply",        "grant",
-     "scene_change", "roaming_gap", "traffic",   "motion",   "pick",         "submit",
-     "task_read",    "feed_page",   "phase",     "replicas", "fault_start",  "fault_end",
-     "brain_usage",  "violation",   "run_error", "resolve",  "ledger_reset", "activity",
-     "real_time",    "chunk_replay"});
+    {"power_on",     "power_off",    "tick_run",       "request",  "reply",        "grant",
+     "scene_change", "roaming_gap",  "traffic",        "motion",   "pick",         "submit",
+     "task_read",    "feed_page",    "phase",          "replicas", "fault_start",  "fault_end",
+     "brain_usage",  "violation",    "run_error",      "resolve",  "ledger_reset", "activity",
+     "real_time",    "chunk_replay", "worker_failure", "tracking"});
 static_assert(kTypeNames.size() == std::variant_size_v<Event>);
 
 // Writes kFailedGrasp as "failed_grasp".
@@ -62,15 +62,24 @@ void append_json(std::string& output, const T& value) {
 }
 
 template <typename T>
+void append_member(std::string& output, const char* name, const T& value) {
+  if constexpr (requires { value.has_value(); }) {
+    if (value) {
+      append_member(output, name, *value);
+    }
+  } else {
+    output += output.back() == '{' ? "\"" : ",\"";
+    output += name;
+    output += std::is_same_v<T, Duration> ? "_ns\":" : "\":";
+    append_json(output, value);
+  }
+}
+
+template <typename T>
 void append_members(std::string& output, const T& value) {
   using Members = boost::describe::describe_members<T, boost::describe::mod_public>;
-  boost::mp11::mp_for_each<Members>([&](auto member) {
-    using Member = std::remove_cvref_t<decltype(value.*member.pointer)>;
-    output += output.back() == '{' ? "\"" : ",\"";
-    output += member.name;
-    output += std::is_same_v<Member, Duration> ? "_ns\":" : "\":";
-    append_json(output, value.*member.pointer);
-  });
+  boost::mp11::mp_for_each<Members>(
+      [&](auto member) { append_member(output, member.name, value.*member.pointer); });
 }
 
 // The robot or site, the time, and the type.

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
+#include <sstream>
 
 #include "policy/simulated/batch_delay.h"
 #include "sim/real/brain_disk.h"
@@ -33,9 +35,11 @@ BrainProcess::BrainProcess(const Scenario& scenario, const Deployment& deploymen
       clock_offset_path_(deployment.cluster_directory / fmt::format("brain-{}.clock", brain)),
       data_directory_(deployment.disk_directory / fmt::format("brain-{}", brain)),
       stale_directory_(deployment.disk_directory / fmt::format("brain-{}-stale", brain)),
-      log_path_(deployment.log_directory / fmt::format("brain-{}.log", brain)) {}
+      log_path_(deployment.log_directory / fmt::format("brain-{}.log", brain)),
+      failure_log_path_(deployment.log_directory / fmt::format("brain-{}.failures", brain)) {}
 
 Result<> BrainProcess::create_files() const {
+  RETURN_IF_ERROR(replace_file(failure_log_path_, ""));
   // brain_slow replaces the link with a file of the brain's own.
   if (symlink(deployment_.config.path.filename().c_str(), config_path_.c_str()) != 0) {
     return make_system_error("cannot create " + config_path_.string());
@@ -62,6 +66,8 @@ Result<> BrainProcess::start_process() {
     RETURN_IF_ERROR(environment);
     options.environment = *environment;
   }
+  options.environment.push_back(
+      fmt::format("{}={}", kFailureLogVariable, failure_log_path_.string()));
   Result<ChildProcess> process = ChildProcess::start_process(options);
   RETURN_IF_ERROR(process);
   process_ = *std::move(process);
@@ -156,6 +162,25 @@ Result<> BrainProcess::start_measurement() {
 ResourceUsage BrainProcess::finish_measurement() {
   sample_usage();
   return usage_;
+}
+
+std::vector<WorkerFailureEvent> BrainProcess::read_worker_failures(Duration now) const {
+  const Duration timeline_origin = read_boot_clock() - now;
+  std::vector<WorkerFailureEvent> failures;
+  std::ifstream file(failure_log_path_);
+  for (std::string line; std::getline(file, line);) {
+    std::istringstream fields(line);
+    std::int64_t start_time_ns = 0;
+    std::int64_t duration_ns = 0;
+    fields >> start_time_ns >> duration_ns;
+    std::vector<std::pair<SiteId, RobotId>> robots;
+    for (std::pair<SiteId, RobotId> robot; fields >> robot.first.value >> robot.second.value;) {
+      robots.push_back(robot);
+    }
+    failures.push_back({Duration{start_time_ns} - timeline_origin, brain_, Duration{duration_ns},
+                        find_robot_indices(scenario_, robots)});
+  }
+  return failures;
 }
 
 Result<> BrainProcess::kill_process(DiskState disk) {

@@ -4,6 +4,7 @@
 #include <optional>
 #include <set>
 
+#include "sim/history/events.h"
 #include "sim/real/child_process.h"
 #include "sim/real/deployment.h"
 
@@ -33,6 +34,8 @@ class BrainProcess {
   Result<> start_measurement();
   // Returns the CPU time since start_measurement, and the peak memory so far.
   ResourceUsage finish_measurement();
+  // The failed batches of all processes that this object has started.
+  [[nodiscard]] std::vector<WorkerFailureEvent> read_worker_failures(Duration now) const;
 
  private:
   Result<> kill_process(DiskState disk);
@@ -51,6 +54,7 @@ class BrainProcess {
   std::filesystem::path data_directory_;
   std::filesystem::path stale_directory_;
   std::filesystem::path log_path_;
+  std::filesystem::path failure_log_path_;
 
   std::optional<ChildProcess> process_;
   Duration process_start_time_{};  // On the local boot clock.

@@ -199,6 +199,11 @@ Result<> MachineAgent::write_history() {
   for (const Event& event : recorded_events_) {
     (*history)->record_event(event);
   }
+  for (const auto& [brain, process] : brains_) {
+    for (const WorkerFailureEvent& failure : process.read_worker_failures(control_.get_time())) {
+      (*history)->record_event(failure);
+    }
+  }
   return (*history)->close_output();
 }
 

@@ -35,9 +35,17 @@ struct RecoveryMetrics {
 BOOST_DESCRIBE_STRUCT(RecoveryMetrics, (),
                       (scene_hold_p50_ms, scene_hold_p99_ms, p4_suspended_fraction))
 
+// The keys on what the ticks ran, beyond cloud control or fallback.
+struct PlanMetrics {
+  std::optional<double> off_plan_ppm;  // Absent below history version 3.
+  double quarantined_ppm = 0;
+  double held_chunk_fraction = 0;
+};
+BOOST_DESCRIBE_STRUCT(PlanMetrics, (), (off_plan_ppm, quarantined_ppm, held_chunk_fraction))
+
 // The numeric keys of report.json, which [expect] may limit. docs/scenarios.md defines each. A
 // quantile or ratio without samples is 0. BOOST_DESCRIBE_STRUCT takes at most 52 members.
-struct ReportMetrics : ActivityMetrics, RecoveryMetrics {
+struct ReportMetrics : ActivityMetrics, RecoveryMetrics, PlanMetrics {
   std::uint64_t violation_count = 0;
   double load = 0;
   std::uint64_t robot_count = 0;
@@ -115,9 +123,9 @@ BOOST_DESCRIBE_STRUCT(
 template <typename Visitor>
 void visit_metrics(const ReportMetrics& metrics, Visitor&& visit) {
   using boost::describe::describe_members, boost::describe::mod_public;
-  using Members = boost::mp11::mp_append<describe_members<ReportMetrics, mod_public>,
-                                         describe_members<ActivityMetrics, mod_public>,
-                                         describe_members<RecoveryMetrics, mod_public>>;
+  using Members = boost::mp11::mp_append<
+      describe_members<ReportMetrics, mod_public>, describe_members<ActivityMetrics, mod_public>,
+      describe_members<RecoveryMetrics, mod_public>, describe_members<PlanMetrics, mod_public>>;
   boost::mp11::mp_for_each<Members>(
       [&](auto member) { visit(member.name, metrics.*member.pointer); });
 }

@@ -6,6 +6,7 @@
 
 #include "policy/simulated/batch_delay.h"
 #include "sim/virtual/ledger_process.h"
+#include "sim/world/layout.h"
 #include "sim/world/random_streams.h"
 #include "support/common/prefetch.h"
 
@@ -26,7 +27,8 @@ BrainShard::BrainShard(VirtualContext& context, std::uint32_t machine)
       worker_results_(context.scenario.brains.worker_count, std::vector<Trajectory>{}),
       worker_batches_(worker_results_.size()),
       effect_delays_(worker_results_.size()),
-      completion_times_(worker_results_.size(), Duration::max()) {}
+      completion_times_(worker_results_.size(), Duration::max()),
+      failure_indices_(worker_results_.size()) {}
 
 void BrainShard::run_window() {
   queue_.collect_posted_events();
@@ -125,12 +127,20 @@ void BrainShard::start_batch(std::size_t worker_index, std::vector<PolicyInput> 
   const SimulatedBatch& batch = worker_batches_[worker_index] =
       simulate_batch(inputs, chunks, delay);
   effect_delays_[worker_index] = batch.duration - delay;
+  if (!batch.failing_robots.empty()) {
+    failure_indices_[worker_index] = worker_failures_.size();
+    worker_failures_.push_back(
+        {.time = now_,
+         .brain = machine_ % context_.scenario.brains.count,
+         .robots = find_robot_indices(context_.scenario, batch.failing_robots)});
+  }
   schedule_completion(worker_index,
                       scale_duration(delay, batch_time_factor_) + batch.duration - delay);
 }
 
 void BrainShard::finish_batch(std::size_t worker_index) {
   const BrainTime now = clock_.to_brain_time(now_);
+  set_failure_end(worker_index, now_);
   // The core starts the worker's next batch while it still reads these results.
   const SimulatedBatch batch = std::move(worker_batches_[worker_index]);
   std::swap(finished_result_, worker_results_[worker_index]);
@@ -143,6 +153,13 @@ void BrainShard::finish_batch(std::size_t worker_index) {
                     {BrainEvent::Kind::kWorkerRestart, start_count_, worker_index});
 }
 
+void BrainShard::set_failure_end(std::size_t worker_index, Duration batch_end_time) {
+  if (const SimulatedBatch& batch = worker_batches_[worker_index]; !batch.failing_robots.empty()) {
+    WorkerFailureEvent& failure = worker_failures_[failure_indices_[worker_index]];
+    failure.duration = batch_end_time + (batch.result ? 0s : kSimulatedRestartTime) - failure.time;
+  }
+}
+
 // Two passes, because the second reads the packets.
 void BrainShard::prefetch_packets(Duration window_end) const {
   queue_.visit_events_before(window_end,
@@ -153,6 +170,7 @@ void BrainShard::prefetch_packets(Duration window_end) const {
 
 void BrainShard::schedule_completion(std::size_t worker_index, Duration delay) {
   completion_times_[worker_index] = now_ + delay;
+  set_failure_end(worker_index, now_ + delay);
   queue_.push_event(now_ + delay, {BrainEvent::Kind::kBatchCompletion, start_count_, worker_index});
 }
 

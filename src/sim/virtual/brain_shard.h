@@ -6,6 +6,7 @@
 
 #include "brain/brain_core.h"
 #include "policy/simulated/simulated_batch.h"
+#include "sim/history/events.h"
 #include "sim/virtual/bulk_thread.h"
 #include "sim/virtual/virtual_context.h"
 
@@ -28,6 +29,10 @@ class BrainShard final : private BrainEnvironment {
   void start_draining(Duration now);
   [[nodiscard]] BrainStatus get_status(Duration now) const;
 
+  [[nodiscard]] const std::vector<WorkerFailureEvent>& get_worker_failures() const {
+    return worker_failures_;
+  }
+
  private:
   struct DeferredEvent {
     Duration arrival_time;
@@ -39,6 +44,8 @@ class BrainShard final : private BrainEnvironment {
   void submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) override;
 
   void finish_batch(std::size_t worker_index);
+  // Does nothing unless the worker's newest batch has failed.
+  void set_failure_end(std::size_t worker_index, Duration batch_end_time);
   void prefetch_packets(Duration window_end) const;
   void schedule_completion(std::size_t worker_index, Duration delay);
   void receive_event(BrainEvent event);
@@ -66,6 +73,8 @@ class BrainShard final : private BrainEnvironment {
   // Per worker, of the one completion event that counts; Duration::max() while it is idle.
   std::vector<Duration> completion_times_;
   Result<std::vector<Trajectory>> finished_result_ = std::vector<Trajectory>{};
+  std::vector<WorkerFailureEvent> worker_failures_;
+  std::vector<std::size_t> failure_indices_;  // Per worker, of its newest failure.
   bool is_paused_ = false;
   std::vector<DeferredEvent> deferred_events_;
   std::size_t socket_bytes_ = 0;

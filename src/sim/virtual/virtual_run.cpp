@@ -82,6 +82,11 @@ class Simulation {
     while (!warehouse_.is_finished()) {
       run_until(get_time() + window_);
     }
+    for (const BrainShard& shard : brains_.get_shards()) {
+      for (const WorkerFailureEvent& failure : shard.get_worker_failures()) {
+        history_.record_event(failure);
+      }
+    }
     return fleet_.finish_run(get_time());
   }
 

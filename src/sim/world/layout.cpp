@@ -38,6 +38,19 @@ std::vector<std::vector<std::uint32_t>> get_replica_indices(const ClusterConfig&
   return indices;
 }
 
+std::vector<std::uint32_t> find_robot_indices(
+    const Scenario& scenario, const std::vector<std::pair<SiteId, RobotId>>& robots) {
+  std::vector<std::uint32_t> indices;
+  const std::vector<RobotLocation> locations = list_robots(scenario);
+  for (std::uint32_t index = 0; index < locations.size(); ++index) {
+    const std::pair identity(SiteId{locations[index].site}, RobotId{locations[index].robot_id});
+    if (std::ranges::count(robots, identity) > 0) {
+      indices.push_back(index);
+    }
+  }
+  return indices;
+}
+
 RobotIdentity get_identity(const RobotLocation& robot) {
   return {SiteId{robot.site}, RobotId{robot.robot_id}, 0};
 }

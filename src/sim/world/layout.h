@@ -16,6 +16,10 @@ ClusterConfig make_cluster_config(const Scenario& scenario);
 // Returns the brains of each site's replicas.
 std::vector<std::vector<std::uint32_t>> get_replica_indices(const ClusterConfig& config);
 
+// Returns the index in list_robots() of each of `robots` that belongs to the scenario.
+std::vector<std::uint32_t> find_robot_indices(
+    const Scenario& scenario, const std::vector<std::pair<SiteId, RobotId>>& robots);
+
 RobotIdentity get_identity(const RobotLocation& robot);
 
 // Returns what `fleetbrain robot enroll` writes.

@@ -18,16 +18,38 @@ TEST_F(IsolationTest, RefusalMustCostOtherRobotsNoFallback) {
   expect_violation("P8: spent 1500 ms in fallback");
 }
 
-TEST_F(IsolationTest, CrashMayCostOtherRobotsTheRestartsOfItsDetection) {
+TEST_F(IsolationTest, CrashMayCostOtherRobotsOnlyAHorizonWhileWorkersRemain) {
   add_bad_input(InputEffect::kCrash, /*bad_robot=*/1);
-  add_run_with_fallback(1s, 3500ms);
-  expect_no_violation();
+  add_event(WorkerFailureEvent{1s, 1, 1s, {1}});
+  add_run_with_fallback(1s, 1985ms);
+  expect_violation("P8: spent 985 ms in fallback .* limit 980 ms");
 }
 
-TEST_F(IsolationTest, RepeatedCrashesAreAViolation) {
-  add_bad_input(InputEffect::kCrash, /*bad_robot=*/1);
-  add_run_with_fallback(1s, 7s);
-  expect_violation("P8: spent 6000 ms in fallback");
+TEST_F(IsolationTest, OnlyWorkersThatDidFailExcuseFallbackAndAtMostTwo) {
+  scenario.brains.count = 2;
+  add_bad_input(InputEffect::kHang, /*bad_robot=*/1);
+  add_run_with_fallback(1s, 4s);
+  add_event(WorkerFailureEvent{1s, 0, 3s, {1}});
+  expect_violation("P8: spent 3000 ms in fallback");
+  add_event(WorkerFailureEvent{1s, 1, 3s, {1}});
+  expect_no_violation();
+  scenario.brains.count = 3;
+  add_event(WorkerFailureEvent{1s, 2, 3s, {1}});
+  expect_violation("P8: spent 3000 ms in fallback");
+}
+
+TEST_F(IsolationTest, ThirdFailedBatchNeedsAQuarantineOrAnotherFault) {
+  add_bad_input(InputEffect::kCrash, /*bad_robot=*/0);
+  add_run_with_fallback(0s, 9s);
+  for (const Duration time : {0ms, 100ms, 8200ms}) {
+    add_event(WorkerFailureEvent{time, 1, 1s, {0}});
+  }
+  expect_no_violation();
+  EXPECT_EQ(make_report().metrics.quarantined_ppm, 980'000);
+  std::get<WorkerFailureEvent>(events.back()).time = 7s;
+  expect_violation("P8: its input failed 3 batches within 7000 ms, limit 2");
+  add_fault({.kind = FaultKind::kBrainPause}, 1s, 2s, {2});
+  expect_no_violation();
 }
 
 TEST_F(IsolationTest, RefusedRobotMustKeepItsOwner) {

@@ -56,7 +56,7 @@ TEST_F(RecoveryTest, RestartsAtARoamingGap) {
 }
 
 TEST_F(RecoveryTest, IsSuspendedWhileCapacityIsBelowDemand) {
-  scenario.control.min_idle_rate_hz = 7;
+  scenario.control.min_idle_rate_hz = 7.6;
   add_fault({.kind = kBrainKill}, 1s, std::nullopt, {0, 1});
   add_fault({.kind = kBrainSlow, .factor = 40}, 1s, 6s, {2, 3, 4});  // 7.5 Hz in all.
   add_run_with_fallback(1s, 8s);
@@ -65,15 +65,15 @@ TEST_F(RecoveryTest, IsSuspendedWhileCapacityIsBelowDemand) {
   EXPECT_EQ(make_report().metrics.promised_recovery_max_ms, 2000);
 }
 
-TEST_F(RecoveryTest, IsSuspendedOnlyUnlessTheMinimumRatesFitWithATenthToSpare) {
+TEST_F(RecoveryTest, IsSuspendedOnlyUnlessTheMinimumRatesFit) {
   add_fault({.kind = kBrainKill}, 1s, std::nullopt, {0, 1});
   add_fault({.kind = kBrainSlow, .factor = 40}, 1s, 6s, {2, 3, 4});  // 7.5 Hz in all.
   add_run_with_fallback(1s, 8s);
-  scenario.control.min_rate_hz = 6.9;
+  scenario.control.min_rate_hz = 7.6;
   expect_violation("P4");  // The idle arm needs 2 / horizon, which is 2.5 Hz.
   add_event(ActivityEvent{0s, 0, "task-0"});
   expect_no_violation();
-  scenario.control.min_rate_hz = 6.8;
+  scenario.control.min_rate_hz = 7.4;
   expect_violation("P4");
 }
 
@@ -88,6 +88,19 @@ TEST_F(RecoveryTest, IsSuspendedWhileTheAccessPointCannotCarryTheMinimumSize) {
   scenario.wifi.access_point_mbit_s = 0.53;
   expect_violation("P4");
   scenario.wifi.background_mbit_s = 0.01;
+  expect_no_violation();
+}
+
+TEST_F(RecoveryTest, IdleArmThatHoldsNeedsNoCapacityAndSendsNoTensors) {
+  scenario.control.min_idle_rate_hz = 7.6;
+  scenario.control.observation_bytes = 20'000;
+  scenario.wifi.access_point_mbit_s = 0.067;  // 1.1 * 7.6 Hz * 1,000 bytes is 0.0669 Mbit/s.
+  scenario.policy.idle_mode = IdleMode::kHold;
+  add_fault({.kind = kBrainKill}, 1s, std::nullopt, {0, 1});
+  add_fault({.kind = kBrainSlow, .factor = 40}, 1s, 6s, {2, 3, 4});  // 7.5 Hz in all.
+  add_run_with_fallback(1s, 8s);
+  expect_violation("P4");
+  scenario.wifi.access_point_mbit_s = 0.066;
   expect_no_violation();
 }
 

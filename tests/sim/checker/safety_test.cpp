@@ -69,6 +69,64 @@ TEST_F(SafetyTest, DetectsChunkThatWasNeverRequested) {
   expect_violation("P1: sequence=999 ran, but this boot never requested it");
 }
 
+TEST_F(SafetyTest, DetectsChunkThatMissesTheFirstTickAtItsStartTime) {
+  add_fallback(1s, 1005ms);
+  add_ticks(1005ms, 1100ms, 1, add_exchange(1s - kDelay));
+  expect_violation("P2: .* first ran 5.000 ms after its start time");
+}
+
+TEST_F(SafetyTest, AcceptsLateStartAfterSkippedTicks) {
+  add_ticks(1020ms, 1100ms, 1, add_exchange(1s - kDelay));
+  expect_no_violation();
+}
+
+TEST_F(SafetyTest, UsesTheStampedStartTime) {
+  add_fallback(1s, 1100ms);
+  add_ticks(1100ms, 1200ms, 1, add_request(900ms));
+  add_event(ReplyEvent{1050ms, 0, last_sequence, 1, 1});
+  std::optional<Duration>& delay = std::get<ReplyEvent>(events.back()).delay;
+  delay = 200ms;
+  expect_no_violation();
+  delay = 201ms;
+  expect_violation("P2: .* 1.000 ms before its start time");
+  delay = 149ms;
+  expect_violation_among_others("P7: .* arrived 1.000 ms after its start time");
+}
+
+TEST_F(SafetyTest, AcceptsSecondCopyWithALaterStampAfterALateOne) {
+  add_fallback(1s, 1100ms);
+  add_ticks(1100ms, 1200ms, 1, add_exchange(900ms, 1, /*latency=*/100ms));
+  add_event(ReplyEvent{1050ms, 0, last_sequence, 1, 1, true, 0, 200ms});
+  expect_no_violation();
+}
+
+TEST_F(SafetyTest, ChunkThatStartsAtItsExpiryIsLate) {
+  add_event(ReplyEvent{1050ms, 0, add_request(1s), 1, 1, true, 0, 799ms});
+  EXPECT_EQ(make_report().metrics.late_chunk_fraction, 0);
+  std::get<ReplyEvent>(events.back()).delay = 800ms;
+  EXPECT_GT(make_report().metrics.late_chunk_fraction, 0);
+}
+
+TEST_F(SafetyTest, HeldChunkIsNoGoodputAndIsFallbackForAnActiveArm) {
+  add_chunk(1s, 1100ms);
+  const ReportMetrics computed = make_report().metrics;
+  std::get<ReplyEvent>(events[events.size() - 2]).is_hold = true;
+  const ReportMetrics held = make_report().metrics;
+  EXPECT_DOUBLE_EQ(held.goodput_fraction, computed.goodput_fraction * 10 / 11);
+  EXPECT_DOUBLE_EQ(held.held_chunk_fraction, 1.0 / 11);
+  EXPECT_EQ(held.avoidable_fallback_ppm, computed.avoidable_fallback_ppm);
+  add_event(ActivityEvent{900ms, 0, "task-0"});
+  EXPECT_GT(make_report().metrics.avoidable_fallback_ppm, computed.avoidable_fallback_ppm);
+  add_ticks(1100ms, 1750ms, 1, last_sequence);
+  expect_violation("P1: .* after its expiry");
+}
+
+TEST_F(SafetyTest, ReportsOffPlanTicksOverMovingTicks) {
+  add_event(TrackingEvent{-2s, 0, 1s, 200, 200});
+  add_event(TrackingEvent{0s, 0, 1s, 200, 3});
+  EXPECT_EQ(make_report().metrics.off_plan_ppm, 15'000);
+}
+
 TEST_F(SafetyTest, DetectsChunksOutOfOrder) {
   const std::uint64_t older = add_exchange(930ms);
   add_chunk(1s, 1100ms);

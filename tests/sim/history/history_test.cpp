@@ -17,9 +17,11 @@ using testing::HasSubstr;
 
 const std::vector<Event> kEvents = {
     RequestEvent{-1ns, 9, ~std::uint64_t{0}, 2, 3, 60ms, 4, 256},
+    ReplyEvent{0ns, 9, 7, 2, 3, true, 0, 70ms, true},
     MotionEvent{1ns, 9, Transition::kFallbackEntry, 0.5, 1.25},
     FeedPageEvent{2ns, 1, 3ns, 0, {{1, "a\"\n", 2, 3}, {2, "b", 1, 0}}, true},
-    SubmitEvent{1ns, 1, 3ns, "a", -1, SubmitResult::kCreated}, FaultStartEvent{5ns, 0, {1, 2}, {}}};
+    SubmitEvent{1ns, 1, 3ns, "a", -1, SubmitResult::kCreated},
+    FaultStartEvent{5ns, 0, {1, 2}, {}}};
 
 void write_events(HistorySink& sink, const std::string& name, const std::vector<Event>& events) {
   const std::unique_ptr<HistoryWriter> writer = *sink.open_writer(name);
@@ -64,6 +66,9 @@ TEST_F(HistoryFileTest, ExportsEveryFieldType) {
       R"({"type":"request","time_ns":-1,"robot":9,"sequence":18446744073709551615,"epoch":2,)"
       R"("brain":3,"delay_ns":60000000,"scene_version":4,"observation_bytes":256})"
       "\n"
+      R"({"type":"reply","time_ns":0,"robot":9,"sequence":7,"epoch":2,"brain":3,"is_chunk":true,)"
+      R"("go_local_reason":0,"delay_ns":70000000,"is_hold":true})"
+      "\n"
       R"({"type":"motion","time_ns":1,"robot":9,"transition":"fallback_entry",)"
       R"("position_jump_ratio":0.5,"acceleration_ratio":1.25})"
       "\n");
@@ -93,9 +98,9 @@ TEST_F(HistoryFileTest, RefusesCorruptBlockAndOtherVersion) {
   bytes[35] ^= 1;
   ASSERT_TRUE(replace_file(path, bytes));
   EXPECT_THAT(export_files(), HasSubstr("a.events: corrupt block at offset 20"));
-  bytes[7] = '3';
+  bytes[7] = '4';
   ASSERT_TRUE(replace_file(path, bytes));
-  EXPECT_THAT(export_files(), HasSubstr("the signature is not FBHIST02"));
+  EXPECT_THAT(export_files(), HasSubstr("the signature is not FBHIST03"));
 }
 
 TEST_F(HistoryFileTest, RefusesSecondWriterWithTheSameName) {
@@ -112,6 +117,14 @@ TEST(EventCodecTest, RefusesEveryTruncation) {
       EXPECT_EQ(consume_event(input, decoded), size == bytes.size());
     }
   }
+}
+
+TEST(EventCodecTest, ReadsReplyOfVersion2) {
+  std::string_view input("\x04\x02\x09\x07\x02\x03\x01\x00", 8);
+  Event event;
+  ASSERT_TRUE(consume_event(input, event, /*version=*/2));
+  EXPECT_THAT(std::get<ReplyEvent>(event),
+              testing::FieldsAre(1ns, 9, 7, 2, 3, true, 0, std::nullopt, false));
 }
 
 TEST(TickRecorderTest, StartsARunAtANewSourceAndAfterASkippedTick) {

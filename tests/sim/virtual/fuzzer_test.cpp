@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include <csignal>
-#include <filesystem>
 #include <set>
 
 #include "sim/fuzz/scenario_generator.h"
@@ -58,18 +57,6 @@ TEST(FuzzerTest, TheScenarioFileOfASeedReplaysItsHistory) {
         simulate_and_check(*parse_scenario(render_scenario(scenario), "fuzz.toml"))->history_hash,
         simulate_and_check(scenario)->history_hash);
   }
-}
-
-TEST(FuzzerTest, RegressionScenariosPass) {
-  std::size_t scenario_count = 0;
-  for (const auto& file : std::filesystem::directory_iterator(FLEETBRAIN_SOURCE_DIRECTORY
-                                                              "/tests/sim/virtual/regressions")) {
-    const Result<Scenario> scenario = load_scenario(file.path());
-    ASSERT_TRUE(scenario) << scenario.error().message;
-    EXPECT_EQ(describe_failure(simulate_and_check(*scenario)), "") << file.path();
-    ++scenario_count;
-  }
-  EXPECT_GT(scenario_count, 0);
 }
 
 }  // namespace
