@@ -6,19 +6,30 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 five_member_election="MEMBER_COUNT=5 MAX_TERM=2 MAX_RESTART_COUNT=1"
-# Expected result, model, macros.
+five_member_commit="MEMBER_COUNT=5 MAX_TERM=1 MAX_RESTART_COUNT=1"
+# Expected result, model, macros. The longest is first.
 checks=(
-  "pass recovery MAX_TERM=2 MAX_RESTART_COUNT=2"
-  "pass recovery MAX_TERM=3 MAX_RESTART_COUNT=1"
-  "pass recovery MEMBER_COUNT=5 MAX_TERM=1 MAX_RESTART_COUNT=1"
-  "pass recovery $five_member_election MAX_ENTRY_TERM=0"
   "pass recovery $five_member_election MAX_ENTRY_TERM=1 MAX_CANDIDATE_COUNT=1"
+  "pass recovery DELAYED_KIND=VOTE"
+  "pass recovery DELAYED_KIND=APPEND MAX_RESTART_COUNT=1"
+  "pass recovery DELAYED_KIND=RECOVERY_REPLY MAX_TERM=1"
+  "fail recovery DELAYED_KIND=RECOVERY_REPLY MAX_TERM=1 WITHOUT_NONCE"
+  "pass recovery DELAYED_KIND=ACKNOWLEDGEMENT $five_member_commit"
+  "fail recovery DELAYED_KIND=ACKNOWLEDGEMENT $five_member_commit WITHOUT_SENDER_CHECK"
+  "pass recovery MAX_TERM=3 MAX_RESTART_COUNT=1"
+  "pass recovery $five_member_election MAX_ENTRY_TERM=0"
   "fail recovery $five_member_election MAX_ENTRY_TERM=0 WITHOUT_VOTE_DISCARD"
   "fail recovery WITHOUT_RECOVERY"
   "fail recovery WITHOUT_RECOVERY_QUORUM"
   "fail recovery WITHOUT_VOTE_WITHHOLDING"
   "fail recovery WITHOUT_MOST_ADVANCED_LOG"
-  "fail recovery MEMBER_COUNT=5 MAX_TERM=1 MAX_RESTART_COUNT=1 WITHOUT_INCARNATION_VECTOR"
+  "fail recovery $five_member_commit WITHOUT_INCARNATION_VECTOR"
+  "pass recovery_membership"
+  "fail recovery_membership WITHOUT_REPLY_FROM_SEED"
+  "fail recovery_membership WITHOUT_NONCE"
+  "pass recovery_membership USES_RECORD"
+  "fail recovery_membership USES_RECORD WITHOUT_RECORD"
+  "fail recovery_membership USES_RECORD WITHOUT_CONFIRMATION"
   "pass recovery_round"
   "fail recovery_round WITHOUT_ROUND_RESTART"
   "pass lease_handover"
@@ -35,6 +46,7 @@ case ${1:-} in
   --deep)
     job_count=2
     checks+=(
+      "pass recovery DELAYED_KIND="{APPEND,ACKNOWLEDGEMENT,RECOVERY_REPLY}
       "pass recovery MAX_TERM=2 MAX_RESTART_COUNT=3"
       "pass recovery MAX_TERM=3 MAX_RESTART_COUNT=2"
       "pass recovery MEMBER_COUNT=5 MAX_TERM=1 MAX_RESTART_COUNT=2"
@@ -47,13 +59,15 @@ case ${1:-} in
 esac
 
 run_check() {
-  local expected=$1 model=$2 directory result=error
+  local expected=$1 model=$2 directory result=error optimization=-O2
   shift 2
   directory=$(mktemp -d)
   cp "spec/$model.pml" "$directory"
+  # A search that ends at a counterexample takes less time than optimizing its verifier would.
+  [[ $expected == pass ]] || optimization=-O0
   # Partial order reduction gains nothing, because every step is one d_step on shared variables.
   if (cd "$directory" && spin "${@/#/-D}" -a "$model.pml" &&
-    gcc -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM=16384 -o pan pan.c &&
+    gcc "$optimization" -w -DSAFETY -DNOREDUCE -DMEMLIM=16384 -o pan pan.c &&
     ./pan -E -n -m100000) >"$directory/log" 2>&1; then
     if grep -q '^pan:1: assertion violated' "$directory/log"; then
       result=fail

@@ -78,6 +78,7 @@ class SourceCopy:
     def __init__(self, name: str) -> None:
         self.directory = REPOSITORY / "build" / name
         self.binary_directory = self.directory / "build/release/bin"
+        self._build_command = ["scripts/build.sh"]
 
     def update_files(self) -> None:
         listing = subprocess.check_output(
@@ -110,11 +111,14 @@ class SourceCopy:
     def build_target(self, *targets: str) -> None:
         # With these settings all copies share their entries in the compiler cache.
         environment = os.environ | {"CCACHE_BASEDIR": str(self.directory), "CCACHE_NOHASHDIR": "1"}
-        result = subprocess.run(["scripts/build.sh", *targets], cwd=self.directory, text=True,
+        result = subprocess.run([*self._build_command, *targets], cwd=self.directory, text=True,
                                 env=environment, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
                                 check=False)
         if result.returncode != 0:
             raise BuildError(f"the build of targets={targets} failed:\n{result.stdout}")
+        # Later builds skip the package check and the configuration.
+        self._build_command = ["cmake", "--build", "build/release", "--parallel",
+                               str(get_job_count()), "--target"]
 
     def _write_files(self, texts: dict[str, str]) -> None:
         for path, text in texts.items():

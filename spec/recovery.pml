@@ -5,6 +5,7 @@
  * - Each leader appends one entry, so a log is a set of terms and its position is the highest.
  * - A request and its answer are one step, and the answer can be lost. A collected answer stays
  *   counted for any time, which is where staleness arises.
+ * - With DELAYED_KIND, one message of that kind at a time stays in flight, across any restarts.
  * - A member syncs before it sends. A leader's entry is a separate step, so a crash can lose it.
  * - A restart takes a number above all earlier ones. The code reaches one by retrying.
  * - The membership is fixed. The initial state has member 0 as the leader of term 1.
@@ -51,14 +52,27 @@
 #define DISCARDS_COUNTED(member) (role[member] != CANDIDATE)
 #endif
 
+#define VOTE 1
+#define APPEND 2
+#define ACKNOWLEDGEMENT 3
+#define RECOVERY_REPLY 4
+#ifndef DELAYED_KIND
+#define DELAYED_KIND 0
+#endif
+/* The index at which the arrays hold the sender's state in the delayed message. */
+#define DELAYED MEMBER_COUNT
+#define CAN_DELAY (delayed_sender == delayed_receiver)
+byte delayed_sender, delayed_receiver;
+bool has_current_nonce;
+
 /* On disk. */
-byte term[MEMBER_COUNT] = 1;
-byte log[MEMBER_COUNT];
-byte known[MEMBER_COUNT]; /* The incarnation vector: bit k is the k-th restart in the group. */
+byte term[MEMBER_COUNT + 1] = 1;
+byte log[MEMBER_COUNT + 1];
+byte known[MEMBER_COUNT + 1]; /* The incarnation vector: bit k is the k-th restart in the group. */
 byte voted = BIT(MEMBER_COUNT) - 1;
 
 /* In memory. `counted` holds votes, acknowledgements or recovery answers, by role. */
-byte role[MEMBER_COUNT];
+byte role[MEMBER_COUNT + 1];
 byte counted[MEMBER_COUNT];
 byte recovered_answers[MEMBER_COUNT];
 byte target[MEMBER_COUNT];
@@ -74,6 +88,9 @@ byte led_terms = BIT(1);
 hidden byte member_index, new_restarts, holders, checked_term, is_same_round;
 
 inline clear_round(member) {
+#ifndef WITHOUT_NONCE
+  has_current_nonce = has_current_nonce && member != delayed_receiver;
+#endif
   counted[member] = 0;
   recovered_answers[member] = 0;
   target[member] = 0;
@@ -157,15 +174,26 @@ inline request_vote(is_answered) {
   fi
 }
 
+inline copy_leader_log(receiver, source) {
+  log[receiver] = log[source];
+  if
+  :: role[receiver] == CANDIDATE -> role[receiver] = FOLLOWER; clear_round(receiver)
+  :: else
+  fi
+}
+
+inline update_commit() {
+  if
+  :: COUNT(counted[self]) >= MAJORITY -> committed_terms = committed_terms | BIT(term[self])
+  :: else
+  fi
+}
+
 inline append_entries(is_answered) {
   merge_header(peer, self);
   if
   :: term[peer] == term[self] ->
-     log[peer] = log[self];
-     if
-     :: role[peer] == CANDIDATE -> role[peer] = FOLLOWER; clear_round(peer)
-     :: else
-     fi;
+     copy_leader_log(peer, self);
      if
      :: is_answered ->
         merge_header(self, peer);
@@ -174,10 +202,19 @@ inline append_entries(is_answered) {
      fi
   :: else
   fi;
-  if
-  :: COUNT(counted[self]) >= MAJORITY -> committed_terms = committed_terms | BIT(term[self])
-  :: else
-  fi
+  update_commit()
+}
+
+inline count_recovery_reply(source) {
+  counted[self] = counted[self] | BIT(peer);
+  recovered_answers[self] = recovered_answers[self] | (IS_RECOVERING(source) -> 0 : BIT(peer));
+#ifndef WITHOUT_MOST_ADVANCED_LOG
+  target[self] = (LAST_TERM_BIT(log[source]) > target[self] ->
+                  LAST_TERM_BIT(log[source]) : target[self])
+#else
+  target[self] = (role[source] == LEADER || log[source] > log[self] && target[self] == 0 ->
+                  LAST_TERM_BIT(log[source]) : target[self])
+#endif
 }
 
 inline request_recovery(is_answered) {
@@ -188,20 +225,57 @@ inline request_recovery(is_answered) {
      is_same_round = (known[peer] & ~known[self]) == 0;
      merge_header(self, peer);
      if
-     :: is_same_round ->
-        counted[self] = counted[self] | BIT(peer);
-        recovered_answers[self] = recovered_answers[self] | (IS_RECOVERING(peer) -> 0 : BIT(peer));
-#ifndef WITHOUT_MOST_ADVANCED_LOG
-        target[self] = (LAST_TERM_BIT(log[peer]) > target[self] ->
-                        LAST_TERM_BIT(log[peer]) : target[self])
-#else
-        target[self] = (role[peer] == LEADER || log[peer] > log[self] && target[self] == 0 ->
-                        LAST_TERM_BIT(log[peer]) : target[self])
-#endif
+     :: is_same_round -> count_recovery_reply(peer)
      :: else
      fi
   :: else
   fi
+}
+
+inline delay_message(is_sent, sender, receiver) {
+  if
+  :: is_sent ->
+     delayed_sender = sender;
+     delayed_receiver = receiver;
+     has_current_nonce = DELAYED_KIND == RECOVERY_REPLY;
+     term[DELAYED] = term[sender];
+     log[DELAYED] = (DELAYED_KIND == APPEND || DELAYED_KIND == RECOVERY_REPLY -> log[sender] : 0);
+     known[DELAYED] = known[sender];
+     role[DELAYED] = (IS_RECOVERING(sender) -> QUERYING : FOLLOWER)
+  :: else
+  fi
+}
+
+#ifndef WITHOUT_SENDER_CHECK
+#define IS_SENDER_SUPERSEDED ((known[self] & restarts[peer] & ~known[DELAYED]) != 0)
+#else
+#define IS_SENDER_SUPERSEDED false
+#endif
+#define IS_CURRENT_REPLY (term[self] == term[DELAYED] && (restarts[self] & ~known[DELAYED]) == 0)
+
+/* `self` receives the delayed message of `peer`. */
+inline receive_delayed_message() {
+  merge_header(self, DELAYED);
+  if
+  :: DELAYED_KIND == VOTE && role[self] == CANDIDATE && IS_CURRENT_REPLY ->
+     counted[self] = counted[self] | BIT(peer)
+  :: DELAYED_KIND == ACKNOWLEDGEMENT && role[self] == LEADER && IS_CURRENT_REPLY ->
+     counted[self] = counted[self] | BIT(peer);
+     update_commit()
+  :: DELAYED_KIND == APPEND && term[self] == term[DELAYED] -> copy_leader_log(self, DELAYED)
+  :: role[self] == QUERYING && has_current_nonce -> count_recovery_reply(DELAYED)
+  :: else
+  fi
+}
+
+inline clear_delayed_message() {
+  delayed_sender = 0;
+  delayed_receiver = 0;
+  has_current_nonce = false;
+  term[DELAYED] = 1;
+  log[DELAYED] = 0;
+  known[DELAYED] = 0;
+  role[DELAYED] = FOLLOWER
 }
 
 #ifndef WITHOUT_RECOVERY_QUORUM
@@ -286,6 +360,40 @@ proctype Link(byte self; byte peer) {
        log[self] = log[peer];
        check_durability()
      }
+#if DELAYED_KIND == VOTE
+  :: d_step {
+       CAN_DELAY && role[self] == CANDIDATE && (term[peer] < term[self] || !HAS(voted, peer)) ->
+       request_vote(false);
+       delay_message(term[peer] == term[self] && HAS(voted, peer), peer, self)
+     }
+#elif DELAYED_KIND == APPEND
+  :: d_step {
+       CAN_DELAY && role[self] == LEADER -> delay_message(HAS(log[self], term[self]), self, peer)
+     }
+#elif DELAYED_KIND == ACKNOWLEDGEMENT
+  :: d_step {
+       CAN_DELAY && role[self] == LEADER && HAS(log[self], term[self]) ->
+       append_entries(false);
+       delay_message(term[peer] == term[self] && !IS_RECOVERING(peer), peer, self)
+     }
+#elif DELAYED_KIND == RECOVERY_REPLY
+  :: d_step {
+       CAN_DELAY && role[self] == QUERYING ->
+       request_recovery(false);
+       delay_message(true, peer, self)
+     }
+#endif
+#if DELAYED_KIND
+  :: d_step {
+       delayed_sender == peer && delayed_receiver == self ->
+       if
+       :: IS_SENDER_SUPERSEDED
+       :: else -> receive_delayed_message()
+       fi;
+       clear_delayed_message();
+       check_durability()
+     }
+#endif
   od
 }
 

@@ -124,7 +124,8 @@ def measure_recovery(cluster: LocalCluster) -> None:
         [write.end_s - write.start_s for write in writes if write.end_s > start_s]), flush=True)
     print(f"  peak resident memory of any replica: {read_largest_peak_mib(cluster)} MiB")
     # The remaining reads must come from the rebuilt replica.
-    cluster.run_command("ledger", "set-members", "north", follower_id)
+    cluster.run_command("ledger", "set-members", "north", follower_id,
+                        "--accept-no-fault-tolerance")
     check_records(writes, read_queued_ids(cluster))
 
 

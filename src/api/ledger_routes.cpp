@@ -89,6 +89,15 @@ Result<> get_ledger_status(ApiHandler& api, const RouteRequest& request, HttpCal
   return {};
 }
 
+// Restricts `change` to the brain processes whose reports have justified it.
+proto::AdminRequest bind_to_reports(proto::AdminRequest change,
+                                    const ReplicaQueryResult& query_result) {
+  for (const proto::ReplicaReport* report : query_result.get_reports()) {
+    change.add_expected_start_ids(report->start_id());
+  }
+  return change;
+}
+
 void broadcast_change(BrainTime now, ApiHandler& api, const SiteConfig& site,
                       const proto::AdminRequest& change, const HttpCallback& callback) {
   query_replicas(now, api.get_ledger(), site, change,
@@ -131,7 +140,7 @@ Result<> bootstrap_ledger(ApiHandler& api, const RouteRequest& request, HttpCall
     }
     proto::AdminRequest bootstrap;
     bootstrap.mutable_bootstrap();
-    broadcast_change(now, api, site, bootstrap, callback);
+    broadcast_change(now, api, site, bind_to_reports(bootstrap, query_result), callback);
   };
   query_replicas(request.now, api.get_ledger(), *request.site, make_status_request(), create_group);
   return {};
@@ -238,7 +247,8 @@ Result<> declare_lost(ApiHandler& api, const RouteRequest& request, HttpCallback
                        !result) {
                      return callback(now, make_problem_response(409, result.error().message));
                    }
-                   broadcast_change(now, api, site, declaration, callback);
+                   broadcast_change(now, api, site, bind_to_reports(declaration, query_result),
+                                    callback);
                  });
   return {};
 }
@@ -278,18 +288,19 @@ Result<> force_recovery(ApiHandler& api, const RouteRequest& request, HttpCallba
   proto::LedgerRequest call = make_site_request(request);
   call.mutable_admin_request()->mutable_force_recovery()->set_current_generation(
       static_cast<std::uint32_t>(**generation));
-  query_replicas(request.now, api.get_ledger(), *request.site, make_status_request(),
-                 [&api, call, callback = std::move(callback)](
-                     BrainTime now, const ReplicaQueryResult& query_result) mutable {
-                   const Result<BrainId> survivor_id = select_survivor(
-                       query_result, call.admin_request().force_recovery().current_generation());
-                   if (!survivor_id) {
-                     return callback(now, make_problem_response(409, survivor_id.error().message));
-                   }
-                   call.mutable_admin_request()->set_brain_id(survivor_id->value);
-                   api.call_ledger(now, std::move(call), std::move(callback),
-                                   render_accepted_change);
-                 });
+  query_replicas(
+      request.now, api.get_ledger(), *request.site, make_status_request(),
+      [&api, call, callback = std::move(callback)](BrainTime now,
+                                                   const ReplicaQueryResult& query_result) mutable {
+        const Result<BrainId> survivor_id = select_survivor(
+            query_result, call.admin_request().force_recovery().current_generation());
+        if (!survivor_id) {
+          return callback(now, make_problem_response(409, survivor_id.error().message));
+        }
+        *call.mutable_admin_request() = bind_to_reports(call.admin_request(), query_result);
+        call.mutable_admin_request()->set_brain_id(survivor_id->value);
+        api.call_ledger(now, std::move(call), std::move(callback), render_accepted_change);
+      });
   return {};
 }
 

@@ -12,6 +12,7 @@ namespace fleetbrain {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
+constexpr std::size_t kMinFaultTolerantMemberCount = 3;
 constexpr std::string_view kForcedRecoveryRisk =
     "a forced recovery loses every task and pick that only the missing replicas hold, puts all "
     "open "
@@ -139,6 +140,16 @@ Result<> change_members(const GlobalOptions& options, LedgerSession& session,
 Result<> run_set_members(const GlobalOptions& options, const LedgerArguments& arguments) {
   auto session = open_session(options, arguments);
   RETURN_IF_ERROR(session);
+  const std::size_t member_count =
+      std::min(session->status.at("members").size(), session->status.at("target_members").size());
+  if (member_count >= kMinFaultTolerantMemberCount &&
+      arguments.member_ids.size() < kMinFaultTolerantMemberCount &&
+      !arguments.accepts_no_fault_tolerance) {
+    return Error{fmt::format(
+        "the list replaces all {} members, and with only [{}] the failure of one brain stops the "
+        "site. Name at least {} brains, use `ledger replace`, or pass --accept-no-fault-tolerance",
+        member_count, fmt::join(arguments.member_ids, ", "), kMinFaultTolerantMemberCount)};
+  }
   return change_members(options, *session, arguments.member_ids);
 }
 
@@ -244,10 +255,13 @@ void add_ledger_commands(CLI::App& app, const GlobalOptions& options) {
   replace.add_option("old", arguments.old_brain_id, "The brain that leaves")->required();
   replace.add_option("new", arguments.new_brain_id, "The brain that joins")->required();
 
-  group.add_command("set-members", "Add or remove replicas", run_set_members)
-      .add_option("brains", arguments.member_ids, "All members after the change")
+  CLI::App& set_members =
+      group.add_command("set-members", "Add or remove replicas", run_set_members);
+  set_members.add_option("brains", arguments.member_ids, "All members after the change")
       ->delimiter(',')
       ->required();
+  set_members.add_flag("--accept-no-fault-tolerance", arguments.accepts_no_fault_tolerance,
+                       "Allow a reduction to fewer than 3 members");
   CLI::App& declare_lost = group.add_command(
       "declare-lost", "Continue from a majority of the replicas, and remove the others",
       run_declare_lost);

@@ -16,6 +16,7 @@ struct LedgerArguments {
   std::uint32_t new_brain_id = 0;
   std::vector<std::uint32_t> member_ids;
   bool accepts_data_loss = false;
+  bool accepts_no_fault_tolerance = false;
   bool confirms_current_disks = false;
   std::string backup_path;
   std::optional<std::uint32_t> source_brain_id;

@@ -2,18 +2,14 @@
 
 #include <cstdint>
 #include <filesystem>
-#include <string_view>
 #include <vector>
 
 #include "fleetbrain/identifiers.h"
 #include "fleetbrain/result.h"
 
 // A record of revoked robot keys outside the ledger, so that a restore cannot undo a revocation.
-// Each record is an empty file with a descriptive name: writers need no lock, and copying one
-// directory into another merges them.
+// See config/marker_files.h.
 namespace fleetbrain {
-
-inline constexpr std::string_view kRevocationDirectoryName = "revoked_keys";
 
 struct KeyRevocation {
   RobotId robot_id;

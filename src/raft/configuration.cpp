@@ -46,8 +46,15 @@ Configuration make_configuration(std::vector<MemberId> voters,
 Configuration make_next_configuration(const Configuration& current, std::vector<MemberId> voters,
                                       std::vector<MemberId> target_voters) {
   Configuration next = make_configuration(std::move(voters), std::move(target_voters));
-  next.set_voter_change_count(current.voter_change_count() +
-                              (std::ranges::equal(next.voters(), current.voters()) ? 0 : 1));
+  const bool changes_voters = !std::ranges::equal(next.voters(), current.voters());
+  next.set_voter_change_count(current.voter_change_count() + (changes_voters ? 1 : 0));
+  next.set_is_unconfirmed(current.is_unconfirmed() || changes_voters);
+  std::vector<std::uint32_t> earlier_voters;
+  std::ranges::set_union(current.former_voters(), current.voters(),
+                         std::back_inserter(earlier_voters));
+  std::set_difference(earlier_voters.begin(), earlier_voters.end(), next.voters().begin(),
+                      next.voters().end(),
+                      google::protobuf::RepeatedFieldBackInserter(next.mutable_former_voters()));
   return next;
 }
 
@@ -73,13 +80,15 @@ std::vector<MemberId> get_members(const Configuration& configuration) {
 }
 
 bool is_voter(const Configuration& configuration, MemberId member_id) {
-  const IdList& ids = configuration.voters();
-  return std::binary_search(ids.begin(), ids.end(), member_id.value);
+  return std::ranges::binary_search(configuration.voters(), member_id.value);
 }
 
 bool is_target_voter(const Configuration& configuration, MemberId member_id) {
-  const IdList& ids = configuration.target_voters();
-  return std::binary_search(ids.begin(), ids.end(), member_id.value);
+  return std::ranges::binary_search(configuration.target_voters(), member_id.value);
+}
+
+bool is_former_voter(const Configuration& configuration, MemberId member_id) {
+  return std::ranges::binary_search(configuration.former_voters(), member_id.value);
 }
 
 std::uint64_t find_majority_value(const Configuration& configuration,

@@ -23,6 +23,7 @@ std::vector<MemberId> get_members(const Configuration& configuration);
 
 bool is_voter(const Configuration& configuration, MemberId member_id);
 bool is_target_voter(const Configuration& configuration, MemberId member_id);
+bool is_former_voter(const Configuration& configuration, MemberId member_id);
 
 constexpr std::size_t get_majority_count(std::size_t voter_count) { return voter_count / 2 + 1; }
 

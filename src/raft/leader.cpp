@@ -94,12 +94,14 @@ bool Leader::has_quorum(BrainTime now) const {
   });
 }
 
+LogIndex Leader::get_counted_index(MemberId member_id) const {
+  return member_id == state_.get_id() ? state_.log.get_synced_index()
+                                      : streams_.at(member_id).get_counted_index();
+}
+
 void Leader::update_commit_index() {
-  const LogIndex majority_index =
-      find_majority_value(state_.log.get_configuration(), [this](MemberId id) {
-        return id == state_.get_id() ? state_.log.get_synced_index()
-                                     : streams_.at(id).get_counted_index();
-      });
+  const LogIndex majority_index = find_majority_value(
+      state_.log.get_configuration(), [this](MemberId id) { return get_counted_index(id); });
   // A majority does not protect an entry of an earlier term (Raft, section 5.4.2).
   if (majority_index >= no_op_index_) {
     state_.log.advance_commit_index(majority_index);

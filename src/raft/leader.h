@@ -40,6 +40,8 @@ class Leader {
   [[nodiscard]] LogIndex limit_compaction_index(BrainTime now, LogIndex index) const;
   [[nodiscard]] bool is_ready() const { return state_.log.get_applied_index() >= no_op_index_; }
   void fill_member_status(MemberStatus& status) const;
+  // The target voters that are not known to have recovered and synced the newest configuration.
+  [[nodiscard]] std::vector<std::uint32_t> list_lagging_targets() const;
 
  private:
   struct Transfer {
@@ -49,6 +51,7 @@ class Leader {
   };
 
   LogPosition append_entry(Entry entry);
+  [[nodiscard]] LogIndex get_counted_index(MemberId member_id) const;
   void update_commit_index();
   [[nodiscard]] bool is_active(BrainTime now, MemberId member_id) const;
   [[nodiscard]] bool has_quorum(BrainTime now) const;

@@ -52,7 +52,21 @@ void Leader::advance_membership(BrainTime now) {
     if (!promote_member(now)) {
       remove_voter(now);
     }
+  } else if (configuration.is_unconfirmed() && list_lagging_targets().empty()) {
+    Configuration confirmed = configuration;
+    confirmed.clear_is_unconfirmed();
+    append_configuration(std::move(confirmed));
   }
+}
+
+std::vector<std::uint32_t> Leader::list_lagging_targets() const {
+  std::vector<std::uint32_t> member_ids;
+  for (const MemberId member_id : get_target_voters(state_.log.get_configuration())) {
+    if (get_counted_index(member_id) < state_.log.get_configuration_index()) {
+      member_ids.push_back(member_id.value);
+    }
+  }
+  return member_ids;
 }
 
 // Returns false if every target voter is a voter already.

@@ -35,6 +35,8 @@ class Log {
   [[nodiscard]] const Configuration& get_configuration() const;
   [[nodiscard]] const Configuration& get_committed_configuration() const;
   [[nodiscard]] bool is_configuration_committed() const;
+  // A log that equals this one through the returned index has get_configuration().
+  [[nodiscard]] LogIndex get_configuration_index() const { return configurations_.back().index; }
 
   // Returns std::nullopt outside [compacted index, last index], or if storage failed.
   [[nodiscard]] std::optional<Term> find_term(LogIndex index) const;

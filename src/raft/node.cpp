@@ -1,6 +1,7 @@
 #include "raft/node.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include "raft/configuration.h"
 #include "raft/incarnation_vector.h"
@@ -169,7 +170,14 @@ bool Node::is_ready_leader() const {
   return implementation_->leader && implementation_->leader->is_ready();
 }
 
-bool Node::is_removed() const { return implementation_->is_removed; }
+bool Node::is_removed() const { return implementation_->removal_configuration.has_value(); }
+
+MembershipRecord Node::get_committed_membership() const {
+  const Configuration& configuration =
+      is_removed() ? *implementation_->removal_configuration
+                   : implementation_->state.log.get_committed_configuration();
+  return {get_generation(get_term()), configuration.voter_change_count()};
+}
 
 bool Node::is_obsolete() const { return implementation_->replacement_state.has_value(); }
 
@@ -181,19 +189,24 @@ Status Node::get_status(BrainTime now) const {
   const Implementation& node = *implementation_;
   const Log& log = node.state.log;
   const Configuration& configuration = log.get_configuration();
-  Status status{
-      .role = get_role(),
-      .term = get_term(),
-      .leader_id = get_leader_id(),
-      .last_position = log.get_last_position(),
-      .compacted_index = log.get_compacted_index(),
-      .commit_index = log.get_commit_index(),
-      .applied_index = log.get_applied_index(),
-      .configuration = configuration,
-      .is_changing_membership = !log.is_configuration_committed() ||
-                                get_voters(configuration) != get_target_voters(configuration),
-      .election_timeout = node.state.timing.get_election_timeout(now),
-      .waiting_reason = node.recovery ? node.recovery->describe_progress() : ""};
+  Status status{.role = get_role(),
+                .term = get_term(),
+                .leader_id = get_leader_id(),
+                .last_position = log.get_last_position(),
+                .compacted_index = log.get_compacted_index(),
+                .commit_index = log.get_commit_index(),
+                .applied_index = log.get_applied_index(),
+                .configuration = configuration,
+                .is_changing_membership =
+                    !log.is_configuration_committed() || configuration.is_unconfirmed() ||
+                    get_voters(configuration) != get_target_voters(configuration),
+                .election_timeout = node.state.timing.get_election_timeout(now),
+                .waiting_reason = node.recovery ? node.recovery->describe_progress() : ""};
+  if (node.leader && status.is_changing_membership) {
+    if (const auto member_ids = node.leader->list_lagging_targets(); !member_ids.empty()) {
+      status.waiting_reason = fmt::format("the member change waits for members {}", member_ids);
+    }
+  }
   for (const MemberId member_id : get_members(configuration)) {
     MemberStatus& member = status.members.emplace_back();
     member.id = member_id;

@@ -71,7 +71,8 @@ class Node {
   Result<> transfer_leadership(BrainTime now, std::optional<MemberId> successor_id = std::nullopt);
   // Leader only. Starts a change to `target_voters`, or redirects the one in progress; a later
   // leader continues it. New members catch up and are added one at a time, then old ones are
-  // removed. The caller starts a Node with an empty StoredState on each new member.
+  // removed. The change ends once every target voter has synced the result. The caller starts a
+  // Node with an empty StoredState on each new member.
   Result<> change_membership(BrainTime now, const std::vector<MemberId>& target_voters);
   // Operator's override for a group that has lost its quorum permanently; it can lose committed
   // entries. This member copies the most advanced log of the members that answer within a few
@@ -89,6 +90,8 @@ class Node {
   [[nodiscard]] bool is_ready_leader() const;
   // True if a leader reported that this member is not in the group. The caller may stop the Node.
   [[nodiscard]] bool is_removed() const;
+  // From the log or, if is_removed(), from the leader. See Options::membership_records.
+  [[nodiscard]] MembershipRecord get_committed_membership() const;
   // True if the group has continued in a history from which this log may have diverged. The Node
   // does nothing more: the caller sets the disk aside, and starts a Node with an empty log and with
   // get_replacement_state().

@@ -43,20 +43,21 @@ bool Node::Implementation::accept_history(BrainTime now, const Message& message)
 }
 
 bool Node::Implementation::accept_other_generation(BrainTime now, const Message& message) {
-  if (can_join_generation(message)) {
-    advance_term(now, message.term());
-    return true;
-  }
   // A delayed message can outlive its generation's quorum, and can make a remaining follower report
   // a leader. Only a reply from the leader itself shows that the generation still runs.
   const proto::RaftHistoryReply& response = message.history_reply();
   const bool is_fresh = response.incarnation() == state.get_incarnation(state.get_id());
   const bool is_from_version_1 = !message.has_configuration();
   const bool is_leader_confirmed = is_from_version_1 || (is_fresh && response.is_from_leader());
+  const bool can_join = can_join_generation(message);
+  if (can_join && (is_fresh || is_from_version_1)) {
+    advance_term(now, message.term());
+    return true;
+  }
   if (recovery && is_fresh) {
     recovery->record_other_generation(message);
   }
-  const bool must_yield = must_yield_to_generation(now, message);
+  const bool must_yield = !can_join && must_yield_to_generation(now, message);
   if (must_yield && (is_leader_confirmed || !has_sender_a_leader(message))) {
     replacement_state.emplace();
     step_down(now);
@@ -66,7 +67,7 @@ bool Node::Implementation::accept_other_generation(BrainTime now, const Message&
     proto::RaftHistoryReply& own_reply = *reply.mutable_history_reply();
     own_reply.set_incarnation(find_incarnation(message.incarnations(), sender_id));
     own_reply.set_is_from_leader(leader.has_value());
-    own_reply.set_requests_reply(must_yield && !message.has_history_reply());
+    own_reply.set_requests_reply((can_join || must_yield) && !message.has_history_reply());
     if (const auto leader_id = election.get_leader_id(); leader_id && !leader && state.has_leader) {
       own_reply.set_leader_id(leader_id->value);
     }

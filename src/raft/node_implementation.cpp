@@ -36,7 +36,7 @@ void Node::Implementation::handle_message(BrainTime now, Message& message) {
   if (message.term() > state.get_term()) {
     advance_term(now, message.term());
   }
-  if (message.has_quorum_start_time_s()) {
+  if (message.has_quorum_start_time_s() && is_for_this_incarnation(message)) {
     state.learn_quorum_start(message.quorum_start_time_s());
   }
   if (leader) {
@@ -81,6 +81,13 @@ bool Node::Implementation::merge_incarnations(BrainTime now, const Message& mess
   return find_incarnation(message.incarnations(), sender_id) == state.get_incarnation(sender_id);
 }
 
+// True only for a message that was sent after this incarnation had started. Any other can describe
+// a state that a restart or a lost disk has since ended, or answer a request about another log.
+bool Node::Implementation::is_for_this_incarnation(const Message& message) const {
+  return find_incarnation(message.incarnations(), state.get_id()) ==
+         state.get_incarnation(state.get_id());
+}
+
 // Tells the sender of an outdated message the current term and incarnations.
 void Node::Implementation::announce_state(const Message& message) {
   if (message.body_case() != Message::BODY_NOT_SET) {
@@ -101,28 +108,27 @@ void Node::Implementation::dispatch_recovery_message(BrainTime now, Message& mes
   recovery->add_contact(MemberId{message.sender_id()});
   if (message.has_recovery_reply()) {
     recovery->handle_recovery_reply(message);
-  } else if (message.has_fetch_reply() && recovery->handle_fetch_reply(now, message)) {
+  } else if (message.has_fetch_reply() && is_for_this_incarnation(message) &&
+             recovery->handle_fetch_reply(now, message)) {
     follower.reset();
   }
 }
 
 void Node::Implementation::dispatch_term_message(BrainTime now, Message& message) {
-  // A vote that was given to an earlier incarnation was given for another log.
-  const bool is_for_this_incarnation = find_incarnation(message.incarnations(), state.get_id()) ==
-                                       state.get_incarnation(state.get_id());
   const bool can_vote = !recovery && !leader;
   if (message.has_append_request() && !leader) {
     handle_append_request(now, message);
-  } else if (message.has_append_reply() && leader && is_for_this_incarnation) {
+  } else if (message.has_append_reply() && leader && is_for_this_incarnation(message)) {
     leader->handle_append_reply(now, message);
   } else if (message.has_vote_request() && can_vote) {
     election.handle_vote_request(now, message);
-  } else if (message.has_vote_reply() && can_vote && is_for_this_incarnation) {
+  } else if (message.has_vote_reply() && can_vote && is_for_this_incarnation(message)) {
     election.handle_vote_reply(now, message);
-  } else if (message.has_timeout_now() && can_vote) {
+  } else if (message.has_timeout_now() && can_vote && is_for_this_incarnation(message)) {
     election.start_election(now);
-  } else if (message.has_removal_notice() && is_for_this_incarnation) {
-    is_removed = message.removal_notice().commit_index() >= state.log.get_commit_index();
+  } else if (message.has_removal_notice() && is_for_this_incarnation(message) &&
+             message.removal_notice().commit_index() >= state.log.get_commit_index()) {
+    removal_configuration = message.configuration();
   }
 }
 
@@ -130,7 +136,7 @@ void Node::Implementation::handle_append_request(BrainTime now, Message& message
   const MemberId leader_id{message.sender_id()};
   proto::RaftAppendRequest& request = *message.mutable_append_request();
   state.timing.record_round_trip(now, Duration{request.round_trip_ns()});
-  is_removed = false;
+  removal_configuration.reset();
   if (!follower || follower_term_ != state.get_term()) {
     follower.emplace(state, leader_id);
     follower_term_ = state.get_term();
@@ -274,7 +280,7 @@ void Node::Implementation::drain_output(BrainTime now, Output& output) {
   }
   if (election.has_won()) {
     election.conclude_campaign(now);
-    is_removed = false;
+    removal_configuration.reset();
     leader.emplace(now, state, reads);
   }
   if (follower_term_ != state.get_term()) {

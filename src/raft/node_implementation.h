@@ -34,8 +34,8 @@ class Node::Implementation {
   std::optional<Leader> leader;
   std::optional<Follower> follower;
   std::optional<Recovery> recovery;
-  bool is_removed = false;
-  std::optional<HardState> replacement_state;  // Set once the log is obsolete.
+  std::optional<Configuration> removal_configuration;  // Committed, and without this member.
+  std::optional<HardState> replacement_state;          // Set once the log is obsolete.
   WallTime wall_time;
 
  private:
@@ -53,6 +53,7 @@ class Node::Implementation {
   void announce_to_non_members(BrainTime now);
 
   bool merge_incarnations(BrainTime now, const Message& message);
+  [[nodiscard]] bool is_for_this_incarnation(const Message& message) const;
   void announce_state(const Message& message);
   void dispatch_recovery_message(BrainTime now, Message& message);
   void dispatch_term_message(BrainTime now, Message& message);

@@ -101,11 +101,13 @@ bool Recovery::has_majority_in_other_generations() const {
 }
 
 RecoveryScope Recovery::get_scope() const {
-  RecoveryScope scope{.seed_count = state_.seed_members.size(), .lost_members = lost_members_};
-  for (const MemberId seed_id : state_.seed_members) {
-    scope.is_awaiting_seed |= seed_deadline_ && !replies_.contains(seed_id);
-    if (state_.get_incarnation(seed_id) == 0 && !lost_members_.contains(seed_id)) {
-      scope.unknown_seed_ids.push_back(seed_id.value);
+  RecoveryScope scope{.seed_members = state_.seed_members,
+                      .awaits_all_seeds = seed_deadline_.has_value(),
+                      .lost_members = lost_members_};
+  for (const MembershipRecord& record : state_.options.membership_records) {
+    if (record.generation == get_generation(state_.get_term())) {
+      scope.min_voter_change_count =
+          std::max(scope.min_voter_change_count, record.voter_change_count);
     }
   }
   return scope;

@@ -19,8 +19,12 @@ struct VoterSummary {
   std::vector<std::uint32_t> empty_ids;
 };
 
+const Configuration& get_newest_configuration(const RecoveryReplies& replies) {
+  return find_most_advanced(replies).second.configuration;
+}
+
 VoterSummary summarize_voters(const RecoveryReplies& replies) {
-  const Configuration& configuration = find_most_advanced(replies).second.configuration;
+  const Configuration& configuration = get_newest_configuration(replies);
   VoterSummary summary{.voter_count = static_cast<std::size_t>(configuration.voters_size())};
   for (const MemberId member_id : get_members(configuration)) {
     const auto reply = replies.find(member_id);
@@ -45,8 +49,32 @@ bool has_too_many_empty_disks(const VoterSummary& summary) {
   return summary.empty_ids.size() > summary.voter_count / 2;
 }
 
-bool has_too_many_unknown_seeds(const RecoveryScope& scope) {
-  return !scope.unknown_seed_ids.empty() && 2 * scope.unknown_seed_ids.size() >= scope.seed_count;
+bool is_awaiting_seed(const RecoveryReplies& replies, const RecoveryScope& scope) {
+  return scope.awaits_all_seeds && !std::ranges::all_of(scope.seed_members, [&](MemberId id) {
+           return replies.contains(id);
+         });
+}
+
+// An incarnation number does not make a seed member known: a delayed message can supply it.
+std::vector<std::uint32_t> list_unknown_seeds(const RecoveryReplies& replies,
+                                              const RecoveryScope& scope) {
+  std::vector<std::uint32_t> seed_ids;
+  for (const MemberId seed_id : scope.seed_members) {
+    if (!replies.contains(seed_id) && !scope.lost_members.contains(seed_id) &&
+        !is_former_voter(get_newest_configuration(replies), seed_id)) {
+      seed_ids.push_back(seed_id.value);
+    }
+  }
+  return seed_ids;
+}
+
+bool has_too_many_unknown_seeds(const RecoveryReplies& replies, const RecoveryScope& scope) {
+  const std::size_t unknown_count = list_unknown_seeds(replies, scope).size();
+  return unknown_count > 0 && 2 * unknown_count >= scope.seed_members.size();
+}
+
+bool lacks_recorded_membership(const RecoveryReplies& replies, const RecoveryScope& scope) {
+  return get_newest_configuration(replies).voter_change_count() < scope.min_voter_change_count;
 }
 
 // Disks that were not rolled back need only Raft's own rule: a majority.
@@ -81,8 +109,10 @@ bool has_recovery_quorum(const RecoveryReplies& replies, const RecoveryScope& sc
   const bool has_recovered_majority =
       summary.recovered_count >= get_majority_count(summary.voter_count);
   const bool has_all_voters = summary.silent_ids.empty() && !has_too_many_empty_disks(summary);
-  return has_recovered_majority || ((has_all_voters || has_declared_majority(summary, scope)) &&
-                                    !scope.is_awaiting_seed && !has_too_many_unknown_seeds(scope));
+  return has_recovered_majority ||
+         ((has_all_voters || has_declared_majority(summary, scope)) &&
+          !is_awaiting_seed(replies, scope) && !has_too_many_unknown_seeds(replies, scope) &&
+          !lacks_recorded_membership(replies, scope));
 }
 
 std::string describe_missing_quorum(const RecoveryReplies& replies, const RecoveryScope& scope) {
@@ -96,14 +126,21 @@ std::string describe_missing_quorum(const RecoveryReplies& replies, const Recove
         "forced recovery or a restore can proceed",
         summary.empty_ids, summary.voter_count);
   }
-  if (summary.silent_ids.empty() && scope.is_awaiting_seed) {
+  if (lacks_recorded_membership(replies, scope)) {
+    return fmt::format(
+        "no answer from a current member: the voters {} have voter_change_count={}, and this brain "
+        "has recorded {}",
+        get_newest_configuration(replies).voters(),
+        get_newest_configuration(replies).voter_change_count(), scope.min_voter_change_count);
+  }
+  if (summary.silent_ids.empty() && is_awaiting_seed(replies, scope)) {
     return "asking the configured replicas that are not voters";
   }
   if (summary.silent_ids.empty()) {
     return fmt::format(
         "no answer from the configured replicas {}, which may have replaced the voters on this "
-        "disk",
-        scope.unknown_seed_ids);
+        "disk; start them, or correct the site's `replicas`",
+        list_unknown_seeds(replies, scope));
   }
   return fmt::format(
       "no answer from members {}; recovery needs {} recovered voters (recovered_count={}) or all "

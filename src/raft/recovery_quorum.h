@@ -23,12 +23,11 @@ using RecoveryReplies = std::map<MemberId, RecoveryReply>;
 
 // What the recovery rule knows apart from the replies.
 struct RecoveryScope {
-  std::size_t seed_count = 0;
-  // The seed members that no disk and no message has ever mentioned.
-  std::vector<std::uint32_t> unknown_seed_ids;
+  std::vector<MemberId> seed_members;
   // A seed member that has not answered may still do so, with another history.
-  bool is_awaiting_seed = false;
-  std::set<MemberId> lost_members;  // See Node::declare_lost_members.
+  bool awaits_all_seeds = false;
+  std::set<MemberId> lost_members;           // See Node::declare_lost_members.
+  std::uint64_t min_voter_change_count = 0;  // From Options::membership_records.
 };
 
 // Erases each reply whose configuration another reply supersedes.
@@ -40,7 +39,8 @@ const RecoveryReplies::value_type& find_most_advanced(const RecoveryReplies& rep
 // The recovery rule. The replies cover every promise that the member may have forgotten if they
 // come from a majority of voters that are not recovering, or from all voters, of which at most a
 // minority has lost its disk (spec/recovery.pml). In the second case the voters may all have been
-// replaced since their disks were written, so most seed members must be known to them.
+// replaced since their disks were written. So their configuration must be as new as any that was
+// recorded, and most seed members must have replied or be former voters of it.
 bool has_recovery_quorum(const RecoveryReplies& replies, const RecoveryScope& scope);
 
 // Says, for an operator, why has_recovery_quorum is false.

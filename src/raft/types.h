@@ -10,6 +10,7 @@
 #include "fleetbrain/identifiers.h"
 #include "fleetbrain/time.h"
 #include "ledger/numbering/generation.h"
+#include "ledger/numbering/membership_record.h"
 #include "proto/raft.pb.h"
 
 namespace fleetbrain::raft {
@@ -54,6 +55,8 @@ struct Options {
   MemberId member_id;
   // Asked for the current configuration during recovery, besides the members in the log.
   std::vector<MemberId> seed_members;
+  // The caller keeps them apart from the disk, so that they can show that the disk is old.
+  std::vector<MembershipRecord> membership_records;
 
   Duration heartbeat_interval = 30ms;
   // The election timeout adapts between these to measured round trips and scheduling stalls.
@@ -158,7 +161,7 @@ struct Status {
   std::vector<MemberStatus> members;
   bool is_changing_membership = false;
   Duration election_timeout{};
-  std::string waiting_reason;  // Why this member is still recovering; otherwise empty.
+  std::string waiting_reason;  // What a recovery, or a leader's member change, waits for.
 };
 
 }  // namespace fleetbrain::raft

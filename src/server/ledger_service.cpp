@@ -2,6 +2,7 @@
 
 #include <boost/asio/post.hpp>
 
+#include "server/membership_files.h"
 #include "server/server_status.h"
 #include "storage/rocksdb_disk.h"
 #include "support/logging/log.h"
@@ -64,26 +65,48 @@ void LedgerService::send_peer_message(BrainId receiver_id, proto::PeerMessage me
 
 WallTime LedgerService::get_wall_time() { return std::chrono::system_clock::now(); }
 
-void LedgerService::save_revocations(SiteId site_id,
-                                     const std::vector<KeyRevocation>& revocations) {
-  // The secrets may be mounted read-only. `robot disable` writes the operator's copy of them.
-  std::ignore = save_key_revocations(secrets_directory_, site_id, revocations);
-  if (const Result<> result = save_key_revocations(data_directory_, site_id, revocations);
-      !result) {
+void LedgerService::save_records(SiteId site_id, const auto& function) {
+  std::ignore = function(secrets_directory_);  // The secrets may be mounted read-only.
+  if (const Result<> result = function(data_directory_); !result) {
     log_event(Severity::kError, site_id, result.error().message);
   }
 }
 
-std::vector<KeyRevocation> LedgerService::load_revocations(SiteId site_id) {
-  std::vector<KeyRevocation> revocations;
+template <typename Record>
+std::vector<Record> LedgerService::load_records(SiteId site_id, const auto& function) {
+  std::vector<Record> all_records;
   for (const std::filesystem::path& directory : {secrets_directory_, data_directory_}) {
-    if (const auto records = load_key_revocations(directory, site_id)) {
-      revocations.insert(revocations.end(), records->begin(), records->end());
+    if (const auto records = function(directory)) {
+      all_records.insert(all_records.end(), records->begin(), records->end());
     } else {
       log_event(Severity::kError, site_id, records.error().message);
     }
   }
-  return revocations;
+  return all_records;
+}
+
+void LedgerService::save_revocations(SiteId site_id,
+                                     const std::vector<KeyRevocation>& revocations) {
+  save_records(site_id, [&](const auto& directory) {
+    return save_key_revocations(directory, site_id, revocations);
+  });
+}
+
+std::vector<KeyRevocation> LedgerService::load_revocations(SiteId site_id) {
+  return load_records<KeyRevocation>(
+      site_id, [&](const auto& directory) { return load_key_revocations(directory, site_id); });
+}
+
+void LedgerService::save_membership(SiteId site_id, MembershipRecord record) {
+  save_records(site_id, [&](const auto& directory) {
+    return save_membership_file(directory, config_->find_site(site_id)->group_id, record);
+  });
+}
+
+std::vector<MembershipRecord> LedgerService::load_memberships(SiteId site_id) {
+  return load_records<MembershipRecord>(site_id, [&](const auto& directory) {
+    return load_membership_files(directory, config_->find_site(site_id)->group_id);
+  });
 }
 
 void LedgerService::log_event(Severity severity, SiteId site_id, std::string_view message) {

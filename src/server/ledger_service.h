@@ -39,7 +39,13 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
   void log_event(Severity severity, SiteId site_id, std::string_view message) override;
   void save_revocations(SiteId site_id, const std::vector<KeyRevocation>& revocations) override;
   std::vector<KeyRevocation> load_revocations(SiteId site_id) override;
+  void save_membership(SiteId site_id, MembershipRecord record) override;
+  std::vector<MembershipRecord> load_memberships(SiteId site_id) override;
 
+  // Both call `function` with the secrets directory and with the data directory.
+  void save_records(SiteId site_id, const auto& function);
+  template <typename Record>
+  std::vector<Record> load_records(SiteId site_id, const auto& function);
   void handle_peer_message(BrainId sender_id, std::string_view bytes);
   void post_sync_completion(SyncCompletion completion);
   // Call it after each input to the node.

@@ -2,19 +2,12 @@
 
 #include "raft/configuration.h"
 #include "raft/group_fixture.h"
+#include "raft/member_ids.h"
 
 namespace fleetbrain::raft {
 namespace {
 
 using ::testing::HasSubstr;
-
-std::vector<MemberId> make_ids(std::initializer_list<std::uint32_t> values) {
-  std::vector<MemberId> member_ids;
-  for (const std::uint32_t value : values) {
-    member_ids.push_back(MemberId{value});
-  }
-  return member_ids;
-}
 
 class HistoryTest : public GroupFixture {
  protected:
@@ -27,6 +20,7 @@ class HistoryTest : public GroupFixture {
     group->replace_disk(member, std::move(image));
     group->run_for(1s);
     group->start_member(member);
+    member.node->set_seed_members(voters);  // A restore takes its voters from the seed members.
     return generation;
   }
 
@@ -45,12 +39,9 @@ class HistoryTest : public GroupFixture {
   LogIndex roll_back_replaced_voters(const std::vector<MemberId>& seed_members) {
     start_group({.spare_count = 2});
     std::vector<DiskImage> old_disks;
+    old_disks.reserve(group->members.size());
     for (const SimulatedMember& member : group->members) {
-      // In production, a brain runs no replica until it becomes a member.
-      HardState& hard_state = old_disks.emplace_back(member.disk.get_synced_image()).hard_state;
-      for (proto::RaftIncarnation& incarnation : *hard_state.mutable_incarnations()) {
-        incarnation.set_number(incarnation.member_id() < 3 ? incarnation.number() : 0);
-      }
+      old_disks.push_back(member.disk.get_synced_image());
     }
     EXPECT_TRUE(get_leader().node->change_membership(group->now, make_ids({2, 3, 4})));
     group->run_for(2s);

@@ -4,7 +4,9 @@
 
 #include <algorithm>
 #include <array>
+#include <utility>
 
+#include "raft/configuration.h"
 #include "raft/simulated_group.h"
 
 namespace fleetbrain::raft {
@@ -12,13 +14,14 @@ namespace {
 
 constexpr Duration kFaultDuration = 12s;
 constexpr Duration kConvergenceTimeout = 15s;
+constexpr std::size_t kMinTargetVoterCount = 3;
 
 template <typename T>
 T draw_choice(Random& random, std::initializer_list<T> choices) {
   return choices.begin()[random.draw_index(choices.size())];
 }
 
-GroupSettings draw_settings(std::uint64_t seed) {
+GroupSettings draw_settings(std::uint64_t seed, bool starts_with_one_voter) {
   Random random(seed, 1);
   GroupSettings settings{.seed = seed};
   settings.voter_count = draw_choice<std::uint32_t>(random, {3, 3, 5, 5, 4});
@@ -40,15 +43,19 @@ GroupSettings draw_settings(std::uint64_t seed) {
   options.max_election_timeout = 400ms;
   // Repeated entries overwrite a stale log tail at once, which hides errors that concern it.
   options.max_repeated_bytes = draw_choice<std::size_t>(random, {0, 0, 200, 4 << 10});
+  if (starts_with_one_voter) {
+    settings.spare_count += std::exchange(settings.voter_count, 1) - 1;
+  }
   return settings;
 }
 
 class RandomSchedule {
  public:
-  explicit RandomSchedule(std::uint64_t seed)
-      : group_(draw_settings(seed)),
+  RandomSchedule(std::uint64_t seed, bool starts_with_one_voter)
+      : group_(draw_settings(seed, starts_with_one_voter)),
         random_(seed, 2),
         member_count_(group_.members.size()),
+        min_voter_count_(group_.settings.voter_count),
         mean_fault_interval_(draw_choice<Duration>(random_, {30ms, 100ms, 400ms})),
         request_interval_(draw_choice<Duration>(random_, {10ms, 40ms, 200ms})) {
     // Each run omits some kinds of fault, which lets the others reach deeper states.
@@ -103,9 +110,27 @@ class RandomSchedule {
 
   void inject_fault() {
     if (!has_ended_) {
+      publish_grown_membership();
       (this->*faults_[random_.draw_index(faults_.size())])();
       group_.schedule_event(scale_duration(mean_fault_interval_, random_.draw_exponential(1)),
                             [this] { inject_fault(); });
+    }
+  }
+
+  // A group that began with one voter may lose a disk once its seed members are updated.
+  void publish_grown_membership() {
+    const SimulatedMember* leader = group_.find_leader();
+    if (group_.settings.voter_count > 1 || leader == nullptr ||
+        group_.get_status(*leader).is_changing_membership) {
+      return;
+    }
+    const std::vector<MemberId> voters = get_voters(group_.get_status(*leader).configuration);
+    min_voter_count_ = std::min(voters.size(), kMinTargetVoterCount);
+    group_.settings.options.seed_members = voters;
+    for (const SimulatedMember& member : group_.members) {
+      if (member.node) {
+        member.node->set_seed_members(voters);
+      }
     }
   }
 
@@ -137,7 +162,7 @@ class RandomSchedule {
         affected_ids.insert(member.id);
       }
     }
-    return 2 * affected_ids.size() < group_.settings.voter_count;
+    return 2 * affected_ids.size() < min_voter_count_;
   }
 
   void back_up_disk() {
@@ -211,8 +236,8 @@ class RandomSchedule {
 
   void change_membership() {
     std::set<MemberId> voters;
-    const std::size_t voter_count =
-        std::min<std::size_t>(member_count_, group_.settings.voter_count + random_.draw_index(2));
+    const std::size_t voter_count = std::min<std::size_t>(
+        member_count_, std::max(min_voter_count_, kMinTargetVoterCount) + random_.draw_index(2));
     while (voters.size() < voter_count) {
       voters.insert(draw_member().id);
     }
@@ -273,6 +298,7 @@ class RandomSchedule {
   SimulatedGroup group_;
   Random random_;
   std::size_t member_count_;
+  std::size_t min_voter_count_;
   Duration mean_fault_interval_;
   Duration request_interval_;
   std::vector<Fault> faults_;
@@ -283,8 +309,8 @@ class RandomSchedule {
 
 }  // namespace
 
-ScheduleResult run_random_schedule(std::uint64_t seed) {
-  return RandomSchedule(seed).run_schedule();
+ScheduleResult run_random_schedule(std::uint64_t seed, bool starts_with_one_voter) {
+  return RandomSchedule(seed, starts_with_one_voter).run_schedule();
 }
 
 }  // namespace fleetbrain::raft

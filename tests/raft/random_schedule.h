@@ -15,6 +15,6 @@ struct ScheduleResult {
 
 // Draws a group, a workload and faults from `seed`, and runs them. At most a minority of the
 // members has lost its state at any time; nothing else is limited.
-ScheduleResult run_random_schedule(std::uint64_t seed);
+ScheduleResult run_random_schedule(std::uint64_t seed, bool starts_with_one_voter = false);
 
 }  // namespace fleetbrain::raft

@@ -72,21 +72,9 @@ TEST_F(SafetyRuleTest, DiscardsAllRecoveryRepliesWhenAnyMemberRestarts) {
 }
 
 TEST_F(SafetyRuleTest, CopiesEntriesOnlyFromItsSourceAndOnlyWhileThatIsAhead) {
-  introduce_peers(/*term=*/3);
-  for (const std::uint32_t sender_id : {1, 2, 3}) {
-    Message reply = make_recovery_reply(sender_id);
-    encode_position({.term = 3, .index = 6 - sender_id},
-                    *reply.mutable_recovery_reply()->mutable_last_position());
-    deliver_message(reply);
-  }
+  recover_up_to({.term = 3, .index = 5});
   const auto offer_entry = [this](std::uint32_t sender_id, LogPosition last_position) {
-    Message reply = make_message(sender_id);
-    encode_position(last_position, *reply.mutable_fetch_reply()->mutable_last_position());
-    *reply.mutable_fetch_reply()->mutable_segment() =
-        make_append(sender_id, /*term=*/3, {.term = 1, .index = 1}, /*entry_count=*/1)
-            .append_request()
-            .segment();
-    deliver_message(reply);
+    deliver_message(make_fetch_reply(sender_id, last_position));
     return get_status().last_position.index == 2;
   };
   EXPECT_FALSE(offer_entry(2, {.term = 3, .index = 4}));

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "raft/incarnation_vector.h"
+#include "raft/member_ids.h"
 #include "raft/node.h"
 #include "raft/simulated_disk.h"
 #include "support/common/check.h"
@@ -18,10 +19,15 @@ namespace fleetbrain::raft {
 // orders of events that a random schedule rarely does.
 class ScriptedNodeTest : public testing::Test {
  protected:
-  ScriptedNodeTest() {
-    disk.replace_image(DiskImage(
-        make_bootstrap_state({MemberId{0}, MemberId{1}, MemberId{2}, MemberId{3}, MemberId{4}})));
-    node = std::make_unique<Node>(now, Options{}, disk.get_stored_state(), disk, /*random_seed=*/1);
+  ScriptedNodeTest() { start_node({}, make_bootstrap_state(make_ids({0, 1, 2, 3, 4}))); }
+
+  void start_node(const Options& options, const StoredState& state) {
+    disk.replace_image(DiskImage(state));
+    restart_node(options);
+  }
+
+  void restart_node(const Options& options) {
+    node = std::make_unique<Node>(now, options, disk.get_stored_state(), disk, ++random_seed_);
     process_output();
   }
 
@@ -105,6 +111,27 @@ class ScriptedNodeTest : public testing::Test {
     CHECK(node->get_role() == Role::kFollower);
   }
 
+  // Ends the recovery round with member 1 as the source of a log that ends at `position`.
+  void recover_up_to(LogPosition position) {
+    introduce_peers(position.term);
+    Message reply = make_recovery_reply(1);
+    encode_position(position, *reply.mutable_recovery_reply()->mutable_last_position());
+    for (const Message& message : {reply, make_recovery_reply(2), make_recovery_reply(3)}) {
+      deliver_message(message);
+    }
+  }
+
+  // The reply extends the node's log by one entry.
+  Message make_fetch_reply(std::uint32_t sender_id, LogPosition last_position) {
+    Message message = make_message(sender_id);
+    encode_position(last_position, *message.mutable_fetch_reply()->mutable_last_position());
+    *message.mutable_fetch_reply()->mutable_segment() =
+        make_append(sender_id, node->get_term(), get_status().last_position, /*entry_count=*/1)
+            .append_request()
+            .segment();
+    return message;
+  }
+
   Message make_vote(std::uint32_t sender_id, bool is_pre_vote = false) {
     Message message = make_message(sender_id);
     message.mutable_vote_reply()->set_is_pre_vote(is_pre_vote);
@@ -185,6 +212,7 @@ class ScriptedNodeTest : public testing::Test {
  private:
   std::map<std::uint32_t, std::uint64_t> restart_counts_;
   WriteId unsynced_write_id_ = 0;
+  std::uint64_t random_seed_ = 0;
 };
 
 }  // namespace fleetbrain::raft

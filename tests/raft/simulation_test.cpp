@@ -17,17 +17,26 @@ std::uint64_t read_environment_number(const char* name, std::uint64_t default_va
 }
 
 // RAFT_FIRST_SEED and RAFT_LAST_SEED select other seeds, for a sweep or a replay.
-TEST(RaftSimulationTest, IsSafeAndConvergesUnderRandomFaults) {
+void run_seeds(std::uint64_t default_seed_count, bool starts_with_one_voter) {
   const std::uint64_t first_seed = read_environment_number("RAFT_FIRST_SEED", 1);
-  const std::uint64_t last_seed = read_environment_number("RAFT_LAST_SEED", first_seed + 199);
+  const std::uint64_t last_seed =
+      read_environment_number("RAFT_LAST_SEED", first_seed + default_seed_count - 1);
   int failure_count = 0;
   for (std::uint64_t seed = first_seed; seed <= last_seed && failure_count < kMaxFailureCount;
        ++seed) {
     std::cout << "seed=" << seed << '\n' << std::flush;  // Names the seed of an abort.
-    const std::string failure = run_random_schedule(seed).failure;
+    const std::string failure = run_random_schedule(seed, starts_with_one_voter).failure;
     EXPECT_TRUE(failure.empty()) << "failure=" << failure;
     failure_count += failure.empty() ? 0 : 1;
   }
+}
+
+TEST(RaftSimulationTest, IsSafeAndConvergesUnderRandomFaults) {
+  run_seeds(/*default_seed_count=*/200, /*starts_with_one_voter=*/false);
+}
+
+TEST(RaftSimulationTest, GrowsFromOneVoterUnderRandomFaults) {
+  run_seeds(/*default_seed_count=*/50, /*starts_with_one_voter=*/true);
 }
 
 // Appends of one entry each are reordered, so a lagging follower rejects nearly all of them.

@@ -152,9 +152,12 @@ def test_revocation_outlives_a_restore(cluster: LocalCluster, backup_path: Path,
             for robot in robots] == [(1, True), (1, False)]
 
 
-@pytest.mark.parametrize("updates_config", [True, False])
+@pytest.mark.parametrize("evidence, expected_text", [
+    ("replicas", "configured replicas [3, 4]"), ("secrets", "this brain has recorded"),
+    ("data_directory", "this brain has recorded"), ("none", '"role":"leader"')])
 def test_replaced_members_on_old_disks_leave_one_ledger(
-        create_cluster: Callable[..., LocalCluster], tmp_path: Path, updates_config: bool) -> None:
+        create_cluster: Callable[..., LocalCluster], tmp_path: Path, evidence: str,
+        expected_text: str) -> None:
     cluster = create_cluster(brain_count=5)
     cluster.config_path.write_text(
         re.sub(r"(?m)^replicas = .*", "replicas = [0, 1, 2]", cluster.config_path.read_text()))
@@ -165,17 +168,21 @@ def test_replaced_members_on_old_disks_leave_one_ledger(
     cluster.start_brains()
     cluster.run_command("ledger", "set-members", "north", "2,3,4")
     expected_states = submit_tasks(cluster, "new", 37)
-    if updates_config:
+    if evidence == "replicas":
         cluster.edit_config("replicas = [0, 1, 2]", "replicas = [2, 3, 4]")
     for brain_id in (3, 4):
         cluster.processes[brain_id].send_signal(signal.SIGSTOP)
     for brain_id in range(3):
         cluster.stop_brain(brain_id)
-        shutil.rmtree(cluster.get_data_directory(brain_id))
-        shutil.copytree(old_data / str(brain_id), cluster.get_data_directory(brain_id))
+        old_path = "site-0" if evidence == "data_directory" else ""
+        shutil.rmtree(cluster.get_data_directory(brain_id) / old_path)
+        shutil.copytree(old_data / str(brain_id) / old_path,
+                        cluster.get_data_directory(brain_id) / old_path)
+    if evidence != "secrets":
+        for path in cluster.directory.glob("secrets/*/*-membership-*"):
+            path.unlink()
     for brain_id in range(3):
         cluster.start_brain(brain_id)
-    expected_text = "configured replicas [3, 4]" if updates_config else '"role":"leader"'
     wait_until(lambda: expected_text in cluster.send_request("GET", LEDGER).text)
     for brain_id in (3, 4):
         cluster.processes[brain_id].send_signal(signal.SIGCONT)

@@ -101,7 +101,16 @@ def test_leader_returns_with_damaged_disk(cluster: LocalCluster, tmp_path: Path,
         cluster.start_brains()
         assert bool(list(directory.glob("*.quarantined-1"))) == (fault in ("*.sst", "MANIFEST-*"))
         # The repaired replica ends as the only member, so the final read shows its state.
-        cluster.run_command("ledger", "set-members", "north", brain_id)
+        cluster.run_command("ledger", "set-members", "north", brain_id,
+                            "--accept-no-fault-tolerance")
+
+
+def test_set_members_refuses_to_remove_all_fault_tolerance(cluster: LocalCluster) -> None:
+    for member_ids in ("2", "1,2"):
+        result = cluster.run_command("ledger", "set-members", "north", member_ids,
+                                     expected_status=1)
+        assert "--accept-no-fault-tolerance" in result.stderr
+    assert get_status(cluster)["target_members"] == [0, 1, 2]
 
 
 def test_all_brains_restart_at_once(cluster: LocalCluster) -> None:

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "ledger/leader/lease_planning.h"
+#include "ledger/leader/robot_knowledge.h"
 #include "ledger/state/responses.h"
 #include "ledger/state/state_records.h"
 #include "ledger/state/task_attempts.h"
@@ -46,12 +47,6 @@ bool is_well_formed(const proto::RobotCall& call) {
          std::ranges::all_of(sync.outcomes(), has_valid_task_id, &proto::Outcome::key);
 }
 
-// Only a deposed leader, or one that was elected from old disks, can lack a committed pick.
-bool lacks_known_pick(const SiteState& state, const proto::LedgerPosition& known_position) {
-  return known_position.generation() == state.get_generation() &&
-         known_position.pick_count() > state.get_history().get_record().pick_count();
-}
-
 bool is_cloud(const proto::SyncRequest& sync) {
   return sync.control_state() == proto::SyncRequest::CONTROL_STATE_CLOUD;
 }
@@ -90,13 +85,9 @@ void RobotCallHandler::handle_call(BrainTime now, const proto::RobotCall& call,
         now, make_error_response(LedgerResponse::STATUS_INVALID,
                                  fmt::format("malformed call from robot={}", robot_id.value)));
   }
-  if (const auto& position = call.sync_request().known_position();
-      lacks_known_pick(context_.state, position)) {
-    return callback(
-        now,
-        make_error_response(LedgerResponse::STATUS_CONFLICT,
-                            fmt::format("robot={} has seen pick_count={}, and this leader has less",
-                                        robot_id.value, position.pick_count())));
+  if (const Result<> result = check_robot_knowledge(context_, call); !result) {
+    return callback(now,
+                    make_error_response(LedgerResponse::STATUS_CONFLICT, result.error().message));
   }
   Session& session = sessions_[robot_id];
   if (session.is_busy) {
@@ -326,6 +317,7 @@ LedgerResponse RobotCallHandler::make_sync_response(const proto::RobotCall& call
     *reply.add_saved_outcomes() = outcome.key();
   }
   add_positions(context_.state, sync, reply);
+  add_membership(context_, sync, reply);
   if (reply.boot_status() != SyncReply::BOOT_STATUS_CURRENT) {
     return response;
   }

@@ -11,6 +11,7 @@ namespace {
 void encode_report(const NodeContext& context, const ReplicaStatus& status,
                    proto::ReplicaReport& report) {
   report.set_brain_id(context.brain_id.value);
+  report.set_start_id(context.start_id);
   report.set_ledger_version(status.ledger_version);
   report.set_max_ledger_version(context.options.max_ledger_version);
   report.set_role(std::string(get_role_name(status.role)));
@@ -106,7 +107,11 @@ proto::LedgerResponse execute_admin_request(BrainTime now, const NodeContext& co
     supervisor.refresh_quarantined_stores();
   }
   Result<> result;
-  if (request.has_bootstrap()) {
+  if (!request.expected_start_ids().empty() &&
+      std::ranges::count(request.expected_start_ids(), context.start_id) == 0) {
+    result = Error{fmt::format("brain {} restarted while the request was in flight; send it again",
+                               context.brain_id.value)};
+  } else if (request.has_bootstrap()) {
     result = supervisor.bootstrap_group(now);
   } else if (!request.has_get_status() && !supervisor.access_replica(now, [&](Replica& replica) {
                result = execute_on_replica(now, context, replica, request, reply);

@@ -7,6 +7,7 @@
 #include "config/key_revocations.h"
 #include "fleetbrain/identifiers.h"
 #include "fleetbrain/time.h"
+#include "ledger/numbering/membership_record.h"
 #include "proto/peer.pb.h"
 
 namespace fleetbrain {
@@ -39,6 +40,9 @@ class LedgerEnvironment {
   virtual void save_revocations(SiteId /*site_id*/,
                                 const std::vector<KeyRevocation>& /*revocations*/) {}
   virtual std::vector<KeyRevocation> load_revocations(SiteId /*site_id*/) { return {}; }
+  // Durably adds to the records that are passed as raft::Options::membership_records.
+  virtual void save_membership(SiteId /*site_id*/, MembershipRecord /*record*/) {}
+  virtual std::vector<MembershipRecord> load_memberships(SiteId /*site_id*/) { return {}; }
   // Called before any client learns of the commit; see holds_log_entry in ledger/replica/offline.h.
   virtual void observe_commit(const CommitEvent& /*event*/) {}
 };

@@ -42,6 +42,7 @@ class LedgerNode::Implementation {
                  brain_id,
                  cluster_secret,
                  options,
+                 Random(random_seed, /*stream=*/1)(),
                  Random(random_seed),
                  environment,
                  Outbox(environment, options.max_ledger_version)},

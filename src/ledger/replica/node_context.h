@@ -18,6 +18,7 @@ struct NodeContext {
   BrainId brain_id;
   SecretKey cluster_secret;
   LedgerOptions options;
+  std::uint64_t start_id;  // See proto::ReplicaReport.
   Random random;
   LedgerEnvironment& environment;
   Outbox outbox;

@@ -10,7 +10,10 @@ namespace {
 constexpr Duration kMaxBatchDelay = 2ms;
 
 raft::Options make_raft_options(const NodeContext& context, const SiteConfig& site) {
-  return {.group_id = site.group_id, .member_id = context.brain_id, .seed_members = site.replicas};
+  return {.group_id = site.group_id,
+          .member_id = context.brain_id,
+          .seed_members = site.replicas,
+          .membership_records = context.environment.load_memberships(site.id)};
 }
 
 raft::StoredState load_raft_state(ReplicaStore& store, const raft::HardState& replacement_state) {
@@ -170,8 +173,17 @@ void Replica::process_output(BrainTime now) {
     report_commit(now);
     context_.outbox.send_messages();  // The other members work while this one applies.
   }
+  save_membership();
   service_host_->apply_output(now, output_);
   compact_log(now);
+}
+
+void Replica::save_membership() {
+  const MembershipRecord record = raft_.get_committed_membership();
+  if ((raft_.is_removed() || service_host_->get_voter_change_count() > 0) &&
+      std::exchange(saved_membership_, record) != record) {
+    context_.environment.save_membership(site_id_, record);
+  }
 }
 
 void Replica::start_sync(BrainTime now) {

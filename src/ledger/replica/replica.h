@@ -53,6 +53,7 @@ class Replica {
   // The time before which the service's commands and reads are not passed to Raft.
   [[nodiscard]] BrainTime get_batch_deadline() const;
   void process_output(BrainTime now);
+  void save_membership();
   void start_sync(BrainTime now);
   void install_snapshot(BrainTime now, const raft::SnapshotMetadata& metadata);
   void report_commit(BrainTime now);
@@ -67,6 +68,7 @@ class Replica {
   SnapshotReceiver snapshot_receiver_;
   raft::Output output_;
   bool has_output_ = true;
+  MembershipRecord saved_membership_;
 
   std::optional<raft::WriteId> unsynced_write_id_;  // The last one that no sync covers.
   std::optional<Sync> sync_;

@@ -46,6 +46,13 @@ void ServiceHost::send_prompt(BrainId brain_id, const proto::RobotPrompt& prompt
   }
 }
 
+// A leader that supports only ledger version 1 resets the count with each change.
+std::uint64_t ServiceHost::get_voter_change_count() const {
+  return service_.get_ledger_version() >= kLedgerVersion2
+             ? raft_.get_committed_membership().voter_change_count
+             : 0;
+}
+
 void ServiceHost::propose_command(std::string command, CommitCallback callback) {
   unsent_proposals_.push_back({.command = std::move(command), .callback = std::move(callback)});
   has_new_work_ = true;

@@ -21,6 +21,7 @@ class ServiceHost : public SiteHost {
   WallTime get_wall_time() override { return context_.environment.get_wall_time(); }
   [[nodiscard]] BrainTime get_next_send_time() const override { return raft_.get_next_deadline(); }
   [[nodiscard]] std::uint32_t get_common_ledger_version(BrainTime now) const override;
+  [[nodiscard]] std::uint64_t get_voter_change_count() const override;
   void propose_command(std::string command, CommitCallback callback) override;
   void confirm_read(ReadCallback callback) override;
   void send_prompt(BrainId brain_id, const proto::RobotPrompt& prompt) override;

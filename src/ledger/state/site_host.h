@@ -48,6 +48,8 @@ class SiteHost {
   [[nodiscard]] virtual BrainTime get_next_send_time() const = 0;
   // The highest ledger version that every member of the group is known to support.
   [[nodiscard]] virtual std::uint32_t get_common_ledger_version(BrainTime now) const = 0;
+  // Of the group's committed configuration. It never decreases within a generation.
+  [[nodiscard]] virtual std::uint64_t get_voter_change_count() const = 0;
   virtual void propose_command(std::string command, CommitCallback callback) = 0;
   virtual void confirm_read(ReadCallback callback) = 0;
   // The prompt may be lost.

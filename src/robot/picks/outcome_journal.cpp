@@ -5,6 +5,7 @@
 #include <set>
 
 #include "protocol/keys.h"
+#include "protocol/ledger_membership.h"
 #include "support/common/bytes.h"
 #include "support/common/check.h"
 
@@ -16,6 +17,7 @@ constexpr std::size_t kHeaderBytes = 16;
 constexpr std::uint16_t kOutcomeVersion = 1;
 constexpr std::uint16_t kSavedRecordVersion = 2;
 constexpr std::uint16_t kGripRecordVersion = 3;
+constexpr std::uint16_t kMembershipVersion = 5;
 constexpr std::size_t kMinObsoleteRecordCount = 16;
 constexpr std::size_t kMaxGripRecordBytes = 1 << 20;
 constexpr Duration kRetryInterval = 1s;
@@ -46,6 +48,10 @@ void consume_record(std::string_view& journal, JournalContents& contents) {
   } else if (version == kGripRecordVersion) {
     if (proto::GripRecord record; record.ParseFromArray(input.data(), size)) {
       contents.grip_record = std::move(record);
+    }
+  } else if (version == kMembershipVersion) {
+    if (proto::LedgerMembership membership; membership.ParseFromArray(input.data(), size)) {
+      contents.membership = std::move(membership);
     }
   } else if (version != kOutcomeVersion) {
     contents.unsupported_version = version;
@@ -99,6 +105,7 @@ OutcomeJournal::OutcomeJournal(std::string_view journal, RobotEnvironment& envir
     : environment_(environment), needs_rewrite_(!journal.empty()) {
   const JournalContents contents = parse_journal(journal);
   grip_record_ = contents.grip_record;
+  membership_ = contents.membership;
   std::set<std::pair<std::string, std::uint64_t>> keys;
   const auto insert_key = [&](const proto::Outcome& outcome) {
     return keys.emplace(outcome.key().task_id(), outcome.key().attempt()).second;
@@ -127,6 +134,12 @@ bool OutcomeJournal::add_outcome(const proto::Outcome& outcome) {
 std::size_t OutcomeJournal::handle_sync_reply(const proto::SyncReply& reply) {
   if (reply.has_restored_position() && reply.position().generation() > saved_generation_) {
     change_generation(reply.position().generation(), reply.restored_position());
+  }
+  if (reply.has_membership() &&
+      !(membership_ && is_older_membership(reply.membership(), *membership_))) {
+    membership_ = reply.membership();
+    append_record(kMembershipVersion, *membership_, unwritten_records_);
+    ++obsolete_record_count_;
   }
   std::size_t saved_count = 0;
   for (int index = 0; index < reply.saved_outcomes_size(); ++index) {
@@ -214,6 +227,9 @@ void OutcomeJournal::flush_records(RobotTime now) {
     }
     if (grip_record_.ByteSizeLong() > 0) {
       append_record(kGripRecordVersion, grip_record_, unwritten_records_);
+    }
+    if (membership_) {
+      append_record(kMembershipVersion, *membership_, unwritten_records_);
     }
     obsolete_record_count_ = grip_record_bytes_ = 0;
   }

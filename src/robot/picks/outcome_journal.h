@@ -15,7 +15,8 @@
 // The checksum is a truncated BLAKE2b hash of the version, the size and the body. This framing is
 // the same in every version. The body of version 1 is an unsaved proto::Outcome. That of version 2
 // is a proto::JournalRecord, which marks its outcome as saved. That of version 3 is a
-// proto::GripRecord, which replaces the previous one.
+// proto::GripRecord, and that of version 5 a proto::LedgerMembership; each replaces the previous
+// one.
 namespace fleetbrain {
 
 bool is_same_attempt(const proto::AttemptKey& left, const proto::AttemptKey& right);
@@ -32,6 +33,7 @@ struct JournalContents {
   std::vector<proto::Outcome> outcomes;
   std::vector<proto::JournalRecord> saved_records;
   proto::GripRecord grip_record;
+  std::optional<proto::LedgerMembership> membership;
   std::optional<std::uint16_t> unsupported_version;  // Of an intact record that was skipped.
 };
 
@@ -58,6 +60,12 @@ class OutcomeJournal {
   [[nodiscard]] std::optional<std::uint32_t> get_saved_generation() const;
   [[nodiscard]] const proto::GripRecord& get_grip_record() const { return grip_record_; }
   [[nodiscard]] bool has_failed() const { return has_failed_; }
+  // `request` is a proto::BootRequest or a proto::SyncRequest.
+  void fill_known_membership(auto& request) const {
+    if (membership_) {
+      *request.mutable_known_membership() = *membership_;
+    }
+  }
 
   // Does nothing, and returns false, if the attempt has an unsaved outcome already.
   bool add_outcome(const proto::Outcome& outcome);
@@ -79,6 +87,7 @@ class OutcomeJournal {
   RobotEnvironment& environment_;
   std::deque<proto::Outcome> outcomes_;
   proto::GripRecord grip_record_;
+  std::optional<proto::LedgerMembership> membership_;
   // Oldest first. They are kept encoded, so that a rewrite does not delay the session thread.
   std::deque<std::string> saved_records_;
   std::uint32_t saved_generation_ = 0;  // The lowest in saved_records_.

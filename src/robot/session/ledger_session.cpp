@@ -277,6 +277,7 @@ void LedgerSession::handle_timeout(RobotTime now) {
   if (is_booting()) {
     message.mutable_boot_request()->set_nonce(boot_nonce_);
     message.mutable_boot_request()->set_expected_boot_count(expected_boot_count_.value);
+    journal_.fill_known_membership(*message.mutable_boot_request());
   } else {
     encode_sync_request(now, *message.mutable_sync_request());
   }
@@ -312,6 +313,7 @@ void LedgerSession::encode_sync_request(RobotTime now, proto::SyncRequest& reque
   if (request.has_current_attempt()) {
     attempt_sync_id_ = newest_sync_id_;
   }
+  journal_.fill_known_membership(request);
   encode_outcomes(journal_.get_unsaved_outcomes(), request);
   if (const std::optional<std::uint32_t> generation = journal_.get_saved_generation()) {
     request.set_saved_generation(*generation);

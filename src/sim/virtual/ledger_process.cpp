@@ -111,6 +111,14 @@ std::vector<KeyRevocation> LedgerProcess::load_revocations(SiteId site_id) {
   return {revocations.begin(), revocations.end()};
 }
 
+void LedgerProcess::save_membership(SiteId site_id, MembershipRecord record) {
+  shard_.get_memberships(machine_, site_id).push_back(record);
+}
+
+std::vector<MembershipRecord> LedgerProcess::load_memberships(SiteId site_id) {
+  return shard_.get_memberships(machine_, site_id);
+}
+
 void LedgerProcess::observe_commit(const CommitEvent& event) {
   shard_.observe_commit(machine_, event);
 }

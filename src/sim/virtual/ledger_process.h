@@ -38,6 +38,8 @@ class LedgerProcess final : private LedgerEnvironment {
   void log_event(Severity severity, SiteId site_id, std::string_view message) override;
   void save_revocations(SiteId site_id, const std::vector<KeyRevocation>& revocations) override;
   std::vector<KeyRevocation> load_revocations(SiteId site_id) override;
+  void save_membership(SiteId site_id, MembershipRecord record) override;
+  std::vector<MembershipRecord> load_memberships(SiteId site_id) override;
   void observe_commit(const CommitEvent& event) override;
   void handle_timeout(Duration timeout_time);
 

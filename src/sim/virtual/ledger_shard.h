@@ -68,6 +68,9 @@ class LedgerShard {
   std::set<KeyRevocation>& get_revocations(std::uint32_t machine, SiteId site_id) {
     return machines_[machine].revocations[site_id];
   }
+  std::vector<MembershipRecord>& get_memberships(std::uint32_t machine, SiteId site_id) {
+    return machines_[machine].memberships[site_id];
+  }
   MemoryDisk& get_disk(std::uint32_t machine) { return *machines_[machine].disk; }
   // An event for another machine needs a delay of at least kLocalNetworkDelay.
   void schedule_event(std::uint32_t machine, Duration delay, LedgerEvent event);
@@ -85,6 +88,7 @@ class LedgerShard {
     bool is_paused = false;
     std::vector<LedgerEvent> deferred_events;
     std::map<SiteId, std::set<KeyRevocation>> revocations;
+    std::map<SiteId, std::vector<MembershipRecord>> memberships;
   };
 
   struct alignas(64) Lane {

@@ -162,6 +162,23 @@ TEST_F(PickTest, ReplayedSyncReplyHasNoEffect) {
   EXPECT_EQ(cluster.ticks.back().pick_state, PickState::kAssigned);
 }
 
+TEST_F(PickTest, HighestMembershipSurvivesReboots) {
+  std::uint64_t ledger_count = 0;
+  std::uint64_t known_count = 0;
+  cluster.modify_sync_reply = [&](const proto::SyncRequest& request, proto::SyncReply& reply) {
+    known_count = request.known_membership().voter_change_count();
+    reply.mutable_membership()->set_voter_change_count(ledger_count);
+  };
+  // The first reboot reads the appended record, and the second the rewritten journal.
+  for (const std::uint64_t count : {4, 1, 2}) {
+    ledger_count = count;
+    known_count = 0;
+    cluster.run_for(3s);
+    EXPECT_EQ(known_count, 4);
+    cluster.reboot_robot();
+  }
+}
+
 TEST_F(PickTest, OutcomeSurvivesARebootWithATornTail) {
   obtain_permit();
   cluster.is_ledger_available = false;

@@ -1,0 +1,89 @@
+#include <gmock/gmock.h>
+
+#include "raft/configuration.h"
+#include "raft/scripted_node.h"
+
+namespace fleetbrain::raft {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+using MembershipRuleTest = ScriptedNodeTest;
+
+TEST_F(MembershipRuleTest, AChangeEndsOnlyWhenEveryTargetVoterHasIt) {
+  recover_node();
+  elect_node();
+  acknowledge_log({1, 2, 3, 4});
+  ASSERT_TRUE(node->change_membership(now, make_ids({0, 1, 2, 3})));
+  const auto run_heartbeats = [this] {
+    for (int round = 0; round < 4; ++round) {
+      advance_time(30ms);
+      acknowledge_log({1, 2});
+    }
+  };
+  run_heartbeats();
+  ASSERT_EQ(node->get_committed_membership().voter_change_count, 1U);
+  introduce_peers(node->get_term() + 1);
+  elect_node();
+  Message recovering_reply = make_acknowledgement(3);
+  recovering_reply.set_is_recovering(true);
+  deliver_message(recovering_reply);
+  run_heartbeats();
+  EXPECT_TRUE(get_status().is_changing_membership);
+  EXPECT_THAT(get_status().waiting_reason, HasSubstr("waits for members [3]"));
+  acknowledge_log({3});
+  run_heartbeats();
+  restart_peer(3);
+  EXPECT_FALSE(get_status().is_changing_membership);
+}
+
+TEST_F(MembershipRuleTest, AConfigurationListsTheVotersThatHaveLeft) {
+  Configuration configuration = make_configuration(make_ids({0, 1, 2}), make_ids({0, 7}));
+  for (const auto& voters : {make_ids({0, 1}), make_ids({0}), make_ids({0, 3})}) {
+    configuration = make_next_configuration(configuration, voters, voters);
+  }
+  EXPECT_THAT(configuration.former_voters(), ElementsAre(1, 2));
+  configuration = make_next_configuration(configuration, make_ids({0, 1, 3}), make_ids({0, 1, 3}));
+  EXPECT_THAT(configuration.former_voters(), ElementsAre(2));
+}
+
+TEST_F(MembershipRuleTest, ARecoveryDoesNotNeedSeedsThatAreFormerVoters) {
+  StoredState state = make_bootstrap_state(make_ids({0, 1, 2}));
+  *state.applied.mutable_configuration() =
+      make_next_configuration(state.applied.configuration(), make_ids({0}), make_ids({0}));
+  start_node({.seed_members = make_ids({0, 1, 2})}, state);
+  advance_time(400ms);
+  EXPECT_EQ(node->get_role(), Role::kRecovering);
+  advance_time(600ms);
+  EXPECT_EQ(node->get_role(), Role::kLeader);
+}
+
+TEST_F(MembershipRuleTest, ARecordOfALaterMembershipInItsGenerationBlocksAnOldDisk) {
+  start_node({.membership_records = {{0, 2}, {0, 1}}}, make_bootstrap_state({MemberId{0}}));
+  node->declare_lost_members(make_ids({1, 2}));
+  advance_time(2s);
+  EXPECT_THAT(get_status().waiting_reason, HasSubstr("this brain has recorded 2"));
+  restart_node({.membership_records = {{1, 2}}});
+  advance_time(2s);
+  EXPECT_EQ(node->get_role(), Role::kLeader);
+}
+
+TEST_F(MembershipRuleTest, ARemovedMemberReportsTheMembershipThatExcludesIt) {
+  recover_node();
+  Message notice = make_message(1);
+  *notice.mutable_configuration() = make_next_configuration(
+      get_status().configuration, make_ids({1, 2, 3, 4}), make_ids({1, 2, 3, 4}));
+  notice.mutable_removal_notice()->set_commit_index(0);
+  deliver_message(notice);
+  EXPECT_FALSE(node->is_removed());
+  notice.mutable_removal_notice()->set_commit_index(1);
+  deliver_message(notice);
+  EXPECT_TRUE(node->is_removed());
+  EXPECT_EQ(node->get_committed_membership(), (MembershipRecord{0, 1}));
+  deliver_message(make_append(1, node->get_term(), get_status().last_position, /*entry_count=*/0));
+  EXPECT_FALSE(node->is_removed());
+}
+
+}  // namespace
+}  // namespace fleetbrain::raft
