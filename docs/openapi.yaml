@@ -734,17 +734,19 @@ components:
     OptionalCount: {type: [integer, "null"], minimum: 0}
     Membership:
       type: object
-      required: [generation, members, target_members, changing_members]
+      required: [generation, term, members, target_members, changing_members]
       properties:
         generation: {$ref: "#/components/schemas/Count"}
+        term: {$ref: "#/components/schemas/Count"}
         members: {$ref: "#/components/schemas/BrainIds"}
         target_members: {$ref: "#/components/schemas/BrainIds"}
         changing_members: {type: boolean}
     LedgerStatus:
       type: object
-      required: [leader, generation, members, target_members, changing_members, replicas]
+      required: [leader, generation, term, members, target_members, changing_members, replicas]
       properties:
         generation: {$ref: "#/components/schemas/Count"}
+        term: {$ref: "#/components/schemas/Count"}
         members: {$ref: "#/components/schemas/BrainIds"}
         target_members: {$ref: "#/components/schemas/BrainIds"}
         changing_members: {type: boolean}

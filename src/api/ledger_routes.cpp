@@ -33,6 +33,7 @@ void write_ids(JsonWriter& writer, std::string_view key, const IdList& ids) {
 
 void write_membership(JsonWriter& writer, const proto::ReplicaReport& report) {
   writer.add_number("generation", report.generation());
+  writer.add_number("term", kTermSeries.get_offset_in_generation(report.term()));
   write_ids(writer, "members", report.members());
   write_ids(writer, "target_members", report.target_members());
   writer.add_boolean("changing_members", report.is_changing_members());

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "api/ledger_status_order.h"
 #include "cli/api_client.h"
 #include "cli/command.h"
 #include "support/common/check.h"
@@ -124,10 +125,12 @@ Result<> change_members(const GlobalOptions& options, LedgerSession& session,
                         std::vector<std::uint32_t> member_ids) {
   std::ranges::sort(member_ids);
   const Json members = member_ids;
-  RETURN_IF_ERROR(session.client.post_json(session.path + "/members", {{"members", members}}));
+  const auto accepted = session.client.post_json(session.path + "/members", {{"members", members}});
+  RETURN_IF_ERROR(accepted);
   RETURN_IF_ERROR(session.wait_for_leader([&] {
-    return session.status.at("changing_members") == false ||
-           session.status.at("target_members") != members;
+    return !is_earlier_status(session.status, *accepted) &&
+           (session.status.at("changing_members") == false ||
+            session.status.at("target_members") != members);
   }));
   if (session.status.at("members") != members) {
     return Error{fmt::format("the change was interrupted; the target members are {}",

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "api/ledger_status_order.h"
 #include "ledger/replica/offline.h"
 #include "proto/admin.pb.h"
 #include "sim/virtual/key_revocation.h"
@@ -93,7 +94,12 @@ ProcedureStep LedgerProcedures::request_members(const BrainList& members) {
       [=] {
         return OperatorRequest{"/ledger/members", {{"members", members}}};
       },
-      [](const HttpResponse& response) { return response.status == 202; });
+      [this](const HttpResponse& response) {
+        if (response.status == 202) {
+          accepted_change_ = json::parse(response.body);
+        }
+        return response.status == 202;
+      });
 }
 
 Procedure LedgerProcedures::plan_member_loss(std::size_t lost_count, Duration outage) {
@@ -256,7 +262,7 @@ ProcedureStep LedgerProcedures::publish_members() {
     }
     const json status = json::parse(response.body);
     if (status.at("leader") != context_.ledger.get_view().leaders[site_].value_or(0) ||
-        status.at("changing_members") == true) {
+        status.at("changing_members") == true || is_earlier_status(status, accepted_change_)) {
       return false;
     }
     const BrainList members = status.at("members");

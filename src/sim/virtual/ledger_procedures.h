@@ -52,6 +52,7 @@ class LedgerProcedures {
 
   OperatorContext& context_;
   std::uint32_t site_;
+  nlohmann::json accepted_change_ = nlohmann::json::object();
   Download download_;
   std::optional<Backup> backup_;  // The newest complete one.
 };
