@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "sim/scenario/phy_rate.h"
+
 namespace fleetbrain::sim {
 namespace {
 
@@ -11,6 +13,9 @@ constexpr double kExchangeSizeFactor = 1.15;
 constexpr double kExchangeOverheadBytes = 1000;
 // For packet_overhead_us: the payload of a packet that fits an MTU of 1,280.
 constexpr double kPacketBytes = 1200;
+// With contention: an exchange's channel accesses, and the size above which collisions cost more.
+constexpr double kChannelAccessUs = 500;
+constexpr std::uint32_t kLargeObservationBytes = 50'000;
 
 double get_min_idle_rate_hz(const RunContext& context) {
   const ControlSettings& control = context.scenario->control;
@@ -22,26 +27,39 @@ double get_min_idle_rate_hz(const RunContext& context) {
       std::min(control.min_rate_hz, 2 / to_seconds(control.horizon)));
 }
 
-double get_exchange_airtime_us(const WifiSettings& wifi, std::uint32_t observation_bytes) {
+// Includes a margin: a tenth in a queue, and the collisions with contention.
+double get_exchange_airtime_us(const WifiSettings& wifi, std::uint32_t mcs,
+                               std::uint32_t observation_bytes) {
   const double byte_count = kExchangeSizeFactor * observation_bytes + kExchangeOverheadBytes;
+  if (wifi.model == WifiModel::kContention) {
+    const double bit_count = (observation_bytes > kLargeObservationBytes ? 24 : 16) * byte_count;
+    return kChannelAccessUs + 1e6 * bit_count / get_phy_bit_rate(wifi, mcs);
+  }
   const double packet_count = std::ceil(byte_count / kPacketBytes) + 1;
-  return 8 * byte_count / wifi.access_point_mbit_s + packet_count * wifi.packet_overhead_us;
+  return kSpareFactor *
+         (8 * byte_count / wifi.access_point_mbit_s + packet_count * wifi.packet_overhead_us);
 }
 
 }  // namespace
 
 MinimumDemand::MinimumDemand(const RunContext& context)
     : context_(context), min_idle_rate_hz_(get_min_idle_rate_hz(context)) {
-  const bool is_airtime_limited = has_limited_airtime(*context.scenario);
+  const Scenario& scenario = *context.scenario;
   for (const auto& [index, robot] : context.activity.robots) {
     append_changes(robot, fleet_);
-    if (is_airtime_limited) {
-      append_changes(robot, access_points_[{robot.identity.site, robot.identity.access_point}]);
+    add_station(robot, scenario.wifi);
+    for (const AppliedFault& applied : context.faults) {
+      if (applied.fault->kind == FaultKind::kWifiDegrade &&
+          applied.includes_access_point(robot.identity.site, robot.identity.access_point)) {
+        add_station(robot, applied.fault->wifi);
+      }
     }
   }
   accumulate_changes(fleet_);
-  for (auto& [key, changes] : access_points_) {
-    accumulate_changes(changes);
+  for (auto& [key, changes_by_mcs] : access_points_) {
+    for (auto& [mcs, changes] : changes_by_mcs) {
+      accumulate_changes(changes);
+    }
   }
 }
 
@@ -54,15 +72,28 @@ bool MinimumDemand::is_airtime_short(const PowerOnEvent& robot, Duration time) c
     return false;
   }
   const WifiSettings& wifi = get_wifi_settings(robot, time);
-  if (wifi.access_point_mbit_s <= 0) {
+  const auto entry = access_points_.find({robot.site, robot.access_point, &wifi});
+  if (entry == access_points_.end()) {
     return false;
   }
-  const auto [model_hz, hold_hz] =
-      get_required_rates(access_points_.at({robot.site, robot.access_point}), time);
   const std::uint32_t observation_bytes = context_.scenario->control.get_min_observation_bytes();
-  const double airtime_us = model_hz * get_exchange_airtime_us(wifi, observation_bytes) +
-                            hold_hz * get_exchange_airtime_us(wifi, 0);
-  return kSpareFactor * airtime_us / 1e6 + wifi.background_mbit_s / wifi.access_point_mbit_s > 1;
+  double airtime_us = 0;
+  for (const auto& [mcs, series] : entry->second) {
+    const auto [model_hz, hold_hz] = get_required_rates(series, time);
+    airtime_us += model_hz * get_exchange_airtime_us(wifi, mcs, observation_bytes) +
+                  hold_hz * get_exchange_airtime_us(wifi, mcs, 0);
+  }
+  const double background_fraction =
+      wifi.model == WifiModel::kQueue ? wifi.background_mbit_s / wifi.access_point_mbit_s : 0;
+  return airtime_us / 1e6 + background_fraction > 1;
+}
+
+void MinimumDemand::add_station(const RobotActivity& robot, const WifiSettings& wifi) {
+  if (wifi.has_limited_airtime()) {
+    const PowerOnEvent& identity = robot.identity;
+    auto& changes_by_mcs = access_points_[{identity.site, identity.access_point, &wifi}];
+    append_changes(robot, changes_by_mcs[get_station_mcs(wifi, identity.robot_id)]);
+  }
 }
 
 void MinimumDemand::append_changes(const RobotActivity& robot, CountSeries& changes) {

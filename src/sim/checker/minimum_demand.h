@@ -1,15 +1,15 @@
 #pragma once
 
 #include <map>
-#include <utility>
+#include <tuple>
 #include <vector>
 
 #include "sim/checker/run_context.h"
 
 namespace fleetbrain::sim {
 
-// The capacity and, with a tenth to spare, the airtime that carry every arm at its minimum rate and
-// size. It uses the recorded activity, and no figure that the product derives.
+// The capacity and the airtime that carry every arm at its minimum rate and size. It uses the
+// recorded activity, and no figure that the product derives.
 class MinimumDemand {
  public:
   // `context` must outlive the object.
@@ -31,6 +31,7 @@ class MinimumDemand {
   };
   using CountSeries = std::vector<RobotCounts>;  // Each element applies from its time on.
 
+  void add_station(const RobotActivity& robot, const WifiSettings& wifi);
   static void append_changes(const RobotActivity& robot, CountSeries& changes);
   static void accumulate_changes(CountSeries& changes);
   [[nodiscard]] RequestRates get_required_rates(const CountSeries& series, Duration time) const;
@@ -40,8 +41,9 @@ class MinimumDemand {
   const RunContext& context_;
   double min_idle_rate_hz_;
   CountSeries fleet_;
-  // By site and index. Empty if the airtime is never limited.
-  std::map<std::pair<std::uint32_t, std::uint32_t>, CountSeries> access_points_;
+  // By site, access point and each of its settings that limits the airtime, and then by MCS.
+  using CellKey = std::tuple<std::uint32_t, std::uint32_t, const WifiSettings*>;
+  std::map<CellKey, std::map<std::uint32_t, CountSeries>> access_points_;
 };
 
 }  // namespace fleetbrain::sim

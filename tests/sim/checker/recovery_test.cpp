@@ -91,6 +91,24 @@ TEST_F(RecoveryTest, IsSuspendedWhileTheAccessPointCannotCarryTheMinimumSize) {
   expect_no_violation();
 }
 
+TEST_F(RecoveryTest, IsSuspendedWhileTheMinimumRatesNeedMoreThanAllTheTimeOfACell) {
+  add_fault({.kind = kApOutage}, 1s, 3s);
+  add_run_with_fallback(1100ms, 8s);
+  scenario.wifi.model = WifiModel::kContention;
+  const auto expect_limit = [&](std::uint32_t observation_bytes, double exchange_us) {
+    SCOPED_TRACE(exchange_us);
+    scenario.control.observation_bytes = observation_bytes;
+    scenario.control.min_idle_rate_hz = 0.999e6 / exchange_us;
+    expect_violation("P4");
+    scenario.control.min_idle_rate_hz = 1.001e6 / exchange_us;
+    expect_no_violation();
+  };
+  expect_limit(50'000, 500 + 16 * 58'500 / 360.3);
+  expect_limit(60'000, 500 + 24 * 70'000 / 360.3);
+  scenario.wifi.slow_station_fraction = 1;
+  expect_limit(0, 500 + 16 * 1000 / 72.06);
+}
+
 TEST_F(RecoveryTest, IdleArmThatHoldsNeedsNoCapacityAndSendsNoTensors) {
   scenario.control.min_idle_rate_hz = 7.6;
   scenario.control.observation_bytes = 20'000;
