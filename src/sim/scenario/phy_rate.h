@@ -29,8 +29,8 @@ inline std::uint32_t get_station_mcs(const WifiSettings& wifi, std::uint32_t rob
 // In bit/s.
 inline double get_phy_bit_rate(const WifiSettings& wifi, std::uint32_t mcs) {
   constexpr double kDataSubcarrierCount = 980;
-  return kDataSubcarrierCount * kSubcarrierBits[mcs] *
-         wifi.spatial_streams / to_seconds(kSymbolTime);
+  return kDataSubcarrierCount * kSubcarrierBits[mcs] * wifi.spatial_streams /
+         to_seconds(kSymbolTime);
 }
 
 }  // namespace fleetbrain::sim

@@ -14,6 +14,8 @@ constexpr Duration kSifs = 16us;
 constexpr Duration kAifs = kSifs + 3 * kSlotTime;
 constexpr Duration kPreambleTime = 44us;
 constexpr Duration kControlFrameTime = 30us;  // RTS, CTS or block ack.
+// Stands for the senders' response timeouts. Fitted to ns-3; see journal/contention_model.md.
+constexpr Duration kCollisionRecoveryTime = 30us;
 constexpr Duration kVideoTxopLimit = 4096us;
 constexpr std::uint32_t kMacOverheadBytes = 44;
 constexpr std::size_t kMaxAggregatePacketCount = 64;
@@ -150,7 +152,7 @@ void ContentionCell::transmit_aggregates(Duration start_time,
     }
     end_time = std::max(end_time, start_time + airtime);
   }
-  busy_end_time_ = end_time + kSifs + kControlFrameTime;  // The response, or its timeout.
+  busy_end_time_ = end_time + (is_collision ? kCollisionRecoveryTime : kSifs + kControlFrameTime);
   for (const Aggregate& aggregate : aggregates) {
     finish_attempt(aggregate, is_collision ? std::nullopt : std::optional(end_time));
   }

@@ -39,6 +39,17 @@ TEST(ConventionalRunTest, ServesALightLoadWithoutViolationOrFallback) {
   EXPECT_EQ(run_model(make_scenario(40)).history_hash, report.history_hash);
 }
 
+TEST(ConventionalRunTest, ContentionCollapsesACellWithTooManySmallRequests) {
+  for (const std::uint32_t robot_count : {40, 500}) {
+    Scenario scenario = make_scenario(robot_count);
+    scenario.brains.count = 30;
+    scenario.sites[0].robots_per_access_point = robot_count;
+    EXPECT_GT(run_model(scenario).metrics.chunk_rate_hz, 9.5);
+    scenario.wifi.model = WifiModel::kContention;
+    EXPECT_NEAR(run_model(scenario).metrics.chunk_rate_hz, robot_count == 40 ? 10 : 0, 2);
+  }
+}
+
 TEST(ConventionalRunTest, CheckerCatchesTwoBrainsSteeringOneArm) {
   const Scenario scenario =
       make_scenario(40, {{.at = 1s, .kind = FaultKind::kBrainZombie, .duration = 3s}});

@@ -59,6 +59,17 @@ TEST(VirtualRunTest, ForgedPacketsLeaveTheHistoryUnchanged) {
   EXPECT_EQ(run_to_success(scenario).history_hash, hash);
 }
 
+TEST(VirtualRunTest, ContentionAddsTheAirtimeAndIsDeterministic) {
+  Scenario scenario = make_scenario(R"(kind = "brain_kill", target = "leader:a")");
+  scenario.control.observation_bytes = 8000;  // 2 ms at MCS 0.
+  const double base_latency_ms = run_to_success(scenario).metrics.latency_p50_ms;
+  scenario.wifi.model = WifiModel::kContention;
+  scenario.wifi.mcs = 0;
+  const Report report = run_to_success(scenario);
+  EXPECT_GT(report.metrics.latency_p50_ms, base_latency_ms + 1);
+  EXPECT_EQ(run_to_success(scenario).history_hash, report.history_hash);
+}
+
 // At wan_delay_ms=180, a round trip and a batch exceed the longest delay, so no chunk can be in
 // time.
 TEST(VirtualRunTest, ADistantPoolRefusesInsteadOfSendingLateChunks) {
