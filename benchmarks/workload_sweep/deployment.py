@@ -49,7 +49,10 @@ class Wifi:
     loss: float
     burst_interval_s: int
     burst_ms: int = 120
+    model: str = "queue"
     access_point_mbit_s: int | None = None
+    mcs: int | None = None
+    spatial_streams: int | None = None
 
 
 @dataclass

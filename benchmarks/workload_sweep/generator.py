@@ -7,11 +7,12 @@ from random import Random
 from deployment import (BRAIN_FAULT_KINDS, LINK_FAULT_KINDS, Brains, Control, Deployment, Fault,
                         Policy, Site, Tasks, Wifi)
 from limits import compute_limits
-from reference import Reference, Workload, count_request_packets, size_deployment
+from reference import PHY_MODES, Reference, Workload, count_request_packets, size_deployment
 
 MAX_DRAW_COUNT = 100_000
 MAX_PACKETS_PER_S = 40_000  # Of the fleet at rate_hz. It bounds the CPU time of a run.
 IDLE_HOLD_PROBABILITY = 0.2
+CONTENTION_PROBABILITY = 0.2
 OBSERVATION_BYTE_RANGES = ((256, 256), (256, 4_000), (4_000, 30_000), (30_000, 150_000))
 
 
@@ -110,7 +111,10 @@ def apply_reference(random: Random, deployment: Deployment, reference: Reference
     workload, control = reference.workload, deployment.control
     for site, fraction in zip(deployment.sites, workload.site_fractions):
         site.robots = int(reference.arm_count * fraction)
-    deployment.wifi.access_point_mbit_s = math.ceil(reference.link_bit_s / 1e6)
+    if deployment.wifi.model == "contention":
+        deployment.wifi.mcs, deployment.wifi.spatial_streams = PHY_MODES[reference.link_bit_s]
+    else:
+        deployment.wifi.access_point_mbit_s = math.ceil(reference.link_bit_s / 1e6)
     control.min_rate_hz = min(control.rate_hz, max(random.uniform(0.3, 0.7) * control.rate_hz,
                                                    1 / workload.idle_period_s))
     deployment.tasks.per_robot_hour = round(3600 * workload.active_fraction / reference.pick_time_s)
@@ -128,6 +132,7 @@ def draw_deployment(seed: int) -> Deployment:
     kinds = random.choices(BRAIN_FAULT_KINDS + LINK_FAULT_KINDS, k=random.randint(0, 2))
     # A stream of its own leaves the other seeds' deployments unchanged.
     idle_mode = "hold" if Random(f"idle {seed}").random() < IDLE_HOLD_PROBABILITY else "run"
+    has_contention = Random(f"wifi {seed}").random() < CONTENTION_PROBABILITY
     for draw_index in range(MAX_DRAW_COUNT):
         if draw_index % 1_000 == 0:  # Some combinations of these values are never feasible.
             wan_delay_ms = random.choice((0, 2, 5, 10, 20, 40, 80))
@@ -136,6 +141,7 @@ def draw_deployment(seed: int) -> Deployment:
         deployment = draw_settings(random, family, byte_range, horizon_ms)
         deployment.name, deployment.seed = f"{family.name}_{seed}", seed
         deployment.policy.idle = idle_mode
+        deployment.wifi.model = "contention" if has_contention else "queue"
         deployment.sites = [
             Site(f"site{index}", wan_delay_ms // (index + 1), access_point_arm_count)
             for index in range(random.randint(1, 3))]

@@ -15,6 +15,11 @@ MIN_LINK_BIT_S = 20e6
 MAX_LINK_BIT_S = 1.2e9
 PACING_BIT_S = 400e6
 FRAGMENT_BYTES = 1_100
+CHANNEL_ACCESS_S = 500e-6  # Of an exchange, with contention.
+# The MCS and the spatial streams, by their PHY rate in bit/s.
+PHY_MODES = {72e6: (1, 1), 108e6: (2, 1), 144e6: (3, 1), 216e6: (4, 1), 288e6: (5, 1),
+             360e6: (7, 1), 480e6: (9, 1), 576e6: (5, 2), 720e6: (7, 2), 960e6: (9, 2),
+             1200e6: (11, 2)}
 
 
 @dataclass(frozen=True)
@@ -63,17 +68,29 @@ def size_link(deployment: Deployment, workload: Workload) -> tuple[float, float]
     loss = max([wifi.loss, *(fault.loss or 0 for fault in deployment.faults)])
     jitter_ms = max([wifi.jitter_ms, *(fault.jitter_ms or 0 for fault in deployment.faults)])
     # Headers and parity take 15%, and the rest of the request and its chunk 2 kB.
-    exchange_bits, hold_bits = (8 * (1.15 * byte_count + 2_000) * (1 + 2 * loss)
-                                for byte_count in (deployment.control.observation_bytes, 0))
+    # With contention, collisions multiply the airtime of the bytes as in the checker's P4.
+    frame_bytes, has_contention = deployment.control.observation_bytes, wifi.model == "contention"
+    collision_factor = (3 if frame_bytes > 50_000 else 2) if has_contention else 1
+    access_s = CHANNEL_ACCESS_S if has_contention else 0
+    exchange_bits, hold_bits = (8 * collision_factor * (1.15 * byte_count + 2_000) * (1 + 2 * loss)
+                                for byte_count in (frame_bytes, 0))
 
-    def compute_load_bit_s(deviation_count: float) -> float:
+    def compute_load(deviation_count: float) -> tuple[float, float]:
+        """Returns the bit/s, and the fraction of the time that channel accesses take."""
         model_hz, hold_hz = compute_request_rates_hz(
             deployment, workload, site.robots_per_access_point,
             workload.active_fraction + workload.wave_fraction, deviation_count)
-        return model_hz * exchange_bits + hold_hz * hold_bits
+        return model_hz * exchange_bits + hold_hz * hold_bits, (model_hz + hold_hz) * access_s
 
-    link_bit_s = max(MIN_LINK_BIT_S, compute_load_bit_s(0) / workload.link_utilization,
-                     compute_load_bit_s(3) / MAX_PEAK_UTILIZATION)
+    def compute_required_bit_s(deviation_count: float, utilization: float) -> float:
+        bit_s, access_fraction = compute_load(deviation_count)
+        data_fraction = utilization - access_fraction
+        return bit_s / data_fraction if data_fraction > 0 else math.inf
+
+    link_bit_s = max(MIN_LINK_BIT_S, compute_required_bit_s(0, workload.link_utilization),
+                     compute_required_bit_s(3, MAX_PEAK_UTILIZATION))
+    if has_contention:
+        link_bit_s = min((rate for rate in PHY_MODES if rate >= link_bit_s), default=math.inf)
     packet_count = count_request_packets(deployment)
     # The path counts twice if a fragment can need a retransmission. 10 ms are two ticks.
     path_s = (2e-3 * (wifi.base_delay_ms + site.wan_delay_ms) *
@@ -81,7 +98,9 @@ def size_link(deployment: Deployment, workload: Workload) -> tuple[float, float]
     # The p99 of two exponential delays, one of which is the maximum over packet_count.
     jitter_s = 1e-3 * jitter_ms * (6.6 + math.log(packet_count))
     # The p99 wait of an M/D/1 queue.
-    queue_s = 2.3 * exchange_bits / (link_bit_s - compute_load_bit_s(0))
+    load_bit_s, access_fraction = compute_load(0)
+    queue_s = (2.3 * (access_s + exchange_bits / link_bit_s) /
+               (1 - access_fraction - load_bit_s / link_bit_s))
     return link_bit_s, path_s + jitter_s + queue_s + exchange_bits / min(link_bit_s, PACING_BIT_S)
 
 
