@@ -10,7 +10,7 @@ at that commit. Seeds 1 to 3,000 pass.
 | 9553979, 9559064, 9563087 | A task is still open after the drain | Not traced. All three lower the permit duration to 1 s |
 | 9539842 | `member_loss` does not end | One of two voters is lost. Not traced |
 | 9571859 | P8: 1,925 ms of fallback beside a bad input, limit 1,441 | Not traced |
-| 9573406 | P8: failing arms end a task that no healthy arm tried | Not traced |
+| 9573406 | P8: failing arms end a task that no healthy arm tried | [Retries ranked arms by their last grasp](task_retries.md#ranking-arms-for-a-retry) |
 
 ## The double pick
 

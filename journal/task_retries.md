@@ -44,3 +44,20 @@ Only the chosen options were built. The others were rejected by the argument giv
 Two of 3,001 fuzz seeds ended with an open task, both with 40% failed grasps and 40% pinned tasks. That
 looked like mistaken suspensions, and prompted the rule for pinned tasks. The seeds still failed: their
 open tasks were in doubt under ledger version 1 ([erased_picks.md](erased_picks.md#permit-durations)).
+
+## Ranking arms for a retry
+
+Fuzz seed 9573406 has four arms, of which three break, and two tasks that nobody can grasp. The healthy arm
+fails those two, and by its last grasp then looks as broken as the others, which use up a good task's
+three attempts. Failures of that scenario over other seeds:
+
+| Rule, each added to those above | Seeds on which broken arms fail a good task |
+|---|---|
+| Rank by the last grasp (0.2.0) | 60 of 200 |
+| Rank by the failed grasps since the last pick, and prompt idle arms | 2 of 200 |
+| If every untried arm has failed its last grasp, the task's last grasp waits up to 60 s while one of them works | 5 of 1,000 |
+| It also waits 4 s while all of them are idle | 1 of 1,000 (seed 161) |
+
+No ranking reaches zero: while no untried arm has picked since its last failure, nothing tells the healthy one
+from the others. Two rules would, and both were rejected. Waiting without a limit never ends a bad task on a
+quiet site. Granting further attempts breaks `max_attempts`, which may protect a fragile item.

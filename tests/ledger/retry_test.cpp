@@ -39,6 +39,13 @@ class RetryTest : public LedgerFixture {
   static void fail_grasp(ScriptedRobot& arm) {
     arm.report_outcome(arm.start_task(), Outcome::KIND_FAILED);
   }
+  void fail_other_tasks(const std::vector<ScriptedRobot*>& arms) {
+    for (ScriptedRobot* arm : arms) {
+      submit_tasks(1);
+      fail_grasp(*arm);
+      cancel_task("t" + std::to_string(submitted_count - 1));
+    }
+  }
   void suspend_robot() {
     submit_tasks(5);
     for (int count = 0; count < 5; ++count) {
@@ -137,17 +144,29 @@ TEST_F(RetryTest, RetryDoesNotWaitForAStalledRobot) {
 TEST_F(RetryTest, RetryPrefersTheRobotWithFewerFailedGrasps) {
   ScriptedRobot third_robot(site, 3);
   third_robot.boot_robot();
-  for (ScriptedRobot* arm : {&robot, &robot, &robot, &other_robot}) {
-    submit_tasks(1);
-    fail_grasp(*arm);
-    cancel_task("t" + std::to_string(submitted_count - 1));
-  }
+  fail_other_tasks({&robot, &robot, &robot, &other_robot});
   submit_task("a");
   fail_grasp(third_robot);
   for (int step = 0; step < 5; ++step) {
     EXPECT_EQ(robot.take_task().task_id(), "");
     site.advance_time(400ms);
   }
+  EXPECT_EQ(other_robot.take_task().task_id(), "a");
+}
+
+TEST_F(RetryTest, LastAttemptWaitsForAWorkingRobotToProveItsGripper) {
+  set_task_config({.max_attempts = 2});
+  ScriptedRobot third_robot(site, 3);
+  third_robot.boot_robot();
+  fail_other_tasks({&robot, &other_robot, &other_robot});
+  submit_task("good");
+  const proto::AttemptKey attempt = other_robot.start_task();
+  submit_task("a");
+  fail_grasp(third_robot);
+  robot.take_task();
+  site.advance_time(2s);
+  EXPECT_EQ(robot.take_task().task_id(), "");
+  other_robot.report_outcome(attempt, Outcome::KIND_PICKED);
   EXPECT_EQ(other_robot.take_task().task_id(), "a");
 }
 

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kCandidateSyncTimeout = 3 * kSyncInterval;
 // A retry does not wait for a robot that has spent longer than this on one attempt.
 constexpr Duration kCandidateBusyTimeout = 60s;
+// Nor longer than this for an idle robot to get a task that proves its gripper.
+constexpr Duration kCandidateIdleTimeout = 4s;
 // Bounds the work for one sync. Each skipped retry has a better candidate, which will take it.
 constexpr std::size_t kMaxSkippedRetryCount = 64;
 // Prompts raise the rate of idle robots' syncs to this many in each interval. More would only
@@ -79,7 +81,7 @@ void TaskDispatcher::plan_claim(BrainTime now, double link_pressure,
   if (owner == nullptr || !leveler_.has_task_capacity(now, *owner, candidate)) {
     return;
   }
-  if (const Retry* retry = find_retry(robot_id, sync)) {
+  if (const Retry* retry = find_retry(now, robot_id, sync)) {
     operation.set_retry_task_id(retry->task_id);
     claimed_retries_[robot_id] =
         std::move(due_retries_[retry->pinned_robot_id].extract(retry->queue_key).mapped());
@@ -155,7 +157,7 @@ std::vector<TaskDispatcher::Claimant> TaskDispatcher::list_claimants(BrainTime n
     const bool has_pinned_task = candidate.has_pinned_task || has_due_retry(robot_id);
     const bool has_task =
         has_pinned_task || (includes_shared_tasks && (candidate.shared_task_count > 0 ||
-                                                      find_retry(robot_id, sync) != nullptr));
+                                                      find_retry(now, robot_id, sync) != nullptr));
     const BrainView* owner = has_task ? context_.placement.find_owner(now, robot_id) : nullptr;
     if (owner != nullptr && leveler_.has_task_capacity(now, *owner, candidate)) {
       claimants.push_back({!has_pinned_task, compute_activation_cost(*owner, sync.link_pressure),
@@ -255,7 +257,10 @@ void TaskDispatcher::release_due_retries(BrainTime now) {
       retry.pinned_robot_id = RobotId{task.pinned_robot_id()};
     }
     retry.tried_robot_ids.assign(task.tried_robot_ids().begin(), task.tried_robot_ids().end());
-    delayed_retries_.emplace(now + get_retry_backoff(task), std::move(retry));
+    const BrainTime due_time = now + get_retry_backoff(task);
+    retry.due_time = due_time;
+    retry.is_last_grasp = task.failed_attempt_count() + 1 >= context_.config->tasks.max_attempts;
+    delayed_retries_.emplace(due_time, std::move(retry));
     next_retry_sequence_ = entry->first + 1;
   }
   // A new leader does not know the candidates until each has sent a sync.
@@ -293,7 +298,19 @@ bool TaskDispatcher::has_better_candidate(const Retry& retry, RobotId robot_id,
              : healthier_count > healthier_tried_count;
 }
 
-const TaskDispatcher::Retry* TaskDispatcher::find_retry(RobotId robot_id, const LastSync& sync) {
+// For a robot whose last grasp failed. Bad tasks make a healthy robot look as broken as it, so a
+// task's last grasp waits for another untried robot to prove its gripper with a pick.
+bool TaskDispatcher::awaits_other_grasp(BrainTime now, const Retry& retry, RobotId robot_id) const {
+  return retry.is_last_grasp && std::ranges::any_of(candidates_, [&](const auto& entry) {
+           const bool is_busy = context_.state.get_tasks().find_robot_task(entry.first) != nullptr;
+           return entry.first != robot_id &&
+                  std::ranges::count(retry.tried_robot_ids, entry.first.value) == 0 &&
+                  now - retry.due_time < (is_busy ? kCandidateBusyTimeout : kCandidateIdleTimeout);
+         });
+}
+
+const TaskDispatcher::Retry* TaskDispatcher::find_retry(BrainTime now, RobotId robot_id,
+                                                        const LastSync& sync) {
   const Retry* first_retry = nullptr;
   for (const auto pinned_robot_id : {std::optional(robot_id), std::optional<RobotId>()}) {
     const auto queue = due_retries_.find(pinned_robot_id);
@@ -306,7 +323,9 @@ const TaskDispatcher::Retry* TaskDispatcher::find_retry(RobotId robot_id, const 
       const Retry& retry = entry->second;
       if (!context_.state.get_tasks().get_retry_queue().contains(retry.sequence)) {
         entry = queue->second.erase(entry);
-      } else if (!pinned_robot_id && has_better_candidate(retry, robot_id, sync.failure_count)) {
+      } else if (!pinned_robot_id &&
+                 (has_better_candidate(retry, robot_id, sync.failure_count) ||
+                  (sync.failure_count > 0 && awaits_other_grasp(now, retry, robot_id)))) {
         ++entry;
         ++skipped_count;
       } else {

@@ -43,6 +43,8 @@ class TaskDispatcher {
     TaskTable::QueueKey queue_key;
     std::optional<RobotId> pinned_robot_id;
     std::vector<std::uint32_t> tried_robot_ids;
+    BrainTime due_time;
+    bool is_last_grasp = false;  // One more failed grasp ends the task.
   };
   using RetryQueue = std::map<TaskTable::QueueKey, Retry>;
   // A robot that is expected to ask for a task soon.
@@ -85,8 +87,9 @@ class TaskDispatcher {
   [[nodiscard]] bool has_due_retry(std::optional<RobotId> pinned_robot_id) const;
   [[nodiscard]] bool has_better_candidate(const Retry& retry, RobotId robot_id,
                                           std::uint32_t failure_count) const;
+  [[nodiscard]] bool awaits_other_grasp(BrainTime now, const Retry& retry, RobotId robot_id) const;
   // Returns the first due retry that the robot may take, or nullptr.
-  const Retry* find_retry(RobotId robot_id, const LastSync& sync);
+  const Retry* find_retry(BrainTime now, RobotId robot_id, const LastSync& sync);
   // Returns the best few idle robots that could claim a task now, in order.
   std::vector<Claimant> list_claimants(BrainTime now, bool includes_shared_tasks);
 

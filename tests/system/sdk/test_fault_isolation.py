@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -81,8 +82,10 @@ def test_quarantine_shows_its_cause_and_outlives_the_owner(cluster: LocalCluster
         [robot] = wait_until(
             lambda: cluster.run_json_command("robot", "list", "north", "--mode", "quarantined"))
         assert "exit status 139" in robot["quarantine_cause"]
+        scheduled_end_time = time.monotonic() + robot["quarantine_ends_in_ms"] / 1000
         assert not cluster.run_json_command("robot", "release", "north", 0)["quarantined"]
         run_until_cloud_control(ToyArm(runtime))
+        assert time.monotonic() < scheduled_end_time - 1
 
 
 def test_no_descendant_outlives_a_killed_brain(cluster: LocalCluster) -> None:
