@@ -683,6 +683,10 @@ components:
         queueing_delay_ms: {type: number}
         active_rate_fraction: {type: number}
         active_size_fraction: {type: number}
+        active_rate_hz: {type: number, description: The mean rate that the link allows a working arm}
+        nominal_rate_hz: {type: number}
+        active_observation_bytes: {$ref: "#/components/schemas/OptionalCount"}
+        nominal_observation_bytes: {$ref: "#/components/schemas/OptionalCount"}
 
     Lease:
       type: [object, "null"]

@@ -6,8 +6,8 @@ import { createNote, findElement, updateChildren } from "./dom.js";
 import { renderRobot, renderRobots } from "./robot_views.js";
 import { getSelected, makeFragment } from "./selection.js";
 import {
-  renderAccessPoints, renderBrains, renderDoubts, renderFallback, renderLatency, renderLedger,
-  renderSiteLink, renderSummary,
+  renderAccessPoints, renderBrains, renderCongestion, renderDoubts, renderFallback, renderLatency,
+  renderLedger, renderSiteLink, renderSummary,
 } from "./site_views.js";
 
 const REFRESH_INTERVAL_MS = 1000;
@@ -120,6 +120,7 @@ async function loadSites() {
 /** @param {string} path Of the selected site. */
 function pollSite(path) {
   pollPanels(() => fetchJson(`${path}/status`, { history: SAMPLE_COUNT }), {
+    "#congestion": renderCongestion,
     "#summary": renderSummary,
     "#fallback": renderFallback,
     "#latency": renderLatency,
@@ -168,7 +169,8 @@ function showSelection() {
   [...errors.keys()].forEach((source) => setError(source, null));
   const site = hasToken() ? getSelected("site") : null;
   if (site !== shownSite) {
-    document.querySelectorAll("#summary, .panel > div").forEach((panel) => panel.replaceChildren());
+    document.querySelectorAll("#congestion, #summary, .panel > div")
+      .forEach((panel) => panel.replaceChildren());
     shownSite = site;
   }
   findElement("#sign-in").hidden = hasToken();
@@ -204,6 +206,11 @@ findElement("#sign-in").addEventListener("submit", (event) => {
 findElement("#find-robot").addEventListener("submit", (event) => {
   event.preventDefault();
   location.hash = makeFragment({ robot: findInput("#robot-number").value });
+});
+findElement("#summary").addEventListener("click", (event) => {
+  if (event.target instanceof HTMLAnchorElement) {
+    findElement("#robots").scrollIntoView({ block: "center" });
+  }
 });
 findElement("#sign-out").addEventListener("click", signOut);
 window.addEventListener("hashchange", showSelection);

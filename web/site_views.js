@@ -14,6 +14,7 @@ const MODES = ["cloud", ...LOCAL_MODES, "disabled", "unknown"];
 const BRAIN_TONES = {
   serving: "accent", overloaded: "warning", draining: "other", "not ready": "unknown", lost: "bad",
 };
+const MAX_NAMED_ACCESS_POINT_COUNT = 3;
 const NAME_ORDER = new Intl.Collator("en", { numeric: true });
 
 /**
@@ -46,7 +47,8 @@ export function renderSiteLink(site, status, isCurrent) {
   if (status === null) {
     link.append(createLabel("bad", "no answer"));
   } else if (status !== undefined) {
-    const hasProblem = countRobots(status.robots, LOCAL_MODES) + status.tasks.in_doubt > 0;
+    const hasProblem =
+      countRobots(status.robots, LOCAL_MODES) + status.tasks.in_doubt + status.suspended_robots > 0;
     link.append(createLabel(hasProblem ? "warning" : "good", formatCloudShare(status.robots)));
   }
   return link;
@@ -54,15 +56,18 @@ export function renderSiteLink(site, status, isCurrent) {
 
 /** @param {SiteStatus} status */
 export function renderSummary(status) {
-  const { robots, tasks, alarms, suspended_robots } = status;
-  /** @type {(name: string, text: string, tone?: string | null) => Element} */
+  const { robots, tasks, alarms } = status;
+  /** @type {(name: Content, text: string, tone?: string | null) => Element} */
   const createTile = (name, text, tone = null) => createElement("div", {},
     createElement("small", {}, name), createElement("strong", { class: tone }, text));
-  /** @type {(name: string, count: number, tone: string) => Element} */
+  /** @type {(name: Content, count: number, tone: string) => Element} */
   const createProblemTile = (name, count, tone) =>
     createTile(name, formatNumber(count), count > 0 ? tone : null);
+  /** @type {(mode: string, text: string) => Element} */
+  const createFilterLink = (mode, text) =>
+    createLink({ mode, access_point: null, after: null }, text);
   return [
-    createTile("Under cloud control", formatCloudShare(robots)),
+    createTile("Cloud control", formatCloudShare(robots)),
     createProblemTile("Local or offline", countRobots(robots, LOCAL_MODES), "warning"),
     createTile("Demand, Hz", formatNumber(Math.round(status.demand_hz))),
     createTile("Active / idle, Hz",
@@ -71,7 +76,9 @@ export function renderSummary(status) {
     createTile("Tasks running", formatNumber(tasks.assigned + tasks.started)),
     createTile("Picks saved", formatNumber(tasks.picked)),
     createProblemTile("Tasks in doubt", tasks.in_doubt, "warning"),
-    createProblemTile("Suspended robots", suspended_robots, "bad"),
+    createProblemTile(createFilterLink("quarantined", "Quarantined"), status.quarantined_robots,
+      "bad"),
+    createProblemTile(createFilterLink("suspended", "Suspended"), status.suspended_robots, "bad"),
     createProblemTile("Alarms", alarms, "bad"),
   ];
 }
@@ -142,17 +149,51 @@ export function renderBrains({ brains }) {
 }
 
 /**
- * What the access point's arms give up for lack of airtime.
- * @param {AccessPointLink} link
+ * The fraction of their traffic that working arms give up, plus 1 if some arms are local for it.
+ * @param {AccessPointLink | undefined} link
  */
-function createLinkLabel(link) {
-  if (link.degradation === "none" || link.degradation === "idle") {
-    return createLabel("good", link.degradation === "none" ? "none" : "idle arms");
+function computeLinkCost(link) {
+  if (!link || link.degradation === "none" || link.degradation === "idle") {
+    return 0;
   }
-  const size = Math.round(100 * link.active_size_fraction);
-  const rate = Math.round(100 * link.active_rate_fraction);
-  const tone = link.degradation === "shedding" ? "bad" : "warning";
-  return createLabel(tone, `${size}% size, ${rate}% rate`);
+  return Math.max(1 - link.active_rate_fraction * link.active_size_fraction, Number.EPSILON) +
+    (link.degradation === "shedding" ? 1 : 0);
+}
+
+/** @param {AccessPointLink} link */
+function createLinkLabel(link) {
+  if (computeLinkCost(link) === 0) {
+    return createLabel("good", link.degradation === "none" ? "ok" : "idle limited");
+  }
+  return createLabel(link.degradation === "shedding" ? "bad" : "warning", "congested");
+}
+
+/** @param {string} name */
+function createAccessPointLink(name) {
+  return name === "" ? "unknown" : createLink({ access_point: name, after: null }, name);
+}
+
+/** @param {AccessPointLink} link */
+function describeLinkCost(link) {
+  const sizes = link.active_observation_bytes === null || link.nominal_observation_bytes === null
+    ? `${Math.round(100 * link.active_size_fraction)}% of their bytes`
+    : `${formatNumber(link.active_observation_bytes)} of ` +
+      `${formatNumber(link.nominal_observation_bytes)} bytes`;
+  return `working arms get ${formatRate(link.active_rate_hz)} of ` +
+    `${formatRate(link.nominal_rate_hz)} Hz, and ${sizes} an observation.` +
+    (link.degradation === "shedding" ? " Some arms get no airtime." : "");
+}
+
+/** @param {SiteStatus} status */
+export function renderCongestion({ access_points: accessPoints }) {
+  const lines = accessPoints
+    .flatMap(({ name, link }) => link && computeLinkCost(link) > 0 ? [{ name, link }] : [])
+    .sort((left, right) => computeLinkCost(right.link) - computeLinkCost(left.link))
+    .map(({ name, link }) => createElement("p", {},
+      createElement("b", {}, "Access point ", createAccessPointLink(name), " ",
+        createLinkLabel(link)), `: ${describeLinkCost(link)}`));
+  const omittedCount = lines.splice(MAX_NAMED_ACCESS_POINT_COUNT).length;
+  return omittedCount > 0 ? [...lines, createNote(`And ${omittedCount} more, below.`)] : lines;
 }
 
 /** @param {SiteStatus} status */
@@ -167,10 +208,10 @@ export function renderAccessPoints({ robots, access_points: accessPoints }) {
   /** @type {(counts: ModeCounts) => number} */
   const getRank = (counts) => countRobots(counts, LOCAL_MODES) > 0 ? 0 : 1;
   const rows = [...accessPoints]
-    .sort((left, right) => getRank(left.robots) - getRank(right.robots) ||
-      NAME_ORDER.compare(left.name, right.name))
+    .sort((left, right) => computeLinkCost(right.link) - computeLinkCost(left.link) ||
+      getRank(left.robots) - getRank(right.robots) || NAME_ORDER.compare(left.name, right.name))
     .map(({ name, robots: counts, link }) => [
-      name === "" ? "unknown" : createLink({ access_point: name, after: null }, name),
+      createAccessPointLink(name),
       createStackedBar(getParts(counts)),
       formatCloudShare(counts),
       link ? (link.bytes_per_s * 8e-6).toFixed(1) : "",
@@ -178,7 +219,7 @@ export function renderAccessPoints({ robots, access_points: accessPoints }) {
     ]);
   return [
     createRow(getParts(robots).map(({ tone, detail }) => createLabel(tone, detail))),
-    createTable(["Access point", "Modes", "Cloud", "Mbit/s", "Limit"], rows),
+    createTable(["Access point", "Modes", "Cloud", "Mbit/s", "Link"], rows),
   ];
 }
 

@@ -31,6 +31,10 @@ interface AccessPointLink {
   bytes_per_s: number;
   active_rate_fraction: number;
   active_size_fraction: number;
+  active_rate_hz: number;
+  nominal_rate_hz: number;
+  active_observation_bytes: number | null;
+  nominal_observation_bytes: number | null;
 }
 
 interface SiteStatus {
@@ -39,6 +43,7 @@ interface SiteStatus {
   idle_rate_hz: number | null;
   tasks: Record<"queued" | "assigned" | "started" | "in_doubt" | "picked" | "failed", number>;
   alarms: number;
+  quarantined_robots: number;
   suspended_robots: number;
   robots: ModeCounts;
   access_points: { name: string; robots: ModeCounts; link?: AccessPointLink }[];
@@ -75,6 +80,12 @@ interface Robot {
   owner: Lease | null;
   standby: Lease | null;
   task_id: string | null;
+  failed_grasps: number;
+  suspended: boolean;
+  trial_task_in_ms: number | null;
+  quarantined: boolean;
+  quarantine_cause: string | null;
+  quarantine_ends_in_ms: number | null;
   turnaround_ms: number | null;
   timeline: RobotEvent[];
 }

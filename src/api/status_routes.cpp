@@ -70,14 +70,19 @@ void write_site_demand(JsonWriter& writer, const proto::SiteStatus& status) {
                           idle_rate_sum_hz / std::max(robot_count, 1.0));
 }
 
-void write_link(JsonWriter& writer, const proto::AccessPointLink& link) {
+void write_link(JsonWriter& writer, const proto::AccessPointLink& link, double nominal_rate_hz) {
   const int degradation = std::clamp<int>(link.degradation(), 0, proto::LinkDegradation_MAX);
+  const bool has_sizes = link.nominal_observation_bytes() > 0;
   writer.begin_object("link")
       .add_string("degradation", kLinkDegradationNames.at(degradation))
       .add_number("bytes_per_s", link.bytes_per_s())
       .add_number("queueing_delay_ms", link.queueing_delay_ms())
       .add_number("active_rate_fraction", link.active_rate_fraction())
       .add_number("active_size_fraction", link.active_size_fraction())
+      .add_number("active_rate_hz", nominal_rate_hz * link.active_rate_fraction())
+      .add_number("nominal_rate_hz", nominal_rate_hz)
+      .add_number_or_null("active_observation_bytes", has_sizes, link.active_observation_bytes())
+      .add_number_or_null("nominal_observation_bytes", has_sizes, link.nominal_observation_bytes())
       .end_object();
 }
 
@@ -93,7 +98,8 @@ void write_sample(JsonWriter& writer, const proto::FleetSample& sample) {
       .end_object();
 }
 
-HttpResponse render_status(const std::string& site_name, const proto::LedgerResponse& response) {
+HttpResponse render_status(const std::string& site_name, double nominal_rate_hz,
+                           const proto::LedgerResponse& response) {
   const proto::SiteStatus& status = response.site_status();
   JsonWriter writer;
   writer.begin_object().add_string("site", site_name).add_number("generation", status.generation());
@@ -110,7 +116,7 @@ HttpResponse render_status(const std::string& site_name, const proto::LedgerResp
     writer.begin_object().add_string("name", access_point.name());
     write_counts(writer, "robots", kRobotModeNames, access_point.robot_counts());
     if (access_point.has_link()) {
-      write_link(writer, access_point.link());
+      write_link(writer, access_point.link(), nominal_rate_hz);
     }
     writer.end_object();
   }
@@ -131,8 +137,9 @@ Result<> get_site_status(ApiHandler& api, const RouteRequest& request, HttpCallb
   RETURN_IF_ERROR(sample_count);
   proto::LedgerRequest call = make_site_request(request);
   call.mutable_get_site_status()->set_sample_count(sample_count->value_or(0));
-  api.call_ledger(request.now, std::move(call), std::move(callback),
-                  std::bind_front(render_status, request.site->name));
+  api.call_ledger(
+      request.now, std::move(call), std::move(callback),
+      std::bind_front(render_status, request.site->name, api.get_config().control.rate_hz));
   return {};
 }
 

@@ -49,6 +49,7 @@ TEST_F(StatusRoutesTest, SummarizesTheLinkReportsOfAnAccessPoint) {
     report.set_queueing_delay_us(2000 * index);
     report.set_rate_reduction_percent(25 * index);
     report.set_size_reduction_percent(50);
+    report.set_nominal_observation_bytes(2000 * index);
     reporting_robot.send_sync();
   }
   robots.pop_back();  // It goes offline, and its report no longer counts.
@@ -62,7 +63,8 @@ TEST_F(StatusRoutesTest, SummarizesTheLinkReportsOfAnAccessPoint) {
   EXPECT_FALSE(access_points.front().contains("link"));
   EXPECT_EQ(access_points.back()["link"], json::parse(R"({"degradation": "active_size",
       "bytes_per_s": 3000, "queueing_delay_ms": 2, "active_rate_fraction": 0.75,
-      "active_size_fraction": 0.5})"));
+      "active_size_fraction": 0.5, "active_rate_hz": 7.5, "nominal_rate_hz": 10,
+      "active_observation_bytes": 1500, "nominal_observation_bytes": 3000})"));
 }
 
 TEST_F(StatusRoutesTest, FilteredPageHasBoundedWork) {

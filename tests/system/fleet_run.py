@@ -20,6 +20,7 @@ replicas = {replica_count}
 [control]
 horizon_ms = {horizon_ms}
 observation_bytes = {observation_bytes}
+min_observation_bytes = {min_observation_bytes}
 
 [wifi]
 loss = 0
@@ -27,6 +28,7 @@ burst_interval_s = 0
 
 [tasks]
 per_robot_hour = {tasks_per_robot_hour}
+failure_fraction = {failure_fraction}
 scene_changes_per_robot_hour = 0
 
 [[sites]]
@@ -45,14 +47,17 @@ class FleetRun:
 
     def __init__(self, cluster: LocalCluster, site: str, robot_count: int, duration_s: float,
                  horizon_ms: int = 800, tasks_per_robot_hour: int = 200,
-                 observation_bytes: int = 256) -> None:
+                 observation_bytes: int = 256, failure_fraction: float = 0,
+                 min_observation_bytes: int | None = None, scenario_suffix: str = "") -> None:
         self.output_directory = cluster.directory / f"run-{site}"
         self.log_path = cluster.directory / f"run-{site}.log"
         scenario_path = cluster.directory / f"run-{site}.toml"
         scenario_path.write_text(SCENARIO.format(
             site=site, robot_count=robot_count, duration_s=duration_s, horizon_ms=horizon_ms,
             brain_count=cluster.brain_count, replica_count=min(3, cluster.brain_count),
-            tasks_per_robot_hour=tasks_per_robot_hour, observation_bytes=observation_bytes))
+            tasks_per_robot_hour=tasks_per_robot_hour, observation_bytes=observation_bytes,
+            min_observation_bytes=min_observation_bytes or observation_bytes,
+            failure_fraction=failure_fraction) + scenario_suffix)
         self.process = start_process(
             [BINARY_DIRECTORY / "fleetsim", "run", scenario_path, "--progress",
              "--cluster", cluster.config_path, "--output", self.output_directory], self.log_path)

@@ -1,5 +1,6 @@
 """The dashboard in Chromium. It is skipped without the packages of scripts/ci_packages.txt."""
 
+import re
 import shutil
 from collections.abc import Iterator
 from typing import Any
@@ -11,6 +12,36 @@ from fleet_run import FleetRun
 from local_cluster import LocalCluster, wait_until
 
 CSS = "css selector"
+CONGESTION = """robots_per_access_point = 3
+
+[[faults]]
+at_s = 0
+kind = "wifi_degrade"
+site = "north"
+access_point = 10
+duration_s = 110
+access_point_mbit_s = 0.5
+"""
+FAULTY_ARMS = """
+[[faults]]
+at_s = 0
+kind = "gripper_failure"
+site = "north"
+count = 2
+duration_s = 110
+
+[[faults]]
+at_s = 1
+kind = "bad_input"
+site = "north"
+count = 1
+duration_s = 110
+effect = "crash"
+"""
+IS_IN_VIEWPORT = """
+const box = document.querySelector(arguments[0]).getBoundingClientRect();
+return box.top >= 0 && box.bottom <= innerHeight && box.right <= innerWidth;
+"""
 
 
 @pytest.fixture
@@ -84,3 +115,28 @@ def test_follows_a_fleet_through_failures(browser: Any, cluster: LocalCluster) -
     wait_for_text(browser, "#ledger", "no leader")
     cluster.stop_brain(viewed_brain)
     wait_for_text(browser, "#error", "This brain does not answer")
+
+
+def test_names_a_congested_access_point_without_scrolling(browser: Any,
+                                                          cluster: LocalCluster) -> None:
+    browser.set_window_size(1280, 720)
+    with FleetRun(cluster, "north", robot_count=36, duration_s=120, tasks_per_robot_hour=2000,
+                  observation_bytes=8000, min_observation_bytes=2000, scenario_suffix=CONGESTION):
+        browser.get(f"{cluster.get_api_url()}/#token={cluster.token}")
+        wait_until(lambda: re.search(r"ap10 congested.* [\d.]+ of 10.0 Hz.* [\d,]+ of 8,000 bytes",
+                                     browser.find_element(CSS, "#congestion").text))
+        assert browser.execute_script(IS_IN_VIEWPORT, "#congestion")
+        panel = browser.find_element(CSS, "#access-points")
+        assert panel.get_property("scrollWidth") == panel.get_property("clientWidth")
+
+
+def test_finds_quarantined_and_suspended_arms(browser: Any, cluster: LocalCluster) -> None:
+    with FleetRun(cluster, "north", robot_count=8, duration_s=120, tasks_per_robot_hour=2000,
+                  scenario_suffix=FAULTY_ARMS):
+        browser.get(f"{cluster.get_api_url()}/#token={cluster.token}")
+        for name, pattern in [
+                ("Quarantined", r"Quarantined until [\d:]{8} .* makes the policy fail: \w"),
+                ("Suspended", r"failed grasps in a row. It may try a task at [\d:]{8}")]:
+            click_link(browser, "#summary", name)
+            wait_until(lambda: re.search(pattern, browser.find_element(CSS, "#robots").text))
+            assert browser.find_elements(CSS, "#robots .cloud") == []

@@ -18,7 +18,13 @@ void LinkSummary::add_report(const proto::LinkReport& report) {
   bytes_per_s_ += report.bytes_per_s();
   queueing_delay_sum_us_ += report.queueing_delay_us();
   rate_reduction_sum_percent_ += std::min(report.rate_reduction_percent(), 100U);
-  size_reduction_sum_percent_ += std::min(report.size_reduction_percent(), 100U);
+  const std::uint32_t size_reduction_percent = std::min(report.size_reduction_percent(), 100U);
+  size_reduction_sum_percent_ += size_reduction_percent;
+  if (const std::uint64_t nominal_bytes = report.nominal_observation_bytes(); nominal_bytes > 0) {
+    ++sized_report_count_;
+    nominal_bytes_sum_ += nominal_bytes;
+    active_bytes_sum_ += nominal_bytes * (100 - size_reduction_percent) / 100;
+  }
   // The comparison is false for NaN.
   if (degradation != proto::LINK_DEGRADATION_NONE && report.congestion_level() > 0) {
     level_sum_ += std::min(report.congestion_level(), kMaxReportedLevel);
@@ -43,6 +49,12 @@ std::optional<proto::AccessPointLink> LinkSummary::get_status() const {
   status.set_active_rate_fraction(1 - compute_mean(rate_reduction_sum_percent_) / 100);
   status.set_active_size_fraction(1 - compute_mean(size_reduction_sum_percent_) / 100);
   status.set_congestion_level(get_mean_congestion_level().value_or(0));
+  if (sized_report_count_ > 0) {
+    status.set_nominal_observation_bytes(
+        static_cast<std::uint32_t>(nominal_bytes_sum_ / sized_report_count_));
+    status.set_active_observation_bytes(
+        static_cast<std::uint32_t>(active_bytes_sum_ / sized_report_count_));
+  }
   return status;
 }
 

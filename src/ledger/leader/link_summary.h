@@ -25,6 +25,9 @@ class LinkSummary {
   std::uint64_t queueing_delay_sum_us_ = 0;
   std::uint64_t rate_reduction_sum_percent_ = 0;
   std::uint64_t size_reduction_sum_percent_ = 0;
+  std::uint32_t sized_report_count_ = 0;  // Those with nominal_observation_bytes.
+  std::uint64_t nominal_bytes_sum_ = 0;
+  std::uint64_t active_bytes_sum_ = 0;
   double level_sum_ = 0;
 };
 

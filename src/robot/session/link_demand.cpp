@@ -94,6 +94,9 @@ void LinkDemand::fill_report(double level, proto::LinkReport& report) const {
   report.set_rate_reduction_percent(
       to_reduction_percent(to_seconds(nominal_period_) / to_seconds(period)));
   report.set_size_reduction_percent(to_reduction_percent(get_size_fraction(level)));
+  if (report.degradation() > proto::LINK_DEGRADATION_IDLE) {
+    report.set_nominal_observation_bytes(static_cast<std::uint32_t>(nominal_bytes_));
+  }
 }
 
 }  // namespace fleetbrain
