@@ -55,3 +55,21 @@ A longer window would only have moved the time at which the no-leader alert clea
 site alerting for as long. A recording rule now reads its own output, and ends only when running
 brains no longer list the site. The task alarm had the same fault: after an hour without a leader, it
 had no earlier value to compare with.
+
+## Backups by an old CLI
+
+The 0.1.0 CLI labels every backup as version 1, so its `restore` accepted a later site's backup, and three of
+three brains then aborted. Its requests equal those of the 0.2.0 CLI.
+
+- Refusing a client that states no version would have stopped every scheduled backup at the upgrade.
+- **A prefix that older builds read as malformed records**, chosen. The backup succeeds, old builds refuse to
+  restore it, and new ones restore it. It starts with version 3, because 0.2.0 must still restore version 2.
+
+An interrupted backup left a `.partial` file that blocked the next. An unnamed file (`O_TMPFILE`) would leave
+nothing, but NFS lacks it. The writer now locks the file, and takes over one that nobody has locked.
+
+## A restore onto mixed versions
+
+Only a leader raises the state's version, and the status compared members with that. So after a restore it
+said "no answer from members" of a brain that ran. It now compares them with the store's version, which the
+restore sets.

@@ -1,19 +1,30 @@
 #!/usr/bin/env bash
-# Builds the last release from the git history, and upgrades a running cluster of it to this source.
-# Usage: test_upgrade.sh [COMMIT]
+# Builds every release from the git history, and upgrades a running cluster of each to this source.
+# Usage: test_upgrade.sh [--build-only], which only builds the releases.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-readonly release=${1:-e194939b05d54ccb00b15b7275f5ec5e7496e48b}
-if ! commit=$(git rev-parse --quiet --verify "$release^{commit}"); then
-  echo "error: commit=$release is not in this clone; run git fetch --unshallow" >&2
-  exit 1
-fi
-readonly release_directory=$PWD/build/released/$commit
-mkdir -p "$release_directory"
-git archive "$commit" | tar -xf - -C "$release_directory"
-"$release_directory/scripts/build.sh" fleetbrain python_robot
-scripts/build.sh fleetbrain
+declare -rA commits=(
+  [0.1.0]=e194939b05d54ccb00b15b7275f5ec5e7496e48b
+  [0.2.0]=b14f337a9d86cae6cdcb3fcfa154d8fa09a4eae7
+)
+export FLEETBRAIN_RELEASES_DIRECTORY=$PWD/build/released
 
-FLEETBRAIN_RELEASE_DIRECTORY=$release_directory /usr/bin/python3 -B -m pytest -q -s \
+for version in "${!commits[@]}"; do
+  if ! git cat-file -e "${commits[$version]}"; then
+    echo "error: commit=${commits[$version]} is not in this clone; run git fetch --unshallow" >&2
+    exit 1
+  fi
+  directory=$FLEETBRAIN_RELEASES_DIRECTORY/$version
+  mkdir -p "$directory"
+  git archive "${commits[$version]}" | tar -xf - -C "$directory"
+  # Compiling takes most of this script's time, and two arms need no optimized code.
+  cmake -S "$directory" --preset release --log-level=WARNING -DCMAKE_CXX_FLAGS_RELEASE=-DNDEBUG >/dev/null
+  "$directory/scripts/build.sh" fleetbrain python_robot
+done
+[[ ${1:-} != --build-only ]] || exit 0
+scripts/build.sh fleetbrain python_robot
+
+# The tests mostly wait, so the releases run concurrently.
+printf '%s\n' "${!commits[@]}" | xargs -P 0 -I {} /usr/bin/python3 -B -m pytest -q -s -k {} \
   -p no:cacheprovider --confcutdir tests/system tests/system/upgrade

@@ -21,8 +21,30 @@ TEST(ReleasedFilesTest, Version1JournalHoldsItsUnsavedOutcome) {
   EXPECT_EQ(contents.outcomes[0].kind(), proto::Outcome::KIND_PICKED);
 }
 
-TEST(ReleasedFilesTest, Version1CredentialsAreRead) {
-  const auto credentials = parse_robot_credentials(read_fixture("files_1/north-7.toml"));
+TEST(ReleasedFilesTest, Version2JournalHoldsItsSavedAndUnsavedOutcomes) {
+  const JournalContents contents = parse_journal(read_fixture("files_2/journal"));
+  ASSERT_EQ(contents.saved_records.size(), 1);
+  EXPECT_EQ(contents.saved_records[0].outcome().key().task_id(), "saved");
+  EXPECT_EQ(contents.saved_records[0].saved_position().pick_count(), 1);
+  ASSERT_FALSE(contents.outcomes.empty());
+  EXPECT_EQ(contents.outcomes.back().key().task_id(), "journaled");
+  EXPECT_EQ(contents.outcomes.back().kind(), proto::Outcome::KIND_PICKED);
+  EXPECT_FALSE(contents.grip_record.has_attempt());
+}
+
+TEST(ReleasedFilesTest, Version3JournalRecordHoldsTheGrip) {
+  const JournalContents contents = parse_journal(read_fixture("files_2/journal_with_grip"));
+  EXPECT_EQ(contents.grip_record.attempt().key().task_id(), "journaled");
+  ASSERT_EQ(contents.grip_record.grippers_size(), 1);
+  EXPECT_EQ(contents.grip_record.grippers(0).joint_name(), "gripper");
+  EXPECT_TRUE(contents.grip_record.grippers(0).has_item_width());
+}
+
+class ReleasedCredentialsTest : public testing::TestWithParam<std::string> {};
+INSTANTIATE_TEST_SUITE_P(Releases, ReleasedCredentialsTest, testing::Values("files_1", "files_2"));
+
+TEST_P(ReleasedCredentialsTest, AreRead) {
+  const auto credentials = parse_robot_credentials(read_fixture(GetParam() + "/north-7.toml"));
   ASSERT_TRUE(credentials) << credentials.error().message;
   const RobotIdentity expected_identity{SiteId{0}, RobotId{7}, 0};
   EXPECT_EQ(credentials->identity, expected_identity);

@@ -28,6 +28,7 @@ class ReplicaStore : public raft::LogReader, public StateStore {
   ReplicaStore(std::unique_ptr<KeyValueStore> store, const SiteConfig& site,
                std::uint32_t max_ledger_version = kMaxLedgerVersion);
 
+  [[nodiscard]] std::uint32_t get_format_version() const { return identity_.format_version(); }
   // Raises the store's format version to `ledger_version`, so that an older build refuses the
   // store. Throws if it exceeds `max_ledger_version`.
   void require_version(std::uint32_t ledger_version);

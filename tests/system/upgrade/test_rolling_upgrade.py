@@ -1,8 +1,7 @@
-"""Upgrades a working cluster of the last release, one brain at a time: scripts/test_upgrade.sh."""
+"""Upgrades a working cluster of each release, one brain at a time: scripts/test_upgrade.sh."""
 
 import http.client
 import itertools
-import os
 import signal
 import sys
 import threading
@@ -12,26 +11,28 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-from local_cluster import BINARY_DIRECTORY, LocalCluster, run_fleetbrain, start_process, wait_until
+import pytest
 
-RELEASE_DIRECTORY = Path(os.environ["FLEETBRAIN_RELEASE_DIRECTORY"])
-RELEASE_BINARY_DIRECTORY = RELEASE_DIRECTORY / "build/release/bin"
+from local_cluster import (
+    BINARY_DIRECTORY, SOURCE_DIRECTORY, LocalCluster, run_fleetbrain, start_process, wait_until)
+from releases import RELEASES, Release
+
 SITE = "/v1/sites/north"
-ROBOT_IDS = {0, 1, 2}
+ROBOT_IDS = set(range(len(RELEASES)))
 SUBMIT_INTERVAL_S = 0.01
 
 
 @contextmanager
-def run_released_arms(cluster: LocalCluster) -> Iterator[None]:
+def run_arms(cluster: LocalCluster, source_directories: list[Path]) -> Iterator[None]:
+    """Runs robot N with the SDK of source_directories[N]. It keeps its credentials and journal."""
     with ExitStack() as stack:
-        for robot_id in ROBOT_IDS:
-            [robot] = cluster.run_json_command("robot", "enroll", "north", robot_id,
-                                               "--output-directory", cluster.directory)
+        for robot_id, directory in enumerate(source_directories):
             arm = stack.enter_context(start_process(
-                [sys.executable, RELEASE_DIRECTORY / "examples/toy_arm/toy_arm.py",
-                 robot["credentials"], cluster.directory / f"journal-{robot_id}"],
+                [sys.executable, RELEASES[robot_id].directory / "examples/toy_arm/toy_arm.py",
+                 cluster.directory / f"north-{robot_id}.toml",
+                 cluster.directory / f"journal-{robot_id}"],
                 cluster.directory / f"arm-{robot_id}.log",
-                {"PYTHONPATH": str(RELEASE_DIRECTORY / "build/release/python")}))
+                {"PYTHONPATH": str(directory / "build/release/python")}))
             stack.callback(arm.kill)
         yield
 
@@ -101,60 +102,96 @@ def get_replica_values(cluster: LocalCluster, key: str) -> list[Any]:
             for replica in cluster.run_json_command("ledger", "status", "north")["replicas"]]
 
 
-def restore_with_release(cluster: LocalCluster, member_id: int, expected_status: int) -> str:
-    """Restores a new backup into an unused data directory, and returns stderr."""
-    directory = cluster.directory / f"restored-{expected_status}"
-    cluster.run_command("ledger", "backup", "north", f"{directory}.backup")
-    return run_fleetbrain("--config", cluster.config_path, "ledger", "restore", "north",
-                          f"{directory}.backup", "--id", member_id, "--data-directory", directory,
-                          expected_status=expected_status,
-                          binary_directory=RELEASE_BINARY_DIRECTORY).stderr
+def restore_with_release(cluster: LocalCluster, release: Release, member_id: int,
+                         expected_status: int) -> None:
+    """Restores the backups of both CLIs with `release`, and with this build."""
+    for index, directory in enumerate([release.binary_directory, BINARY_DIRECTORY]):
+        path = cluster.directory / f"backup-{expected_status}-{index}"
+        command = ("--config", cluster.config_path, "ledger")
+        run_fleetbrain(*command, "backup", "north", path, binary_directory=directory)
+        restore = (*command, "restore", "north", path, "--id", member_id, "--data-directory")
+        run_fleetbrain(*restore, f"{path}-released", expected_status=expected_status,
+                       binary_directory=release.binary_directory)
+        run_fleetbrain(*restore, f"{path}-current")
 
 
-def upgrade_members(cluster: LocalCluster, member_ids: list[int]) -> None:
+def upgrade_members(cluster: LocalCluster, release: Release, member_ids: list[int]) -> None:
     """Before the last member is upgraded, rolls the first one back and forward again."""
     first_id, second_id, last_id = member_ids
     change_build(cluster, first_id, BINARY_DIRECTORY)
+    version = run_fleetbrain("--version").stdout.split()[-1]
+    assert [brain["id"] for brain in cluster.run_json_command("brain", "list")
+            if brain["version"] == version] == [first_id]
     change_build(cluster, second_id, BINARY_DIRECTORY)
-    change_build(cluster, last_id, RELEASE_BINARY_DIRECTORY)  # Makes an upgraded brain the leader.
-    change_build(cluster, first_id, RELEASE_BINARY_DIRECTORY)
+    change_build(cluster, last_id, release.binary_directory)  # Makes an upgraded brain the leader.
+    change_build(cluster, first_id, release.binary_directory)
     change_build(cluster, first_id, BINARY_DIRECTORY)
     assert cluster.send_request("GET", f"{SITE}/ledger", brain_id=first_id).parse_json()[
-        "replicas"][0]["ledger_version"] == 1
-    restore_with_release(cluster, first_id, expected_status=0)
+        "replicas"][0]["ledger_version"] == release.ledger_version
+    restore_with_release(cluster, release, first_id, expected_status=0)
     change_build(cluster, last_id, BINARY_DIRECTORY)
     wait_until(lambda: all(
-        replica["ledger_version"] == replica["max_ledger_version"] not in (None, 1)
+        replica["ledger_version"] == replica["max_ledger_version"]
+        not in (None, release.ledger_version)
         for replica in cluster.send_request("GET", f"{SITE}/ledger", brain_id=first_id)
         .parse_json()["replicas"]))
 
 
-def check_release_cannot_be_a_member(cluster: LocalCluster, member_id: int, other_id: int) -> None:
+def check_release_cannot_be_a_member(cluster: LocalCluster, release: Release, member_id: int,
+                                     other_id: int) -> None:
     refusal = cluster.run_command("ledger", "replace", "north", member_id, other_id,
                                   expected_status=1)
-    assert f"brain {other_id} supports up to 1" in refusal.stderr
-    assert "format_version=" in restore_with_release(cluster, member_id, expected_status=1)
-    restart_brain(cluster, member_id, RELEASE_BINARY_DIRECTORY)
-    wait_until(lambda: "format_version=" in str(get_replica_values(cluster, "detail")))
+    assert f"brain {other_id} supports up to {release.ledger_version}" in refusal.stderr
+    restore_with_release(cluster, release, member_id, expected_status=1)
+    restart_brain(cluster, member_id, release.binary_directory)
+    wait_until(lambda: "stopped" in get_replica_values(cluster, "role") and
+               "_version=" in str(get_replica_values(cluster, "detail")))
     wait_for_every_arm_to_pick(cluster, member_id)
     change_build(cluster, member_id, BINARY_DIRECTORY)
 
 
-def test_rolling_upgrade_under_load(create_cluster: Callable[..., LocalCluster]) -> None:
-    cluster = create_cluster(brain_count=5, binary_directory=RELEASE_BINARY_DIRECTORY)
+def finish_open_tasks(cluster: LocalCluster) -> None:
+    def cancel_queued_tasks() -> bool:
+        for task in cluster.send_request(
+                "GET", f"{SITE}/tasks?state=queued&limit=1000").parse_json()["tasks"]:
+            cluster.send_request("POST", f"{SITE}/tasks/{task['id']}/cancel")
+        counts = cluster.send_request("GET", f"{SITE}/status").parse_json()["tasks"]
+        return bool(counts["queued"] + counts["assigned"] + counts["started"] == 0)
+
+    wait_until(cancel_queued_tasks)
+
+
+@pytest.mark.parametrize("release", RELEASES, ids=lambda release: release.version)
+def test_rolling_upgrade_under_load(create_cluster: Callable[..., LocalCluster],
+                                    release: Release) -> None:
+    cluster = create_cluster(brain_count=5, binary_directory=release.binary_directory)
     cluster.bootstrap_brains()
     cluster.start_brains()
+    cluster.run_command("robot", "enroll", "north", f"0-{max(ROBOT_IDS)}",
+                        "--output-directory", cluster.directory)
     member_ids = get_replica_values(cluster, "brain")
     other_ids = sorted(set(range(cluster.brain_count)) - set(member_ids))
-    with run_released_arms(cluster), submit_continuously(cluster) as confirmed_ids:
+    with (run_arms(cluster, [entry.directory for entry in RELEASES]),
+          ExitStack() as submission):
+        confirmed_ids = submission.enter_context(submit_continuously(cluster))
         wait_for_every_arm_to_pick(cluster, 0)
         cluster.binary_directory = BINARY_DIRECTORY
-        upgrade_members(cluster, member_ids)
-        check_release_cannot_be_a_member(cluster, member_ids[0], other_ids[0])
-        assert "cannot confirm" in cluster.run_command("config", "reload", expected_status=1).stdout
+        upgrade_members(cluster, release, member_ids)
+        check_release_cannot_be_a_member(cluster, release, member_ids[0], other_ids[0])
+        if release.version == "0.1.0":
+            assert "cannot confirm" in cluster.run_command("config", "reload",
+                                                           expected_status=1).stdout
         for brain_id in other_ids:
             change_build(cluster, brain_id, BINARY_DIRECTORY)
         cluster.run_command("config", "reload")
+        submission.close()
+        finish_open_tasks(cluster)
+    # The releases' own programs, on the current SDK.
+    with run_arms(cluster, [SOURCE_DIRECTORY] * len(RELEASES)):
+        for robot_id in ROBOT_IDS:
+            cluster.send_request("POST", f"{SITE}/tasks",
+                                 {"id": f"last-{robot_id}", "robot": robot_id})
+        wait_for_every_arm_to_pick(cluster, 0)
 
     picked_ids = [pick["task_id"] for pick in read_picks(cluster, 0)]
     tasks = {task["id"]: task for task in

@@ -1,0 +1,21 @@
+"""A journal of release 0.2.0, whose arm stopped with an item in its fingers."""
+
+import shutil
+
+import numpy as np
+
+from arm_driver import enroll_robot, start_runtime
+from fleetbrain.robot import PickState
+from local_cluster import SOURCE_DIRECTORY, LocalCluster
+
+ITEM_WIDTH = 0.045
+
+
+def test_upgraded_sdk_keeps_the_attempt_and_the_grip(cluster: LocalCluster) -> None:
+    _, journal_path = enroll_robot(cluster)
+    shutil.copyfile(SOURCE_DIRECTORY / "tests/system/fixtures/files_2/journal_with_grip",
+                    journal_path)
+    with start_runtime(cluster) as runtime:
+        output = runtime.compute_command(np.array([0, 0, 0, 1, -2, ITEM_WIDTH]), np.zeros(6))
+        assert output.pick_state == PickState.INTERRUPTED
+        assert output.positions[-1] < ITEM_WIDTH
