@@ -36,7 +36,8 @@ def export_history(fleetsim: Path, directories: Sequence[Path]) -> Iterator[Even
 def get_group_key(event: Event) -> tuple[str, int]:
     if "robot" in event:
         return "robot", event["robot"]
-    return ("site", event["site"]) if "site" in event and "brains" not in event else ("run", 0)
+    is_site_event = "site" in event and not event["type"].startswith("replica")
+    return ("site", event["site"]) if is_site_event else ("run", 0)
 
 
 class HistoryAudit:

@@ -128,15 +128,17 @@ Duration SimulatedArm::get_next_event_tick_time() const {
   if (has_session_update_ || unadopted_epoch_ != Epoch{}) {
     return last_tick_time_;
   }
+  // count_downlink_bytes runs no tick, so each TrafficEvent must end on time.
+  const Duration event_time = std::min(next_scene_change_time_, traffic_.time + kTrafficInterval);
   if (pick_state_ == PickState::kIdle) {
-    return next_scene_change_time_;
+    return event_time;
   }
   if (pick_state_ != PickState::kAssigned && !cell_.get_scene().is_holding) {
     return last_tick_time_;
   }
   // Half of the estimate, because the arm exceeds the planned speed when it corrects its path.
   const Duration quiet_time = (cell_.estimate_travel_time() - permit_lead_time_) / 2;
-  return std::min(next_scene_change_time_, last_tick_time_ + quiet_time);
+  return std::min(event_time, last_tick_time_ + quiet_time);
 }
 
 void SimulatedArm::handle_datagram(Duration now, const Endpoint& source, std::string_view packet,

@@ -16,10 +16,13 @@ constexpr Duration kCatchUpTime = 2s;
 // A sync then takes about a second, and a boot needs several in a row.
 constexpr double kStalledDiskFactor = 1000;
 
+bool stops_brain(const Fault& fault) {
+  return fault.kind == kBrainKill || fault.kind == kBrainDrain || is_ledger_procedure(fault);
+}
+
 void apply_fault(const AppliedFault& applied, Duration time, BrainState& brain) {
   const Fault& fault = *applied.fault;
-  brain.is_stopped |=
-      fault.kind == kBrainKill || fault.kind == kBrainDrain || is_ledger_procedure(fault);
+  brain.is_stopped |= stops_brain(fault);
   brain.is_paused |= fault.kind == kBrainPause ||
                      (fault.kind == kBrainZombie && time < applied.interval.start + kZombiePause);
   // Two copies of a member keep superseding each other, and each then has to recover.
@@ -85,7 +88,8 @@ class QuorumModel {
   QuorumModel(const RunContext& context, std::uint32_t site) : context_(context), site_(site) {}
 
   // Requires consecutive intervals. Returns whether robots can reach a quorum.
-  bool advance_through(const Interval& interval, const std::vector<BrainState>& brains) {
+  bool advance_through(const Interval& interval, std::vector<BrainState> brains) {
+    stop_outdated_replicas(interval.start, brains);
     update_members(interval.start, brains);
     update_majority(interval.start);
     const std::vector<const AppliedFault*>* quorum_partitions = nullptr;
@@ -119,6 +123,23 @@ class QuorumModel {
   static bool is_connected(const BrainState& brain,
                            const std::vector<const AppliedFault*>& partitions) {
     return brain.is_running() && !brain.is_replica_stalled && brain.partitions == partitions;
+  }
+
+  // Only a brain that the scenario declares outdated has this excuse, and only until it restarts.
+  void stop_outdated_replicas(Duration time, std::vector<BrainState>& brains) const {
+    const std::size_t outdated_count =
+        std::min<std::size_t>(context_.scenario->virtual_time.outdated_brain_count, brains.size());
+    for (const ReplicaOutdatedEvent& event : context_.outdated_replicas) {
+      const auto ends_excuse = [&](const AppliedFault& applied) {
+        return applied.includes_brain(event.brain) && applied.interval.start <= time &&
+               (applied.fault->is_upgrade ||
+                (stops_brain(*applied.fault) && applied.interval.start > event.time));
+      };
+      if (event.site == site_ && event.time <= time && event.brain < outdated_count &&
+          std::ranges::none_of(context_.faults, ends_excuse)) {
+        brains[event.brain].is_replica_failed = brains[event.brain].is_replica_stalled = true;
+      }
+    }
   }
 
   // nullptr if the history names no members.
@@ -196,6 +217,9 @@ std::set<Duration> list_change_times(const RunContext& context) {
     if (applied.fault->kind == kBrainZombie) {
       times.insert(applied.interval.start + kZombiePause);
     }
+  }
+  for (const ReplicaOutdatedEvent& event : context.outdated_replicas) {
+    times.insert(event.time);
   }
   for (const ReplicasEvent& event : context.replicas) {
     times.insert(event.time);

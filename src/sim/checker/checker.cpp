@@ -10,6 +10,7 @@
 #include "sim/checker/retry_check.h"
 #include "sim/checker/robot_checks.h"
 #include "sim/checker/site_check.h"
+#include "sim/checker/task_progress_check.h"
 #include "sim/checker/task_wait.h"
 #include "sim/checker/unplaced_item_check.h"
 #include "support/common/check.h"
@@ -97,6 +98,7 @@ class ShardChecker {
     for (auto& [site, events] : sites) {
       check_site(context_, site, events, totals);
       check_retries(context_, site, events, totals);
+      check_task_progress(context_, site, events, totals);
       check_unplaced_items(context_, availability_, events, totals);
       measure_task_waits(context_, events, totals);
     }

@@ -15,6 +15,8 @@ struct StateChanges {
   std::vector<ActivityEvent> activities;
   std::vector<Interval> interruptions;
   std::map<std::uint32_t, Interval> request_times;
+  std::map<std::uint64_t, RequestEvent> first_requests;
+  Duration last_quarantine_time = -kEndOfTime;
 };
 
 RobotActivity index_changes(StateChanges changes) {
@@ -26,7 +28,9 @@ RobotActivity index_changes(StateChanges changes) {
   std::ranges::sort(changes.interruptions, {}, &Interval::start);
   RobotActivity robot{.identity = changes.power_ons.front(),
                       .interruptions = std::move(changes.interruptions),
-                      .request_times = std::move(changes.request_times)};
+                      .request_times = std::move(changes.request_times),
+                      .first_requests = std::move(changes.first_requests),
+                      .last_quarantine_time = changes.last_quarantine_time};
   for (std::size_t index = 0; index < changes.power_ons.size(); ++index) {
     robot.powered_times.push_back({changes.power_ons[index].time, changes.power_off_times[index]});
   }
@@ -36,6 +40,18 @@ RobotActivity index_changes(StateChanges changes) {
     }
   }
   return robot;
+}
+
+void add_request(const RequestEvent& request, StateChanges& changes) {
+  const Duration time = request.time;
+  Interval& times =
+      changes.request_times.try_emplace(request.brain, Interval{time, time}).first->second;
+  times = {std::min(times.start, time), std::max(times.end, time + 1ns)};
+  RequestEvent& first =
+      changes.first_requests.try_emplace(get_boot_count(request), request).first->second;
+  if (time < first.time) {
+    first = request;
+  }
 }
 
 Result<RobotMap> load_shards(const HistorySource& history, std::uint32_t first_shard,
@@ -54,11 +70,11 @@ Result<RobotMap> load_shards(const HistorySource& history, std::uint32_t first_s
       } else if (const auto* change = std::get_if<SceneChangeEvent>(&event)) {
         changes[change->robot].interruptions.push_back({change->time, change->time});
       } else if (const auto* request = std::get_if<RequestEvent>(&event)) {
-        const Duration time = request->time;
-        Interval& times = changes[request->robot]
-                              .request_times.try_emplace(request->brain, Interval{time, time})
-                              .first->second;
-        times = {std::min(times.start, time), std::max(times.end, time + 1ns)};
+        add_request(*request, changes[request->robot]);
+      } else if (const auto* reply = std::get_if<ReplyEvent>(&event);
+                 reply != nullptr && reply->go_local_reason == kQuarantinedReason) {
+        Duration& time = changes[reply->robot].last_quarantine_time;
+        time = std::max(time, reply->time);
       }
     }));
   }

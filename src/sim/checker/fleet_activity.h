@@ -23,6 +23,8 @@ struct RobotActivity {
   std::vector<ActivePeriod> active_periods;  // Sorted and disjoint.
   std::vector<Interval> interruptions;       // Roaming gaps, and scene changes with a length of 0.
   std::map<std::uint32_t, Interval> request_times;  // By brain, from the first request to the last.
+  std::map<std::uint64_t, RequestEvent> first_requests;  // By boot count.
+  Duration last_quarantine_time = -kEndOfTime;           // Of a refusal with that reason.
 
   // nullptr if the robot is idle at `time`.
   [[nodiscard]] const ActivePeriod* find_active_period(Duration time) const;

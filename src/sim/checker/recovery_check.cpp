@@ -1,12 +1,18 @@
 #include <fmt/format.h>
 
 #include "sim/checker/bad_input_model.h"
+#include "sim/checker/grant_model.h"
 #include "sim/checker/robot_checks.h"
+#include "sim/scenario/turnaround.h"
 
 namespace fleetbrain::sim {
 namespace {
 
 constexpr Duration kSuspensionSampleInterval = 50ms;
+// Above this turnaround, several failures in a row cannot fit in kRecoveryLimit.
+constexpr Duration kMaxFixedLimitTurnaround = 200ms;
+// Of the longest run of lost requests that extends the limit.
+constexpr double kMinLossRunProbability = 1e-7;
 
 // A maximal sequence of fallback ticks.
 struct FallbackPeriod {
@@ -31,6 +37,13 @@ struct RestartableClock {
   }
 };
 
+// Compares the recoveries within one FallbackPeriod with their limits.
+struct LimitCheck {
+  std::set<std::uint64_t> failed_epochs;  // During the current recovery.
+  Interval longest_breach;
+  Duration breached_limit{};
+};
+
 class RecoveryCheck {
  public:
   RecoveryCheck(const RobotHistory& robot, const Availability& availability, Totals& totals)
@@ -41,15 +54,6 @@ class RecoveryCheck {
     }
     for (const Interval& interval : robot.bad_input_times) {
       link_faults_.add_interval(interval);
-    }
-    // The ledger fences one of two copies of a robot permanently, and either may be that one.
-    if (robot.robot >= robot.context.robots.size()) {
-      clone_time_ = -kEndOfTime;
-    }
-    for (const AppliedFault& applied : robot.context.faults) {
-      if (applied.fault->kind == FaultKind::kRobotClone && applied.includes_robot(robot.robot)) {
-        clone_time_ = std::min(clone_time_, applied.interval.start);
-      }
     }
   }
 
@@ -75,11 +79,12 @@ class RecoveryCheck {
 
   void measure_suspension(const Boot& boot) {
     const Interval interval = robot_.context.measured.intersect_with(boot.interval);
+    const Duration fence_time = find_fence_time(robot_, boot);
     for (Duration time = interval.start + kSuspensionSampleInterval / 2; time < interval.end;
          time += kSuspensionSampleInterval) {
       ++totals_.fleet.p4_samples;
       totals_.fleet.p4_suspended_samples +=
-          time >= clone_time_ || is_promise_suspended(boot, time) ? 1 : 0;
+          time >= fence_time || is_promise_suspended(boot, time) ? 1 : 0;
     }
   }
 
@@ -89,7 +94,8 @@ class RecoveryCheck {
     RestartableClock recovery;
     RestartableClock promise;
     RestartableClock unexcused;
-    const Duration end = std::min(period.interval.end, clone_time_);
+    LimitCheck limit_check;
+    const Duration end = std::min(period.interval.end, find_fence_time(robot_, boot));
     const std::vector<Duration>& brain_times = availability_.get_recovery_times();
     auto brain_time = std::ranges::upper_bound(brain_times, period.last_success);
     for (Duration time = period.last_success; time < end;) {
@@ -113,52 +119,81 @@ class RecoveryCheck {
         promise.record_fallback_until(next_time);
         unexcused.record_fallback_until(next_time);
       }
+      if (promise.start) {
+        update_limit(boot, {*promise.start, next_time}, next_time > period.interval.start,
+                     limit_check);
+      }
       time = next_time;
     }
     totals_.max_recovery = std::max(totals_.max_recovery, recovery.max_elapsed);
     totals_.max_promised_recovery = std::max(totals_.max_promised_recovery, promise.max_elapsed);
     totals_.max_unexcused_fallback =
         std::max(totals_.max_unexcused_fallback, unexcused.max_elapsed);
-    if (promise.max_elapsed > kRecoveryLimit) {
+    if (const Interval& breach = limit_check.longest_breach; breach.get_length() > 0s) {
       robot_.report_violation(
-          totals_, promise.start_of_max, "P4",
-          fmt::format("still in fallback {:.0f} ms after its link or a brain had recovered",
-                      to_milliseconds(promise.max_elapsed)));
+          totals_, breach.start, "P4",
+          fmt::format(
+              "still in fallback {:.0f} ms after its link or a brain had recovered, limit {} ms",
+              to_milliseconds(breach.get_length()), limit_check.breached_limit / 1ms));
+    }
+  }
+
+  // `recovery` is the current one so far, which is empty while P4 is suspended.
+  void update_limit(const Boot& boot, const Interval& recovery, bool is_in_fallback,
+                    LimitCheck& check) const {
+    if (recovery.get_length() == 0s) {
+      check.failed_epochs.clear();
+    } else if (turnaround_ > kMaxFixedLimitTurnaround) {
+      collect_failed_epochs(robot_, availability_, boot, recovery.end, check.failed_epochs);
+    }
+    const Duration limit = get_limit(recovery, std::ssize(check.failed_epochs));
+    if (is_in_fallback &&
+        recovery.get_length() > std::max(limit, check.longest_breach.get_length())) {
+      check.longest_breach = recovery;
+      check.breached_limit = limit;
     }
   }
 
   [[nodiscard]] bool is_promise_suspended(const Boot& boot, Duration time) const {
     return availability_.is_capacity_short(robot_.identity, time) ||
-           (!availability_.has_quorum(robot_.identity.site, time) && !has_usable_grant(boot, time));
+           (!availability_.has_quorum(robot_.identity.site, time) &&
+            !has_usable_grant(robot_, availability_, boot, time));
   }
 
-  // The robot holds the grant of its latest request, and its highest grant.
-  [[nodiscard]] bool has_usable_grant(const Boot& boot, Duration time) const {
-    const std::vector<RequestEvent>& requests = robot_.events.requests;
-    const auto next_request = std::ranges::upper_bound(requests, time, {}, &RequestEvent::time);
-    // Before its first request, a boot has seen only replayed grants of earlier boots.
-    if (next_request == requests.begin() || next_request[-1].time < boot.interval.start) {
-      return false;
+  // The scene changes in `interval`, and its requests that the link has lost.
+  [[nodiscard]] std::int64_t count_losses(const Interval& interval) const {
+    const std::int64_t unanswered_count =
+        std::ranges::count_if(robot_.exchanges, [&](const Exchange& exchange) {
+          const RequestEvent& request = exchange.request;
+          return interval.contains_time(request.time) && !exchange.chunk_arrival &&
+                 !exchange.has_go_local &&
+                 availability_.is_brain_usable(request.brain, request.time);
+        });
+    // A brain that never answers must not extend the limit for ever.
+    const double request_loss = std::min(2 * robot_.context.scenario->wifi.loss, 0.5);
+    const std::int64_t max_count =
+        request_loss > 0 ? std::lround(std::log(kMinLossRunProbability) / std::log(request_loss))
+                         : 0;
+    return std::min(unanswered_count, max_count) +
+           std::ranges::count_if(robot_.events.scene_changes, [&](const SceneChangeEvent& change) {
+             return interval.contains_time(change.time);
+           });
+  }
+
+  // For a recovery that has lasted for `interval` so far.
+  [[nodiscard]] Duration get_limit(const Interval& interval, std::int64_t failover_count) const {
+    if (turnaround_ <= kMaxFixedLimitTurnaround || interval.get_length() <= kRecoveryLimit) {
+      return kRecoveryLimit;
     }
-    if (availability_.is_brain_usable(next_request[-1].brain, time)) {
-      return true;
-    }
-    const GrantEvent* highest = nullptr;
-    for (const GrantEvent& grant : robot_.events.grants) {
-      if (Interval{boot.interval.start, time}.contains_time(grant.time) &&
-          (highest == nullptr || grant.epoch > highest->epoch)) {
-        highest = &grant;
-      }
-    }
-    return highest != nullptr && highest->epoch > robot_.get_adopted_epoch(time) &&
-           availability_.is_brain_usable(highest->brain, time);
+    return std::max(kRecoveryLimit,
+                    (1 + 3 * failover_count + count_losses(interval)) * turnaround_);
   }
 
   const RobotHistory& robot_;
   const Availability& availability_;
   Totals& totals_;
   IntervalSet link_faults_;
-  Duration clone_time_ = kEndOfTime;
+  Duration turnaround_ = get_checked_turnaround(*robot_.context.scenario);
 };
 
 void measure_cold_start(const RobotHistory& robot, Totals& totals) {

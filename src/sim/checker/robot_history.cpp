@@ -113,7 +113,6 @@ void RobotHistory::index_exchanges() {
 }
 
 Duration RobotHistory::get_quarantine_end(const AppliedFault& bad_input) const {
-  constexpr std::uint32_t kQuarantinedReason = 9;
   // A quarantine is at most the first one's length plus that of all before it, and a robot's
   // earlier faults and one early trial each double it.
   Duration max_length =
@@ -157,7 +156,6 @@ void RobotHistory::index_link_faults() {
     } else if (kind == FaultKind::kBadTasks && applied.fault->defect == TaskDefect::kRefused &&
                applied.fault->site == identity.site) {
       // Only the time of the requests that the policy refused while the robot held a task.
-      constexpr std::uint32_t kInputRefusedReason = 8;
       const Duration period = from_seconds(1 / context.scenario->control.min_rate_hz);
       for (const ReplyEvent& reply : events.replies) {
         const Exchange* exchange = find_exchange(reply.sequence);

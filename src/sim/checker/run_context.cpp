@@ -31,6 +31,9 @@ class RunEventCollector {
     record.end = std::max(record.end.value_or(event.time), event.time);
   }
   void operator()(const ReplicasEvent& event) { context_.replicas.push_back(event); }
+  void operator()(const ReplicaOutdatedEvent& event) {
+    context_.outdated_replicas.push_back(event);
+  }
   void operator()(const RealTimeEvent& /*event*/) { context_.is_real_time = true; }
   void operator()(const BrainUsageEvent& event) { context_.usage.push_back(event); }
   void operator()(const WorkerFailureEvent& event) { context_.worker_failures.push_back(event); }

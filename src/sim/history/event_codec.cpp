@@ -155,7 +155,7 @@ std::uint32_t get_shard(const Event& event) {
       []<typename T>(const T& value) {
         if constexpr (requires { value.robot; }) {
           return value.robot / kRobotsPerGroup % kRobotShardCount;
-        } else if constexpr (requires { value.site; } && !std::is_same_v<T, ReplicasEvent>) {
+        } else if constexpr (SiteEvent<T>) {
           return kRobotShardCount + value.site % kSiteShardCount;
         } else {
           return kRunShard;

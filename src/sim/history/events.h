@@ -67,6 +67,13 @@ BOOST_DESCRIBE_STRUCT(RequestEvent, (),
                       (time, robot, sequence, epoch, brain, delay, scene_version,
                        observation_bytes))
 
+inline std::uint64_t get_boot_count(const RequestEvent& request) { return request.sequence >> 32; }
+
+// Values of proto::GoLocal::Reason.
+inline constexpr std::uint32_t kShedReason = 2;
+inline constexpr std::uint32_t kInputRefusedReason = 8;
+inline constexpr std::uint32_t kQuarantinedReason = 9;
+
 // An authentic Chunk or GoLocal, before any validation: late, fenced and duplicate ones too.
 struct ReplyEvent {
   Duration time{};  // The clock reading that the robot was given with the packet.
@@ -295,6 +302,15 @@ struct ReplicasEvent {
 };
 BOOST_DESCRIBE_STRUCT(ReplicasEvent, (), (time, site, brains))
 
+// A replica stopped until its brain's next start, because the brain's build is too old for the
+// ledger.
+struct ReplicaOutdatedEvent {
+  Duration time{};
+  std::uint32_t site = 0;
+  std::uint32_t brain = 0;
+};
+BOOST_DESCRIBE_STRUCT(ReplicaOutdatedEvent, (), (time, site, brain))
+
 struct FaultStartEvent {
   Duration time{};
   std::uint32_t fault = 0;
@@ -349,6 +365,13 @@ struct RunErrorEvent {
 };
 BOOST_DESCRIBE_STRUCT(RunErrorEvent, (), (time, message))
 
+// Events about a site's brains belong to the run.
+template <typename T>
+concept SiteEvent = requires(T event) {
+  event.site;
+}
+&&!std::is_same_v<T, ReplicasEvent> && !std::is_same_v<T, ReplicaOutdatedEvent>;
+
 // An alternative's index is its type code in the file, so new ones go last.
 using Event =
     std::variant<PowerOnEvent, PowerOffEvent, TickRunEvent, RequestEvent, ReplyEvent, GrantEvent,
@@ -356,6 +379,6 @@ using Event =
                  SubmitEvent, TaskReadEvent, FeedPageEvent, PhaseEvent, ReplicasEvent,
                  FaultStartEvent, FaultEndEvent, BrainUsageEvent, ViolationEvent, RunErrorEvent,
                  ResolveEvent, LedgerResetEvent, ActivityEvent, RealTimeEvent, ChunkReplayEvent,
-                 WorkerFailureEvent, TrackingEvent>;
+                 WorkerFailureEvent, TrackingEvent, ReplicaOutdatedEvent>;
 
 }  // namespace fleetbrain::sim

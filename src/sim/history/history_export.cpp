@@ -12,11 +12,12 @@ namespace {
 
 // In the order of Event's alternatives.
 constexpr auto kTypeNames = std::to_array<std::string_view>(
-    {"power_on",     "power_off",    "tick_run",       "request",  "reply",        "grant",
-     "scene_change", "roaming_gap",  "traffic",        "motion",   "pick",         "submit",
-     "task_read",    "feed_page",    "phase",          "replicas", "fault_start",  "fault_end",
-     "brain_usage",  "violation",    "run_error",      "resolve",  "ledger_reset", "activity",
-     "real_time",    "chunk_replay", "worker_failure", "tracking"});
+    {"power_on",     "power_off",      "tick_run",     "request",         "reply",
+     "grant",        "scene_change",   "roaming_gap",  "traffic",         "motion",
+     "pick",         "submit",         "task_read",    "feed_page",       "phase",
+     "replicas",     "fault_start",    "fault_end",    "brain_usage",     "violation",
+     "run_error",    "resolve",        "ledger_reset", "activity",        "real_time",
+     "chunk_replay", "worker_failure", "tracking",     "replica_outdated"});
 static_assert(kTypeNames.size() == std::variant_size_v<Event>);
 
 // Writes kFailedGrasp as "failed_grasp".
@@ -89,7 +90,7 @@ template <typename T>
 std::uint32_t get_group(const T& event) {
   if constexpr (requires { event.robot; }) {
     return event.robot;
-  } else if constexpr (requires { event.site; } && !std::is_same_v<T, ReplicasEvent>) {
+  } else if constexpr (SiteEvent<T>) {
     return event.site;
   }
   return 0;

@@ -159,6 +159,15 @@ bool Fleet::holds_permit(Duration now, std::uint32_t site, const std::string& ta
   return false;
 }
 
+bool Fleet::poll_new_attempts(Duration now) {
+  bool has_new_attempt = false;
+  for (std::uint32_t robot = 0; robot < original_count_; ++robot) {
+    const RobotTask& task = get_arm(now, robot).get_item_task();
+    has_new_attempt |= polled_attempts_.emplace(robot, task.id, task.attempt).second;
+  }
+  return has_new_attempt;
+}
+
 std::string Fleet::describe_unrecovered_robot(Duration now) {
   for (std::uint32_t robot = 0; robot < original_count_; ++robot) {
     const SimulatedArm& arm = get_arm(now, robot);

@@ -51,6 +51,8 @@ class Fleet {
   // Describes the first powered-on robot that is not under cloud control, or that has a task or an
   // unsaved outcome. Returns an empty string if there is none.
   std::string describe_unrecovered_robot(Duration now);
+  // Whether a robot has started an attempt since the previous call.
+  bool poll_new_attempts(Duration now);
   Result<> finish_run(Duration now);
 
  private:
@@ -69,6 +71,7 @@ class Fleet {
   std::deque<RobotShard> shards_;
   std::vector<std::uint32_t> key_generations_;  // Per robot.
   std::set<std::uint32_t> paused_robots_;
+  std::set<std::tuple<std::uint32_t, std::string, std::uint64_t>> polled_attempts_;
 };
 
 }  // namespace fleetbrain::sim

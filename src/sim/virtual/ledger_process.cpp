@@ -96,6 +96,9 @@ void LedgerProcess::send_peer_message(BrainId receiver_id, proto::PeerMessage me
 WallTime LedgerProcess::get_wall_time() { return shard_.get_wall_time(machine_); }
 
 void LedgerProcess::log_event(Severity /*severity*/, SiteId site_id, std::string_view message) {
+  if (message.ends_with("upgrade this brain")) {
+    shard_.record_outdated_replica(machine_, site_id);
+  }
   shard_.get_context().write_trace(
       shard_.get_time(machine_),
       fmt::format("machine={} site={} {}", machine_, site_id.value, message));

@@ -166,6 +166,19 @@ void LedgerShard::send_peer_message(std::uint32_t machine, std::uint32_t receive
 }
 
 // With several lanes, the other disks can be read only at the end of the step.
+void LedgerShard::record_outdated_replica(std::uint32_t machine, SiteId site_id) {
+  get_lane(machine).outdated_replicas.push_back(
+      {get_time(machine), site_id.value, get_brain(machine)});
+}
+
+void LedgerShard::flush_history() {
+  for (const Lane& lane : lanes_) {
+    for (const ReplicaOutdatedEvent& event : lane.outdated_replicas) {
+      history_.record_event(event);
+    }
+  }
+}
+
 void LedgerShard::observe_commit(std::uint32_t machine, const CommitEvent& event) {
   if (lanes_.size() == 1) {
     audit_commit(machine, event);

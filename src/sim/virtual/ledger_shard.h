@@ -76,6 +76,9 @@ class LedgerShard {
   void schedule_event(std::uint32_t machine, Duration delay, LedgerEvent event);
   void post_to_brain(std::uint32_t machine, BrainEvent event);
   void send_peer_message(std::uint32_t machine, std::uint32_t receiver, proto::PeerMessage message);
+  void record_outdated_replica(std::uint32_t machine, SiteId site_id);
+  // Required at the end of the run.
+  void flush_history();
   void observe_commit(std::uint32_t machine, const CommitEvent& event);
 
  private:
@@ -96,6 +99,7 @@ class LedgerShard {
     Duration now{};
     std::uint64_t next_serial = 0;
     std::vector<std::pair<std::uint32_t, CommitEvent>> commits;  // By machine; not yet audited.
+    std::vector<ReplicaOutdatedEvent> outdated_replicas;
   };
 
   Lane& get_lane(std::uint32_t machine) {

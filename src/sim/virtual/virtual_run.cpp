@@ -27,6 +27,8 @@ constexpr std::size_t kLedgerLaneCount = 31;  // A prime, so that no rack size m
 // An arm and its entry in a brain take about 10 KiB, and a core has about 1 MiB of cache.
 constexpr std::size_t kMaxCachedRobotCount = 128;
 constexpr Duration kElectionTimeout = 60s;
+// Above the backoffs of the most retries that a task can get. Ledger version 1 retries for ever.
+constexpr Duration kMaxDrainExtension = 30min;
 constexpr Duration kDrainPollInterval = 100ms;
 
 void create_cluster(VirtualContext& context) {
@@ -87,6 +89,7 @@ class Simulation {
         history_.record_event(failure);
       }
     }
+    ledger_.flush_history();
     return fleet_.finish_run(get_time());
   }
 
@@ -109,13 +112,18 @@ class Simulation {
   }
 
   void run_drain() {
-    const Duration end_time = get_time() + scenario_.drain;
+    Duration end_time = get_time() + scenario_.drain;
+    const Duration max_end_time = end_time + kMaxDrainExtension;
     const bool requires_recovery = scenario_.virtual_time.requires_full_recovery;
     std::string unrecovered_part;
     // A robot that recovers can requeue a task, so only a later status shows the end of the drain.
     Duration unrecovered_time{};
     while (get_time() < end_time) {
       run_until(std::min(get_time() + kDrainPollInterval, end_time));
+      // The checker bounds each task's wait, so the sum of the backoffs needs no bound.
+      if (requires_recovery && fleet_.poll_new_attempts(get_time())) {
+        end_time = std::min(get_time() + scenario_.drain, max_end_time);
+      }
       unrecovered_part = requires_recovery ? describe_unrecovered_part() : "";
       unrecovered_time =
           unrecovered_part.empty() ? unrecovered_time : get_time() + kDrainPollInterval;

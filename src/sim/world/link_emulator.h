@@ -51,6 +51,11 @@ class LinkEmulator {
   // the calls are at most get_min_link_delay apart.
   void advance_cells(Duration now);
 
+  // The shortest one-way delay of a packet that enters the link now.
+  [[nodiscard]] Duration get_path_delay(std::size_t link_index) const {
+    return links_[link_index].wan_delay + links_[link_index].access_point->wifi->base_delay;
+  }
+
   void prefetch_link(std::size_t link_index) const { prefetch_object(links_[link_index]); }
 
   // Both accept every fault, and act on ap_outage, wifi_degrade and partition. `brains` is the

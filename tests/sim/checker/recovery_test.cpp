@@ -145,6 +145,79 @@ TEST_F(RecoveryTest, IsNotSuspendedWhileTheStandbyIsUsable) {
   expect_violation("P4");
 }
 
+TEST_F(RecoveryTest, GrantOfABrainThatShedsTheRobotIsNotUsable) {
+  add_fault({.kind = kBrainKill}, 1s, 6s, {2, 3, 4});
+  add_boot_until(1s);
+  const std::uint64_t sequence = add_request(1s);
+  add_fallback(1s, 8s);
+  add_cloud_control(8s, 10s);
+  expect_violation("P4");
+  add_event(ReplyEvent{1040ms, 0, sequence, 1, 1, false, kShedReason});
+  expect_no_violation();
+}
+
+TEST_F(RecoveryTest, RobotThatBootsAgainAfterARestoreHoldsNoGrant) {
+  add_fault({.kind = kBrainKill}, 1s, 6s, {2, 3, 4});
+  add_boot_until(1s);
+  add_fallback(1s, 8s);
+  last_sequence = std::uint64_t{1} << 32;
+  add_cloud_control(8s, 10s, 6);
+  expect_violation("P4");
+  add_fault({.kind = kLedgerRestore}, -3s, -2s);
+  expect_no_violation();
+}
+
+TEST_F(RecoveryTest, OnlyAnOutdatedBrainLeavesTheQuorumForItsVersion) {
+  add_fault({.kind = kBrainKill}, 1s, 6s, {1, 2});
+  add_run_with_fallback(1s, 8s);
+  add_event(ReplicaOutdatedEvent{0s, 0, 0});
+  expect_violation("P4");
+  scenario.virtual_time.outdated_brain_count = 1;
+  expect_no_violation();
+}
+
+TEST_F(RecoveryTest, LimitGrowsWithFailoversAndLossesOnlyAboveATurnaroundOf200Ms) {
+  scenario.policy = {.delay = {.batch_base = 89ms, .per_robot = 0ms, .jitter_sigma = 0}};
+  add_event(GrantEvent{-4500ms, 0, 2, 2});
+  add_fault({.kind = kBrainKill}, 1s, std::nullopt, {1, 2});
+  for (const std::uint64_t version : {1, 2, 3, 4}) {
+    add_event(SceneChangeEvent{1500ms, 0, version});
+  }
+  add_run_with_fallback(1s, 3300ms);
+  expect_violation("P4: .* limit 2000 ms");
+  scenario.policy.delay.batch_base = 90ms;
+  expect_violation("P4: .* limit 2222 ms");  // (1 + 3 * 2 + 4) * 202 ms.
+  scenario.policy.delay.batch_base = 94ms;
+  expect_no_violation();
+}
+
+TEST_F(RecoveryTest, OnlyTheCopyWithTheHigherBootCountMustRecover) {
+  add_fault({.kind = kRobotClone, .count = 1}, 1s, std::nullopt, {}, {0});
+  add_fault({.kind = kBrainKill}, 3s, std::nullopt, {4});
+  add_boot_until(1s);
+  add_fallback(1s, 10s);
+  robot = 1;
+  last_sequence = std::uint64_t{1} << 32;
+  add_event(PowerOnEvent{1s, robot});
+  add_fallback(1s, 2s);
+  add_cloud_control(2s, 3s, 2);
+  add_fallback(3s, 6s);
+  add_cloud_control(6s, 10s, 2);
+  expect_violation("P4: still in fallback 3000 ms");
+}
+
+TEST_F(RecoveryTest, TaskMustBeAssignedSoonAfterItsBackoff) {
+  scenario.virtual_time.requires_full_recovery = true;
+  add_boot_until(10s);
+  add_event(PickEvent{24s, 0, 0, "task-0", /*attempt=*/4, PickStep::kAssigned});
+  expect_no_violation();
+  std::get<PickEvent>(events.back()).time = 25s;
+  expect_violation("P5: .* waited 11000 ms beyond its backoff");
+  add_event(ActivityEvent{15s, 0, "task-1"});
+  add_event(ActivityEvent{16s, 0, ""});
+  expect_no_violation();
+}
+
 TEST_F(RecoveryTest, IsNotSuspendedWhileTheLedgerHasAQuorum) {
   add_event(GrantEvent{-4500ms, 0, 2, 2});
   add_fault({.kind = kBrainKill}, 1s, 6s, {1, 2});

@@ -52,6 +52,43 @@ TEST(VirtualRunTest, HistoryDoesNotDependOnTheThreadCount) {
             simulate_and_check(scenario)->history_hash);
 }
 
+TEST(VirtualRunTest, NoReplayArrivesSoonerThanTheLinkAllows) {
+  Scenario scenario = make_scenario();
+  scenario.sites[0].wan_delay = 100ms;
+  scenario.virtual_time.replay_fraction = 1;
+  MemoryHistory history;
+  ASSERT_TRUE(run_virtual(scenario, history, /*thread_count=*/1));
+  std::map<std::pair<std::uint32_t, std::uint64_t>, Duration> request_times;
+  Duration min_latency = 1h;
+  ASSERT_TRUE(read_events(history, /*shard=*/0, [&](const Event& event) {
+    if (const auto* request = std::get_if<RequestEvent>(&event)) {
+      request_times.try_emplace({request->robot, request->sequence}, request->time);
+    } else if (const auto* reply = std::get_if<ReplyEvent>(&event)) {
+      min_latency =
+          std::min(min_latency, reply->time - request_times.at({reply->robot, reply->sequence}));
+    }
+  }));
+  EXPECT_GE(min_latency, 206ms);
+  EXPECT_LT(min_latency, 300ms);
+}
+
+TEST(VirtualRunTest, RecordsEachFailedBatchUntilItsWorkerIsReady) {
+  MemoryHistory history;
+  ASSERT_TRUE(run_virtual(
+      make_scenario(
+          R"(kind = "bad_input", site = "a", count = 1, duration_s = 2, effect = "hang")"),
+      history, /*thread_count=*/1));
+  int failure_count = 0;
+  ASSERT_TRUE(read_events(history, kRunShard, [&](const Event& event) {
+    if (const auto* failure = std::get_if<WorkerFailureEvent>(&event)) {
+      ++failure_count;
+      EXPECT_EQ(failure->robots.size(), 1);
+      EXPECT_NEAR(to_seconds(failure->duration), 3, 0.1);
+    }
+  }));
+  EXPECT_GT(failure_count, 0);
+}
+
 TEST(VirtualRunTest, ForgedPacketsLeaveTheHistoryUnchanged) {
   Scenario scenario = make_scenario(R"(kind = "brain_kill", target = "leader:a")");
   const std::uint64_t hash = run_to_success(scenario).history_hash;

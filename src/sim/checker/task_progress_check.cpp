@@ -1,0 +1,119 @@
+#include "sim/checker/task_progress_check.h"
+
+#include <fmt/format.h>
+
+namespace fleetbrain::sim {
+namespace {
+
+// The 5 s after which the ledger takes a task back from a silent robot, P4's 2 s for an election,
+// and 3 s for the robot's sync and its retries.
+constexpr Duration kMaxIdleWait = 10s;
+constexpr Duration kIdleSampleInterval = 100ms;
+
+// By docs/ledger.md.
+Duration get_retry_backoff(std::uint64_t ended_attempt_count) {
+  return std::min<Duration>((1 << std::min<std::uint64_t>(ended_attempt_count, 7)) / 2 * 1s, 60s);
+}
+
+// The low 32 bits of an attempt count the task's attempts within the ledger's generation.
+std::uint64_t count_earlier_attempts(const TaskEvents& task, const PickEvent& assignment) {
+  std::map<std::uint64_t, std::uint64_t> generation_counts;
+  for (const PickEvent& step : task.steps) {
+    if (step.time <= assignment.time) {
+      std::uint64_t& count = generation_counts[step.attempt >> 32];
+      count = std::max(count, step.attempt & UINT32_MAX);
+    }
+  }
+  std::uint64_t total_count = 0;
+  for (const auto& [generation, count] : generation_counts) {
+    total_count += count;
+  }
+  return std::max<std::uint64_t>(total_count, 1) - 1;
+}
+
+class TaskProgressCheck {
+ public:
+  TaskProgressCheck(const RunContext& context, std::uint32_t site, Totals& totals)
+      : context_(context), totals_(totals), fault_end_time_(context.measured.end) {
+    for (const AppliedFault& applied : context.faults) {
+      if (applied.interval.end != kEndOfTime) {
+        fault_end_time_ = std::max(fault_end_time_, applied.interval.end);
+      }
+    }
+    for (const auto& [index, robot] : context.activity.robots) {
+      if (robot.identity.site == site) {
+        robots_.push_back(&robot);
+        fault_end_time_ = std::max(fault_end_time_, robot.last_quarantine_time);
+      }
+    }
+  }
+
+  void check_assignment(const TaskEvents& task, const PickEvent& assignment) {
+    const bool is_pinned = !task.submits.empty() && task.submits.front().pinned_robot_id >= 0;
+    Duration idle_time{};
+    for (Duration time = find_backoff_start(task, assignment) +
+                         get_retry_backoff(count_earlier_attempts(task, assignment));
+         time < assignment.time; time += kIdleSampleInterval) {
+      const bool is_any_busy = std::ranges::any_of(robots_, [&](const RobotActivity* robot) {
+        return (!is_pinned || robot->identity.robot_id == assignment.robot_id) &&
+               robot->find_active_period(time) != nullptr;
+      });
+      idle_time += is_any_busy ? 0s : kIdleSampleInterval;
+    }
+    if (idle_time > kMaxIdleWait) {
+      totals_.add_violation(make_step_violation(
+          *context_.scenario, "P5", assignment,
+          fmt::format("got a task that had waited {} ms beyond its backoff for idle robots",
+                      idle_time / 1ms)));
+    }
+  }
+
+ private:
+  // A new leader starts every backoff again.
+  [[nodiscard]] Duration find_backoff_start(const TaskEvents& task,
+                                            const PickEvent& assignment) const {
+    Duration start_time = fault_end_time_;
+    const auto include_interval = [&](const Interval& interval) {
+      start_time =
+          interval.start < assignment.time ? std::max(start_time, interval.end) : start_time;
+    };
+    for (const SubmitEvent& submit : task.submits) {
+      include_interval(get_interval(submit));
+    }
+    for (const ResolveEvent& resolve : task.resolves) {
+      include_interval(get_interval(resolve));
+    }
+    for (const RobotActivity* robot : robots_) {
+      for (const ActivePeriod& period : robot->active_periods) {
+        if (period.task_id == assignment.task_id) {
+          include_interval(period.interval);
+        }
+      }
+    }
+    return start_time;
+  }
+
+  const RunContext& context_;
+  Totals& totals_;
+  Duration fault_end_time_;
+  std::vector<const RobotActivity*> robots_;
+};
+
+}  // namespace
+
+void check_task_progress(const RunContext& context, std::uint32_t site, const SiteEvents& events,
+                         Totals& totals) {
+  if (!context.scenario->virtual_time.requires_full_recovery) {
+    return;
+  }
+  TaskProgressCheck check(context, site, totals);
+  for (const auto& [task_id, task] : events.tasks) {
+    for (const PickEvent& step : task.steps) {
+      if (step.step == PickStep::kAssigned) {
+        check.check_assignment(task, step);
+      }
+    }
+  }
+}
+
+}  // namespace fleetbrain::sim
