@@ -342,6 +342,48 @@ paths:
                 generation: {type: integer, minimum: 0, description: The current generation}
       responses: *membership_responses
 
+  /v1/sites/{site}/ledger/resume:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    post:
+      operationId: resumeLedger
+      tags: [cluster]
+      summary: Assign tasks again after a restore, a forced recovery or a reinstatement
+      x-role: admin
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [generation]
+              additionalProperties: false
+              properties:
+                generation: {type: integer, minimum: 0, description: That of the site's status}
+                accept_unreported:
+                  description: Robots whose unreported picks may run a second time
+                  type: [array, "null"]
+                  maxItems: 100000
+                  items: {$ref: "#/components/schemas/RobotNumber"}
+                enrolled_robots:
+                  description: Robots that must report or be accepted even if the ledger lacks them
+                  type: [array, "null"]
+                  maxItems: 100000
+                  items: {$ref: "#/components/schemas/RobotNumber"}
+      responses:
+        "200":
+          description: The site assigns tasks
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [generation]
+                properties:
+                  generation: {$ref: "#/components/schemas/Count"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/sites/{site}/ledger/snapshot:
     parameters: [{$ref: "#/components/parameters/site"}]
     get:
@@ -641,7 +683,7 @@ components:
       type: object
       required: [site, generation, tasks, alarms, retrying_tasks, suspended_robots,
                  unreported_robots, robots, demand_hz, rate_hz, idle_rate_hz, access_points, brains,
-                 history]
+                 history, hold, max_permit_duration_s]
       properties:
         site: {type: string}
         generation: {$ref: "#/components/schemas/Count"}
@@ -654,6 +696,23 @@ components:
         retrying_tasks: {$ref: "#/components/schemas/Count"}
         suspended_robots: {$ref: "#/components/schemas/Count"}
         unreported_robots: {$ref: "#/components/schemas/Count"}
+        max_permit_duration_s: {type: [number, "null"], description: Null before ledger version 3}
+        hold:
+          description: Null unless the site assigns no task until resumeLedger
+          type: [object, "null"]
+          required: [detail, robots]
+          properties:
+            detail: {type: string}
+            robots:
+              description: The first 5,000 unreported robots
+              type: array
+              items:
+                type: object
+                required: [id, reason, sdk_version]
+                properties:
+                  id: {$ref: "#/components/schemas/RobotNumber"}
+                  reason: {enum: [no_report, old_sdk, incomplete_journal, disabled]}
+                  sdk_version: {type: [string, "null"]}
         demand_hz:
           type: number
           description: Active robots at the nominal rate plus idle robots at their minimum rate.
@@ -713,6 +772,7 @@ components:
         reason: {type: [string, "null"], description: Why the robot is not under cloud control}
         access_point: {type: string}
         simulated: {type: boolean, description: Its last boot was that of a simulated arm}
+        sdk_version: {type: [string, "null"]}
         boot_count: {$ref: "#/components/schemas/Count"}
         key_generation: {$ref: "#/components/schemas/Count"}
         owner: {$ref: "#/components/schemas/Lease"}

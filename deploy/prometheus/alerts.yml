@@ -64,6 +64,18 @@ groups:
           summary: "A sync on {{ $labels.instance }} takes {{ $value | humanizeDuration }}."
           runbook: runbook.md#fleetbrainslowdisk
 
+      - alert: FleetbrainSiteAwaitingResume
+        expr: max by (site) (fleetbrain_site_awaiting_resume) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Site {{ $labels.site }} assigns no task until `fleetbrain ledger resume`."
+          description: >-
+            Unreported robots:
+            {{- range printf "fleetbrain_site_unreported_robot{site='%s'}" $labels.site | query }}
+            {{ .Labels.robot }} ({{ .Labels.reason }}, SDK {{ or .Labels.sdk_version "unknown" }})
+            {{- else }} none{{ end }}
+          runbook: runbook.md#fleetbrainsiteawaitingresume
+
       - alert: FleetbrainTasksInDoubt
         expr: max by (site) (fleetbrain_site_tasks{state="in_doubt"}) > 0
         for: 5m

@@ -132,3 +132,20 @@ tests:
       - expr: count by (site) (ALERTS{alertname="FleetbrainRobotsInFallback",alertstate="firing"})
         eval_time: 4m
         exp_samples: [{labels: '{site="south"}', value: 1}]
+
+  # South was restored, and waits for a robot.
+  - interval: 1m
+    input_series:
+      - {series: 'fleetbrain_site_awaiting_resume{site="north"}', values: 0x2}
+      - {series: 'fleetbrain_site_awaiting_resume{site="south"}', values: 1x2}
+      - series: 'fleetbrain_site_unreported_robot{site="south",robot="7",reason="old_sdk",sdk_version="0.1.0"}'
+        values: 1x2
+    alert_rule_test:
+      - alertname: FleetbrainSiteAwaitingResume
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: {site: south, severity: critical}
+            exp_annotations:
+              summary: "Site south assigns no task until `fleetbrain ledger resume`."
+              description: "Unreported robots: 7 (old_sdk, SDK 0.1.0)"
+              runbook: runbook.md#fleetbrainsiteawaitingresume

@@ -104,6 +104,20 @@ class DayCounts:
     cancelled: int
 
 
+@dataclass(frozen=True)
+class UnreportedRobot:
+    id: int
+    reason: str
+    sdk_version: str | None
+
+
+@dataclass(frozen=True)
+class Hold:
+    """After a restore, a forced recovery or a reinstatement, the site assigns no task."""
+    generation: int
+    robots: list[UnreportedRobot]
+
+
 def _parse_record(record_type: type[_Record], values: Mapping[str, Any]) -> _Record:
     """Ignores the fields that a newer server adds."""
     arguments = {}
@@ -224,6 +238,21 @@ class Client:
                    last_day: date | None = None) -> list[DayCounts]:
         reply = self._call("GET", "/counts", {"from": first_day, "to": last_day})
         return [_parse_record(DayCounts, day) for day in reply["days"]]
+
+    def get_hold(self) -> Hold | None:
+        status = self._call("GET", "/status")
+        if not status.get("hold"):
+            return None
+        return Hold(status["generation"],
+                    [_parse_record(UnreportedRobot, robot) for robot in status["hold"]["robots"]])
+
+    def resume_ledger(self, hold: Hold, *, accept_unreported: Iterable[int] = ()) -> None:
+        """Ends `hold`, and no later one. The picks of the accepted robots can run a second time.
+
+        Needs the role admin. Raises ApiError with status 409 if another robot is unreported.
+        """
+        self._call("POST", "/ledger/resume", body={"generation": hold.generation,
+                                                   "accept_unreported": list(accept_unreported)})
 
     def _call_task(self, method: str, task_id: str, action: str = "", body: Any = None) -> Task:
         if not task_id:

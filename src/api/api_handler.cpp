@@ -135,6 +135,7 @@ ApiHandler::ApiHandler(std::shared_ptr<const ClusterConfig> config, TokenSet tok
   add_robot_routes(*this);
   add_dashboard_routes(*this);
   add_ledger_routes(*this);
+  add_resume_route(*this);
 }
 
 void ApiHandler::handle_request(BrainTime now, const HttpRequest& request,

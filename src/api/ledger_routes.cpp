@@ -193,19 +193,20 @@ Result<> change_members(ApiHandler& api, const RouteRequest& request, HttpCallba
   return {};
 }
 
-// Forced recoveries and declarations use ledger version 2 whatever the site's active version is.
-Result<> check_replica_versions(const ReplicaQueryResult& query_result) {
+// Forced recoveries and declarations need `ledger_version` whatever the site's active version is.
+Result<> check_replica_versions(const ReplicaQueryResult& query_result,
+                                std::uint32_t ledger_version) {
   for (const proto::ReplicaReport* report : query_result.get_reports()) {
-    if (report->max_ledger_version() < kLedgerVersion2) {
+    if (report->max_ledger_version() < ledger_version) {
       return Error{fmt::format("brain {} does not support ledger_version={}; upgrade it first",
-                               report->brain_id(), kLedgerVersion2)};
+                               report->brain_id(), ledger_version)};
     }
   }
   return {};
 }
 
 Result<> check_lost_members(const ReplicaQueryResult& query_result, const IdList& lost_ids) {
-  RETURN_IF_ERROR(check_replica_versions(query_result));
+  RETURN_IF_ERROR(check_replica_versions(query_result, kLedgerVersion2));
   const proto::ReplicaReport* newest = query_result.find_newest_report();
   if (newest == nullptr || newest->last_index() == 0) {
     return Error{"no reachable replica holds data; restore a backup"};
@@ -268,7 +269,7 @@ Result<BrainId> select_survivor(const ReplicaQueryResult& query_result, std::uin
     return Error{fmt::format("generation={} is not the ledger's generation, {}", generation,
                              newest->generation())};
   }
-  RETURN_IF_ERROR(check_replica_versions(query_result));
+  RETURN_IF_ERROR(check_replica_versions(query_result, kLedgerVersion3));
   const auto reports = query_result.get_reports();
   const auto survivor = std::ranges::find_if(reports, [&](const proto::ReplicaReport* report) {
     return report->last_index() > 0 && report->generation() == generation &&

@@ -85,6 +85,7 @@ void write_robot_fields(JsonWriter& writer, const proto::RobotStatus& robot) {
       .add_string_or_null("reason", describe_local_reason(robot))
       .add_string("access_point", robot.access_point())
       .add_boolean("simulated", robot.is_simulated())
+      .add_string_or_null("sdk_version", robot.sdk_version())
       .add_number("boot_count", robot.boot_count())
       .add_number("key_generation", robot.key_generation());
   write_lease(writer, "owner", robot.owner());

@@ -98,6 +98,29 @@ void write_sample(JsonWriter& writer, const proto::FleetSample& sample) {
       .end_object();
 }
 
+void write_hold(JsonWriter& writer, const proto::SiteStatus& status) {
+  writer.add_number_or_null("max_permit_duration_s", status.max_permit_duration_ns() > 0,
+                            to_seconds(Duration{status.max_permit_duration_ns()}));
+  if (!status.is_awaiting_resume()) {
+    writer.add_null("hold");
+    return;
+  }
+  writer.begin_object("hold")
+      .add_string("detail",
+                  fmt::format("the ledger was restored, force-recovered or reinstated, and assigns "
+                              "no task until `ledger resume`; {} robots are unreported",
+                              status.unreported_robot_count()))
+      .begin_array("robots");
+  for (const proto::UnreportedRobot& robot : status.unreported_robots()) {
+    writer.begin_object()
+        .add_number("id", robot.robot_id())
+        .add_string("reason", get_reason_name(robot))
+        .add_string_or_null("sdk_version", robot.sdk_version())
+        .end_object();
+  }
+  writer.end_array().end_object();
+}
+
 HttpResponse render_status(const std::string& site_name, double nominal_rate_hz,
                            const proto::LedgerResponse& response) {
   const proto::SiteStatus& status = response.site_status();
@@ -110,6 +133,7 @@ HttpResponse render_status(const std::string& site_name, double nominal_rate_hz,
       .add_number("suspended_robots", status.suspended_robot_count())
       .add_number("unreported_robots", status.unreported_robot_count());
   write_counts(writer, "robots", kRobotModeNames, status.robot_counts());
+  write_hold(writer, status);
   write_site_demand(writer, status);
   writer.begin_array("access_points");
   for (const proto::AccessPointStatus& access_point : status.access_points()) {

@@ -17,6 +17,9 @@ void set_action(CLI::App& command, std::function<Result<>()> action);
 CLI::App& add_command_group(CLI::App& parent, const std::string& name,
                             const std::string& description);
 
+// Parses "N" or "FIRST-LAST" into inclusive bounds.
+Result<std::pair<std::uint32_t, std::uint32_t>> parse_robot_range(std::string_view text);
+
 // Subcommands whose first argument is a site's name. They share one Arguments, which has the member
 // `site`.
 template <typename Arguments>

@@ -173,7 +173,7 @@ Result<> restore_backup(const GlobalOptions& options, const LedgerArguments& arg
   }
   print_outcome(options, {{"index", backup.position.index}, {"generation", *generation}},
                 fmt::format("Restored {} to index {}. Do the same on each replica, and then start "
-                            "them.\nTasks that were open will be in doubt.",
+                            "them.\nNo task is assigned until `fleetbrain ledger resume`.",
                             site.name, backup.position.index));
   return {};
 }

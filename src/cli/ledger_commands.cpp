@@ -15,11 +15,9 @@ namespace {
 constexpr Duration kPollInterval = 100ms;
 constexpr std::size_t kMinFaultTolerantMemberCount = 3;
 constexpr std::string_view kForcedRecoveryRisk =
-    "a forced recovery loses every task and pick that only the missing replicas hold, puts all "
-    "open "
-    "tasks in doubt and makes every robot boot again. The missing replicas must be stopped for "
-    "good. "
-    "Pass --accept-data-loss to proceed";
+    "a forced recovery loses every task and pick that only the missing replicas hold, makes every "
+    "robot boot again and assigns no task until `ledger resume`. The missing replicas must be "
+    "stopped for good. Pass --accept-data-loss to proceed";
 constexpr std::string_view kDeclarationRisk =
     "this loses nothing only if no remaining replica was started from an older copy of its disk. "
     "Pass --disks-not-rolled-back to confirm that; if one was, use `ledger force-recover`";
@@ -278,6 +276,13 @@ void add_ledger_commands(CLI::App& app, const GlobalOptions& options) {
                    run_force_recover)
       .add_flag("--accept-data-loss", arguments.accepts_data_loss,
                 "Accept the loss of what only the missing replicas hold");
+  group
+      .add_command("resume", "Assign tasks again after a restore, forced recovery or reinstatement",
+                   run_ledger_resume)
+      .add_option("--accept-unreported", arguments.accepted_robot_ranges,
+                  "Robots, as in 3,10-19, whose unreported picks may run a second time")
+      ->delimiter(',')
+      ->allow_extra_args(false);
   add_backup_commands(group, options);
 }
 

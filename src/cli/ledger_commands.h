@@ -24,11 +24,13 @@ struct LedgerArguments {
   std::string data_directory;
   std::optional<std::uint32_t> generation;
   std::uint32_t store_number = 0;
+  std::vector<std::string> accepted_robot_ranges;
 };
 
 Result<> run_ledger_backup(const GlobalOptions& options, const LedgerArguments& arguments);
 Result<> run_ledger_backup_verify(const GlobalOptions& options, const LedgerArguments& arguments);
 Result<> run_ledger_reinstate(const GlobalOptions& options, const LedgerArguments& arguments);
+Result<> run_ledger_resume(const GlobalOptions& options, const LedgerArguments& arguments);
 Result<> run_ledger_restore(const GlobalOptions& options, const LedgerArguments& arguments);
 
 }  // namespace fleetbrain

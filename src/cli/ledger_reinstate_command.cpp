@@ -2,6 +2,7 @@
 
 #include "cli/ledger_commands.h"
 #include "cli/output.h"
+#include "ledger/replica/replica_store.h"
 #include "server/data_directory.h"
 #include "storage/rocksdb_disk.h"
 #include "support/common/check.h"
@@ -16,7 +17,10 @@ Result<> run_ledger_reinstate(const GlobalOptions& options, const LedgerArgument
   RETURN_IF_ERROR(check_data_directory_owner(arguments.data_directory));
   const auto lock = lock_data_directory(arguments.data_directory, arguments.brain_id);
   RETURN_IF_ERROR(lock);
-  RETURN_IF_ERROR(reinstate_store(arguments.data_directory, site->id, arguments.store_number));
+  RETURN_IF_ERROR(reinstate_store(arguments.data_directory, site->id, arguments.store_number,
+                                  [&](std::unique_ptr<KeyValueStore> store) {
+                                    ReplicaStore(std::move(store), *site).set_reinstated(true);
+                                  }));
   print_outcome(options, {{"store", arguments.store_number}},
                 fmt::format("Reinstated store {} of {}. Any store that it replaced is quarantined.",
                             arguments.store_number, site->name));

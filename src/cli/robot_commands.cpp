@@ -8,6 +8,7 @@
 #include "config/secrets.h"
 #include "ledger/placement/seed_brains.h"
 #include "robot/session/credentials.h"
+#include "server/recovery_record_files.h"
 #include "support/common/check.h"
 #include "support/common/file.h"
 #include "support/common/text.h"
@@ -17,7 +18,6 @@ namespace {
 
 // Concurrent enrollments share the syncs of the ledger and of the local disk.
 constexpr std::size_t kParallelEnrollCount = 32;
-constexpr std::uint32_t kMaxEnrollCount = 100'000;
 
 struct RobotArguments {
   std::string site;
@@ -31,16 +31,6 @@ struct RobotArguments {
     return fmt::format("{}/robots/{}", get_site_path(site), robot_id);
   }
 };
-
-// Parses "N" or "FIRST-LAST".
-Result<std::pair<std::uint32_t, std::uint32_t>> parse_range(std::string_view text) {
-  const auto range = parse_integer_range<std::uint32_t>(text);
-  if (!range || range->second - range->first >= kMaxEnrollCount) {
-    return Error{fmt::format("robots: expected N or FIRST-LAST of at most {} robots, found \"{}\"",
-                             kMaxEnrollCount, text)};
-  }
-  return *range;
-}
 
 struct Enrollment {
   const RobotArguments& arguments;
@@ -90,7 +80,7 @@ Result<Json> enroll_robot(const Enrollment& enrollment, ApiClient& client, std::
 }
 
 Result<> run_enroll(const GlobalOptions& options, const RobotArguments& arguments) {
-  const auto range = parse_range(arguments.range);
+  const auto range = parse_robot_range(arguments.range);
   RETURN_IF_ERROR(range);
   const auto config = load_config(options);
   RETURN_IF_ERROR(config);
@@ -112,6 +102,14 @@ Result<> run_enroll(const GlobalOptions& options, const RobotArguments& argument
                               *secret,
                               config->get_secrets_directory(),
                               /*keeps_disabled=*/!parse_integer<std::uint32_t>(arguments.range)};
+  proto::RecoveryRecord record;
+  for (std::uint32_t index = 0; index < robot_count; ++index) {
+    record.add_robot_ids(range->first + index);
+  }
+  if (const Result<> result = save_recovery_files(enrollment.secrets_directory, site->id, record);
+      !result) {
+    fmt::print(stderr, "Only the brains record the enrollment: {}\n", result.error().message);
+  }
   Json rows = Json::array();
   for (Progress progress; rows.size() < robot_count;) {
     progress.update_text(fmt::format("enrolled {} of {} robots", rows.size(), robot_count));

@@ -74,6 +74,7 @@ Json query_site(GlobalOptions options, const ConfigFile& config, Json row, const
   row["retrying"] = status->value("retrying_tasks", 0);
   row["suspended"] = status->value("suspended_robots", 0);
   row["unreported"] = status->value("unreported_robots", 0);
+  row["hold"] = status->value("hold", Json());
   row["congested_aps"] =
       std::ranges::count_if(status->at("access_points"), [](const Json& access_point) {
         const Json link = access_point.value("link", Json::object());
@@ -84,6 +85,17 @@ Json query_site(GlobalOptions options, const ConfigFile& config, Json row, const
     row[key] = status->value(key, Json());
   }
   return row;
+}
+
+void print_hold(const Json& site) {
+  const Json hold = site.value("hold", Json());
+  if (hold.is_null()) {
+    return;
+  }
+  fmt::print("\n{}: {}\n", format_cell(site.at("site")), format_cell(hold.at("detail")));
+  if (!hold.at("robots").empty()) {
+    print_table(hold.at("robots"), {"id", "reason", "sdk_version"});
+  }
 }
 
 Result<> run_status(const GlobalOptions& options) {
@@ -114,6 +126,7 @@ Result<> run_status(const GlobalOptions& options) {
                         "offline",   "suspended", "unreported",   "queued",        "retrying",
                         "started",   "in_doubt",  "picked",       "failed",        "alarms",
                         "demand_hz", "rate_hz",   "idle_rate_hz", "congested_aps", "detail"});
+    std::ranges::for_each(sites, print_hold);
   }
   if (status["brains"]["down"] == brains->size()) {
     return Error{"no brain answers: " + format_cell(brains->front().at("detail"))};

@@ -86,6 +86,12 @@ struct TaskConfig {
   std::uint32_t max_returns = 5;
   std::uint32_t max_queued_tasks = 200'000;  // Per site.
   Duration permit_duration = 5s;
+  std::optional<Duration> max_permit_duration;
+
+  // A site commits this value once, and limits its permits to it from then on.
+  [[nodiscard]] Duration get_max_permit_duration() const {
+    return max_permit_duration.value_or(std::max<Duration>(60s, permit_duration));
+  }
 };
 
 // The part of the configuration file that the protocol cores read. Shared and immutable: a reload

@@ -58,9 +58,15 @@ max_attempts = {}  # A task fails after this many grasps that moved nothing.
 max_returns = {}  # A task fails after this many attempts that ended without a grasp.
 max_queued_tasks = {}  # Per site. Further tasks are refused with status 429.
 permit_duration_s = {}  # How long a robot may take from requesting a permit to closing its gripper.
+{}  # Limits permit_duration_s. Each site keeps its first value for good.
 )",
                      tasks.max_attempts, tasks.max_returns, tasks.max_queued_tasks,
-                     to_seconds(tasks.permit_duration));
+                     to_seconds(tasks.permit_duration),
+                     render_optional("max_permit_duration_s",
+                                     tasks.max_permit_duration
+                                         ? std::optional(to_seconds(*tasks.max_permit_duration))
+                                         : std::nullopt,
+                                     to_seconds(tasks.get_max_permit_duration())));
 }
 
 std::string render_joint(const JointSpecification& joint) {

@@ -33,7 +33,11 @@ std::uint32_t SiteService::get_ledger_version() const {
   return implementation_->state.get_ledger_version();
 }
 
-const RobotRegistry& SiteService::get_robots() const { return implementation_->state.get_robots(); }
+const SiteState& SiteService::get_state() const { return implementation_->state; }
+
+proto::RecoveryRecord SiteService::take_recovery_record() {
+  return implementation_->state.take_recovery_record();
+}
 
 void SiteService::start_leadership(BrainTime now, std::uint64_t term) {
   stop_leadership(now);

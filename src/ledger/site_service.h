@@ -7,11 +7,12 @@
 #include "config/cluster_config.h"
 #include "ledger/ledger_client.h"
 #include "ledger/state/site_host.h"
+#include "proto/site_state.pb.h"
 #include "protocol/keys.h"
 
 namespace fleetbrain {
 
-class RobotRegistry;
+class SiteState;
 
 // The leases, tasks and picks of one site on one replica. Performs no I/O and reads no clock; not
 // thread-safe. The replica constructs a new one after it installs a snapshot.
@@ -26,7 +27,8 @@ class SiteService {
   // UnsupportedCommand.
   CommandResult apply_command(std::string_view command);
   [[nodiscard]] std::uint32_t get_ledger_version() const;
-  [[nodiscard]] const RobotRegistry& get_robots() const;
+  [[nodiscard]] const SiteState& get_state() const;
+  proto::RecoveryRecord take_recovery_record();
 
   // Called once every entry of earlier terms has been applied.
   void start_leadership(BrainTime now, std::uint64_t term);

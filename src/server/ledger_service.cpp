@@ -3,6 +3,7 @@
 #include <boost/asio/post.hpp>
 
 #include "server/membership_files.h"
+#include "server/recovery_record_files.h"
 #include "server/server_status.h"
 #include "storage/rocksdb_disk.h"
 #include "support/logging/log.h"
@@ -116,6 +117,28 @@ void LedgerService::log_event(Severity severity, SiteId site_id, std::string_vie
   const auto index = static_cast<std::size_t>(severity);
   fleetbrain::log_event(kLevels.at(index), kEvents.at(index),
                         {{"site", get_site_label(*config_, site_id)}, {"message", message}});
+}
+
+void LedgerService::save_recovery_record(SiteId site_id, const proto::RecoveryRecord& record) {
+  boost::asio::post(record_writer_, [this, site_id, record,
+                                     site = get_site_label(*config_, site_id)] {
+    // The secrets may be mounted read-only.
+    std::ignore = save_recovery_files(secrets_directory_, site_id, record);
+    if (const Result<> result = save_recovery_files(data_directory_, site_id, record); !result) {
+      fleetbrain::log_event(LogLevel::kError, "ledger_failed",
+                            {{"site", site}, {"message", result.error().message}});
+    }
+  });
+}
+
+proto::RecoveryRecord LedgerService::load_recovery_record(SiteId site_id) {
+  proto::RecoveryRecord record;
+  for (const std::filesystem::path& directory : {secrets_directory_, data_directory_}) {
+    if (const Result<> result = load_recovery_files(directory, site_id, record); !result) {
+      log_event(Severity::kError, site_id, result.error().message);
+    }
+  }
+  return record;
 }
 
 void LedgerService::handle_peer_message(BrainId sender_id, std::string_view bytes) {

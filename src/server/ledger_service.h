@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/asio/thread_pool.hpp>
 #include <filesystem>
 #include <memory>
 #include <string>
@@ -21,6 +22,8 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
                 const std::filesystem::path& data_directory,
                 const std::filesystem::path& secrets_directory);
 
+  ~LedgerService() override { record_writer_.join(); }
+
   Result<> start_listening(const Endpoint& endpoint) { return receiver_.start_listening(endpoint); }
   void submit_request(BrainTime now, proto::LedgerRequest request, Duration timeout,
                       LedgerCallback callback) override;
@@ -36,6 +39,8 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
   void send_peer_message(BrainId receiver_id, proto::PeerMessage message) override;
   void deliver_prompt(const proto::LedgerResponse& response) override { handle_prompt_(response); }
   WallTime get_wall_time() override;
+  void save_recovery_record(SiteId site_id, const proto::RecoveryRecord& record) override;
+  proto::RecoveryRecord load_recovery_record(SiteId site_id) override;
   void log_event(Severity severity, SiteId site_id, std::string_view message) override;
   void save_revocations(SiteId site_id, const std::vector<KeyRevocation>& revocations) override;
   std::vector<KeyRevocation> load_revocations(SiteId site_id) override;
@@ -62,6 +67,8 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
   std::string message_buffer_;
   std::filesystem::path data_directory_;
   std::filesystem::path secrets_directory_;
+  // Keeps the syncs of recovery records off the ledger's thread.
+  boost::asio::thread_pool record_writer_{1};
   std::unique_ptr<Disk> disk_;
   LedgerNode node_;
 };

@@ -170,6 +170,19 @@ void add_site_metrics(const proto::SiteStatus& site, const std::string& name, Me
   list.add_metric("fleetbrain_site_unreported_robots",
                   "Robots that have not reported their picks since a restore.",
                   site.unreported_robot_count(), {{"site", name}});
+  list.add_metric("fleetbrain_site_awaiting_resume", "1 while the site waits for `ledger resume`.",
+                  site.is_awaiting_resume() ? 1 : 0, {{"site", name}});
+  constexpr int kMaxRobotSeriesCount = 100;
+  for (int index = 0; index < std::min(site.unreported_robots_size(), kMaxRobotSeriesCount);
+       ++index) {
+    const proto::UnreportedRobot& robot = site.unreported_robots(index);
+    list.add_metric("fleetbrain_site_unreported_robot",
+                    "1 for each of the first unreported robots.", 1,
+                    {{"site", name},
+                     {"robot", std::to_string(robot.robot_id())},
+                     {"reason", std::string(get_reason_name(robot))},
+                     {"sdk_version", robot.sdk_version()}});
+  }
   list.add_metric("fleetbrain_site_task_alarms", "Tasks with an alarm.", site.alarm_count(),
                   {{"site", name}});
   if (!site.history().empty() && site.history(0).tick_count() > 0) {

@@ -102,14 +102,15 @@ class RocksdbDisk : public Disk {
     return list_numbered_entries(data_directory_, get_quarantine_prefix(site_id), error);
   }
 
-  Result<> reinstate_store(SiteId site_id, std::uint32_t store_number) {
+  Result<> reinstate_store(SiteId site_id, std::uint32_t store_number,
+                           const StorePreparer& prepare_store) {
     const std::filesystem::path path = get_quarantine_path(site_id, store_number);
     const std::vector<std::uint32_t> numbers = list_quarantined_stores(site_id);
     if (!std::ranges::binary_search(numbers, store_number)) {
       return Error{fmt::format("{} does not exist; the quarantined stores are [{}]", path.string(),
                                fmt::join(numbers, ", "))};
     }
-    open_rocksdb_store(path, site_id, make_block_cache(), listener_).reset();
+    prepare_store(open_rocksdb_store(path, site_id, make_block_cache(), listener_));
     if (std::ranges::binary_search(list_stores(), site_id)) {
       quarantine_store(site_id);
     }
@@ -151,9 +152,9 @@ std::unique_ptr<Disk> make_rocksdb_disk(const std::filesystem::path& data_direct
 }
 
 Result<> reinstate_store(const std::filesystem::path& data_directory, SiteId site_id,
-                         std::uint32_t store_number) {
+                         std::uint32_t store_number, const StorePreparer& prepare_store) {
   try {
-    return RocksdbDisk(data_directory, {}).reinstate_store(site_id, store_number);
+    return RocksdbDisk(data_directory, {}).reinstate_store(site_id, store_number, prepare_store);
   } catch (const StorageFailure& failure) {
     return Error{fmt::format("cannot reinstate store {}: {}", store_number, failure.what())};
   }

@@ -17,9 +17,12 @@ using SyncListener = std::function<void(SyncCompletion completion)>;
 std::unique_ptr<Disk> make_rocksdb_disk(const std::filesystem::path& data_directory,
                                         SyncListener listener = {});
 
+// Gets a store while it is still quarantined. It may throw StorageFailure.
+using StorePreparer = std::function<void(std::unique_ptr<KeyValueStore> store)>;
+
 // Makes a quarantined store the site's store, and quarantines the current one. Changes nothing if
 // the quarantined store does not exist or does not open. No Disk may be using `data_directory`.
 Result<> reinstate_store(const std::filesystem::path& data_directory, SiteId site_id,
-                         std::uint32_t store_number);
+                         std::uint32_t store_number, const StorePreparer& prepare_store);
 
 }  // namespace fleetbrain

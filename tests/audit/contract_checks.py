@@ -11,7 +11,7 @@ MAX_RETURNS = 5
 
 PRIORITY_ORDER = ["b", "a", "c", "e", "d"]
 BACKUP_FEED = [*PRIORITY_ORDER, "next", "doubt"]
-RESTORED_TASK = ["in_doubt", "ledger_restored"]
+RESTORED_TASK = ["queued", None]
 
 EXPECTED_RECORD: dict[str, Any] = {
     # docs/guarantees.md
@@ -55,8 +55,8 @@ EXPECTED_RECORD: dict[str, Any] = {
     "P5.queue_limit": [MAX_QUEUED_TASKS, 429, 404],
     # docs/ledger_operations.md and docs/operations.md
     "ledger.second_bootstrap": 409,
-    "ledger.forced_recovery": [True, [*BACKUP_FEED, "forced"], RESTORED_TASK],
-    "ledger.restore": [True, [*BACKUP_FEED, "forced", "restored"], RESTORED_TASK],
+    "ledger.forced_recovery": [True, [*BACKUP_FEED, "forced"], RESTORED_TASK, "queued"],
+    "ledger.restore": [True, [*BACKUP_FEED, "forced", "restored"], RESTORED_TASK, "queued"],
     "ledger.cursor_after_restore": [False, ["restored"]],
     "ledger.picks_lost_to_restored_replica": [],
     # A read before it; then a task's state, the rise of the generation, and the membership.

@@ -234,15 +234,20 @@ class ContractProbe:
             lost_cursor in self._read_feed("cursor"), self._read_feed("task_id", lost_cursor)]
 
     def _observe_generation(self, task_id: str) -> list[Any]:
-        """Picks a new task. Returns whether its attempt is the highest so far, the feed and an
-        old task."""
+        """Resumes the site and picks a new task. Returns whether its attempt is the highest so far,
+        the feed, an old task, and the new task's state before the resume."""
         self._submit_tasks({"id": task_id})
         self._robot.runtime.set_accepting_tasks(True)
+        self._robot.run_until(lambda _: self._send("GET", "status")[1].get("unreported_robots") == 0,
+                              "the robot's report")
+        self._robot.run_for_duration(2)
+        [held_state] = self._read_task(task_id, "state")
+        self._cluster.run_command("ledger", "resume", PROBE_SITE)
         self._robot.run_attempt(is_picked=True)
         previous_attempt = self._highest_attempt
         self._highest_attempt = self._read_task(task_id, "attempt")[0]
         return [self._highest_attempt > previous_attempt, self._read_feed("task_id"),
-                self._read_task("pinned-0", "state", "doubt_reason")]
+                self._read_task("pinned-0", "state", "doubt_reason"), held_state]
 
     @contextmanager
     def _pause_followers(self) -> Iterator[None]:

@@ -30,11 +30,7 @@ class GenerationTest : public LedgerFixture {
                                const std::vector<KeyRevocation>& revocations = {}) {
     const std::uint32_t generation = get_next_generation(0, site.get_wall_time() + clock_error);
     site.advance_time(1s);
-    site.store = backup;
-    SiteState(site.store)
-        .apply_command(make_generation_command(generation, site.get_wall_time(), kLedgerVersion2,
-                                               revocations));
-    site.crash_leader();
+    site.restore_backup(backup, generation, revocations);
     return generation;
   }
 
@@ -54,6 +50,7 @@ TEST_F(GenerationTest, SecondRestoreRepeatsNoAttemptAndRefusesACursorWithoutHist
   std::uint64_t previous_attempt = 0;
   for (int round = 0; round < 2; ++round) {
     generations.push_back(restore_backup());
+    resume_without_reports();
     robot.boot_robot();
     submit_task("task");
     const proto::AttemptKey key = robot.start_task();
@@ -66,6 +63,7 @@ TEST_F(GenerationTest, SecondRestoreRepeatsNoAttemptAndRefusesACursorWithoutHist
 
 TEST_F(GenerationTest, CursorOfADiscardedGenerationResumesWhereTheHistoriesDiverged) {
   const auto pick_new_task = [&](const char* task_id) {
+    resume_without_reports();
     robot.boot_robot();
     submit_task(task_id);
     robot.pick_task();
@@ -111,7 +109,21 @@ TEST_F(GenerationTest, RunningRobotMovesForwardAfterARestoreWithASlowClock) {
   restore_backup();
   const proto::BootReply boot = robot.boot_robot();
   restore_backup(-3600s);
+  resume_without_reports();
   expect_boot_after(boot);
+}
+
+TEST_F(GenerationTest, RobotOfALaterGenerationMakesAHeldSiteStartAnother) {
+  const std::uint32_t generation = restore_backup();
+  const proto::BootReply boot = robot.boot_robot();
+  proto::LedgerRequest restart = robot.make_boot_request('b', 1);
+  restart.mutable_robot_call()->mutable_boot_request()->set_journal_boot_count(boot.boot_count());
+  for (const proto::LedgerRequest& request : {robot.make_sync_request(), restart}) {
+    const std::uint32_t slow_generation = restore_backup(-3600s);
+    EXPECT_EQ(site.call_ledger(request).status(), LedgerResponse::STATUS_OVERLOADED);
+    EXPECT_GT(choose_generation(slow_generation, std::exchange(site.used_generation, 0)),
+              generation);
+  }
 }
 
 TEST_F(GenerationTest, RunningRobotMovesForwardWhenItsGenerationYields) {

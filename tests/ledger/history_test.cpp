@@ -31,7 +31,7 @@ TEST_F(HistoryTest, PickLeavesTwoSmallRecords) {
   site.store.write_count = 0;
   submit_task("order-0123456789");
   robot.pick_task();
-  EXPECT_EQ(site.store.write_count, 8);
+  EXPECT_EQ(site.store.write_count, 9);
   EXPECT_EQ(site.store.values.size(), old_values.size() + 2);
   std::size_t byte_count = 0;
   for (const auto& [key, value] : site.store.values) {

@@ -17,6 +17,9 @@ using testing::IsEmpty;
 // Long enough for every attempt timeout, and for any permit to expire.
 inline constexpr Duration kSilenceDuration = 9s;
 
+// After it, a permit of the default max_permit_duration has expired.
+inline constexpr Duration kMaxPermitLifetime = 73s;
+
 struct TaskOptions {
   std::optional<std::uint32_t> robot_id;
   int priority = 0;
@@ -93,6 +96,10 @@ class LedgerFixture : public testing::Test {
     proto::LedgerRequest request;
     request.mutable_get_robot()->set_robot_id(robot_id);
     return site.call_ledger(request).robot();
+  }
+  void resume_without_reports() {
+    site.advance_time(kMaxPermitLifetime);
+    ASSERT_EQ(site.resume_site({1, 2}).status(), LedgerResponse::STATUS_OK);
   }
   void set_task_config(const TaskConfig& tasks) {
     ClusterConfig config = *site.config;

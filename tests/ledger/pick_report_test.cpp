@@ -1,10 +1,10 @@
-#include "ledger/leader/pick_report_barrier.h"
 #include "ledger/ledger_fixture.h"
 
 namespace fleetbrain {
 namespace {
 
-// The backup holds one pick. The restore erases the task "lost", which `robot` has started.
+// The backup holds one pick. The restore erases the task "lost", which `robot` has started. The
+// operator has accepted that `robot` is unreported.
 class PickReportTest : public LedgerFixture {
  protected:
   void SetUp() override {
@@ -19,6 +19,7 @@ class PickReportTest : public LedgerFixture {
   }
   void restore_backup() {
     site.restore_backup(backup);
+    resume_without_reports();
     other_robot.boot_robot();
   }
   SubmitResult submit_lost_task() { return submit_task("lost", {.payload = "7"}); }
@@ -38,31 +39,6 @@ TEST_F(PickReportTest, ReplyNamesThePartOfAGenerationThatTheLedgerHolds) {
   const proto::SyncReply second_reply = robot.send_sync();
   EXPECT_TRUE(second_reply.has_restored_position());
   EXPECT_EQ(second_reply.restored_position().pick_count(), 0);
-}
-
-TEST_F(PickReportTest, NoTaskIsAssignedWhileARobotReports) {
-  submit_lost_task();
-  submit_task("new");
-  robot.boot_robot();
-  robot.state.set_has_more_outcomes(true);
-  for (int second = 0; second < 30; ++second) {
-    robot.send_sync();
-    ASSERT_EQ(other_robot.take_task().task_id(), "");
-    site.advance_time(1s);
-  }
-  robot.state.set_has_more_outcomes(false);
-  robot.report_outcome(lost_key, Outcome::KIND_PICKED);
-  EXPECT_EQ(other_robot.take_task().task_id(), "new");
-}
-
-TEST_F(PickReportTest, SilentRobotDelaysOnlyTheFirstAssignment) {
-  submit_task("first");
-  submit_task("second");
-  const BrainTime start_time = site.now;
-  other_robot.pick_task();
-  site.crash_leader();
-  other_robot.pick_task();
-  EXPECT_EQ(site.now - start_time, PickReportBarrier::kSilentRobotTimeout);
 }
 
 TEST_F(PickReportTest, LeaderThatLacksAKnownPickNeitherAssignsNorSaves) {

@@ -34,18 +34,19 @@ TEST_F(RestoreTest, NoEpochOrBootCountIsIssuedTwice) {
   }
 }
 
-TEST_F(RestoreTest, NoOpenTaskRunsAgainWithoutARequeue) {
+TEST_F(RestoreTest, NoStartedTaskRunsAgainWithoutARequeue) {
   const proto::AttemptKey failed_key = robot.start_task();
-  site.restore_backup(backup);
+  site.restore_backup(MemoryStateStore(site.store));
   robot.boot_robot();
   robot.report_outcome(failed_key, Outcome::KIND_FAILED);
-  site.advance_time(kSilenceDuration);
+  resume_without_reports();
+  EXPECT_EQ(robot.pick_task(), "b");
   EXPECT_EQ(robot.take_task().task_id(), "");
   EXPECT_EQ(get_task("a").doubt_reason(), proto::DOUBT_REASON_LEDGER_RESTORED);
-  ASSERT_EQ(resolve_task("b", get_task("b").attempt(), TASK_STATE_QUEUED),
+  ASSERT_EQ(resolve_task("a", get_task("a").attempt(), TASK_STATE_QUEUED),
             LedgerResponse::STATUS_OK);
   const proto::AttemptKey key = robot.wait_for_task();
-  EXPECT_EQ(key.task_id(), "b");
+  EXPECT_EQ(key.task_id(), "a");
   EXPECT_EQ(key.attempt() >> 32, 1);
 }
 
@@ -53,8 +54,7 @@ TEST_F(RestoreTest, PickInProgressIsCountedOnce) {
   const proto::AttemptKey first_key = robot.start_task();
   const proto::AttemptKey second_key = other_robot.start_task();
   site.restore_backup(backup);
-  site.advance_time(kSilenceDuration);
-  resolve_task("b", get_task("b").attempt(), TASK_STATE_QUEUED);
+  resume_without_reports();
   for (int repeat = 0; repeat < 2; ++repeat) {
     robot.report_outcome(first_key, Outcome::KIND_PICKED);
     other_robot.report_outcome(second_key, Outcome::KIND_PICKED);
@@ -73,6 +73,7 @@ TEST_F(RestoreTest, PickOfALostTaskIsSavedAndBlocksItsResubmission) {
   const SubmitResult result = submit_task("lost", {.priority = 1});
   EXPECT_EQ(result.kind(), SubmitResult::KIND_DUPLICATE);
   EXPECT_EQ(result.state(), TASK_STATE_PICKED);
+  EXPECT_EQ(submit_task("lost", {.priority = 2}).kind(), SubmitResult::KIND_CONFLICT);
 }
 
 TEST_F(RestoreTest, PickOfALostTaskIsSavedAfterItsResubmission) {
@@ -84,8 +85,9 @@ TEST_F(RestoreTest, PickOfALostTaskIsSavedAfterItsResubmission) {
     robot.report_outcome(key, Outcome::KIND_PICKED);
   }
   EXPECT_THAT(get_picked_ids(), ElementsAre("saved", "lost"));
+  resume_without_reports();
   other_robot.boot_robot();
-  EXPECT_EQ(other_robot.take_task().task_id(), "");
+  EXPECT_EQ(other_robot.take_task().task_id(), "a");
 }
 
 TEST_F(RestoreTest, SecondPickOfAResubmittedTaskRaisesOneAlarm) {
@@ -93,6 +95,7 @@ TEST_F(RestoreTest, SecondPickOfAResubmittedTaskRaisesOneAlarm) {
   const proto::AttemptKey key = robot.start_task();
   site.restore_backup(backup);
   submit_task("lost", {.priority = 1});
+  resume_without_reports();
   other_robot.boot_robot();
   other_robot.pick_task();
   for (int repeat = 0; repeat < 2; ++repeat) {
@@ -108,7 +111,8 @@ TEST_F(RestoreTest, CursorPastTheBackupSkipsNoNewPick) {
   robot.pick_task();
   site.restore_backup(backup);
   robot.boot_robot();
-  submit_task("new");
+  resume_without_reports();
+  submit_task("new", {.priority = 1});
   robot.pick_task();
   EXPECT_THAT(get_picked_ids(0, 3), ElementsAre("new"));
   const proto::PickPage page = read_picks(0, 0).pick_page();

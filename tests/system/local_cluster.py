@@ -6,6 +6,7 @@ import json
 import os
 import random
 import re
+import shutil
 import signal
 import subprocess
 import time
@@ -198,6 +199,16 @@ class LocalCluster:
 
     def run_json_command(self, *arguments: object) -> Any:
         return json.loads(self.run_command(*arguments, "--json").stdout)
+
+    def restore_site(self, backup_path: Path) -> None:
+        """Replaces the data of every running brain by the backup of the site north."""
+        brain_ids = list(self.processes)
+        self.stop_brains()
+        for brain_id in brain_ids:
+            shutil.rmtree(self.get_data_directory(brain_id))
+            self.run_command("ledger", "restore", "north", backup_path, "--id", brain_id,
+                             "--data-directory", self.get_data_directory(brain_id))
+        self.start_brains()
 
     def find_leader(self, site: str = "north") -> int:
         """Waits for a running brain that leads `site`, and returns its id."""

@@ -3,13 +3,15 @@
 import re
 import shutil
 import signal
+import time
 from collections.abc import Callable, Iterable
 from pathlib import Path
 
 import pytest
 
 from local_cluster import LocalCluster, run_fleetbrain, wait_until
-from test_ledger_operations import LEDGER, TASKS, get_status, read_task_states, restore_backup
+from test_ledger_operations import (
+    LEDGER, TASKS, get_hold, get_status, read_task_states, restore_backup)
 
 FORCE_RECOVERY = ("ledger", "force-recover", "north", "--accept-data-loss")
 
@@ -27,6 +29,11 @@ def restore_brains(cluster: LocalCluster, path: Path, brain_ids: Iterable[int]) 
         shutil.rmtree(cluster.get_data_directory(brain_id))
         restore_backup(cluster, path, brain_id)
     cluster.start_brains()
+
+
+def get_site_generation(cluster: LocalCluster) -> int:
+    return int(wait_until(lambda: cluster.send_request("GET", "/v1/sites/north/status")
+                          .parse_json().get("generation")))
 
 
 def get_quarantined_stores(cluster: LocalCluster) -> list[list[int]]:
@@ -78,6 +85,7 @@ def test_second_forced_history_is_quarantined_and_can_be_reinstated(cluster: Loc
         cluster.stop_brains()
         cluster.start_brain(brain_id)
         generations.append(cluster.run_json_command(*FORCE_RECOVERY)["generation"])
+        cluster.run_command("ledger", "resume", "north")
         states.append(submit_tasks(cluster, f"brain-{brain_id}", 3))
     assert generations[0] < generations[1]
     cluster.start_brain(0)
@@ -94,6 +102,65 @@ def test_second_forced_history_is_quarantined_and_can_be_reinstated(cluster: Loc
     cluster.start_brain(0)
     assert read_task_states(cluster) == states[0]
     assert get_quarantined_stores(cluster)[0] == [2]
+    assert get_hold(cluster)
+    assert get_site_generation(cluster) > generations[1]
+
+
+def test_one_reinstated_store_holds_the_site_under_any_leader(cluster: LocalCluster) -> None:
+    for brain_id in range(3):
+        cluster.stop_brains()
+        directory = cluster.get_data_directory(brain_id)
+        (directory / "site-0").rename(directory / "site-0.quarantined-1")
+        cluster.run_command("ledger", "reinstate", "north", 1, "--id", brain_id,
+                            "--data-directory", directory)
+        cluster.start_brains()
+        assert get_hold(cluster)
+        cluster.run_command("ledger", "resume", "north")
+    cluster.stop_brains()
+    cluster.start_brains()
+    assert get_hold(cluster) is None
+
+
+def test_generation_exceeds_one_that_a_fast_clock_chose(cluster: LocalCluster,
+                                                        backup_path: Path) -> None:
+    fast_generation = int(time.time()) + 86400
+    cluster.stop_brains()
+    for brain_id in range(3):
+        shutil.rmtree(cluster.get_data_directory(brain_id))
+        restore_backup(cluster, backup_path, brain_id, "--generation", fast_generation)
+    cluster.start_brains()
+    assert get_site_generation(cluster) == fast_generation
+    wait_until(lambda: list(cluster.directory.glob("secrets/*/*.generation")))
+    cluster.restore_site(backup_path)
+    assert get_site_generation(cluster) > fast_generation
+
+
+@pytest.mark.parametrize("writer", ["brain", "command"])
+def test_resume_needs_the_name_of_a_robot_enrolled_after_the_backup(
+        create_cluster: Callable[..., LocalCluster], tmp_path: Path, writer: str) -> None:
+    cluster = create_cluster()
+    cluster.edit_config("# max_permit_duration_s = 60", "max_permit_duration_s = 5")
+    cluster.bootstrap_brains()
+    cluster.start_brains()
+    submit_tasks(cluster, "task", 1)
+    cluster.run_command("ledger", "backup", "north", tmp_path / "backup")
+    shutil.copytree(cluster.directory / "secrets", tmp_path / "operator/secrets")
+    options = ("--config", shutil.copy(cluster.config_path, tmp_path / "operator"))
+    run_fleetbrain(*options, "robot", "enroll", "north", "5-6", "--output-directory", tmp_path)
+    wait_until(lambda: len(list(cluster.directory.glob("data/*/*/*.robot"))) == 6)
+    for path in (tmp_path / "operator" if writer == "brain" else cluster.directory).glob(
+            "secrets/*/*.robot"):
+        path.unlink()
+    cluster.restore_site(tmp_path / "backup")
+    resume = (*options, "ledger", "resume", "north")
+    result = run_fleetbrain(*resume, expected_status=1)
+    assert "again: 5-6" in result.stderr
+    assert re.findall(r"(\d+) +no_report", result.stdout) == ["5", "6"]
+    assert "until `ledger resume`; 2 robots" in cluster.run_command("status").stdout
+    assert "again: 6 " in run_fleetbrain(*resume, "--accept-unreported", 5,
+                                         expected_status=1).stderr
+    run_fleetbrain(*resume, "--accept-unreported", "1,5-6")
+    assert get_hold(cluster) is None
 
 
 @pytest.mark.parametrize("replica_count, restarted_ids", [(5, [0, 1, 2, 3]), (3, [0])])
@@ -143,7 +210,7 @@ def test_revocation_outlives_a_restore(cluster: LocalCluster, backup_path: Path,
         for arguments in (("disable", "north", 5), ("disable", "north", 6),
                           ("enroll", "north", 6, "--output-directory", tmp_path)):
             run_fleetbrain("--config", config_path, "robot", *arguments)
-        wait_until(lambda: len(list(cluster.directory.glob("data/*/revoked_keys/*"))) == 9)
+        wait_until(lambda: len(list(cluster.directory.glob("data/*/*/*-key-*"))) == 9)
         shutil.rmtree(cluster.directory / records)
         shutil.copytree(operator_directory / records, cluster.directory / records)
     restore_brains(cluster, backup_path, range(3))

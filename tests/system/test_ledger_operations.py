@@ -46,6 +46,14 @@ class TaskWriters:
         wait_until(lambda: len(self.saved_ids) >= expected_count)
 
 
+def get_hold(cluster: LocalCluster) -> Any:
+    def read_status() -> Any:
+        response = cluster.send_request("GET", "/v1/sites/north/status")
+        return response.status == 200 and response.parse_json()
+
+    return wait_until(read_status)["hold"]
+
+
 def read_task_states(cluster: LocalCluster) -> dict[str, str]:
     tasks = cluster.run_json_command("task", "list", "north", "--limit", 1_000_000)
     return {task["id"]: task["state"] for task in tasks}
@@ -178,7 +186,8 @@ def test_force_recovery_after_loss_of_quorum(cluster: LocalCluster) -> None:
         cluster.run_command("ledger", "set-members", "north", "0,1,2")
         cluster.wait_until_ready()
         cluster.stop_brain(survivor_id)
-    assert read_task_states(cluster)[open_id] == "in_doubt"
+    assert read_task_states(cluster)[open_id] == "queued"
+    assert get_hold(cluster)
 
 
 def restore_backup(cluster: LocalCluster, path: Path, brain_id: int, *options: object,
@@ -215,7 +224,8 @@ def test_online_backup_restores_to_new_cluster(cluster: LocalCluster, create_clu
     restored.start_brains()
     states = read_task_states(restored)
     assert expected_ids <= set(states)
-    assert set(states.values()) == {"in_doubt"}
+    assert set(states.values()) == {"queued"}
+    assert get_hold(restored)
     assert start_time < get_status(restored)["generation"] <= time.time()
 
 
@@ -225,6 +235,9 @@ def test_online_backup_restores_to_new_cluster(cluster: LocalCluster, create_clu
     ("members", {"members": [0, 9]}, "distinct configured brains, got 9"),
     ("members", {"members": ["0"]}, "members must be"),
     ("force-recover", {"generation": 0}, "accept_data_loss must be true"),
+    ("resume", {}, "generation is missing"),
+    ("resume", {"generation": 0, "accept_unreported": "all"}, "must be an array"),
+    ("resume", {"generation": 0, "accept_unreported": [-1]}, "accept_unreported must be"),
 ])
 def test_malformed_request_is_refused(create_cluster: CreateCluster, operation: str, body: Any,
                                       expected_text: str) -> None:

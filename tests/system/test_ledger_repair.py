@@ -7,6 +7,7 @@ from pathlib import Path
 
 from fleet_run import FleetRun, read_report
 from local_cluster import LocalCluster, wait_until
+from test_ledger_operations import get_hold
 
 ROBOT_COUNT = 12
 
@@ -20,14 +21,16 @@ def wait_for_picks(cluster: LocalCluster) -> None:
     assert response.parse_json()["picks"]
 
 
-def wait_for_new_generation(cluster: LocalCluster) -> None:
-    """Waits until every robot is under cloud control, in an epoch of the ledger's generation."""
+def resume_new_generation(cluster: LocalCluster) -> None:
+    """Resumes the site once every robot is under cloud control in its generation."""
     generation = cluster.run_json_command("ledger", "status", "north")["generation"]
     assert generation > 0
     wait_until(lambda: [(int(robot["owner"]["epoch"]) - 2**60) >> 30 for robot in
                         cluster.send_request("GET", "/v1/sites/north/robots?mode=cloud")
                         .parse_json().get("robots", []) if robot["owner"]]
                == [generation] * ROBOT_COUNT)
+    wait_until(lambda: not get_hold(cluster)["robots"])
+    cluster.run_command("ledger", "resume", "north")
 
 
 def test_replacement_costs_no_fallback_tick(create_cluster: Callable[..., LocalCluster]) -> None:
@@ -53,7 +56,7 @@ def test_fleet_continues_after_forced_recovery(cluster: LocalCluster) -> None:
             cluster.stop_brain(brain_id)
         wait_until(lambda: cluster.run_json_command("ledger", "status", "north")["leader"] is None)
         cluster.run_command("ledger", "force-recover", "north", "--accept-data-loss")
-        wait_for_new_generation(cluster)
+        resume_new_generation(cluster)
         wait_for_picks(cluster)
         # The survivor was the leader, so it holds every acknowledged write.
         assert run.wait_for_report()["picks_saved"] > 0
@@ -67,13 +70,8 @@ def test_fleet_continues_after_restore(cluster: LocalCluster, tmp_path: Path) ->
         cluster.run_command("ledger", "backup", "north", tmp_path / "backup")
         for _ in range(5):
             wait_for_picks(cluster)
-        cluster.stop_brains()
-        for brain_id in range(3):
-            shutil.rmtree(cluster.get_data_directory(brain_id))
-            cluster.run_command("ledger", "restore", "north", tmp_path / "backup", "--id", brain_id,
-                                "--data-directory", cluster.get_data_directory(brain_id))
-        cluster.start_brains()
-        wait_for_new_generation(cluster)
+        cluster.restore_site(tmp_path / "backup")
+        resume_new_generation(cluster)
         wait_for_picks(cluster)
         run.process.wait(300)
     # The checker reports the tasks and picks that the backup lacks. Nothing else may be wrong.

@@ -36,11 +36,16 @@ def test_each_alert_has_a_runbook_section() -> None:
 def test_metrics_need_a_token_and_cover_the_rules(cluster: LocalCluster) -> None:
     assert cluster.send_request("GET", "/metrics", token="").status == 401
     assert cluster.send_request("GET", "/healthz", token="").status == 200
+    # Only a site that awaits a robot's report has every metric.
+    cluster.run_command("robot", "enroll", "north", 7, "--output-directory", cluster.directory)
+    cluster.run_command("ledger", "backup", "north", cluster.directory / "backup")
+    cluster.restore_site(cluster.directory / "backup")
     text = get_leader_metrics(cluster)
     names = set(re.findall(r"^fleetbrain_\w+", text, re.MULTILINE))
     assert set(re.findall(r"fleetbrain_\w+", RULES_PATH.read_text())) <= names
     labels = set(re.findall(r'(\w+)="', text))
-    assert labels == {"site", "state", "mode", "code", "version", "brain", "file"}
+    assert labels == {"site", "state", "mode", "code", "version", "brain", "file", "robot",
+                      "reason", "sdk_version"}
 
 
 def test_packets_and_frames_of_another_version_are_counted_and_logged(

@@ -159,6 +159,8 @@ def test_cluster_operations_match_their_schemas(cluster: LocalCluster) -> None:
     client.call("forceLedgerRecovery", {"accept_data_loss": True, "generation": 1}, 409)
     client.call("declareLedgerMembersLost", {"members": [2]}, 409)
     client.call("changeLedgerMembers", {"members": [0, 1, 2]}, 202)
+    client.call("resumeLedger", {"generation": 1}, 409)
+    client.call("resumeLedger", {"generation": 0, "accept_unreported": [3]})
     client.call("readLedgerSnapshot", transfer=1)
     assert client.call("drainBrain")["draining"]
     client.call("checkReadiness", expected_status=503)

@@ -51,13 +51,33 @@ Duration AttemptTimers::get_permit_remainder(BrainTime now, std::string_view tas
   const BrainTime request_time =
       entry != permit_request_times_.end() ? entry->second : context_.start_time;
   const Duration remainder = std::max(request_time + get_permit_lifetime(task) - now, 0ns);
-  if (task.permit_duration_ns() != 0 || task.doubt_reason() != proto::DOUBT_REASON_ROBOT_SILENT) {
+  if (!has_unknown_permit(task)) {
     return remainder;
   }
-  // A paused robot may hold a permit of unknown duration, from before the task came into doubt.
+  // A paused or cloned robot may hold a permit from before the task came into doubt.
   const std::chrono::milliseconds doubt_age(to_unix_milliseconds(context_.host.get_wall_time()) -
                                             task.submit_time_ms() - task.update_delay_ms());
-  return std::max(remainder, add_permit_margin(kMaxVersion1PermitDuration) - doubt_age);
+  return std::max(remainder, add_permit_margin(kMaxLegacyPermitDuration) - doubt_age);
+}
+
+Duration AttemptTimers::get_erased_permit_remainder(
+    BrainTime now, const google::protobuf::RepeatedField<std::uint32_t>& added_robot_ids) const {
+  const proto::SiteRecord& site = context_.state.get_history().get_record();
+  const Duration max_duration = site.max_permit_duration_ns() != 0
+                                    ? Duration{site.max_permit_duration_ns()}
+                                    : context_.config->tasks.get_max_permit_duration();
+  const Duration remainder = context_.start_time + add_permit_margin(max_duration) - now;
+  if (!site.has_hold() || remainder <= 0ns) {
+    return 0ns;
+  }
+  const RobotRegistry& robots = context_.state.get_robots();
+  const auto lacks_report = [&](std::uint32_t robot_id) {
+    return robots.get_robot(RobotId{robot_id}).report().generation() != site.generation();
+  };
+  const auto get_id = [](const auto& entry) { return entry.first.value; };
+  const bool has_silent_robot = std::ranges::any_of(robots.get_robots(), lacks_report, get_id) ||
+                                std::ranges::any_of(added_robot_ids, lacks_report);
+  return has_silent_robot ? remainder : 0ns;
 }
 
 void AttemptTimers::expire_attempts(BrainTime now) {
@@ -92,12 +112,10 @@ void AttemptTimers::expire_attempts(BrainTime now) {
 
 Duration AttemptTimers::get_permit_lifetime(const proto::Task& task) const {
   const Duration committed_duration{task.permit_duration_ns()};
-  if (committed_duration > 0ns && task.has_robot_id()) {
+  if (committed_duration > 0ns) {
     return add_permit_margin(committed_duration);
   }
-  // A restore can have erased a later, longer permit.
-  return add_permit_margin(std::max(
-      {committed_duration, max_granted_duration_, context_.config->tasks.permit_duration}));
+  return add_permit_margin(std::max(max_granted_duration_, context_.config->tasks.permit_duration));
 }
 
 void AttemptTimers::release_attempt(RobotId robot_id, const proto::Task& task,

@@ -25,6 +25,11 @@ class AttemptTimers {
   void record_permit(BrainTime now, const std::string& task_id);
   // How long a permit for the task may still be valid; zero if it has certainly expired.
   [[nodiscard]] Duration get_permit_remainder(BrainTime now, std::string_view task_id) const;
+  // The same for the permits that robots without a report may have while the site has a hold.
+  // `added_robot_ids` count as robots of the site.
+  [[nodiscard]] Duration get_erased_permit_remainder(
+      BrainTime now,
+      const google::protobuf::RepeatedField<std::uint32_t>& added_robot_ids = {}) const;
 
   // Requeues the assigned tasks of silent robots, and puts their started tasks in doubt. Call it
   // every kSweepInterval.

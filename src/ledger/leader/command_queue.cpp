@@ -87,6 +87,9 @@ void CommandQueue::flush_requests(const TaskConfig& config) {
       command.set_max_returns(config.max_returns);
       command.set_permit_duration_ns(config.permit_duration.count());
     }
+    if (ledger_version_ >= kLedgerVersion3) {
+      command.set_max_permit_duration_ns(config.get_max_permit_duration().count());
+    }
     std::string bytes = command.SerializeAsString() + std::exchange(batch.operations, {});
     host_.propose_command(std::move(bytes), register_batch(std::move(batch)));
   }

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "ledger/leader/pick_report_barrier.h"
+#include "ledger/state/assignment_hold.h"
 #include "ledger/state/responses.h"
 #include "ledger/state/retry_policy.h"
 #include "ledger/state/state_records.h"
@@ -99,7 +99,6 @@ void FleetMonitor::record_sync(BrainTime now, RobotId robot_id, const proto::Syn
         get_increase(view.fallback_tick_count, sync.fallback_tick_count()));
   }
   view.sync_time = now;
-  view.has_more_outcomes = sync.has_more_outcomes();
   view.has_run_chunk = sync.adopted_epoch() != 0;
   view.tick_count = sync.tick_count();
   view.fallback_tick_count = sync.fallback_tick_count();
@@ -118,7 +117,7 @@ void FleetMonitor::refresh_robot(BrainTime now, RobotId robot_id) {
 void FleetMonitor::sample_fleet(BrainTime now) {
   quarantined_robot_count_ = 0;
   site_counts_ = {};
-  suspended_robot_count_ = unreported_robot_count_ = 0;
+  suspended_robot_count_ = 0;
   access_points_.clear();
   std::vector<std::uint32_t> turnarounds;
   auto entry = access_points_.end();
@@ -135,10 +134,6 @@ void FleetMonitor::sample_fleet(BrainTime now) {
     quarantined_robot_count_ += quarantines_.is_quarantined(now, robot_id) ? 1 : 0;
     ++site_counts_[mode];
     suspended_robot_count_ += is_suspended(robot) ? 1 : 0;
-    unreported_robot_count_ +=
-        view.has_more_outcomes || has_boot_before_restore(robot, context_.state.get_generation())
-            ? 1
-            : 0;
     if (mode == ROBOT_MODE_CLOUD) {
       turnarounds.push_back(view.turnaround_us);
     }
@@ -177,7 +172,7 @@ proto::SiteStatus FleetMonitor::get_site_status(BrainTime now, std::size_t sampl
   status.set_retrying_task_count(context_.state.get_tasks().get_retry_queue().size());
   status.set_quarantined_robot_count(quarantined_robot_count_);
   status.set_suspended_robot_count(suspended_robot_count_);
-  status.set_unreported_robot_count(unreported_robot_count_);
+  describe_hold(context_.state.get_history(), context_.state.get_robots(), status);
   status.mutable_robot_counts()->Add(site_counts_.begin(), site_counts_.end());
   for (const auto& [name, view] : access_points_) {
     proto::AccessPointStatus& access_point = *status.add_access_points();
@@ -325,6 +320,7 @@ proto::RobotStatus FleetMonitor::describe_robot(BrainTime now, RobotId robot_id,
   }
   quarantines_.describe_quarantine(now, status);
   status.set_is_link_fault(is_link_fault(status.mode(), view.reason, view.link));
+  status.set_sdk_version(robot.sdk_version());
   if (const proto::Task* task = context_.state.get_tasks().find_robot_task(robot_id)) {
     status.set_task_id(task->id());
   }

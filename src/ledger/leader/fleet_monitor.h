@@ -64,7 +64,6 @@ class FleetMonitor {
     std::optional<BrainTime> sync_time;
     BootCount boot_count;
     bool has_run_chunk = false;
-    bool has_more_outcomes = false;
     std::uint64_t tick_count = 0;
     std::uint64_t fallback_tick_count = 0;
     std::uint32_t turnaround_us = 0;
@@ -95,7 +94,6 @@ class FleetMonitor {
   ModeCounts site_counts_{};
   std::uint32_t quarantined_robot_count_ = 0;
   std::uint32_t suspended_robot_count_ = 0;
-  std::uint32_t unreported_robot_count_ = 0;
   std::map<std::string, AccessPointView> access_points_;
   proto::FleetSample next_sample_;
   std::deque<proto::FleetSample> samples_;

@@ -6,6 +6,7 @@
 
 #include "ledger/leader/lease_planning.h"
 #include "ledger/leader/robot_knowledge.h"
+#include "ledger/leader/robot_reports.h"
 #include "ledger/state/responses.h"
 #include "ledger/state/state_records.h"
 #include "ledger/state/task_attempts.h"
@@ -21,6 +22,7 @@ using proto::LedgerResponse;
 using proto::SyncReply;
 
 constexpr std::size_t kNonceBytes = 16;
+constexpr std::size_t kMaxSdkVersionBytes = 32;
 constexpr std::size_t kMaxWaitingCallCount = 4;
 constexpr int kMaxOutcomeCount = 256;
 
@@ -38,9 +40,15 @@ bool has_valid_task_id(const proto::AttemptKey& key) {
   return !key.task_id().empty() && key.task_id().size() <= kMaxTaskIdBytes;
 }
 
+bool is_valid_sdk_version(std::string_view version) {
+  return version.size() <= kMaxSdkVersionBytes &&
+         std::ranges::all_of(version, [](char byte) { return byte > ' ' && byte <= '~'; });
+}
+
 bool is_well_formed(const proto::RobotCall& call) {
   if (call.has_boot_request()) {
-    return call.boot_request().nonce().size() == kNonceBytes;
+    return call.boot_request().nonce().size() == kNonceBytes &&
+           is_valid_sdk_version(call.boot_request().sdk_version());
   }
   const proto::SyncRequest& sync = call.sync_request();
   return get_sync_boot_count(sync) != 0 && sync.outcomes_size() <= kMaxOutcomeCount &&
@@ -59,7 +67,8 @@ bool can_wake_up(const proto::SyncRequest& sync) {
 
 bool has_change(const proto::RobotOperation& operation) {
   return !operation.outcomes().empty() || operation.has_lease_change() ||
-         operation.has_started_attempt() || operation.has_release() || operation.claims_task();
+         operation.has_started_attempt() || operation.has_release() || operation.claims_task() ||
+         operation.has_report() || !operation.sdk_version().empty();
 }
 
 }  // namespace
@@ -88,6 +97,13 @@ void RobotCallHandler::handle_call(BrainTime now, const proto::RobotCall& call,
   if (const Result<> result = check_robot_knowledge(context_, call); !result) {
     return callback(now,
                     make_error_response(LedgerResponse::STATUS_CONFLICT, result.error().message));
+  }
+  if (const std::optional<std::uint32_t> generation = find_later_generation(context_, call)) {
+    context_.host.request_generation(*generation);
+    return callback(
+        now, make_error_response(
+                 LedgerResponse::STATUS_OVERLOADED,
+                 fmt::format("the site must first start a generation above {}", *generation)));
   }
   Session& session = sessions_[robot_id];
   if (session.is_busy) {
@@ -181,12 +197,14 @@ void RobotCallHandler::plan_outcomes(const proto::SyncRequest& sync, bool is_cur
   };
   std::ranges::for_each(sync.outcomes(), add_outcome);
   // Only an attempt with a permit outlasts the boot that follows a restore.
-  if (is_current_boot && has_valid_task_id(sync.current_attempt()) &&
-      kAttemptSeries.get_generation(sync.current_attempt().attempt()) < generation) {
-    proto::Outcome outcome;
-    *outcome.mutable_key() = sync.current_attempt();
-    outcome.set_kind(proto::Outcome::KIND_UNKNOWN);
-    add_outcome(outcome);
+  for (const proto::AttemptKey* key : {&sync.current_attempt(), &sync.coverage().open_attempt()}) {
+    if (is_current_boot && has_valid_task_id(*key) &&
+        kAttemptSeries.get_generation(key->attempt()) < generation) {
+      proto::Outcome outcome;
+      *outcome.mutable_key() = *key;
+      outcome.set_kind(proto::Outcome::KIND_UNKNOWN);
+      add_outcome(outcome);
+    }
   }
 }
 
@@ -210,7 +228,7 @@ void RobotCallHandler::plan_attempt(BrainTime now, const proto::SyncRequest& syn
     }
   }
   const bool is_idle = !sync.has_current_attempt() || has_outcome(sync, sync.current_attempt());
-  if (report_barrier_.handle_sync(now, robot_id, sync) && is_free && is_idle && is_cloud(sync) &&
+  if (plan_report(context_, sync, operation) && is_free && is_idle && is_cloud(sync) &&
       sync.accepts_task()) {
     dispatcher_.plan_claim(now, compute_link_pressure(sync.link()), operation);
   }
@@ -297,6 +315,7 @@ LedgerResponse RobotCallHandler::make_boot_response(const proto::RobotCall& call
   reply.set_nonce(call.boot_request().nonce());
   reply.set_accepted(robot.boot_nonce() == call.boot_request().nonce());
   reply.set_boot_count(robot.boot_count());
+  reply.set_last_permit_number(robot.last_permit_number());
   reply.set_leader_term(context_.term);
   if (reply.accepted()) {
     add_grants(context_, robot_id, reply);
@@ -316,8 +335,8 @@ LedgerResponse RobotCallHandler::make_sync_response(const proto::RobotCall& call
   for (const proto::Outcome& outcome : sync.outcomes()) {
     *reply.add_saved_outcomes() = outcome.key();
   }
-  add_positions(context_.state, sync, reply);
   add_membership(context_, sync, reply);
+  add_report_progress(context_.state, call, reply);
   if (reply.boot_status() != SyncReply::BOOT_STATUS_CURRENT) {
     return response;
   }
@@ -340,6 +359,10 @@ LedgerResponse RobotCallHandler::make_sync_response(const proto::RobotCall& call
     // A started attempt is never offered again: a robot that has dropped it could run it twice.
     *reply.mutable_assignment()->mutable_key() = get_attempt_key(*task);
     reply.mutable_assignment()->set_payload(task->payload());
+    if (context_.state.get_ledger_version() >= kLedgerVersion3) {
+      reply.set_permit_number(
+          get_next_permit_number(context_.state.get_robots().get_robot(robot_id)));
+    }
   }
   return response;
 }

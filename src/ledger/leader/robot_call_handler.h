@@ -7,7 +7,6 @@
 #include "ledger/leader/attempt_timers.h"
 #include "ledger/leader/fleet_monitor.h"
 #include "ledger/leader/leader_context.h"
-#include "ledger/leader/pick_report_barrier.h"
 #include "ledger/leader/task_dispatcher.h"
 
 namespace fleetbrain {
@@ -66,7 +65,6 @@ class RobotCallHandler {
   FleetMonitor& monitor_;
   TaskDispatcher& dispatcher_;
   std::unordered_map<RobotId, Session> sessions_;
-  PickReportBarrier report_barrier_{context_.state};
 };
 
 }  // namespace fleetbrain

@@ -10,6 +10,16 @@ namespace fleetbrain {
 using proto::LedgerRequest;
 using proto::LedgerResponse;
 
+namespace {
+
+LedgerResponse make_permit_refusal(std::string_view description, Duration remainder) {
+  return make_error_response(LedgerResponse::STATUS_OVERLOADED,
+                             fmt::format("{} yet: a permit may be valid for {:.1f} s", description,
+                                         to_seconds(remainder)));
+}
+
+}  // namespace
+
 SiteLeader::SiteLeader(BrainTime now, std::uint64_t term,
                        const std::shared_ptr<const ClusterConfig>& config, SiteId site_id,
                        const SiteState& state, SiteHost& host,
@@ -100,11 +110,10 @@ void SiteLeader::handle_client_request(BrainTime now, const LedgerRequest& reque
   switch (request.body_case()) {
     case LedgerRequest::kSubmitTasks:
       return submit_tasks(request.submit_tasks(), std::move(callback));
-    case LedgerRequest::kCancelTask: {
-      proto::Operation operation;
-      *operation.mutable_cancel_task() = request.cancel_task();
-      return context_.commands.submit_operation(operation, std::move(callback));
-    }
+    case LedgerRequest::kCancelTask:
+      return cancel_task(now, request.cancel_task(), std::move(callback));
+    case LedgerRequest::kResumeSite:
+      return resume_site(now, request.resume_site(), std::move(callback));
     case LedgerRequest::kResolveTask:
       return resolve_task(now, request.resolve_task(), std::move(callback));
     case LedgerRequest::kSetRobotAccess:
@@ -129,6 +138,34 @@ void SiteLeader::submit_tasks(const proto::SubmitRequest& request, LedgerCallbac
   context_.commands.submit_operation(submit_operation_, std::move(callback));
 }
 
+void SiteLeader::cancel_task(BrainTime now, const proto::TaskReference& request,
+                             LedgerCallback callback) {
+  if (const Duration remainder = timers_.get_erased_permit_remainder(now); remainder > 0s) {
+    return callback(now,
+                    make_permit_refusal(fmt::format("task id={} cannot be cancelled", request.id()),
+                                        remainder));
+  }
+  proto::Operation operation;
+  *operation.mutable_cancel_task() = request;
+  context_.commands.submit_operation(operation, std::move(callback));
+}
+
+void SiteLeader::resume_site(BrainTime now, const proto::ResumeRequest& request,
+                             LedgerCallback callback) {
+  if (context_.commands.get_ledger_version() < kLedgerVersion3) {
+    return context_.commands.confirm_read(std::move(callback));  // The site cannot have a hold.
+  }
+  // Without accepted robots, the state machine refuses while any robot lacks a report.
+  if (const Duration remainder =
+          timers_.get_erased_permit_remainder(now, request.enrolled_robot_ids());
+      remainder > 0s && !request.accepted_robot_ids().empty()) {
+    return callback(now, make_permit_refusal("the site cannot resume", remainder));
+  }
+  proto::Operation operation;
+  *operation.mutable_resume_site() = request;
+  context_.commands.submit_operation(operation, std::move(callback));
+}
+
 void SiteLeader::resolve_task(BrainTime now, const proto::ResolveRequest& request,
                               LedgerCallback callback) {
   const proto::TaskState resolution = request.resolution();
@@ -142,14 +179,20 @@ void SiteLeader::resolve_task(BrainTime now, const proto::ResolveRequest& reques
   const std::optional<proto::Task> task = context_.state.get_tasks().find_task(request.id());
   const bool is_current = task && is_open(task->state()) && task->attempt() == request.attempt() &&
                           task->state() != proto::TASK_STATE_QUEUED;
-  const Duration remainder = timers_.get_permit_remainder(now, request.id());
-  if (is_current && resolution == proto::TASK_STATE_QUEUED && remainder > 0s) {
-    return callback(
-        now,
-        make_error_response(
-            LedgerResponse::STATUS_OVERLOADED,
-            fmt::format("task id={} cannot be requeued yet: a permit may be valid for {:.1f} s",
-                        request.id(), to_seconds(remainder))));
+  if (is_current && resolution == proto::TASK_STATE_QUEUED) {
+    if (context_.state.get_history().has_hold()) {
+      return callback(
+          now, make_error_response(LedgerResponse::STATUS_CONFLICT,
+                                   fmt::format("task id={} cannot be requeued before `ledger "
+                                               "resume`: an unreported robot may have run it",
+                                               request.id())));
+    }
+    if (const Duration remainder = timers_.get_permit_remainder(now, request.id());
+        remainder > 0s) {
+      return callback(
+          now, make_permit_refusal(fmt::format("task id={} cannot be requeued", request.id()),
+                                   remainder));
+    }
   }
   proto::Operation operation;
   *operation.mutable_resolve_task() = request;

@@ -28,6 +28,8 @@ class SiteLeader {
   void handle_client_request(BrainTime now, const proto::LedgerRequest& request,
                              LedgerCallback callback);
   void submit_tasks(const proto::SubmitRequest& request, LedgerCallback callback);
+  void cancel_task(BrainTime now, const proto::TaskReference& request, LedgerCallback callback);
+  void resume_site(BrainTime now, const proto::ResumeRequest& request, LedgerCallback callback);
   void resolve_task(BrainTime now, const proto::ResolveRequest& request, LedgerCallback callback);
   void set_robot_access(const proto::RobotAccessRequest& request, LedgerCallback callback);
   void handle_read(const proto::LedgerRequest& request, LedgerCallback callback);

@@ -9,6 +9,7 @@
 #include "fleetbrain/time.h"
 #include "ledger/numbering/membership_record.h"
 #include "proto/peer.pb.h"
+#include "proto/site_state.pb.h"
 
 namespace fleetbrain {
 
@@ -43,6 +44,9 @@ class LedgerEnvironment {
   // Durably adds to the records that are passed as raft::Options::membership_records.
   virtual void save_membership(SiteId /*site_id*/, MembershipRecord /*record*/) {}
   virtual std::vector<MembershipRecord> load_memberships(SiteId /*site_id*/) { return {}; }
+  // As save_revocations. The loaded record has the highest of each saved number.
+  virtual void save_recovery_record(SiteId /*site_id*/, const proto::RecoveryRecord& /*record*/) {}
+  virtual proto::RecoveryRecord load_recovery_record(SiteId /*site_id*/) { return {}; }
   // Called before any client learns of the commit; see holds_log_entry in ledger/replica/offline.h.
   virtual void observe_commit(const CommitEvent& /*event*/) {}
 };

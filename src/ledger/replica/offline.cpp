@@ -80,6 +80,7 @@ Result<> restore_replica(Disk& disk, const SiteConfig& site, std::uint32_t gener
         return Error{fmt::format("the snapshot is malformed: index={}", position.index)};
       }
       if (chunk->next_key().empty()) {
+        store.require_version(kLedgerVersion3);  // An older leader would start no hold.
         store.initialize_group(
             raft::make_restored_state(site.replicas, chunk->metadata(), generation),
             /*uses_staged_records=*/true);

@@ -59,6 +59,11 @@ Replica::Replica(BrainTime now, NodeContext& context, const SiteConfig& site,
 
 void Replica::handle_item(BrainTime now, BrainId sender_id, proto::PeerItem& item) {
   if (item.has_raft_message() && item.raft_message().sender_id() == sender_id.value) {
+    if (item.is_reinstated() && !raft_.get_leader_id() &&
+        raft::get_generation(item.raft_message().term()) ==
+            raft::get_generation(raft_.get_term())) {
+      store_.set_reinstated(true);
+    }
     modify_raft().handle_message(now, std::move(*item.mutable_raft_message()));
   } else if (item.has_snapshot_request()) {
     snapshot_sender_.send_chunks(now, sender_id, site_id_, item.snapshot_request());
@@ -89,7 +94,7 @@ void Replica::handle_sync_completion(BrainTime now, const SyncCompletion& comple
 
 void Replica::update_config(BrainTime now) {
   modify_raft().set_seed_members(context_.config->find_site(site_id_)->replicas);
-  service_host_->get_service().update_config(now, context_.config);
+  service_host_->update_config(now);
 }
 
 void Replica::handle_timeout(BrainTime now) {
@@ -152,7 +157,9 @@ void Replica::process_output(BrainTime now) {
   raft_.drain_output(now, output_);
   for (raft::Message& message : output_.messages) {
     const BrainId receiver_id{message.receiver_id()};
-    *context_.outbox.add_item(receiver_id, site_id_).mutable_raft_message() = std::move(message);
+    proto::PeerItem& item = context_.outbox.add_item(receiver_id, site_id_);
+    *item.mutable_raft_message() = std::move(message);
+    item.set_is_reinstated(store_.is_reinstated());
   }
   if (output_.write) {
     store_.store_write(*output_.write);

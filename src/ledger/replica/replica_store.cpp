@@ -76,10 +76,23 @@ void ReplicaStore::require_version(std::uint32_t ledger_version) {
   }
   if (ledger_version > identity_.format_version()) {
     identity_.set_format_version(ledger_version);
-    WriteBatch batch;
-    batch.put_value(kIdentityKey, identity_.SerializeAsString());
-    store_->write_batch(std::move(batch));
+    write_identity();
   }
+}
+
+void ReplicaStore::set_reinstated(bool is_reinstated) {
+  if (is_reinstated != identity_.is_reinstated()) {
+    require_version(kLedgerVersion3);
+    identity_.set_is_reinstated(is_reinstated);
+    write_identity();
+    store_->sync_now();
+  }
+}
+
+void ReplicaStore::write_identity() {
+  WriteBatch batch;
+  batch.put_value(kIdentityKey, identity_.SerializeAsString());
+  store_->write_batch(std::move(batch));
 }
 
 raft::StoredState ReplicaStore::load_stored_state() {

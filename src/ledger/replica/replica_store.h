@@ -33,6 +33,10 @@ class ReplicaStore : public raft::LogReader, public StateStore {
   // store. Throws if it exceeds `max_ledger_version`.
   void require_version(std::uint32_t ledger_version);
 
+  [[nodiscard]] bool is_reinstated() const { return identity_.is_reinstated(); }
+  // Durably changes StoreIdentity.is_reinstated.
+  void set_reinstated(bool is_reinstated);
+
   [[nodiscard]] raft::StoredState load_stored_state();
   // False until a bootstrap, a snapshot or a log entry has been written.
   [[nodiscard]] bool has_data() const { return bounds_.last_index() > 0; }
@@ -68,6 +72,7 @@ class ReplicaStore : public raft::LogReader, public StateStore {
 
  private:
   void check_identity(const SiteConfig& site);
+  void write_identity();
   void discard_slot(std::uint32_t slot);
   void switch_to_staged_state(const raft::SnapshotMetadata& metadata, WriteBatch& batch);
 

@@ -46,7 +46,7 @@ bool is_waiting_for_grant(const proto::LedgerRequest& request) {
 
 bool is_client_write(const proto::LedgerRequest& request) {
   return request.has_submit_tasks() || request.has_cancel_task() || request.has_resolve_task() ||
-         request.has_set_robot_access();
+         request.has_set_robot_access() || request.has_resume_site();
 }
 
 Duration compute_backoff(Duration interval, int attempt_count) {

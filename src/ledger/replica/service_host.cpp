@@ -63,8 +63,17 @@ void ServiceHost::confirm_read(ReadCallback callback) {
   has_new_work_ = true;
 }
 
+void ServiceHost::request_generation(std::uint32_t used_generation) {
+  used_generation_ = std::max(used_generation_, used_generation);
+  has_new_work_ = true;
+}
+
 void ServiceHost::submit_work(BrainTime now) {
   end_lost_term(now);
+  if (used_generation_ != 0 && std::exchange(is_serving_, false)) {
+    service_.stop_leadership(now);
+    propose_generation();
+  }
   if (service_.get_next_deadline() <= now) {
     service_.handle_timeout(now);
   }
@@ -92,7 +101,7 @@ void ServiceHost::apply_output(BrainTime now, const raft::Output& output) {
       apply_entry(now, entry);
     }
     store_.write_state_changes();
-    save_revocations();
+    save_external_records();
   }
   for (const raft::ReadResult& result : output.read_results) {
     complete_reads(now, result);
@@ -108,18 +117,32 @@ BrainTime ServiceHost::get_next_deadline() const {
 
 void ServiceHost::begin_term(BrainTime now) {
   leading_term_ = raft_.get_term();
-  const std::uint32_t generation = raft::get_generation(*leading_term_);
-  if (read_generation(store_) >= generation) {
+  if (store_.is_reinstated() ||
+      precedes_term_generation(service_.get_state(), raft::get_generation(*leading_term_))) {
+    propose_generation();
+  } else {
     start_service(now);
-    return;
   }
-  // After a restore or a forced recovery, the state may lack commands that clients saw committed.
-  context_.environment.log_event(LedgerEnvironment::Severity::kWarning, site_id_,
-                                 fmt::format("starting generation {}", generation));
-  const std::uint32_t ledger_version =
-      std::max({read_ledger_version(store_), get_common_ledger_version(now),
-                get_min_ledger_version(generation)});
-  propose_command(make_generation_command(generation, get_wall_time(), ledger_version,
+}
+
+void ServiceHost::propose_generation() {
+  const SiteState& state = service_.get_state();
+  proto::GenerationStart start;
+  *start.mutable_record() = context_.environment.load_recovery_record(site_id_);
+  start.set_is_reinstated(store_.is_reinstated());
+  start.set_term_generation(raft::get_generation(*leading_term_));
+  // The history that a reinstatement replaces can have started at any time until now.
+  const std::uint32_t clock_generation =
+      start.is_reinstated() ? to_unix_seconds(get_wall_time()) : 0;
+  start.set_generation(
+      choose_generation(std::max(start.term_generation(), clock_generation),
+                        std::max({state.get_generation(), start.record().generation(),
+                                  std::exchange(used_generation_, 0)})));
+  context_.environment.log_event(
+      LedgerEnvironment::Severity::kWarning, site_id_,
+      fmt::format("starting generation {}; no task is assigned until `fleetbrain ledger resume`",
+                  start.generation()));
+  propose_command(make_generation_command(state, std::move(start), get_wall_time(),
                                           context_.environment.load_revocations(site_id_)),
                   [this](BrainTime time, const std::optional<CommandResult>& result) {
                     if (result) {
@@ -131,7 +154,26 @@ void ServiceHost::begin_term(BrainTime now) {
 void ServiceHost::start_service(BrainTime now) {
   is_serving_ = true;
   ++context_.counters.won_election_count;
-  service_.start_leadership(now, *leading_term_);
+  // Robots ignore a term below one that they have seen, in whichever history.
+  service_.start_leadership(now, kTermSeries.get_base(service_.get_state().get_generation()) +
+                                     kTermSeries.get_offset_in_generation(*leading_term_));
+  warn_of_limited_permits();
+}
+
+void ServiceHost::update_config(BrainTime now) {
+  service_.update_config(now, context_.config);
+  warn_of_limited_permits();
+}
+
+void ServiceHost::warn_of_limited_permits() {
+  const Duration limit{service_.get_state().get_history().get_record().max_permit_duration_ns()};
+  if (const Duration duration = context_.config->tasks.permit_duration;
+      limit > 0s && duration > limit) {
+    context_.environment.log_event(
+        LedgerEnvironment::Severity::kWarning, site_id_,
+        fmt::format("permit_duration_s={} is reduced to the site's fixed max_permit_duration_s={}",
+                    to_seconds(duration), to_seconds(limit)));
+  }
 }
 
 void ServiceHost::end_lost_term(BrainTime now) {
@@ -140,6 +182,7 @@ void ServiceHost::end_lost_term(BrainTime now) {
     return;
   }
   leading_term_.reset();
+  used_generation_ = 0;
   if (std::exchange(is_serving_, false)) {
     service_.stop_leadership(now);
   }
@@ -168,6 +211,10 @@ void ServiceHost::apply_entry(BrainTime now, const raft::Entry& entry) {
                                      entry.index(), error.what()));
   }
   store_.require_version(service_.get_ledger_version());
+  if (entry.term() == raft_.get_term()) {
+    // This term's leader has started a generation, or was elected without a reinstated store.
+    store_.set_reinstated(false);
+  }
   ++context_.counters.applied_command_count;
   if (!sent_proposals_.empty() &&
       sent_proposals_.front().position == raft::LogPosition{entry.term(), entry.index()}) {
@@ -177,8 +224,12 @@ void ServiceHost::apply_entry(BrainTime now, const raft::Entry& entry) {
   }
 }
 
-void ServiceHost::save_revocations() {
-  const RobotRegistry& robots = service_.get_robots();
+void ServiceHost::save_external_records() {
+  if (const proto::RecoveryRecord record = service_.take_recovery_record();
+      record.ByteSizeLong() > 0) {
+    context_.environment.save_recovery_record(site_id_, record);
+  }
+  const RobotRegistry& robots = service_.get_state().get_robots();
   if (saved_revocation_change_count_ != robots.get_revocation_change_count()) {
     saved_revocation_change_count_ = robots.get_revocation_change_count();
     context_.environment.save_revocations(site_id_, robots.list_key_revocations());

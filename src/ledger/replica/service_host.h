@@ -25,6 +25,7 @@ class ServiceHost : public SiteHost {
   void propose_command(std::string command, CommitCallback callback) override;
   void confirm_read(ReadCallback callback) override;
   void send_prompt(BrainId brain_id, const proto::RobotPrompt& prompt) override;
+  void request_generation(std::uint32_t used_generation) override;
 
   SiteService& get_service() { return service_; }
   // True between SiteService::start_leadership and stop_leadership.
@@ -34,6 +35,7 @@ class ServiceHost : public SiteHost {
   void submit_work(BrainTime now);
   void apply_output(BrainTime now, const raft::Output& output);
   [[nodiscard]] BrainTime get_next_deadline() const;
+  void update_config(BrainTime now);
 
  private:
   struct Proposal {
@@ -47,10 +49,12 @@ class ServiceHost : public SiteHost {
   };
 
   void begin_term(BrainTime now);
+  void propose_generation();
   void start_service(BrainTime now);
+  void warn_of_limited_permits();
   void end_lost_term(BrainTime now);
   void apply_entry(BrainTime now, const raft::Entry& entry);
-  void save_revocations();
+  void save_external_records();
   void complete_reads(BrainTime now, const raft::ReadResult& result);
 
   NodeContext& context_;
@@ -60,6 +64,7 @@ class ServiceHost : public SiteHost {
   std::optional<raft::Term> leading_term_;
   bool is_serving_ = false;
   bool has_new_work_ = false;
+  std::uint32_t used_generation_ = 0;  // If not 0, the service has requested a higher one.
   std::uint64_t saved_revocation_change_count_ = 0;
   // Raft refuses commands during a leadership transfer, which can fail. They wait here in order.
   std::deque<Proposal> unsent_proposals_;

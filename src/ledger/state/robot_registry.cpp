@@ -72,6 +72,14 @@ bool is_valid_key(const proto::RobotRecord& robot, std::uint32_t key_generation)
   return !robot.is_disabled() && key_generation >= robot.min_key_generation();
 }
 
+bool has_complete_report(const proto::RobotRecord& robot, std::uint32_t generation) {
+  return robot.report().generation() == generation && !robot.report().has_defect();
+}
+
+std::uint64_t get_next_permit_number(const proto::RobotRecord& robot) {
+  return std::max(robot.last_permit_number(), std::uint64_t{robot.boot_count()} << 32) + 1;
+}
+
 bool is_from_later_history(const proto::RobotRecord& robot, BootCount boot_count,
                            std::uint32_t generation, std::int64_t time_ms) {
   // The limit keeps the holder of a stolen key from using up the robot's boot counts.
@@ -122,6 +130,7 @@ bool RobotRegistry::boot_robot(const proto::BootOperation& operation, std::uint3
   proto::RobotRecord& robot = modify_robot(robot_id);
   robot.set_boot_count(static_cast<std::uint32_t>(boot_count));
   robot.set_boot_nonce(operation.request().nonce());
+  robot.set_sdk_version(operation.request().sdk_version());
   robot.set_boot_key_generation(std::max(robot.boot_key_generation(), operation.key_generation()));
   clear_leases(robot);
   allocate_epochs(robot, operation.lease_change(), generation);
@@ -181,10 +190,55 @@ bool RobotRegistry::set_robot_access(const proto::RobotAccessRequest& request) {
     revocations_[robot_id] = key_generation;
     clear_leases(robot);
   }
-  revocation_change_count_ += revokes_key || robot.is_disabled() != request.is_disabled() ? 1 : 0;
+  if (revokes_key || robot.is_disabled() != request.is_disabled()) {
+    ++revocation_change_count_;
+    if (robot.is_disabled()) {
+      robot.clear_report();  // It may have worked in the history that a restore has erased.
+    }
+  }
   robot.set_is_disabled(request.is_disabled());
   write_robot(robot_id);
   return revokes_key;
+}
+
+void RobotRegistry::add_robot(RobotId robot_id) {
+  if (!robots_.contains(robot_id)) {
+    modify_robot(robot_id);
+    write_robot(robot_id);
+  }
+}
+
+void RobotRegistry::require_reports(const proto::SiteRecord& site, std::uint32_t next_generation) {
+  for (auto& [robot_id, robot] : robots_) {
+    if (!site.has_hold()) {
+      robot.set_restored_boot_count(robot.boot_count());
+    }
+    // A robot that was disabled already can have started no attempt since.
+    if (robot.is_disabled() &&
+        (!site.has_hold() || has_complete_report(robot, site.generation()))) {
+      robot.clear_report();
+      robot.mutable_report()->set_generation(next_generation);
+    }
+    write_robot(robot_id);
+  }
+}
+
+void RobotRegistry::record_report(const proto::RobotOperation& operation) {
+  const RobotId robot_id{operation.robot_id()};
+  proto::RobotRecord& robot = modify_robot(robot_id);
+  if (operation.has_report()) {
+    *robot.mutable_report() = operation.report();
+  }
+  if (!operation.sdk_version().empty()) {
+    robot.set_sdk_version(operation.sdk_version());
+  }
+  write_robot(robot_id);
+}
+
+void RobotRegistry::count_permit(RobotId robot_id) {
+  proto::RobotRecord& robot = modify_robot(robot_id);
+  robot.set_last_permit_number(get_next_permit_number(robot));
+  write_robot(robot_id);
 }
 
 void RobotRegistry::count_failed_grasp(RobotId robot_id) {
@@ -212,7 +266,9 @@ void RobotRegistry::clear_failed_grasps(RobotId robot_id) {
 
 proto::RobotRecord& RobotRegistry::modify_robot(RobotId robot_id) {
   proto::RobotRecord& robot = robots_[robot_id];
-  index_[robot_id.value] = &robot;
+  if (index_.emplace(robot_id.value, &robot).second) {
+    new_robot_ids_.push_back(robot_id);
+  }
   return robot;
 }
 

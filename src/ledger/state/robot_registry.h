@@ -16,6 +16,10 @@ const proto::Lease* find_standby_lease(const proto::RobotRecord& robot, std::uin
 
 bool is_valid_key(const proto::RobotRecord& robot, std::uint32_t key_generation);
 
+bool has_complete_report(const proto::RobotRecord& robot, std::uint32_t generation);
+
+std::uint64_t get_next_permit_number(const proto::RobotRecord& robot);
+
 // True if another history has issued `boot_count`, and this one's next boot count and epochs for
 // the robot would be lower than that history's.
 bool is_from_later_history(const proto::RobotRecord& robot, BootCount boot_count,
@@ -39,6 +43,9 @@ class RobotRegistry {
     return revocation_change_count_;
   }
 
+  // Returns the robots that no earlier call has returned.
+  std::vector<RobotId> take_new_robot_ids() { return std::exchange(new_robot_ids_, {}); }
+
   // The remaining methods may be called only while a command is applied.
   // Returns false if the compare-and-swap fails.
   bool boot_robot(const proto::BootOperation& operation, std::uint32_t generation,
@@ -50,6 +57,13 @@ class RobotRegistry {
                     std::int64_t time_ms);
   // Disabling revokes the robot's key. Returns true if it did.
   bool set_robot_access(const proto::RobotAccessRequest& request);
+  // Does nothing if the robot has a record.
+  void add_robot(RobotId robot_id);
+  // Call it before `site` continues in `next_generation`.
+  void require_reports(const proto::SiteRecord& site, std::uint32_t next_generation);
+  // Stores the report and the sdk_version of `operation`, where present.
+  void record_report(const proto::RobotOperation& operation);
+  void count_permit(RobotId robot_id);
   void count_failed_grasp(RobotId robot_id);
   // Another robot has picked a task that this one had tried.
   void attribute_failed_grasp(RobotId robot_id);
@@ -65,6 +79,7 @@ class RobotRegistry {
   boost::unordered_flat_map<std::uint32_t, const proto::RobotRecord*> index_;
   std::map<RobotId, std::uint32_t> revocations_;
   std::uint64_t revocation_change_count_ = 0;
+  std::vector<RobotId> new_robot_ids_;
 };
 
 }  // namespace fleetbrain

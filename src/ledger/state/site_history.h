@@ -17,6 +17,8 @@ class SiteHistory {
 
   [[nodiscard]] const proto::SiteRecord& get_record() const { return record_; }
   [[nodiscard]] std::uint32_t get_generation() const { return record_.generation(); }
+  // True from the start of a generation until an operator resumes the site.
+  [[nodiscard]] bool has_hold() const { return record_.has_hold(); }
   // Fails if the cursor was never issued.
   [[nodiscard]] Result<proto::PickPage> read_picks(const proto::ReadPicksRequest& request) const;
   [[nodiscard]] proto::CountsReply read_counts(const proto::ReadCountsRequest& request) const;

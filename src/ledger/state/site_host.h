@@ -54,6 +54,8 @@ class SiteHost {
   virtual void confirm_read(ReadCallback callback) = 0;
   // The prompt may be lost.
   virtual void send_prompt(BrainId brain_id, const proto::RobotPrompt& prompt) = 0;
+  // After this call has returned, restarts the leadership in a generation above `used_generation`.
+  virtual void request_generation(std::uint32_t used_generation) = 0;
 };
 
 }  // namespace fleetbrain

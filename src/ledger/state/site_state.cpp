@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <google/protobuf/arena.h>
 
+#include "ledger/state/assignment_hold.h"
 #include "ledger/state/state_records.h"
 #include "ledger/state/task_attempts.h"
 #include "ledger/state/task_operator_actions.h"
@@ -57,14 +58,30 @@ CommandResult SiteState::apply_command(std::string_view bytes) {
       command.permit_duration_ns() != history_.get_record().permit_duration_ns()) {
     history_.modify_record().set_permit_duration_ns(command.permit_duration_ns());
   }
-  TaskTransaction transaction{tasks_, history_, robots_, command};
+  TaskTransaction transaction{tasks_, history_, robots_, command, recovery_record_};
   CommandResult result;
   result.reserve(command.operations_size());
   for (proto::Operation& operation : *command.mutable_operations()) {
     result.push_back(apply_operation(transaction, operation, command.time_ms()));
   }
+  if (command.max_permit_duration_ns() != 0 &&
+      history_.get_record().max_permit_duration_ns() == 0) {
+    history_.modify_record().set_max_permit_duration_ns(command.max_permit_duration_ns());
+  }
   history_.flush_record();
   return result;
+}
+
+proto::RecoveryRecord SiteState::take_recovery_record() {
+  const std::pair limits(get_generation(), history_.get_record().max_permit_duration_ns());
+  if (std::exchange(recorded_limits_, limits) != limits) {
+    recovery_record_.set_generation(limits.first);
+    recovery_record_.set_max_permit_duration_ns(limits.second);
+  }
+  for (const RobotId robot_id : robots_.take_new_robot_ids()) {
+    recovery_record_.add_robot_ids(robot_id.value);
+  }
+  return std::exchange(recovery_record_, {});
 }
 
 proto::LedgerResponse SiteState::apply_operation(TaskTransaction& transaction,
@@ -82,6 +99,9 @@ proto::LedgerResponse SiteState::apply_operation(TaskTransaction& transaction,
     case proto::Operation::kResolveTask:
       return resolve_task(transaction, operation.resolve_task());
     case proto::Operation::kBootRobot:
+      if (!transaction.has_version_3()) {
+        operation.mutable_boot_robot()->mutable_request()->clear_sdk_version();
+      }
       if (robots_.boot_robot(operation.boot_robot(), get_generation(), time_ms)) {
         withdraw_assignment(transaction, RobotId{operation.boot_robot().robot_id()},
                             proto::FAILURE_REASON_ROBOT_RESTARTED);
@@ -100,10 +120,17 @@ proto::LedgerResponse SiteState::apply_operation(TaskTransaction& transaction,
     case proto::Operation::kRaiseGeneration:
       if (operation.raise_generation() > get_generation()) {
         history_.raise_generation(operation.raise_generation());
-        doubt_open_tasks(transaction);
+        doubt_open_tasks(transaction, proto::TASK_STATE_QUEUED);
         raise_revocation_version();
       }
       break;
+    case proto::Operation::kStartGeneration:
+      if (start_generation(transaction, operation.start_generation())) {
+        raise_revocation_version();
+      }
+      break;
+    case proto::Operation::kResumeSite:
+      return resume_site(transaction, operation.resume_site());
     case proto::Operation::BODY_NOT_SET:
       throw UnsupportedCommand("the command has an operation of an unknown type");
   }
@@ -133,6 +160,9 @@ void SiteState::update_robot(TaskTransaction& transaction, const proto::RobotOpe
   }
   if (is_current && operation.claims_task()) {
     assign_next_task(transaction, operation);
+  }
+  if (is_current && (operation.has_report() || !operation.sdk_version().empty())) {
+    robots_.record_report(operation);
   }
 }
 

@@ -20,6 +20,8 @@ class SiteState {
 
   // Takes a serialized proto::Command and returns one response for each operation.
   CommandResult apply_command(std::string_view bytes);
+  // Returns what must be kept outside the ledger, and no earlier call has returned.
+  proto::RecoveryRecord take_recovery_record();
 
   [[nodiscard]] const SiteHistory& get_history() const { return history_; }
   [[nodiscard]] const TaskTable& get_tasks() const { return tasks_; }
@@ -40,6 +42,9 @@ class SiteState {
   SiteHistory history_;
   TaskTable tasks_;
   RobotRegistry robots_;
+  proto::RecoveryRecord recovery_record_;
+  // The generation and max_permit_duration_ns that take_recovery_record has returned.
+  std::pair<std::uint32_t, std::int64_t> recorded_limits_;
 };
 
 // Returns the keys that applying a serialized proto::Command reads to refuse duplicate task ids.

@@ -29,11 +29,12 @@ proto::AttemptRelease make_release(const proto::Task& task, proto::DoubtReason d
 void assign_next_task(TaskTransaction& transaction, const proto::RobotOperation& claim) {
   const RobotId robot_id{claim.robot_id()};
   std::optional<proto::Task> next_task = transaction.tasks.find_next_task(claim);
-  if (!next_task || transaction.tasks.find_robot_task(robot_id) != nullptr) {
+  if (!next_task || transaction.tasks.find_robot_task(robot_id) != nullptr ||
+      transaction.history.has_hold()) {
     return;
   }
   if (SiteHistory& history = transaction.history;
-      !transaction.is_version_1() &&
+      transaction.command.format_version() == kLedgerVersion2 &&
       history.get_record().assignment_generation() != history.get_generation()) {
     history.modify_record().set_assignment_generation(history.get_generation());
   }
@@ -52,6 +53,12 @@ void start_attempt(TaskTransaction& transaction, RobotId robot_id, BootCount boo
     proto::Task started_task = *task;
     if (!transaction.is_version_1()) {
       started_task.set_permit_duration_ns(transaction.command.permit_duration_ns());
+    }
+    if (const std::int64_t limit_ns = transaction.history.get_record().max_permit_duration_ns()) {
+      started_task.set_permit_duration_ns(std::min(started_task.permit_duration_ns(), limit_ns));
+    }
+    if (transaction.has_version_3()) {
+      transaction.robots.count_permit(robot_id);
     }
     transaction.change_state(std::move(started_task), TASK_STATE_STARTED);
   }

@@ -17,6 +17,54 @@ proto::LedgerResponse make_state_conflict(const proto::Task& task, std::string_v
                   get_task_state_name(task.state()), task.attempt(), requirement));
 }
 
+// `erased_pick` holds the feed positions that the pick had before restores.
+void apply_resolution(TaskTransaction& transaction, proto::Task& task, proto::TaskState resolution,
+                      const proto::Outcome& erased_pick) {
+  add_unreported_attempt(task, resolution);
+  if (resolution == TASK_STATE_QUEUED) {
+    return;
+  }
+  proto::RecoveryRecord::Resolution& record = *transaction.recovery_record.add_resolutions();
+  record.set_task_id(task.id());
+  record.set_attempt(task.attempt());
+  if (task.has_robot_id()) {
+    record.set_robot_id(task.robot_id());
+  }
+  if (resolution == TASK_STATE_PICKED) {
+    transaction.append_pick(task, erased_pick);
+    record.mutable_feed_position()->set_generation(transaction.history.get_generation());
+    record.mutable_feed_position()->set_pick_count(task.pick_sequence());
+  }
+}
+
+// `records` are of one task. They differ if it was resolved or repeated in several generations.
+void repeat_resolution(TaskTransaction& transaction,
+                       const std::vector<proto::RecoveryRecord::Resolution>& records) {
+  const proto::RecoveryRecord::Resolution* chosen = &records.front();
+  proto::Outcome erased_pick;
+  for (const proto::RecoveryRecord::Resolution& record : records) {
+    if (record.has_feed_position()) {
+      chosen = &record;
+      *erased_pick.add_feed_positions() = record.feed_position();
+    }
+  }
+  proto::Task task = find_or_recreate_task(transaction, chosen->task_id());
+  if (!is_open(task.state())) {
+    return;
+  }
+  const std::uint64_t newest_attempt = std::max(task.attempt(), chosen->attempt());
+  task.set_attempt(chosen->attempt());
+  task.clear_robot_id();
+  if (chosen->has_robot_id()) {
+    task.set_robot_id(chosen->robot_id());
+  }
+  const proto::TaskState state =
+      chosen->has_feed_position() ? TASK_STATE_PICKED : TASK_STATE_FAILED;
+  apply_resolution(transaction, task, state, erased_pick);
+  task.set_attempt(newest_attempt);
+  transaction.change_state(std::move(task), state);
+}
+
 }  // namespace
 
 proto::LedgerResponse cancel_task(TaskTransaction& transaction, std::string_view task_id) {
@@ -55,16 +103,23 @@ proto::LedgerResponse resolve_task(TaskTransaction& transaction,
     task->set_requeue_count(task->requeue_count() + 1);
     task->clear_failure_reason();
   }
-  add_unreported_attempt(*task, request.resolution());
-  if (request.resolution() == TASK_STATE_PICKED) {
-    transaction.append_pick(*task, /*report=*/nullptr);
-  }
+  apply_resolution(transaction, *task, request.resolution(), /*erased_pick=*/{});
   transaction.change_state(std::move(*task), request.resolution());
   return make_task_response(*transaction.tasks.find_task(request.id()));
 }
 
-void doubt_open_tasks(TaskTransaction& transaction) {
-  for (const std::string& task_id : transaction.tasks.get_open_task_ids()) {
+void repeat_resolutions(TaskTransaction& transaction, const proto::RecoveryRecord& record) {
+  std::map<std::string_view, std::vector<proto::RecoveryRecord::Resolution>> task_records;
+  for (const proto::RecoveryRecord::Resolution& resolution : record.resolutions()) {
+    task_records[resolution.task_id()].push_back(resolution);
+  }
+  for (const auto& entry : task_records) {
+    repeat_resolution(transaction, entry.second);
+  }
+}
+
+void doubt_open_tasks(TaskTransaction& transaction, proto::TaskState first_state) {
+  for (const std::string& task_id : transaction.tasks.get_open_task_ids(first_state)) {
     doubt_restored_task(transaction, *transaction.tasks.find_task(task_id));
   }
 }

@@ -11,7 +11,9 @@ proto::LedgerResponse cancel_task(TaskTransaction& transaction, std::string_view
 // The caller has waited for the permit to expire if the resolution is queued.
 proto::LedgerResponse resolve_task(TaskTransaction& transaction,
                                    const proto::ResolveRequest& request);
-// After a restore, any open task may have run since the backup.
-void doubt_open_tasks(TaskTransaction& transaction);
+// Closes the tasks of record.resolutions() again, unless they are closed.
+void repeat_resolutions(TaskTransaction& transaction, const proto::RecoveryRecord& record);
+// After a restore, puts the tasks in `first_state` or a later open state in doubt.
+void doubt_open_tasks(TaskTransaction& transaction, proto::TaskState first_state);
 
 }  // namespace fleetbrain

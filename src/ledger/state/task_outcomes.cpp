@@ -85,7 +85,7 @@ void record_current_outcome(TaskTransaction& transaction, proto::Task task,
   const Outcome::Kind kind = outcome.kind();
   if (kind == Outcome::KIND_PICKED) {
     count_successful_grasp(transaction, task);
-    transaction.append_pick(task, &outcome);
+    transaction.append_pick(task, outcome);
     transaction.change_state(std::move(task), TASK_STATE_PICKED);
   } else if (kind == Outcome::KIND_FAILED) {
     retry_or_fail_task(transaction, std::move(task), proto::FAILURE_REASON_GRASP_FAILED);
@@ -128,7 +128,7 @@ void record_late_outcome(TaskTransaction& transaction, proto::Task task, RobotId
     task.set_picked_attempt(outcome.key().attempt());
   }
   task.set_robot_id(robot_id.value);
-  transaction.append_pick(task, &outcome);
+  transaction.append_pick(task, outcome);
   transaction.change_state(std::move(task), TASK_STATE_PICKED);
 }
 
@@ -143,20 +143,8 @@ void record_unknown_pick(TaskTransaction& transaction, RobotId robot_id, const O
   task.set_submit_time_ms(transaction.command.time_ms());
   task.set_lacks_content(!transaction.is_version_1());
   transaction.set_alarm(task, proto::ALARM_UNKNOWN_TASK);
-  transaction.append_pick(task, &outcome);
+  transaction.append_pick(task, outcome);
   transaction.tasks.store_task(std::move(task), std::nullopt);
-}
-
-// The doubt stops a resubmission of the task from running.
-void record_erased_doubt(TaskTransaction& transaction, std::optional<proto::Task> task,
-                         const std::string& task_id) {
-  if (!task) {
-    task.emplace().set_id(task_id);
-    task->set_lacks_content(true);
-    task->set_submit_time_ms(transaction.command.time_ms());
-    transaction.tasks.store_task(proto::Task(*task), std::nullopt);
-  }
-  doubt_restored_task(transaction, std::move(*task));
 }
 
 }  // namespace
@@ -182,7 +170,9 @@ void record_outcome(TaskTransaction& transaction, RobotId robot_id, const Outcom
     case OutcomeTarget::kUnknownTask:
       return record_unknown_pick(transaction, robot_id, outcome);
     case OutcomeTarget::kErasedDoubt:
-      return record_erased_doubt(transaction, std::move(task), outcome.key().task_id());
+      // The doubt stops a resubmission of the task from running.
+      return doubt_restored_task(transaction,
+                                 find_or_recreate_task(transaction, outcome.key().task_id()));
     case OutcomeTarget::kErasedSecondPick:
       transaction.set_alarm(*task, proto::ALARM_PICKED_TWICE);
       return transaction.tasks.store_task(std::move(*task), TASK_STATE_PICKED);

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "ledger/numbering/generation.h"
+
 namespace fleetbrain {
 namespace {
 
@@ -47,6 +49,16 @@ std::optional<std::string> find_queue_limit(const TaskTransaction& transaction,
   return std::nullopt;
 }
 
+// Ledger version 1, whose generations were counted, recreated a task without lacks_content, so its
+// content stays unknown. Version 2 treated every recreated task so.
+bool accepts_any_content(const TaskTransaction& transaction, const proto::Task& task) {
+  return task.alarm() == proto::ALARM_UNKNOWN_TASK &&
+         (!transaction.has_version_3() ||
+          (has_same_content(task, {}) &&
+           transaction.history.make_cursor(task.pick_sequence()).generation() <=
+               kMaxCountedGeneration));
+}
+
 // Completes a task that a robot's report has recreated after a restore.
 void restore_content(TaskTransaction& transaction, proto::Task existing,
                      const proto::Task& submitted) {
@@ -66,7 +78,7 @@ proto::SubmitResult submit_task(TaskTransaction& transaction, proto::Task&& task
       restore_content(transaction, *existing, task);
     }
     if (existing->lacks_content() || has_same_content(*existing, task) ||
-        existing->alarm() == proto::ALARM_UNKNOWN_TASK) {
+        accepts_any_content(transaction, *existing)) {
       result.set_kind(proto::SubmitResult::KIND_DUPLICATE);
       result.set_state(existing->state());
     } else {

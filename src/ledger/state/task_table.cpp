@@ -1,6 +1,7 @@
 #include "ledger/state/task_table.h"
 
 #include <algorithm>
+#include <span>
 
 #include "ledger/state/state_records.h"
 
@@ -167,9 +168,9 @@ proto::TaskPage TaskTable::list_tasks(const proto::ListTasksRequest& request) co
   return page;
 }
 
-std::vector<std::string> TaskTable::get_open_task_ids() const {
+std::vector<std::string> TaskTable::get_open_task_ids(proto::TaskState first_state) const {
   std::vector<std::string> task_ids;
-  for (const auto& tasks : open_tasks_) {
+  for (const auto& tasks : std::span(open_tasks_).subspan(first_state)) {
     for (const auto& entry : tasks) {
       task_ids.emplace_back(entry.get_id());
     }

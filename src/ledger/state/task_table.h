@@ -54,7 +54,8 @@ class TaskTable {
   // The queued tasks that have a failure_reason. They are in neither the shared nor a pinned queue.
   [[nodiscard]] const RetryQueue& get_retry_queue() const { return retry_queue_; }
   [[nodiscard]] proto::TaskPage list_tasks(const proto::ListTasksRequest& request) const;
-  [[nodiscard]] std::vector<std::string> get_open_task_ids() const;
+  // Of the tasks in `first_state` or a later open state.
+  [[nodiscard]] std::vector<std::string> get_open_task_ids(proto::TaskState first_state) const;
 
   // Requires is_open(state).
   [[nodiscard]] std::size_t get_task_count(proto::TaskState state) const {

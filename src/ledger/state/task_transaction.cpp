@@ -54,17 +54,17 @@ void TaskTransaction::advance_attempt(proto::Task& task) const {
   task.set_attempt(kAttemptSeries.get_next_number(task.attempt(), history.get_generation()));
 }
 
-void TaskTransaction::append_pick(proto::Task& task, const proto::Outcome* report) const {
+void TaskTransaction::append_pick(proto::Task& task, const proto::Outcome& report) const {
   proto::Pick pick;
   pick.set_task_id(task.id());
   if (task.has_robot_id()) {
     pick.set_robot_id(task.robot_id());
   }
-  pick.set_attempt(report != nullptr ? report->key().attempt() : task.attempt());
+  pick.set_attempt(report.has_key() ? report.key().attempt() : task.attempt());
   pick.set_save_time_ms(command.time_ms());
-  pick.set_is_resolved_by_operator(report == nullptr);
-  if (report != nullptr && !is_version_1()) {
-    for (const proto::LedgerPosition& position : report->feed_positions()) {
+  pick.set_is_resolved_by_operator(!report.has_key());
+  if (!is_version_1()) {
+    for (const proto::LedgerPosition& position : report.feed_positions()) {
       proto::FeedCursor& cursor = *pick.add_erased_cursors();
       cursor.set_generation(position.generation());
       cursor.set_sequence(position.pick_count());

@@ -10,7 +10,8 @@ namespace fleetbrain {
 // The state that the task transitions of one command read and write. Each transition checks its own
 // precondition, and changes nothing if that fails or if it is repeated.
 struct TaskTransaction {
-  // Every replica of a site, of any release, must store the same bytes for a command of its version.
+  // Every replica of a site, of any release, must store the same bytes for a command of its
+  // version.
   [[nodiscard]] bool is_version_1() const { return command.format_version() < kLedgerVersion2; }
   [[nodiscard]] bool has_version_3() const { return command.format_version() >= kLedgerVersion3; }
 
@@ -18,15 +19,16 @@ struct TaskTransaction {
   void change_state(proto::Task task, proto::TaskState state) const;
   // Gives `task` the next attempt number of the ledger's generation.
   void advance_attempt(proto::Task& task) const;
-  // Appends the pick by task.robot_id() to the feed. `report` is nullptr for an operator's
+  // Appends the pick by task.robot_id() to the feed. `report` has no key for an operator's
   // resolution.
-  void append_pick(proto::Task& task, const proto::Outcome* report) const;
+  void append_pick(proto::Task& task, const proto::Outcome& report) const;
   void set_alarm(proto::Task& task, proto::Alarm alarm) const;
 
   TaskTable& tasks;
   SiteHistory& history;
   RobotRegistry& robots;
   const proto::Command& command;
+  proto::RecoveryRecord& recovery_record;  // Gets the new resolutions.
 };
 
 }  // namespace fleetbrain

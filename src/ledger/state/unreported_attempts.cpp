@@ -49,17 +49,36 @@ std::optional<proto::TaskState> take_restored_attempts(proto::Task& task) {
   return resolution;
 }
 
+bool has_unknown_permit(const proto::Task& task) {
+  return task.state() >= TASK_STATE_STARTED && task.permit_duration_ns() == 0 &&
+         task.doubt_reason() != proto::DOUBT_REASON_ROBOT_UNSURE;
+}
+
+proto::Task find_or_recreate_task(TaskTransaction& transaction, const std::string& task_id) {
+  std::optional<proto::Task> task = transaction.tasks.find_task(task_id);
+  if (!task) {
+    task.emplace().set_id(task_id);
+    task->set_lacks_content(true);
+    task->set_submit_time_ms(transaction.command.time_ms());
+    transaction.tasks.store_task(proto::Task(*task), std::nullopt);
+  }
+  return std::move(*task);
+}
+
 void doubt_restored_task(TaskTransaction& transaction, proto::Task task) {
-  const bool may_have_permit =
+  const bool is_started_or_silent =
       task.state() == TASK_STATE_STARTED || task.doubt_reason() == proto::DOUBT_REASON_ROBOT_SILENT;
-  if (may_have_permit && task.permit_duration_ns() == 0 && !transaction.is_version_1()) {
-    task.set_permit_duration_ns(kMaxVersion1PermitDuration.count());
+  if (has_unknown_permit(task) &&
+      (transaction.has_version_3() || (!transaction.is_version_1() && is_started_or_silent))) {
+    task.set_permit_duration_ns(kMaxLegacyPermitDuration.count());
   }
   transaction.advance_attempt(task);
   task.clear_robot_id();
   task.set_doubt_reason(proto::DOUBT_REASON_LEDGER_RESTORED);
-  task.set_permit_duration_ns(
-      std::max(task.permit_duration_ns(), transaction.history.get_record().permit_duration_ns()));
+  const proto::SiteRecord& site = transaction.history.get_record();
+  task.set_permit_duration_ns(std::max(
+      task.permit_duration_ns(),
+      site.has_term_generation() ? site.erased_permit_duration_ns() : site.permit_duration_ns()));
   transaction.change_state(std::move(task), TASK_STATE_IN_DOUBT);
 }
 

@@ -9,8 +9,8 @@
 // The attempts of a task that an operator or a restore has closed before their robots' reports.
 namespace fleetbrain {
 
-// The highest permit_duration_s that a leader of ledger version 1 can have had.
-inline constexpr Duration kMaxVersion1PermitDuration = 3600s;
+// The highest permit_duration_s that a leader of ledger version 1 or 2 can have had.
+inline constexpr Duration kMaxLegacyPermitDuration = 3600s;
 
 constexpr std::uint64_t get_attempt_generation(std::uint64_t attempt) {
   return kAttemptSeries.get_generation(attempt);
@@ -30,6 +30,11 @@ std::optional<proto::TaskState> take_unreported_attempt(proto::Task& task, std::
 // Removes the entries that restores have left. Returns the resolution of the last.
 std::optional<proto::TaskState> take_restored_attempts(proto::Task& task);
 
+// Whether a robot may hold a permit for `task` whose duration ledger version 1 did not commit.
+bool has_unknown_permit(const proto::Task& task);
+
+// Creates a queued task without content if a restore has erased it.
+proto::Task find_or_recreate_task(TaskTransaction& transaction, const std::string& task_id);
 // Puts an open task in doubt, under a new attempt that stands for those that a restore has erased.
 void doubt_restored_task(TaskTransaction& transaction, proto::Task task);
 

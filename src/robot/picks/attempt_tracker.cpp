@@ -50,6 +50,9 @@ void AttemptTracker::read_progress() {
   } else if (progress.stage != Stage::kPermitRequested) {
     finish_attempt(to_outcome_kind(progress.stage));
   } else if (!std::exchange(is_permit_requested_, true)) {
+    proto::AttemptKey key;
+    encode_attempt_key(offer_.task, key);
+    journal_.add_permit_request(key, permit_number_, ledger_position_);
     ++revision_;
   }
 }
@@ -71,6 +74,7 @@ void AttemptTracker::handle_sync_reply(const proto::SyncReply& reply, bool may_a
   }
   withdraw_attempt();
   if (may_accept_assignment && reply.has_assignment() && !has_attempt()) {
+    permit_number_ = reply.permit_number();
     accept_assignment(reply.assignment());
   }
 }

@@ -61,6 +61,7 @@ class AttemptTracker {
   bool is_restored_ =
       false;  // The ledger holds the attempt as in_doubt, and needs only its outcome.
   std::optional<RobotTime> permit_request_time_;
+  std::uint64_t permit_number_ = 0;  // SyncReply.permit_number of the open attempt.
   std::uint32_t revision_ = 0;
   proto::LedgerPosition ledger_position_;  // Of the newest reply.
   // Oldest first. A deposed or restored ledger can offer one of these attempts again.

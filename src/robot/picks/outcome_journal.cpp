@@ -20,6 +20,7 @@ constexpr std::uint16_t kGripRecordVersion = 3;
 constexpr std::uint16_t kMembershipVersion = 5;
 constexpr std::size_t kMinObsoleteRecordCount = 16;
 constexpr std::size_t kMaxGripRecordBytes = 1 << 20;
+constexpr std::uint16_t kCoverageVersion = 6;
 constexpr Duration kRetryInterval = 1s;
 
 std::uint64_t compute_checksum(std::uint16_t version, std::string_view body) {
@@ -38,10 +39,13 @@ void consume_record(std::string_view& journal, JournalContents& contents) {
   std::uint64_t checksum = 0;
   if (!consume_fields(input, version, size, checksum) || input.size() < size ||
       checksum != compute_checksum(version, input.substr(0, size))) {
+    contents.is_damaged = true;
     return;
   }
   journal = input.substr(size);
-  if (version == kSavedRecordVersion) {
+  if (version == kCoverageVersion) {
+    contents.is_damaged |= !contents.coverage.ParseFromArray(input.data(), size);
+  } else if (version == kSavedRecordVersion) {
     if (proto::JournalRecord record; record.ParseFromArray(input.data(), size)) {
       contents.saved_records.push_back(std::move(record));
     }
@@ -89,9 +93,11 @@ JournalContents parse_journal(std::string_view journal) {
   JournalContents contents;
   for (std::size_t offset = journal.find(kMagic); offset != std::string_view::npos;
        offset = journal.find(kMagic)) {
+    contents.is_damaged |= offset > 0;
     journal.remove_prefix(offset + kMagic.size());
     consume_record(journal, contents);
   }
+  contents.is_damaged |= !journal.empty();
   return contents;
 }
 
@@ -116,10 +122,35 @@ OutcomeJournal::OutcomeJournal(std::string_view journal, RobotEnvironment& envir
     }
   }
   std::ranges::copy_if(contents.outcomes, std::back_inserter(outcomes_), insert_key);
+  coverage_ = PermitCoverage(contents.coverage);
+  if (contents.is_damaged) {
+    coverage_.record_gap();
+  }
 }
 
 std::optional<std::uint32_t> OutcomeJournal::get_saved_generation() const {
   return saved_records_.empty() ? std::nullopt : std::optional(saved_generation_);
+}
+
+void OutcomeJournal::add_permit_request(const proto::AttemptKey& key, std::uint64_t permit_number,
+                                        const proto::LedgerPosition& position) {
+  if (coverage_.get_record().has_open_attempt()) {
+    // A restart has ended that attempt, and the ledger holds it as in doubt by now.
+    proto::JournalRecord record;
+    *record.mutable_outcome()->mutable_key() = coverage_.get_record().open_attempt();
+    record.mutable_outcome()->set_kind(proto::Outcome::KIND_UNKNOWN);
+    *record.mutable_saved_position() = position;
+    retain_record(record);
+    unwritten_records_ += saved_records_.back();
+  }
+  coverage_.open_attempt(key, permit_number);
+  append_coverage();
+}
+
+void OutcomeJournal::append_coverage() {
+  append_record(kCoverageVersion, coverage_.get_record(), unwritten_records_);
+  coverage_.mark_written();
+  ++obsolete_record_count_;
 }
 
 bool OutcomeJournal::add_outcome(const proto::Outcome& outcome) {
@@ -128,11 +159,14 @@ bool OutcomeJournal::add_outcome(const proto::Outcome& outcome) {
   }
   outcomes_.push_back(outcome);
   append_journal_record(outcome, unwritten_records_);
+  if (is_same_attempt(coverage_.get_record().open_attempt(), outcome.key())) {
+    coverage_.close_attempt();
+  }
   return true;
 }
 
 std::size_t OutcomeJournal::handle_sync_reply(const proto::SyncReply& reply) {
-  if (reply.has_restored_position() && reply.position().generation() > saved_generation_) {
+  if (reply.has_restored_position() && reply.position().generation() != saved_generation_) {
     change_generation(reply.position().generation(), reply.restored_position());
   }
   if (reply.has_membership() &&
@@ -145,6 +179,7 @@ std::size_t OutcomeJournal::handle_sync_reply(const proto::SyncReply& reply) {
   for (int index = 0; index < reply.saved_outcomes_size(); ++index) {
     saved_count += mark_saved(reply, index) ? 1 : 0;
   }
+  coverage_.handle_sync_reply(reply);
   // The threshold grows with the file, so the bytes written per outcome stay constant.
   needs_rewrite_ |= obsolete_record_count_ >=
                     std::max(kMinObsoleteRecordCount, saved_records_.size() + outcomes_.size());
@@ -185,6 +220,7 @@ void OutcomeJournal::retain_record(const proto::JournalRecord& record) {
 
 void OutcomeJournal::change_generation(std::uint32_t generation,
                                        const proto::LedgerPosition& restored_position) {
+  bool follows_dropped_record = saved_records_.size() + outcomes_.size() >= kMaxSavedOutcomeCount;
   proto::JournalRecord record;
   for (const std::string& bytes : std::exchange(saved_records_, {})) {
     CHECK(record.ParseFromString(bytes.substr(kHeaderBytes)));
@@ -198,7 +234,11 @@ void OutcomeJournal::change_generation(std::uint32_t generation,
       retain_record(record);
     } else {
       outcomes_.push_back(std::move(*record.mutable_outcome()));
+      if (follows_dropped_record) {
+        coverage_.record_gap();
+      }
     }
+    follows_dropped_record = false;
   }
   needs_rewrite_ = true;
 }
@@ -233,6 +273,9 @@ void OutcomeJournal::flush_records(RobotTime now) {
     }
     obsolete_record_count_ = grip_record_bytes_ = 0;
   }
+  if (needs_rewrite_ || coverage_.is_modified()) {
+    append_coverage();
+  }
   is_writing_ = true;
   environment_.write_journal(
       std::exchange(needs_rewrite_, false) ? JournalWriteMode::kReplace : JournalWriteMode::kAppend,
@@ -250,8 +293,9 @@ void OutcomeJournal::handle_completion(RobotTime now, bool is_synced) {
 }
 
 RobotTime OutcomeJournal::get_next_deadline() const {
-  return !is_writing_ && (needs_rewrite_ || !unwritten_records_.empty()) ? retry_time_
-                                                                         : RobotTime::max();
+  return !is_writing_ && (needs_rewrite_ || coverage_.is_modified() || !unwritten_records_.empty())
+             ? retry_time_
+             : RobotTime::max();
 }
 
 }  // namespace fleetbrain

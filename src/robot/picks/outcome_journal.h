@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "fleetbrain/result.h"
+#include "robot/picks/permit_coverage.h"
 #include "robot/platform/robot_environment.h"
 
 // The journal is a sequence of self-delimiting records:
@@ -15,8 +16,8 @@
 // The checksum is a truncated BLAKE2b hash of the version, the size and the body. This framing is
 // the same in every version. The body of version 1 is an unsaved proto::Outcome. That of version 2
 // is a proto::JournalRecord, which marks its outcome as saved. That of version 3 is a
-// proto::GripRecord, and that of version 5 a proto::LedgerMembership; each replaces the previous
-// one.
+// proto::GripRecord, that of version 5 a proto::LedgerMembership, and that of version 6 a
+// proto::JournalCoverage; each replaces the previous one.
 namespace fleetbrain {
 
 bool is_same_attempt(const proto::AttemptKey& left, const proto::AttemptKey& right);
@@ -35,6 +36,8 @@ struct JournalContents {
   proto::GripRecord grip_record;
   std::optional<proto::LedgerMembership> membership;
   std::optional<std::uint16_t> unsupported_version;  // Of an intact record that was skipped.
+  proto::JournalCoverage coverage;
+  bool is_damaged = false;  // Some bytes belong to no intact record.
 };
 
 // Skips torn and corrupt records, and keeps the intact ones on either side of them.
@@ -67,6 +70,11 @@ class OutcomeJournal {
     }
   }
 
+  PermitCoverage& get_coverage() { return coverage_; }
+  // Until the attempt has an outcome, the robot reports it as unknown after a restore. `position`
+  // is the ledger's.
+  void add_permit_request(const proto::AttemptKey& key, std::uint64_t permit_number,
+                          const proto::LedgerPosition& position);
   // Does nothing, and returns false, if the attempt has an unsaved outcome already.
   bool add_outcome(const proto::Outcome& outcome);
   // Returns the number of outcomes that `reply` newly marks as saved.
@@ -81,6 +89,7 @@ class OutcomeJournal {
  private:
   // `index` is in reply.saved_outcomes().
   bool mark_saved(const proto::SyncReply& reply, int index);
+  void append_coverage();
   void retain_record(const proto::JournalRecord& record);
   void change_generation(std::uint32_t generation, const proto::LedgerPosition& restored_position);
 
@@ -91,6 +100,7 @@ class OutcomeJournal {
   // Oldest first. They are kept encoded, so that a rewrite does not delay the session thread.
   std::deque<std::string> saved_records_;
   std::uint32_t saved_generation_ = 0;  // The lowest in saved_records_.
+  PermitCoverage coverage_;
   std::string unwritten_records_;
   std::size_t obsolete_record_count_ = 0;  // In the file.
   std::size_t grip_record_bytes_ = 0;      // In the file.

@@ -137,6 +137,7 @@ void LedgerSession::handle_boot_reply(RobotTime now, const Endpoint& source,
     return;
   }
   boot_nonce_.clear();
+  journal_.get_coverage().handle_accepted_boot(reply);
   newest_sync_id_ = replied_sync_id_ = make_plan_sequence(boot_count, 0).value;
   leader_term_ = reply.leader_term();
   context_.leases.start_boot(boot_count);
@@ -275,6 +276,7 @@ void LedgerSession::handle_timeout(RobotTime now) {
   }
   proto::UplinkMessage message;
   if (is_booting()) {
+    journal_.get_coverage().fill_boot_request(*message.mutable_boot_request());
     message.mutable_boot_request()->set_nonce(boot_nonce_);
     message.mutable_boot_request()->set_expected_boot_count(expected_boot_count_.value);
     journal_.fill_known_membership(*message.mutable_boot_request());
@@ -318,6 +320,7 @@ void LedgerSession::encode_sync_request(RobotTime now, proto::SyncRequest& reque
   if (const std::optional<std::uint32_t> generation = journal_.get_saved_generation()) {
     request.set_saved_generation(*generation);
   }
+  journal_.get_coverage().fill_sync_request(request);
   request.set_tick_count(context_.shared.tick_count.load(std::memory_order_relaxed));
   request.set_fallback_tick_count(
       context_.shared.fallback_tick_count.load(std::memory_order_relaxed));

@@ -90,6 +90,8 @@ class ShardChecker {
         sites[resolve->site].tasks[resolve->task_id].resolves.push_back(*resolve);
       } else if (const auto* reset = std::get_if<LedgerResetEvent>(&event)) {
         sites[reset->site].resets.push_back(*reset);
+      } else if (const auto* resume = std::get_if<ResumeEvent>(&event)) {
+        sites[resume->site].resumes.push_back(*resume);
       } else if (auto* page = std::get_if<FeedPageEvent>(&event)) {
         sites[page->site].feed_pages.push_back(std::move(*page));
       }

@@ -31,6 +31,7 @@ struct SiteEvents {
   std::map<std::string, TaskEvents> tasks;
   std::vector<FeedPageEvent> feed_pages;
   std::vector<LedgerResetEvent> resets;
+  std::vector<ResumeEvent> resumes;
 };
 
 // From the request to the reply.

@@ -26,32 +26,16 @@ bool includes_robot_id(const RunContext& context, const AppliedFault& applied, s
   });
 }
 
-// Whether the robot of `grasp` can have failed to report it to a restored ledger before `time`.
-bool may_miss_report(const RunContext& context, const PickEvent& grasp, Duration time) {
-  using enum FaultKind;
-  return context.scenario->virtual_time.journal_failure_fraction > 0 ||
-         std::ranges::any_of(context.faults, [&](const AppliedFault& applied) {
-           const Fault& fault = *applied.fault;
-           const bool is_robot_fault =
-               is_kind(fault, kRobotRestart, kRobotClone, kRobotRevoke, kRobotPause) &&
-               includes_robot_id(context, applied, grasp.site, grasp.robot_id);
-           const bool is_link_fault =
-               fault.kind == kPartition ||
-               (is_kind(fault, kApOutage, kWifiDegrade) && fault.site == grasp.site);
-           return (is_robot_fault || is_link_fault) && applied.interval.start <= time &&
-                  grasp.time <= applied.interval.end;
-         });
-}
-
 class TaskCheck {
  public:
   TaskCheck(const RunContext& context, std::uint32_t site, const std::string& task_id,
-            TaskEvents& task, const std::vector<LedgerResetEvent>& resets, Totals& totals)
+            TaskEvents& task, const SiteEvents& site_events, Totals& totals)
       : context_(context),
         site_(site),
         task_id_(task_id),
         task_(task),
-        resets_(resets),
+        resets_(site_events.resets),
+        resumes_(site_events.resumes),
         totals_(totals) {
     std::ranges::stable_sort(task.reads, {}, &TaskReadEvent::time);
     std::ranges::stable_sort(
@@ -182,13 +166,31 @@ class TaskCheck {
     });
   }
 
-  // Whether the promises allow `second` after `first` has moved the item: the task was submitted
-  // again after a reset had erased it and the robot could not report it, or the item moved while
-  // the operator's requeue was in flight.
+  // Whether a reset can have erased the permit of `grasp`, and the operator then accepted its robot
+  // by name in a generation up to `max_generation`.
+  [[nodiscard]] bool is_accepted_risk(const PickEvent& grasp, std::uint32_t max_generation) const {
+    const auto is_erased_permit = [&](const PickEvent& step) {
+      return step.step == PickStep::kPermit && is_same_attempt(step, grasp) &&
+             !is_retained(resets_, {find_first_step(grasp).time, step.time}, kEndOfTime);
+    };
+    const auto accepts_robot = [&](const ResumeEvent& resume) {
+      return kAttemptSeries.get_generation(grasp.attempt) < resume.generation &&
+             resume.generation <= max_generation &&
+             std::ranges::count(resume.accepted_robot_ids, grasp.robot_id) > 0;
+    };
+    return std::ranges::any_of(resumes_, accepts_robot) &&
+           std::ranges::any_of(task_.steps, is_erased_permit);
+  }
+
+  [[nodiscard]] const PickEvent& find_first_step(const PickEvent& event) const {
+    return *std::ranges::find_if(
+        task_.steps, [&](const PickEvent& step) { return is_same_attempt(step, event); });
+  }
+
+  // Whether the promises allow `second` after `first` has moved the item: the operator accepted
+  // that risk, or the item moved while the operator's requeue was in flight.
   [[nodiscard]] bool may_run_again(const PickEvent& first, const PickEvent& second) const {
-    if (kAttemptSeries.get_generation(first.attempt) !=
-            kAttemptSeries.get_generation(second.attempt) &&
-        may_be_erased() && may_miss_report(context_, first, second.time)) {
+    if (is_accepted_risk(first, kAttemptSeries.get_generation(second.attempt))) {
       return true;
     }
     std::map<std::uint64_t, Interval>
@@ -278,10 +280,8 @@ class TaskCheck {
   // Whether `saved_` can duplicate the acknowledgement of an "unknown" outcome that preceded the
   // place. Only a new boot reports that outcome, after a restart, a clone or a ledger reset.
   [[nodiscard]] bool may_repeat_acknowledgement() const {
-    const auto first_step = std::ranges::find_if(
-        task_.steps, [&](const PickEvent& step) { return is_same_attempt(step, *place_); });
     return has_earlier_step(*place_, PickStep::kSaved) &&
-           (has_restarted(place_->robot_id, {first_step->time, place_->time}) ||
+           (has_restarted(place_->robot_id, {find_first_step(*place_).time, place_->time}) ||
             std::ranges::any_of(resets_,
                                 [&](const auto& reset) { return reset.time < place_->time; }));
   }
@@ -289,8 +289,8 @@ class TaskCheck {
   // The item has moved, and the final state is not Picked.
   void check_unsaved_pick(TaskState state) {
     const Duration read_time = final_read_ != nullptr ? final_read_->time : kEndOfTime;
-    if (grasp_->time >= read_time ||
-        (may_be_erased() && may_miss_report(context_, *grasp_, read_time))) {
+    if (grasp_->time >= read_time || (is_accepted_risk(*grasp_, kMaxGeneration) &&
+                                      has_restarted(grasp_->robot_id, {grasp_->time, read_time}))) {
       return;
     }
     // After a restart, the outcome that was acknowledged may be "unknown" instead of "picked".
@@ -341,6 +341,7 @@ class TaskCheck {
   const std::string& task_id_;
   TaskEvents& task_;
   const std::vector<LedgerResetEvent>& resets_;
+  const std::vector<ResumeEvent>& resumes_;
   Totals& totals_;
   std::vector<Interval> acceptances_;
   std::vector<Interval> pick_reads_;                       // They showed the task as picked.
@@ -383,7 +384,7 @@ void check_site(const RunContext& context, std::uint32_t site, SiteEvents& event
     if (is_shared && !task_id.starts_with(id_prefix)) {
       continue;
     }
-    TaskCheck check(context, site, task_id, task, events.resets, totals);
+    TaskCheck check(context, site, task_id, task, events, totals);
     check.check_submits();
     check.check_reads();
     check.check_steps();

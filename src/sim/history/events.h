@@ -282,6 +282,15 @@ struct LedgerResetEvent {
 };
 BOOST_DESCRIBE_STRUCT(LedgerResetEvent, (), (time, site, retained_time))
 
+// One POST that resumes a site, unless it was refused.
+struct ResumeEvent {
+  Duration time{};  // Of the response or the timeout.
+  std::uint32_t site = 0;
+  std::uint32_t generation = 0;
+  std::vector<std::uint32_t> accepted_robot_ids;  // Their erased picks may run again.
+};
+BOOST_DESCRIBE_STRUCT(ResumeEvent, (), (time, site, generation, accepted_robot_ids))
+
 // Events of the whole run. Each machine may record its own copy, or its own brains' share.
 
 enum class Phase : std::uint8_t { kWarmup, kMeasurement, kDrain, kFinalRead };
@@ -370,7 +379,7 @@ template <typename T>
 concept SiteEvent = requires(T event) {
   event.site;
 }
-&&!std::is_same_v<T, ReplicasEvent> && !std::is_same_v<T, ReplicaOutdatedEvent>;
+&&!std::is_same_v<T, ReplicasEvent> && !std::is_same_v<T, ReplicaOutdatedEvent, ResumeEvent>;
 
 // An alternative's index is its type code in the file, so new ones go last.
 using Event =

@@ -86,6 +86,9 @@ void Fleet::start_fault(Duration now, std::uint32_t fault_index,
       power_on(now, robot);
     } else if (fault.kind == FaultKind::kRobotRestart) {
       power_off(now, robot, fault.disk);
+      if (fault.disk == DiskState::kStale) {
+        copied_journals_[robot] = false;
+      }
     } else if (is_arm_fault(fault)) {
       const RobotAddress& address = context_.network.robot_addresses[robot];
       shards_[address.shard].set_fault(now, address.arm_index, &fault);
@@ -97,6 +100,7 @@ void Fleet::start_fault(Duration now, std::uint32_t fault_index,
       get_disk(clone).finish_write();
       install_key(clone, key_generations_[robot]);
       power_on(now, clone);
+      copied_journals_[robot] = true;
     }
   }
 }
@@ -123,6 +127,7 @@ void Fleet::end_fault(Duration now, std::uint32_t fault_index) {
       // The clone's boot has fenced the original permanently, so the operator restarts it.
       power_off(now, clones_.at({fault_index, robot}), DiskState::kKeep);
       power_off(now, robot, DiskState::kKeep);
+      copied_journals_[robot] = false;
     }
     power_on(now, robot);
   }
@@ -136,6 +141,32 @@ const SimulatedArm& Fleet::get_arm(Duration now, std::uint32_t robot) {
 void Fleet::restart_robot(Duration now, std::uint32_t robot) {
   power_off(now, robot, DiskState::kKeep);
   power_on(now, robot);
+}
+
+void Fleet::record_ledger_reset(Duration now, std::uint32_t site) {
+  std::erase_if(copied_journals_, [&](const auto& entry) {
+    const auto [robot, has_clone] = entry;
+    if (locations_[robot].site != site) {
+      return false;
+    }
+    // A robot under cloud control has booted, and learned from the ledger what its journal lacks.
+    if (has_clone || !get_arm(now, robot).is_under_cloud_control() || reset_sites_.contains(site)) {
+      rolled_back_robots_.insert(robot);
+    }
+    return true;
+  });
+  reset_sites_.insert(site);
+}
+
+std::vector<std::uint32_t> Fleet::list_rolled_back_robot_ids(std::uint32_t site) const {
+  std::vector<std::uint32_t> robot_ids;
+  for (std::uint32_t robot = 0; robot < original_count_; ++robot) {
+    if (locations_[robot].site == site &&
+        (rolled_back_robots_.contains(robot) || copied_journals_.contains(robot))) {
+      robot_ids.push_back(locations_[robot].robot_id);
+    }
+  }
+  return robot_ids;
 }
 
 bool Fleet::has_moved_item(Duration now, std::uint32_t site, const std::string& task_id) {

@@ -43,6 +43,11 @@ class Fleet {
   void install_key(std::uint32_t robot, std::uint32_t key_generation) {
     key_generations_[robot] = key_generation;
   }
+  // Call it when the site's ledger stops for a restore or a forced recovery.
+  void record_ledger_reset(Duration now, std::uint32_t site);
+  // The robots whose journal was an old or second copy at a reset, before the ledger could tell
+  // them.
+  [[nodiscard]] std::vector<std::uint32_t> list_rolled_back_robot_ids(std::uint32_t site) const;
   bool has_moved_item(Duration now, std::uint32_t site, const std::string& task_id);
   // Whether a running robot may still close its gripper for an attempt of at most `max_attempt`.
   bool holds_permit(Duration now, std::uint32_t site, const std::string& task_id,
@@ -72,6 +77,10 @@ class Fleet {
   std::vector<std::uint32_t> key_generations_;  // Per robot.
   std::set<std::uint32_t> paused_robots_;
   std::set<std::tuple<std::uint32_t, std::string, std::uint64_t>> polled_attempts_;
+  // The robots that have had a stale disk or a clone, and whether the clone still runs.
+  std::map<std::uint32_t, bool> copied_journals_;
+  std::set<std::uint32_t> rolled_back_robots_;
+  std::set<std::uint32_t> reset_sites_;  // Their ledgers no longer know every permit.
 };
 
 }  // namespace fleetbrain::sim

@@ -145,6 +145,7 @@ Procedure LedgerProcedures::plan_restore(const BrainList& brains, Duration outag
   if (brains == get_members()) {
     context_.history.record_event(
         LedgerResetEvent{context_.get_time(), site_, backup_->start_time});
+    context_.fleet.record_ledger_reset(context_.get_time(), site_);
     context_.ledger.set_members(site_, brains, /*min_voter_count=*/1);
     procedure.push_back(publish_members());
     procedure.push_back(repeat_enrollments(context_, site_));
@@ -160,6 +161,7 @@ Procedure LedgerProcedures::plan_forced_recovery(const BrainList& lost_brains, D
   const CommitAuditor& auditor = context_.ledger.get_auditor();
   context_.history.record_event(LedgerResetEvent{
       now, site_, auditor.find_first_missing_commit(SiteId{site_}, survivors).value_or(now)});
+  context_.fleet.record_ledger_reset(now, site_);
   context_.ledger.set_members(site_, get_members(), /*min_voter_count=*/1);
   const auto generation = auditor.get_generation(SiteId{site_});
   // A survivor that restarts forgets the request, so the operator repeats it.

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "ledger/state/recovery.h"
 #include "sim/virtual/ledger_shard.h"
 #include "sim/world/random_streams.h"
 
@@ -94,6 +95,14 @@ void LedgerProcess::send_peer_message(BrainId receiver_id, proto::PeerMessage me
 }
 
 WallTime LedgerProcess::get_wall_time() { return shard_.get_wall_time(machine_); }
+
+void LedgerProcess::save_recovery_record(SiteId site_id, const proto::RecoveryRecord& record) {
+  merge_recovery_record(record, shard_.get_recovery_record(machine_, site_id));
+}
+
+proto::RecoveryRecord LedgerProcess::load_recovery_record(SiteId site_id) {
+  return shard_.get_recovery_record(machine_, site_id);
+}
 
 void LedgerProcess::log_event(Severity /*severity*/, SiteId site_id, std::string_view message) {
   if (message.ends_with("upgrade this brain")) {

@@ -35,6 +35,8 @@ class LedgerProcess final : private LedgerEnvironment {
   void deliver_prompt(const proto::LedgerResponse& response) override;
   void post_response(std::uint64_t request_id, proto::LedgerResponse response);
   WallTime get_wall_time() override;
+  void save_recovery_record(SiteId site_id, const proto::RecoveryRecord& record) override;
+  proto::RecoveryRecord load_recovery_record(SiteId site_id) override;
   void log_event(Severity severity, SiteId site_id, std::string_view message) override;
   void save_revocations(SiteId site_id, const std::vector<KeyRevocation>& revocations) override;
   std::vector<KeyRevocation> load_revocations(SiteId site_id) override;

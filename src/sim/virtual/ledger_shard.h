@@ -71,6 +71,9 @@ class LedgerShard {
   std::vector<MembershipRecord>& get_memberships(std::uint32_t machine, SiteId site_id) {
     return machines_[machine].memberships[site_id];
   }
+  proto::RecoveryRecord& get_recovery_record(std::uint32_t machine, SiteId site_id) {
+    return machines_[machine].recovery_records[site_id];
+  }
   MemoryDisk& get_disk(std::uint32_t machine) { return *machines_[machine].disk; }
   // An event for another machine needs a delay of at least kLocalNetworkDelay.
   void schedule_event(std::uint32_t machine, Duration delay, LedgerEvent event);
@@ -90,6 +93,7 @@ class LedgerShard {
     double sync_time_factor = 1;
     bool is_paused = false;
     std::vector<LedgerEvent> deferred_events;
+    std::map<SiteId, proto::RecoveryRecord> recovery_records;
     std::map<SiteId, std::set<KeyRevocation>> revocations;
     std::map<SiteId, std::vector<MembershipRecord>> memberships;
   };

@@ -7,6 +7,7 @@
 #include "sim/scenario/scenario_file.h"
 #include "sim/virtual/doubt_resolver.h"
 #include "sim/virtual/key_revocation.h"
+#include "sim/virtual/site_resumption.h"
 #include "sim/virtual/task_cancellation.h"
 #include "sim/world/random_streams.h"
 
@@ -70,9 +71,20 @@ std::vector<std::uint32_t> VirtualOperator::advance_procedures() {
   for (auto& [fault_index, procedure] : procedures_) {
     if (advance_procedure(procedure)) {
       ended_faults.push_back(fault_index);
+      if (const Fault& fault = context_.scenario.faults[fault_index];
+          fault.kind == FaultKind::kLedgerRestore || fault.kind == FaultKind::kForcedRecovery) {
+        // An earlier resumption may still await the response to its request.
+        std::ranges::move(plan_resumption(context_, fault.site),
+                          std::back_inserter(resumptions_[fault.site]));
+      }
     }
   }
-  std::erase_if(procedures_, [](const auto& entry) { return entry.second.empty(); });
+  for (auto& entry : resumptions_) {
+    advance_procedure(entry.second);
+  }
+  for (auto* procedures : {&procedures_, &resumptions_}) {
+    std::erase_if(*procedures, [](const auto& entry) { return entry.second.empty(); });
+  }
   return ended_faults;
 }
 

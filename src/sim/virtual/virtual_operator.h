@@ -24,6 +24,7 @@ class VirtualOperator {
   [[nodiscard]] std::optional<std::uint32_t> find_running_fault() const {
     return procedures_.empty() ? std::nullopt : std::optional(procedures_.begin()->first);
   }
+  [[nodiscard]] bool is_resuming_site() const { return !resumptions_.empty(); }
   void stop_resolving_doubts() { doubt_resolutions_.clear(); }
   [[nodiscard]] bool has_pending_write() const {
     return context_.pending_write_token.use_count() > 1;
@@ -34,6 +35,8 @@ class VirtualOperator {
   std::deque<LedgerProcedures> ledgers_;           // Per site.
   std::deque<Procedure> doubt_resolutions_;        // Per site.
   std::map<std::uint32_t, Procedure> procedures_;  // By fault.
+  // By site. They follow their faults, because robots need no resume to regain cloud control.
+  std::map<std::uint32_t, Procedure> resumptions_;
 };
 
 }  // namespace fleetbrain::sim

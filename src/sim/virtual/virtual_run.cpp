@@ -37,6 +37,12 @@ void create_cluster(VirtualContext& context) {
   for (BrainConfig& brain : config.brains) {
     brain.robot_endpoint = make_virtual_endpoint(brain.id.value, kBrainPort);
   }
+  // The tightest limit, so that a wait that is too short shows.
+  config.tasks.max_permit_duration = config.tasks.permit_duration;
+  for (const Fault& fault : scenario.faults) {
+    config.tasks.max_permit_duration =
+        std::max(*config.tasks.max_permit_duration, fault.tasks.permit_duration);
+  }
   context.config = std::make_shared<const ClusterConfig>(std::move(config));
   context.cluster_secret = derive_key({}, "virtual cluster", std::to_string(scenario.seed));
   context.exceeds_cache = list_robots(scenario).size() > kMaxCachedRobotCount;
@@ -144,6 +150,9 @@ class Simulation {
     }
     if (!steps_.empty() || !delayed_ends_.empty()) {
       return "a fault has not ended";
+    }
+    if (operator_.is_resuming_site()) {
+      return "a site has not resumed; " + brains_.describe_unrecovered_replica();
     }
     if (operator_.has_pending_write()) {
       return "a request of the operator has no response";

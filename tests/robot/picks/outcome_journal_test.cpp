@@ -50,6 +50,24 @@ class OutcomeJournalTest : public testing::Test, private RobotEnvironment {
     journal->handle_sync_reply(reply);
     flush_journal();
   }
+  void boot_robot(std::uint32_t boot_count, std::uint64_t last_permit_number) {
+    restart_robot();
+    proto::BootReply reply;
+    reply.set_boot_count(boot_count);
+    reply.set_last_permit_number(last_permit_number);
+    journal->get_coverage().handle_accepted_boot(reply);
+    journal->handle_sync_reply({});
+    flush_journal();
+  }
+  void request_permit(const std::string& task_id, std::uint64_t permit_number) {
+    journal->add_permit_request(make_outcome(task_id).key(), permit_number, make_position(0, 0));
+    flush_journal();
+  }
+  proto::JournalCoverage get_reported_coverage() {
+    proto::SyncRequest request;
+    journal->get_coverage().fill_sync_request(request);
+    return request.coverage();
+  }
   std::string list_unsaved_ids() const {
     std::string task_ids;
     for (const Outcome& outcome : journal->get_unsaved_outcomes()) {
@@ -105,6 +123,48 @@ TEST_F(OutcomeJournalTest, PickSavedByAVersion1LeaderIsReportedAfterAnyRestore) 
   save_outcome(make_outcome("a"), std::nullopt);
   restore_ledger(1, make_position(0, 100));
   EXPECT_EQ(list_unsaved_ids(), "a");
+}
+
+TEST_F(OutcomeJournalTest, ReportsEveryPermitThatARestartLeftWithoutAnOutcome) {
+  boot_robot(1, 0);
+  request_permit("a", 1);
+  boot_robot(2, 1);
+  EXPECT_EQ(get_reported_coverage().open_attempt().task_id(), "a");
+  request_permit("b", 2);
+  save_outcome(make_outcome("b"), make_position(0, 1));
+  boot_robot(3, 2);
+  EXPECT_FALSE(get_reported_coverage().has_open_attempt());
+  EXPECT_EQ(list_unsaved_ids(), "");
+  restore_ledger(1, make_position(0, 0));
+  EXPECT_EQ(list_unsaved_ids(), "ab");
+  EXPECT_EQ(get_reported_coverage().first_boot_count(), 1);
+}
+
+TEST_F(OutcomeJournalTest, CoverageRestartsWithAnOldCorruptOrEmptyFile) {
+  boot_robot(1, 0);
+  const std::string old_file = file;
+  request_permit("a", 1);
+  save_outcome(make_outcome("a"), make_position(0, 1));
+  std::string corrupt_file = file;
+  ++corrupt_file[old_file.size() + 10];
+  for (const std::string& content : {old_file, corrupt_file, std::string()}) {
+    file = content;
+    boot_robot(2, 1);
+    boot_robot(3, 1);
+    EXPECT_EQ(get_reported_coverage().first_boot_count(), 2);
+  }
+}
+
+TEST_F(OutcomeJournalTest, CoverageRestartsIfTheBackupLacksADroppedPick) {
+  boot_robot(1, 0);
+  for (std::size_t index = 0; index <= OutcomeJournal::kMaxSavedOutcomeCount; ++index) {
+    save_outcome(make_outcome(std::to_string(index)), make_position(0, index + 1));
+  }
+  boot_robot(2, 0);
+  restore_ledger(1, make_position(0, 10));
+  EXPECT_EQ(get_reported_coverage().first_boot_count(), 1);
+  restore_ledger(2, make_position(1, 0));
+  EXPECT_EQ(get_reported_coverage().first_boot_count(), 2);
 }
 
 TEST_F(OutcomeJournalTest, RetainsTheNewestPicksInABoundedFile) {

@@ -188,7 +188,8 @@ TEST_F(PickTest, OutcomeSurvivesARebootWithATornTail) {
   cluster.journal += intact_journal.substr(0, 11);
   cluster.reboot_robot();
   cluster.run_for(100ms);
-  EXPECT_EQ(cluster.journal, intact_journal);
+  EXPECT_FALSE(parse_journal(cluster.journal).is_damaged);
+  EXPECT_EQ(parse_journal(cluster.journal).outcomes.size(), 1);
   cluster.is_ledger_available = true;
   expect_only_outcome(proto::Outcome::KIND_PICKED);
 }

@@ -115,7 +115,7 @@ TEST_F(TaskTest, AResetMayLoseOnlyWhatWasConfirmedAfterItsRetainedTime) {
   expect_violation("P5: .* a later read missed it");
 }
 
-TEST_F(TaskTest, AResetExplainsASecondPickOnlyIfTheRobotCouldNotReportTheFirst) {
+TEST_F(TaskTest, AResetExplainsASecondPickOnlyIfTheOperatorAcceptedItsRobot) {
   add_pick();
   add_event(LedgerResetEvent{5s, 0, /*retained_time=*/1500ms});
   add_steps(6s, {kPermit, kGrasp}, kAttemptSeries.get_next_number(0, /*generation=*/1));
@@ -123,7 +123,19 @@ TEST_F(TaskTest, AResetExplainsASecondPickOnlyIfTheRobotCouldNotReportTheFirst) 
   add_event(LedgerResetEvent{5500ms, 0, /*retained_time=*/0s});
   expect_violation("P3: .* had been moved already");
   scenario.virtual_time.journal_failure_fraction = 0.5;
+  add_event(ResumeEvent{5800ms, 0, /*generation=*/1, {1}});
+  add_event(ResumeEvent{9s, 0, /*generation=*/2, {0}});
+  expect_violation("P3: .* had been moved already");
+  add_event(ResumeEvent{5900ms, 0, /*generation=*/1, {0}});
   expect_no_violation();
+}
+
+TEST_F(TaskTest, AnAcceptedRobotDoesNotExplainRepeatingAPickThatTheBackupHolds) {
+  add_pick();
+  add_event(LedgerResetEvent{5s, 0, /*retained_time=*/4s});
+  add_event(ResumeEvent{5900ms, 0, /*generation=*/1, {0}});
+  add_steps(6s, {kPermit, kGrasp}, kAttemptSeries.get_next_number(0, /*generation=*/1));
+  expect_violation("P3: .* had been moved already");
 }
 
 TEST_F(TaskTest, DetectsAPickThatTheConsumerSkippedAcrossGenerations) {

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <utility>
+
+#include "proto/robot_ledger.pb.h"
+
+namespace fleetbrain {
+
+// Tracks from which boot on the journal accounts for every permit of the robot. After a restore,
+// the ledger decides from that whether the robot's report is complete.
+class PermitCoverage {
+ public:
+  explicit PermitCoverage(proto::JournalCoverage record = {}) : record_(std::move(record)) {}
+
+  [[nodiscard]] const proto::JournalCoverage& get_record() const { return record_; }
+  // True if the record has changed since the last call of mark_written.
+  [[nodiscard]] bool is_modified() const { return is_modified_; }
+  void mark_written() { is_modified_ = false; }
+
+  // The journal may lack a permit of this boot or an earlier one.
+  void record_gap();
+  void open_attempt(const proto::AttemptKey& key, std::uint64_t permit_number);
+  void close_attempt();
+
+  void fill_boot_request(proto::BootRequest& request) const;
+  void handle_accepted_boot(const proto::BootReply& reply);
+  void fill_sync_request(proto::SyncRequest& request) const;
+  void handle_sync_reply(const proto::SyncReply& reply);
+
+ private:
+  proto::JournalCoverage& modify_record();
+
+  proto::JournalCoverage record_;
+  bool is_modified_ = false;
+  bool is_report_saved_ = false;  // In this boot.
+};
+
+}  // namespace fleetbrain

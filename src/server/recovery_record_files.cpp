@@ -1,0 +1,74 @@
+#include "server/recovery_record_files.h"
+
+#include <absl/strings/escaping.h>
+#include <fmt/format.h>
+
+#include "config/marker_files.h"
+#include "ledger/state/recovery.h"
+#include "support/common/check.h"
+#include "support/common/text.h"
+
+namespace fleetbrain {
+namespace {
+
+// A name continues with VALUE.KIND. That of a resolution with the longest task id has 247 bytes.
+std::string make_name_prefix(SiteId site_id) { return fmt::format("v1-site-{}-", site_id.value); }
+
+// Ignores the names of other marker files.
+proto::RecoveryRecord parse_name_suffix(std::string_view suffix) {
+  const std::string_view value = take_token(suffix, '.');
+  proto::RecoveryRecord record;
+  if (suffix == "generation") {
+    record.set_generation(parse_integer<std::uint32_t>(value).value_or(0));
+  } else if (suffix == "max_permit_ns") {
+    record.set_max_permit_duration_ns(parse_integer<std::int64_t>(value).value_or(0));
+  } else if (const auto robot_id = parse_integer<std::uint32_t>(value);
+             robot_id && suffix == "robot") {
+    record.add_robot_ids(*robot_id);
+  } else if (std::string bytes;
+             suffix == "resolved" && absl::WebSafeBase64Unescape(std::string(value), &bytes)) {
+    proto::RecoveryRecord::Resolution resolution;
+    if (resolution.ParseFromString(bytes) && !resolution.task_id().empty()) {
+      *record.add_resolutions() = std::move(resolution);
+    }
+  }
+  return record;
+}
+
+}  // namespace
+
+Result<> save_recovery_files(const std::filesystem::path& parent_directory, SiteId site_id,
+                             const proto::RecoveryRecord& record) {
+  std::vector<std::string> names;
+  const auto add_name = [&](const auto& value, std::string_view kind) {
+    names.push_back(fmt::format("{}{}.{}", make_name_prefix(site_id), value, kind));
+  };
+  if (record.generation() != 0) {
+    add_name(record.generation(), "generation");
+  }
+  if (record.max_permit_duration_ns() != 0) {
+    add_name(record.max_permit_duration_ns(), "max_permit_ns");
+  }
+  for (const std::uint32_t robot_id : record.robot_ids()) {
+    add_name(robot_id, "robot");
+  }
+  for (const proto::RecoveryRecord::Resolution& resolution : record.resolutions()) {
+    add_name(absl::WebSafeBase64Escape(resolution.SerializeAsString()), "resolved");
+  }
+  return create_marker_files(parent_directory, names);
+}
+
+Result<> load_recovery_files(const std::filesystem::path& parent_directory, SiteId site_id,
+                             proto::RecoveryRecord& record) {
+  const auto names = list_marker_files(parent_directory);
+  RETURN_IF_ERROR(names);
+  const std::string prefix = make_name_prefix(site_id);
+  for (const std::string_view name : *names) {
+    if (name.starts_with(prefix)) {
+      merge_recovery_record(parse_name_suffix(name.substr(prefix.size())), record);
+    }
+  }
+  return {};
+}
+
+}  // namespace fleetbrain

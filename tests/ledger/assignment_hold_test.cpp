@@ -1,0 +1,193 @@
+#include "ledger/ledger_fixture.h"
+
+namespace fleetbrain {
+namespace {
+
+using proto::UnreportedRobot;
+using testing::Pair;
+
+// The backup holds "a" and "b" in the queue, and both robots in their first boot.
+class AssignmentHoldTest : public LedgerFixture {
+ protected:
+  void SetUp() override {
+    LedgerFixture::SetUp();
+    checks_replay = false;
+    submit_task("a");
+    submit_task("b");
+    backup = site.store;
+  }
+  // Afterwards `other_robot` has a complete report.
+  void restore_backup(const std::vector<KeyRevocation>& revocations = {}) {
+    site.restore_backup(backup, /*generation=*/0, revocations);
+    other_robot.boot_with_journal();
+    other_robot.send_sync();
+  }
+  void disable_robot(std::uint32_t robot_id) {
+    proto::LedgerRequest request;
+    request.mutable_set_robot_access()->set_robot_id(robot_id);
+    request.mutable_set_robot_access()->set_is_disabled(true);
+    site.call_ledger(request);
+  }
+  std::map<std::uint32_t, UnreportedRobot::Reason> list_unreported_robots() {
+    proto::LedgerRequest request;
+    request.mutable_get_site_status();
+    const LedgerResponse response = site.call_ledger(request);
+    std::map<std::uint32_t, UnreportedRobot::Reason> reasons;
+    for (const UnreportedRobot& entry : response.site_status().unreported_robots()) {
+      reasons[entry.robot_id()] = entry.reason();
+    }
+    return reasons;
+  }
+  void expect_refusal(std::uint32_t robot_id, UnreportedRobot::Reason reason) {
+    EXPECT_THAT(list_unreported_robots(), ElementsAre(Pair(robot_id, reason)));
+    EXPECT_EQ(site.resume_site().status(), LedgerResponse::STATUS_CONFLICT);
+    EXPECT_EQ(other_robot.take_task().task_id(), "");
+  }
+
+  MemoryStateStore backup;
+};
+
+TEST_F(AssignmentHoldTest, OnlyAResumeEndsTheHoldAndOnlyUnpickedTasksRun) {
+  const proto::AttemptKey key = robot.start_task();
+  restore_backup();
+  robot.boot_with_journal();
+  robot.report_outcome(key, Outcome::KIND_PICKED);
+  site.crash_leader();
+  site.advance_time(10min);
+  EXPECT_EQ(other_robot.take_task().task_id(), "");
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    EXPECT_EQ(site.resume_site().status(), LedgerResponse::STATUS_OK);
+  }
+  EXPECT_EQ(other_robot.pick_task(), "b");
+  EXPECT_EQ(other_robot.take_task().task_id(), "");
+}
+
+TEST_F(AssignmentHoldTest, ReportCountsOnlyOnceItsLastSyncIsCommitted) {
+  restore_backup();
+  robot.boot_with_journal();
+  expect_refusal(1, UnreportedRobot::REASON_NO_REPORT);
+  robot.state.set_saved_generation(0);
+  robot.send_sync();
+  expect_refusal(1, UnreportedRobot::REASON_NO_REPORT);
+  robot.state.set_saved_generation(1);
+  robot.state.set_has_more_outcomes(true);
+  robot.send_sync();
+  expect_refusal(1, UnreportedRobot::REASON_NO_REPORT);
+  robot.state.set_has_more_outcomes(false);
+  EXPECT_TRUE(robot.send_sync().is_report_saved());
+  EXPECT_THAT(list_unreported_robots(), IsEmpty());
+}
+
+TEST_F(AssignmentHoldTest, SilentRobotIsAcceptedOnlyAfterItsPermitHasExpired) {
+  restore_backup();
+  site.advance_time(kMaxPermitLifetime - 1s);
+  EXPECT_EQ(site.resume_site({1}).status(), LedgerResponse::STATUS_OVERLOADED);
+  EXPECT_EQ(cancel_task("a"), LedgerResponse::STATUS_OVERLOADED);
+  site.advance_time(1s);
+  EXPECT_EQ(cancel_task("a"), LedgerResponse::STATUS_OK);
+  EXPECT_EQ(site.resume_site({2}).status(), LedgerResponse::STATUS_CONFLICT);
+  EXPECT_EQ(site.resume_site({1}).status(), LedgerResponse::STATUS_OK);
+  EXPECT_EQ(other_robot.take_task().task_id(), "b");
+}
+
+TEST_F(AssignmentHoldTest, OlderSdkCannotReport) {
+  restore_backup();
+  robot.sdk_version.clear();
+  robot.boot_robot();
+  robot.send_sync();
+  EXPECT_EQ(get_robot(1).sdk_version(), "0.1.0");
+  robot.boot_robot();
+  robot.state.mutable_known_position();
+  robot.send_sync();
+  EXPECT_EQ(get_robot(1).sdk_version(), "0.2.0");
+  expect_refusal(1, UnreportedRobot::REASON_OLD_SDK);
+  EXPECT_EQ(site.resume_site({1}).status(), LedgerResponse::STATUS_OK);
+  EXPECT_EQ(robot.take_task().task_id(), "a");
+}
+
+TEST_F(AssignmentHoldTest, JournalMustCoverTheBootOfTheBackup) {
+  robot.boot_robot();
+  backup = site.store;
+  restore_backup();
+  for (const std::uint32_t first_boot_count : {0, 3}) {
+    robot.boot_with_journal(first_boot_count);
+    robot.send_sync();
+    expect_refusal(1, UnreportedRobot::REASON_INCOMPLETE_JOURNAL);
+  }
+  // A backup of the held site has accounted for no further boot.
+  backup = site.store;
+  restore_backup();
+  robot.boot_with_journal(3);
+  robot.send_sync();
+  expect_refusal(1, UnreportedRobot::REASON_INCOMPLETE_JOURNAL);
+  robot.boot_with_journal(2);
+  robot.send_sync();
+  EXPECT_THAT(list_unreported_robots(), IsEmpty());
+}
+
+TEST_F(AssignmentHoldTest, RobotThatFirstBootedAfterTheBackupIsListed) {
+  ScriptedRobot(site, 7).boot_robot();
+  restore_backup();
+  robot.boot_with_journal();
+  robot.send_sync();
+  expect_refusal(7, UnreportedRobot::REASON_NO_REPORT);
+}
+
+TEST_F(AssignmentHoldTest, DisabledRobotIsListedOnlyIfItCanHaveWorkedSinceTheBackup) {
+  disable_robot(7);
+  backup = site.store;
+  restore_backup({{RobotId{1}, 1, true}, {RobotId{7}, 1, true}});
+  expect_refusal(1, UnreportedRobot::REASON_DISABLED);
+  restore_backup({{RobotId{7}, 2, true}});
+  EXPECT_EQ(list_unreported_robots().at(7), UnreportedRobot::REASON_DISABLED);
+}
+
+TEST_F(AssignmentHoldTest, AttemptWithoutAnOutcomePutsItsTaskInDoubt) {
+  const proto::AttemptKey key = robot.start_task();
+  restore_backup();
+  robot.boot_with_journal();
+  *robot.state.mutable_coverage()->mutable_open_attempt() = key;
+  robot.send_sync();
+  ASSERT_EQ(site.resume_site().status(), LedgerResponse::STATUS_OK);
+  EXPECT_EQ(get_task("a").state(), TASK_STATE_IN_DOUBT);
+}
+
+TEST_F(AssignmentHoldTest, StartedTaskCannotBeRequeuedAndAssignedOneIsQueued) {
+  robot.start_task();
+  other_robot.take_task();
+  backup = site.store;
+  restore_backup();
+  site.advance_time(kMaxPermitLifetime);
+  EXPECT_EQ(resolve_task("a", get_task("a").attempt(), TASK_STATE_QUEUED),
+            LedgerResponse::STATUS_CONFLICT);
+  EXPECT_EQ(get_task("b").state(), TASK_STATE_QUEUED);
+}
+
+TEST_F(AssignmentHoldTest, DelayedResumeDoesNotEndALaterHold) {
+  restore_backup();
+  restore_backup();
+  site.advance_time(kMaxPermitLifetime);
+  proto::LedgerRequest request;
+  request.mutable_resume_site()->set_generation(1);
+  request.mutable_resume_site()->add_accepted_robot_ids(1);
+  EXPECT_EQ(site.call_ledger(request).status(), LedgerResponse::STATUS_CONFLICT);
+}
+
+TEST_F(AssignmentHoldTest, ResolutionsOutliveRestoresAndAreReadOnce) {
+  const proto::AttemptKey key = robot.start_task();
+  robot.report_outcome(key, Outcome::KIND_UNKNOWN);
+  robot.report_outcome(robot.start_task(), Outcome::KIND_UNKNOWN);
+  resolve_task("a", 1, TASK_STATE_PICKED);
+  resolve_task("b", 1, TASK_STATE_FAILED);
+  for (int repeat = 0; repeat < 2; ++repeat) {
+    restore_backup();
+    EXPECT_EQ(get_task("b").state(), TASK_STATE_FAILED);
+    EXPECT_THAT(get_picked_ids(), ElementsAre("a"));
+    EXPECT_THAT(get_picked_ids(0, 1), IsEmpty());
+  }
+  robot.report_outcome(key, Outcome::KIND_PICKED);
+  EXPECT_EQ(get_task("a").alarm(), proto::ALARM_NONE);
+}
+
+}  // namespace
+}  // namespace fleetbrain
