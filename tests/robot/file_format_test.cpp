@@ -60,7 +60,7 @@ TEST(CredentialsTest, AcceptsTheFileAsEditorsSaveIt) {
        {format_robot_credentials(kCredentials), "\xEF\xBB\xBF" + edit_credentials("\n", "\r\n"),
         edit_credentials("\n", "  # comment\n\n"), edit_credentials(" = ", "\t=\t"),
         edit_credentials("\"ab", "\"AB"), edit_credentials("\"", "'"),
-        edit_credentials("\\]\n", ", ]")}) {
+        edit_credentials("\\]\n", ", ]"), edit_credentials("(= \\[|,)", "$1  # comment\n  ")}) {
     const Result<RobotCredentials> credentials = parse_robot_credentials(text);
     ASSERT_TRUE(credentials) << credentials.error().message;
     EXPECT_EQ(credentials->identity, kCredentials.identity);
@@ -79,12 +79,16 @@ TEST(CredentialsTest, ErrorNamesLineAndKey) {
       {"\"ab", "\"zz", "line 6: key: expected 64 hexadecimal digits"},
       {"\\[.*\\]", "[]", "line 7: brains: the list is empty"},
       {"site_id.*", "", "site_id: missing key"},
+      {", ", " ", "line 7: brains: expected a comma"},
+      {"\\]\n", "\n", "line 7: brains: expected a list"},
+      {"\n", "\r", "the lines end with CR"},
   };
   for (const auto& [pattern, replacement, expected_message] : cases) {
     const auto credentials = parse_robot_credentials(edit_credentials(pattern, replacement));
     ASSERT_FALSE(credentials) << expected_message;
     EXPECT_THAT(credentials.error().message, HasSubstr(expected_message));
   }
+  EXPECT_THAT(parse_robot_credentials({"\xFF\xFE#\0", 4}).error().message, HasSubstr("UTF-16"));
 }
 
 }  // namespace

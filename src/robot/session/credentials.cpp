@@ -46,13 +46,17 @@ Result<> parse_secret_key(std::string_view digits, SecretKey& key) {
 
 Result<> parse_endpoints(std::string_view value, std::vector<Endpoint>& endpoints) {
   if (!value.starts_with('[') || !value.ends_with(']')) {
-    return Error{"expected a list on one line, such as [\"10.0.0.1:7400\"]"};
+    return Error{"expected a list such as [\"10.0.0.1:7400\"]"};
   }
   std::string_view items = trim_text(value.substr(1, value.size() - 2));
   // One name that does not resolve must not keep the robot from using the others.
   Error last_error{"the list is empty"};
   while (!items.empty()) {
-    if (const auto endpoint = resolve_endpoint(unquote_value(take_token(items, ',')))) {
+    const std::string_view address = unquote_value(take_token(items, ','));
+    if (address.find_first_of("\"'") != std::string_view::npos) {
+      return Error{"expected a comma between the addresses \"" + std::string(address) + "\""};
+    }
+    if (const auto endpoint = resolve_endpoint(address)) {
       endpoints.push_back(*endpoint);
     } else {
       last_error = endpoint.error();
@@ -83,6 +87,12 @@ Result<> parse_value(std::string_view key, std::string_view value, RobotCredenti
   return Error{"unknown key"};
 }
 
+// Removes one line from `text`, and returns it without its comment.
+std::string_view take_line(std::string_view& text) {
+  std::string_view line = take_token(text, '\n');
+  return trim_text(take_token(line, '#'));
+}
+
 }  // namespace
 
 std::string format_robot_credentials(const RobotCredentials& credentials) {
@@ -99,12 +109,17 @@ std::string format_robot_credentials(const RobotCredentials& credentials) {
 }
 
 Result<RobotCredentials> parse_robot_credentials(std::string_view text) {
+  if (text.find('\0') != std::string_view::npos) {
+    return Error{"NUL byte: the file is corrupt, or its encoding is UTF-16 and not UTF-8"};
+  }
+  if (text.find('\r') != std::string_view::npos && text.find('\n') == std::string_view::npos) {
+    return Error{"the lines end with CR, expected LF or CRLF"};
+  }
   text = remove_byte_order_mark(text);
   RobotCredentials credentials;
   std::set<std::string_view> parsed_keys;
   for (int line_number = 1; !text.empty(); ++line_number) {
-    std::string_view line = take_token(text, '\n');
-    line = trim_text(take_token(line, '#'));
+    std::string_view line = take_line(text);
     if (line.empty()) {
       continue;
     }
@@ -113,9 +128,12 @@ Result<RobotCredentials> parse_robot_credentials(std::string_view text) {
       return Error{location + "expected key = value"};
     }
     const std::string_view key = trim_text(take_token(line, '='));
-    const Result<> result = parsed_keys.insert(key).second
-                                ? parse_value(key, trim_text(line), credentials)
-                                : Error{"duplicate key"};
+    std::string value(trim_text(line));
+    for (; value.starts_with('[') && !value.ends_with(']') && !text.empty(); ++line_number) {
+      value += take_line(text);
+    }
+    const Result<> result = parsed_keys.insert(key).second ? parse_value(key, value, credentials)
+                                                           : Error{"duplicate key"};
     if (!result) {
       return Error{location + std::string(key) + ": " + result.error().message};
     }
