@@ -71,3 +71,18 @@ with a texture it is still 6 to 9 times at 10 Hz, and 4 to 5 at 3.3 Hz. Real cam
 - x264 is under the GPL, and the SDK is linked statically into integrators' programs. OpenH264 was not measured.
 
 Inter-frame coding is the largest remaining gain for a site whose link is full at the lowest JPEG quality.
+
+## Decoding within limits
+
+**Webcams.** TurboJPEG can stop at the first warning or ignore all, and reports only the first. Stopping refused
+padded MJPEG. Ignoring would accept a padded frame that is also truncated, with grey rows. The brain therefore
+uses libjpeg's own interface, which gives each warning's code, and a scan limit of 20 in place of 500. A missing
+end marker is accepted only if the last pixel ends the file, since zeros after a truncation decode without an error.
+
+**Memory.** Each worker could hold 1 GiB of images, which aborted brains under a 512 MiB limit. A fixed share for
+each input (budget / `max_batch`) would refuse two VGA frames at large batch sizes. A pool that workers share
+would let one hung worker block the others. Each worker has an equal part of the brain's budget, and splits a
+batch that exceeds it.
+
+**Video.** Frames are stacked in one file, which needs no new wire format. Blocks at a seam mix two frames' rows,
+as at any sharp edge.

@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "fixtures/test_image.h"
+#include "policy/images/jpeg_decoder.h"
 #include "protocol/conversion.h"
 #include "robot/observation/observation_pipeline.h"
 #include "robot/platform/robot_socket.h"
@@ -50,7 +51,7 @@ void measure_shape(const std::vector<std::uint32_t>& shape, bool is_prepared_ear
   };
   RobotSocket socket = *RobotSocket::open_socket();
   ObservationPipeline pipeline(options, [&] { socket.interrupt_wait(); });
-  JpegCodec codec;
+  JpegEncoder encoder;
   Tensor jpeg;
   Tensor decoded;
   std::array<std::vector<Duration>, 3> columns;
@@ -65,7 +66,7 @@ void measure_shape(const std::vector<std::uint32_t>& shape, bool is_prepared_ear
     const RobotTime send_time = read_robot_clock();
     std::size_t sent_bytes = 0;
     for (proto::Tensor& tensor : output) {
-      CHECK(decode_tensor(tensor, jpeg) && codec.decompress_image(jpeg, decoded));
+      CHECK(decode_tensor(tensor, jpeg) && decompress_image(jpeg, decoded));
       sent_bytes += jpeg.data.size();
     }
     CHECK(sent_bytes <= request.byte_budget);

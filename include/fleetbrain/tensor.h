@@ -20,7 +20,8 @@ enum class ElementType : std::uint8_t {
   kBool = 6,
   kUint16 = 7,
   // A JPEG file, which the model receives as kUint8 of the tensor's shape: (height, width),
-  // (height, width, channels) or (channels, height, width), with 1 or 3 channels.
+  // (..., height, width, channels) or (..., channels, height, width), with 1 or 3 channels. The
+  // frames of the leading dimensions are stacked from top to bottom in the file.
   kJpeg = 8,
 };
 

@@ -103,12 +103,12 @@ Result<> validate_tensor(const Tensor& tensor) {
   if (tensor.element_type == ElementType::kOpaque) {
     return tensor.shape.empty() ? Result<>{} : make_error("is opaque but has a shape");
   }
+  if (tensor.shape.size() > kMaxDimensionCount) {
+    return make_error("has more than " + std::to_string(kMaxDimensionCount) + " dimensions");
+  }
   if (tensor.element_type == ElementType::kJpeg) {
     const Result<ImageLayout> layout = parse_image_layout(tensor);
     return layout ? Result<>{} : layout.error();
-  }
-  if (tensor.shape.size() > kMaxDimensionCount) {
-    return make_error("has more than " + std::to_string(kMaxDimensionCount) + " dimensions");
   }
   for (const std::uint32_t extent : tensor.shape) {
     expected_bytes *= extent;

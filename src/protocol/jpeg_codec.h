@@ -10,30 +10,40 @@ namespace fleetbrain {
 // Of all JPEG tensors of one observation.
 inline constexpr std::size_t kMaxDecodedImageBytes = 32 << 20;
 
+inline constexpr int kColorChannelCount = 3;
+
+// The frames of a video form one image, with the first at the top.
 struct ImageLayout {
-  int height = 0;
+  int height = 0;  // Of all frames.
+  int frame_height = 0;
   int width = 0;
   int channel_count = 0;
-  bool is_planar = false;  // Three channels, which are the first dimension.
+  bool is_planar = false;  // Three channels, which are the first dimension of a frame.
 
   [[nodiscard]] std::size_t get_byte_count() const {
     return static_cast<std::size_t>(height) * width * channel_count;
   }
+  // Where one channel of a row starts in a planar array.
+  [[nodiscard]] std::size_t get_planar_offset(std::size_t row, int channel) const {
+    const std::size_t plane = row / frame_height * channel_count + channel;
+    return (plane * frame_height + row % frame_height) * width;
+  }
 };
+
+// Returns text such as "(224, 224, 3)".
+std::string format_shape(const Tensor& tensor);
+Error make_image_error(const Tensor& tensor, const std::string& problem);
 
 // Fails unless the tensor is of kUint8 or kJpeg, and has a shape that ElementType::kJpeg allows.
 Result<ImageLayout> parse_image_layout(const Tensor& tensor);
 // Adds the size of the image as an array to `total_bytes`. Fails if that exceeds `max_bytes`.
 Result<> add_decoded_bytes(const Tensor& image, std::size_t max_bytes, std::size_t& total_bytes);
 
-// Converts between tensors of kUint8 and kJpeg, and reuses the output's memory. Not thread-safe.
-class JpegCodec {
+// Converts tensors of kUint8 to kJpeg, and reuses the output's memory. Not thread-safe.
+class JpegEncoder {
  public:
   // `image` is of kUint8 and must pass validate_tensor. `quality` is from 1 to 100.
   Result<> compress_image(const Tensor& image, int quality, Tensor& output);
-  // Allocates the size of the tensor's shape, which the caller must limit. Fails for a file that is
-  // corrupt, truncated or of another size.
-  Result<> decompress_image(const Tensor& jpeg, Tensor& output);
 
  private:
   std::string interleaved_pixels_;

@@ -5,6 +5,7 @@
 #include "policy/python/python_policy.h"
 #include "policy/simulated/simulated_policy.h"
 #include "protocol/keys.h"
+#include "server/memory_limit.h"
 #include "support/logging/log.h"
 
 namespace fleetbrain {
@@ -28,15 +29,21 @@ Result<std::unique_ptr<Policy>> create_policy(
     const ConfigFile& config, BrainId brain_id, std::size_t worker_index,
     const std::vector<std::filesystem::path>& hidden_directories) {
   const AdapterSettings& adapter = config.adapter;
+  const std::size_t image_budget_bytes =
+      compute_image_budget(read_memory_limit(), config.cluster.find_brain(brain_id)->worker_count);
   if (adapter.kind == PolicyKind::kPython) {
-    return {std::make_unique<ImageDecodingPolicy>(std::make_unique<PythonPolicy>(
-        adapter.python, config.cluster, config.path.parent_path(), brain_id, worker_index,
-        std::bind_front(log_output, worker_index), hidden_directories))};
+    return {std::make_unique<ImageDecodingPolicy>(
+        std::make_unique<PythonPolicy>(
+            adapter.python, config.cluster, config.path.parent_path(), brain_id, worker_index,
+            std::bind_front(log_output, worker_index), hidden_directories),
+        image_budget_bytes)};
   }
   if (adapter.kind == PolicyKind::kOpenpi) {
-    return {std::make_unique<ImageDecodingPolicy>(std::make_unique<OpenpiPolicy>(
-        adapter.openpi, adapter.openpi.servers.at(brain_id).at(worker_index),
-        config.cluster.policy.joints.size()))};
+    return {std::make_unique<ImageDecodingPolicy>(
+        std::make_unique<OpenpiPolicy>(adapter.openpi,
+                                       adapter.openpi.servers.at(brain_id).at(worker_index),
+                                       config.cluster.policy.joints.size()),
+        image_budget_bytes)};
   }
   const std::uint64_t random_seed = SecureRandom(generate_secret_key()).draw_integer();
   return {std::make_unique<SimulatedPolicy>(config.cluster.policy.simulated, random_seed)};

@@ -1,1 +1,2 @@
-fleetbrain_add_library(image_policy fleetbrain::protocol)
+find_package(JPEG REQUIRED)
+fleetbrain_add_library(image_policy fleetbrain::protocol JPEG::JPEG)

@@ -3,15 +3,19 @@
 #include <memory>
 
 #include "fleetbrain/policy.h"
-#include "protocol/jpeg_codec.h"
 
 namespace fleetbrain {
 
-// Gives `policy` arrays in place of tensors of ElementType::kJpeg. An input with an image that is
-// corrupt or too large is refused, and does not reach `policy`.
+// Returns the bytes of decoded images that each worker of a brain may hold at a time.
+std::size_t compute_image_budget(std::size_t memory_limit_bytes, std::size_t worker_count);
+
+// Gives `policy` arrays in place of tensors of ElementType::kJpeg. A batch whose images exceed
+// `image_budget_bytes` takes several calls of `policy`. An input with a corrupt image, or whose own
+// images exceed the budget, is refused and does not reach `policy`.
 class ImageDecodingPolicy final : public Policy {
  public:
-  explicit ImageDecodingPolicy(std::unique_ptr<Policy> policy) : policy_(std::move(policy)) {}
+  ImageDecodingPolicy(std::unique_ptr<Policy> policy, std::size_t image_budget_bytes)
+      : policy_(std::move(policy)), image_budget_bytes_(image_budget_bytes) {}
 
   Result<> warm_up() override { return policy_->warm_up(); }
   Result<> compute_chunks(std::span<const PolicyInput> inputs,
@@ -23,13 +27,20 @@ class ImageDecodingPolicy final : public Policy {
   void cancel_calls() override { policy_->cancel_calls(); }
 
  private:
-  Result<> decode_input(const PolicyInput& input, std::size_t max_image_bytes, PolicyInput& output);
+  // The inputs of one call of the policy.
+  struct DecodedBatch {
+    std::vector<PolicyInput> inputs;
+    std::vector<std::size_t> input_indices;  // In the whole batch.
+    std::size_t image_bytes = 0;
+  };
+
+  [[nodiscard]] Result<std::size_t> count_image_bytes(const PolicyInput& input) const;
+  Result<> run_batch(const DecodedBatch& batch, std::span<Trajectory> chunks);
 
   std::unique_ptr<Policy> policy_;
-  JpegCodec codec_;
+  std::size_t image_budget_bytes_;
   bool has_images_ = false;  // In the newest batch.
   std::vector<InputFault> faults_;
-  std::vector<PolicyInput> decoded_inputs_;  // Keeps the images' memory between batches.
 };
 
 }  // namespace fleetbrain

@@ -51,7 +51,7 @@ Result<> ImageCompressor::run_pass(std::span<const Tensor> tensors, std::span<Te
   auto image = images.begin();
   for (const Tensor& tensor : tensors) {
     if (is_compressible(options_, tensor)) {
-      RETURN_IF_ERROR(codec_.compress_image(tensor, quality_, *image));
+      RETURN_IF_ERROR(encoder_.compress_image(tensor, quality_, *image));
       image_bytes_ += static_cast<double>(image->data.size());
       ++image;
     }

@@ -32,7 +32,7 @@ class ImageCompressor {
   [[nodiscard]] int predict_quality(double image_budget, double exponent) const;
 
   JpegOptions options_;
-  JpegCodec codec_;
+  JpegEncoder encoder_;
   // Of the newest pass.
   int quality_ = options_.max_quality;
   double image_bytes_ = 0;

@@ -1,0 +1,135 @@
+#include "policy/images/jpeg_decoder.h"
+
+#include <array>
+#include <csetjmp>
+#include <cstdio>
+
+// These need <cstdio> first.
+#include <jerror.h>
+#include <jpeglib.h>
+
+#include "protocol/jpeg_codec.h"
+#include "support/common/check.h"
+
+namespace fleetbrain {
+namespace {
+
+// Decodes one file. A reused decoder would keep the tables of a file that another robot has sent.
+// TurboJPEG's interface reports only the first warning, and allows 500 scans.
+class JpegDecoder {
+ public:
+  explicit JpegDecoder(const ImageLayout& layout)
+      : layout_(layout), row_(static_cast<std::size_t>(layout.width) * layout.channel_count) {
+    state_.err = jpeg_std_error(&errors_);
+    state_.client_data = this;
+    errors_.error_exit = [](j_common_ptr state) { get_decoder(state).abort_with_library_error(); };
+    errors_.emit_message = [](j_common_ptr state, int level) {
+      if (level < 0) {
+        get_decoder(state).check_warning();
+      }
+    };
+    progress_.progress_monitor = [](j_common_ptr state) { get_decoder(state).check_scan_count(); };
+  }
+  JpegDecoder(const JpegDecoder&) = delete;
+  JpegDecoder& operator=(const JpegDecoder&) = delete;
+  ~JpegDecoder() { jpeg_destroy_decompress(&state_); }
+
+  // libjpeg returns from an error by longjmp, so no object with a destructor may span its calls.
+  Result<> decode_file(std::string_view file, std::string& pixels) {
+    if (setjmp(error_target_) != 0) {
+      return Error{problem_};
+    }
+    jpeg_create_decompress(&state_);
+    state_.progress = &progress_;
+    jpeg_mem_src(&state_, reinterpret_cast<const unsigned char*>(file.data()), file.size());
+    jpeg_read_header(&state_, TRUE);
+    if (std::cmp_not_equal(state_.image_height, layout_.height) ||
+        std::cmp_not_equal(state_.image_width, layout_.width)) {
+      return Error{"is a JPEG file with height=" + std::to_string(state_.image_height) +
+                   " and width=" + std::to_string(state_.image_width)};
+    }
+    // The arithmetic decoder gives no warning for missing data.
+    if (state_.arith_code) {
+      return Error{"is a JPEG file with arithmetic coding, expected Huffman coding"};
+    }
+    state_.out_color_space = layout_.channel_count == 1 ? JCS_GRAYSCALE : JCS_RGB;
+    jpeg_start_decompress(&state_);
+    has_single_scan_ = !jpeg_has_multiple_scans(&state_);
+    pixels.resize(layout_.get_byte_count());
+    while (state_.output_scanline < state_.output_height) {
+      read_row(reinterpret_cast<JSAMPLE*>(pixels.data()));
+    }
+    jpeg_finish_decompress(&state_);
+    return {};
+  }
+
+ private:
+  static JpegDecoder& get_decoder(j_common_ptr state) {
+    return *static_cast<JpegDecoder*>(state->client_data);
+  }
+
+  void read_row(JSAMPLE* pixels) {
+    const std::size_t row_index = state_.output_scanline;
+    JSAMPLE* row = layout_.is_planar ? row_.data() : pixels + row_index * row_.size();
+    jpeg_read_scanlines(&state_, &row, 1);
+    if (layout_.is_planar) {
+      const std::size_t width = state_.output_width;
+      const JSAMPLE* const source = row;
+      for (int channel = 0; channel < kColorChannelCount; ++channel) {
+        JSAMPLE* const destination = pixels + layout_.get_planar_offset(row_index, channel);
+        for (std::size_t column = 0; column < width; ++column) {
+          destination[column] = source[column * kColorChannelCount + channel];
+        }
+      }
+    }
+  }
+
+  // Accepts the deviations of cameras that change no pixel. Padding in place of the end marker is
+  // refused, because a truncated file in a buffer of fixed size has that form.
+  void check_warning() {
+    const int code = errors_.msg_code;
+    const bool is_harmless = code == JWRN_EXTRANEOUS_DATA || code == JWRN_JFIF_MAJOR ||
+                             code == JWRN_NOT_SEQUENTIAL ||
+                             (code == JWRN_JPEG_EOF && has_single_scan_);
+    if (!is_harmless || has_reached_end_) {
+      abort_with_library_error();
+    }
+    has_reached_end_ = code == JWRN_JPEG_EOF;
+  }
+
+  void check_scan_count() {
+    if (state_.input_scan_number > kMaxJpegScanCount) {
+      problem_ = "is a JPEG file with more than " + std::to_string(kMaxJpegScanCount) + " scans";
+      std::longjmp(error_target_, 1);
+    }
+  }
+
+  [[noreturn]] void abort_with_library_error() {
+    std::array<char, JMSG_LENGTH_MAX> message{};
+    errors_.format_message(reinterpret_cast<j_common_ptr>(&state_), message.data());
+    problem_ = std::string("is not a valid JPEG file: ") + message.data();
+    std::longjmp(error_target_, 1);
+  }
+
+  ImageLayout layout_;
+  std::vector<JSAMPLE> row_;
+  jpeg_decompress_struct state_{};
+  jpeg_error_mgr errors_{};
+  jpeg_progress_mgr progress_{};
+  std::jmp_buf error_target_{};
+  std::string problem_;
+  bool has_single_scan_ = false;
+  bool has_reached_end_ = false;
+};
+
+}  // namespace
+
+Result<> decompress_image(const Tensor& jpeg, Tensor& output) {
+  const Result<ImageLayout> layout = parse_image_layout(jpeg);
+  RETURN_IF_ERROR(layout);
+  output = {jpeg.name, ElementType::kUint8, jpeg.shape, std::move(output.data)};
+  const Result<> result = JpegDecoder(*layout).decode_file(jpeg.data, output.data);
+  return result ? result : make_image_error(jpeg, result.error().message);
+}
+
+}  // namespace fleetbrain
