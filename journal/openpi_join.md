@@ -37,10 +37,39 @@ With real processes: 0.30 to 0.30 rad/s for the constant speed, and 0.000 rad of
 The tracker hid wrong units from the robot's range check, since its output is always valid. The adapter
 therefore checks the raw actions.
 
-## Sources for the example configurations
+## Stopping an idle arm
 
-openpi at 215abfb: `examples/droid/main.py` (15 Hz, clip to 1, gripper threshold 0.5), `droid_policy.py`,
-`aloha_policy.py`, `examples/aloha_real` (50 Hz, gripper 0.01844 to 0.058 m a finger) and
-`InjectDefaultPrompt`. DROID's `robot_ik_solver.py` gives 0.2 rad a step. Interbotix's `vx300s.urdf.xacro`
-gives the ViperX ranges. The Panda's limits and the 85 mm of the 2F-85 were not checked against a source.
-No real checkpoint was run: the tests use a stand-in that checks keys and shapes.
+An arm without a task was stopped in a fixed 200 ms, whatever its limits, and the robot's limiter then
+lengthened the stop and came back to the planned position. It now follows an empty reference, as a joint
+without an action column does, and brakes at 80% of its acceleration limit.
+
+## Units of the example configurations
+
+No checkpoint was run: the tests use a stand-in that checks keys, shapes and the prompt. openpi was read at
+215abfb (`examples/droid/main.py`, `examples/aloha_real`, `droid_policy.py`, `aloha_policy.py`). Interbotix's
+`vx300s.urdf.xacro` gives the ViperX ranges. The Panda's limits and link lengths and the 85 mm of the 2F-85
+were not checked against a source.
+
+**Prompt.** The first examples omitted it, on the wrong guess that the servers have a default. Only some
+fine-tuned configurations do. Calls whose actions are discarded now always carry one.
+
+**DROID.** The first guess was 0.2 rad a step at 15 Hz, or 3 rad/s. But `robot.py` and `robot_ik_solver.py`
+add the 0.2 rad to the measured position, as the target of Polymetis's `HybridJointSpacePD`, which does not
+reach it within the step T. In steady motion the spring's torque on the mean error balances the damper's:
+`Kp (0.2 a - v T / 2) = Kd v`. Both matrices are joint gains plus Cartesian gains through the Jacobian, from
+`config/panda/franka_hardware.yaml`. The diagonal of the solution, in rad/s for an action of 1, over 2,000
+poses within 0.5 rad of (0, -0.6, 0, -2.5, 0, 1.9, 0):
+
+| Joint | 1 | 2 | 3 | 4 | 5 | 6 | 7 |
+|---|---|---|---|---|---|---|---|
+| Lowest | 1.43 | 0.96 | 1.45 | 1.22 | 1.50 | 1.54 | 1.31 |
+| Median (used) | 1.50 | 1.13 | 1.51 | 1.27 | 1.52 | 1.55 | 1.32 |
+| Highest | 1.53 | 1.27 | 1.55 | 1.31 | 1.56 | 1.56 | 1.34 |
+
+This ignores friction, inertia, and coupling between joints of up to 0.22 rad/s.
+
+**ALOHA.** `real_env.py` normalizes a gripper's state by the finger's position, and its action by the motor's
+angle t, from -0.6213 to 1.491 rad. Interbotix's crank (r = 22 mm) and link (l = 36 mm) put a finger at
+`r sin t + sqrt(l^2 - r^2 cos^2 t)`, which gives ALOHA's closed position of 18.44 mm. Taking the action as a
+width was wrong by -7.4 to +3.8 mm. A table of 17 widths is within 0.15 mm, and serves any other linkage, which
+a key for the crank's dimensions would not.

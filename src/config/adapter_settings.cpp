@@ -7,6 +7,7 @@
 #include <set>
 #include <span>
 
+#include "protocol/jpeg_codec.h"
 #include "protocol/numpy_types.h"
 #include "support/toml/toml_reader.h"
 
@@ -62,6 +63,16 @@ OpenpiJoint read_action_joint(const TomlTable& table, const PolicyConfig& policy
        policy.joints[joint.joint_index].type != JointType::kGripper)) {
     table.report_error("threshold", R"(requires kind = "position" and a joint of type "gripper")");
   }
+  joint.action_positions = table.get_numbers("action_positions");
+  if (table.has_key("action_positions")) {
+    table.require_keys({"action_min", "action_max"});
+    if (joint.action_positions.size() < 2 || joint.action_kind != ActionKind::kPosition ||
+        joint.action_scale || joint.threshold) {
+      table.report_error("action_positions",
+                         "requires at least 2 values, kind = \"position\", "
+                         "and neither action_scale nor threshold");
+    }
+  }
   return joint;
 }
 
@@ -93,9 +104,11 @@ Tensor read_expected_tensor(const TomlTable& table) {
     tensor.shape.push_back(static_cast<std::uint32_t>(extent));
     byte_count *= static_cast<double>(extent);
   }
-  if (byte_count > kMaxTensorBytes) {
+  const std::size_t max_bytes =
+      parse_image_layout(tensor) ? kMaxDecodedImageBytes : kMaxTensorBytes;
+  if (byte_count > static_cast<double>(max_bytes)) {
     table.report_error("shape", fmt::format("the tensor has {} bytes, and a request at most {}",
-                                            byte_count, kMaxTensorBytes));
+                                            byte_count, max_bytes));
   }
   return tensor;
 }

@@ -44,6 +44,8 @@ struct OpenpiJoint {
   double action_min = -std::numeric_limits<double>::infinity();
   double action_max = std::numeric_limits<double>::infinity();
   std::optional<double> threshold;  // Each action selects one end of the joint's range.
+  // Unless empty, the SI positions of evenly spaced actions from action_min to action_max.
+  std::vector<double> action_positions;
   bool operator==(const OpenpiJoint&) const = default;
 };
 

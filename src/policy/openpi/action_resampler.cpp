@@ -13,8 +13,6 @@
 namespace fleetbrain {
 namespace {
 
-// The robot's limiter lengthens the stop if the joints need more time.
-constexpr Duration kStoppingTime = 200ms;
 // Short enough to resolve a gripper's stroke, which takes about 100 ms to reach its speed.
 constexpr Duration kWaypointStep = 25ms;
 // A difference between command and measurement counts as servo lag up to this much travel time, and
@@ -28,14 +26,26 @@ std::span<const float> get_last_waypoint(const std::vector<float>& values,
   return std::span(values).last(joint_count);
 }
 
+// Extrapolates beyond both ends. Requires two values.
+double interpolate_values(std::span<const double> values, double index) {
+  const auto lower = std::min(static_cast<std::size_t>(std::max(index, 0.0)), values.size() - 2);
+  return std::lerp(values[lower], values[lower + 1], index - static_cast<double>(lower));
+}
+
 // Returns one action in the joint's units.
 double convert_action(const OpenpiJoint& mapping, const JointSpecification& joint, double value) {
   const double scale = mapping.action_scale.value_or(mapping.scale);
   if (mapping.threshold) {
     return (value > *mapping.threshold) == (scale > 0) ? joint.max_position : joint.min_position;
   }
+  value = std::clamp(value, mapping.action_min, mapping.action_max);
+  if (const std::vector<double>& table = mapping.action_positions; !table.empty()) {
+    const double fraction =
+        (value - mapping.action_min) / (mapping.action_max - mapping.action_min);
+    return interpolate_values(table, fraction * static_cast<double>(table.size() - 1));
+  }
   const double offset = mapping.action_kind == ActionKind::kPosition ? mapping.offset : 0;
-  return (std::clamp(value, mapping.action_min, mapping.action_max) - offset) / scale;
+  return (value - offset) / scale;
 }
 
 // The tracker would turn an action in other units into a valid motion at full speed.
@@ -115,13 +125,10 @@ std::vector<double> compute_positions(const OpenpiSettings& settings, const Poli
 // Interpolates linearly. The velocity is the mean over the action step around `time`.
 JointWaypoint sample_positions(std::span<const double> positions, Duration action_step,
                                Duration time) {
-  const auto interpolate_row = [&](double row) {
-    const auto index = std::min(static_cast<std::size_t>(std::max(row, 0.0)), positions.size() - 2);
-    return std::lerp(positions[index], positions[index + 1], row - static_cast<double>(index));
-  };
   const double row = to_seconds(time) / to_seconds(action_step);
-  return {interpolate_row(row),
-          (interpolate_row(row + 0.5) - interpolate_row(row - 0.5)) / to_seconds(action_step)};
+  const double distance =
+      interpolate_values(positions, row + 0.5) - interpolate_values(positions, row - 0.5);
+  return {interpolate_values(positions, row), distance / to_seconds(action_step)};
 }
 
 // The command leads the measurement by `lag` of travel, plus `steady_error`.
@@ -176,31 +183,20 @@ void compute_reference(const OpenpiSettings& settings, const PolicyInput& input,
   }
 }
 
-}  // namespace
-
-Result<Trajectory> resample_actions(const OpenpiSettings& settings, const PolicyInput& input,
-                                    const ActionMatrix& model_actions) {
-  const Result<ActionMatrix> actions = convert_actions(settings, input, model_actions);
-  RETURN_IF_ERROR(actions);
-  const Duration action_span = settings.action_step * static_cast<std::int64_t>(actions->row_count);
-  const Duration span = std::min(action_span, input.horizon) - input.delay;
-  if (span < settings.action_step) {
-    return Error{fmt::format("{} actions do not reach one step beyond the delay of {} ms",
-                             actions->row_count, input.delay / 1ms)};
-  }
+// Returns a reference for each joint that allows no speed, and therefore stops the joint.
+std::vector<JointReference> make_empty_references(std::size_t joint_count, Duration span) {
   // The step is stretched so that the last waypoint is at the end of the span.
   const auto step_count = std::clamp<std::int64_t>(span / kWaypointStep, 1, kMaxWaypointCount - 1);
-  const auto waypoint_count = static_cast<std::size_t>(step_count + 1);
-  const std::size_t joint_count = settings.joints.size();
-  const std::vector<float> zeros(waypoint_count * joint_count);
-  Trajectory chunk{joint_count, span / step_count, zeros, zeros};
+  return std::vector<JointReference>(
+      joint_count, {span / step_count, std::vector<JointWaypoint>(step_count + 1)});
+}
 
-  std::vector<JointReference> references(joint_count,
-                                         {chunk.step, std::vector<JointWaypoint>(waypoint_count)});
-  for (std::size_t column = 0; column < settings.action_joints.size(); ++column) {
-    compute_reference(settings, input, *actions, column,
-                      references[settings.action_joints[column].joint_index]);
-  }
+Trajectory track_references(const OpenpiSettings& settings, const PolicyInput& input,
+                            std::span<const JointReference> references) {
+  const std::size_t waypoint_count = references.front().waypoints.size();
+  const std::size_t joint_count = references.size();
+  const std::vector<float> zeros(waypoint_count * joint_count);
+  Trajectory chunk{joint_count, references.front().step, zeros, zeros};
   const auto start_positions = get_last_waypoint(input.committed_motion.positions, joint_count);
   const auto start_velocities = get_last_waypoint(input.committed_motion.velocities, joint_count);
   for (std::size_t joint = 0; joint < joint_count; ++joint) {
@@ -215,19 +211,29 @@ Result<Trajectory> resample_actions(const OpenpiSettings& settings, const Policy
   return chunk;
 }
 
-void plan_hold(const PolicyInput& input, Trajectory& chunk) {
-  const std::size_t joint_count = input.joint_positions.size();
-  const auto positions = get_last_waypoint(input.committed_motion.positions, joint_count);
-  const auto velocities = get_last_waypoint(input.committed_motion.velocities, joint_count);
-  chunk = {joint_count,
-           kStoppingTime,
-           {positions.begin(), positions.end()},
-           {velocities.begin(), velocities.end()}};
-  for (std::size_t joint = 0; joint < joint_count; ++joint) {
-    chunk.positions.push_back(
-        static_cast<float>(positions[joint] + velocities[joint] * to_seconds(kStoppingTime) / 2));
-    chunk.velocities.push_back(0);
+}  // namespace
+
+Result<Trajectory> resample_actions(const OpenpiSettings& settings, const PolicyInput& input,
+                                    const ActionMatrix& model_actions) {
+  const Result<ActionMatrix> actions = convert_actions(settings, input, model_actions);
+  RETURN_IF_ERROR(actions);
+  const Duration action_span = settings.action_step * static_cast<std::int64_t>(actions->row_count);
+  const Duration span = std::min(action_span, input.horizon) - input.delay;
+  if (span < settings.action_step) {
+    return Error{fmt::format("{} actions do not reach one step beyond the delay of {} ms",
+                             actions->row_count, input.delay / 1ms)};
   }
+  std::vector<JointReference> references = make_empty_references(settings.joints.size(), span);
+  for (std::size_t column = 0; column < settings.action_joints.size(); ++column) {
+    compute_reference(settings, input, *actions, column,
+                      references[settings.action_joints[column].joint_index]);
+  }
+  return track_references(settings, input, references);
+}
+
+Trajectory plan_hold(const OpenpiSettings& settings, const PolicyInput& input) {
+  const Duration span = std::max(input.horizon - input.delay, kWaypointStep);
+  return track_references(settings, input, make_empty_references(settings.joints.size(), span));
 }
 
 }  // namespace fleetbrain

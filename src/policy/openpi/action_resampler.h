@@ -12,7 +12,7 @@ namespace fleetbrain {
 Result<Trajectory> resample_actions(const OpenpiSettings& settings, const PolicyInput& input,
                                     const ActionMatrix& model_actions);
 
-// A chunk that brings the end of the committed motion to rest.
-void plan_hold(const PolicyInput& input, Trajectory& chunk);
+// A chunk that brings the end of the committed motion to rest, within the joints' limits.
+Trajectory plan_hold(const OpenpiSettings& settings, const PolicyInput& input);
 
 }  // namespace fleetbrain

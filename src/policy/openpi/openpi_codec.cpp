@@ -5,12 +5,16 @@
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "protocol/jpeg_codec.h"
 #include "protocol/numpy_types.h"
 #include "support/common/bytes.h"
 #include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {
+
+// A server without a default prompt requires one, even in a call whose actions are discarded.
+constexpr const char* kIdlePrompt = "do nothing";
 
 // Appends what one of the mp_encode functions writes for `value`.
 template <typename Argument, typename Value>
@@ -44,6 +48,11 @@ void append_array(const Tensor& tensor, std::string& message) {
   }
 }
 
+std::string describe_array(const Tensor& tensor) {
+  return std::string(get_numpy_type(tensor.element_type).name) + " of shape " +
+         format_shape(tensor);
+}
+
 Result<> append_input(const OpenpiInput& mapping, const PolicyInput& input, std::string& message) {
   append_string(mapping.key, message);
   if (!mapping.joints.empty()) {
@@ -57,16 +66,27 @@ Result<> append_input(const OpenpiInput& mapping, const PolicyInput& input, std:
     return {};
   }
   const auto tensor = std::ranges::find(input.tensors, mapping.tensor.name, &Tensor::name);
-  if (tensor == input.tensors.end() || tensor->element_type != mapping.tensor.element_type ||
-      tensor->shape != mapping.tensor.shape) {
+  if (tensor == input.tensors.end()) {
+    std::string names;
+    for (const Tensor& other : input.tensors) {
+      names += (names.empty() ? "\"" : ", \"") + other.name + "\"";
+    }
     return Error{"the observation has no tensor \"" + mapping.tensor.name +
-                 "\" of the type and shape in policy.openpi.inputs"};
+                 "\" for policy.openpi.inputs; its tensors are [" + names + "]"};
+  }
+  if (tensor->element_type != mapping.tensor.element_type ||
+      tensor->shape != mapping.tensor.shape) {
+    return Error{"tensor \"" + tensor->name + "\" is " + describe_array(*tensor) +
+                 ", and policy.openpi.inputs expects " + describe_array(mapping.tensor)};
   }
   append_array(*tensor, message);
   return {};
 }
 
 std::string select_prompt(const OpenpiSettings& settings, const PolicyInput& input) {
+  if (!input.task) {
+    return settings.default_prompt.empty() ? kIdlePrompt : settings.default_prompt;
+  }
   const auto payload =
       nlohmann::json::parse(input.task->payload, nullptr, /*allow_exceptions=*/false);
   const auto prompt = payload.find("prompt");
@@ -153,7 +173,7 @@ Result<> encode_openpi_observation(const OpenpiSettings& settings, const PolicyI
   }
   message.clear();
   // The server applies its default prompt only if the key is absent.
-  const std::string prompt = input.task ? select_prompt(settings, input) : settings.default_prompt;
+  const std::string prompt = select_prompt(settings, input);
   const std::size_t nested_map_count = children.size() - 1;
   append_token(mp_encode_map, children[""].size() + nested_map_count + (prompt.empty() ? 0 : 1),
                message);

@@ -137,7 +137,7 @@ Result<> OpenpiPolicy::compute_chunk(std::size_t input_index, const PolicyInput&
   }
   RETURN_IF_ERROR(actions);
   if (!input.task) {
-    plan_hold(input, chunk);
+    chunk = plan_hold(settings_, input);
     return {};
   }
   if (Result<Trajectory> plan = resample_actions(settings_, input, *actions)) {

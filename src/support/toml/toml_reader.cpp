@@ -239,6 +239,13 @@ std::vector<std::int64_t> TomlTable::get_integers(std::string_view key, std::int
       [&](const toml::node& node) { return to_integer(node, min_value, max_value); });
 }
 
+std::vector<double> TomlTable::get_numbers(std::string_view key) const {
+  return state_->read_array<double>(key, "an array of finite numbers", [](const toml::node& node) {
+    const auto value = to_number(node);
+    return value && std::isfinite(*value) ? value : std::nullopt;
+  });
+}
+
 std::vector<std::string> TomlTable::get_strings(std::string_view key) const {
   return state_->read_array<std::string>(key, "an array of strings", [](const toml::node& node) {
     return node.value_exact<std::string>();

@@ -67,6 +67,7 @@ class TomlTable {
   // An absent key gives an empty array or table.
   [[nodiscard]] std::vector<std::int64_t> get_integers(std::string_view key, std::int64_t min_value,
                                                        std::int64_t max_value) const;
+  [[nodiscard]] std::vector<double> get_numbers(std::string_view key) const;
   [[nodiscard]] std::vector<std::string> get_strings(std::string_view key) const;
   [[nodiscard]] TomlTable get_table(std::string_view key) const;
   [[nodiscard]] std::vector<TomlTable> get_tables(std::string_view key) const;

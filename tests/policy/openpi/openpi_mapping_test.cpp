@@ -95,6 +95,7 @@ TEST(AdapterSettingsTest, ReadsTheOpenpiMapping) {
   ASSERT_TRUE(config) << config.error().message;
   const OpenpiSettings& settings = config->adapter.openpi;
   EXPECT_EQ(config->cluster.policy.max_batch, 1);
+  EXPECT_EQ(config->cluster.policy.idle_mode, IdleMode::kHold);
   EXPECT_EQ(settings.action_step, 20ms);
   EXPECT_THAT(settings.inputs[0].joints, ElementsAre(OpenpiJoint{0, ActionKind::kDelta, -10, 1}));
   EXPECT_EQ(settings.inputs[1].tensor, (Tensor{"camera", ElementType::kUint8, {3, 224, 224}}));
@@ -114,6 +115,10 @@ TEST(AdapterSettingsTest, ErrorNamesLineAndKey) {
       {"scale = -10", "scale = 0", "c.toml:5: policy.openpi.actions[0].scale"},
       {"key = \"state\"", "key = \"images\"", "the observation already has this key"},
       {"[3, 224", "[300, 224", "a request at most 1048576"},
+      {"[3, 224", "[250, 3, 224", "a request at most 33554432"},
+      {"scale = -10", "action_positions = [0, 1]", "action_min: required key is missing"},
+      {"scale = -10", "action_positions = [0, nan]", "expected an array of finite numbers"},
+      {"scale = -10", "action_min = 0, action_max = 1, action_positions = [0, 1]", "requires at"},
       {"action_rate_hz = 50", "", "action_rate_hz"},
       {"\"OpenPI\"", "\"python\"", "requires kind = \"openpi\""},
   };

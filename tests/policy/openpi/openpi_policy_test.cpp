@@ -68,7 +68,20 @@ TEST_F(OpenpiPolicyTest, SkipsElapsedActionsAndStartsAtTheCommittedMotion) {
   PolicyInput idle_input = make_input("");
   idle_input.task.reset();
   ASSERT_EQ(run_input(idle_input), "");
-  EXPECT_THAT(chunk.velocities, ElementsAre(0.25, 0, 0, 0));
+  EXPECT_EQ(chunk.velocities.at(0), 0.25);
+  EXPECT_THAT(std::vector(chunk.velocities.begin() + 1, chunk.velocities.end()), testing::Each(0));
+}
+
+TEST_F(OpenpiPolicyTest, IdleArmStopsWithinItsAccelerationLimit) {
+  settings.joints[0].max_acceleration = 1;
+  start_policy();
+  PolicyInput input = make_input("");
+  input.task.reset();
+  ASSERT_EQ(run_input(input), "");
+  for (std::size_t index = 2; index < chunk.velocities.size(); index += 2) {
+    EXPECT_NEAR(chunk.velocities[index], chunk.velocities[index - 2], to_seconds(chunk.step));
+  }
+  expect_last_velocities(0, 0);
 }
 
 TEST_F(OpenpiPolicyTest, MapsJointOrderAndUnits) {
@@ -85,7 +98,13 @@ TEST_F(OpenpiPolicyTest, RefusesOneRobotAndKeepsServing) {
   input.tensors[0].shape = {3, 224, 224};
   EXPECT_EQ(run_input(input), "");
   EXPECT_TRUE(chunk.positions.empty());
+  EXPECT_EQ(refusal,
+            "tensor \"camera\" is uint8 of shape (3, 224, 224), and policy.openpi.inputs "
+            "expects uint8 of shape (224, 224, 3)");
+  input.tensors[0].name = "wrist";
+  EXPECT_EQ(run_input(input), "");
   EXPECT_THAT(refusal, HasSubstr("no tensor \"camera\""));
+  EXPECT_THAT(refusal, HasSubstr("its tensors are [\"wrist\"]"));
   EXPECT_EQ(run_input(make_input("short")), "");
   EXPECT_TRUE(chunk.positions.empty());
   EXPECT_THAT(refusal, HasSubstr("beyond the delay of 125 ms"));

@@ -46,11 +46,12 @@ class StandInModel:
 
     def infer(self, observation: dict[str, Any]) -> dict[str, Any]:
         """Row i is the state plus (i + 1) times the last pixel / 100, and one extra column."""
+        prompt = observation.pop("prompt")  # As on a server without --default-prompt.
         if "images" not in observation:
             return infer_droid(observation)
         if "cam_high" in observation["images"]:
             return infer_aloha(observation)
-        prompt, state = observation.get("prompt"), observation["state"]
+        state = observation["state"]
         image = observation["images"]["wrist"]
         assert state.dtype == np.float32 and image.dtype == np.uint8 and image.ndim == 3
         StandInModel.is_broken |= prompt == "break"

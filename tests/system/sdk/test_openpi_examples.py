@@ -15,11 +15,12 @@ ALOHA_CAMERAS = ["cam_high", "cam_left_wrist", "cam_right_wrist"]
 
 
 def has_droid_result(output):
-    return np.allclose(output.velocities[:7], 0.03, atol=1e-4) and output.positions[7] < 1e-4
+    expected = 0.01 * np.array([1.5, 1.13, 1.51, 1.27, 1.52, 1.55, 1.32])
+    return np.allclose(output.velocities[:7], expected, atol=1e-4) and output.positions[7] < 1e-4
 
 
 def has_aloha_result(output):
-    return np.allclose(output.positions, ([0.1] * 6 + [0.0448]) * 2, atol=1e-3)
+    return np.allclose(output.positions, ([0.1] * 6 + [0.0421]) * 2, atol=1e-3)
 
 
 @pytest.mark.parametrize("name, positions, cameras, image_shape, has_result", [
