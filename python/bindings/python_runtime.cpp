@@ -12,12 +12,19 @@ namespace {
 
 namespace py = pybind11;
 
+constexpr double kMaxSeconds = 4e9;  // Any difference of two such times fits a Duration.
+
 Duration convert_time(double seconds, const std::string& name) {
-  constexpr double kMaxSeconds = 4e9;  // Any difference of two such times fits a Duration.
   if (!(std::abs(seconds) <= kMaxSeconds)) {
     throw py::value_error(name + "=" + std::to_string(seconds) + ", expected a time in seconds");
   }
   return from_seconds(seconds);
+}
+
+// The session refuses a time that is stale or in the future. NaN becomes a stale time.
+RobotTime convert_capture_time(std::optional<double> seconds) {
+  return seconds ? RobotTime{from_seconds(std::fmin(std::fmax(*seconds, 0), kMaxSeconds))}
+                 : RobotTime::max();
 }
 
 Tensor convert_tensor(const std::string& name, py::handle value) {
@@ -48,8 +55,11 @@ PythonRuntime::PythonRuntime(RobotOptions robot_options, RuntimeOptions runtime_
   runtime_options.fallback = fallback_.is_none() ? nullptr : static_cast<Fallback*>(this);
   runtime_options.capture_observation = [this](std::vector<Tensor>& tensors) {
     const std::lock_guard lock(observation_mutex_);
+    if (new_observation_ && !*new_observation_) {
+      throw std::runtime_error(new_observation_->error().message);
+    }
     if (new_observation_) {
-      tensors = *std::exchange(new_observation_, std::nullopt);
+      tensors = **std::exchange(new_observation_, std::nullopt);
     }
   };
   auto runtime = RobotRuntime::start_runtime(std::move(robot_options), std::move(runtime_options));
@@ -116,17 +126,20 @@ PythonTickOutput PythonRuntime::compute_command(py::handle positions, py::handle
           output.stop_cause};
 }
 
-void PythonRuntime::set_observation(const py::dict& values, const CaptureTimes& capture_times_s) {
-  check_process();
+std::vector<Tensor> PythonRuntime::convert_observation(const py::dict& values,
+                                                       const CaptureTimes& capture_times_s) {
   const RobotTime now = read_robot_clock();
   std::vector<Tensor> tensors;
   std::size_t total_bytes = 0;
   std::size_t image_bytes = 0;
   for (const auto& [name, value] : values) {
     Tensor& tensor = tensors.emplace_back(convert_tensor(py::str(name), value));
-    tensor.capture_time = is_image(tensor) && !capture_times_s.contains(tensor.name)
-                              ? frames_[tensor.name].add_frame(now, value, tensor)
-                              : RobotTime::max();
+    if (const auto time = capture_times_s.find(tensor.name); time != capture_times_s.end()) {
+      tensor.capture_time = convert_capture_time(time->second);
+    } else {
+      tensor.capture_time =
+          is_image(tensor) ? frames_[tensor.name].add_frame(now, value, tensor) : RobotTime::max();
+    }
     if (!is_compressible(jpeg_options_, tensor)) {
       total_bytes += tensor.data.size();
     } else if (const Result<> result =
@@ -136,24 +149,37 @@ void PythonRuntime::set_observation(const py::dict& values, const CaptureTimes& 
     }
   }
   std::erase_if(frames_, [&](const auto& entry) { return !values.contains(entry.first); });
-  for (const auto& [name, seconds] : capture_times_s) {
-    const std::string parameter = "capture_times_s[\"" + name + "\"]";
-    const auto tensor = std::ranges::find(tensors, name, &Tensor::name);
-    if (tensor == tensors.end()) {
-      throw py::value_error(parameter + " names no tensor of the observation");
-    }
-    tensor->capture_time =
-        seconds ? RobotTime{convert_time(*seconds, parameter)} : RobotTime::max();
-  }
-  if (const auto frame = FrameTracker().find_oldest_frame(now, tensors); !frame) {
-    throw py::value_error(frame.error().message);
-  }
   if (total_bytes > kMaxObservationBytes) {
     throw py::value_error("the observation has " + std::to_string(total_bytes) +
                           " bytes, expected at most " + std::to_string(kMaxObservationBytes));
   }
+  return tensors;
+}
+
+void PythonRuntime::set_observation(const py::dict& values, const CaptureTimes& capture_times_s) {
+  check_process();
+  std::set<std::string> names;
+  for (const auto& [name, value] : values) {
+    names.insert(py::str(name));
+  }
+  for (const auto& [name, seconds] : capture_times_s) {
+    if (!names.contains(name)) {
+      throw py::value_error("capture_times_s[\"" + name + "\"] names no tensor of the observation");
+    }
+  }
+  std::optional<Result<std::vector<Tensor>>> observation;
+  try {
+    observation = convert_observation(values, capture_times_s);
+    valid_tensor_names_ = names;
+  } catch (const py::builtin_exception& error) {
+    // Tensors that were valid before show a sensor's fault, which must not end the control loop.
+    if (names != valid_tensor_names_) {
+      throw;
+    }
+    observation = Error{error.what()};
+  }
   const std::lock_guard lock(observation_mutex_);
-  new_observation_ = std::move(tensors);
+  new_observation_ = std::move(observation);
 }
 
 void PythonRuntime::call_fallback(const JointState& measured_state, const JointTarget& target) {

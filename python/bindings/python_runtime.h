@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <set>
 
 #include "fleetbrain/robot.h"
 #include "frame_repetition.h"
@@ -46,6 +47,8 @@ class PythonRuntime final : private Fallback {
   void compute_target(RobotTime now, const JointState& measured_state,
                       const JointTarget& target) noexcept override;
   void check_process() const;
+  std::vector<Tensor> convert_observation(const pybind11::dict& values,
+                                          const CaptureTimes& capture_times_s);
   void call_fallback(const JointState& measured_state, const JointTarget& target);
   [[nodiscard]] std::span<const double> get_values(const NumpyArray& array, const char* name) const;
 
@@ -54,8 +57,9 @@ class PythonRuntime final : private Fallback {
   pybind11::object fallback_;
   bool is_in_fallback_ = false;
   std::map<std::string, FrameRepetition> frames_;  // Of the images without a capture time.
+  std::set<std::string> valid_tensor_names_;       // Of the newest valid observation.
   std::mutex observation_mutex_;
-  std::optional<std::vector<Tensor>> new_observation_;
+  std::optional<Result<std::vector<Tensor>>> new_observation_;
   std::unique_ptr<RobotRuntime> runtime_;  // Last, because its thread reads the members above.
 };
 

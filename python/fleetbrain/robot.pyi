@@ -191,6 +191,9 @@ class RobotRuntime:
 
         Images age from this call, and other tensors stay valid. `capture_times_s` overrides that
         by name: with a time of read_clock(), or with None for a tensor that stays valid.
+
+        An invalid tensor raises an exception, unless the last valid observation had the same
+        names. Then, as for an invalid capture time, the arm brakes and `refusal` gives the cause.
         """
 
     @staticmethod

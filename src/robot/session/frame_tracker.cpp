@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "support/common/check.h"
+
 namespace fleetbrain {
 namespace {
 
@@ -29,9 +31,12 @@ bool is_image(const Tensor& tensor) {
 
 Result<SensorFrame> FrameTracker::find_oldest_frame(RobotTime now,
                                                     std::span<const Tensor> tensors) {
-  std::erase_if(images_, [&](const auto& entry) {
+  const auto is_absent = [&](const auto& entry) {
     return std::ranges::find(tensors, entry.first, &Tensor::name) == tensors.end();
-  });
+  };
+  std::erase_if(images_, is_absent);
+  std::erase_if(future_frames_, is_absent);
+  Result<> result;
   SensorFrame oldest_frame;
   for (const Tensor& tensor : tensors) {
     RobotTime capture_time = tensor.capture_time.value_or(RobotTime::max());
@@ -43,15 +48,22 @@ Result<SensorFrame> FrameTracker::find_oldest_frame(RobotTime now,
       }
       capture_time = image.change_time;
     }
-    if (capture_time != RobotTime::max() && capture_time > now + kMaxClockError) {
-      return Error{"tensor \"" + tensor.name + "\" has a capture time " +
-                   std::to_string((capture_time - now) / 1ms) +
-                   " ms in the future, expected a time of CLOCK_BOOTTIME"};
+    // A frame stays invalid when the clock reaches its time, because its age is unknown.
+    FutureFrame& future_frame = future_frames_[tensor.name];
+    if (capture_time != RobotTime::max() && capture_time > now + kMaxClockError &&
+        capture_time != future_frame.capture_time) {
+      future_frame = {capture_time, capture_time - now};
+    }
+    if (capture_time == future_frame.capture_time) {
+      result = Error{"tensor \"" + tensor.name + "\" has a capture time " +
+                     std::to_string(future_frame.clock_error / 1ms) +
+                     " ms in the future, expected a time of CLOCK_BOOTTIME"};
     }
     if (capture_time < oldest_frame.capture_time) {
       oldest_frame = {tensor.name, std::max(capture_time, RobotTime{})};
     }
   }
+  RETURN_IF_ERROR(result);
   return oldest_frame;
 }
 

@@ -25,7 +25,14 @@ class FrameTracker {
     RobotTime change_time = RobotTime::max();
   };
 
+  // A tensor's newest frame with a capture time in the future.
+  struct FutureFrame {
+    std::optional<RobotTime> capture_time;
+    Duration clock_error{};
+  };
+
   std::map<std::string, ImageRecord> images_;
+  std::map<std::string, FutureFrame> future_frames_;
 };
 
 }  // namespace fleetbrain

@@ -39,5 +39,17 @@ TEST(FrameTrackerTest, RefusesACaptureTimeOfAnotherClock) {
               testing::HasSubstr("1000 ms in the future"));
 }
 
+TEST(FrameTrackerTest, FutureFrameStaysInvalidUntilItIsReplaced) {
+  FrameTracker tracker;
+  std::vector<Tensor> tensors{{.name = "wrist", .capture_time = RobotTime{9s}},
+                              {.name = "overhead", .capture_time = RobotTime{9s}}};
+  EXPECT_FALSE(tracker.find_oldest_frame(RobotTime{1s}, tensors));
+  for (Tensor& tensor : tensors) {
+    EXPECT_FALSE(tracker.find_oldest_frame(RobotTime{9s}, tensors));
+    tensor.capture_time = RobotTime{8s};
+  }
+  EXPECT_TRUE(tracker.find_oldest_frame(RobotTime{9s}, tensors));
+}
+
 }  // namespace
 }  // namespace fleetbrain

@@ -4,6 +4,7 @@ import math
 import os
 import time
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
@@ -54,10 +55,23 @@ def test_only_a_tensor_that_ages_stops_the_arm(cluster: LocalCluster) -> None:
         runtime.set_observation({"goal": b"\xff\xd8", "force": np.zeros(6)},
                                 {"goal": None, "force": runtime.read_clock() + 0.01})
         run_until(arm, lambda _: 'tensor "force"' in runtime.get_status().refusal)
-        with pytest.raises(ValueError, match="in the future"):
-            runtime.set_observation({"force": np.zeros(6)}, {"force": time.time()})
         with pytest.raises(ValueError, match="names no tensor"):
             runtime.set_observation({}, {"force": None})
+
+
+def test_sensor_fault_stops_the_arm_without_an_exception(cluster: LocalCluster) -> None:
+    cases: list[tuple[Any, float | None, str]] = [
+        (b"frame", time.time(), "in the future"), (b"frame", math.nan, "stale observation"),
+        (b"frame", time.time_ns(), "in the future"), (None, None, "has dtype"),
+        (bytes(2**20 + 1), None, "1048577 bytes")]
+    with start_runtime(cluster) as runtime:
+        arm = FrozenSensorArm(runtime)
+        for frame, capture_time_s, expected_refusal in cases:
+            runtime.set_observation({"wrist": b"frame"})
+            run_until_cloud_control(arm)
+            runtime.set_observation({"wrist": frame}, {"wrist": capture_time_s})
+            run_until(arm, lambda output: output.source == CommandSource.FALLBACK
+                      and expected_refusal in runtime.get_status().refusal)
 
 
 def test_camera_that_returns_its_last_frame_again_stops_the_arm(cluster: LocalCluster) -> None:
