@@ -1,5 +1,6 @@
 """The messages between a brain and its worker, as in src/policy/python/worker_protocol.h."""
 
+import itertools
 import json
 import socket
 import struct
@@ -9,7 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from fleetbrain.policy.values import Chunk, Joint, Observation, Task
+from fleetbrain.policy.values import Chunk, Joint, Observation, Plan, Task
 
 VERSION = 1
 PREFIX = struct.Struct("<III")
@@ -19,6 +20,7 @@ MAX_STEP_S = 60.0
 MAX_ERROR_LENGTH = 200
 
 Buffer = NDArray[np.uint8]
+Request = tuple[list[Any], list[Any] | None]  # The fields of an observation and of its plan.
 
 
 class ConnectionClosedError(Exception):
@@ -64,7 +66,19 @@ def send_chunks(connection: socket.socket, chunks: Sequence[EncodedChunk]) -> No
                b"".join(chunk.data for chunk in chunks))
 
 
-def decode_observation(fields: list[Any], data: Buffer, joints: tuple[Joint, ...]) -> Observation:
+def list_requests(header: dict[str, Any]) -> list[Request]:
+    return list(itertools.zip_longest(header["observations"], header.get("previous_plans", [])))
+
+
+def decode_plan(fields: list[Any], data: Buffer, joint_count: int) -> Plan:
+    step_ns, row_count, has_velocities, offset = fields
+    arrays: NDArray[np.float32] = np.ndarray(
+        (1 + has_velocities, row_count, joint_count), "<f4", data, offset)
+    return Plan(arrays[0], step_ns / 1e9, arrays[1] if has_velocities else None)
+
+
+def decode_observation(request: Request, data: Buffer, joints: tuple[Joint, ...]) -> Observation:
+    fields, plan_fields = request
     site_id, robot_id, delay_ns, horizon_ns, step_ns, row_count, offset, task, tensors = fields
     rows: NDArray[np.float32] = np.ndarray((2 + 2 * row_count, len(joints)), "<f4", data, offset)
     return Observation(
@@ -72,7 +86,8 @@ def decode_observation(fields: list[Any], data: Buffer, joints: tuple[Joint, ...
         {name: np.ndarray(shape, dtype, data, start) if dtype else
          data[start:start + size].tobytes() for name, dtype, shape, start, size in tensors},
         Task(*task) if task else None, delay_ns / 1e9, horizon_ns / 1e9, step_ns / 1e9,
-        rows[2:2 + row_count], rows[2 + row_count:])
+        rows[2:2 + row_count], rows[2 + row_count:],
+        decode_plan(plan_fields, data, len(joints)) if plan_fields else None)
 
 
 def convert_waypoints(name: str, values: ArrayLike, joint_count: int) -> NDArray[np.float32]:

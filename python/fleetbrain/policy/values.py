@@ -37,13 +37,23 @@ class Task:
 
 
 @dataclass(slots=True)
+class Plan:
+    """The rest of a robot's previous chunk. Row i is i * step_s after the new chunk's start."""
+
+    positions: NDArray[np.float32]
+    step_s: float
+    velocities: NDArray[np.float32] | None = None
+
+
+@dataclass(slots=True)
 class Observation:
     """One robot's request. Joint values are in the order of `joints`; times are in seconds.
 
     The chunk starts `delay_s` after the observation, and expires `horizon_s` after it. Until it
     starts, the robot runs the committed motion, whose rows are `committed_step_s` apart: the first
     is at the observation, and the last is where the chunk must begin. An opaque tensor is `bytes`,
-    and an image that the robot's runtime has compressed is an array.
+    and an image that the robot's runtime has compressed is an array. `previous_plan` is None if no
+    earlier chunk reaches beyond the start.
     """
 
     site_id: int
@@ -58,6 +68,7 @@ class Observation:
     committed_step_s: float
     committed_positions: NDArray[np.float32]
     committed_velocities: NDArray[np.float32]
+    previous_plan: Plan | None = None
 
 
 @dataclass(slots=True)

@@ -9,13 +9,13 @@ import socket
 import sys
 import time
 import traceback
-from collections.abc import Callable, Mapping, Sequence, Sized
+from collections.abc import Callable, Iterable, Mapping, Sequence, Sized
 from typing import Any
 
 import numpy as np
 
 from fleetbrain.policy import protocol
-from fleetbrain.policy.values import Chunk, Joint, Observation, Task
+from fleetbrain.policy.values import Chunk, Joint, Observation, Plan, Task
 
 PolicyFunction = Callable[[list[Observation]], Sequence[Chunk | None]]
 
@@ -23,8 +23,6 @@ SOCKET_DESCRIPTOR = 3
 MIN_LOG_INTERVAL_S = 5.0
 # After this share of the horizon without a valid chunk, the example tells who is at fault.
 MAX_FAILING_HORIZON_SHARE = 0.2
-# Warm-up runs every batch size up to this one, then doubles the size.
-MAX_CONSECUTIVE_WARM_UP_SIZE = 16
 
 logger = logging.getLogger("fleetbrain.policy")
 
@@ -44,7 +42,6 @@ class Worker:
         self.example_tensors = example_tensors
         self.example_task = example_task
         self.joints = tuple(decode_joint(joint) for joint in settings["joints"])
-        self.max_batch: int = settings["max_batch"]
         self.horizon_s: float = settings["horizon_s"]
         self.last_log_time = -math.inf
         self.last_success_time = -math.inf
@@ -59,7 +56,8 @@ class Worker:
         delay_s = self.horizon_s / 8
         return Observation(0, 0, self.joints, positions[0], velocities[0],
                            copy.deepcopy(dict(self.example_tensors)), copy.copy(self.example_task),
-                           delay_s, self.horizon_s, delay_s / 2, positions, velocities)
+                           delay_s, self.horizon_s, delay_s / 2, positions, velocities,
+                           Plan(positions.copy(), 3 * delay_s, velocities.copy()))
 
     def call_policy(self, observations: list[Observation]) -> list[Chunk | None]:
         chunks = self.compute_chunks(list(observations))
@@ -70,14 +68,6 @@ class Worker:
             raise ValueError(
                 f"the policy returned {len(chunks)} chunks for {len(observations)} observations")
         return list(chunks)
-
-    def warm_up(self) -> None:
-        """A framework that compiles for each batch size does so before the first robot waits."""
-        size = 0
-        while size < self.max_batch:
-            size = min(size + 1 if size < MAX_CONSECUTIVE_WARM_UP_SIZE else 2 * size,
-                       self.max_batch)
-            self.run_example(size)
 
     def run_example(self, batch_size: int) -> None:
         """Raises an exception if the policy is broken, whatever the robots send."""
@@ -90,7 +80,8 @@ class Worker:
         self.has_example_chunk = chunks[0] is not None
         self.last_success_time = time.monotonic()
 
-    def run_batch(self, requests: list[Any], data: protocol.Buffer) -> list[protocol.EncodedChunk]:
+    def run_batch(self, requests: list[protocol.Request],
+                  data: protocol.Buffer) -> list[protocol.EncodedChunk]:
         """Refuses only the robots whose inputs fail. Raises if the policy itself is broken."""
         if not requests:
             self.run_example(1)
@@ -102,7 +93,7 @@ class Worker:
             self.run_example(1)
         return chunks
 
-    def bisect_batch(self, requests: list[Any],
+    def bisect_batch(self, requests: list[protocol.Request],
                      data: protocol.Buffer) -> list[protocol.EncodedChunk]:
         """Halves a batch that raises, until the robots that cause the exception are found."""
         # The policy may modify its arrays, and a later call needs the original values.
@@ -129,6 +120,13 @@ class Worker:
                              [(entry.site_id, entry.robot_id) for entry in observations])
 
 
+def select_warm_up_sizes(batch_sizes: Iterable[int] | None, max_batch: int) -> list[int]:
+    sizes = list(range(1, max_batch + 1) if batch_sizes is None else batch_sizes)
+    if min(sizes, default=0) < 1:
+        raise ValueError(f"warm_up_batch_sizes={sizes}, expected one or more positive sizes")
+    return sorted({min(size, max_batch) for size in sizes})
+
+
 def open_connection() -> socket.socket:
     if "FLEETBRAIN_WORKER_INDEX" not in os.environ:
         sys.exit("This program is started by `fleetbrain brain`: name it in policy.python.command.")
@@ -144,23 +142,30 @@ def open_connection() -> socket.socket:
 
 
 def serve_policy(compute_chunks: PolicyFunction, example_tensors: Mapping[str, Any] | None = None,
-                 example_task: Task | None = None) -> None:
+                 example_task: Task | None = None,
+                 warm_up_batch_sizes: Iterable[int] | None = None) -> None:
     """Serves batches until the brain exits.
 
     `compute_chunks` returns one Chunk for each observation, or None to refuse that robot. Before
     the worker reports ready, it is called with observations that hold `example_tensors` and
-    `example_task`. If it raises an exception, it is called again with parts of the batch. Each
-    call gets arrays of its own, which it may modify.
+    `example_task`, at every batch size: a framework may compile the model for each. A function
+    that pads its batches can name fewer sizes in `warm_up_batch_sizes`. If it raises an exception,
+    it is called again with parts of the batch. Each call gets arrays of its own, which it may
+    modify.
     """
     with open_connection() as connection:
         try:
             settings, _ = protocol.receive_request(connection)
             worker = Worker(compute_chunks, example_tensors or {}, example_task, settings)
-            worker.warm_up()
+            for size in select_warm_up_sizes(warm_up_batch_sizes, settings["max_batch"]):
+                worker.run_example(size)
+                if settings.get("accepts_progress"):
+                    protocol.send_reply(connection, {"type": "progress"})
             protocol.send_chunks(connection, [])
             while True:
                 header, data = protocol.receive_request(connection)
-                protocol.send_chunks(connection, worker.run_batch(header["observations"], data))
+                requests = protocol.list_requests(header)
+                protocol.send_chunks(connection, worker.run_batch(requests, data))
         except protocol.ConnectionClosedError:
             return
         except Exception:

@@ -32,11 +32,17 @@ Result<> PythonPolicy::warm_up() {
   auto process = std::make_unique<WorkerProcess>(cancel_event_.get());
   RETURN_IF_ERROR(process->start_process(command_, handle_output_));
   process_ = std::move(process);
-  const BrainTime start_time = read_brain_clock();
-  const BrainTime deadline = start_time + settings_.warm_up_timeout;
-  const Result<> result = process_->send_first_bytes(warm_up_request_, deadline);
-  return finish_call(result ? receive_reply(deadline, {}) : result, start_time,
-                     settings_.warm_up_timeout);
+  const Duration timeout = settings_.warm_up_timeout;
+  BrainTime start_time = read_brain_clock();
+  Result<> result = process_->send_first_bytes(warm_up_request_, start_time + timeout);
+  while (result) {
+    result = receive_reply(start_time + timeout, {});
+    if (!result || reply_ != python_protocol::kProgressHeader) {
+      break;
+    }
+    start_time = read_brain_clock();
+  }
+  return finish_call(result, start_time, timeout);
 }
 
 Result<> PythonPolicy::compute_chunks(std::span<const PolicyInput> inputs,

@@ -65,6 +65,18 @@ json encode_input(const PolicyInput& input, std::string& message) {
                       std::move(task), std::move(tensors)});
 }
 
+// Returns null, or [step_ns, waypoint_count, has_velocities, offset].
+json encode_plan(const Trajectory& plan, std::size_t joint_count, std::string& message) {
+  if (plan.positions.empty()) {
+    return nullptr;
+  }
+  CHECK(plan.velocities.empty() || plan.velocities.size() == plan.positions.size());
+  const std::size_t offset = append_data(get_raw_bytes(plan.positions), message);
+  message += get_raw_bytes(plan.velocities);
+  return json::array(
+      {plan.step.count(), plan.positions.size() / joint_count, !plan.velocities.empty(), offset});
+}
+
 Result<> consume_values(std::string_view& data, std::size_t count, std::vector<float>& output) {
   if (count > data.size() / sizeof(float)) {
     return Error{"sent a reply with too little data"};
@@ -103,6 +115,7 @@ void encode_warm_up(const ClusterConfig& config, std::string& message) {
   message.assign(kPrefixBytes, 0);
   finish_message({{"type", "warm_up"},
                   {"joints", std::move(joints)},
+                  {"accepts_progress", true},
                   {"max_batch", config.policy.max_batch},
                   {"horizon_s", to_seconds(config.control.horizon)}},
                  message);
@@ -113,6 +126,8 @@ void encode_batch(std::span<const PolicyInput> inputs, std::string& message) {
   json header{{"type", "batch"}, {"observations", json::array()}};
   for (const PolicyInput& input : inputs) {
     header["observations"].push_back(encode_input(input, message));
+    header["previous_plans"].push_back(
+        encode_plan(input.previous_plan, input.joint_positions.size(), message));
   }
   finish_message(header, message);
 }

@@ -11,9 +11,12 @@
 // Each request gets one reply. A message is
 //   version u32 | data size u32 | header size u32 | data | header
 // where the header is a JSON object that refers to arrays in the data by their byte offset.
+// Each side ignores unknown keys, so a brain and a worker may be of different releases.
 namespace fleetbrain::python_protocol {
 
 inline constexpr std::size_t kPrefixBytes = 12;
+// The header that a worker sends after each batch size of its warm-up, before the reply.
+inline constexpr std::string_view kProgressHeader = R"({"type": "progress"})";
 
 struct MessageSizes {
   std::size_t data_bytes = 0;

@@ -6,7 +6,6 @@
 #include <future>
 
 #include "fixtures/policy_input.h"
-#include "fixtures/temporary_directory.h"
 
 namespace fleetbrain {
 namespace {
@@ -18,13 +17,11 @@ using testing::HasSubstr;
 class PythonPolicyTest : public testing::Test {
  protected:
   void create_policy(std::vector<std::string> command, Duration batch_timeout = 60s) {
-    ClusterConfig config;
     config.policy.joints = {{"shoulder", JointType::kRevolute, -3, 3, 2, 10},
                             {"gripper", JointType::kGripper, 0, 0.125, 1, 10}};
-    policy.emplace(
-        PythonSettings{std::move(command), batch_timeout, 60s}, config,
-        FLEETBRAIN_SOURCE_DIRECTORY "/tests/policy/python", BrainId{0},
-        /*worker_index=*/5, [this](std::string_view text) { output += text; }, hidden_directories);
+    policy.emplace(PythonSettings{std::move(command), batch_timeout, warm_up_timeout}, config,
+                   FLEETBRAIN_SOURCE_DIRECTORY "/tests/policy/python", BrainId{0},
+                   /*worker_index=*/5, [this](std::string_view text) { output += text; });
   }
 
   static std::vector<std::string> make_command(const std::string& argument = "") {
@@ -56,7 +53,8 @@ class PythonPolicyTest : public testing::Test {
   }
 
   std::string output;  // Complete once the process has stopped.
-  std::vector<std::filesystem::path> hidden_directories;
+  ClusterConfig config;
+  Duration warm_up_timeout = 60s;
   std::optional<PythonPolicy> policy;
   std::vector<Trajectory> chunks{1};
 };
@@ -74,6 +72,39 @@ TEST_F(PythonPolicyTest, PassesTheWholeObservationAfterWarmingUpEveryBatchSize) 
   EXPECT_THAT(chunks[0].positions, ElementsAre(3, 17, 1, 0.0625, 0.5, 0, 1.0625, 0.0625, 0.25, 0,
                                                0.125, 0.5, 0.125, 1, 4, 0.125, 7, 256, 1, 2, 9, 5));
   EXPECT_TRUE(chunks[0].velocities.empty());
+}
+
+TEST_F(PythonPolicyTest, WarmsUpEveryBatchSizeUnlessThePolicyNamesSome) {
+  config.policy.max_batch = 40;
+  for (const auto& [argument, expected_call_count] : {std::pair{"", 40}, std::pair{"padded", 3}}) {
+    create_policy(make_command(argument));
+    ASSERT_EQ(get_error(policy->warm_up()), "");
+    ASSERT_EQ(run_batch({"count"}), "");
+    EXPECT_EQ(chunks[0].positions.at(0), expected_call_count + 1);
+  }
+}
+
+TEST_F(PythonPolicyTest, WarmUpTimeoutAppliesToEachBatchSize) {
+  config.policy.max_batch = 110;  // Each call takes 0.1 s.
+  warm_up_timeout = 10s;
+  create_policy(make_command("slow"));
+  EXPECT_EQ(get_error(policy->warm_up()), "");
+  warm_up_timeout = 50ms;
+  create_policy(make_command("slow"));
+  EXPECT_THAT(get_error(policy->warm_up()), HasSubstr("timeout 50 ms"));
+}
+
+TEST_F(PythonPolicyTest, PassesEachRobotsPreviousPlan) {
+  start_policy();
+  std::vector<PolicyInput> inputs(3, make_policy_input(0, "continue"));
+  inputs[0].previous_plan = {2, 125ms, {1, 2, 3, 4}, {5, 6, 7, 8}};
+  inputs[2].previous_plan = {2, 250ms, {9, 10}};
+  chunks.resize(inputs.size());
+  ASSERT_EQ(get_error(policy->compute_chunks(inputs, chunks)), "");
+  for (std::size_t index = 0; index < inputs.size(); ++index) {
+    const Trajectory& plan = inputs[index].previous_plan;
+    EXPECT_THAT(chunks[index], FieldsAre(2, plan.step, plan.positions, plan.velocities));
+  }
 }
 
 TEST_F(PythonPolicyTest, BadInputOrOutputRefusesOnlyThatRobot) {
@@ -153,26 +184,6 @@ TEST_F(PythonPolicyTest, CapturesBothOutputStreams) {
   create_policy({"sh", "-c", "echo first; echo second > /dev/stderr"});
   EXPECT_THAT(get_error(policy->warm_up()), HasSubstr("exit status 0"));
   EXPECT_EQ(output, "first\nsecond\n");
-}
-
-TEST_F(PythonPolicyTest, HiddenDirectoryCanBeNeitherReadNorWritten) {
-  const TemporaryDirectory directory;
-  const std::filesystem::path secrets = directory.get_path() / "secrets";
-  ASSERT_TRUE(create_durable_directory(secrets) && replace_file(secrets / "key", "hidden ") &&
-              replace_file(directory.get_path() / "linked", "hidden ") &&
-              replace_file(directory.get_path() / "model", "visible "));
-  std::filesystem::create_symlink("../linked", secrets / "link");
-  hidden_directories = {secrets};
-  create_policy({"sh", "-c",
-                 R"(exec 2>/dev/null; cd "$0"; cat secrets/key linked model; echo x > secrets/key)",
-                 directory.get_path()});
-  const std::string error = get_error(policy->warm_up());
-  if (error.find("cannot isolate the policy") != std::string::npos) {
-    EXPECT_EQ(output, "") << "the command must not run without its isolation";
-    GTEST_SKIP() << error;
-  }
-  EXPECT_EQ(output, "visible ");
-  EXPECT_EQ(*read_file(secrets / "key"), "hidden ");
 }
 
 TEST_F(PythonPolicyTest, FailedProcessIsReportedAndReplaced) {

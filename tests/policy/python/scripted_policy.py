@@ -40,6 +40,9 @@ class ScriptedPolicy:
             return Chunk([[os.getpid(), daemon.pid]], 0.1)
         elif action == "count":
             return Chunk([[self.call_count, entry.joint_positions[0]]], 0.1)
+        elif action == "continue":
+            plan = entry.previous_plan
+            return Chunk(plan.positions, plan.step_s, plan.velocities) if plan else None
         self.is_broken |= action == "break"
         self.has_diverged |= action == "diverge"
         action = "nan" if self.has_diverged else action
@@ -52,6 +55,8 @@ class ScriptedPolicy:
 
     def compute_chunks(self, batch: list[Observation]) -> list[Chunk | None]:
         self.call_count += 1
+        if "slow" in sys.argv:
+            time.sleep(0.1)
         if "in_place" in sys.argv:
             for entry in batch:
                 entry.joint_positions += 10
@@ -61,4 +66,5 @@ class ScriptedPolicy:
 if __name__ == "__main__":
     if "no_list" in sys.argv:
         serve_policy(lambda batch: None)  # type: ignore[arg-type, return-value]
-    serve_policy(ScriptedPolicy().compute_chunks)
+    serve_policy(ScriptedPolicy().compute_chunks,
+                 warm_up_batch_sizes=[1, 8, 64, 128] if "padded" in sys.argv else None)
