@@ -17,6 +17,8 @@ inline constexpr std::string_view kTokensFileName = "tokens.toml";
 inline constexpr std::string_view kAdminTokenFileName = "admin.token";
 inline constexpr std::string_view kCertificateFileName = "tls.crt";
 inline constexpr std::string_view kPrivateKeyFileName = "tls.key";
+// In a data directory.
+inline constexpr std::string_view kBrainIdFileName = "brain_id";
 
 // Creates `directory` (mode 0700) with new random secrets (mode 0600). Fails, and changes nothing,
 // if it exists. The TLS certificate is valid for localhost and for `hosts`.

@@ -5,15 +5,11 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include "config/secrets.h"
 #include "support/common/check.h"
 #include "support/common/text.h"
 
 namespace fleetbrain {
-namespace {
-
-constexpr std::string_view kBrainIdFileName = "brain_id";
-
-}  // namespace
 
 Result<FileDescriptor> lock_data_directory(const std::filesystem::path& data_directory,
                                            BrainId brain_id) {

@@ -13,7 +13,7 @@
 #include <span>
 #include <sstream>
 
-#include "policy/python/hidden_directories.h"
+#include "policy/python/isolated_file_system.h"
 #include "support/common/check.h"
 #include "support/common/file.h"
 #include "support/common/process.h"
@@ -27,16 +27,16 @@ namespace {
 constexpr const char* kSupervisorName = "policy-supervisor";
 // Makes the kernel's out-of-memory killer choose a worker before its brain.
 constexpr int kWorkerOomScoreAdjustment = 500;
+constexpr int kIsolationCheckMilliseconds = 1000;
 
 [[noreturn]] void exit_with_report(const std::string& text) {
   _exit(write_all(kControlSocketDescriptor, text + "\n") ? 0 : 1);
 }
 
 // Returns only on failure.
-Result<> execute_command(const WorkerCommand& command) {
+Result<> execute_command(const WorkerCommand& command, const IsolatedFileSystem& file_system) {
   std::ofstream("/proc/self/oom_score_adj") << kWorkerOomScoreAdjustment;
-  RETURN_IF_ERROR(hide_directories(command.hidden_directories));
-  // The path is absolute, so this also leaves a directory that is now hidden.
+  RETURN_IF_ERROR(file_system.enter_view());
   if (chdir(command.working_directory.c_str()) != 0) {
     return make_system_error("cannot enter " + command.working_directory.string());
   }
@@ -77,10 +77,11 @@ bool reap_children(pid_t command_id, std::optional<int>& command_status) {
   return process_id == 0;
 }
 
-// Returns false if the control socket has closed first. -1 stands for no control socket.
+// Waits at most kIsolationCheckMilliseconds. Returns false if the control socket has closed first.
+// -1 stands for no control socket.
 bool wait_for_child_signal(int signal_descriptor, int control_descriptor) {
   std::array<pollfd, 2> descriptors{{{signal_descriptor, POLLIN}, {control_descriptor, POLLIN}}};
-  poll(descriptors.data(), descriptors.size(), -1);
+  poll(descriptors.data(), descriptors.size(), kIsolationCheckMilliseconds);
   signalfd_siginfo information{};
   return read(signal_descriptor, &information, sizeof(information)) > 0 ||
          descriptors[1].revents == 0;
@@ -96,21 +97,26 @@ bool wait_for_child_signal(int signal_descriptor, int control_descriptor) {
   sigemptyset(&signals);
   sigaddset(&signals, SIGCHLD);
   const FileDescriptor child_signals(signalfd(-1, &signals, SFD_CLOEXEC | SFD_NONBLOCK));
+  const IsolatedFileSystem file_system(command.hidden_directories);
   const pid_t command_id = child_signals ? fork() : -1;
   if (command_id <= 0) {
-    exit_with_report(command_id == 0 ? execute_command(command).error().message
+    exit_with_report(command_id == 0 ? execute_command(command, file_system).error().message
                                      : make_system_error("cannot create a process").message);
   }
   close(kWorkerSocketDescriptor);
   std::optional<int> command_status;
-  while (!command_status && wait_for_child_signal(child_signals.get(), kControlSocketDescriptor)) {
+  Result<> isolation;
+  while (!command_status && isolation &&
+         wait_for_child_signal(child_signals.get(), kControlSocketDescriptor)) {
     reap_children(command_id, command_status);
+    isolation = command_status ? Result<>() : file_system.check_view();
   }
   while (reap_children(command_id, command_status)) {
     kill_children();
     wait_for_child_signal(child_signals.get(), -1);
   }
-  exit_with_report("ended with " + describe_wait_status(command_status.value_or(0)));
+  exit_with_report(isolation ? "ended with " + describe_wait_status(command_status.value_or(0))
+                             : isolation.error().message);
 }
 
 }  // namespace

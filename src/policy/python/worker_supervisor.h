@@ -17,7 +17,7 @@ struct WorkerCommand {
   std::vector<std::string> arguments;  // The first is looked up in PATH.
   std::filesystem::path working_directory = ".";
   std::vector<std::string> environment;  // NAME=VALUE, in addition to this process's.
-  // The command sees these as empty and read-only.
+  // See IsolatedFileSystem.
   std::vector<std::filesystem::path> hidden_directories;
 };
 
