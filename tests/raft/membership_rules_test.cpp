@@ -12,9 +12,7 @@ using testing::HasSubstr;
 using MembershipRuleTest = ScriptedNodeTest;
 
 TEST_F(MembershipRuleTest, AChangeEndsOnlyWhenEveryTargetVoterHasIt) {
-  recover_node();
-  elect_node();
-  acknowledge_log({1, 2, 3, 4});
+  start_ready_leader();
   ASSERT_TRUE(node->change_membership(now, make_ids({0, 1, 2, 3})));
   const auto run_heartbeats = [this] {
     for (int round = 0; round < 4; ++round) {
@@ -36,6 +34,34 @@ TEST_F(MembershipRuleTest, AChangeEndsOnlyWhenEveryTargetVoterHasIt) {
   run_heartbeats();
   restart_peer(3);
   EXPECT_FALSE(get_status().is_changing_membership);
+}
+
+TEST_F(MembershipRuleTest, PromotesOneMemberOnceItHoldsTheCommittedLog) {
+  start_ready_leader();
+  ASSERT_TRUE(node->change_membership(now, make_ids({0, 5, 6})));
+  process_output();
+  acknowledge_log({1, 2});
+  advance_time(30ms);
+  const LogIndex last_index = get_status().last_position.index;
+  Message reply = make_acknowledgement(5);
+  reply.mutable_append_reply()->set_match_index(last_index - 1);
+  deliver_message(reply);
+  advance_time(30ms);
+  EXPECT_EQ(get_status().last_position.index, last_index);
+  EXPECT_FALSE(node->transfer_leadership(now, MemberId{5}));
+  EXPECT_FALSE(node->transfer_leadership(now, MemberId{0}));
+  acknowledge_log({5, 6});
+  advance_time(30ms);
+  EXPECT_EQ(get_status().last_position.index, last_index + 1);
+}
+
+TEST_F(MembershipRuleTest, AConfigurationNeedsVotersAndHasSizeLimits) {
+  const std::vector<MemberId> ten_ids = make_ids({0, 1, 2, 3, 4, 5, 6, 7, 8, 9});
+  const std::vector<MemberId> nine_ids = make_ids({10, 11, 12, 13, 14, 15, 16, 17, 18});
+  EXPECT_TRUE(is_valid_configuration(make_configuration(nine_ids, nine_ids)));
+  EXPECT_FALSE(is_valid_configuration(make_configuration({}, nine_ids)));
+  EXPECT_FALSE(is_valid_configuration(make_configuration(ten_ids, ten_ids)));
+  EXPECT_FALSE(is_valid_configuration(make_configuration(ten_ids, nine_ids)));
 }
 
 TEST_F(MembershipRuleTest, AConfigurationListsTheVotersThatHaveLeft) {

@@ -12,13 +12,6 @@ using testing::IsEmpty;
 
 class SafetyRuleTest : public ScriptedNodeTest {
  protected:
-  void start_ready_leader() {
-    recover_node();
-    elect_node();
-    acknowledge_log({1, 2, 3, 4});
-    CHECK(node->is_ready_leader());
-  }
-
   void request_three_voters() {
     CHECK(node->change_membership(now, {MemberId{0}, MemberId{1}, MemberId{2}}));
     process_output();
@@ -32,15 +25,6 @@ class SafetyRuleTest : public ScriptedNodeTest {
     *request.mutable_segment()->mutable_entries(0)->mutable_configuration() = configuration;
     request.set_commit_index(is_committed ? previous.index + 1 : 0);
     deliver_message(message);
-  }
-
-  bool install_snapshot(LogPosition position) {
-    SnapshotMetadata metadata;
-    encode_position(position, *metadata.mutable_position());
-    *metadata.mutable_configuration() = get_status().configuration;
-    const bool is_installed = node->install_snapshot(now, metadata);
-    process_output();
-    return is_installed;
   }
 };
 
@@ -108,6 +92,7 @@ TEST_F(SafetyRuleTest, PromotesOneMemberPerCommit) {
 
 TEST_F(SafetyRuleTest, ACandidateHasVotedForItself) {
   recover_node();
+  introduce_peers(/*term=*/2);  // Clears the vote that the recovery has stored.
   start_election();
   EXPECT_FALSE(request_vote(1, node->get_term()));
 }
@@ -141,6 +126,7 @@ TEST_F(SafetyRuleTest, CampaignsUntilItsRemovalIsCommitted) {
   EXPECT_EQ(node->get_role(), Role::kCandidate);
   append_configuration(make_configuration(others, others), /*is_committed=*/true);
   start_election();
+  EXPECT_EQ(node->get_role(), Role::kFollower);
   advance_time(1s);
   EXPECT_EQ(node->get_role(), Role::kFollower);
   append_configuration(make_configuration({MemberId{0}, MemberId{1}}, others),
@@ -183,6 +169,18 @@ TEST_F(SafetyRuleTest, KeepsAcknowledgedEntriesAfterAMatchingSnapshot) {
   EXPECT_FALSE(install_snapshot({.term = 2, .index = 3}));
   EXPECT_EQ(disk.get_synced_image().get_last_index(), 5U);
   EXPECT_EQ(get_status().commit_index, 3U);
+}
+
+TEST_F(SafetyRuleTest, ASnapshotDiscardsTheCachedAndTheCheckedEntries) {
+  recover_node();
+  Message append = make_append(1, /*term=*/2, {1, 1}, /*entry_count=*/4);
+  append.set_term(4);
+  deliver_message(append);
+  sent_messages.clear();
+  ASSERT_TRUE(install_snapshot({.term = 3, .index = 3}));
+  EXPECT_TRUE(list_sent(Message::kAppendReply).empty());
+  deliver_message(make_append(1, /*term=*/4, {3, 3}, /*entry_count=*/1));
+  EXPECT_EQ(sent_messages.back().append_reply().match_index(), 4U);
 }
 
 TEST_F(SafetyRuleTest, ARecoveringFollowerConfirmsNoRead) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -33,13 +34,15 @@ class ScriptedNodeTest : public testing::Test {
 
   // Syncs each write at once, unless `is_disk_stalled`.
   void process_output() {
+    Output output;
     for (bool has_synced = true; has_synced;) {
-      Output output;
       node->drain_output(now, output);
       sent_messages.insert(sent_messages.end(), output.messages.begin(), output.messages.end());
       read_results.insert(read_results.end(), output.read_results.begin(),
                           output.read_results.end());
+      snapshot_source = output.snapshot_source ? output.snapshot_source : snapshot_source;
       if (output.write) {
+        is_disk_stalled |= stalls_write && stalls_write(*output.write);
         unsynced_write_id_ = output.write->id;
         const MachineState snapshot{output.write->snapshot.value_or(SnapshotMetadata())};
         disk.submit_write(*output.write, snapshot);
@@ -151,6 +154,13 @@ class ScriptedNodeTest : public testing::Test {
     CHECK(node->get_role() == Role::kLeader);
   }
 
+  void start_ready_leader() {
+    recover_node();
+    elect_node();
+    acknowledge_log({1, 2, 3, 4});
+    CHECK(node->is_ready_leader());
+  }
+
   // Returns whether the node grants its vote to a candidate with the same log.
   bool request_vote(std::uint32_t candidate_id, Term term, bool is_pre_vote = false) {
     Message message = make_message(candidate_id);
@@ -193,6 +203,17 @@ class ScriptedNodeTest : public testing::Test {
     }
   }
 
+  // `configuration` defaults to the node's.
+  bool install_snapshot(LogPosition position,
+                        const std::optional<Configuration>& configuration = std::nullopt) {
+    SnapshotMetadata metadata;
+    encode_position(position, *metadata.mutable_position());
+    *metadata.mutable_configuration() = configuration.value_or(get_status().configuration);
+    const bool is_installed = node->install_snapshot(now, metadata);
+    process_output();
+    return is_installed;
+  }
+
   [[nodiscard]] std::vector<Message> list_sent(Message::BodyCase body_case) const {
     std::vector<Message> messages;
     std::ranges::copy_if(sent_messages, std::back_inserter(messages),
@@ -206,6 +227,8 @@ class ScriptedNodeTest : public testing::Test {
   SimulatedDisk disk;
   std::unique_ptr<Node> node;
   bool is_disk_stalled = false;
+  std::function<bool(const Write&)> stalls_write;  // True sets is_disk_stalled.
+  std::optional<MemberId> snapshot_source;
   std::vector<Message> sent_messages;
   std::vector<ReadResult> read_results;
 

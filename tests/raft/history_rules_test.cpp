@@ -1,0 +1,147 @@
+#include <gmock/gmock.h>
+
+#include "raft/configuration.h"
+#include "raft/scripted_node.h"
+
+namespace fleetbrain::raft {
+namespace {
+
+constexpr std::uint32_t kGeneration = kMaxCountedGeneration + 10;
+
+class HistoryRuleTest : public ScriptedNodeTest {
+ protected:
+  // The log has had a leader in kGeneration.
+  void start_in_generation(const Configuration& configuration, const Options& options = {}) {
+    StoredState state = make_bootstrap_state(make_ids({0}));
+    state.compacted.term = get_first_term(kGeneration) + 1;
+    state.hard_state.set_term(state.compacted.term);
+    encode_position(state.compacted, *state.applied.mutable_position());
+    *state.applied.mutable_configuration() = configuration;
+    start_node(options, state);
+  }
+
+  // The sender has a log of `generation` and no leader, and answers the current incarnation.
+  Message make_history_reply(std::uint32_t sender_id, std::uint32_t generation) {
+    Message message = make_message(sender_id);
+    message.set_term(get_first_term(generation) + 1);
+    *message.mutable_configuration() = three_voters;
+    message.mutable_history_reply()->set_incarnation(message.incarnations(0).number());
+    return message;
+  }
+
+  const Configuration three_voters = make_configuration(make_ids({0, 1, 2}), make_ids({0, 1, 2}));
+};
+
+TEST_F(HistoryRuleTest, YieldsOnlyToCurrentRepliesOfAMajorityInALaterGeneration) {
+  for (const std::uint32_t first_id : {1, 3}) {
+    SCOPED_TRACE(first_id == 1 ? "voters" : "seed members");
+    start_in_generation(three_voters, {.seed_members = make_ids({0, 3, 4})});
+    deliver_message(make_history_reply(first_id, kGeneration + 1));
+    deliver_message(make_history_reply(first_id + 1, kGeneration - 1));
+    Message delayed_reply = make_history_reply(first_id + 1, kGeneration + 1);
+    delayed_reply.mutable_history_reply()->set_incarnation(1);
+    deliver_message(delayed_reply);
+    restart_peer(9);  // Starts another round.
+    deliver_message(make_history_reply(first_id + 1, kGeneration + 1));
+    EXPECT_FALSE(node->is_obsolete());
+    deliver_message(make_history_reply(first_id, kGeneration + 1));
+    EXPECT_TRUE(node->is_obsolete());
+    sent_messages.clear();
+    advance_time(1s);
+    EXPECT_TRUE(sent_messages.empty());
+    EXPECT_FALSE(install_snapshot({node->get_term(), 9}, three_voters));
+  }
+}
+
+TEST_F(HistoryRuleTest, OnlyANewMemberInAnEarlierGenerationCountsAsHavingAnswered) {
+  start_in_generation(make_configuration(make_ids({0}), make_ids({0, 1})));
+  deliver_message(make_history_reply(1, kGeneration + 1));
+  EXPECT_EQ(node->get_role(), Role::kRecovering);
+  deliver_message(make_history_reply(1, kGeneration - 1));
+  EXPECT_EQ(node->get_role(), Role::kFollower);
+}
+
+TEST_F(HistoryRuleTest, AnEmptyDiskReturnsToAnEarlierGenerationOnlyForItsLeader) {
+  start_node({}, StoredState{});
+  Message later = make_history_reply(1, kGeneration + 1);
+  deliver_message(later);
+  const std::uint64_t first_incarnation = later.history_reply().incarnation();
+  later = make_history_reply(1, kGeneration + 1);
+  EXPECT_GT(later.history_reply().incarnation(), first_incarnation);
+  later.set_quorum_start_time_s(77);
+  deliver_message(later);
+  Message earlier = make_history_reply(2, kGeneration);
+  deliver_message(earlier);
+  EXPECT_EQ(node->get_term(), later.term());
+  earlier.set_has_leader(true);
+  deliver_message(earlier);
+  EXPECT_EQ(sent_messages.back().term(), earlier.term());
+  EXPECT_FALSE(sent_messages.back().has_quorum_start_time_s());
+}
+
+TEST_F(HistoryRuleTest, ALogThatHasServedDoesNotJoinARestoreOfItsPosition) {
+  Message reply = make_history_reply(1, kGeneration);
+  encode_position(get_status().last_position, *reply.mutable_restored_position());
+  deliver_message(reply);
+  EXPECT_EQ(node->get_term(), 1U);
+}
+
+TEST_F(HistoryRuleTest, AFollowerAnswersAnotherGenerationWithItsLeaderAndRefusesToBeForced) {
+  recover_node();
+  deliver_message(make_append(2, /*term=*/2, {1, 1}, /*entry_count=*/1));
+  Message reply = make_history_reply(1, kGeneration);
+  reply.mutable_history_reply()->set_requests_reply(true);
+  deliver_message(reply);
+  EXPECT_EQ(sent_messages.back().history_reply().leader_id(), 2U);
+  EXPECT_FALSE(node->force_recovery(now));
+}
+
+TEST_F(HistoryRuleTest, ALeaderOfReplacedVotersIsToldAndNotFollowed) {
+  const Configuration replaced = make_configuration(make_ids({7}), make_ids({7}));
+  start_in_generation(make_next_configuration(replaced, make_ids({0, 1, 2}), make_ids({0, 1, 2})));
+  const Term term = node->get_term();
+  Message append = make_append(7, term + 1, get_status().last_position, /*entry_count=*/1);
+  *append.mutable_configuration() = replaced;
+  deliver_message(append);
+  EXPECT_EQ(node->get_term(), term);
+  EXPECT_EQ(sent_messages.back().receiver_id(), 7U);
+}
+
+TEST_F(HistoryRuleTest, ALeadersReplyCancelsAForcedRecoveryForGood) {
+  introduce_peers(/*term=*/1);
+  ASSERT_TRUE(node->force_recovery(now));
+  process_output();
+  Message reply = make_recovery_reply(1);
+  reply.mutable_recovery_reply()->set_is_leader(true);
+  deliver_message(reply);
+  advance_time(8s);
+  restart_peer(1);
+  advance_time(2s);
+  EXPECT_EQ(node->get_term(), 1U);
+}
+
+TEST_F(HistoryRuleTest, AGenerationWithoutALeaderIsHiddenFromBuildsOfVersion1) {
+  const Options options{.group_id = 5};
+  restart_node(options);
+  EXPECT_EQ(sent_messages.back().group_id(), options.group_id);
+  start_in_generation(three_voters, options);
+  EXPECT_EQ(sent_messages.back().group_id(), ~options.group_id);
+  Message append = make_append(1, node->get_term(), get_status().last_position, /*entry_count=*/0);
+  append.set_group_id(options.group_id);
+  deliver_message(append);
+  EXPECT_EQ(sent_messages.back().group_id(), options.group_id);
+}
+
+TEST_F(HistoryRuleTest, AForcedGenerationIsSentOnlyOnceItIsSynced) {
+  ASSERT_TRUE(node->force_recovery(now));
+  stalls_write = [](const Write& write) { return !write.entries.empty(); };
+  advance_time(8s);
+  ASSERT_GT(get_generation(node->get_term()), 0U);
+  Message message = make_history_reply(1, /*generation=*/0);
+  message.clear_history_reply();
+  deliver_message(message);
+  EXPECT_EQ(sent_messages.back().term(), 1U);
+}
+
+}  // namespace
+}  // namespace fleetbrain::raft
