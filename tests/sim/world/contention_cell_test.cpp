@@ -9,7 +9,7 @@
 namespace fleetbrain::sim {
 namespace {
 
-constexpr double kPayloadBytes = 1232;
+constexpr int kPayloadBytes = 1232;
 
 // Each station enqueues `packet_count` full packets at time 0. Returns the delivery times.
 std::vector<Duration> transmit_bursts(const WifiSettings& wifi, std::uint32_t station_count,
