@@ -37,8 +37,10 @@ Cells are requests delivered / replies timely in percent, as means over 20 seeds
 The other five loads are timely in every column. Only 30 µs meets both criteria: at 25 µs, 3 of 20 seeds sustain the 10 kB
 video load, and from 34 µs the slow stations differ by over 15 points.
 
-Part of that difference is probably capture. The reference places stations at different distances, where a frame at MCS 1
+Part of that difference is probably capture. The reference points come from an earlier ns-3 program, which places stations at different distances, where a frame at MCS 1
 can survive a collision, and gave 84, 84 and 88% on three seeds. `wifi_ns3` gives all stations equal power, and 76%.
+It reproduces the four other points that were repeated: 100 / 41 for 600 bytes, 100 / 100 for 10 kB, 70 / 0 for 12 kB and
+36 / 0 for 30 kB.
 
 Near the limit one seed says little: 32 kB at 5 Hz delivered from 63 to 100% on five seeds.
 

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "sim/fuzz/bad_inputs.h"
+#include "sim/fuzz/contention_stage.h"
 #include "sim/fuzz/idle_stage.h"
 #include "sim/fuzz/operator_faults.h"
 #include "sim/fuzz/scenario_draft.h"
@@ -184,7 +185,7 @@ void draw_base_scenario(ScenarioDraft& draft) { BaseGenerator(draft).draw_scenar
 // Each stage has its own random stream, so a stage that is appended changes no earlier draw.
 constexpr std::array kStages = {
     &draw_base_scenario, &draw_upgrades, &draw_operator_faults, &draw_bad_inputs,
-    &draw_task_faults,   &draw_timing,   &draw_idle_mode,
+    &draw_task_faults,   &draw_timing,   &draw_idle_mode,       &draw_contention,
 };
 
 }  // namespace
