@@ -13,6 +13,20 @@ TEST_F(RobotKnowledgeTest, ReplyCarriesOnlyAMembershipThatTheRobotLacks) {
   EXPECT_FALSE(robot.send_sync().has_membership());
 }
 
+TEST_F(RobotKnowledgeTest, MembershipNamesItsGroupAndGeneration) {
+  checks_replay = false;
+  ClusterConfig config = *site.config;
+  config.sites.front().group_id = 5;
+  site.update_config(config);
+  site.restore_backup(MemoryStateStore(site.store));
+  robot.boot_robot();
+  EXPECT_FALSE(robot.send_sync().has_membership());
+  site.voter_change_count = 1;
+  const proto::SyncReply reply = robot.send_sync();
+  EXPECT_EQ(reply.membership().group_id(), 5);
+  EXPECT_EQ(reply.membership().generation(), reply.position().generation());
+}
+
 TEST_F(RobotKnowledgeTest, LeaderOfAnOlderMembershipAssignsNothing) {
   submit_task("task");
   robot.state.mutable_known_membership()->set_voter_change_count(1);
