@@ -379,7 +379,7 @@ template <typename T>
 concept SiteEvent = requires(T event) {
   event.site;
 }
-&&!std::is_same_v<T, ReplicasEvent> && !std::is_same_v<T, ReplicaOutdatedEvent, ResumeEvent>;
+&&!std::is_same_v<T, ReplicasEvent> && !std::is_same_v<T, ReplicaOutdatedEvent>;
 
 // An alternative's index is its type code in the file, so new ones go last.
 using Event =
@@ -388,6 +388,6 @@ using Event =
                  SubmitEvent, TaskReadEvent, FeedPageEvent, PhaseEvent, ReplicasEvent,
                  FaultStartEvent, FaultEndEvent, BrainUsageEvent, ViolationEvent, RunErrorEvent,
                  ResolveEvent, LedgerResetEvent, ActivityEvent, RealTimeEvent, ChunkReplayEvent,
-                 WorkerFailureEvent, TrackingEvent, ReplicaOutdatedEvent>;
+                 WorkerFailureEvent, TrackingEvent, ReplicaOutdatedEvent, ResumeEvent>;
 
 }  // namespace fleetbrain::sim
