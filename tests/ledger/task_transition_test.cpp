@@ -23,9 +23,12 @@ class TaskTransitionTest : public testing::Test {
     command.set_permit_duration_ns(kMaxPermitDurationNs / 2);
     history.modify_record().set_max_permit_duration_ns(kMaxPermitDurationNs);
     robots.add_robot(kRobotId);
-    proto::Task task;
-    task.set_id("a");
-    submit_task(transaction, std::move(task));
+    submit_content("a");
+  }
+
+  SubmitResult::Kind submit_content(const std::string& task_id, const TaskOptions& options = {}) {
+    proto::Task task = make_submit_request(task_id, options).submit_tasks().tasks(0);
+    return submit_task(transaction, std::move(task)).kind();
   }
 
   proto::Task read_task() { return tasks.find_task("a").value_or(proto::Task()); }
@@ -98,9 +101,7 @@ TEST_F(TaskTransitionTest, AGenerationStartsOnceAndStopsAssignments) {
   EXPECT_TRUE(restore_ledger());
   EXPECT_FALSE(restore_ledger());
   EXPECT_EQ(read_task().state(), TASK_STATE_QUEUED);
-  proto::Task task;
-  task.set_id("b");
-  submit_task(transaction, std::move(task));
+  submit_content("b");
   assign_task();
   EXPECT_EQ(tasks.find_robot_task(kRobotId), nullptr);
 }
@@ -194,11 +195,30 @@ TEST_F(TaskTransitionTest, ARecordedPickOverridesARecordedFailureAndIsRepeatedOn
   EXPECT_EQ(read_first_pick().erased_cursors(0).generation(), 3);
 }
 
-TEST_F(TaskTransitionTest, APinToRobotZeroIsOtherContent) {
-  proto::Task task;
-  task.set_id("a");
-  task.set_pinned_robot_id(0);
-  EXPECT_EQ(submit_task(transaction, std::move(task)).kind(), SubmitResult::KIND_CONFLICT);
+TEST_F(TaskTransitionTest, RobotZeroIsNotTheAbsenceOfAPin) {
+  EXPECT_EQ(submit_content("a", {.robot_id = 0}), SubmitResult::KIND_CONFLICT);
+  submit_content("b", {.robot_id = 0});
+  EXPECT_EQ(submit_content("c", {.robot_id = 0}), SubmitResult::KIND_QUEUE_FULL);
+  EXPECT_NE(submit_content("c"), SubmitResult::KIND_QUEUE_FULL);
+}
+
+TEST_F(TaskTransitionTest, PayloadsAreComparedAsJson) {
+  submit_content("b", {.payload = "2"});
+  EXPECT_EQ(submit_content("b", {.payload = "2.0"}), SubmitResult::KIND_DUPLICATE);
+}
+
+TEST_F(TaskTransitionTest, ALatePickLeavesTheCountOfItsEarlierState) {
+  const std::uint64_t attempt = start_task().attempt();
+  restore_ledger();
+  resolve_attempt(TASK_STATE_FAILED);
+  submit_content("b");
+  cancel_task(transaction, "b");
+  report_outcome(read_task().attempt(), Outcome::KIND_PICKED, RobotId{0});
+  EXPECT_EQ(history.get_record().failed_count(), 1);
+  EXPECT_EQ(history.get_record().cancelled_count(), 1);
+  report_outcome(attempt, Outcome::KIND_PICKED);
+  EXPECT_EQ(history.get_record().failed_count(), 0);
+  EXPECT_EQ(history.modify_day_counts(command.time_ms()).failed_count(), 1);
 }
 
 }  // namespace
