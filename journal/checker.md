@@ -56,3 +56,24 @@ its sync, because a lost outcome ends `in_doubt` too.
 The first version excused a tick by its scheduled time. With real processes a scene change can fall
 between that time and the tick's clock reading, which cost one false avoidable tick per scene change:
 40 ppm on `fleet.toml`, against 0.2 ppm once the first tick of a run was judged by its clock reading.
+
+## Checks that had been too loose
+
+| Problem | Rule now | Rejected |
+|---|---|---|
+| A hanging input failed five batches on four workers and passed, because the checker excused what P8 allowed, whatever happened | `worker_failure` events; only those workers are excused, and their number is bounded | Reading the brain's log in real runs: it is rate-limited, and has neither the batch's start nor overruns. The simulated policy writes a file of its own |
+| Deferred chunks counted as cloud control | A chunk starts on time or never | |
+| No bound above a turnaround of 200 ms | `(1 + 3 * failovers + losses) * T` | Counting the robot's own epoch changes and unanswered requests: a robot that flaps or is ignored would extend its own limit for ever. A failover needs a brain that the faults made unusable, and losses are capped by the link's loss rate |
+| 183 s more of drain for short permits, which three seeds at other timings still exceeded | The drain lasts while attempts start, and each task's wait is bounded from the end of its backoff | The sum of the idle times instead of the longest: seed 5000335 failed on the gaps between the tasks of a backlog |
+| No P4 after a clone, even once the clone had ended | The copy with the higher boot count is checked | The robot's own `kFenced` state, with which a wrong fence would excuse itself |
+
+The first real run under the new P2 had 118 violations, most by one tick and without any deferral. Lost motion time
+made a chunk's offset negative, and the tick waited for it to reach 0. Virtual time has no wake-up jitter, and
+showed this only after `robot_pause`.
+
+Five seeds were the checker's own errors. In 9515831, 9516400 and 9523957 the only reachable brain shed the robot, and
+in 9588776 the robot had dropped its grants for a new generation, each without a quorum. Their recorded histories now
+have no violation of P4. In 9509758 a restored replica had stopped on its version.
+
+The stricter P8 found that a quarantine is forgotten when the brain that imposed it restarts before the leader knows
+of it, so that the detection costs two more batches. The limit was not raised for that.

@@ -215,7 +215,7 @@ product, but had reviewed the changes to `src/sim/checker` before writing these 
 |---|---|---|
 | `P4.slow_recovery` 49 and 68 times on separate machines, and never in `fleetsim` | The audit and the document. The traced arm's owner, its standby and the ledger's majority were all behind one partition, and the audit counted that majority as a quorum. The old suspension had hidden this | A quorum must be connected to a brain that robots reach, as in `fleetsim`. The same records were checked again |
 | `fleetsim` reports 20 items as never placed "without any fault", in 3 of 6 stalled runs | Its deadline counts the host's stalls. All 20 arms were restarted after 0.5 to 1.1 s of cloud control | `stalled` omits that finding, and keeps the audit's own check, which counts cloud ticks. `fleetsim` is unchanged |
-| A recomputed `idle_chunk_rate_hz` was 10.787 against 10.776, in a run of 12,000 ticks | Not found. Both activities' rates agreed within 0.1% in every full-size run | None: the comparison was not kept |
+| A recomputed `idle_chunk_rate_hz` was 10.787 against 10.776, in a run of 12,000 ticks | [The audit's own denominator](#the-rates-of-each-activity) | The comparison was first deleted, which was wrong. It is back, and exact |
 
 ### Runs
 
@@ -255,3 +255,20 @@ replays, and 91 fail with the product of 1ce2d71 too.
 | Fragment counts, the batch size, the scene hold, the longest delay, the distant pool | As strict, with the new design's values |
 | A driver's read delay is tested at 300 ms instead of 1 s; probes and late chunks during the start are not counted; a robot in fallback offers itself after three refusals instead of two | Looser |
 | Tests of a delay that rises after refusals, and of balancing through probes | Deleted with their mechanisms |
+
+## The rates of each activity
+
+The audit divided an activity's chunks by the time between `activity` events, and the report by its ticks. An event
+has its tick's clock reading, while a tick counts at its scheduled time, and the ends of the measured time, of an
+outage and of a boot are off the tick grid. Each such edge moves up to one tick. The failed run had 12,000 ticks, so
+an error of 0.1% is about six ticks; in a full-size run the edges cancel.
+
+That run's history was not kept, so the cause was confirmed on a new real run of `short.toml`, of 32,048 ticks:
+
+| `idle_chunk_rate_hz` | Value |
+|---|---|
+| `report.json` | 6.50783498560921 |
+| The deleted comparison, by durations | 6.506926236344066 |
+| By scheduled ticks | 6.50783498560921 |
+
+All three rates are now compared without the tolerance of 0.1%.

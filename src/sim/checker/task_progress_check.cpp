@@ -33,12 +33,16 @@ std::uint64_t count_earlier_attempts(const TaskEvents& task, const PickEvent& as
 
 class TaskProgressCheck {
  public:
-  TaskProgressCheck(const RunContext& context, std::uint32_t site, Totals& totals)
+  TaskProgressCheck(const RunContext& context, std::uint32_t site, const SiteEvents& events,
+                    Totals& totals)
       : context_(context), totals_(totals), fault_end_time_(context.measured.end) {
     for (const AppliedFault& applied : context.faults) {
       if (applied.interval.end != kEndOfTime) {
         fault_end_time_ = std::max(fault_end_time_, applied.interval.end);
       }
+    }
+    for (const ResumeEvent& resume : events.resumes) {
+      fault_end_time_ = std::max(fault_end_time_, resume.time);
     }
     for (const auto& [index, robot] : context.activity.robots) {
       if (robot.identity.site == site) {
@@ -50,7 +54,9 @@ class TaskProgressCheck {
 
   void check_assignment(const TaskEvents& task, const PickEvent& assignment) {
     const bool is_pinned = !task.submits.empty() && task.submits.front().pinned_robot_id >= 0;
+    // Consecutive, because a robot is also idle between the tasks of a backlog.
     Duration idle_time{};
+    Duration max_idle_time{};
     for (Duration time = find_backoff_start(task, assignment) +
                          get_retry_backoff(count_earlier_attempts(task, assignment));
          time < assignment.time; time += kIdleSampleInterval) {
@@ -58,13 +64,14 @@ class TaskProgressCheck {
         return (!is_pinned || robot->identity.robot_id == assignment.robot_id) &&
                robot->find_active_period(time) != nullptr;
       });
-      idle_time += is_any_busy ? 0s : kIdleSampleInterval;
+      idle_time = is_any_busy ? 0s : idle_time + kIdleSampleInterval;
+      max_idle_time = std::max(max_idle_time, idle_time);
     }
-    if (idle_time > kMaxIdleWait) {
+    if (max_idle_time > kMaxIdleWait) {
       totals_.add_violation(make_step_violation(
           *context_.scenario, "P5", assignment,
           fmt::format("got a task that had waited {} ms beyond its backoff for idle robots",
-                      idle_time / 1ms)));
+                      max_idle_time / 1ms)));
     }
   }
 
@@ -106,7 +113,7 @@ void check_task_progress(const RunContext& context, std::uint32_t site, const Si
   if (!context.scenario->virtual_time.requires_full_recovery) {
     return;
   }
-  TaskProgressCheck check(context, site, totals);
+  TaskProgressCheck check(context, site, events, totals);
   for (const auto& [task_id, task] : events.tasks) {
     for (const PickEvent& step : task.steps) {
       if (step.step == PickStep::kAssigned) {
