@@ -6,8 +6,8 @@ import { createNote, findElement, updateChildren } from "./dom.js";
 import { renderRobot, renderRobots } from "./robot_views.js";
 import { getSelected, makeFragment } from "./selection.js";
 import {
-  renderAccessPoints, renderBrains, renderCongestion, renderDoubts, renderFallback, renderLatency,
-  renderLedger, renderSiteLink, renderSummary,
+  renderAccessPoints, renderBrains, renderDoubts, renderFallback, renderLatency, renderLedger,
+  renderNotices, renderSiteLink, renderSummary,
 } from "./site_views.js";
 
 const REFRESH_INTERVAL_MS = 1000;
@@ -120,7 +120,7 @@ async function loadSites() {
 /** @param {string} path Of the selected site. */
 function pollSite(path) {
   pollPanels(() => fetchJson(`${path}/status`, { history: SAMPLE_COUNT }), {
-    "#congestion": renderCongestion,
+    "#notices": renderNotices,
     "#summary": renderSummary,
     "#fallback": renderFallback,
     "#latency": renderLatency,
@@ -169,7 +169,7 @@ function showSelection() {
   [...errors.keys()].forEach((source) => setError(source, null));
   const site = hasToken() ? getSelected("site") : null;
   if (site !== shownSite) {
-    document.querySelectorAll("#congestion, #summary, .panel > div")
+    document.querySelectorAll("#notices, #summary, .panel > div")
       .forEach((panel) => panel.replaceChildren());
     shownSite = site;
   }

@@ -47,7 +47,7 @@ export function renderSiteLink(site, status, isCurrent) {
   if (status === null) {
     link.append(createLabel("bad", "no answer"));
   } else if (status !== undefined) {
-    const hasProblem =
+    const hasProblem = status.hold ||
       countRobots(status.robots, LOCAL_MODES) + status.tasks.in_doubt + status.suspended_robots > 0;
     link.append(createLabel(hasProblem ? "warning" : "good", formatCloudShare(status.robots)));
   }
@@ -185,7 +185,7 @@ function describeLinkCost(link) {
 }
 
 /** @param {SiteStatus} status */
-export function renderCongestion({ access_points: accessPoints }) {
+export function renderNotices({ hold, access_points: accessPoints }) {
   const lines = accessPoints
     .flatMap(({ name, link }) => link && computeLinkCost(link) > 0 ? [{ name, link }] : [])
     .sort((left, right) => computeLinkCost(right.link) - computeLinkCost(left.link))
@@ -193,6 +193,10 @@ export function renderCongestion({ access_points: accessPoints }) {
       createElement("b", {}, "Access point ", createAccessPointLink(name), " ",
         createLinkLabel(link)), `: ${describeLinkCost(link)}`));
   const omittedCount = lines.splice(MAX_NAMED_ACCESS_POINT_COUNT).length;
+  if (hold) {
+    lines.unshift(createElement("p", {}, createElement("b", {}, createLabel("bad", "On hold")),
+      `: ${hold.detail}`));
+  }
   return omittedCount > 0 ? [...lines, createNote(`And ${omittedCount} more, below.`)] : lines;
 }
 

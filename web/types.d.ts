@@ -43,6 +43,7 @@ interface SiteStatus {
   idle_rate_hz: number | null;
   tasks: Record<"queued" | "assigned" | "started" | "in_doubt" | "picked" | "failed", number>;
   alarms: number;
+  hold: { detail: string } | null;
   quarantined_robots: number;
   suspended_robots: number;
   robots: ModeCounts;

@@ -2,14 +2,14 @@
 
 import re
 import shutil
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import pytest
 
 from browser import start_browser
 from fleet_run import FleetRun
-from local_cluster import LocalCluster, wait_until
+from local_cluster import SOURCE_DIRECTORY, LocalCluster, wait_until
 
 CSS = "css selector"
 CONGESTION = """robots_per_access_point = 3
@@ -124,8 +124,8 @@ def test_names_a_congested_access_point_without_scrolling(browser: Any,
                   observation_bytes=8000, min_observation_bytes=2000, scenario_suffix=CONGESTION):
         browser.get(f"{cluster.get_api_url()}/#token={cluster.token}")
         wait_until(lambda: re.search(r"ap10 congested.* [\d.]+ of 10.0 Hz.* [\d,]+ of 8,000 bytes",
-                                     browser.find_element(CSS, "#congestion").text))
-        assert browser.execute_script(IS_IN_VIEWPORT, "#congestion")
+                                     browser.find_element(CSS, "#notices").text))
+        assert browser.execute_script(IS_IN_VIEWPORT, "#notices")
         panel = browser.find_element(CSS, "#access-points")
         assert panel.get_property("scrollWidth") == panel.get_property("clientWidth")
 
@@ -140,3 +140,14 @@ def test_finds_quarantined_and_suspended_arms(browser: Any, cluster: LocalCluste
             click_link(browser, "#summary", name)
             wait_until(lambda: re.search(pattern, browser.find_element(CSS, "#robots").text))
             assert browser.find_elements(CSS, "#robots .cloud") == []
+
+
+def test_says_what_a_restored_site_waits_for(browser: Any,
+                                             create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster(brain_count=1)
+    cluster.run_command("ledger", "restore", "north",
+                        SOURCE_DIRECTORY / "tests/system/fixtures/format_2/north.backup",
+                        "--id", 0, "--data-directory", cluster.get_data_directory(0))
+    cluster.start_brains()
+    browser.get(f"{cluster.get_api_url()}/#token={cluster.token}")
+    wait_for_text(browser, "#notices", "ledger resume")
