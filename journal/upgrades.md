@@ -73,3 +73,6 @@ nothing, but NFS lacks it. The writer now locks the file, and takes over one tha
 Only a leader raises the state's version, and the status compared members with that. So after a restore it
 said "no answer from members" of a brain that ran. It now compares them with the store's version, which the
 restore sets.
+
+At first only the status did. The new test then failed now and then: a new replica still answered replicas of
+0.2.0, so one of those could lead the restored site, without holding its tasks. Messages now pass the same comparison.

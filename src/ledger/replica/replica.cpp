@@ -129,9 +129,8 @@ ReplicaStatus Replica::get_status(BrainTime now) const {
   raft::Status status = raft_.get_status(now);
   std::string detail = snapshot_receiver_.describe_progress();
   for (const raft::MemberStatus& member : status.members) {
-    // A restore raises the store's version before any leader has raised the state's.
     const Result<> support =
-        context_.peer_versions.check_support(now, member.id, store_.get_format_version());
+        context_.peer_versions.check_support(now, member.id, get_ledger_version());
     if (!support && detail.empty()) {
       detail = support.error().message;
     }

@@ -38,9 +38,9 @@ class Replica {
   SnapshotSender& get_snapshot_sender() { return snapshot_sender_; }
   [[nodiscard]] bool is_serving() const { return service_host_->is_serving(); }
   [[nodiscard]] bool has_data() const { return store_.has_data(); }
-  [[nodiscard]] std::uint32_t get_ledger_version() const {
-    return service_host_->get_service().get_ledger_version();
-  }
+  // What every member must support. A restore raises it before a leader raises the state's version,
+  // so that no older build can lead the new generation.
+  [[nodiscard]] std::uint32_t get_ledger_version() const { return store_.get_format_version(); }
   [[nodiscard]] ReplicaStatus get_status(BrainTime now) const;
 
  private:
