@@ -45,6 +45,8 @@ int main(int argc, char** argv) {
       is_picked = runtime.report_outcome(PickOutcome::kPicked);
     } else if (output.pick_state == PickState::kPermitSpent && !is_holding) {
       runtime.report_outcome(PickOutcome::kFailed);
+    } else if (output.pick_state == PickState::kInterrupted && !is_holding) {
+      runtime.settle_attempt(PickOutcome::kUnknown);
     }
   }
   while (runtime.get_status().counters.saved_outcome_count == 0) {

@@ -11,8 +11,8 @@ import numpy as np
 from arm_model import CAMERA_NAMES, ITEM_COLORS, ITEM_WIDTH, JOINTS, Array, load_model
 from cameras import CameraFrames
 from fleetbrain.robot import (
-    CommandSource, Joint, JointType, JpegOptions, PickOutcome, PickState, RobotRuntime, TickOutput,
-    TickTimer)
+    CommandSource, GripSensor, GripSensorType, Joint, JointType, JpegOptions, PickOutcome,
+    PickState, RobotRuntime, TickOutput, TickTimer)
 from image_monitor import RequestSample
 from simulation import Measurement
 
@@ -22,6 +22,7 @@ MIN_GRIPPING_FORCE = 20  # Newtons.
 PERMIT_DISTANCE = 0.05
 BIN_DISTANCE = 0.05
 WIDTH_TOLERANCE = 0.015
+GRIP_SENSOR = GripSensor(GripSensorType.WIDTH, resolution=0.001, latency_s=0.02)
 
 
 @dataclass
@@ -86,7 +87,8 @@ class Controller:
 def run_controller(drives: Connection, credentials_path: Path, journal_path: Path) -> None:
     """`drives` answers None with a SensorMessage, and applies each CommandMessage."""
     joints = [Joint(joint.name, getattr(JointType, joint.type.upper()), joint.min_position,
-                    joint.max_position, joint.max_velocity, joint.max_acceleration)
+                    joint.max_position, joint.max_velocity, joint.max_acceleration,
+                    grip_sensor=GRIP_SENSOR if joint.type == "gripper" else None)
               for joint in JOINTS]
     with RobotRuntime(joints, credentials_path, journal_path, observation_bytes=24000,
                       min_observation_bytes=4000,

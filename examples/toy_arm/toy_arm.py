@@ -83,6 +83,8 @@ class ToyArm:
                 is_in_bin = math.dist(tool_position, BIN_POSITION) < TOOL_TOLERANCE
                 self.runtime.report_outcome(
                     PickOutcome.PICKED if is_in_bin else PickOutcome.UNKNOWN)
+        elif state == PickState.INTERRUPTED:
+            self.runtime.settle_attempt(PickOutcome.UNKNOWN)
         elif is_closed and not was_closed:
             self.is_holding = item_distance < TOOL_TOLERANCE
             if not self.is_holding:

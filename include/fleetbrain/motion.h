@@ -21,6 +21,24 @@ enum class JointType : std::uint8_t {
   kContinuous,
 };
 
+enum class GripSensorType : std::uint8_t {
+  kUndeclared,     // The measured width never proves that the fingers are empty.
+  kNone,           // The same, and it shows no item either.
+  kWidth,          // The measured width is that of the real fingers.
+  kHoldingSignal,  // The driver's signal is passed to RobotRuntime::set_holding_signal.
+};
+
+// How the runtime can tell that a gripper is empty. kWidth and kHoldingSignal allow narrowing
+// before the permit, a second try after an empty grasp, and a policy's flutter.
+struct GripSensor {
+  GripSensorType type = GripSensorType::kUndeclared;
+  // The largest error of the measured width in metres: its step, noise and offset together.
+  double resolution = 0;
+  // The longest time from a command to the measurement or signal of its effect, including polling.
+  Duration latency{};
+  friend bool operator==(const GripSensor&, const GripSensor&) = default;
+};
+
 // Velocities are per second, and accelerations per second squared.
 struct JointSpecification {
   std::string name;
@@ -37,6 +55,8 @@ struct JointSpecification {
   // The distance between command and measurement that stops the arm; infinity turns the check off.
   // The default is the distance of 50 ms at max_velocity, plus that of a servo lag of 50 ms.
   std::optional<double> max_following_error = std::nullopt;
+  // Only for a gripper. It is the robot's own too.
+  GripSensor grip_sensor = {};
   friend bool operator==(const JointSpecification&, const JointSpecification&) = default;
 };
 

@@ -54,8 +54,11 @@ class RobotRuntime {
   TickOutput compute_command(RobotTime now, const JointState& measured_state,
                              Duration tick_time) noexcept;
   // Voids every chunk and restarts from the next measured state. Call it after something else has
-  // moved or stopped the arm. A gripper that holds an item keeps its command.
+  // moved or stopped the arm. A gripper that can hold an item keeps its command.
   void reset_motion() noexcept;
+  // Passes the driver's "holding an item" signal, which applies until the next call. Returns false
+  // unless the joint at `joint_index` declares GripSensorType::kHoldingSignal.
+  bool set_holding_signal(std::size_t joint_index, bool is_holding) noexcept;
   // Asks the ledger to start the task. Returns false unless the state is PickState::kAssigned.
   bool request_permit() noexcept;
   // For a tool that is not a gripper joint, such as a suction cup: activate it only if this returns

@@ -23,8 +23,8 @@ struct RobotOptions {
   Duration horizon = 800ms;
   // A label for operators, at most 64 bytes.
   std::string access_point;
-  // Before the permit, a gripper may narrow to this fraction of its range. Set it to 1 if a
-  // gripper's measured width does not show contact with an item.
+  // Before the permit, a gripper may narrow to this fraction of its range, if its grip_sensor is a
+  // width or a holding signal.
   double min_approach_opening = 0.5;
   // Marks a simulated arm, whose boot the ledger refuses if a real robot has had its number.
   bool is_simulated = false;
@@ -158,8 +158,8 @@ struct RobotCounters {
 
 struct RobotStatus {
   SessionState state = SessionState::kBooting;
-  // Why the runtime has stopped the arm, or why the newest request produced no chunk. Empty once
-  // that cause has ended.
+  // Why the runtime has stopped the arm, why the newest request produced no chunk, or which rule
+  // refuses a gripper's closing. Empty once that cause has ended.
   std::string refusal;
   BootCount boot_count;
   Epoch epoch;  // Of the grant that requests are sent under.

@@ -25,6 +25,11 @@ void bind_enumerations(py::module_& module) {
       .value("PRISMATIC", JointType::kPrismatic)
       .value("GRIPPER", JointType::kGripper)
       .value("CONTINUOUS", JointType::kContinuous);
+  py::enum_<GripSensorType>(module, "GripSensorType")
+      .value("UNDECLARED", GripSensorType::kUndeclared)
+      .value("NONE", GripSensorType::kNone)
+      .value("WIDTH", GripSensorType::kWidth)
+      .value("HOLDING_SIGNAL", GripSensorType::kHoldingSignal);
   py::enum_<StopCause>(module, "StopCause")
       .value("NONE", StopCause::kNone)
       .value("INVALID_MEASUREMENT", StopCause::kInvalidMeasurement)
@@ -61,11 +66,16 @@ void bind_enumerations(py::module_& module) {
       .value("FENCED", SessionState::kFenced);
 }
 
+GripSensor create_grip_sensor(GripSensorType type, double resolution, double latency_s) {
+  return {type, resolution, latency_s == 0 ? 0ns : convert_seconds(latency_s, "latency_s")};
+}
+
 JointSpecification create_joint(std::string name, JointType type,
                                 std::optional<double> min_position,
                                 std::optional<double> max_position, double max_velocity,
                                 double max_acceleration, std::optional<double> max_jerk,
-                                std::optional<double> max_following_error) {
+                                std::optional<double> max_following_error,
+                                std::optional<GripSensor> grip_sensor) {
   const PositionRange unbounded;
   return {std::move(name),
           type,
@@ -74,14 +84,23 @@ JointSpecification create_joint(std::string name, JointType type,
           max_velocity,
           max_acceleration,
           max_jerk,
-          max_following_error};
+          max_following_error,
+          grip_sensor.value_or(GripSensor{})};
 }
 
 void bind_values(py::module_& module) {
+  py::class_<GripSensor>(module, "GripSensor")
+      .def(py::init(&create_grip_sensor), "type"_a, py::kw_only(), "resolution"_a = 0.0,
+           "latency_s"_a = 0.0)
+      .def_readonly("type", &GripSensor::type)
+      .def_readonly("resolution", &GripSensor::resolution)
+      .def_property_readonly("latency_s",
+                             [](const GripSensor& sensor) { return to_seconds(sensor.latency); });
   py::class_<JointSpecification>(module, "Joint")
       .def(py::init(&create_joint), "name"_a, "type"_a, "min_position"_a = py::none(),
            "max_position"_a = py::none(), "max_velocity"_a, "max_acceleration"_a, py::kw_only(),
-           "max_jerk"_a = py::none(), "max_following_error"_a = py::none())
+           "max_jerk"_a = py::none(), "max_following_error"_a = py::none(),
+           "grip_sensor"_a = py::none())
       .def_readonly("name", &JointSpecification::name)
       .def_readonly("type", &JointSpecification::type)
       .def_readonly("min_position", &JointSpecification::min_position)
@@ -89,7 +108,8 @@ void bind_values(py::module_& module) {
       .def_readonly("max_velocity", &JointSpecification::max_velocity)
       .def_readonly("max_acceleration", &JointSpecification::max_acceleration)
       .def_readonly("max_jerk", &JointSpecification::max_jerk)
-      .def_readonly("max_following_error", &JointSpecification::max_following_error);
+      .def_readonly("max_following_error", &JointSpecification::max_following_error)
+      .def_readonly("grip_sensor", &JointSpecification::grip_sensor);
   py::class_<JpegOptions>(module, "JpegOptions")
       .def(py::init<std::vector<std::string>, int, int>(), "tensor_names"_a, py::kw_only(),
            "min_quality"_a = JpegOptions{}.min_quality,
@@ -176,6 +196,13 @@ auto forward_method(Value (RobotRuntime::*method)(Arguments...) noexcept) {
   };
 }
 
+void set_holding_signal(PythonRuntime& runtime, std::size_t joint_index, bool is_holding) {
+  if (!runtime.get_runtime().set_holding_signal(joint_index, is_holding)) {
+    throw py::value_error("joint_index=" + std::to_string(joint_index) +
+                          ", expected a gripper whose grip_sensor has the type HOLDING_SIGNAL");
+  }
+}
+
 void bind_runtime(py::module_& module) {
   const RobotOptions defaults;
   py::class_<PythonRuntime>(module, "RobotRuntime")
@@ -191,6 +218,7 @@ void bind_runtime(py::module_& module) {
            "capture_times_s"_a = CaptureTimes{})
       .def_static("read_clock", [] { return to_seconds(read_boot_clock()); })
       .def("reset_motion", forward_method(&RobotRuntime::reset_motion))
+      .def("set_holding_signal", &set_holding_signal, "joint_index"_a, "is_holding"_a)
       .def("request_permit", forward_method(&RobotRuntime::request_permit))
       .def("use_permit",
            [](PythonRuntime& self) { return self.get_runtime().use_permit(read_robot_clock()); })

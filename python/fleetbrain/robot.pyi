@@ -24,6 +24,13 @@ class JointType(_Enumeration):
     CONTINUOUS: ClassVar["JointType"]
 
 
+class GripSensorType(_Enumeration):
+    UNDECLARED: ClassVar["GripSensorType"]
+    NONE: ClassVar["GripSensorType"]
+    WIDTH: ClassVar["GripSensorType"]
+    HOLDING_SIGNAL: ClassVar["GripSensorType"]
+
+
 class StopCause(_Enumeration):
     NONE: ClassVar["StopCause"]
     INVALID_MEASUREMENT: ClassVar["StopCause"]
@@ -72,6 +79,20 @@ class SessionState(_Enumeration):
     FENCED: ClassVar["SessionState"]
 
 
+class GripSensor:
+    """How the runtime can tell that a gripper is empty. See docs/picks.md.
+
+    `resolution` is the largest error of the measured width, in metres. `latency_s` is the longest
+    time from a command to the measurement or signal of its effect, including polling.
+    """
+    type: Final[GripSensorType]
+    resolution: Final[float]
+    latency_s: Final[float]
+
+    def __init__(self, type: GripSensorType, *, resolution: float = 0,
+                 latency_s: float = 0) -> None: ...
+
+
 class Joint:
     """Positions are in radians for REVOLUTE and CONTINUOUS, and in metres otherwise."""
     name: Final[str]
@@ -82,12 +103,13 @@ class Joint:
     max_acceleration: Final[float]
     max_jerk: Final[float | None]
     max_following_error: Final[float | None]
+    grip_sensor: Final[GripSensor]
 
     @overload
     def __init__(self, name: str, type: JointType, min_position: float | None,
                  max_position: float | None, max_velocity: float, max_acceleration: float, *,
-                 max_jerk: float | None = None,
-                 max_following_error: float | None = None) -> None: ...
+                 max_jerk: float | None = None, max_following_error: float | None = None,
+                 grip_sensor: GripSensor | None = None) -> None: ...
 
     @overload
     def __init__(self, name: str, type: JointType, *, max_velocity: float, max_acceleration: float,
@@ -199,6 +221,9 @@ class RobotRuntime:
     @staticmethod
     def read_clock() -> float:
         """Returns the robot's clock, CLOCK_BOOTTIME, in seconds."""
+
+    def set_holding_signal(self, joint_index: int, is_holding: bool) -> None:
+        """Raises ValueError unless the joint's grip_sensor has the type HOLDING_SIGNAL."""
 
     def reset_motion(self) -> None: ...
     def request_permit(self) -> bool: ...

@@ -118,6 +118,10 @@ TICK_CODE void RobotCore::prefetch_tick() const noexcept {
 
 void RobotCore::reset_motion() noexcept { implementation_->executor.reset_motion(); }
 
+bool RobotCore::set_holding_signal(std::size_t joint_index, bool is_holding) noexcept {
+  return implementation_->executor.get_permit_gate().set_holding_signal(joint_index, is_holding);
+}
+
 bool RobotCore::request_permit() noexcept {
   return implementation_->executor.get_permit_gate().request_permit();
 }

@@ -32,6 +32,7 @@ class RobotCore {
   // Call it before compute_command if the CPU's caches are cold, as they are after a tick period.
   void prefetch_tick() const noexcept;
   void reset_motion() noexcept;
+  bool set_holding_signal(std::size_t joint_index, bool is_holding) noexcept;
   bool request_permit() noexcept;
   bool use_permit(RobotTime now) noexcept;
   bool report_outcome(PickOutcome outcome) noexcept;

@@ -11,9 +11,38 @@ namespace {
 constexpr std::size_t kMaxAccessPointBytes = 64;
 constexpr Duration kMinTickPeriod = 50us;
 constexpr Duration kMaxHorizon = 1min;
+constexpr Duration kMaxGripSensorLatency = 5s;
 
 std::string format_milliseconds(Duration duration) {
   return std::to_string(to_milliseconds(duration)) + " ms";
+}
+
+Result<> validate_grip_sensor(const JointSpecification& joint) {
+  const GripSensor& sensor = joint.grip_sensor;
+  const std::string prefix = "joint \"" + joint.name + "\": grip_sensor";
+  if (sensor == GripSensor{}) {
+    return {};
+  }
+  if (joint.type != JointType::kGripper) {
+    return Error{prefix + " is set, but the joint is not a gripper"};
+  }
+  if (sensor.type != GripSensorType::kWidth && sensor.type != GripSensorType::kHoldingSignal &&
+      sensor != GripSensor{sensor.type}) {
+    return Error{
+        prefix +
+        " has a resolution or latency, but its type is neither a width nor a holding signal"};
+  }
+  if (const double max_resolution = (joint.max_position - joint.min_position) / 2;
+      !(sensor.resolution >= 0 && sensor.resolution < max_resolution)) {
+    return Error{prefix + ".resolution=" + std::to_string(sensor.resolution) +
+                 ", expected metres from 0 to below half the range, " +
+                 std::to_string(max_resolution)};
+  }
+  if (sensor.latency < 0ns || sensor.latency > kMaxGripSensorLatency) {
+    return Error{prefix + ".latency=" + format_milliseconds(sensor.latency) +
+                 ", expected from 0 to " + format_milliseconds(kMaxGripSensorLatency)};
+  }
+  return {};
 }
 
 Result<> validate_joint(const JointSpecification& joint) {
@@ -44,7 +73,7 @@ Result<> validate_joint(const JointSpecification& joint) {
     return Error{"joint \"" + joint.name +
                  "\": a gripper takes neither max_jerk nor max_following_error"};
   }
-  return {};
+  return validate_grip_sensor(joint);
 }
 
 }  // namespace

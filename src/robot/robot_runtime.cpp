@@ -219,6 +219,10 @@ TICK_CODE TickOutput RobotRuntime::compute_command(RobotTime now, const JointSta
 
 void RobotRuntime::reset_motion() noexcept { implementation_->get_core().reset_motion(); }
 
+bool RobotRuntime::set_holding_signal(std::size_t joint_index, bool is_holding) noexcept {
+  return implementation_->get_core().set_holding_signal(joint_index, is_holding);
+}
+
 bool RobotRuntime::request_permit() noexcept {
   return implementation_->wake_session(implementation_->get_core().request_permit());
 }

@@ -29,6 +29,8 @@ inline void refuse_request(proto::DownlinkMessage& reply, proto::GoLocal::Reason
 // invariants of the tick over its whole record.
 class RobotFixture : public testing::Test {
  protected:
+  explicit RobotFixture(RobotOptions options = make_test_options()) : cluster(std::move(options)) {}
+
   void SetUp() override {
     cluster.run_for(1500ms);
     ASSERT_EQ(cluster.ticks.back().source, CommandSource::kChunk);

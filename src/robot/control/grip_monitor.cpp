@@ -1,163 +1,241 @@
 #include "robot/control/grip_monitor.h"
 
+#include <algorithm>
 #include <cmath>
 #include <limits>
-#include <utility>
 
 #include "motion/tick_code.h"
 
 namespace fleetbrain {
 namespace {
 
-// Widths are fractions of the gripper's range.
-// Fingers press if the measured width exceeds the command by this much.
-constexpr double kPressingError = 0.02;
-// They apply no force below this error.
-constexpr double kUnloadedError = kPressingError / 2;
-// The largest error on the approach: just enough to detect a contact.
-constexpr double kMaxApproachError = kPressingError * 1.5;
-// Pressing fingers have stalled if they advance by less than kResolution in kStallDuration.
-constexpr double kResolution = 0.005;
-constexpr Duration kStallDuration = 100ms;
-// A contact is journaled after this time already, so that a restart keeps its force.
-constexpr Duration kContactDuration = 10ms;
-// Fingers have settled within this distance of their command, or once they advance by less in
-// kStallDuration.
-constexpr double kSettlingTolerance = 1e-6;
-// Fingers within this distance of an item's width can still be on that item.
-constexpr double kItemWidthTolerance = 0.1;
-// Unloaded fingers have left the item once they move this far in either direction, or stay unloaded
-// for kReleaseDuration. A smaller and shorter opening is a policy's noise.
-constexpr double kReleaseTravel = 0.05;
-constexpr Duration kReleaseDuration = 500ms;
+constexpr double kUnlimitedWidth = std::numeric_limits<double>::infinity();
+// The largest error of the journaled command, as a fraction of the smallest gripping travel.
+constexpr double kRecordTolerance = 0.05;
 
 }  // namespace
 
-TICK_CODE bool GripMonitor::update_widths(RobotTime now, double measured_width,
-                                          double commanded_width) noexcept {
+GripMonitor::GripMonitor(const JointSpecification& joint, Duration tick_period)
+    : detector_(joint, tick_period),
+      max_width_(joint.max_position),
+      min_travel_(kMinGripTravel * (joint.max_position - joint.min_position)),
+      max_deviation_(kMaxWidthDeviation * (joint.max_position - joint.min_position)),
+      tick_period_(tick_period) {}
+
+TICK_CODE bool GripMonitor::update_widths(double measured_width, double commanded_width) noexcept {
+  detector_.update_widths(measured_width, commanded_width);
+  has_command_ = true;
   measured_width_ = measured_width;
-  track_settling(now, std::abs(std::exchange(commanded_width_, commanded_width) - commanded_width) >
-                          kSettlingTolerance * range_);
-  const bool had_grip = grip_.has_value();
-  if (mode_ == ClosingMode::kGrasp) {
-    detect_release(now);
-  }
-  const bool has_lost_grip = had_grip && !grip_;
-  detect_stall(now);
-  if (is_stalled_ && can_be_on_item(measured_width)) {
-    handle_contact();
-  }
-  detect_early_contact(now);
-  return has_lost_grip;
-}
-
-TICK_INLINE void GripMonitor::detect_early_contact(RobotTime now) noexcept {
-  if (mode_ != ClosingMode::kGrasp || grip_ || !progress_time_) {
-    contact_.reset();
-  } else if (now - *progress_time_ >= kContactDuration && can_be_on_item(measured_width_)) {
-    update_grip(contact_);
-  }
-}
-
-TICK_INLINE void GripMonitor::track_settling(RobotTime now, bool has_command_changed) noexcept {
-  const double tolerance = kSettlingTolerance * range_;
-  if (measured_width_ <= commanded_width_ + tolerance) {
-    settled_time_ = now;
-  } else if (has_command_changed || measured_width_ < settling_width_ - tolerance) {
-    settling_width_ = measured_width_;
-    settled_time_ = now + kStallDuration;
-  }
-}
-
-// Each change is journaled, so sensor noise must not cause one.
-void GripMonitor::update_grip(std::optional<Grip>& grip) const noexcept {
-  if (!grip || commanded_width_ < grip->commanded_width - kUnloadedError * range_) {
-    grip = Grip{progress_width_, commanded_width_};
-  }
-}
-
-void GripMonitor::detect_release(RobotTime now) noexcept {
-  if (measured_width_ - commanded_width_ > kUnloadedError * range_) {
-    unloaded_time_.reset();
-  } else if (!unloaded_time_) {
-    unloaded_time_ = now;
-    if (!std::exchange(was_unloaded_, true)) {
-      unloaded_width_ = progress_width_;
+  commanded_width_ = commanded_width;
+  open_measurement_ = std::max(open_measurement_, measured_width);
+  permit_open_command_ = std::max(permit_open_command_, commanded_width);
+  permit_min_command_ = std::min(permit_min_command_, commanded_width);
+  has_used_permit_ |=
+      (has_sensor() && detector_.has_contact()) ||
+      commanded_width < permit_open_command_ - (has_sensor() ? max_deviation_ : min_travel_);
+  const GripSensorType sensor_type = detector_.get_sensor_type();
+  if (mode_ != ClosingMode::kGrasp) {
+    open_command_ = commanded_width;
+    if (mode_ == ClosingMode::kApproach && detector_.has_contact() && !clearance_width_) {
+      clearance_width_ = sensor_type == GripSensorType::kWidth
+                             ? measured_width + detector_.get_resolution() + min_travel_
+                             : max_width_;
     }
+    return false;
   }
-  const bool has_opened =
-      grip_ && (was_unloaded_ ? measured_width_ > unloaded_width_ + kReleaseTravel * range_
-                              : !can_be_on_item(measured_width_));
-  const double tolerance = was_unloaded_ ? kReleaseTravel : kItemWidthTolerance;
-  if (has_opened || (unloaded_time_ && now - *unloaded_time_ >= kReleaseDuration)) {
-    cancel_grasp();
-  } else if (grip_ && measured_width_ < grip_->item_width - tolerance * range_) {
-    // Under constant force the item may only be compressed, so the next stall renews the grip.
-    // After a loss of force, the next contact is with another item.
-    mode_ = was_unloaded_ ? ClosingMode::kApproach : ClosingMode::kGrasp;
-    grip_.reset();
+  if (!grasp_) {
+    open_command_ = std::max(open_command_, commanded_width);
+    if (!is_grasp_starting()) {
+      return false;
+    }
+    grasp_ = Grasp{commanded_width, measured_width};
+    has_used_permit_ |= !has_sensor();
   }
+  Grasp& grasp = *grasp_;
+  grasp.is_reopened &= commanded_width >= grasp.min_command;
+  grasp.min_command = std::min(grasp.min_command, commanded_width);
+  grasp.min_measurement = std::min(grasp.min_measurement, measured_width);
+  if (detector_.has_contact() && !grasp.contact_width) {
+    grasp.contact_width = measured_width;
+  }
+  if (sensor_type == GripSensorType::kWidth) {
+    return detect_release_by_width(grasp);
+  }
+  return has_sensor() ? detect_release_by_signal(grasp) : detect_release_by_command(grasp);
 }
 
-TICK_INLINE void GripMonitor::detect_stall(RobotTime now) noexcept {
-  if (measured_width_ - commanded_width_ <= kPressingError * range_) {
-    progress_width_ = measured_width_;
-    progress_time_.reset();
-  } else if (!progress_time_ || measured_width_ < progress_width_ - kResolution * range_) {
-    progress_width_ = measured_width_;
-    progress_time_ = now;
+TICK_INLINE bool GripMonitor::is_grasp_starting() const noexcept {
+  if (detector_.get_sensor_type() == GripSensorType::kWidth) {
+    return detector_.is_pressing();
   }
-  is_stalled_ = progress_time_ && now - *progress_time_ >= kStallDuration;
+  return has_sensor() ? detector_.has_contact() || detector_.is_settling()
+                      : commanded_width_ < open_command_ - min_travel_;
 }
 
-// Fingers that are fully open, or were forced open against their command, are disabled.
-bool GripMonitor::can_be_on_item(double measured_width) const noexcept {
-  return measured_width < max_width_ - kPressingError * range_ &&
-         measured_width <= progress_width_ + kItemWidthTolerance * range_;
+bool GripMonitor::detect_release_by_command(Grasp& grasp) noexcept {
+  const bool is_open = commanded_width_ >= open_command_ - min_travel_;
+  // A measurement that has followed the closing, and has stayed far above the command, shows that
+  // the fingers have not opened. An echo and a constant both fail this test.
+  const bool is_loaded = detector_.is_pressing() && !grasp.is_reopened && !is_open &&
+                         grasp.min_measurement < open_measurement_ - min_travel_ &&
+                         grasp.min_measurement > commanded_width_ + max_deviation_;
+  if (is_loaded || commanded_width_ <= grasp.min_command + min_travel_) {
+    // An item that creeps measures the same as one that slips out, so the grasp continues.
+    const bool has_slipped = grasp.contact_width && !detector_.is_pressing() &&
+                             measured_width_ < *grasp.contact_width - min_travel_;
+    if (has_slipped) {
+      grasp.contact_width.reset();
+    }
+    return has_slipped;
+  }
+  grasp = {commanded_width_, measured_width_, /*is_reopened=*/true};
+  if (is_placement_confirmed_) {
+    confirm_placement();
+  } else if (is_open) {
+    grasp_.reset();
+  }
+  return true;
 }
 
-void GripMonitor::handle_contact() noexcept {
-  if (mode_ == ClosingMode::kApproach) {
-    clearance_width_ = progress_width_ + kPressingError * range_;
-  } else if (mode_ == ClosingMode::kGrasp) {
-    was_unloaded_ = false;
-    update_grip(grip_);
+bool GripMonitor::detect_release_by_width(Grasp& grasp) noexcept {
+  const double item_width = grasp.min_measurement - detector_.get_resolution();
+  if (commanded_width_ < item_width) {
+    grasp.unloaded_duration = {};
+    return false;
+  }
+  grasp.unloaded_duration += tick_period_;
+  if (grasp.contact_width && grasp.unloaded_duration <= kFingerResponseTime &&
+      commanded_width_ < item_width + max_deviation_) {
+    return false;
+  }
+  // A grasp can end before its contact is detected, so it is empty only if the fingers followed it.
+  const bool had_item = grasp.contact_width || item_width > grasp.min_command + max_deviation_;
+  grasp_.reset();
+  return had_item;
+}
+
+bool GripMonitor::detect_release_by_signal(const Grasp& grasp) noexcept {
+  const bool had_item = grasp.contact_width.has_value();
+  if (detector_.has_contact() || (!had_item && detector_.is_settling())) {
+    return false;
+  }
+  grasp_.reset();
+  return had_item;
+}
+
+TICK_CODE double GripMonitor::get_holding_limit() const noexcept {
+  if (!grasp_ || grasp_->is_reopened || (has_sensor() && !grasp_->contact_width)) {
+    return kUnlimitedWidth;
+  }
+  const bool is_item_proven =
+      has_sensor() && detector_.has_contact() && !detector_.is_opening() &&
+      (detector_.get_sensor_type() == GripSensorType::kHoldingSignal ||
+       measured_width_ > commanded_width_ + detector_.get_resolution() + min_travel_);
+  return is_item_proven ? -kUnlimitedWidth : grasp_->min_command;
+}
+
+void GripMonitor::start_permit() noexcept {
+  has_used_permit_ = is_placement_confirmed_ = false;
+  permit_open_command_ = permit_min_command_ = commanded_width_;
+  if (!grasp_) {
+    open_measurement_ = measured_width_;
   }
 }
 
 void GripMonitor::allow_grasp() noexcept {
   mode_ = ClosingMode::kGrasp;
   clearance_width_.reset();
-  unloaded_time_.reset();
 }
 
 double GripMonitor::allow_narrowing() noexcept {
-  if (mode_ == ClosingMode::kGrasp) {
-    return std::numeric_limits<double>::infinity();
-  }
   mode_ = ClosingMode::kApproach;
-  return measured_width_ - kMaxApproachError * range_;
+  return measured_width_ - detector_.get_resolution() - min_travel_;
 }
 
-// The mode stays, because lagging fingers can still touch something.
-void GripMonitor::end_approach() noexcept { clearance_width_.reset(); }
+void GripMonitor::cancel_grasp() noexcept {
+  mode_ = mode_ == ClosingMode::kApproach ? mode_ : ClosingMode::kNone;
+  grasp_.reset();
+}
 
-void GripMonitor::restore_grip(const Grip& grip, double measured_width) noexcept {
-  // Empty fingers have reached the command that their drive has held since then.
-  if (std::abs(measured_width - grip.item_width) <= kReleaseTravel * range_ &&
-      measured_width - grip.commanded_width > kUnloadedError * range_) {
-    mode_ = ClosingMode::kGrasp;
-    grip_ = grip;
-    // The journal can be stale, so the item counts as unconfirmed until the next stall.
-    was_unloaded_ = true;
-    unloaded_width_ = progress_width_ = measured_width;
-    commanded_width_ = grip.commanded_width;
+void GripMonitor::confirm_placement() noexcept {
+  is_placement_confirmed_ = true;
+  if (!is_holding()) {
+    grasp_.reset();
+    open_command_ = commanded_width_;
   }
 }
 
-double GripMonitor::get_restart_width(double measured_width) const noexcept {
-  return commanded_width_ < measured_width && can_be_on_item(measured_width) ? commanded_width_
-                                                                             : measured_width;
+TICK_INLINE std::optional<Grip> GripMonitor::get_grip() const noexcept {
+  if (grasp_ && !grasp_->is_reopened) {
+    return Grip{grasp_->min_measurement, grasp_->min_command};
+  }
+  // A release is presumed early, so fingers that press or have not opened keep their command.
+  if (mode_ == ClosingMode::kGrasp && commanded_width_ < permit_open_command_ - min_travel_ &&
+      (detector_.is_pressing() || commanded_width_ <= permit_min_command_ + min_travel_)) {
+    return Grip{measured_width_, commanded_width_};
+  }
+  return std::nullopt;
+}
+
+TICK_CODE bool GripMonitor::update_record() noexcept {
+  const std::optional<Grip> grip = get_grip();
+  bool has_changed = grip.has_value() != recorded_grip_.has_value();
+  if (grip && recorded_grip_) {
+    has_changed = std::abs(grip->commanded_width - recorded_grip_->commanded_width) >
+                      kRecordTolerance * min_travel_ ||
+                  std::abs(grip->item_width - recorded_grip_->item_width) > max_deviation_;
+  }
+  if (has_changed) {
+    recorded_grip_ = grip;
+  }
+  return has_changed;
+}
+
+// Fingers that had closed, and are back at the width from which they did, touch no item.
+bool GripMonitor::was_forced_open(const Grip& grip, double measured_width) const noexcept {
+  return detector_.get_sensor_type() != GripSensorType::kNone &&
+         grip.item_width < open_measurement_ - max_deviation_ &&
+         measured_width > open_measurement_ - min_travel_ / 2;
+}
+
+bool GripMonitor::restore_grasp(const GripSnapshot::Gripper& record, bool is_attempt_open,
+                                double measured_width) noexcept {
+  open_measurement_ = record.open_width;
+  recorded_grip_ = record.grip;
+  if (record.grip ? was_forced_open(*record.grip, measured_width)
+                  : measured_width >= record.open_width - min_travel_) {
+    return false;
+  }
+  const Grip grip = record.grip.value_or(Grip{measured_width, measured_width});
+  // Without kInterrupted, nothing would tell the integrator that the restart has closed the
+  // fingers.
+  if (!is_attempt_open && measured_width > grip.item_width + 2 * detector_.get_resolution()) {
+    return false;
+  }
+  if (!record.grip && has_sensor()) {
+    return true;  // No contact of these fingers is known to be permitted.
+  }
+  mode_ = ClosingMode::kGrasp;
+  has_command_ = true;
+  // The journal lags a closing command, but a sensor's offset must not close the fingers.
+  commanded_width_ = std::min(grip.commanded_width, measured_width + detector_.get_resolution());
+  permit_min_command_ = commanded_width_;
+  open_command_ = permit_open_command_ = std::min(record.open_width, max_width_);
+  grasp_ = Grasp{commanded_width_, grip.item_width, /*is_reopened=*/!record.grip};
+  return true;
+}
+
+std::optional<double> GripMonitor::restart_motion(double measured_width) noexcept {
+  if (const std::optional<Grip> grip = get_grip()) {
+    if (!was_forced_open(*grip, measured_width)) {
+      return commanded_width_;
+    }
+  }
+  // A sensor's latency or offset must not close the fingers.
+  const bool is_sensor_error =
+      has_command_ && measured_width < commanded_width_ &&
+      (detector_.is_opening() || measured_width > commanded_width_ - max_deviation_);
+  return is_sensor_error ? std::optional(commanded_width_) : std::nullopt;
 }
 
 }  // namespace fleetbrain

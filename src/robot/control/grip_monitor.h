@@ -2,83 +2,101 @@
 
 #include <optional>
 
-#include "fleetbrain/motion.h"
+#include "robot/control/contact_detector.h"
 #include "robot/control/grip_snapshot.h"
 
 namespace fleetbrain {
 
-// Infers from one gripper's measured and commanded widths whether it holds an item: an item stalls
-// the fingers above their command. journal/permit_gate.md derives the thresholds.
+// Tracks whether one gripper can hold an item. Every permitted closing starts a grasp, which counts
+// as an item unless a declared sensor proves that the fingers are empty.
 class GripMonitor {
  public:
-  explicit GripMonitor(const JointSpecification& joint)
-      : max_width_(joint.max_position), range_(joint.max_position - joint.min_position) {}
+  GripMonitor(const JointSpecification& joint, Duration tick_period);
 
-  // Returns true if a held item has left the fingers since the previous call.
-  bool update_widths(RobotTime now, double measured_width, double commanded_width) noexcept;
+  void set_holding_signal(bool is_holding) noexcept { detector_.set_holding_signal(is_holding); }
+  // Returns true if an item can have left the fingers since the previous call.
+  bool update_widths(double measured_width, double commanded_width) noexcept;
 
-  // Marks the current closing motion as permitted, so that a contact becomes a grip.
+  void start_permit() noexcept;
+  // Marks the current closing motion as permitted, so that it starts a grasp.
   void allow_grasp() noexcept;
   // Marks it as part of the approach, so that a contact sets the clearance width. Returns the
-  // narrowest command that applies no gripping force, or infinity while a grasp is still ending.
+  // narrowest command that applies no gripping force. Requires !has_grasp().
   double allow_narrowing() noexcept;
-  void end_approach() noexcept;
-  // Forgets the grip, and lets no further contact become one.
-  void cancel_grasp() noexcept {
-    mode_ = ClosingMode::kNone;
-    grip_.reset();
-    contact_.reset();
+  // The closing mode stays, because lagging fingers can still touch something.
+  void end_approach() noexcept { clearance_width_.reset(); }
+  // The integrator states that the fingers have taken nothing.
+  void cancel_grasp() noexcept;
+  // The integrator states that the item is placed, so a partial opening releases it too.
+  void confirm_placement() noexcept;
+
+  // Takes over the state of an earlier boot. Returns true if the fingers can hold an item.
+  bool restore_grasp(const GripSnapshot::Gripper& record, bool is_attempt_open,
+                     double measured_width) noexcept;
+  // Returns the command from which motion restarts, or std::nullopt for the measured state.
+  std::optional<double> restart_motion(double measured_width) noexcept;
+  // Returns true if the result of get_record has changed.
+  bool update_record() noexcept;
+  [[nodiscard]] GripSnapshot::Gripper get_record() const noexcept {
+    return {open_measurement_, recorded_grip_};
   }
 
-  // Takes over the grip of an earlier boot, if the fingers are still at the item's width.
-  void restore_grip(const Grip& grip, double measured_width) noexcept;
-  // The command from which motion restarts without a loss of gripping force.
-  [[nodiscard]] double get_restart_width(double measured_width) const noexcept;
-
-  [[nodiscard]] const std::optional<Grip>& get_grip() const noexcept { return grip_; }
-  // The grip, or else a contact that is too recent to count as one.
-  [[nodiscard]] const std::optional<Grip>& get_restorable_grip() const noexcept {
-    return grip_ ? grip_ : contact_;
+  // The sensor is declared, and can prove that the fingers are empty.
+  [[nodiscard]] bool has_sensor() const noexcept {
+    return detector_.get_sensor_type() == GripSensorType::kWidth ||
+           detector_.get_sensor_type() == GripSensorType::kHoldingSignal;
   }
+  [[nodiscard]] bool has_grasp() const noexcept { return grasp_.has_value(); }
+  // The same, unless the fingers have reopened since.
+  [[nodiscard]] bool is_holding() const noexcept { return grasp_ && !grasp_->is_reopened; }
+  [[nodiscard]] bool has_touched_item() const noexcept { return grasp_ && grasp_->contact_width; }
+  // Since start_permit, the fingers can have taken an item.
+  [[nodiscard]] bool has_used_permit() const noexcept { return has_used_permit_; }
+  [[nodiscard]] bool is_settling() const noexcept { return detector_.is_settling(); }
+  // The narrowest command that needs no permit, because it can only act on the held item.
+  [[nodiscard]] double get_holding_limit() const noexcept;
   // The width that clears an obstacle which the fingers have touched on the approach.
   [[nodiscard]] std::optional<double> get_clearance_width() const noexcept {
     return clearance_width_;
-  }
-  // The measured width exceeds the command, because of an item or of servo lag.
-  [[nodiscard]] bool is_pressing() const noexcept { return progress_time_.has_value(); }
-  [[nodiscard]] bool is_stalled() const noexcept { return is_stalled_; }
-  // The fingers still approach a narrower command, however slowly.
-  [[nodiscard]] bool is_settling(RobotTime now) const noexcept {
-    return !is_stalled_ && now < settled_time_;
   }
 
  private:
   enum class ClosingMode : std::uint8_t { kNone, kApproach, kGrasp };
 
-  void detect_stall(RobotTime now) noexcept;
-  void detect_early_contact(RobotTime now) noexcept;
-  void track_settling(RobotTime now, bool has_command_changed) noexcept;
-  void handle_contact() noexcept;
-  void update_grip(std::optional<Grip>& grip) const noexcept;
-  void detect_release(RobotTime now) noexcept;
-  [[nodiscard]] bool can_be_on_item(double measured_width) const noexcept;
+  struct Grasp {
+    double min_command = 0;
+    double min_measurement = 0;
+    // The fingers have opened partly. A wider item can still be between them.
+    bool is_reopened = false;
+    std::optional<double> contact_width = std::nullopt;  // Measured at the first contact.
+    Duration unloaded_duration{};
+  };
 
+  [[nodiscard]] bool is_grasp_starting() const noexcept;
+  // One for each kind of sensor. Each returns the result of update_widths, and can end `grasp`.
+  bool detect_release_by_command(Grasp& grasp) noexcept;
+  bool detect_release_by_width(Grasp& grasp) noexcept;
+  bool detect_release_by_signal(const Grasp& grasp) noexcept;
+  [[nodiscard]] std::optional<Grip> get_grip() const noexcept;
+  [[nodiscard]] bool was_forced_open(const Grip& grip, double measured_width) const noexcept;
+
+  ContactDetector detector_;
   double max_width_;
-  double range_;
-  double measured_width_ = 0;
-  double commanded_width_ = max_width_;
+  double min_travel_;
+  double max_deviation_;
+  Duration tick_period_;
   ClosingMode mode_ = ClosingMode::kNone;
-  bool is_stalled_ = false;
-  // The width and the time at which pressing fingers last advanced.
-  double progress_width_ = 0;
-  std::optional<RobotTime> progress_time_;
-  std::optional<RobotTime> unloaded_time_;  // Since when the fingers have applied no force.
-  bool was_unloaded_ = false;               // Since the newest stall.
-  double unloaded_width_ = 0;               // At which they first were.
-  double settling_width_ = 0;               // The narrowest measurement under the current command.
-  RobotTime settled_time_;
-  std::optional<Grip> grip_;
-  std::optional<Grip> contact_;
+  bool has_command_ = false;
+  bool has_used_permit_ = false;
+  bool is_placement_confirmed_ = false;
+  double measured_width_ = 0;
+  double commanded_width_ = 0;
+  double open_command_ = 0;         // From which the grasp started.
+  double permit_open_command_ = 0;  // The widest since start_permit.
+  double permit_min_command_ = 0;   // The narrowest since then.
+  double open_measurement_ = 0;     // The widest since the start_permit before the grasp.
+  std::optional<Grasp> grasp_;
+  std::optional<Grip> recorded_grip_;
   std::optional<double> clearance_width_;
 };
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <limits>
 #include <optional>
 #include <vector>
 
@@ -7,23 +8,23 @@
 
 namespace fleetbrain {
 
-// An item between a gripper's fingers. A position servo's force is proportional to the difference
+// A closing that can hold an item. A position servo's force is proportional to the difference
 // between the two widths.
 struct Grip {
-  double item_width = 0;
-  double commanded_width = 0;  // The narrowest since the contact.
-  friend bool operator==(const Grip&, const Grip&) = default;
+  double item_width = 0;  // As measured.
+  double commanded_width = 0;
 };
 
 // What a restarted runtime needs in order to keep a grip and to settle its attempt.
 struct GripSnapshot {
   struct Gripper {
-    double open_width = 0;  // The measured width from which the grasp of `attempt` started.
+    // The measured width from which the grasp started. No measurement is below the default.
+    double open_width = std::numeric_limits<double>::lowest();
     std::optional<Grip> grip;
   };
 
-  AttemptNumber attempt;          // The newest one that has used its permit.
-  bool uses_tool = false;         // It did so by use_permit.
+  AttemptNumber attempt;          // The newest one that has received its permit.
+  bool uses_tool = false;         // It can have called use_permit.
   std::vector<Gripper> grippers;  // Indexed by joint.
 };
 

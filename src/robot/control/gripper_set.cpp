@@ -13,155 +13,123 @@ namespace {
 constexpr double kInfinity = std::numeric_limits<double>::infinity();
 // A fraction of the range, above the error of a chunk's float32 values.
 constexpr double kRoundingError = 1e-5;
-// Closing by this fraction of the range starts a grasp even if no force is measured.
-constexpr double kGraspTravel = 0.1;
-// The command of a held item counts as constant below this fraction of the range per second.
-constexpr double kMinTighteningSpeed = 0.01;
-// After a restart, fingers that have closed by this fraction of the range can hold an item.
-constexpr double kRestartTravel = 0.02;
 // A held item has moved once a joint has covered the distance of this time at its max_velocity.
 constexpr double kMovedSeconds = 0.01;
 // A grip opens only while every joint is within the distance of this time of its target.
 constexpr double kMaxReleaseErrorSeconds = 0.05;
-// Without a permit, a gripper whose width is not trusted stays above this fraction of its range.
-// That is too wide for a grasp, and lets EchoDetector observe the servo.
-constexpr double kUntrustedApproachOpening = 0.95;
+// Bounds the rate of journal writes while a command changes.
+constexpr Duration kMinRecordInterval = 20ms;
 
 }  // namespace
 
-GripperSet::GripperSet(const RobotOptions& options)
-    : joints_(options.joints),
-      contact_positions_(options.joints.size()),
-      closing_positions_(options.joints.size()),
-      tick_period_(options.tick_period),
-      may_trust_widths_(options.min_approach_opening < 1) {
+GripperSet::GripperSet(const RobotOptions& options) : joints_(options.joints) {
   for (std::size_t index = 0; index < joints_.size(); ++index) {
     if (const JointSpecification& joint = joints_[index]; joint.type == JointType::kGripper) {
       const double range = joint.max_position - joint.min_position;
       grippers_.push_back({index, range, joint.min_position + options.min_approach_opening * range,
-                           GripMonitor(joint)});
+                           GripMonitor(joint, options.tick_period),
+                           std::vector<double>(joints_.size())});
     }
   }
+}
+
+bool GripperSet::set_holding_signal(std::size_t joint_index, bool is_holding) noexcept {
+  const auto gripper = std::ranges::find(grippers_, joint_index, &Gripper::joint);
+  if (gripper == grippers_.end() ||
+      joints_[joint_index].grip_sensor.type != GripSensorType::kHoldingSignal) {
+    return false;
+  }
+  gripper->monitor.set_holding_signal(is_holding);
+  return true;
 }
 
 TICK_CODE void GripperSet::observe_state(RobotTime now, const JointState& measured_state,
                                          const JointState& command) noexcept {
   is_closing_ = false;
-  bool has_untrusted_width = false;
+  const bool may_record = now >= next_record_time_;
   for (Gripper& gripper : grippers_) {
     GripMonitor& monitor = gripper.monitor;
-    const double measured_width = measured_state.positions[gripper.joint];
-    const double commanded_width = command.positions[gripper.joint];
-    const std::optional<Grip> previous_grip = monitor.get_restorable_grip();
-    const bool had_grip = monitor.get_grip().has_value();
-    if (had_grip) {
-      track_held_item(measured_state);
-      if (has_moved_item_ && monitor.is_stalled()) {
-        gripper.echo_detector.confirm_sensor();
-      }
+    const bool had_touched_item = monitor.has_touched_item();
+    if (monitor.has_grasp()) {
+      track_arm_motion(gripper, measured_state);
+    } else {
+      gripper.has_start_positions &= gripper.has_touched_item;
     }
-    if (monitor.update_widths(now, measured_width, commanded_width) && has_moved_item_) {
-      has_released_moved_item_ = true;
+    if (monitor.update_widths(measured_state.positions[gripper.joint],
+                              command.positions[gripper.joint]) &&
+        gripper.has_moved) {
+      release_rule_ =
+          monitor.has_sensor() ? ClosingRule::kItemReleased : ClosingRule::kPresumedItemReleased;
+      has_started_grasp_ = true;
     }
-    has_unwritten_grip_ |= monitor.get_restorable_grip() != previous_grip;
-    gripper.open_width = std::max(gripper.open_width, measured_width);
-    has_started_grasp_ |=
-        monitor.is_stalled() || commanded_width < gripper.open_width - kGraspTravel * gripper.range;
-    const double min_speed = monitor.get_grip() ? kMinTighteningSpeed * gripper.range : 0;
-    is_closing_ |= command.velocities[gripper.joint] < -min_speed ||
-                   (monitor.is_pressing() && !monitor.is_stalled());
-    is_closing_ |= monitor.get_grip() && !had_grip;  // This tick can start to tighten it.
-    has_untrusted_width |= !is_width_trusted(gripper);
-  }
-  if (has_untrusted_width || has_presumed_grip_) {
-    track_presumed_grips(measured_state, command);
+    gripper.has_touched_item |= monitor.has_touched_item();
+    has_started_grasp_ |= monitor.has_used_permit();
+    // The tick of a new contact can start to tighten the grip.
+    is_closing_ |= !had_touched_item && (monitor.has_touched_item() || monitor.is_settling() ||
+                                         command.velocities[gripper.joint] < 0);
+    if (may_record && monitor.update_record()) {
+      has_unwritten_grip_ = true;
+      next_record_time_ = now + kMinRecordInterval;
+    }
   }
 }
 
-void GripperSet::track_presumed_grips(const JointState& measured_state,
-                                      const JointState& command) noexcept {
-  const bool had_presumed_grip = std::exchange(has_presumed_grip_, false);
-  has_moved_presumed_item_ =
-      had_presumed_grip &&
-      (has_moved_presumed_item_ || has_arm_moved(measured_state, closing_positions_));
-  for (Gripper& gripper : grippers_) {
-    if (is_width_trusted(gripper)) {
-      gripper.presumed_grip = {};
-      continue;
-    }
-    const auto get_opening = [&](const JointState& state) {
-      return (state.positions[gripper.joint] - joints_[gripper.joint].min_position) / gripper.range;
-    };
-    gripper.echo_detector.update_widths(get_opening(measured_state), get_opening(command),
-                                        tick_period_);
-    if (may_presume_grips_) {
-      has_released_moved_item_ |=
-          gripper.presumed_grip.update_width(get_opening(command), has_moved_presumed_item_);
-      has_presumed_grip_ |= gripper.presumed_grip.get_width().has_value();
-    }
+void GripperSet::track_arm_motion(Gripper& gripper,
+                                  const JointState& measured_state) const noexcept {
+  if (!std::exchange(gripper.has_start_positions, true)) {
+    std::ranges::copy(measured_state.positions, gripper.start_positions.begin());
+    // A robot that consists of grippers is moved by something that the runtime does not measure.
+    gripper.has_moved = grippers_.size() == joints_.size();
   }
-  if (has_presumed_grip_ && !had_presumed_grip) {
-    has_started_grasp_ = true;
-    std::ranges::copy(measured_state.positions, closing_positions_.begin());
+  for (std::size_t joint = 0; joint < joints_.size() && !gripper.has_moved; ++joint) {
+    gripper.has_moved = joints_[joint].type != JointType::kGripper &&
+                        std::abs(measured_state.positions[joint] - gripper.start_positions[joint]) >
+                            kMovedSeconds * joints_[joint].max_velocity;
   }
 }
 
-void GripperSet::track_held_item(const JointState& measured_state) noexcept {
-  if (!std::exchange(has_contact_, true)) {
-    std::ranges::copy(measured_state.positions, contact_positions_.begin());
-  }
-  has_moved_item_ = has_moved_item_ || has_arm_moved(measured_state, contact_positions_);
-}
-
-bool GripperSet::has_arm_moved(const JointState& measured_state,
-                               std::span<const double> start_positions) const noexcept {
-  // A robot that consists of grippers is moved by something that the runtime does not measure.
-  bool has_moved = grippers_.size() == joints_.size();
-  for (std::size_t joint = 0; joint < joints_.size(); ++joint) {
-    has_moved |= joints_[joint].type != JointType::kGripper &&
-                 std::abs(measured_state.positions[joint] - start_positions[joint]) >
-                     kMovedSeconds * joints_[joint].max_velocity;
-  }
-  return has_moved;
-}
-
-TICK_CODE void GripperSet::limit_closing(ClosingPermission permission, const Chunk* chunk,
-                                         MotionLimiter& limiter) noexcept {
+TICK_CODE ClosingRefusal GripperSet::limit_closing(ClosingRule rule, const Chunk* chunk,
+                                                   MotionLimiter& limiter) noexcept {
   const JointTarget target = limiter.get_target();
   may_close_ = is_tightening_ = is_holding_ = false;
+  ClosingRefusal refusal;
   for (Gripper& gripper : grippers_) {
-    is_holding_ |= gripper.monitor.get_restorable_grip().has_value();
-    if (chunk != nullptr && gripper.monitor.get_restorable_grip()) {
-      limiter.ignore_unplanned_opening(gripper.joint, *chunk);
+    const double commanded_width = limiter.get_command().positions[gripper.joint];
+    ClosingLimit limit{kInfinity};
+    if (chunk != nullptr) {
+      limit = apply_rule(gripper, rule, *chunk, commanded_width);
     }
-    double limit = kInfinity;
-    if (gripper.monitor.get_grip()) {
-      limit = -kInfinity;
-      supervise_grip(gripper, limiter);
-    } else if (permission != ClosingPermission::kNone) {
-      limit = get_closing_limit(gripper, permission, *chunk,
-                                limiter.get_command().positions[gripper.joint]);
-    }
-    if (const std::optional<double> opening = gripper.presumed_grip.get_holding_width()) {
-      const double width = joints_[gripper.joint].min_position + *opening * gripper.range;
-      if (width < limiter.get_command().positions[gripper.joint] - kRoundingError * gripper.range) {
-        limit = std::min(limit, width);
+    if (gripper.monitor.is_holding()) {
+      is_holding_ = true;
+      if (chunk != nullptr) {
+        limiter.ignore_unplanned_opening(gripper.joint, *chunk);
       }
-    }
-    if (const std::optional<double> width = gripper.monitor.get_clearance_width()) {
-      limit = std::max(limit, *width);
+      if (const double width = gripper.monitor.get_holding_limit();
+          width < commanded_width - kRoundingError * gripper.range) {
+        limit.width = std::min(limit.width, width);
+      }
+      supervise_grip(gripper, limit.width, limiter);
+    } else if (const std::optional<double> width = gripper.monitor.get_clearance_width()) {
+      limit = {std::max(limit.width, *width), ClosingRule::kApproachContact};
       if (target.positions[gripper.joint] < *width) {
         target.positions[gripper.joint] = *width;
         target.velocities[gripper.joint] = 0;
       }
     }
-    limiter.set_closing_limit(gripper.joint, limit);
-    may_close_ |= limit < kInfinity;
+    limiter.set_closing_limit(gripper.joint, limit.width);
+    may_close_ |= limit.width < kInfinity;
+    if (chunk != nullptr && limit.rule != ClosingRule::kNone &&
+        gripper.planned_width <
+            std::min(limit.width, commanded_width) - kMinGripTravel * gripper.range) {
+      refusal = {limit.rule, static_cast<std::uint16_t>(gripper.joint)};
+    }
   }
+  return refusal;
 }
 
-double GripperSet::get_closing_limit(Gripper& gripper, ClosingPermission permission,
-                                     const Chunk& chunk, double commanded_width) const noexcept {
+TICK_INLINE GripperSet::ClosingLimit GripperSet::apply_rule(Gripper& gripper, ClosingRule rule,
+                                                            const Chunk& chunk,
+                                                            double commanded_width) noexcept {
   if (gripper.scanned_sequence != chunk.header.sequence) {
     gripper.scanned_sequence = chunk.header.sequence;
     gripper.planned_width = kInfinity;
@@ -172,54 +140,62 @@ double GripperSet::get_closing_limit(Gripper& gripper, ClosingPermission permiss
     }
   }
   if (gripper.planned_width > commanded_width - kRoundingError * gripper.range) {
-    return kInfinity;
+    return {kInfinity};
   }
-  if (permission == ClosingPermission::kGrasp) {
+  if (rule == ClosingRule::kNone) {
     gripper.monitor.allow_grasp();
-    return -kInfinity;
+    return {-kInfinity};
   }
-  // This chunk plans a grasp, no part of which runs without a permit.
-  if (gripper.planned_width < gripper.min_approach_width) {
-    return kInfinity;
+  // No part of a chunk that plans a grasp runs without a permit.
+  if (rule != ClosingRule::kNoPermit || gripper.planned_width < gripper.min_approach_width ||
+      gripper.monitor.has_grasp()) {
+    return {kInfinity, rule};
   }
-  const double min_opening = is_width_trusted(gripper) ? 0 : kUntrustedApproachOpening;
-  return std::max({gripper.min_approach_width, gripper.monitor.allow_narrowing(),
-                   joints_[gripper.joint].min_position + min_opening * gripper.range});
+  if (!gripper.monitor.has_sensor()) {
+    return {kInfinity, ClosingRule::kNoSensor};
+  }
+  return {std::max(gripper.min_approach_width, gripper.monitor.allow_narrowing())};
 }
 
-void GripperSet::supervise_grip(const Gripper& gripper, MotionLimiter& limiter) noexcept {
+void GripperSet::supervise_grip(const Gripper& gripper, double limit,
+                                MotionLimiter& limiter) noexcept {
   const JointState command = limiter.get_command();
   const JointTarget target = limiter.get_target();
   const double width = command.positions[gripper.joint];
   double& target_width = target.positions[gripper.joint];
-  double& target_velocity = target.velocities[gripper.joint];
-  is_tightening_ |= target_width < width - kRoundingError * gripper.range ||
-                    command.velocities[gripper.joint] < -kMinTighteningSpeed * gripper.range;
+  const double closing_speed = std::max(-command.velocities[gripper.joint], 0.0);
+  const double rest_width =
+      width - closing_speed * closing_speed / (2 * joints_[gripper.joint].max_acceleration);
+  is_tightening_ |=
+      gripper.monitor.has_touched_item() &&
+      std::min(std::max(target_width, limit), rest_width) < width - kRoundingError * gripper.range;
   // A chunk can continue one that never ran. Its release must wait until the arm has caught up.
   for (std::size_t joint = 0; joint < joints_.size() && target_width > width; ++joint) {
     if (joints_[joint].type != JointType::kGripper &&
         std::abs(target.positions[joint] - command.positions[joint]) >
             kMaxReleaseErrorSeconds * joints_[joint].max_velocity) {
       target_width = width;
-      target_velocity = 0;
+      target.velocities[gripper.joint] = 0;
     }
   }
 }
 
-void GripperSet::keep_grips(MotionLimiter& limiter) const noexcept {
-  for (const Gripper& gripper : grippers_) {
-    const double measured_width = limiter.get_command().positions[gripper.joint];
-    if (const double width = gripper.monitor.get_restart_width(measured_width);
-        width < measured_width) {
-      limiter.reset_joint(gripper.joint, std::max(width, joints_[gripper.joint].min_position), 0);
+void GripperSet::keep_grips(MotionLimiter& limiter) noexcept {
+  for (Gripper& gripper : grippers_) {
+    if (const std::optional<double> width =
+            gripper.monitor.restart_motion(limiter.get_command().positions[gripper.joint])) {
+      limiter.reset_joint(gripper.joint, std::max(*width, joints_[gripper.joint].min_position), 0);
     }
   }
 }
 
-bool GripperSet::is_settling(RobotTime now) const noexcept {
-  return is_closing_ || is_tightening_ ||
-         std::ranges::any_of(
-             grippers_, [now](const Gripper& gripper) { return gripper.monitor.is_settling(now); });
+void GripperSet::start_permit() noexcept {
+  has_started_grasp_ = false;
+  release_rule_ = ClosingRule::kNone;
+  for (Gripper& gripper : grippers_) {
+    gripper.has_start_positions = gripper.has_touched_item = gripper.has_moved = false;
+    gripper.monitor.start_permit();
+  }
 }
 
 void GripperSet::end_approach() noexcept {
@@ -228,22 +204,15 @@ void GripperSet::end_approach() noexcept {
   }
 }
 
-void GripperSet::start_permit() noexcept {
-  has_contact_ = has_moved_item_ = has_released_moved_item_ = has_started_grasp_ = false;
-  has_presumed_grip_ = false;
-  may_presume_grips_ = true;
+void GripperSet::cancel_grasps() noexcept {
   for (Gripper& gripper : grippers_) {
-    gripper.presumed_grip = {};
-    gripper.open_width = joints_[gripper.joint].min_position;
+    gripper.monitor.cancel_grasp();
   }
 }
 
-void GripperSet::cancel_grasps() noexcept {
-  may_presume_grips_ = false;
+void GripperSet::confirm_placement() noexcept {
   for (Gripper& gripper : grippers_) {
-    gripper.presumed_grip = {};
-    has_unwritten_grip_ |= gripper.monitor.get_restorable_grip().has_value();
-    gripper.monitor.cancel_grasp();
+    gripper.monitor.confirm_placement();
   }
 }
 
@@ -251,22 +220,18 @@ bool GripperSet::restore_grips(const GripSnapshot& snapshot,
                                const JointState& measured_state) noexcept {
   bool can_hold_item = false;
   for (Gripper& gripper : grippers_) {
-    const auto& [open_width, grip] = snapshot.grippers[gripper.joint];
-    const double measured_width = measured_state.positions[gripper.joint];
-    gripper.open_width = open_width;
-    if (grip) {
-      gripper.monitor.restore_grip(*grip, measured_width);
-    }
-    can_hold_item |=
-        gripper.monitor.get_grip() || measured_width < open_width - kRestartTravel * gripper.range;
+    can_hold_item |= gripper.monitor.restore_grasp(snapshot.grippers[gripper.joint],
+                                                   snapshot.attempt != AttemptNumber{},
+                                                   measured_state.positions[gripper.joint]);
   }
   return can_hold_item;
 }
 
 void GripperSet::write_grips(GripSnapshot& snapshot) noexcept {
   has_unwritten_grip_ = false;
-  for (const Gripper& gripper : grippers_) {
-    snapshot.grippers[gripper.joint] = {gripper.open_width, gripper.monitor.get_restorable_grip()};
+  for (Gripper& gripper : grippers_) {
+    gripper.monitor.update_record();
+    snapshot.grippers[gripper.joint] = gripper.monitor.get_record();
   }
 }
 

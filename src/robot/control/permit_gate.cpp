@@ -42,7 +42,7 @@ void PermitGate::restore_attempt(const JointState& measured_state) noexcept {
   const bool can_hold_item = grippers_.restore_grips(snapshot, measured_state);
   number_ = snapshot.attempt;
   if (number_ != AttemptNumber{} && (can_hold_item || snapshot.uses_tool)) {
-    mark_permit_used(PickState::kInterrupted, snapshot.uses_tool);
+    record_attempt(PickState::kInterrupted, snapshot.uses_tool);
   } else {
     end_attempt(Stage::kAbandoned);
     publish_grips();
@@ -54,8 +54,11 @@ TICK_CODE void PermitGate::update_state(RobotTime now) noexcept {
     return;
   }
   fetch_offer();
+  if (state_ == PickState::kPermitRequested && recorded_number_ == number_) {
+    activate_permit(now);
+  }
   if (state_ == PickState::kPermitted && grippers_.has_started_grasp()) {
-    mark_permit_used(PickState::kGrasping, /*uses_tool=*/false);
+    record_attempt(PickState::kGrasping, /*uses_tool=*/false);
   }
   if (grippers_.has_unwritten_grip()) {
     publish_grips();
@@ -74,10 +77,19 @@ TICK_INLINE void PermitGate::fetch_offer() noexcept {
     grippers_.end_approach();
   }
   if (state_ == PickState::kPermitRequested && offer.permit_expiry) {
-    state_ = PickState::kPermitted;
-    has_permit_ended_ = false;
     closing_deadline_ = *offer.permit_expiry - stopping_time_;
+    record_attempt(PickState::kPermitRequested, /*uses_tool=*/true);
+  }
+}
+
+// use_permit cannot wait for the disk, so the journal has the attempt before its permit is usable.
+void PermitGate::activate_permit(RobotTime now) noexcept {
+  if (shared_.journaled_attempt.load(std::memory_order_acquire) == number_) {
+    state_ = PickState::kPermitted;
+    end_rule_ = ClosingRule::kNone;
     grippers_.start_permit();
+  } else if (now >= closing_deadline_) {
+    return_unused_permit();
   }
 }
 
@@ -85,9 +97,12 @@ TICK_CODE void PermitGate::apply_expiry(RobotTime now) noexcept {
   if (!has_permit()) {
     return;
   }
-  has_permit_ended_ |= now >= closing_deadline_ || grippers_.has_released_moved_item() ||
-                       shared_.is_boot_fenced.load(std::memory_order_relaxed);
-  if (!has_permit_ended_ || grippers_.is_settling(now)) {
+  if (end_rule_ == ClosingRule::kNone) {
+    const bool has_expired =
+        now >= closing_deadline_ || shared_.is_boot_fenced.load(std::memory_order_relaxed);
+    end_rule_ = has_expired ? ClosingRule::kPermitExpired : grippers_.get_release_rule();
+  }
+  if (end_rule_ == ClosingRule::kNone || grippers_.is_closing()) {
     return;
   }
   if (state_ == PickState::kGrasping) {
@@ -98,14 +113,23 @@ TICK_CODE void PermitGate::apply_expiry(RobotTime now) noexcept {
 }
 
 TICK_CODE void PermitGate::limit_closing(const Chunk* chunk, MotionLimiter& limiter) noexcept {
-  ClosingPermission permission = ClosingPermission::kNone;
-  if (chunk != nullptr && state_ >= PickState::kAssigned && state_ <= PickState::kGrasping &&
-      !is_braking()) {
-    permission = has_permit() && chunk->header.permitted_attempt == number_
-                     ? ClosingPermission::kGrasp
-                     : ClosingPermission::kNarrowing;
+  shared_.closing_refusal.store(grippers_.limit_closing(get_closing_rule(chunk), chunk, limiter),
+                                std::memory_order_relaxed);
+}
+
+TICK_INLINE ClosingRule PermitGate::get_closing_rule(const Chunk* chunk) const noexcept {
+  if (state_ == PickState::kIdle) {
+    return ClosingRule::kNoTask;
   }
-  grippers_.limit_closing(permission, chunk, limiter);
+  if (state_ == PickState::kInterrupted) {
+    return ClosingRule::kInterrupted;
+  }
+  if (state_ == PickState::kPermitSpent || is_braking()) {
+    return end_rule_;
+  }
+  return has_permit() && chunk != nullptr && chunk->header.permitted_attempt == number_
+             ? ClosingRule::kNone
+             : ClosingRule::kNoPermit;
 }
 
 void PermitGate::return_unused_permit() noexcept {
@@ -126,10 +150,11 @@ bool PermitGate::request_permit() noexcept {
 
 bool PermitGate::use_permit(RobotTime now) noexcept {
   apply_expiry(now);
-  if (state_ != PickState::kPermitted || has_permit_ended_) {
+  if (state_ != PickState::kPermitted || is_braking()) {
     return false;
   }
-  mark_permit_used(PickState::kPermitSpent, /*uses_tool=*/true);
+  end_rule_ = ClosingRule::kToolUsed;
+  record_attempt(PickState::kPermitSpent, /*uses_tool=*/true);
   return true;
 }
 
@@ -159,6 +184,9 @@ void PermitGate::end_attempt(Stage stage) noexcept {
     stage = Stage::kUnknown;
   } else if (stage == Stage::kFailed) {
     grippers_.cancel_grasps();
+    publish_grips();
+  } else if (stage == Stage::kPicked) {
+    grippers_.confirm_placement();
   }
   state_ = PickState::kIdle;
   publish_stage(stage);
@@ -169,16 +197,16 @@ void PermitGate::publish_stage(Stage stage) noexcept {
   shared_.raise_event();
 }
 
-void PermitGate::mark_permit_used(PickState state, bool uses_tool) noexcept {
+void PermitGate::record_attempt(PickState state, bool uses_tool) noexcept {
   state_ = state;
-  used_number_ = number_;
+  recorded_number_ = number_;
   uses_tool_ = uses_tool;
   publish_grips();
 }
 
 void PermitGate::publish_grips() noexcept {
   GripSnapshot& snapshot = shared_.grips.get_write_buffer();
-  snapshot.attempt = used_number_;
+  snapshot.attempt = recorded_number_;
   snapshot.uses_tool = uses_tool_;
   grippers_.write_grips(snapshot);
   shared_.grips.publish_value();

@@ -25,6 +25,9 @@ class PermitGate {
   // fallback for nullptr.
   void limit_closing(const Chunk* chunk, MotionLimiter& limiter) noexcept;
 
+  bool set_holding_signal(std::size_t joint_index, bool is_holding) noexcept {
+    return grippers_.set_holding_signal(joint_index, is_holding);
+  }
   bool request_permit() noexcept;
   bool use_permit(RobotTime now) noexcept;
   bool report_outcome(PickOutcome outcome) noexcept;
@@ -32,7 +35,9 @@ class PermitGate {
   // Ends the attempt if its permit has been requested and not used.
   void return_unused_permit() noexcept;
 
-  [[nodiscard]] bool is_braking() const noexcept { return has_permit() && has_permit_ended_; }
+  [[nodiscard]] bool is_braking() const noexcept {
+    return has_permit() && end_rule_ != ClosingRule::kNone;
+  }
   [[nodiscard]] bool may_close_gripper() const noexcept { return grippers_.may_close(); }
   [[nodiscard]] bool is_holding_item() const noexcept { return grippers_.is_holding(); }
   [[nodiscard]] PickState get_state() const noexcept { return state_; }
@@ -47,22 +52,24 @@ class PermitGate {
   }
   void restore_attempt(const JointState& measured_state) noexcept;
   void fetch_offer() noexcept;
+  void activate_permit(RobotTime now) noexcept;
   void apply_expiry(RobotTime now) noexcept;
   void end_attempt(AttemptProgress::Stage stage) noexcept;
   void publish_stage(AttemptProgress::Stage stage) noexcept;
-  void mark_permit_used(PickState state, bool uses_tool) noexcept;
+  [[nodiscard]] ClosingRule get_closing_rule(const Chunk* chunk) const noexcept;
+  void record_attempt(PickState state, bool uses_tool) noexcept;
   void publish_grips() noexcept;
 
   SharedState& shared_;
   GripperSet grippers_;
   PickState state_ = PickState::kIdle;
   bool has_restored_grips_ = false;
-  // The state does not show this until the grippers have stopped, because they can still take the
-  // item while they brake.
-  bool has_permit_ended_ = false;
-  bool uses_tool_ = false;  // For used_number_.
+  // Why the permit has ended. The state does not show this until the grippers have stopped, because
+  // they can still take the item while they brake.
+  ClosingRule end_rule_ = ClosingRule::kNone;
+  bool uses_tool_ = false;  // For recorded_number_.
   AttemptNumber number_;
-  AttemptNumber used_number_;  // Of the newest attempt that has used its permit.
+  AttemptNumber recorded_number_;  // Of the newest attempt that has received its permit.
   // The permit's expiry, less the time that a closing gripper needs to stop.
   RobotTime closing_deadline_;
   Duration stopping_time_{};

@@ -6,6 +6,7 @@
 
 #include "fleetbrain/robot_types.h"
 #include "robot/control/chunk_selector.h"
+#include "robot/control/closing_refusal.h"
 #include "robot/control/grip_snapshot.h"
 #include "robot/control/triple_buffer.h"
 
@@ -95,6 +96,9 @@ struct SharedState {
   TripleBuffer<AttemptOffer> offers;       // Session to tick.
   GripSnapshot restored_grips;             // From the journal. Constant once the threads run.
   TripleBuffer<GripSnapshot> grips;        // Tick to session.
+  // The attempt of the newest GripSnapshot that the journal has synced.
+  std::atomic<AttemptNumber> journaled_attempt{};
+  std::atomic<ClosingRefusal> closing_refusal{};
   std::atomic<StopReport> stop_report{};
   std::atomic<std::uint64_t> invalid_measurement_count = 0;
   std::atomic<std::uint64_t> following_error_count = 0;
@@ -102,6 +106,8 @@ struct SharedState {
 };
 
 static_assert(std::atomic<StopReport>::is_always_lock_free);
+static_assert(std::atomic<AttemptNumber>::is_always_lock_free);
+static_assert(std::atomic<ClosingRefusal>::is_always_lock_free);
 static_assert(std::atomic<Epoch>::is_always_lock_free);
 static_assert(std::atomic<AttemptProgress>::is_always_lock_free);
 

@@ -27,6 +27,14 @@ GripRecorder::GripRecorder(std::span<const JointSpecification> joints, SharedSta
 }
 
 void GripRecorder::record_changes() {
+  update_record();
+  if (has_recorded_attempt_ && journal_.is_synced()) {
+    shared_.journaled_attempt.store(shared_.grips.get_read_buffer().attempt,
+                                    std::memory_order_release);
+  }
+}
+
+void GripRecorder::update_record() {
   const bool has_new_snapshot = shared_.grips.fetch_value();
   if (!has_new_snapshot && !has_recorded_attempt_) {
     return;

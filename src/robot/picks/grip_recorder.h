@@ -14,10 +14,13 @@ class GripRecorder {
   GripRecorder(std::span<const JointSpecification> joints, SharedState& shared,
                OutcomeJournal& journal, AttemptTracker& attempts);
 
-  // Updates the journal's record if a grip has changed or its attempt has ended.
+  // Updates the journal's record if a grip has changed or its attempt has ended, and sets
+  // SharedState::journaled_attempt once the record is synced.
   void record_changes();
 
  private:
+  void update_record();
+
   std::span<const JointSpecification> joints_;
   SharedState& shared_;
   OutcomeJournal& journal_;

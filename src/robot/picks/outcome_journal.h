@@ -69,6 +69,9 @@ class OutcomeJournal {
       *request.mutable_known_membership() = *membership_;
     }
   }
+  [[nodiscard]] bool is_synced() const {
+    return !is_writing_ && !has_failed_ && unwritten_records_.empty();
+  }
 
   PermitCoverage& get_coverage() { return coverage_; }
   // Until the attempt has an outcome, the robot reports it as unknown after a restore. `position`

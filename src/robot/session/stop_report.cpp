@@ -9,6 +9,11 @@ void add_tick_status(const SharedState& shared, std::span<const JointSpecificati
   status.counters.invalid_measurement_count = shared.invalid_measurement_count;
   status.counters.following_error_count = shared.following_error_count;
   status.counters.loop_stall_count = shared.loop_stall_count;
+  if (const ClosingRefusal refusal = shared.closing_refusal;
+      refusal.rule != ClosingRule::kNone && status.refusal.empty()) {
+    status.refusal = "closing of joint \"" + joints[refusal.joint_index].name +
+                     "\" refused by rule " + std::string(describe_closing_rule(refusal.rule));
+  }
   const StopReport report = shared.stop_report;
   const std::string& joint_name = joints[report.joint_index].name;
   switch (report.cause) {

@@ -1,6 +1,7 @@
 #include "sim/arm/simulated_arm.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "protocol/conversion.h"
 #include "sim/arm/message_recorder.h"
@@ -11,6 +12,9 @@ namespace {
 
 constexpr Duration kTrafficInterval = 1s;
 constexpr Duration kMotionInterval = 4s;
+// A tick can write the journal for this long after the gripper's command has moved.
+constexpr Duration kMaxGripRecordDelay = 30ms;
+constexpr double kMinGripperSpeed = 1e-4;  // Metres per second.
 // Added to the robot's index, which keeps the arms' random streams apart from all others.
 constexpr std::uint64_t kFirstRandomStream = 0x41524d00'00000000;
 
@@ -23,8 +27,10 @@ Duration get_permit_lead_time(const Scenario& scenario) {
 
 std::shared_ptr<const RobotOptions> make_robot_options(const Scenario& scenario,
                                                        std::uint32_t access_point) {
+  std::vector<JointSpecification> joints = toy_arm::get_joints();
+  joints[toy_arm::kGripper].grip_sensor = {GripSensorType::kWidth};
   return std::make_shared<const RobotOptions>(
-      RobotOptions{.joints = toy_arm::get_joints(),
+      RobotOptions{.joints = std::move(joints),
                    .tick_period = kTickPeriod,
                    .rate_hz = scenario.control.rate_hz,
                    .horizon = scenario.control.horizon,
@@ -90,14 +96,18 @@ bool SimulatedArm::run_tick(Duration scheduled_time, Duration now) {
   const WorkCell::Event event = cell_.advance_time(now - last_tick_time_);
   const TickOutput output = core_->compute_command(robot_time, cell_.get_joint_state());
   tick_recorder_.record_tick(scheduled_time, now, output.epoch.value, output.sequence.value);
-  if (is_first_tick_ && cell_.get_scene().is_holding) {
-    // The first command of fingers that are on an item changes their force, and is no motion.
+  if (is_first_tick_ &&
+      (cell_.get_scene().is_holding || output.pick_state == PickState::kInterrupted)) {
+    // The first command restores the journaled one, and is not planned motion.
     cell_.set_gripper_command(output.command.positions[toy_arm::kGripper]);
   }
   measure_motion(now, output);
   pick_state_ = output.pick_state;
   has_session_update_ = false;
   unadopted_epoch_ = output.epoch < unadopted_epoch_ ? unadopted_epoch_ : Epoch{};
+  if (std::abs(output.command.velocities[toy_arm::kGripper]) > kMinGripperSpeed) {
+    grip_record_deadline_ = now + kMaxGripRecordDelay;
+  }
   cell_.set_command(output.command);
   handle_cell_event(now, event);
   const bool has_pick_ended = event != WorkCell::Event::kNone && event != WorkCell::Event::kGrasp;
@@ -125,7 +135,8 @@ Duration SimulatedArm::get_next_event_tick_time() const {
   if (!core_) {
     return Duration::max();
   }
-  if (has_session_update_ || unadopted_epoch_ != Epoch{}) {
+  if (has_session_update_ || unadopted_epoch_ != Epoch{} ||
+      last_tick_time_ < grip_record_deadline_) {
     return last_tick_time_;
   }
   // count_downlink_bytes runs no tick, so each TrafficEvent must end on time.

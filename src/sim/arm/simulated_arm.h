@@ -118,6 +118,7 @@ class SimulatedArm final : private RobotEnvironment {
   // Read by every tick.
   std::optional<RobotCore> core_;
   RobotClock clock_;
+  Duration grip_record_deadline_{};
   Duration last_tick_time_{};
   Duration next_scene_change_time_{};
   Epoch epoch_;  // Of the last tick; 0 for the fallback.

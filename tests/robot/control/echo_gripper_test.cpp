@@ -1,4 +1,6 @@
-// A gripper whose measured width is its command, and one whose sensor is not trusted.
+// A gripper whose measured width is its command, with no declared sensor.
+#include <gmock/gmock.h>
+
 #include "robot/robot_fixture.h"
 
 namespace fleetbrain {
@@ -15,12 +17,14 @@ class EchoGripperTest : public RobotFixture {
 };
 
 TEST_F(EchoGripperTest, DoesNotNarrowWithoutAPermit) {
-  EXPECT_NEAR(move_gripper(0.05), 0.95 * kOpenWidth, 1e-4);
+  EXPECT_EQ(move_gripper(0.05), kOpenWidth);
+  EXPECT_THAT(cluster.get_status().refusal,
+              testing::StartsWith("closing of joint \"gripper\" refused by rule no_sensor"));
 }
 
 TEST_F(EchoGripperTest, NoiseOnOpenFingersKeepsThePermit) {
   obtain_permit();
-  for (const double width : {0.073, 0.08, 0.073, 0.08, 0.02}) {
+  for (const double width : {0.079, 0.08, 0.079, 0.08, 0.02}) {
     EXPECT_NEAR(move_gripper(width), width, 1e-4);
   }
 }
@@ -47,15 +51,13 @@ TEST_F(EchoGripperTest, JitterAfterTheAttemptNeitherLoosensNorTightensTheGrip) {
   move_gripper(0.03);
   cluster.get_core().report_outcome(PickOutcome::kUnknown);
   for (int cycle = 0; cycle < 5; ++cycle) {
-    move_gripper(0.033);
+    move_gripper(0.031);
     EXPECT_NEAR(move_gripper(0.01), 0.03, 1e-4);
   }
 }
 
-TEST(UntrustedSensorTest, GraspThatShowsNoItemCountsAsOne) {
-  RobotOptions options = make_test_options();
-  options.min_approach_opening = 1;
-  ScriptedCluster cluster(options);
+TEST(NoisyEchoTest, GraspThatShowsNoItemCountsAsOne) {
+  ScriptedCluster cluster;
   cluster.permit_duration = 60s;
   cluster.measure_joints = [noise = 1e-5](const JointTarget& state) mutable {
     state.positions[kGripperJoint] += noise = -noise;

@@ -1,3 +1,4 @@
+#include "robot/control/gripper_model.h"
 #include "robot/robot_fixture.h"
 #include "support/common/random.h"
 
@@ -11,6 +12,8 @@ constexpr double kTolerance = 1e-3;
 // The gripper lags its command by 50 ms, and stalls at item_width.
 class GripTest : public RobotFixture {
  protected:
+  GripTest() : RobotFixture(make_gripper_options({GripSensorType::kWidth})) {}
+
   void SetUp() override {
     cluster.arm_goal = 0;
     cluster.permit_duration = 60s;
@@ -56,12 +59,10 @@ TEST_F(GripTest, ResetKeepsTheGripAfterThePermitHasExpired) {
 TEST_F(GripTest, ResetDoesNotCloseAGripperThatWasForcedOpen) {
   cluster.permit_duration = 2s;
   lift_item();
-  item_width = 0.07;
+  item_width = kOpenWidth;
   cluster.run_for(1s);
   cluster.get_core().reset_motion();
-  const double final_width = move_gripper(kClosedWidth);
-  EXPECT_GE(final_width, 0.07);
-  EXPECT_LE(final_width, 0.07F);  // A chunk holds the width as a float, which rounds up.
+  EXPECT_EQ(move_gripper(kClosedWidth), kOpenWidth);
 }
 
 TEST_F(GripTest, RestartsKeepTheGripAndBlockTasksUntilTheAttemptIsSettled) {
@@ -129,6 +130,17 @@ TEST_F(GripTest, RestartKeepsTheGripOfAReportedAttempt) {
   cluster.reboot_robot();
   expect_constant_grip(2s);
   EXPECT_EQ(get_state(), PickState::kIdle);
+}
+
+TEST_F(GripTest, RestartClosesWiderFingersOnlyDuringTheAttempt) {
+  lift_item();
+  item_width = 0.06;
+  cluster.reboot_robot();
+  expect_constant_grip(1s);
+  cluster.get_core().settle_attempt(PickOutcome::kUnknown);
+  cluster.run_for(1s);
+  cluster.reboot_robot();
+  EXPECT_NEAR(move_gripper(kClosedWidth), item_width, kTolerance);
 }
 
 TEST_F(GripTest, RestartInterruptsTheAttemptOfASuctionCup) {

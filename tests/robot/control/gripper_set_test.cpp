@@ -12,7 +12,7 @@ using Positions = std::array<double, 3>;
 // An arm joint and two grippers, each of which stalls on a 40 mm item.
 class TwoGripperTest : public testing::Test {
  protected:
-  void move_joints(const Positions& goal, ClosingPermission permission) {
+  void move_joints(const Positions& goal, ClosingRule rule) {
     ++chunk.header.sequence.value;
     chunk.trajectory = {.joint_count = goal.size(), .positions = {goal.begin(), goal.end()}};
     for (int tick = 0; tick < 400; ++tick) {
@@ -21,14 +21,18 @@ class TwoGripperTest : public testing::Test {
                                std::max(command.positions[2], 0.04)};
       grippers.observe_state(now += options.tick_period, {measured, command.velocities}, command);
       std::ranges::copy(goal, limiter.get_target().positions.begin());
-      grippers.limit_closing(permission, &chunk, limiter);
+      grippers.limit_closing(rule, &chunk, limiter);
       limiter.advance_command(options.tick_period);
     }
   }
 
+  static JointSpecification make_gripper(const char* name) {
+    return {name, JointType::kGripper, 0, 0.08, 0.2, 4, {}, {}, {GripSensorType::kWidth}};
+  }
+
   RobotOptions options{.joints = {{"arm", JointType::kRevolute, -3, 3, 2, 10},
-                                  {"left", JointType::kGripper, 0, 0.08, 0.2, 4},
-                                  {"right", JointType::kGripper, 0, 0.08, 0.2, 4}}};
+                                  make_gripper("left"),
+                                  make_gripper("right")}};
   MotionLimiter limiter{options.joints};
   GripperSet grippers{options};
   Chunk chunk;
@@ -36,28 +40,28 @@ class TwoGripperTest : public testing::Test {
 };
 
 TEST_F(TwoGripperTest, HandoverLeavesOnlyTheReceivingGripperFreeToClose) {
-  move_joints({0, 0.07, 0.07}, ClosingPermission::kNone);
+  move_joints({0, 0.07, 0.07}, ClosingRule::kNoTask);
   grippers.start_permit();
-  move_joints({0, 0.02, 0.07}, ClosingPermission::kGrasp);
-  move_joints({1, 0.02, 0.07}, ClosingPermission::kGrasp);
-  move_joints({1, 0.02, 0.03}, ClosingPermission::kGrasp);
-  EXPECT_FALSE(grippers.has_released_moved_item());
-  move_joints({1, 0.07, 0.03}, ClosingPermission::kGrasp);
-  EXPECT_TRUE(grippers.has_released_moved_item());
-  move_joints({1, 0.01, 0.01}, ClosingPermission::kNone);
+  move_joints({0, 0.02, 0.07}, ClosingRule::kNone);
+  move_joints({1, 0.02, 0.07}, ClosingRule::kNone);
+  move_joints({1, 0.02, 0.03}, ClosingRule::kNone);
+  EXPECT_EQ(grippers.get_release_rule(), ClosingRule::kNone);
+  move_joints({1, 0.07, 0.03}, ClosingRule::kNone);
+  EXPECT_EQ(grippers.get_release_rule(), ClosingRule::kItemReleased);
+  move_joints({1, 0.01, 0.01}, ClosingRule::kNoTask);
   EXPECT_NEAR(limiter.get_command().positions[1], 0.07, 1e-3);
   EXPECT_NEAR(limiter.get_command().positions[2], 0.01, 1e-3);
 }
 
 TEST_F(TwoGripperTest, StaleWidthOfADeferredChunkDoesNotLoosenAGrip) {
-  move_joints({0, 0.07, 0.07}, ClosingPermission::kNone);
+  move_joints({0, 0.07, 0.07}, ClosingRule::kNoTask);
   grippers.start_permit();
-  move_joints({0, 0.02, 0.07}, ClosingPermission::kGrasp);
+  move_joints({0, 0.02, 0.07}, ClosingRule::kNone);
   chunk.holds_grippers = true;
-  move_joints({1, 0.05, 0.07}, ClosingPermission::kGrasp);
+  move_joints({1, 0.05, 0.07}, ClosingRule::kNone);
   EXPECT_NEAR(limiter.get_command().positions[1], 0.02, 1e-3);
   chunk.holds_grippers = false;
-  move_joints({1, 0.05, 0.07}, ClosingPermission::kGrasp);
+  move_joints({1, 0.05, 0.07}, ClosingRule::kNone);
   EXPECT_NEAR(limiter.get_command().positions[1], 0.05, 1e-3);
 }
 

@@ -1,3 +1,5 @@
+#include <gmock/gmock.h>
+
 #include "robot/picks/outcome_journal.h"
 #include "robot/robot_fixture.h"
 
@@ -122,6 +124,36 @@ TEST_F(PickTest, ExternalToolUsesThePermitOnce) {
   EXPECT_TRUE(cluster.get_core().use_permit(cluster.get_time()));
   EXPECT_FALSE(cluster.get_core().use_permit(cluster.get_time()));
   EXPECT_EQ(move_gripper(0.02), kOpenWidth);
+}
+
+TEST_F(PickTest, CrashDirectlyAfterUsePermitInterruptsTheAttempt) {
+  obtain_permit();
+  ASSERT_TRUE(cluster.get_core().use_permit(cluster.get_time()));
+  cluster.reboot_robot();
+  EXPECT_TRUE(cluster.run_until(PickState::kInterrupted));
+}
+
+TEST_F(PickTest, PermitThatCannotBeJournaledIsReturnedUnused) {
+  cluster.is_disk_working = false;
+  ASSERT_TRUE(cluster.get_core().request_permit());
+  EXPECT_FALSE(cluster.run_until(PickState::kPermitted));
+  expect_only_outcome(proto::Outcome::KIND_PERMIT_UNUSED);
+}
+
+TEST_F(PickTest, StatusNamesTheRuleThatRefusesAClosing) {
+  const auto get_refusal = [this](double goal) {
+    move_gripper(goal);
+    return cluster.get_status().refusal;
+  };
+  EXPECT_THAT(get_refusal(0), testing::HasSubstr("rule no_permit"));
+  cluster.permit_duration = 500ms;
+  obtain_permit();
+  EXPECT_THAT(get_refusal(0), testing::HasSubstr("rule permit_expired"));
+  cluster.reboot_robot();
+  EXPECT_THAT(get_refusal(0), testing::HasSubstr("rule interrupted"));
+  cluster.get_core().settle_attempt(PickOutcome::kFailed);
+  EXPECT_THAT(get_refusal(0), testing::HasSubstr("rule no_task"));
+  EXPECT_EQ(get_refusal(kOpenWidth), "");
 }
 
 TEST_F(PickTest, WithdrawalAfterAPermitRequestIsReportedAsUnused) {

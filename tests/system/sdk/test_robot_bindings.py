@@ -13,7 +13,8 @@ from arm_driver import (
     enroll_robot, list_picked_tasks, run_until, run_until_cloud_control, run_until_saved,
     start_runtime, submit_task)
 from fleetbrain.robot import (
-    CommandSource, Joint, JointType, PickState, RobotRuntime, SessionState)
+    CommandSource, GripSensor, GripSensorType, Joint, JointType, PickState, RobotRuntime,
+    SessionState)
 from local_cluster import LocalCluster, wait_until
 from toy_arm import JOINTS, ToyArm
 
@@ -57,6 +58,20 @@ def test_unused_permit_is_returned_at_shutdown(cluster: LocalCluster) -> None:
         run_until(arm, lambda _: arm.is_holding)
         run_until(arm, lambda output: output.pick_state == PickState.IDLE)
         assert wait_until(lambda: list_picked_tasks(cluster)) == ["t1"]
+
+
+def test_holding_signal_uses_the_permit(cluster: LocalCluster) -> None:
+    sensor = GripSensor(GripSensorType.HOLDING_SIGNAL, latency_s=0.05)
+    gripper = Joint("gripper", JointType.GRIPPER, 0, 0.1, 0.6, 12, grip_sensor=sensor)
+    assert gripper.grip_sensor.latency_s == pytest.approx(0.05)
+    submit_task(cluster, "t1")
+    with RobotRuntime([*JOINTS[:-1], gripper], *enroll_robot(cluster)) as runtime:
+        arm = ToyArm(runtime)
+        run_until(arm, lambda output: output.pick_state == PickState.PERMITTED)
+        with pytest.raises(ValueError, match="joint_index=0"):
+            runtime.set_holding_signal(0, True)
+        runtime.set_holding_signal(len(JOINTS) - 1, True)
+        assert arm.run_tick().pick_state == PickState.GRASPING
 
 
 def test_arm_resumes_after_every_brain_was_silent(cluster: LocalCluster) -> None:

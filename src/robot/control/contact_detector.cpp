@@ -1,0 +1,68 @@
+#include "robot/control/contact_detector.h"
+
+#include <algorithm>
+
+#include "motion/tick_code.h"
+
+namespace fleetbrain {
+namespace {
+
+// Fractions of the range: the finest usable resolution, and the change of a width at rest.
+constexpr double kMinResolution = 1e-3;
+constexpr double kRestTolerance = 1e-6;
+// Free fingers cover this fraction of their error in kFingerResponseTime.
+constexpr double kMinProgress = 0.25;
+// The contact of an undeclared sensor permits nothing, so a longer latency is safe too.
+constexpr Duration kUndeclaredLatency = 500ms;
+
+}  // namespace
+
+ContactDetector::ContactDetector(const JointSpecification& joint, Duration tick_period)
+    : type_(joint.grip_sensor.type),
+      response_travel_(joint.max_velocity * to_seconds(kFingerResponseTime)),
+      tick_period_(tick_period) {
+  const double range = joint.max_position - joint.min_position;
+  const bool has_latency =
+      type_ == GripSensorType::kWidth || type_ == GripSensorType::kHoldingSignal;
+  resolution_ = has_latency ? std::max(joint.grip_sensor.resolution, kMinResolution * range)
+                            : kMinGripTravel * range;
+  rounding_error_ = kRestTolerance * range;
+  response_time_ =
+      kFingerResponseTime + (has_latency ? joint.grip_sensor.latency : kUndeclaredLatency);
+}
+
+TICK_CODE void ContactDetector::update_widths(double measured_width,
+                                              double commanded_width) noexcept {
+  const double change = commanded_width - commanded_width_.value_or(commanded_width);
+  commanded_width_ = commanded_width;
+  remaining_opening_time_ =
+      change > rounding_error_ ? response_time_ : remaining_opening_time_ - tick_period_;
+  remaining_closing_time_ -= tick_period_;
+  if (change < -rounding_error_ ||
+      (remaining_closing_time_ > 0ns && measured_width < settling_width_ - rounding_error_)) {
+    settling_width_ = measured_width;
+    remaining_closing_time_ = response_time_;
+  }
+  const double error = type_ == GripSensorType::kNone ? 0 : measured_width - commanded_width;
+  const bool is_stalled = detect_stall(measured_width, error);
+  const bool has_signal = get_sensor_type() == GripSensorType::kHoldingSignal;
+  has_contact_ = has_signal ? holding_signal_ == true : is_stalled;
+  is_settling_ =
+      remaining_closing_time_ > 0ns && !has_contact_ && (has_signal || error > rounding_error_);
+}
+
+// The required progress is relative to the error, so an item that creeps is a stall too.
+TICK_INLINE bool ContactDetector::detect_stall(double measured_width, double error) noexcept {
+  if (error <= resolution_) {
+    progress_width_.reset();
+    return false;
+  }
+  stall_duration_ += tick_period_;
+  if (!progress_width_ || measured_width < *progress_width_) {
+    progress_width_ = measured_width - kMinProgress * std::min(error, response_travel_);
+    stall_duration_ = {};
+  }
+  return stall_duration_ >= response_time_;
+}
+
+}  // namespace fleetbrain

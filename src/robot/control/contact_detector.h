@@ -1,0 +1,62 @@
+#pragma once
+
+#include <optional>
+
+#include "fleetbrain/motion.h"
+
+namespace fleetbrain {
+
+// The thresholds of the permit gate; journal/permit_gate.md derives them. Widths are fractions of
+// the gripper's range.
+// A smaller change of the command neither grips nor releases an item.
+inline constexpr double kMinGripTravel = 0.02;
+// Bounds a policy's flutter, and the error of an undeclared sensor.
+inline constexpr double kMaxWidthDeviation = 0.1;
+// The time in which free fingers respond to a command, excluding GripSensor::latency.
+inline constexpr Duration kFingerResponseTime = 100ms;
+
+// Interprets one gripper's GripSensor: whether something stops the fingers, and whether the
+// measurement can still lag the command. Time is counted in ticks, because a driver that the
+// control loop polls does not advance during a loop stall.
+class ContactDetector {
+ public:
+  ContactDetector(const JointSpecification& joint, Duration tick_period);
+
+  void set_holding_signal(bool is_holding) noexcept { holding_signal_ = is_holding; }
+  void update_widths(double measured_width, double commanded_width) noexcept;
+
+  // kHoldingSignal counts as kUndeclared until the first set_holding_signal.
+  [[nodiscard]] GripSensorType get_sensor_type() const noexcept {
+    return type_ == GripSensorType::kHoldingSignal && !holding_signal_ ? GripSensorType::kUndeclared
+                                                                       : type_;
+  }
+  [[nodiscard]] double get_resolution() const noexcept { return resolution_; }
+  // The measured width exceeds the command, because of an item or of lag.
+  [[nodiscard]] bool is_pressing() const noexcept { return progress_width_.has_value(); }
+  [[nodiscard]] bool has_contact() const noexcept { return has_contact_; }
+  // The newest closing can still produce a contact.
+  [[nodiscard]] bool is_settling() const noexcept { return is_settling_; }
+  // The measurement can predate the newest opening.
+  [[nodiscard]] bool is_opening() const noexcept { return remaining_opening_time_ > 0ns; }
+
+ private:
+  bool detect_stall(double measured_width, double error) noexcept;
+
+  GripSensorType type_;
+  std::optional<bool> holding_signal_;
+  bool has_contact_ = false;
+  bool is_settling_ = false;
+  double resolution_;
+  double rounding_error_;
+  double response_travel_;  // At max_velocity, in kFingerResponseTime.
+  Duration tick_period_;
+  Duration response_time_;  // Of the fingers and the sensor.
+  std::optional<double> commanded_width_;
+  std::optional<double> progress_width_;  // Which free fingers pass within response_time_.
+  double settling_width_ = 0;             // The narrowest measurement since the newest closing.
+  Duration stall_duration_{};
+  Duration remaining_closing_time_{};
+  Duration remaining_opening_time_{};
+};
+
+}  // namespace fleetbrain
