@@ -154,6 +154,8 @@ struct RobotCounters {
   std::uint64_t invalid_measurement_count = 0;  // Ticks.
   std::uint64_t following_error_count = 0;
   std::uint64_t loop_stall_count = 0;
+  std::uint64_t dropped_chunk_count =
+      0;  // They did not continue the plan, or were for an old scene.
 };
 
 struct RobotStatus {

@@ -58,7 +58,7 @@ class BrainCore::Implementation {
       scheduler.get_intake().handle_request(now, arrival_time, source, robot,
                                             *uplink.mutable_chunk_request());
     } else if (uplink.has_probe()) {
-      scheduler.get_reply_sender().reply_to_probe(now, source, robot, uplink.probe());
+      scheduler.get_reply_sender().reply_to_probe(now, arrival_time, source, robot, uplink.probe());
     } else if (uplink.has_boot_request() || uplink.has_sync_request()) {
       ledger_link.forward_call(now, robot.identity, source, uplink);
     }

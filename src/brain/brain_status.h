@@ -20,7 +20,8 @@ struct VersionMismatches {
 // Totals since the start of the process.
 struct BrainCounters {
   std::uint64_t request_count = 0;
-  std::uint64_t chunk_count = 0;
+  std::uint64_t chunk_count = 0;       // Of the policy.
+  std::uint64_t held_chunk_count = 0;  // For idle arms, without the policy.
   std::uint64_t batch_count = 0;
   std::uint64_t go_local_count = 0;
   std::uint64_t late_result_count = 0;  // Computed, but too late to send.

@@ -5,41 +5,47 @@
 #include <limits>
 #include <optional>
 
-#include "brain/sent_chunk.h"
+#include "brain/plan_chain.h"
 #include "protocol/channel.h"
 
 namespace fleetbrain {
 
-// Estimates brain clock - robot clock + the minimum uplink delay, from the last 5 to 10 requests.
-// It decides only which requests are worth computing; safety never depends on it.
-class ClockOffsetEstimator {
+// Maps a robot's time to the arrival of a packet that it sent then, without any queueing. A wrong
+// mapping costs time; safety never depends on it.
+class ClockMapping {
  public:
-  void record_sample(Duration offset) {
-    if (++sample_count_ % kWindowSize == 0) {
-      previous_minimum_ = std::exchange(current_minimum_, Duration::max());
+  void record_sample(BootCount boot_count, RobotTime send_time, BrainTime arrival_time) {
+    if (boot_count < boot_count_) {
+      return;
     }
-    current_minimum_ = std::min(current_minimum_, offset);
+    if (std::exchange(boot_count_, boot_count) != boot_count ||
+        arrival_time >= window_end_ + kWindow) {
+      minimum_ = Duration::max();
+      window_end_ = arrival_time;
+    }
+    if (arrival_time >= window_end_) {
+      previous_minimum_ = std::exchange(minimum_, Duration::max());
+      window_end_ = arrival_time + kWindow;
+    }
+    minimum_ = std::min(minimum_, arrival_time.time_since_epoch() - send_time.time_since_epoch());
+    offset_ = std::min(minimum_, previous_minimum_);
   }
-  [[nodiscard]] Duration get_offset() const {
-    return std::min(current_minimum_, previous_minimum_);
+  [[nodiscard]] BrainTime to_brain_time(RobotTime time) const {
+    return BrainTime{time.time_since_epoch() + offset_};
+  }
+  [[nodiscard]] RobotTime to_robot_time(BrainTime time) const {
+    return RobotTime{time.time_since_epoch() - offset_};
   }
 
  private:
-  static constexpr unsigned kWindowSize = 5;
-  unsigned sample_count_ = 0;
-  Duration current_minimum_ = Duration::max();
+  static constexpr Duration kWindow = 4s;  // A sample expires after one or two of these.
+
+  BootCount boot_count_;
+  BrainTime window_end_ = BrainTime::min();
+  Duration minimum_ = Duration::max();
   Duration previous_minimum_ = Duration::max();
+  Duration offset_{};
 };
-
-// Site in the high half, robot in the low half.
-using RobotKey = std::uint64_t;
-
-constexpr RobotKey make_robot_key(SiteId site_id, RobotId robot_id) {
-  return RobotKey{site_id.value} << 32 | robot_id.value;
-}
-
-constexpr SiteId get_site_id(RobotKey key) { return SiteId{static_cast<std::uint32_t>(key >> 32)}; }
-constexpr RobotId get_robot_id(RobotKey key) { return RobotId{static_cast<std::uint32_t>(key)}; }
 
 enum class ServiceState : std::uint8_t {
   kAbsent,  // No recent request.
@@ -54,19 +60,26 @@ enum class ShedRank : std::uint8_t { kIdle, kActive, kTask };
 struct RobotDemand {
   bool states_activity = false;  // False for the SDK of release 0.1.0.
   bool is_active = true;         // Also true if the robot states no activity.
+  bool is_held = false;          // It needs no worker.
+  bool accepts_invitations = false;
   ShedRank shed_rank = ShedRank::kIdle;
   double max_rate_hz = std::numeric_limits<double>::infinity();  // What its link allows.
+  // RequestContext::min_margin and margin.
   Duration round_trip{};
+  Duration margin{};
 };
 
 // When a served robot sends, which RequestPlanner decides.
 struct RobotTiming {
-  std::optional<std::size_t> cycle_index;
-  double phase = 0;                    // Position of the robot's requests in that cycle, in [0, 1).
-  Duration request_gap{};              // The newest next_request_ns.
-  Duration hold_time{};                // The newest expected_hold_time_ns.
-  Duration delay_overhead{};           // What the robot adds to that for its start delay.
-  std::optional<BrainTime> slot_time;  // Of the slot that is reserved for the next request.
+  Endpoint source;
+  BrainTime due_time = BrainTime::min();     // The origin_time of the next request.
+  BrainTime coverage_deadline;               // As in RequestContext, for the newest chunk.
+  BrainTime finish_time = BrainTime::min();  // Of its newest computation, or a prediction.
+  BrainTime ready_time;                      // The earliest start of its next computation.
+  int invitation_count = 0;                  // Since its newest request.
+  // Means over its recent requests.
+  Duration uplink_jitter{};
+  Duration reassembly_time{};
 };
 
 // A robot's allocation of a brain's capacity, which Admission decides.
@@ -92,9 +105,8 @@ struct RobotEntry {
   std::uint64_t scene_version = 0;
   Epoch verified_epoch;          // The newest grant whose MAC was checked.
   Epoch complete_request_epoch;  // Of the newest request that was not dropped.
-  ClockOffsetEstimator clock;
-  std::optional<BrainTime> last_reply_time;
-  SentChunk sent_chunk;
+  ClockMapping clock;
+  PlanChain plan;
   RobotService service;
 };
 

@@ -50,19 +50,20 @@ Duration get_valid_duration(const Trajectory& trajectory) {
   return ends_at_rest ? Duration::max() : trajectory.step * (waypoint_count - 1);
 }
 
-TICK_CODE void sample_trajectory(const Trajectory& trajectory, Duration offset,
-                                 const JointTarget& output) noexcept {
+TICK_CODE void sample_segment(const Trajectory& trajectory, std::size_t waypoint_index,
+                              Duration duration, Duration offset,
+                              const JointTarget& output) noexcept {
   const std::size_t joint_count = trajectory.joint_count;
-  const std::size_t first = static_cast<std::size_t>(offset / trajectory.step) * joint_count;
+  const std::size_t first = waypoint_index * joint_count;
   const std::size_t last = trajectory.positions.size() - joint_count;
   if (first >= last) {
     std::copy_n(&trajectory.positions[last], joint_count, output.positions.begin());
     std::copy_n(&trajectory.velocities[last], joint_count, output.velocities.begin());
     return;
   }
-  const double step = to_seconds(trajectory.step);
+  const double step = to_seconds(duration);
   const double inverse_step = 1 / step;
-  const double fraction = to_seconds(offset % trajectory.step) * inverse_step;
+  const double fraction = to_seconds(offset) * inverse_step;
   const float* positions = &trajectory.positions[first];
   const float* velocities = &trajectory.velocities[first];
   for (std::size_t joint = 0; joint < joint_count; ++joint) {

@@ -13,9 +13,16 @@ void estimate_missing_velocities(Trajectory& trajectory);
 // if it ends at rest. Requires velocities.
 Duration get_valid_duration(const Trajectory& trajectory);
 
-// Cubic Hermite interpolation at `offset` >= 0 from the first waypoint; the last waypoint beyond
-// the end. Requires velocities.
-void sample_trajectory(const Trajectory& trajectory, Duration offset,
-                       const JointTarget& output) noexcept;
+// Cubic Hermite interpolation at `offset` from a waypoint, whose successor is `duration` later. The
+// last waypoint is held. Requires velocities.
+void sample_segment(const Trajectory& trajectory, std::size_t waypoint_index, Duration duration,
+                    Duration offset, const JointTarget& output) noexcept;
+
+// The same at `offset` >= 0 from the first waypoint.
+inline void sample_trajectory(const Trajectory& trajectory, Duration offset,
+                              const JointTarget& output) noexcept {
+  sample_segment(trajectory, static_cast<std::size_t>(offset / trajectory.step), trajectory.step,
+                 offset % trajectory.step, output);
+}
 
 }  // namespace fleetbrain

@@ -13,13 +13,7 @@
 namespace fleetbrain {
 namespace {
 
-constexpr Duration kMaxStep = 1min;
 constexpr std::size_t kMaxDimensionCount = 8;
-
-bool are_finite(const google::protobuf::RepeatedField<float>& values) {
-  return std::all_of(values.begin(), values.end(),
-                     [](float value) { return std::isfinite(value); });
-}
 
 // Returns 0 for an unknown type.
 std::size_t get_element_bytes(ElementType type) {
@@ -52,6 +46,11 @@ std::string format_limit(double limit) {
 
 }  // namespace
 
+bool has_finite_values(std::span<const float> values) {
+  // Unlike all_of, count_if has no early exit, so the compiler vectorizes it.
+  return std::ranges::count_if(values, [](float value) { return !std::isfinite(value); }) == 0;
+}
+
 void encode_trajectory(const Trajectory& trajectory, proto::Trajectory& output) {
   output.set_joint_count(static_cast<std::uint32_t>(trajectory.joint_count));
   output.set_step_ns(trajectory.step.count());
@@ -76,11 +75,12 @@ Result<> decode_trajectory(const proto::Trajectory& message, std::size_t joint_c
     return Error{"trajectory has " + std::to_string(message.velocities().size()) +
                  " velocities for " + std::to_string(value_count) + " positions"};
   }
-  if (message.step_ns() <= 0 || message.step_ns() > kMaxStep.count()) {
+  if (message.step_ns() <= 0 || message.step_ns() > kMaxWaypointStep.count()) {
     return Error{"trajectory has step_ns=" + std::to_string(message.step_ns()) +
-                 ", expected 1 to " + std::to_string(kMaxStep.count())};
+                 ", expected 1 to " + std::to_string(kMaxWaypointStep.count())};
   }
-  if (!are_finite(message.positions()) || !are_finite(message.velocities())) {
+  if (!has_finite_values(to_span(message.positions())) ||
+      !has_finite_values(to_span(message.velocities()))) {
     return Error{"trajectory has a position or velocity that is not finite"};
   }
   output.joint_count = joint_count;

@@ -12,7 +12,14 @@
 namespace fleetbrain {
 
 inline constexpr std::size_t kMaxWaypointCount = 256;
+inline constexpr Duration kMaxWaypointStep = 1min;
 
+template <typename Value>
+std::span<const Value> to_span(const google::protobuf::RepeatedField<Value>& values) {
+  return {values.data(), static_cast<std::size_t>(values.size())};
+}
+
+bool has_finite_values(std::span<const float> values);
 void encode_trajectory(const Trajectory& trajectory, proto::Trajectory& output);
 // Fails unless there are 1 to kMaxWaypointCount whole waypoints of `joint_count` finite values, and
 // a positive step.

@@ -31,11 +31,11 @@ struct RobotCore::Implementation {
         shared(options->joints.size(), get_chunk_slot_count(*options)),
         executor(*options, shared, fallback),
         message_sender(*options, credentials, random, environment),
-        leases(message_sender),
+        leases(message_sender, random.draw_integer()),
         journal(journal_content, environment),
         attempts(shared, journal),
         grips(options->joints, shared, journal, attempts),
-        chunks(get_context(environment), Random(random.draw_integer()).draw_fraction()),
+        chunks(get_context(environment)),
         ledger(get_context(environment), chunks, journal, credentials.seed_endpoints, random) {}
 
   SessionContext get_context(RobotEnvironment& environment) {
@@ -57,6 +57,8 @@ struct RobotCore::Implementation {
         return chunks.handle_chunk(now, message.chunk());
       case proto::DownlinkMessage::kGoLocal:
         return chunks.handle_go_local(now, message.go_local());
+      case proto::DownlinkMessage::kInvitation:
+        return chunks.handle_invitation(now, message.invitation());
       case proto::DownlinkMessage::kProbeReply:
         ledger.get_router().handle_probe_reply(now, source);
         return chunks.handle_probe_reply(now, message.probe_reply());
@@ -73,7 +75,7 @@ struct RobotCore::Implementation {
 
   void run_due_work(RobotTime now) {
     chunks.handle_timeout(now);
-    if (leases.send_due_probes(now, chunks.get_delay_estimator().get_round_trip()) &&
+    if (leases.send_due_probes(now, chunks.get_round_trip(), chunks.get_awaited_sequence()) &&
         leases.get_detector().needs_reference_probe()) {
       ledger.get_router().probe_reference_brains(now);
     }
@@ -236,7 +238,7 @@ RobotStatus RobotCore::get_session_status(RobotTime now) const {
       .owner_id = get_brain_id(core.leases.get_active_grant()),
       .standby_epoch = core.leases.get_standby_epoch(),
       .standby_id = get_brain_id(core.leases.get_standby_grant()),
-      .delay = core.chunks.get_delay_estimator().get_delay(),
+      .delay = core.chunks.get_start_delay(),
       .period = core.chunks.get_period(),
       .activity = core.chunks.get_demand().get_activity(),
       .observation_budget_bytes = core.message_sender.get_link().get_observation_budget(

@@ -2,7 +2,7 @@
 
 #include <optional>
 
-#include "brain/scheduler/shutdown_sequence.h"
+#include "brain/shutdown_sequence.h"
 #include "server/chunk_service.h"
 #include "server/ledger_service.h"
 #include "support/http/http_server.h"

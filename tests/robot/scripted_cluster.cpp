@@ -2,9 +2,11 @@
 
 #include <algorithm>
 
+#include "protocol/conversion.h"
 #include "protocol/grant.h"
 #include "robot/allocation_counter.h"
 #include "robot/picks/outcome_journal.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {
@@ -18,13 +20,14 @@ Endpoint get_endpoint(std::uint32_t brain_index) {
 }
 
 // Continues the committed motion, at half of each joint's limits.
-void plan_motion(const proto::ChunkRequest& request, const RobotOptions& options,
+void plan_motion(const JointSample& start, const RobotOptions& options,
                  const std::array<double, 2>& goals, proto::Trajectory& output) {
-  const proto::Trajectory& committed = request.committed_motion();
   output.set_joint_count(2);
   output.set_step_ns(kWaypointStep.count());
-  output.mutable_positions()->Add(committed.positions().end() - 2, committed.positions().end());
-  output.mutable_velocities()->Add(committed.velocities().end() - 2, committed.velocities().end());
+  for (std::size_t joint = 0; joint < 2; ++joint) {
+    output.add_positions(static_cast<float>(start.positions[joint]));
+    output.add_velocities(static_cast<float>(start.velocities[joint]));
+  }
   const double step = to_seconds(kWaypointStep);
   // Longer than the horizon, which the robot must enforce.
   for (int index = 0; index < 2 * 24; ++index) {
@@ -185,6 +188,9 @@ void ScriptedCluster::reply_to_message(std::uint32_t brain_index,
     reply.set_probe_id(message.probe().probe_id());
     reply.set_brain_id(brain_index);
     reply.set_can_serve(true);
+    reply.set_planned_hold_time_ms(static_cast<std::uint32_t>(brain.hold_time / 1ms));
+    reply.set_send_time_ns(message.probe().send_time_ns());
+    reply.set_pending_sequence(now_ < brain.reply_time ? brain.sequence : 0);
     reply.set_has_capacity(brain.has_capacity && message.probe().has_owner_load());
   } else if (message.has_boot_request() && is_ledger_available) {
     reply_to_boot(message.boot_request(), *response.mutable_boot_reply());
@@ -198,15 +204,45 @@ void ScriptedCluster::reply_to_message(std::uint32_t brain_index,
 
 void ScriptedCluster::reply_to_request(std::uint32_t brain_index,
                                        const proto::ChunkRequest& request) {
-  const ScriptedBrain& brain = brains.at(brain_index);
+  ScriptedBrain& brain = brains.at(brain_index);
+  brain.sequence = request.sequence();
+  brain.reply_time = now_ + brain.hold_time;
   proto::DownlinkMessage response;
   proto::Chunk& chunk = *response.mutable_chunk();
   chunk.set_sequence(request.sequence());
   chunk.set_epoch(request.grant().epoch());
   chunk.set_brain_id(brain_index);
-  *chunk.mutable_schedule() = brain.schedule;
-  chunk.mutable_schedule()->set_hold_time_ns(brain.hold_time.count());
-  plan_motion(request, *options_, {arm_goal, gripper_goal}, *chunk.mutable_trajectory());
+  const RobotTime observation_time{Duration{request.observation_time_ns()}};
+  proto::RequestSchedule& schedule = *chunk.mutable_schedule();
+  schedule.set_period_ns(from_seconds(1 / options_->rate_hz).count());
+  schedule.set_active_period_ns(schedule.period_ns());
+  schedule.set_expected_hold_time_ns(brain.hold_time.count());
+  schedule.set_planned_hold_time_ms(static_cast<std::uint32_t>(brain.hold_time / 1ms));
+  schedule.set_hold_time_ns(brain.hold_time.count());
+  schedule.set_reply_delay_us(static_cast<std::uint32_t>(brain.hold_time / 1us));
+  schedule.MergeFrom(brain.schedule);
+
+  const Duration delay = std::max(
+      brain.hold_time + Duration{request.round_trip_ns()} + 1us * request.extra_margin_us(),
+      Duration{request.delay_ns()});
+  chunk.set_start_delay_ns(delay.count());
+  chunk.set_parent_gap(request.chunk_gap());
+  if (const proto::Trajectory& motion = request.committed_motion();
+      request.has_committed_motion()) {
+    brain.plan.clear_knots(2);
+    for (int knot = 0; knot < motion.times_us_size(); ++knot) {
+      brain.plan.append_knot(observation_time + 1us * motion.times_us(knot),
+                             to_span(motion.positions()).subspan(2UL * knot, 2),
+                             to_span(motion.velocities()).subspan(2UL * knot, 2));
+    }
+  }
+  JointSample start(2);
+  brain.plan.sample_state(observation_time + delay, start.get_target());
+  plan_motion(start, *options_, {arm_goal, gripper_goal}, *chunk.mutable_trajectory());
+  Trajectory trajectory;
+  CHECK(decode_trajectory(chunk.trajectory(), 2, trajectory));
+  brain.plan.erase_before(observation_time);
+  brain.plan.splice_chunk(trajectory, observation_time + delay, observation_time + delay);
   if (brain.modify_reply) {
     brain.modify_reply(request, response);
   }

@@ -4,6 +4,7 @@
 #include <map>
 #include <vector>
 
+#include "motion/motion_plan.h"
 #include "protocol/channel.h"
 #include "robot/robot_core.h"
 
@@ -24,6 +25,10 @@ struct ScriptedBrain {
   proto::RequestSchedule schedule;
   // Applied to the reply of each chunk request, which is a valid chunk on entry.
   std::function<void(const proto::ChunkRequest&, proto::DownlinkMessage&)> modify_reply;
+  // Of the newest request.
+  std::uint64_t sequence = 0;
+  RobotTime reply_time;
+  MotionPlan plan;
 };
 
 using MessageFilter = bool (proto::UplinkMessage::*)() const;

@@ -15,6 +15,10 @@ constexpr double kReadmitUtilization = 0.9;
 // The shed limit for the first horizon of an overload, during which running chunks cover refusals.
 // By then moves, or a corrected capacity, have often ended it.
 constexpr double kBriefShedUtilization = 1.25;
+// After a scene change the arm holds still until its next chunk, which smaller batches deliver
+// sooner. Against the idle rate, a scene change therefore counts as this many requests.
+constexpr double kSceneChangeWeight = 4;
+constexpr double kSceneChangeWindowSeconds = 4;
 
 bool is_served(const RobotService* robot) { return robot->state == ServiceState::kServed; }
 
@@ -39,14 +43,16 @@ void Admission::record_request(BrainTime now, const RobotDemand& demand, RobotSe
     robot.state = ServiceState::kShed;
     robot.state_time = now;
     robot.timing = {};
+    reservation_end_times_.erase(robot.key);
   }
   if (is_served(&robot)) {
     return;
   }
   const double min_demand_hz = served_min_demand_hz_ + min_rates_.get_demand_hz(robot);
   // A robot that becomes active is served above the limit; update_plan sheds idle ones for it.
-  if (demand.shed_rank > previous_rank || (is_new && degradation_ < proto::DEGRADATION_SHEDDING &&
-                                           min_demand_hz <= compute_shed_limit_hz(now))) {
+  if (demand.is_held || demand.shed_rank > previous_rank ||
+      (is_new && degradation_ < proto::DEGRADATION_SHEDDING &&
+       min_demand_hz <= compute_shed_limit_hz(now))) {
     robot.state = ServiceState::kServed;
     robot.state_time = now;
     served_min_demand_hz_ = min_demand_hz;
@@ -55,45 +61,42 @@ void Admission::record_request(BrainTime now, const RobotDemand& demand, RobotSe
 
 void Admission::exclude_pause(Duration duration) {
   for (RobotService* robot : robots_) {
-    robot->last_request_time += std::min(duration, rates_.get_period(/*is_active=*/true));
+    robot->last_request_time += std::min(duration, from_seconds(1 / rates_.active_hz));
   }
 }
 
 void Admission::update_plan(BrainTime now, const WorkerPool& workers, Duration hold_time) {
   capacity_hz_ = workers.compute_capacity_hz(now);
   scene_change_count_ *= std::exp(-to_seconds(std::max(now - std::exchange(plan_time_, now), 0ns)) /
-                                  to_seconds(kSceneChangeWindow));
+                                  kSceneChangeWindowSeconds);
   remove_absent_robots(now);
-  update_min_rates(hold_time);
+  update_min_rates(workers, hold_time);
   update_shedding(now);
   served_robots_.clear();
   std::ranges::copy_if(robots_, std::back_inserter(served_robots_), is_served);
   served_min_demand_hz_ = compute_demand_hz(served_robots_, min_rates_);
   demand_hz_ = compute_demand_hz(robots_, {control_.rate_hz, min_rates_.idle_hz});
-  // Unplanned requests, and idle robots that do not know a lower rate yet, leave a backlog. The
-  // rates leave capacity to drain it within one horizon.
-  const double drain_hz =
-      static_cast<double>(std::exchange(min_backlog_, std::nullopt).value_or(0)) /
-      to_seconds(control_.horizon);
   const auto compute_capacity_hz = [&](double rate_hz) {
-    return capacity_hz_ > 0 ? workers.compute_capacity_hz(now, rate_hz) - drain_hz
-                            : compute_budget_hz(1);
+    return capacity_hz_ > 0 ? workers.compute_capacity_hz(now, rate_hz) : compute_budget_hz(1);
   };
-  rates_ = plan_rates(served_robots_, compute_capacity_hz, min_rates_, get_nominal_rates(control_),
-                      workers.is_aligned() ? 0 : get_scene_change_hz());
+  rates_ = plan_rates(served_robots_, compute_capacity_hz, min_rates_, max_rates_,
+                      kSceneChangeWeight * scene_change_count_ / kSceneChangeWindowSeconds);
   degradation_ = classify_degradation();
 }
 
 // A robot is absent once its next request is overdue by two active periods.
 void Admission::remove_absent_robots(BrainTime now) {
-  const Duration active_period = rates_.get_period(/*is_active=*/true);
+  const Duration active_period = from_seconds(1 / rates_.active_hz);
   std::erase_if(robots_, [&](RobotService* robot) {
     // A readmitted robot sends nothing until its retry_after has elapsed.
     const bool is_suspended = !is_served(robot) || robot->last_request_time < robot->state_time;
-    const Duration gap =
-        std::max({robot->timing.request_gap, from_seconds(1 / rates_.get_demand_hz(*robot)),
-                  is_suspended ? kShedRetryTime : 0ns});
-    if (now - robot->last_request_time <= gap + 2 * active_period) {
+    const double rate_hz =
+        std::min(rates_.get_offered_hz(robot->demand), robot->demand.max_rate_hz);
+    const BrainTime request_time =
+        std::max(robot->timing.due_time,
+                 robot->last_request_time +
+                     std::max(from_seconds(1 / rate_hz), is_suspended ? kShedRetryTime : 0ns));
+    if (now <= request_time + 2 * active_period) {
       return false;
     }
     robot->state = ServiceState::kAbsent;
@@ -101,16 +104,25 @@ void Admission::remove_absent_robots(BrainTime now) {
   });
 }
 
-void Admission::update_min_rates(Duration hold_time) {
+void Admission::update_min_rates(const WorkerPool& workers, Duration hold_time) {
   CoverageTimes mean{control_.horizon, hold_time, hold_time};
   const std::int64_t robot_count = std::ssize(robots_);
   for (const RobotService* robot : robots_) {
     mean.horizon -=
         (control_.horizon - std::min(robot->chunk_horizon, control_.horizon)) / robot_count;
     mean.min_delay += robot->demand.round_trip / robot_count;
-    mean.delay += std::max(robot->timing.delay_overhead, robot->demand.round_trip) / robot_count;
+    mean.delay += robot->demand.margin / robot_count;
   }
-  min_rates_ = compute_min_rates(control_, mean);
+  // A robot has one computation at a time.
+  const auto limit_rates = [&](RequestRates rates, std::size_t batch_size) {
+    const double max_hz = 1 / to_seconds(workers.get_cost_model().predict_time(batch_size) + 1ns);
+    return RequestRates{std::min(rates.active_hz, max_hz), std::min(rates.idle_hz, max_hz),
+                        rates.held_hz};
+  };
+  mean.delay += workers.get_cost_model().predict_upper_time(workers.get_max_batch_size(), 3) -
+                workers.get_cost_model().predict_time(workers.get_max_batch_size());
+  min_rates_ = limit_rates(compute_min_rates(control_, mean), workers.get_max_batch_size());
+  max_rates_ = limit_rates(get_nominal_rates(control_), 1);
 }
 
 void Admission::update_shedding(BrainTime now) {
@@ -135,16 +147,25 @@ proto::Degradation Admission::classify_degradation() const {
     });
     return is_active_shed ? proto::DEGRADATION_ACTIVE_SHEDDING : proto::DEGRADATION_SHEDDING;
   }
-  if (rates_.active_hz < control_.rate_hz) {
+  if (rates_.active_hz < max_rates_.active_hz) {
     return proto::DEGRADATION_ACTIVE_RATE;
   }
-  return rates_.idle_hz < control_.get_idle_rate_hz() ? proto::DEGRADATION_IDLE_RATE
-                                                      : proto::DEGRADATION_NONE;
+  return rates_.idle_hz < max_rates_.idle_hz ? proto::DEGRADATION_IDLE_RATE
+                                             : proto::DEGRADATION_NONE;
 }
 
-bool Admission::has_capacity() const {
-  return degradation_ < proto::DEGRADATION_SHEDDING &&
-         served_min_demand_hz_ + min_rates_.active_hz <= compute_budget_hz(kTargetUtilization);
+bool Admission::reserve_capacity(BrainTime now, const RobotService& robot) {
+  std::erase_if(reservation_end_times_, [&](const auto& reservation) {
+    return reservation.first == robot.key || reservation.second <= now;
+  });
+  const auto robot_count = static_cast<double>(reservation_end_times_.size() + 1);
+  const bool has_capacity = degradation_ < proto::DEGRADATION_SHEDDING &&
+                            served_min_demand_hz_ + robot_count * min_rates_.active_hz <=
+                                compute_budget_hz(kTargetUtilization);
+  if (has_capacity) {
+    reservation_end_times_[robot.key] = now + control_.horizon;
+  }
+  return has_capacity;
 }
 
 }  // namespace fleetbrain

@@ -23,10 +23,6 @@ class Admission {
 
   // Decides robot.state. `robot` must stay valid until its state is kAbsent again.
   void record_request(BrainTime now, const RobotDemand& demand, RobotService& robot);
-  // A batch has started, and left `request_count` requests in the queue.
-  void record_backlog(std::size_t request_count) {
-    min_backlog_ = std::min(min_backlog_.value_or(request_count), request_count);
-  }
   void record_scene_change() { ++scene_change_count_; }
   // Recomputes the rates and the shed subset.  `hold_time` is the
   // brain's part of a start delay.
@@ -34,15 +30,17 @@ class Admission {
   // The whole process was stopped for `duration`, which does not count toward a robot's absence.
   void exclude_pause(Duration duration);
 
-  // Whether one more active robot fits without shedding.
-  [[nodiscard]] bool has_capacity() const;
+  // Returns false unless one more active robot fits without shedding. Otherwise that capacity is
+  // offered to no other robot for one horizon, or until `robot` arrives.
+  bool reserve_capacity(BrainTime now, const RobotService& robot);
+  [[nodiscard]] const ControlConfig& get_control() const { return control_; }
+  [[nodiscard]] bool is_rate_nominal(const RobotDemand& demand) const {
+    return rates_.get_offered_hz(demand) >= get_nominal_rates(control_).get_offered_hz(demand);
+  }
   // Active robots at the nominal rate and idle ones at their minimum, shed ones included.
   [[nodiscard]] double get_demand_hz() const { return demand_hz_; }
   [[nodiscard]] double get_load() const { return capacity_hz_ > 0 ? demand_hz_ / capacity_hz_ : 0; }
   [[nodiscard]] proto::Degradation get_degradation() const { return degradation_; }
-  [[nodiscard]] double get_scene_change_hz() const {
-    return scene_change_count_ / to_seconds(kSceneChangeWindow);
-  }
   [[nodiscard]] const RequestRates& get_rates() const { return rates_; }
   [[nodiscard]] const RequestRates& get_min_rates() const { return min_rates_; }
   // The served and the shed robots.
@@ -53,15 +51,13 @@ class Admission {
   }
 
  private:
-  static constexpr Duration kSceneChangeWindow = 4s;
-
   // Infinite while the capacity is unknown.
   [[nodiscard]] double compute_budget_hz(double utilization) const;
   // The value of served_min_demand_hz_ above which the brain sheds.
   [[nodiscard]] double compute_shed_limit_hz(BrainTime now) const;
   [[nodiscard]] proto::Degradation classify_degradation() const;
   void remove_absent_robots(BrainTime now);
-  void update_min_rates(Duration hold_time);
+  void update_min_rates(const WorkerPool& workers, Duration hold_time);
   void update_shedding(BrainTime now);
 
   ControlConfig control_;
@@ -69,12 +65,13 @@ class Admission {
 
   RequestRates rates_;
   proto::Degradation degradation_ = proto::DEGRADATION_NONE;
+  RequestRates max_rates_;  // The nominal ones, or what the policy's speed allows one robot.
   double capacity_hz_ = 0;
   double demand_hz_ = 0;
-  double scene_change_count_ = 0;  // It decays with the time constant kSceneChangeWindow.
+  double scene_change_count_ = 0;  // It decays exponentially.
   BrainTime plan_time_;
-  std::optional<std::size_t> min_backlog_;  // Since the previous update_plan.
-  double served_min_demand_hz_ = 0;         // Of the served robots at min_rates_.
+  std::map<RobotKey, BrainTime> reservation_end_times_;
+  double served_min_demand_hz_ = 0;  // Of the served robots at min_rates_.
   std::vector<RobotService*> robots_;
   std::vector<RobotService*> served_robots_;
   std::optional<BrainTime> overload_time_;  // Since when robots_ do not fit at min_rates_.

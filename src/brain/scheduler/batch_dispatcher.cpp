@@ -1,34 +1,24 @@
 #include "brain/scheduler/batch_dispatcher.h"
 
-#include <cmath>
+#include <bit>
 
+#include "protocol/conversion.h"
 #include "protocol/quarantine.h"
 
 namespace fleetbrain {
 namespace {
 
 constexpr Duration kCalibrationInterval = 300ms;
+// Standard deviations of the batch time that a splice time allows for, if the coverage permits.
+constexpr double kSpliceDeviationCount = 2;
 
-// Whether `chunk` was in flight, rather than received or lost, at the request's observation_time.
-bool was_in_flight(const SentChunk& chunk, const RequestContext& request_context) {
-  return chunk.sequence > request_context.received_sequence &&
-         chunk.scene_version == request_context.scene_version &&
-         get_boot_count(chunk.sequence) == get_boot_count(request_context.sequence) &&
-         chunk.send_time + request_context.round_trip > request_context.observation_time;
-}
-
-// Reuses the memory of `output`.
-void record_sent_chunk(BrainTime now, const RequestContext& request_context,
-                       const Trajectory& trajectory, SentChunk& output) {
-  output.sequence = request_context.sequence;
-  output.scene_version = request_context.scene_version;
-  output.start_time = request_context.start_time;
-  output.send_time = now;
-  output.trajectory = trajectory;
-}
-
-bool has_finite_values(const std::vector<float>& values) {
-  return std::ranges::count_if(values, [](float value) { return !std::isfinite(value); }) == 0;
+// A model stacks its inputs, so it would run once for each layout.
+bool has_equal_layout(const PolicyInput& first, const PolicyInput& second) {
+  return std::ranges::equal(
+      first.tensors, second.tensors, [](const Tensor& left, const Tensor& right) {
+        return left.name == right.name && left.element_type == right.element_type &&
+               left.shape == right.shape;
+      });
 }
 
 bool is_valid_chunk(const Trajectory& chunk) {
@@ -43,15 +33,13 @@ void BatchDispatcher::reply_to_batch(BrainTime now, const WorkerBatch& batch,
                                      std::span<const InputFault> faults) {
   for (std::size_t index = 0; index < batch.request_contexts.size(); ++index) {
     const RequestContext& request_context = batch.request_contexts[index];
-    if (has_valid_chunk_[index] && now <= request_context.deadline) {
-      replies_.send_chunk(now, request_context, (*chunks)[index]);
+    if (has_valid_chunk_[index] &&
+        (stamps_[index] || !state_.isolation.find_refusal(now, request_context))) {
+      replies_.send_chunk(now, request_context, (*chunks)[index], stamps_[index]);
     } else if (replies_.refuse_if_quarantined(now, request_context)) {
       continue;
     } else if (!chunks) {
       replies_.send_go_local(now, request_context, proto::GoLocal::REASON_POLICY_FAILURE);
-    } else if (has_valid_chunk_[index]) {
-      ++state_.counters.late_result_count;
-      replies_.send_go_local(now, request_context, proto::GoLocal::REASON_DEADLINE);
     } else {
       ++state_.counters.refused_input_count;
       const auto fault = std::ranges::find(faults, index, &InputFault::input_index);
@@ -84,17 +72,18 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
   state_.isolation.handle_finished_batch(now, batch, chunks ? Result<>() : chunks.error(), faults);
   calibration_.handle_finished_batch(now, batch, batch.size > 0 && has_valid_chunk_.front());
   last_batch_time_ = now;
-  for (std::size_t index = 0; index < batch.request_contexts.size(); ++index) {
-    const RequestContext& request_context = batch.request_contexts[index];
-    state_.planner.record_finish(request_context, now);
-    RobotEntry* robot = state_.robots.find_robot(request_context.robot_key);
-    // The robot may drop a chunk whose batch overlapped that of an earlier one, so such a chunk is
-    // not
-    // spliced.
-    if (robot != nullptr && robot->sent_chunk.send_time <= batch.start_time &&
-        has_valid_chunk_[index] && now <= request_context.deadline &&
-        request_context.sequence > robot->sent_chunk.sequence) {
-      record_sent_chunk(now, request_context, (*chunks)[index], robot->sent_chunk);
+  std::vector<RequestContext> stale_requests;
+  stamps_.assign(batch.request_contexts.size(), std::nullopt);
+  for (std::size_t index = 0; index < stamps_.size(); ++index) {
+    if (has_valid_chunk_[index]) {
+      stamps_[index] = replies_.stamp_chunk(now, batch.request_contexts[index], (*chunks)[index]);
+    }
+    // A request that has waited for this one is replaced if a fresh one would start about as soon.
+    const RobotKey key = batch.request_contexts[index].robot_key;
+    if (const RequestContext* waiting = state_.queue.find_request(key);
+        waiting != nullptr && state_.planner.is_stale(now, *waiting)) {
+      stale_requests.push_back(*waiting);
+      state_.queue.take_request(key).input = {};
     }
   }
   if (batch.has_changed_speed) {
@@ -103,6 +92,10 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
   // start_batches precedes reply_to_batch, so that the worker does not wait for the sealing.
   start_batches(now);
   reply_to_batch(now, batch, chunks, faults);
+  for (const RequestContext& request : stale_requests) {
+    replies_.send_go_local(now, request, proto::GoLocal::REASON_DEADLINE);
+  }
+  replies_.send_invitations(now);
   // While an overestimated batch time limits service, calibrate without kCalibrationInterval.
   if (state_.workers.get_cost_model().is_overestimating() &&
       (state_.admission.get_load() > 1 || !state_.can_serve(now))) {
@@ -110,109 +103,118 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
   }
 }
 
-// An aligned request cannot have a smaller batch, or an earlier one than that of the next slot.
-BrainTime BatchDispatcher::find_earliest_finish_time(BrainTime now) const {
-  const CostModel& cost_model = state_.workers.get_cost_model();
-  const BatchPlan& plan = state_.planner.get_batch_plan();
-  const BrainTime finish_time = now + predict_required_time(cost_model, 1);
-  if (!plan.is_aligned() || state_.queue.is_empty()) {
-    return finish_time;
-  }
-  return std::max(finish_time, find_start_time() + cost_model.predict_time(plan.batch_size - 1));
-}
-
 void BatchDispatcher::refuse_expired_requests(BrainTime now) {
-  const BrainTime earliest_finish = find_earliest_finish_time(now);
-  while (const std::optional<RequestContext> request_context =
-             state_.queue.take_expired_request(earliest_finish)) {
-    state_.planner.record_finish(*request_context,
-                                 now + state_.workers.get_cost_model().predict_time(
-                                           state_.planner.get_batch_plan().batch_size));
-    // Unlike REASON_DEADLINE, REASON_QUARANTINED does not count toward a failover.
-    const WorkerBatch* trial = state_.workers.find_running_trial(request_context->robot_key);
-    replies_.send_go_local(now, *request_context,
-                           trial != nullptr && trial->is_timed_trial()
-                               ? proto::GoLocal::REASON_QUARANTINED
-                               : proto::GoLocal::REASON_DEADLINE);
+  const BrainTime finish_time = now + state_.workers.get_cost_model().predict_likely_time(1);
+  const RequestQueue::Entries& entries = state_.queue.get_entries();
+  for (auto entry = entries.begin(); entry != entries.end();) {
+    if (const RequestContext& context = entry++->second.context;
+        context.get_deadline() < finish_time) {
+      state_.queue.take_request(context.robot_key).input = {};
+      // Unlike REASON_DEADLINE, REASON_QUARANTINED does not count toward a failover.
+      const WorkerBatch* batch = state_.workers.find_batch(context.robot_key);
+      replies_.send_go_local(now, context,
+                             batch != nullptr && batch->is_timed_trial()
+                                 ? proto::GoLocal::REASON_QUARANTINED
+                                 : proto::GoLocal::REASON_DEADLINE);
+    }
   }
 }
 
-BrainTime BatchDispatcher::get_next_deadline() const {
-  if (state_.queue.is_empty()) {
-    return BrainTime::max();
+bool BatchDispatcher::select_batch(BrainTime now) {
+  const CostModel& cost_model = state_.workers.get_cost_model();
+  const std::size_t max_size = state_.workers.get_max_batch_size();
+  const PolicyInput* first_input = nullptr;
+  BrainTime deadline = BrainTime::max();
+  batch_robots_.clear();
+  for (const auto& [order_time, request] : state_.queue.get_entries()) {
+    const BrainTime finish_time = now + cost_model.predict_likely_time(batch_robots_.size() + 1);
+    if (batch_robots_.size() == max_size ||
+        (finish_time > deadline && state_.queue.get_entries().size() <= max_size)) {
+      break;
+    }
+    if (finish_time > request.context.get_deadline() ||
+        state_.workers.blocks_request(now, request.context)) {
+      continue;
+    }
+    const bool needs_trial = state_.isolation.get_trial_count(request.context.robot_key) > 0;
+    if (first_input == nullptr || (!needs_trial && has_equal_layout(*first_input, request.input))) {
+      batch_robots_.push_back(request.context.robot_key);
+      first_input = &request.input;
+      deadline = std::min(deadline, request.context.get_deadline());
+      if (needs_trial) {
+        return true;
+      }
+    }
   }
-  if (state_.queue.get_earliest_deadline() < find_earliest_finish_time(last_batch_time_)) {
-    return last_batch_time_;
-  }
-  const BrainTime expiry_time = state_.queue.get_earliest_deadline() + 1ns -
-                                predict_required_time(state_.workers.get_cost_model(), 1);
-  return state_.workers.find_idle_worker() ? std::min(expiry_time, find_start_time()) : expiry_time;
-}
-
-BrainTime BatchDispatcher::find_start_time() const {
-  const BatchPlan& plan = state_.planner.get_batch_plan();
-  const RequestQueue& queue = state_.queue;
-  // Workers that are late by more than a slot do not wait for the next one.
-  if (!plan.is_aligned() || queue.is_empty() ||
-      (state_.workers.get_worker_count() > 1 && queue.get_size() >= 2 * plan.slot_capacity)) {
-    return std::max(last_batch_time_, state_.planner.get_expected_request_time());
-  }
-  return std::max(state_.planner.get_slots().find_start_time(queue.find_earliest_arrival_time()),
-                  state_.planner.get_expected_request_time());
+  // Saturated workers would run only max_size, and never measure the padded size below it.
+  const std::size_t size = batch_robots_.size();
+  const bool should_explore = size == max_size && cost_model.is_measured(size) &&
+                              !cost_model.is_measured(std::bit_floor(size));
+  batch_robots_.resize(should_explore ? std::bit_floor(size)
+                                      : cost_model.find_efficient_size(size));
+  return false;
 }
 
 void BatchDispatcher::start_batches(BrainTime now) {
-  const auto needs_trial = [this](RobotKey key) {
-    return state_.isolation.get_trial_count(key) > 0;
-  };
+  state_.dispatch_time = BrainTime::max();
   while (const std::optional<std::size_t> worker_index = state_.workers.find_idle_worker()) {
-    if (now < find_start_time()) {
+    if (state_.queue.get_entries().empty()) {
       return;
     }
-    if (state_.workers.needs_calibration(now, *worker_index) &&
-        state_.queue.contains_robot(needs_trial)) {
+    if (const BrainTime start_time = state_.planner.get_batch_start_time(); now < start_time) {
+      state_.dispatch_time = start_time;
+      return;
+    }
+    const bool is_trial = select_batch(now);
+    if (batch_robots_.empty()) {
+      return;
+    }
+    if (is_trial && state_.workers.needs_calibration(now, *worker_index)) {
       start_calibration_batch(now, *worker_index);
-      continue;
+    } else {
+      start_batch(now, *worker_index, is_trial);
     }
-    auto [request_contexts, inputs] = state_.queue.take_batch(
-        now, state_.workers.get_max_batch_size(), state_.workers.get_cost_model(), needs_trial);
-    if (request_contexts.empty()) {
-      return;
-    }
-    const bool is_trial = needs_trial(request_contexts.front().robot_key);
-    // The request may have waited since before the failure. One trial can fail only one worker.
-    if (is_trial &&
-        (replies_.refuse_if_quarantined(now, request_contexts.front()) ||
-         state_.workers.find_running_trial(request_contexts.front().robot_key) != nullptr)) {
-      continue;
-    }
-    for (std::size_t index = 0; index < request_contexts.size(); ++index) {
-      const RequestContext& request_context = request_contexts[index];
-      RobotEntry* robot = state_.robots.find_robot(request_context.robot_key);
-      if (robot != nullptr && was_in_flight(robot->sent_chunk, request_context)) {
-        splice_chunk(robot->sent_chunk, request_context.robot_observation_time, inputs[index]);
-      }
-    }
-    calibration_.handle_batch_start(now, *worker_index, inputs.front());
-    if (!is_trial) {
-      state_.planner.record_batch_start(now);
-      // Aligned requests that remain in the queue wait for a later slot.
-      state_.admission.record_backlog(
-          state_.planner.get_batch_plan().is_aligned() ? 0 : state_.queue.get_size());
-    }
-    ++state_.counters.batch_count;
-    last_batch_time_ = now;
-    state_.workers.start_batch(now, *worker_index, inputs.size(), std::move(request_contexts),
-                               is_trial);
-    environment_.start_batch(*worker_index, std::move(inputs));
   }
 }
 
+void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool is_trial) {
+  const CostModel& cost_model = state_.workers.get_cost_model();
+  const std::size_t size = batch_robots_.size();
+  const BrainTime likely_time = now + cost_model.predict_likely_time(size);
+  const BrainTime safe_time = now + cost_model.predict_upper_time(size, kSpliceDeviationCount);
+  std::vector<RequestContext> contexts;
+  std::vector<PolicyInput> inputs;
+  contexts.reserve(size);
+  inputs.reserve(size);
+  for (const RobotKey key : batch_robots_) {
+    auto& [context, input, committed_motion] = state_.queue.take_request(key);
+    RobotEntry* robot = state_.robots.find_robot(key);
+    // The request may have waited since before its robot's quarantine.
+    if (robot == nullptr || (is_trial && replies_.refuse_if_quarantined(now, context))) {
+      continue;
+    }
+    if (!robot->plan.adopt_plan(context, committed_motion)) {
+      replies_.send_go_local(now, context, proto::GoLocal::REASON_DEADLINE);
+      continue;
+    }
+    robot->plan.fill_input(context, context.choose_delay(likely_time, safe_time), input);
+    state_.planner.record_dispatch(now, context, size, robot->service);
+    contexts.push_back(context);
+    inputs.push_back(std::move(input));
+  }
+  if (inputs.empty()) {
+    return;
+  }
+  calibration_.handle_batch_start(now, worker_index, inputs.front());
+  state_.planner.record_batch_start(now);
+  ++state_.counters.batch_count;
+  last_batch_time_ = now;
+  state_.workers.start_batch(now, worker_index, inputs.size(), std::move(contexts), is_trial);
+  environment_.start_batch(worker_index, std::move(inputs));
+}
+
 void BatchDispatcher::calibrate_if_idle(BrainTime now) {
-  // A calibration would delay the batch of the next slot.
-  const bool has_slots = state_.planner.get_batch_plan().is_aligned() &&
-                         now - last_batch_time_ < 2 * state_.planner.get_batch_plan().slot_interval;
-  if (state_.queue.is_empty() && !has_slots && now - last_batch_time_ > kCalibrationInterval) {
+  if (state_.queue.get_entries().empty() && now - last_batch_time_ > kCalibrationInterval) {
     start_calibration(now);
   }
 }
@@ -221,7 +223,8 @@ void BatchDispatcher::calibrate_if_idle(BrainTime now) {
 void BatchDispatcher::start_calibration(BrainTime now) {
   const std::optional<std::size_t> worker_index = state_.workers.find_idle_worker();
   if (worker_index &&
-      (calibration_.get_input() != nullptr || state_.workers.is_policy_too_slow()) &&
+      (calibration_.get_input() != nullptr || state_.workers.is_policy_too_slow() ||
+       state_.policy.idle_mode == IdleMode::kHold) &&
       !state_.is_draining) {
     start_calibration_batch(now, *worker_index);
   }

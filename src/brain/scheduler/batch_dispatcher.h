@@ -19,16 +19,14 @@ class BatchDispatcher {
   void handle_batch_completion(BrainTime now, std::size_t worker_index,
                                const Result<std::vector<Trajectory>>& chunks,
                                Duration delivery_delay, std::span<const InputFault> faults);
-  // BrainTime::max() if no request is queued.
-  [[nodiscard]] BrainTime get_next_deadline() const;
 
  private:
+  // Chooses batch_robots_ from the queue. Returns true if the batch is a trial.
+  bool select_batch(BrainTime now);
+  void start_batch(BrainTime now, std::size_t worker_index, bool is_trial);
   void reply_to_batch(BrainTime now, const WorkerBatch& batch,
                       const Result<std::vector<Trajectory>>& chunks,
                       std::span<const InputFault> faults);
-  // In the past if the queued requests can start at once.
-  [[nodiscard]] BrainTime find_start_time() const;
-  [[nodiscard]] BrainTime find_earliest_finish_time(BrainTime now) const;
   void start_calibration(BrainTime now);
   // Without a calibration input, the batch is empty.
   void start_calibration_batch(BrainTime now, std::size_t worker_index);
@@ -40,7 +38,10 @@ class BatchDispatcher {
   BrainTime last_batch_time_;
   CalibrationInput calibration_;
   bool should_use_example_ = false;
-  std::vector<bool> has_valid_chunk_;  // For each input of the newest finished batch.
+  std::vector<RobotKey> batch_robots_;
+  // For each input of the newest finished batch.
+  std::vector<bool> has_valid_chunk_;
+  std::vector<std::optional<ChunkStamp>> stamps_;
 };
 
 }  // namespace fleetbrain

@@ -14,7 +14,6 @@ ChunkScheduler::ChunkScheduler(BrainTime now, const ClusterConfig& config, Brain
              .robots = robots,
              .isolation = isolation,
              .admission = Admission(config.control),
-             .planner = RequestPlanner(now, config.control),
              .workers = WorkerPool(config.find_brain(brain_id)->worker_count)},
       replies_(state_),
       intake_(cluster_secret, state_, replies_),
@@ -24,6 +23,7 @@ ChunkScheduler::ChunkScheduler(BrainTime now, const ClusterConfig& config, Brain
 }
 
 void ChunkScheduler::update_config(const ClusterConfig& config) {
+  state_.policy = config.policy;
   state_.admission.update_config(config.control);
   state_.isolation.update_config(config.control);
   state_.workers.update_config(config);
@@ -53,17 +53,18 @@ void ChunkScheduler::handle_timeout(BrainTime now) {
     update_plan(now);
   }
   dispatcher_.start_batches(now);
-  dispatcher_.refuse_expired_requests(now);
+  replies_.send_invitations(now);
 }
 
 BrainTime ChunkScheduler::get_next_deadline() const {
-  return std::min(next_plan_time_, dispatcher_.get_next_deadline());
+  return std::min({next_plan_time_, state_.dispatch_time, state_.planner.get_next_deadline()});
 }
 
 void ChunkScheduler::update_plan(BrainTime now) {
   state_.update_plan(now);
   next_plan_time_ =
-      now + std::min(state_.admission.get_rates().get_period(/*is_active=*/true), kMaxPlanInterval);
+      now + std::min(from_seconds(1 / state_.admission.get_rates().active_hz), kMaxPlanInterval);
+  dispatcher_.refuse_expired_requests(now);
   dispatcher_.calibrate_if_idle(now);
 }
 

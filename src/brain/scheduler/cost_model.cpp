@@ -14,8 +14,6 @@ constexpr double kStallWeight = 1000;
 
 constexpr double kMinDeviation = 0.05;
 constexpr double kMaxDeviation = 0.6;
-// With this slack, the mean lateness of consecutive batches is below one standard deviation.
-constexpr double kSlotDeviationCount = 0.75;
 // Until batches of several sizes have run, one more robot is assumed to cost this share of a batch
 // of one. It is optimistic for most policies, and load corrects it by forming larger batches.
 constexpr double kPriorRobotFraction = 0.15;
@@ -64,11 +62,6 @@ Duration CostModel::predict_upper_time(std::size_t batch_size, double deviation_
   const double deviation = std::min(std::sqrt(log_variance_), kMaxDeviation);
   return scale_duration(predict_time(batch_size),
                         std::exp(deviation * (deviation_count - deviation / 2)));
-}
-
-Duration CostModel::predict_slot_time(std::size_t batch_size) const {
-  return std::max(predict_upper_time(batch_size, kSlotDeviationCount),
-                  scale_duration(predict_time(batch_size), 1 / kMaxUtilization));
 }
 
 std::size_t CostModel::find_efficient_size(std::size_t max_size) const {

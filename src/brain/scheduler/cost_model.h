@@ -8,9 +8,6 @@
 
 namespace fleetbrain {
 
-// No plan keeps the workers busy for more than this fraction of the time.
-inline constexpr double kMaxUtilization = 0.99;
-
 // Learns the batch time as base + per_robot * size, by exponentially weighted least squares. A
 // change detector (CUSUM) rescales the fit within a few batches when the policy changes speed.
 // Stalls are kept out of the fit, and averaged over a longer time. A size whose own mean differs
@@ -25,8 +22,10 @@ class CostModel {
   [[nodiscard]] Duration predict_time(std::size_t batch_size) const;
   // The batch time that lies `deviation_count` standard deviations above that prediction.
   [[nodiscard]] Duration predict_upper_time(std::size_t batch_size, double deviation_count) const;
-  // The time to allot to each of consecutive batches, so that their lateness does not accumulate.
-  [[nodiscard]] Duration predict_slot_time(std::size_t batch_size) const;
+  // The batch time that a refusal is based on.
+  [[nodiscard]] Duration predict_likely_time(std::size_t batch_size) const {
+    return predict_upper_time(batch_size, 0.5);
+  }
   // The expected time including stalls, which decides the throughput.
   [[nodiscard]] Duration predict_mean_time(std::size_t batch_size) const;
   // The standard error of predict_time, over predict_time. It grows with the distance from the

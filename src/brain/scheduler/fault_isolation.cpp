@@ -117,6 +117,7 @@ FaultIsolation::Record& FaultIsolation::require_trials(BrainTime now, RobotKey r
 void FaultIsolation::handle_harmless_input(BrainTime now, const WorkerBatch& batch,
                                            const RequestContext& request_context,
                                            Record& record) const {
+  record.was_slow = false;
   if (record.trial_count > 0 && request_context.sequence > record.quarantine.sequence &&
       (batch.is_trial || now >= record.quarantine.end_time)) {
     --record.trial_count;
@@ -140,7 +141,11 @@ void FaultIsolation::handle_failed_input(BrainTime now, const WorkerBatch& batch
 
 void FaultIsolation::handle_slow_input(BrainTime now, const WorkerBatch& batch,
                                        const RequestContext& request_context) {
-  const Record& record = require_trials(now, request_context.robot_key, 1);
+  Record& record = require_trials(now, request_context.robot_key, 1);
+  // Policies stall by themselves, so a first overrun with usable chunks is no reason for trials.
+  if (!std::exchange(record.was_slow, true) && !batch.exceeds_limit && !batch.is_trial) {
+    --record.trial_count;
+  }
   if (!batch.is_timed_trial()) {
     return;
   }

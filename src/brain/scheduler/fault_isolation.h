@@ -64,6 +64,7 @@ class FaultIsolation {
     std::uint32_t trial_count = 0;
     std::uint32_t required_trial_count = 0;  // After the newest failure.
     std::uint32_t overdue_trial_count = 0;   // Of the trials that are running.
+    bool was_slow = false;                   // The robot's newest batch.
     Quarantine quarantine;
   };
 

@@ -9,7 +9,9 @@ constexpr std::size_t kMaxKeptBytes = 2 * kMaxPacketBytes;
 
 // Of the fields whose size a request chooses.
 std::size_t count_allocated_bytes(const PolicyInput& input) {
-  std::size_t byte_count = input.committed_motion.positions.capacity() * 2 * sizeof(float);
+  std::size_t byte_count =
+      (input.committed_motion.positions.capacity() + input.previous_plan.positions.capacity()) * 2 *
+      sizeof(float);
   for (const Tensor& tensor : input.tensors) {
     byte_count += tensor.name.capacity() + tensor.data.capacity();
   }

@@ -5,10 +5,6 @@
 namespace fleetbrain {
 namespace {
 
-// After a scene change the arm holds still until its next chunk, which smaller batches deliver
-// sooner. For the idle rate, a scene change therefore counts as this many requests.
-constexpr double kSceneChangeWeight = 4;
-
 // The highest rate in [low_hz, high_hz] that `fits`, to a relative error of 1e-3, or low_hz.
 double find_highest_rate(double low_hz, double high_hz, const auto& fits) {
   if (fits(high_hz)) {
@@ -33,7 +29,10 @@ RequestRates compute_min_rates(const ControlConfig& control, const CoverageTimes
   // Below this rate, each chunk expires before the next one starts.
   const double covering_hz = 1 / to_seconds(std::max(times.horizon - times.min_delay, 1ns));
   return {std::min(std::max(control.min_rate_hz, covering_hz), control.rate_hz),
-          std::min(std::max(idle_hz, covering_hz), control.get_idle_rate_hz())};
+          std::min(std::max(idle_hz, covering_hz), control.get_idle_rate_hz()),
+          std::min(
+              std::max(control.min_idle_rate_hz.value_or(1 / to_seconds(idle_period)), covering_hz),
+              control.get_idle_rate_hz())};
 }
 
 double compute_demand_hz(const std::vector<RobotService*>& robots, const RequestRates& rates) {
@@ -46,27 +45,34 @@ double compute_demand_hz(const std::vector<RobotService*>& robots, const Request
 
 RequestRates plan_rates(const std::vector<RobotService*>& robots,
                         const CapacityFunction& compute_capacity_hz, const RequestRates& minimum,
-                        const RequestRates& nominal, double scene_change_hz) {
-  const auto active_count = static_cast<double>(std::ranges::count_if(
-      robots, [](const RobotService* robot) { return robot->demand.is_active; }));
-  const auto fits = [&](const RequestRates& rates, double reserved_hz) {
-    const double highest_hz = rates.get_rate_hz(active_count > 0);
-    return compute_demand_hz(robots, rates) + reserved_hz <=
+                        const RequestRates& nominal, double reserved_hz) {
+  const auto active_count =
+      static_cast<double>(std::ranges::count_if(robots, [](const RobotService* robot) {
+        return robot->demand.is_active && !robot->demand.is_held;
+      }));
+  const auto fits = [&](const RequestRates& rates, double extra_hz) {
+    const double highest_hz = active_count > 0 ? rates.active_hz : rates.idle_hz;
+    return compute_demand_hz(robots, rates) + extra_hz <=
            kTargetUtilization * compute_capacity_hz(highest_hz);
+  };
+  // Active robots exceed the rate that keeps a robot safely covered only once idle ones have it.
+  const auto get_min_idle_hz = [&](double active_hz) {
+    return std::max(minimum.idle_hz, std::min(active_hz, minimum.held_hz));
   };
   const double active_hz =
       find_highest_rate(minimum.active_hz, nominal.active_hz, [&](double rate_hz) {
-        return active_count == 0 || fits({rate_hz, minimum.idle_hz}, 0);
+        return active_count == 0 || fits({rate_hz, get_min_idle_hz(rate_hz)}, 0);
       });
   // An idle robot learns of a lower rate only with its next reply, so the idle rate leaves capacity
   // for one standard deviation more active robots.
   const double idle_fraction = 1 - active_count / std::max(1.0, static_cast<double>(robots.size()));
   const double reserved_count = std::sqrt(active_count * idle_fraction);
   const double max_idle_hz = std::clamp(active_hz, minimum.idle_hz, nominal.idle_hz);
-  return {active_hz, find_highest_rate(minimum.idle_hz, max_idle_hz, [&](double rate_hz) {
-            const double activation_hz = reserved_count * (active_hz - rate_hz);
-            return fits({active_hz, rate_hz}, activation_hz + kSceneChangeWeight * scene_change_hz);
-          })};
+  const double min_idle_hz = active_count > 0 ? get_min_idle_hz(active_hz) : minimum.idle_hz;
+  const double idle_hz = find_highest_rate(min_idle_hz, max_idle_hz, [&](double rate_hz) {
+    return fits({active_hz, rate_hz}, reserved_hz + reserved_count * (active_hz - rate_hz));
+  });
+  return {active_hz, idle_hz, minimum.held_hz};
 }
 
 }  // namespace fleetbrain

@@ -11,6 +11,8 @@ namespace fleetbrain {
 // Rates are planned for this fraction of the capacity. The rest serves extra requests, and drains
 // the backlog that jitter and stalls leave.
 inline constexpr double kTargetUtilization = 0.965;
+// Robots are shed if their minimum rates need more than this fraction of the capacity.
+inline constexpr double kMaxUtilization = 0.99;
 // The coverage that a retry or a failover takes, in start delays. It is below 1 because a request
 // is overdue before its start time.
 inline constexpr double kRetryDelayFraction = 0.75;
@@ -18,22 +20,26 @@ inline constexpr double kRetryDelayFraction = 0.75;
 struct RequestRates {
   double active_hz = 0;
   double idle_hz = 0;
+  double held_hz = 0;  // Of robots that need no worker.
 
-  [[nodiscard]] double get_rate_hz(bool is_active) const { return is_active ? active_hz : idle_hz; }
-  [[nodiscard]] Duration get_period(bool is_active) const {
-    return from_seconds(1 / get_rate_hz(is_active));
+  [[nodiscard]] double get_offered_hz(const RobotDemand& demand) const {
+    if (demand.is_held) {
+      return held_hz;
+    }
+    return demand.is_active ? active_hz : idle_hz;
   }
   [[nodiscard]] bool is_link_limited(const RobotService& robot) const {
-    return robot.demand.max_rate_hz < get_rate_hz(robot.demand.is_active);
+    return robot.demand.max_rate_hz < get_offered_hz(robot.demand);
   }
-  // The rate at which `robot` sends when it is offered these rates.
+  // The rate at which `robot` needs the policy when it is offered these rates.
   [[nodiscard]] double get_demand_hz(const RobotService& robot) const {
-    return std::min(get_rate_hz(robot.demand.is_active), robot.demand.max_rate_hz);
+    return robot.demand.is_held ? 0
+                                : std::min(get_offered_hz(robot.demand), robot.demand.max_rate_hz);
   }
 };
 
 [[nodiscard]] inline RequestRates get_nominal_rates(const ControlConfig& control) {
-  return {control.rate_hz, control.get_idle_rate_hz()};
+  return {control.rate_hz, control.get_idle_rate_hz(), control.get_idle_rate_hz()};
 }
 
 // Each is counted from a chunk's observation.
@@ -43,7 +49,8 @@ struct CoverageTimes {
   Duration min_delay{};  // To its start, when the robot's coverage is short.
 };
 
-// The rates below which a brain sheds robots instead.
+// The rates below which a brain sheds robots instead. held_hz leaves the coverage for a retry and a
+// failover.
 [[nodiscard]] RequestRates compute_min_rates(const ControlConfig& control,
                                              const CoverageTimes& times);
 
@@ -54,10 +61,11 @@ struct CoverageTimes {
 using CapacityFunction = std::function<double(double)>;
 
 // The highest rates at which `robots` fit kTargetUtilization of the capacity, or `minimum`. The
-// active rate falls only once the idle rate is at its minimum.
+// active rate falls only once the idle rate is at its minimum. The idle rate also leaves
+// `reserved_hz`.
 [[nodiscard]] RequestRates plan_rates(const std::vector<RobotService*>& robots,
                                       const CapacityFunction& compute_capacity_hz,
                                       const RequestRates& minimum, const RequestRates& nominal,
-                                      double scene_change_hz);
+                                      double reserved_hz);
 
 }  // namespace fleetbrain

@@ -1,6 +1,6 @@
 #include "brain/scheduler/reply_sender.h"
 
-#include "motion/interpolation.h"
+#include "brain/scheduler/request_decoder.h"
 #include "protocol/conversion.h"
 #include "protocol/refusal.h"
 
@@ -9,23 +9,8 @@ namespace {
 
 constexpr Duration kShortReplyLifetime = 100ms;
 
-std::uint32_t encode_arrival_time(BrainTime time) {
-  return static_cast<std::uint32_t>(time.time_since_epoch() / 1us);
-}
-
-// A trajectory without velocities is assumed not to end at rest.
-Duration compute_chunk_horizon(const RequestContext& request_context,
-                               const Trajectory& trajectory) {
-  if (trajectory.joint_count == 0 || trajectory.positions.size() < trajectory.joint_count) {
-    return request_context.horizon;  // The robot rejects the chunk.
-  }
-  const Duration delay = request_context.start_time - request_context.robot_observation_time;
-  const Duration duration =
-      trajectory.velocities.size() == trajectory.positions.size()
-          ? get_valid_duration(trajectory)
-          : trajectory.step *
-                static_cast<std::int64_t>(trajectory.positions.size() / trajectory.joint_count - 1);
-  return delay + std::clamp(duration, 0ns, request_context.horizon - delay);
+std::uint32_t to_microseconds(Duration duration) {
+  return static_cast<std::uint32_t>(duration / 1us);
 }
 
 }  // namespace
@@ -47,38 +32,69 @@ bool ReplySender::refuse_if_quarantined(BrainTime now, const RequestContext& req
 // Refusals can move a robot before the batch that holds its input is overdue.
 std::uint32_t ReplySender::get_handover_trial_count(RobotKey robot_key) const {
   return std::max(state_.isolation.get_trial_count(robot_key),
-                  state_.workers.is_computing(robot_key) ? 1U : 0U);
+                  state_.workers.find_batch(robot_key) != nullptr ? 1U : 0U);
 }
 
-void ReplySender::reply_to_probe(BrainTime now, const Endpoint& source, const RobotEntry& robot,
-                                 const proto::Probe& probe) {
+void ReplySender::reply_to_probe(BrainTime now, BrainTime arrival_time, const Endpoint& source,
+                                 RobotEntry& robot, const proto::Probe& probe) {
   ++state_.counters.probe_count;
   state_.detect_overdue_batches(now);
+  if (probe.has_send_time_ns() && is_valid_clock_value(probe.send_time_ns())) {
+    robot.clock.record_sample(get_boot_count(PlanSequence{probe.probe_id()}),
+                              RobotTime{Duration{probe.send_time_ns()}}, arrival_time);
+  }
+  const RobotKey key = robot.service.key;
   proto::DownlinkMessage message;
   proto::ProbeReply& reply = *message.mutable_probe_reply();
-  reply.set_arrival_time_us(encode_arrival_time(now));
+  reply.set_arrival_time_us(to_microseconds(now.time_since_epoch()));
   reply.set_probe_id(probe.probe_id());
-  reply.set_brain_id(state_.brain_id.value);
-  const bool is_quarantined = state_.isolation.forbids_handover(now, robot.service.key);
-  reply.set_trial_count(get_handover_trial_count(robot.service.key));
-  reply.set_can_serve(is_quarantined ? !state_.is_draining : state_.can_serve(now));
-  reply.set_has_capacity(reply.can_serve() && !is_quarantined && state_.admission.has_capacity());
-  const BrainTime arrival_time =
-      now + std::clamp<Duration>(Duration{probe.round_trip_ns()}, 0s, 1min);
-  if (const BrainTime finish_time = state_.predict_finish_time(
-          now, state_.planner.find_announced_start_time(arrival_time), kHoldDeviationCount);
-      finish_time != BrainTime::max()) {
-    state_.planner.expect_request(now, arrival_time, robot.service);
-    reply.set_hold_time_ns((finish_time - arrival_time).count());
+  if (probe.has_send_time_ns()) {
+    reply.set_send_time_ns(probe.send_time_ns());
   }
-  state_.robots.send_message(now, robot.service.key, source, message, kShortReplyLifetime);
+  reply.set_brain_id(state_.brain_id.value);
+  const bool is_quarantined = state_.isolation.forbids_handover(now, key);
+  reply.set_trial_count(get_handover_trial_count(key));
+  reply.set_can_serve(is_quarantined ? !state_.is_draining : state_.can_serve(now));
+  reply.set_is_stalled(!is_quarantined && state_.workers.is_stalled());
+  reply.set_has_capacity(probe.has_owner_load() && reply.can_serve() && !reply.is_stalled() &&
+                         !is_quarantined && state_.admission.reserve_capacity(now, robot.service));
+  reply.set_planned_hold_time_ms(
+      static_cast<std::uint32_t>(state_.planner.get_planned_hold_time() / 1ms));
+  if (const WorkerBatch* batch = state_.workers.find_batch(key);
+      state_.queue.contains_robot(key) ||
+      (batch != nullptr && (!batch->is_overdue || reply.is_stalled()))) {
+    reply.set_pending_sequence(robot.last_sequence.value);
+  } else if (const SentChunk* chunk =
+                 robot.plan.find_sent_chunk(now, PlanSequence{probe.awaited_sequence()})) {
+    reply.set_pending_sequence(probe.awaited_sequence());
+    if (robot.plan.restamp_chunk(now, RobotTime{Duration{probe.send_time_ns()}})) {
+      RequestContext request_context = chunk->request;
+      request_context.source = source;
+      transmit_chunk(now, request_context, chunk->trajectory, chunk->stamp);
+    }
+  }
+  state_.robots.send_message(now, key, source, message, kShortReplyLifetime);
+}
+
+void ReplySender::send_invitations(BrainTime now) {
+  for (const auto& [key, origin_time] : state_.planner.invite_robots(now)) {
+    const RobotEntry& robot = *state_.robots.find_robot(key);
+    proto::DownlinkMessage message;
+    message.mutable_invitation()->set_epoch(robot.verified_epoch.value);
+    message.mutable_invitation()->set_observation_time_ns(
+        to_nanoseconds(robot.clock.to_robot_time(origin_time)));
+    state_.robots.send_message(now, key, robot.service.timing.source, message, kShortReplyLifetime);
+  }
 }
 
 void ReplySender::fill_schedule(BrainTime now, const RequestContext& request_context,
-                                std::optional<Duration> chunk_horizon,
                                 proto::RequestSchedule& schedule) {
   schedule.Clear();
-  schedule.set_arrival_time_us(encode_arrival_time(request_context.first_packet_time));
+  schedule.set_arrival_time_us(
+      to_microseconds(request_context.first_packet_time.time_since_epoch()));
+  schedule.set_reassembly_time_us(
+      to_microseconds(request_context.arrival_time - request_context.first_packet_time));
+  schedule.set_reply_delay_us(to_microseconds(now - request_context.origin_time));
   const RequestRates& min_rates = state_.admission.get_min_rates();
   schedule.set_max_active_period_ms(static_cast<std::uint32_t>(1000 / min_rates.active_hz));
   schedule.set_max_idle_period_ms(static_cast<std::uint32_t>(1000 / min_rates.idle_hz));
@@ -88,12 +104,9 @@ void ReplySender::fill_schedule(BrainTime now, const RequestContext& request_con
   if (robot == nullptr) {
     return;
   }
-  robot->last_reply_time = now;
-  RobotService& service = robot->service;
+  const RobotService& service = robot->service;
   schedule.set_load(static_cast<float>(state_.admission.get_load()));
-  service.chunk_horizon = chunk_horizon.value_or(service.chunk_horizon);
-  state_.planner.fill_schedule(request_context, chunk_horizon.value_or(request_context.coverage),
-                               service, schedule);
+  state_.planner.fill_schedule(request_context, service, schedule);
   if (!state_.can_serve(now)) {
     schedule.set_handover(proto::RequestSchedule::HANDOVER_REQUIRED);
   } else if (service.state == ServiceState::kShed) {
@@ -101,20 +114,57 @@ void ReplySender::fill_schedule(BrainTime now, const RequestContext& request_con
   }
 }
 
+std::optional<ChunkStamp> ReplySender::stamp_chunk(BrainTime now,
+                                                   const RequestContext& request_context,
+                                                   const Trajectory& trajectory) {
+  RobotEntry* robot = state_.robots.find_robot(request_context.robot_key);
+  if (robot == nullptr) {
+    return std::nullopt;
+  }
+  const std::optional<ChunkStamp> stamp =
+      robot->plan.stamp_chunk(now, state_.policy.joints, request_context, trajectory);
+  RobotService& service = robot->service;
+  service.timing.finish_time = now;
+  service.timing.coverage_deadline = request_context.get_coverage_deadline();
+  if (stamp) {
+    service.chunk_horizon = stamp->expiry_delay;
+    service.timing.coverage_deadline += stamp->expiry_delay - request_context.coverage;
+  }
+  return stamp;
+}
+
 void ReplySender::send_chunk(BrainTime now, const RequestContext& request_context,
-                             const Trajectory& trajectory) {
-  hold_times_[state_.counters.chunk_count++ % hold_times_.size()] =
-      now - request_context.arrival_time;
+                             const Trajectory& trajectory, const std::optional<ChunkStamp>& stamp) {
+  if (!stamp) {
+    ++state_.counters.late_result_count;
+    send_go_local(now, request_context, proto::GoLocal::REASON_DEADLINE);
+    return;
+  }
+  if (stamp->is_hold) {
+    ++state_.counters.held_chunk_count;
+  } else {
+    hold_times_[state_.counters.chunk_count++ % hold_times_.size()] =
+        now - request_context.arrival_time;
+  }
+  transmit_chunk(now, request_context, trajectory, *stamp);
+}
+
+void ReplySender::transmit_chunk(BrainTime now, const RequestContext& request_context,
+                                 const Trajectory& trajectory, const ChunkStamp& stamp) {
   proto::Chunk& chunk = *chunk_message_.mutable_chunk();
+  chunk.set_is_hold(stamp.is_hold);
+  chunk.set_parent_gap(request_context.sequence.value - stamp.parent_sequence.value);
+  chunk.set_start_delay_ns(stamp.start_delay.count());
+  chunk.set_trimmed_ns(stamp.trimmed_time.count());
   chunk.set_sequence(request_context.sequence.value);
   chunk.set_epoch(request_context.epoch.value);
   chunk.set_brain_id(state_.brain_id.value);
   encode_trajectory(trajectory, *chunk.mutable_trajectory());
-  fill_schedule(now, request_context, compute_chunk_horizon(request_context, trajectory),
-                *chunk.mutable_schedule());
+  fill_schedule(now, request_context, *chunk.mutable_schedule());
   for (std::uint32_t index = 0; index <= request_context.extra_reply_count; ++index) {
     state_.robots.send_message(now, request_context.robot_key, request_context.source,
-                               chunk_message_, request_context.deadline - now);
+                               chunk_message_,
+                               request_context.origin_time + stamp.start_delay - now);
   }
 }
 
@@ -134,8 +184,8 @@ void ReplySender::send_go_local(BrainTime now, const RequestContext& request_con
   }
   go_local.set_retry_after_ns(retry_after.count());
   go_local.set_is_link_fault(reason == proto::GoLocal::REASON_DEADLINE &&
-                             request_context.arrival_time > request_context.deadline);
-  fill_schedule(now, request_context, std::nullopt, *go_local.mutable_schedule());
+                             request_context.arrival_time > request_context.get_deadline());
+  fill_schedule(now, request_context, *go_local.mutable_schedule());
   go_local.mutable_schedule()->set_trial_count(get_handover_trial_count(request_context.robot_key));
   if (is_input_fault(reason) && !state_.is_draining) {
     go_local.mutable_schedule()->clear_handover();

@@ -12,22 +12,28 @@ class ReplySender {
   explicit ReplySender(SchedulerState& state) : state_(state) {}
   void update_config(const ClusterConfig& config);
 
+  // See PlanChain::stamp_chunk. The robot's next computation may start after it.
+  std::optional<ChunkStamp> stamp_chunk(BrainTime now, const RequestContext& request_context,
+                                        const Trajectory& trajectory);
+  // Sends REASON_DEADLINE without a `stamp`.
   void send_chunk(BrainTime now, const RequestContext& request_context,
-                  const Trajectory& trajectory);
+                  const Trajectory& trajectory, const std::optional<ChunkStamp>& stamp);
+  void send_invitations(BrainTime now);
   void send_go_local(BrainTime now, const RequestContext& request_context,
                      proto::GoLocal::Reason reason, const std::string& detail = {},
                      Duration retry_after = {});
   // Returns true if it has sent REASON_QUARANTINED.
   bool refuse_if_quarantined(BrainTime now, const RequestContext& request_context);
-  void reply_to_probe(BrainTime now, const Endpoint& source, const RobotEntry& robot,
-                      const proto::Probe& probe);
+  void reply_to_probe(BrainTime now, BrainTime arrival_time, const Endpoint& source,
+                      RobotEntry& robot, const proto::Probe& probe);
   [[nodiscard]] Duration compute_hold_time_p99() const;
 
  private:
   [[nodiscard]] std::uint32_t get_handover_trial_count(RobotKey robot_key) const;
-  // `chunk_horizon` is as in RobotService, and nullopt for a refusal.
+  void transmit_chunk(BrainTime now, const RequestContext& request_context,
+                      const Trajectory& trajectory, const ChunkStamp& stamp);
   void fill_schedule(BrainTime now, const RequestContext& request_context,
-                     std::optional<Duration> chunk_horizon, proto::RequestSchedule& schedule);
+                     proto::RequestSchedule& schedule);
 
   SchedulerState& state_;
   std::vector<std::string> joint_descriptions_;

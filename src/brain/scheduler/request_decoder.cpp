@@ -20,36 +20,66 @@ bool is_within(std::int64_t nanoseconds, Duration limit) {
 Result<> decode_joint_values(const google::protobuf::RepeatedField<float>& values, const char* name,
                              std::size_t joint_count, std::vector<float>& output) {
   output.assign(values.begin(), values.end());
-  if (output.size() != joint_count ||
-      !std::ranges::all_of(output, [](float value) { return std::isfinite(value); })) {
+  if (output.size() != joint_count || !has_finite_values(output)) {
     return Error{std::string(name) + " must hold " + std::to_string(joint_count) +
                  " finite values"};
   }
   return {};
 }
 
+Result<> decode_committed_motion(const proto::ChunkRequest& request, std::size_t joint_count,
+                                 MotionPlan& output) {
+  const proto::Trajectory& motion = request.committed_motion();
+  const std::span<const float> positions = to_span(motion.positions());
+  const std::span<const float> velocities = to_span(motion.velocities());
+  const std::span<const std::uint32_t> times_us = to_span(motion.times_us());
+  const std::size_t knot_count = positions.size() / joint_count;
+  const bool has_valid_steps =
+      times_us.empty() ? motion.step_ns() > 0 && is_within(motion.step_ns(), kMaxInterval)
+                       : times_us.size() == knot_count && std::ranges::is_sorted(times_us);
+  output.clear_knots(joint_count);
+  if (request.has_committed_motion() &&
+      (knot_count == 0 || positions.size() % joint_count != 0 || !has_valid_steps ||
+       velocities.size() != positions.size() || !has_finite_values(positions) ||
+       !has_finite_values(velocities))) {
+    return Error{"committed_motion must hold waypoints of " + std::to_string(joint_count) +
+                 " finite positions and velocities, at ascending times"};
+  }
+  const RobotTime observation_time{Duration{request.observation_time_ns()}};
+  for (std::size_t knot = 0; knot < knot_count; ++knot) {
+    const Duration offset = times_us.empty()
+                                ? Duration{motion.step_ns() * static_cast<std::int64_t>(knot)}
+                                : 1us * times_us[knot];
+    output.append_knot(observation_time + offset,
+                       positions.subspan(knot * joint_count, joint_count),
+                       velocities.subspan(knot * joint_count, joint_count));
+  }
+  return {};
+}
+
 }  // namespace
 
+bool is_valid_clock_value(std::int64_t nanoseconds) {
+  return is_within(nanoseconds, kMaxClockValue);
+}
+
 bool has_valid_times(const proto::ChunkRequest& request) {
-  return is_within(request.observation_time_ns(), kMaxClockValue) && request.delay_ns() > 0 &&
-         request.delay_ns() < request.horizon_ns() &&
+  return is_valid_clock_value(request.observation_time_ns()) && request.delay_ns() > 0 &&
+         std::max(request.delay_ns(), request.max_delay_ns()) < request.horizon_ns() &&
          is_within(request.horizon_ns(), kMaxInterval) &&
          is_within(request.coverage_ns(), kMaxInterval) &&
          is_within(request.round_trip_ns(), kMaxInterval);
 }
 
-Result<> decode_request(proto::ChunkRequest& request, std::size_t joint_count, PolicyInput& input) {
-  input.delay = Duration{request.delay_ns()};
+Result<> decode_request(proto::ChunkRequest& request, std::size_t joint_count,
+                        QueuedRequest& output) {
+  PolicyInput& input = output.input;
   input.horizon = Duration{request.horizon_ns()};
   RETURN_IF_ERROR(decode_joint_values(request.joint_positions(), "joint_positions", joint_count,
                                       input.joint_positions));
   RETURN_IF_ERROR(decode_joint_values(request.joint_velocities(), "joint_velocities", joint_count,
                                       input.joint_velocities));
-  RETURN_IF_ERROR(
-      decode_trajectory(request.committed_motion(), joint_count, input.committed_motion));
-  if (input.committed_motion.velocities.empty()) {
-    return Error{"committed_motion has no velocities"};
-  }
+  RETURN_IF_ERROR(decode_committed_motion(request, joint_count, output.committed_motion));
   if (request.tensors_size() > kMaxTensorCount) {
     return Error{"request has " + std::to_string(request.tensors_size()) +
                  " tensors; the limit is " + std::to_string(kMaxTensorCount)};

@@ -10,46 +10,50 @@ namespace {
 constexpr Duration kErrorRetryTime = 1s;
 constexpr std::uint32_t kMaxExtraReplyCount = 2;
 
-// Updates the estimate of the robot's clock, and converts the request's times with it.
+// Updates the mapping of the robot's clock, and converts the request's times with it.
 RequestContext make_request_context(BrainTime arrival_time, const Endpoint& source,
                                     RobotEntry& robot, const proto::ChunkRequest& request) {
   const PlanSequence sequence{request.sequence()};
-  if (get_boot_count(sequence) != get_boot_count(robot.last_sequence)) {
-    robot.clock = {};
-  }
-  const Duration observation_time{request.observation_time_ns()};
-  const Duration delay{request.delay_ns()};
-  robot.clock.record_sample(arrival_time.time_since_epoch() - observation_time);
-  const BrainTime local_time{observation_time + robot.clock.get_offset()};
-  // The offset includes the uplink delay, so subtracting a round trip leaves the downlink delay.
+  const RobotTime observation_time{Duration{request.observation_time_ns()}};
+  const Duration min_delay{request.delay_ns()};
+  const Duration horizon{request.horizon_ns()};
+  const BrainTime first_packet_time =
+      arrival_time - std::clamp(Duration{request.reassembly_time_ns()}, 0ns, horizon);
+  robot.clock.record_sample(get_boot_count(sequence), observation_time, first_packet_time);
+  const BrainTime origin_time = robot.clock.to_brain_time(observation_time);
   const Duration round_trip =
-      request.round_trip_ns() > 0 ? Duration{request.round_trip_ns()} : delay / 4;
+      request.round_trip_ns() > 0 ? Duration{request.round_trip_ns()} : min_delay / 4;
+  const Duration extra_margin = 1us * request.extra_margin_us();
+  // Both directions share the access point, so an unusual uplink delay predicts a downlink delay.
+  const Duration queueing_delay = std::max(first_packet_time - origin_time - round_trip / 2, 0ns);
   return {.robot_key = robot.service.key,
           .source = source,
           .sequence = sequence,
           .epoch = Epoch{request.grant().epoch()},
           .scene_version = request.scene_version(),
           .task_hash = request.has_task() ? std::hash<std::string>{}(request.task().task_id()) : 0,
-          .received_sequence = PlanSequence{request.sequence() - request.chunk_gap()},
-          .robot_observation_time = RobotTime{observation_time},
-          .start_time = RobotTime{observation_time + delay},
-          .horizon = Duration{request.horizon_ns()},
+          .plan_sequence = PlanSequence{request.sequence() - request.chunk_gap()},
+          .has_dropped_chunk = request.has_dropped_chunk(),
+          .observation_time = observation_time,
+          .min_delay = min_delay,
+          .max_delay = std::max(min_delay, Duration{request.max_delay_ns()}),
+          .horizon = horizon,
           .coverage = Duration{request.coverage_ns()},
-          .round_trip = round_trip,
-          .first_packet_time = arrival_time - std::clamp(Duration{request.reassembly_time_ns()},
-                                                         0ns, Duration{request.horizon_ns()}),
+          .min_margin = round_trip + queueing_delay,
+          .margin = round_trip + queueing_delay + extra_margin,
+          .origin_time = origin_time,
+          .first_packet_time = first_packet_time,
           .arrival_time = arrival_time,
-          .observation_time = local_time,
-          .deadline = local_time + delay - round_trip,
           .extra_reply_count = std::min(request.extra_reply_count(), kMaxExtraReplyCount)};
 }
 
 RobotDemand decode_demand(const RequestContext& request_context,
                           const proto::ChunkRequest& request) {
-  RobotDemand demand{
-      .states_activity = request.activity() != proto::ACTIVITY_UNSPECIFIED,
-      .is_active = request.activity() != proto::ACTIVITY_IDLE,
-      .round_trip = std::min(request_context.round_trip, Duration{request.delay_ns()})};
+  RobotDemand demand{.states_activity = request.activity() != proto::ACTIVITY_UNSPECIFIED,
+                     .is_active = request.activity() != proto::ACTIVITY_IDLE,
+                     .accepts_invitations = request.has_max_delay_ns(),
+                     .round_trip = std::min(request_context.min_margin, request_context.max_delay),
+                     .margin = std::min(request_context.margin, request_context.max_delay)};
   if (request.has_task()) {
     demand.shed_rank = ShedRank::kTask;
   } else if (request.activity() == proto::ACTIVITY_ACTIVE) {
@@ -65,7 +69,6 @@ RobotDemand decode_demand(const RequestContext& request_context,
 }  // namespace
 
 void RequestIntake::update_config(const ClusterConfig& config) {
-  joint_count_ = config.policy.joints.size();
   joint_fingerprint_ = compute_joint_fingerprint(config.policy.joints);
 }
 
@@ -112,18 +115,15 @@ std::optional<RequestContext> RequestIntake::authorize_request(BrainTime now,
 void RequestIntake::refuse_dropped_request(BrainTime now, BrainTime arrival_time,
                                            const Endpoint& source, RobotEntry& robot,
                                            const proto::ChunkRequest& request) {
-  // The first fragment arrives earlier than a whole request does, so it is no sample of the offset.
-  const ClockOffsetEstimator clock = robot.clock;
-  const BootCount boot_count = get_boot_count(robot.last_sequence);
   const std::optional<RequestContext> request_context =
       authorize_request(now, arrival_time, source, robot, request);
-  robot.clock = get_boot_count(robot.last_sequence) == boot_count ? clock : ClockOffsetEstimator{};
   if (!request_context || replies_.refuse_if_quarantined(now, *request_context)) {
     return;
   }
   RobotDemand demand = robot.service.demand;
   if (request.has_task()) {
     demand.is_active = true;
+    demand.is_held = false;
     demand.shed_rank = ShedRank::kTask;
   } else if (demand.shed_rank == ShedRank::kTask) {
     demand.shed_rank = ShedRank::kIdle;
@@ -162,85 +162,60 @@ void RequestIntake::handle_request(BrainTime now, BrainTime arrival_time, const 
 
 void RequestIntake::admit_request(BrainTime now, const RequestContext& request_context,
                                   RobotEntry& robot, proto::ChunkRequest& request) {
-  PolicyInput input = state_.input_pool.take_input();
-  if (const Result<> result = decode_request(request, joint_count_, input); !result) {
+  QueuedRequest& queued = state_.queue.prepare_request();
+  if (queued.input.joint_positions.empty()) {
+    queued.input = state_.input_pool.take_input();
+  }
+  const std::vector<JointSpecification>& joints = state_.policy.joints;
+  if (const Result<> result = decode_request(request, joints.size(), queued); !result) {
     replies_.send_go_local(now, request_context, proto::GoLocal::REASON_INVALID_REQUEST,
                            result.error().message, kErrorRetryTime);
     return;
   }
-  input.site_id = robot.identity.site_id;
-  input.robot_id = robot.identity.robot_id;
+  queued.context = request_context;
+  queued.input.site_id = robot.identity.site_id;
+  queued.input.robot_id = robot.identity.robot_id;
   if (std::exchange(robot.scene_version, request.scene_version()) != request.scene_version() &&
       robot.service.state == ServiceState::kServed) {
     state_.admission.record_scene_change();
   }
 
-  state_.admission.record_request(now, decode_demand(request_context, request), robot.service);
+  RobotDemand demand = decode_demand(request_context, request);
+  demand.is_held = state_.policy.idle_mode == IdleMode::kHold &&
+                   demand.shed_rank == ShedRank::kIdle &&
+                   robot.plan.is_at_rest(joints, queued.context, queued.committed_motion);
+  state_.admission.record_request(now, demand, robot.service);
   if (state_.workers.count_usable_workers(now) == 0) {
-    replies_.send_go_local(now, request_context, proto::GoLocal::REASON_POLICY_FAILURE);
+    replies_.send_go_local(now, request_context, proto::GoLocal::REASON_POLICY_FAILURE,
+                           state_.workers.describe_slow_policy());
   } else if (robot.service.state == ServiceState::kShed) {
     replies_.send_go_local(now, request_context, proto::GoLocal::REASON_SHED, {},
                            Admission::kShedRetryTime);
-  } else if (!prefers_waiting_request(now, request_context, request)) {
-    RequestContext queued = request_context;
-    queued.release_time = state_.planner.get_slots().find_start_time(queued.arrival_time);
-    state_.planner.record_request(queued, robot.service);
-    queued.cycle_index = robot.service.timing.cycle_index.value_or(0);
-    const RequestContext* waiting = state_.queue.find_request(queued.robot_key);
-    queued.replaced_count = waiting != nullptr ? waiting->replaced_count + 1 : 0;
-    state_.queue.insert_request(choose_priority(now, queued, robot, request), queued,
-                                std::move(input));
+  } else if (demand.is_held) {
+    hold_position(now, queued, robot);
+  } else if (request.omits_observation()) {
+    replies_.send_go_local(now, request_context, proto::GoLocal::REASON_DEADLINE,
+                           "the policy needs the observation");
+  } else {
+    state_.queue.insert_request(state_.planner.record_request(request_context, robot.service));
+    if (state_.workers.find_idle_worker()) {
+      state_.dispatch_time = now;
+    }
   }
 }
 
-// A newer request has a later start time. Replacing the waiting one would then lengthen the
-// fallback of a robot whose chunk does not last until that time.
-bool RequestIntake::prefers_waiting_request(BrainTime now, const RequestContext& request_context,
-                                            const proto::ChunkRequest& request) const {
-  if (request.coverage_ns() >= request.delay_ns()) {
-    return false;
+void RequestIntake::hold_position(BrainTime now, QueuedRequest& request, RobotEntry& robot) {
+  state_.planner.record_request(request.context, robot.service);
+  if (state_.queue.contains_robot(robot.service.key)) {
+    state_.queue.take_request(robot.service.key).input = {};
   }
-  const RequestContext* waiting = state_.queue.find_request(request_context.robot_key);
-  return waiting != nullptr && waiting->epoch == request_context.epoch &&
-         waiting->source == request_context.source &&
-         waiting->scene_version == request_context.scene_version &&
-         waiting->start_time < request_context.start_time &&
-         waiting->deadline >= state_.predict_finish_time(
-                                  now,
-                                  state_.planner.get_slots().find_start_time(waiting->arrival_time),
-                                  /*deviation_count=*/0.5);
-}
-
-RequestPriority RequestIntake::choose_priority(BrainTime now, const RequestContext& request_context,
-                                               const RobotEntry& robot,
-                                               const proto::ChunkRequest& request) const {
-  const Duration coverage = request_context.coverage;
-  const Duration delay{request.delay_ns()};
-  const bool is_starved = request_context.replaced_count > 1;
-  // A refusal also establishes a robot, so that it cannot starve as kNewRobot.
-  const bool is_established =
-      coverage > 0s || is_starved || request.is_failover() || request.has_task() ||
-      (robot.last_reply_time && now - *robot.last_reply_time < 2 * request_context.horizon);
-  if (!is_established) {
-    return RequestPriority::kNewRobot;
+  if (!robot.plan.adopt_plan(request.context, request.committed_motion)) {
+    replies_.send_go_local(now, request.context, proto::GoLocal::REASON_DEADLINE);
+    return;
   }
-  // A request outside its reserved slot must not displace one that is also expiring.
-  const bool can_expire = state_.planner.get_batch_plan().is_aligned()
-                              ? state_.planner.is_scheduled(request_context, robot.service)
-                              : coverage > 0s;
-  if (can_expire && coverage < scale_duration(delay, 1 + kRetryDelayFraction)) {
-    return RequestPriority::kExpiring;
-  }
-  const bool has_new_scene = robot.sent_chunk.sequence != PlanSequence{} &&
-                             robot.sent_chunk.scene_version != request_context.scene_version;
-  if (is_starved || has_new_scene) {
-    return RequestPriority::kUrgent;
-  }
-  if (request_context.cycle_index > 0) {
-    return RequestPriority::kIdle;
-  }
-  return coverage < scale_duration(delay, 1 + 2 * kRetryDelayFraction) ? RequestPriority::kUrgent
-                                                                       : RequestPriority::kNormal;
+  robot.plan.plan_hold(request.context, held_chunk_);
+  replies_.send_chunk(now, request.context, held_chunk_,
+                      replies_.stamp_chunk(now, request.context, held_chunk_));
 }
 
 }  // namespace fleetbrain

@@ -26,19 +26,15 @@ class RequestIntake {
                                                   const Endpoint& source, RobotEntry& robot,
                                                   const proto::ChunkRequest& request);
   bool verify_grant(RobotEntry& robot, const proto::ChunkRequest& request) const;
-  [[nodiscard]] RequestPriority choose_priority(BrainTime now,
-                                                const RequestContext& request_context,
-                                                const RobotEntry& robot,
-                                                const proto::ChunkRequest& request) const;
-  [[nodiscard]] bool prefers_waiting_request(BrainTime now, const RequestContext& request_context,
-                                             const proto::ChunkRequest& request) const;
   void admit_request(BrainTime now, const RequestContext& request_context, RobotEntry& robot,
                      proto::ChunkRequest& request);
+  // Answers an idle arm at rest without the policy.
+  void hold_position(BrainTime now, QueuedRequest& request, RobotEntry& robot);
 
   GrantAuthority grant_authority_;
   SchedulerState& state_;
   ReplySender& replies_;
-  std::size_t joint_count_ = 0;
+  Trajectory held_chunk_;
   std::uint64_t joint_fingerprint_ = 0;
 };
 

@@ -3,218 +3,245 @@
 namespace fleetbrain {
 namespace {
 
-// Of the period. A phase time this soon after a request is skipped, as the released SDK does.
-constexpr double kMinGapFraction = 0.3;
-// The lateness of a robot's timer, which the measured jitter does not include.
-constexpr Duration kTimerSlack = 3ms;
-// The guard time in mean jitters: the 99th percentile of an exponential distribution.
-constexpr double kGuardJitterCount = 4.6;
-constexpr int kJitterSampleCount = 64;
+// The inverse of the newest request's weight in a robot's mean uplink jitter.
+constexpr int kJitterSampleCount = 8;
+// An invited request leaves this many mean jitters early, which covers 98% of an exponential tail.
+constexpr double kGuardJitterCount = 4;
+constexpr Duration kTimerSlack = 1ms;
+// A robot's coverage is short once it leaves fewer hold times: for a retry and a failover.
+constexpr double kReservedHoldCount = 3;
+// An invitation costs a packet, so it must shorten the wait by this fraction of the horizon.
+constexpr double kMinInvitationGain = 0.04;
+// Standard deviations of the batch time in an announced hold time.
+constexpr double kHoldDeviationCount = 3;
+// The same for the time that requests are invited to, so that a worker rarely waits for them.
+constexpr double kEarlyDeviationCount = -0.5;
+constexpr double kPostponedFraction = 0.5;
 
 }  // namespace
 
-RequestPlanner::RequestPlanner(BrainTime now, const ControlConfig& control)
-    : control_(control),
-      rates_(get_nominal_rates(control)),
-      cycles_{PhasePlan(now, rates_.get_period(/*is_active=*/true)),
-              PhasePlan(now, rates_.get_period(/*is_active=*/false))} {}
-
-void RequestPlanner::assign_cycle(BrainTime request_time, RobotService& robot) {
-  const std::size_t cycle_index =
-      robot.demand.is_active || rates_.idle_hz == rates_.active_hz ? 0 : 1;
-  if (std::exchange(robot.timing.cycle_index, cycle_index) != cycle_index) {
-    robot.timing.phase = cycles_[cycle_index].get_phase(request_time);
+void RequestPlanner::update_plan(BrainTime now) {
+  const std::vector<RobotService*>& robots = admission_.get_served_robots();
+  const CostModel& cost_model = workers_.get_cost_model();
+  const auto worker_count =
+      static_cast<std::int64_t>(std::max<std::size_t>(workers_.count_usable_workers(now), 1));
+  const double demand_hz = compute_demand_hz(robots, admission_.get_rates());
+  const auto keeps_up = [&](std::size_t size) {
+    return demand_hz * to_seconds(cost_model.predict_time(size) / worker_count) <=
+           kTargetUtilization * static_cast<double>(size);
+  };
+  const std::size_t max_size = workers_.get_max_batch_size();
+  for (batch_size_ = 1; batch_size_ < max_size && !keeps_up(batch_size_);) {
+    ++batch_size_;
   }
-}
+  batch_time_ = cost_model.predict_time(batch_size_);
+  batch_interval_ = batch_time_ / worker_count;
+  const bool is_shared = std::ranges::count(robots, false, [](const RobotService* robot) {
+                           return robot->demand.is_held;
+                         }) > worker_count;
+  wait_time_ = is_shared ? batch_interval_ : 0ns;
+  // A request that precedes the reply to its predecessor ages by the batch time's jitter. One that
+  // follows the reply waits for the next worker.
+  const Duration late_time = cost_model.predict_upper_time(batch_size_, kHoldDeviationCount);
+  awaits_replies_ = wait_time_ <= late_time - batch_time_;
 
-void RequestPlanner::update_phases(BrainTime now, const std::vector<RobotService*>& robots) {
-  std::array<std::vector<RobotService*>, 2> members;
-  for (std::size_t index = 0; index < cycles_.size(); ++index) {
-    cycles_[index].set_period(now, rates_.get_period(/*is_active=*/index == 0));
-  }
-  for (RobotService* robot : robots) {
-    assign_cycle(robot->last_request_time + robot->timing.request_gap, *robot);
-    if (!rates_.is_link_limited(*robot)) {
-      members[robot->timing.cycle_index.value_or(0)].push_back(robot);
-    }
-  }
-  has_idle_cycle_ = !members[1].empty();
-  std::ranges::for_each(members, spread_phases);
-}
-
-void RequestPlanner::update_plan(BrainTime now, const Admission& admission,
-                                 const WorkerPool& workers) {
-  const std::vector<RobotService*>& robots = admission.get_served_robots();
-  rates_ = admission.get_rates();
-  update_phases(now, robots);
-  guard_time_ = kTimerSlack + scale_duration(mean_jitter_, kGuardJitterCount);
-  has_active_robot_ = false;
-  Duration round_trip{};
-  std::size_t aligned_count = 0;
+  Duration total_wait{};
+  is_inviting_ = false;
   for (const RobotService* robot : robots) {
-    aligned_count += can_follow_slots(*robot) ? 1 : 0;
-    has_active_robot_ |= robot->demand.is_active;
-    round_trip += robot->demand.round_trip / std::ssize(robots);
+    const bool is_invited = needs_invitation(*robot);
+    is_inviting_ |= is_invited;
+    total_wait += is_invited ? get_guard_time(*robot) : wait_time_;
   }
-  const Duration read_delay = workers.get_driver_limits().read_delay;
-  batch_plan_ =
-      plan_batches(workers.get_cost_model(),
-                   {.worker_count = std::max<std::size_t>(workers.count_usable_workers(now), 1),
-                    .max_batch_size = workers.get_max_batch_size(),
-                    .demand_hz = compute_demand_hz(robots, rates_),
-                    .scene_change_hz = admission.get_scene_change_hz(),
-                    .horizon = control_.horizon,
-                    .period = rates_.get_period(has_active_robot_),
-                    .round_trip = round_trip,
-                    .guard_time = guard_time_ + read_delay,
-                    .can_align = 2 * aligned_count > robots.size(),
-                    .was_aligned = batch_plan_.is_aligned()});
-  // The robot's margin for its round trip already includes the jitter in the guard time.
-  planned_hold_time_ = batch_plan_.hold_time + read_delay -
-                       (batch_plan_.is_aligned() ? guard_time_ - kTimerSlack : 0ns);
-  batch_time_ = workers.get_cost_model().predict_slot_time(batch_plan_.batch_size) + read_delay;
-  slots_.update_plan(now, batch_plan_, control_.horizon);
-  std::ranges::for_each(hold_estimators_, &HoldEstimator::finish_interval);
+  planned_hold_time_ = batch_time_ + total_wait / std::max<std::int64_t>(std::ssize(robots), 1);
+  next_invitation_time_ =
+      is_inviting_ ? std::min(next_invitation_time_, now + 3 * batch_interval_) : BrainTime::max();
 }
 
-void RequestPlanner::expect_request(BrainTime now, BrainTime arrival_time,
-                                    const RobotService& robot) {
-  const BrainTime end_time = arrival_time + kTimerSlack;
-  const bool is_cheap =
-      end_time - now < batch_plan_.wait_time / 2 &&
-      (!batch_plan_.is_aligned() || slots_.find_start_time(now) >= arrival_time - guard_time_);
-  // At most one futile wait for each batch, so that probes cannot stop the workers.
-  if (is_cheap && robot.state == ServiceState::kServed &&
-      std::exchange(can_expect_request_, false)) {
-    expected_robot_ = robot.key;
-    expected_request_time_ = end_time;
+Duration RequestPlanner::get_period(const RobotService& robot) const {
+  return from_seconds(1 / admission_.get_rates().get_offered_hz(robot.demand));
+}
+
+Duration RequestPlanner::get_guard_time(const RobotService& robot) const {
+  return scale_duration(robot.timing.uplink_jitter, kGuardJitterCount) +
+         robot.timing.reassembly_time + workers_.get_driver_limits().read_delay + kTimerSlack;
+}
+
+bool RequestPlanner::needs_invitation(const RobotService& robot) const {
+  return robot.demand.accepts_invitations && !robot.demand.is_held &&
+         !admission_.get_rates().is_link_limited(robot) &&
+         !(awaits_replies_ && batch_time_ + get_lead_time(robot) > get_period(robot)) &&
+         wait_time_ - get_lead_time(robot) >
+             scale_duration(admission_.get_control().horizon, kMinInvitationGain);
+}
+
+BrainTime RequestPlanner::get_order_time(BrainTime time, const RobotService& robot) const {
+  const BrainTime urgent_time =
+      robot.timing.coverage_deadline - scale_duration(planned_hold_time_, kReservedHoldCount);
+  return std::min(urgent_time, time + (robot.demand.is_active ? 0ns : batch_interval_));
+}
+
+BrainTime RequestPlanner::record_request(const RequestContext& request, RobotService& robot) {
+  RobotTiming& timing = robot.timing;
+  const auto add_sample = [&](Duration& mean, Duration sample) {
+    mean +=
+        (std::min(sample, batch_interval_ + request.margin + 2 * mean) - mean) / kJitterSampleCount;
+  };
+  add_sample(timing.uplink_jitter, request.first_packet_time - request.origin_time);
+  add_sample(timing.reassembly_time, request.arrival_time - request.first_packet_time);
+  std::erase(awaited_robots_, robot.key);
+
+  // An idle robot that joins without a chunk must not delay those that have one.
+  const bool is_joining =
+      request.coverage == 0ns && !robot.demand.is_active && timing.due_time == BrainTime::min();
+  timing.source = request.source;
+  timing.invitation_count = 0;
+  timing.coverage_deadline = is_joining ? request.get_deadline() : request.get_coverage_deadline();
+  // At the nominal rate, a request that is slightly early or late does not shift the later ones.
+  const Duration period = get_period(robot);
+  const Duration tolerance = std::min(batch_interval_ + request.margin, period) / 2;
+  const bool is_on_schedule = admission_.is_rate_nominal(robot.demand) &&
+                              timing.due_time >= request.origin_time - tolerance &&
+                              timing.due_time <= request.origin_time + tolerance;
+  timing.due_time = (is_on_schedule ? timing.due_time : request.origin_time) + period;
+  return std::min(get_order_time(request.arrival_time, robot),
+                  request.get_deadline() - planned_hold_time_);
+}
+
+void RequestPlanner::record_dispatch(BrainTime now, const RequestContext& request,
+                                     std::size_t batch_size, RobotService& robot) const {
+  RobotTiming& timing = robot.timing;
+  timing.finish_time =
+      now + workers_.get_cost_model().predict_upper_time(batch_size, kEarlyDeviationCount);
+  timing.coverage_deadline = request.get_coverage_deadline() + request.horizon - request.coverage;
+  // A request that has waited for more than a batch postpones the next, which spreads requests out.
+  const Duration excess = now - request.arrival_time - batch_interval_;
+  if (excess > 0ns && !needs_invitation(robot)) {
+    timing.due_time += scale_duration(std::min(excess, get_period(robot)), kPostponedFraction);
   }
 }
 
 void RequestPlanner::record_batch_start(BrainTime now) {
-  slots_.record_batch_start(now + guard_time_);
-  can_expect_request_ = true;
-}
-
-void RequestPlanner::record_request(const RequestContext& request, RobotService& robot) {
-  if (robot.key == expected_robot_ && request.arrival_time <= expected_request_time_) {
-    expected_request_time_ = BrainTime::min();
-    can_expect_request_ = true;
-  }
-  mean_jitter_ +=
-      (request.arrival_time - request.observation_time - mean_jitter_) / kJitterSampleCount;
-  assign_cycle(request.observation_time, robot);
-  if (robot.timing.hold_time > 0ns && is_scheduled(request, robot)) {
-    robot.timing.delay_overhead =
-        request.start_time - request.robot_observation_time - robot.timing.hold_time;
+  // A batch long before the invited one does not replace it.
+  if (is_inviting_ &&
+      (now >= invited_batch_time_ - batch_interval_ / 2 || awaited_robots_.empty())) {
+    awaited_robots_.clear();
+    invited_batch_time_ = BrainTime::min();
+    next_invitation_time_ = now;
   }
 }
 
-void RequestPlanner::record_finish(const RequestContext& request, BrainTime finish_time) {
-  // The wait for the next slot is announced separately, as unscheduled_wait_ns.
-  const Duration hold_time =
-      finish_time - std::max(request.arrival_time, request.release_time - kTimerSlack);
-  hold_estimators_[request.cycle_index].record_excess(hold_time - planned_hold_time_);
+Duration RequestPlanner::predict_hold_time(const RobotService& robot) const {
+  const CostModel& cost_model = workers_.get_cost_model();
+  const std::size_t max_size = workers_.get_max_batch_size();
+  const std::size_t size = std::min(batch_size_ + 1, max_size);
+  const std::size_t batch_count = 1 + queue_.get_entries().size() / max_size;
+  return get_guard_time(robot) + cost_model.predict_upper_time(size, kHoldDeviationCount) +
+         cost_model.predict_time(size) * batch_count / workers_.get_worker_count();
 }
 
-// The timers of both the request and the chunk's start can be late.
-Duration RequestPlanner::get_planned_delay() const { return planned_hold_time_ + 2 * kTimerSlack; }
-
-Duration RequestPlanner::compute_spare_time(Duration period, const RobotService& robot) const {
-  return std::min(robot.chunk_horizon, control_.horizon) - period - get_planned_delay() -
-         robot.demand.round_trip;
-}
-
-Duration RequestPlanner::choose_request_gap(const RequestContext& request, Duration coverage,
-                                            RobotService& robot) {
-  const Duration period = from_seconds(1 / rates_.get_demand_hz(robot));
-  // The link spreads its own requests, and may not be able to follow a slot.
-  if (rates_.is_link_limited(robot)) {
-    return period;
-  }
-  // The next chunk must start before `coverage` ends. Half of the spare time is reserved for a
-  // retry and a failover, and the other half lets the robot reach a later phase.
-  const Duration covered_gap =
-      coverage - planned_hold_time_ - kTimerSlack - robot.demand.round_trip;
-  const Duration nominal_period = from_seconds(1 / control_.rate_hz);
-  const bool is_refused = coverage == request.coverage;
-  const bool is_fallback_certain = covered_gap < nominal_period;
-  const Duration reserve =
-      is_refused ? covered_gap / 2 : std::max(compute_spare_time(period, robot) / 2, 0ns);
-  const Duration phase_limit = scale_duration(period, 1 + kMinGapFraction);
-  const Duration max_gap =
-      is_fallback_certain
-          ? scale_duration(rates_.get_period(/*is_active=*/true), 1 + kMinGapFraction)
-          : std::min(phase_limit, std::max(nominal_period, covered_gap - reserve));
-  const Duration min_gap = scale_duration(std::min(period, max_gap), kMinGapFraction);
-  const PhasePlan& cycle = cycles_[robot.timing.cycle_index.value_or(0)];
-  const Duration phase_gap =
-      period / 2 +
-      cycle.compute_time_to_phase(request.observation_time + period / 2, robot.timing.phase);
-  const Duration gap = std::max(phase_gap, scale_duration(period, 1 - kMinGapFraction));
-
-  const BrainTime origin = request.observation_time + guard_time_;
-  std::optional<BrainTime>& slot_time = robot.timing.slot_time;
-  if (slot_time > request.release_time) {
-    // The refusal of an extra request leaves the reservation of the periodic one.
-    if (is_refused) {
-      return *slot_time - origin;
+void RequestPlanner::fill_schedule(const RequestContext& request, const RobotService& robot,
+                                   proto::RequestSchedule& schedule) const {
+  // A request that is sent sooner would wait for its own predecessor.
+  Duration period =
+      std::max(get_period(robot), workers_.get_cost_model().predict_upper_time(
+                                      batch_size_, awaits_replies_ ? kHoldDeviationCount : 0));
+  Duration gap = period;
+  if (robot.state == ServiceState::kServed && robot.timing.due_time != BrainTime::min()) {
+    gap = robot.timing.due_time - request.origin_time;
+    if (needs_invitation(robot)) {
+      // These times apply only if the invitation is lost.
+      const Duration spare_time =
+          robot.timing.coverage_deadline - robot.timing.due_time - planned_hold_time_;
+      gap += std::clamp(spare_time, batch_interval_ / 2, batch_interval_);
+      gap = std::max(gap, backlog_end_time_ - request.origin_time);
+      period += batch_interval_;
     }
-    slots_.cancel_reservation(*slot_time);
+    schedule.set_next_request_ns(gap.count());
+    schedule.set_phase_ns((std::max(gap, 0ns) % period).count());
   }
-  // The reserve must not exclude the first slot after one period, or the mean rate would rise.
-  const Duration max_slot_gap =
-      is_refused ? max_gap
-                 : std::max(max_gap, std::min(covered_gap,
-                                              period + batch_plan_.slot_interval - guard_time_));
-  // An active robot can displace an idle one from a full slot. Any other takes a later slot, since
-  // a displaced robot's retry would displace the next one.
-  const bool can_displace = robot.demand.is_active && has_idle_cycle_;
-  slot_time = slots_.reserve_slot(
-      origin + min_gap, origin + std::min(gap, max_slot_gap), origin + max_slot_gap,
-      origin + (can_displace ? max_gap : std::max(max_gap, control_.horizon)));
-  return slot_time ? *slot_time - origin : std::min(gap, max_gap);
-}
-
-Duration RequestPlanner::choose_hold_time(Duration coverage, const RobotService& robot) const {
-  const std::size_t cycle_index = robot.timing.cycle_index.value_or(0);
-  // Active requests can displace an idle one into the next batch.
-  const Duration excess =
-      std::max(hold_estimators_[cycle_index].get_excess(),
-               cycle_index > 0 && has_active_robot_ ? batch_plan_.wait_time : 0ns);
-  // A hold time that the coverage cannot absorb would only preserve the backlog.
-  const Duration spare_time = compute_spare_time(rates_.get_period(robot.demand.is_active), robot);
-  const Duration hold_time = planned_hold_time_ + std::clamp(spare_time / 2, 0ns, excess);
-  // A longer hold time than covered_time makes fallback certain, so any that can suffice is better.
-  const Duration covered_time =
-      coverage - robot.timing.request_gap - robot.demand.round_trip - 2 * kTimerSlack;
-  return covered_time >= batch_time_ ? std::min(hold_time, covered_time) : hold_time;
-}
-
-void RequestPlanner::fill_schedule(const RequestContext& request, Duration coverage,
-                                   RobotService& robot, proto::RequestSchedule& schedule) {
-  const bool is_served = robot.state == ServiceState::kServed;
-  Duration period = rates_.get_period(robot.demand.is_active);
-  robot.timing.request_gap = is_served ? choose_request_gap(request, coverage, robot) : period;
-  robot.timing.hold_time = choose_hold_time(coverage, robot);
-  // A refusal suggests that the robot's own margin does not include the guard time.
-  if (batch_plan_.is_aligned() && coverage == request.coverage) {
-    robot.timing.hold_time += guard_time_ - kTimerSlack;
-  }
-  if (can_follow_slots(robot)) {
-    schedule.set_unscheduled_wait_ns(batch_plan_.slot_interval.count());
-    period =
-        batch_plan_.round_to_slots(period);  // So that a request after a lost reply is aligned.
-  } else {
-    robot.timing.hold_time += batch_plan_.slot_interval;
-  }
+  schedule.set_planned_hold_time_ms(static_cast<std::uint32_t>(planned_hold_time_ / 1ms));
   schedule.set_period_ns(period.count());
-  schedule.set_active_period_ns(rates_.get_period(/*is_active=*/true).count());
-  schedule.set_expected_hold_time_ns(robot.timing.hold_time.count());
-  if (is_served) {
-    schedule.set_next_request_ns(robot.timing.request_gap.count());
-    schedule.set_phase_ns((robot.timing.request_gap % period).count());
+  schedule.set_active_period_ns(from_seconds(1 / admission_.get_rates().active_hz).count());
+  schedule.set_expected_hold_time_ns(
+      workers_.get_cost_model().has_samples() ? predict_hold_time(robot).count() : 0);
+}
+
+void RequestPlanner::collect_candidates(BrainTime now) {
+  candidates_.clear();
+  for (RobotService* robot : admission_.get_served_robots()) {
+    RobotTiming& timing = robot->timing;
+    // A robot that has ignored two invitations sends by itself once it can.
+    if (!robot->demand.is_held && timing.due_time != BrainTime::min() &&
+        timing.invitation_count < 2 && !queue_.contains_robot(robot->key) &&
+        !admission_.get_rates().is_link_limited(*robot)) {
+      timing.ready_time = std::max(timing.finish_time, now + get_lead_time(*robot));
+      candidates_.push_back(robot);
+    }
   }
+}
+
+const std::vector<RequestPlanner::Invitation>& RequestPlanner::invite_robots(BrainTime now) {
+  invitations_.clear();
+  if (now < next_invitation_time_) {
+    return invitations_;
+  }
+  next_invitation_time_ = now + batch_interval_ / 2;
+  const std::size_t max_size = workers_.get_max_batch_size();
+  const std::size_t queue_size = queue_.get_entries().size();
+  collect_candidates(now);
+  const auto due_count = std::ranges::count_if(
+      candidates_, [&](const RobotService* robot) { return robot->timing.due_time <= now; });
+  const auto backlog_count = static_cast<std::int64_t>((queue_size + due_count) / max_size);
+  backlog_end_time_ =
+      backlog_count > 1 ? now + (backlog_count + 2) * batch_interval_ : now - batch_time_;
+  BrainTime batch_time = queue_size > 0 ? now : BrainTime::max();
+  for (const RobotService* robot : candidates_) {
+    batch_time = std::min(batch_time, std::max(robot->timing.due_time + get_guard_time(*robot),
+                                               robot->timing.ready_time));
+  }
+  batch_time = std::max(batch_time, workers_.predict_free_time(now, kEarlyDeviationCount));
+  if (batch_time > now + 2 * batch_interval_ || queue_size >= max_size) {
+    return invitations_;
+  }
+  std::erase_if(candidates_, [&](const RobotService* robot) {
+    // A robot takes the batch nearest to its due time. Below its nominal rate, it may also fill the
+    // one before.
+    const Duration advance =
+        batch_interval_ / 2 + (admission_.is_rate_nominal(robot->demand) ? 0ns : batch_interval_);
+    return robot->timing.due_time > batch_time + advance ||
+           robot->timing.ready_time > batch_time + batch_interval_ / 4;
+  });
+  std::ranges::stable_sort(candidates_, {}, [&](const RobotService* robot) {
+    return get_order_time(robot->timing.due_time, *robot);
+  });
+  candidates_.resize(std::min(candidates_.size(), max_size - queue_size));
+  awaited_robots_.clear();
+  for (const RobotService* robot : candidates_) {
+    batch_time =
+        needs_invitation(*robot) ? std::max(batch_time, robot->timing.ready_time) : batch_time;
+  }
+  for (RobotService* robot : candidates_) {
+    ++robot->timing.invitation_count;
+    if (needs_invitation(*robot)) {
+      invitations_.push_back({robot->key, batch_time - get_guard_time(*robot)});
+      awaited_robots_.push_back(robot->key);
+    }
+  }
+  invited_batch_time_ = batch_time;
+  next_invitation_time_ = batch_time + batch_interval_ / 2;
+  return invitations_;
+}
+
+BrainTime RequestPlanner::get_batch_start_time() const {
+  const RequestQueue::Entries& entries = queue_.get_entries();
+  const auto can_wait = [&](const auto& entry) {
+    return invited_batch_time_ <= entry.second.context.arrival_time + batch_interval_ / 2;
+  };
+  const bool should_wait =
+      !awaited_robots_.empty() && entries.size() < workers_.get_max_batch_size() &&
+      (invited_batch_time_ <= workers_.get_finish_time() + batch_interval_ / 2 ||
+       std::ranges::all_of(entries, can_wait));
+  return should_wait ? invited_batch_time_ : BrainTime::min();
 }
 
 }  // namespace fleetbrain

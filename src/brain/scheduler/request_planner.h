@@ -1,79 +1,76 @@
 #pragma once
 
-#include <array>
-
 #include "brain/scheduler/admission.h"
-#include "brain/scheduler/hold_estimator.h"
-#include "brain/scheduler/phase_plan.h"
-#include "brain/scheduler/slot_table.h"
-#include "brain/scheduler/worker_pool.h"
+#include "brain/scheduler/request_queue.h"
 
 namespace fleetbrain {
 
-// Tells each robot when to send its next request, and how long the brain will hold it. The time is
-// the robot's phase, moved to a slot if requests are aligned, and advanced if its coverage is
-// short.
+// Decides when each robot sends its next request, and in which order requests are served.
 class RequestPlanner {
  public:
-  RequestPlanner(BrainTime now, const ControlConfig& control);
-  void update_config(const ControlConfig& control) { control_ = control; }
-  void update_plan(BrainTime now, const Admission& admission, const WorkerPool& workers);
+  struct Invitation {
+    RobotKey robot_key;
+    BrainTime origin_time;  // Of the request.
+  };
 
-  // A probe has announced a request. Batches wait for it if that takes much less than a batch.
-  void expect_request(BrainTime now, BrainTime arrival_time, const RobotService& robot);
-  [[nodiscard]] BrainTime get_expected_request_time() const { return expected_request_time_; }
-  // Call it for each request of a served robot.
-  void record_request(const RequestContext& request, RobotService& robot);
-  // The request was answered at `finish_time`, or would have been without its deadline.
-  void record_finish(const RequestContext& request, BrainTime finish_time);
+  RequestPlanner(const Admission& admission, const WorkerPool& workers, const RequestQueue& queue)
+      : admission_(admission), workers_(workers), queue_(queue) {}
+  // Call it after Admission::update_plan.
+  void update_plan(BrainTime now);
+
+  // Call it for each request of a served robot. Returns the request's order_time in the queue.
+  BrainTime record_request(const RequestContext& request, RobotService& robot);
+  // Call it for each request of a batch, and then record_batch_start.
+  void record_dispatch(BrainTime now, const RequestContext& request, std::size_t batch_size,
+                       RobotService& robot) const;
   void record_batch_start(BrainTime now);
-  // `coverage` runs from the request's observation to the expiry of the robot's newest chunk.
-  void fill_schedule(const RequestContext& request, Duration coverage, RobotService& robot,
-                     proto::RequestSchedule& schedule);
+  // Whether the request has aged by more than its replacement would take to reach a worker.
+  [[nodiscard]] bool is_stale(BrainTime now, const RequestContext& request) const {
+    const Duration transfer_time = request.arrival_time - request.origin_time + request.min_margin;
+    return now - request.arrival_time > 2 * (transfer_time + wait_time_);
+  }
+  void fill_schedule(const RequestContext& request, const RobotService& robot,
+                     proto::RequestSchedule& schedule) const;
 
-  // False if requests are aligned, and this one is not for the robot's reserved slot.
-  [[nodiscard]] bool is_scheduled(const RequestContext& request, const RobotService& robot) const {
-    return !batch_plan_.is_aligned() || robot.timing.slot_time == request.release_time;
-  }
-  // The brain's part of a periodic request's start delay, without a backlog.
-  [[nodiscard]] Duration get_planned_delay() const;
-  // The earliest start of the batch of an announced request. A slot waits up to guard_time_ for it.
-  [[nodiscard]] BrainTime find_announced_start_time(BrainTime arrival_time) const {
-    return std::max(arrival_time, slots_.find_start_time(arrival_time - guard_time_));
-  }
-  [[nodiscard]] const BatchPlan& get_batch_plan() const { return batch_plan_; }
-  [[nodiscard]] const SlotTable& get_slots() const { return slots_; }
+  // Chooses the robots of the next batch, unless they are chosen. Valid until the next call.
+  const std::vector<Invitation>& invite_robots(BrainTime now);
+  // Until this time, an idle worker waits for invited requests.
+  [[nodiscard]] BrainTime get_batch_start_time() const;
+  [[nodiscard]] BrainTime get_next_deadline() const { return next_invitation_time_; }
+
+  // The brain's part of a periodic request's start delay, without jitter or a backlog.
+  [[nodiscard]] Duration get_planned_hold_time() const { return planned_hold_time_; }
+  // A high quantile of the time from a request's origin_time to its reply.
+  [[nodiscard]] Duration predict_hold_time(const RobotService& robot) const;
 
  private:
-  [[nodiscard]] bool can_follow_slots(const RobotService& robot) const {
-    return robot.demand.states_activity && !rates_.is_link_limited(robot);
+  [[nodiscard]] Duration get_period(const RobotService& robot) const;
+  [[nodiscard]] Duration get_guard_time(const RobotService& robot) const;
+  [[nodiscard]] Duration get_lead_time(const RobotService& robot) const {
+    return robot.demand.round_trip + get_guard_time(robot);
   }
-  // Robots with equal periods share one cycle. A robot that changes its cycle keeps `request_time`
-  // as one of its phase times.
-  void assign_cycle(BrainTime request_time, RobotService& robot);
-  void update_phases(BrainTime now, const std::vector<RobotService*>& robots);
-  // From the request's observation to the next one.
-  [[nodiscard]] Duration choose_request_gap(const RequestContext& request, Duration coverage,
-                                            RobotService& robot);
-  // From the start of a periodic chunk to the expiry of the one before it.
-  [[nodiscard]] Duration compute_spare_time(Duration period, const RobotService& robot) const;
-  [[nodiscard]] Duration choose_hold_time(Duration coverage, const RobotService& robot) const;
+  [[nodiscard]] bool needs_invitation(const RobotService& robot) const;
+  // `time` is the arrival of the request.
+  [[nodiscard]] BrainTime get_order_time(BrainTime time, const RobotService& robot) const;
+  void collect_candidates(BrainTime now);
 
-  ControlConfig control_;
-  RequestRates rates_;
-  std::array<PhasePlan, 2> cycles_;  // For the active period, and for a longer idle period.
-  std::array<HoldEstimator, 2> hold_estimators_;  // By cycle.
-  BatchPlan batch_plan_;
-  SlotTable slots_;
-  bool can_expect_request_ = false;
-  RobotKey expected_robot_ = 0;
-  BrainTime expected_request_time_ = BrainTime::min();
+  const Admission& admission_;
+  const WorkerPool& workers_;
+  const RequestQueue& queue_;
+  std::size_t batch_size_ = 1;  // At which the workers keep up with the demand.
+  Duration batch_time_{};
+  Duration batch_interval_{};  // Between the starts of batches on any worker.
+  Duration wait_time_{};       // Of a request that has just missed the start of a batch.
+  bool awaits_replies_ = false;
   Duration planned_hold_time_{};
-  Duration batch_time_{};  // The hold time of a request that does not wait.
-  bool has_active_robot_ = false;
-  bool has_idle_cycle_ = false;
-  Duration guard_time_{};
-  Duration mean_jitter_{};  // Of the uplink delay above each robot's minimum.
+
+  std::vector<RobotService*> candidates_;
+  std::vector<Invitation> invitations_;
+  std::vector<RobotKey> awaited_robots_;
+  BrainTime invited_batch_time_ = BrainTime::min();
+  BrainTime backlog_end_time_;  // By this time, every robot that is due has been invited.
+  BrainTime next_invitation_time_ = BrainTime::max();
+  bool is_inviting_ = false;
 };
 
 }  // namespace fleetbrain

@@ -1,8 +1,9 @@
 #include "brain/scheduler/worker_pool.h"
 
 #include <algorithm>
+#include <cmath>
+#include <utility>
 
-#include "brain/scheduler/rate_plan.h"
 #include "support/common/check.h"
 
 namespace fleetbrain {
@@ -12,9 +13,11 @@ namespace {
 // The size limit therefore assumes a time that is lower by this many standard errors.
 constexpr double kExplorationErrorCount = 2;
 
-// A batch that overruns by this share of the horizon counts as hung. A failover still completes
+// A batch that overruns by this fraction of the horizon is overdue. A failover still completes
 // before the chunks of its robots expire.
 constexpr double kHangFractionOfHorizon = 0.2;
+// At any horizon, a longer stall is a hang, so that P4's limit leaves time for a new owner.
+constexpr Duration kMaxStallTime = 1s;
 // How long one robot's timely batch shows what the other robots' inputs should cost.
 constexpr Duration kComparisonLifetime = 10s;
 
@@ -30,12 +33,6 @@ void WorkerPool::update_config(const ClusterConfig& config) {
                  std::max(horizon_ / 2, horizon_ * worker_count / (worker_count + 1)));
   configured_batch_size_ = config.policy.max_batch;
   update_max_batch_size();
-}
-
-void WorkerPool::set_aligned(bool is_aligned) {
-  if (std::exchange(is_aligned_, is_aligned) != is_aligned) {
-    update_max_batch_size();
-  }
 }
 
 void WorkerPool::mark_ready(BrainTime now, std::size_t worker_index, Duration warm_up_time) {
@@ -81,21 +78,26 @@ void WorkerPool::start_batch(BrainTime now, std::size_t worker_index, std::size_
                   .request_contexts = std::move(request_contexts)};
 }
 
-bool WorkerPool::is_computing(RobotKey robot_key) const {
-  return std::ranges::any_of(workers_, [&](const Worker& worker) {
-    return worker.batch && std::ranges::count(worker.batch->request_contexts, robot_key,
-                                              &RequestContext::robot_key) > 0;
-  });
-}
-
-const WorkerBatch* WorkerPool::find_running_trial(RobotKey robot_key) const {
+const WorkerBatch* WorkerPool::find_batch(RobotKey robot_key) const {
+  const WorkerBatch* newest = nullptr;
   for (const Worker& worker : workers_) {
-    if (worker.batch && worker.batch->is_trial &&
-        worker.batch->request_contexts.front().robot_key == robot_key) {
-      return &*worker.batch;
+    if (worker.batch && worker.batch->find_request(robot_key) != nullptr &&
+        (newest == nullptr || worker.batch->start_time > newest->start_time)) {
+      newest = &*worker.batch;
     }
   }
-  return nullptr;
+  return newest;
+}
+
+bool WorkerPool::blocks_request(BrainTime now, const RequestContext& request) const {
+  const WorkerBatch* batch = find_batch(request.robot_key);
+  if (batch == nullptr || batch->is_trial) {
+    return batch != nullptr;
+  }
+  return batch->find_request(request.robot_key)->scene_version == request.scene_version &&
+         (!batch->is_overdue || now + cost_model_.predict_likely_time(1) +
+                                        scale_duration(horizon_, kHangFractionOfHorizon) <
+                                    request.get_coverage_deadline());
 }
 
 const WorkerBatch* WorkerPool::detect_overdue_batch(BrainTime now) {
@@ -115,8 +117,9 @@ WorkerBatch WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
   WorkerBatch batch = *std::exchange(worker.batch, std::nullopt);
   batch.duration = now - batch.start_time;
   const bool has_overrun = batch.duration >= batch.hang_timeout || is_policy_too_slow();
-  const bool exceeds_limit = batch.duration > max_batch_time_;
-  batch.is_too_slow = has_overrun && !batch.was_paused && (exceeds_limit || is_outlier(now, batch));
+  batch.exceeds_limit = batch.duration > max_batch_time_;
+  batch.is_too_slow =
+      has_overrun && !batch.was_paused && (batch.exceeds_limit || is_outlier(now, batch));
   worker.is_ready = outcome != BatchOutcome::kFailed;
   worker.finish_time = now;
   // Without a fit, an example input that takes most of hang_timeout suggests a slow worker.
@@ -129,7 +132,7 @@ WorkerBatch WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
     batch.has_changed_speed =
         cost_model_.record_batch(batch.size, batch.duration, is_shift_urgent(batch));
     update_max_batch_size();
-  } else if (batch.size == 0 && !exceeds_limit && is_policy_too_slow()) {
+  } else if (batch.size == 0 && !batch.exceeds_limit && is_policy_too_slow()) {
     cost_model_ = {};  // The policy's example input was within the limit: discard the fit.
     update_max_batch_size();
   }
@@ -159,7 +162,21 @@ bool WorkerPool::is_outlier(BrainTime now, const WorkerBatch& batch) const {
 }
 
 bool WorkerPool::is_policy_too_slow() const {
-  return predict_required_time(cost_model_, 1) > max_batch_time_;
+  return cost_model_.predict_likely_time(1) > max_batch_time_;
+}
+
+std::string WorkerPool::describe_slow_policy() const {
+  const std::int64_t time_ms = cost_model_.predict_likely_time(1) / 1ms;
+  return is_policy_too_slow()
+             ? "the policy takes " + std::to_string(time_ms) +
+                   " ms, and needs a horizon_ms above " + std::to_string(2 * time_ms)
+             : std::string();
+}
+
+bool WorkerPool::is_stalled() const {
+  return std::ranges::none_of(workers_, [](const Worker& worker) {
+    return worker.is_ready && !(worker.batch && worker.batch->is_overdue);
+  });
 }
 
 void WorkerPool::exclude_pause(Duration duration) {
@@ -177,7 +194,10 @@ std::size_t WorkerPool::count_usable_workers(BrainTime now) const {
     return 0;
   }
   const auto is_hung = [&](const Worker& worker) {
-    return worker.batch && now - worker.batch->start_time >= worker.batch->hang_timeout;
+    return worker.batch &&
+           now - worker.batch->start_time >=
+               std::max(worker.batch->hang_timeout,
+                        cost_model_.has_samples() ? std::min(horizon_, kMaxStallTime) : 0ns);
   };
   // Without a sample in cost_model_, one hung worker counts for all.
   if (!cost_model_.has_samples() && std::ranges::any_of(workers_, is_hung)) {
@@ -189,7 +209,7 @@ std::size_t WorkerPool::count_usable_workers(BrainTime now) const {
 
 std::size_t WorkerPool::find_batch_size(Duration max_time) const {
   std::size_t size = max_batch_size_;
-  while (size > 1 && cost_model_.predict_slot_time(size) > max_time) {
+  while (size > 1 && cost_model_.predict_likely_time(size) > max_time) {
     --size;
   }
   return cost_model_.find_efficient_size(size);
@@ -209,25 +229,7 @@ double WorkerPool::compute_capacity_hz(BrainTime now) const {
 }
 
 double WorkerPool::compute_capacity_hz(BrainTime now, double rate_hz) const {
-  const Duration period = from_seconds(1 / rate_hz);
-  const Duration worker_time = period * static_cast<std::int64_t>(count_usable_workers(now));
-  const std::size_t size = find_batch_size(worker_time);
-  const double capacity_hz = compute_throughput_hz(now, size);
-  const bool allows_retry =
-      period + 2 * predict_hold_time(cost_model_.predict_upper_time(size, 2)) <= horizon_;
-  if (!is_aligned_ || allows_retry) {
-    return capacity_hz;
-  }
-  // Unaligned requests would have no time for a retry, so the rates must fit the slots. Fewer than
-  // two slots in a period must be a whole number.
-  const double slot_count =
-      to_seconds(worker_time) / to_seconds(cost_model_.predict_slot_time(size));
-  const double request_count =
-      slot_count >= 2
-          ? slot_count * static_cast<double>(size) / kMaxUtilization
-          : (static_cast<double>(std::max(size, 2 * find_batch_size(worker_time / 2))) + 1e-9) /
-                kTargetUtilization;
-  return std::min(capacity_hz, rate_hz * request_count);
+  return compute_throughput_hz(now, find_batch_size(from_seconds(1 / rate_hz)));
 }
 
 double WorkerPool::compute_nominal_capacity_hz(BrainTime now) const {
@@ -235,27 +237,19 @@ double WorkerPool::compute_nominal_capacity_hz(BrainTime now) const {
                                                              2 * cost_model_.predict_time(0))));
 }
 
-// A request waits for the next worker to finish, then for its own batch.
-Duration WorkerPool::predict_hold_time(Duration batch_time) const {
-  return batch_time + batch_time / std::ssize(workers_);
-}
-
-BrainTime WorkerPool::predict_next_finish_time(BrainTime now, BrainTime start_time,
-                                               std::size_t batch_size,
-                                               double deviation_count) const {
-  const Duration batch_time =
-      cost_model_.predict_upper_time(std::min(batch_size, max_batch_size_), deviation_count);
-  BrainTime finish_time = BrainTime::max();
+BrainTime WorkerPool::predict_free_time(BrainTime now, double deviation_count) const {
+  BrainTime free_time = BrainTime::max();
   for (const Worker& worker : workers_) {
-    const BrainTime free_time =
-        worker.batch ? worker.batch->start_time +
-                           cost_model_.predict_upper_time(worker.batch->size, deviation_count / 2)
-                     : now;
-    if (worker.is_ready && free_time >= now) {
-      finish_time = std::min(finish_time, std::max(free_time, start_time) + batch_time);
+    if (worker.is_ready && !worker.batch) {
+      return now;
+    }
+    if (worker.is_ready && !worker.batch->is_overdue) {
+      free_time =
+          std::min(free_time, worker.batch->start_time + cost_model_.predict_upper_time(
+                                                             worker.batch->size, deviation_count));
     }
   }
-  return finish_time;
+  return std::max(free_time, now);
 }
 
 // The number of robots that keep their coverage is the throughput times the longest period, which
@@ -265,12 +259,11 @@ void WorkerPool::update_max_batch_size() {
   max_batch_size_ = cost_model_.has_samples() ? 1 : configured_batch_size_;
   for (std::size_t size = configured_batch_size_; size > 0 && cost_model_.has_samples(); --size) {
     const Duration batch_time = scale_duration(
-        cost_model_.predict_upper_time(size, 2),
+        cost_model_.predict_likely_time(size),
         std::exp(-kExplorationErrorCount * cost_model_.compute_relative_error(size)));
-    // Aligned requests do not wait, but a period still has at least one batch.
-    const Duration even_period = horizon_ - predict_hold_time(batch_time);
-    const Duration period = std::min(
-        is_aligned_ && even_period > 0ns ? horizon_ - batch_time : even_period, horizon_ / 2);
+    const Duration hold_time = batch_time + batch_time / 2;
+    const Duration period =
+        batch_time <= horizon_ / 2 ? std::min(horizon_ - hold_time, horizon_ / 2) : 0ns;
     const double robot_count =
         static_cast<double>(size) * to_seconds(period) / to_seconds(batch_time + 1ns);
     if (robot_count > best_robot_count) {
@@ -278,7 +271,7 @@ void WorkerPool::update_max_batch_size() {
       max_batch_size_ = size;
     }
     if (period == horizon_ / 2) {
-      return;
+      break;
     }
   }
 }

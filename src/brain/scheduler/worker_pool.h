@@ -4,8 +4,8 @@
 #include <vector>
 
 #include "brain/brain_environment.h"
+#include "brain/request_context.h"
 #include "brain/scheduler/cost_model.h"
-#include "brain/scheduler/request_queue.h"
 #include "config/cluster_config.h"
 
 namespace fleetbrain {
@@ -31,8 +31,14 @@ struct WorkerBatch {
   Duration duration{};
   // It overran, and either no robot could use such a chunk, or other robots' inputs do not overrun.
   bool is_too_slow = false;
+  bool exceeds_limit = false;      // No robot could use such a chunk.
   bool has_changed_speed = false;  // Its duration has rescaled the cost model.
 
+  // nullptr if the batch holds no request of the robot.
+  [[nodiscard]] const RequestContext* find_request(RobotKey robot_key) const {
+    const auto request = std::ranges::find(request_contexts, robot_key, &RequestContext::robot_key);
+    return request != request_contexts.end() ? &*request : nullptr;
+  }
   // The worker ran at its normal speed just before, so an overrun is due to the input.
   [[nodiscard]] bool is_timed_trial() const { return is_trial && follows_timely_batch; }
 };
@@ -44,8 +50,6 @@ class WorkerPool {
 
   void update_config(const ClusterConfig& config);
   void set_driver_limits(const DriverLimits& limits) { driver_limits_ = limits; }
-  void set_aligned(bool is_aligned);
-  [[nodiscard]] bool is_aligned() const { return is_aligned_; }
   void mark_ready(BrainTime now, std::size_t worker_index, Duration warm_up_time = {});
   void mark_failed(std::size_t worker_index) { workers_.at(worker_index).is_ready = false; }
   [[nodiscard]] std::optional<std::size_t> find_idle_worker() const;
@@ -55,10 +59,11 @@ class WorkerPool {
   // `request_contexts` is empty for a calibration, which only measures the policy.
   void start_batch(BrainTime now, std::size_t worker_index, std::size_t batch_size,
                    std::vector<RequestContext> request_contexts, bool is_trial = false);
-  // Whether a running batch holds one of the robot's requests.
-  [[nodiscard]] bool is_computing(RobotKey robot_key) const;
-  // nullptr if there is none.
-  [[nodiscard]] const WorkerBatch* find_running_trial(RobotKey robot_key) const;
+  // The newest running batch that holds one of the robot's requests, or nullptr.
+  [[nodiscard]] const WorkerBatch* find_batch(RobotKey robot_key) const;
+  // A robot has one computation at a time. A request supersedes one for another scene, or an
+  // overdue one once its coverage is short, but never a trial: that could fail a second worker.
+  [[nodiscard]] bool blocks_request(BrainTime now, const RequestContext& request) const;
   // Marks and returns one running batch that has newly exceeded its hang timeout, or nullptr.
   const WorkerBatch* detect_overdue_batch(BrainTime now);
   // Of the running batch.
@@ -69,27 +74,32 @@ class WorkerPool {
   WorkerBatch finish_batch(BrainTime now, std::size_t worker_index, BatchOutcome outcome);
   // By the cost model, not even a batch of one is answered in time.
   [[nodiscard]] bool is_policy_too_slow() const;
+  // Empty unless is_policy_too_slow().
+  [[nodiscard]] std::string describe_slow_policy() const;
   // The whole process was stopped for `duration`, which says nothing about the policy.
   void exclude_pause(Duration duration);
 
   [[nodiscard]] std::size_t get_worker_count() const { return workers_.size(); }
-  // Workers that are ready and not hung.
+  // No ready worker is without an overdue batch.
+  [[nodiscard]] bool is_stalled() const;
+  // Workers that are ready and not hung. A stall counts as a hang once its chunks have expired.
   [[nodiscard]] std::size_t count_usable_workers(BrainTime now) const;
   // Chunks per second at the most efficient batch size, up to the driver's limit; 0 if unknown.
   [[nodiscard]] double compute_capacity_hz(BrainTime now) const;
-  // The queue holds one request of each robot, so for robots to be served at `rate_hz`, batches
-  // must start at least that often. A size of 1 is always allowed.
+  // A robot has one computation at a time, so at `rate_hz` a batch may take one period. A size of 1
+  // is always allowed.
   [[nodiscard]] double compute_capacity_hz(BrainTime now, double rate_hz) const;
   // For placement: without the batch sizes that only a rate below control.rate_hz allows, except
   // those whose time is mostly the policy's fixed cost.
   [[nodiscard]] double compute_nominal_capacity_hz(BrainTime now) const;
   // The batch size, up to policy.max_batch, at which the most robots keep their coverage.
   [[nodiscard]] std::size_t get_max_batch_size() const { return max_batch_size_; }
-  // When a batch that starts on the next idle worker, and not before `start_time`, will probably
-  // have finished. BrainTime::max() if every worker is overdue or not ready.
-  [[nodiscard]] BrainTime predict_next_finish_time(BrainTime now, BrainTime start_time,
-                                                   std::size_t batch_size,
-                                                   double deviation_count) const;
+  // When the next worker is idle, at the earliest `now`. BrainTime::max() if is_stalled().
+  [[nodiscard]] BrainTime predict_free_time(BrainTime now, double deviation_count) const;
+  // Of the newest batch or warm-up.
+  [[nodiscard]] BrainTime get_finish_time() const {
+    return std::ranges::max_element(workers_, {}, &Worker::finish_time)->finish_time;
+  }
   [[nodiscard]] const DriverLimits& get_driver_limits() const { return driver_limits_; }
   [[nodiscard]] const CostModel& get_cost_model() const { return cost_model_; }
 
@@ -112,8 +122,7 @@ class WorkerPool {
   [[nodiscard]] bool is_outlier(BrainTime now, const WorkerBatch& batch) const;
 
   [[nodiscard]] bool is_shift_urgent(const WorkerBatch& batch) const;
-  [[nodiscard]] Duration predict_hold_time(Duration batch_time) const;
-  // The most efficient size whose slot takes at most `max_time`, or 1.
+  // The most efficient size whose batch takes at most `max_time`, or 1.
   [[nodiscard]] std::size_t find_batch_size(Duration max_time) const;
   [[nodiscard]] double compute_throughput_hz(BrainTime now, std::size_t batch_size) const;
   void update_max_batch_size();
@@ -123,7 +132,6 @@ class WorkerPool {
   std::array<TimelyRequest, 2> timely_requests_;
   CostModel cost_model_;
   DriverLimits driver_limits_;
-  bool is_aligned_ = false;
   Duration horizon_{};
   Duration nominal_period_{};
   // With a longer batch time, even a single robot's chunk expires before its next one starts.

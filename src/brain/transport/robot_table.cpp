@@ -98,8 +98,7 @@ void RobotTable::prefetch_sender(std::string_view packet) const {
   const RobotEntry& robot = *entry->second;
   prefetch_object(robot);
   robot.channel.prefetch_state();
-  prefetch_elements(robot.sent_chunk.trajectory.positions);
-  prefetch_elements(robot.sent_chunk.trajectory.velocities);
+  robot.plan.prefetch_buffers();
 }
 
 void RobotTable::send_message(BrainTime now, RobotKey key, const Endpoint& destination,

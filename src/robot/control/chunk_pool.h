@@ -24,14 +24,12 @@ struct ChunkHeader {
   std::uint64_t scene_version = 0;
   AttemptNumber permitted_attempt;  // The attempt whose permit the request announced.
   Duration motion_lag{};            // TickGrid::get_lag, as the committed motion assumes it.
-  // The chunk does not run before this, although its trajectory begins at start_time.
-  RobotTime deferral_end_time = RobotTime::min();
+  Duration trimmed_time{};          // The trajectory's offset at start_time.
 };
 
 struct Chunk {
   ChunkHeader header;
-  Trajectory trajectory;        // With velocities.
-  bool holds_grippers = false;  // The grippers' waypoints are from hold_grippers, not the policy.
+  Trajectory trajectory;  // With velocities.
 };
 
 // Fixed set of chunk buffers. The session fills a free one and publishes it; from then on both

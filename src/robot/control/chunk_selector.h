@@ -17,7 +17,8 @@ struct TickInstant {
 // The point of the chunk's trajectory that belongs to `instant`. Motion time that was lost since
 // the request delays the trajectory, but not its expiry.
 inline Duration get_chunk_offset(const ChunkHeader& header, const TickInstant& instant) noexcept {
-  return instant.time - header.start_time - (instant.motion_lag - header.motion_lag);
+  return instant.time - header.start_time + header.trimmed_time -
+         (instant.motion_lag - header.motion_lag);
 }
 
 // A chunk starts at its start time even if lost motion time makes its offset negative. It then
@@ -53,9 +54,9 @@ class ChunkSelector {
       const ChunkHeader& header = chunk.header;
       if (instant.time >= header.expiry_time ||
           !is_chunk_current(header, scene_version, started_sequence_) ||
-          is_epoch_fenced(header.lease.epoch, adopted_epoch_)) {
+          is_epoch_fenced(header.lease.epoch, adopted_epoch_) || has_missed_start(header)) {
         selection.obsolete_slots |= pool.get_slot(chunk);
-      } else if (std::max(header.start_time, header.deferral_end_time) <= instant.time &&
+      } else if (header.start_time <= instant.time &&
                  (selection.chunk == nullptr ||
                   header.sequence > selection.chunk->header.sequence)) {
         selection.chunk = &chunk;
@@ -65,12 +66,20 @@ class ChunkSelector {
       started_sequence_ = selection.chunk->header.sequence;
       adopted_epoch_ = selection.chunk->header.lease.epoch;
     }
+    previous_time_ = instant.time;
     return selection;
   }
 
   [[nodiscard]] Epoch get_adopted_epoch() const noexcept { return adopted_epoch_; }
+  [[nodiscard]] PlanSequence get_started_sequence() const noexcept { return started_sequence_; }
 
  private:
+  // A chunk starts on time or never, also if a tick has passed while it was being published.
+  [[nodiscard]] bool has_missed_start(const ChunkHeader& header) const noexcept {
+    return header.sequence != started_sequence_ && header.start_time <= previous_time_;
+  }
+
+  RobotTime previous_time_ = RobotTime::min();
   PlanSequence started_sequence_;
   Epoch adopted_epoch_;
 };

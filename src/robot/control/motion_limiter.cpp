@@ -142,7 +142,7 @@ void MotionLimiter::ignore_unplanned_opening(std::size_t joint, const Chunk& chu
   const Trajectory& plan = chunk.trajectory;
   const double width = get_block(kPositions)[joint];
   const double final_width = std::span(plan.positions).last(plan.joint_count)[joint];
-  const double max_width = chunk.holds_grippers ? width : std::max(width, final_width);
+  const double max_width = std::max(width, final_width);
   if (target.positions[joint] > max_width &&
       target.velocities[joint] < kMinOpeningVelocityFraction * joints_[joint].max_velocity) {
     target.positions[joint] = max_width;

@@ -54,7 +54,7 @@ class MotionLimiter {
 
   // For a gripper that holds an item, whose target is from `chunk`. A plan that was made without
   // knowledge of the previous one can start wider than the command. Unless the target is opening,
-  // it is limited to the plan's final width, or to the command if the chunk holds_grippers.
+  // it is limited to the plan's final width.
   void ignore_unplanned_opening(std::size_t joint, const Chunk& chunk) noexcept;
 
   // Advances the command by `step` > 0. Returns true if the command has reached the target.

@@ -29,6 +29,7 @@ class AttemptTracker {
   void fill_sync_request(RobotTime now, proto::SyncRequest& request);
   void fill_chunk_request(proto::ChunkRequest& request) const;
 
+  [[nodiscard]] AttemptNumber get_attempt() const { return offer_.number; }
   [[nodiscard]] bool has_attempt() const { return offer_.number != AttemptNumber{}; }
   // The newest SyncReply.has_waiting_task.
   [[nodiscard]] bool has_waiting_task() const { return has_waiting_task_; }

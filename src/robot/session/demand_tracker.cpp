@@ -1,22 +1,11 @@
 #include "robot/session/demand_tracker.h"
 
-#include <cmath>
+#include "motion/motion_plan.h"
 
 namespace fleetbrain {
-namespace {
-
-// Of a joint's max_velocity. A learned policy that holds a pose still commands some noise.
-constexpr double kRestVelocityFraction = 0.01;
-
-}  // namespace
 
 void DemandTracker::observe_motion(const MotionSnapshot& snapshot) {
-  const std::span<const double> velocities = snapshot.get_command().velocities;
-  is_moving_ = false;
-  for (std::size_t index = 0; index < velocities.size(); ++index) {
-    is_moving_ |=
-        std::abs(velocities[index]) > kRestVelocityFraction * options_.joints[index].max_velocity;
-  }
+  is_moving_ = !is_at_rest(options_.joints, snapshot.get_command().velocities);
 }
 
 Activity DemandTracker::get_activity() const {

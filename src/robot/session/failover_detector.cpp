@@ -23,7 +23,9 @@ constexpr Duration kMaxRoundInterval = 100ms;
 constexpr double kBackoffFraction = 0.1;
 // The least load that a robot reports for a failing owner. An overloaded standby still declines.
 constexpr float kFailingOwnerLoad = 1.5;
-// The shortest wait for a round while the owner serves, and half of the longest under congestion.
+// A robot leaves a slow owner for a standby with at most this fraction of its hold time.
+constexpr double kMaxHoldTimeRatio = 0.6;
+// The shortest wait for a round while the owner serves.
 constexpr Duration kSlowRoundInterval = kRecoveryTimeLimit / 8;
 
 static_assert(kMinRoundInterval <= kMaxInitialRoundInterval &&
@@ -34,7 +36,6 @@ static_assert(kMinRoundInterval <= kMaxInitialRoundInterval &&
 
 void FailoverDetector::enter_state(RobotTime now, State state) {
   state_ = state;
-  paired_probe_time_ = RobotTime::max();
   owner_ = standby_ = {};
   service_.is_loss_suspected = false;
   progress_time_ = now;
@@ -47,7 +48,6 @@ void FailoverDetector::reset_owner() {
   enter_state(round_time_, kServed);
   first_round_ = round_ + 1;
   service_ = {};
-  paired_rounds_.reset();
 }
 
 void FailoverDetector::reset_standby() {
@@ -83,7 +83,8 @@ void FailoverDetector::handle_reply(RobotTime now, bool has_failed,
       .reply_time = now,
       .refusal_count =
           has_failed ? service_.refusal_count + std::min(service_.lost_request_count, 1) + 1 : 0,
-      .load = schedule.load()};
+      .load = schedule.load(),
+      .hold_time = 1ms * schedule.planned_hold_time_ms()};
   trial_count_ = schedule.trial_count();
   owner_ = {};
   const bool can_serve =
@@ -92,6 +93,9 @@ void FailoverDetector::handle_reply(RobotTime now, bool has_failed,
     enter_state(now, kServed);
   }
   request_handover(now, schedule.handover());
+  if (state_ == kServed && service_.hold_time > timing_.max_hold_time) {
+    enter_state(now, kOffering);
+  }
 }
 
 void FailoverDetector::request_handover(RobotTime now, Handover handover) {
@@ -107,8 +111,7 @@ void FailoverDetector::request_handover(RobotTime now, Handover handover) {
 
 // Detection may take half of the coverage that a request to the standby leaves.
 Duration FailoverDetector::get_round_interval() const {
-  const Duration spare_time =
-      timing_.coverage_end - progress_time_ - timing_.round_trip - timing_.start_delay;
+  const Duration spare_time = timing_.failover_deadline - progress_time_;
   const Duration initial_interval = std::clamp<Duration>(
       spare_time / 2 / get_failure_threshold(), kMinRoundInterval, kMaxInitialRoundInterval);
   return std::clamp(scale_duration(round_time_ - progress_time_, kBackoffFraction),
@@ -119,27 +122,24 @@ RobotTime FailoverDetector::get_next_round_time() const {
   if (state_ == kServed) {
     // At a low rate, requests alone would detect a failure too late for P4. After the detection,
     // one start delay each is left for the failover, the next chunk and a scene change.
-    const Duration timeout =
-        std::max(kRecoveryTimeLimit - 3 * timing_.start_delay, kSlowRoundInterval);
-    return service_.reply_time ? std::min(*service_.reply_time + timeout, paired_probe_time_)
-                               : RobotTime::max();
+    const Duration timeout = std::max(
+        kRecoveryTimeLimit - 3 * (timing_.hold_time + timing_.round_trip), kSlowRoundInterval);
+    return service_.reply_time ? *service_.reply_time + timeout : RobotTime::max();
   }
-  const RobotTime time = round_ < first_round_ ? progress_time_
-                                               : round_time_ + std::max(get_round_interval(),
-                                                                        timing_.min_round_interval);
-  return std::max(time, std::min(round_time_ + queueing_delay_, congestion_end_time_));
+  const Duration interval =
+      std::max(get_round_interval(), scale_duration(timing_.min_round_interval, interval_factor_));
+  return round_ < first_round_ ? progress_time_ : round_time_ + interval;
 }
 
 std::uint32_t FailoverDetector::start_round(RobotTime now) {
-  paired_rounds_ <<= 1;
-  paired_rounds_[0] = std::exchange(paired_probe_time_, RobotTime::max()) <= now;
-  if (state_ == kServed && !paired_rounds_[0]) {
+  interval_factor_ = random_.draw_uniform(0.5, 1.5);
+  if (state_ == kServed) {
     enter_state(now, kSuspected);
   } else if (state_ == kOffering && is_standby_silent()) {
     enter_state(now, kServed);
   }
   ++round_;
-  round_time_ = round_times_[round_ % round_times_.size()] = now;
+  round_time_ = now;
   const auto record_probe = [&](Peer& peer) {
     peer.first_probe_time = peer.first_probe_time.value_or(now);
     peer.timeout_count += now > *peer.first_probe_time + timing_.round_trip ? 1 : 0;
@@ -160,29 +160,16 @@ std::optional<float> FailoverDetector::get_offered_load() const {
   return is_owner_failing() ? std::max(kFailingOwnerLoad, service_.load) : service_.load;
 }
 
-// Only the time above min_round_trip is queueing: a long link is not a congested one.
-bool FailoverDetector::record_probe_reply(RobotTime now, std::uint32_t round) {
-  if (round > newest_replied_round_ && round <= round_) {
-    const bool is_first_sample = std::exchange(newest_replied_round_, round) == 0;
-    const std::size_t age = std::min<std::size_t>(round_ - round, round_times_.size() - 1);
-    probe_round_trip_ = now - round_times_[(round_ - age) % round_times_.size()];
-    const Duration delay = is_first_sample ? 0ns : *probe_round_trip_ - timing_.min_round_trip;
-    queueing_delay_ = delay > kMaxRoundInterval ? std::min(delay, 2 * kSlowRoundInterval) : 0ns;
-    congestion_end_time_ = now + 2 * queueing_delay_;
-  }
-  return round >= first_round_ && round <= round_;
-}
-
 FailoverDetector::Decision FailoverDetector::handle_owner_reply(RobotTime now, std::uint32_t round,
                                                                 const proto::ProbeReply& reply) {
-  if (!record_probe_reply(now, round)) {
+  if (!is_current_round(round)) {
     return Decision::kStay;
   }
   if (state_ == kSuspected) {
-    if (is_owner_silent() || is_link_congested(now)) {
+    if (is_owner_silent()) {
       service_.outage_end_time = now;
-    } else if (service_.is_loss_suspected && reply.trial_count() == 0) {
-      // Otherwise the request is being computed, or waits for the robot's own trial.
+    } else if (service_.is_loss_suspected && reply.pending_sequence() == 0 &&
+               reply.trial_count() == 0) {
       ++service_.lost_request_count;
     }
     enter_state(now, kServed);
@@ -198,20 +185,20 @@ FailoverDetector::Decision FailoverDetector::handle_owner_reply(RobotTime now, s
 FailoverDetector::Decision FailoverDetector::handle_standby_reply(RobotTime now,
                                                                   std::uint32_t round,
                                                                   const proto::ProbeReply& reply) {
-  const std::uint32_t age = round_ - round;
-  const bool is_paired = state_ == kSuspected && age < paired_rounds_.size() && paired_rounds_[age];
-  if ((!record_probe_reply(now, round) && !is_paired) || state_ == kServed) {
+  if (!is_current_round(round) || state_ == kServed) {
     return Decision::kStay;
-  }
-  if (is_paired) {
-    paired_rounds_.reset(age);
-    ++owner_.timeout_count;
   }
   standby_ = {.can_serve = reply.can_serve()};
   record_missed_round(owner_);
   if (state_ == kOffering) {
     enter_state(now, kServed);
-    return reply.can_serve() && reply.has_capacity() ? Decision::kMove : Decision::kStay;
+    const Duration hold_time = 1ms * reply.planned_hold_time_ms();
+    const bool is_covered = now < timing_.failover_deadline;
+    const bool should_move = service_.is_move_requested
+                                 ? !is_covered || !is_slower(hold_time, service_.hold_time)
+                                 : is_slower(service_.hold_time, hold_time);
+    return reply.can_serve() && reply.has_capacity() && should_move ? Decision::kMove
+                                                                    : Decision::kStay;
   }
   return reply.can_serve() && (state_ == kLeaving || has_failed(owner_)) ? Decision::kFailOver
                                                                          : Decision::kStay;
@@ -240,6 +227,11 @@ void FailoverDetector::record_missed_round(Peer& peer) {
 int FailoverDetector::get_failure_threshold() const {
   const double count = loss_rate_ > 0 ? std::log(kFalseFailureRate) / std::log(loss_rate_) : 0;
   return std::max(kMinFailureCount, static_cast<int>(std::ceil(count)));
+}
+
+bool FailoverDetector::is_slower(Duration hold_time, Duration other_hold_time) const {
+  return hold_time > timing_.max_hold_time &&
+         other_hold_time < scale_duration(hold_time, kMaxHoldTimeRatio);
 }
 
 bool FailoverDetector::is_silent(const Peer& peer) {

@@ -1,13 +1,12 @@
 #pragma once
 
-#include <array>
-#include <bitset>
 #include <cstdint>
 #include <optional>
 #include <utility>
 
 #include "fleetbrain/time.h"
 #include "proto/robot_control.pb.h"
+#include "support/common/random.h"
 
 namespace fleetbrain {
 
@@ -21,7 +20,7 @@ inline constexpr Duration kRecoveryTimeLimit = 2s;
 //   kServed     the owner replies
 //   kSuspected  a reply is overdue                  the owner replies or has failed
 //   kOffering   a move is requested, or the owner   the standby accepts, declines or is silent
-//               keeps failing on critical coverage
+//               is slow or keeps failing
 //   kLeaving    the owner reports it cannot serve   it serves again, or the standby can serve
 class FailoverDetector {
  public:
@@ -32,25 +31,22 @@ class FailoverDetector {
   // The session's measurements, from which every timeout is derived.
   struct Timing {
     Duration min_round_trip{};
-    Duration round_trip{};  // A high quantile.
-    Duration start_delay{};
+    Duration round_trip{};          // A high quantile.
+    Duration hold_time{};           // The owner's.
     Duration min_round_interval{};  // Set by link control.
-    RobotTime coverage_end;
+    RobotTime failover_deadline;
     // After one more failed request, a failover would be too late to prevent fallback.
     bool is_coverage_critical = true;
+    Duration max_hold_time = Duration::max();  // Above it, chunks may not follow each other.
   };
+
+  explicit FailoverDetector(std::uint64_t random_seed) : random_(random_seed) {}
 
   // Forgets all evidence about the previous owner or standby.
   void reset_owner();
   void reset_standby();
   void set_timing(const Timing& timing) { timing_ = timing; }
 
-  // Probes the standby so that its reply arrives just after the `overdue_time` of a request. On a
-  // long link, the requests in flight then serve as the owner's probes.
-  void schedule_paired_probe(RobotTime overdue_time) {
-    paired_probe_time_ =
-        state_ == State::kServed ? overdue_time - timing_.min_round_trip : RobotTime::max();
-  }
   // Probes until the owner replies.
   void suspect_owner(RobotTime now);
   // `is_fragmented` means that the link can lose the request although it delivers every probe.
@@ -77,11 +73,6 @@ class FailoverDetector {
   [[nodiscard]] bool needs_all_reference_probes() const;
   // Set if the standby should reserve capacity for this robot.
   [[nodiscard]] std::optional<float> get_offered_load() const;
-  // Probes wait in the link's queue, which more of them would lengthen.
-  [[nodiscard]] bool is_link_congested(RobotTime now) const { return now < congestion_end_time_; }
-
-  // Returns the round trip of each round once, after its first reply.
-  std::optional<Duration> take_probe_round_trip() { return std::exchange(probe_round_trip_, {}); }
 
   Decision handle_owner_reply(RobotTime now, std::uint32_t round, const proto::ProbeReply& reply);
   Decision handle_standby_reply(RobotTime now, std::uint32_t round, const proto::ProbeReply& reply);
@@ -114,14 +105,19 @@ class FailoverDetector {
     bool is_loss_suspected = false;  // A timely probe reply increments lost_request_count.
     bool is_move_requested = false;  // Valid until the owner's next reply to a request.
     float load = 0;
+    Duration hold_time{};  // The planned one, which a single stall does not raise.
   };
 
   void enter_state(RobotTime now, State state);
-  // Returns false for a round of an earlier state.
-  bool record_probe_reply(RobotTime now, std::uint32_t round);
+  // False for a round of an earlier state.
+  [[nodiscard]] bool is_current_round(std::uint32_t round) const {
+    return round >= first_round_ && round <= round_;
+  }
   void record_missed_round(Peer& peer);
   // The number of consecutive losses that the link's loss rate does not explain.
   [[nodiscard]] int get_failure_threshold() const;
+  // A brain with `hold_time` is slow enough to cause fallback, and the other is much faster.
+  [[nodiscard]] bool is_slower(Duration hold_time, Duration other_hold_time) const;
   [[nodiscard]] static bool is_silent(const Peer& peer);
   [[nodiscard]] bool has_failed(const Peer& peer) const;
   [[nodiscard]] bool is_owner_failing() const;
@@ -137,15 +133,10 @@ class FailoverDetector {
 
   std::uint32_t round_ = 0;
   std::uint32_t first_round_ = 0;  // Of the current or, in kServed, the previous state.
-  std::uint32_t newest_replied_round_ = 0;
   RobotTime round_time_;
-  RobotTime paired_probe_time_ = RobotTime::max();
-  std::bitset<64> paired_rounds_;            // Bit i stands for round_ - i.
-  std::array<RobotTime, 32> round_times_{};  // Of the newest rounds, by round modulo the size.
-  RobotTime progress_time_;                  // Of the newest change of state, standby or evidence.
-  std::optional<Duration> probe_round_trip_;
-  Duration queueing_delay_{};
-  RobotTime congestion_end_time_ = RobotTime::min();
+  RobotTime progress_time_;  // Of the newest change of state, standby or evidence.
+  Random random_;
+  double interval_factor_ = 1;  // Random, so that the probes of one access point do not coincide.
 };
 
 }  // namespace fleetbrain

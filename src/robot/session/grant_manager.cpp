@@ -57,7 +57,8 @@ GrantManager::Change GrantManager::accept_grants(const proto::Grant& active_gran
 
 // A probe id is boot_count << 32 | round << 1 | is_for_standby. The last bit tells the two replies
 // apart when both grants name one brain.
-bool GrantManager::send_due_probes(RobotTime now, Duration round_trip) {
+bool GrantManager::send_due_probes(RobotTime now, Duration round_trip,
+                                   PlanSequence awaited_sequence) {
   if (now < detector_.get_next_round_time()) {
     return false;
   }
@@ -65,7 +66,8 @@ bool GrantManager::send_due_probes(RobotTime now, Duration round_trip) {
   proto::UplinkMessage message;
   proto::Probe& probe = *message.mutable_probe();
   probe.set_probe_id(make_plan_sequence(boot_count_, round << 1).value);
-  probe.set_round_trip_ns(round_trip.count());
+  probe.set_send_time_ns(to_nanoseconds(now));
+  probe.set_awaited_sequence(awaited_sequence.value);
   if (active_ && detector_.should_probe_owner()) {
     message_sender_.send_message(now, active_->endpoint, message, round_trip);
   }

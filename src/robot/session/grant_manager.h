@@ -21,7 +21,8 @@ class GrantManager {
   // What the requests must react to.
   enum class Change : std::uint8_t { kNone, kOwnerReplied, kNewOwner, kNewOwnerAfterFailover };
 
-  explicit GrantManager(MessageSender& message_sender) : message_sender_(message_sender) {}
+  GrantManager(MessageSender& message_sender, std::uint64_t random_seed)
+      : message_sender_(message_sender), detector_(random_seed) {}
 
   [[nodiscard]] BootCount get_boot_count() const { return boot_count_; }
   [[nodiscard]] const std::optional<HeldGrant>& get_active_grant() const { return active_; }
@@ -41,7 +42,7 @@ class GrantManager {
 
   Change handle_probe_reply(RobotTime now, const proto::ProbeReply& reply);
   // Returns true if it started a round.
-  bool send_due_probes(RobotTime now, Duration round_trip);
+  bool send_due_probes(RobotTime now, Duration round_trip, PlanSequence awaited_sequence);
   [[nodiscard]] RobotTime get_next_deadline() const { return detector_.get_next_round_time(); }
 
  private:

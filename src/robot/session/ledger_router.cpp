@@ -88,7 +88,7 @@ void LedgerRouter::send_probe(RobotTime now, const Endpoint& endpoint) {
 }
 
 bool LedgerRouter::probe_seeds(RobotTime now) {
-  if (context_.leases.get_detector().is_link_congested(now)) {
+  if (context_.message_sender.get_link().is_congested()) {
     return false;
   }
   const std::vector<Endpoint> targets = seeds_.select_probe_targets(now);

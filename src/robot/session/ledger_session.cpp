@@ -324,16 +324,14 @@ void LedgerSession::encode_sync_request(RobotTime now, proto::SyncRequest& reque
   request.set_tick_count(context_.shared.tick_count.load(std::memory_order_relaxed));
   request.set_fallback_tick_count(
       context_.shared.fallback_tick_count.load(std::memory_order_relaxed));
-  request.set_turnaround_us(
-      static_cast<std::uint32_t>(chunks_.get_delay_estimator().get_turnaround() / 1us));
+  request.set_turnaround_us(static_cast<std::uint32_t>(chunks_.get_turnaround() / 1us));
 }
 
 Duration LedgerSession::draw_retry_interval() {
   const Duration max_interval = is_booting() || reported_state_.is_owner_unusable
                                     ? kMaxUrgentRetryInterval
                                     : kMaxRetryInterval;
-  const Duration first_interval =
-      std::max(2 * chunks_.get_delay_estimator().get_round_trip(), kMinRetryInterval);
+  const Duration first_interval = std::max(2 * chunks_.get_round_trip(), kMinRetryInterval);
   const Duration interval = advance_backoff(first_interval, max_interval, retry_count_);
   return scale_duration(interval, random_.draw_uniform(1 - kJitter, 1 + kJitter));
 }

@@ -53,7 +53,8 @@ void LinkMonitor::record_uplink(RobotTime now, const Endpoint& destination,
   request_packet_count_ = request_bytes_ / (kMinMtuPacketBytes - kPacketOverheadBytes) + 1;
   add_exchange({request.sequence(),
                 now,
-                now + Duration{request.delay_ns()},
+                now + expected_hold_time_ + Duration{request.round_trip_ns()} +
+                    1us * request.extra_margin_us(),
                 {static_cast<int>(request.extra_reply_count()) + 1, 0},
                 /*is_probe=*/false,
                 /*needs_report=*/reply_time_ >= request_time_});
@@ -102,9 +103,10 @@ std::optional<LinkMonitor::QueueSample> LinkMonitor::record_reply(RobotTime now,
   const Duration elapsed = std::min(now - sample_time_.value_or(now), kMaxSampleInterval);
   sample_time_ = now;
   if (timing.has_arrival_time_us()) {
-    // In a ProbeReply, hold_time_ns is a prediction for the next request.
-    const Duration hold_time =
-        kIsProbe ? 0ns : std::clamp(Duration{timing.hold_time_ns()}, 0ns, now - send_time);
+    Duration hold_time{};
+    if constexpr (!kIsProbe) {
+      hold_time = std::clamp(Duration{timing.hold_time_ns()}, 0ns, now - send_time);
+    }
     const Duration round_trip = now - send_time - hold_time;
     queue_.add_sample(timing.arrival_time_us() - to_wrapped_microseconds(send_time), round_trip,
                       kIsProbe);

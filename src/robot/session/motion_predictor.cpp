@@ -9,15 +9,14 @@
 namespace fleetbrain {
 namespace {
 
-// Cubic interpolation between waypoints this far apart recovers the motion, and keeps a request of
-// a 7-joint arm within one packet.
-constexpr Duration kPreferredStep = 50ms;
-constexpr std::int64_t kMaxSegmentCount = 8;
+// Bounds the size of a request. A chunk with denser waypoints is sampled at some of them.
+constexpr std::int64_t kMaxSegmentCount = 16;
 
 }  // namespace
 
-void MotionPredictor::predict_motion(const MotionSnapshot& snapshot, const ChunkHeader& request,
-                                     proto::Trajectory& output) {
+const MotionPlan& MotionPredictor::predict_motion(const MotionSnapshot& snapshot,
+                                                  const ChunkHeader& request,
+                                                  const ChunkHeader& newest, Duration step) {
   slots_ = chunks_.get_published_slots();
   time_ = *snapshot.time;
   is_following_chunk_ = snapshot.is_following_chunk;
@@ -30,20 +29,38 @@ void MotionPredictor::predict_motion(const MotionSnapshot& snapshot, const Chunk
                          snapshot.get_block(MotionSnapshot::kAccelerations)[joint]);
   }
 
-  const Duration delay = request.start_time - request.observation_time;
-  const std::int64_t segment_count =
-      std::clamp<std::int64_t>((delay + kPreferredStep / 2) / kPreferredStep, 1, kMaxSegmentCount);
-  output.Clear();
-  output.set_joint_count(static_cast<std::uint32_t>(options_.joints.size()));
-  output.set_step_ns((delay / segment_count).count());
-  for (std::int64_t index = 0; index <= segment_count; ++index) {
-    advance_time(request, request.observation_time + delay * index / segment_count);
-    const JointState command = limiter_.get_command();
-    for (std::size_t joint = 0; joint < options_.joints.size(); ++joint) {
-      output.add_positions(static_cast<float>(command.positions[joint]));
-      output.add_velocities(static_cast<float>(command.velocities[joint]));
+  thread_local MotionPlan plan;
+  plan.clear_knots(options_.joints.size());
+  const auto append_knot = [&](RobotTime time) {
+    if (plan.get_times().empty() || time > plan.get_times().back()) {
+      advance_time(request, std::max(time, time_));
+      plan.append_knot(time_, limiter_.get_command().positions, limiter_.get_command().velocities);
     }
+  };
+  append_knot(request.observation_time);
+  if (time_ < newest.expiry_time) {
+    // Knots at the chunk's own waypoints reproduce it exactly.
+    append_knot(newest.start_time);
+    const Duration stride = step * ((newest.expiry_time - time_) / step / kMaxSegmentCount + 1);
+    const Duration phase = get_chunk_offset(newest, {time_, request.motion_lag}) % stride;
+    for (RobotTime time = time_ - phase; time < newest.expiry_time; time += stride) {
+      append_knot(time);
+    }
+    append_knot(newest.expiry_time - 1ns);
   }
+  const auto is_moving = [](double velocity) { return velocity != 0; };
+  while (time_ < request.expiry_time &&
+         std::ranges::any_of(limiter_.get_command().velocities, is_moving)) {
+    advance_time(request, time_ + options_.tick_period);
+  }
+  append_knot(time_);
+  // An arm at rest needs one knot.
+  if (plan.find_rest_time(options_.joints) == plan.get_times().front()) {
+    plan.clear_knots(options_.joints.size());
+    plan.append_knot(request.observation_time, limiter_.get_command().positions,
+                     limiter_.get_command().velocities);
+  }
+  return plan;
 }
 
 const Chunk* MotionPredictor::sample_chunk(const ChunkHeader& request, RobotTime time) {

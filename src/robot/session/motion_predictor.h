@@ -1,6 +1,6 @@
 #pragma once
 
-#include "proto/robot_control.pb.h"
+#include "motion/motion_plan.h"
 #include "robot/control/motion_limiter.h"
 #include "robot/control/shared_state.h"
 
@@ -13,9 +13,10 @@ class MotionPredictor {
   MotionPredictor(const RobotOptions& options, const ChunkPool& chunks)
       : options_(options), chunks_(chunks), limiter_(options.joints) {}
 
-  // Writes the motion from the observation time to the start time of `request`.
-  void predict_motion(const MotionSnapshot& snapshot, const ChunkHeader& request,
-                      proto::Trajectory& output);
+  // The motion from the observation time of `request` until the arm rests. `newest` is the newest
+  // chunk, whose waypoints are `step` apart. Valid until the thread's next call.
+  const MotionPlan& predict_motion(const MotionSnapshot& snapshot, const ChunkHeader& request,
+                                   const ChunkHeader& newest, Duration step);
   void prefetch_buffers() const noexcept { limiter_.prefetch_buffers(); }
 
  private:

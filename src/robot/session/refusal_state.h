@@ -17,6 +17,10 @@ class RefusalState {
   void record_send_result(const Result<>& result);
   void record_chunk_result(const Result<>& result);
   void record_go_local(const proto::GoLocal& message, std::span<const JointSpecification> joints);
+  void record_outdated_owner() {
+    record_chunk_result(
+        Error{"the owner runs a release before 0.3.0, which cannot serve this SDK"});
+  }
   // Returns false if no refusal of the owner was recorded.
   bool clear_reply();
 

@@ -6,20 +6,25 @@
 #include "support/common/check.h"
 
 namespace fleetbrain {
+namespace {
 
-RequestEncoder::RequestEncoder(const SessionContext& context)
+// Of the horizon. A chunk that starts later is not worth its computation.
+constexpr double kMaxDelayFraction = 0.875;
+
+}  // namespace
+
+RequestEncoder::RequestEncoder(const SessionContext& context, ChunkPublisher& publisher)
     : context_(context),
-      predictor_(context.options, context.shared.chunks),
+      publisher_(publisher),
       joint_fingerprint_(compute_joint_fingerprint(context.options.joints)) {}
 
 Result<> RequestEncoder::encode_request(ChunkHeader& header, const MotionSnapshot& snapshot,
-                                        std::size_t byte_budget, proto::ChunkRequest& request) {
+                                        std::size_t byte_budget, Duration turnaround,
+                                        proto::ChunkRequest& request) {
   const RobotTime now = header.observation_time;
   *request.mutable_grant() = context_.leases.get_active_grant()->message;
   request.set_sequence(header.sequence.value);
   request.set_observation_time_ns(to_nanoseconds(now));
-  request.set_delay_ns((header.start_time - now).count());
-  request.set_horizon_ns(context_.options.horizon.count());
   request.set_scene_version(header.scene_version);
   request.set_joint_fingerprint(joint_fingerprint_);
 
@@ -34,22 +39,54 @@ Result<> RequestEncoder::encode_request(ChunkHeader& header, const MotionSnapsho
     request.add_joint_positions(static_cast<float>(positions[joint] + velocities[joint] * age));
     request.add_joint_velocities(static_cast<float>(velocities[joint]));
   }
-  predictor_.predict_motion(snapshot, header, *request.mutable_committed_motion());
+  encode_committed_motion(header, snapshot, request);
   context_.attempts.fill_chunk_request(request);
   request.clear_tensors();
-  RETURN_IF_ERROR(
-      context_.environment.capture_observation(now, byte_budget, *request.mutable_tensors()));
-  const SensorFrame frame = context_.environment.get_oldest_frame();
-  if (frame.capture_time >= now) {
-    return {};
+  const Duration horizon = context_.options.horizon;
+  if (!request.omits_observation()) {
+    RETURN_IF_ERROR(
+        context_.environment.capture_observation(now, byte_budget, *request.mutable_tensors()));
+    if (const SensorFrame frame = context_.environment.get_oldest_frame();
+        frame.capture_time < now) {
+      header.expiry_time = frame.capture_time + horizon;
+      if (header.expiry_time <=
+          now + std::min(context_.options.tick_period + turnaround, horizon / 2)) {
+        return Error{"stale observation: tensor \"" + std::string(frame.tensor_name) + "\" is " +
+                     std::to_string((now - frame.capture_time) / 1ms) + " ms old, and horizon is " +
+                     std::to_string(horizon / 1ms) + " ms"};
+      }
+    }
   }
-  header.expiry_time = frame.capture_time + context_.options.horizon;
-  if (header.expiry_time <= header.start_time) {
-    return Error{"stale observation: tensor \"" + std::string(frame.tensor_name) + "\" is " +
-                 std::to_string((now - frame.capture_time) / 1ms) + " ms old, and horizon is " +
-                 std::to_string(context_.options.horizon / 1ms) + " ms"};
-  }
+  const Duration max_delay = scale_duration(header.expiry_time - now, kMaxDelayFraction);
+  request.set_delay_ns(std::min(header.start_time - now, max_delay).count());
+  request.set_max_delay_ns(max_delay.count());
+  request.set_horizon_ns((header.expiry_time - now).count());
   return {};
+}
+
+void RequestEncoder::encode_committed_motion(const ChunkHeader& header,
+                                             const MotionSnapshot& snapshot,
+                                             proto::ChunkRequest& request) {
+  const RobotTime now = header.observation_time;
+  const ChunkHeader& newest = publisher_.get_newest_header();
+  request.set_chunk_gap(header.sequence.value - newest.sequence.value);
+  request.set_coverage_ns(std::max(newest.expiry_time - now, 0ns).count());
+  // The owner has the chunk that it sent, and knows how an arm without a jerk limit brakes.
+  if (request.chunk_gap() == 1 && newest.lease == header.lease && now < newest.expiry_time &&
+      snapshot.is_following_chunk && snapshot.selector.get_started_sequence() == newest.sequence &&
+      std::chrono::abs(header.motion_lag - newest.motion_lag) < context_.options.tick_period / 10 &&
+      std::ranges::none_of(context_.options.joints,
+                           [](const auto& joint) { return joint.max_jerk.has_value(); })) {
+    request.clear_committed_motion();
+    return;
+  }
+  const MotionPlan& plan = publisher_.predict_motion(snapshot, header);
+  proto::Trajectory& motion = *request.mutable_committed_motion();
+  encode_trajectory(plan.get_knots(), motion);
+  motion.clear_times_us();
+  for (const RobotTime time : plan.get_times()) {
+    motion.add_times_us(static_cast<std::uint32_t>((time - now) / 1us));
+  }
 }
 
 }  // namespace fleetbrain

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "robot/session/motion_predictor.h"
+#include "robot/session/chunk_publisher.h"
 #include "robot/session/session_context.h"
 
 namespace fleetbrain {
@@ -8,17 +8,20 @@ namespace fleetbrain {
 // Encodes the policy's input: every field of a ChunkRequest except those for scheduling.
 class RequestEncoder {
  public:
-  explicit RequestEncoder(const SessionContext& context);
+  RequestEncoder(const SessionContext& context, ChunkPublisher& publisher);
 
-  // Lowers header.expiry_time if the sensor data is older than the request. `byte_budget` is that
+  // Lowers the header's times if the sensor data is older than the request. `byte_budget` is that
   // of RobotEnvironment::capture_observation.
   Result<> encode_request(ChunkHeader& header, const MotionSnapshot& snapshot,
-                          std::size_t byte_budget, proto::ChunkRequest& request);
-  void prefetch_buffers() const noexcept { predictor_.prefetch_buffers(); }
+                          std::size_t byte_budget, Duration turnaround,
+                          proto::ChunkRequest& request);
 
  private:
+  void encode_committed_motion(const ChunkHeader& header, const MotionSnapshot& snapshot,
+                               proto::ChunkRequest& request);
+
   SessionContext context_;
-  MotionPredictor predictor_;
+  ChunkPublisher& publisher_;
   std::uint64_t joint_fingerprint_;
 };
 

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "brain/scheduler/shutdown_sequence.h"
+#include "brain/shutdown_sequence.h"
 #include "sim/virtual/brain_shard.h"
 #include "sim/virtual/ledger_shard.h"
 

@@ -47,7 +47,8 @@ std::optional<std::string> Zombie::forge_reply(Duration now, std::string_view up
   chunk.set_sequence(request.sequence());
   chunk.set_epoch(old_epoch_.value);
   chunk.set_brain_id(brain_id_.value);
-  chunk.set_start_delay_ns(request.delay_ns());
+  chunk.set_start_delay_ns(request.max_delay_ns());
+  chunk.set_parent_gap(request.chunk_gap());
   plan_hold(request, *chunk.mutable_trajectory());
   channel_.send_message(now, Endpoint{}, downlink);
   return std::move(sealed_packet_);

@@ -53,17 +53,5 @@ TEST_F(TwoGripperTest, HandoverLeavesOnlyTheReceivingGripperFreeToClose) {
   EXPECT_NEAR(limiter.get_command().positions[2], 0.01, 1e-3);
 }
 
-TEST_F(TwoGripperTest, StaleWidthOfADeferredChunkDoesNotLoosenAGrip) {
-  move_joints({0, 0.07, 0.07}, ClosingRule::kNoTask);
-  grippers.start_permit();
-  move_joints({0, 0.02, 0.07}, ClosingRule::kNone);
-  chunk.holds_grippers = true;
-  move_joints({1, 0.05, 0.07}, ClosingRule::kNone);
-  EXPECT_NEAR(limiter.get_command().positions[1], 0.02, 1e-3);
-  chunk.holds_grippers = false;
-  move_joints({1, 0.05, 0.07}, ClosingRule::kNone);
-  EXPECT_NEAR(limiter.get_command().positions[1], 0.05, 1e-3);
-}
-
 }  // namespace
 }  // namespace fleetbrain

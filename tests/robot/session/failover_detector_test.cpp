@@ -39,7 +39,7 @@ class FailoverDetectorTest : public testing::Test {
     return 0;
   }
 
-  FailoverDetector detector;
+  FailoverDetector detector{/*random_seed=*/1};
   proto::ProbeReply reply;
   RobotTime now{1s};
 };
@@ -69,7 +69,7 @@ TEST_F(FailoverDetectorTest, ARejectedOfferIsRepeatedToANewStandbyAtOnce) {
 }
 
 TEST_F(FailoverDetectorTest, RoundIntervalDoesNotGrowWithALongHorizon) {
-  detector.set_timing({.coverage_end = now + 3s});
+  detector.set_timing({.failover_deadline = now + 3s});
   detector.suspect_owner(now);
   detector.start_round(now);
   EXPECT_LE(detector.get_next_round_time(), now + 40ms);
@@ -93,19 +93,8 @@ TEST_F(FailoverDetectorTest, LostFragmentedRequestsDoNotCountAgainstTheOwner) {
   }
 }
 
-TEST_F(FailoverDetectorTest, OnlyDelayAboveTheMinimumRoundTripIsCongestion) {
-  detector.set_timing({.min_round_trip = 300ms, .round_trip = 320ms});
-  for (const Duration round_trip : {310ms, 310ms, 500ms}) {
-    detector.suspect_owner(now);
-    const std::uint32_t round = start_next_round();
-    now += round_trip;
-    detector.handle_owner_reply(now, round, reply);
-    EXPECT_EQ(detector.is_link_congested(now), round_trip == 500ms);
-  }
-}
-
 TEST_F(FailoverDetectorTest, ProbesBetweenRequestsIfTheStartDelayIsLong) {
-  detector.set_timing({.start_delay = 650ms});
+  detector.set_timing({.hold_time = 650ms});
   detector.handle_reply(now, /*has_failed=*/false, {});
   EXPECT_EQ(detector.get_next_round_time(), now + 250ms);
   start_next_round();

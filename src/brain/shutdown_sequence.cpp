@@ -1,4 +1,4 @@
-#include "brain/scheduler/shutdown_sequence.h"
+#include "brain/shutdown_sequence.h"
 
 namespace fleetbrain {
 

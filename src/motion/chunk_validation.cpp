@@ -1,4 +1,4 @@
-#include "robot/session/chunk_validation.h"
+#include "motion/chunk_validation.h"
 
 #include "motion/joint_limits.h"
 #include "support/common/check.h"

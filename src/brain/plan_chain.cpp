@@ -1,0 +1,147 @@
+#include "brain/plan_chain.h"
+
+#include <utility>
+
+#include "motion/chunk_validation.h"
+#include "motion/interpolation.h"
+#include "protocol/conversion.h"
+
+namespace fleetbrain {
+namespace {
+
+// A chunk that has overrun its splice time by more starts only where it agrees with the plan.
+constexpr Duration kMaxTrimmedTime = 50ms;
+constexpr Duration kMaxCommittedStep = 50ms;
+
+bool has_valid_shape(const Trajectory& chunk, std::size_t joint_count) {
+  return chunk.joint_count == joint_count && chunk.step > 0ns && chunk.step <= kMaxWaypointStep &&
+         chunk.positions.size() % joint_count == 0 &&
+         chunk.positions.size() <= kMaxWaypointCount * joint_count &&
+         (chunk.velocities.empty() || chunk.velocities.size() == chunk.positions.size());
+}
+
+std::int64_t count_segments(Duration duration, Duration step) {
+  return std::clamp<std::int64_t>((duration + step / 2) / step, 1, kMaxWaypointCount - 1);
+}
+
+}  // namespace
+
+bool PlanChain::continues_own_plan(const RequestContext& request,
+                                   const MotionPlan& committed_motion) const {
+  const auto link = std::ranges::find(links_, request.plan_sequence, &Link::sequence);
+  if (link == links_.end() || epoch_ != request.epoch || scene_version_ != request.scene_version) {
+    return false;
+  }
+  // A chunk that had not arrived by its start time will never run.
+  return link + 1 == links_.end()
+             ? committed_motion.get_times().empty()
+             : !request.has_dropped_chunk && link[1].start_time > request.observation_time;
+}
+
+bool PlanChain::is_at_rest(Joints joints, const RequestContext& request,
+                           const MotionPlan& committed_motion) const {
+  const MotionPlan& plan = continues_own_plan(request, committed_motion) ? plan_ : committed_motion;
+  return !plan.get_times().empty() && plan.find_rest_time(joints) <= request.observation_time;
+}
+
+bool PlanChain::adopt_plan(RequestContext& request, MotionPlan& committed_motion) {
+  if (continues_own_plan(request, committed_motion)) {
+    links_.erase(links_.begin(), std::ranges::find(links_, request.plan_sequence, &Link::sequence));
+    plan_.erase_before(request.observation_time);
+    request.coverage = expiry_time_ - request.observation_time;
+    request.min_delay = std::clamp(links_.back().start_time - request.observation_time,
+                                   request.min_delay, request.max_delay);
+  } else if (!committed_motion.get_times().empty()) {
+    links_.assign(1, {request.plan_sequence, request.observation_time});
+    std::swap(plan_, committed_motion);
+    expiry_time_ = request.observation_time + request.coverage;
+  } else {
+    return false;
+  }
+  sequence_ = request.sequence;
+  epoch_ = request.epoch;
+  scene_version_ = request.scene_version;
+  return true;
+}
+
+void PlanChain::fill_input(const RequestContext& request, Duration splice_delay,
+                           PolicyInput& input) {
+  splice_time_ = request.observation_time + splice_delay;
+  is_hold_ = false;
+  input.delay = splice_delay;
+  const std::int64_t segment_count =
+      count_segments(splice_delay, std::min(step_, kMaxCommittedStep));
+  plan_.sample_trajectory(request.observation_time, splice_delay / segment_count, segment_count + 1,
+                          input.committed_motion);
+  const Duration remaining_time = expiry_time_ - splice_time_;
+  plan_.sample_trajectory(
+      splice_time_, step_,
+      remaining_time > 0ns ? std::min<std::int64_t>(remaining_time / step_ + 1, kMaxWaypointCount)
+                           : 0,
+      input.previous_plan);
+}
+
+void PlanChain::plan_hold(const RequestContext& request, Trajectory& chunk) {
+  splice_time_ = request.observation_time + request.min_delay;
+  is_hold_ = true;
+  plan_.sample_trajectory(plan_.get_times().back(), step_, 1, chunk);
+  std::ranges::fill(chunk.velocities, 0);
+}
+
+std::optional<ChunkStamp> PlanChain::stamp_chunk(BrainTime now, Joints joints,
+                                                 const RequestContext& request,
+                                                 const Trajectory& chunk) {
+  if (request.sequence != sequence_ || now > request.get_deadline()) {
+    return std::nullopt;
+  }
+  const RobotTime observation_time = request.observation_time;
+  ChunkStamp stamp{
+      links_.back().sequence, request.choose_delay(now, now), {}, request.horizon, is_hold_};
+  Trajectory& fitted = sent_.trajectory;
+  sent_.request.sequence = {};
+  thread_local JointSample state(0);
+  fitted = chunk;
+  state.positions.resize(joints.size());
+  state.velocities.resize(joints.size());
+  plan_.sample_state(splice_time_, state.get_target());
+  if (!has_valid_shape(fitted, joints.size()) ||
+      !fit_trajectory(joints, state.get_state(), {}, fitted)) {
+    return stamp;  // The robot refuses the chunk, and reports why.
+  }
+  estimate_missing_velocities(fitted);
+
+  // A chunk that starts at rest fits any time at rest. Any other is trimmed after an overrun.
+  const RobotTime rest_time = plan_.find_rest_time(joints);
+  const RobotTime start_time =
+      std::max(observation_time + stamp.start_delay, std::min(rest_time, splice_time_));
+  const RobotTime origin = rest_time <= splice_time_ ? start_time : splice_time_;
+  if (start_time - origin > kMaxTrimmedTime &&
+      !plan_.is_continued_by(joints, fitted, origin, start_time)) {
+    return std::nullopt;
+  }
+  expiry_time_ = std::max(start_time, origin + std::min(observation_time + request.horizon - origin,
+                                                        get_valid_duration(fitted)));
+  plan_.splice_chunk(fitted, origin, start_time);
+  plan_.splice_braking(joints, expiry_time_);
+  links_.push_back({request.sequence, start_time});
+  step_ = fitted.step;
+  stamp.start_delay = start_time - observation_time;
+  stamp.trimmed_time = start_time - origin;
+  stamp.expiry_delay = expiry_time_ - observation_time;
+  sent_.request = request;
+  sent_.stamp = stamp;
+  return stamp;
+}
+
+bool PlanChain::restamp_chunk(BrainTime now, RobotTime probe_time) {
+  ChunkStamp& stamp = sent_.stamp;
+  if (probe_time <= sent_.request.observation_time + stamp.start_delay) {
+    return false;
+  }
+  const Duration delay = std::max(stamp.start_delay, sent_.request.choose_delay(now, now));
+  stamp.trimmed_time += delay - std::exchange(stamp.start_delay, delay);
+  stamp.parent_sequence = sent_.request.sequence;
+  return true;
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <optional>
+
+#include "brain/request_context.h"
+#include "fleetbrain/policy.h"
+#include "motion/motion_plan.h"
+#include "support/common/prefetch.h"
+
+namespace fleetbrain {
+
+struct ChunkStamp {
+  PlanSequence parent_sequence;
+  Duration start_delay{};
+  Duration trimmed_time{};  // The trajectory's offset at the start.
+  Duration expiry_delay{};
+  bool is_hold = false;
+};
+
+struct SentChunk {
+  RequestContext request;
+  Trajectory trajectory;
+  ChunkStamp stamp;
+};
+
+// A brain's copy of one robot's plan, with the chunks that are still on their way. A computation
+// calls adopt_plan, fill_input and stamp_chunk in turn, and the next adopt_plan supersedes it.
+class PlanChain {
+ public:
+  using Joints = std::span<const JointSpecification>;
+
+  // Continues the chunks in flight if they descend from the request's plan, and then updates the
+  // request's coverage and min_delay. Otherwise swaps in `committed_motion`. Returns false if the
+  // request has omitted its motion, and refers to a chunk that this brain does not have.
+  bool adopt_plan(RequestContext& request, MotionPlan& committed_motion);
+  // Whether the plan that adopt_plan would take has no motion.
+  [[nodiscard]] bool is_at_rest(Joints joints, const RequestContext& request,
+                                const MotionPlan& committed_motion) const;
+  // Sets input.delay to `splice_delay`, and fills in the motion before and after it.
+  void fill_input(const RequestContext& request, Duration splice_delay, PolicyInput& input);
+  // In place of fill_input and the policy: the chunk that holds the plan's final position.
+  void plan_hold(const RequestContext& request, Trajectory& chunk);
+  // Chooses the start of a chunk that is sent at `now`, and appends the chunk to the plan. Returns
+  // std::nullopt if the robot could not use it.
+  std::optional<ChunkStamp> stamp_chunk(BrainTime now, Joints joints, const RequestContext& request,
+                                        const Trajectory& chunk);
+  // The newest chunk, if it answers `sequence` and can still start. Otherwise nullptr.
+  [[nodiscard]] const SentChunk* find_sent_chunk(BrainTime now, PlanSequence sequence) const {
+    const bool is_usable = sequence != PlanSequence{} && sequence == sent_.request.sequence &&
+                           now <= sent_.request.get_deadline();
+    return is_usable ? &sent_ : nullptr;
+  }
+  // Stamps that chunk again, unless it could still arrive after the robot's `probe_time`. It then
+  // names no parent, so the robot runs it only where it agrees with the robot's motion.
+  bool restamp_chunk(BrainTime now, RobotTime probe_time);
+  void prefetch_buffers() const {
+    prefetch_elements(links_);
+    prefetch_elements(plan_.get_times());
+    prefetch_elements(plan_.get_knots().positions);
+    prefetch_elements(plan_.get_knots().velocities);
+  }
+
+ private:
+  struct Link {
+    PlanSequence sequence;
+    RobotTime start_time;
+  };
+
+  [[nodiscard]] bool continues_own_plan(const RequestContext& request,
+                                        const MotionPlan& committed_motion) const;
+
+  MotionPlan plan_;
+  std::vector<Link> links_;  // The chunks in plan_. Each is the parent of the next.
+  RobotTime expiry_time_;    // Of the last link.
+  Duration step_ = 50ms;     // The policy's own, once it has made a chunk.
+  // Of the newest computation.
+  PlanSequence sequence_;
+  Epoch epoch_;
+  std::uint64_t scene_version_ = 0;
+  RobotTime splice_time_;
+  bool is_hold_ = false;
+  SentChunk sent_;
+};
+
+}  // namespace fleetbrain

@@ -1,0 +1,51 @@
+#include "robot/session/path_estimator.h"
+
+#include <algorithm>
+
+namespace fleetbrain {
+namespace {
+
+constexpr Duration kSampleLifetime = 30s;
+// Each estimate exceeds the samples of the last kRecentTime by at most this much for each of its
+// jitter counts, so a disturbance that has ended cannot delay the recovery.
+constexpr Duration kRecentTime = 500ms;
+constexpr Duration kMaxJitter = 30ms;
+// Assumed for each sample that the window lacks.
+constexpr Duration kInitialJitter = 3ms;
+// Mean jitters above the mean round trip. For an exponential tail, n of them leave exp(-n - 1).
+constexpr double kLikelyJitterCount = 3;
+constexpr double kSafeJitterCount = 8;
+// Covers late timers and thread wake-ups, which are too rare for a window of samples.
+constexpr Duration kSchedulingSlack = 3ms;
+
+}  // namespace
+
+// The jitter is the mean difference between consecutive samples. Unlike a deviation from the mean,
+// it does not grow with a queue or with a change of the path.
+void PathEstimator::add_sample(RobotTime now, Duration round_trip) {
+  samples_[sample_count_++ % samples_.size()] = {now, round_trip};
+  Duration total = round_trip;
+  Duration total_difference{};
+  Duration recent_maximum = min_round_trip_ = round_trip;
+  std::int64_t count = 1;
+  for (; count < std::ssize(samples_) && get_sample(count).time > now - kSampleLifetime; ++count) {
+    const Sample& sample = get_sample(count);
+    total += sample.round_trip;
+    total_difference += std::chrono::abs(sample.round_trip - get_sample(count - 1).round_trip);
+    min_round_trip_ = std::min(min_round_trip_, sample.round_trip);
+    if (sample.time > now - kRecentTime) {
+      recent_maximum = std::max(recent_maximum, sample.round_trip);
+    }
+  }
+  const Duration jitter = total_difference / std::max<std::int64_t>(count - 1, 1) +
+                          kInitialJitter * (std::ssize(samples_) - count) / std::ssize(samples_);
+  const auto estimate = [&](double jitter_count) {
+    return std::clamp(total / count + scale_duration(jitter, jitter_count),
+                      round_trip + std::min(jitter, kMaxJitter),
+                      recent_maximum + scale_duration(kMaxJitter, jitter_count));
+  };
+  likely_round_trip_ = estimate(kLikelyJitterCount) + 1ms;
+  safe_round_trip_ = estimate(kSafeJitterCount) + kSchedulingSlack;
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <array>
+
+#include "fleetbrain/time.h"
+
+namespace fleetbrain {
+
+// Estimates the link's part of a start delay from recent round trips. It outlives the owner.
+class PathEstimator {
+ public:
+  void add_sample(RobotTime now, Duration round_trip);
+
+  [[nodiscard]] bool has_sample() const { return sample_count_ > 0; }
+  // Each is 0 without a sample. A few percent of the round trips exceed the likely one, and fewer
+  // than one in a thousand the safe one.
+  [[nodiscard]] Duration get_min_round_trip() const { return min_round_trip_; }
+  [[nodiscard]] Duration get_likely_round_trip() const { return likely_round_trip_; }
+  [[nodiscard]] Duration get_safe_round_trip() const { return safe_round_trip_; }
+
+ private:
+  struct Sample {
+    RobotTime time = RobotTime::min();
+    Duration round_trip{};
+  };
+
+  // The newest has the `age` 0.
+  [[nodiscard]] const Sample& get_sample(std::size_t age) const {
+    return samples_[(sample_count_ - 1 - age) % samples_.size()];
+  }
+
+  std::array<Sample, 32> samples_;
+  std::size_t sample_count_ = 0;
+  Duration min_round_trip_{};
+  Duration likely_round_trip_{};
+  Duration safe_round_trip_{};
+};
+
+}  // namespace fleetbrain
