@@ -47,8 +47,9 @@ void Leader::advance_membership(BrainTime now) {
     return;
   }
   const Configuration& configuration = log.get_configuration();
-  if (!std::ranges::equal(configuration.voters(), configuration.target_voters()) ||
-      !is_voter(configuration, state_.get_id())) {
+  if (!is_voter(configuration, state_.get_id())) {
+    start_automatic_transfer(now);  // It cannot add itself, and additions precede removals.
+  } else if (!std::ranges::equal(configuration.voters(), configuration.target_voters())) {
     if (!promote_member(now)) {
       remove_voter(now);
     }
@@ -104,8 +105,7 @@ void Leader::remove_voter(BrainTime now) {
       return;
     }
   }
-  if (!is_target_voter(configuration, state_.get_id()) ||
-      !is_voter(configuration, state_.get_id())) {
+  if (!is_target_voter(configuration, state_.get_id())) {
     start_automatic_transfer(now);
   }
 }

@@ -55,6 +55,20 @@ TEST_F(MembershipRuleTest, PromotesOneMemberOnceItHoldsTheCommittedLog) {
   EXPECT_EQ(get_status().last_position.index, last_index + 1);
 }
 
+TEST_F(MembershipRuleTest, ALeaderWithoutAVoteHandsOverBeforeAnyVoterIsRemoved) {
+  recover_node();
+  append_configuration(make_configuration(make_ids({1, 2, 3, 4}), make_ids({0, 1, 2, 3})),
+                       /*is_committed=*/false);
+  start_election();
+  for (const std::uint32_t sender_id : {1, 2, 3}) {
+    deliver_message(make_vote(sender_id));
+  }
+  acknowledge_log({1, 2, 3, 4});
+  advance_time(70ms);
+  EXPECT_THAT(get_status().configuration.voters(), ElementsAre(1, 2, 3, 4));
+  EXPECT_FALSE(list_sent(Message::kTimeoutNow).empty());
+}
+
 TEST_F(MembershipRuleTest, AConfigurationNeedsVotersAndHasSizeLimits) {
   const std::vector<MemberId> ten_ids = make_ids({0, 1, 2, 3, 4, 5, 6, 7, 8, 9});
   const std::vector<MemberId> nine_ids = make_ids({10, 11, 12, 13, 14, 15, 16, 17, 18});

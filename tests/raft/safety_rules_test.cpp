@@ -16,16 +16,6 @@ class SafetyRuleTest : public ScriptedNodeTest {
     CHECK(node->change_membership(now, {MemberId{0}, MemberId{1}, MemberId{2}}));
     process_output();
   }
-
-  // Member 1 sends the entry as the leader of a new term.
-  void append_configuration(const Configuration& configuration, bool is_committed) {
-    const LogPosition previous = get_status().last_position;
-    Message message = make_append(1, node->get_term() + 1, previous, /*entry_count=*/1);
-    proto::RaftAppendRequest& request = *message.mutable_append_request();
-    *request.mutable_segment()->mutable_entries(0)->mutable_configuration() = configuration;
-    request.set_commit_index(is_committed ? previous.index + 1 : 0);
-    deliver_message(message);
-  }
 };
 
 TEST_F(SafetyRuleTest, DiscardsTheVoteOfAnEarlierIncarnation) {

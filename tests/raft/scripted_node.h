@@ -188,6 +188,16 @@ class ScriptedNodeTest : public testing::Test {
     return message;
   }
 
+  // Member 1 sends the entry as the leader of a new term.
+  void append_configuration(const Configuration& configuration, bool is_committed) {
+    const LogPosition previous = get_status().last_position;
+    Message message = make_append(1, node->get_term() + 1, previous, /*entry_count=*/1);
+    proto::RaftAppendRequest& request = *message.mutable_append_request();
+    *request.mutable_segment()->mutable_entries(0)->mutable_configuration() = configuration;
+    request.set_commit_index(is_committed ? previous.index + 1 : 0);
+    deliver_message(message);
+  }
+
   // The reply accepts the newest request and the leader's whole log.
   Message make_acknowledgement(std::uint32_t sender_id) {
     Message message = make_message(sender_id);
