@@ -68,7 +68,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--keys", default=DEFAULT_KEYS, help="comma-separated report keys")
     parser.add_argument("--scale", type=float, default=1, help="factor on every site's robots")
     parser.add_argument("--jobs", type=int, default=1,
-                        help="simultaneous runs, each on one thread; for --virtual only")
+                        help="threads, shared by simultaneous runs; for --virtual only")
     parser.add_argument("--fleetsim", type=Path, default=DEFAULT_FLEETSIM)
     arguments = parser.parse_args()
     if arguments.jobs > 1 and not arguments.virtual:
@@ -79,9 +79,11 @@ def parse_arguments() -> argparse.Namespace:
 def main() -> int:
     arguments = parse_arguments()
     keys = ["exit_status", *arguments.keys.split(",")]
-    options = ["--virtual"] * arguments.virtual + ["--threads", "1"] * (arguments.jobs > 1)
     runs = [(path, seed) for path in arguments.scenarios
             for seed in (arguments.seeds or read_seed(path)).split(",")]
+    options = ["--virtual"] * arguments.virtual
+    if arguments.jobs > 1:
+        options += ["--threads", str(max(1, round(arguments.jobs / len(runs))))]
 
     def execute_run(run: tuple[Path, str]) -> dict[str, Any]:
         text = scale_robot_counts(run[0].read_text(encoding="utf-8"), arguments.scale)
