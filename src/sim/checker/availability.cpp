@@ -153,6 +153,17 @@ class QuorumModel {
     return member_brains;
   }
 
+  // Before a change that starts at `time`. The previous change can end at the same instant.
+  [[nodiscard]] std::size_t count_previous_members(Duration time) const {
+    std::size_t count = find_members(time - 1ns)->size();
+    for (const ReplicasEvent& event : context_.replicas) {
+      if (event.site == site_ && event.time == time) {
+        count = std::min(count, event.brains.size());
+      }
+    }
+    return count;
+  }
+
   // During a membership change, members_ holds the old and the new members, and the voters are any
   // of them that number at least as many as the smaller of the two sets.
   void update_majority(Duration time) {
@@ -162,7 +173,7 @@ class QuorumModel {
       if (fault.kind == kMemberChange && fault.site == site_ &&
           applied.interval.contains_time(time) && !members_.empty()) {
         voter_count =
-            std::min<std::size_t>(fault.count, find_members(applied.interval.start - 1ns)->size());
+            std::min<std::size_t>(fault.count, count_previous_members(applied.interval.start));
       }
     }
     majority_ = members_.size() - voter_count + voter_count / 2 + 1;

@@ -225,6 +225,15 @@ TEST_F(RecoveryTest, IsNotSuspendedWhileTheLedgerHasAQuorum) {
   expect_violation("P4");
 }
 
+TEST_F(RecoveryTest, MemberChangeStartsFromOneThatEndsAtTheSameInstant) {
+  add_event(ReplicasEvent{500ms, 0, {0, 1}});
+  add_event(ReplicasEvent{500ms, 0, {0, 1, 2, 3}});
+  add_fault({.kind = kMemberChange, .count = 3}, 500ms, 7s);
+  add_fault({.kind = kBrainKill}, 1s, 6s, {1});
+  add_run_with_fallback(1s, 8s);
+  expect_no_violation();
+}
+
 TEST_F(RecoveryTest, RestartedReplicaCannotCompleteAQuorumAlone) {
   add_fault({.kind = kBrainKill}, 1s, std::nullopt, {1, 2});
   add_fault({.kind = kBrainKill}, 1s, 2s, {3});
