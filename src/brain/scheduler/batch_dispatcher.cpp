@@ -93,7 +93,9 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
   start_batches(now);
   reply_to_batch(now, batch, chunks, faults);
   for (const RequestContext& request : stale_requests) {
-    replies_.send_go_local(now, request, proto::GoLocal::REASON_DEADLINE);
+    if (!replies_.refuse_if_quarantined(now, request)) {
+      replies_.send_go_local(now, request, proto::GoLocal::REASON_DEADLINE);
+    }
   }
   replies_.send_invitations(now);
   // While an overestimated batch time limits service, calibrate without kCalibrationInterval.
@@ -167,6 +169,7 @@ void BatchDispatcher::start_batches(BrainTime now) {
     }
     const bool is_trial = select_batch(now);
     if (batch_robots_.empty()) {
+      refuse_expired_requests(now);
       return;
     }
     if (is_trial && state_.workers.needs_calibration(now, *worker_index)) {

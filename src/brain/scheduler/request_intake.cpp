@@ -20,7 +20,9 @@ RequestContext make_request_context(BrainTime arrival_time, const Endpoint& sour
   const BrainTime first_packet_time =
       arrival_time - std::clamp(Duration{request.reassembly_time_ns()}, 0ns, horizon);
   robot.clock.record_sample(get_boot_count(sequence), observation_time, first_packet_time);
-  const BrainTime origin_time = robot.clock.to_brain_time(observation_time);
+  // The bounds matter only if the mapping is of another boot, or the robot's clock has jumped.
+  const BrainTime origin_time = std::clamp<BrainTime>(robot.clock.to_brain_time(observation_time),
+                                                      first_packet_time - 1min, first_packet_time);
   const Duration round_trip =
       request.round_trip_ns() > 0 ? Duration{request.round_trip_ns()} : min_delay / 4;
   const Duration extra_margin = 1us * request.extra_margin_us();

@@ -123,7 +123,7 @@ void RequestPlanner::record_dispatch(BrainTime now, const RequestContext& reques
 void RequestPlanner::record_batch_start(BrainTime now) {
   // A batch long before the invited one does not replace it.
   if (is_inviting_ &&
-      (now >= invited_batch_time_ - batch_interval_ / 2 || awaited_robots_.empty())) {
+      (now + batch_interval_ / 2 >= invited_batch_time_ || awaited_robots_.empty())) {
     awaited_robots_.clear();
     invited_batch_time_ = BrainTime::min();
     next_invitation_time_ = now;
@@ -134,7 +134,9 @@ Duration RequestPlanner::predict_hold_time(const RobotService& robot) const {
   const CostModel& cost_model = workers_.get_cost_model();
   const std::size_t max_size = workers_.get_max_batch_size();
   const std::size_t size = std::min(batch_size_ + 1, max_size);
-  const std::size_t batch_count = 1 + queue_.get_entries().size() / max_size;
+  // A fixed start loses its chunk if the request waits for one more batch.
+  const std::size_t batch_count =
+      (robot.demand.accepts_invitations ? 1 : 2) + queue_.get_entries().size() / max_size;
   return get_guard_time(robot) + cost_model.predict_upper_time(size, kHoldDeviationCount) +
          cost_model.predict_time(size) * batch_count / workers_.get_worker_count();
 }
@@ -146,7 +148,8 @@ void RequestPlanner::fill_schedule(const RequestContext& request, const RobotSer
       std::max(get_period(robot), workers_.get_cost_model().predict_upper_time(
                                       batch_size_, awaits_replies_ ? kHoldDeviationCount : 0));
   Duration gap = period;
-  if (robot.state == ServiceState::kServed && robot.timing.due_time != BrainTime::min()) {
+  // A request that was refused on arrival has not advanced due_time.
+  if (robot.state == ServiceState::kServed && robot.timing.due_time > request.origin_time) {
     gap = robot.timing.due_time - request.origin_time;
     if (needs_invitation(robot)) {
       // These times apply only if the invitation is lost.

@@ -26,6 +26,11 @@ Result<bool> ChunkPublisher::publish_chunk(const ChunkHeader& header, const prot
   RETURN_IF_ERROR(
       fit_trajectory(options_.joints, snapshot.get_command(), origin - *snapshot.time, trajectory));
   estimate_missing_velocities(trajectory);
+  const RobotTime expiry_time =
+      origin + std::min(header.expiry_time - origin, get_valid_duration(trajectory));
+  if (expiry_time <= header.start_time) {
+    return false;
+  }
   // The parent was lost, or another chunk has followed it. The motions may agree all the same.
   if (header.sequence.value - message.parent_gap() != newest_.sequence.value &&
       !predict_motion(snapshot, header)
@@ -36,8 +41,7 @@ Result<bool> ChunkPublisher::publish_chunk(const ChunkHeader& header, const prot
     gap_end_ = header.start_time;
   }
   newest_ = header;
-  newest_.expiry_time =
-      origin + std::min(header.expiry_time - origin, get_valid_duration(trajectory));
+  newest_.expiry_time = expiry_time;
   newest_step_ = trajectory.step;
   chunk->header = newest_;
   shared_.chunks.publish_chunk(*chunk);

@@ -11,6 +11,7 @@ namespace {
 
 // Bounds the size of a request. A chunk with denser waypoints is sampled at some of them.
 constexpr std::int64_t kMaxSegmentCount = 16;
+constexpr Duration kMinBrakingStep = 30ms;
 
 }  // namespace
 
@@ -49,9 +50,16 @@ const MotionPlan& MotionPredictor::predict_motion(const MotionSnapshot& snapshot
     append_knot(newest.expiry_time - 1ns);
   }
   const auto is_moving = [](double velocity) { return velocity != 0; };
+  // Without a chunk, the next one starts during the braking, which one cubic does not reproduce.
+  const bool is_braking = plan.get_times().size() == 1;
   while (time_ < request.expiry_time &&
          std::ranges::any_of(limiter_.get_command().velocities, is_moving)) {
     advance_time(request, time_ + options_.tick_period);
+    if (const std::vector<RobotTime>& times = plan.get_times();
+        is_braking &&
+        time_ - times.back() >= std::max(kMinBrakingStep, times.back() - times.front())) {
+      append_knot(time_);
+    }
   }
   append_knot(time_);
   // An arm at rest needs one knot.
