@@ -36,8 +36,9 @@ def main() -> None:
     parser.add_argument("--check-edits", action="store_true",
                         help="only check that every edit still applies")
     arguments = parser.parse_args()
-    catalog = tomllib.loads(Path(__file__).with_name("variants.toml").read_text())["variants"]
-    variants = [entry for entry in catalog if entry["name"] in (arguments.names or [entry["name"]])]
+    catalog = tomllib.loads(Path(__file__).with_name("variants.toml").read_text())
+    variants = [entry for entry in catalog["variants"]
+                if entry["name"] in (arguments.names or [entry["name"]])]
     for variant in variants:
         compute_edited_texts(variant["edits"], REPOSITORY)
     if arguments.check_edits:
@@ -54,7 +55,7 @@ def main() -> None:
             fleetsim = source.directory / "build" / variant["name"]
             shutil.copy(source.binary_directory / "fleetsim", fleetsim)
             rows += [executor.submit(measure_variant, fleetsim, name, arguments.seed)
-                     for name in variant["scenarios"]]
+                     for name in variant.get("scenarios", catalog["scenarios"])]
     print("| scenario | variant | " + " | ".join(KEYS) + " |\n" + "|---" * (len(KEYS) + 2) + "|")
     print("\n".join(sorted((row.result() for row in rows), key=lambda row: row.split()[1])))
 

@@ -135,6 +135,7 @@ void bind_status(py::module_& module) {
       .def_readonly("accepted_chunk_count", &RobotCounters::accepted_chunk_count)
       .def_readonly("late_chunk_count", &RobotCounters::late_chunk_count)
       .def_readonly("fenced_chunk_count", &RobotCounters::fenced_chunk_count)
+      .def_readonly("dropped_chunk_count", &RobotCounters::dropped_chunk_count)
       .def_readonly("invalid_chunk_count", &RobotCounters::invalid_chunk_count)
       .def_readonly("go_local_count", &RobotCounters::go_local_count)
       .def_readonly("owner_change_count", &RobotCounters::owner_change_count)

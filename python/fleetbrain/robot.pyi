@@ -141,6 +141,7 @@ class Counters:
     accepted_chunk_count: Final[int]
     late_chunk_count: Final[int]
     fenced_chunk_count: Final[int]
+    dropped_chunk_count: Final[int]
     invalid_chunk_count: Final[int]
     go_local_count: Final[int]
     owner_change_count: Final[int]

@@ -16,15 +16,20 @@ Trajectory make_trajectory(float position) { return {1, 100ms, {position, positi
 
 }  // namespace
 
-BrainHarness::BrainHarness() : config_(std::make_shared<ClusterConfig>()) {
-  config_->brains = {{.id = kBrainId}};
+BrainHarness::BrainHarness(std::uint32_t worker_count)
+    : config_(std::make_shared<ClusterConfig>()), workers_(worker_count) {
+  config_->brains = {{.id = kBrainId, .worker_count = worker_count}};
   config_->sites = {{.id = SiteId{0}}, {.id = SiteId{1}}};
   config_->policy.joints = {{"joint", JointType::kRevolute, -1, 1, 1, 1}};
   core = std::make_unique<BrainCore>(now, config_, kBrainId, kClusterSecret, SecretKey{3}, *this);
-  core->handle_worker_ready(now, 0);
+  for (std::size_t index = 0; index < worker_count; ++index) {
+    core->handle_worker_ready(now, index);
+  }
 }
 
-void BrainHarness::update_config(const ControlConfig& control, std::uint32_t max_batch) {
+void BrainHarness::update_config(const ControlConfig& control, std::uint32_t max_batch,
+                                 IdleMode idle_mode) {
+  config_->policy.idle_mode = idle_mode;
   config_->control = control;
   config_->policy.max_batch = max_batch;
   core->update_config(now, config_);
@@ -32,9 +37,11 @@ void BrainHarness::update_config(const ControlConfig& control, std::uint32_t max
 
 BrainHarness::Robot& BrainHarness::add_robot(SiteId site_id) {
   const RobotIdentity identity{site_id, RobotId{static_cast<std::uint32_t>(robots.size())}};
-  robots.push_back(
-      {identity, Channel(ChannelRole::kRobot, identity, derive_robot_key(kClusterSecret, identity),
-                         random_, uplink_)});
+  robots.push_back({identity,
+                    Channel(ChannelRole::kRobot, identity,
+                            derive_robot_key(kClusterSecret, identity), random_, uplink_),
+                    has_fixed_start});
+  robots.back().activity = has_fixed_start ? proto::ACTIVITY_UNSPECIFIED : proto::ACTIVITY_ACTIVE;
   return robots.back();
 }
 
@@ -56,8 +63,20 @@ proto::UplinkMessage BrainHarness::make_request(Robot& robot) {
       make_plan_sequence(kBootCount, static_cast<std::uint32_t>(robot.request_times.size())).value);
   robot.request_times.push_back(now);
   request.set_observation_time_ns(to_nanoseconds(now + kRobotClockOffset));
-  request.set_delay_ns(delay.count());
   request.set_activity(robot.activity);
+  const Duration max_delay = config_->control.horizon * 7 / 8;
+  if (!robot.has_fixed_start) {
+    request.set_delay_ns(1);
+    request.set_max_delay_ns(max_delay.count());
+  } else if (robot.activity == proto::ACTIVITY_UNSPECIFIED || robot.expected_hold_time == 0ns) {
+    request.set_delay_ns(kDelay.count());
+  } else {
+    request.set_delay_ns(
+        std::clamp<Duration>(robot.expected_hold_time + 3ms, 50ms, max_delay).count());
+  }
+  if (robot.activity != proto::ACTIVITY_UNSPECIFIED) {
+    request.set_chunk_gap(request.sequence() - robot.accepted_sequence);
+  }
   request.set_min_period_ns(robot.min_period.count());
   request.set_horizon_ns(config_->control.horizon.count());
   request.set_round_trip_ns(1);
@@ -73,6 +92,8 @@ proto::UplinkMessage BrainHarness::make_request(Robot& robot) {
 }
 
 std::string BrainHarness::seal_message(Robot& robot, const proto::UplinkMessage& message) {
+  const proto::ChunkRequest& request = message.chunk_request();
+  robot.request_delays[request.sequence()] = Duration{request.delay_ns()};
   robot.channel.send_message(now.time_since_epoch(), {}, message);
   return uplink_.packet;
 }
@@ -85,9 +106,13 @@ void BrainHarness::send_message(Robot& robot, const proto::UplinkMessage& messag
   deliver_packet(seal_message(robot, message));
 }
 
-proto::ProbeReply BrainHarness::send_probe(Robot& robot) {
+proto::ProbeReply BrainHarness::send_probe(Robot& robot, const proto::Probe& probe) {
   proto::UplinkMessage message;
-  message.mutable_probe()->set_probe_id(1);
+  *message.mutable_probe() = probe;
+  message.mutable_probe()->set_probe_id(make_plan_sequence(kBootCount, 1).value);
+  if (!robot.has_fixed_start) {
+    message.mutable_probe()->set_send_time_ns(to_nanoseconds(now + kRobotClockOffset));
+  }
   send_message(robot, message);
   CHECK(!robot.replies.empty() && robot.replies.back().has_probe_reply());
   return robot.replies.back().probe_reply();
@@ -96,37 +121,50 @@ proto::ProbeReply BrainHarness::send_probe(Robot& robot) {
 void BrainHarness::run_for(Duration duration) {
   const BrainTime end_time = now + duration;
   while (true) {
-    BrainTime next_time = std::min({batch_end_time_, restart_time_, core->get_next_deadline()});
+    BrainTime next_time = core->get_next_deadline();
+    for (const Worker& worker : workers_) {
+      next_time = std::min({next_time, worker.batch_end_time, worker.restart_time});
+    }
     for (const Robot& robot : robots) {
-      next_time = robot.is_running ? std::min(next_time, robot.next_request_time) : next_time;
+      next_time = robot.is_running
+                      ? std::min({next_time, robot.next_request_time, robot.invited_time})
+                      : next_time;
     }
     now = std::clamp(next_time, now, end_time);
     if (now == end_time) {
       return;
     }
     for (Robot& robot : robots) {
-      if (robot.is_running && robot.next_request_time <= now) {
-        robot.next_request_time = now + robot.period;
+      if (robot.is_running && std::min(robot.next_request_time, robot.invited_time) <= now) {
+        robot.invited_time = BrainTime::max();
+        robot.next_request_time = now + std::max(robot.period, robot.min_period);
         send_message(robot, make_request(robot));
       }
     }
-    if (batch_end_time_ <= now) {
-      batch_end_time_ = BrainTime::max();
-      restart_time_ = chunks_ ? BrainTime::max() : now + kSimulatedRestartTime;
-      core->handle_batch_completion(now, 0, std::exchange(chunks_, Error{}), {},
-                                    std::exchange(faults_, {}));
-    }
-    if (restart_time_ <= now) {
-      restart_time_ = BrainTime::max();
-      core->handle_worker_ready(now, 0, kSimulatedRestartTime);
+    for (std::size_t index = 0; index < workers_.size(); ++index) {
+      advance_worker(index);
     }
     core->handle_timeout(now);
   }
 }
 
+void BrainHarness::advance_worker(std::size_t worker_index) {
+  Worker& worker = workers_[worker_index];
+  if (worker.batch_end_time <= now) {
+    worker.batch_end_time = BrainTime::max();
+    worker.restart_time = worker.chunks ? BrainTime::max() : now + kSimulatedRestartTime;
+    core->handle_batch_completion(now, worker_index, std::exchange(worker.chunks, Error{}), {},
+                                  std::exchange(worker.faults, {}));
+  }
+  if (worker.restart_time <= now) {
+    worker.restart_time = BrainTime::max();
+    core->handle_worker_ready(now, worker_index, kSimulatedRestartTime);
+  }
+}
+
 void BrainHarness::reset_counts() {
   for (Robot& robot : robots) {
-    robot.chunk_count = robot.go_local_count = 0;
+    robot.chunk_count = robot.go_local_count = robot.invitation_count = 0;
     robot.uncovered_time = robot.max_hold_time = {};
     robot.replies.clear();
   }
@@ -138,30 +176,52 @@ void BrainHarness::send_datagram(const Endpoint& /*destination*/, std::string_vi
   CHECK(robot.channel.receive_packet(now.time_since_epoch(), {}, packet, reply) ==
         Channel::ReceiveStatus::kComplete);
   if (reply.has_chunk()) {
-    const BrainTime request_time = robot.request_times.at(reply.chunk().sequence() & UINT32_MAX);
-    ++robot.chunk_count;
-    robot.late_chunk_count += now > request_time + delay ? 1 : 0;
-    robot.uncovered_time += std::max(request_time + delay - robot.coverage_end, 0ns);
-    robot.coverage_end = request_time + config_->control.horizon;
-    robot.max_hold_time = std::max(robot.max_hold_time, now - request_time);
+    accept_chunk(robot, reply.chunk());
     apply_schedule(robot, reply.chunk().sequence(), reply.chunk().schedule());
   } else if (reply.has_go_local()) {
     ++robot.go_local_count;
     apply_schedule(robot, reply.go_local().sequence(), reply.go_local().schedule());
     robot.next_request_time =
         std::max(robot.next_request_time, now + Duration{reply.go_local().retry_after_ns()});
+  } else if (reply.has_invitation()) {
+    ++robot.invitation_count;
+    const BrainTime time{Duration{reply.invitation().observation_time_ns()} - kRobotClockOffset};
+    if (robot.receives_invitations && time > robot.request_times.back()) {
+      robot.invited_time = time;
+    }
+    robot.replies.pop_back();
   }
+}
+
+void BrainHarness::accept_chunk(Robot& robot, const proto::Chunk& chunk) {
+  const BrainTime request_time = robot.request_times.at(chunk.sequence() & UINT32_MAX);
+  const BrainTime start_time = request_time + Duration{chunk.start_delay_ns()};
+  // A released SDK ignores the stamp.
+  CHECK(!robot.has_fixed_start ||
+        (chunk.trimmed_ns() == 0 &&
+         Duration{chunk.start_delay_ns()} == robot.request_delays.at(chunk.sequence())));
+  ++robot.chunk_count;
+  robot.accepted_sequence = chunk.sequence();
+  robot.late_chunk_count += now > start_time ? 1 : 0;
+  robot.uncovered_time += std::max(start_time - robot.coverage_end, 0ns);
+  robot.coverage_end = request_time + config_->control.horizon;
+  robot.max_hold_time = std::max(robot.max_hold_time, now - request_time);
 }
 
 void BrainHarness::apply_schedule(Robot& robot, std::uint64_t sequence,
                                   const proto::RequestSchedule& schedule) {
+  robot.expected_hold_time = Duration{schedule.expected_hold_time_ns()};
   if (!schedule.has_phase_ns()) {
     return;
   }
   const Duration period = robot.period = Duration{schedule.period_ns()};
   if (robot.activity != proto::ACTIVITY_UNSPECIFIED &&
       (sequence & UINT32_MAX) + 1 == robot.request_times.size()) {
-    robot.next_request_time = robot.request_times.back() + Duration{schedule.next_request_ns()};
+    robot.next_request_time = robot.request_times.back() +
+                              std::max(Duration{schedule.next_request_ns()}, robot.min_period);
+    return;
+  }
+  if (!robot.has_fixed_start) {
     return;
   }
   BrainTime time = robot.request_times.at(sequence & UINT32_MAX) + Duration{schedule.phase_ns()};
@@ -171,27 +231,29 @@ void BrainHarness::apply_schedule(Robot& robot, std::uint64_t sequence,
   robot.next_request_time = time;
 }
 
-void BrainHarness::start_batch(std::size_t /*worker_index*/, std::vector<PolicyInput> inputs) {
+void BrainHarness::start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) {
+  Worker& worker = workers_.at(worker_index);
   batch_sizes.push_back(inputs.size());
-  batch_end_time_ =
+  worker.batch_end_time =
       now + batch_base +
       per_robot * ((std::ssize(inputs) + padding_size - 1) / padding_size * padding_size);
-  chunks_ = std::vector(inputs.size(), make_trajectory(kPlannedPosition));
-  for (std::size_t index = 0; index < inputs.size() && chunks_; ++index) {
+  worker.chunks = std::vector(inputs.size(), make_trajectory(kPlannedPosition));
+  for (std::size_t index = 0; index < inputs.size() && worker.chunks; ++index) {
     newest_input = inputs[index];
+    computed_robot_ids.push_back(newest_input.robot_id.value);
     const std::optional<InputEffect> effect = robots.at(newest_input.robot_id.value).effect;
     effect_count += effect ? 1 : 0;
     if (effect == InputEffect::kCrash || effect == InputEffect::kHang) {
-      chunks_ = Error{"signal 11"};
-      batch_end_time_ += effect == InputEffect::kHang ? kSimulatedBatchTimeout : 0s;
+      worker.chunks = Error{"signal 11"};
+      worker.batch_end_time += effect == InputEffect::kHang ? kSimulatedBatchTimeout : 0s;
     } else if (effect == InputEffect::kSlow) {
-      batch_end_time_ += slow_input_delay;
+      worker.batch_end_time += slow_input_delay;
     } else if (effect == InputEffect::kNan) {
-      (*chunks_)[index] = make_trajectory(std::numeric_limits<float>::quiet_NaN());
+      (*worker.chunks)[index] = make_trajectory(std::numeric_limits<float>::quiet_NaN());
     } else if (effect) {
-      (*chunks_)[index] = {};
-      faults_.push_back({index, effect == InputEffect::kRaise, "no camera"});
-      batch_end_time_ = inputs.size() == 1 ? now + 100us : batch_end_time_;
+      (*worker.chunks)[index] = {};
+      worker.faults.push_back({index, effect == InputEffect::kRaise, "no camera"});
+      worker.batch_end_time = inputs.size() == 1 ? now + 100us : worker.batch_end_time;
     }
   }
 }

@@ -13,34 +13,43 @@
 namespace fleetbrain {
 
 // One BrainCore in virtual time, with a policy of exact cost and minimal robots on a link without
-// delay. The robots obey the period, the phase and the retry time of each answer.
+// delay. The robots are at rest, and obey schedules, invitations and retry times.
 class BrainHarness : public BrainEnvironment {
  public:
   struct Robot {
     RobotIdentity identity;
     Channel channel;
+    // A released SDK: that of 0.1.0 with ACTIVITY_UNSPECIFIED, and otherwise that of 0.2.0.
+    bool has_fixed_start = true;
+    bool receives_invitations = true;
     bool is_running = false;
     bool has_task = false;
     proto::Activity activity = proto::ACTIVITY_UNSPECIFIED;
     Duration min_period{};
     Duration period = 100ms;
+    Duration expected_hold_time{};
+    std::uint64_t accepted_sequence = 0;
     BrainTime coverage_end;
     Duration uncovered_time{};  // Between the expiry of one chunk and the start of the next.
     Duration max_hold_time{};
     std::optional<InputEffect> effect;  // Also applies when a calibration replays its input.
     BrainTime next_request_time;
-    std::vector<BrainTime> request_times;  // By the sequence's counter.
-    std::vector<proto::DownlinkMessage> replies;
+    BrainTime invited_time = BrainTime::max();
+    std::vector<BrainTime> request_times;              // By the sequence's counter.
+    std::map<std::uint64_t, Duration> request_delays;  // By sequence.
+    std::vector<proto::DownlinkMessage> replies;       // Without invitations.
     int chunk_count = 0;
     int go_local_count = 0;
     int late_chunk_count = 0;
+    int invitation_count = 0;
   };
 
   static constexpr Duration kDelay = 120ms;
   static constexpr float kPlannedPosition = 0.5F;  // Of every waypoint of every chunk.
 
-  BrainHarness();
-  void update_config(const ControlConfig& control, std::uint32_t max_batch);
+  explicit BrainHarness(std::uint32_t worker_count = 1);
+  void update_config(const ControlConfig& control, std::uint32_t max_batch,
+                     IdleMode idle_mode = IdleMode::kRun);
 
   Robot& add_robot(SiteId site_id = SiteId{0});
   // Adds robots that all send their first request now.
@@ -49,7 +58,7 @@ class BrainHarness : public BrainEnvironment {
   std::string seal_message(Robot& robot, const proto::UplinkMessage& message);
   void deliver_packet(const std::string& packet, Duration age = 0s);
   void send_message(Robot& robot, const proto::UplinkMessage& message);
-  proto::ProbeReply send_probe(Robot& robot);
+  proto::ProbeReply send_probe(Robot& robot, const proto::Probe& probe = {});
   void run_for(Duration duration);
   void reset_counts();
 
@@ -61,10 +70,11 @@ class BrainHarness : public BrainEnvironment {
   Duration batch_base = 8ms;
   Duration per_robot = 2ms;
   std::int64_t padding_size = 1;  // A batch costs as much as the next multiple of this size.
-  Duration delay = kDelay;
+  bool has_fixed_start = true;    // Of the robots that are added next.
   Duration slow_input_delay = 800ms;
   std::deque<Robot> robots;
   std::vector<std::size_t> batch_sizes;
+  std::vector<std::uint32_t> computed_robot_ids;
   PolicyInput newest_input;
   int effect_count = 0;  // Of inputs with an effect that reached the policy.
   std::map<std::uint64_t, proto::LedgerRequest> ledger_requests;
@@ -78,15 +88,21 @@ class BrainHarness : public BrainEnvironment {
     std::string packet;
   };
 
+  struct Worker {
+    Result<std::vector<Trajectory>> chunks = Error{};
+    std::vector<InputFault> faults;
+    BrainTime restart_time = BrainTime::max();
+    BrainTime batch_end_time = BrainTime::max();
+  };
+
+  void advance_worker(std::size_t worker_index);
+  void accept_chunk(Robot& robot, const proto::Chunk& chunk);
   void apply_schedule(Robot& robot, std::uint64_t sequence, const proto::RequestSchedule& schedule);
 
   std::shared_ptr<ClusterConfig> config_;
   SecureRandom random_{SecretKey{2}};
   PacketSink uplink_;
-  Result<std::vector<Trajectory>> chunks_ = Error{};
-  std::vector<InputFault> faults_;
-  BrainTime restart_time_ = BrainTime::max();
-  BrainTime batch_end_time_ = BrainTime::max();
+  std::vector<Worker> workers_;
 };
 
 }  // namespace fleetbrain

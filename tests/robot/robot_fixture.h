@@ -43,6 +43,16 @@ class RobotFixture : public testing::Test {
     check_arm_limits();
   }
 
+  // Applies to one reply of brain 0.
+  void modify_next_reply(std::function<void(proto::DownlinkMessage&)> modify) {
+    cluster.brains[0].modify_reply = [modify = std::move(modify)](const auto& /*request*/,
+                                                                  auto& reply) mutable {
+      if (modify) {
+        std::exchange(modify, nullptr)(reply);
+      }
+    };
+  }
+
   void obtain_permit() {
     ASSERT_TRUE(cluster.get_core().request_permit());
     ASSERT_TRUE(cluster.run_until(PickState::kPermitted));

@@ -51,6 +51,19 @@ RobotOptions make_test_options() {
           .horizon = 500ms};
 }
 
+MotionPlan decode_committed_motion(const proto::ChunkRequest& request) {
+  const proto::Trajectory& motion = request.committed_motion();
+  const RobotTime observation_time{Duration{request.observation_time_ns()}};
+  MotionPlan plan;
+  plan.clear_knots(2);
+  for (int knot = 0; knot < motion.times_us_size(); ++knot) {
+    plan.append_knot(observation_time + 1us * motion.times_us(knot),
+                     to_span(motion.positions()).subspan(2UL * knot, 2),
+                     to_span(motion.velocities()).subspan(2UL * knot, 2));
+  }
+  return plan;
+}
+
 ScriptedCluster::ScriptedCluster(RobotOptions options, Fallback* fallback)
     : options_(std::make_shared<const RobotOptions>(std::move(options))),
       fallback_(fallback),
@@ -188,8 +201,11 @@ void ScriptedCluster::reply_to_message(std::uint32_t brain_index,
     reply.set_probe_id(message.probe().probe_id());
     reply.set_brain_id(brain_index);
     reply.set_can_serve(true);
-    reply.set_planned_hold_time_ms(static_cast<std::uint32_t>(brain.hold_time / 1ms));
-    reply.set_send_time_ns(message.probe().send_time_ns());
+    reply.set_is_stalled(brain.is_stalled);
+    if (!brain.is_outdated) {
+      reply.set_planned_hold_time_ms(static_cast<std::uint32_t>(brain.hold_time / 1ms));
+      reply.set_send_time_ns(message.probe().send_time_ns());
+    }
     reply.set_pending_sequence(now_ < brain.reply_time ? brain.sequence : 0);
     reply.set_has_capacity(brain.has_capacity && message.probe().has_owner_load());
   } else if (message.has_boot_request() && is_ledger_available) {
@@ -224,17 +240,11 @@ void ScriptedCluster::reply_to_request(std::uint32_t brain_index,
 
   const Duration delay = std::max(
       brain.hold_time + Duration{request.round_trip_ns()} + 1us * request.extra_margin_us(),
-      Duration{request.delay_ns()});
+      std::max(Duration{request.delay_ns()}, brain.min_delay));
   chunk.set_start_delay_ns(delay.count());
   chunk.set_parent_gap(request.chunk_gap());
-  if (const proto::Trajectory& motion = request.committed_motion();
-      request.has_committed_motion()) {
-    brain.plan.clear_knots(2);
-    for (int knot = 0; knot < motion.times_us_size(); ++knot) {
-      brain.plan.append_knot(observation_time + 1us * motion.times_us(knot),
-                             to_span(motion.positions()).subspan(2UL * knot, 2),
-                             to_span(motion.velocities()).subspan(2UL * knot, 2));
-    }
+  if (request.has_committed_motion()) {
+    brain.plan = decode_committed_motion(request);
   }
   JointSample start(2);
   brain.plan.sample_state(observation_time + delay, start.get_target());

@@ -17,11 +17,16 @@ inline constexpr double kOpenWidth = 0.08;
 // One revolute joint and a gripper, with a 500 ms horizon.
 RobotOptions make_test_options();
 
+MotionPlan decode_committed_motion(const proto::ChunkRequest& request);
+
 struct ScriptedBrain {
   bool is_silent = false;
   bool replies_to_requests = true;
   bool has_capacity = true;
+  bool is_outdated = false;  // Its probe replies are those of release 0.2.0.
+  bool is_stalled = false;
   Duration hold_time = 30ms;
+  Duration min_delay{};  // Of the stamped start.
   proto::RequestSchedule schedule;
   // Applied to the reply of each chunk request, which is a valid chunk on entry.
   std::function<void(const proto::ChunkRequest&, proto::DownlinkMessage&)> modify_reply;

@@ -8,7 +8,7 @@ namespace {
 using enum InputEffect;
 using proto::GoLocal;
 
-class FaultIsolationTest : public testing::Test, public BrainHarness {
+class FaultIsolationHarness : public BrainHarness {
  protected:
   // Returns one of 24 running robots, which are enough to share batches.
   Robot& start_fleet() {
@@ -29,14 +29,22 @@ class FaultIsolationTest : public testing::Test, public BrainHarness {
   }
 };
 
-class DisruptiveInputTest : public FaultIsolationTest,
-                            public testing::WithParamInterface<InputEffect> {};
+class FaultIsolationTest : public testing::TestWithParam<bool>, public FaultIsolationHarness {
+ protected:
+  FaultIsolationTest() { has_fixed_start = GetParam(); }
+};
+INSTANTIATE_TEST_SUITE_P(Sdks, FaultIsolationTest, testing::Bool());
+
+class DisruptiveInputTest : public testing::TestWithParam<std::tuple<InputEffect, bool>>,
+                            public FaultIsolationHarness {};
 INSTANTIATE_TEST_SUITE_P(Effects, DisruptiveInputTest,
-                         testing::Values(kRaise, kSlow, kCrash, kHang));
+                         testing::Combine(testing::Values(kRaise, kSlow, kCrash, kHang),
+                                          testing::Bool()));
 
 TEST_P(DisruptiveInputTest, QuarantinesOnlyThatRobotAfterTwoFailuresAndBacksOff) {
+  has_fixed_start = std::get<bool>(GetParam());
   Robot& bad_robot = start_fleet();
-  bad_robot.effect = GetParam();
+  bad_robot.effect = std::get<InputEffect>(GetParam());
   for (int step = 0; step < 1000 && core->get_status(now).quarantined_robot_count == 0; ++step) {
     run_for(10ms);
   }
@@ -56,7 +64,7 @@ TEST_P(DisruptiveInputTest, QuarantinesOnlyThatRobotAfterTwoFailuresAndBacksOff)
   }
 }
 
-TEST_F(FaultIsolationTest, RefusalOrInvalidChunkCostsTheOthersNothing) {
+TEST_P(FaultIsolationTest, RefusalOrInvalidChunkCostsTheOthersNothing) {
   Robot& bad_robot = start_fleet();
   for (const auto& [effect, expected_detail] :
        {std::pair{kRefuse, "no camera"}, std::pair{kNan, "not finite"}}) {
@@ -68,7 +76,7 @@ TEST_F(FaultIsolationTest, RefusalOrInvalidChunkCostsTheOthersNothing) {
   EXPECT_EQ(std::ranges::count(robots, 0, &Robot::go_local_count), robots.size() - 1);
 }
 
-TEST_F(FaultIsolationTest, FindsAnInputThatCrashesOnlySometimes) {
+TEST_P(FaultIsolationTest, FindsAnInputThatCrashesOnlySometimes) {
   Robot& bad_robot = start_fleet();
   for (int step = 0; step < 2000 && core->get_status(now).quarantined_robot_count == 0; ++step) {
     const bool is_bad = (bad_robot.chunk_count + effect_count) % 4 == 0;
@@ -79,7 +87,7 @@ TEST_F(FaultIsolationTest, FindsAnInputThatCrashesOnlySometimes) {
   EXPECT_EQ(get_refusal(bad_robot).detail(), "signal 11");
 }
 
-TEST_F(FaultIsolationTest, TakesOverTheTrialOfAPreviousOwner) {
+TEST_P(FaultIsolationTest, TakesOverTheTrialOfAPreviousOwner) {
   const struct {
     std::optional<std::uint32_t> trial_count;  // The first SDK sends none.
     GoLocal::Reason expected_reason;
@@ -100,7 +108,7 @@ TEST_F(FaultIsolationTest, TakesOverTheTrialOfAPreviousOwner) {
   }
 }
 
-TEST_F(FaultIsolationTest, FailedWarmUpEndsTheQuarantineOnEveryBrain) {
+TEST_P(FaultIsolationTest, FailedWarmUpEndsTheQuarantineOnEveryBrain) {
   start_fleet().effect = kCrash;
   run_for(1700ms);
   ASSERT_EQ(get_load_report().second.quarantines_size(), 1);
@@ -110,7 +118,7 @@ TEST_F(FaultIsolationTest, FailedWarmUpEndsTheQuarantineOnEveryBrain) {
   EXPECT_EQ(get_load_report().second.quarantines(0).remaining_ms(), 0);
 }
 
-TEST_F(FaultIsolationTest, AppliesAnotherBrainsQuarantineUntilItEnds) {
+TEST_P(FaultIsolationTest, AppliesAnotherBrainsQuarantineUntilItEnds) {
   const Robot& robot = start_fleet();
   proto::LedgerResponse response;
   proto::Quarantine& quarantine = *response.mutable_load_report_reply()->add_quarantines();
@@ -124,7 +132,7 @@ TEST_F(FaultIsolationTest, AppliesAnotherBrainsQuarantineUntilItEnds) {
   EXPECT_TRUE(robot.replies.back().has_chunk());
 }
 
-TEST_F(FaultIsolationTest, RobotThatHasLostItsTaskGetsATrialAtOnce) {
+TEST_P(FaultIsolationTest, RobotThatHasLostItsTaskGetsATrialAtOnce) {
   Robot& robot = start_fleet();
   robot.has_task = true;
   robot.effect = kCrash;
@@ -137,7 +145,7 @@ TEST_F(FaultIsolationTest, RobotThatHasLostItsTaskGetsATrialAtOnce) {
   EXPECT_EQ(core->get_status(now).quarantined_robot_count, 0);
 }
 
-TEST_F(FaultIsolationTest, PolicyThatIsSlowForAllRobotsQuarantinesNone) {
+TEST_P(FaultIsolationTest, PolicyThatIsSlowForAllRobotsQuarantinesNone) {
   start_fleet();
   batch_base = 900ms;
   for (int step = 0; step < 1000; ++step) {
@@ -146,7 +154,7 @@ TEST_F(FaultIsolationTest, PolicyThatIsSlowForAllRobotsQuarantinesNone) {
   }
 }
 
-TEST_F(FaultIsolationTest, UsableButSlowInputIsComparedWithRequestsOfItsKind) {
+TEST_P(FaultIsolationTest, UsableButSlowInputIsComparedWithRequestsOfItsKind) {
   Robot& robot = start_fleet();
   slow_input_delay = 250ms;
   robot.effect = kSlow;
@@ -164,7 +172,7 @@ TEST_F(FaultIsolationTest, UsableButSlowInputIsComparedWithRequestsOfItsKind) {
   }
 }
 
-TEST_F(FaultIsolationTest, CalibrationReplaysNoBadInput) {
+TEST_P(FaultIsolationTest, CalibrationReplaysNoBadInput) {
   Robot& robot = add_robot();
   for (const InputEffect effect : {kRefuse, kNan, kCrash}) {
     robot.effect = effect;
@@ -176,7 +184,7 @@ TEST_F(FaultIsolationTest, CalibrationReplaysNoBadInput) {
   }
 }
 
-TEST_F(FaultIsolationTest, BrainWhoseFirstInputWasSlowServesAgain) {
+TEST_P(FaultIsolationTest, BrainWhoseFirstInputWasSlowServesAgain) {
   Robot& robot = add_robot();
   robot.effect = kSlow;
   send_message(robot, make_request(robot));

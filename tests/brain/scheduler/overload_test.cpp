@@ -6,8 +6,16 @@
 namespace fleetbrain {
 namespace {
 
-class OverloadTest : public testing::Test, public BrainHarness {
+// The parameter is has_fixed_start.
+class OverloadTest : public testing::TestWithParam<bool>, public BrainHarness {
  protected:
+  OverloadTest() { has_fixed_start = GetParam(); }
+
+  bool reserve_capacity(Robot& robot) {
+    proto::Probe probe;
+    probe.set_owner_load(2);
+    return send_probe(robot, probe).has_capacity();
+  }
   void measure_steady_state(Duration duration) {
     run_for(3s);
     reset_counts();
@@ -24,27 +32,29 @@ class OverloadTest : public testing::Test, public BrainHarness {
     }
   }
 };
+INSTANTIATE_TEST_SUITE_P(Sdks, OverloadTest, testing::Bool());
 
-TEST_F(OverloadTest, SpreadsSimultaneousRobotsOverThePeriod) {
+TEST_P(OverloadTest, SpreadsSimultaneousRobotsOverThePeriod) {
   start_robots(30);
   measure_steady_state(2s);
   for (const Robot& robot : robots) {
     EXPECT_EQ(robot.chunk_count, 20);
   }
-  EXPECT_LE(core->get_status(now).hold_time_p99, 42ms);
+  // No request waits for more than one batch of at most 24 ms.
+  EXPECT_LT(core->get_status(now).hold_time_p99, 48ms);
   EXPECT_NEAR(core->get_status(now).capacity_hz, 333, 5);
 }
 
-TEST_F(OverloadTest, LowersRateAndAnnouncesDelayForTheDriverLimits) {
-  core->set_driver_limits({.capacity_hz = 200, .read_delay = 300ms});
+TEST_P(OverloadTest, LowersRateAndAnnouncesDelayForTheDriverLimits) {
+  core->set_driver_limits({.capacity_hz = 200, .read_delay = 1s});
   start_robots(25);
   measure_steady_state(1s);
   EXPECT_DOUBLE_EQ(core->get_status(now).capacity_hz, 200);
   EXPECT_NEAR(core->get_status(now).rate_hz, 7.7, 0.1);
-  EXPECT_GT(Duration{robots[0].replies.back().chunk().schedule().expected_hold_time_ns()}, 300ms);
+  EXPECT_GT(Duration{robots[0].replies.back().chunk().schedule().expected_hold_time_ns()}, 1s);
 }
 
-TEST_F(OverloadTest, LowersRateEvenlyAndRestoresIt) {
+TEST_P(OverloadTest, LowersRateEvenlyAndRestoresIt) {
   start_robots(50);
   measure_steady_state(5s);
   for (const Robot& robot : robots) {
@@ -58,7 +68,7 @@ TEST_F(OverloadTest, LowersRateEvenlyAndRestoresIt) {
   EXPECT_DOUBLE_EQ(core->get_status(now).rate_hz, 10);
 }
 
-TEST_F(OverloadTest, ShedsStableSubsetFairlyAndKeepsRobotsWithTasks) {
+TEST_P(OverloadTest, ShedsStableSubsetFairlyAndKeepsRobotsWithTasks) {
   start_robots(75, SiteId{0});
   run_for(1s);
   start_robots(25, SiteId{1});
@@ -73,7 +83,7 @@ TEST_F(OverloadTest, ShedsStableSubsetFairlyAndKeepsRobotsWithTasks) {
   EXPECT_GE(robots[99].chunk_count, 49);
 }
 
-TEST_F(OverloadTest, ShedsSlightExcessOnlyAfterOneHorizon) {
+TEST_P(OverloadTest, ShedsSlightExcessOnlyAfterOneHorizon) {
   start_robots(60);
   run_for(3s);
   start_robots(12);
@@ -83,13 +93,13 @@ TEST_F(OverloadTest, ShedsSlightExcessOnlyAfterOneHorizon) {
   EXPECT_NEAR(static_cast<int>(core->get_status(now).shed_robot_count), 7, 2);
 }
 
-TEST_F(OverloadTest, RotatesShedRobotsSlowly) {
+TEST_P(OverloadTest, RotatesOnlyShedRobotsThatStateNoActivity) {
   start_robots(80);
   measure_steady_state(35s);
-  EXPECT_EQ(count_served_robots(SiteId{0}), 80);
+  EXPECT_EQ(count_served_robots(SiteId{0}), has_fixed_start ? 80 : 66);
 }
 
-TEST_F(OverloadTest, FollowsPolicySlowdownAndRecovery) {
+TEST_P(OverloadTest, FollowsPolicySlowdownAndRecovery) {
   start_robots(27);
   run_for(3s);
   batch_base *= 2;
@@ -102,16 +112,16 @@ TEST_F(OverloadTest, FollowsPolicySlowdownAndRecovery) {
   EXPECT_DOUBLE_EQ(core->get_status(now).rate_hz, 10);
 }
 
-TEST_F(OverloadTest, HasCapacityWhileOneMoreRobotFitsAtMinimumRate) {
+TEST_P(OverloadTest, HasCapacityWhileOneMoreRobotFitsAtMinimumRate) {
   start_robots(60);
   run_for(3s);
-  EXPECT_TRUE(send_probe(add_robot()).has_capacity());
+  EXPECT_TRUE(reserve_capacity(add_robot()));
   start_robots(5);
   run_for(1s);
-  EXPECT_FALSE(send_probe(add_robot()).has_capacity());
+  EXPECT_FALSE(reserve_capacity(add_robot()));
 }
 
-TEST_F(OverloadTest, ANewRobotWhoseRequestsAreReplacedDoesNotStarve) {
+TEST_P(OverloadTest, ANewRobotWhoseRequestsAreReplacedDoesNotStarve) {
   start_robots(24);
   run_for(1s);
   Robot& new_robot = add_robot();
@@ -126,10 +136,9 @@ TEST_F(OverloadTest, ANewRobotWhoseRequestsAreReplacedDoesNotStarve) {
     run_for(10ms);
   }
   EXPECT_GT(new_robot.chunk_count, 0);
-  new_robot.late_chunk_count = 0;  // The harness assumes kDelay.
 }
 
-TEST_F(OverloadTest, RecoversFromSlowPolicyAlthoughCalibrationInputStaysSlow) {
+TEST_P(OverloadTest, RecoversFromSlowPolicyAlthoughCalibrationInputStaysSlow) {
   start_robots(1);
   run_for(2s);
   batch_base = 500ms;
@@ -142,7 +151,7 @@ TEST_F(OverloadTest, RecoversFromSlowPolicyAlthoughCalibrationInputStaysSlow) {
   EXPECT_TRUE(core->get_status(now).can_serve);
 }
 
-TEST_F(OverloadTest, CalibrationLeavesASlowWorkerIdleBetweenBatches) {
+TEST_P(OverloadTest, CalibrationLeavesASlowWorkerIdleBetweenBatches) {
   start_robots(1);
   run_for(1s);
   robots[0].is_running = false;
@@ -151,6 +160,32 @@ TEST_F(OverloadTest, CalibrationLeavesASlowWorkerIdleBetweenBatches) {
   run_for(6s);
   EXPECT_LE(batch_sizes.size(), 10);
   EXPECT_GE(batch_sizes.size(), 7);
+}
+
+// 64 robots fit at the minimum rate of 5 Hz.
+TEST_P(OverloadTest, ReservesOfferedCapacityForOneHorizon) {
+  start_robots(62);
+  run_for(3s);
+  EXPECT_FALSE(send_probe(add_robot()).has_capacity());
+  Robot& first_robot = add_robot();
+  EXPECT_TRUE(reserve_capacity(first_robot));
+  EXPECT_TRUE(reserve_capacity(add_robot()));
+  EXPECT_FALSE(reserve_capacity(add_robot()));
+  EXPECT_TRUE(reserve_capacity(first_robot));
+  run_for(ControlConfig{}.horizon - 1ms);
+  EXPECT_FALSE(reserve_capacity(add_robot()));
+  run_for(1ms);
+  EXPECT_TRUE(reserve_capacity(add_robot()));
+}
+
+TEST_P(OverloadTest, ReloadedRateReachesTheRobots) {
+  start_robots(10);
+  run_for(1s);
+  update_config({.rate_hz = 20}, /*max_batch=*/8);
+  measure_steady_state(2s);
+  for (const Robot& robot : robots) {
+    EXPECT_EQ(robot.chunk_count, 40);
+  }
 }
 
 }  // namespace

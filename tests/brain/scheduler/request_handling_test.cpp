@@ -10,12 +10,27 @@ namespace {
 
 using proto::GoLocal;
 
-class RequestHandlingTest : public testing::Test, public BrainHarness {
+// The parameter is has_fixed_start.
+class RequestHandlingTest : public testing::TestWithParam<bool>, public BrainHarness {
  protected:
-  Robot& robot = add_robot();
-};
+  Robot& add_first_robot() {
+    has_fixed_start = GetParam();
+    return add_robot();
+  }
+  // Its chunk must start within kDelay.
+  proto::UplinkMessage make_urgent_request() {
+    proto::UplinkMessage message = make_request(robot);
+    if (!has_fixed_start) {
+      message.mutable_chunk_request()->set_max_delay_ns(kDelay.count());
+    }
+    return message;
+  }
 
-TEST_F(RequestHandlingTest, RepliesToUnknownRobotInOneRoundTrip) {
+  Robot& robot = add_first_robot();
+};
+INSTANTIATE_TEST_SUITE_P(Sdks, RequestHandlingTest, testing::Bool());
+
+TEST_P(RequestHandlingTest, RepliesToUnknownRobotInOneRoundTrip) {
   const proto::UplinkMessage request = make_request(robot);
   send_message(robot, request);
   run_for(11ms);
@@ -26,7 +41,7 @@ TEST_F(RequestHandlingTest, RepliesToUnknownRobotInOneRoundTrip) {
   EXPECT_EQ(Duration{chunk.schedule().hold_time_ns()}, 10ms);
 }
 
-TEST_F(RequestHandlingTest, IgnoresForgedReplayedAndStalePackets) {
+TEST_P(RequestHandlingTest, IgnoresForgedReplayedAndStalePackets) {
   const std::string packet = seal_message(robot, make_request(robot));
   std::string forged_packet = packet;
   forged_packet.back() ^= 1;
@@ -43,7 +58,7 @@ TEST_F(RequestHandlingTest, IgnoresForgedReplayedAndStalePackets) {
   }
 }
 
-TEST_F(RequestHandlingTest, RefusesInvalidRequestsBeforeCompute) {
+TEST_P(RequestHandlingTest, RefusesInvalidRequestsBeforeCompute) {
   using Request = proto::ChunkRequest;
   const std::pair<std::function<void(Request&)>, GoLocal::Reason> cases[] = {
       {[](Request& request) { request.mutable_grant()->set_epoch(6); },
@@ -52,7 +67,18 @@ TEST_F(RequestHandlingTest, RefusesInvalidRequestsBeforeCompute) {
        GoLocal::REASON_INVALID_GRANT},
       {[](Request& request) { request.set_joint_fingerprint(1); }, GoLocal::REASON_JOINT_MISMATCH},
       {[](Request& request) { request.add_joint_positions(0); }, GoLocal::REASON_INVALID_REQUEST},
-      {[](Request& request) { request.clear_committed_motion(); }, GoLocal::REASON_INVALID_REQUEST},
+      {[](Request& request) { request.mutable_committed_motion()->Clear(); },
+       GoLocal::REASON_INVALID_REQUEST},
+      {[](Request& request) { request.mutable_committed_motion()->add_times_us(0); },
+       GoLocal::REASON_INVALID_REQUEST},
+      {[](Request& request) {
+         request.mutable_committed_motion()->add_times_us(1);
+         request.mutable_committed_motion()->add_times_us(0);
+       },
+       GoLocal::REASON_INVALID_REQUEST},
+      // A complete request can succeed at once.
+      {[](Request& request) { request.clear_committed_motion(); }, GoLocal::REASON_DEADLINE},
+      {[](Request& request) { request.set_omits_observation(true); }, GoLocal::REASON_DEADLINE},
       {[](Request& request) { request.add_tensors()->set_element_type(4); },
        GoLocal::REASON_INVALID_REQUEST},
   };
@@ -68,10 +94,10 @@ TEST_F(RequestHandlingTest, RefusesInvalidRequestsBeforeCompute) {
   EXPECT_TRUE(batch_sizes.empty());
 }
 
-TEST_F(RequestHandlingTest, RefusesRequestThatCannotMeetItsStartTime) {
+TEST_P(RequestHandlingTest, RefusesRequestThatCannotMeetItsStartTime) {
   send_message(robot, make_request(robot));
   run_for(20ms);
-  const std::string packet = seal_message(robot, make_request(robot));
+  const std::string packet = seal_message(robot, make_urgent_request());
   run_for(kDelay - 5ms);
   deliver_packet(packet);
   run_for(1ms);
@@ -79,96 +105,119 @@ TEST_F(RequestHandlingTest, RefusesRequestThatCannotMeetItsStartTime) {
   EXPECT_EQ(batch_sizes.size(), 1);
 }
 
-TEST_F(RequestHandlingTest, WithholdsResultThatHasBecomeLate) {
+TEST_P(RequestHandlingTest, WithholdsResultThatHasBecomeLate) {
   batch_base = kDelay;
-  send_message(robot, make_request(robot));
+  send_message(robot, make_urgent_request());
   run_for(200ms);
   EXPECT_EQ(robot.chunk_count, 0);
   EXPECT_EQ(robot.go_local_count, 1);
   EXPECT_EQ(core->get_status(now).counters.late_result_count, 1);
 }
 
-TEST_F(RequestHandlingTest, KeepsWaitingRequestOnlyIfThatShortensFallback) {
-  const struct {
-    const char* name;
-    Duration coverage;
-    std::uint64_t scene_version;
-    Duration first_delay;
-    bool keeps_first;
-  } cases[] = {{"in fallback", 0ms, 0, kDelay, true},
-               {"running a chunk", 700ms, 0, kDelay, false},
-               {"the first would be late", 0ms, 0, 14ms, false},
-               {"the scene has changed", 0ms, 1, kDelay, false}};
-  Robot& other_robot = add_robot();
-  send_message(robot, make_request(robot));
-  run_for(100ms);
-  for (const auto& [name, coverage, scene_version, first_delay, keeps_first] : cases) {
-    send_message(other_robot, make_request(other_robot));  // Occupies the worker.
+TEST_P(RequestHandlingTest, NewerRequestReplacesTheWaitingOneAtItsQueuePosition) {
+  update_config({}, /*max_batch=*/1);
+  Robot& running_robot = add_robot();
+  Robot& later_robot = add_robot();
+  proto::UplinkMessage message;
+  for (Robot* sender : {&running_robot, &robot, &later_robot, &robot}) {
+    message = make_request(*sender);
+    send_message(*sender, message);
     run_for(1ms);
-    proto::UplinkMessage first = make_request(robot);
-    first.mutable_chunk_request()->set_delay_ns(first_delay.count());
-    send_message(robot, first);
-    run_for(1ms);
-    proto::UplinkMessage second = make_request(robot);
-    second.mutable_chunk_request()->set_coverage_ns(coverage.count());
-    second.mutable_chunk_request()->set_scene_version(scene_version);
-    send_message(robot, second);
-    run_for(100ms);
-    EXPECT_EQ(robot.replies.back().chunk().sequence(),
-              (keeps_first ? first : second).chunk_request().sequence())
-        << name;
   }
+  run_for(100ms);
+  EXPECT_EQ(computed_robot_ids, (std::vector<std::uint32_t>{1, 0, 2}));
+  ASSERT_EQ(robot.replies.size(), 1);
+  EXPECT_EQ(robot.accepted_sequence, message.chunk_request().sequence());
 }
 
-TEST_F(RequestHandlingTest, AddsOnlyChunkInFlightToCommittedMotion) {
+TEST_P(RequestHandlingTest, AddsOnlyChunkInFlightToCommittedMotion) {
   const struct {
     const char* name;
+    Duration request_gap;
     std::uint64_t chunk_gap;
-    Duration round_trip;
     std::uint64_t scene_version;
+    bool has_dropped_chunk;
     float expected_position;
-  } cases[] = {{"in flight", 2, 60ms, 0, kPlannedPosition},
-               {"received", 1, 60ms, 0, 0},
-               {"lost", 2, 10ms, 0, 0},
-               {"planned for another scene", 2, 60ms, 1, 0}};
-  for (const auto& [name, chunk_gap, round_trip, scene_version, expected_position] : cases) {
-    send_message(robot, make_request(robot));
-    run_for(50ms);
+  } cases[] = {{"in flight", 50ms, 2, 0, false, kPlannedPosition},
+               {"received", 50ms, 1, 0, false, 0},
+               {"lost", kDelay, 2, 0, false, 0},
+               {"dropped", 50ms, 2, 0, true, 0},
+               {"planned for another scene", 50ms, 2, 1, false, 0}};
+  for (const auto& test_case : cases) {
     proto::UplinkMessage message = make_request(robot);
-    message.mutable_chunk_request()->set_chunk_gap(chunk_gap);
-    message.mutable_chunk_request()->set_round_trip_ns(round_trip.count());
-    message.mutable_chunk_request()->set_scene_version(scene_version);
+    message.mutable_chunk_request()->set_delay_ns(kDelay.count());
+    message.mutable_chunk_request()->set_chunk_gap(1);
+    send_message(robot, message);
+    run_for(test_case.request_gap);
+    message = make_request(robot);
+    proto::ChunkRequest& request = *message.mutable_chunk_request();
+    request.set_delay_ns(kDelay.count());
+    request.set_chunk_gap(test_case.chunk_gap);
+    request.set_scene_version(test_case.scene_version);
+    request.set_has_dropped_chunk(test_case.has_dropped_chunk);
     send_message(robot, message);
     run_for(200ms);
-    // The previous chunk starts between the two waypoints.
-    EXPECT_EQ(newest_input.committed_motion.positions, (std::vector<float>{0, expected_position}))
-        << name;
+    // The previous chunk starts between the last two waypoints.
+    EXPECT_EQ(newest_input.committed_motion.positions,
+              (std::vector<float>{0, 0, test_case.expected_position}))
+        << test_case.name;
   }
 }
 
-TEST_F(RequestHandlingTest, ReportsHungWorkerAndRecovers) {
+TEST_P(RequestHandlingTest, ReportsHungWorkerAndRecovers) {
   start_robots(3);
   run_for(1s);
   batch_base = 2s;
   run_for(150ms);
   EXPECT_TRUE(send_probe(robot).can_serve());
+  EXPECT_FALSE(send_probe(robot).is_stalled());
   run_for(250ms);
+  EXPECT_TRUE(send_probe(robot).is_stalled());
+  // A released SDK does not read is_stalled, and must leave before its chunk expires.
+  EXPECT_EQ(send_probe(robot).can_serve(), !has_fixed_start);
+  run_for(600ms);
   EXPECT_FALSE(send_probe(robot).can_serve());
   EXPECT_EQ(robots[1].replies.back().go_local().schedule().handover(),
             proto::RequestSchedule::HANDOVER_REQUIRED);
   batch_base = 8ms;
   run_for(2s);
   EXPECT_TRUE(send_probe(robot).can_serve());
+  EXPECT_FALSE(send_probe(robot).is_stalled());
 }
 
-TEST_F(RequestHandlingTest, DoesNotMistakeOwnPauseForHungWorker) {
+// A sanitizer build also detects any overflow.
+TEST_P(RequestHandlingTest, ExtremeTimesCostOtherRobotsNoChunk) {
+  using Request = proto::ChunkRequest;
+  constexpr std::int64_t kLargeTime = Duration{std::chrono::years{70}}.count();
+  start_robots(1);
+  run_for(1s);
+  reset_counts();
+  for (const auto set_field :
+       {&Request::set_observation_time_ns, &Request::set_delay_ns, &Request::set_max_delay_ns,
+        &Request::set_horizon_ns, &Request::set_coverage_ns, &Request::set_round_trip_ns,
+        &Request::set_min_period_ns, &Request::set_reassembly_time_ns}) {
+    for (const std::int64_t value :
+         {INT64_MAX, kLargeTime, INT64_C(1), INT64_C(0), -kLargeTime, -kLargeTime, INT64_MIN}) {
+      proto::UplinkMessage message = make_request(robot);
+      (message.mutable_chunk_request()->*set_field)(value);
+      message.mutable_chunk_request()->set_extra_margin_us(UINT32_MAX);
+      send_message(robot, message);
+      run_for(1ms);
+    }
+    run_for(9s);
+  }
+  EXPECT_EQ(robots[1].uncovered_time, 0s);
+  EXPECT_NEAR(robots[1].chunk_count, 720, 1);
+}
+
+TEST_P(RequestHandlingTest, DoesNotMistakeOwnPauseForHungWorker) {
   send_message(robot, make_request(robot));
   run_for(1ms);
   now += 2s;
   EXPECT_TRUE(send_probe(robot).can_serve());
 }
 
-TEST_F(RequestHandlingTest, ServesWhileDrainingAndRequiresHandover) {
+TEST_P(RequestHandlingTest, ServesWhileDrainingAndRequiresHandover) {
   core->set_draining(now, true);
   send_message(robot, make_request(robot));
   run_for(20ms);
@@ -180,7 +229,7 @@ TEST_F(RequestHandlingTest, ServesWhileDrainingAndRequiresHandover) {
   EXPECT_EQ(core->get_status(now).robot_count, 0);
 }
 
-TEST_F(RequestHandlingTest, RecycledInputKeepsNothingOfItsEarlierRequest) {
+TEST_P(RequestHandlingTest, RecycledInputKeepsNothingOfItsEarlierRequest) {
   core->recycle_inputs({{.robot_id = RobotId{77},
                          .joint_positions = {1, 2, 3},
                          .tensors = {{.name = "camera", .data = "pixels"}},
@@ -194,7 +243,7 @@ TEST_F(RequestHandlingTest, RecycledInputKeepsNothingOfItsEarlierRequest) {
   EXPECT_FALSE(newest_input.task);
 }
 
-TEST_F(RequestHandlingTest, ForwardsSyncAndRelaysReply) {
+TEST_P(RequestHandlingTest, ForwardsSyncAndRelaysReply) {
   proto::UplinkMessage message;
   message.mutable_sync_request()->set_sync_id(9);
   send_message(robot, message);
@@ -209,7 +258,7 @@ TEST_F(RequestHandlingTest, ForwardsSyncAndRelaysReply) {
   EXPECT_EQ(robot.replies[0].sync_reply().sync_id(), 9);
 }
 
-TEST_F(RequestHandlingTest, DelaysPeriodicSyncUntilItsDeadlineOrAnotherCall) {
+TEST_P(RequestHandlingTest, DelaysPeriodicSyncUntilItsDeadlineOrAnotherCall) {
   const auto count_calls = [&] {
     return std::ranges::count_if(ledger_requests,
                                  [](const auto& entry) { return entry.second.has_robot_call(); });
@@ -230,7 +279,7 @@ TEST_F(RequestHandlingTest, DelaysPeriodicSyncUntilItsDeadlineOrAnotherCall) {
   EXPECT_EQ(count_calls(), 3);
 }
 
-TEST_F(RequestHandlingTest, StopsReplyingToRevokedKey) {
+TEST_P(RequestHandlingTest, StopsReplyingToRevokedKey) {
   robot.is_running = true;
   run_for(200ms);
   ASSERT_GT(robot.chunk_count, 0);
@@ -243,6 +292,20 @@ TEST_F(RequestHandlingTest, StopsReplyingToRevokedKey) {
   reset_counts();
   run_for(1s);
   EXPECT_TRUE(robot.replies.empty());
+}
+
+TEST_P(RequestHandlingTest, RefusalsOnArrivalDoNotRaiseTheRequestRate) {
+  send_message(robot, make_request(robot));
+  run_for(100ms);
+  core->handle_worker_failure(now, 0);
+  for (int count = 0; count < 5; ++count) {
+    send_message(robot, make_request(robot));
+    const GoLocal& refusal = robot.replies.back().go_local();
+    EXPECT_EQ(refusal.reason(), GoLocal::REASON_POLICY_FAILURE);
+    EXPECT_EQ(Duration{refusal.schedule().period_ns()}, 100ms);
+    EXPECT_FALSE(refusal.schedule().has_next_request_ns());
+    run_for(100ms);
+  }
 }
 
 }  // namespace

@@ -15,7 +15,7 @@ std::size_t measure_max_batch_size(Duration batch_base, Duration per_robot,
   workers.mark_ready({}, 0);
   BrainTime now;
   for (std::size_t index = 0; index < batch_count; ++index) {
-    const std::size_t size = 1 + index % workers.get_max_batch_size();
+    const std::size_t size = 1 + index % 2;
     workers.start_batch(now, 0, size, {});
     now += batch_base + per_robot * static_cast<int>(size);
     workers.finish_batch(now, 0, BatchOutcome::kComputed);
@@ -24,7 +24,9 @@ std::size_t measure_max_batch_size(Duration batch_base, Duration per_robot,
 }
 
 TEST(WorkerPoolTest, ASlowPolicyStillBatchesIfItsTimeIsMostlyFixed) {
-  EXPECT_EQ(measure_max_batch_size(170ms, 14ms), 7);
+  EXPECT_EQ(measure_max_batch_size(170ms, 14ms), 8);
+  // The coverage is 1.5 batch times less than the horizon, and size 5 covers the most robots.
+  EXPECT_EQ(measure_max_batch_size(170ms, 28ms), 5);
   EXPECT_EQ(measure_max_batch_size(14ms, 170ms), 1);
 }
 

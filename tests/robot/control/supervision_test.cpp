@@ -317,11 +317,14 @@ TEST(JerkLimitTest, CommittedMotionPredictsTheBraking) {
   cluster.get_core().notify_scene_change();
   cluster.run_for(1s);
   const SentMessage sent = cluster.find_messages(kRequestCase, change_time).front();
-  const proto::ChunkRequest& request = sent.message.chunk_request();
-  const auto tick = std::ranges::lower_bound(
-      cluster.ticks, sent.time + Duration{request.delay_ns()}, {}, &TickRecord::time);
+  const auto tick =
+      std::ranges::lower_bound(cluster.ticks, sent.time + 40ms, {}, &TickRecord::time);
+  ASSERT_EQ(tick->source, CommandSource::kFallback);
+  JointSample state(2);
+  decode_committed_motion(sent.message.chunk_request())
+      .sample_state(tick->time, state.get_target());
   // Within one tick's acceleration. Without the jerk limit it would be 0.25 lower.
-  EXPECT_NEAR(request.committed_motion().velocities().end()[-2], tick->arm_velocity, 0.06);
+  EXPECT_NEAR(state.velocities[kArmJoint], tick->arm_velocity, 0.06);
   EXPECT_NEAR(cluster.ticks.back().arm_velocity, kPlannedSpeed, 1e-3);
 }
 

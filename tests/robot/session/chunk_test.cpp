@@ -22,29 +22,50 @@ TEST_F(ChunkTest, RunsTenChunksASecondWithoutProbesOrFallback) {
   EXPECT_EQ(cluster.count_fallback_ticks(start_time), 0);
   EXPECT_NEAR(static_cast<double>(cluster.find_messages(kRequestCase, start_time).size()), 100, 1);
   EXPECT_NEAR(static_cast<double>(cluster.find_messages(kSyncCase, start_time).size()), 10, 2);
-  EXPECT_TRUE(cluster.find_messages(kProbeCase, start_time).empty());
+  // One round measures the link before the first request.
+  EXPECT_EQ(cluster.find_messages(kProbeCase).size(), 2);
+  EXPECT_TRUE(
+      cluster.find_messages(kProbeCase, cluster.find_messages(kRequestCase).front().time).empty());
   EXPECT_EQ(cluster.get_status().state, SessionState::kCloud);
 }
 
 TEST_F(ChunkTest, CommittedMotionEqualsTheCommandedMotion) {
+  std::map<RobotTime, proto::Trajectory> chunks;  // Each starts from the committed motion.
+  cluster.brains[0].modify_reply = [&](const auto& request, const auto& reply) {
+    chunks[RobotTime{Duration{request.observation_time_ns() + reply.chunk().start_delay_ns()}}] =
+        reply.chunk().trajectory();
+  };
   cluster.arm_goal = -1000;
   cluster.run_for(1s);
   cluster.get_core().notify_scene_change();  // The prediction includes braking.
+  chunks.erase(chunks.lower_bound(cluster.get_time() - 5ms), chunks.end());
   cluster.run_for(1s);
-  for (const SentMessage& sent : cluster.find_messages(kRequestCase, start_time)) {
-    const proto::ChunkRequest& request = sent.message.chunk_request();
-    const RobotTime chunk_start = sent.time + Duration{request.delay_ns()};
-    const auto tick = std::ranges::lower_bound(cluster.ticks, chunk_start, {}, &TickRecord::time);
-    if (tick == cluster.ticks.end() ||
-        (sent.time < start_time + 1s && tick->time > start_time + 1s)) {
-      continue;
-    }
-    const proto::Trajectory& motion = request.committed_motion();
-    const int last = motion.positions_size() - 2;
+  cluster.brains[0].modify_reply = nullptr;
+  cluster.run_for(100ms);
+  ASSERT_GE(chunks.size(), 19);
+  for (const auto& [time, motion] : chunks) {
+    const auto tick = std::ranges::lower_bound(cluster.ticks, time, {}, &TickRecord::time);
     const double expected =
-        motion.positions(last) + motion.velocities(last) * to_seconds(tick->time - chunk_start);
-    EXPECT_NEAR(tick->arm_position, expected, 2e-4) << to_seconds(sent.time - start_time);
+        motion.positions(kArmJoint) + motion.velocities(kArmJoint) * to_seconds(tick->time - time);
+    EXPECT_NEAR(tick->arm_position, expected, 2e-4) << to_seconds(time - start_time);
   }
+}
+
+TEST_F(ChunkTest, OmitsCommittedMotionOnlyWhileItFollowsTheOwnersPreviousChunk) {
+  const auto count_complete_requests = [&](std::uint32_t brain_index) {
+    const RobotTime time = cluster.get_time();
+    cluster.run_for(1s);
+    return std::ranges::count_if(cluster.find_messages(kRequestCase, time), [&](const auto& sent) {
+      return sent.brain_index == brain_index && sent.message.chunk_request().has_committed_motion();
+    });
+  };
+  EXPECT_EQ(count_complete_requests(0), 0);
+  cluster.get_core().notify_scene_change();
+  EXPECT_EQ(count_complete_requests(0), 1);
+  modify_next_reply([](auto& reply) { refuse_request(reply, proto::GoLocal::REASON_DEADLINE); });
+  EXPECT_EQ(count_complete_requests(0), 1);
+  cluster.brains[0].is_silent = true;
+  EXPECT_EQ(count_complete_requests(1), 1);
 }
 
 TEST_F(ChunkTest, ChunkExpiresAtTheHorizonAndTheArmBrakesToAHold) {
@@ -60,28 +81,23 @@ TEST_F(ChunkTest, ChunkExpiresAtTheHorizonAndTheArmBrakesToAHold) {
 }
 
 TEST_F(ChunkTest, ChunkRunsOnlyIfItArrivesByItsStartTime) {
-  cluster.run_for(100ms);
-  const std::uint64_t initial_count = cluster.get_status().counters.late_chunk_count;
+  const Duration turnaround = cluster.brains[0].hold_time + 2 * cluster.link_delay;
   for (const Duration lateness : {0ns, 1ns}) {
     PlanSequence sequence;
-    cluster.brains[0].modify_reply = [&](const auto& request, auto& /*reply*/) {
-      if (sequence == PlanSequence{}) {
-        sequence = PlanSequence{request.sequence()};
-        cluster.brains[0].hold_time =
-            Duration{request.delay_ns()} - 2 * cluster.link_delay + lateness;
-      } else {
-        cluster.brains[0].hold_time = 30ms;
-      }
-    };
+    modify_next_reply([&](auto& reply) {
+      sequence = PlanSequence{reply.chunk().sequence()};
+      reply.mutable_chunk()->set_start_delay_ns((turnaround - lateness).count());
+    });
     cluster.run_for(1s);
     EXPECT_EQ(std::ranges::count(cluster.ticks, sequence, &TickRecord::sequence) > 0,
               lateness == 0ns);
-    EXPECT_EQ(cluster.get_status().counters.late_chunk_count - initial_count,
-              lateness == 0ns ? 0 : 1);
+    EXPECT_EQ(cluster.get_status().counters.late_chunk_count, lateness == 0ns ? 0 : 1);
   }
 }
 
 TEST_F(ChunkTest, SceneChangeVoidsRunningAndInFlightChunks) {
+  cluster.run_for(2s);  // Fills the window of PathEstimator.
+  start_time = cluster.get_time();
   ASSERT_TRUE(
       cluster.run_until([&] { return !cluster.find_messages(kRequestCase, start_time).empty(); }));
   cluster.run_for(20ms);
@@ -139,14 +155,11 @@ TEST_F(ChunkTest, ChunkThatEndsInMotionExpiresAtItsLastWaypoint) {
 
 TEST_F(ChunkTest, OvertakenChunkNeverRuns) {
   PlanSequence delayed_sequence;
-  cluster.brains[0].schedule.set_expected_hold_time_ns(Duration{240ms}.count());
-  cluster.run_for(500ms);
   // The delay falls by more than a period, so a later chunk starts first.
-  cluster.brains[0].schedule.clear_expected_hold_time_ns();
-  cluster.brains[0].modify_reply = [&](const auto& request, auto& /*reply*/) {
-    if (request.delay_ns() > Duration{200ms}.count()) {
-      delayed_sequence = PlanSequence{request.sequence()};
-    }
+  cluster.brains[0].modify_reply = [&](const auto& request, auto& reply) {
+    const bool is_first = delayed_sequence == PlanSequence{};
+    delayed_sequence = is_first ? PlanSequence{request.sequence()} : delayed_sequence;
+    reply.mutable_chunk()->set_start_delay_ns(Duration{is_first ? 200ms : 40ms}.count());
   };
   cluster.run_for(1s);
   ASSERT_NE(delayed_sequence, PlanSequence{});
@@ -154,7 +167,7 @@ TEST_F(ChunkTest, OvertakenChunkNeverRuns) {
   EXPECT_EQ(cluster.count_fallback_ticks(start_time), 0);
 }
 
-TEST_F(ChunkTest, DelayFollowsTheTurnaroundUpToTheHorizonLessOnePeriod) {
+TEST_F(ChunkTest, DelayFollowsTheTurnaroundWithoutALateChunk) {
   cluster.brains[1].has_capacity = false;
   cluster.brains[0].hold_time = 150ms;
   cluster.run_for(2s);
@@ -164,18 +177,20 @@ TEST_F(ChunkTest, DelayFollowsTheTurnaroundUpToTheHorizonLessOnePeriod) {
   EXPECT_GT(cluster.get_status().delay, 156ms);
   cluster.brains[0].hold_time = 400ms;
   cluster.run_for(2s);
-  EXPECT_EQ(cluster.get_status().delay, 400ms);
-  EXPECT_EQ(cluster.ticks.back().source, CommandSource::kFallback);
+  // The margin is the round trip of 6 ms, and 3 ms for late timers.
+  EXPECT_EQ(cluster.get_status().delay, 409ms);
   cluster.brains[0].hold_time = 10ms;
-  cluster.run_for(20s);
-  EXPECT_LE(cluster.get_status().delay, 100ms);
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.get_status().delay, 19ms);
+  EXPECT_EQ(cluster.get_status().counters.late_chunk_count, 0);
 }
 
-TEST_F(ChunkTest, FollowsPeriodAndPhaseWithoutALongGap) {
+TEST_F(ChunkTest, FollowsPeriodAndNextRequestTimeWithoutALongGap) {
   for (const Duration phase : {10ms, 95ms, 20ms, 55ms}) {
     cluster.brains[0].modify_reply = [phase](const auto& request, auto& reply) {
-      const Duration offset = (phase - Duration{request.observation_time_ns()}) % 100ms + 100ms;
-      reply.mutable_chunk()->mutable_schedule()->set_phase_ns(offset.count());
+      const Duration offset =
+          (phase - 30ms - Duration{request.observation_time_ns()}) % 100ms + 130ms;
+      reply.mutable_chunk()->mutable_schedule()->set_next_request_ns(offset.count());
     };
     cluster.run_for(1s);
     EXPECT_EQ(cluster.find_messages(kRequestCase).back().time.time_since_epoch() % 100ms, phase);
@@ -212,18 +227,16 @@ TEST_F(ChunkTest, LostRequestWithAmpleCoverageIsRetriedOnlyAtTheActiveRate) {
     const auto requests = cluster.find_messages(kRequestCase, lost_time + 1ms);
     ASSERT_GE(requests.size(), 2);
     EXPECT_EQ(requests[0].time < lost_time + period, period == 100ms);
-    EXPECT_EQ(requests.at(period == 100ms ? 2 : 1).time, lost_time + 2 * period);
+    // A retry starts a period, so it adds no request.
+    EXPECT_LE(requests[0].time, lost_time + period);
+    EXPECT_EQ(requests[1].time, requests[0].time + period);
   }
 }
 
 TEST_F(ChunkTest, RefusedRetryChangesNeitherDelayNorOwner) {
   drop_periodic_request(cluster, 100ms);
   const Duration delay = cluster.get_status().delay;
-  cluster.brains[0].modify_reply = [is_first = true](const auto&, auto& reply) mutable {
-    if (std::exchange(is_first, false)) {
-      refuse_request(reply, proto::GoLocal::REASON_DEADLINE);
-    }
-  };
+  modify_next_reply([](auto& reply) { refuse_request(reply, proto::GoLocal::REASON_DEADLINE); });
   cluster.run_for(500ms);
   EXPECT_EQ(cluster.get_status().counters.go_local_count, 1);
   EXPECT_EQ(cluster.get_status().delay, delay);

@@ -95,14 +95,12 @@ class LongLinkTest : public testing::Test {
 };
 
 TEST_F(LongLinkTest, ChunksThatContinueALostChunkNeverRun) {
-  // The first chunk is lost. The brain continues it, 1 rad away, until a request forbids splicing.
+  // The first chunk is lost. The brain continues it, 1 rad away, until a request reports a drop.
   int spliced_count = -1;
   bool is_splicing = true;
-  std::optional<std::uint64_t> sent_sequence;
   cluster.brains[0].modify_reply = [&](const auto& request, auto& reply) {
-    is_splicing = is_splicing && sent_sequence.value_or(request.sequence()) >
-                                     request.sequence() - request.chunk_gap();
-    sent_sequence = request.sequence();
+    is_splicing = is_splicing && !request.has_dropped_chunk();
+    reply.mutable_chunk()->set_parent_gap(is_splicing ? 1 : request.chunk_gap());
     if (is_splicing && ++spliced_count == 0) {
       reply.mutable_chunk()->set_sequence(0);
     }
@@ -113,6 +111,7 @@ TEST_F(LongLinkTest, ChunksThatContinueALostChunkNeverRun) {
   };
   cluster.run_for(2s);
   EXPECT_GT(spliced_count, 0);
+  EXPECT_EQ(cluster.get_status().counters.dropped_chunk_count, spliced_count);
   EXPECT_FALSE(is_splicing);
   EXPECT_EQ(cluster.ticks.back().source, CommandSource::kChunk);
   EXPECT_EQ(std::ranges::max(cluster.ticks, {}, &TickRecord::arm_position).arm_position, 0);

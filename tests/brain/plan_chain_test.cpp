@@ -1,0 +1,200 @@
+#include "brain/plan_chain.h"
+
+#include <gmock/gmock.h>
+
+#include "brain/robot_entry.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr RobotTime kRobotStart{100s};
+constexpr BrainTime kBrainStart{7s};
+
+// One joint. Every time counts from the first observation.
+class PlanChainTest : public testing::Test {
+ protected:
+  // From `position`, for 1 s.
+  static Trajectory make_chunk(float position, float velocity) {
+    return {1,
+            500ms,
+            {position, position + velocity / 2, position + velocity},
+            {velocity, velocity, velocity}};
+  }
+  static MotionPlan make_motion(float velocity) {
+    MotionPlan motion;
+    motion.clear_knots(1);
+    motion.append_knot(kRobotStart, std::array{0.0F}, std::array{velocity});
+    motion.append_knot(kRobotStart + 1s, std::array{velocity}, std::array{velocity});
+    return motion;
+  }
+
+  // Splices 100 ms after the observation.
+  bool dispatch_request(MotionPlan motion) {
+    if (!chain.adopt_plan(request, motion)) {
+      return false;
+    }
+    chain.fill_input(request, 100ms, input);
+    return true;
+  }
+  std::optional<ChunkStamp> stamp_chunk(Duration time, const Trajectory& chunk) {
+    return chain.stamp_chunk(kBrainStart + time, joints, request, chunk);
+  }
+  void advance_request(Duration gap) {
+    ++request.sequence.value;
+    request.observation_time += gap;
+    request.origin_time += gap;
+  }
+  // The arm moves at 1 rad/s, and chunk 11 reverses it at 100 ms.
+  void send_reversal() {
+    ASSERT_TRUE(dispatch_request(make_motion(1)));
+    ASSERT_TRUE(stamp_chunk(50ms, make_chunk(0.1F, -1)));
+  }
+
+  std::vector<JointSpecification> joints{{"joint", JointType::kRevolute, -10, 10, 2, 10}};
+  RequestContext request{.sequence = PlanSequence{11},
+                         .epoch = Epoch{1},
+                         .plan_sequence = PlanSequence{10},
+                         .observation_time = kRobotStart,
+                         .min_delay = 10ms,
+                         .max_delay = 700ms,
+                         .horizon = 800ms,
+                         .coverage = 300ms,
+                         .min_margin = 10ms,
+                         .margin = 20ms,
+                         .origin_time = kBrainStart};
+  PlanChain chain;
+  PolicyInput input;
+};
+
+auto match_stamp(Duration start_delay, Duration trimmed_time, std::uint64_t parent_sequence = 10) {
+  return testing::Optional(
+      testing::AllOf(testing::Field(&ChunkStamp::start_delay, start_delay),
+                     testing::Field(&ChunkStamp::trimmed_time, trimmed_time),
+                     testing::Field(&ChunkStamp::parent_sequence, PlanSequence{parent_sequence})));
+}
+
+auto match_positions(const std::vector<float>& expected) {
+  return testing::Pointwise(testing::FloatNear(1e-6F), expected);
+}
+
+TEST_F(PlanChainTest, GivesThePolicyTheMotionBeforeAndAfterTheSplice) {
+  ASSERT_TRUE(dispatch_request(make_motion(1)));
+  EXPECT_EQ(input.delay, 100ms);
+  EXPECT_THAT(input.committed_motion.positions, match_positions({0, 0.05F, 0.1F}));
+  EXPECT_THAT(input.previous_plan.positions, match_positions({0.1F, 0.15F, 0.2F, 0.25F, 0.3F}));
+  advance_request(250ms);
+  request.coverage = 50ms;
+  ASSERT_TRUE(dispatch_request(make_motion(1)));
+  EXPECT_TRUE(input.previous_plan.positions.empty());
+}
+
+TEST_F(PlanChainTest, MovingArmStartsAtTheSpliceOrIsTrimmedByAtMost50Ms) {
+  for (const auto& [time, trimmed_time] :
+       {std::pair{5ms, 0ms}, std::pair{80ms, 0ms}, std::pair{81ms, 1ms}, std::pair{130ms, 50ms}}) {
+    chain = {};
+    ASSERT_TRUE(dispatch_request(make_motion(1)));
+    EXPECT_THAT(stamp_chunk(time, make_chunk(0.1F, -1)),
+                match_stamp(100ms + trimmed_time, trimmed_time));
+  }
+}
+
+TEST_F(PlanChainTest, LongerOverrunNeedsAChunkThatAgreesWithThePlan) {
+  ASSERT_TRUE(dispatch_request(make_motion(1)));
+  EXPECT_FALSE(stamp_chunk(131ms, make_chunk(0.1F, -1)));
+  EXPECT_THAT(stamp_chunk(200ms, make_chunk(0.1F, 1)), match_stamp(220ms, 120ms));
+}
+
+// Beyond the coverage of 300 ms, the margin shrinks to min_margin.
+TEST_F(PlanChainTest, ArmAtRestStartsUntrimmedAtTheEarliestTime) {
+  for (const auto& [time, start_delay] : {std::pair{5ms, 25ms}, std::pair{200ms, 220ms},
+                                          std::pair{285ms, 300ms}, std::pair{690ms, 700ms}}) {
+    chain = {};
+    ASSERT_TRUE(dispatch_request(make_motion(0)));
+    EXPECT_FALSE(stamp_chunk(691ms, make_chunk(0, 1)));
+    EXPECT_THAT(stamp_chunk(time, make_chunk(0, 1)), match_stamp(start_delay, 0ms));
+  }
+}
+
+TEST_F(PlanChainTest, ChainsARequestToTheChunkInFlight) {
+  send_reversal();
+  advance_request(60ms);
+  ASSERT_TRUE(dispatch_request(make_motion(1)));
+  EXPECT_EQ(request.coverage, 740ms);
+  EXPECT_EQ(request.min_delay, 40ms);
+  EXPECT_NEAR(input.committed_motion.positions.back(), 0.04, 1e-6);
+  EXPECT_THAT(stamp_chunk(100ms, make_chunk(0.04F, -1)), match_stamp(100ms, 0ms, 11));
+}
+
+TEST_F(PlanChainTest, DoesNotChainToAChunkThatHasMissedItsStart) {
+  send_reversal();
+  advance_request(101ms);
+  ASSERT_TRUE(dispatch_request(make_motion(1)));
+  EXPECT_NEAR(input.committed_motion.positions.back(), 0.201, 1e-6);
+  EXPECT_THAT(stamp_chunk(150ms, make_chunk(0.201F, 1)), match_stamp(100ms, 0ms, 10));
+}
+
+TEST_F(PlanChainTest, OmittedMotionIsTheOwnChunkOfTheSameEpochAndScene) {
+  send_reversal();
+  advance_request(200ms);
+  request.plan_sequence = PlanSequence{11};
+  const RequestContext valid_request = request;
+  request.epoch = Epoch{2};
+  EXPECT_FALSE(dispatch_request({}));
+  request = valid_request;
+  request.scene_version = 1;
+  EXPECT_FALSE(dispatch_request({}));
+  request = valid_request;
+  ASSERT_TRUE(dispatch_request({}));
+  EXPECT_THAT(input.committed_motion.positions, match_positions({0, -0.05F, -0.1F}));
+}
+
+TEST_F(PlanChainTest, OwnPlanBrakesAtItsExpiry) {
+  send_reversal();
+  advance_request(750ms);
+  request.plan_sequence = PlanSequence{11};
+  ASSERT_TRUE(dispatch_request({}));
+  EXPECT_THAT(input.committed_motion.positions, match_positions({-0.55F, -0.6F, -0.6375F}));
+}
+
+TEST_F(PlanChainTest, NewerComputationSupersedesTheRunningOne) {
+  ASSERT_TRUE(dispatch_request(make_motion(1)));
+  const RequestContext first_request = request;
+  advance_request(10ms);
+  ASSERT_TRUE(dispatch_request(make_motion(1)));
+  request = first_request;
+  EXPECT_FALSE(stamp_chunk(50ms, make_chunk(0.1F, 1)));
+}
+
+TEST_F(PlanChainTest, RestampedChunkKeepsItsTimingAndNamesNoParent) {
+  send_reversal();
+  EXPECT_FALSE(chain.restamp_chunk(kBrainStart + 100ms, kRobotStart + 100ms));
+  ASSERT_TRUE(chain.restamp_chunk(kBrainStart + 110ms, kRobotStart + 110ms));
+  const SentChunk* chunk = chain.find_sent_chunk(kBrainStart + 110ms, request.sequence);
+  ASSERT_NE(chunk, nullptr);
+  EXPECT_THAT(std::optional(chunk->stamp), match_stamp(130ms, 30ms, 11));
+  EXPECT_EQ(chain.find_sent_chunk(kBrainStart + 110ms, request.plan_sequence), nullptr);
+  EXPECT_EQ(chain.find_sent_chunk(kBrainStart + 691ms, request.sequence), nullptr);
+}
+
+TEST(ClockMappingTest, UsesTheFastestPacketUntilItExpires) {
+  ClockMapping mapping;
+  mapping.record_sample(BootCount{1}, kRobotStart, kBrainStart);
+  for (Duration time = 100ms; time <= 8100ms; time += 100ms) {
+    EXPECT_TRUE(time > 4s || mapping.to_brain_time(kRobotStart) == kBrainStart);
+    mapping.record_sample(BootCount{1}, kRobotStart + time, kBrainStart + time + 30ms);
+  }
+  EXPECT_EQ(mapping.to_brain_time(kRobotStart), kBrainStart + 30ms);
+  mapping.record_sample(BootCount{1}, kRobotStart + 1min, kBrainStart + 1min + 50ms);
+  EXPECT_EQ(mapping.to_robot_time(kBrainStart + 50ms), kRobotStart);
+}
+
+TEST(ClockMappingTest, StartsAgainAtABootAndIgnoresReplaysOfAnEarlierOne) {
+  ClockMapping mapping;
+  mapping.record_sample(BootCount{1}, kRobotStart + 1h, kBrainStart - 1s);
+  mapping.record_sample(BootCount{2}, kRobotStart, kBrainStart);
+  mapping.record_sample(BootCount{1}, kRobotStart + 1h, kBrainStart + 1s);
+  EXPECT_EQ(mapping.to_brain_time(kRobotStart), kBrainStart);
+}
+
+}  // namespace
+}  // namespace fleetbrain

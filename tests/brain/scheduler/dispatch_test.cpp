@@ -1,0 +1,174 @@
+#include <gmock/gmock.h>
+
+#include "brain/brain_harness.h"
+
+namespace fleetbrain {
+namespace {
+
+using testing::ElementsAre;
+
+// Four robots of the current SDK, and a brain that has measured one batch.
+class DispatchTest : public testing::Test, public BrainHarness {
+ protected:
+  explicit DispatchTest(std::uint32_t worker_count = 1) : BrainHarness(worker_count) {
+    has_fixed_start = false;
+    for (int index = 0; index < 4; ++index) {
+      add_robot();
+    }
+    send_request(0);
+    run_for(150ms);
+    reset_counts();
+    batch_sizes.clear();
+    computed_robot_ids.clear();
+  }
+
+  // Merges `fields` into a valid request, and runs for 1 ms.
+  void send_request(std::size_t robot_index, const proto::ChunkRequest& fields = {}) {
+    proto::UplinkMessage message = make_request(robots[robot_index]);
+    message.mutable_chunk_request()->MergeFrom(fields);
+    send_message(robots[robot_index], message);
+    run_for(1ms);
+  }
+  // The request of robot 0 occupies the worker, and the others wait.
+  void serve_all_robots() {
+    update_config({}, /*max_batch=*/1);
+    for (std::size_t index = 0; index < robots.size(); ++index) {
+      send_request(index);
+    }
+    run_for(50ms);
+  }
+};
+
+TEST_F(DispatchTest, ServesTheRobotWhoseCoverageEndsFirst) {
+  robots[1].coverage_end = now + 700ms;
+  robots[2].coverage_end = now + 4ms;
+  serve_all_robots();
+  EXPECT_THAT(computed_robot_ids, ElementsAre(0, 3, 2, 1));
+}
+
+TEST_F(DispatchTest, ServesActiveRobotsFirstWhileCoverageAllows) {
+  robots[1].activity = robots[3].activity = proto::ACTIVITY_IDLE;
+  robots[1].coverage_end = robots[2].coverage_end = now + 700ms;
+  robots[3].coverage_end = now + 20ms;
+  serve_all_robots();
+  EXPECT_THAT(computed_robot_ids, ElementsAre(0, 3, 2, 1));
+}
+
+TEST_F(DispatchTest, BatchHasOneTensorLayout) {
+  send_request(0);
+  for (const auto& [index, size] : {std::pair{1U, 2U}, std::pair{2U, 3U}, std::pair{3U, 2U}}) {
+    proto::ChunkRequest fields;
+    proto::Tensor& tensor = *fields.add_tensors();
+    tensor.set_name("camera");
+    tensor.set_element_type(static_cast<std::uint32_t>(ElementType::kUint8));
+    tensor.add_shape(size);
+    tensor.set_data(std::string(size, 'x'));
+    send_request(index, fields);
+  }
+  run_for(50ms);
+  EXPECT_THAT(computed_robot_ids, ElementsAre(0, 1, 3, 2));
+  EXPECT_THAT(batch_sizes, ElementsAre(1, 2, 1));
+}
+
+TEST_F(DispatchTest, StampsEachChunkWithItsOwnRobotsMargin) {
+  for (const std::uint32_t index : {1U, 2U}) {
+    proto::ChunkRequest fields;
+    fields.set_coverage_ns(Duration{700ms}.count());
+    fields.set_round_trip_ns(Duration{20ms * index}.count());
+    fields.set_extra_margin_us(5000);
+    send_request(index, fields);
+    run_for(20ms);
+    EXPECT_EQ(Duration{robots[index].replies.at(0).chunk().start_delay_ns()}, 15ms + 20ms * index);
+  }
+}
+
+TEST_F(DispatchTest, ResendsALostChunkWithoutComputingIt) {
+  Robot& robot = robots[1];
+  send_request(1);
+  proto::Probe probe;
+  probe.set_awaited_sequence(send_probe(robot).pending_sequence());
+  run_for(29ms);
+  EXPECT_EQ(robot.accepted_sequence, probe.awaited_sequence());
+  EXPECT_EQ(send_probe(robot).pending_sequence(), 0);
+  reset_counts();
+  EXPECT_EQ(send_probe(robot, probe).pending_sequence(), probe.awaited_sequence());
+  EXPECT_EQ(robot.chunk_count, 1);
+  EXPECT_EQ(robot.late_chunk_count, 0);
+  EXPECT_THAT(batch_sizes, ElementsAre(1));
+}
+
+class TwoWorkerTest : public DispatchTest {
+ protected:
+  TwoWorkerTest() : DispatchTest(/*worker_count=*/2) {}
+};
+
+TEST_F(TwoWorkerTest, RobotHasOneComputationAtATime) {
+  proto::ChunkRequest fields;
+  fields.set_round_trip_ns(Duration{20ms}.count());
+  send_request(1, fields);
+  send_request(1, fields);
+  EXPECT_THAT(computed_robot_ids, ElementsAre(1));
+  send_request(2);
+  run_for(50ms);
+  EXPECT_THAT(computed_robot_ids, ElementsAre(1, 2, 1));
+  EXPECT_EQ(robots[1].replies.at(1).chunk().parent_gap(), 1);
+}
+
+TEST_F(TwoWorkerTest, RefusesARequestThatHasAgedBehindItsPredecessor) {
+  batch_base = 100ms;
+  send_request(1);
+  send_request(1);
+  run_for(101ms);
+  EXPECT_THAT(computed_robot_ids, ElementsAre(1));
+  EXPECT_TRUE(robots[1].replies.at(0).has_chunk());
+  EXPECT_EQ(robots[1].replies.at(1).go_local().reason(), proto::GoLocal::REASON_DEADLINE);
+}
+
+TEST_F(TwoWorkerTest, SceneChangeSupersedesTheRunningComputation) {
+  send_request(1);
+  proto::ChunkRequest fields;
+  fields.set_scene_version(1);
+  send_request(1, fields);
+  EXPECT_THAT(computed_robot_ids, ElementsAre(1, 1));
+  run_for(20ms);
+  EXPECT_TRUE(robots[1].replies.at(0).has_go_local());
+  EXPECT_TRUE(robots[1].replies.at(1).has_chunk());
+}
+
+TEST_F(DispatchTest, HoldsOnlyAnIdleArmAtRestWithoutATask) {
+  const struct {
+    const char* name;
+    IdleMode idle_mode = IdleMode::kHold;
+    proto::Activity activity = proto::ACTIVITY_IDLE;
+    bool has_task = false;
+    float velocity = 0;
+    bool is_hold = false;
+  } cases[] = {{.name = "idle", .is_hold = true},
+               {.name = "idle=run", .idle_mode = IdleMode::kRun},
+               {.name = "active", .activity = proto::ACTIVITY_ACTIVE},
+               {.name = "task", .has_task = true},
+               {.name = "moving", .velocity = 0.5}};
+  Robot& robot = robots[1];
+  for (const auto& test_case : cases) {
+    SCOPED_TRACE(test_case.name);
+    update_config({}, /*max_batch=*/8, test_case.idle_mode);
+    robot.activity = test_case.activity;
+    robot.has_task = test_case.has_task;
+    reset_counts();
+    batch_sizes.clear();
+    proto::UplinkMessage message = make_request(robot);
+    message.mutable_chunk_request()->set_omits_observation(test_case.is_hold);
+    message.mutable_chunk_request()->mutable_committed_motion()->set_velocities(0,
+                                                                                test_case.velocity);
+    send_message(robot, message);
+    run_for(20ms);
+    const proto::Chunk& chunk = robot.replies.at(0).chunk();
+    EXPECT_EQ(chunk.is_hold(), test_case.is_hold);
+    EXPECT_EQ(batch_sizes.empty(), test_case.is_hold);
+    EXPECT_THAT(chunk.trajectory().positions(),
+                testing::Contains(test_case.is_hold ? 0 : kPlannedPosition));
+  }
+}
+
+}  // namespace
+}  // namespace fleetbrain
