@@ -1,7 +1,10 @@
 # Install rules and Debian packages. Each component becomes one package.
 
 install(TARGETS fleetbrain COMPONENT server)
-install(DIRECTORY docs/ DESTINATION ${CMAKE_INSTALL_DOCDIR} COMPONENT server)
+install(CODE "
+  set(documents_directory \"\${CMAKE_INSTALL_PREFIX}/${CMAKE_INSTALL_DOCDIR}\")
+  include(\"${PROJECT_SOURCE_DIR}/cmake/install_documents.cmake\")"
+  COMPONENT server)
 install(FILES LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME copyright COMPONENT server)
 install(FILES deploy/prometheus/alerts.yml deploy/prometheus/prometheus.yml
         DESTINATION ${CMAKE_INSTALL_DATADIR}/fleetbrain/prometheus COMPONENT server)

@@ -4,9 +4,16 @@ info:
   version: "1"
   description: >
     The API of every brain; api.md explains it. Every request is idempotent. `x-role` is the lowest
-    role that may call an operation: read, submit or admin. The operations tagged `cluster` are
-    explained in ledger_operations.md and monitoring.md. The dashboard's files are not listed.
+    role that may call an operation: metrics, read, submit or admin. The operations tagged
+    `cluster` are explained in ledger_operations.md and monitoring.md. Each GET also answers HEAD.
+    The dashboard's files are not listed.
   license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - url: https://{host}:{port}
+    description: The api_address of any brain
+    variables:
+      host: {default: fleetbrain.internal}
+      port: {default: "7402"}
 security:
   - token: []
 
@@ -90,6 +97,7 @@ paths:
       operationId: cancelTask
       summary: Cancel a task that has not started
       x-role: submit
+      parameters: [{$ref: "#/components/parameters/reason"}]
       responses:
         "200": {$ref: "#/components/responses/Task"}
         "409": {$ref: "#/components/responses/Conflict"}
@@ -104,12 +112,89 @@ paths:
       summary: Resolve a task that is in doubt
       description: The resolution `queued` gets 429 until the attempt's permit has expired.
       x-role: admin
+      parameters: [{$ref: "#/components/parameters/reason"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Resolution"}}}
       responses:
         "200": {$ref: "#/components/responses/Task"}
         "409": {$ref: "#/components/responses/Conflict"}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/expired-tasks:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    get:
+      operationId: listExpiredTasks
+      summary: List the closed tasks that may be purged; 409 unless retention_days is set
+      x-role: read
+      parameters:
+        - {name: after, in: query, description: The previous page's `next`, schema: {type: string}}
+        - name: now
+          in: query
+          description: The client's Unix time. A task must have expired by this clock too
+          schema: {type: integer, minimum: 0, maximum: 4294967295}
+      responses:
+        "200":
+          description: A page, which can be short or empty before the end
+          content: {application/json: {schema: {$ref: "#/components/schemas/TaskPage"}}}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/expired-tasks/purge:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    post:
+      operationId: purgeTasks
+      summary: Delete those of these tasks that have expired, with their picks
+      x-role: admin
+      parameters: [{$ref: "#/components/parameters/reason"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [ids]
+              additionalProperties: false
+              properties:
+                ids:
+                  type: array
+                  minItems: 1
+                  maxItems: 250
+                  items: {$ref: "#/components/schemas/TaskId"}
+      responses:
+        "200":
+          description: The number of tasks that this request has deleted
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [purged]
+                properties: {purged: {$ref: "#/components/schemas/Count"}}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/audit:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    get:
+      operationId: readAuditLog
+      summary: List the site's administrative actions, oldest first
+      x-role: read
+      parameters:
+        - name: after
+          in: query
+          description: The `sequence` of an entry
+          schema: {type: integer, minimum: 0, maximum: 4294967295, default: 0}
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page, which can be short before the end
+          content: {application/json: {schema: {$ref: "#/components/schemas/AuditPage"}}}
         "429": {$ref: "#/components/responses/Full"}
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Refused"}
@@ -223,6 +308,7 @@ paths:
       operationId: enrollRobot
       summary: Record a robot, or allow a disabled one again
       x-role: admin
+      parameters: [{$ref: "#/components/parameters/reason"}]
       requestBody: &access_body
         content:
           application/json:
@@ -243,6 +329,7 @@ paths:
       operationId: disableRobot
       summary: Revoke a robot's key, its grants and its unstarted task
       x-role: admin
+      parameters: [{$ref: "#/components/parameters/reason"}]
       requestBody: *access_body
       responses: *access_responses
 
@@ -252,6 +339,7 @@ paths:
       operationId: releaseRobot
       summary: End a robot's quarantine, and let a suspended robot take its trial task now
       x-role: admin
+      parameters: [{$ref: "#/components/parameters/reason"}]
       responses:
         "200": *robot_response
         "429": {$ref: "#/components/responses/Full"}
@@ -278,6 +366,7 @@ paths:
       tags: [cluster]
       summary: Create the ledger of a new site
       x-role: admin
+      parameters: [{$ref: "#/components/parameters/reason"}]
       responses:
         "202": *ledger_status
         "409": {$ref: "#/components/responses/Conflict"}
@@ -291,6 +380,7 @@ paths:
       tags: [cluster]
       summary: Start to move the ledger to these brains
       x-role: admin
+      parameters: [{$ref: "#/components/parameters/reason"}]
       requestBody: &members_body
         required: true
         content:
@@ -315,6 +405,7 @@ paths:
       tags: [cluster]
       summary: Continue without these members; asserts that no other disk was rolled back
       x-role: admin
+      parameters: [{$ref: "#/components/parameters/reason"}]
       requestBody: *members_body
       responses:
         "202":
@@ -330,6 +421,7 @@ paths:
       tags: [cluster]
       summary: Continue from one surviving replica, in a new generation
       x-role: admin
+      parameters: [{$ref: "#/components/parameters/reason"}]
       requestBody:
         required: true
         content:
@@ -349,6 +441,7 @@ paths:
       tags: [cluster]
       summary: Assign tasks again after a restore, a forced recovery or a reinstatement
       x-role: admin
+      parameters: [{$ref: "#/components/parameters/reason"}]
       requestBody:
         required: true
         content:
@@ -403,6 +496,22 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/sites/{site}/ledger/backups:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    post:
+      operationId: recordLedgerBackup
+      tags: [cluster]
+      summary: Record that a backup has been saved
+      x-role: admin
+      parameters: [{$ref: "#/components/parameters/reason"}]
+      responses:
+        "200":
+          description: The backup is the site's newest
+          content: {application/json: {schema: {type: object}}}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/brain:
     get:
       operationId: getBrain
@@ -422,6 +531,7 @@ paths:
       tags: [cluster]
       summary: Hand the brain's robots over to other brains
       x-role: admin
+      parameters: [{$ref: "#/components/parameters/reason"}]
       responses: *brain_responses
 
   /v1/brain/resume:
@@ -430,6 +540,7 @@ paths:
       tags: [cluster]
       summary: End a drain
       x-role: admin
+      parameters: [{$ref: "#/components/parameters/reason"}]
       responses: *brain_responses
 
   /v1/brain/reload:
@@ -438,6 +549,7 @@ paths:
       tags: [cluster]
       summary: Read the configuration, the tokens and the certificate again
       x-role: admin
+      parameters: [{$ref: "#/components/parameters/reason"}]
       responses: *brain_responses
 
   /metrics:
@@ -445,7 +557,7 @@ paths:
       operationId: getMetrics
       tags: [cluster]
       summary: Read the brain's metrics
-      x-role: read
+      x-role: metrics
       responses:
         "200": {description: Prometheus's text format, content: {text/plain: {}}}
         4XX: {$ref: "#/components/responses/Refused"}
@@ -462,6 +574,7 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [status], properties: {status: {enum: [ok, ready]}}}
+        4XX: {$ref: "#/components/responses/Refused"}
 
   /readyz:
     get:
@@ -474,6 +587,7 @@ paths:
         "503":
           description: The brain is not ready; `detail` has the reason
           content: {application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}}
+        4XX: {$ref: "#/components/responses/Refused"}
 
 components:
   securitySchemes:
@@ -484,6 +598,11 @@ components:
     id: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/TaskId"}}
     robot:
       {name: robot, in: path, required: true, schema: {$ref: "#/components/schemas/RobotNumber"}}
+    reason:
+      name: reason
+      in: query
+      description: Why the caller acts, for the audit log; at most 1,024 bytes
+      schema: {type: string, maxLength: 1024}
     limit:
       {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
 
@@ -493,8 +612,8 @@ components:
       content: {application/json: {schema: {$ref: "#/components/schemas/Task"}}}
     Refused:
       description: >
-        Nothing changed. 400: malformed; 401: no valid token; 403: the role is too low; 404: no such
-        site, task or robot; 413: the body exceeds 8 MiB
+        Nothing changed. 400: malformed; 401: no valid token; 403: the token's role or sites exclude
+        the request; 404: no such site, task or robot; 413: the body exceeds 8 MiB
       content: &problem
         application/problem+json: {schema: {$ref: "#/components/schemas/Problem"}}
     Conflict:
@@ -637,6 +756,23 @@ components:
       properties:
         picks: {type: array, items: {$ref: "#/components/schemas/Pick"}}
         next: {type: string}
+    AuditEntry:
+      type: object
+      required: [sequence, time, actor, action, target, request, reason]
+      properties:
+        sequence: {type: integer, minimum: 1}
+        time: {$ref: "#/components/schemas/Time"}
+        actor: {type: string, description: The name of the token}
+        action: {type: string, examples: [task.resolve]}
+        target: {type: [string, "null"], description: "The id of a task, a robot or a brain"}
+        request: {type: [string, "null"], description: "The first 4,096 bytes of the body"}
+        reason: {type: [string, "null"]}
+    AuditPage:
+      type: object
+      required: [entries, next]
+      properties:
+        entries: {type: array, items: {$ref: "#/components/schemas/AuditEntry"}}
+        next: {$ref: "#/components/schemas/OptionalCount"}
     Counts:
       type: object
       required: [days]
@@ -646,13 +782,24 @@ components:
           items:
             type: object
             required: [day, submitted, picked, failed, cancelled]
-            properties: {day: {type: string, format: date}}
-            additionalProperties: {$ref: "#/components/schemas/Count"}
+            properties:
+              day: {type: string, format: date}
+              submitted: {$ref: "#/components/schemas/Count"}
+              picked: {$ref: "#/components/schemas/Count"}
+              failed: {$ref: "#/components/schemas/Count"}
+              cancelled: {$ref: "#/components/schemas/Count"}
 
     ModeCounts:
       type: object
       required: [unknown, cloud, starting, no_reply, refused, offline, disabled]
-      additionalProperties: {$ref: "#/components/schemas/Count"}
+      properties:
+        unknown: {$ref: "#/components/schemas/Count"}
+        cloud: {$ref: "#/components/schemas/Count"}
+        starting: {$ref: "#/components/schemas/Count"}
+        no_reply: {$ref: "#/components/schemas/Count"}
+        refused: {$ref: "#/components/schemas/Count"}
+        offline: {$ref: "#/components/schemas/Count"}
+        disabled: {$ref: "#/components/schemas/Count"}
     Brain:
       type: object
       required: [id, state, robots, site_robots, active_robots, shed_robots, demand_hz, capacity_hz,
@@ -678,24 +825,35 @@ components:
         time: {$ref: "#/components/schemas/Time"}
         turnaround_p50_ms: {type: number}
         turnaround_p99_ms: {type: number}
-      additionalProperties: {$ref: "#/components/schemas/Count"}
+        cloud_robots: {$ref: "#/components/schemas/Count"}
+        local_robots: {$ref: "#/components/schemas/Count"}
+        ticks: {$ref: "#/components/schemas/Count"}
+        fallback_ticks: {$ref: "#/components/schemas/Count"}
     SiteStatus:
       type: object
       required: [site, generation, tasks, alarms, retrying_tasks, suspended_robots,
                  unreported_robots, robots, demand_hz, rate_hz, idle_rate_hz, access_points, brains,
-                 history, hold, max_permit_duration_s]
+                 history, hold, max_permit_duration_s, quarantined_robots, last_backup_at]
       properties:
         site: {type: string}
         generation: {$ref: "#/components/schemas/Count"}
         tasks:
           type: object
           required: [queued, assigned, started, in_doubt, picked, failed, cancelled]
-          additionalProperties: {$ref: "#/components/schemas/Count"}
+          properties:
+            queued: {$ref: "#/components/schemas/Count"}
+            assigned: {$ref: "#/components/schemas/Count"}
+            started: {$ref: "#/components/schemas/Count"}
+            in_doubt: {$ref: "#/components/schemas/Count"}
+            picked: {$ref: "#/components/schemas/Count"}
+            failed: {$ref: "#/components/schemas/Count"}
+            cancelled: {$ref: "#/components/schemas/Count"}
         alarms: {$ref: "#/components/schemas/Count"}
         quarantined_robots: {$ref: "#/components/schemas/Count"}
         retrying_tasks: {$ref: "#/components/schemas/Count"}
         suspended_robots: {$ref: "#/components/schemas/Count"}
         unreported_robots: {$ref: "#/components/schemas/Count"}
+        last_backup_at: {type: [string, "null"], format: date-time}
         max_permit_duration_s: {type: [number, "null"], description: Null before ledger version 3}
         hold:
           description: Null unless the site assigns no task until resumeLedger
@@ -735,7 +893,8 @@ components:
       description: Absent if no online robot reports its link. See link_control.md.
       type: object
       required: [degradation, bytes_per_s, queueing_delay_ms, active_rate_fraction,
-                 active_size_fraction]
+                 active_size_fraction, active_rate_hz, nominal_rate_hz, active_observation_bytes,
+                 nominal_observation_bytes]
       properties:
         degradation: {enum: [none, idle, active_size, active_rate, shedding]}
         bytes_per_s: {$ref: "#/components/schemas/Count"}
@@ -765,7 +924,9 @@ components:
     Robot:
       type: object
       required: [id, mode, reason, access_point, boot_count, key_generation, owner, standby,
-                 task_id, failed_grasps, suspended, sync_age_ms, turnaround_ms]
+                 task_id, failed_grasps, suspended, sync_age_ms, turnaround_ms, simulated,
+                 sdk_version, trial_task_in_ms, quarantined, quarantine_cause,
+                 quarantine_ends_in_ms]
       properties:
         id: {$ref: "#/components/schemas/RobotNumber"}
         mode: {enum: [unknown, cloud, starting, no_reply, refused, offline, disabled]}
@@ -819,7 +980,8 @@ components:
           type: array
           items:
             type: object
-            required: [brain, role, term, last_index, commit_index, applied_index, detail]
+            required: [brain, role, term, last_index, commit_index, applied_index, detail,
+                       generation, ledger_version, max_ledger_version, quarantined_stores]
             properties:
               brain: {type: integer}
               role: {enum: [stopped, recovering, follower, candidate, leader, absent, unreachable]}
@@ -834,7 +996,9 @@ components:
               detail: {type: [string, "null"]}
     BrainStatus:
       type: object
-      required: [id, version, ready, draining, replicas]
+      required: [id, version, digests, uptime_s, ready, draining, stopping, detail, robots,
+                 shed_robots, active_robots, demand_hz, capacity_hz, load, rate_hz, idle_rate_hz,
+                 hold_time_p99_ms, chunks, replicas]
       properties:
         id: {type: integer}
         version: {type: string}
@@ -861,7 +1025,8 @@ components:
           type: array
           items:
             type: object
-            required: [site, role, leader, members]
+            required: [site, role, leader, members, generation, term, commit_index, applied_index,
+                       detail]
             properties:
               site: {type: string}
               role: {enum: [stopped, recovering, follower, candidate, leader]}

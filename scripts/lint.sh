@@ -38,6 +38,11 @@ check_python_types() {
 # Debian's ESLint needs NODE_PATH under a Node.js from another source.
 check_javascript() { tsc --project web && NODE_PATH=/usr/share/nodejs eslint --format unix web; }
 
+check_openapi() {
+  REDOCLY_TELEMETRY=off REDOCLY_SUPPRESS_UPDATE_NOTICE=true \
+    npx --yes --prefer-offline @redocly/cli@2.87.0 lint --format stylish docs/openapi.yaml
+}
+
 check_clang_tidy() {
   # Generates the headers, and one compile command for each file.
   scripts/build.sh --preset incremental fleetbrain_proto >/dev/null || return
@@ -56,6 +61,7 @@ check_shell || failures+=(shellcheck)
 check_python_style || failures+=(flake8)
 check_python_types || failures+=(mypy)
 check_javascript || failures+=(javascript)
+check_openapi || failures+=(redocly)
 [[ ${1:-} == --no-clang-tidy ]] || check_clang_tidy || failures+=(clang-tidy)
 echo "lint.sh: failed checks: ${failures[*]:-none}"
 ((${#failures[@]} == 0))

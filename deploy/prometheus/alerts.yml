@@ -193,3 +193,41 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} ignores a brain or a robot of another version."
           runbook: runbook.md#fleetbrainversionmismatch
+
+      # The aggregations join the series of successive leaders.
+      - alert: FleetbrainTasksFailed
+        expr: >-
+          max by (site) (fleetbrain_site_tasks{state="failed"})
+          - min by (site) (min_over_time(fleetbrain_site_tasks{state="failed"}[15m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} tasks of {{ $labels.site }} have failed in 15 minutes."
+          runbook: runbook.md#fleetbraintasksfailed
+
+      - alert: FleetbrainQueueStalled
+        expr: >-
+          sum by (site) (fleetbrain_site_tasks{state=~"queued|assigned"}) > 0
+          and max by (site) (fleetbrain_site_tasks{state="picked"})
+          == min by (site) (min_over_time(fleetbrain_site_tasks{state="picked"}[5m]))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} tasks of {{ $labels.site }} wait, and none was picked in 10 minutes."
+          runbook: runbook.md#fleetbrainqueuestalled
+
+      - alert: FleetbrainBackupOverdue
+        expr: >-
+          time() - max by (site) (max_over_time(fleetbrain_site_last_backup_timestamp_seconds[5m]))
+          > 25 * 3600
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Site {{ $labels.site }} has no backup from the last 26 hours."
+          runbook: runbook.md#fleetbrainbackupoverdue
+
+      - alert: FleetbrainCertificateExpiring
+        expr: floor((min(fleetbrain_certificate_expiry_timestamp_seconds) - time()) / 86400) < 30
+        labels: {severity: warning}
+        annotations:
+          summary: "The API's certificate expires in {{ $value }} days."
+          runbook: runbook.md#fleetbraincertificateexpiring

@@ -149,3 +149,42 @@ tests:
               summary: "Site south assigns no task until `fleetbrain ledger resume`."
               description: "Unreported robots: 7 (old_sdk, SDK 0.1.0)"
               runbook: runbook.md#fleetbrainsiteawaitingresume
+
+  # North picks, and a task fails while its leader changes. South picks nothing; east has no work.
+  - interval: 1m
+    input_series:
+      - {series: 'fleetbrain_site_tasks{site="north",state="failed",instance="a"}', values: 7x5 stale}
+      - {series: 'fleetbrain_site_tasks{site="north",state="failed",instance="b"}', values: _x6 8x30}
+      - {series: 'fleetbrain_site_tasks{site="north",state="queued"}', values: 9x30}
+      - {series: 'fleetbrain_site_tasks{site="north",state="picked"}', values: 0+1x30}
+      - {series: 'fleetbrain_site_tasks{site="south",state="failed"}', values: 3x30}
+      - {series: 'fleetbrain_site_tasks{site="south",state="queued"}', values: 9x30}
+      - {series: 'fleetbrain_site_tasks{site="south",state="picked"}', values: 5x30}
+      - {series: 'fleetbrain_site_tasks{site="east",state="queued"}', values: 0x30}
+      - {series: 'fleetbrain_site_tasks{site="east",state="picked"}', values: 5x30}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 12m
+        exp_samples:
+          - {labels: '{alertname="FleetbrainTasksFailed",site="north"}', value: 1}
+          - {labels: '{alertname="FleetbrainQueueStalled",site="south"}', value: 1}
+      - expr: ALERTS{alertname="FleetbrainTasksFailed"}
+        eval_time: 25m
+        exp_samples: []
+
+  # At the start, north's backup is new, south's is a day old, and the certificate has 30 days and
+  # two hours left.
+  - interval: 2m
+    input_series:
+      - {series: 'fleetbrain_site_last_backup_timestamp_seconds{site="north"}', values: 0x90}
+      - {series: 'fleetbrain_site_last_backup_timestamp_seconds{site="south"}', values: -86400x90}
+      - {series: fleetbrain_certificate_expiry_timestamp_seconds, values: 2599200x90}
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 110m
+        exp_samples: []
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 130m
+        exp_samples:
+          - {labels: '{alertname="FleetbrainBackupOverdue",site="south"}', value: 1}
+          - {labels: '{alertname="FleetbrainCertificateExpiring"}', value: 1}

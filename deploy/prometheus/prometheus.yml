@@ -10,7 +10,7 @@ scrape_configs:
   - job_name: fleetbrain  # The alert rules select this name.
     scheme: https
     authorization:
-      # fleetbrain token create prometheus --role read > fleetbrain.token
+      # fleetbrain token create prometheus --role metrics > fleetbrain.token
       # sudo install -o prometheus -m 0600 fleetbrain.token /etc/prometheus/ && rm fleetbrain.token
       credentials_file: fleetbrain.token
     tls_config:

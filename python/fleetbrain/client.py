@@ -21,6 +21,8 @@ _BULK_SIZE = 1000  # Of the largest tasks, this many fit in one request.
 _RESPONSE_TIMEOUT_S = 10.0
 _FIRST_BACKOFF_S = 0.05
 _MAX_BACKOFF_S = 1.0
+_CLUSTER_HOST_NAME = "fleetbrain.internal"  # Every certificate from `fleetbrain init` has it.
+_NAME_MISMATCH_CODES = (62, 64)  # X509_V_ERR_HOSTNAME_MISMATCH, X509_V_ERR_IP_ADDRESS_MISMATCH.
 
 _Record = TypeVar("_Record")
 
@@ -131,14 +133,37 @@ def _parse_record(record_type: type[_Record], values: Mapping[str, Any]) -> _Rec
     return record_type(**arguments)
 
 
+class _TlsConnection(http.client.HTTPConnection):
+    """Verifies the URL's host or, against `ca_file` only, the name that all brains share."""
+
+    default_port = http.client.HTTPS_PORT
+
+    def __init__(self, address: str, ca_file: str | None) -> None:
+        super().__init__(address)
+        self._tls_context = ssl.create_default_context(cafile=ca_file)
+        self._server_names = [self.host, _CLUSTER_HOST_NAME] if ca_file else [self.host]
+
+    def connect(self) -> None:
+        try:
+            self._connect_to_first_name()
+        except ssl.SSLCertVerificationError as error:
+            if error.verify_code not in _NAME_MISMATCH_CODES or len(self._server_names) == 1:
+                raise
+            self._server_names.reverse()
+            self._connect_to_first_name()
+
+    def _connect_to_first_name(self) -> None:
+        super().connect()
+        self.sock = self._tls_context.wrap_socket(self.sock, server_hostname=self._server_names[0])
+
+
 def _create_connection(url: str, ca_file: str | None) -> http.client.HTTPConnection:
     parts = urlsplit(url)
     if parts.scheme not in ("http", "https") or not parts.hostname or parts.path.strip("/"):
         raise ValueError(f"url must have the form https://HOST:PORT, got {url!r}")
     if parts.scheme == "http":
         return http.client.HTTPConnection(parts.netloc)
-    return http.client.HTTPSConnection(parts.netloc,
-                                       context=ssl.create_default_context(cafile=ca_file))
+    return _TlsConnection(parts.netloc, ca_file)
 
 
 def _encode_json(value: Any) -> bytes:
@@ -211,13 +236,15 @@ class Client:
             yield from (_parse_record(Task, task) for task in page["tasks"])
             after = page["next"]
 
-    def cancel_task(self, task_id: str) -> Task:
-        return self._call_task("POST", task_id, "/cancel")
+    def cancel_task(self, task_id: str, *, reason: str | None = None) -> Task:
+        """`reason` goes to the audit log, here and in the other methods that have it."""
+        return self._call_task("POST", task_id, "/cancel", reason=reason)
 
-    def resolve_task(self, task: Task, resolution: Resolution) -> Task:
+    def resolve_task(self, task: Task, resolution: Resolution, *,
+                     reason: str | None = None) -> Task:
         """Resolves the doubt that `task` shows, and no later one."""
         return self._call_task("POST", task.id, "/resolve",
-                               {"resolution": resolution, "attempt": task.attempt})
+                               {"resolution": resolution, "attempt": task.attempt}, reason)
 
     def read_picks(self, after: str = "0", *, limit: int = 1000, wait_s: float = 0) -> PickPage:
         """If there is no pick after the cursor `after`, waits up to `wait_s` for one."""
@@ -246,19 +273,21 @@ class Client:
         return Hold(status["generation"],
                     [_parse_record(UnreportedRobot, robot) for robot in status["hold"]["robots"]])
 
-    def resume_ledger(self, hold: Hold, *, accept_unreported: Iterable[int] = ()) -> None:
+    def resume_ledger(self, hold: Hold, *, accept_unreported: Iterable[int] = (),
+                      reason: str | None = None) -> None:
         """Ends `hold`, and no later one. The picks of the accepted robots can run a second time.
 
         Needs the role admin. Raises ApiError with status 409 if another robot is unreported.
         """
-        self._call("POST", "/ledger/resume", body={"generation": hold.generation,
-                                                   "accept_unreported": list(accept_unreported)})
+        body = {"generation": hold.generation, "accept_unreported": list(accept_unreported)}
+        self._call("POST", "/ledger/resume", {"reason": reason}, body=body)
 
-    def _call_task(self, method: str, task_id: str, action: str = "", body: Any = None) -> Task:
+    def _call_task(self, method: str, task_id: str, action: str = "", body: Any = None,
+                   reason: str | None = None) -> Task:
         if not task_id:
             raise ValueError("task_id must not be empty")
         path = f"/tasks/{quote(task_id, safe='')}{action}"
-        return _parse_record(Task, self._call(method, path, body=body))
+        return _parse_record(Task, self._call(method, path, {"reason": reason}, body=body))
 
     def _call(self, method: str, path: str, query: Mapping[str, object] | None = None, *,
               body: Any = None, wait_s: float = 0) -> Any:
@@ -268,6 +297,7 @@ class Client:
         deadline = time.monotonic() + self._retry_timeout_s + wait_s
         backoff_s = _FIRST_BACKOFF_S
         is_outcome_unknown = False
+        unverified_indexes = set()
         while True:
             failure: Exception
             retry_after = ""
@@ -280,8 +310,11 @@ class Client:
                     raise failure
                 retry_after = response.getheader("Retry-After", "")
                 is_outcome_unknown |= response.status != 429
-            except ssl.SSLCertVerificationError:
-                raise
+            except ssl.SSLCertVerificationError as error:
+                failure = error
+                unverified_indexes.add(self._connection_index)
+                if len(unverified_indexes) == len(self._connections) and not is_outcome_unknown:
+                    raise
             except (OSError, http.client.HTTPException) as error:
                 failure = error
                 is_outcome_unknown = True

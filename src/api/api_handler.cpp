@@ -7,6 +7,7 @@
 
 #include "api/request_input.h"
 #include "api/routes.h"
+#include "config/time_text.h"
 #include "support/common/check.h"
 #include "support/common/text.h"
 
@@ -89,6 +90,9 @@ HttpResponse make_unmatched_response(const std::vector<Route>& routes, std::stri
   for (const Route& route : routes) {
     if (match_path(route.pattern, path)) {
       methods.push_back(route.method);
+      if (route.method == "GET") {
+        methods.emplace_back("HEAD");
+      }
     }
   }
   if (methods.empty()) {
@@ -101,27 +105,64 @@ HttpResponse make_unmatched_response(const std::vector<Route>& routes, std::stri
   return response;
 }
 
-// Returns the refusal, if any.
-std::optional<HttpResponse> check_token(const TokenSet& tokens, const HttpRequest& request,
-                                        ApiRole required_role) {
-  std::string_view token = find_header(request.headers, "Authorization").value_or("");
-  const bool is_bearer = boost::beast::iequals(take_token(token, ' '), "Bearer");
-  token.remove_prefix(std::min(token.size(), token.find_first_not_of(' ')));
-  const std::optional<ApiRole> role = is_bearer ? tokens.find_role(token) : std::nullopt;
-  if (!role) {
-    HttpResponse response =
-        make_problem_response(401, is_bearer ? "the bearer token is unknown or revoked"
-                                             : "the header Authorization: Bearer TOKEN is missing");
-    response.headers.push_back({"WWW-Authenticate", "Bearer"});
-    return response;
+Result<const ApiToken*> find_valid_token(const TokenSet& tokens, const HttpRequest& request) {
+  std::string_view text = find_header(request.headers, "Authorization").value_or("");
+  if (!boost::beast::iequals(take_token(text, ' '), "Bearer")) {
+    return Error{"the header Authorization: Bearer TOKEN is missing"};
   }
-  if (*role < required_role) {
-    const auto& names = get_api_role_names();
-    return make_problem_response(
-        403, fmt::format("the token has role={}, and this request needs role={}",
-                         names[static_cast<int>(*role)], names[static_cast<int>(required_role)]));
+  const ApiToken* token = tokens.find_token(trim_text(text, " "));
+  if (token == nullptr) {
+    return Error{"the bearer token is unknown or revoked"};
   }
-  return std::nullopt;
+  if (token->expiry_time && read_utc_clock() >= *token->expiry_time) {
+    return Error{fmt::format("the token {} expired at {}", token->name,
+                             format_utc_time(*token->expiry_time))};
+  }
+  return token;
+}
+
+HttpResponse make_unauthenticated_response(const Error& error) {
+  HttpResponse response = make_problem_response(401, error.message);
+  response.headers.push_back({"WWW-Authenticate", "Bearer"});
+  return response;
+}
+
+// The list of sites is the only route without a site that is filtered by the token's scope.
+Result<> check_token_scope(const Route& route, const RouteRequest& request) {
+  if (request.token == nullptr || route.pattern == "/v1/sites" ||
+      request.token->allows_site(find_parameter(request, "site").value_or(""))) {
+    return {};
+  }
+  return Error{
+      fmt::format("the token is limited to sites={}", fmt::join(request.token->sites, ","))};
+}
+
+Result<> add_audit_entry(const Route& route, RouteRequest& request) {
+  constexpr std::size_t kMaxReasonBytes = 1024;
+  constexpr std::size_t kMaxRecordedBodyBytes = 4096;
+  const std::string reason(find_parameter(request, "reason").value_or(""));
+  if (reason.size() > kMaxReasonBytes) {
+    return Error{
+        fmt::format("reason must have at most {} bytes, got {}", kMaxReasonBytes, reason.size())};
+  }
+  proto::AuditEntry& entry = request.audit_entry.emplace();
+  entry.set_actor(request.token != nullptr ? request.token->name : "");
+  entry.set_action(route.action);
+  match_path(route.pattern, route.pattern, [&](std::string_view name, std::string_view) {
+    if (name != "site") {
+      entry.set_target(request.parameters.find(name)->second);
+    }
+  });
+  entry.set_request(request.http.body.substr(0, kMaxRecordedBodyBytes));
+  entry.set_reason(reason);
+  return {};
+}
+
+Result<> run_route(const Route& route, RouteRequest& request, const HttpCallback& callback) {
+  if (!route.action.empty()) {
+    RETURN_IF_ERROR(add_audit_entry(route, request));
+  }
+  return route.handler(request, callback);
 }
 
 }  // namespace
@@ -136,26 +177,41 @@ ApiHandler::ApiHandler(std::shared_ptr<const ClusterConfig> config, TokenSet tok
   add_dashboard_routes(*this);
   add_ledger_routes(*this);
   add_resume_route(*this);
+  add_audit_routes(*this);
+  add_retention_routes(*this);
 }
 
 void ApiHandler::handle_request(BrainTime now, const HttpRequest& request,
                                 const HttpCallback& callback) {
   std::string_view query = request.target;
   const std::string_view path = take_token(query, '?');
+  // The transport omits the body of a response to HEAD.
+  const std::string_view method =
+      request.method == "HEAD" ? "GET" : std::string_view(request.method);
   const auto route = std::ranges::find_if(routes_, [&](const Route& candidate) {
-    return candidate.method == request.method && match_path(candidate.pattern, path);
+    return candidate.method == method && match_path(candidate.pattern, path);
   });
   if (route == routes_.end()) {
     return callback(now, make_unmatched_response(routes_, request.method, path));
   }
-  if (auto refusal = route->role ? check_token(tokens_, request, *route->role) : std::nullopt) {
-    return callback(now, std::move(*refusal));
+  const Result<const ApiToken*> token = route->role ? find_valid_token(tokens_, request) : nullptr;
+  if (!token) {
+    return callback(now, make_unauthenticated_response(token.error()));
+  }
+  if (const std::optional<ApiRole> role = route->role; role && (*token)->role < *role) {
+    return callback(now,
+                    make_problem_response(
+                        403, fmt::format("the token has role={}, and this request needs role={}",
+                                         get_role_name((*token)->role), get_role_name(*role))));
   }
   Result<Parameters> parameters = parse_parameters(*route, path, query);
   if (!parameters) {
     return callback(now, make_problem_response(400, parameters.error().message));
   }
-  RouteRequest route_request{now, request, std::move(*parameters)};
+  RouteRequest route_request{now, request, std::move(*parameters), /*site=*/nullptr, *token};
+  if (const Result<> result = check_token_scope(*route, route_request); !result) {
+    return callback(now, make_problem_response(403, result.error().message));
+  }
   if (const auto site_name = find_parameter(route_request, "site")) {
     route_request.site = config_->find_site(*site_name);
     if (route_request.site == nullptr) {
@@ -163,16 +219,22 @@ void ApiHandler::handle_request(BrainTime now, const HttpRequest& request,
                                                                   quote_value(*site_name))));
     }
   }
-  if (const Result<> result = route->handler(route_request, callback); !result) {
+  if (const Result<> result = run_route(*route, route_request, callback); !result) {
     callback(now, make_problem_response(400, result.error().message));
   }
 }
 
 std::optional<HttpResponse> ApiHandler::authenticate_request(const HttpRequest& request) const {
-  return check_token(tokens_, request, ApiRole::kRead);
+  const auto token = find_valid_token(tokens_, request);
+  return token ? std::nullopt : std::optional(make_unauthenticated_response(token.error()));
 }
 
-void ApiHandler::add_route(Route route) { routes_.push_back(std::move(route)); }
+void ApiHandler::add_route(Route route) {
+  if (!route.action.empty()) {
+    route.query_names.emplace_back("reason");
+  }
+  routes_.push_back(std::move(route));
+}
 
 void ApiHandler::call_ledger(BrainTime now, proto::LedgerRequest request, HttpCallback callback,
                              ResponseRenderer renderer) {

@@ -22,6 +22,8 @@ struct RouteRequest {
   std::map<std::string, std::string, std::less<>> parameters;
   // Set if the pattern has {site}. An unknown site gets 404 before the handler runs.
   const SiteConfig* site = nullptr;
+  const ApiToken* token = nullptr;               // Set if the route has a role.
+  std::optional<proto::AuditEntry> audit_entry;  // Set if the route has an action.
 };
 
 // Either returns an Error, which becomes a 400 response, or arranges for `callback` to run once.
@@ -33,13 +35,17 @@ struct Route {
   std::optional<ApiRole> role;           // std::nullopt: no token is needed.
   std::vector<std::string> query_names;  // Any other query parameter gets 400.
   RouteHandler handler;
+  // Its name in the audit log, such as "task.cancel"; empty for a route that is not recorded. A
+  // route with an action also accepts the query parameter `reason`.
+  std::string action;
 };
 
 // Builds the response for a LedgerResponse with STATUS_OK.
 using ResponseRenderer = std::function<HttpResponse(const proto::LedgerResponse& response)>;
 
-// The HTTP API of one brain (docs/api.md). Performs no I/O, reads no clock and has no timer; not
-// thread-safe: call it on the thread of the LedgerClient, and destroy it after the last callback.
+// The HTTP API of one brain (docs/api.md). Performs no I/O, has no timer, and reads a clock only
+// for a token that expires. Not thread-safe: call it on the thread of the LedgerClient, and destroy
+// it after the last callback.
 class ApiHandler {
  public:
   // Registers the task, pick, robot and status routes, and the dashboard.

@@ -337,10 +337,15 @@ void add_ledger_routes(ApiHandler& api) {
   const std::string ledger = "/v1/sites/{site}/ledger";
   constexpr ApiRole kAdmin = ApiRole::kAdmin;
   api.add_route({"GET", ledger, ApiRole::kRead, {}, bind_api(api, get_ledger_status)});
-  api.add_route({"POST", ledger + "/bootstrap", kAdmin, {}, bind_api(api, bootstrap_ledger)});
-  api.add_route({"POST", ledger + "/members", kAdmin, {}, bind_api(api, change_members)});
-  api.add_route({"POST", ledger + "/declare-lost", kAdmin, {}, bind_api(api, declare_lost)});
-  api.add_route({"POST", ledger + "/force-recover", kAdmin, {}, bind_api(api, force_recovery)});
+  api.add_route({"POST", ledger + "/bootstrap", kAdmin, /*query_names=*/{},
+                 record_after_success(api, bind_api(api, bootstrap_ledger)), "ledger.bootstrap"});
+  api.add_route({"POST", ledger + "/members", kAdmin, /*query_names=*/{},
+                 record_after_success(api, bind_api(api, change_members)),
+                 "ledger.change_members"});
+  api.add_route({"POST", ledger + "/declare-lost", kAdmin, /*query_names=*/{},
+                 record_after_success(api, bind_api(api, declare_lost)), "ledger.declare_lost"});
+  api.add_route({"POST", ledger + "/force-recover", kAdmin, /*query_names=*/{},
+                 record_after_success(api, bind_api(api, force_recovery)), "ledger.force_recover"});
   api.add_route({"GET",
                  ledger + "/snapshot",
                  kAdmin,

@@ -52,6 +52,7 @@ Result<> parse_cursor(std::string_view text, proto::ReadPicksRequest& request) {
   if (text == "end") {
     return {};
   }
+  request.set_skips_purged_picks(text == "0");
   for (const auto part : std::views::split(text, '.')) {
     const std::string_view part_text(part.begin(), part.end());
     const bool is_start = request.has_after() && part_text.starts_with('s');

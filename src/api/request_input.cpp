@@ -105,6 +105,9 @@ proto::LedgerRequest make_site_request(const RouteRequest& request) {
   CHECK(request.site != nullptr);
   proto::LedgerRequest ledger_request;
   ledger_request.set_site_id(request.site->id.value);
+  if (request.audit_entry) {
+    *ledger_request.mutable_audit_entry() = *request.audit_entry;
+  }
   return ledger_request;
 }
 

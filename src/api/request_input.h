@@ -37,7 +37,7 @@ Result<std::optional<std::uint32_t>> read_integer_parameter(const RouteRequest& 
 Result<std::size_t> parse_keyword(std::string_view name, std::string_view text,
                                   std::span<const std::string_view> keywords);
 
-// An empty request to the site that the path names.
+// A request without a body to the site that the path names, with the route's audit entry.
 proto::LedgerRequest make_site_request(const RouteRequest& request);
 
 }  // namespace fleetbrain

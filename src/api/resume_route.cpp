@@ -53,11 +53,8 @@ Result<> resume_ledger(ApiHandler& api, const RouteRequest& request, HttpCallbac
 }  // namespace
 
 void add_resume_route(ApiHandler& api) {
-  api.add_route({"POST",
-                 "/v1/sites/{site}/ledger/resume",
-                 ApiRole::kAdmin,
-                 {},
-                 bind_api(api, resume_ledger)});
+  api.add_route({"POST", "/v1/sites/{site}/ledger/resume", ApiRole::kAdmin,
+                 /*query_names=*/{}, bind_api(api, resume_ledger), "ledger.resume"});
 }
 
 }  // namespace fleetbrain

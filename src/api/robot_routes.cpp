@@ -247,21 +247,16 @@ void add_robot_routes(ApiHandler& api) {
                  ApiRole::kRead,
                  {},
                  bind_api(api, call_with_robot<&proto::LedgerRequest::mutable_get_robot>)});
-  api.add_route({"POST",
-                 robots + "/{robot}/release",
-                 ApiRole::kAdmin,
-                 {},
-                 bind_api(api, call_with_robot<&proto::LedgerRequest::mutable_release_robot>)});
-  api.add_route({"POST",
-                 robots + "/{robot}/enroll",
-                 ApiRole::kAdmin,
-                 {},
-                 bind_api(api, set_robot_access<false>)});
-  api.add_route({"POST",
-                 robots + "/{robot}/disable",
-                 ApiRole::kAdmin,
-                 {},
-                 bind_api(api, set_robot_access<true>)});
+  api.add_route(
+      {"POST", robots + "/{robot}/release", ApiRole::kAdmin,
+       /*query_names=*/{},
+       record_after_success(
+           api, bind_api(api, call_with_robot<&proto::LedgerRequest::mutable_release_robot>)),
+       "robot.release"});
+  api.add_route({"POST", robots + "/{robot}/enroll", ApiRole::kAdmin,
+                 /*query_names=*/{}, bind_api(api, set_robot_access<false>), "robot.enroll"});
+  api.add_route({"POST", robots + "/{robot}/disable", ApiRole::kAdmin,
+                 /*query_names=*/{}, bind_api(api, set_robot_access<true>), "robot.disable"});
 }
 
 }  // namespace fleetbrain

@@ -14,6 +14,14 @@ void add_robot_routes(ApiHandler& api);
 void add_dashboard_routes(ApiHandler& api);
 void add_ledger_routes(ApiHandler& api);
 void add_resume_route(ApiHandler& api);
+void add_audit_routes(ApiHandler& api);
+void add_retention_routes(ApiHandler& api);
+
+HttpResponse render_task_page(const proto::LedgerResponse& response);
+
+// Wraps the handler of an action that is no ledger command. After a successful response, the audit
+// entry goes to the route's site, or to every site if it has none. A `target` replaces the entry's.
+RouteHandler record_after_success(ApiHandler& api, RouteHandler handler, std::string target = {});
 
 inline RouteHandler bind_api(ApiHandler& api,
                              Result<> (*handler)(ApiHandler&, const RouteRequest&, HttpCallback)) {

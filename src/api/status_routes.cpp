@@ -134,6 +134,9 @@ HttpResponse render_status(const std::string& site_name, double nominal_rate_hz,
       .add_number("unreported_robots", status.unreported_robot_count());
   write_counts(writer, "robots", kRobotModeNames, status.robot_counts());
   write_hold(writer, status);
+  status.last_backup_time_ms() != 0
+      ? writer.add_time("last_backup_at", status.last_backup_time_ms())
+      : writer.add_null("last_backup_at");
   write_site_demand(writer, status);
   writer.begin_array("access_points");
   for (const proto::AccessPointStatus& access_point : status.access_points()) {
@@ -171,6 +174,9 @@ Result<> list_sites(ApiHandler& api, const RouteRequest& request, HttpCallback c
   JsonWriter writer;
   writer.begin_object().begin_array("sites");
   for (const SiteConfig& site : api.get_config().sites) {
+    if (!request.token->allows_site(site.name)) {
+      continue;
+    }
     writer.begin_object()
         .add_string("name", site.name)
         .add_number("id", site.id.value)

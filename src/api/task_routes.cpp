@@ -16,16 +16,6 @@ HttpResponse render_task(const proto::LedgerResponse& response) {
   return make_json_response(200, writer.finish_text());
 }
 
-HttpResponse render_task_page(const proto::LedgerResponse& response) {
-  JsonWriter writer;
-  writer.begin_object().begin_array("tasks");
-  for (const proto::Task& task : response.task_page().tasks()) {
-    write_task(writer, task);
-  }
-  writer.end_array().add_string_or_null("next", response.task_page().next_id()).end_object();
-  return make_json_response(200, writer.finish_text());
-}
-
 HttpResponse render_submit_result(std::string_view task_id, const proto::SubmitResult& result) {
   if (!result.error_message().empty()) {
     return make_problem_response(get_http_status(result), result.error_message());
@@ -115,15 +105,26 @@ Result<> resolve_task(ApiHandler& api, const RouteRequest& request, HttpCallback
 
 }  // namespace
 
+HttpResponse render_task_page(const proto::LedgerResponse& response) {
+  JsonWriter writer;
+  writer.begin_object().begin_array("tasks");
+  for (const proto::Task& task : response.task_page().tasks()) {
+    write_task(writer, task);
+  }
+  writer.end_array().add_string_or_null("next", response.task_page().next_id()).end_object();
+  return make_json_response(200, writer.finish_text());
+}
+
 void add_task_routes(ApiHandler& api) {
   const std::string tasks = "/v1/sites/{site}/tasks";
   api.add_route({"POST", tasks, ApiRole::kSubmit, {}, bind_api(api, submit_tasks)});
   api.add_route(
       {"GET", tasks, ApiRole::kRead, {"state", "after", "limit"}, bind_api(api, list_tasks)});
   api.add_route({"GET", tasks + "/{id}", ApiRole::kRead, {}, bind_api(api, get_task)});
-  api.add_route({"POST", tasks + "/{id}/cancel", ApiRole::kSubmit, {}, bind_api(api, cancel_task)});
-  api.add_route(
-      {"POST", tasks + "/{id}/resolve", ApiRole::kAdmin, {}, bind_api(api, resolve_task)});
+  api.add_route({"POST", tasks + "/{id}/cancel", ApiRole::kSubmit, /*query_names=*/{},
+                 bind_api(api, cancel_task), "task.cancel"});
+  api.add_route({"POST", tasks + "/{id}/resolve", ApiRole::kAdmin, /*query_names=*/{},
+                 bind_api(api, resolve_task), "task.resolve"});
 }
 
 }  // namespace fleetbrain

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <map>
-#include <optional>
 #include <string_view>
 
 #include "config/api_token.h"
@@ -14,19 +13,23 @@ class TokenSet {
   TokenSet() = default;
   explicit TokenSet(const std::vector<ApiToken>& tokens) {
     for (const ApiToken& token : tokens) {
-      roles_[token.hash] = token.role;
+      tokens_[token.hash] = token;
     }
   }
 
-  void add_token(std::string_view token, ApiRole role) { roles_[hash_api_token(token)] = role; }
-  // Only hashes are compared, so the time taken reveals nothing about a token.
-  [[nodiscard]] std::optional<ApiRole> find_role(std::string_view token) const {
-    const auto entry = roles_.find(hash_api_token(token));
-    return entry != roles_.end() ? std::optional(entry->second) : std::nullopt;
+  // The token's name is that of its role.
+  void add_token(std::string_view token, ApiRole role) {
+    tokens_[hash_api_token(token)] = {std::string(get_role_name(role)), role};
+  }
+  // Returns nullptr for an unknown token. Only hashes are compared, so the time taken reveals
+  // nothing about a token.
+  [[nodiscard]] const ApiToken* find_token(std::string_view token) const {
+    const auto entry = tokens_.find(hash_api_token(token));
+    return entry != tokens_.end() ? &entry->second : nullptr;
   }
 
  private:
-  std::map<TokenHash, ApiRole> roles_;
+  std::map<TokenHash, ApiToken> tokens_;
 };
 
 }  // namespace fleetbrain

@@ -75,6 +75,7 @@ Result<ApiClient> ApiClient::configure_client(const GlobalOptions& options,
   ApiClient client;
   client.timeout_ = from_seconds(options.timeout_s);
   client.ca_path_ = options.ca_path;
+  client.reason_ = options.reason;
   std::filesystem::path directory;
   if (config != nullptr) {
     for (const BrainConfig& brain : config->cluster.brains) {
@@ -98,8 +99,16 @@ Result<ApiClient> ApiClient::configure_client(const GlobalOptions& options,
   return client;
 }
 
-Result<HttpResponse> ApiClient::send_request(HttpRequest request, Duration hold_time) {
+HttpRequest ApiClient::add_credentials_and_reason(HttpRequest request) const {
   request.headers.push_back(authorization_);
+  if (request.method == "POST") {
+    request.target = make_target(request.target, {{"reason", reason_}});
+  }
+  return request;
+}
+
+Result<HttpResponse> ApiClient::send_request(HttpRequest request, Duration hold_time) {
+  request = add_credentials_and_reason(std::move(request));
   const BrainTime deadline = read_brain_clock() + timeout_ + hold_time;
   Progress progress;
   std::optional<Error> problem;  // A brain's reply says more than another's connection error.
@@ -145,8 +154,8 @@ std::vector<Result<Json>> ApiClient::call_brains(const std::vector<BrainConfig>&
   for (std::size_t index = 0; index < brains.size(); ++index) {
     boost::asio::post(pool, [&, index] {
       HttpClient client(make_origin(brains[index].api_endpoint), ca_path_);
-      results[index] = parse_body(
-          require_success(client.send_request({method, target, {authorization_}}, kBrainTimeout)));
+      results[index] = parse_body(require_success(
+          client.send_request(add_credentials_and_reason({method, target}), kBrainTimeout)));
     });
   }
   pool.join();

@@ -33,12 +33,14 @@ class ApiClient {
   ApiClient() = default;
   // `config` may be nullptr if `options` has --api and a token.
   static Result<ApiClient> configure_client(const GlobalOptions& options, const ConfigFile* config);
+  [[nodiscard]] HttpRequest add_credentials_and_reason(HttpRequest request) const;
 
   std::vector<HttpOrigin> origins_;
   std::size_t origin_index_ = 0;
   std::unique_ptr<HttpClient> client_;
   std::filesystem::path ca_path_;
   HttpHeader authorization_;
+  std::string reason_;  // Sent with each POST.
   Duration timeout_{};
 };
 

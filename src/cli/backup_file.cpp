@@ -1,10 +1,8 @@
 #include "cli/backup_file.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
-#include <sys/stat.h>
 
+#include "cli/compression.h"
 #include "ledger/state/ledger_version.h"
 #include "support/common/bytes.h"
 #include "support/common/check.h"
@@ -23,52 +21,24 @@ std::string update_checksum(SecretKey& checksum, std::string_view body) {
 
 }  // namespace
 
-Result<std::unique_ptr<BackupWriter>> BackupWriter::create_file(const std::filesystem::path& path,
-                                                                const proto::BackupHeader& header) {
-  std::unique_ptr<BackupWriter> writer(new BackupWriter);
-  writer->path_ = std::filesystem::absolute(path);
-  writer->partial_path_ = writer->path_.string() + ".partial";
-  FileDescriptor file(
-      open(writer->partial_path_.c_str(), O_WRONLY | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
-  if (!file) {
-    return make_system_error("cannot create " + writer->partial_path_.string());
-  }
-  // The lock ends with its process, so it tells a running backup from an interrupted one.
-  if (flock(file.get(), LOCK_EX | LOCK_NB) != 0) {
-    return make_system_error("another backup is writing " + writer->partial_path_.string());
-  }
-  writer->file_ = std::move(file);
-  // After the lock, because its previous holder may have renamed the open file to `path`.
-  if (std::filesystem::exists(path)) {
-    return Error{fmt::format("{} already exists; a backup never overwrites a file", path.string())};
-  }
-  if (fchmod(writer->file_.get(), 0600) != 0 || ftruncate(writer->file_.get(), 0) != 0) {
-    return make_system_error("cannot replace " + writer->partial_path_.string());
-  }
-  RETURN_IF_ERROR(write_all(writer->file_.get(), kMagic));
-  RETURN_IF_ERROR(writer->write_frame(header));
+Result<BackupWriter> BackupWriter::create_file(const std::filesystem::path& path,
+                                               const proto::BackupHeader& header) {
+  auto file = OutputFile::create_file(path);
+  RETURN_IF_ERROR(file);
+  BackupWriter writer;
+  writer.file_ = *std::move(file);
+  RETURN_IF_ERROR(writer.file_->write_bytes(kMagic));
+  RETURN_IF_ERROR(writer.write_frame(header));
+  writer.is_compressing_ = header.is_compressed();
   return writer;
 }
 
-BackupWriter::~BackupWriter() {
-  if (file_) {
-    unlink(partial_path_.c_str());
-  }
-}
-
 Result<> BackupWriter::write_frame(const google::protobuf::MessageLite& message) {
-  const std::string body = message.SerializeAsString();
+  const std::string body =
+      is_compressing_ ? compress_frame(message.SerializeAsString()) : message.SerializeAsString();
   std::string frame;
   append_fields(frame, static_cast<std::uint32_t>(body.size()));
-  return write_all(file_.get(), frame.append(body).append(update_checksum(checksum_, body)));
-}
-
-Result<> BackupWriter::finish_file() {
-  if (fsync(file_.get()) != 0 || rename(partial_path_.c_str(), path_.c_str()) != 0) {
-    return make_system_error("cannot write " + path_.string());
-  }
-  file_ = FileDescriptor();
-  return sync_directory(path_.parent_path());
+  return file_->write_bytes(frame.append(body).append(update_checksum(checksum_, body)));
 }
 
 Result<BackupReader> BackupReader::open_file(const std::filesystem::path& path) {
@@ -105,9 +75,11 @@ Result<> BackupReader::read_frame(google::protobuf::MessageLite& message) {
   std::string_view input = size_field;
   if (consume_fields(input, body_size) && body_size <= kMaxFrameBytes) {
     const std::string body = read_bytes(body_size);
-    if (read_bytes(checksum_.size()) == update_checksum(checksum_, body) &&
-        message.ParseFromString(body)) {
-      return {};
+    if (read_bytes(checksum_.size()) == update_checksum(checksum_, body)) {
+      const auto content = header_.is_compressed() ? decompress_frame(body) : body;
+      if (content && message.ParseFromString(*content)) {
+        return {};
+      }
     }
   }
   return Error{fmt::format("{} is {} in the frame at byte {}", path_.string(),

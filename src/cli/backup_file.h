@@ -4,9 +4,9 @@
 #include <fstream>
 #include <memory>
 
+#include "cli/output_file.h"
 #include "proto/storage.pb.h"
 #include "protocol/keys.h"
-#include "support/common/file.h"
 
 // A backup file is a magic string and frames: a BackupHeader, then each SnapshotChunk. A frame is a
 // u32 size, the message, and a BLAKE2b checksum that is keyed with the previous frame's checksum.
@@ -14,22 +14,18 @@ namespace fleetbrain {
 
 class BackupWriter {
  public:
-  // Fails if `path` exists. It appears only in finish_file; until then the file is `path`.partial,
-  // which replaces that of an interrupted backup.
-  static Result<std::unique_ptr<BackupWriter>> create_file(const std::filesystem::path& path,
-                                                           const proto::BackupHeader& header);
-  // Removes an unfinished file.
-  ~BackupWriter();
+  // Compresses the frames after `header` if header.is_compressed().
+  static Result<BackupWriter> create_file(const std::filesystem::path& path,
+                                          const proto::BackupHeader& header);
 
   Result<> write_frame(const google::protobuf::MessageLite& message);
-  Result<> finish_file();
+  Result<> finish_file() { return file_->finish_file(); }
 
  private:
   BackupWriter() = default;
 
-  std::filesystem::path path_;
-  std::filesystem::path partial_path_;
-  FileDescriptor file_;
+  std::unique_ptr<OutputFile> file_;
+  bool is_compressing_ = false;
   SecretKey checksum_{};
 };
 

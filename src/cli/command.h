@@ -61,5 +61,6 @@ void add_robot_commands(CLI::App& app, const GlobalOptions& options);
 void add_ledger_commands(CLI::App& app, const GlobalOptions& options);
 void add_site_commands(CLI::App& app, const GlobalOptions& options);
 void add_picks_command(CLI::App& app, const GlobalOptions& options);
+void add_audit_command(CLI::App& app, const GlobalOptions& options);
 
 }  // namespace fleetbrain

@@ -4,7 +4,9 @@
 
 #include "cli/api_client.h"
 #include "cli/command.h"
+#include "config/certificate.h"
 #include "config/secrets.h"
+#include "config/time_text.h"
 #include "server/server_config.h"
 #include "support/common/check.h"
 #include "support/http/http_server.h"
@@ -47,7 +49,18 @@ Result<> run_check(const GlobalOptions& options) {
   RETURN_IF_ERROR(
       HttpServer(loop, file.server.api, {})
           .load_certificate(directory / kCertificateFileName, directory / kPrivateKeyFileName));
-  const std::vector<std::string> warnings = collect_warnings(file.cluster);
+  const auto expiry_time = read_certificate_expiry(directory / kCertificateFileName);
+  RETURN_IF_ERROR(expiry_time);
+  if (*expiry_time < read_utc_clock()) {
+    return Error{fmt::format("{} expired at {}, so clients refuse it; renew it",
+                             (directory / kCertificateFileName).string(),
+                             format_utc_time(*expiry_time))};
+  }
+  std::vector<std::string> warnings = collect_warnings(file.cluster);
+  if (*expiry_time < read_utc_clock() + std::chrono::days(30)) {
+    warnings.push_back(
+        fmt::format("{} expires at {}", kCertificateFileName, format_utc_time(*expiry_time)));
+  }
   std::string text;
   for (const std::string& warning : warnings) {
     text += "warning: " + warning + "\n";

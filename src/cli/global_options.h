@@ -13,6 +13,7 @@ struct GlobalOptions {
   std::string api_url;
   std::string token_path;
   std::string ca_path;
+  std::string reason;
   double timeout_s = 15;
   bool is_json = false;
 };

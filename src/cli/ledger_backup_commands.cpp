@@ -79,6 +79,15 @@ Result<proto::BackupHeader> make_backup_header(ApiClient& client, const std::str
   return Error{fmt::format("site \"{}\" does not exist", site_name)};
 }
 
+// The backup is valid even if the site has no quorum, or its brains are of an earlier release.
+void record_backup(GlobalOptions options, const std::string& site_name) {
+  options.timeout_s = std::min(options.timeout_s, 3.0);
+  if (const auto result = post_json(options, get_site_path(site_name) + "/ledger/backups");
+      !result) {
+    fmt::print(stderr, "The ledger has not recorded this backup: {}\n", result.error().message);
+  }
+}
+
 Result<> check_restore_target(const SiteConfig& site, BrainId brain_id,
                               const proto::BackupHeader& header) {
   // Robot keys are derived from the site's id.
@@ -127,9 +136,10 @@ Result<BackupSummary> verify_backup(const std::string& path) {
     return Error{fmt::format("{} has ledger_version={}; this build reads 1 to {}", path,
                              summary.site_record.format_version(), kMaxLedgerVersion)};
   }
-  if (summary.site_record.pick_count() != pick_count) {
-    return Error{fmt::format("{} holds {} picks, but has pick_count={}", path, pick_count,
-                             summary.site_record.pick_count())};
+  if (summary.site_record.pick_count() != pick_count + summary.site_record.purged_pick_count()) {
+    return Error{fmt::format("{} holds {} picks, but has pick_count={} and purged_pick_count={}",
+                             path, pick_count, summary.site_record.pick_count(),
+                             summary.site_record.purged_pick_count())};
   }
   return summary;
 }
@@ -190,19 +200,21 @@ Result<> run_ledger_backup(const GlobalOptions& options, const LedgerArguments& 
   RETURN_IF_ERROR(chunk);
   // An older build restores the file exactly if it supports the state.
   header->set_format_version(download.get_ledger_version());
-  const auto writer = BackupWriter::create_file(arguments.backup_path, *header);
+  header->set_is_compressed(download.get_ledger_version() >= kLedgerVersion3);
+  auto writer = BackupWriter::create_file(arguments.backup_path, *header);
   RETURN_IF_ERROR(writer);
   std::uint64_t byte_count = 0;
   for (Progress progress;; chunk = download.read_chunk()) {
     RETURN_IF_ERROR(chunk);
-    RETURN_IF_ERROR((*writer)->write_frame(*chunk));
+    RETURN_IF_ERROR(writer->write_frame(*chunk));
     byte_count += chunk->records().size();
     progress.update_text(fmt::format("{} MiB saved", byte_count >> 20));
     if (chunk->next_key().empty()) {
       break;
     }
   }
-  RETURN_IF_ERROR((*writer)->finish_file());
+  RETURN_IF_ERROR(writer->finish_file());
+  record_backup(options, arguments.site);
   const raft::LogPosition position = download.get_position();
   print_outcome(options,
                 {{"file", arguments.backup_path},

@@ -227,6 +227,12 @@ void add_backup_commands(const SiteCommandGroup<LedgerArguments>& group,
     return run_ledger_backup(options, arguments);
   });
 
+  group
+      .add_command("archive", "Move the closed tasks older than retention_days to a file",
+                   run_ledger_archive)
+      .add_option("file", arguments.archive_path, "A new file, such as north.jsonl.zst")
+      ->required();
+
   CLI::App& restore = group.add_command(
       "restore", "Create a stopped brain's replica from a backup; run it on each replica",
       run_ledger_restore);

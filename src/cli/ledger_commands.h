@@ -19,6 +19,7 @@ struct LedgerArguments {
   bool accepts_no_fault_tolerance = false;
   bool confirms_current_disks = false;
   std::string backup_path;
+  std::string archive_path;
   std::optional<std::uint32_t> source_brain_id;
   BrainId brain_id;
   std::string data_directory;
@@ -27,6 +28,7 @@ struct LedgerArguments {
   std::vector<std::string> accepted_robot_ranges;
 };
 
+Result<> run_ledger_archive(const GlobalOptions& options, const LedgerArguments& arguments);
 Result<> run_ledger_backup(const GlobalOptions& options, const LedgerArguments& arguments);
 Result<> run_ledger_backup_verify(const GlobalOptions& options, const LedgerArguments& arguments);
 Result<> run_ledger_reinstate(const GlobalOptions& options, const LedgerArguments& arguments);

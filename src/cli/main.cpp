@@ -22,6 +22,7 @@ void add_global_options(CLI::App& app, GlobalOptions& options) {
   app.add_option("--timeout", options.timeout_s, "Seconds to retry a request for")
       ->check(CLI::Range(0.1, 86'400.0))
       ->capture_default_str();
+  app.add_option("--reason", options.reason, "Why you act, for the audit log");
   app.add_flag("--json", options.is_json, "Print JSON in place of tables");
 }
 
@@ -56,7 +57,7 @@ int run_command_line(int argument_count, char** arguments) {
   for (const auto add_commands :
        {add_init_commands, add_brain_commands, add_status_command, add_task_commands,
         add_picks_command, add_robot_commands, add_site_commands, add_ledger_commands,
-        add_config_commands, add_token_commands}) {
+        add_config_commands, add_token_commands, add_audit_command}) {
     add_commands(app, options);
   }
   require_decimal_integers(app);

@@ -4,6 +4,7 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "config/secrets.h"
+#include "config/time_text.h"
 #include "support/common/check.h"
 #include "support/common/file.h"
 
@@ -17,6 +18,8 @@ constexpr std::string_view kReloadHint =
 struct TokenArguments {
   std::string name;
   std::string role = "read";
+  std::vector<std::string> sites;
+  std::optional<double> lifetime_days;
 };
 
 struct TokenFile {
@@ -46,21 +49,52 @@ Result<> restrict_output_file() {
   return {};
 }
 
-Result<> run_create(const GlobalOptions& options, const TokenArguments& arguments) {
+// Returns the token without its hash.
+Result<ApiToken> describe_token(const GlobalOptions& options, const TokenArguments& arguments) {
   RETURN_IF_ERROR(validate_name(arguments.name));
+  const auto config = load_config(options);
+  RETURN_IF_ERROR(config);
+  for (const std::string& site_name : arguments.sites) {
+    RETURN_IF_ERROR(find_site(*config, site_name));
+  }
+  const auto& roles = get_api_role_names();
+  ApiToken token{
+      .name = arguments.name,
+      .role = static_cast<ApiRole>(std::ranges::find(roles, arguments.role) - roles.begin()),
+      .sites = arguments.sites};
+  if (token.role == ApiRole::kMetrics && !token.sites.empty()) {
+    return Error{"--site does not apply to role=metrics: a brain's metrics cover every site"};
+  }
+  if (arguments.lifetime_days) {
+    token.expiry_time = read_utc_clock() + std::chrono::ceil<std::chrono::seconds>(
+                                               *arguments.lifetime_days * std::chrono::days(1));
+  }
+  return token;
+}
+
+Json make_token_row(const ApiToken& token) {
+  return {{"name", token.name},
+          {"role", get_role_name(token.role)},
+          {"sites", token.sites.empty() ? Json() : Json(token.sites)},
+          {"expires_at", token.expiry_time ? Json(format_utc_time(*token.expiry_time)) : Json()}};
+}
+
+Result<> run_create(const GlobalOptions& options, const TokenArguments& arguments) {
+  auto entry = describe_token(options, arguments);
+  RETURN_IF_ERROR(entry);
   auto file = load_token_file(options, /*is_for_update=*/true);
   RETURN_IF_ERROR(file);
   if (std::ranges::find(file->tokens, arguments.name, &ApiToken::name) != file->tokens.end()) {
     return Error{fmt::format("a token named \"{}\" already exists", arguments.name)};
   }
-  const auto& roles = get_api_role_names();
-  const auto role = static_cast<ApiRole>(std::ranges::find(roles, arguments.role) - roles.begin());
   RETURN_IF_ERROR(restrict_output_file());
   const std::string token = generate_api_token();
-  file->tokens.push_back({arguments.name, role, hash_api_token(token)});
+  entry->hash = hash_api_token(token);
+  file->tokens.push_back(*entry);
   RETURN_IF_ERROR(save_api_tokens(file->directory, file->tokens));
-  print_outcome(options, {{"name", arguments.name}, {"role", arguments.role}, {"token", token}},
-                token);
+  Json row = make_token_row(*entry);
+  row["token"] = token;
+  print_outcome(options, row, token);
   flush_output();
   fmt::print(stderr, "The token is shown only now. {}\n", kReloadHint);
   return {};
@@ -71,10 +105,9 @@ Result<> run_token_list(const GlobalOptions& options) {
   RETURN_IF_ERROR(file);
   Json rows = Json::array();
   for (const ApiToken& token : file->tokens) {
-    rows.push_back({{"name", token.name},
-                    {"role", get_api_role_names().at(static_cast<std::size_t>(token.role))}});
+    rows.push_back(make_token_row(token));
   }
-  print_rows(options, rows, {"name", "role"});
+  print_rows(options, rows, {"name", "role", "sites", "expires_at"});
   return {};
 }
 
@@ -102,9 +135,16 @@ void add_token_commands(CLI::App& app, const GlobalOptions& options) {
       ->transform(
           CLI::IsMember(std::vector<std::string>(roles.begin(), roles.end()), CLI::ignore_case))
       ->capture_default_str();
+  create.add_option("--site", arguments->sites, "Limit the token to this site; repeatable [all]")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+  create
+      .add_option("--expires-in-days", arguments->lifetime_days,
+                  "Its lifetime, such as 90 or 0.5 [unlimited]")
+      ->check(CLI::Range(1e-5, 36'500.0));
   set_action(create, [&options, arguments] { return run_create(options, *arguments); });
 
-  set_action(*group.add_subcommand("list", "List the tokens' names and roles"),
+  set_action(*group.add_subcommand("list", "List the tokens' names, roles and limits"),
              [&options] { return run_token_list(options); });
 
   CLI::App& revoke = *group.add_subcommand("revoke", "Revoke a token");

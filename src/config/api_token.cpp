@@ -2,13 +2,19 @@
 
 #include <sodium.h>
 
+#include <algorithm>
+
 #include "support/common/bytes.h"
 
 namespace fleetbrain {
 
 const std::vector<std::string_view>& get_api_role_names() {
-  static const std::vector<std::string_view> names = {"read", "submit", "admin"};
+  static const std::vector<std::string_view> names = {"metrics", "read", "submit", "admin"};
   return names;
+}
+
+bool ApiToken::allows_site(std::string_view site_name) const {
+  return sites.empty() || std::ranges::find(sites, site_name) != sites.end();
 }
 
 TokenHash hash_api_token(std::string_view token) {

@@ -83,4 +83,23 @@ Result<PemCertificate> create_certificate(std::span<const std::string> hosts) {
                         get_buffer_text(key_buffer.get())};
 }
 
+Result<std::chrono::sys_seconds> read_certificate_expiry(const std::filesystem::path& path) {
+  const OpenSslPointer<BIO> file(BIO_new_file(path.c_str(), "r"), BIO_free_all);
+  std::set<std::time_t> expiry_times;
+  while (file) {
+    const OpenSslPointer<X509> certificate(PEM_read_bio_X509(file.get(), nullptr, nullptr, nullptr),
+                                           X509_free);
+    std::tm fields{};
+    if (!certificate || ASN1_TIME_to_tm(X509_get0_notAfter(certificate.get()), &fields) != 1) {
+      break;
+    }
+    expiry_times.insert(timegm(&fields));
+  }
+  ERR_clear_error();  // The end of the file is queued as an error.
+  if (expiry_times.empty()) {
+    return Error{"cannot read a certificate from " + path.string()};
+  }
+  return std::chrono::sys_seconds(std::chrono::seconds(*expiry_times.begin()));
+}
+
 }  // namespace fleetbrain

@@ -64,6 +64,9 @@ void read_tasks(const TomlTable& table, TaskConfig& tasks) {
   tasks.max_queued_tasks =
       table.get_integer("max_queued_tasks", tasks.max_queued_tasks, 1, 100'000'000);
   tasks.permit_duration = table.get_duration("permit_duration_s", tasks.permit_duration, 0.1, 3600);
+  if (table.has_key("retention_days")) {
+    tasks.retention = std::chrono::days(table.get_integer("retention_days", 1, 1, 36'500));
+  }
   if (table.has_key("max_permit_duration_s")) {
     tasks.max_permit_duration =
         table.get_duration("max_permit_duration_s", {}, to_seconds(tasks.permit_duration), 3600);

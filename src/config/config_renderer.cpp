@@ -52,21 +52,26 @@ horizon_ms = {}  # A chunk expires this long after its observation.
 }
 
 std::string render_tasks(const TaskConfig& tasks) {
-  return fmt::format(R"(
+  return fmt::format(
+      R"(
 [tasks]
 max_attempts = {}  # A task fails after this many grasps that moved nothing.
 max_returns = {}  # A task fails after this many attempts that ended without a grasp.
 max_queued_tasks = {}  # Per site. Further tasks are refused with status 429.
 permit_duration_s = {}  # How long a robot may take from requesting a permit to closing its gripper.
 {}  # Limits permit_duration_s. Each site keeps its first value for good.
+{}  # `ledger archive` purges older closed tasks, whose ids can then run again. Default: never.
 )",
-                     tasks.max_attempts, tasks.max_returns, tasks.max_queued_tasks,
-                     to_seconds(tasks.permit_duration),
-                     render_optional("max_permit_duration_s",
-                                     tasks.max_permit_duration
-                                         ? std::optional(to_seconds(*tasks.max_permit_duration))
-                                         : std::nullopt,
-                                     to_seconds(tasks.get_max_permit_duration())));
+      tasks.max_attempts, tasks.max_returns, tasks.max_queued_tasks,
+      to_seconds(tasks.permit_duration),
+      render_optional("max_permit_duration_s",
+                      tasks.max_permit_duration
+                          ? std::optional(to_seconds(*tasks.max_permit_duration))
+                          : std::nullopt,
+                      to_seconds(tasks.get_max_permit_duration())),
+      render_optional(
+          "retention_days",
+          tasks.retention ? std::optional<double>(tasks.retention->count()) : std::nullopt, 90));
 }
 
 std::string render_joint(const JointSpecification& joint) {

@@ -28,7 +28,9 @@ FileDigests compute_file_digests(const ConfigFile& config, const std::vector<Api
   if (tokens != nullptr) {
     std::string text;
     for (const ApiToken& token : *tokens) {
-      text += format_key(token.hash) + std::to_string(static_cast<int>(token.role));
+      // Earlier releases, whose digests must match, number the roles from kRead.
+      const int role = static_cast<int>(token.role) - static_cast<int>(ApiRole::kRead);
+      text += format_key(token.hash) + std::to_string(role) + render_token_limits(token);
     }
     digests.emplace(kTokensFileName, compute_text_digest(text));
   }

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <optional>
 
 #include "config/certificate.h"
+#include "config/time_text.h"
 #include "protocol/key_text.h"
 #include "support/common/check.h"
 #include "support/common/file.h"
@@ -23,9 +25,21 @@ ApiToken read_token(const TomlTable& table) {
   if (!hash) {
     table.report_error("sha256", "expected 64 hexadecimal digits");
   }
+  const std::string expiry_text = table.get_string("expires_at");
+  const auto expiry_time = parse_utc_time(expiry_text);
+  if (table.has_key("expires_at") && !expiry_time) {
+    table.report_error("expires_at", R"(expected a time such as "2027-01-31T00:00:00Z", found )" +
+                                         quote_toml_string(expiry_text));
+  }
+  const std::vector<std::string> sites = table.get_strings("sites");
+  if (table.has_key("sites") && sites.empty()) {
+    table.report_error("sites", "expected at least one site; omit the key to allow every site");
+  }
   return {.name = table.get_string("name"),
           .role = table.get_keyword("role", ApiRole::kRead, get_api_role_names()),
-          .hash = hash.value_or(TokenHash{})};
+          .hash = hash.value_or(TokenHash{}),
+          .sites = sites,
+          .expiry_time = expiry_time};
 }
 
 }  // namespace
@@ -67,7 +81,7 @@ Result<SecretKey> load_cluster_secret(const std::filesystem::path& directory) {
 Result<std::vector<ApiToken>> load_api_tokens(const std::filesystem::path& directory) {
   std::vector<ApiToken> tokens;
   RETURN_IF_ERROR(parse_toml_file(directory / kTokensFileName, [&](const TomlTable& root) {
-    static_cast<void>(root.get_integer("format_version", 1, 1, 1));
+    static_cast<void>(root.get_integer("format_version", 1, 1, 2));
     for (const TomlTable& table : root.get_tables("tokens")) {
       tokens.push_back(read_token(table));
     }
@@ -75,14 +89,33 @@ Result<std::vector<ApiToken>> load_api_tokens(const std::filesystem::path& direc
   return tokens;
 }
 
+std::string render_token_limits(const ApiToken& token) {
+  std::string text;
+  if (!token.sites.empty()) {
+    std::vector<std::string> sites(token.sites.size());
+    std::ranges::transform(token.sites, sites.begin(), quote_toml_string);
+    text += fmt::format("sites = [{}]\n", fmt::join(sites, ", "));
+  }
+  if (token.expiry_time) {
+    text += fmt::format("expires_at = \"{}\"\n", format_utc_time(*token.expiry_time));
+  }
+  return text;
+}
+
 Result<> save_api_tokens(const std::filesystem::path& directory,
                          const std::vector<ApiToken>& tokens) {
-  std::string text =
-      "# Written by `fleetbrain token`. Brains reload this file on SIGHUP.\nformat_version = 1\n";
+  // Brains of earlier releases can read the file unless a token needs version 2.
+  const bool needs_version_2 = std::ranges::any_of(tokens, [](const ApiToken& token) {
+    return token.role == ApiRole::kMetrics || !render_token_limits(token).empty();
+  });
+  std::string text = fmt::format(
+      "# Written by `fleetbrain token`. Brains reload this file on SIGHUP.\nformat_version = {}\n",
+      needs_version_2 ? 2 : 1);
   for (const ApiToken& token : tokens) {
-    text += fmt::format(
-        "\n[[tokens]]\nname = {}\nrole = \"{}\"\nsha256 = \"{}\"\n", quote_toml_string(token.name),
-        get_api_role_names().at(static_cast<std::size_t>(token.role)), format_key(token.hash));
+    text += fmt::format("\n[[tokens]]\nname = {}\nrole = \"{}\"\nsha256 = \"{}\"\n",
+                        quote_toml_string(token.name), get_role_name(token.role),
+                        format_key(token.hash));
+    text += render_token_limits(token);
   }
   const std::filesystem::path path = directory / kTokensFileName;
   return std::filesystem::exists(path) ? update_file(path, text)

@@ -32,6 +32,8 @@ Result<std::string> read_secret_file(const std::filesystem::path& path);
 Result<std::vector<ApiToken>> load_api_tokens(const std::filesystem::path& directory);
 Result<> save_api_tokens(const std::filesystem::path& directory,
                          const std::vector<ApiToken>& tokens);
+// Returns the TOML lines for the token's sites and expiry, which are empty if it has neither.
+std::string render_token_limits(const ApiToken& token);
 // Returns a new random bearer token.
 std::string generate_api_token();
 

@@ -5,6 +5,7 @@
 #include <boost/asio/signal_set.hpp>
 
 #include "api/api_handler.h"
+#include "api/routes.h"
 #include "config/secrets.h"
 #include "server/api_threads.h"
 #include "server/chunk_service.h"
@@ -100,18 +101,29 @@ class BrainServer {
 
   void add_routes() {
     add_monitoring_routes(api_, [this] { return get_status(); });
-    add_immediate_route(api_, "POST", "/v1/brain/drain", ApiRole::kAdmin,
-                        [this] { return render_action_result(drain_->set_draining(true)); });
-    add_immediate_route(api_, "POST", "/v1/brain/resume", ApiRole::kAdmin,
-                        [this] { return render_action_result(drain_->set_draining(false)); });
+    for (const bool is_draining : {true, false}) {
+      add_action_route(is_draining ? "drain" : "resume",
+                       [this, is_draining](const RouteRequest& request,
+                                           const HttpCallback& callback) -> Result<> {
+                         callback(request.now,
+                                  render_action_result(drain_->set_draining(is_draining)));
+                         return {};
+                       });
+    }
     const auto reload_config = [this](const RouteRequest&, HttpCallback callback) -> Result<> {
       reloader_.request_reload([this, callback = std::move(callback)](const Result<>& result) {
         callback(read_brain_clock(), render_action_result(result));
       });
       return {};
     };
+    add_action_route("reload", reload_config);
+  }
+
+  void add_action_route(const std::string& name, RouteHandler handler) {
     api_.add_route(
-        {"POST", "/v1/brain/reload", ApiRole::kAdmin, /*query_names=*/{}, reload_config});
+        {"POST", "/v1/brain/" + name, ApiRole::kAdmin, /*query_names=*/{},
+         record_after_success(api_, std::move(handler), std::to_string(options_.brain_id.value)),
+         "brain." + name});
   }
 
   HttpResponse render_action_result(const Result<>& result) {
@@ -127,6 +139,7 @@ class BrainServer {
             .is_stopping = drain_->is_shutting_down(),
             .has_failed_reload = reloader_.has_failed_reload(),
             .digests = config_.digests,
+            .certificate_expiry_time = config_.certificate_expiry_time,
             .available_disk_bytes = error ? 0 : space.available,
             .brain = chunks_->get_status(),
             .ledger = ledger_.get_node().get_status(),

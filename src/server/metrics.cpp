@@ -183,6 +183,11 @@ void add_site_metrics(const proto::SiteStatus& site, const std::string& name, Me
                      {"reason", std::string(get_reason_name(robot))},
                      {"sdk_version", robot.sdk_version()}});
   }
+  if (site.has_last_backup_time_ms()) {
+    list.add_metric("fleetbrain_site_last_backup_timestamp_seconds",
+                    "When the newest backup was complete; 0 for none.",
+                    site.last_backup_time_ms() / 1000, {{"site", name}});
+  }
   list.add_metric("fleetbrain_site_task_alarms", "Tasks with an alarm.", site.alarm_count(),
                   {{"site", name}});
   if (!site.history().empty() && site.history(0).tick_count() > 0) {
@@ -261,6 +266,11 @@ void add_process_metrics(const ServerStatus& status, MetricList& list) {
   for (const auto& [file_name, digest] : status.digests) {
     list.add_metric("fleetbrain_config_digest", "Digest of a loaded file.",
                     parse_integer<std::uint64_t>(digest, 16).value_or(0), {{"file", file_name}});
+  }
+  if (status.certificate_expiry_time) {
+    list.add_metric("fleetbrain_certificate_expiry_timestamp_seconds",
+                    "When the loaded tls.crt expires.",
+                    status.certificate_expiry_time->time_since_epoch().count());
   }
   list.add_metric("fleetbrain_data_available_bytes", "Free space of the data directory.",
                   status.available_disk_bytes);

@@ -41,11 +41,10 @@ void collect_metrics(ApiHandler& api, BrainTime now, ServerStatus server_status,
   finish_part(now);
 }
 
-}  // namespace
-
-void add_immediate_route(ApiHandler& api, std::string method, std::string path,
-                         std::optional<ApiRole> role, std::function<HttpResponse()> make_response) {
-  api.add_route({std::move(method), std::move(path), role, /*query_names=*/{},
+// Adds a GET route without parameters that is answered at once.
+void add_immediate_route(ApiHandler& api, std::string path, std::optional<ApiRole> role,
+                         std::function<HttpResponse()> make_response) {
+  api.add_route({"GET", std::move(path), role, /*query_names=*/{},
                  [make_response = std::move(make_response)](
                      const RouteRequest& request, const HttpCallback& callback) -> Result<> {
                    callback(request.now, make_response());
@@ -53,16 +52,18 @@ void add_immediate_route(ApiHandler& api, std::string method, std::string path,
                  }});
 }
 
+}  // namespace
+
 void add_monitoring_routes(ApiHandler& api, const std::function<ServerStatus()>& get_status) {
-  add_immediate_route(api, "GET", "/healthz", std::nullopt,
+  add_immediate_route(api, "/healthz", std::nullopt,
                       [] { return make_json_response(200, R"({"status":"ok"})"); });
-  add_immediate_route(api, "GET", "/readyz", std::nullopt,
+  add_immediate_route(api, "/readyz", std::nullopt,
                       [get_status] { return render_readiness(get_status()); });
-  add_immediate_route(api, "GET", "/v1/brain", ApiRole::kRead, [&api, get_status] {
+  add_immediate_route(api, "/v1/brain", ApiRole::kRead, [&api, get_status] {
     return render_server_status(get_status(), api.get_config());
   });
   api.add_route(
-      {"GET", "/metrics", ApiRole::kRead, /*query_names=*/{},
+      {"GET", "/metrics", ApiRole::kMetrics, /*query_names=*/{},
        [&api, get_status](const RouteRequest& request, HttpCallback callback) -> Result<> {
          collect_metrics(api, request.now, get_status(), std::move(callback));
          return {};

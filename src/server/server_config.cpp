@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "config/certificate.h"
 #include "config/secrets.h"
 #include "policy/simulated/toy_arm.h"
 #include "server/policy_factory.h"
@@ -23,6 +24,11 @@ Result<ServerConfig> load_server_config(const std::filesystem::path& config_path
   }
   config.tokens = TokenSet(*tokens);
   config.digests = compute_file_digests(config.file, &*tokens);
+  // A brain on a loopback address needs no certificate.
+  if (const auto time =
+          read_certificate_expiry(config.file.get_secrets_directory() / kCertificateFileName)) {
+    config.certificate_expiry_time = *time;
+  }
   return config;
 }
 

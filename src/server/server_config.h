@@ -16,6 +16,7 @@ struct ServerConfig {
   SecretKey cluster_secret{};
   TokenSet tokens;
   FileDigests digests;
+  std::optional<std::chrono::sys_seconds> certificate_expiry_time;
 };
 
 Result<ServerConfig> load_server_config(const std::filesystem::path& config_path);

@@ -21,6 +21,7 @@ struct ServerStatus {
   bool is_stopping = false;
   bool has_failed_reload = false;
   FileDigests digests;
+  std::optional<std::chrono::sys_seconds> certificate_expiry_time;
   std::uintmax_t available_disk_bytes = 0;
   BrainStatus brain;
   LedgerStatus ledger;

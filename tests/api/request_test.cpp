@@ -110,7 +110,7 @@ TEST_F(RequestTest, UnknownPathSiteAndMethod) {
   EXPECT_THAT(get_json("/v1/sites/%FF/tasks", 404).value("detail", ""), HasSubstr("site"));
   const HttpResponse response = send_request(make_request("DELETE", kTasksPath));
   parse_response(response, 405);
-  EXPECT_EQ(find_header(response.headers, "Allow"), "POST, GET");
+  EXPECT_EQ(find_header(response.headers, "Allow"), "POST, GET, HEAD");
 }
 
 TEST_F(RequestTest, EveryApiRouteIsInTheOpenapiFile) {

@@ -65,6 +65,13 @@ def start_process(arguments: Sequence[object], log_path: Path,
             preexec_fn=lambda: prctl(PR_SET_PDEATHSIG, signal.SIGKILL))
 
 
+def make_clock_environment(offset: str) -> dict[str, str]:
+    """Returns the variables that shift a process's wall clock by `offset`, such as "-3d"."""
+    library_path = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    return {"LD_PRELOAD": str(library_path), "FAKETIME": offset,
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+
+
 def read_peak_memory_mib(process_id: int) -> int:
     status = Path(f"/proc/{process_id}/status").read_text()
     return int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) >> 10

@@ -8,7 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import BINARY_DIRECTORY, LocalCluster, run_fleetbrain
+from local_cluster import (
+    BINARY_DIRECTORY, LocalCluster, make_clock_environment, run_fleetbrain, wait_until)
 
 
 def distribute_files(cluster: LocalCluster, host_directory: Path) -> Path:
@@ -94,3 +95,41 @@ def test_a_redirected_token_is_not_readable_by_all(create_cluster: Callable[...,
                         "token", "create", "wms"], stdout=output, check=True)
     assert path.read_text().startswith("fbt_")
     assert path.stat().st_mode & 0o777 == expected_mode
+
+
+def test_tokens_are_limited_to_their_sites_and_lifetime(
+        create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster(brain_count=1, sites=["north", "south"])
+    for arguments in (["--site", "west"], ["--site", "north", "--role", "metrics"]):
+        cluster.run_command("token", "create", "refused", *arguments, expected_status=1)
+    token = cluster.run_json_command("token", "create", "north", "--role", "admin",
+                                     "--site", "north", "--expires-in-days", 1)["token"]
+    brief_token = cluster.run_json_command("token", "create", "brief",
+                                           "--expires-in-days", 0.00002)["token"]
+    assert [entry["sites"] for entry in cluster.run_json_command("token", "list")] == [
+        None, ["north"], None]
+    cluster.bootstrap_brains()
+    cluster.start_brains()
+    for method, target, expected_status in [
+            ("GET", "/v1/sites/north/tasks", 200), ("HEAD", "/v1/sites/north/tasks", 200),
+            ("GET", "/v1/sites/south/tasks", 403), ("HEAD", "/v1/sites/%73outh/tasks", 403),
+            ("POST", "/v1/sites/south/robots/1/disable", 403), ("GET", "/v1/sites/west/tasks", 403),
+            ("GET", "/metrics", 403), ("POST", "/v1/brain/drain", 403), ("HEAD", "/healthz", 200)]:
+        assert cluster.send_request(method, target, token=token).status == expected_status, target
+    assert cluster.send_request("GET", "/v1/sites", token=token).parse_json() == {
+        "sites": [{"name": "north", "id": 0}]}
+    wait_until(lambda: cluster.send_request("GET", "/v1/sites", token=brief_token).status == 401)
+    assert "brief expired at" in cluster.send_request("GET", "/v1/sites", token=brief_token).text
+
+
+@pytest.mark.parametrize("offset,expected_status,expected_text", [
+    ("+3640d", 0, "warning: tls.crt expires at"), ("+3660d", 1, "tls.crt expired at")])
+def test_config_check_reports_the_certificate_expiry(
+        create_cluster: Callable[..., LocalCluster], offset: str, expected_status: int,
+        expected_text: str) -> None:
+    result = subprocess.run(
+        [BINARY_DIRECTORY / "fleetbrain", "--config", create_cluster().config_path,
+         "config", "check"],
+        env=os.environ | make_clock_environment(offset), capture_output=True, text=True)
+    assert result.returncode == expected_status
+    assert expected_text in result.stdout + result.stderr

@@ -74,9 +74,8 @@ def test_bulk_submission_of_the_largest_non_ascii_payloads(cluster: LocalCluster
         assert client.get_task("999").payload == payload
 
 
-def test_https_needs_the_certificate_of_the_cluster(
-        create_cluster: Callable[..., LocalCluster]) -> None:
-    cluster = create_cluster(brain_count=1)
+def start_tls_brain(cluster: LocalCluster) -> int:
+    """Returns the port of its API."""
     cluster.bootstrap_brains()
     with socket.create_server(("", 0)) as reservation:
         port = reservation.getsockname()[1]
@@ -85,6 +84,14 @@ def test_https_needs_the_certificate_of_the_cluster(
         [BINARY_DIRECTORY / "fleetbrain", "brain", "--config", cluster.config_path, "--id", 0,
          "--data-directory", cluster.get_data_directory(0), "--listen-api", f"0.0.0.0:{port}"],
         cluster.get_log_path(0))
+    wait_until(lambda: '"started"' in cluster.get_log_path(0).read_text())
+    return port
+
+
+def test_https_needs_the_certificate_of_the_cluster(
+        create_cluster: Callable[..., LocalCluster], monkeypatch: pytest.MonkeyPatch) -> None:
+    cluster = create_cluster(brain_count=1)
+    port = start_tls_brain(cluster)
     url = f"https://{cluster.host}:{port}"
     ca_file = str(cluster.directory / "secrets/tls.crt")
     with Client(url, cluster.token, "north", ca_file=ca_file) as client:
@@ -93,12 +100,24 @@ def test_https_needs_the_certificate_of_the_cluster(
         assert len(list(client.list_tasks())) == 1000
         assert client.read_picks("end", wait_s=0.1).picks == []
 
-    other_ca_file = str(create_cluster().directory / "secrets/tls.crt")
-    for refused_url, refused_ca_file in [(url, None), (url, other_ca_file),
-                                         (f"https://127.0.0.2:{port}", ca_file)]:
+    # The certificate lacks 127.0.0.2, as it lacks the address of a brain that was added later.
+    other_cluster = create_cluster(brain_count=1)
+    urls = [f"https://127.0.0.2:{port}", f"https://127.0.0.1:{start_tls_brain(other_cluster)}"]
+    for _ in range(20):
+        with Client(urls, cluster.token, "north", ca_file=ca_file) as client:
+            assert client.get_task("0").state == "queued"
+
+    other_ca_file = str(other_cluster.directory / "secrets/tls.crt")
+    for refused_url, refused_ca_file in [(url, None), (url, other_ca_file), (urls, None)]:
         with (Client(refused_url, cluster.token, "north", ca_file=refused_ca_file) as client,
               pytest.raises(ssl.SSLCertVerificationError)):
             client.get_task("0")
+
+    # A system authority is trusted only for the URL's own host.
+    monkeypatch.setenv("SSL_CERT_FILE", ca_file)
+    with (Client(urls[0], cluster.token, "north") as client,
+          pytest.raises(ssl.SSLCertVerificationError, match="mismatch")):
+        client.get_task("0")
 
 
 def test_lost_response_is_retried_with_the_same_id(cluster: LocalCluster) -> None:

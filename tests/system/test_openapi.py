@@ -12,7 +12,7 @@ from fleet_run import FleetRun
 from local_cluster import SOURCE_DIRECTORY, LocalCluster, wait_until
 
 SPECIFICATION = yaml.safe_load((SOURCE_DIRECTORY / "docs/openapi.yaml").read_text())
-ROLES = ["read", "submit", "admin"]
+ROLES = ["metrics", "read", "submit", "admin"]
 PATH_VALUES = {"site": "north", "id": "missing", "robot": 999}
 
 
@@ -82,6 +82,7 @@ class CheckedClient:
 def test_roles_and_parameters_are_the_documented_ones(cluster: LocalCluster) -> None:
     tokens = {role: cluster.run_json_command("token", "create", f"{role}-test", "--role", role)
               for role in ROLES}
+    cluster.edit_config("# retention_days", "retention_days")
     cluster.run_command("config", "reload")
     client = CheckedClient(cluster)
     for name, operation in OPERATIONS.items():
@@ -106,6 +107,22 @@ def test_roles_and_parameters_are_the_documented_ones(cluster: LocalCluster) -> 
                 client.call(name, expected_status=400, **{parameter["name"]: value})
 
 
+def list_optional_fields(value: Any) -> set[str]:
+    """Returns the fields that a schema below `value` does not both declare and require."""
+    if not isinstance(value, list | dict):
+        return set()
+    if isinstance(value, list):
+        return set().union(*map(list_optional_fields, value))
+    names = set(value.get("properties", ())) ^ set(value.get("required", ()))
+    return names | list_optional_fields(list(value.values()))
+
+
+def test_response_schemas_require_each_field_that_is_always_present() -> None:
+    contents = [response["content"] for operation in OPERATIONS.values()
+                for response in operation["responses"].values()]
+    assert list_optional_fields(contents) == {"link", "timeline"}
+
+
 def call_task_operations(client: CheckedClient) -> None:
     pinned = {"id": "a", "robot": 999, "priority": 3, "payload": {"bin": [1, None]}}
     client.call("submitTasks", pinned, 201)
@@ -124,6 +141,7 @@ def call_task_operations(client: CheckedClient) -> None:
 def test_every_operation_matches_its_schemas(create_cluster: Callable[..., LocalCluster]) -> None:
     cluster = create_cluster()
     cluster.edit_config("max_queued_tasks = 200000", "max_queued_tasks = 100")
+    cluster.edit_config("# retention_days", "retention_days")
     cluster.bootstrap_brains()
     cluster.start_brains()
     client = CheckedClient(cluster)
@@ -140,8 +158,11 @@ def test_every_operation_matches_its_schemas(create_cluster: Callable[..., Local
     client.call("cancelTask", expected_status=409, id=task["id"])
     client.call("resolveTask", {"resolution": "failed", "attempt": 99}, 409, id=task["id"])
     client.call("resolveTask", {"resolution": "picked", "attempt": task["attempt"]}, id=task["id"])
-    for name in ("listSites", "readCounts", "enrollRobot", "disableRobot", "releaseRobot"):
+    for name in ("listSites", "readCounts", "enrollRobot", "disableRobot", "releaseRobot",
+                 "listExpiredTasks"):
         client.call(name)
+    client.call("purgeTasks", {"ids": ["a"]}, reason="test")
+    assert client.call("readAuditLog")["entries"]
     assert {name for name, status in client.statuses
             if status == 200} == OPERATIONS.keys() - CLUSTER_OPERATION_NAMES
 
@@ -162,6 +183,7 @@ def test_cluster_operations_match_their_schemas(cluster: LocalCluster) -> None:
     client.call("resumeLedger", {"generation": 1}, 409)
     client.call("resumeLedger", {"generation": 0, "accept_unreported": [3]})
     client.call("readLedgerSnapshot", transfer=1)
+    client.call("recordLedgerBackup")
     assert client.call("drainBrain")["draining"]
     client.call("checkReadiness", expected_status=503)
     assert not client.call("resumeBrain")["draining"]

@@ -1,6 +1,5 @@
 """The life cycle of `fleetbrain brain`: start, reload, restart and graceful stop."""
 
-import glob
 import json
 import os
 import signal
@@ -9,7 +8,8 @@ from pathlib import Path
 
 import pytest
 
-from local_cluster import BINARY_DIRECTORY, LocalCluster, run_fleetbrain, wait_until
+from local_cluster import (
+    BINARY_DIRECTORY, LocalCluster, make_clock_environment, run_fleetbrain, wait_until)
 
 TASKS = "/v1/sites/north/tasks"
 
@@ -114,9 +114,7 @@ def test_brains_agree_despite_wrong_wall_clocks(
     cluster = create_cluster()
     cluster.bootstrap_brains()
     for brain_id, offset in enumerate(["+10d", "-10d", "+1h"]):
-        cluster.start_brain(brain_id, {
-            "LD_PRELOAD": glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
-            "FAKETIME": offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1"})
+        cluster.start_brain(brain_id, make_clock_environment(offset))
     cluster.wait_until_ready()
     assert cluster.stop_brain(cluster.find_leader(), signal.SIGTERM) == 0
     assert cluster.run_json_command("task", "submit", "north", "t1")["state"] == "queued"

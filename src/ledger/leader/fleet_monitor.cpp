@@ -169,6 +169,9 @@ proto::SiteStatus FleetMonitor::get_site_status(BrainTime now, std::size_t sampl
   status.add_task_counts(record.failed_count());
   status.add_task_counts(record.cancelled_count());
   status.set_alarm_count(record.alarm_count());
+  if (record.format_version() >= kLedgerVersion3) {
+    status.set_last_backup_time_ms(record.last_backup_time_ms());
+  }
   status.set_retrying_task_count(context_.state.get_tasks().get_retry_queue().size());
   status.set_quarantined_robot_count(quarantined_robot_count_);
   status.set_suspended_robot_count(suspended_robot_count_);
@@ -309,6 +312,7 @@ proto::RobotStatus FleetMonitor::describe_robot(BrainTime now, RobotId robot_id,
   status.set_is_simulated(is_simulated_nonce(robot.boot_nonce()));
   status.set_boot_count(robot.boot_count());
   status.set_key_generation(robot.min_key_generation());
+  status.set_secret_number(robot.secret_number());
   *status.mutable_owner() = robot.owner();
   *status.mutable_standby() = robot.standby();
   status.set_turnaround_us(view.turnaround_us);

@@ -140,6 +140,9 @@ void RobotCallHandler::handle_boot(BrainTime now, const proto::RobotCall& call,
   proto::BootOperation& boot = *operation.mutable_boot_robot();
   boot.set_robot_id(robot_id.value);
   boot.set_key_generation(call.key_generation());
+  if (context_.commands.get_ledger_version() >= kLedgerVersion3) {
+    boot.set_secret_number(call.secret_number());
+  }
   *boot.mutable_request() = call.boot_request();
   *boot.mutable_lease_change() = plan_boot_leases(now, context_, robot_id);
   context_.commands.submit_operation(operation, defer_reply(call, {}, {}, std::move(callback)));

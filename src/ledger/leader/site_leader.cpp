@@ -4,6 +4,8 @@
 
 #include "ledger/leader/lease_planning.h"
 #include "ledger/state/responses.h"
+#include "ledger/state/state_records.h"
+#include "ledger/state/task_retention.h"
 
 namespace fleetbrain {
 
@@ -111,13 +113,18 @@ void SiteLeader::handle_client_request(BrainTime now, const LedgerRequest& reque
     case LedgerRequest::kSubmitTasks:
       return submit_tasks(request.submit_tasks(), std::move(callback));
     case LedgerRequest::kCancelTask:
-      return cancel_task(now, request.cancel_task(), std::move(callback));
+      return cancel_task(now, request, std::move(callback));
     case LedgerRequest::kResumeSite:
-      return resume_site(now, request.resume_site(), std::move(callback));
+      return resume_site(now, request, std::move(callback));
     case LedgerRequest::kResolveTask:
-      return resolve_task(now, request.resolve_task(), std::move(callback));
+      return resolve_task(now, request, std::move(callback));
     case LedgerRequest::kSetRobotAccess:
-      return set_robot_access(request.set_robot_access(), std::move(callback));
+      return set_robot_access(request, std::move(callback));
+    case LedgerRequest::kRecordAction:
+      return record_action(request, std::move(callback));
+    case LedgerRequest::kListExpiredTasks:
+    case LedgerRequest::kPurgeTasks:
+      return handle_retention_request(now, request, std::move(callback));
     default:
       return handle_read(request, std::move(callback));
   }
@@ -138,20 +145,20 @@ void SiteLeader::submit_tasks(const proto::SubmitRequest& request, LedgerCallbac
   context_.commands.submit_operation(submit_operation_, std::move(callback));
 }
 
-void SiteLeader::cancel_task(BrainTime now, const proto::TaskReference& request,
-                             LedgerCallback callback) {
+void SiteLeader::cancel_task(BrainTime now, const LedgerRequest& call, LedgerCallback callback) {
+  const proto::TaskReference& request = call.cancel_task();
   if (const Duration remainder = timers_.get_erased_permit_remainder(now); remainder > 0s) {
     return callback(now,
                     make_permit_refusal(fmt::format("task id={} cannot be cancelled", request.id()),
                                         remainder));
   }
-  proto::Operation operation;
+  proto::Operation operation = make_operation(call);
   *operation.mutable_cancel_task() = request;
   context_.commands.submit_operation(operation, std::move(callback));
 }
 
-void SiteLeader::resume_site(BrainTime now, const proto::ResumeRequest& request,
-                             LedgerCallback callback) {
+void SiteLeader::resume_site(BrainTime now, const LedgerRequest& call, LedgerCallback callback) {
+  const proto::ResumeRequest& request = call.resume_site();
   if (context_.commands.get_ledger_version() < kLedgerVersion3) {
     return context_.commands.confirm_read(std::move(callback));  // The site cannot have a hold.
   }
@@ -161,13 +168,13 @@ void SiteLeader::resume_site(BrainTime now, const proto::ResumeRequest& request,
       remainder > 0s && !request.accepted_robot_ids().empty()) {
     return callback(now, make_permit_refusal("the site cannot resume", remainder));
   }
-  proto::Operation operation;
+  proto::Operation operation = make_operation(call);
   *operation.mutable_resume_site() = request;
   context_.commands.submit_operation(operation, std::move(callback));
 }
 
-void SiteLeader::resolve_task(BrainTime now, const proto::ResolveRequest& request,
-                              LedgerCallback callback) {
+void SiteLeader::resolve_task(BrainTime now, const LedgerRequest& call, LedgerCallback callback) {
+  const proto::ResolveRequest& request = call.resolve_task();
   const proto::TaskState resolution = request.resolution();
   if (resolution != proto::TASK_STATE_QUEUED && resolution != proto::TASK_STATE_PICKED &&
       resolution != proto::TASK_STATE_FAILED) {
@@ -194,14 +201,14 @@ void SiteLeader::resolve_task(BrainTime now, const proto::ResolveRequest& reques
                                    remainder));
     }
   }
-  proto::Operation operation;
+  proto::Operation operation = make_operation(call);
   *operation.mutable_resolve_task() = request;
   context_.commands.submit_operation(operation, std::move(callback));
 }
 
-void SiteLeader::set_robot_access(const proto::RobotAccessRequest& request,
-                                  LedgerCallback callback) {
-  proto::Operation operation;
+void SiteLeader::set_robot_access(const LedgerRequest& call, LedgerCallback callback) {
+  const proto::RobotAccessRequest& request = call.set_robot_access();
+  proto::Operation operation = make_operation(call);
   *operation.mutable_set_robot_access() = request;
   context_.commands.submit_operation(
       operation, [this, robot_id = RobotId{request.robot_id()}, callback = std::move(callback)](
@@ -213,6 +220,54 @@ void SiteLeader::set_robot_access(const proto::RobotAccessRequest& request,
         monitor_.refresh_robot(now, robot_id);
         callback(now, monitor_.get_robot_status(now, robot_id));
       });
+}
+
+void SiteLeader::record_action(const LedgerRequest& call, LedgerCallback callback) {
+  if (context_.commands.get_ledger_version() < kLedgerVersion3) {
+    return context_.commands.confirm_read(std::move(callback));  // The site has no audit log yet.
+  }
+  proto::Operation operation = make_operation(call);
+  *operation.mutable_record_action() = call.record_action();
+  context_.commands.submit_operation(operation, std::move(callback));
+}
+
+void SiteLeader::handle_retention_request(BrainTime now, const LedgerRequest& call,
+                                          LedgerCallback callback) {
+  const std::optional<std::chrono::days> retention = context_.config->tasks.retention;
+  if (!retention || context_.commands.get_ledger_version() < kLedgerVersion3) {
+    return callback(
+        now, make_error_response(
+                 LedgerResponse::STATUS_CONFLICT,
+                 retention ? "retention needs ledger_version=3; upgrade every replica of the site"
+                           : "tasks.retention_days is not set, so the site keeps every task"));
+  }
+  const proto::ListExpiredTasksRequest& list = call.list_expired_tasks();
+  const std::int64_t closed_before_ms =
+      std::min(to_unix_milliseconds(context_.host.get_wall_time()),
+               list.has_client_time_ms() ? list.client_time_ms() : INT64_MAX) -
+      *retention / 1ms;
+  if (call.has_purge_tasks()) {
+    proto::Operation operation = make_operation(call);
+    (*operation.mutable_purge_tasks() = call.purge_tasks()).set_closed_before_ms(closed_before_ms);
+    return context_.commands.submit_operation(operation, std::move(callback));
+  }
+  context_.commands.confirm_read(
+      [this, after_id = list.after_id(), closed_before_ms, callback = std::move(callback)](
+          BrainTime time, LedgerResponse response) {
+        if (is_ok(response)) {
+          *response.mutable_task_page() =
+              list_expired_tasks(context_.state.get_tasks(), after_id, closed_before_ms);
+        }
+        callback(time, std::move(response));
+      });
+}
+
+proto::Operation SiteLeader::make_operation(const LedgerRequest& call) const {
+  proto::Operation operation;
+  if (call.has_audit_entry() && context_.commands.get_ledger_version() >= kLedgerVersion3) {
+    *operation.mutable_audit_entry() = call.audit_entry();
+  }
+  return operation;
 }
 
 void SiteLeader::handle_read(const LedgerRequest& request, LedgerCallback callback) {
@@ -246,6 +301,10 @@ LedgerResponse SiteLeader::read_state(BrainTime now, const LedgerRequest& reques
       return response;
     case LedgerRequest::kReadCounts:
       *response.mutable_counts() = context_.state.get_history().read_counts(request.read_counts());
+      return response;
+    case LedgerRequest::kReadAudit:
+      *response.mutable_audit_page() =
+          context_.state.get_audit_log().read_entries(request.read_audit());
       return response;
     case LedgerRequest::kGetSiteStatus:
       *response.mutable_site_status() =

@@ -28,10 +28,15 @@ class SiteLeader {
   void handle_client_request(BrainTime now, const proto::LedgerRequest& request,
                              LedgerCallback callback);
   void submit_tasks(const proto::SubmitRequest& request, LedgerCallback callback);
-  void cancel_task(BrainTime now, const proto::TaskReference& request, LedgerCallback callback);
-  void resume_site(BrainTime now, const proto::ResumeRequest& request, LedgerCallback callback);
-  void resolve_task(BrainTime now, const proto::ResolveRequest& request, LedgerCallback callback);
-  void set_robot_access(const proto::RobotAccessRequest& request, LedgerCallback callback);
+  void cancel_task(BrainTime now, const proto::LedgerRequest& call, LedgerCallback callback);
+  void resume_site(BrainTime now, const proto::LedgerRequest& call, LedgerCallback callback);
+  void resolve_task(BrainTime now, const proto::LedgerRequest& call, LedgerCallback callback);
+  void set_robot_access(const proto::LedgerRequest& call, LedgerCallback callback);
+  void record_action(const proto::LedgerRequest& call, LedgerCallback callback);
+  void handle_retention_request(BrainTime now, const proto::LedgerRequest& call,
+                                LedgerCallback callback);
+  // Returns an operation without a body, which has the audit entry of `call`.
+  [[nodiscard]] proto::Operation make_operation(const proto::LedgerRequest& call) const;
   void handle_read(const proto::LedgerRequest& request, LedgerCallback callback);
   [[nodiscard]] proto::LedgerResponse read_state(BrainTime now,
                                                  const proto::LedgerRequest& request) const;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ledger/leader/feed_reader.h"
+#include "ledger/state/audit_log.h"
 #include "ledger/state/task_table.h"
 
 namespace fleetbrain {
@@ -36,6 +37,12 @@ std::size_t estimate_body_cost(const LedgerRequest& request) {
       const std::size_t limit = request.list_tasks().limit();
       return std::min(limit * kMaxTaskCost, limit * kRecordCost + TaskTable::kMaxPagePayloadBytes);
     }
+    case LedgerRequest::kListExpiredTasks:
+      return TaskTable::kMaxPageSize * kRecordCost + TaskTable::kMaxPagePayloadBytes;
+    case LedgerRequest::kPurgeTasks:
+      return request.purge_tasks().ids_size() * kRecordCost;
+    case LedgerRequest::kReadAudit:
+      return AuditLog::kMaxPageBytes;
     case LedgerRequest::kReadPicks:
       return request.read_picks().limit() * kRecordCost;
     case LedgerRequest::kListRobots:

@@ -41,9 +41,19 @@ std::vector<proto::FeedCursor> list_read_positions(const proto::FeedCursor& curs
 SiteHistory::SiteHistory(StateStore& store) : store_(store), record_(read_site_record(store)) {}
 
 Result<proto::PickPage> SiteHistory::read_picks(const proto::ReadPicksRequest& request) const {
-  const Result<std::uint64_t> position =
+  Result<std::uint64_t> position =
       request.has_after() ? find_position(request.after()) : record_.pick_count();
   RETURN_IF_ERROR(position);
+  if (*position < record_.last_purged_sequence()) {
+    if (!request.skips_purged_picks()) {
+      return Error{fmt::format(
+          "after={}-{} precedes the purged pick with sequence={}; take the picks through that one "
+          "from the archive and the remaining tasks, and continue with after=0",
+          request.after().generation(), request.after().sequence(),
+          record_.last_purged_sequence())};
+    }
+    position = record_.last_purged_sequence();
+  }
   const std::uint64_t last_sequence =
       std::min(record_.pick_count(), *position + std::clamp(request.limit(), 1U, kMaxPageSize));
   proto::PickPage page;
@@ -127,6 +137,18 @@ std::uint64_t SiteHistory::append_pick(const proto::Pick& pick) {
   record_.set_pick_count(record_.pick_count() + 1);
   store_.put_value(make_key(KeyPrefix::kPick, record_.pick_count()), pick.SerializeAsString());
   return record_.pick_count();
+}
+
+bool SiteHistory::try_purge_pick(std::uint64_t sequence) {
+  const std::string key = make_key(KeyPrefix::kPick, sequence);
+  const auto pick = read_record<proto::Pick>(store_, key);
+  if (!pick || pick->is_resolved_by_operator()) {
+    return false;
+  }
+  store_.erase_value(key);
+  modify_record().set_purged_pick_count(record_.purged_pick_count() + 1);
+  record_.set_last_purged_sequence(std::max(record_.last_purged_sequence(), sequence));
+  return true;
 }
 
 void SiteHistory::raise_generation(std::uint32_t generation) {

@@ -31,6 +31,9 @@ class SiteHistory {
   std::uint64_t count_submission(std::int64_t time_ms);
   // Returns the pick's sequence.
   std::uint64_t append_pick(const proto::Pick& pick);
+  // Erases the pick, and starts the feed after it. Keeps an operator's pick, which a restore
+  // repeats.
+  bool try_purge_pick(std::uint64_t sequence);
   void raise_generation(std::uint32_t generation);
   // Stores the counters if they were modified.
   void flush_record();

@@ -4,10 +4,12 @@
 #include <google/protobuf/arena.h>
 
 #include "ledger/state/assignment_hold.h"
+#include "ledger/state/responses.h"
 #include "ledger/state/state_records.h"
 #include "ledger/state/task_attempts.h"
 #include "ledger/state/task_operator_actions.h"
 #include "ledger/state/task_outcomes.h"
+#include "ledger/state/task_retention.h"
 #include "ledger/state/task_submission.h"
 
 namespace fleetbrain {
@@ -63,6 +65,9 @@ CommandResult SiteState::apply_command(std::string_view bytes) {
   result.reserve(command.operations_size());
   for (proto::Operation& operation : *command.mutable_operations()) {
     result.push_back(apply_operation(transaction, operation, command.time_ms()));
+    if (operation.has_audit_entry() && is_ok(result.back())) {
+      audit_log_.append_entry(operation.audit_entry(), command.time_ms());
+    }
   }
   if (command.max_permit_duration_ns() != 0 &&
       history_.get_record().max_permit_duration_ns() == 0) {
@@ -131,6 +136,13 @@ proto::LedgerResponse SiteState::apply_operation(TaskTransaction& transaction,
       break;
     case proto::Operation::kResumeSite:
       return resume_site(transaction, operation.resume_site());
+    case proto::Operation::kRecordAction:
+      if (operation.record_action().is_backup()) {
+        history_.modify_record().set_last_backup_time_ms(time_ms);
+      }
+      break;
+    case proto::Operation::kPurgeTasks:
+      return purge_tasks(transaction, operation.purge_tasks());
     case proto::Operation::BODY_NOT_SET:
       throw UnsupportedCommand("the command has an operation of an unknown type");
   }

@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "ledger/state/audit_log.h"
 #include "ledger/state/ledger_version.h"
 #include "ledger/state/robot_registry.h"
 #include "ledger/state/site_history.h"
@@ -16,7 +17,8 @@ namespace fleetbrain {
 // replica.
 class SiteState {
  public:
-  explicit SiteState(StateStore& store) : history_(store), tasks_(store), robots_(store) {}
+  explicit SiteState(StateStore& store)
+      : history_(store), tasks_(store), robots_(store), audit_log_(store, history_) {}
 
   // Takes a serialized proto::Command and returns one response for each operation.
   CommandResult apply_command(std::string_view bytes);
@@ -26,6 +28,7 @@ class SiteState {
   [[nodiscard]] const SiteHistory& get_history() const { return history_; }
   [[nodiscard]] const TaskTable& get_tasks() const { return tasks_; }
   [[nodiscard]] const RobotRegistry& get_robots() const { return robots_; }
+  [[nodiscard]] const AuditLog& get_audit_log() const { return audit_log_; }
   [[nodiscard]] std::uint32_t get_generation() const { return history_.get_generation(); }
   // The site's active version: the highest Command.format_version applied so far.
   [[nodiscard]] std::uint32_t get_ledger_version() const {
@@ -42,6 +45,7 @@ class SiteState {
   SiteHistory history_;
   TaskTable tasks_;
   RobotRegistry robots_;
+  AuditLog audit_log_;
   proto::RecoveryRecord recovery_record_;
   // The generation and max_permit_duration_ns that take_recovery_record has returned.
   std::pair<std::uint32_t, std::int64_t> recorded_limits_;

@@ -27,6 +27,7 @@ enum class KeyPrefix : char {
   kRobot = 'r',       // Robot id -> RobotRecord.
   kSite = 's',        // SiteRecord.
   kClosedTask = 't',  // Task id -> Task.
+  kAuditEntry = 'u',  // Sequence -> AuditEntry.
 };
 
 std::string make_key(KeyPrefix prefix, std::string_view suffix = {});

@@ -24,6 +24,7 @@ void apply_resolution(TaskTransaction& transaction, proto::Task& task, proto::Ta
   if (resolution == TASK_STATE_QUEUED) {
     return;
   }
+  task.set_has_recovery_record(transaction.has_version_3());
   proto::RecoveryRecord::Resolution& record = *transaction.recovery_record.add_resolutions();
   record.set_task_id(task.id());
   record.set_attempt(task.attempt());

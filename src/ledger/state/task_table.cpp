@@ -207,6 +207,13 @@ void TaskTable::store_task(proto::Task&& task, std::optional<proto::TaskState> p
   write_closed_task(std::move(task));
 }
 
+void TaskTable::erase_closed_task(const proto::Task& task) {
+  if (const auto prefix = get_index_prefix(task.state())) {
+    store_.erase_value(make_key(*prefix, task.id()));
+  }
+  store_.erase_value(make_key(KeyPrefix::kClosedTask, task.id()));
+}
+
 std::uint64_t TaskTable::allocate_slot() {
   if (free_slots_.empty()) {
     return slot_count_++;

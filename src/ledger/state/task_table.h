@@ -68,6 +68,8 @@ class TaskTable {
 
   // `previous_state` is std::nullopt for a new task. A closed task never reopens.
   void store_task(proto::Task&& task, std::optional<proto::TaskState> previous_state);
+  // Requires that `task` has no alarm.
+  void erase_closed_task(const proto::Task& task);
 
  private:
   // Serialized, because a parsed task takes five allocations and over twice the memory.

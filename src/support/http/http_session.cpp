@@ -59,7 +59,7 @@ void convert_header(const RequestParser::value_type& message, HttpRequest& reque
 HttpResponse make_budget_problem(const HttpRequest& request, std::size_t byte_count) {
   const std::string cause = fmt::format(
       "the response of {} bytes exceeds the memory budget, because others are unread", byte_count);
-  return request.method == "GET"
+  return request.method == "GET" || request.method == "HEAD"
              ? make_problem_response(429, cause)
              : make_problem_response(503, cause + "; send the same request again");
 }
