@@ -79,7 +79,9 @@ Result<ApiClient> ApiClient::configure_client(const GlobalOptions& options,
   std::filesystem::path directory;
   if (config != nullptr) {
     for (const BrainConfig& brain : config->cluster.brains) {
-      client.origins_.push_back(make_origin(brain.api_endpoint));
+      if (brain.api_endpoint != Endpoint{}) {
+        client.origins_.push_back(make_origin(brain.api_endpoint));
+      }
     }
     std::ranges::shuffle(client.origins_, std::random_device());
     directory = config->get_secrets_directory();
@@ -89,6 +91,9 @@ Result<ApiClient> ApiClient::configure_client(const GlobalOptions& options,
     const auto origin = parse_origin(options.api_url);
     RETURN_IF_ERROR(origin);
     client.origins_ = {*origin};
+  }
+  if (client.origins_.empty()) {
+    return Error{"the host name of no brain's api_address resolves"};
   }
   if (client.origins_.front().uses_tls && !client.ca_path_.empty()) {
     RETURN_IF_ERROR(read_file(client.ca_path_));
@@ -152,6 +157,11 @@ std::vector<Result<Json>> ApiClient::call_brains(const std::vector<BrainConfig>&
   boost::asio::thread_pool pool(
       std::clamp<std::size_t>(brains.size(), 1, kMaxParallelRequestCount));
   for (std::size_t index = 0; index < brains.size(); ++index) {
+    if (brains[index].api_endpoint == Endpoint{}) {
+      results[index] =
+          Error{fmt::format("api_address={} does not resolve", brains[index].api_name)};
+      continue;
+    }
     boost::asio::post(pool, [&, index] {
       HttpClient client(make_origin(brains[index].api_endpoint), ca_path_);
       results[index] = parse_body(require_success(

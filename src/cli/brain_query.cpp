@@ -9,10 +9,12 @@ namespace fleetbrain {
 namespace {
 
 Json make_row(const BrainConfig& brain, const Result<Json>& status) {
-  Json row = {{"id", brain.id.value},
-              {"rack", brain.rack},
-              {"api", format_origin(make_origin(brain.api_endpoint))},
-              {"state", "down"}};
+  Json row = {
+      {"id", brain.id.value},
+      {"rack", brain.rack},
+      {"api", brain.api_endpoint == Endpoint{} ? brain.api_name
+                                               : format_origin(make_origin(brain.api_endpoint))},
+      {"state", "down"}};
   if (!status) {
     row["detail"] = status.error().message;
     return row;

@@ -4,6 +4,7 @@
 
 #include "cli/api_client.h"
 #include "cli/command.h"
+#include "config/brain_addresses.h"
 #include "config/certificate.h"
 #include "config/secrets.h"
 #include "config/time_text.h"
@@ -21,6 +22,12 @@ std::vector<std::string> collect_warnings(const ClusterConfig& cluster) {
     warnings.push_back(fmt::format(
         "horizon_ms={} is less than two periods of rate_hz={}, so one lost chunk can stop an arm",
         to_milliseconds(control.horizon), control.rate_hz));
+  }
+  const ResolvedNames resolved_names = get_resolved_names(cluster);
+  for (const std::string& name : list_brain_names(cluster)) {
+    if (!resolved_names.contains(name)) {
+      warnings.push_back(fmt::format("the address {} does not resolve", name));
+    }
   }
   for (const SiteConfig& site : cluster.sites) {
     const std::size_t tolerated_count = (site.replicas.size() - 1) / 2;

@@ -4,6 +4,7 @@
 
 #include "cli/command.h"
 #include "cli/output.h"
+#include "config/brain_addresses.h"
 #include "config/new_site.h"
 #include "config/secrets.h"
 #include "ledger/replica/offline.h"
@@ -57,15 +58,16 @@ Result<std::vector<std::string>> add_brains(const InitArguments& arguments,
     RETURN_IF_ERROR(entry);
     const auto endpoint = resolve_endpoint(entry->first + ":0");
     RETURN_IF_ERROR(endpoint);
-    const std::uint32_t port = arguments.base_port + 3 * brain_counts[*endpoint]++;
+    std::uint32_t port = arguments.base_port + 3 * brain_counts[*endpoint]++;
     if (port + 2 > UINT16_MAX) {
       return Error{fmt::format("--base-port {} leaves too few ports", arguments.base_port)};
     }
-    const auto make_endpoint = [&](std::uint32_t offset) {
-      return Endpoint{endpoint->address, static_cast<std::uint16_t>(port + offset)};
-    };
-    cluster.brains.push_back({BrainId{index}, entry->second, /*worker_count=*/1, make_endpoint(0),
-                              make_endpoint(1), make_endpoint(2)});
+    BrainConfig& brain = cluster.brains.emplace_back(BrainConfig{BrainId{index}, entry->second});
+    for (const BrainAddressField& field : kBrainAddressFields) {
+      const std::string address = fmt::format("{}:{}", entry->first, port);
+      brain.*field.name = has_host_name(address) ? address : "";
+      brain.*field.endpoint = {endpoint->address, static_cast<std::uint16_t>(port++)};
+    }
     hosts.push_back(entry->first);
   }
   return hosts;

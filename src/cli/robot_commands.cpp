@@ -69,9 +69,17 @@ Result<Json> enroll_robot(const Enrollment& enrollment, ApiClient& client, std::
     std::ignore = save_key_revocations(enrollment.secrets_directory, identity.site_id,
                                        {{identity.robot_id, identity.key_generation}});
   }
-  const RobotCredentials credentials{
-      identity, derive_robot_key(enrollment.cluster_secret, identity),
-      choose_seed_endpoints(enrollment.cluster, enrollment.site_id, RobotId{robot_id})};
+  RobotCredentials credentials{identity, derive_robot_key(enrollment.cluster_secret, identity)};
+  // With the IP addresses too, a robot can start while it has no resolver.
+  for (const BrainConfig* brain :
+       choose_seed_brains(enrollment.cluster, identity.site_id, identity.robot_id)) {
+    if (!brain->lacks_robot_endpoint()) {
+      credentials.seed_endpoints.push_back(brain->robot_endpoint);
+    }
+    if (!brain->robot_name.empty()) {
+      credentials.seed_names.push_back(brain->robot_name);
+    }
+  }
   const std::string path =
       fmt::format("{}/{}-{}.toml", arguments.output_directory, arguments.site, robot_id);
   RETURN_IF_ERROR(replace_file(path, format_robot_credentials(credentials), 0600));

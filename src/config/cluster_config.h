@@ -23,6 +23,15 @@ struct BrainConfig {
   Endpoint robot_endpoint;  // UDP.
   Endpoint peer_endpoint;   // TCP, between brains.
   Endpoint api_endpoint;    // HTTP.
+  // "HOST:PORT" if the address has a host name, and otherwise empty. Its endpoint is Endpoint{}
+  // until the name has resolved.
+  std::string robot_name;
+  std::string peer_name;
+  std::string api_name;
+
+  [[nodiscard]] bool lacks_robot_endpoint() const {
+    return !robot_name.empty() && robot_endpoint == Endpoint{};
+  }
 };
 
 struct SiteConfig {

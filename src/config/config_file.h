@@ -41,7 +41,8 @@ struct ConfigFile {
   }
 };
 
-// An error names the file, the line and the key. Blocks on the resolver for host names.
+// An error names the file, the line and the key. Blocks on the resolver for host names. A brain's
+// name that does not resolve is no error.
 Result<ConfigFile> load_config_file(const std::filesystem::path& path);
 Result<ConfigFile> parse_config_file(std::string_view text, const std::filesystem::path& path);
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "config/batch_time_table.h"
+#include "config/brain_addresses.h"
 #include "config/config_file.h"
 #include "config/config_keywords.h"
 #include "config/file_digests.h"
@@ -107,11 +108,10 @@ void read_policy(const TomlTable& table, PolicyConfig& policy) {
   }
 }
 
-Endpoint read_address(const TomlTable& table, std::string_view key,
-                      std::set<Endpoint>& used_endpoints) {
+Endpoint read_ip_address(const TomlTable& table, std::string_view key) {
   const std::string text = table.get_string(key);
   if (table.has_error()) {
-    return {};  // The resolver can block for seconds on each name.
+    return {};  // The resolver can block for seconds on each malformed address.
   }
   const auto endpoint = resolve_endpoint(text);
   if (!endpoint) {
@@ -124,23 +124,28 @@ Endpoint read_address(const TomlTable& table, std::string_view key,
                                         "options to listen on a wildcard address",
                                         text));
   }
-  require_unique(used_endpoints, *endpoint, table, key);
   return *endpoint;
 }
 
 void read_brains(const TomlTable& root, ClusterConfig& cluster) {
   std::set<BrainId> ids;
-  std::set<Endpoint> udp_endpoints;
-  std::set<Endpoint> tcp_endpoints;
+  std::set<std::pair<bool, std::string>> addresses;
   for (const TomlTable& table : root.get_tables("brains")) {
     table.require_keys({"id", "robot_address", "peer_address", "api_address"});
-    cluster.brains.push_back({.id = BrainId{table.get_integer("id", 0U, 0, kMaxId)},
-                              .rack = table.get_integer("rack", 0U, 0, kMaxId),
-                              .worker_count = table.get_integer("workers", 1U, 1, 256),
-                              .robot_endpoint = read_address(table, "robot_address", udp_endpoints),
-                              .peer_endpoint = read_address(table, "peer_address", tcp_endpoints),
-                              .api_endpoint = read_address(table, "api_address", tcp_endpoints)});
-    require_unique(ids, cluster.brains.back().id, table, "id");
+    BrainConfig& brain = cluster.brains.emplace_back(
+        BrainConfig{.id = BrainId{table.get_integer("id", 0U, 0, kMaxId)},
+                    .rack = table.get_integer("rack", 0U, 0, kMaxId),
+                    .worker_count = table.get_integer("workers", 1U, 1, 256)});
+    for (const BrainAddressField& field : kBrainAddressFields) {
+      if (const std::string text = table.get_string(field.key); has_host_name(text)) {
+        brain.*field.name = text;
+      } else {
+        brain.*field.endpoint = read_ip_address(table, field.key);
+      }
+      require_unique(addresses, {field.is_tcp, format_brain_address(brain, field)}, table,
+                     field.key);
+    }
+    require_unique(ids, brain.id, table, "id");
   }
   if (cluster.brains.empty()) {
     root.report_error("brains", "required key is missing");
@@ -231,6 +236,7 @@ Result<ConfigFile> parse_config_file(std::string_view text, const std::filesyste
   ConfigFile config{.path = path, .digest = compute_text_digest(text)};
   RETURN_IF_ERROR(
       parse_toml(text, path.string(), [&](const TomlTable& root) { read_config(root, config); }));
+  apply_resolved_names(resolve_names(list_brain_names(config.cluster)), config.cluster);
   return config;
 }
 

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "config/batch_time_table.h"
+#include "config/brain_addresses.h"
 #include "config/config_file.h"
 #include "config/config_keywords.h"
 #include "support/toml/toml_reader.h"
@@ -119,18 +120,12 @@ stall_ms = {}
 }
 
 std::string render_brain(const BrainConfig& brain) {
-  return fmt::format(R"(
-[[brains]]
-id = {}
-rack = {}
-workers = {}
-robot_address = "{}"
-peer_address = "{}"
-api_address = "{}"
-)",
-                     brain.id.value, brain.rack, brain.worker_count,
-                     format_endpoint(brain.robot_endpoint), format_endpoint(brain.peer_endpoint),
-                     format_endpoint(brain.api_endpoint));
+  std::string text = fmt::format("\n[[brains]]\nid = {}\nrack = {}\nworkers = {}\n", brain.id.value,
+                                 brain.rack, brain.worker_count);
+  for (const BrainAddressField& field : kBrainAddressFields) {
+    text += fmt::format("{} = \"{}\"\n", field.key, format_brain_address(brain, field));
+  }
+  return text;
 }
 
 }  // namespace

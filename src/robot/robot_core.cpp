@@ -198,6 +198,10 @@ void RobotCore::handle_timeout(RobotTime now) {
   implementation_->run_due_work(now);
 }
 
+void RobotCore::replace_seed_endpoints(std::vector<Endpoint> endpoints, std::uint64_t first_index) {
+  implementation_->ledger.get_router().replace_seeds({std::move(endpoints), first_index});
+}
+
 void RobotCore::handle_journal_completion(RobotTime now, bool is_synced) {
   implementation_->journal.handle_completion(now, is_synced);
   handle_timeout(now);

@@ -58,6 +58,8 @@ class RobotCore {
   void handle_datagram(RobotTime now, const Endpoint& source, std::string_view packet);
   void handle_timeout(RobotTime now);
   void handle_journal_completion(RobotTime now, bool is_synced);
+  // `endpoints` is not empty. The first call goes to `first_index` modulo their number.
+  void replace_seed_endpoints(std::vector<Endpoint> endpoints, std::uint64_t first_index);
   // RobotTime::max() if there is none. Does not account for has_pending_events.
   [[nodiscard]] RobotTime get_next_deadline() const;
   // The open attempt has received its permit, so a tick can change a grip.

@@ -10,6 +10,7 @@
 #include "robot/picks/journal_file.h"
 #include "robot/platform/robot_socket.h"
 #include "robot/robot_core.h"
+#include "robot/seed_refresher.h"
 #include "support/common/check.h"
 
 namespace fleetbrain {
@@ -45,6 +46,7 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
       : options_(std::move(options)),
         journal_file_(std::move(journal_file)),
         socket_(std::move(socket)),
+        seeds_(credentials),
         core_(std::make_shared<const RobotOptions>(std::move(robot_options)), credentials,
               journal_file_.get_initial_content(), random_, *this, options_.fallback),
         status_(core_.get_session_status(read_robot_clock())),
@@ -93,6 +95,7 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
       const RobotTime now = read_robot_clock();
       socket_.replace_unanswered_port(now);
       publish_status(now);
+      refresh_seeds(now);
       const Duration max_wait_time = core_.has_permit() ? kMaxWaitTimeWithPermit : kMaxWaitTime;
       socket_.wait_for_input(std::min({core_.get_next_deadline(), observations_.take_deadline(),
                                        now + max_wait_time}) -
@@ -119,6 +122,16 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
     observations_.add_status(status);
     const std::lock_guard lock(status_mutex_);
     status_ = std::move(status);
+  }
+
+  void refresh_seeds(RobotTime now) {
+    // Only this thread writes `status_`.
+    const bool is_unanswered = status_.state == SessionState::kBooting ||
+                               status_.state == SessionState::kStarting ||
+                               status_.state == SessionState::kNoReply;
+    if (auto endpoints = seeds_.poll_endpoints(now, is_unanswered)) {
+      core_.replace_seed_endpoints(*std::move(endpoints), random_.draw_integer());
+    }
   }
 
   // Waits for the write in progress. The core may start the next one.
@@ -164,6 +177,7 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
   RuntimeOptions options_;
   JournalFile journal_file_;
   RobotSocket socket_;
+  SeedRefresher seeds_;
   SecureRandom random_{generate_secret_key()};
   RobotCore core_;
   ObservationPipeline observations_{options_, [this] { socket_.interrupt_wait(); }};

@@ -6,6 +6,7 @@
 
 #include "api/api_handler.h"
 #include "api/routes.h"
+#include "config/brain_addresses.h"
 #include "config/secrets.h"
 #include "server/api_threads.h"
 #include "server/chunk_service.h"
@@ -26,6 +27,7 @@ namespace fleetbrain {
 namespace {
 
 constexpr Duration kMismatchLogPeriod = 2s;
+constexpr Duration kNamePollPeriod = 250ms;
 
 // Connects the chunk service, the ledger and the API. All but `chunks_` and `api_threads_` run on
 // `loop_`.
@@ -58,6 +60,7 @@ class BrainServer {
     api_threads_.start_threads(loop_, ledger_, api_, http_, cluster_, config_.tokens);
     wait_for_signal();
     log_version_mismatches(read_brain_clock());
+    refresh_names(read_brain_clock());
     log_event(LogLevel::kInfo, "started",
               {{"brain_id", options_.brain_id.value},
                {"version", FLEETBRAIN_VERSION},
@@ -162,6 +165,26 @@ class BrainServer {
     mismatch_timer_.schedule_by(now + kMismatchLogPeriod);
   }
 
+  void refresh_names(BrainTime now) {
+    const std::uint64_t failure_count =
+        ledger_.get_sender().get_counters().connection_failure_count;
+    const bool is_urgent = std::exchange(polled_failure_count_, failure_count) != failure_count;
+    if (const std::optional<ResolvedNames> names =
+            names_.poll_names(now.time_since_epoch(), is_urgent)) {
+      for (const auto& [name, endpoint] : *names) {
+        if (!endpoint) {
+          log_event(LogLevel::kWarning, "name_unresolved",
+                    {{"address", name}, {"error", endpoint.error().message}});
+        }
+      }
+      if (apply_resolved_names(*names, config_.file.cluster)) {
+        log_event(LogLevel::kInfo, "addresses_changed");
+        publish_config();
+      }
+    }
+    name_timer_.schedule_by(now + kNamePollPeriod);
+  }
+
   void wait_for_signal() {
     signals_.async_wait([this](ErrorCode, int signal_number) {
       if (signal_number == SIGHUP) {
@@ -178,7 +201,17 @@ class BrainServer {
   Result<> apply_config(ServerConfig config) {
     RETURN_IF_ERROR(check_reloadable(config_, config, options_.brain_id));
     RETURN_IF_ERROR(load_certificate(config.file));
+    // A name that does not resolve at present keeps its last endpoint.
+    ResolvedNames names = get_resolved_names(config.file.cluster);
+    names.merge(get_resolved_names(*cluster_));
+    apply_resolved_names(names, config.file.cluster);
     config_ = std::move(config);
+    names_ = NameRefresher(list_brain_names(config_.file.cluster));
+    publish_config();
+    return {};
+  }
+
+  void publish_config() {
     cluster_ = std::make_shared<const ClusterConfig>(config_.file.cluster);
     set_log_level(config_.file.server.log_level);
     ledger_.update_config(cluster_, config_.file.server.peer_timeout);
@@ -187,7 +220,6 @@ class BrainServer {
     api_.update_tokens(config_.tokens);
     api_threads_.update_config(cluster_, config_.tokens);
     http_.update_settings(config_.file.server.api);
-    return {};
   }
 
   BrainOptions options_;
@@ -196,12 +228,15 @@ class BrainServer {
   Endpoint api_endpoint_;
   BrainTime start_time_ = read_brain_clock();
   std::uint64_t logged_mismatch_count_ = 0;
+  NameRefresher names_{list_brain_names(*cluster_)};
+  std::uint64_t polled_failure_count_ = 0;
 
   ApiThreads api_threads_;
   EventLoop loop_{/*concurrency_hint=*/1};
   // Installed before the stores are opened, so that an early SIGHUP does not end the process.
   boost::asio::signal_set signals_{loop_, SIGHUP, SIGTERM, SIGINT};
   LoopTimer mismatch_timer_{loop_, [this](BrainTime now) { log_version_mismatches(now); }};
+  LoopTimer name_timer_{loop_, [this](BrainTime now) { refresh_names(now); }};
   LedgerService ledger_;
   ApiHandler api_;
   HttpServer http_;
@@ -227,6 +262,8 @@ Result<> run_brain_server(const BrainOptions& options) {
     return Error{fmt::format("{}: no [[brains]] table has id={}", options.config_path.string(),
                              options.brain_id.value)};
   }
+  RETURN_IF_ERROR(
+      check_own_names(config->file.cluster, *config->file.cluster.find_brain(options.brain_id)));
   set_log_level(config->file.server.log_level);
   const auto lock = lock_data_directory(options.data_directory, options.brain_id);
   RETURN_IF_ERROR(lock);

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "config/brain_addresses.h"
 #include "config/certificate.h"
 #include "config/secrets.h"
 #include "policy/simulated/toy_arm.h"
@@ -32,6 +33,27 @@ Result<ServerConfig> load_server_config(const std::filesystem::path& config_path
   return config;
 }
 
+Result<> check_own_names(const ClusterConfig& cluster, const BrainConfig& brain) {
+  const bool has_remote_peer = std::ranges::any_of(cluster.brains, [](const BrainConfig& peer) {
+    return peer.peer_endpoint != Endpoint{} && !is_loopback(peer.peer_endpoint);
+  });
+  for (const BrainAddressField& field : kBrainAddressFields) {
+    const std::string& name = brain.*field.name;
+    if (brain.*field.endpoint == Endpoint{}) {
+      return Error{fmt::format("this brain's own {}={} does not resolve", field.key, name)};
+    }
+    // Debian's installer maps a host's own name to 127.0.1.1.
+    if (!name.empty() && has_remote_peer && is_loopback(brain.*field.endpoint) &&
+        !name.starts_with("localhost:")) {
+      return Error{
+          fmt::format("this brain's own {}={} resolves to {}, which other machines cannot reach; "
+                      "correct /etc/hosts",
+                      field.key, name, format_endpoint(brain.*field.endpoint))};
+    }
+  }
+  return {};
+}
+
 Result<> check_reloadable(const ServerConfig& old_config, const ServerConfig& new_config,
                           BrainId brain_id) {
   const BrainConfig& old_brain = *old_config.file.cluster.find_brain(brain_id);
@@ -39,10 +61,11 @@ Result<> check_reloadable(const ServerConfig& old_config, const ServerConfig& ne
   if (new_brain == nullptr) {
     return Error{fmt::format("brain {} has been removed; stop it with SIGTERM", brain_id.value)};
   }
+  const auto is_changed = [&](const BrainAddressField& field) {
+    return format_brain_address(*new_brain, field) != format_brain_address(old_brain, field);
+  };
   if (new_brain->worker_count != old_brain.worker_count ||
-      new_brain->robot_endpoint != old_brain.robot_endpoint ||
-      new_brain->peer_endpoint != old_brain.peer_endpoint ||
-      new_brain->api_endpoint != old_brain.api_endpoint) {
+      std::ranges::any_of(kBrainAddressFields, is_changed)) {
     return Error{fmt::format("a change to the workers or addresses of brain {} needs a restart",
                              brain_id.value)};
   }

@@ -21,6 +21,9 @@ struct ServerConfig {
 
 Result<ServerConfig> load_server_config(const std::filesystem::path& config_path);
 
+// Fails unless each host name of `brain` has resolved to an address that other machines can use.
+Result<> check_own_names(const ClusterConfig& cluster, const BrainConfig& brain);
+
 // Fails if a running brain cannot change from `old_config` to `new_config`.
 Result<> check_reloadable(const ServerConfig& old_config, const ServerConfig& new_config,
                           BrainId brain_id);

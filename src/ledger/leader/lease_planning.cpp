@@ -17,8 +17,10 @@ std::uint64_t get_active_epoch(const proto::SyncRequest& sync) {
 // no address, and so no grant.
 const BrainConfig* find_missing_brain(const LeaderContext& context, const proto::Lease& lease,
                                       std::uint64_t reported_epoch) {
-  return lease.epoch() > reported_epoch ? context.config->find_brain(BrainId{lease.brain_id()})
-                                        : nullptr;
+  const BrainConfig* brain = lease.epoch() > reported_epoch
+                                 ? context.config->find_brain(BrainId{lease.brain_id()})
+                                 : nullptr;
+  return brain != nullptr && !brain->lacks_robot_endpoint() ? brain : nullptr;
 }
 
 void copy_decision(const PlacementDecision& decision, proto::LeaseChange& change) {

@@ -92,7 +92,14 @@ void SiteLeader::fail_requests(BrainTime now) {
 LedgerResponse SiteLeader::handle_load_report(BrainTime now, const proto::LoadReport& report) {
   LedgerResponse response;
   proto::LoadReportReply& reply = *response.mutable_load_report_reply();
-  reply = context_.placement.handle_load_report(now, report);
+  if (const BrainConfig* brain = context_.config->find_brain(BrainId{report.brain_id()});
+      brain != nullptr && brain->lacks_robot_endpoint()) {
+    proto::LoadReport unusable_report = report;  // No grant can name the brain.
+    unusable_report.set_can_serve(false);
+    reply = context_.placement.handle_load_report(now, unusable_report);
+  } else {
+    reply = context_.placement.handle_load_report(now, report);
+  }
   quarantines_.exchange_quarantines(now, report, reply);
   // A deposed leader must not replace the brain's list with an older one.
   reply.set_revocation_version(std::max(

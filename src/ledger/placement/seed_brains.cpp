@@ -14,8 +14,8 @@ constexpr std::uint64_t kRandomStream = std::uint64_t{2} << 56;
 
 }  // namespace
 
-std::vector<Endpoint> choose_seed_endpoints(const ClusterConfig& config, SiteId site_id,
-                                            RobotId robot_id) {
+std::vector<const BrainConfig*> choose_seed_brains(const ClusterConfig& config, SiteId site_id,
+                                                   RobotId robot_id) {
   std::vector<const BrainConfig*> brains;
   for (const SubsetMember& member : compute_site_subset(config, site_id)) {
     brains.push_back(config.find_brain(member.brain_id));
@@ -36,6 +36,12 @@ std::vector<Endpoint> choose_seed_endpoints(const ClusterConfig& config, SiteId 
       other != brains.end() && std::ranges::none_of(seeds, is_in_other_rack)) {
     seeds.back() = *other;
   }
+  return seeds;
+}
+
+std::vector<Endpoint> choose_seed_endpoints(const ClusterConfig& config, SiteId site_id,
+                                            RobotId robot_id) {
+  const std::vector<const BrainConfig*> seeds = choose_seed_brains(config, site_id, robot_id);
   std::vector<Endpoint> endpoints(seeds.size());
   std::ranges::transform(seeds, endpoints.begin(), &BrainConfig::robot_endpoint);
   return endpoints;

@@ -5,6 +5,7 @@
 
 #include "protocol/key_text.h"
 #include "support/common/check.h"
+#include "support/common/host_names.h"
 #include "support/common/text.h"
 
 namespace fleetbrain {
@@ -44,25 +45,37 @@ Result<> parse_secret_key(std::string_view digits, SecretKey& key) {
   return {};
 }
 
-Result<> parse_endpoints(std::string_view value, std::vector<Endpoint>& endpoints) {
+Result<> parse_seeds(std::string_view value, RobotCredentials& credentials) {
   if (!value.starts_with('[') || !value.ends_with(']')) {
     return Error{"expected a list such as [\"10.0.0.1:7400\"]"};
   }
   std::string_view items = trim_text(value.substr(1, value.size() - 2));
   // One name that does not resolve must not keep the robot from using the others.
   Error last_error{"the list is empty"};
+  const auto add_endpoint = [&](const Result<Endpoint>& endpoint) {
+    if (endpoint) {
+      credentials.seed_endpoints.push_back(*endpoint);
+    } else {
+      last_error = endpoint.error();
+    }
+  };
   while (!items.empty()) {
     const std::string_view address = unquote_value(take_token(items, ','));
     if (address.find_first_of("\"'") != std::string_view::npos) {
       return Error{"expected a comma between the addresses \"" + std::string(address) + "\""};
     }
-    if (const auto endpoint = resolve_endpoint(address)) {
-      endpoints.push_back(*endpoint);
+    if (has_host_name(address)) {
+      credentials.seed_names.emplace_back(address);
     } else {
-      last_error = endpoint.error();
+      add_endpoint(resolve_endpoint(address));
     }
   }
-  return endpoints.empty() ? last_error : Result<>{};
+  if (credentials.seed_endpoints.empty()) {
+    for (const auto& entry : resolve_names(credentials.seed_names)) {
+      add_endpoint(entry.second);
+    }
+  }
+  return credentials.seed_endpoints.empty() ? last_error : Result<>{};
 }
 
 Result<> parse_value(std::string_view key, std::string_view value, RobotCredentials& credentials) {
@@ -82,7 +95,7 @@ Result<> parse_value(std::string_view key, std::string_view value, RobotCredenti
     return parse_secret_key(unquote_value(value), credentials.key);
   }
   if (key == "brains") {
-    return parse_endpoints(value, credentials.seed_endpoints);
+    return parse_seeds(value, credentials);
   }
   return Error{"unknown key"};
 }
@@ -96,9 +109,12 @@ std::string_view take_line(std::string_view& text) {
 }  // namespace
 
 std::string format_robot_credentials(const RobotCredentials& credentials) {
+  std::vector<std::string> addresses = credentials.seed_names;
+  std::ranges::transform(credentials.seed_endpoints, std::back_inserter(addresses),
+                         format_endpoint);
   std::string brains;
-  for (const Endpoint& endpoint : credentials.seed_endpoints) {
-    brains += (brains.empty() ? "\"" : ", \"") + format_endpoint(endpoint) + "\"";
+  for (const std::string& address : addresses) {
+    brains += (brains.empty() ? "\"" : ", \"") + address + "\"";
   }
   const RobotIdentity& identity = credentials.identity;
   return "# fleetbrain credentials of one robot. Keep this file secret.\nversion = " +

@@ -16,6 +16,7 @@ struct RobotCredentials {
   SecretKey key{};
   // The robot ports of some brains, for reaching the ledger without a grant. Not empty.
   std::vector<Endpoint> seed_endpoints;
+  std::vector<std::string> seed_names;  // Further seeds, as "HOST:PORT" with a host name.
 };
 
 // The credentials file is a subset of TOML, with one `key = value` on each line:
@@ -26,7 +27,7 @@ struct RobotCredentials {
 //   key = "<64 hexadecimal digits>"
 //   brains = ["10.0.0.1:7400", "brain-2.example:7400"]
 std::string format_robot_credentials(const RobotCredentials& credentials);
-// Blocks on the resolver if `brains` holds host names. An Error names the line and the key.
+// Blocks on the resolver if `brains` holds only host names. An Error names the line and the key.
 Result<RobotCredentials> parse_robot_credentials(std::string_view text);
 
 }  // namespace fleetbrain

@@ -26,6 +26,7 @@ class LedgerRouter {
   // Sends the next call by another route if a call is unanswered.
   void expire_unanswered_call(RobotTime now);
 
+  void replace_seeds(SeedSelector seeds) { seeds_ = std::move(seeds); }
   void probe_reference_brains(RobotTime now);
   void handle_probe_reply(RobotTime now, const Endpoint& source);
 

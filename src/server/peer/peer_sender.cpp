@@ -99,8 +99,10 @@ void PeerSender::start_connection(BrainTime now, Peer& peer) {
   peer.connection = connection;
   peer.next_connect_time = now + kMinConnectInterval;
   const BrainConfig* brain = config_->find_brain(peer.id);
-  if (brain == nullptr) {
-    fail_connection(peer, connection, "the brain is not in the configuration");
+  if (brain == nullptr || brain->peer_endpoint == Endpoint{}) {
+    fail_connection(peer, connection,
+                    brain == nullptr ? "the brain is not in the configuration"
+                                     : "peer_address=" + brain->peer_name + " does not resolve");
     return;
   }
   connection->endpoint = brain->peer_endpoint;
