@@ -926,7 +926,7 @@ components:
       required: [id, mode, reason, access_point, boot_count, key_generation, owner, standby,
                  task_id, failed_grasps, suspended, sync_age_ms, turnaround_ms, simulated,
                  sdk_version, trial_task_in_ms, quarantined, quarantine_cause,
-                 quarantine_ends_in_ms]
+                 quarantine_ends_in_ms, secret_number]
       properties:
         id: {$ref: "#/components/schemas/RobotNumber"}
         mode: {enum: [unknown, cloud, starting, no_reply, refused, offline, disabled]}
@@ -936,6 +936,7 @@ components:
         sdk_version: {type: [string, "null"]}
         boot_count: {$ref: "#/components/schemas/Count"}
         key_generation: {$ref: "#/components/schemas/Count"}
+        secret_number: {type: integer, description: The cluster secret of its last boot}
         owner: {$ref: "#/components/schemas/Lease"}
         standby: {$ref: "#/components/schemas/Lease"}
         task_id: {type: [string, "null"]}

@@ -87,7 +87,8 @@ void write_robot_fields(JsonWriter& writer, const proto::RobotStatus& robot) {
       .add_boolean("simulated", robot.is_simulated())
       .add_string_or_null("sdk_version", robot.sdk_version())
       .add_number("boot_count", robot.boot_count())
-      .add_number("key_generation", robot.key_generation());
+      .add_number("key_generation", robot.key_generation())
+      .add_number("secret_number", robot.secret_number());
   write_lease(writer, "owner", robot.owner());
   write_lease(writer, "standby", robot.standby());
   writer.add_string_or_null("task_id", robot.task_id())

@@ -18,11 +18,11 @@ constexpr Duration kSweepInterval = 10s;
 class BrainCore::Implementation {
  public:
   Implementation(BrainTime now, const ClusterConfig& config, BrainId brain_id,
-                 const SecretKey& cluster_secret, const SecretKey& random_seed,
+                 const ClusterSecrets& cluster_secrets, const SecretKey& random_seed,
                  BrainEnvironment& environment)
-      : robots(cluster_secret, random_seed, environment),
+      : robots(cluster_secrets, random_seed, environment),
         isolation(environment),
-        scheduler(now, config, brain_id, cluster_secret, robots, isolation, environment),
+        scheduler(now, config, brain_id, cluster_secrets, robots, isolation, environment),
         ledger_link(brain_id, robots, isolation, environment),
         horizon(config.control.horizon),
         next_report_time(now),
@@ -77,9 +77,9 @@ class BrainCore::Implementation {
 };
 
 BrainCore::BrainCore(BrainTime now, const std::shared_ptr<const ClusterConfig>& config,
-                     BrainId brain_id, const SecretKey& cluster_secret,
+                     BrainId brain_id, const ClusterSecrets& cluster_secrets,
                      const SecretKey& random_seed, BrainEnvironment& environment)
-    : implementation_(std::make_unique<Implementation>(now, *config, brain_id, cluster_secret,
+    : implementation_(std::make_unique<Implementation>(now, *config, brain_id, cluster_secrets,
                                                        random_seed, environment)) {}
 
 BrainCore::~BrainCore() = default;

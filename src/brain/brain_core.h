@@ -7,7 +7,7 @@
 #include "brain/brain_environment.h"
 #include "brain/brain_status.h"
 #include "config/cluster_config.h"
-#include "protocol/keys.h"
+#include "protocol/cluster_secrets.h"
 
 namespace fleetbrain {
 
@@ -18,7 +18,7 @@ class BulkReceiver;
 class BrainCore {
  public:
   BrainCore(BrainTime now, const std::shared_ptr<const ClusterConfig>& config, BrainId brain_id,
-            const SecretKey& cluster_secret, const SecretKey& random_seed,
+            const ClusterSecrets& cluster_secrets, const SecretKey& random_seed,
             BrainEnvironment& environment);
   ~BrainCore();
 

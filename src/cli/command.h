@@ -55,6 +55,7 @@ void add_init_commands(CLI::App& app, const GlobalOptions& options);
 void add_brain_commands(CLI::App& app, const GlobalOptions& options);
 void add_config_commands(CLI::App& app, const GlobalOptions& options);
 void add_token_commands(CLI::App& app, const GlobalOptions& options);
+void add_secret_commands(CLI::App& app, const GlobalOptions& options);
 void add_task_commands(CLI::App& app, const GlobalOptions& options);
 void add_status_command(CLI::App& app, const GlobalOptions& options);
 void add_robot_commands(CLI::App& app, const GlobalOptions& options);

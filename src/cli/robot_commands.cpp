@@ -4,6 +4,8 @@
 
 #include "cli/api_client.h"
 #include "cli/command.h"
+#include "cli/robot_query.h"
+#include "config/cluster_secret_file.h"
 #include "config/key_revocations.h"
 #include "config/secrets.h"
 #include "ledger/placement/seed_brains.h"
@@ -36,7 +38,7 @@ struct Enrollment {
   const RobotArguments& arguments;
   const ClusterConfig& cluster;
   SiteId site_id;
-  SecretKey cluster_secret;
+  NumberedSecret cluster_secret;
   std::filesystem::path secrets_directory;
   bool keeps_disabled = false;
 };
@@ -63,13 +65,14 @@ Result<Json> enroll_robot(const Enrollment& enrollment, ApiClient& client, std::
                arguments.site, robot_id);
     return Json({{"id", robot_id}, {"key_generation", nullptr}, {"credentials", nullptr}});
   }
-  const RobotIdentity identity{enrollment.site_id, RobotId{robot_id}, robot->at("key_generation")};
+  RobotIdentity identity{enrollment.site_id, RobotId{robot_id}, robot->at("key_generation")};
   if (identity.key_generation > 0) {
     // Without this record, a restore only leaves the robot disabled.
     std::ignore = save_key_revocations(enrollment.secrets_directory, identity.site_id,
                                        {{identity.robot_id, identity.key_generation}});
   }
-  RobotCredentials credentials{identity, derive_robot_key(enrollment.cluster_secret, identity)};
+  identity.key_generation += enrollment.cluster_secret.number * kKeyGenerationsPerSecret;
+  RobotCredentials credentials{identity, derive_robot_key(enrollment.cluster_secret.key, identity)};
   // With the IP addresses too, a robot can start while it has no resolver.
   for (const BrainConfig* brain :
        choose_seed_brains(enrollment.cluster, identity.site_id, identity.robot_id)) {
@@ -94,8 +97,8 @@ Result<> run_enroll(const GlobalOptions& options, const RobotArguments& argument
   RETURN_IF_ERROR(config);
   const auto site = find_site(*config, arguments.site);
   RETURN_IF_ERROR(site);
-  const auto secret = load_cluster_secret(config->get_secrets_directory());
-  RETURN_IF_ERROR(secret);
+  const auto secrets = load_cluster_secrets(config->get_secrets_directory());
+  RETURN_IF_ERROR(secrets);
   const std::size_t robot_count = std::size_t{range->second} - range->first + 1;
   std::vector<ApiClient> clients;
   while (clients.size() < std::min(robot_count, kParallelEnrollCount)) {
@@ -107,7 +110,7 @@ Result<> run_enroll(const GlobalOptions& options, const RobotArguments& argument
   const Enrollment enrollment{arguments,
                               config->cluster,
                               site->id,
-                              *secret,
+                              secrets->active,
                               config->get_secrets_directory(),
                               /*keeps_disabled=*/!parse_integer<std::uint32_t>(arguments.range)};
   proto::RecoveryRecord record;
@@ -152,18 +155,11 @@ Json flatten_leases(Json row) {
 Result<> run_list(const GlobalOptions& options, const RobotArguments& arguments) {
   auto client = ApiClient::create_client(options);
   RETURN_IF_ERROR(client);
+  const auto robots = query_robots(*client, arguments.site, arguments.mode, arguments.access_point);
+  RETURN_IF_ERROR(robots);
   Json rows = Json::array();
-  for (std::string after; after != "null";) {
-    const auto page = client->get_json(make_target(get_site_path(arguments.site) + "/robots",
-                                                   {{"mode", arguments.mode},
-                                                    {"access_point", arguments.access_point},
-                                                    {"after", after},
-                                                    {"limit", "1000"}}));
-    RETURN_IF_ERROR(page);
-    for (const Json& robot : page->at("robots")) {
-      rows.push_back(options.is_json ? robot : flatten_leases(robot));
-    }
-    after = format_json(page->at("next"));
+  for (const Json& robot : *robots) {
+    rows.push_back(options.is_json ? robot : flatten_leases(robot));
   }
   print_rows(options, rows,
              {"id", "mode", "access_point", "owner", "standby", "turnaround_ms", "task_id",

@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "config/certificate.h"
+#include "config/cluster_secret_file.h"
 #include "config/time_text.h"
 #include "protocol/key_text.h"
 #include "support/common/check.h"
@@ -69,13 +70,9 @@ Result<std::string> read_secret_file(const std::filesystem::path& path) {
 }
 
 Result<SecretKey> load_cluster_secret(const std::filesystem::path& directory) {
-  const std::filesystem::path path = directory / kClusterSecretFileName;
-  const auto text = read_secret_file(path);
-  RETURN_IF_ERROR(text);
-  if (const auto key = parse_key(*text)) {
-    return *key;
-  }
-  return Error{path.string() + ":1: expected 64 hexadecimal digits"};
+  const auto secrets = load_cluster_secrets(directory);
+  RETURN_IF_ERROR(secrets);
+  return secrets->active.key;
 }
 
 Result<std::vector<ApiToken>> load_api_tokens(const std::filesystem::path& directory) {

@@ -25,6 +25,7 @@ inline constexpr std::string_view kBrainIdFileName = "brain_id";
 Result<> create_secrets(const std::filesystem::path& directory,
                         const std::vector<std::string>& hosts = {});
 
+// Returns the active secret.
 Result<SecretKey> load_cluster_secret(const std::filesystem::path& directory);
 // Reads a file that holds one token or key, without a byte order mark and surrounding whitespace.
 Result<std::string> read_secret_file(const std::filesystem::path& path);

@@ -19,8 +19,12 @@ SecretKey compute_mac(const SecretKey& key, SiteId site_id, RobotId robot_id,
 
 }  // namespace
 
-GrantAuthority::GrantAuthority(const SecretKey& cluster_secret)
-    : key_(derive_key(cluster_secret, "grant")) {}
+GrantAuthority::GrantAuthority(const ClusterSecrets& cluster_secrets)
+    : key_(derive_key(cluster_secrets.active.key, "grant")) {
+  if (cluster_secrets.secondary) {
+    secondary_key_ = derive_key(cluster_secrets.secondary->key, "grant");
+  }
+}
 
 proto::Grant GrantAuthority::issue_grant(SiteId site_id, RobotId robot_id, BootCount boot_count,
                                          Epoch epoch, BrainId brain_id,
@@ -37,9 +41,12 @@ proto::Grant GrantAuthority::issue_grant(SiteId site_id, RobotId robot_id, BootC
 
 bool GrantAuthority::verify_grant(SiteId site_id, RobotId robot_id,
                                   const proto::Grant& grant) const {
+  const auto has_mac_of = [&](const SecretKey& key) {
+    return crypto_verify_16(get_bytes(grant.mac()),
+                            compute_mac(key, site_id, robot_id, grant).data()) == 0;
+  };
   return grant.mac().size() == crypto_verify_16_BYTES &&
-         crypto_verify_16(get_bytes(grant.mac()),
-                          compute_mac(key_, site_id, robot_id, grant).data()) == 0;
+         (has_mac_of(key_) || (secondary_key_ && has_mac_of(*secondary_key_)));
 }
 
 std::optional<Endpoint> get_brain_endpoint(const proto::Grant& grant) {

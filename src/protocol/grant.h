@@ -3,7 +3,7 @@
 #include <optional>
 
 #include "proto/robot_control.pb.h"
-#include "protocol/keys.h"
+#include "protocol/cluster_secrets.h"
 #include "support/common/endpoint.h"
 
 namespace fleetbrain {
@@ -11,7 +11,7 @@ namespace fleetbrain {
 // Authenticates grants with a key that only brains hold.
 class GrantAuthority {
  public:
-  explicit GrantAuthority(const SecretKey& cluster_secret);
+  explicit GrantAuthority(const ClusterSecrets& cluster_secrets);
 
   [[nodiscard]] proto::Grant issue_grant(SiteId site_id, RobotId robot_id, BootCount boot_count,
                                          Epoch epoch, BrainId brain_id,
@@ -21,6 +21,7 @@ class GrantAuthority {
 
  private:
   SecretKey key_;
+  std::optional<SecretKey> secondary_key_;
 };
 
 // Returns std::nullopt if the grant's address or port is malformed.

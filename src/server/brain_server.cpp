@@ -38,7 +38,7 @@ class BrainServer {
         config_(std::move(config)),
         cluster_(std::make_shared<const ClusterConfig>(config_.file.cluster)),
         ledger_(loop_, cluster_, config_.file.server.peer_timeout, options_.brain_id,
-                config_.cluster_secret, options_.data_directory,
+                config_.cluster_secrets, options_.data_directory,
                 config_.file.get_secrets_directory()),
         api_(cluster_, config_.tokens, ledger_),
         http_(loop_, config_.file.server.api,
@@ -82,7 +82,7 @@ class BrainServer {
     auto socket =
         DatagramSocket::open_socket(options_.robot_listen_endpoint.value_or(brain.robot_endpoint));
     RETURN_IF_ERROR(socket);
-    ChunkServiceOptions options{cluster_, brain.id, config_.cluster_secret, *std::move(socket)};
+    ChunkServiceOptions options{cluster_, brain.id, config_.cluster_secrets, *std::move(socket)};
     std::vector<std::filesystem::path> hidden_directories;
     if (options_.isolates_policy) {
       hidden_directories = {config_.file.get_secrets_directory(), options_.data_directory};

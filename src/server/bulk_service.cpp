@@ -36,7 +36,7 @@ std::uint32_t choose_bulk_shard_count() {
 }
 
 BulkService::BulkService(std::vector<std::unique_ptr<DatagramSocket>> sockets,
-                         const SecretKey& cluster_secret, OutputHandler handle_output)
+                         const ClusterSecrets& cluster_secrets, OutputHandler handle_output)
     : handle_output_(std::move(handle_output)),
       read_interval_(
           std::min(kMaxReadInterval, from_seconds(sockets.front()->get_receive_buffer_bytes() /
@@ -44,7 +44,7 @@ BulkService::BulkService(std::vector<std::unique_ptr<DatagramSocket>> sockets,
       threads_(sockets.size()) {
   set_aes_decryptor_factory(&create_gcrypt_decryptor);
   for (std::unique_ptr<DatagramSocket>& socket : sockets) {
-    shards_.emplace_back(shards_.size(), std::move(socket), cluster_secret);
+    shards_.emplace_back(shards_.size(), std::move(socket), cluster_secrets);
   }
   for (std::size_t index = 0; index < threads_.size(); ++index) {
     threads_[index].thread = std::jthread([this, index] { run_thread(index); });

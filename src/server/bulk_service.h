@@ -33,8 +33,8 @@ class BulkService {
   using OutputHandler = std::function<void(const BulkOutput& output)>;
 
   // `sockets` is not empty.
-  BulkService(std::vector<std::unique_ptr<DatagramSocket>> sockets, const SecretKey& cluster_secret,
-              OutputHandler handle_output);
+  BulkService(std::vector<std::unique_ptr<DatagramSocket>> sockets,
+              const ClusterSecrets& cluster_secrets, OutputHandler handle_output);
   // Joins the threads.
   ~BulkService();
 
@@ -44,10 +44,10 @@ class BulkService {
  private:
   struct Shard {
     Shard(std::size_t shard_index, std::unique_ptr<DatagramSocket> shard_socket,
-          const SecretKey& cluster_secret)
+          const ClusterSecrets& cluster_secrets)
         : index(shard_index),
           socket(std::move(shard_socket)),
-          receiver(cluster_secret, generate_secret_key(), *socket) {}
+          receiver(cluster_secrets, generate_secret_key(), *socket) {}
 
     std::size_t index;
     // Guards `socket` and `receiver`. It is contended only while the thread count changes.

@@ -72,7 +72,7 @@ ChunkService::ChunkService(ChunkServiceOptions options)
     : options_(std::move(options)),
       workers_(options_.policies.size()),
       pacer_(options_.config->policy.max_batch),
-      core_(read_brain_clock(), options_.config, options_.brain_id, options_.cluster_secret,
+      core_(read_brain_clock(), options_.config, options_.brain_id, options_.cluster_secrets,
             generate_secret_key(), *this),
       wakeup_descriptor_(eventfd(1, EFD_NONBLOCK | EFD_CLOEXEC)),
       epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
@@ -82,7 +82,7 @@ ChunkService::ChunkService(ChunkServiceOptions options)
     deferrable_socket_ = std::move(sockets->deferrable_socket);
     set_polling(epoll_descriptor_, *deferrable_socket_, true);
     bulk_service_ =
-        std::make_unique<BulkService>(std::move(sockets->bulk_sockets), options_.cluster_secret,
+        std::make_unique<BulkService>(std::move(sockets->bulk_sockets), options_.cluster_secrets,
                                       std::bind_front(&ChunkService::handle_bulk_output, this));
   } else {
     log_event(LogLevel::kWarning, "packet_steering_failed", {{"error", sockets.error().message}});

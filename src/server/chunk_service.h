@@ -24,7 +24,7 @@ using LedgerRequests = std::vector<std::pair<std::uint64_t, proto::LedgerRequest
 struct ChunkServiceOptions {
   std::shared_ptr<const ClusterConfig> config;
   BrainId brain_id;
-  SecretKey cluster_secret{};
+  ClusterSecrets cluster_secrets;
   std::unique_ptr<DatagramSocket> socket;
   std::vector<std::unique_ptr<Policy>> policies;  // One per worker.
   // Called on any of the service's threads, with its lock held. It must not block.

@@ -14,17 +14,17 @@ static_assert(kMaxPeerMessageBytes < kMaxPeerQueueBytes);
 
 LedgerService::LedgerService(EventLoop& loop, const std::shared_ptr<const ClusterConfig>& config,
                              Duration peer_timeout, BrainId brain_id,
-                             const SecretKey& cluster_secret,
+                             const ClusterSecrets& cluster_secrets,
                              const std::filesystem::path& data_directory,
                              const std::filesystem::path& secrets_directory)
     : loop_(loop),
       config_(config),
-      sender_(loop, brain_id, cluster_secret,
+      sender_(loop, brain_id, cluster_secrets.active.key,
               [this](BrainId peer_id) {
                 node_.handle_peer_disconnect(read_brain_clock(), peer_id);
                 schedule_timeout();
               }),
-      receiver_(loop, brain_id, cluster_secret,
+      receiver_(loop, brain_id, cluster_secrets,
                 [this](BrainId sender_id, std::string_view bytes) {
                   handle_peer_message(sender_id, bytes);
                 }),
@@ -34,7 +34,7 @@ LedgerService::LedgerService(EventLoop& loop, const std::shared_ptr<const Cluste
       disk_(make_rocksdb_disk(
           data_directory,
           [this](SyncCompletion completion) { post_sync_completion(std::move(completion)); })),
-      node_(read_brain_clock(), config, brain_id, cluster_secret,
+      node_(read_brain_clock(), config, brain_id, cluster_secrets.active.key,
             SecureRandom(generate_secret_key()).draw_integer(), *disk_, *this) {
   sender_.update_config(config, peer_timeout);
   schedule_timeout();

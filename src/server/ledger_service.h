@@ -18,7 +18,7 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
   using PromptHandler = std::function<void(const proto::LedgerResponse&)>;
 
   LedgerService(EventLoop& loop, const std::shared_ptr<const ClusterConfig>& config,
-                Duration peer_timeout, BrainId brain_id, const SecretKey& cluster_secret,
+                Duration peer_timeout, BrainId brain_id, const ClusterSecrets& cluster_secrets,
                 const std::filesystem::path& data_directory,
                 const std::filesystem::path& secrets_directory);
 

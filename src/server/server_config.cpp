@@ -4,6 +4,7 @@
 
 #include "config/brain_addresses.h"
 #include "config/certificate.h"
+#include "config/cluster_secret_file.h"
 #include "config/secrets.h"
 #include "policy/simulated/toy_arm.h"
 #include "server/policy_factory.h"
@@ -14,17 +15,18 @@ namespace fleetbrain {
 Result<ServerConfig> load_server_config(const std::filesystem::path& config_path) {
   auto file = load_config_file(config_path);
   RETURN_IF_ERROR(file);
-  const auto cluster_secret = load_cluster_secret(file->get_secrets_directory());
-  RETURN_IF_ERROR(cluster_secret);
+  const auto cluster_secrets = load_cluster_secrets(file->get_secrets_directory());
+  RETURN_IF_ERROR(cluster_secrets);
   const auto tokens = load_api_tokens(file->get_secrets_directory());
   RETURN_IF_ERROR(tokens);
 
-  ServerConfig config{*std::move(file), *cluster_secret};
+  ServerConfig config{*std::move(file), *cluster_secrets};
   if (config.file.cluster.policy.joints.empty()) {
     config.file.cluster.policy.joints = toy_arm::get_joints();
   }
   config.tokens = TokenSet(*tokens);
   config.digests = compute_file_digests(config.file, &*tokens);
+  config.digests.emplace(kClusterSecretFileName, compute_secrets_digest(*cluster_secrets));
   // A brain on a loopback address needs no certificate.
   if (const auto time =
           read_certificate_expiry(config.file.get_secrets_directory() / kCertificateFileName)) {
@@ -83,7 +85,7 @@ Result<> check_reloadable(const ServerConfig& old_config, const ServerConfig& ne
           "the id and group_id of site {} identify its ledger and must not change", old_site.name)};
     }
   }
-  if (new_config.cluster_secret != old_config.cluster_secret) {
+  if (new_config.cluster_secrets != old_config.cluster_secrets) {
     return Error{"a change to the cluster secret needs a restart"};
   }
   return {};

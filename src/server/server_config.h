@@ -6,14 +6,14 @@
 #include "api/token_set.h"
 #include "config/config_file.h"
 #include "config/file_digests.h"
-#include "protocol/keys.h"
+#include "protocol/cluster_secrets.h"
 
 namespace fleetbrain {
 
 // Everything that a brain reads at its start and on SIGHUP.
 struct ServerConfig {
   ConfigFile file;  // With the default joints filled in.
-  SecretKey cluster_secret{};
+  ClusterSecrets cluster_secrets;
   TokenSet tokens;
   FileDigests digests;
   std::optional<std::chrono::sys_seconds> certificate_expiry_time;

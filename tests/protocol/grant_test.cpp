@@ -26,5 +26,19 @@ TEST(GrantTest, AuthenticatesEveryField) {
   }
 }
 
+TEST(GrantTest, RotationAcceptsBothSecretsAndIssuesWithTheActiveOne) {
+  ClusterSecrets secrets(SecretKey{1});
+  secrets.secondary = NumberedSecret{1, SecretKey{2}};
+  const auto is_accepted = [](const ClusterSecrets& issuer, const ClusterSecrets& verifier) {
+    const proto::Grant grant = GrantAuthority(issuer).issue_grant(
+        SiteId{1}, RobotId{2}, BootCount{3}, Epoch{4}, BrainId{5}, Endpoint{});
+    return GrantAuthority(verifier).verify_grant(SiteId{1}, RobotId{2}, grant);
+  };
+  EXPECT_TRUE(is_accepted(SecretKey{1}, secrets));
+  EXPECT_TRUE(is_accepted(SecretKey{2}, secrets));
+  EXPECT_FALSE(is_accepted(SecretKey{3}, secrets));
+  EXPECT_TRUE(is_accepted(secrets, SecretKey{1}));
+}
+
 }  // namespace
 }  // namespace fleetbrain

@@ -8,7 +8,7 @@ constexpr Duration kMaxPlanInterval = 100ms;
 }  // namespace
 
 ChunkScheduler::ChunkScheduler(BrainTime now, const ClusterConfig& config, BrainId brain_id,
-                               const SecretKey& cluster_secret, RobotTable& robots,
+                               const ClusterSecrets& cluster_secrets, RobotTable& robots,
                                FaultIsolation& isolation, BrainEnvironment& environment)
     : state_{.brain_id = brain_id,
              .robots = robots,
@@ -16,7 +16,7 @@ ChunkScheduler::ChunkScheduler(BrainTime now, const ClusterConfig& config, Brain
              .admission = Admission(config.control),
              .workers = WorkerPool(config.find_brain(brain_id)->worker_count)},
       replies_(state_),
-      intake_(cluster_secret, state_, replies_),
+      intake_(cluster_secrets, state_, replies_),
       dispatcher_(now, state_, replies_, environment),
       next_plan_time_(now) {
   update_config(config);

@@ -9,8 +9,8 @@ namespace fleetbrain {
 class ChunkScheduler {
  public:
   ChunkScheduler(BrainTime now, const ClusterConfig& config, BrainId brain_id,
-                 const SecretKey& cluster_secret, RobotTable& robots, FaultIsolation& isolation,
-                 BrainEnvironment& environment);
+                 const ClusterSecrets& cluster_secrets, RobotTable& robots,
+                 FaultIsolation& isolation, BrainEnvironment& environment);
 
   void update_config(const ClusterConfig& config);
   void set_draining(bool is_draining) { state_.is_draining = is_draining; }

@@ -8,8 +8,8 @@ namespace fleetbrain {
 // Validates each chunk request, and queues or refuses it.
 class RequestIntake {
  public:
-  RequestIntake(const SecretKey& cluster_secret, SchedulerState& state, ReplySender& replies)
-      : grant_authority_(cluster_secret), state_(state), replies_(replies) {}
+  RequestIntake(const ClusterSecrets& cluster_secrets, SchedulerState& state, ReplySender& replies)
+      : grant_authority_(cluster_secrets), state_(state), replies_(replies) {}
   void update_config(const ClusterConfig& config);
 
   // Moves the observation out of `request`.

@@ -64,9 +64,9 @@ bool BulkReceiver::admit_fragment(Duration now, const Fragment& fragment) {
     decision = sender.decisions.begin();
     *decision = {fragment.message_id, is_admitted};
     if (sender.drop_count == 1) {
-      sender.cipher =
-          std::make_unique<PacketCipher>(ChannelRole::kBrain, current_identity_,
-                                         derive_robot_key(cluster_secret_, current_identity_));
+      sender.cipher = std::make_unique<PacketCipher>(
+          ChannelRole::kBrain, current_identity_,
+          derive_robot_key(cluster_secrets_.select_secret(current_identity_), current_identity_));
     }
   }
   if (!decision->is_admitted && fragment.index == 0) {

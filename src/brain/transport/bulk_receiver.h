@@ -31,8 +31,9 @@ struct BulkMessage {
 class BulkReceiver final : private FragmentFilter {
  public:
   // `sink` gets the resend requests, and must outlive the receiver.
-  BulkReceiver(const SecretKey& cluster_secret, const SecretKey& random_seed, DatagramSink& sink)
-      : cluster_secret_(cluster_secret), robots_(cluster_secret, random_seed, sink) {}
+  BulkReceiver(const ClusterSecrets& cluster_secrets, const SecretKey& random_seed,
+               DatagramSink& sink)
+      : cluster_secrets_(cluster_secrets), robots_(cluster_secrets, random_seed, sink) {}
 
   // Requires is_bulk_packet(packet).
   PacketOutcome receive_packet(BrainTime arrival_time, const Endpoint& source,
@@ -69,7 +70,7 @@ class BulkReceiver final : private FragmentFilter {
   // Whether the packet is a fragment, other than the first, of a dropped message.
   bool is_skippable(std::string_view packet);
 
-  SecretKey cluster_secret_;
+  ClusterSecrets cluster_secrets_;
   RobotTable robots_;
   BulkAdmission admission_;
   boost::unordered_flat_map<RobotKey, Sender> senders_;

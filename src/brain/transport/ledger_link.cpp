@@ -2,6 +2,7 @@
 
 #include "brain/scheduler/rate_plan.h"
 #include "ledger/placement/site_subset.h"
+#include "protocol/cluster_secrets.h"
 #include "protocol/sync_delays.h"
 
 namespace fleetbrain {
@@ -94,7 +95,8 @@ void LedgerLink::forward_call(BrainTime now, const RobotIdentity& identity, cons
   site->second.call_sources[identity.robot_id.value] = source;
   proto::RobotCall call;
   call.set_robot_id(identity.robot_id.value);
-  call.set_key_generation(identity.key_generation);
+  call.set_key_generation(get_ledger_key_generation(identity));
+  call.set_secret_number(get_secret_number(identity));
   call.set_brain_id(brain_id_.value);
   if (message.has_boot_request()) {
     call.set_allocated_boot_request(message.release_boot_request());

@@ -15,12 +15,12 @@ bool RobotTable::is_obsolete(const RobotIdentity& identity, const RobotEntry* ro
     return true;
   }
   const auto entry = min_key_generations_.find(make_robot_key(identity.site_id, identity.robot_id));
-  return entry != min_key_generations_.end() && identity.key_generation < entry->second;
+  return entry != min_key_generations_.end() && get_ledger_key_generation(identity) < entry->second;
 }
 
 Channel RobotTable::create_channel(const RobotIdentity& identity) {
-  return {ChannelRole::kBrain, identity, derive_robot_key(cluster_secret_, identity), random_,
-          sink_};
+  return {ChannelRole::kBrain, identity,
+          derive_robot_key(cluster_secrets_.select_secret(identity), identity), random_, sink_};
 }
 
 RobotEntry* RobotTable::store_channel(const RobotIdentity& identity, RobotEntry* robot,

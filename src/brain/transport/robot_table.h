@@ -10,14 +10,16 @@
 #include "brain/robot_entry.h"
 #include "proto/load.pb.h"
 #include "proto/robot_packet.pb.h"
+#include "protocol/cluster_secrets.h"
 
 namespace fleetbrain {
 
 // The robots that have sent an authentic packet recently, and the sealed traffic with them.
 class RobotTable {
  public:
-  RobotTable(const SecretKey& cluster_secret, const SecretKey& random_seed, DatagramSink& sink)
-      : cluster_secret_(cluster_secret), random_(random_seed), sink_(sink) {}
+  RobotTable(const ClusterSecrets& cluster_secrets, const SecretKey& random_seed,
+             DatagramSink& sink)
+      : cluster_secrets_(cluster_secrets), random_(random_seed), sink_(sink) {}
 
   // Returns the sender if the packet completes `message`, and nullptr otherwise. A packet that is
   // not authentic allocates no entry and gets no reply.
@@ -66,7 +68,7 @@ class RobotTable {
   void send_deferred_message(BrainTime now, RobotKey key);
   void track_transfer(RobotKey key, const RobotEntry& robot);
 
-  SecretKey cluster_secret_;
+  ClusterSecrets cluster_secrets_;
   SecureRandom random_;
   DatagramSink& sink_;
   boost::unordered_flat_map<RobotKey, std::unique_ptr<RobotEntry>> robots_;

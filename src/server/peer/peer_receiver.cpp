@@ -45,10 +45,10 @@ struct PeerReceiver::Connection {
   std::size_t missing_bytes = 0;  // Of the incomplete frame in `input`.
 };
 
-PeerReceiver::PeerReceiver(EventLoop& loop, BrainId brain_id, const SecretKey& cluster_secret,
+PeerReceiver::PeerReceiver(EventLoop& loop, BrainId brain_id, const ClusterSecrets& cluster_secrets,
                            MessageHandler handle_message)
     : brain_id_(brain_id),
-      cluster_secret_(cluster_secret),
+      cluster_secrets_(cluster_secrets),
       handle_message_(std::move(handle_message)),
       timer_(loop, [this](BrainTime now) { close_expired_connections(now); }),
       listener_(loop, [this](TcpSocket socket) { accept_connection(std::move(socket)); }) {}
@@ -131,7 +131,13 @@ Result<> PeerReceiver::deliver_frame(const ConnectionPointer& connection, BrainI
                                      std::string_view frame) {
   if (!connection->cipher) {
     // If this frame does not open, the caller closes the connection.
-    connection->cipher.emplace(cluster_secret_, sender_id, brain_id_, connection->challenge);
+    const std::optional<NumberedSecret>& secondary = cluster_secrets_.secondary;
+    const NumberedSecret& secret =
+        secondary && PeerCipher(secondary->key, sender_id, brain_id_, connection->challenge)
+                         .open_frame(frame, payload_)
+            ? *secondary
+            : cluster_secrets_.active;
+    connection->cipher.emplace(secret.key, sender_id, brain_id_, connection->challenge);
     connection->sender_id = sender_id;
     unauthenticated_connections_.erase(connection);
   }

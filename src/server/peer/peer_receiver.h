@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "protocol/cluster_secrets.h"
 #include "server/peer/peer_frame.h"
 #include "support/net/event_loop.h"
 
@@ -24,7 +25,7 @@ class PeerReceiver {
   // `message` is valid only during the call.
   using MessageHandler = std::function<void(BrainId sender_id, std::string_view message)>;
 
-  PeerReceiver(EventLoop& loop, BrainId brain_id, const SecretKey& cluster_secret,
+  PeerReceiver(EventLoop& loop, BrainId brain_id, const ClusterSecrets& cluster_secrets,
                MessageHandler handle_message);
 
   Result<> start_listening(const Endpoint& endpoint) { return listener_.start_listening(endpoint); }
@@ -43,7 +44,7 @@ class PeerReceiver {
   void close_expired_connections(BrainTime now);
 
   BrainId brain_id_;
-  SecretKey cluster_secret_;
+  ClusterSecrets cluster_secrets_;
   MessageHandler handle_message_;
   std::set<ConnectionPointer> unauthenticated_connections_;
   std::string payload_;
