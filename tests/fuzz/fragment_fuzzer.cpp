@@ -20,8 +20,8 @@ constexpr std::size_t kJointCount = 2;
 
 void decode_message(proto::UplinkMessage& message) {
   if (has_valid_times(message.chunk_request())) {
-    PolicyInput input;
-    std::ignore = decode_request(*message.mutable_chunk_request(), kJointCount, input);
+    QueuedRequest request;
+    std::ignore = decode_request(*message.mutable_chunk_request(), kJointCount, request);
   }
 }
 
