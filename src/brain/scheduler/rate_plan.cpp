@@ -5,6 +5,9 @@
 namespace fleetbrain {
 namespace {
 
+// A chunk's own start delay, and most of one each for a retry and a failover.
+constexpr double kReservedDelayCount = 2.5;
+
 // The highest rate in [low_hz, high_hz] that `fits`, to a relative error of 1e-3, or low_hz.
 double find_highest_rate(double low_hz, double high_hz, const auto& fits) {
   if (fits(high_hz)) {
@@ -19,20 +22,22 @@ double find_highest_rate(double low_hz, double high_hz, const auto& fits) {
 
 }  // namespace
 
+// A quarter of the horizon outlasts most roaming gaps. Shedding for more than half of it would cost
+// more fallback than failures do.
+Duration compute_safe_period(Duration horizon, Duration delay) {
+  return horizon - std::clamp(scale_duration(delay, kReservedDelayCount), horizon / 4, horizon / 2);
+}
+
 RequestRates compute_min_rates(const ControlConfig& control, const CoverageTimes& times) {
-  // The reserve for a retry and a failover takes at most half of the horizon: shedding for more
-  // would cost more fallback than failures do.
-  const Duration idle_period = std::max(
-      times.horizon - scale_duration(times.delay, 1 + 2 * kRetryDelayFraction), times.horizon / 2);
-  const double idle_hz =
-      control.min_idle_rate_hz.value_or(std::min(1 / to_seconds(idle_period), control.min_rate_hz));
   // Below this rate, each chunk expires before the next one starts.
   const double covering_hz = 1 / to_seconds(std::max(times.horizon - times.min_delay, 1ns));
+  const double safe_hz = 1 / to_seconds(compute_safe_period(times.horizon, times.delay));
+  const auto choose_idle_hz = [&](double default_hz) {
+    return std::min(std::max(control.min_idle_rate_hz.value_or(default_hz), covering_hz),
+                    control.get_idle_rate_hz());
+  };
   return {std::min(std::max(control.min_rate_hz, covering_hz), control.rate_hz),
-          std::min(std::max(idle_hz, covering_hz), control.get_idle_rate_hz()),
-          std::min(
-              std::max(control.min_idle_rate_hz.value_or(1 / to_seconds(idle_period)), covering_hz),
-              control.get_idle_rate_hz())};
+          choose_idle_hz(std::min(safe_hz, control.min_rate_hz)), choose_idle_hz(safe_hz)};
 }
 
 double compute_demand_hz(const std::vector<RobotService*>& robots, const RequestRates& rates) {

@@ -13,9 +13,6 @@ namespace fleetbrain {
 inline constexpr double kTargetUtilization = 0.965;
 // Robots are shed if their minimum rates need more than this fraction of the capacity.
 inline constexpr double kMaxUtilization = 0.99;
-// The coverage that a retry or a failover takes, in start delays. It is below 1 because a request
-// is overdue before its start time.
-inline constexpr double kRetryDelayFraction = 0.75;
 
 struct RequestRates {
   double active_hz = 0;
@@ -49,8 +46,9 @@ struct CoverageTimes {
   Duration min_delay{};  // To its start, when the robot's coverage is short.
 };
 
-// The rates below which a brain sheds robots instead. held_hz leaves the coverage for a retry and a
-// failover.
+// The longest period that leaves the coverage for a retry and a failover.
+[[nodiscard]] Duration compute_safe_period(Duration horizon, Duration delay);
+// The rates below which a brain sheds robots instead. held_hz is that of the safe period.
 [[nodiscard]] RequestRates compute_min_rates(const ControlConfig& control,
                                              const CoverageTimes& times);
 

@@ -40,10 +40,8 @@ void RequestPlanner::update_plan(BrainTime now) {
                            return robot->demand.is_held;
                          }) > worker_count;
   wait_time_ = is_shared ? batch_interval_ : 0ns;
-  // A request that precedes the reply to its predecessor ages by the batch time's jitter. One that
-  // follows the reply waits for the next worker.
-  const Duration late_time = cost_model.predict_upper_time(batch_size_, kHoldDeviationCount);
-  awaits_replies_ = wait_time_ <= late_time - batch_time_;
+  likely_batch_time_ = cost_model.predict_likely_time(batch_size_) + kTimerSlack;
+  late_batch_time_ = cost_model.predict_upper_time(batch_size_, kHoldDeviationCount);
 
   Duration total_wait{};
   is_inviting_ = false;
@@ -57,8 +55,23 @@ void RequestPlanner::update_plan(BrainTime now) {
       is_inviting_ ? std::min(next_invitation_time_, now + 3 * batch_interval_) : BrainTime::max();
 }
 
+// The rates suit the mean robot. One with a longer delay or shorter chunks needs a shorter period.
 Duration RequestPlanner::get_period(const RobotService& robot) const {
-  return from_seconds(1 / admission_.get_rates().get_offered_hz(robot.demand));
+  const ControlConfig& control = admission_.get_control();
+  const double rate_hz = admission_.get_rates().get_offered_hz(robot.demand);
+  const Duration horizon = std::min(robot.chunk_horizon, control.horizon);
+  const Duration max_period =
+      rate_hz >= admission_.get_rates().held_hz && !control.min_idle_rate_hz
+          ? compute_safe_period(horizon, planned_hold_time_ + robot.demand.margin)
+          : std::max(horizon - planned_hold_time_ - robot.demand.round_trip, horizon / 2);
+  const double max_hz = get_nominal_rates(control).get_offered_hz(robot.demand);
+  return std::min(from_seconds(1 / rate_hz), std::max(max_period, from_seconds(1 / max_hz)));
+}
+
+// A request that precedes the reply to its predecessor ages by the batch time's jitter. One that
+// follows the reply waits for the next worker.
+bool RequestPlanner::awaits_replies(const RobotService& robot) const {
+  return likely_batch_time_ >= get_period(robot) && wait_time_ <= late_batch_time_ - batch_time_;
 }
 
 Duration RequestPlanner::get_guard_time(const RobotService& robot) const {
@@ -68,8 +81,7 @@ Duration RequestPlanner::get_guard_time(const RobotService& robot) const {
 
 bool RequestPlanner::needs_invitation(const RobotService& robot) const {
   return robot.demand.accepts_invitations && !robot.demand.is_held &&
-         !admission_.get_rates().is_link_limited(robot) &&
-         !(awaits_replies_ && batch_time_ + get_lead_time(robot) > get_period(robot)) &&
+         !admission_.get_rates().is_link_limited(robot) && !awaits_replies(robot) &&
          wait_time_ - get_lead_time(robot) >
              scale_duration(admission_.get_control().horizon, kMinInvitationGain);
 }
@@ -144,9 +156,10 @@ Duration RequestPlanner::predict_hold_time(const RobotService& robot) const {
 void RequestPlanner::fill_schedule(const RequestContext& request, const RobotService& robot,
                                    proto::RequestSchedule& schedule) const {
   // A request that is sent sooner would wait for its own predecessor.
-  Duration period =
-      std::max(get_period(robot), workers_.get_cost_model().predict_upper_time(
-                                      batch_size_, awaits_replies_ ? kHoldDeviationCount : 0));
+  Duration period = std::max(get_period(robot),
+                             awaits_replies(robot)
+                                 ? late_batch_time_ + std::min(robot.demand.margin, batch_time_ / 4)
+                                 : batch_time_);
   Duration gap = period;
   // A request that was refused on arrival has not advanced due_time.
   if (robot.state == ServiceState::kServed && robot.timing.due_time > request.origin_time) {

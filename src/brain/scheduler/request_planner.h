@@ -49,6 +49,7 @@ class RequestPlanner {
   [[nodiscard]] Duration get_lead_time(const RobotService& robot) const {
     return robot.demand.round_trip + get_guard_time(robot);
   }
+  [[nodiscard]] bool awaits_replies(const RobotService& robot) const;
   [[nodiscard]] bool needs_invitation(const RobotService& robot) const;
   // `time` is the arrival of the request.
   [[nodiscard]] BrainTime get_order_time(BrainTime time, const RobotService& robot) const;
@@ -59,9 +60,10 @@ class RequestPlanner {
   const RequestQueue& queue_;
   std::size_t batch_size_ = 1;  // At which the workers keep up with the demand.
   Duration batch_time_{};
+  Duration likely_batch_time_{};
+  Duration late_batch_time_{};
   Duration batch_interval_{};  // Between the starts of batches on any worker.
   Duration wait_time_{};       // Of a request that has just missed the start of a batch.
-  bool awaits_replies_ = false;
   Duration planned_hold_time_{};
 
   std::vector<RobotService*> candidates_;
