@@ -5,8 +5,8 @@ namespace {
 
 // The inverse of the newest request's weight in a robot's mean uplink jitter.
 constexpr int kJitterSampleCount = 8;
-// An invited request leaves this many mean jitters early, which covers 98% of an exponential tail.
-constexpr double kGuardJitterCount = 4;
+// An invited request leaves this many mean jitters early, which covers 99% of an exponential tail.
+constexpr double kGuardJitterCount = 5;
 constexpr Duration kTimerSlack = 1ms;
 // A robot's coverage is short once it leaves fewer hold times: for a retry and a failover.
 constexpr double kReservedHoldCount = 3;
@@ -15,8 +15,10 @@ constexpr double kMinInvitationGain = 0.04;
 // Standard deviations of the batch time in an announced hold time.
 constexpr double kHoldDeviationCount = 3;
 // The same for the time that requests are invited to, so that a worker rarely waits for them.
-constexpr double kEarlyDeviationCount = -0.5;
+constexpr double kEarlyDeviationCount = -1;
 constexpr double kPostponedFraction = 0.5;
+// Of the batch interval. Workers that start small batches together leave a long gap after them.
+constexpr double kStaggerFraction = 0.8;
 
 }  // namespace
 
@@ -133,6 +135,9 @@ void RequestPlanner::record_dispatch(BrainTime now, const RequestContext& reques
 }
 
 void RequestPlanner::record_batch_start(BrainTime now) {
+  staggered_start_time_ =
+      now + scale_duration(std::min(wait_time_, workers_.get_cost_model().predict_time(1)),
+                           kStaggerFraction);
   // A batch long before the invited one does not replace it.
   if (is_inviting_ &&
       (now + batch_interval_ / 2 >= invited_batch_time_ || awaited_robots_.empty())) {
@@ -250,14 +255,21 @@ const std::vector<RequestPlanner::Invitation>& RequestPlanner::invite_robots(Bra
 
 BrainTime RequestPlanner::get_batch_start_time() const {
   const RequestQueue::Entries& entries = queue_.get_entries();
+  const BrainTime idle_time = workers_.get_finish_time();
+  // For a robot without coverage, all of the wait is fallback.
   const auto can_wait = [&](const auto& entry) {
-    return invited_batch_time_ <= entry.second.context.arrival_time + batch_interval_ / 2;
+    const RequestContext& request = entry.second.context;
+    return invited_batch_time_ <=
+           std::max(request.arrival_time, idle_time) +
+               (request.coverage > 0ns ? batch_interval_ / 2 : request.min_margin);
   };
-  const bool should_wait =
-      !awaited_robots_.empty() && entries.size() < workers_.get_max_batch_size() &&
-      (invited_batch_time_ <= workers_.get_finish_time() + batch_interval_ / 2 ||
-       std::ranges::all_of(entries, can_wait));
-  return should_wait ? invited_batch_time_ : BrainTime::min();
+  const bool should_wait = !awaited_robots_.empty() &&
+                           entries.size() < workers_.get_max_batch_size() &&
+                           std::ranges::all_of(entries, can_wait);
+  if (should_wait) {
+    return invited_batch_time_;
+  }
+  return entries.size() < batch_size_ && !is_inviting_ ? staggered_start_time_ : BrainTime::min();
 }
 
 }  // namespace fleetbrain

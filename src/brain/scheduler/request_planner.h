@@ -34,7 +34,7 @@ class RequestPlanner {
 
   // Chooses the robots of the next batch, unless they are chosen. Valid until the next call.
   const std::vector<Invitation>& invite_robots(BrainTime now);
-  // Until this time, an idle worker waits for invited requests.
+  // Until this time, an idle worker waits for more requests.
   [[nodiscard]] BrainTime get_batch_start_time() const;
   [[nodiscard]] BrainTime get_next_deadline() const { return next_invitation_time_; }
 
@@ -71,6 +71,7 @@ class RequestPlanner {
   std::vector<RobotKey> awaited_robots_;
   BrainTime invited_batch_time_ = BrainTime::min();
   BrainTime backlog_end_time_;  // By this time, every robot that is due has been invited.
+  BrainTime staggered_start_time_ = BrainTime::min();
   BrainTime next_invitation_time_ = BrainTime::max();
   bool is_inviting_ = false;
 };

@@ -146,10 +146,9 @@ WorkerBatch WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
 
 // With samples this far apart, chunks would expire before three of them have confirmed a shift.
 bool WorkerPool::is_shift_urgent(const WorkerBatch& batch) const {
-  const Duration predicted_time = cost_model_.predict_time(batch.size);
-  const Duration interval = std::max(batch.duration, predicted_time) / std::ssize(workers_);
+  const Duration interval = cost_model_.predict_time(batch.size) / std::ssize(workers_);
   return batch.duration < batch.hang_timeout &&
-         interval > scale_duration(horizon_, kHangFractionOfHorizon);
+         2 * interval > scale_duration(horizon_, kHangFractionOfHorizon);
 }
 
 // A policy may skip its model for an idle robot, so only requests of the same kind are compared.
@@ -174,9 +173,11 @@ std::string WorkerPool::describe_slow_policy() const {
 }
 
 bool WorkerPool::is_stalled() const {
-  return std::ranges::none_of(workers_, [](const Worker& worker) {
-    return worker.is_ready && !(worker.batch && worker.batch->is_overdue);
-  });
+  const auto overdue_count = std::ranges::count_if(
+      workers_, [](const Worker& worker) { return worker.batch && worker.batch->is_overdue; });
+  // One robot's input can stall two batches.
+  return overdue_count >=
+         std::min<std::ptrdiff_t>(std::ranges::count(workers_, true, &Worker::is_ready), 3);
 }
 
 void WorkerPool::exclude_pause(Duration duration) {

@@ -80,7 +80,7 @@ class WorkerPool {
   void exclude_pause(Duration duration);
 
   [[nodiscard]] std::size_t get_worker_count() const { return workers_.size(); }
-  // No ready worker is without an overdue batch.
+  // Several workers, or all the ready ones, have an overdue batch.
   [[nodiscard]] bool is_stalled() const;
   // Workers that are ready and not hung. A stall counts as a hang once its chunks have expired.
   [[nodiscard]] std::size_t count_usable_workers(BrainTime now) const;

@@ -13,7 +13,7 @@ constexpr Duration kMaxJitter = 30ms;
 // Assumed for each sample that the window lacks.
 constexpr Duration kInitialJitter = 3ms;
 // Mean jitters above the mean round trip. For an exponential tail, n of them leave exp(-n - 1).
-constexpr double kLikelyJitterCount = 3;
+constexpr double kLikelyJitterCount = 4;
 constexpr double kSafeJitterCount = 8;
 // Covers late timers and thread wake-ups, which are too rare for a window of samples.
 constexpr Duration kSchedulingSlack = 3ms;
