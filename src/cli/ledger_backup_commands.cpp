@@ -12,6 +12,7 @@
 #include "proto/admin.pb.h"
 #include "raft/types.h"
 #include "server/data_directory.h"
+#include "server/recovery_record_files.h"
 #include "storage/rocksdb_disk.h"
 #include "support/common/check.h"
 
@@ -145,8 +146,9 @@ Result<BackupSummary> verify_backup(const std::string& path) {
 }
 
 // Returns once the clock can no longer yield the same generation.
-Result<std::uint32_t> choose_generation(const BackupSummary& backup,
-                                        std::optional<std::uint32_t> min_generation) {
+Result<std::uint32_t> choose_term_generation(const BackupSummary& backup,
+                                             std::uint32_t recorded_generation,
+                                             std::optional<std::uint32_t> min_generation) {
   const WallTime now = std::chrono::system_clock::now();
   const std::uint32_t clock_generation = get_next_generation(0, now);
   const std::int64_t backup_time_s = backup.header.time_ms() / 1000;
@@ -157,18 +159,24 @@ Result<std::uint32_t> choose_generation(const BackupSummary& backup,
         to_unix_seconds(now), backup_time_s)};
   }
   std::this_thread::sleep_for(std::min<Duration>(WallTime{clock_generation * 1s} - now, 1s));
-  return std::max(get_next_generation(raft::get_generation(backup.position.term), now),
-                  min_generation.value_or(0));
+  std::uint32_t used_generation = raft::get_generation(backup.position.term);
+  if (used_generation >= clock_generation) {
+    // The clock cannot tell two restores of this backup apart.
+    used_generation = std::max(used_generation, recorded_generation);
+  }
+  return std::max(get_next_generation(used_generation, now), min_generation.value_or(0));
 }
 
 Result<> restore_backup(const GlobalOptions& options, const LedgerArguments& arguments,
-                        const SiteConfig& site, const BackupSummary& backup) {
+                        const SiteConfig& site, const BackupSummary& backup,
+                        std::uint32_t recorded_generation) {
   RETURN_IF_ERROR(check_data_directory_owner(arguments.data_directory));
   const auto lock = lock_data_directory(arguments.data_directory, arguments.brain_id);
   RETURN_IF_ERROR(lock);
   auto reader = BackupReader::open_file(arguments.backup_path);
   RETURN_IF_ERROR(reader);
-  const Result<std::uint32_t> generation = choose_generation(backup, arguments.generation);
+  const Result<std::uint32_t> generation =
+      choose_term_generation(backup, recorded_generation, arguments.generation);
   RETURN_IF_ERROR(generation);
   {
     Progress progress;
@@ -251,7 +259,9 @@ Result<> run_ledger_restore(const GlobalOptions& options, const LedgerArguments&
   const Result<BackupSummary> backup = verify_backup(arguments.backup_path);
   RETURN_IF_ERROR(backup);
   RETURN_IF_ERROR(check_restore_target(*site, arguments.brain_id, backup->header));
-  return restore_backup(options, arguments, *site, *backup);
+  proto::RecoveryRecord record;
+  RETURN_IF_ERROR(load_recovery_files(config->get_secrets_directory(), site->id, record));
+  return restore_backup(options, arguments, *site, *backup, record.generation());
 }
 
 }  // namespace fleetbrain

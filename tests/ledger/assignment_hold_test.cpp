@@ -189,5 +189,56 @@ TEST_F(AssignmentHoldTest, ResolutionsOutliveRestoresAndAreReadOnce) {
   EXPECT_EQ(get_task("a").alarm(), proto::ALARM_NONE);
 }
 
+TEST_F(AssignmentHoldTest, NewerBackupDoesNotRepeatAPickThatAConsumerReadInAnotherGeneration) {
+  const proto::AttemptKey key = robot.start_task();
+  robot.report_outcome(key, Outcome::KIND_PICKED);
+  const MemoryStateStore newer_backup = site.store;
+  restore_backup();
+  const proto::LedgerPosition position =
+      robot.report_outcome(key, Outcome::KIND_PICKED).feed_positions(0);
+  proto::LedgerRequest request;
+  *request.mutable_read_picks()->mutable_after() = read_picks(0, 0).pick_page().next();
+  backup = newer_backup;
+  restore_backup();
+  EXPECT_THAT(site.call_ledger(request).pick_page().picks(), IsEmpty());
+  robot.boot_with_journal();
+  robot.add_outcome(key, Outcome::KIND_PICKED);
+  *robot.state.mutable_outcomes(0)->add_feed_positions() = position;
+  robot.send_sync();
+  site.resume_site();
+  robot.pick_task();
+  request.mutable_read_picks()->set_limit(10);
+  EXPECT_THAT(site.call_ledger(request).pick_page().picks(),
+              ElementsAre(testing::Property(&proto::Pick::task_id, "b")));
+}
+
+// The parameter says whether the lost history committed "b" at the survivor's sequence of "a".
+class UnconfirmedPickTest : public AssignmentHoldTest, public testing::WithParamInterface<bool> {
+ protected:
+  static void report_pick(ScriptedRobot& reporter, const proto::AttemptKey& key,
+                          std::uint64_t sequence) {
+    reporter.boot_with_journal();
+    reporter.add_outcome(key, Outcome::KIND_PICKED);
+    reporter.state.mutable_outcomes(0)->add_feed_positions()->set_pick_count(sequence);
+    reporter.send_sync();
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Histories, UnconfirmedPickTest, testing::Bool());
+
+TEST_P(UnconfirmedPickTest, ConsumerGetsEachPickOnceAfterAForcedRecovery) {
+  const proto::AttemptKey first_key = robot.start_task();
+  const proto::AttemptKey second_key = other_robot.start_task();
+  robot.report_outcome(first_key, Outcome::KIND_PICKED);
+  site.force_recovery(MemoryStateStore(site.store));
+  robot.state.set_saved_generation(0);
+  EXPECT_EQ(robot.send_sync().restored_position().pick_count(), 0);
+  report_pick(other_robot, second_key, GetParam() ? 1 : 2);
+  EXPECT_THAT(get_picked_ids(0, 1), IsEmpty());
+  report_pick(robot, first_key, GetParam() ? 2 : 1);
+  EXPECT_THAT(get_picked_ids(0, 0), ElementsAre("a", "b"));
+  EXPECT_THAT(get_picked_ids(0, 1), ElementsAre(GetParam() ? "a" : "b"));
+  EXPECT_THAT(get_picked_ids(0, 2), IsEmpty());
+}
+
 }  // namespace
 }  // namespace fleetbrain

@@ -131,8 +131,15 @@ def test_generation_exceeds_one_that_a_fast_clock_chose(cluster: LocalCluster,
     cluster.start_brains()
     assert get_site_generation(cluster) == fast_generation
     wait_until(lambda: list(cluster.directory.glob("secrets/*/*.generation")))
+    cluster.run_command("ledger", "backup", "north", cluster.directory / "fast.backup")
     cluster.restore_site(backup_path)
     assert get_site_generation(cluster) > fast_generation
+    term_generations = set()
+    for _ in range(2):
+        cluster.restore_site(cluster.directory / "fast.backup")
+        get_site_generation(cluster)
+        term_generations.add(get_status(cluster)["generation"])
+    assert len(term_generations) == 2
 
 
 @pytest.mark.parametrize("writer", ["brain", "command"])

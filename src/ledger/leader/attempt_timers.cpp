@@ -74,8 +74,7 @@ Duration AttemptTimers::get_erased_permit_remainder(
   const auto lacks_report = [&](std::uint32_t robot_id) {
     return robots.get_robot(RobotId{robot_id}).report().generation() != site.generation();
   };
-  const auto get_id = [](const auto& entry) { return entry.first.value; };
-  const bool has_silent_robot = std::ranges::any_of(robots.get_robots(), lacks_report, get_id) ||
+  const bool has_silent_robot = !robots.has_every_report(site.generation()) ||
                                 std::ranges::any_of(added_robot_ids, lacks_report);
   return has_silent_robot ? remainder : 0ns;
 }

@@ -16,9 +16,8 @@ namespace fleetbrain {
 // one command. Each callback runs once, with STATUS_UNAVAILABLE if the term ends first.
 class CommandQueue {
  public:
-  // `ledger_version` is the site's active version at the start of the term.
-  CommandQueue(SiteHost& host, std::uint32_t ledger_version)
-      : host_(host), ledger_version_(ledger_version) {}
+  CommandQueue(SiteHost& host, const proto::SiteRecord& site)
+      : host_(host), site_(site), ledger_version_(site.format_version()) {}
 
   // The Command.format_version that an operation submitted now will be applied with.
   [[nodiscard]] std::uint32_t get_ledger_version() const { return ledger_version_; }
@@ -51,6 +50,7 @@ class CommandQueue {
   void complete_batch(BrainTime now, std::uint64_t batch_id, std::optional<CommandResult> result);
 
   SiteHost& host_;
+  const proto::SiteRecord& site_;  // Of the applied state.
   std::uint32_t ledger_version_;
   std::vector<Batch> batches_;
   std::vector<LedgerCallback> reads_;

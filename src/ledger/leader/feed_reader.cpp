@@ -38,7 +38,7 @@ void FeedReader::read_picks(BrainTime now, proto::ReadPicksRequest request,
 }
 
 bool FeedReader::has_new_picks() const {
-  return !waiting_requests_.empty() && history_.get_record().pick_count() >= awaited_sequence_;
+  return !waiting_requests_.empty() && history_.get_feed_end() >= awaited_sequence_;
 }
 
 BrainTime FeedReader::get_next_deadline() const {

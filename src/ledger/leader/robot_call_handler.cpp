@@ -193,7 +193,8 @@ void RobotCallHandler::plan_outcomes(const proto::SyncRequest& sync, bool is_cur
                                      proto::RobotOperation& operation) const {
   const std::uint32_t generation = context_.state.get_generation();
   const auto add_outcome = [&](const proto::Outcome& outcome) {
-    if (is_new_outcome(context_.state.get_tasks(), generation, RobotId{operation.robot_id()},
+    if (context_.state.get_history().is_reconciling_feed() ||
+        is_new_outcome(context_.state.get_tasks(), generation, RobotId{operation.robot_id()},
                        outcome)) {
       *operation.add_outcomes() = outcome;
     }

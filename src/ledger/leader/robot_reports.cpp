@@ -56,7 +56,7 @@ void add_report_progress(const SiteState& state, const proto::RobotCall& call,
   std::uint32_t previous_generation = 0;
   for (const proto::FeedCursor& start : record.generation_starts()) {
     if (std::exchange(previous_generation, start.generation()) == generation) {
-      position.set_pick_count(start.sequence());
+      position.set_pick_count(get_confirmed_sequence(start));
     }
   }
 }

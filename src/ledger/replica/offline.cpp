@@ -5,7 +5,9 @@
 #include "ledger/replica/replica_store.h"
 #include "ledger/replica/store_layout.h"
 #include "ledger/state/recovery.h"
+#include "ledger/state/state_records.h"
 #include "raft/node.h"
+#include "support/common/bytes.h"
 #include "support/common/check.h"
 
 namespace fleetbrain {
@@ -50,6 +52,23 @@ Result<> create_replica(Disk& disk, const SiteConfig& site,
   }
 }
 
+// Returns false if `records` are malformed. Every pick of a backup is confirmed.
+bool stage_backup_records(ReplicaStore& store, std::string_view records) {
+  const std::string site_key = make_key(KeyPrefix::kSite);
+  std::string replacement;
+  const auto replace_site_record = [&](std::string_view key, std::string_view value) {
+    proto::SiteRecord site;
+    if (key == site_key && site.ParseFromString(std::string(value))) {
+      site.set_confirmed_pick_count(site.pick_count());
+      append_fields(replacement, static_cast<std::uint32_t>(key.size()),
+                    static_cast<std::uint32_t>(site.ByteSizeLong()));
+      replacement += site_key + site.SerializeAsString();
+    }
+  };
+  return visit_records(records, replace_site_record) && store.stage_records(records) &&
+         store.stage_records(replacement);
+}
+
 }  // namespace
 
 Result<> bootstrap_replica(Disk& disk, const SiteConfig& site, const StatePreloader& preloader) {
@@ -76,7 +95,7 @@ Result<> restore_replica(Disk& disk, const SiteConfig& site, std::uint32_t gener
         return Error{fmt::format("generation must be from {} to {}, got {}", old_generation + 1,
                                  kMaxGeneration, generation)};
       }
-      if (position.index == 0 || !store.stage_records(chunk->records())) {
+      if (position.index == 0 || !stage_backup_records(store, chunk->records())) {
         return Error{fmt::format("the snapshot is malformed: index={}", position.index)};
       }
       if (chunk->next_key().empty()) {

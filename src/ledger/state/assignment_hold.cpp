@@ -71,6 +71,12 @@ void begin_hold(TaskTransaction& transaction, const proto::GenerationStart& star
   site.set_erased_permit_duration_ns(
       std::max({site.erased_permit_duration_ns(), site.max_permit_duration_ns(),
                 start.record().max_permit_duration_ns()}));
+  if (!site.has_confirmed_pick_count()) {
+    // An older leader did not record it. It had at most one call of each robot in progress.
+    site.set_confirmed_pick_count(
+        site.pick_count() -
+        std::min<std::uint64_t>(site.pick_count(), transaction.robots.get_robots().size()));
+  }
   site.set_term_generation(start.term_generation());
   transaction.history.raise_generation(start.generation());
 }

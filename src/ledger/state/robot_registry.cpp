@@ -116,6 +116,11 @@ std::vector<KeyRevocation> RobotRegistry::list_key_revocations() const {
   return revocations;
 }
 
+bool RobotRegistry::has_every_report(std::uint32_t generation) const {
+  return std::ranges::all_of(
+      robots_, [&](const auto& entry) { return entry.second.report().generation() == generation; });
+}
+
 bool RobotRegistry::boot_robot(const proto::BootOperation& operation, std::uint32_t generation,
                                std::int64_t time_ms) {
   const RobotId robot_id{operation.robot_id()};

@@ -43,6 +43,8 @@ class RobotRegistry {
     return revocation_change_count_;
   }
 
+  // Incomplete reports count too.
+  [[nodiscard]] bool has_every_report(std::uint32_t generation) const;
   // Returns the robots that no earlier call has returned.
   std::vector<RobotId> take_new_robot_ids() { return std::exchange(new_robot_ids_, {}); }
 

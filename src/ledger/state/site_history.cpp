@@ -38,11 +38,29 @@ std::vector<proto::FeedCursor> list_read_positions(const proto::FeedCursor& curs
 
 }  // namespace
 
+void add_erased_cursors(const proto::Outcome& report, proto::Pick& pick) {
+  for (const proto::LedgerPosition& position : report.feed_positions()) {
+    proto::FeedCursor& cursor = *pick.add_erased_cursors();
+    cursor.set_generation(position.generation());
+    cursor.set_sequence(position.pick_count());
+  }
+}
+
 SiteHistory::SiteHistory(StateStore& store) : store_(store), record_(read_site_record(store)) {}
+
+std::uint64_t SiteHistory::get_feed_end() const {
+  if (is_reconciling_feed()) {
+    const std::uint64_t sequence = record_.generation_starts().rbegin()->confirmed_sequence();
+    if (sequence < record_.hold().restored_pick_count()) {
+      return sequence;
+    }
+  }
+  return record_.pick_count();
+}
 
 Result<proto::PickPage> SiteHistory::read_picks(const proto::ReadPicksRequest& request) const {
   Result<std::uint64_t> position =
-      request.has_after() ? find_position(request.after()) : record_.pick_count();
+      request.has_after() ? find_position(request.after()) : get_feed_end();
   RETURN_IF_ERROR(position);
   if (*position < record_.last_purged_sequence()) {
     if (!request.skips_purged_picks()) {
@@ -55,8 +73,14 @@ Result<proto::PickPage> SiteHistory::read_picks(const proto::ReadPicksRequest& r
     position = record_.last_purged_sequence();
   }
   const std::uint64_t last_sequence =
-      std::min(record_.pick_count(), *position + std::clamp(request.limit(), 1U, kMaxPageSize));
+      std::min(get_feed_end(), *position + std::clamp(request.limit(), 1U, kMaxPageSize));
   proto::PickPage page;
+  // Only the reports show which picks a consumer of another history has read.
+  if (*position > last_sequence ||
+      (is_reconciling_feed() && !has_generation(request.after().generation()))) {
+    *page.mutable_next() = request.after();
+    return page;
+  }
   // Every later cursor of the consumer records which erased picks it has read.
   proto::FeedCursor consumer;
   *consumer.mutable_erased_cursors() = request.after().erased_cursors();
@@ -66,7 +90,7 @@ Result<proto::PickPage> SiteHistory::read_picks(const proto::ReadPicksRequest& r
     }
   }
   (*page.mutable_next() = make_cursor(last_sequence)).MergeFrom(consumer);
-  page.set_has_more(last_sequence < record_.pick_count());
+  page.set_has_more(last_sequence < get_feed_end());
   if (last_sequence > *position) {
     store_.scan_range(
         make_key(KeyPrefix::kPick, *position + 1), make_key(KeyPrefix::kPick, last_sequence + 1),
@@ -152,10 +176,39 @@ bool SiteHistory::try_purge_pick(std::uint64_t sequence) {
 }
 
 void SiteHistory::raise_generation(std::uint32_t generation) {
+  const auto& starts = record_.generation_starts();
+  const std::uint64_t previous_sequence = starts.empty() ? 0 : starts.rbegin()->sequence();
   proto::FeedCursor& start = *modify_record().add_generation_starts();
+  if (has_hold()) {
+    start.set_confirmed_sequence(std::max(record_.confirmed_pick_count(), previous_sequence));
+    record_.mutable_hold()->set_restored_pick_count(record_.pick_count());
+  }
   start.set_generation(generation);
   start.set_sequence(record_.pick_count());
   record_.set_generation(generation);
+}
+
+void SiteHistory::reconcile_pick(std::uint64_t sequence, const proto::Outcome& report) {
+  auto& starts = *modify_record().mutable_generation_starts();
+  proto::FeedCursor& start = *starts.rbegin();
+  if (sequence != 0 && sequence <= record_.hold().restored_pick_count()) {
+    const std::string key = make_key(KeyPrefix::kPick, sequence);
+    proto::Pick pick = read_record<proto::Pick>(store_, key).value_or(proto::Pick{});
+    if (pick.erased_cursors_size() < report.feed_positions_size()) {
+      add_erased_cursors(report, pick);
+      store_.put_value(key, pick.SerializeAsString());
+    }
+  }
+  const std::uint32_t previous_generation =
+      starts.size() > 1 ? starts[starts.size() - 2].generation() : 0;
+  for (const proto::LedgerPosition& position : report.feed_positions()) {
+    const std::uint64_t first_difference =
+        std::min(position.pick_count(), sequence != 0 ? sequence : UINT64_MAX);
+    if (position.generation() == previous_generation && position.pick_count() != sequence &&
+        first_difference > start.confirmed_sequence()) {
+      start.set_sequence(std::min(start.sequence(), first_difference - 1));
+    }
+  }
 }
 
 void SiteHistory::flush_record() {
@@ -176,13 +229,16 @@ proto::FeedCursor SiteHistory::make_cursor(std::uint64_t sequence) const {
   return cursor;
 }
 
+bool SiteHistory::has_generation(std::uint32_t generation) const {
+  return generation == 0 || std::ranges::count(record_.generation_starts(), generation,
+                                               &proto::FeedCursor::generation) > 0;
+}
+
 Result<std::uint64_t> SiteHistory::find_position(const proto::FeedCursor& cursor) const {
   // The consumer's history and this one diverged in the newest generation that both have.
   const std::vector<proto::FeedCursor> positions = list_read_positions(cursor);
   const auto common = std::ranges::find_if(positions, [this](const proto::FeedCursor& position) {
-    return position.generation() == 0 ||
-           std::ranges::count(record_.generation_starts(), position.generation(),
-                              &proto::FeedCursor::generation) > 0;
+    return has_generation(position.generation());
   });
   if (common == positions.end()) {
     return Error{fmt::format(

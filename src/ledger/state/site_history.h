@@ -8,6 +8,13 @@
 
 namespace fleetbrain {
 
+void add_erased_cursors(const proto::Outcome& report, proto::Pick& pick);
+
+// The sequence up to which the generation that `start` begins shares the previous one's feed.
+inline std::uint64_t get_confirmed_sequence(const proto::FeedCursor& start) {
+  return start.has_confirmed_sequence() ? start.confirmed_sequence() : start.sequence();
+}
+
 // The pick feed, the counts per day and the site's counters. Only the counters are in memory.
 class SiteHistory {
  public:
@@ -19,6 +26,11 @@ class SiteHistory {
   [[nodiscard]] std::uint32_t get_generation() const { return record_.generation(); }
   // True from the start of a generation until an operator resumes the site.
   [[nodiscard]] bool has_hold() const { return record_.has_hold(); }
+  [[nodiscard]] bool is_reconciling_feed() const {
+    return record_.hold().has_restored_pick_count();
+  }
+  // The last sequence that consumers may read. Unconfirmed picks can still change their cursors.
+  [[nodiscard]] std::uint64_t get_feed_end() const;
   // Fails if the cursor was never issued.
   [[nodiscard]] Result<proto::PickPage> read_picks(const proto::ReadPicksRequest& request) const;
   [[nodiscard]] proto::CountsReply read_counts(const proto::ReadCountsRequest& request) const;
@@ -35,10 +47,15 @@ class SiteHistory {
   // repeats.
   bool try_purge_pick(std::uint64_t sequence);
   void raise_generation(std::uint32_t generation);
+  // Requires is_reconciling_feed. Compares the feed positions in a robot's `report` of a pick
+  // with its `sequence` here, which is 0 for none. The generation then starts where the histories
+  // differ.
+  void reconcile_pick(std::uint64_t sequence, const proto::Outcome& report);
   // Stores the counters if they were modified.
   void flush_record();
 
  private:
+  [[nodiscard]] bool has_generation(std::uint32_t generation) const;
   [[nodiscard]] Result<std::uint64_t> find_position(const proto::FeedCursor& cursor) const;
 
   StateStore& store_;

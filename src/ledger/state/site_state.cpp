@@ -60,6 +60,12 @@ CommandResult SiteState::apply_command(std::string_view bytes) {
       command.permit_duration_ns() != history_.get_record().permit_duration_ns()) {
     history_.modify_record().set_permit_duration_ns(command.permit_duration_ns());
   }
+  if (const proto::SiteRecord& site = history_.get_record();
+      command.has_confirmed_pick_count() &&
+      (!site.has_confirmed_pick_count() ||
+       site.confirmed_pick_count() != command.confirmed_pick_count())) {
+    history_.modify_record().set_confirmed_pick_count(command.confirmed_pick_count());
+  }
   TaskTransaction transaction{tasks_, history_, robots_, command, recovery_record_};
   CommandResult result;
   result.reserve(command.operations_size());
@@ -175,6 +181,9 @@ void SiteState::update_robot(TaskTransaction& transaction, const proto::RobotOpe
   }
   if (is_current && (operation.has_report() || !operation.sdk_version().empty())) {
     robots_.record_report(operation);
+    if (history_.is_reconciling_feed() && robots_.has_every_report(get_generation())) {
+      history_.modify_record().mutable_hold()->clear_restored_pick_count();
+    }
   }
 }
 

@@ -157,6 +157,9 @@ bool is_new_outcome(const TaskTable& tasks, std::uint32_t generation, RobotId ro
 
 void record_outcome(TaskTransaction& transaction, RobotId robot_id, const Outcome& outcome) {
   std::optional<proto::Task> task = transaction.tasks.find_task(outcome.key().task_id());
+  if (transaction.history.is_reconciling_feed() && !outcome.feed_positions().empty()) {
+    transaction.history.reconcile_pick(task ? task->pick_sequence() : 0, outcome);
+  }
   const OutcomeTarget target =
       classify_outcome(task, transaction.history.get_generation(), robot_id, outcome);
   if (transaction.is_version_1() && target >= OutcomeTarget::kErasedDoubt) {

@@ -64,11 +64,7 @@ void TaskTransaction::append_pick(proto::Task& task, const proto::Outcome& repor
   pick.set_save_time_ms(command.time_ms());
   pick.set_is_resolved_by_operator(!report.has_key());
   if (!is_version_1()) {
-    for (const proto::LedgerPosition& position : report.feed_positions()) {
-      proto::FeedCursor& cursor = *pick.add_erased_cursors();
-      cursor.set_generation(position.generation());
-      cursor.set_sequence(position.pick_count());
-    }
+    add_erased_cursors(report, pick);
   }
   task.set_pick_sequence(history.append_pick(pick));
 }

@@ -275,6 +275,7 @@ class TaskCheck {
       report_step(event, "placed an item without a grasp");
     }
     place_ = &event;
+    saved_ = nullptr;
   }
 
   // Whether `saved_` can duplicate the acknowledgement of an "unknown" outcome that preceded the
