@@ -212,6 +212,21 @@ TEST_F(AssignmentHoldTest, NewerBackupDoesNotRepeatAPickThatAConsumerReadInAnoth
               ElementsAre(testing::Property(&proto::Pick::task_id, "b")));
 }
 
+TEST_F(AssignmentHoldTest, NewerBackupDoesNotRepeatAPickThatAConsumerReadAsAResolution) {
+  const proto::AttemptKey key = robot.start_task();
+  backup = site.store;
+  robot.report_outcome(key, Outcome::KIND_PICKED);
+  const MemoryStateStore newer_backup = site.store;
+  restore_backup();
+  resolve_task("a", get_task("a").attempt(), TASK_STATE_PICKED);
+  proto::LedgerRequest request;
+  *request.mutable_read_picks()->mutable_after() = read_picks(0, 0).pick_page().next();
+  site.restore_backup(newer_backup);
+  resume_without_reports();
+  EXPECT_THAT(get_picked_ids(), ElementsAre("a"));
+  EXPECT_THAT(site.call_ledger(request).pick_page().picks(), IsEmpty());
+}
+
 // The parameter says whether the lost history committed "b" at the survivor's sequence of "a".
 class UnconfirmedPickTest : public AssignmentHoldTest, public testing::WithParamInterface<bool> {
  protected:

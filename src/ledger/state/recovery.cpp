@@ -33,11 +33,12 @@ std::uint32_t choose_generation(std::uint32_t term_generation, std::uint32_t use
 std::string make_generation_command(const SiteState& state, proto::GenerationStart start,
                                     WallTime time, const std::vector<KeyRevocation>& revocations) {
   auto& resolutions = *start.mutable_record()->mutable_resolutions();
-  const auto is_closed = [&](const proto::RecoveryRecord::Resolution& resolution) {
+  const auto is_retained = [&](const proto::RecoveryRecord::Resolution& resolution) {
     const std::optional<proto::Task> task = state.get_tasks().find_task(resolution.task_id());
-    return task && !is_open(task->state());
+    return task && !is_open(task->state()) &&
+           state.get_history().has_generation(resolution.feed_position().generation());
   };
-  resolutions.erase(std::remove_if(resolutions.begin(), resolutions.end(), is_closed),
+  resolutions.erase(std::remove_if(resolutions.begin(), resolutions.end(), is_retained),
                     resolutions.end());
   proto::Command command;
   // No earlier version has a hold, so a member that lacks this one must stop.

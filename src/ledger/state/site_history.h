@@ -24,6 +24,8 @@ class SiteHistory {
 
   [[nodiscard]] const proto::SiteRecord& get_record() const { return record_; }
   [[nodiscard]] std::uint32_t get_generation() const { return record_.generation(); }
+  // Whether `generation` is in this history.
+  [[nodiscard]] bool has_generation(std::uint32_t generation) const;
   // True from the start of a generation until an operator resumes the site.
   [[nodiscard]] bool has_hold() const { return record_.has_hold(); }
   [[nodiscard]] bool is_reconciling_feed() const {
@@ -55,7 +57,6 @@ class SiteHistory {
   void flush_record();
 
  private:
-  [[nodiscard]] bool has_generation(std::uint32_t generation) const;
   [[nodiscard]] Result<std::uint64_t> find_position(const proto::FeedCursor& cursor) const;
 
   StateStore& store_;

@@ -51,6 +51,7 @@ void repeat_resolution(TaskTransaction& transaction,
   }
   proto::Task task = find_or_recreate_task(transaction, chosen->task_id());
   if (!is_open(task.state())) {
+    transaction.history.reconcile_pick(task.pick_sequence(), erased_pick);
     return;
   }
   const std::uint64_t newest_attempt = std::max(task.attempt(), chosen->attempt());

@@ -93,7 +93,7 @@ class FeedCheck {
       consumed_task_ids_.insert(entry.task_id);
     }
     record = {entry, std::ranges::min(record.first_read, get_interval(page), {}, &Interval::end),
-              record.is_final || page.is_final};
+              record.is_final || page.is_final, record.is_consumed || !page.is_final};
   }
 
   void check_end_of_feed(const FeedPageEvent& page) {

@@ -15,6 +15,7 @@ struct FeedRecord {
   FeedEntry entry;
   Interval first_read;  // From the request to the reply, of the first reply that listed it.
   bool is_final = false;
+  bool is_consumed = false;  // A read other than the final one returned it.
 };
 
 struct TaskEvents {

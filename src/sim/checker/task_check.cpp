@@ -113,7 +113,8 @@ class TaskCheck {
       const FeedRecord* earlier = std::find_if(
           std::as_const(task_.feed_records).data(), &record, [&](const FeedRecord& other) {
             return (other.is_final && record.is_final) ||
-                   is_retained(resets_, other.first_read, record.first_read.end);
+                   (is_retained(resets_, other.first_read, record.first_read.end) &&
+                    !is_brought_back(other, record));
           });
       if (earlier != &record) {
         report_violation(get_last_time(), "P3",
@@ -206,6 +207,13 @@ class TaskCheck {
     }
     return std::ranges::any_of(
         requeues, [&](const auto& entry) { return entry.second.contains_time(first.time); });
+  }
+
+  // Whether the restore of a newer backup has replaced `erased` by `original`, which the consumer
+  // has skipped.
+  [[nodiscard]] bool is_brought_back(const FeedRecord& original, const FeedRecord& erased) const {
+    return !original.is_consumed &&
+           !is_retained(resets_, erased.first_read, original.first_read.end);
   }
 
   [[nodiscard]] bool was_picked(const FeedEntry& entry) const {

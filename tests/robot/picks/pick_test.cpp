@@ -226,6 +226,18 @@ TEST_F(PickTest, OutcomeSurvivesARebootWithATornTail) {
   expect_only_outcome(proto::Outcome::KIND_PICKED);
 }
 
+TEST_F(PickTest, RobotThatCrashesWithAPermitReportsTheAttempt) {
+  obtain_permit();
+  cluster.reboot_robot();
+  proto::JournalCoverage coverage;
+  cluster.modify_sync_reply = [&](const proto::SyncRequest& request, proto::SyncReply&) {
+    coverage = request.coverage();
+  };
+  cluster.run_for(3s);
+  EXPECT_EQ(coverage.open_attempt().task_id(), "t1");
+  EXPECT_EQ(coverage.first_boot_count(), 1);
+}
+
 TEST_F(PickTest, FailedDiskBlocksNewTasksButNotTheReport) {
   obtain_permit();
   cluster.is_disk_working = false;

@@ -150,6 +150,19 @@ TEST_F(TaskTest, DetectsAPickThatTheConsumerSkippedAcrossGenerations) {
   expect_no_violation();
 }
 
+TEST_F(TaskTest, ANewerBackupMayBringAPickBackButNotToItsConsumer) {
+  constexpr std::uint64_t kPosition = (std::uint64_t{1} << kFeedSequenceBits) + 1;
+  add_pick();
+  add_event(FeedPageEvent{21s, 0, 10ms, 0, {first_entry}, true});
+  add_event(LedgerResetEvent{5s, 0, /*retained_time=*/0s});
+  add_event(FeedPageEvent{6s, 0, 10ms, 0, {{kPosition, "t", 1, 0}}});
+  add_event(LedgerResetEvent{7s, 0, /*retained_time=*/4s});
+  expect_no_violation();
+  add_event(FeedPageEvent{8s, 0, 10ms, kPosition, {first_entry}});
+  EXPECT_THAT(list_violations(),
+              testing::Contains(testing::HasSubstr("counted at feed positions")));
+}
+
 TEST_F(TaskTest, DetectsOneAttemptOnTwoRobots) {
   add_steps(2s, {kPermit});
   add_event(PickEvent{3s, 0, /*robot_id=*/1, "t", 1, kPermit});
