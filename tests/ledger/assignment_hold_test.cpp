@@ -1,4 +1,5 @@
 #include "ledger/ledger_fixture.h"
+#include "ledger/state/site_state.h"
 
 namespace fleetbrain {
 namespace {
@@ -225,6 +226,25 @@ TEST_F(AssignmentHoldTest, NewerBackupDoesNotRepeatAPickThatAConsumerReadAsAReso
   resume_without_reports();
   EXPECT_THAT(get_picked_ids(), ElementsAre("a"));
   EXPECT_THAT(site.call_ledger(request).pick_page().picks(), IsEmpty());
+}
+
+TEST_F(AssignmentHoldTest, ReportDoesNotRecreateAPurgedPick) {
+  const proto::AttemptKey key = robot.start_task();
+  const proto::LedgerPosition position =
+      robot.report_outcome(key, Outcome::KIND_PICKED).feed_positions(0);
+  proto::Command command;
+  command.set_format_version(kLedgerVersion3);
+  proto::PurgeRequest& purge = *command.add_operations()->mutable_purge_tasks();
+  purge.add_ids("a");
+  purge.set_closed_before_ms(INT64_MAX);
+  backup = site.store;
+  ASSERT_EQ(SiteState(backup).apply_command(command.SerializeAsString())[0].purged_task_count(), 1);
+  restore_backup();
+  robot.add_outcome(key, Outcome::KIND_PICKED);
+  *robot.state.mutable_outcomes(0)->add_feed_positions() = position;
+  robot.send_sync();
+  EXPECT_THAT(get_picked_ids(0, 1), IsEmpty());
+  EXPECT_EQ(SiteState(site.store).get_history().get_record().pick_count(), 1);
 }
 
 // The parameter says whether the lost history committed "b" at the survivor's sequence of "a".

@@ -147,6 +147,15 @@ void record_unknown_pick(TaskTransaction& transaction, RobotId robot_id, const O
   transaction.tasks.store_task(std::move(task), std::nullopt);
 }
 
+// After a reinstatement, robots report every retained pick, however old.
+bool is_purged_pick(const SiteHistory& history, const Outcome& outcome) {
+  return std::ranges::any_of(outcome.feed_positions(), [&](const proto::LedgerPosition& position) {
+    return position.pick_count() != 0 &&
+           position.pick_count() <= history.get_record().last_purged_sequence() &&
+           history.make_cursor(position.pick_count()).generation() == position.generation();
+  });
+}
+
 }  // namespace
 
 bool is_new_outcome(const TaskTable& tasks, std::uint32_t generation, RobotId robot_id,
@@ -157,6 +166,9 @@ bool is_new_outcome(const TaskTable& tasks, std::uint32_t generation, RobotId ro
 
 void record_outcome(TaskTransaction& transaction, RobotId robot_id, const Outcome& outcome) {
   std::optional<proto::Task> task = transaction.tasks.find_task(outcome.key().task_id());
+  if (!task && is_purged_pick(transaction.history, outcome)) {
+    return;
+  }
   if (transaction.history.is_reconciling_feed() && !outcome.feed_positions().empty()) {
     transaction.history.reconcile_pick(task ? task->pick_sequence() : 0, outcome);
   }
