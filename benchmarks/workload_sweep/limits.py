@@ -29,12 +29,12 @@ def compute_affected_fraction(deployment: Deployment, *kinds: str) -> float:
                for fault in deployment.find_faults(*kinds))
 
 
-def compute_miss_probability(deployment: Deployment, attempt_count: int = 1) -> float:
-    """An attempt fails if one of three packets is lost, or if it exceeds the p99 turnaround."""
+def compute_loss_probability(deployment: Deployment, attempt_count: int = 1) -> float:
+    """That each of `attempt_count` attempts loses one of its three packets."""
     periods = [(deployment.wifi.loss, deployment.duration_s),
                *((fault.loss or 0, fault.duration_s or 0)
                  for fault in deployment.find_faults("wifi_degrade"))]
-    return sum((3 * loss + 0.01) ** attempt_count * duration_s
+    return sum((3 * loss) ** attempt_count * duration_s
                for loss, duration_s in periods) / deployment.duration_s
 
 
@@ -59,11 +59,12 @@ def list_stoppages(deployment: Deployment, reference: Reference, period_s: float
     # Of an outage, the report excuses grace_s of the plan's age and grace_s of the recovery.
     outage_cost_s = max(period_s + turnaround_s - grace_s, 0) + max(recovery_s - grace_s, 0)
     stoppages = [
-        # Every attempt within the coverage fails.
-        Stoppage(compute_miss_probability(deployment, 1 + int(spare_s / turnaround_s)) / period_s,
-                 turnaround_s),
+        # Every attempt within the coverage is lost, and the next ends after the coverage. A slow
+        # attempt is not lost, because the brain sets the start time.
+        Stoppage(compute_loss_probability(deployment, 1 + int(spare_s / turnaround_s)) / period_s,
+                 turnaround_s - spare_s % turnaround_s),
         Stoppage(scene_rate_hz, max(turnaround_s - grace_s, 0)),
-        Stoppage(scene_rate_hz * compute_miss_probability(deployment), turnaround_s),
+        Stoppage(scene_rate_hz * compute_loss_probability(deployment), turnaround_s),
         # After a reboot all arms request at once. One request of each fits in idle_period_s.
         Stoppage(compute_affected_fraction(deployment, "ap_outage") / duration_s,
                  outage_cost_s + reference.workload.idle_period_s / 2),
@@ -164,8 +165,8 @@ def compute_limits(deployment: Deployment, reference: Reference) -> dict[str, fl
     control, workload = deployment.control, reference.workload
     period_s, turnaround_s = 1 / control.rate_hz, reference.turnaround_s
     disturbed_fraction = compute_disturbed_fraction(deployment, reference)
-    # A scene change invalidates the requests of the preceding turnaround.
-    run_fraction = (1 - compute_miss_probability(deployment) - disturbed_fraction -
+    # A scene change invalidates the requests of the preceding turnaround, and 1% exceed theirs.
+    run_fraction = (0.99 - compute_loss_probability(deployment) - disturbed_fraction -
                     deployment.tasks.scene_changes_per_robot_hour / 3600 * turnaround_s)
     active_group = (workload.active_fraction, period_s)
     idle_group = (1 - workload.active_fraction, workload.idle_period_s)
