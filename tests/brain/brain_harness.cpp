@@ -11,6 +11,7 @@ constexpr BrainId kBrainId{7};
 constexpr BootCount kBootCount{3};
 // The robots' clock is unrelated to the brain's.
 constexpr Duration kRobotClockOffset = -777s;
+constexpr Duration kRetryGap = 15ms;
 
 Trajectory make_trajectory(float position) { return {1, 100ms, {position, position}, {0, 0}}; }
 
@@ -181,6 +182,11 @@ void BrainHarness::send_datagram(const Endpoint& /*destination*/, std::string_vi
   } else if (reply.has_go_local()) {
     ++robot.go_local_count;
     apply_schedule(robot, reply.go_local().sequence(), reply.go_local().schedule());
+    if (reply.go_local().reason() == proto::GoLocal::REASON_DEADLINE &&
+        robot.activity != proto::ACTIVITY_UNSPECIFIED) {
+      robot.next_request_time =
+          std::min(robot.next_request_time, robot.request_times.back() + kRetryGap);
+    }
     robot.next_request_time =
         std::max(robot.next_request_time, now + Duration{reply.go_local().retry_after_ns()});
   } else if (reply.has_invitation()) {

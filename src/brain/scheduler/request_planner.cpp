@@ -91,7 +91,9 @@ bool RequestPlanner::needs_invitation(const RobotService& robot) const {
 BrainTime RequestPlanner::get_order_time(BrainTime time, const RobotService& robot) const {
   const BrainTime urgent_time =
       robot.timing.coverage_deadline - scale_duration(planned_hold_time_, kReservedHoldCount);
-  return std::min(urgent_time, time + (robot.demand.is_active ? 0ns : batch_interval_));
+  // A fixed start leaves no time to wait for active robots.
+  const bool can_wait = !robot.demand.is_active && robot.demand.accepts_invitations;
+  return std::min(urgent_time, time + (can_wait ? batch_interval_ : 0ns));
 }
 
 BrainTime RequestPlanner::record_request(const RequestContext& request, RobotService& robot) {

@@ -98,11 +98,6 @@ TEST_P(DemandTest, CoversEveryRobotThroughWaveOfActivations) {
     activate_robot(robots[index]);
     run_for(5ms);
   }
-  // A start that was fixed before the backlog formed is missed.
-  if (has_fixed_start) {
-    run_for(1s);
-    reset_counts();
-  }
   run_for(3s);
   expect_full_coverage();
 }

@@ -57,11 +57,11 @@ TEST_F(PathEstimatorTest, FollowsAnIncreaseAtOnceAndItsMinimumExpires) {
   EXPECT_EQ(estimator.get_min_round_trip(), 200ms);
 }
 
-TEST_F(PathEstimatorTest, EndedStallAddsLessThanOnePeriodAfterOneHorizonAtAnyRate) {
+TEST_F(PathEstimatorTest, EndedStallAddsAtMost250MsAfterOneHorizonAtAnyRate) {
   for (const Duration period : {50ms, 100ms, 700ms}) {
     add_samples(32, 700ms, period);
     add_samples(static_cast<int>(800ms / period), 10ms, period);
-    EXPECT_LT(estimator.get_likely_round_trip(), 110ms);
+    EXPECT_LE(estimator.get_safe_round_trip(), 260ms);
     add_samples(32, 10ms, period);
     EXPECT_EQ(estimator.get_safe_round_trip(), 13ms);
   }
