@@ -12,8 +12,8 @@ std::string_view describe_closing_rule(ClosingRule rule) {
       return "no_permit: a grasp, or a width below min_approach_opening, needs a chunk that was "
              "planned with the permit";
     case ClosingRule::kNoSensor:
-      return "no_sensor: narrowing before the permit needs a grip_sensor with a width or a holding "
-             "signal";
+      return "no_sensor: narrowing before the permit needs a grip_sensor: a width, or a holding "
+             "signal with the resolution of the measured width";
     case ClosingRule::kApproachContact:
       return "approach_contact: the fingers touched something before the permit";
     case ClosingRule::kPermitExpired:

@@ -10,8 +10,8 @@ namespace fleetbrain {
 namespace {
 
 constexpr double kUnlimitedWidth = std::numeric_limits<double>::infinity();
-// The largest error of the journaled command, as a fraction of the smallest gripping travel.
-constexpr double kRecordTolerance = 0.05;
+// A negligible difference of commands, as a fraction of the smallest gripping travel.
+constexpr double kCommandTolerance = 0.05;
 
 }  // namespace
 
@@ -20,7 +20,9 @@ GripMonitor::GripMonitor(const JointSpecification& joint, Duration tick_period)
       max_width_(joint.max_position),
       min_travel_(kMinGripTravel * (joint.max_position - joint.min_position)),
       max_deviation_(kMaxWidthDeviation * (joint.max_position - joint.min_position)),
-      tick_period_(tick_period) {}
+      tick_period_(tick_period),
+      has_measured_width_(joint.grip_sensor.type == GripSensorType::kWidth ||
+                          joint.grip_sensor.resolution > 0) {}
 
 TICK_CODE bool GripMonitor::update_widths(double measured_width, double commanded_width) noexcept {
   detector_.update_widths(measured_width, commanded_width);
@@ -149,7 +151,11 @@ void GripMonitor::allow_grasp() noexcept {
 
 double GripMonitor::allow_narrowing() noexcept {
   mode_ = ClosingMode::kApproach;
-  return measured_width_ - detector_.get_resolution() - min_travel_;
+  // With the sensor's error, the compression stays at the least that holds an item. The margin lets
+  // a contact show as a stall.
+  const double resolution = detector_.get_resolution();
+  return measured_width_ -
+         std::max(min_travel_ - resolution, resolution + kCommandTolerance * min_travel_);
 }
 
 void GripMonitor::cancel_grasp() noexcept {
@@ -182,8 +188,9 @@ TICK_CODE bool GripMonitor::update_record() noexcept {
   bool has_changed = grip.has_value() != recorded_grip_.has_value();
   if (grip && recorded_grip_) {
     has_changed = std::abs(grip->commanded_width - recorded_grip_->commanded_width) >
-                      kRecordTolerance * min_travel_ ||
-                  std::abs(grip->item_width - recorded_grip_->item_width) > max_deviation_;
+                      kCommandTolerance * min_travel_ ||
+                  std::abs(grip->item_width - recorded_grip_->item_width) >
+                      min_travel_ + 2 * detector_.get_resolution();
   }
   if (has_changed) {
     recorded_grip_ = grip;

@@ -46,6 +46,8 @@ class GripMonitor {
     return detector_.get_sensor_type() == GripSensorType::kWidth ||
            detector_.get_sensor_type() == GripSensorType::kHoldingSignal;
   }
+  // Only a measured width bounds the force of fingers that narrow onto an item.
+  [[nodiscard]] bool may_narrow() const noexcept { return has_sensor() && has_measured_width_; }
   [[nodiscard]] bool has_grasp() const noexcept { return grasp_.has_value(); }
   // The same, unless the fingers have reopened since.
   [[nodiscard]] bool is_holding() const noexcept { return grasp_ && !grasp_->is_reopened; }
@@ -85,6 +87,7 @@ class GripMonitor {
   double min_travel_;
   double max_deviation_;
   Duration tick_period_;
+  bool has_measured_width_;
   ClosingMode mode_ = ClosingMode::kNone;
   bool has_command_ = false;
   bool has_used_permit_ = false;

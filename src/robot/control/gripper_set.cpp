@@ -151,7 +151,7 @@ TICK_INLINE GripperSet::ClosingLimit GripperSet::apply_rule(Gripper& gripper, Cl
       gripper.monitor.has_grasp()) {
     return {kInfinity, rule};
   }
-  if (!gripper.monitor.has_sensor()) {
+  if (!gripper.monitor.may_narrow()) {
     return {kInfinity, ClosingRule::kNoSensor};
   }
   return {std::max(gripper.min_approach_width, gripper.monitor.allow_narrowing())};

@@ -125,10 +125,22 @@ TEST_P(DeclaredSensorTest, ContactBeforeThePermitReopensTheFingers) {
   model.item = {.width = 0.075};
   EXPECT_GT(move_gripper(0.05), 0.075);
   EXPECT_THAT(cluster.get_status().refusal, HasSubstr("rule approach_contact"));
+  EXPECT_GT(std::ranges::min(cluster.ticks, {}, &TickRecord::gripper_width).gripper_width,
+            0.075 - 2 * GetParam().resolution);
 }
 
 INSTANTIATE_TEST_SUITE_P(WidthAndSignal, DeclaredSensorTest,
                          testing::Values(kWidthSensor, kSignalSensor));
+
+using SignalWithoutWidthTest = GripSensorTest;
+
+TEST_P(SignalWithoutWidthTest, FingersDoNotNarrowWithoutAPermit) {
+  EXPECT_EQ(move_gripper(0.05), kOpenWidth);
+  EXPECT_THAT(cluster.get_status().refusal, HasSubstr("rule no_sensor"));
+}
+
+INSTANTIATE_TEST_SUITE_P(Signal, SignalWithoutWidthTest,
+                         testing::Values(GripSensor{kHoldingSignal}));
 
 using UndeclaredSensorTest = GripSensorTest;
 

@@ -45,7 +45,8 @@ GripSensor declare_sensor(GripSensorType type, const GripperModel& model) {
   if (type == GripSensorType::kUndeclared || type == GripSensorType::kNone) {
     return {type};
   }
-  return {type, std::abs(model.offset) + model.step + kNoise,
+  return {type,
+          model.feedback == Feedback::kFingers ? std::abs(model.offset) + model.step + kNoise : 0,
           static_cast<int>(model.delay_tick_count + model.poll_tick_count) * kTickPeriod};
 }
 
