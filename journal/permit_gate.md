@@ -117,6 +117,7 @@ not 11%, but no longer appears within the declared latency plus 100 ms of the pr
 | 70 | A restart took a width with a negative offset as its command, which pressed on an item, and the fingers then tightened | It adds the resolution to that width |
 | 553 | Narrowing led a coarse width by its resolution plus 2%, which carried an item without a permit | The lead is the resolution, or 2% less the resolution if that is more |
 | 850 | With a holding signal and an echo, nothing bounded the force of narrowing, and a restart came before the retreat | Narrowing needs a measured width |
+| 957 | A flutter dropped the item, and the fingers closed on a narrower one before the polled width reached their command | Closing 10% past the contact spends the permit |
 
 **Wrong guess.** The recorded command was first updated when it had changed by 4% of the gripping error, to save writes. With
 a constant width that error is the whole range, and a restart opened the fingers by 2.7 mm. It is now updated at 0.1% of the

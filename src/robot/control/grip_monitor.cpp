@@ -74,6 +74,16 @@ TICK_INLINE bool GripMonitor::is_grasp_starting() const noexcept {
                       : commanded_width_ < open_command_ - min_travel_;
 }
 
+// An item that creeps measures the same as one that slips out, so the grasp continues.
+bool GripMonitor::detect_slip(Grasp& grasp, double tolerance) const noexcept {
+  const bool has_slipped =
+      grasp.contact_width && measured_width_ < *grasp.contact_width - tolerance;
+  if (has_slipped) {
+    grasp.contact_width.reset();
+  }
+  return has_slipped;
+}
+
 bool GripMonitor::detect_release_by_command(Grasp& grasp) noexcept {
   const bool is_open = commanded_width_ >= open_command_ - min_travel_;
   // A measurement that has followed the closing, and has stayed far above the command, shows that
@@ -82,13 +92,7 @@ bool GripMonitor::detect_release_by_command(Grasp& grasp) noexcept {
                          grasp.min_measurement < open_measurement_ - min_travel_ &&
                          grasp.min_measurement > commanded_width_ + max_deviation_;
   if (is_loaded || commanded_width_ <= grasp.min_command + min_travel_) {
-    // An item that creeps measures the same as one that slips out, so the grasp continues.
-    const bool has_slipped = grasp.contact_width && !detector_.is_pressing() &&
-                             measured_width_ < *grasp.contact_width - min_travel_;
-    if (has_slipped) {
-      grasp.contact_width.reset();
-    }
-    return has_slipped;
+    return !detector_.is_pressing() && detect_slip(grasp, min_travel_);
   }
   grasp = {commanded_width_, measured_width_, /*is_reopened=*/true};
   if (is_placement_confirmed_) {
@@ -103,7 +107,7 @@ bool GripMonitor::detect_release_by_width(Grasp& grasp) noexcept {
   const double item_width = grasp.min_measurement - detector_.get_resolution();
   if (commanded_width_ < item_width) {
     grasp.unloaded_duration = {};
-    return false;
+    return detect_slip(grasp, max_deviation_);
   }
   grasp.unloaded_duration += tick_period_;
   if (grasp.contact_width && grasp.unloaded_duration <= kFingerResponseTime &&

@@ -75,6 +75,7 @@ class GripMonitor {
   };
 
   [[nodiscard]] bool is_grasp_starting() const noexcept;
+  bool detect_slip(Grasp& grasp, double tolerance) const noexcept;
   // One for each kind of sensor. Each returns the result of update_widths, and can end `grasp`.
   bool detect_release_by_command(Grasp& grasp) noexcept;
   bool detect_release_by_width(Grasp& grasp) noexcept;

@@ -250,6 +250,12 @@ TEST_F(GripTest, GraspsThatMovedNothingMayBeRepeated) {
   }
 }
 
+TEST_F(GripTest, ContactWithANarrowerItemSpendsThePermit) {
+  lift_item();
+  item_width = 0.025;
+  EXPECT_TRUE(cluster.run_until(PickState::kPermitSpent));
+}
+
 TEST_F(GripTest, ItemThatSlipsOutSpendsThePermit) {
   lift_item();
   item_width = 0;

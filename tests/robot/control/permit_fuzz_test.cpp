@@ -184,6 +184,10 @@ class PermitFuzzRun {
 
   // The drive holds its command while the runtime is down.
   void restart_robot() {
+    // The oracle has not yet seen the newest command.
+    std::array positions{cluster_.ticks.back().arm_position, cluster_.ticks.back().gripper_width};
+    std::array<double, 2> velocities{};
+    simulate_tick({positions, velocities});
     for (int tick = 0; tick < 200; ++tick) {
       model_.advance_tick(cluster_.ticks.back().gripper_width);
     }
