@@ -12,6 +12,7 @@ namespace {
 
 constexpr Duration kTrafficInterval = 1s;
 constexpr Duration kMotionInterval = 4s;
+constexpr Duration kFingerSettlingTime = 150ms;
 // A tick can write the journal for this long after the gripper's command has moved.
 constexpr Duration kMaxGripRecordDelay = 30ms;
 constexpr double kMinGripperSpeed = 1e-4;  // Metres per second.
@@ -94,6 +95,8 @@ bool SimulatedArm::run_tick(Duration scheduled_time, Duration now) {
   }
   const RobotTime robot_time = clock_.to_robot_time(now);
   const WorkCell::Event event = cell_.advance_time(now - last_tick_time_);
+  // The fingers follow their last command while the program is paused, not once it resumes.
+  const Duration event_time = std::min(now, last_tick_time_ + kFingerSettlingTime);
   const TickOutput output = core_->compute_command(robot_time, cell_.get_joint_state());
   tick_recorder_.record_tick(scheduled_time, now, output.epoch.value, output.sequence.value);
   if (is_first_tick_ &&
@@ -109,7 +112,7 @@ bool SimulatedArm::run_tick(Duration scheduled_time, Duration now) {
     grip_record_deadline_ = now + kMaxGripRecordDelay;
   }
   cell_.set_command(output.command);
-  handle_cell_event(now, event);
+  handle_cell_event(event_time, event);
   const bool has_pick_ended = event != WorkCell::Event::kNone && event != WorkCell::Event::kGrasp;
   record_activity(now, has_pick_ended ? nullptr : output.task);
   if (std::exchange(is_first_tick_, false)) {

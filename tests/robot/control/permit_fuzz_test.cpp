@@ -141,6 +141,8 @@ class PermitFuzzRun {
     if (!model_.item && is_at_supply && now - item_.gripped_time > sensor_.latency + 100ms) {
       offer_item(std::min(model_.width, command));
     }
+    // The first tick restores an old journal's command, on whatever is between the fingers.
+    item_.has_moved |= std::exchange(is_restoring_stale_grip_, false);
     model_.measure_joints(state, cluster_.get_core());
     state.positions[kGripperJoint] += random_.draw_uniform(-kNoise, kNoise);
     if (get_state() >= PickState::kPermitted) {
@@ -238,14 +240,14 @@ class PermitFuzzRun {
     if (random_.draw_bernoulli(0.03)) {
       cluster_.get_core().reset_motion();
     } else if (random_.draw_bernoulli(0.02)) {
+      bool has_stale_grip = false;
       if (random_.draw_bernoulli(0.3)) {
         std::swap(cluster_.journal, stale_journal_);
-        // The restart restores the old journal's command, on whatever is between the fingers.
-        item_.has_moved |=
-            std::ranges::any_of(parse_journal(cluster_.journal).grip_record.grippers(),
-                                &proto::GripRecord::Gripper::has_item_width);
+        has_stale_grip = std::ranges::any_of(parse_journal(cluster_.journal).grip_record.grippers(),
+                                             &proto::GripRecord::Gripper::has_item_width);
       }
       restart_robot();
+      is_restoring_stale_grip_ = has_stale_grip;
     }
   }
 
@@ -256,6 +258,7 @@ class PermitFuzzRun {
   double slip_probability_ = 1e-3;  // Per tick.
   ItemRecord item_;
   double lost_item_command_ = 0;  // The narrowest since the newest item left the fingers.
+  bool is_restoring_stale_grip_ = false;
   int attempt_ = 0;
   RobotTime permit_expiry_;
   RobotTime closing_deadline_;
