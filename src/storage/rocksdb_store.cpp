@@ -5,6 +5,7 @@
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
+#include <rocksdb/utilities/table_properties_collectors.h>
 
 #include <atomic>
 
@@ -21,6 +22,7 @@ constexpr std::size_t kBlockCacheBytes = 128 << 20;
 constexpr int kBlockCacheShardBits = 2;
 constexpr double kBloomBitsPerKey = 10;
 constexpr std::size_t kMemtableBytes = 16 << 20;
+constexpr std::size_t kMaxConsecutiveDeletionCount = 16 << 10;
 // Bounds the memory of a LogFile, and makes the directory entry of each log file durable before the
 // next file is created. Only a snapshot transfer writes this much without a sync of its own.
 constexpr std::size_t kMaxUnsyncedBytes = kMemtableBytes / 8;
@@ -79,6 +81,12 @@ rocksdb::Options make_options(const std::shared_ptr<rocksdb::Cache>& cache) {
   options.level0_stop_writes_trigger = 96;
   // Spreads the write-back of table files, which would otherwise delay a log sync.
   options.bytes_per_sync = 1 << 20;
+
+  // A scan steps over every deletion marker, so the table files that a purge writes are compacted
+  // at once (journal/retention.md). The collector's window advances in steps, hence its slack.
+  options.table_properties_collector_factories.push_back(
+      rocksdb::NewCompactOnDeletionCollectorFactory(kMaxConsecutiveDeletionCount * 9 / 8,
+                                                    kMaxConsecutiveDeletionCount));
 
   // One flush, and further compactions only while they are behind.
   options.max_background_jobs = 4;

@@ -7,6 +7,7 @@
 #include <csignal>
 #include <fstream>
 #include <future>
+#include <thread>
 
 #include "fixtures/temporary_directory.h"
 #include "sim/disk/memory_disk.h"
@@ -375,6 +376,26 @@ TEST(RocksdbDiskTest, ScanReportsADamagedFirstBlockOfALaterTableFile) {
   EXPECT_EQ(catch_failure([&] { read_table(*store); }), StorageFailure::Kind::kCorruption);
   EXPECT_EQ(catch_failure([&] { read_table(*store->create_snapshot()); }),
             StorageFailure::Kind::kCorruption);
+}
+
+TEST(RocksdbDiskTest, LongRunOfDeletionsIsCompactedAway) {
+  const TemporaryDirectory directory;
+  const auto disk = make_rocksdb_disk(directory.get_path());
+  for (const bool is_erasing : {false, true}) {
+    WriteBatch batch;
+    for (int index = 0; index < 20'000; ++index) {
+      is_erasing ? batch.erase_value(std::to_string(index))
+                 : batch.put_value(std::to_string(index), "value");
+    }
+    disk->open_store(kSiteId)->write_batch(std::move(batch));  // The next open flushes it.
+  }
+  const auto store = disk->open_store(kSiteId);
+  const auto list_tables = [&] { return list_files(directory.get_path() / "site-7", ".sst"); };
+  for (const BrainTime deadline = read_brain_clock() + 30s;
+       !list_tables().empty() && read_brain_clock() < deadline;) {
+    std::this_thread::sleep_for(10ms);
+  }
+  EXPECT_THAT(list_tables(), testing::IsEmpty());
 }
 
 void ignore_sync(Duration /*delay*/, SiteId /*site_id*/, SyncId /*sync_id*/) {}

@@ -36,7 +36,14 @@ def check_unresolved_peer(cluster: LocalCluster) -> None:
     cluster.start_brain(0)
     cluster.start_brain(1)
     assert "does not resolve" in cluster.run_json_command("brain", "list")[2]["detail"]
-    set_addresses(*[cluster.host] * 3)
+    # Brain 2 becomes ready only once the running brains have followed it to each address.
+    host, cluster.host = cluster.host, "127.1.0.3"
+    set_addresses(host, host, cluster.host)
+    cluster.start_brain(2)
+    wait_until(lambda: cluster.send_request("GET", "/readyz", brain_id=2).status == 200)
+    cluster.stop_brain(2)
+    cluster.host = host
+    set_addresses(host, host, host)
     cluster.start_brains()
 
 
