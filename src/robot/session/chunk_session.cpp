@@ -317,7 +317,8 @@ void ChunkSession::handle_invitation(RobotTime now, const proto::Invitation& mes
 void ChunkSession::handle_probe_reply(RobotTime now, proto::ProbeReply message) {
   // Probes measure the link only while no reply to a request does.
   if (const RobotTime send_time{Duration{message.send_time_ns()}};
-      message.has_send_time_ns() && send_time > probe_time_ && send_time <= now) {
+      message.has_send_time_ns() && send_time > probe_time_ &&
+      send_time >= now - context_.options.horizon && send_time <= now) {
     probe_time_ = send_time;
     if (!path_.has_sample() || now >= publisher_.get_coverage_end()) {
       add_round_trip(now, now - send_time);
@@ -380,6 +381,7 @@ FailoverDetector& ChunkSession::update_detector() {
        .hold_time = hold_time_,
        .min_round_interval = get_link().get_min_probe_interval(),
        .failover_deadline = get_failover_deadline(),
+       .coverage_end = publisher_.get_coverage_end(),
        .is_coverage_critical =
            cycle_.get_periodic_time() + get_turnaround() > get_failover_deadline(),
        .max_hold_time = scale_duration(context_.options.horizon, kSlowOwnerFraction) -

@@ -246,8 +246,12 @@ bool FailoverDetector::has_failed(const Peer& peer) const {
 
 // Unlike lost_request_count, refusal_count does not depend on the link.
 bool FailoverDetector::is_owner_failing() const {
-  return timing_.is_coverage_critical && (service_.refusal_count >= kMinFailureCount ||
-                                          service_.lost_request_count >= get_failure_threshold());
+  // Fallback counts as one refusal, unless the policy's own hold time explains it.
+  const bool has_unexplained_fallback =
+      service_.reply_time >= timing_.coverage_end && timing_.hold_time <= timing_.max_hold_time;
+  return timing_.is_coverage_critical &&
+         (service_.refusal_count + (has_unexplained_fallback ? 1 : 0) >= kMinFailureCount ||
+          service_.lost_request_count >= get_failure_threshold());
 }
 
 // During a long outage, the retries of ledger calls probe the seeds instead.

@@ -35,6 +35,7 @@ class FailoverDetector {
     Duration hold_time{};           // The owner's.
     Duration min_round_interval{};  // Set by link control.
     RobotTime failover_deadline;
+    RobotTime coverage_end = RobotTime::max();
     // After one more failed request, a failover would be too late to prevent fallback.
     bool is_coverage_critical = true;
     Duration max_hold_time = Duration::max();  // Above it, chunks may not follow each other.

@@ -56,6 +56,18 @@ TEST_F(FailoverDetectorTest, RefusalsMoveTheRobotOnlyOnCriticalCoverage) {
   }
 }
 
+TEST_F(FailoverDetectorTest, ARobotInFallbackOffersItselfAfterTwoRefusals) {
+  for (const bool is_in_fallback : {false, true}) {
+    detector.reset_owner();
+    detector.set_timing({.coverage_end = is_in_fallback ? now : now + 1s});
+    for (int count = 0; count < 2; ++count) {
+      EXPECT_FALSE(detector.get_offered_load());
+      detector.handle_reply(now += 100ms, /*has_failed=*/true, {});
+    }
+    EXPECT_EQ(detector.get_offered_load().has_value(), is_in_fallback);
+  }
+}
+
 TEST_F(FailoverDetectorTest, ARejectedOfferIsRepeatedToANewStandbyAtOnce) {
   Schedule schedule;
   schedule.set_load(3);
