@@ -69,6 +69,7 @@ paths:
           description: A state, or `alarm` for tasks with an alarm
           schema:
             enum: [queued, assigned, started, in_doubt, picked, failed, cancelled, alarm]
+        - {name: group, in: query, schema: {$ref: "#/components/schemas/TaskId"}}
         - {name: after, in: query, description: The previous page's `next`, schema: {type: string}}
         - $ref: "#/components/parameters/limit"
       responses:
@@ -122,6 +123,95 @@ paths:
         "429": {$ref: "#/components/responses/Full"}
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/tasks/{id}/retry:
+    parameters: [{$ref: "#/components/parameters/site"}, {$ref: "#/components/parameters/id"}]
+    post:
+      operationId: retryTask
+      summary: Queue a task again that is `retryable`
+      x-role: submit
+      parameters: [{$ref: "#/components/parameters/reason"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [attempt]
+              additionalProperties: false
+              properties:
+                attempt: {type: integer, minimum: 1, description: The task's `attempt` as it was read}
+      responses:
+        "200": {$ref: "#/components/responses/Task"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/tasks/{id}/priority:
+    parameters: [{$ref: "#/components/parameters/site"}, {$ref: "#/components/parameters/id"}]
+    post:
+      operationId: setTaskPriority
+      summary: Change the priority of a task that can still run
+      x-role: submit
+      parameters: [{$ref: "#/components/parameters/reason"}]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [priority]
+              additionalProperties: false
+              properties:
+                priority: {type: integer, minimum: -1000, maximum: 1000}
+      responses:
+        "200": {$ref: "#/components/responses/Task"}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/resolutions:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    post:
+      operationId: resolveTasks
+      summary: Resolve many tasks that are in doubt, each like resolveTask
+      x-role: admin
+      parameters: [{$ref: "#/components/parameters/reason"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Resolutions"}}}
+      responses:
+        "200":
+          description: The result for each task, in order
+          content: {application/json: {schema: {$ref: "#/components/schemas/SubmitResults"}}}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/groups/{group}:
+    parameters: [{$ref: "#/components/parameters/site"}, {$ref: "#/components/parameters/group"}]
+    get:
+      operationId: getGroup
+      summary: Count a group's tasks by state
+      x-role: read
+      responses: &group_responses
+        "200":
+          description: The group
+          content: {application/json: {schema: {$ref: "#/components/schemas/Group"}}}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
+  /v1/sites/{site}/groups/{group}/cancel:
+    parameters: [{$ref: "#/components/parameters/site"}, {$ref: "#/components/parameters/group"}]
+    post:
+      operationId: cancelGroup
+      summary: Cancel the group's tasks that have not started
+      x-role: submit
+      parameters: [{$ref: "#/components/parameters/reason"}]
+      responses: *group_responses
 
   /v1/sites/{site}/expired-tasks:
     parameters: [{$ref: "#/components/parameters/site"}]
@@ -205,7 +295,7 @@ paths:
       operationId: readPicks
       summary: Read the gapless feed of saved picks
       x-role: read
-      parameters:
+      parameters: &feed_parameters
         - name: after
           in: query
           description: A cursor; `0` is the start, and `end` the current end
@@ -215,7 +305,7 @@ paths:
           schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}
         - name: wait
           in: query
-          description: If there is no pick yet, the seconds to wait for one
+          description: If there is no entry yet, the seconds to wait for one
           schema: {type: number, minimum: 0, maximum: 60, default: 0}
       responses:
         "200":
@@ -225,19 +315,40 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Refused"}
 
+  /v1/sites/{site}/events:
+    parameters: [{$ref: "#/components/parameters/site"}]
+    get:
+      operationId: readEvents
+      summary: Read the gapless feed of picks, failures, cancellations, doubts and resolutions
+      x-role: read
+      parameters: *feed_parameters
+      responses:
+        "200":
+          description: A page, which is empty only at the end of the feed
+          content: {application/json: {schema: {$ref: "#/components/schemas/EventPage"}}}
+        "409": {$ref: "#/components/responses/Conflict"}
+        "429": {$ref: "#/components/responses/Full"}
+        "503": {$ref: "#/components/responses/Unavailable"}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/sites/{site}/counts:
     parameters: [{$ref: "#/components/parameters/site"}]
     get:
       operationId: readCounts
-      summary: Count transitions per UTC day, in an inclusive range
+      summary: Count transitions per day, in an inclusive range
       x-role: read
       parameters:
         - {name: from, in: query, schema: {type: string, format: date}}
         - {name: to, in: query, schema: {type: string, format: date}}
+        - name: time_zone
+          in: query
+          description: An IANA name such as Europe/Berlin
+          schema: {type: string, default: UTC}
       responses:
         "200":
           description: The days with activity
           content: {application/json: {schema: {$ref: "#/components/schemas/Counts"}}}
+        "409": {$ref: "#/components/responses/Conflict"}
         "429": {$ref: "#/components/responses/Full"}
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Refused"}
@@ -596,6 +707,7 @@ components:
   parameters:
     site: {name: site, in: path, required: true, schema: {type: string}}
     id: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/TaskId"}}
+    group: {name: group, in: path, required: true, schema: {$ref: "#/components/schemas/TaskId"}}
     robot:
       {name: robot, in: path, required: true, schema: {$ref: "#/components/schemas/RobotNumber"}}
     reason:
@@ -641,6 +753,19 @@ components:
       maxLength: 128
       not: {enum: [".", ".."]}
     TaskState: {enum: [queued, assigned, started, in_doubt, picked, failed, cancelled]}
+    OptionalTime: {type: [string, "null"], format: date-time}
+    Labels:
+      description: At most 256 bytes in total
+      type: array
+      maxItems: 16
+      items: {type: string, pattern: "^[^ ,;]+$", examples: [zone=cold]}
+    UnassignableReason: {enum: [robot_unknown, robot_disabled, labels_unmatched, robot_offline]}
+    FailureReason:
+      enum: [null, grasp_failed, given_back, policy_refused, robot_restarted, robot_silent,
+             control_lost]
+    DoubtReason: {enum: [null, robot_silent, robot_restarted, robot_unsure, ledger_restored]}
+    Alarm:
+      enum: [null, picked_twice, picked_after_restart, picked_after_close, not_picked, unknown_task]
     Problem:
       type: object
       required: [title, status, detail]
@@ -668,6 +793,9 @@ components:
         robot: {$ref: "#/components/schemas/OptionalRobotNumber"}
         priority: {type: [integer, "null"], minimum: -1000, maximum: 1000, default: 0}
         payload: {description: "Any JSON value of at most 4,096 bytes and 32 levels"}
+        labels: {$ref: "#/components/schemas/Labels"}
+        group: {$ref: "#/components/schemas/TaskId"}
+        due_at: {$ref: "#/components/schemas/OptionalTime"}
     NewTasks:
       type: object
       required: [tasks]
@@ -682,12 +810,13 @@ components:
         id: {$ref: "#/components/schemas/TaskId"}
         status: {enum: [200, 201]}
         state: {$ref: "#/components/schemas/TaskState"}
+        unassignable_reason: {$ref: "#/components/schemas/UnassignableReason"}
     RefusedTask:
       type: object
       required: [id, status, detail]
       properties:
         id: {$ref: "#/components/schemas/TaskId"}
-        status: {enum: [409, 429]}
+        status: {enum: [404, 409, 429], description: 404 only for a resolution}
         detail: {type: string}
     SubmitResults:
       type: object
@@ -706,11 +835,63 @@ components:
       properties:
         resolution: {enum: [picked, queued, failed]}
         attempt: {type: integer, minimum: 1, description: The task's `attempt` as it was read}
+    Resolutions:
+      type: object
+      required: [resolutions]
+      additionalProperties: false
+      properties:
+        resolutions:
+          type: array
+          minItems: 1
+          maxItems: 1000
+          items:
+            type: object
+            required: [id, resolution, attempt]
+            additionalProperties: false
+            properties:
+              id: {$ref: "#/components/schemas/TaskId"}
+              resolution: {enum: [picked, queued, failed]}
+              attempt: {type: integer, minimum: 1}
+    Attempt:
+      type: object
+      required: [attempt, robot, assigned_at, ended_at, outcome, failure_reason, doubt_reason,
+                 resolution, reason, result]
+      properties:
+        attempt: {$ref: "#/components/schemas/Count"}
+        robot: {$ref: "#/components/schemas/OptionalRobotNumber"}
+        assigned_at: {$ref: "#/components/schemas/OptionalTime"}
+        ended_at: {$ref: "#/components/schemas/OptionalTime"}
+        outcome: {enum: [null, picked, not_picked, unknown]}
+        failure_reason: {$ref: "#/components/schemas/FailureReason"}
+        doubt_reason: {$ref: "#/components/schemas/DoubtReason"}
+        resolution: &resolution {enum: [null, picked, queued, failed], description: By an operator}
+        reason: &reason {type: [string, "null"], description: From the robot's program}
+        result: &result {description: Any JSON value from the robot's program}
+    Group:
+      type: object
+      required: [group, tasks, total, open]
+      properties:
+        group: {type: string}
+        tasks: {$ref: "#/components/schemas/TaskCounts"}
+        total: {$ref: "#/components/schemas/Count"}
+        open: {$ref: "#/components/schemas/Count"}
+    TaskCounts:
+      type: object
+      required: [queued, assigned, started, in_doubt, picked, failed, cancelled]
+      properties:
+        queued: {$ref: "#/components/schemas/Count"}
+        assigned: {$ref: "#/components/schemas/Count"}
+        started: {$ref: "#/components/schemas/Count"}
+        in_doubt: {$ref: "#/components/schemas/Count"}
+        picked: {$ref: "#/components/schemas/Count"}
+        failed: {$ref: "#/components/schemas/Count"}
+        cancelled: {$ref: "#/components/schemas/Count"}
     Task:
       type: object
       required: [id, state, robot, priority, payload, attempt, assigned_robot, failed_attempts,
                  returned_attempts, requeues, failure_reason,
-                 pick_sequence, doubt_reason, alarm, submitted_at, updated_at]
+                 pick_sequence, doubt_reason, alarm, submitted_at, updated_at, labels, group,
+                 due_at, retries, retryable, unassignable_reason, attempts]
       properties:
         id: {$ref: "#/components/schemas/TaskId"}
         state: {$ref: "#/components/schemas/TaskState"}
@@ -722,14 +903,18 @@ components:
         failed_attempts: {$ref: "#/components/schemas/Count"}
         returned_attempts: {$ref: "#/components/schemas/Count"}
         requeues: {$ref: "#/components/schemas/Count"}
-        failure_reason:
-          enum: [null, grasp_failed, given_back, policy_refused, robot_restarted, robot_silent,
-                 control_lost]
+        failure_reason: {$ref: "#/components/schemas/FailureReason"}
         pick_sequence: {type: [integer, "null"], minimum: 1}
-        doubt_reason: {enum: [null, robot_silent, robot_restarted, robot_unsure, ledger_restored]}
-        alarm:
-          enum: [null, picked_twice, picked_after_restart, picked_after_close, not_picked,
-                 unknown_task]
+        doubt_reason: {$ref: "#/components/schemas/DoubtReason"}
+        alarm: {$ref: "#/components/schemas/Alarm"}
+        labels: {$ref: "#/components/schemas/Labels"}
+        group: {type: [string, "null"]}
+        due_at: {$ref: "#/components/schemas/OptionalTime"}
+        retries: {$ref: "#/components/schemas/Count"}
+        retryable: {type: boolean}
+        unassignable_reason:
+          oneOf: [{$ref: "#/components/schemas/UnassignableReason"}, {type: "null"}]
+        attempts: {type: array, items: {$ref: "#/components/schemas/Attempt"}}
         submitted_at: {$ref: "#/components/schemas/Time"}
         updated_at: {$ref: "#/components/schemas/Time"}
     TaskPage:
@@ -755,6 +940,33 @@ components:
       required: [picks, next]
       properties:
         picks: {type: array, items: {$ref: "#/components/schemas/Pick"}}
+        next: {type: string}
+    Event:
+      type: object
+      required: [sequence, cursor, type, time, task_id, group, alarm, attempt, robot,
+                 failure_reason, doubt_reason, resolution, reason, result]
+      properties:
+        sequence: {type: integer, minimum: 1}
+        cursor: {type: string}
+        type:
+          enum: [picked, failed, cancelled, in_doubt, requeued, retried, attempt_failed, alarm,
+                 ledger_restored]
+        time: {$ref: "#/components/schemas/Time"}
+        task_id: {type: [string, "null"]}
+        group: {type: [string, "null"]}
+        alarm: {$ref: "#/components/schemas/Alarm"}
+        attempt: {$ref: "#/components/schemas/Count"}
+        robot: {$ref: "#/components/schemas/OptionalRobotNumber"}
+        failure_reason: {$ref: "#/components/schemas/FailureReason"}
+        doubt_reason: {$ref: "#/components/schemas/DoubtReason"}
+        resolution: *resolution
+        reason: *reason
+        result: *result
+    EventPage:
+      type: object
+      required: [events, next]
+      properties:
+        events: {type: array, items: {$ref: "#/components/schemas/Event"}}
         next: {type: string}
     AuditEntry:
       type: object
@@ -788,6 +1000,7 @@ components:
               picked: {$ref: "#/components/schemas/Count"}
               failed: {$ref: "#/components/schemas/Count"}
               cancelled: {$ref: "#/components/schemas/Count"}
+              approximate: {const: true, description: The day overlaps counts from before 0.3.0}
 
     ModeCounts:
       type: object
@@ -832,22 +1045,25 @@ components:
     SiteStatus:
       type: object
       required: [site, generation, tasks, alarms, retrying_tasks, suspended_robots,
+                 unassignable_tasks, unassignable,
                  unreported_robots, robots, demand_hz, rate_hz, idle_rate_hz, access_points, brains,
                  history, hold, max_permit_duration_s, quarantined_robots, last_backup_at]
       properties:
         site: {type: string}
         generation: {$ref: "#/components/schemas/Count"}
-        tasks:
-          type: object
-          required: [queued, assigned, started, in_doubt, picked, failed, cancelled]
-          properties:
-            queued: {$ref: "#/components/schemas/Count"}
-            assigned: {$ref: "#/components/schemas/Count"}
-            started: {$ref: "#/components/schemas/Count"}
-            in_doubt: {$ref: "#/components/schemas/Count"}
-            picked: {$ref: "#/components/schemas/Count"}
-            failed: {$ref: "#/components/schemas/Count"}
-            cancelled: {$ref: "#/components/schemas/Count"}
+        tasks: {$ref: "#/components/schemas/TaskCounts"}
+        unassignable_tasks: {$ref: "#/components/schemas/Count"}
+        unassignable:
+          description: The 100 unmet requirements that have the most queued tasks
+          type: array
+          items:
+            type: object
+            required: [robot, labels, reason, tasks]
+            properties:
+              robot: {$ref: "#/components/schemas/OptionalRobotNumber"}
+              labels: {$ref: "#/components/schemas/Labels"}
+              reason: {$ref: "#/components/schemas/UnassignableReason"}
+              tasks: {$ref: "#/components/schemas/Count"}
         alarms: {$ref: "#/components/schemas/Count"}
         quarantined_robots: {$ref: "#/components/schemas/Count"}
         retrying_tasks: {$ref: "#/components/schemas/Count"}
@@ -923,7 +1139,7 @@ components:
         owner: {$ref: "#/components/schemas/Lease"}
     Robot:
       type: object
-      required: [id, mode, reason, access_point, boot_count, key_generation, owner, standby,
+      required: [id, mode, reason, access_point, boot_count, key_generation, owner, standby, labels,
                  task_id, failed_grasps, suspended, sync_age_ms, turnaround_ms, simulated,
                  sdk_version, trial_task_in_ms, quarantined, quarantine_cause,
                  quarantine_ends_in_ms, secret_number]
@@ -932,6 +1148,7 @@ components:
         mode: {enum: [unknown, cloud, starting, no_reply, refused, offline, disabled]}
         reason: {type: [string, "null"], description: Why the robot is not under cloud control}
         access_point: {type: string}
+        labels: {$ref: "#/components/schemas/Labels"}
         simulated: {type: boolean, description: Its last boot was that of a simulated arm}
         sdk_version: {type: [string, "null"]}
         boot_count: {$ref: "#/components/schemas/Count"}

@@ -65,11 +65,11 @@ class RobotRuntime {
   // true, which it does once per permit.
   bool use_permit(RobotTime now) noexcept;
   // Ends the attempt. Without a permit only kFailed is accepted, and gives the task back. Returns
-  // false if the outcome is not accepted.
-  bool report_outcome(PickOutcome outcome) noexcept;
+  // false if the outcome is not accepted, or `details` exceeds its limits.
+  bool report_outcome(PickOutcome outcome, const OutcomeDetails& details = {}) noexcept;
   // Ends an attempt in PickState::kInterrupted, where report_outcome refuses kFailed, and lets the
   // robot take tasks again. Returns false in any other state.
-  bool settle_attempt(PickOutcome outcome) noexcept;
+  bool settle_attempt(PickOutcome outcome, const OutcomeDetails& details = {}) noexcept;
 
   // Any thread. Neither locks, allocates or blocks.
 

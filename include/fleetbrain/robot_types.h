@@ -8,6 +8,7 @@
 
 #include "fleetbrain/identifiers.h"
 #include "fleetbrain/motion.h"
+#include "fleetbrain/outcome_details.h"
 #include "fleetbrain/result.h"
 #include "fleetbrain/time.h"
 
@@ -32,6 +33,9 @@ struct RobotOptions {
   std::size_t observation_bytes = 0;
   // The lowest byte budget. If absent, the budget is always observation_bytes.
   std::optional<std::size_t> min_observation_bytes;
+  // Such as "zone=cold". The robot gets a task only if it has all of the task's labels. At most 16,
+  // with 256 bytes in total, and without spaces, commas and semicolons.
+  std::vector<std::string> labels{};
 };
 
 Result<> validate_robot_options(const RobotOptions& options);

@@ -176,12 +176,12 @@ std::unique_ptr<PythonRuntime> create_runtime(
     std::filesystem::path journal_path, double tick_period_s, double rate_hz, double horizon_s,
     std::string access_point, py::object fallback, double min_approach_opening, int dscp,
     std::size_t observation_bytes, std::optional<std::size_t> min_observation_bytes,
-    std::optional<JpegOptions> jpeg) {
+    std::optional<JpegOptions> jpeg, std::vector<std::string> labels) {
   return std::make_unique<PythonRuntime>(
       RobotOptions{std::move(joints), convert_seconds(tick_period_s, "tick_period_s"), rate_hz,
                    convert_seconds(horizon_s, "horizon_s"), std::move(access_point),
                    min_approach_opening, /*is_simulated=*/false, observation_bytes,
-                   min_observation_bytes},
+                   min_observation_bytes, std::move(labels)},
       RuntimeOptions{.credentials_path = std::move(credentials_path),
                      .journal_path = std::move(journal_path),
                      .dscp = dscp,
@@ -194,6 +194,28 @@ template <typename Value, typename... Arguments>
 auto forward_method(Value (RobotRuntime::*method)(Arguments...) noexcept) {
   return [method](PythonRuntime& self, Arguments... arguments) {
     return (self.get_runtime().*method)(arguments...);
+  };
+}
+
+// Makes report_outcome or settle_attempt a method of PythonRuntime.
+auto forward_outcome(bool (RobotRuntime::*method)(PickOutcome, const OutcomeDetails&) noexcept) {
+  // The import would take milliseconds in a tick.
+  return [method, encode_json = py::object(py::module_::import("json").attr("dumps"))](
+             PythonRuntime& self, PickOutcome outcome, const std::string& reason,
+             const py::object& result) {
+    const std::string json =
+        result.is_none() ? ""
+                         : encode_json(result, "allow_nan"_a = false, "ensure_ascii"_a = false,
+                                       "separators"_a = py::make_tuple(",", ":"))
+                               .cast<std::string>();
+    const OutcomeDetails details{reason, json};
+    if (!details.is_valid()) {
+      throw py::value_error("reason has " + std::to_string(reason.size()) + " bytes and result " +
+                            std::to_string(json.size()) + ", expected at most " +
+                            std::to_string(kMaxOutcomeReasonBytes) + " and " +
+                            std::to_string(kMaxOutcomeResultBytes));
+    }
+    return (self.get_runtime().*method)(outcome, details);
   };
 }
 
@@ -212,7 +234,8 @@ void bind_runtime(py::module_& module) {
            "rate_hz"_a = defaults.rate_hz, "horizon_s"_a = to_seconds(defaults.horizon),
            "access_point"_a = "", "fallback"_a = py::none(),
            "min_approach_opening"_a = defaults.min_approach_opening, "dscp"_a = 0,
-           "observation_bytes"_a = 0, "min_observation_bytes"_a = py::none(), "jpeg"_a = py::none())
+           "observation_bytes"_a = 0, "min_observation_bytes"_a = py::none(), "jpeg"_a = py::none(),
+           "labels"_a = std::vector<std::string>())
       .def("compute_command", &PythonRuntime::compute_command, "positions"_a, "velocities"_a,
            "tick_time_s"_a = py::none())
       .def("set_observation", &PythonRuntime::set_observation, "tensors"_a,
@@ -223,8 +246,10 @@ void bind_runtime(py::module_& module) {
       .def("request_permit", forward_method(&RobotRuntime::request_permit))
       .def("use_permit",
            [](PythonRuntime& self) { return self.get_runtime().use_permit(read_robot_clock()); })
-      .def("report_outcome", forward_method(&RobotRuntime::report_outcome), "outcome"_a)
-      .def("settle_attempt", forward_method(&RobotRuntime::settle_attempt), "outcome"_a)
+      .def("report_outcome", forward_outcome(&RobotRuntime::report_outcome), "outcome"_a,
+           py::kw_only(), "reason"_a = "", "result"_a = py::none())
+      .def("settle_attempt", forward_outcome(&RobotRuntime::settle_attempt), "outcome"_a,
+           py::kw_only(), "reason"_a = "", "result"_a = py::none())
       .def("notify_scene_change", forward_method(&RobotRuntime::notify_scene_change))
       .def("set_accepting_tasks", forward_method(&RobotRuntime::set_accepting_tasks),
            "is_accepting"_a)

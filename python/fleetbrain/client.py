@@ -49,6 +49,9 @@ class NewTask:
     robot: int | None = None
     priority: int = 0
     payload: Any = None
+    labels: Sequence[str] = ()  # The robot must have all of them.
+    group: str | None = None
+    due_at: datetime | None = None  # With a time zone.
 
 
 @dataclass(frozen=True)
@@ -57,10 +60,33 @@ class SubmitResult:
     status: int  # 201: new; 200: accepted before; 409: other content; 429: the queue is full.
     state: TaskState | None
     detail: str | None
+    unassignable_reason: str | None = None
 
     @property
     def is_accepted(self) -> bool:
         return self.status in (200, 201)
+
+
+@dataclass(frozen=True)
+class ResolveResult:
+    id: str
+    status: int  # 200: resolved; 404; 409: not in doubt; 429: repeat it later.
+    state: TaskState | None
+    detail: str | None
+
+
+@dataclass(frozen=True)
+class Attempt:
+    attempt: int
+    robot: int | None
+    assigned_at: datetime | None
+    ended_at: datetime | None
+    outcome: Literal["picked", "not_picked", "unknown"] | None
+    failure_reason: str | None
+    doubt_reason: str | None
+    resolution: Resolution | None
+    reason: str | None
+    result: Any
 
 
 @dataclass(frozen=True)
@@ -78,6 +104,46 @@ class Task:
     alarm: str | None
     submitted_at: datetime
     updated_at: datetime
+    labels: Sequence[str] = ()
+    group: str | None = None
+    due_at: datetime | None = None
+    failure_reason: str | None = None
+    retries: int = 0
+    retryable: bool = False
+    unassignable_reason: str | None = None
+    attempts: Sequence[Attempt] = ()
+
+
+@dataclass(frozen=True)
+class Group:
+    group: str
+    tasks: dict[TaskState, int]
+    total: int
+    open: int
+
+
+@dataclass(frozen=True)
+class Event:
+    sequence: int
+    cursor: str
+    type: str
+    time: datetime
+    task_id: str | None
+    group: str | None
+    attempt: int
+    robot: int | None
+    failure_reason: str | None
+    doubt_reason: str | None
+    alarm: str | None
+    resolution: Resolution | None
+    reason: str | None
+    result: Any
+
+
+@dataclass(frozen=True)
+class EventPage:
+    events: list[Event]
+    next: str
 
 
 @dataclass(frozen=True)
@@ -104,6 +170,7 @@ class DayCounts:
     picked: int
     failed: int
     cancelled: int
+    approximate: bool = False
 
 
 @dataclass(frozen=True)
@@ -124,9 +191,13 @@ def _parse_record(record_type: type[_Record], values: Mapping[str, Any]) -> _Rec
     """Ignores the fields that a newer server adds."""
     arguments = {}
     for name, annotation in record_type.__annotations__.items():
-        value = values.get(name)
-        if annotation == "datetime":
-            value = datetime.fromisoformat(values[name].replace("Z", "+00:00"))
+        value = values.get(name, getattr(record_type, name, None))
+        if annotation.startswith("datetime") and value is not None:
+            value = datetime.fromisoformat(value.replace("Z", "+00:00"))
+        elif annotation == "Sequence[Attempt]":
+            value = tuple(_parse_record(Attempt, attempt) for attempt in value)
+        elif annotation == "Sequence[str]":
+            value = tuple(value)
         elif annotation == "date":
             value = date.fromisoformat(values[name])
         arguments[name] = value
@@ -171,6 +242,15 @@ def _encode_json(value: Any) -> bytes:
     return json.dumps(value, allow_nan=False, ensure_ascii=False, separators=(",", ":")).encode()
 
 
+def _encode_task(task: NewTask) -> dict[str, Any]:
+    """Omits the unset fields, some of which brains before 0.3.0 refuse."""
+    if isinstance(task.labels, str):
+        raise TypeError(f"labels must be a sequence of strings, got the string {task.labels!r}")
+    values = dataclasses.asdict(task) | {"labels": list(task.labels) or None,
+                                         "due_at": task.due_at and task.due_at.isoformat()}
+    return {name: value for name, value in values.items() if value is not None}
+
+
 def _read_detail(body: bytes) -> str:
     try:
         return str(json.loads(body)["detail"])
@@ -208,31 +288,29 @@ class Client:
             connection.close()
 
     def submit_task(self, task_id: str, *, robot: int | None = None, priority: int = 0,
-                    payload: Any = None) -> SubmitResult:
+                    payload: Any = None, labels: Sequence[str] = (), group: str | None = None,
+                    due_at: datetime | None = None) -> SubmitResult:
         """Returns once the task is accepted. Raises ApiError if the id has other content."""
-        task = NewTask(task_id, robot, priority, payload)
-        return _parse_record(SubmitResult, self._call("POST", "/tasks", body=vars(task)))
+        task = NewTask(task_id, robot, priority, payload, labels, group, due_at)
+        return _parse_record(SubmitResult, self._call("POST", "/tasks", body=_encode_task(task)))
 
     def submit_tasks(self, tasks: Iterable[NewTask]) -> list[SubmitResult]:
         """Returns a result for each task, in order. The caller resubmits those with status 429.
 
         Tasks are sent 1,000 at a time, so some may have been accepted if this raises.
         """
-        values = [dataclasses.asdict(task) for task in tasks]
-        results: list[SubmitResult] = []
-        for start in range(0, len(values), _BULK_SIZE):
-            reply = self._call("POST", "/tasks", body={"tasks": values[start:start + _BULK_SIZE]})
-            results.extend(_parse_record(SubmitResult, result) for result in reply["results"])
-        return results
+        return self._post_in_pages(SubmitResult, "tasks", [_encode_task(task) for task in tasks])
 
     def get_task(self, task_id: str) -> Task:
         return self._call_task("GET", task_id)
 
-    def list_tasks(self, state: TaskState | Literal["alarm"] | None = None) -> Iterator[Task]:
+    def list_tasks(self, state: TaskState | Literal["alarm"] | None = None, *,
+                   group: str | None = None) -> Iterator[Task]:
         """Yields the tasks in order of id, reading a page at a time."""
         after = ""
         while after is not None:
-            page = self._call("GET", "/tasks", {"state": state, "after": after, "limit": 1000})
+            page = self._call("GET", "/tasks",
+                              {"state": state, "group": group, "after": after, "limit": 1000})
             yield from (_parse_record(Task, task) for task in page["tasks"])
             after = page["next"]
 
@@ -246,12 +324,31 @@ class Client:
         return self._call_task("POST", task.id, "/resolve",
                                {"resolution": resolution, "attempt": task.attempt}, reason)
 
+    def resolve_tasks(self, resolutions: Iterable[tuple[Task, Resolution]], *,
+                      reason: str | None = None) -> list[ResolveResult]:
+        """Returns a result for each task, in order. Some may have been resolved if this raises."""
+        values = [{"id": task.id, "attempt": task.attempt, "resolution": resolution}
+                  for task, resolution in resolutions]
+        return self._post_in_pages(ResolveResult, "resolutions", values, reason)
+
+    def retry_task(self, task: Task, *, reason: str | None = None) -> Task:
+        """Queues the task again after the failure that `task` shows, and no later one."""
+        return self._call_task("POST", task.id, "/retry", {"attempt": task.attempt}, reason)
+
+    def set_priority(self, task_id: str, priority: int, *, reason: str | None = None) -> Task:
+        return self._call_task("POST", task_id, "/priority", {"priority": priority}, reason)
+
+    def get_group(self, group: str) -> Group:
+        return _parse_record(Group, self._call("GET", f"/groups/{quote(group, safe='')}"))
+
+    def cancel_group(self, group: str, *, reason: str | None = None) -> Group:
+        """Cancels the group's tasks that have not started."""
+        path = f"/groups/{quote(group, safe='')}/cancel"
+        return _parse_record(Group, self._call("POST", path, {"reason": reason}))
+
     def read_picks(self, after: str = "0", *, limit: int = 1000, wait_s: float = 0) -> PickPage:
         """If there is no pick after the cursor `after`, waits up to `wait_s` for one."""
-        if after == "end":  # A retry with "end" would skip the picks saved in between.
-            after = self._call("GET", "/picks", {"after": after})["next"]
-        page = self._call("GET", "/picks", {"after": after, "limit": limit, "wait": wait_s},
-                          wait_s=wait_s)
+        page = self._read_feed("/picks", after, limit, wait_s)
         return PickPage([_parse_record(Pick, pick) for pick in page["picks"]], page["next"])
 
     def follow_picks(self, after: str = "0") -> Iterator[Pick]:
@@ -261,9 +358,23 @@ class Client:
             yield from page.picks
             after = page.next
 
-    def get_counts(self, first_day: date | None = None,
-                   last_day: date | None = None) -> list[DayCounts]:
-        reply = self._call("GET", "/counts", {"from": first_day, "to": last_day})
+    def read_events(self, after: str = "0", *, limit: int = 1000, wait_s: float = 0) -> EventPage:
+        """Like read_picks, with failures, cancellations, doubts and resolutions too."""
+        page = self._read_feed("/events", after, limit, wait_s)
+        return EventPage([_parse_record(Event, event) for event in page["events"]], page["next"])
+
+    def follow_events(self, after: str = "0") -> Iterator[Event]:
+        """Yields every event after the cursor `after`, without end."""
+        while True:
+            page = self.read_events(after, wait_s=30)
+            yield from page.events
+            after = page.next
+
+    def get_counts(self, first_day: date | None = None, last_day: date | None = None, *,
+                   time_zone: str | None = None) -> list[DayCounts]:
+        """`time_zone` is a name such as "Europe/Berlin". The default is UTC."""
+        reply = self._call("GET", "/counts",
+                           {"from": first_day, "to": last_day, "time_zone": time_zone})
         return [_parse_record(DayCounts, day) for day in reply["days"]]
 
     def get_hold(self) -> Hold | None:
@@ -281,6 +392,21 @@ class Client:
         """
         body = {"generation": hold.generation, "accept_unreported": list(accept_unreported)}
         self._call("POST", "/ledger/resume", {"reason": reason}, body=body)
+
+    def _post_in_pages(self, result_type: type[_Record], collection: str, values: Sequence[Any],
+                       reason: str | None = None) -> list[_Record]:
+        results: list[_Record] = []
+        for start in range(0, len(values), _BULK_SIZE):
+            reply = self._call("POST", f"/{collection}", {"reason": reason},
+                               body={collection: values[start:start + _BULK_SIZE]})
+            results.extend(_parse_record(result_type, result) for result in reply["results"])
+        return results
+
+    def _read_feed(self, path: str, after: str, limit: int, wait_s: float) -> Any:
+        if after == "end":  # A retry with "end" would skip the entries saved in between.
+            after = self._call("GET", path, {"after": after})["next"]
+        return self._call("GET", path, {"after": after, "limit": limit, "wait": wait_s},
+                          wait_s=wait_s)
 
     def _call_task(self, method: str, task_id: str, action: str = "", body: Any = None,
                    reason: str | None = None) -> Task:

@@ -189,7 +189,8 @@ class RobotRuntime:
                  rate_hz: float = 10, horizon_s: float = 0.8, access_point: str = "",
                  fallback: _Fallback | None = None, min_approach_opening: float = 0.5,
                  dscp: int = 0, observation_bytes: int = 0,
-                 min_observation_bytes: int | None = None, jpeg: JpegOptions | None = None) -> None:
+                 min_observation_bytes: int | None = None, jpeg: JpegOptions | None = None,
+                 labels: Sequence[str] = ()) -> None:
         """Raises ValueError for an invalid option or file.
 
         `fallback` maps measured positions and velocities to target ones, on each tick without a
@@ -229,8 +230,15 @@ class RobotRuntime:
     def reset_motion(self) -> None: ...
     def request_permit(self) -> bool: ...
     def use_permit(self) -> bool: ...
-    def report_outcome(self, outcome: PickOutcome) -> bool: ...
-    def settle_attempt(self, outcome: PickOutcome) -> bool: ...
+
+    def report_outcome(self, outcome: PickOutcome, *, reason: str = "",
+                       result: object = None) -> bool:
+        """Raises ValueError if `reason` exceeds 64 bytes, or `result` 256 bytes of JSON."""
+
+    def settle_attempt(self, outcome: PickOutcome, *, reason: str = "",
+                       result: object = None) -> bool:
+        """Has the limits of report_outcome."""
+
     def notify_scene_change(self) -> None: ...
     def set_accepting_tasks(self, is_accepting: bool) -> None: ...
     def set_activity_mode(self, mode: ActivityMode) -> None: ...

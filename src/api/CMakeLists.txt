@@ -1,5 +1,6 @@
+find_package(absl REQUIRED)
 fleetbrain_add_library(api fleetbrain::config fleetbrain::http fleetbrain::ledger
-                       nlohmann_json::nlohmann_json)
+                       nlohmann_json::nlohmann_json absl::strings absl::time)
 
 # The dashboard's files become string literals, which dashboard_routes.cpp includes.
 file(GLOB web_files CONFIGURE_DEPENDS

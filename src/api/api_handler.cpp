@@ -171,6 +171,8 @@ ApiHandler::ApiHandler(std::shared_ptr<const ClusterConfig> config, TokenSet tok
                        LedgerClient& ledger)
     : config_(std::move(config)), tokens_(std::move(tokens)), ledger_(ledger) {
   add_task_routes(*this);
+  add_group_routes(*this);
+  add_resolutions_route(*this);
   add_pick_routes(*this);
   add_status_routes(*this);
   add_robot_routes(*this);

@@ -45,6 +45,10 @@ class JsonWriter {
   }
   // RFC 3339, in UTC.
   JsonWriter& add_time(std::string_view key, std::int64_t unix_milliseconds);
+  JsonWriter& add_time_or_null(std::string_view key, bool is_present,
+                               std::int64_t unix_milliseconds) {
+    return is_present ? add_time(key, unix_milliseconds) : add_null(key);
+  }
 
   // Ends the text with a newline and moves it out.
   std::string finish_text();

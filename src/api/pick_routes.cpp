@@ -5,6 +5,8 @@
 #include "api/json_writer.h"
 #include "api/request_input.h"
 #include "api/routes.h"
+#include "api/task_json.h"
+#include "api/time_zone.h"
 #include "ledger/state/responses.h"
 #include "ledger/state/site_history.h"
 #include "support/common/check.h"
@@ -45,6 +47,9 @@ std::string format_cursor(const proto::FeedCursor& cursor) {
   for (const proto::FeedCursor& erased_cursor : cursor.erased_cursors()) {
     text += '.' + format_cursor(erased_cursor);
   }
+  for (const proto::FeedCursor& position : cursor.event_positions()) {
+    text += ".e" + format_cursor(position);
+  }
   return text;
 }
 
@@ -56,13 +61,17 @@ Result<> parse_cursor(std::string_view text, proto::ReadPicksRequest& request) {
   for (const auto part : std::views::split(text, '.')) {
     const std::string_view part_text(part.begin(), part.end());
     const bool is_start = request.has_after() && part_text.starts_with('s');
+    const bool is_event =
+        request.has_after() && request.reads_events() && part_text.starts_with('e');
     std::uint32_t generation = 0;
     std::uint64_t sequence = 0;
-    if (text != "0" && !parse_numbers(part_text.substr(is_start ? 1 : 0), generation, sequence)) {
+    if (text != "0" &&
+        !parse_numbers(part_text.substr(is_start || is_event ? 1 : 0), generation, sequence)) {
       return Error{
           fmt::format("after must be 0, end or a cursor such as 0-42, got {}", quote_value(text))};
     }
-    proto::FeedCursor& cursor = is_start ? *request.mutable_after()->add_generation_starts()
+    proto::FeedCursor& cursor = is_start   ? *request.mutable_after()->add_generation_starts()
+                                : is_event ? *request.mutable_after()->add_event_positions()
                                 : request.has_after()
                                     ? *request.mutable_after()->add_erased_cursors()
                                     : *request.mutable_after();
@@ -108,7 +117,27 @@ HttpResponse render_pick_page(const proto::PickPage& page) {
   return make_json_response(200, writer.finish_text());
 }
 
-HttpResponse render_counts(const proto::LedgerResponse& response) {
+HttpResponse make_old_leader_response() {
+  return make_problem_response(409, "this request needs release 0.3.0 on the site's leader");
+}
+
+HttpResponse render_event_page(const proto::PickPage& page) {
+  if (!page.is_event_page()) {
+    return make_old_leader_response();
+  }
+  JsonWriter writer;
+  writer.begin_object().begin_array("events");
+  for (const proto::TaskEvent& event : page.events()) {
+    write_event(writer, event, format_cursor(event.cursor()));
+  }
+  writer.end_array().add_string("next", format_cursor(page.next())).end_object();
+  return make_json_response(200, writer.finish_text());
+}
+
+HttpResponse render_counts(bool has_time_zone, const proto::LedgerResponse& response) {
+  if (has_time_zone && !response.counts().has_local_days()) {
+    return make_old_leader_response();
+  }
   JsonWriter writer;
   writer.begin_object().begin_array("days");
   for (const proto::DayCounts& counts : response.counts().days()) {
@@ -117,8 +146,11 @@ HttpResponse render_counts(const proto::LedgerResponse& response) {
         .add_number("submitted", counts.submitted_count())
         .add_number("picked", counts.picked_count())
         .add_number("failed", counts.failed_count())
-        .add_number("cancelled", counts.cancelled_count())
-        .end_object();
+        .add_number("cancelled", counts.cancelled_count());
+    if (counts.is_approximate()) {
+      writer.add_boolean("approximate", true);
+    }
+    writer.end_object();
   }
   return make_json_response(200, writer.end_array().end_object().finish_text());
 }
@@ -138,14 +170,17 @@ void poll_picks(LedgerClient& ledger, BrainTime now, BrainTime deadline, proto::
                           callback = std::move(callback)](
                              BrainTime response_time,
                              const proto::LedgerResponse& response) mutable {
-    const auto pick_count = static_cast<std::uint32_t>(response.pick_page().picks_size());
+    const auto pick_count = static_cast<std::uint32_t>(response.pick_page().picks_size() +
+                                                       response.pick_page().events_size());
     if (!is_ok(response)) {
       callback(response_time, make_problem_response(response));
     } else if (pick_count == limit && limit < call.read_picks().limit()) {
       poll_picks(ledger, response_time, /*deadline=*/response_time, std::move(call),
                  std::move(callback));
     } else if (pick_count > 0 || (response_time >= deadline && !response.pick_page().has_more())) {
-      callback(response_time, render_pick_page(response.pick_page()));
+      callback(response_time, call.read_picks().reads_events()
+                                  ? render_event_page(response.pick_page())
+                                  : render_pick_page(response.pick_page()));
     } else {
       *call.mutable_read_picks()->mutable_after() = response.pick_page().next();
       poll_picks(ledger, response_time, deadline, std::move(call), std::move(callback));
@@ -154,9 +189,11 @@ void poll_picks(LedgerClient& ledger, BrainTime now, BrainTime deadline, proto::
   ledger.submit_request(now, std::move(attempt), wait + kLedgerTimeout, std::move(handle_response));
 }
 
-Result<> read_picks(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+Result<> read_feed(ApiHandler& api, bool reads_events, const RouteRequest& request,
+                   HttpCallback callback) {
   proto::LedgerRequest call = make_site_request(request);
   proto::ReadPicksRequest& read = *call.mutable_read_picks();
+  read.set_reads_events(reads_events);
   RETURN_IF_ERROR(parse_cursor(find_parameter(request, "after").value_or("0"), read));
   const auto limit = read_integer_parameter(request, "limit", 1, SiteHistory::kMaxPageSize);
   RETURN_IF_ERROR(limit);
@@ -181,22 +218,31 @@ Result<> read_counts(ApiHandler& api, const RouteRequest& request, HttpCallback 
   proto::LedgerRequest call = make_site_request(request);
   call.mutable_read_counts()->set_first_day(*first_day);
   call.mutable_read_counts()->set_last_day(*last_day);
-  api.call_ledger(request.now, std::move(call), std::move(callback), render_counts);
+  const std::optional<std::string_view> zone_name = find_parameter(request, "time_zone");
+  if (zone_name) {
+    const Result<absl::TimeZone> time_zone = load_time_zone(*zone_name);
+    RETURN_IF_ERROR(time_zone);
+    encode_time_zone(*time_zone, *call.mutable_read_counts());
+  }
+  api.call_ledger(request.now, std::move(call), std::move(callback),
+                  std::bind_front(render_counts, zone_name.has_value()));
   return {};
 }
 
 }  // namespace
 
 void add_pick_routes(ApiHandler& api) {
-  api.add_route({"GET",
-                 "/v1/sites/{site}/picks",
-                 ApiRole::kRead,
-                 {"after", "limit", "wait"},
-                 bind_api(api, read_picks)});
+  for (const bool reads_events : {false, true}) {
+    api.add_route({"GET",
+                   reads_events ? "/v1/sites/{site}/events" : "/v1/sites/{site}/picks",
+                   ApiRole::kRead,
+                   {"after", "limit", "wait"},
+                   std::bind_front(read_feed, std::ref(api), reads_events)});
+  }
   api.add_route({"GET",
                  "/v1/sites/{site}/counts",
                  ApiRole::kRead,
-                 {"from", "to"},
+                 {"from", "to", "time_zone"},
                  bind_api(api, read_counts)});
 }
 

@@ -6,6 +6,7 @@
 #include "api/request_input.h"
 #include "api/robot_names.h"
 #include "api/routes.h"
+#include "api/task_json.h"
 #include "ledger/leader/fleet_monitor.h"
 #include "ledger/state/responses.h"
 #include "support/common/check.h"
@@ -89,6 +90,7 @@ void write_robot_fields(JsonWriter& writer, const proto::RobotStatus& robot) {
       .add_number("boot_count", robot.boot_count())
       .add_number("key_generation", robot.key_generation())
       .add_number("secret_number", robot.secret_number());
+  write_labels(writer, robot.labels());
   write_lease(writer, "owner", robot.owner());
   write_lease(writer, "standby", robot.standby());
   writer.add_string_or_null("task_id", robot.task_id())

@@ -8,6 +8,8 @@
 namespace fleetbrain {
 
 void add_task_routes(ApiHandler& api);
+void add_group_routes(ApiHandler& api);
+void add_resolutions_route(ApiHandler& api);
 void add_pick_routes(ApiHandler& api);
 void add_status_routes(ApiHandler& api);
 void add_robot_routes(ApiHandler& api);

@@ -4,6 +4,7 @@
 #include "api/request_input.h"
 #include "api/robot_names.h"
 #include "api/routes.h"
+#include "api/task_json.h"
 #include "ledger/leader/fleet_monitor.h"
 #include "ledger/state/responses.h"
 #include "support/common/check.h"
@@ -121,6 +122,20 @@ void write_hold(JsonWriter& writer, const proto::SiteStatus& status) {
   writer.end_array().end_object();
 }
 
+void write_unassignable_tasks(JsonWriter& writer, const proto::SiteStatus& status) {
+  writer.add_number("unassignable_tasks", status.unassignable_task_count())
+      .begin_array("unassignable");
+  for (const proto::UnassignableTasks& entry : status.unassignable_tasks()) {
+    writer.begin_object().add_number_or_null("robot", entry.has_pinned_robot_id(),
+                                             entry.pinned_robot_id());
+    write_labels(writer, entry.labels());
+    writer.add_string("reason", get_reason_name(entry.reason()))
+        .add_number("tasks", entry.task_count())
+        .end_object();
+  }
+  writer.end_array();
+}
+
 HttpResponse render_status(const std::string& site_name, double nominal_rate_hz,
                            const proto::LedgerResponse& response) {
   const proto::SiteStatus& status = response.site_status();
@@ -134,6 +149,7 @@ HttpResponse render_status(const std::string& site_name, double nominal_rate_hz,
       .add_number("unreported_robots", status.unreported_robot_count());
   write_counts(writer, "robots", kRobotModeNames, status.robot_counts());
   write_hold(writer, status);
+  write_unassignable_tasks(writer, status);
   status.last_backup_time_ms() != 0
       ? writer.add_time("last_backup_at", status.last_backup_time_ms())
       : writer.add_null("last_backup_at");

@@ -2,6 +2,7 @@
 #include "api/routes.h"
 #include "api/task_json.h"
 #include "ledger/state/responses.h"
+#include "ledger/state/task_submission.h"
 #include "ledger/state/task_table.h"
 #include "support/common/check.h"
 
@@ -43,7 +44,9 @@ Result<> submit_tasks(ApiHandler& api, const RouteRequest& request, HttpCallback
     task_ids.push_back(task.id());
   }
   proto::LedgerRequest call = make_site_request(request);
-  *call.mutable_submit_tasks() = std::move(submission->request);
+  const bool is_extended = std::ranges::any_of(submission->request.tasks(), is_extended_task);
+  *(is_extended ? call.mutable_submit_extended_tasks() : call.mutable_submit_tasks()) =
+      std::move(submission->request);
   api.call_ledger(request.now, std::move(call), std::move(callback),
                   [task_ids = std::move(task_ids),
                    is_bulk = submission->is_bulk](const proto::LedgerResponse& response) {
@@ -66,7 +69,13 @@ Result<> get_task(ApiHandler& api, const RouteRequest& request, HttpCallback cal
 
 Result<> list_tasks(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
   proto::LedgerRequest call = make_site_request(request);
-  proto::ListTasksRequest& list = *call.mutable_list_tasks();
+  const std::optional<std::string_view> group = find_parameter(request, "group");
+  proto::ListTasksRequest& list =
+      *(group ? call.mutable_list_group_tasks() : call.mutable_list_tasks());
+  if (group) {
+    RETURN_IF_ERROR(validate_identifier("group", *group));
+    list.set_group(std::string(*group));
+  }
   if (const std::optional<std::string_view> state = find_parameter(request, "state")) {
     std::vector<std::string_view> filters(kTaskStateNames.begin(), kTaskStateNames.end());
     filters.emplace_back("alarm");
@@ -89,6 +98,24 @@ Result<> list_tasks(ApiHandler& api, const RouteRequest& request, HttpCallback c
 Result<> cancel_task(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
   proto::LedgerRequest call = make_site_request(request);
   call.mutable_cancel_task()->set_id(request.parameters.at("id"));
+  api.call_ledger(request.now, std::move(call), std::move(callback), render_task);
+  return {};
+}
+
+Result<> retry_task(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  const Result<proto::RetryRequest> retry = parse_retry(request.http.body);
+  RETURN_IF_ERROR(retry);
+  proto::LedgerRequest call = make_site_request(request);
+  (*call.mutable_retry_task() = *retry).set_id(request.parameters.at("id"));
+  api.call_ledger(request.now, std::move(call), std::move(callback), render_task);
+  return {};
+}
+
+Result<> set_task_priority(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  const Result<proto::PriorityRequest> change = parse_priority_change(request.http.body);
+  RETURN_IF_ERROR(change);
+  proto::LedgerRequest call = make_site_request(request);
+  (*call.mutable_set_task_priority() = *change).set_id(request.parameters.at("id"));
   api.call_ledger(request.now, std::move(call), std::move(callback), render_task);
   return {};
 }
@@ -118,11 +145,18 @@ HttpResponse render_task_page(const proto::LedgerResponse& response) {
 void add_task_routes(ApiHandler& api) {
   const std::string tasks = "/v1/sites/{site}/tasks";
   api.add_route({"POST", tasks, ApiRole::kSubmit, {}, bind_api(api, submit_tasks)});
-  api.add_route(
-      {"GET", tasks, ApiRole::kRead, {"state", "after", "limit"}, bind_api(api, list_tasks)});
+  api.add_route({"GET",
+                 tasks,
+                 ApiRole::kRead,
+                 {"state", "after", "limit", "group"},
+                 bind_api(api, list_tasks)});
   api.add_route({"GET", tasks + "/{id}", ApiRole::kRead, {}, bind_api(api, get_task)});
   api.add_route({"POST", tasks + "/{id}/cancel", ApiRole::kSubmit, /*query_names=*/{},
                  bind_api(api, cancel_task), "task.cancel"});
+  api.add_route({"POST", tasks + "/{id}/retry", ApiRole::kSubmit, /*query_names=*/{},
+                 bind_api(api, retry_task), "task.retry"});
+  api.add_route({"POST", tasks + "/{id}/priority", ApiRole::kSubmit, /*query_names=*/{},
+                 bind_api(api, set_task_priority), "task.priority"});
   api.add_route({"POST", tasks + "/{id}/resolve", ApiRole::kAdmin, /*query_names=*/{},
                  bind_api(api, resolve_task), "task.resolve"});
 }

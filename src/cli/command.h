@@ -61,7 +61,9 @@ void add_status_command(CLI::App& app, const GlobalOptions& options);
 void add_robot_commands(CLI::App& app, const GlobalOptions& options);
 void add_ledger_commands(CLI::App& app, const GlobalOptions& options);
 void add_site_commands(CLI::App& app, const GlobalOptions& options);
-void add_picks_command(CLI::App& app, const GlobalOptions& options);
+void add_feed_commands(CLI::App& app, const GlobalOptions& options);
+void add_group_commands(CLI::App& app, const GlobalOptions& options);
+void add_counts_command(CLI::App& app, const GlobalOptions& options);
 void add_audit_command(CLI::App& app, const GlobalOptions& options);
 
 }  // namespace fleetbrain

@@ -74,6 +74,7 @@ Json query_site(GlobalOptions options, const ConfigFile& config, Json row, const
   row["retrying"] = status->value("retrying_tasks", 0);
   row["suspended"] = status->value("suspended_robots", 0);
   row["unreported"] = status->value("unreported_robots", 0);
+  row["unassignable"] = status->value("unassignable", Json::array());
   row["hold"] = status->value("hold", Json());
   row["congested_aps"] =
       std::ranges::count_if(status->at("access_points"), [](const Json& access_point) {
@@ -95,6 +96,13 @@ void print_hold(const Json& site) {
   fmt::print("\n{}: {}\n", format_cell(site.at("site")), format_cell(hold.at("detail")));
   if (!hold.at("robots").empty()) {
     print_table(hold.at("robots"), {"id", "reason", "sdk_version"});
+  }
+}
+
+void print_unassignable_tasks(const Json& site) {
+  if (const Json entries = site.value("unassignable", Json()); !entries.empty()) {
+    fmt::print("\n{}: no robot can take these queued tasks\n", format_cell(site.at("site")));
+    print_table(entries, {"tasks", "robot", "labels", "reason"});
   }
 }
 
@@ -127,6 +135,7 @@ Result<> run_status(const GlobalOptions& options) {
                         "started",   "in_doubt",  "picked",       "failed",        "alarms",
                         "demand_hz", "rate_hz",   "idle_rate_hz", "congested_aps", "detail"});
     std::ranges::for_each(sites, print_hold);
+    std::ranges::for_each(sites, print_unassignable_tasks);
   }
   if (status["brains"]["down"] == brains->size()) {
     return Error{"no brain answers: " + format_cell(brains->front().at("detail"))};

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "api/task_json.h"
 #include "cli/api_client.h"
 #include "cli/command.h"
 #include "cli/task_file.h"
@@ -18,6 +19,10 @@ struct TaskArguments {
   std::int64_t robot = -1;
   int priority = 0;
   std::string payload = "null";
+  std::vector<std::string> labels;
+  std::string group;
+  std::string due_time;
+  TimeFormat time_format;
   std::string state;
   std::string after;
   std::size_t limit = 100;
@@ -32,8 +37,31 @@ struct TaskArguments {
 
 Result<> print_task(const GlobalOptions& options, const Result<Json>& task) {
   RETURN_IF_ERROR(task);
-  print_object(options, *task);
+  if (options.is_json) {
+    print_json(*task);
+    return {};
+  }
+  Json fields = *task;
+  fields.erase("attempts");
+  print_fields(fields);
+  if (const Json attempts = task->value("attempts", Json()); !attempts.empty()) {
+    fmt::print("\n");
+    print_table(attempts, {"attempt", "robot", "assigned_at", "ended_at", "outcome",
+                           "failure_reason", "doubt_reason", "resolution", "reason", "result"});
+  }
   return {};
+}
+
+void warn_of_unassignable_tasks(const Json& results) {
+  const auto is_unassignable = [](const Json& result) {
+    return result.contains("unassignable_reason");
+  };
+  if (const auto first = std::find_if(results.begin(), results.end(), is_unassignable);
+      first != results.end()) {
+    fmt::print(stderr, "warning: no robot can take {} of the tasks now; the first is {}: {}\n",
+               std::count_if(first, results.end(), is_unassignable), format_cell(first->at("id")),
+               format_cell(first->at("unassignable_reason")));
+  }
 }
 
 Result<> submit_one_task(const GlobalOptions& options, const TaskArguments& arguments) {
@@ -41,12 +69,26 @@ Result<> submit_one_task(const GlobalOptions& options, const TaskArguments& argu
   if (!payload) {
     return Error{"--payload: " + payload.error().message};
   }
-  const auto result = post_json(options, arguments.get_tasks_path(),
-                                {{"id", arguments.id},
-                                 {"robot", arguments.robot < 0 ? Json() : Json(arguments.robot)},
-                                 {"priority", arguments.priority},
-                                 {"payload", *payload}});
+  Json task = {{"id", arguments.id},
+               {"robot", arguments.robot < 0 ? Json() : Json(arguments.robot)},
+               {"priority", arguments.priority},
+               {"payload", *payload}};
+  // Brains before 0.3.0 refuse the remaining fields, even if they are null.
+  if (!arguments.labels.empty()) {
+    task["labels"] = arguments.labels;
+  }
+  if (!arguments.group.empty()) {
+    task["group"] = arguments.group;
+  }
+  if (!arguments.due_time.empty()) {
+    const Result<std::string> due_time =
+        convert_due_time(arguments.due_time, arguments.time_format);
+    RETURN_IF_ERROR(due_time);
+    task["due_at"] = *due_time;
+  }
+  const auto result = post_json(options, arguments.get_tasks_path(), task);
   RETURN_IF_ERROR(result);
+  warn_of_unassignable_tasks(Json::array({*result}));
   print_outcome(options, *result,
                 fmt::format("Task {} {} {}.", format_cell(arguments.id),
                             result->at("status") == 201 ? "is" : "already exists, and is",
@@ -54,18 +96,14 @@ Result<> submit_one_task(const GlobalOptions& options, const TaskArguments& argu
   return {};
 }
 
-Result<> print_results(const GlobalOptions& options, const Json& results) {
+Json select_refusals(const Json& results) {
   Json refusals = Json::array();
-  std::size_t new_count = 0;
-  for (const Json& result : results) {
-    new_count += result.at("status") == 201 ? 1 : 0;
-    if (result.at("status") >= 400) {
-      refusals.push_back(result);
-    }
-  }
-  print_outcome(options, results,
-                fmt::format("{} new, {} already submitted, {} refused.", new_count,
-                            results.size() - new_count - refusals.size(), refusals.size()));
+  std::copy_if(results.begin(), results.end(), std::back_inserter(refusals),
+               [](const Json& result) { return result.at("status") >= 400; });
+  return refusals;
+}
+
+Result<> report_refusals(const GlobalOptions& options, const Json& refusals) {
   if (refusals.empty()) {
     return {};
   }
@@ -75,26 +113,48 @@ Result<> print_results(const GlobalOptions& options, const Json& results) {
   return Error{fmt::format("{} of the tasks were refused", refusals.size())};
 }
 
-Result<> submit_task_file(const GlobalOptions& options, const TaskArguments& arguments) {
-  const auto tasks = read_task_file(arguments.file);
-  RETURN_IF_ERROR(tasks);
+Result<> print_results(const GlobalOptions& options, const Json& results) {
+  const Json refusals = select_refusals(results);
+  const auto new_count = static_cast<std::size_t>(
+      std::count_if(results.begin(), results.end(),
+                    [](const Json& result) { return result.at("status") == 201; }));
+  print_outcome(options, results,
+                fmt::format("{} new, {} already submitted, {} refused.", new_count,
+                            results.size() - new_count - refusals.size(), refusals.size()));
+  warn_of_unassignable_tasks(results);
+  return report_refusals(options, refusals);
+}
+
+// `collection` is both the last segment of the path and the field of the body. Returns the results.
+Result<Json> post_in_pages(const GlobalOptions& options, const TaskArguments& arguments,
+                           const std::string& collection, std::span<const Json> records) {
   auto client = ApiClient::create_client(options);
   RETURN_IF_ERROR(client);
   Json results = Json::array();
-  for (Progress progress; results.size() < tasks->size();) {
+  for (Progress progress; results.size() < records.size();) {
     const std::size_t offset = results.size();
-    progress.update_text(fmt::format("submitted {} of {} tasks", offset, tasks->size()));
-    const auto page =
-        std::span(*tasks).subspan(offset, std::min(kTaskPageSize, tasks->size() - offset));
-    const auto response = client->post_json(arguments.get_tasks_path(),
-                                            {{"tasks", Json::array_t(page.begin(), page.end())}});
+    progress.update_text(fmt::format("submitted {} of {} {}", offset, records.size(), collection));
+    const auto page = records.subspan(offset, std::min(kTaskPageSize, records.size() - offset));
+    const auto response =
+        client->post_json(get_site_path(arguments.site) + "/" + collection,
+                          {{collection, Json::array_t(page.begin(), page.end())}});
     if (!response) {
-      return Error{fmt::format("{}: after the first {} tasks: {}; it is safe to submit it again",
-                               arguments.file, offset, response.error().message)};
+      return Error{fmt::format("{}: after the first {} {}: {}; it is safe to submit it again",
+                               arguments.file, offset, collection, response.error().message)};
     }
     results.insert(results.end(), response->at("results").begin(), response->at("results").end());
   }
-  return print_results(options, results);
+  return results;
+}
+
+Result<> submit_task_file(const GlobalOptions& options, const TaskArguments& arguments) {
+  const auto tasks = read_task_file(
+      arguments.file, [](const nlohmann::json& task) { return validate_task(task.dump()); },
+      arguments.time_format);
+  RETURN_IF_ERROR(tasks);
+  const Result<Json> results = post_in_pages(options, arguments, "tasks", *tasks);
+  RETURN_IF_ERROR(results);
+  return print_results(options, *results);
 }
 
 Result<> run_submit(const GlobalOptions& options, const TaskArguments& arguments) {
@@ -115,6 +175,7 @@ Result<> run_list(const GlobalOptions& options, const TaskArguments& arguments) 
     const auto page = client->get_json(make_target(
         arguments.get_tasks_path(),
         {{"state", arguments.state},
+         {"group", arguments.group},
          {"after", next.get<std::string>()},
          {"limit", std::to_string(std::min(kTaskPageSize, arguments.limit - tasks.size()))}}));
     RETURN_IF_ERROR(page);
@@ -123,7 +184,7 @@ Result<> run_list(const GlobalOptions& options, const TaskArguments& arguments) 
   }
   print_rows(options, tasks,
              {"id", "state", "priority", "robot", "attempt", "assigned_robot", "updated_at",
-              "failure_reason", "doubt_reason", "alarm"});
+              "failure_reason", "doubt_reason", "alarm", "unassignable_reason"});
   if (!next.is_null()) {
     flush_output();
     fmt::print(stderr, "More tasks can follow: raise --limit, or pass --after {}\n",
@@ -169,15 +230,61 @@ Result<> run_resolve(const GlobalOptions& options, const TaskArguments& argument
                               {{"resolution", arguments.resolution}, {"attempt", *attempt}}));
 }
 
+Result<> run_resolve_file(const GlobalOptions& options, const TaskArguments& arguments) {
+  // Other fields are dropped, so the output of `task list --json` is a valid file.
+  const auto resolutions = read_task_file(arguments.file, [&](nlohmann::json& record) -> Result<> {
+    if (record.is_object()) {
+      const nlohmann::json resolution =
+          record.value("resolution", nlohmann::json(arguments.resolution));
+      record = {{"id", record["id"]}, {"attempt", record["attempt"]}, {"resolution", resolution}};
+    }
+    const auto request = parse_resolution_entry(record, "");
+    RETURN_IF_ERROR(request);
+    return {};
+  });
+  RETURN_IF_ERROR(resolutions);
+  const Result<Json> results = post_in_pages(options, arguments, "resolutions", *resolutions);
+  RETURN_IF_ERROR(results);
+  const Json refusals = select_refusals(*results);
+  print_outcome(
+      options, *results,
+      fmt::format("{} resolved, {} refused.", results->size() - refusals.size(), refusals.size()));
+  return report_refusals(options, refusals);
+}
+
+Result<> run_retry(const GlobalOptions& options, const TaskArguments& arguments) {
+  const auto task = get_json(options, arguments.get_task_path());
+  RETURN_IF_ERROR(task);
+  const auto attempt = std::max<std::uint64_t>(task->at("attempt"), 1);
+  return print_task(
+      options, post_json(options, arguments.get_task_path() + "/retry", {{"attempt", attempt}}));
+}
+
+Result<> run_set_priority(const GlobalOptions& options, const TaskArguments& arguments) {
+  return print_task(options, post_json(options, arguments.get_task_path() + "/priority",
+                                       {{"priority", arguments.priority}}));
+}
+
 void add_submit_options(CLI::App& command, TaskArguments& arguments) {
   CLI::Option* file = command.add_option("--file", arguments.file,
-                                         "Tasks as JSON Lines or a JSON array; - is stdin");
+                                         "Tasks as CSV, JSON Lines or a JSON array; - is stdin");
   command.add_option("id", arguments.id, "Unique within the site")->excludes(file);
   command.add_option("--robot", arguments.robot, "The only robot that may run it")
       ->check(CLI::Range(0U, UINT32_MAX))
       ->excludes(file);
   command.add_option("--priority", arguments.priority, "Higher runs first [0]")->excludes(file);
   command.add_option("--payload", arguments.payload, "A JSON value for the policy")->excludes(file);
+  command.add_option("--label", arguments.labels, "A label that the robot must have; repeatable")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->excludes(file);
+  command.add_option("--group", arguments.group, "Its order or wave")->excludes(file);
+  command.add_option("--due", arguments.due_time, "Within a priority, earlier runs first")
+      ->excludes(file);
+  command.add_option("--time-zone", arguments.time_format.time_zone,
+                     "Of due times without a UTC offset, such as Europe/Berlin");
+  command.add_option("--date-format", arguments.time_format.pattern,
+                     "Of due times, as for strptime [ISO 8601]");
 }
 
 }  // namespace
@@ -191,6 +298,7 @@ void add_task_commands(CLI::App& app, const GlobalOptions& options) {
 
   CLI::App& list = group.add_command("list", "List tasks in the order of their ids", run_list);
   list.add_option("--state", arguments.state, "Only tasks in this state, or with an alarm");
+  list.add_option("--group", arguments.group, "Only tasks of this group");
   list.add_option("--after", arguments.after, "Start after this id");
   list.add_option("--limit", arguments.limit, "At most this many")
       ->check(CLI::Range(1, 10'000'000))
@@ -200,11 +308,23 @@ void add_task_commands(CLI::App& app, const GlobalOptions& options) {
   CLI::App& cancel = group.add_command("cancel", "Cancel a task that has not started", run_cancel);
   CLI::App& resolve =
       group.add_command("resolve", "Record what became of a task in doubt", run_resolve);
-  for (CLI::App* command : {&show, &cancel, &resolve}) {
+  CLI::App& retry = group.add_command("retry", "Queue a failed task again", run_retry);
+  CLI::App& set_priority =
+      group.add_command("set-priority", "Change a task's priority", run_set_priority);
+  for (CLI::App* command : {&show, &cancel, &resolve, &retry, &set_priority}) {
     command->add_option("id", arguments.id, "The task's id")->required();
   }
+  set_priority.add_option("priority", arguments.priority, "Higher runs first")->required();
+  const CLI::IsMember is_resolution({"picked", "queued", "failed"}, CLI::ignore_case);
+  CLI::App& resolve_file = group.add_command(
+      "resolve-file", "Record what became of many tasks in doubt", run_resolve_file);
+  resolve_file
+      .add_option("file", arguments.file, "CSV or JSON with id, attempt and resolution; - is stdin")
+      ->required();
+  resolve_file.add_option("--resolution", arguments.resolution, "For the tasks that have none")
+      ->transform(is_resolution);
   resolve.add_option("resolution", arguments.resolution, "What you found")
-      ->transform(CLI::IsMember({"picked", "queued", "failed"}, CLI::ignore_case))
+      ->transform(is_resolution)
       ->required();
   resolve
       .add_option("--attempt", arguments.attempt,

@@ -7,7 +7,6 @@
 #include <sstream>
 
 #include "api/strict_json.h"
-#include "api/task_json.h"
 #include "support/common/check.h"
 #include "support/common/file.h"
 
@@ -18,7 +17,8 @@ constexpr std::size_t kMaxTaskFileBytes = 1 << 30;
 // Whitespace, and the bytes of a byte order mark.
 constexpr std::string_view kBlankBytes = " \t\r\n\xEF\xBB\xBF";
 
-Result<std::vector<Json>> parse_task_document(const std::string& path, const std::string& text) {
+Result<std::vector<Json>> parse_task_document(const std::string& path, const std::string& text,
+                                              const RecordValidator& validate_record) {
   std::istringstream stream(text);
   const auto get_offset = [&] {
     return stream.rdbuf()->pubseekoff(0, std::ios::cur, std::ios::in);
@@ -45,8 +45,8 @@ Result<std::vector<Json>> parse_task_document(const std::string& path, const std
     content = nlohmann::json::array({std::move(content)});
   }
   std::vector<Json> tasks;
-  for (const nlohmann::json& task : content) {
-    if (const Result<> result = validate_task(task.dump()); !result) {
+  for (nlohmann::json& task : content) {
+    if (const Result<> result = validate_record(task); !result) {
       return make_error(offsets.at(depth).at(tasks.size()), result.error());
     }
     tasks.emplace_back(task);
@@ -54,7 +54,8 @@ Result<std::vector<Json>> parse_task_document(const std::string& path, const std
   return tasks;
 }
 
-Result<std::vector<Json>> parse_task_lines(const std::string& path, const std::string& text) {
+Result<std::vector<Json>> parse_task_lines(const std::string& path, const std::string& text,
+                                           const RecordValidator& validate_record) {
   std::vector<Json> tasks;
   std::istringstream stream(text);
   std::size_t line_number = 1;
@@ -63,7 +64,7 @@ Result<std::vector<Json>> parse_task_lines(const std::string& path, const std::s
       continue;
     }
     auto task = parse_json(line);
-    if (const Result<> result = task ? validate_task(line) : Result<>(task.error()); !result) {
+    if (const Result<> result = task ? validate_record(*task) : Result<>(task.error()); !result) {
       return Error{fmt::format("{}:{}: {}", path, line_number, result.error().message)};
     }
     tasks.emplace_back(*task);
@@ -71,7 +72,29 @@ Result<std::vector<Json>> parse_task_lines(const std::string& path, const std::s
   return tasks;
 }
 
-Result<std::vector<Json>> parse_tasks(const std::string& path, const std::string& text) {
+Result<std::vector<Json>> parse_task_rows(const std::string& path, const std::string& text,
+                                          const RecordValidator& validate_record,
+                                          const TimeFormat& time_format) {
+  std::vector<Json> tasks;
+  const Result<> result = read_csv_rows(text, "id", [&](const CsvRow& row) -> Result<> {
+    Result<nlohmann::json> task = convert_csv_row(row, time_format);
+    RETURN_IF_ERROR(task);
+    RETURN_IF_ERROR(validate_record(*task));
+    tasks.emplace_back(*task);
+    return {};
+  });
+  if (!result) {
+    const std::string& message = result.error().message;
+    const bool has_unknown_column = message.find("unknown field") != std::string::npos;
+    return Error{fmt::format("{}:{}{}", path, message,
+                             has_unknown_column ? ", or a column payload.NAME" : "")};
+  }
+  return tasks;
+}
+
+Result<std::vector<Json>> parse_tasks(const std::string& path, const std::string& text,
+                                      const RecordValidator& validate_record,
+                                      const TimeFormat& time_format) {
   // The JSON library takes a NUL byte for the end of its input, and would ignore the rest.
   if (const auto nul = std::ranges::find(text, '\0'); nul != text.end()) {
     return Error{
@@ -84,17 +107,14 @@ Result<std::vector<Json>> parse_tasks(const std::string& path, const std::string
     return std::vector<Json>();
   }
   if (text[start] != '[' && text[start] != '{') {
-    return Error{
-        fmt::format("{}:{}: expected JSON Lines or a JSON array, got {}; CSV and other formats are "
-                    "not supported",
-                    path, 1 + std::ranges::count(text.substr(0, start), '\n'),
-                    quote_value(text.substr(start, text.find_first_of("\r\n", start) - start)))};
+    return parse_task_rows(path, text, validate_record, time_format);
   }
   // In JSON Lines the first line is a whole task; a document of several lines starts with a part.
   const auto first_line = parse_json(text.substr(start, text.find('\n', start) - start));
   const bool is_json_lines =
       first_line && first_line->is_object() && !first_line->contains("tasks");
-  return is_json_lines ? parse_task_lines(path, text) : parse_task_document(path, text);
+  return is_json_lines ? parse_task_lines(path, text, validate_record)
+                       : parse_task_document(path, text, validate_record);
 }
 
 }  // namespace
@@ -104,10 +124,12 @@ Result<nlohmann::json> parse_json(std::string_view text) {
   return parse_json_stream(stream);
 }
 
-Result<std::vector<Json>> read_task_file(const std::string& path) {
+Result<std::vector<Json>> read_task_file(const std::string& path,
+                                         const RecordValidator& validate_record,
+                                         const TimeFormat& time_format) {
   const auto text = read_file(path == "-" ? "/dev/stdin" : path, kMaxTaskFileBytes);
   RETURN_IF_ERROR(text);
-  Result<std::vector<Json>> tasks = parse_tasks(path, *text);
+  Result<std::vector<Json>> tasks = parse_tasks(path, *text, validate_record, time_format);
   if (tasks && tasks->empty()) {
     return Error{fmt::format("{}: the file holds no task", path)};
   }

@@ -132,12 +132,12 @@ bool RobotCore::use_permit(RobotTime now) noexcept {
   return implementation_->executor.get_permit_gate().use_permit(now);
 }
 
-bool RobotCore::report_outcome(PickOutcome outcome) noexcept {
-  return implementation_->executor.get_permit_gate().report_outcome(outcome);
+bool RobotCore::report_outcome(PickOutcome outcome, const OutcomeDetails& details) noexcept {
+  return implementation_->executor.get_permit_gate().report_outcome(outcome, details);
 }
 
-bool RobotCore::settle_attempt(PickOutcome outcome) noexcept {
-  return implementation_->executor.get_permit_gate().settle_attempt(outcome);
+bool RobotCore::settle_attempt(PickOutcome outcome, const OutcomeDetails& details) noexcept {
+  return implementation_->executor.get_permit_gate().settle_attempt(outcome, details);
 }
 
 void RobotCore::return_unused_permit() noexcept {

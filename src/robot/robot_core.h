@@ -35,8 +35,8 @@ class RobotCore {
   bool set_holding_signal(std::size_t joint_index, bool is_holding) noexcept;
   bool request_permit() noexcept;
   bool use_permit(RobotTime now) noexcept;
-  bool report_outcome(PickOutcome outcome) noexcept;
-  bool settle_attempt(PickOutcome outcome) noexcept;
+  bool report_outcome(PickOutcome outcome, const OutcomeDetails& details = {}) noexcept;
+  bool settle_attempt(PickOutcome outcome, const OutcomeDetails& details = {}) noexcept;
   // For an orderly shutdown: lets the ledger requeue a task whose gripper has not started to close.
   void return_unused_permit() noexcept;
 

@@ -4,6 +4,7 @@
 #include "fleetbrain/robot_types.h"
 #include "motion/joint_limits.h"
 #include "support/common/check.h"
+#include "support/common/labels.h"
 
 namespace fleetbrain {
 namespace {
@@ -115,6 +116,8 @@ Result<> validate_robot_options(const RobotOptions& options) {
         "min_observation_bytes=" + std::to_string(min_bytes) +
         ", expected at most observation_bytes=" + std::to_string(options.observation_bytes)};
   }
+  const Result<std::string> labels = make_label_set(options.labels);
+  RETURN_IF_ERROR(labels);
   if (options.access_point.size() > kMaxAccessPointBytes) {
     return Error{"access_point has " + std::to_string(options.access_point.size()) +
                  " bytes, expected at most " + std::to_string(kMaxAccessPointBytes)};

@@ -245,12 +245,14 @@ bool RobotRuntime::use_permit(RobotTime now) noexcept {
   return implementation_->get_core().use_permit(now);
 }
 
-bool RobotRuntime::report_outcome(PickOutcome outcome) noexcept {
-  return implementation_->wake_session(implementation_->get_core().report_outcome(outcome));
+bool RobotRuntime::report_outcome(PickOutcome outcome, const OutcomeDetails& details) noexcept {
+  return implementation_->wake_session(
+      implementation_->get_core().report_outcome(outcome, details));
 }
 
-bool RobotRuntime::settle_attempt(PickOutcome outcome) noexcept {
-  return implementation_->wake_session(implementation_->get_core().settle_attempt(outcome));
+bool RobotRuntime::settle_attempt(PickOutcome outcome, const OutcomeDetails& details) noexcept {
+  return implementation_->wake_session(
+      implementation_->get_core().settle_attempt(outcome, details));
 }
 
 void RobotRuntime::notify_scene_change() noexcept {

@@ -165,6 +165,8 @@ void add_site_metrics(const proto::SiteStatus& site, const std::string& name, Me
   list.add_metric("fleetbrain_site_retrying_tasks",
                   "Tasks queued after a failed or returned attempt.", site.retrying_task_count(),
                   {{"site", name}});
+  list.add_metric("fleetbrain_site_unassignable_tasks", "Queued tasks that no robot can take.",
+                  site.unassignable_task_count(), {{"site", name}});
   list.add_metric("fleetbrain_site_suspended_robots", "Robots suspended for failed grasps.",
                   site.suspended_robot_count(), {{"site", name}});
   list.add_metric("fleetbrain_site_unreported_robots",

@@ -83,7 +83,8 @@ class TaskTransitionTest : public testing::Test {
   RobotRegistry robots{store};
   proto::Command command;
   proto::RecoveryRecord recovery_record;
-  TaskTransaction transaction{tasks, history, robots, command, recovery_record};
+  EventLog events{store, history};
+  TaskTransaction transaction{tasks, history, robots, command, recovery_record, events};
 };
 
 TEST_F(TaskTransitionTest, OnlyTheFirstStartOfTheAssignedBootSetsThePermit) {

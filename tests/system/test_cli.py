@@ -55,7 +55,7 @@ def test_task_files_in_each_form(cluster: LocalCluster, tmp_path: Path) -> None:
         (json.dumps({str(index): {} for index in range(5000)}), 'unknown field "task.0"'),
         ('{"id": "t0001", "priority": 1}', "refused"),
         ('{"id": "a"}\n\0{"id": "b"}', "-:2: NUL byte at offset 12"),
-        ('[{"id": "a"}]\0[{"id": "b"}]', "NUL byte"), ("id;payload\r\na;{}\r\n", "CSV"),
+        ('[{"id": "a"}]\0[{"id": "b"}]', "NUL byte"), ("name;payload\r\na;{}\r\n", "CSV"),
         ("", "no task"), ("\ufeff\r\n", "no task"), ('{"tasks": []}', "no task"),
     ]:
         result = cluster.run_command(*submit, "-", input_text=text, expected_status=1)

@@ -13,7 +13,7 @@ from local_cluster import SOURCE_DIRECTORY, LocalCluster, wait_until
 
 SPECIFICATION = yaml.safe_load((SOURCE_DIRECTORY / "docs/openapi.yaml").read_text())
 ROLES = ["metrics", "read", "submit", "admin"]
-PATH_VALUES = {"site": "north", "id": "missing", "robot": 999}
+PATH_VALUES = {"site": "north", "id": "missing", "robot": 999, "group": "wave"}
 
 
 def expand_references(value: Any) -> Any:
@@ -120,7 +120,8 @@ def list_optional_fields(value: Any) -> set[str]:
 def test_response_schemas_require_each_field_that_is_always_present() -> None:
     contents = [response["content"] for operation in OPERATIONS.values()
                 for response in operation["responses"].values()]
-    assert list_optional_fields(contents) == {"link", "timeline"}
+    assert list_optional_fields(contents) == {"link", "timeline", "unassignable_reason",
+                                              "approximate"}
 
 
 def call_task_operations(client: CheckedClient) -> None:
@@ -136,11 +137,22 @@ def call_task_operations(client: CheckedClient) -> None:
     client.call("cancelTask", id="a")
     client.call("getTask", id="a")
     client.call("getTask", expected_status=404)
+    client.call("submitTasks", {"id": "e", "labels": ["zone=a"], "group": "wave",
+                                "due_at": "2027-01-09T10:00:00Z"}, 201)
+    client.call("setTaskPriority", {"priority": 5}, id="e")
+    client.call("retryTask", {"attempt": 1}, 409, id="e")
+    client.call("getGroup")
+    client.call("cancelGroup")
+    client.call("submitTasks", {"id": "fleetsim-bad", "priority": 9, "payload": "given_back"}, 201)
+    wait_until(lambda: client.call("getTask", id="fleetsim-bad")["retryable"])
+    attempt = client.call("getTask", id="fleetsim-bad")["attempt"]
+    client.call("retryTask", {"attempt": attempt}, id="fleetsim-bad")
 
 
 def test_every_operation_matches_its_schemas(create_cluster: Callable[..., LocalCluster]) -> None:
     cluster = create_cluster()
     cluster.edit_config("max_queued_tasks = 200000", "max_queued_tasks = 100")
+    cluster.edit_config("max_returns = 5", "max_returns = 1")
     cluster.edit_config("# retention_days", "retention_days")
     cluster.bootstrap_brains()
     cluster.start_brains()
@@ -158,6 +170,10 @@ def test_every_operation_matches_its_schemas(create_cluster: Callable[..., Local
     client.call("cancelTask", expected_status=409, id=task["id"])
     client.call("resolveTask", {"resolution": "failed", "attempt": 99}, 409, id=task["id"])
     client.call("resolveTask", {"resolution": "picked", "attempt": task["attempt"]}, id=task["id"])
+    client.call("resolveTasks", {"resolutions": [
+        {"id": task_id, "attempt": task["attempt"], "resolution": "picked"}
+        for task_id in (task["id"], "missing")]})
+    assert client.call("readEvents")["events"]
     for name in ("listSites", "readCounts", "enrollRobot", "disableRobot", "releaseRobot",
                  "listExpiredTasks"):
         client.call(name)

@@ -89,6 +89,7 @@ void CommandQueue::flush_requests(const TaskConfig& config) {
     }
     if (ledger_version_ >= kLedgerVersion3) {
       command.set_confirmed_pick_count(site_.pick_count());
+      command.set_confirmed_event_count(site_.event_count());
       command.set_max_permit_duration_ns(config.get_max_permit_duration().count());
     }
     std::string bytes = command.SerializeAsString() + std::exchange(batch.operations, {});

@@ -6,18 +6,19 @@
 
 namespace fleetbrain {
 
-// Answers reads of the pick feed, and holds those that wait for the next pick.
+// Answers reads of the pick feed and the event feed, and holds those that wait for the next entry.
 class FeedReader {
  public:
   static constexpr std::size_t kMaxWaitingRequestCount = 1000;
 
-  explicit FeedReader(const SiteHistory& history) : history_(history) {}
+  explicit FeedReader(const SiteState& state)
+      : history_(state.get_history()), events_(state.get_events()) {}
 
   // Requires a confirmed read.
   void read_picks(BrainTime now, proto::ReadPicksRequest request, LedgerCallback callback);
-  [[nodiscard]] bool has_new_picks() const;
+  [[nodiscard]] bool has_new_entries() const;
   [[nodiscard]] BrainTime get_next_deadline() const;
-  // Answers the requests that have a pick, or have waited long enough.
+  // Answers the requests that have an entry, or have waited long enough.
   void release_requests(BrainTime now);
   // Ends the term.
   void fail_requests(BrainTime now);
@@ -29,8 +30,10 @@ class FeedReader {
   };
 
   const SiteHistory& history_;
+  const EventLog& events_;
   std::multimap<BrainTime, WaitingRequest> waiting_requests_;  // By deadline.
   std::uint64_t awaited_sequence_ = 0;  // The lowest that a waiting request lacks.
+  std::uint64_t awaited_event_count_ = UINT64_MAX;
 };
 
 }  // namespace fleetbrain

@@ -106,6 +106,7 @@ void FleetMonitor::record_sync(BrainTime now, RobotId robot_id, const proto::Syn
   view.access_point.assign(sync.access_point(), 0, kMaxAccessPointBytes);
   view.link = sync.has_link() ? std::optional(sync.link()) : std::nullopt;
   const proto::RobotMode mode = get_reported_mode(sync);
+  context_.availability.update_robot(robot_id, mode);
   set_mode(robot_id, view, mode,
            mode == ROBOT_MODE_REFUSED ? sync.go_local_reason() : proto::GoLocal::Reason{});
 }
@@ -175,6 +176,7 @@ proto::SiteStatus FleetMonitor::get_site_status(BrainTime now, std::size_t sampl
   status.set_retrying_task_count(context_.state.get_tasks().get_retry_queue().size());
   status.set_quarantined_robot_count(quarantined_robot_count_);
   status.set_suspended_robot_count(suspended_robot_count_);
+  context_.availability.annotate_status(status);
   describe_hold(context_.state.get_history(), context_.state.get_robots(), status);
   status.mutable_robot_counts()->Add(site_counts_.begin(), site_counts_.end());
   for (const auto& [name, view] : access_points_) {
@@ -258,6 +260,7 @@ FleetMonitor::RobotView& FleetMonitor::refresh_view(BrainTime now, RobotId robot
   if (const proto::RobotMode mode = get_mode(now, robot, view); mode != view.mode) {
     set_mode(robot_id, view, mode, {});
   }
+  context_.availability.update_robot(robot_id, view.mode);
   return view;
 }
 
@@ -325,6 +328,7 @@ proto::RobotStatus FleetMonitor::describe_robot(BrainTime now, RobotId robot_id,
   quarantines_.describe_quarantine(now, status);
   status.set_is_link_fault(is_link_fault(status.mode(), view.reason, view.link));
   status.set_sdk_version(robot.sdk_version());
+  status.set_labels(robot.labels());
   if (const proto::Task* task = context_.state.get_tasks().find_robot_task(robot_id)) {
     status.set_task_id(task->id());
   }

@@ -27,7 +27,7 @@ class FleetMonitor {
   static constexpr std::uint32_t kMaxSampleCount = 600;
   static constexpr std::uint32_t kMaxPageSize = 1000;
 
-  FleetMonitor(const LeaderContext& context, const QuarantineList& quarantines,
+  FleetMonitor(LeaderContext& context, const QuarantineList& quarantines,
                const TaskDispatcher& dispatcher)
       : context_(context), quarantines_(quarantines), dispatcher_(dispatcher) {}
 
@@ -85,7 +85,7 @@ class FleetMonitor {
   [[nodiscard]] proto::RobotStatus describe_robot(BrainTime now, RobotId robot_id,
                                                   const proto::RobotRecord& robot) const;
 
-  const LeaderContext& context_;
+  LeaderContext& context_;
   const QuarantineList& quarantines_;
   const TaskDispatcher& dispatcher_;
   std::unordered_map<RobotId, RobotView> views_;

@@ -4,6 +4,7 @@
 
 #include "config/cluster_config.h"
 #include "ledger/leader/command_queue.h"
+#include "ledger/leader/robot_availability.h"
 #include "ledger/placement/placement.h"
 #include "ledger/state/site_state.h"
 #include "protocol/grant.h"
@@ -21,6 +22,7 @@ struct LeaderContext {
   const GrantAuthority& grant_authority;
   CommandQueue commands;
   Placement placement;
+  RobotAvailability availability{state};
 };
 
 }  // namespace fleetbrain

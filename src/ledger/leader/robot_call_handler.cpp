@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "fleetbrain/outcome_details.h"
 #include "ledger/leader/lease_planning.h"
 #include "ledger/leader/robot_knowledge.h"
 #include "ledger/leader/robot_reports.h"
@@ -14,6 +15,7 @@
 #include "protocol/boot_nonce.h"
 #include "protocol/refusal.h"
 #include "protocol/sync_delays.h"
+#include "support/common/labels.h"
 
 namespace fleetbrain {
 namespace {
@@ -40,6 +42,13 @@ bool has_valid_task_id(const proto::AttemptKey& key) {
   return !key.task_id().empty() && key.task_id().size() <= kMaxTaskIdBytes;
 }
 
+bool is_valid_outcome(const proto::Outcome& outcome) {
+  // The margin covers the fields' tags and lengths.
+  constexpr std::size_t kMaxDetailsBytes = kMaxOutcomeReasonBytes + kMaxOutcomeResultBytes + 16;
+  return has_valid_task_id(outcome.key()) &&
+         (!outcome.has_details() || outcome.details().ByteSizeLong() <= kMaxDetailsBytes);
+}
+
 bool is_valid_sdk_version(std::string_view version) {
   return version.size() <= kMaxSdkVersionBytes &&
          std::ranges::all_of(version, [](char byte) { return byte > ' ' && byte <= '~'; });
@@ -48,11 +57,12 @@ bool is_valid_sdk_version(std::string_view version) {
 bool is_well_formed(const proto::RobotCall& call) {
   if (call.has_boot_request()) {
     return call.boot_request().nonce().size() == kNonceBytes &&
-           is_valid_sdk_version(call.boot_request().sdk_version());
+           is_valid_sdk_version(call.boot_request().sdk_version()) &&
+           is_label_set(call.boot_request().labels());
   }
   const proto::SyncRequest& sync = call.sync_request();
   return get_sync_boot_count(sync) != 0 && sync.outcomes_size() <= kMaxOutcomeCount &&
-         std::ranges::all_of(sync.outcomes(), has_valid_task_id, &proto::Outcome::key);
+         std::ranges::all_of(sync.outcomes(), is_valid_outcome) && is_label_set(sync.labels());
 }
 
 bool is_cloud(const proto::SyncRequest& sync) {
@@ -68,7 +78,7 @@ bool can_wake_up(const proto::SyncRequest& sync) {
 bool has_change(const proto::RobotOperation& operation) {
   return !operation.outcomes().empty() || operation.has_lease_change() ||
          operation.has_started_attempt() || operation.has_release() || operation.claims_task() ||
-         operation.has_report() || !operation.sdk_version().empty();
+         operation.has_report() || !operation.sdk_version().empty() || !operation.labels().empty();
 }
 
 }  // namespace

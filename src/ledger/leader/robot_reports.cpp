@@ -76,6 +76,9 @@ bool plan_report(const LeaderContext& context, const proto::SyncRequest& sync,
     operation.set_sdk_version(
         std::string(sync.has_known_position() ? kSecondSdkVersion : kFirstSdkVersion));
   }
+  if (robot.labels().empty() && !sync.labels().empty()) {
+    operation.set_labels(sync.labels());
+  }
   const bool is_complete = covers_erased_permits(site, robot, sync.coverage());
   if (has_reported && (robot.report().generation() != site.generation() ||
                        (is_complete && robot.report().has_defect()))) {

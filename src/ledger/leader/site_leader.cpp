@@ -6,6 +6,7 @@
 #include "ledger/state/responses.h"
 #include "ledger/state/state_records.h"
 #include "ledger/state/task_retention.h"
+#include "ledger/state/task_submission.h"
 
 namespace fleetbrain {
 
@@ -38,7 +39,7 @@ SiteLeader::SiteLeader(BrainTime now, std::uint64_t term,
       timers_(context_),
       monitor_(context_, quarantines_, dispatcher_),
       robots_(context_, timers_, monitor_, dispatcher_),
-      feed_reader_(state.get_history()),
+      feed_reader_(state),
       sweep_time_(now) {
   context_.commands.raise_ledger_version(now, config->tasks);
 }
@@ -72,7 +73,7 @@ void SiteLeader::handle_timeout(BrainTime now) {
 }
 
 BrainTime SiteLeader::get_next_deadline() const {
-  if (feed_reader_.has_new_picks()) {
+  if (feed_reader_.has_new_entries()) {
     return context_.start_time;
   }
   return std::min({sweep_time_, feed_reader_.get_next_deadline(), dispatcher_.get_next_deadline(),
@@ -121,6 +122,11 @@ void SiteLeader::handle_client_request(BrainTime now, const LedgerRequest& reque
       return submit_tasks(request.submit_tasks(), std::move(callback));
     case LedgerRequest::kCancelTask:
       return cancel_task(now, request, std::move(callback));
+    case LedgerRequest::kSubmitExtendedTasks:
+    case LedgerRequest::kCancelGroup:
+    case LedgerRequest::kSetTaskPriority:
+    case LedgerRequest::kRetryTask:
+      return handle_version_3_request(now, request, std::move(callback));
     case LedgerRequest::kResumeSite:
       return resume_site(now, request, std::move(callback));
     case LedgerRequest::kResolveTask:
@@ -140,6 +146,7 @@ void SiteLeader::handle_client_request(BrainTime now, const LedgerRequest& reque
 void SiteLeader::submit_tasks(const proto::SubmitRequest& request, LedgerCallback callback) {
   proto::SubmitRequest& submission = *submit_operation_.mutable_submit_tasks();
   submission.Clear();
+  std::vector<std::pair<int, TaskRequirement>> requirements;  // By the index of their task.
   for (const proto::Task& source : request.tasks()) {
     proto::Task& task = *submission.add_tasks();
     task.set_id(source.id());
@@ -148,8 +155,65 @@ void SiteLeader::submit_tasks(const proto::SubmitRequest& request, LedgerCallbac
     if (source.has_pinned_robot_id()) {
       task.set_pinned_robot_id(source.pinned_robot_id());
     }
+    if (is_extended_task(source)) {
+      task.set_labels(source.labels());
+      task.set_group(source.group());
+      task.set_due_time_ms(source.due_time_ms());
+    }
+    if (task.has_pinned_robot_id() || !task.labels().empty()) {
+      requirements.emplace_back(submission.tasks_size() - 1, get_requirement(task));
+    }
+  }
+  if (!requirements.empty()) {
+    callback = [this, requirements = std::move(requirements), reply = std::move(callback)](
+                   BrainTime now, LedgerResponse response) {
+      for (const auto& [index, requirement] : requirements) {
+        if (is_ok(response) && response.submit_reply().results(index).error_message().empty() &&
+            response.submit_reply().results(index).state() == proto::TASK_STATE_QUEUED) {
+          response.mutable_submit_reply()->mutable_results(index)->set_unassignable_reason(
+              context_.availability.find_unassignable_reason(requirement));
+        }
+      }
+      reply(now, std::move(response));
+    };
   }
   context_.commands.submit_operation(submit_operation_, std::move(callback));
+}
+
+void SiteLeader::handle_version_3_request(BrainTime now, const LedgerRequest& call,
+                                          LedgerCallback callback) {
+  if (const std::uint32_t version = context_.commands.get_ledger_version();
+      version < kLedgerVersion3) {
+    return callback(
+        now, make_error_response(
+                 LedgerResponse::STATUS_OVERLOADED,
+                 fmt::format(
+                     "labels, groups, due times, priority changes and retries need "
+                     "ledger_version=3, and the site has {} until every replica runs release 0.3.0",
+                     version)));
+  }
+  proto::Operation operation = make_operation(call);
+  if (call.has_submit_extended_tasks()) {
+    return submit_tasks(call.submit_extended_tasks(), std::move(callback));
+  }
+  if (call.has_retry_task()) {
+    *operation.mutable_retry_task() = call.retry_task();
+  } else if (call.has_set_task_priority()) {
+    *operation.mutable_set_task_priority() = call.set_task_priority();
+  } else if (const Duration remainder = timers_.get_erased_permit_remainder(now); remainder > 0s) {
+    return callback(now, make_permit_refusal(fmt::format("group={} cannot be cancelled",
+                                                         call.cancel_group().group()),
+                                             remainder));
+  } else {
+    *operation.mutable_cancel_group() = call.cancel_group();
+  }
+  context_.commands.submit_operation(
+      operation, [this, callback = std::move(callback)](BrainTime time, LedgerResponse response) {
+        if (response.has_task()) {
+          context_.availability.annotate_task(*response.mutable_task());
+        }
+        callback(time, std::move(response));
+      });
 }
 
 void SiteLeader::cancel_task(BrainTime now, const LedgerRequest& call, LedgerCallback callback) {
@@ -301,11 +365,22 @@ LedgerResponse SiteLeader::read_state(BrainTime now, const LedgerRequest& reques
     case LedgerRequest::kGetTask: {
       const std::string& task_id = request.get_task().id();
       std::optional<proto::Task> task = context_.state.get_tasks().find_task(task_id);
-      return task ? make_task_response(std::move(*task)) : make_task_not_found_response(task_id);
+      if (!task) {
+        return make_task_not_found_response(task_id);
+      }
+      context_.availability.annotate_task(*task);
+      return make_task_response(std::move(*task));
     }
     case LedgerRequest::kListTasks:
-      *response.mutable_task_page() = context_.state.get_tasks().list_tasks(request.list_tasks());
+    case LedgerRequest::kListGroupTasks:
+      *response.mutable_task_page() = context_.state.get_tasks().list_tasks(
+          request.has_list_tasks() ? request.list_tasks() : request.list_group_tasks());
+      for (proto::Task& task : *response.mutable_task_page()->mutable_tasks()) {
+        context_.availability.annotate_task(task);
+      }
       return response;
+    case LedgerRequest::kGetGroup:
+      return context_.state.get_tasks().get_groups().read_group(request.get_group().group());
     case LedgerRequest::kReadCounts:
       *response.mutable_counts() = context_.state.get_history().read_counts(request.read_counts());
       return response;

@@ -29,6 +29,8 @@ class SiteLeader {
                              LedgerCallback callback);
   void submit_tasks(const proto::SubmitRequest& request, LedgerCallback callback);
   void cancel_task(BrainTime now, const proto::LedgerRequest& call, LedgerCallback callback);
+  void handle_version_3_request(BrainTime now, const proto::LedgerRequest& call,
+                                LedgerCallback callback);
   void resume_site(BrainTime now, const proto::LedgerRequest& call, LedgerCallback callback);
   void resolve_task(BrainTime now, const proto::LedgerRequest& call, LedgerCallback callback);
   void set_robot_access(const proto::LedgerRequest& call, LedgerCallback callback);

@@ -5,6 +5,7 @@
 
 #include "ledger/state/retry_policy.h"
 #include "protocol/sync_delays.h"
+#include "support/common/labels.h"
 
 namespace fleetbrain {
 namespace {
@@ -84,22 +85,26 @@ void TaskDispatcher::plan_claim(BrainTime now, double link_pressure,
   if (const Retry* retry = find_retry(now, robot_id, sync)) {
     operation.set_retry_task_id(retry->task_id);
     claimed_retries_[robot_id] =
-        std::move(due_retries_[retry->pinned_robot_id].extract(retry->queue_key).mapped());
+        std::move(get_due_retries(retry->requirement).extract(retry->queue_key).mapped());
   } else if (!leveler_.select_candidate(now, *owner, candidate)) {
     return;
+  } else if (candidate.shared_task_count > 0) {
+    ++pending_claim_counts_[claimed_labels_[robot_id] = candidate.task_labels];
   }
   sync.idle_time.reset();
   leveler_.record_claim(now, *owner, robot_id);
   operation.set_claims_task(true);
-  ++pending_claim_count_;
 }
 
 bool TaskDispatcher::plan_wake_up(BrainTime now, RobotId robot_id) {
   release_due_retries(now);
   const bool excludes_shared_queue = is_suspended(context_.state.get_robots().get_robot(robot_id));
   TaskCandidate candidate = describe_candidate(robot_id, excludes_shared_queue);
-  candidate.has_pinned_task |= has_due_retry(robot_id);
-  candidate.shared_task_count += !excludes_shared_queue && has_due_retry(std::nullopt) ? 1 : 0;
+  candidate.has_pinned_task |= has_due_retry(robot_id, /*is_pinned=*/true);
+  if (const std::string* labels = find_due_retry_labels(robot_id, /*is_pinned=*/false);
+      labels != nullptr && !excludes_shared_queue && candidate.shared_task_count++ == 0) {
+    candidate.task_labels = *labels;
+  }
   BrainView* owner = context_.placement.find_owner(now, robot_id);
   return owner != nullptr && leveler_.select_shed_candidate(now, *owner, candidate);
 }
@@ -130,9 +135,9 @@ void TaskDispatcher::prompt_idle_robots(BrainTime now) {
     if (claimant.needs_shared_task) {
       const std::size_t task_count =
           describe_candidate(claimant.robot_id, /*excludes_shared_queue=*/false).shared_task_count +
-          (has_due_retry(std::nullopt) ? 1 : 0);
+          (has_due_retry(claimant.robot_id, /*is_pinned=*/false) ? 1 : 0);
       if (shared_prompt_times_.size() >= task_count) {
-        return;
+        continue;
       }
       shared_prompt_times_[claimant.robot_id] = now;
     }
@@ -153,8 +158,10 @@ std::vector<TaskDispatcher::Claimant> TaskDispatcher::list_claimants(BrainTime n
     if (!sync.idle_time || !sync.brain_id) {
       continue;
     }
-    const TaskCandidate candidate = describe_candidate(robot_id, sync.excludes_shared_queue);
-    const bool has_pinned_task = candidate.has_pinned_task || has_due_retry(robot_id);
+    const TaskCandidate candidate =
+        describe_candidate(robot_id, sync.excludes_shared_queue || !includes_shared_tasks);
+    const bool has_pinned_task =
+        candidate.has_pinned_task || has_due_retry(robot_id, /*is_pinned=*/true);
     const bool has_task =
         has_pinned_task || (includes_shared_tasks && (candidate.shared_task_count > 0 ||
                                                       find_retry(now, robot_id, sync) != nullptr));
@@ -172,22 +179,55 @@ std::vector<TaskDispatcher::Claimant> TaskDispatcher::list_claimants(BrainTime n
 TaskCandidate TaskDispatcher::describe_candidate(RobotId robot_id,
                                                  bool excludes_shared_queue) const {
   const TaskTable& tasks = context_.state.get_tasks();
-  const std::size_t queued_count = excludes_shared_queue ? 0 : tasks.get_shared_queue_size();
-  const std::size_t claimed_count = pending_claim_count_ - claimed_retries_.size();
-  return {.robot_id = robot_id,
-          .has_pinned_task = tasks.get_pinned_queue_size(robot_id) > 0,
-          .shared_task_count = queued_count - std::min(queued_count, claimed_count)};
+  TaskCandidate candidate{.robot_id = robot_id, .labels = get_labels(robot_id)};
+  candidate.has_pinned_task = tasks.has_pinned_task(robot_id, candidate.labels);
+  std::optional<TaskTable::QueueKey> first_key;
+  const auto add_queue = [&](const std::string& labels, const auto& queue) {
+    const auto claims = pending_claim_counts_.find(labels);
+    const std::size_t claimed_count = claims != pending_claim_counts_.end() ? claims->second : 0;
+    if (queue.size() > claimed_count) {
+      candidate.shared_task_count += queue.size() - claimed_count;
+      if (!first_key || queue.begin()->first < *first_key) {
+        first_key = queue.begin()->first;
+        candidate.task_labels = labels;
+      }
+    }
+  };
+  if (!excludes_shared_queue) {
+    visit_label_subsets(tasks.get_shared_queues(), candidate.labels, add_queue);
+  }
+  return candidate;
 }
 
-bool TaskDispatcher::has_due_retry(std::optional<RobotId> pinned_robot_id) const {
-  const auto queue = due_retries_.find(pinned_robot_id);
-  return queue != due_retries_.end() && std::ranges::any_of(queue->second, [&](const auto& entry) {
-           return context_.state.get_tasks().get_retry_queue().contains(entry.second.sequence);
-         });
+const std::string& TaskDispatcher::get_labels(RobotId robot_id) const {
+  return context_.state.get_robots().get_robot(robot_id).labels();
+}
+
+TaskDispatcher::RetryQueue& TaskDispatcher::get_due_retries(const TaskRequirement& requirement) {
+  return due_retries_[requirement.pinned_robot_id][requirement.labels];
+}
+
+const std::string* TaskDispatcher::find_due_retry_labels(RobotId robot_id, bool is_pinned) const {
+  const std::string* retry_labels = nullptr;
+  const auto is_queued = [&](const auto& entry) {
+    return context_.state.get_tasks().get_retry_queue().contains(entry.second.sequence);
+  };
+  if (const auto queues = due_retries_.find(is_pinned ? std::optional(robot_id) : std::nullopt);
+      queues != due_retries_.end()) {
+    visit_label_subsets(queues->second, get_labels(robot_id),
+                        [&](const std::string& labels, const RetryQueue& queue) {
+                          retry_labels =
+                              std::ranges::any_of(queue, is_queued) ? &labels : retry_labels;
+                        });
+  }
+  return retry_labels;
 }
 
 void TaskDispatcher::finish_claim(BrainTime now, RobotId robot_id) {
-  --pending_claim_count_;
+  if (const auto claim = claimed_labels_.extract(robot_id);
+      claim && --pending_claim_counts_.at(claim.mapped()) == 0) {
+    pending_claim_counts_.erase(claim.mapped());
+  }
   // The robot may have been given another task. find_retry drops the entry otherwise.
   if (const auto claim = claimed_retries_.extract(robot_id)) {
     delayed_retries_.emplace(now, std::move(claim.mapped()));
@@ -216,6 +256,9 @@ void TaskDispatcher::expire_candidates(BrainTime now) {
     return;
   }
   next_expiry_time_ = now + kSyncInterval;
+  for (auto& entry : due_retries_) {
+    std::erase_if(entry.second, [](const auto& queue) { return queue.second.empty(); });
+  }
   for (auto entry = candidates_.begin(); entry != candidates_.end();) {
     const auto [robot_id, candidate] = *entry++;
     if (now - candidate.sync_time >= kCandidateSyncTimeout ||
@@ -252,10 +295,7 @@ void TaskDispatcher::release_due_retries(BrainTime now) {
   const TaskTable::RetryQueue& queue = tasks.get_retry_queue();
   for (auto entry = queue.lower_bound(next_retry_sequence_); entry != queue.end(); ++entry) {
     const proto::Task task = *tasks.find_task(entry->second);
-    Retry retry{entry->first, task.id(), TaskTable::get_queue_key(task)};
-    if (task.has_pinned_robot_id()) {
-      retry.pinned_robot_id = RobotId{task.pinned_robot_id()};
-    }
+    Retry retry{entry->first, task.id(), TaskTable::get_queue_key(task), get_requirement(task)};
     retry.tried_robot_ids.assign(task.tried_robot_ids().begin(), task.tried_robot_ids().end());
     const BrainTime due_time = now + get_retry_backoff(task);
     retry.due_time = due_time;
@@ -269,7 +309,7 @@ void TaskDispatcher::release_due_retries(BrainTime now) {
   }
   while (!delayed_retries_.empty() && delayed_retries_.begin()->first <= now) {
     Retry retry = std::move(delayed_retries_.extract(delayed_retries_.begin()).mapped());
-    Retry& entry = due_retries_[retry.pinned_robot_id][retry.queue_key];
+    Retry& entry = get_due_retries(retry.requirement)[retry.queue_key];
     if (retry.sequence >= entry.sequence) {
       entry = std::move(retry);
     }
@@ -293,9 +333,20 @@ bool TaskDispatcher::has_better_candidate(const Retry& retry, RobotId robot_id,
       healthier_tried_count += entry->second.failure_count < failure_count ? 1 : 0;
     }
   }
-  return std::ranges::count(retry.tried_robot_ids, robot_id.value) > 0
-             ? candidates_.size() > tried_count || healthier_count > 0
-             : healthier_count > healthier_tried_count;
+  const bool has_better_robot = std::ranges::count(retry.tried_robot_ids, robot_id.value) > 0
+                                    ? candidates_.size() > tried_count || healthier_count > 0
+                                    : healthier_count > healthier_tried_count;
+  if (has_better_robot && !retry.requirement.labels.empty()) {
+    const auto get_rank = [&](RobotId id, std::uint32_t count) {
+      return std::pair(std::ranges::count(retry.tried_robot_ids, id.value), count);
+    };
+    return context_.availability.has_robot(retry.requirement.labels, [&](RobotId other_id) {
+      const auto other = candidates_.find(other_id);
+      return other != candidates_.end() &&
+             get_rank(other_id, other->second.failure_count) < get_rank(robot_id, failure_count);
+    });
+  }
+  return has_better_robot;
 }
 
 // For a robot whose last grasp failed. Bad tasks make a healthy robot look as broken as it, so a
@@ -304,6 +355,7 @@ bool TaskDispatcher::awaits_other_grasp(BrainTime now, const Retry& retry, Robot
   return retry.is_last_grasp && std::ranges::any_of(candidates_, [&](const auto& entry) {
            const bool is_busy = context_.state.get_tasks().find_robot_task(entry.first) != nullptr;
            return entry.first != robot_id &&
+                  includes_labels(get_labels(entry.first), retry.requirement.labels) &&
                   std::ranges::count(retry.tried_robot_ids, entry.first.value) == 0 &&
                   now - retry.due_time < (is_busy ? kCandidateBusyTimeout : kCandidateIdleTimeout);
          });
@@ -312,31 +364,38 @@ bool TaskDispatcher::awaits_other_grasp(BrainTime now, const Retry& retry, Robot
 const TaskDispatcher::Retry* TaskDispatcher::find_retry(BrainTime now, RobotId robot_id,
                                                         const LastSync& sync) {
   const Retry* first_retry = nullptr;
-  for (const auto pinned_robot_id : {std::optional(robot_id), std::optional<RobotId>()}) {
-    const auto queue = due_retries_.find(pinned_robot_id);
-    if (queue == due_retries_.end() || (!pinned_robot_id && sync.excludes_shared_queue)) {
-      continue;
+  const auto compare_queue = [&](const std::string&, RetryQueue& queue) {
+    if (const Retry* retry = find_retry(now, robot_id, sync, queue);
+        retry != nullptr && (first_retry == nullptr || retry->queue_key < first_retry->queue_key)) {
+      first_retry = retry;
     }
-    std::size_t skipped_count = 0;
-    for (auto entry = queue->second.begin();
-         entry != queue->second.end() && skipped_count < kMaxSkippedRetryCount;) {
-      const Retry& retry = entry->second;
-      if (!context_.state.get_tasks().get_retry_queue().contains(retry.sequence)) {
-        entry = queue->second.erase(entry);
-      } else if (!pinned_robot_id &&
-                 (has_better_candidate(retry, robot_id, sync.failure_count) ||
-                  (sync.failure_count > 0 && awaits_other_grasp(now, retry, robot_id)))) {
-        ++entry;
-        ++skipped_count;
-      } else {
-        first_retry = first_retry == nullptr || retry.queue_key < first_retry->queue_key
-                          ? &retry
-                          : first_retry;
-        break;
-      }
+  };
+  for (const auto pinned_robot_id : {std::optional(robot_id), std::optional<RobotId>()}) {
+    const auto queues = due_retries_.find(pinned_robot_id);
+    if (queues != due_retries_.end() && (pinned_robot_id || !sync.excludes_shared_queue)) {
+      visit_label_subsets(queues->second, get_labels(robot_id), compare_queue);
     }
   }
   return first_retry;
+}
+
+const TaskDispatcher::Retry* TaskDispatcher::find_retry(BrainTime now, RobotId robot_id,
+                                                        const LastSync& sync, RetryQueue& queue) {
+  std::size_t skipped_count = 0;
+  for (auto entry = queue.begin(); entry != queue.end() && skipped_count < kMaxSkippedRetryCount;) {
+    const Retry& retry = entry->second;
+    if (!context_.state.get_tasks().get_retry_queue().contains(retry.sequence)) {
+      entry = queue.erase(entry);
+    } else if (!retry.requirement.pinned_robot_id &&
+               (has_better_candidate(retry, robot_id, sync.failure_count) ||
+                (sync.failure_count > 0 && awaits_other_grasp(now, retry, robot_id)))) {
+      ++entry;
+      ++skipped_count;
+    } else {
+      return &retry;
+    }
+  }
+  return nullptr;
 }
 
 }  // namespace fleetbrain

@@ -41,12 +41,13 @@ class TaskDispatcher {
     std::uint64_t sequence = 0;  // The key in TaskTable::get_retry_queue().
     std::string task_id;
     TaskTable::QueueKey queue_key;
-    std::optional<RobotId> pinned_robot_id;
+    TaskRequirement requirement;
     std::vector<std::uint32_t> tried_robot_ids;
     BrainTime due_time;
     bool is_last_grasp = false;  // One more failed grasp ends the task.
   };
   using RetryQueue = std::map<TaskTable::QueueKey, Retry>;
+  using RetryQueues = std::map<std::string, RetryQueue>;  // By label set.
   // A robot that is expected to ask for a task soon.
   struct Candidate {
     BrainTime idle_time;
@@ -84,24 +85,34 @@ class TaskDispatcher {
   void expire_candidates(BrainTime now);
   bool is_trial_due(BrainTime now, const proto::RobotOperation& operation);
   void release_due_retries(BrainTime now);
-  [[nodiscard]] bool has_due_retry(std::optional<RobotId> pinned_robot_id) const;
+  [[nodiscard]] const std::string& get_labels(RobotId robot_id) const;
+  RetryQueue& get_due_retries(const TaskRequirement& requirement);
+  // Considers the retries that are pinned to the robot, or else the shared ones.
+  // Returns nullptr if the robot has the labels of none.
+  [[nodiscard]] const std::string* find_due_retry_labels(RobotId robot_id, bool is_pinned) const;
+  [[nodiscard]] bool has_due_retry(RobotId robot_id, bool is_pinned) const {
+    return find_due_retry_labels(robot_id, is_pinned) != nullptr;
+  }
   [[nodiscard]] bool has_better_candidate(const Retry& retry, RobotId robot_id,
                                           std::uint32_t failure_count) const;
   [[nodiscard]] bool awaits_other_grasp(BrainTime now, const Retry& retry, RobotId robot_id) const;
   // Returns the first due retry that the robot may take, or nullptr.
   const Retry* find_retry(BrainTime now, RobotId robot_id, const LastSync& sync);
+  const Retry* find_retry(BrainTime now, RobotId robot_id, const LastSync& sync, RetryQueue& queue);
   // Returns the best few idle robots that could claim a task now, in order.
   std::vector<Claimant> list_claimants(BrainTime now, bool includes_shared_tasks);
 
   LeaderContext& context_;
   TaskLeveler leveler_;
   std::uint64_t next_retry_sequence_ = 0;
-  std::multimap<BrainTime, Retry> delayed_retries_;           // By the end of the backoff.
-  std::map<std::optional<RobotId>, RetryQueue> due_retries_;  // By pinned_robot_id.
+  std::multimap<BrainTime, Retry> delayed_retries_;            // By the end of the backoff.
+  std::map<std::optional<RobotId>, RetryQueues> due_retries_;  // By pinned_robot_id.
   std::unordered_map<RobotId, Retry> claimed_retries_;
-  // Claims that await their commit. Without this count, every idle robot that syncs during one
-  // commit would claim the same task.
-  std::size_t pending_claim_count_ = 0;
+  // Claims that await their commit, by the label set of the shared queue that they should take
+  // from. Without these counts, every idle robot that syncs during one commit would claim the same
+  // task.
+  std::map<std::string, std::size_t> pending_claim_counts_;
+  std::unordered_map<RobotId, std::string> claimed_labels_;
   std::unordered_map<RobotId, Candidate> candidates_;
   std::map<std::uint32_t, std::size_t> candidate_counts_;  // By failure_count; none is 0.
   BrainTime next_expiry_time_;

@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "protocol/sync_delays.h"
+#include "support/common/labels.h"
 
 namespace fleetbrain {
 namespace {
@@ -56,7 +57,7 @@ bool TaskLeveler::has_task_capacity(BrainTime now, const BrainView& owner,
 bool TaskLeveler::select_candidate(BrainTime now, const BrainView& owner,
                                    const TaskCandidate& candidate) {
   expire_wake_ups(now);
-  served_candidate_time_ = now;
+  served_candidate_times_[std::string(candidate.task_labels)] = now;
   if (candidate.has_pinned_task) {
     return true;
   }
@@ -67,10 +68,11 @@ bool TaskLeveler::select_candidate(BrainTime now, const BrainView& owner,
   std::size_t remaining_count = candidate.shared_task_count;
   for (auto entry = rejections_.begin(); remaining_count > 0 && entry != rejections_.end();
        ++entry) {
-    remaining_count -= entry->cost < cost ? 1 : 0;
+    remaining_count -=
+        entry->cost < cost && includes_labels(entry->labels, candidate.task_labels) ? 1 : 0;
   }
   if (remaining_count == 0) {
-    rejections_.push_back({now, cost});
+    rejections_.push_back({now, cost, std::string(candidate.labels)});
   }
   return remaining_count > 0;
 }
@@ -82,13 +84,20 @@ bool TaskLeveler::select_shed_candidate(BrainTime now, const BrainView& owner,
   if (wake_ups_.contains(candidate.robot_id)) {
     return true;
   }
-  const bool has_served_candidate = now < served_candidate_time_ + kSyncInterval;
+  const auto served = served_candidate_times_.find(candidate.task_labels);
+  const bool has_served_candidate =
+      served != served_candidate_times_.end() && now < served->second + kSyncInterval;
+  const auto is_competitor = [&](const auto& entry) {
+    return includes_labels(entry.second.labels, candidate.task_labels);
+  };
   const bool is_needed = candidate.has_pinned_task ||
-                         (!has_served_candidate && candidate.shared_task_count > wake_ups_.size());
+                         (!has_served_candidate && candidate.shared_task_count > 0 &&
+                          std::cmp_greater(candidate.shared_task_count,
+                                           std::ranges::count_if(wake_ups_, is_competitor)));
   if (!is_needed || !has_task_capacity(now, owner, candidate)) {
     return false;
   }
-  wake_ups_.emplace(candidate.robot_id, WakeUp{now, owner.id});
+  wake_ups_.emplace(candidate.robot_id, WakeUp{now, owner.id, std::string(candidate.labels)});
   return true;
 }
 
@@ -98,6 +107,11 @@ void TaskLeveler::record_claim(BrainTime now, BrainView& owner, RobotId robot_id
 }
 
 void TaskLeveler::expire_wake_ups(BrainTime now) {
+  if (now >= next_cleanup_time_) {
+    next_cleanup_time_ = now + kSyncInterval;
+    std::erase_if(served_candidate_times_,
+                  [&](const auto& entry) { return now - entry.second >= kSyncInterval; });
+  }
   std::erase_if(wake_ups_,
                 [&](const auto& entry) { return now - entry.second.time >= kSyncInterval; });
 }

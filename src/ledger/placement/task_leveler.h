@@ -2,6 +2,8 @@
 
 #include <deque>
 #include <map>
+#include <string>
+#include <string_view>
 
 #include "ledger/placement/pool_view.h"
 #include "proto/robot_control.pb.h"
@@ -19,7 +21,10 @@ struct TaskCandidate {
   RobotId robot_id;
   double link_pressure = 0;  // See compute_link_pressure.
   bool has_pinned_task = false;
-  std::size_t shared_task_count = 0;  // Unclaimed tasks that any robot may take.
+  std::size_t shared_task_count = 0;  // Unclaimed tasks without a pin, whose labels the robot has.
+  std::string_view labels;
+  // Those of the first such task. Only robots that have them compete with this candidate.
+  std::string_view task_labels;
 };
 
 // Decides which idle robots become active, so that the demand on brains and access points stays
@@ -42,15 +47,19 @@ class TaskLeveler {
   struct Rejection {
     BrainTime time;
     double cost = 0;
+    std::string labels;
   };
   struct WakeUp {
     BrainTime time;
     BrainId owner_id;
+    std::string labels;
   };
 
   void expire_wake_ups(BrainTime now);
 
-  BrainTime served_candidate_time_ = BrainTime::min();  // Of the newest select_candidate call.
+  // Of the newest select_candidate call, by its task_labels.
+  std::map<std::string, BrainTime, std::less<>> served_candidate_times_;
+  BrainTime next_cleanup_time_ = BrainTime::min();
   std::deque<Rejection> rejections_;    // Candidates that got no task, oldest first.
   std::map<RobotId, WakeUp> wake_ups_;  // Of selected shed robots, until their claims.
 };

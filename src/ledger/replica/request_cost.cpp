@@ -4,6 +4,7 @@
 
 #include "ledger/leader/feed_reader.h"
 #include "ledger/state/audit_log.h"
+#include "ledger/state/task_operator_actions.h"
 #include "ledger/state/task_table.h"
 
 namespace fleetbrain {
@@ -23,9 +24,10 @@ constexpr std::size_t kSummaryCost = 64 * kRecordCost;
 
 std::size_t estimate_body_cost(const LedgerRequest& request) {
   switch (request.body_case()) {
+    case LedgerRequest::kSubmitExtendedTasks:
     case LedgerRequest::kSubmitTasks: {
       std::size_t cost = 0;
-      for (const proto::Task& task : request.submit_tasks().tasks()) {
+      for (const proto::Task& task : get_submission(request).tasks()) {
         cost += compute_task_cost(task);
         if (cost >= kMaxSliceCost) {
           return kMaxSliceCost;
@@ -33,8 +35,12 @@ std::size_t estimate_body_cost(const LedgerRequest& request) {
       }
       return cost;
     }
+    case LedgerRequest::kCancelGroup:
+      return kGroupSliceSize * kRecordCost;
+    case LedgerRequest::kListGroupTasks:
     case LedgerRequest::kListTasks: {
-      const std::size_t limit = request.list_tasks().limit();
+      const std::size_t limit =
+          std::max(request.list_tasks().limit(), request.list_group_tasks().limit());
       return std::min(limit * kMaxTaskCost, limit * kRecordCost + TaskTable::kMaxPagePayloadBytes);
     }
     case LedgerRequest::kListExpiredTasks:
@@ -49,8 +55,12 @@ std::size_t estimate_body_cost(const LedgerRequest& request) {
       return request.list_robots().limit() * kRecordCost + kSummaryCost;
     case LedgerRequest::kGetSiteStatus:
       return request.get_site_status().sample_count() * kRecordCost + kSummaryCost;
-    case LedgerRequest::kReadCounts:
-      return kSummaryCost;
+    case LedgerRequest::kReadCounts: {
+      const proto::ReadCountsRequest& read = request.read_counts();
+      const std::size_t day_count =
+          read.time_zone().empty() ? 0 : read.last_day() - read.first_day();
+      return std::min(kSummaryCost + day_count * kRecordCost, kWindowSize / 2);
+    }
     default:
       return 0;
   }
@@ -59,7 +69,7 @@ std::size_t estimate_body_cost(const LedgerRequest& request) {
 }  // namespace
 
 std::size_t compute_task_cost(const proto::Task& task) {
-  return kRecordCost + task.id().size() + task.payload().size();
+  return kRecordCost + task.id().size() + get_content_bytes(task);
 }
 
 std::optional<RequestCost> estimate_request_cost(const LedgerRequest& request) {
@@ -73,8 +83,9 @@ std::optional<RequestCost> estimate_request_cost(const LedgerRequest& request) {
   if (cost <= kMaxSmallCost) {
     return RequestCost{RequestClass::kSmall, cost, kWindowSize};
   }
-  return request.has_submit_tasks() ? RequestCost{RequestClass::kLargeWrite, cost, kMaxSliceCost}
-                                    : RequestCost{RequestClass::kLargeRead, cost, kWindowSize};
+  const bool is_write = !get_submission(request).tasks().empty() || request.has_cancel_group();
+  return is_write ? RequestCost{RequestClass::kLargeWrite, cost, kMaxSliceCost}
+                  : RequestCost{RequestClass::kLargeRead, cost, kWindowSize};
 }
 
 }  // namespace fleetbrain

@@ -24,6 +24,11 @@ struct RequestCost {
 
 std::size_t compute_task_cost(const proto::Task& task);
 
+// Empty unless the request is a submission.
+inline const proto::SubmitRequest& get_submission(const proto::LedgerRequest& request) {
+  return request.has_submit_tasks() ? request.submit_tasks() : request.submit_extended_tasks();
+}
+
 // Returns std::nullopt for robots' calls, load reports and operators' requests to a replica, which
 // never wait for clients.
 std::optional<RequestCost> estimate_request_cost(const proto::LedgerRequest& request);

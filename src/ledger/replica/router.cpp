@@ -47,6 +47,8 @@ bool is_waiting_for_grant(const proto::LedgerRequest& request) {
 bool is_client_write(const proto::LedgerRequest& request) {
   return request.has_submit_tasks() || request.has_cancel_task() || request.has_resolve_task() ||
          request.has_set_robot_access() || request.has_resume_site() ||
+         request.has_submit_extended_tasks() || request.has_retry_task() ||
+         request.has_set_task_priority() || request.has_cancel_group() ||
          request.has_record_action() || request.has_purge_tasks();
 }
 

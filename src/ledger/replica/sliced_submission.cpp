@@ -7,6 +7,12 @@ namespace {
 
 using TaskList = google::protobuf::RepeatedPtrField<proto::Task>;
 
+TaskList& modify_tasks(proto::LedgerRequest& request) {
+  return *(request.has_submit_tasks() ? request.mutable_submit_tasks()
+                                      : request.mutable_submit_extended_tasks())
+              ->mutable_tasks();
+}
+
 // Returns the end of the slice that starts at `index`.
 int find_slice_end(const TaskList& tasks, int index) {
   for (std::size_t cost = 0; index < tasks.size() && cost < kMaxSliceCost; ++index) {
@@ -22,13 +28,13 @@ class SlicedSubmission : public std::enable_shared_from_this<SlicedSubmission> {
       : empty_request_(std::move(request)),
         callback_(std::move(callback)),
         send_request_(std::move(send_request)) {
-    tasks_.Swap(empty_request_.mutable_submit_tasks()->mutable_tasks());
+    tasks_.Swap(&modify_tasks(empty_request_));
   }
 
   void send_next_slice(BrainTime now) {
     proto::LedgerRequest slice = empty_request_;
     for (const int end = find_slice_end(tasks_, sent_count_); sent_count_ < end; ++sent_count_) {
-      slice.mutable_submit_tasks()->add_tasks()->Swap(&tasks_[sent_count_]);
+      modify_tasks(slice).Add()->Swap(&tasks_[sent_count_]);
     }
     send_request_(now, std::move(slice),
                   std::bind_front(&SlicedSubmission::handle_response, shared_from_this()));
@@ -70,7 +76,7 @@ class SlicedSubmission : public std::enable_shared_from_this<SlicedSubmission> {
 
 void send_in_slices(BrainTime now, proto::LedgerRequest request, LedgerCallback callback,
                     AdmissionQueue::Handler send_request) {
-  const TaskList& tasks = request.submit_tasks().tasks();
+  const TaskList& tasks = get_submission(request).tasks();
   if (find_slice_end(tasks, 0) == tasks.size()) {
     send_request(now, std::move(request), std::move(callback));
   } else {

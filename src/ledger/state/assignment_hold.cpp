@@ -87,7 +87,9 @@ bool start_generation(TaskTransaction& transaction, const proto::GenerationStart
   if (start.generation() <= transaction.history.get_generation()) {
     return false;
   }
+  const std::uint32_t previous_generation = transaction.history.get_generation();
   begin_hold(transaction, start);
+  transaction.events.start_generation(previous_generation, transaction.command.time_ms());
   for (const std::uint32_t robot_id : start.record().robot_ids()) {
     transaction.robots.add_robot(RobotId{robot_id});
   }

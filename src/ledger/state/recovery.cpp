@@ -1,6 +1,7 @@
 #include "ledger/state/recovery.h"
 
 #include "ledger/state/state_records.h"
+#include "ledger/state/unreported_attempts.h"
 
 namespace fleetbrain {
 
@@ -35,7 +36,7 @@ std::string make_generation_command(const SiteState& state, proto::GenerationSta
   auto& resolutions = *start.mutable_record()->mutable_resolutions();
   const auto is_retained = [&](const proto::RecoveryRecord::Resolution& resolution) {
     const std::optional<proto::Task> task = state.get_tasks().find_task(resolution.task_id());
-    return task && !is_open(task->state()) &&
+    return task && !is_open(task->state()) && !is_retryable(*task) &&
            state.get_history().has_generation(resolution.feed_position().generation());
   };
   resolutions.erase(std::remove_if(resolutions.begin(), resolutions.end(), is_retained),

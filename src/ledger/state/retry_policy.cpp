@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "ledger/state/attempt_history.h"
+
 namespace fleetbrain {
 namespace {
 
@@ -46,6 +48,8 @@ bool has_reached_limit(const proto::Task& task, proto::FailureReason reason,
 
 void retry_or_fail_task(TaskTransaction& transaction, proto::Task task,
                         proto::FailureReason reason) {
+  end_attempt_record(task, proto::AttemptRecord::OUTCOME_NOT_PICKED, transaction.command.time_ms())
+      .set_failure_reason(reason);
   const bool is_failed_grasp = reason == proto::FAILURE_REASON_GRASP_FAILED;
   if (is_failed_grasp) {
     task.set_failed_attempt_count(task.failed_attempt_count() + 1);

@@ -136,6 +136,7 @@ bool RobotRegistry::boot_robot(const proto::BootOperation& operation, std::uint3
   robot.set_boot_count(static_cast<std::uint32_t>(boot_count));
   robot.set_boot_nonce(operation.request().nonce());
   robot.set_sdk_version(operation.request().sdk_version());
+  robot.set_labels(operation.request().labels());
   robot.set_secret_number(operation.secret_number());
   robot.set_boot_key_generation(std::max(robot.boot_key_generation(), operation.key_generation()));
   clear_leases(robot);
@@ -237,6 +238,9 @@ void RobotRegistry::record_report(const proto::RobotOperation& operation) {
   }
   if (!operation.sdk_version().empty()) {
     robot.set_sdk_version(operation.sdk_version());
+  }
+  if (!operation.labels().empty()) {
+    robot.set_labels(operation.labels());
   }
   write_robot(robot_id);
 }

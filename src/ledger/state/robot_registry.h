@@ -63,7 +63,7 @@ class RobotRegistry {
   void add_robot(RobotId robot_id);
   // Call it before `site` continues in `next_generation`.
   void require_reports(const proto::SiteRecord& site, std::uint32_t next_generation);
-  // Stores the report and the sdk_version of `operation`, where present.
+  // Stores the report, the sdk_version and the labels of `operation`, where present.
   void record_report(const proto::RobotOperation& operation);
   void count_permit(RobotId robot_id);
   void count_failed_grasp(RobotId robot_id);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "ledger/state/local_counts.h"
 #include "ledger/state/state_records.h"
 
 namespace fleetbrain {
@@ -108,16 +109,22 @@ Result<proto::PickPage> SiteHistory::read_picks(const proto::ReadPicksRequest& r
 
 proto::CountsReply SiteHistory::read_counts(const proto::ReadCountsRequest& request) const {
   std::map<std::uint32_t, proto::DayCounts> days;
-  scan_prefix(store_, make_key(KeyPrefix::kDay, request.first_day()),
+  // A local day also overlaps the previous or the next UTC day.
+  const std::uint32_t first_utc_day = std::max(request.first_day(), 1U) - 1;
+  scan_prefix(store_, make_key(KeyPrefix::kDay, first_utc_day),
               [&](std::string_view, std::string_view value) {
                 const auto counts = parse_record<proto::DayCounts>(value);
                 days[counts.day()] = counts;
-                return counts.day() < request.last_day();
+                return counts.day() <= request.last_day();
               });
   if (record_.has_current_day()) {
     days[record_.current_day().day()] = record_.current_day();
   }
   proto::CountsReply reply;
+  if (!request.time_zone().empty()) {
+    days = convert_to_local_days(store_, days, request.time_zone());
+    reply.set_has_local_days(true);
+  }
   for (auto& [day, counts] : days) {
     if (day >= request.first_day() && day <= request.last_day()) {
       *reply.add_days() = std::move(counts);
@@ -132,8 +139,8 @@ proto::SiteRecord& SiteHistory::modify_record() {
 }
 
 proto::DayCounts& SiteHistory::modify_day_counts(std::int64_t time_ms) {
-  const auto day = static_cast<std::uint32_t>(
-      std::chrono::milliseconds(std::max<std::int64_t>(time_ms, 0)) / std::chrono::days(1));
+  const std::chrono::milliseconds time(std::max<std::int64_t>(time_ms, 0));
+  const auto day = static_cast<std::uint32_t>(time / std::chrono::days(1));
   const bool has_counts = record_.has_current_day();
   proto::DayCounts& counts = *modify_record().mutable_current_day();
   if (!has_counts || counts.day() != day) {
@@ -145,6 +152,11 @@ proto::DayCounts& SiteHistory::modify_day_counts(std::int64_t time_ms) {
                  .value_or(proto::DayCounts{});
     counts.set_day(day);
   }
+  if (const auto interval = static_cast<std::uint32_t>(time / kCountInterval);
+      interval != record_.count_interval() && record_.format_version() >= kLedgerVersion3) {
+    record_.set_count_interval(interval);
+    store_day_snapshot(store_, interval, counts);
+  }
   return counts;
 }
 
@@ -152,7 +164,12 @@ std::uint64_t SiteHistory::count_submission(std::int64_t time_ms) {
   proto::DayCounts& counts = modify_day_counts(time_ms);
   counts.set_submitted_count(counts.submitted_count() + 1);
   record_.set_submitted_count(record_.submitted_count() + 1);
-  return record_.submitted_count();
+  return record_.submitted_count() + record_.reopened_count();
+}
+
+std::uint64_t SiteHistory::count_reopening() {
+  modify_record().set_reopened_count(record_.reopened_count() + 1);
+  return record_.submitted_count() + record_.reopened_count();
 }
 
 std::uint64_t SiteHistory::append_pick(const proto::Pick& pick) {

@@ -33,6 +33,8 @@ class SiteHistory {
   }
   // The last sequence that consumers may read. Unconfirmed picks can still change their cursors.
   [[nodiscard]] std::uint64_t get_feed_end() const;
+  // Whether the site has had `generation` in this history.
+  [[nodiscard]] bool has_generation(std::uint32_t generation) const;
   // Fails if the cursor was never issued.
   [[nodiscard]] Result<proto::PickPage> read_picks(const proto::ReadPicksRequest& request) const;
   [[nodiscard]] proto::CountsReply read_counts(const proto::ReadCountsRequest& request) const;
@@ -41,8 +43,9 @@ class SiteHistory {
   // The remaining methods may be called only while a command is applied.
   proto::SiteRecord& modify_record();
   proto::DayCounts& modify_day_counts(std::int64_t time_ms);
-  // Returns the number of tasks submitted so far.
+  // Both return the task's queue_order.
   std::uint64_t count_submission(std::int64_t time_ms);
+  std::uint64_t count_reopening();
   // Returns the pick's sequence.
   std::uint64_t append_pick(const proto::Pick& pick);
   // Erases the pick, and starts the feed after it. Keeps an operator's pick, which a restore

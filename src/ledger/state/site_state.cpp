@@ -66,7 +66,10 @@ CommandResult SiteState::apply_command(std::string_view bytes) {
        site.confirmed_pick_count() != command.confirmed_pick_count())) {
     history_.modify_record().set_confirmed_pick_count(command.confirmed_pick_count());
   }
-  TaskTransaction transaction{tasks_, history_, robots_, command, recovery_record_};
+  if (command.confirmed_event_count() > history_.get_record().confirmed_event_count()) {
+    history_.modify_record().set_confirmed_event_count(command.confirmed_event_count());
+  }
+  TaskTransaction transaction{tasks_, history_, robots_, command, recovery_record_, events_};
   CommandResult result;
   result.reserve(command.operations_size());
   for (proto::Operation& operation : *command.mutable_operations()) {
@@ -107,11 +110,18 @@ proto::LedgerResponse SiteState::apply_operation(TaskTransaction& transaction,
       break;
     case proto::Operation::kCancelTask:
       return cancel_task(transaction, operation.cancel_task().id());
+    case proto::Operation::kCancelGroup:
+      return cancel_group(transaction, operation.cancel_group());
+    case proto::Operation::kSetTaskPriority:
+      return set_task_priority(transaction, operation.set_task_priority());
+    case proto::Operation::kRetryTask:
+      return retry_task(transaction, operation.retry_task());
     case proto::Operation::kResolveTask:
       return resolve_task(transaction, operation.resolve_task());
     case proto::Operation::kBootRobot:
       if (!transaction.has_version_3()) {
         operation.mutable_boot_robot()->mutable_request()->clear_sdk_version();
+        operation.mutable_boot_robot()->mutable_request()->clear_labels();
       }
       if (robots_.boot_robot(operation.boot_robot(), get_generation(), time_ms)) {
         withdraw_assignment(transaction, RobotId{operation.boot_robot().robot_id()},
@@ -179,7 +189,8 @@ void SiteState::update_robot(TaskTransaction& transaction, const proto::RobotOpe
   if (is_current && operation.claims_task()) {
     assign_next_task(transaction, operation);
   }
-  if (is_current && (operation.has_report() || !operation.sdk_version().empty())) {
+  if (is_current &&
+      (operation.has_report() || !operation.sdk_version().empty() || !operation.labels().empty())) {
     robots_.record_report(operation);
     if (history_.is_reconciling_feed() && robots_.has_every_report(get_generation())) {
       history_.modify_record().mutable_hold()->clear_restored_pick_count();

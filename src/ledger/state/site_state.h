@@ -18,7 +18,11 @@ namespace fleetbrain {
 class SiteState {
  public:
   explicit SiteState(StateStore& store)
-      : history_(store), tasks_(store), robots_(store), audit_log_(store, history_) {}
+      : history_(store),
+        events_(store, history_),
+        tasks_(store),
+        robots_(store),
+        audit_log_(store, history_) {}
 
   // Takes a serialized proto::Command and returns one response for each operation.
   CommandResult apply_command(std::string_view bytes);
@@ -26,6 +30,7 @@ class SiteState {
   proto::RecoveryRecord take_recovery_record();
 
   [[nodiscard]] const SiteHistory& get_history() const { return history_; }
+  [[nodiscard]] const EventLog& get_events() const { return events_; }
   [[nodiscard]] const TaskTable& get_tasks() const { return tasks_; }
   [[nodiscard]] const RobotRegistry& get_robots() const { return robots_; }
   [[nodiscard]] const AuditLog& get_audit_log() const { return audit_log_; }
@@ -43,6 +48,7 @@ class SiteState {
   void raise_revocation_version();
 
   SiteHistory history_;
+  EventLog events_;
   TaskTable tasks_;
   RobotRegistry robots_;
   AuditLog audit_log_;

@@ -19,15 +19,19 @@ enum class KeyPrefix : char {
   kAlarmIndex = 'a',      // Task id -> nothing.
   kCancelledIndex = 'c',  // Task id -> nothing.
   kDay = 'd',             // Day -> DayCounts.
+  kEvent = 'e',           // Generation and sequence -> TaskEvent.
   kFailedIndex = 'f',     // Task id -> nothing.
+  kGroup = 'g',           // Group -> Group.
+  kGroupIndex = 'm',      // Group, a zero byte and task id -> nothing.
   // Slot -> Task. Slots are reused, so the deletion markers that a restart must skip are bounded
   // by the longest queue and not by the history.
   kOpenTask = 'o',
-  kPick = 'p',        // Sequence -> Pick.
-  kRobot = 'r',       // Robot id -> RobotRecord.
-  kSite = 's',        // SiteRecord.
-  kClosedTask = 't',  // Task id -> Task.
-  kAuditEntry = 'u',  // Sequence -> AuditEntry.
+  kPick = 'p',         // Sequence -> Pick.
+  kDaySnapshot = 'q',  // Count interval -> the DayCounts at its start.
+  kRobot = 'r',        // Robot id -> RobotRecord.
+  kSite = 's',         // SiteRecord.
+  kClosedTask = 't',   // Task id -> Task.
+  kAuditEntry = 'u',   // Sequence -> AuditEntry.
 };
 
 std::string make_key(KeyPrefix prefix, std::string_view suffix = {});

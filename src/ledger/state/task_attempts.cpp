@@ -1,5 +1,6 @@
 #include "ledger/state/task_attempts.h"
 
+#include "ledger/state/attempt_history.h"
 #include "ledger/state/retry_policy.h"
 
 namespace fleetbrain {
@@ -28,7 +29,8 @@ proto::AttemptRelease make_release(const proto::Task& task, proto::DoubtReason d
 
 void assign_next_task(TaskTransaction& transaction, const proto::RobotOperation& claim) {
   const RobotId robot_id{claim.robot_id()};
-  std::optional<proto::Task> next_task = transaction.tasks.find_next_task(claim);
+  std::optional<proto::Task> next_task =
+      transaction.tasks.find_next_task(claim, transaction.robots.get_robot(robot_id).labels());
   if (!next_task || transaction.tasks.find_robot_task(robot_id) != nullptr ||
       transaction.history.has_hold()) {
     return;
@@ -42,6 +44,7 @@ void assign_next_task(TaskTransaction& transaction, const proto::RobotOperation&
   transaction.advance_attempt(task);
   task.set_robot_id(robot_id.value);
   task.set_boot_count(claim.boot_count());
+  task.set_assign_delay_ms(transaction.command.time_ms() - task.submit_time_ms());
   transaction.change_state(std::move(task), TASK_STATE_ASSIGNED);
 }
 
@@ -75,8 +78,13 @@ void release_attempt(TaskTransaction& transaction, RobotId robot_id,
     retry_or_fail_task(transaction, *current, release.failure_reason());
     return;
   }
-  proto::Task task = *current;
-  task.set_doubt_reason(release.doubt_reason());
+  doubt_attempt(transaction, *current, release.doubt_reason());
+}
+
+void doubt_attempt(TaskTransaction& transaction, proto::Task task, proto::DoubtReason reason) {
+  task.set_doubt_reason(reason);
+  end_attempt_record(task, proto::AttemptRecord::OUTCOME_UNKNOWN, transaction.command.time_ms())
+      .set_doubt_reason(reason);
   transaction.change_state(std::move(task), TASK_STATE_IN_DOUBT);
 }
 

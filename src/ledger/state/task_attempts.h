@@ -19,6 +19,8 @@ void start_attempt(TaskTransaction& transaction, RobotId robot_id, BootCount boo
                    const proto::AttemptKey& key);
 void release_attempt(TaskTransaction& transaction, RobotId robot_id,
                      const proto::AttemptRelease& release);
+// Puts the task's newest attempt in doubt.
+void doubt_attempt(TaskTransaction& transaction, proto::Task task, proto::DoubtReason reason);
 // Ends the robot's attempt for `reason`, unless it has started.
 void withdraw_assignment(TaskTransaction& transaction, RobotId robot_id,
                          proto::FailureReason reason);

@@ -2,7 +2,9 @@
 
 #include <fmt/core.h>
 
+#include "ledger/state/attempt_history.h"
 #include "ledger/state/responses.h"
+#include "ledger/state/task_submission.h"
 #include "ledger/state/unreported_attempts.h"
 
 namespace fleetbrain {
@@ -17,10 +19,22 @@ proto::LedgerResponse make_state_conflict(const proto::Task& task, std::string_v
                   get_task_state_name(task.state()), task.attempt(), requirement));
 }
 
+// Returns false if the task has started or ended.
+bool try_cancel_task(TaskTransaction& transaction, proto::Task task) {
+  if (task.state() > TASK_STATE_ASSIGNED) {
+    return false;
+  }
+  interrupt_attempt_record(task, transaction.command.time_ms());
+  transaction.change_state(std::move(task), TASK_STATE_CANCELLED);
+  return true;
+}
+
 // `erased_pick` holds the feed positions that the pick had before restores.
 void apply_resolution(TaskTransaction& transaction, proto::Task& task, proto::TaskState resolution,
                       const proto::Outcome& erased_pick) {
   add_unreported_attempt(task, resolution);
+  end_attempt_record(task, proto::AttemptRecord::OUTCOME_UNKNOWN, transaction.command.time_ms())
+      .set_resolution(resolution);
   if (resolution == TASK_STATE_QUEUED) {
     return;
   }
@@ -50,10 +64,11 @@ void repeat_resolution(TaskTransaction& transaction,
     }
   }
   proto::Task task = find_or_recreate_task(transaction, chosen->task_id());
-  if (!is_open(task.state())) {
+  if (!is_open(task.state()) && !is_retryable(task)) {
     transaction.history.reconcile_pick(task.pick_sequence(), erased_pick);
     return;
   }
+  interrupt_attempt_record(task, transaction.command.time_ms());
   const std::uint64_t newest_attempt = std::max(task.attempt(), chosen->attempt());
   task.set_attempt(chosen->attempt());
   task.clear_robot_id();
@@ -74,12 +89,74 @@ proto::LedgerResponse cancel_task(TaskTransaction& transaction, std::string_view
   if (!task) {
     return make_task_not_found_response(task_id);
   }
-  if (task->state() == TASK_STATE_QUEUED || task->state() == TASK_STATE_ASSIGNED) {
-    transaction.change_state(std::move(*task), TASK_STATE_CANCELLED);
-  } else if (task->state() != TASK_STATE_CANCELLED) {
+  if (!try_cancel_task(transaction, *task) && task->state() != TASK_STATE_CANCELLED) {
     return make_state_conflict(*task, "only a queued or assigned task can be cancelled");
   }
   return make_task_response(*transaction.tasks.find_task(task_id));
+}
+
+proto::LedgerResponse cancel_group(TaskTransaction& transaction,
+                                   const proto::GroupRequest& request) {
+  const TaskGroups& groups = transaction.tasks.get_groups();
+  const std::vector<std::string> task_ids =
+      groups.list_task_ids(request.group(), request.after_id(), kGroupSliceSize);
+  for (const std::string& task_id : task_ids) {
+    if (std::optional<proto::Task> task = transaction.tasks.find_open_task(task_id)) {
+      try_cancel_task(transaction, std::move(*task));
+    }
+  }
+  proto::LedgerResponse response = groups.read_group(request.group());
+  if (task_ids.size() == kGroupSliceSize) {
+    response.mutable_group()->set_next_id(task_ids.back());
+  }
+  return response;
+}
+
+proto::LedgerResponse set_task_priority(TaskTransaction& transaction,
+                                        const proto::PriorityRequest& request) {
+  std::optional<proto::Task> task = transaction.tasks.find_task(request.id());
+  if (!task) {
+    return make_task_not_found_response(request.id());
+  }
+  if (task->priority() != request.priority()) {
+    if (!is_open(task->state()) && !is_retryable(*task)) {
+      return make_state_conflict(*task, "it will not run again");
+    }
+    if (!task->has_submitted_priority()) {
+      task->set_submitted_priority(task->priority());
+    }
+    task->set_priority(request.priority());
+    transaction.update_task(*task);
+  }
+  return make_task_response(std::move(*task));
+}
+
+proto::LedgerResponse retry_task(TaskTransaction& transaction, const proto::RetryRequest& request) {
+  std::optional<proto::Task> task = transaction.tasks.find_task(request.id());
+  if (!task) {
+    return make_task_not_found_response(request.id());
+  }
+  if (task->retry_count() > 0 && task->retried_attempt() == request.attempt()) {
+    return make_task_response(std::move(*task));
+  }
+  if (task->state() != TASK_STATE_FAILED || task->attempt() != request.attempt()) {
+    return make_state_conflict(
+        *task, fmt::format("it has not failed after attempt={}", request.attempt()));
+  }
+  if (!is_retryable(*task)) {
+    return make_state_conflict(
+        *task, "an operator has resolved it, so its item may have moved; submit a new task");
+  }
+  if (std::optional<std::string> limit = find_queue_limit(transaction, *task)) {
+    return make_error_response(proto::LedgerResponse::STATUS_OVERLOADED, std::move(*limit));
+  }
+  task->set_retry_count(task->retry_count() + 1);
+  task->set_retried_attempt(request.attempt());
+  task->clear_failed_attempt_count();
+  task->clear_returned_attempt_count();
+  task->clear_failure_reason();
+  transaction.change_state(std::move(*task), TASK_STATE_QUEUED);
+  return make_task_response(*transaction.tasks.find_task(request.id()));
 }
 
 proto::LedgerResponse resolve_task(TaskTransaction& transaction,

@@ -1,6 +1,8 @@
 #include "ledger/state/task_outcomes.h"
 
+#include "ledger/state/attempt_history.h"
 #include "ledger/state/retry_policy.h"
+#include "ledger/state/task_attempts.h"
 #include "ledger/state/unreported_attempts.h"
 
 namespace fleetbrain {
@@ -38,7 +40,9 @@ bool is_unrecorded_pick(const proto::Task& task, std::uint64_t attempt, std::uin
 // For an outcome of an earlier generation, of an attempt that `task` has no record of.
 OutcomeTarget classify_erased_outcome(const proto::Task& task, const Outcome& outcome) {
   const std::uint64_t attempt = outcome.key().attempt();
-  if (outcome.kind() == Outcome::KIND_UNKNOWN && task.state() <= TASK_STATE_ASSIGNED &&
+  // The restore may have erased the retry of a failed task too.
+  if (outcome.kind() == Outcome::KIND_UNKNOWN &&
+      (task.state() <= TASK_STATE_ASSIGNED || is_retryable(task)) &&
       !precedes_restore(task, attempt)) {
     return OutcomeTarget::kErasedDoubt;
   }
@@ -83,6 +87,10 @@ OutcomeTarget classify_outcome(const std::optional<proto::Task>& task, std::uint
 void record_current_outcome(TaskTransaction& transaction, proto::Task task,
                             const Outcome& outcome) {
   const Outcome::Kind kind = outcome.kind();
+  // The task's own fields describe an ordinary pick.
+  if (outcome.has_details() || task.state() == TASK_STATE_IN_DOUBT) {
+    add_reported_attempt(task, RobotId{task.robot_id()}, outcome, transaction.command.time_ms());
+  }
   if (kind == Outcome::KIND_PICKED) {
     count_successful_grasp(transaction, task);
     transaction.append_pick(task, outcome);
@@ -93,8 +101,7 @@ void record_current_outcome(TaskTransaction& transaction, proto::Task task,
     // Without `started` there was no permit, so the item cannot have moved.
     retry_or_fail_task(transaction, std::move(task), proto::FAILURE_REASON_GIVEN_BACK);
   } else {
-    task.set_doubt_reason(proto::DOUBT_REASON_ROBOT_UNSURE);
-    transaction.change_state(std::move(task), TASK_STATE_IN_DOUBT);
+    doubt_attempt(transaction, std::move(task), proto::DOUBT_REASON_ROBOT_UNSURE);
   }
 }
 
@@ -102,6 +109,7 @@ void record_late_outcome(TaskTransaction& transaction, proto::Task task, RobotId
                          const Outcome& outcome) {
   const proto::TaskState state = task.state();
   const bool is_picked = outcome.kind() == Outcome::KIND_PICKED;
+  add_reported_attempt(task, robot_id, outcome, transaction.command.time_ms());
   std::optional<proto::TaskState> resolution =
       take_unreported_attempt(task, outcome.key().attempt());
   if (is_picked && precedes_restore(task, outcome.key().attempt())) {
@@ -113,9 +121,10 @@ void record_late_outcome(TaskTransaction& transaction, proto::Task task, RobotId
     if (is_picked != (resolution == TASK_STATE_PICKED)) {
       transaction.set_alarm(task, is_picked ? proto::ALARM_PICKED_TWICE : proto::ALARM_NOT_PICKED);
     }
-    transaction.tasks.store_task(std::move(task), state);
+    transaction.update_task(std::move(task));
     return;
   }
+  interrupt_attempt_record(task, transaction.command.time_ms());
   if (!is_open(state)) {
     transaction.set_alarm(task, proto::ALARM_PICKED_AFTER_CLOSE);
   } else if (state >= TASK_STATE_STARTED && task.has_robot_id()) {
@@ -185,12 +194,16 @@ void record_outcome(TaskTransaction& transaction, RobotId robot_id, const Outcom
     case OutcomeTarget::kUnknownTask:
       return record_unknown_pick(transaction, robot_id, outcome);
     case OutcomeTarget::kErasedDoubt:
+      if (task && !is_open(task->state()) && !transaction.has_version_3()) {
+        return;
+      }
       // The doubt stops a resubmission of the task from running.
       return doubt_restored_task(transaction,
                                  find_or_recreate_task(transaction, outcome.key().task_id()));
     case OutcomeTarget::kErasedSecondPick:
       transaction.set_alarm(*task, proto::ALARM_PICKED_TWICE);
-      return transaction.tasks.store_task(std::move(*task), TASK_STATE_PICKED);
+      add_reported_attempt(*task, robot_id, outcome, transaction.command.time_ms());
+      return transaction.update_task(std::move(*task));
     case OutcomeTarget::kNone:
       return;
   }

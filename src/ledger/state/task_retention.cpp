@@ -46,6 +46,7 @@ proto::LedgerResponse purge_tasks(TaskTransaction& transaction,
       ++purged_count;
     }
   }
+  transaction.events.purge_events();
   proto::LedgerResponse response;
   response.set_purged_task_count(purged_count);
   return response;

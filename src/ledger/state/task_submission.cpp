@@ -15,6 +15,10 @@ using enum proto::TaskState;
 constexpr std::size_t kMaxOpenPayloadBytes = 128 << 20;
 // One robot's pinned tasks may fill this fraction of the site's queue.
 constexpr std::uint32_t kPinnedQueueDivisor = 10;
+// A task is urgent if less than this fraction of the queue has its priority or a higher one.
+constexpr std::size_t kUrgentQueueDivisor = 10;
+// Bounds the time of one assignment, and of one status.
+constexpr std::size_t kMaxQueueCount = 20'000;
 
 // The texts are canonical except for numbers: 2 and 2.0 reach the policy as they were written.
 bool is_same_payload(const std::string& left, const std::string& right) {
@@ -24,27 +28,44 @@ bool is_same_payload(const std::string& left, const std::string& right) {
   return left == right || parse_payload(left) == parse_payload(right);
 }
 
+std::int32_t get_submitted_priority(const proto::Task& task) {
+  return task.has_submitted_priority() ? task.submitted_priority() : task.priority();
+}
+
 bool has_same_content(const proto::Task& left, const proto::Task& right) {
-  return left.has_pinned_robot_id() == right.has_pinned_robot_id() &&
-         left.pinned_robot_id() == right.pinned_robot_id() && left.priority() == right.priority() &&
+  return get_requirement(left) == get_requirement(right) &&
+         get_submitted_priority(left) == get_submitted_priority(right) &&
+         left.group() == right.group() && left.due_time_ms() == right.due_time_ms() &&
          is_same_payload(left.payload(), right.payload());
 }
 
-std::optional<std::string> find_queue_limit(const TaskTransaction& transaction,
-                                            const proto::Task& task) {
+// An urgent task may exceed each limit by half.
+std::optional<std::string> find_exceeded_limit(const TaskTransaction& transaction,
+                                               const proto::Task& task, bool is_urgent) {
+  const auto exceeds_limit = [&](std::size_t value, std::size_t limit) {
+    return value > limit + (is_urgent ? (limit + 1) / 2 : 0);
+  };
+  const TaskTable& tasks = transaction.tasks;
   const std::uint32_t max_count = transaction.command.max_queued_tasks();
-  if (transaction.tasks.get_task_count(TASK_STATE_QUEUED) >= max_count) {
+  if (exceeds_limit(tasks.get_task_count(TASK_STATE_QUEUED) + 1, max_count)) {
     return fmt::format("the site's queue is full: max_queued_tasks={}", max_count);
   }
-  if (transaction.tasks.get_payload_bytes() + task.payload().size() > kMaxOpenPayloadBytes) {
+  if (exceeds_limit(tasks.get_payload_bytes() + get_content_bytes(task), kMaxOpenPayloadBytes)) {
     return fmt::format("the site's queue is full: its payloads are limited to {} bytes",
                        kMaxOpenPayloadBytes);
   }
   const std::uint32_t max_pinned_count = std::max(1U, max_count / kPinnedQueueDivisor);
-  if (task.has_pinned_robot_id() && transaction.tasks.get_pinned_queue_size(
-                                        RobotId{task.pinned_robot_id()}) >= max_pinned_count) {
+  if (task.has_pinned_robot_id() &&
+      exceeds_limit(tasks.get_pinned_queue_size(RobotId{task.pinned_robot_id()}) + 1,
+                    max_pinned_count)) {
     return fmt::format("the queue of robot={} is full: it is limited to {} tasks",
                        task.pinned_robot_id(), max_pinned_count);
+  }
+  if (!task.labels().empty() && exceeds_limit(tasks.get_queue_count() + 1, kMaxQueueCount) &&
+      !tasks.has_queue(get_requirement(task))) {
+    return fmt::format(
+        "the site's queue is full: it is limited to {} combinations of robot and labels",
+        kMaxQueueCount);
   }
   return std::nullopt;
 }
@@ -63,13 +84,27 @@ bool accepts_any_content(const TaskTransaction& transaction, const proto::Task& 
 void restore_content(TaskTransaction& transaction, proto::Task existing,
                      const proto::Task& submitted) {
   const proto::TaskState state = existing.state();
+  existing.clear_priority();
+  existing.clear_submitted_priority();
   existing.MergeFrom(submitted);
   existing.clear_lacks_content();
   existing.set_queue_order(transaction.history.count_submission(transaction.command.time_ms()));
+  transaction.tasks.get_groups().record_transition(existing, std::nullopt, state);
   transaction.tasks.store_task(std::move(existing), state);
 }
 
 }  // namespace
+
+std::optional<std::string> find_queue_limit(const TaskTransaction& transaction,
+                                            const proto::Task& task) {
+  std::optional<std::string> limit = find_exceeded_limit(transaction, task, /*is_urgent=*/false);
+  if (limit && transaction.has_version_3() &&
+      transaction.tasks.count_queued_tasks(task.priority()) * kUrgentQueueDivisor <
+          transaction.tasks.get_task_count(TASK_STATE_QUEUED)) {
+    return find_exceeded_limit(transaction, task, /*is_urgent=*/true);
+  }
+  return limit;
+}
 
 proto::SubmitResult submit_task(TaskTransaction& transaction, proto::Task&& task) {
   proto::SubmitResult result;

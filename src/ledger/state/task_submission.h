@@ -4,6 +4,15 @@
 
 namespace fleetbrain {
 
+// Whether the task has content that needs ledger version 3.
+inline bool is_extended_task(const proto::Task& task) {
+  return !task.labels().empty() || !task.group().empty() || task.due_time_ms() != 0;
+}
+
+// Returns the description of a limit that keeps `task` from being queued.
+std::optional<std::string> find_queue_limit(const TaskTransaction& transaction,
+                                            const proto::Task& task);
+
 // Queues a new task, unless its id exists or the queue is full.
 proto::SubmitResult submit_task(TaskTransaction& transaction, proto::Task&& task);
 

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "ledger/state/state_records.h"
+#include "support/common/labels.h"
 
 namespace fleetbrain {
 namespace {
@@ -38,7 +39,7 @@ class PageBudget {
 
   // Returns false if `task` does not fit the page. The first task always does.
   bool add_task(const proto::Task& task) {
-    payload_bytes_ += task.payload().size();
+    payload_bytes_ += get_content_bytes(task);
     return ++task_count_ == 1 ||
            (task_count_ <= limit_ && payload_bytes_ <= TaskTable::kMaxPagePayloadBytes);
   }
@@ -73,6 +74,20 @@ void collect_closed_tasks(StateStore& store, KeyPrefix prefix, std::string_view 
 }
 
 }  // namespace
+
+TaskRequirement get_requirement(const proto::Task& task) {
+  return {
+      task.has_pinned_robot_id() ? std::optional(RobotId{task.pinned_robot_id()}) : std::nullopt,
+      task.labels()};
+}
+
+std::size_t get_content_bytes(const proto::Task& task) {
+  std::size_t byte_count = task.payload().size() + task.labels().size() + task.group().size();
+  for (const proto::AttemptRecord& attempt : task.attempts()) {
+    byte_count += attempt.ByteSizeLong();
+  }
+  return byte_count;
+}
 
 proto::Task TaskTable::OpenTask::parse_task() const { return parse_record<proto::Task>(record); }
 
@@ -117,20 +132,27 @@ const proto::Task* TaskTable::find_robot_task(RobotId robot_id) const {
   return entry != robot_tasks_.end() ? &entry->second : nullptr;
 }
 
-std::optional<proto::Task> TaskTable::find_next_task(const proto::RobotOperation& claim) const {
-  static const Queue empty_queue;
-  const Queue& shared_queue = claim.excludes_shared_queue() ? empty_queue : shared_queue_;
-  const auto pinned = pinned_queues_.find(RobotId{claim.robot_id()});
-  const bool is_pinned_first =
-      pinned != pinned_queues_.end() &&
-      (shared_queue.empty() || pinned->second.begin()->first < shared_queue.begin()->first);
-  const Queue& queue = is_pinned_first ? pinned->second : shared_queue;
+std::optional<proto::Task> TaskTable::find_next_task(const proto::RobotOperation& claim,
+                                                     std::string_view robot_labels) const {
+  const Queue::value_type* first = nullptr;
+  const auto compare_queue = [&](const std::string&, const Queue& queue) {
+    if (first == nullptr || queue.begin()->first < first->first) {
+      first = &*queue.begin();
+    }
+  };
+  if (!claim.excludes_shared_queue()) {
+    visit_label_subsets(shared_queues_.by_labels, robot_labels, compare_queue);
+  }
+  if (const auto pinned = pinned_queues_.find(RobotId{claim.robot_id()});
+      pinned != pinned_queues_.end()) {
+    visit_label_subsets(pinned->second.by_labels, robot_labels, compare_queue);
+  }
   if (std::optional<proto::Task> retry = find_open_task(claim.retry_task_id());
-      retry && is_retry(*retry) &&
-      (queue.empty() || get_queue_key(*retry) < queue.begin()->first)) {
+      retry && is_retry(*retry) && includes_labels(robot_labels, retry->labels()) &&
+      (first == nullptr || get_queue_key(*retry) < first->first)) {
     return retry;
   }
-  return queue.empty() ? std::nullopt : std::optional(queue.begin()->second->parse_task());
+  return first == nullptr ? std::nullopt : std::optional(first->second->parse_task());
 }
 
 proto::TaskPage TaskTable::list_tasks(const proto::ListTasksRequest& request) const {
@@ -138,7 +160,11 @@ proto::TaskPage TaskTable::list_tasks(const proto::ListTasksRequest& request) co
   const std::string& after_id = request.after_id();
   // Each source adds one candidate beyond its page, which shows whether another page exists.
   std::vector<proto::Task> tasks;
-  if (request.has_alarm()) {
+  if (!request.group().empty()) {
+    for (const std::string& task_id : groups_.list_task_ids(request.group(), after_id, limit + 1)) {
+      tasks.push_back(find_task(task_id).value());
+    }
+  } else if (request.has_alarm()) {
     collect_closed_tasks(store_, KeyPrefix::kAlarmIndex, after_id, limit, tasks);
   } else if (!request.has_state()) {
     collect_closed_tasks(store_, KeyPrefix::kClosedTask, after_id, limit, tasks);
@@ -161,7 +187,8 @@ proto::TaskPage TaskTable::list_tasks(const proto::ListTasksRequest& request) co
     page.set_next_id(tasks.back().id());
   }
   for (proto::Task& task : tasks) {
-    if (!request.has_state() || task.state() == request.state()) {
+    if (request.has_state() ? task.state() == request.state()
+                            : !request.has_alarm() || task.alarm() != proto::ALARM_NONE) {
       *page.add_tasks() = std::move(task);
     }
   }
@@ -180,15 +207,59 @@ std::vector<std::string> TaskTable::get_open_task_ids(proto::TaskState first_sta
 
 std::size_t TaskTable::get_pinned_queue_size(RobotId robot_id) const {
   const auto queue = pinned_queues_.find(robot_id);
-  return queue != pinned_queues_.end() ? queue->second.size() : 0;
+  return queue != pinned_queues_.end() ? queue->second.task_count : 0;
+}
+
+bool TaskTable::has_pinned_task(RobotId robot_id, std::string_view robot_labels) const {
+  bool has_task = false;
+  if (const auto queues = pinned_queues_.find(robot_id); queues != pinned_queues_.end()) {
+    visit_label_subsets(queues->second.by_labels, robot_labels,
+                        [&](const std::string&, const Queue&) { has_task = true; });
+  }
+  return has_task;
+}
+
+bool TaskTable::has_queue(const TaskRequirement& requirement) const {
+  if (!requirement.pinned_robot_id) {
+    return shared_queues_.by_labels.contains(requirement.labels);
+  }
+  const auto queues = pinned_queues_.find(*requirement.pinned_robot_id);
+  return queues != pinned_queues_.end() && queues->second.by_labels.contains(requirement.labels);
+}
+
+std::map<TaskRequirement, std::size_t> TaskTable::count_queued_tasks() const {
+  std::map<TaskRequirement, std::size_t> counts = retry_counts_;
+  const auto add_queues = [&](std::optional<RobotId> robot_id, const Queues& queues) {
+    for (const auto& [labels, queue] : queues.by_labels) {
+      counts[{robot_id, labels}] += queue.size();
+    }
+  };
+  add_queues(std::nullopt, shared_queues_);
+  for (const auto& [robot_id, queues] : pinned_queues_) {
+    add_queues(robot_id, queues);
+  }
+  return counts;
+}
+
+std::size_t TaskTable::count_queued_tasks(std::int32_t min_priority) const {
+  std::size_t task_count = 0;
+  for (auto entry = priority_counts_.lower_bound(min_priority); entry != priority_counts_.end();
+       ++entry) {
+    task_count += entry->second;
+  }
+  return task_count;
 }
 
 void TaskTable::store_task(proto::Task&& task, std::optional<proto::TaskState> previous_state) {
+  groups_.record_transition(task, previous_state, task.state());
   std::optional<std::uint64_t> slot;
   if (previous_state && is_open(*previous_state)) {
     slot = remove_open_task(*previous_state, task.id());
   } else if (previous_state) {
-    CHECK(!is_open(task.state()));
+    if (is_open(task.state())) {
+      CHECK(previous_state == proto::TASK_STATE_FAILED);
+      store_.erase_value(make_key(KeyPrefix::kClosedTask, task.id()));
+    }
     if (const auto prefix = get_index_prefix(*previous_state)) {
       store_.erase_value(make_key(*prefix, task.id()));
     }
@@ -208,6 +279,7 @@ void TaskTable::store_task(proto::Task&& task, std::optional<proto::TaskState> p
 }
 
 void TaskTable::erase_closed_task(const proto::Task& task) {
+  groups_.record_transition(task, task.state(), std::nullopt);
   if (const auto prefix = get_index_prefix(task.state())) {
     store_.erase_value(make_key(*prefix, task.id()));
   }
@@ -230,15 +302,9 @@ void TaskTable::insert_open_task(const proto::Task& task, std::string record, st
       OpenTask{std::move(record), slot, id_offset, static_cast<std::uint32_t>(task.id().size())});
   const OpenTask* open_task = entry.get();
   CHECK(open_tasks_.at(task.state()).insert({IdKey(task.id()).prefix, std::move(entry)}).second);
-  payload_bytes_ += task.payload().size();
-  if (is_retry(task)) {
-    retry_sequences_[open_task] = next_retry_sequence_;
-    retry_queue_[next_retry_sequence_++] = task.id();
-  } else if (task.state() == proto::TASK_STATE_QUEUED) {
-    Queue& queue = task.has_pinned_robot_id() ? pinned_queues_[RobotId{task.pinned_robot_id()}]
-                                              : shared_queue_;
-    // Most tasks go to the end.
-    queue.emplace_hint(queue.end(), get_queue_key(task), open_task);
+  payload_bytes_ += get_content_bytes(task);
+  if (task.state() == proto::TASK_STATE_QUEUED) {
+    enqueue_task(task, open_task);
   } else if (task.state() != proto::TASK_STATE_IN_DOUBT) {
     CHECK(robot_tasks_.emplace(RobotId{task.robot_id()}, task).second);
   }
@@ -248,24 +314,54 @@ std::uint64_t TaskTable::remove_open_task(proto::TaskState state, std::string_vi
   const auto entry = open_tasks_[state].find(IdKey(task_id));
   CHECK(entry != open_tasks_[state].end());
   const proto::Task task = entry->open_task->parse_task();
-  const QueueKey key = get_queue_key(task);
-  if (is_retry(task)) {
-    retry_queue_.erase(retry_sequences_.extract(entry->open_task.get()).mapped());
-  } else if (state == proto::TASK_STATE_QUEUED && task.has_pinned_robot_id()) {
-    const auto queue = pinned_queues_.find(RobotId{task.pinned_robot_id()});
-    queue->second.erase(key);
-    if (queue->second.empty()) {
-      pinned_queues_.erase(queue);
-    }
-  } else if (state == proto::TASK_STATE_QUEUED) {
-    shared_queue_.erase(key);
+  if (state == proto::TASK_STATE_QUEUED) {
+    dequeue_task(task, entry->open_task.get());
   } else if (state != proto::TASK_STATE_IN_DOUBT) {
     robot_tasks_.erase(RobotId{task.robot_id()});
   }
-  payload_bytes_ -= task.payload().size();
+  payload_bytes_ -= get_content_bytes(task);
   const std::uint64_t slot = entry->open_task->slot;
   open_tasks_[state].erase(entry);
   return slot;
+}
+
+void TaskTable::enqueue_task(const proto::Task& task, const OpenTask* open_task) {
+  ++priority_counts_[task.priority()];
+  if (is_retry(task)) {
+    retry_sequences_[open_task] = next_retry_sequence_;
+    retry_queue_[next_retry_sequence_++] = task.id();
+    ++retry_counts_[get_requirement(task)];
+    return;
+  }
+  Queues& queues =
+      task.has_pinned_robot_id() ? pinned_queues_[RobotId{task.pinned_robot_id()}] : shared_queues_;
+  Queue& queue = queues.by_labels[task.labels()];
+  queue_count_ += queue.empty() ? 1 : 0;
+  // Most tasks go to the end.
+  queue.emplace_hint(queue.end(), get_queue_key(task), open_task);
+  ++queues.task_count;
+}
+
+void TaskTable::dequeue_task(const proto::Task& task, const OpenTask* open_task) {
+  --priority_counts_[task.priority()];
+  if (is_retry(task)) {
+    retry_queue_.erase(retry_sequences_.extract(open_task).mapped());
+    if (const auto count = retry_counts_.find(get_requirement(task)); --count->second == 0) {
+      retry_counts_.erase(count);
+    }
+    return;
+  }
+  const RobotId robot_id{task.pinned_robot_id()};
+  Queues& queues = task.has_pinned_robot_id() ? pinned_queues_.at(robot_id) : shared_queues_;
+  const auto queue = queues.by_labels.find(task.labels());
+  queue->second.erase(get_queue_key(task));
+  if (queue->second.empty()) {
+    queues.by_labels.erase(queue);
+    --queue_count_;
+  }
+  if (--queues.task_count == 0 && task.has_pinned_robot_id()) {
+    pinned_queues_.erase(robot_id);
+  }
 }
 
 void TaskTable::write_closed_task(proto::Task task) {

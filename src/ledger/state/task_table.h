@@ -11,11 +11,13 @@
 #include <queue>
 #include <string>
 #include <string_view>
+#include <tuple>
 #include <unordered_map>
 #include <vector>
 
 #include "fleetbrain/identifiers.h"
 #include "ledger/state/site_host.h"
+#include "ledger/state/task_groups.h"
 #include "proto/site_state.pb.h"
 
 namespace fleetbrain {
@@ -24,21 +26,34 @@ inline constexpr std::size_t kMaxTaskIdBytes = 128;
 
 constexpr bool is_open(proto::TaskState state) { return state <= proto::TASK_STATE_IN_DOUBT; }
 
+// What a robot needs to take a task.
+struct TaskRequirement {
+  std::optional<RobotId> pinned_robot_id;
+  std::string labels;
+  friend auto operator<=>(const TaskRequirement&, const TaskRequirement&) = default;
+};
+
+TaskRequirement get_requirement(const proto::Task& task);
+
+// The size of the task's payload, labels, group and history.
+std::size_t get_content_bytes(const proto::Task& task);
+
 // Stores and indexes a site's tasks; the task_* files decide their transitions. Open tasks are
 // also in memory. A returned pointer is valid until the next write.
 class TaskTable {
  public:
   static constexpr std::uint32_t kMaxPageSize = 1000;
-  // A page ends before the task whose payload would exceed this total.
+  // A page ends before the task whose content would exceed this total.
   static constexpr std::size_t kMaxPagePayloadBytes = 512 << 10;
 
-  // Negated priority, and queue_order.
-  using QueueKey = std::pair<std::int32_t, std::uint64_t>;
+  // Negated priority, due time and queue_order.
+  using QueueKey = std::tuple<std::int32_t, std::int64_t, std::uint64_t>;
   // Task ids by a number that is local to this object, and increases with each insertion.
   using RetryQueue = std::map<std::uint64_t, std::string>;
 
   static QueueKey get_queue_key(const proto::Task& task) {
-    return {-task.priority(), task.queue_order()};
+    return {-task.priority(), task.due_time_ms() != 0 ? task.due_time_ms() : INT64_MAX,
+            task.queue_order()};
   }
 
   // Loads the open tasks.
@@ -48,9 +63,10 @@ class TaskTable {
   [[nodiscard]] std::optional<proto::Task> find_open_task(std::string_view task_id) const;
   // The task that is assigned to the robot, or started by it and not in doubt.
   [[nodiscard]] const proto::Task* find_robot_task(RobotId robot_id) const;
-  // The queued task that the robot should run next: by priority, then by submission order. Of the
-  // retry queue, only claim.retry_task_id() is considered.
-  [[nodiscard]] std::optional<proto::Task> find_next_task(const proto::RobotOperation& claim) const;
+  // The queued task that the robot should run next: by QueueKey. Of the retry queue, only
+  // claim.retry_task_id() is considered.
+  [[nodiscard]] std::optional<proto::Task> find_next_task(const proto::RobotOperation& claim,
+                                                          std::string_view robot_labels) const;
   // The queued tasks that have a failure_reason. They are in neither the shared nor a pinned queue.
   [[nodiscard]] const RetryQueue& get_retry_queue() const { return retry_queue_; }
   [[nodiscard]] proto::TaskPage list_tasks(const proto::ListTasksRequest& request) const;
@@ -61,12 +77,22 @@ class TaskTable {
   [[nodiscard]] std::size_t get_task_count(proto::TaskState state) const {
     return open_tasks_[state].size();
   }
-  [[nodiscard]] std::size_t get_shared_queue_size() const { return shared_queue_.size(); }
+  // By the label set that their tasks require. None is empty.
+  [[nodiscard]] const auto& get_shared_queues() const { return shared_queues_.by_labels; }
   [[nodiscard]] std::size_t get_pinned_queue_size(RobotId robot_id) const;
-  // Of all open tasks.
+  [[nodiscard]] bool has_pinned_task(RobotId robot_id, std::string_view robot_labels) const;
+  // One for each requirement of a queued task outside the retry queue.
+  [[nodiscard]] std::size_t get_queue_count() const { return queue_count_; }
+  [[nodiscard]] bool has_queue(const TaskRequirement& requirement) const;
+  // Includes the retry queue.
+  [[nodiscard]] std::map<TaskRequirement, std::size_t> count_queued_tasks() const;
+  [[nodiscard]] std::size_t count_queued_tasks(std::int32_t min_priority) const;
+  // The get_content_bytes of all open tasks.
   [[nodiscard]] std::size_t get_payload_bytes() const { return payload_bytes_; }
+  [[nodiscard]] const TaskGroups& get_groups() const { return groups_; }
+  TaskGroups& get_groups() { return groups_; }
 
-  // `previous_state` is std::nullopt for a new task. A closed task never reopens.
+  // `previous_state` is std::nullopt for a new task.
   void store_task(proto::Task&& task, std::optional<proto::TaskState> previous_state);
   // Requires that `task` has no alarm.
   void erase_closed_task(const proto::Task& task);
@@ -106,19 +132,29 @@ class TaskTable {
   };
   using IdIndex = absl::btree_set<IdEntry, IdLess>;
   using Queue = absl::btree_map<QueueKey, const OpenTask*>;
+  struct Queues {
+    std::map<std::string, Queue> by_labels;
+    std::size_t task_count = 0;
+  };
 
   std::uint64_t allocate_slot();
   void insert_open_task(const proto::Task& task, std::string record, std::uint64_t slot);
   // Returns the task's slot.
   std::uint64_t remove_open_task(proto::TaskState state, std::string_view task_id);
+  void enqueue_task(const proto::Task& task, const OpenTask* open_task);
+  void dequeue_task(const proto::Task& task, const OpenTask* open_task);
   void write_closed_task(proto::Task task);
   void collect_open_tasks(proto::TaskState state, std::string_view after_id, std::size_t limit,
                           std::vector<proto::Task>& tasks) const;
 
   StateStore& store_;
+  TaskGroups groups_{store_};
   std::array<IdIndex, proto::TASK_STATE_IN_DOUBT + 1> open_tasks_;
-  Queue shared_queue_;
-  std::unordered_map<RobotId, Queue> pinned_queues_;
+  Queues shared_queues_;
+  std::unordered_map<RobotId, Queues> pinned_queues_;
+  std::size_t queue_count_ = 0;
+  absl::btree_map<std::int32_t, std::size_t> priority_counts_;  // Of the queued tasks.
+  std::map<TaskRequirement, std::size_t> retry_counts_;         // None is 0.
   RetryQueue retry_queue_;
   std::unordered_map<const OpenTask*, std::uint64_t> retry_sequences_;  // Keys of retry_queue_.
   std::uint64_t next_retry_sequence_ = 0;

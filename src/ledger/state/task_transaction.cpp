@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ledger/numbering/generation.h"
+#include "ledger/state/attempt_history.h"
 
 namespace fleetbrain {
 namespace {
@@ -27,6 +28,66 @@ void count_transition(const TaskTransaction& transaction, proto::TaskState previ
   counts.set_cancelled_count(counts.cancelled_count() + std::max(cancelled_change, 0));
 }
 
+proto::TaskEvent make_task_event(proto::TaskEvent::Type type, const proto::Task& task) {
+  proto::TaskEvent event;
+  event.set_type(type);
+  event.set_task_id(task.id());
+  event.set_group(task.group());
+  event.set_alarm(task.alarm());
+  event.mutable_attempt()->set_attempt(task.attempt());
+  return event;
+}
+
+// For an `attempt` whose end has put its task in `state`.
+std::optional<proto::TaskEvent::Type> find_event_type(const proto::AttemptRecord& attempt,
+                                                      proto::TaskState state) {
+  if (state != TASK_STATE_QUEUED) {
+    return state == TASK_STATE_FAILED ? proto::TaskEvent::TYPE_FAILED
+                                      : proto::TaskEvent::TYPE_IN_DOUBT;
+  }
+  if (attempt.has_resolution()) {
+    return proto::TaskEvent::TYPE_REQUEUED;
+  }
+  return attempt.failure_reason() != proto::FAILURE_REASON_NONE
+             ? std::optional(proto::TaskEvent::TYPE_ATTEMPT_FAILED)
+             : std::nullopt;
+}
+
+// A pick has no entry in the event log.
+std::optional<proto::TaskEvent> describe_transition(const proto::Task& task,
+                                                    proto::TaskState previous_state) {
+  const proto::TaskState state = task.state();
+  if (state == TASK_STATE_ASSIGNED || state == TASK_STATE_STARTED || state == TASK_STATE_PICKED) {
+    return std::nullopt;
+  }
+  if (state == TASK_STATE_CANCELLED) {
+    return make_task_event(proto::TaskEvent::TYPE_CANCELLED, task);
+  }
+  if (state == TASK_STATE_QUEUED && previous_state == TASK_STATE_FAILED) {
+    return make_task_event(proto::TaskEvent::TYPE_RETRIED, task);
+  }
+  // A resolution that a restore repeats can be that of an earlier attempt.
+  const proto::AttemptRecord* newest = find_attempt_record(task, task.attempt());
+  CHECK(!task.attempts().empty());
+  const proto::AttemptRecord& attempt = newest != nullptr ? *newest : *task.attempts().rbegin();
+  const std::optional<proto::TaskEvent::Type> type = find_event_type(attempt, state);
+  if (!type) {
+    return std::nullopt;
+  }
+  proto::TaskEvent event = make_task_event(*type, task);
+  *event.mutable_attempt() = attempt;
+  return event;
+}
+
+void store_existing_task(const TaskTransaction& transaction, proto::Task&& task,
+                         proto::TaskState previous_state) {
+  if (!transaction.has_version_3()) {
+    task.clear_attempts();
+    task.clear_assign_delay_ms();
+  }
+  transaction.tasks.store_task(std::move(task), previous_state);
+}
+
 }  // namespace
 
 void TaskTransaction::change_state(proto::Task task, proto::TaskState state) const {
@@ -45,9 +106,19 @@ void TaskTransaction::change_state(proto::Task task, proto::TaskState state) con
   }
   if (!is_open(state)) {
     task.clear_tried_robot_ids();
+  } else if (!is_open(previous_state)) {
+    task.set_queue_order(history.count_reopening());
   }
   count_transition(*this, previous_state, state);
-  tasks.store_task(std::move(task), previous_state);
+  if (auto event = has_version_3() ? describe_transition(task, previous_state) : std::nullopt) {
+    events.append_event(std::move(*event), command.time_ms());
+  }
+  store_existing_task(*this, std::move(task), previous_state);
+}
+
+void TaskTransaction::update_task(proto::Task task) const {
+  const proto::TaskState state = task.state();
+  store_existing_task(*this, std::move(task), state);
 }
 
 void TaskTransaction::advance_attempt(proto::Task& task) const {
@@ -66,6 +137,10 @@ void TaskTransaction::append_pick(proto::Task& task, const proto::Outcome& repor
   if (!is_version_1()) {
     add_erased_cursors(report, pick);
   }
+  pick.set_group(task.group());
+  if (has_version_3() && report.has_details()) {
+    *pick.mutable_details() = report.details();
+  }
   task.set_pick_sequence(history.append_pick(pick));
 }
 
@@ -73,6 +148,9 @@ void TaskTransaction::set_alarm(proto::Task& task, proto::Alarm alarm) const {
   task.set_alarm(alarm);
   proto::SiteRecord& record = history.modify_record();
   record.set_alarm_count(record.alarm_count() + 1);
+  if (has_version_3()) {
+    events.append_event(make_task_event(proto::TaskEvent::TYPE_ALARM, task), command.time_ms());
+  }
 }
 
 }  // namespace fleetbrain

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ledger/state/event_log.h"
 #include "ledger/state/ledger_version.h"
 #include "ledger/state/robot_registry.h"
 #include "ledger/state/site_history.h"
@@ -15,8 +16,10 @@ struct TaskTransaction {
   [[nodiscard]] bool is_version_1() const { return command.format_version() < kLedgerVersion2; }
   [[nodiscard]] bool has_version_3() const { return command.format_version() >= kLedgerVersion3; }
 
-  // Stores `task` in `state`, and clears the fields that `state` does not use.
+  // Stores `task` in `state`, clears the fields that `state` does not use, and logs the event.
   void change_state(proto::Task task, proto::TaskState state) const;
+  // Stores a task whose state is unchanged.
+  void update_task(proto::Task task) const;
   // Gives `task` the next attempt number of the ledger's generation.
   void advance_attempt(proto::Task& task) const;
   // Appends the pick by task.robot_id() to the feed. `report` has no key for an operator's
@@ -29,6 +32,7 @@ struct TaskTransaction {
   RobotRegistry& robots;
   const proto::Command& command;
   proto::RecoveryRecord& recovery_record;  // Gets the new resolutions.
+  EventLog& events;
 };
 
 }  // namespace fleetbrain

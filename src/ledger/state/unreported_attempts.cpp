@@ -1,5 +1,8 @@
 #include "ledger/state/unreported_attempts.h"
 
+#include "ledger/state/attempt_history.h"
+#include "ledger/state/task_attempts.h"
+
 namespace fleetbrain {
 namespace {
 
@@ -50,8 +53,14 @@ std::optional<proto::TaskState> take_restored_attempts(proto::Task& task) {
 }
 
 bool has_unknown_permit(const proto::Task& task) {
-  return task.state() >= TASK_STATE_STARTED && task.permit_duration_ns() == 0 &&
-         task.doubt_reason() != proto::DOUBT_REASON_ROBOT_UNSURE;
+  return is_open(task.state()) && task.state() >= TASK_STATE_STARTED &&
+         task.permit_duration_ns() == 0 && task.doubt_reason() != proto::DOUBT_REASON_ROBOT_UNSURE;
+}
+
+bool is_retryable(const proto::Task& task) {
+  return task.state() == TASK_STATE_FAILED && !task.has_recovery_record() &&
+         std::ranges::count(task.unreported_attempts(), TASK_STATE_FAILED,
+                            &proto::UnreportedAttempt::resolution) == 0;
 }
 
 proto::Task find_or_recreate_task(TaskTransaction& transaction, const std::string& task_id) {
@@ -72,14 +81,14 @@ void doubt_restored_task(TaskTransaction& transaction, proto::Task task) {
       (transaction.has_version_3() || (!transaction.is_version_1() && is_started_or_silent))) {
     task.set_permit_duration_ns(kMaxLegacyPermitDuration.count());
   }
+  interrupt_attempt_record(task, transaction.command.time_ms());
   transaction.advance_attempt(task);
   task.clear_robot_id();
-  task.set_doubt_reason(proto::DOUBT_REASON_LEDGER_RESTORED);
   const proto::SiteRecord& site = transaction.history.get_record();
   task.set_permit_duration_ns(std::max(
       task.permit_duration_ns(),
       site.has_term_generation() ? site.erased_permit_duration_ns() : site.permit_duration_ns()));
-  transaction.change_state(std::move(task), TASK_STATE_IN_DOUBT);
+  doubt_attempt(transaction, std::move(task), proto::DOUBT_REASON_LEDGER_RESTORED);
 }
 
 }  // namespace fleetbrain

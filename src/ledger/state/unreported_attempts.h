@@ -33,9 +33,14 @@ std::optional<proto::TaskState> take_restored_attempts(proto::Task& task);
 // Whether a robot may hold a permit for `task` whose duration ledger version 1 did not commit.
 bool has_unknown_permit(const proto::Task& task);
 
+// Whether the task has failed at a limit of its attempts, so that none of them has moved the item.
+// An operator's resolution as failed does not say that.
+bool is_retryable(const proto::Task& task);
+
 // Creates a queued task without content if a restore has erased it.
 proto::Task find_or_recreate_task(TaskTransaction& transaction, const std::string& task_id);
-// Puts an open task in doubt, under a new attempt that stands for those that a restore has erased.
+// Puts an open or retryable task in doubt, under a new attempt that stands for those that a restore
+// has erased.
 void doubt_restored_task(TaskTransaction& transaction, proto::Task task);
 
 }  // namespace fleetbrain

@@ -158,22 +158,24 @@ bool PermitGate::use_permit(RobotTime now) noexcept {
   return true;
 }
 
-bool PermitGate::report_outcome(PickOutcome outcome) noexcept {
+bool PermitGate::report_outcome(PickOutcome outcome, const OutcomeDetails& details) noexcept {
   const bool is_failure = outcome == PickOutcome::kFailed;
   const bool has_started = state_ >= PickState::kPermitted;
   // A restarted controller has lost its state, so its routine kFailed must not requeue the task.
-  if (state_ == PickState::kIdle ||
+  if (state_ == PickState::kIdle || !details.is_valid() ||
       (is_failure ? state_ == PickState::kInterrupted : !has_started)) {
     return false;
   }
+  publish_details(details);
   end_attempt(has_started ? to_stage(outcome) : Stage::kPermitUnused);
   return true;
 }
 
-bool PermitGate::settle_attempt(PickOutcome outcome) noexcept {
-  if (state_ != PickState::kInterrupted) {
+bool PermitGate::settle_attempt(PickOutcome outcome, const OutcomeDetails& details) noexcept {
+  if (state_ != PickState::kInterrupted || !details.is_valid()) {
     return false;
   }
+  publish_details(details);
   end_attempt(to_stage(outcome));
   return true;
 }
@@ -190,6 +192,14 @@ void PermitGate::end_attempt(Stage stage) noexcept {
   }
   state_ = PickState::kIdle;
   publish_stage(stage);
+}
+
+void PermitGate::publish_details(const OutcomeDetails& details) noexcept {
+  ReportedDetails& report = shared_.outcome_details.get_write_buffer();
+  report.number = number_;
+  report.reason_size = details.reason.copy(report.reason.data(), report.reason.size());
+  report.result_size = details.result.copy(report.result.data(), report.result.size());
+  shared_.outcome_details.publish_value();
 }
 
 void PermitGate::publish_stage(Stage stage) noexcept {

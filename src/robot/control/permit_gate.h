@@ -30,8 +30,8 @@ class PermitGate {
   }
   bool request_permit() noexcept;
   bool use_permit(RobotTime now) noexcept;
-  bool report_outcome(PickOutcome outcome) noexcept;
-  bool settle_attempt(PickOutcome outcome) noexcept;
+  bool report_outcome(PickOutcome outcome, const OutcomeDetails& details = {}) noexcept;
+  bool settle_attempt(PickOutcome outcome, const OutcomeDetails& details = {}) noexcept;
   // Ends the attempt if its permit has been requested and not used.
   void return_unused_permit() noexcept;
 
@@ -55,6 +55,7 @@ class PermitGate {
   void activate_permit(RobotTime now) noexcept;
   void apply_expiry(RobotTime now) noexcept;
   void end_attempt(AttemptProgress::Stage stage) noexcept;
+  void publish_details(const OutcomeDetails& details) noexcept;
   void publish_stage(AttemptProgress::Stage stage) noexcept;
   [[nodiscard]] ClosingRule get_closing_rule(const Chunk* chunk) const noexcept;
   void record_attempt(PickState state, bool uses_tool) noexcept;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <optional>
 #include <vector>
@@ -69,6 +70,15 @@ struct alignas(8) AttemptProgress {
   Stage stage = Stage::kNone;
 };
 
+// A copy of the OutcomeDetails of attempt `number`, published before its AttemptProgress.
+struct ReportedDetails {
+  AttemptNumber number;
+  std::size_t reason_size = 0;
+  std::size_t result_size = 0;
+  std::array<char, kMaxOutcomeReasonBytes> reason{};
+  std::array<char, kMaxOutcomeResultBytes> result{};
+};
+
 // Everything that the tick half and the session half share. Attempts are exchanged as state, not
 // as events, so no queue can overflow: once the session has offered a permit, it offers no other
 // attempt until it has read this one's outcome.
@@ -103,6 +113,7 @@ struct SharedState {
   std::atomic<std::uint64_t> invalid_measurement_count = 0;
   std::atomic<std::uint64_t> following_error_count = 0;
   std::atomic<std::uint64_t> loop_stall_count = 0;
+  TripleBuffer<ReportedDetails> outcome_details;  // Tick to session.
 };
 
 static_assert(std::atomic<StopReport>::is_always_lock_free);

@@ -114,6 +114,12 @@ void AttemptTracker::finish_attempt(proto::Outcome::Kind kind) {
   proto::Outcome& outcome = recent_outcomes_.emplace_back();
   encode_attempt_key(offer_.task, *outcome.mutable_key());
   outcome.set_kind(kind);
+  shared_.outcome_details.fetch_value();
+  if (const ReportedDetails& details = shared_.outcome_details.get_read_buffer();
+      details.number == offer_.number && details.reason_size + details.result_size > 0) {
+    outcome.mutable_details()->set_reason(details.reason.data(), details.reason_size);
+    outcome.mutable_details()->set_result(details.result.data(), details.result_size);
+  }
   journal_.add_outcome(outcome);
   clear_attempt();
 }

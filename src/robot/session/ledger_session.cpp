@@ -6,6 +6,7 @@
 #include "protocol/boot_nonce.h"
 #include "protocol/sync_delays.h"
 #include "support/common/bytes.h"
+#include "support/common/labels.h"
 
 namespace fleetbrain {
 namespace {
@@ -57,7 +58,7 @@ Duration get_batching_delay(const proto::UplinkMessage& message) {
 }
 
 void encode_outcomes(const std::deque<proto::Outcome>& outcomes, proto::SyncRequest& request) {
-  std::size_t total_bytes = 0;
+  std::size_t total_bytes = request.labels().size();
   for (const proto::Outcome& outcome : outcomes) {
     total_bytes += outcome.ByteSizeLong();
     if (total_bytes > kMaxOutcomeBytes && request.outcomes_size() > 0) {
@@ -278,6 +279,7 @@ void LedgerSession::handle_timeout(RobotTime now) {
   if (is_booting()) {
     journal_.get_coverage().fill_boot_request(*message.mutable_boot_request());
     message.mutable_boot_request()->set_nonce(boot_nonce_);
+    message.mutable_boot_request()->set_labels(*make_label_set(context_.options.labels));
     message.mutable_boot_request()->set_expected_boot_count(expected_boot_count_.value);
     journal_.fill_known_membership(*message.mutable_boot_request());
   } else {
@@ -316,11 +318,14 @@ void LedgerSession::encode_sync_request(RobotTime now, proto::SyncRequest& reque
     attempt_sync_id_ = newest_sync_id_;
   }
   journal_.fill_known_membership(request);
+  journal_.get_coverage().fill_sync_request(request);
+  if (request.has_coverage()) {
+    request.set_labels(*make_label_set(context_.options.labels));
+  }
   encode_outcomes(journal_.get_unsaved_outcomes(), request);
   if (const std::optional<std::uint32_t> generation = journal_.get_saved_generation()) {
     request.set_saved_generation(*generation);
   }
-  journal_.get_coverage().fill_sync_request(request);
   request.set_tick_count(context_.shared.tick_count.load(std::memory_order_relaxed));
   request.set_fallback_tick_count(
       context_.shared.fallback_tick_count.load(std::memory_order_relaxed));

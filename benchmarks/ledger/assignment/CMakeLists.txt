@@ -1,0 +1,1 @@
+fleetbrain_add_executable(ledger_assignment fleetbrain::ledger)

@@ -1,0 +1,120 @@
+#include "cli/csv_reader.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
+#include <boost/spirit/home/x3.hpp>
+#include <optional>
+
+#include "support/common/check.h"
+#include "support/common/text.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr int kMaxTitleLineCount = 20;
+
+using CsvCells = std::vector<std::string>;
+
+// Removes one row of RFC 4180 from `text`. Returns std::nullopt if its quotes are malformed.
+std::optional<CsvCells> take_csv_row(std::string_view& text, char delimiter) {
+  namespace x3 = boost::spirit::x3;
+  const auto cell_end = x3::lit(delimiter) | x3::eol | x3::eoi;
+  const auto quoted_cell = x3::omit[*x3::lit(' ')] >> '"' >>
+                           *(('"' >> x3::char_('"')) | (x3::byte_ - '"')) >> '"' >>
+                           x3::omit[*x3::lit(' ')];
+  CsvCells cells;
+  const char* position = text.begin();
+  do {
+    std::string& cell = cells.emplace_back();
+    if (!x3::parse(position, text.end(), quoted_cell, cell)) {
+      const char* start = position;
+      x3::parse(position, text.end(), *(x3::byte_ - cell_end));
+      cell = trim_text({start, position});
+      if (cell.starts_with('"')) {
+        return std::nullopt;
+      }
+    }
+  } while (x3::parse(position, text.end(), x3::lit(delimiter)));
+  if (!x3::parse(position, text.end(), cell_end)) {
+    return std::nullopt;
+  }
+  text = {position, text.end()};
+  return cells;
+}
+
+struct CsvHeader {
+  CsvCells names;
+  char delimiter = ',';
+};
+
+// Removes the header and all that precedes it from `text`.
+std::optional<CsvHeader> take_csv_header(std::string_view& text, std::string_view key_column) {
+  const auto is_key = [&](const std::string& name) { return boost::iequals(name, key_column); };
+  for (int line_count = 0; line_count <= kMaxTitleLineCount; ++line_count) {
+    for (const char delimiter : {',', ';', '\t'}) {
+      std::string_view rest = text;
+      if (auto names = take_csv_row(rest, delimiter);
+          names && std::ranges::any_of(*names, is_key)) {
+        text = rest;
+        return CsvHeader{std::move(*names), delimiter};
+      }
+    }
+    text.remove_prefix(
+        std::min(text.find_first_not_of("\r\n", text.find_first_of("\r\n")), text.size()));
+  }
+  return std::nullopt;
+}
+
+Result<CsvRow> take_named_row(std::string_view& text, const CsvHeader& header) {
+  std::optional<CsvCells> cells = take_csv_row(text, header.delimiter);
+  if (!cells) {
+    return Error{"a quoted cell has no closing quote, or text after it"};
+  }
+  CsvRow row;
+  if (*cells == header.names) {
+    return row;  // Of a concatenated file.
+  }
+  for (std::size_t index = 0; index < std::max(cells->size(), header.names.size()); ++index) {
+    const bool has_name = index < header.names.size() && !header.names[index].empty();
+    if (index >= cells->size() && has_name && !row.empty()) {
+      return Error{fmt::format("the row has {} cells, and the header {}", cells->size(),
+                               header.names.size())};
+    }
+    if (index < cells->size() && !(*cells)[index].empty()) {
+      if (!has_name) {
+        return Error{fmt::format("cell {} is in a column without a name", index + 1)};
+      }
+      row.emplace_back(header.names[index], std::move((*cells)[index]));
+    }
+  }
+  return row;
+}
+
+}  // namespace
+
+Result<> read_csv_rows(std::string_view text, std::string_view key_column,
+                       const std::function<Result<>(const CsvRow& row)>& handle_row) {
+  std::string_view rest = remove_byte_order_mark(text);
+  const std::optional<CsvHeader> header = take_csv_header(rest, key_column);
+  if (!header) {
+    return Error{
+        fmt::format("1: expected JSON, or CSV whose header row has the column \"{}\"", key_column)};
+  }
+  while (!rest.empty()) {
+    const char* row_start = rest.begin();
+    const Result<CsvRow> row = take_named_row(rest, *header);
+    if (row && row->empty()) {
+      continue;
+    }
+    if (const Result<> result = row ? handle_row(*row) : Result<>(row.error()); !result) {
+      const char line_break = text.find('\n') != std::string_view::npos ? '\n' : '\r';
+      return Error{fmt::format("{}: {}", 1 + std::count(text.begin(), row_start, line_break),
+                               result.error().message)};
+    }
+  }
+  return {};
+}
+
+}  // namespace fleetbrain

@@ -1,0 +1,118 @@
+#include "ledger/leader/robot_availability.h"
+
+#include <algorithm>
+
+#include "support/common/labels.h"
+
+namespace fleetbrain {
+
+void RobotAvailability::update_robot(RobotId robot_id, proto::RobotMode mode) {
+  const proto::RobotRecord& robot = state_.get_robots().get_robot(robot_id);
+  const std::size_t index = find_or_add_robot(robot_id);
+  online_robots_[index] = mode != proto::ROBOT_MODE_OFFLINE;
+  if (const auto labels = robot.is_disabled() ? std::string_view() : robot.labels();
+      labels != robots_[index].labels) {
+    set_labels(index, labels);
+  }
+}
+
+proto::UnassignableReason RobotAvailability::find_unassignable_reason(
+    const TaskRequirement& requirement) const {
+  using enum proto::UnassignableReason;
+  bool is_online = true;
+  if (const std::optional<RobotId> robot_id = requirement.pinned_robot_id) {
+    const proto::RobotRecord& robot = state_.get_robots().get_robot(*robot_id);
+    if (robot.boot_count() == 0 && !state_.get_robots().get_robots().contains(*robot_id)) {
+      return UNASSIGNABLE_REASON_ROBOT_UNKNOWN;
+    }
+    if (robot.is_disabled()) {
+      return UNASSIGNABLE_REASON_ROBOT_DISABLED;
+    }
+    if (!includes_labels(robot.labels(), requirement.labels)) {
+      return UNASSIGNABLE_REASON_LABELS_UNMATCHED;
+    }
+    const auto index = indices_.find(robot_id->value);
+    is_online =
+        robot.boot_count() != 0 && (index == indices_.end() || online_robots_[index->second]);
+  } else if (!requirement.labels.empty()) {
+    const RobotSet robots = find_robots(requirement.labels);
+    if (robots.none()) {
+      return UNASSIGNABLE_REASON_LABELS_UNMATCHED;
+    }
+    is_online = robots.intersects(online_robots_);
+  }
+  return is_online ? UNASSIGNABLE_REASON_NONE : UNASSIGNABLE_REASON_ROBOT_OFFLINE;
+}
+
+void RobotAvailability::annotate_task(proto::Task& task) const {
+  if (task.state() == proto::TASK_STATE_QUEUED) {
+    task.set_unassignable_reason(find_unassignable_reason(get_requirement(task)));
+  }
+}
+
+void RobotAvailability::annotate_status(proto::SiteStatus& status) const {
+  constexpr int kMaxListedRequirementCount = 100;
+  auto& entries = *status.mutable_unassignable_tasks();
+  for (const auto& [requirement, task_count] : state_.get_tasks().count_queued_tasks()) {
+    const proto::UnassignableReason reason = find_unassignable_reason(requirement);
+    if (reason == proto::UNASSIGNABLE_REASON_NONE) {
+      continue;
+    }
+    status.set_unassignable_task_count(status.unassignable_task_count() + task_count);
+    proto::UnassignableTasks& entry = *entries.Add();
+    if (const std::optional<RobotId> robot_id = requirement.pinned_robot_id) {
+      entry.set_pinned_robot_id(robot_id->value);
+    }
+    entry.set_labels(requirement.labels);
+    entry.set_reason(reason);
+    entry.set_task_count(task_count);
+  }
+  std::stable_sort(
+      entries.pointer_begin(), entries.pointer_end(),
+      [](const auto* left, const auto* right) { return left->task_count() > right->task_count(); });
+  entries.erase(entries.begin() + std::min(entries.size(), kMaxListedRequirementCount),
+                entries.end());
+}
+
+std::size_t RobotAvailability::find_or_add_robot(RobotId robot_id) {
+  const auto [entry, is_new] = indices_.try_emplace(robot_id.value, robots_.size());
+  if (is_new) {
+    robots_.push_back({robot_id});
+  }
+  if (robots_.size() > online_robots_.size()) {
+    online_robots_.resize(2 * robots_.size());
+    for (auto& label_entry : label_robots_) {
+      label_entry.second.resize(online_robots_.size());
+    }
+  }
+  return entry->second;
+}
+
+void RobotAvailability::set_labels(std::size_t index, std::string_view labels) {
+  for (std::string_view old_labels = robots_[index].labels; !old_labels.empty();) {
+    const auto entry = label_robots_.find(take_token(old_labels, kLabelTerminator));
+    if (entry->second.reset(index).none()) {
+      label_robots_.erase(entry);
+    }
+  }
+  robots_[index].labels = labels;
+  while (!labels.empty()) {
+    const std::string label(take_token(labels, kLabelTerminator));
+    label_robots_.try_emplace(label, online_robots_.size()).first->second.set(index);
+  }
+}
+
+RobotAvailability::RobotSet RobotAvailability::find_robots(std::string_view labels) const {
+  RobotSet robots(online_robots_.size());
+  robots.set(0, robots_.size(), true);
+  while (!labels.empty()) {
+    const auto entry = label_robots_.find(take_token(labels, kLabelTerminator));
+    if (entry == label_robots_.end()) {
+      return {};
+    }
+    robots &= entry->second;
+  }
+  return robots;
+}
+
+}  // namespace fleetbrain
