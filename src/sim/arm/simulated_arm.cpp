@@ -5,6 +5,7 @@
 
 #include "protocol/conversion.h"
 #include "sim/arm/message_recorder.h"
+#include "sim/scenario/task_zones.h"
 #include "support/common/check.h"
 
 namespace fleetbrain::sim {
@@ -27,7 +28,8 @@ Duration get_permit_lead_time(const Scenario& scenario) {
 }  // namespace
 
 std::shared_ptr<const RobotOptions> make_robot_options(const Scenario& scenario,
-                                                       std::uint32_t access_point) {
+                                                       const RobotLocation& location) {
+  const std::optional<std::string> zone = find_zone(scenario, location.site, location.robot_id);
   std::vector<JointSpecification> joints = toy_arm::get_joints();
   joints[toy_arm::kGripper].grip_sensor = {GripSensorType::kWidth};
   return std::make_shared<const RobotOptions>(
@@ -35,10 +37,11 @@ std::shared_ptr<const RobotOptions> make_robot_options(const Scenario& scenario,
                    .tick_period = kTickPeriod,
                    .rate_hz = scenario.control.rate_hz,
                    .horizon = scenario.control.horizon,
-                   .access_point = "ap" + std::to_string(access_point),
+                   .access_point = "ap" + std::to_string(location.access_point),
                    .is_simulated = true,
                    .observation_bytes = scenario.control.observation_bytes,
-                   .min_observation_bytes = scenario.control.min_observation_bytes});
+                   .min_observation_bytes = scenario.control.min_observation_bytes,
+                   .labels = zone ? std::vector{*zone} : std::vector<std::string>()});
 }
 
 SimulatedArm::SimulatedArm(const ArmContext& context, std::uint32_t robot,

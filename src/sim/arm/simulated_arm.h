@@ -33,9 +33,9 @@ struct ArmContext {
   SecureRandom& secure_random;
 };
 
-// The options of the arms of one access point, which may share the result.
+// Without tasks.zones, the arms of one access point may share the result.
 std::shared_ptr<const RobotOptions> make_robot_options(const Scenario& scenario,
-                                                       std::uint32_t access_point);
+                                                       const RobotLocation& location);
 
 // A toy arm in its work cell, run by the production RobotCore. It records every event of one robot
 // but the roaming gaps, and its PickEvents. Performs no I/O; not thread-safe. Every time is on the

@@ -92,6 +92,8 @@ class ShardChecker {
         sites[reset->site].resets.push_back(*reset);
       } else if (const auto* resume = std::get_if<ResumeEvent>(&event)) {
         sites[resume->site].resumes.push_back(*resume);
+      } else if (auto* event_page = std::get_if<EventPageEvent>(&event)) {
+        sites[event_page->site].event_pages.push_back(std::move(*event_page));
       } else if (auto* page = std::get_if<FeedPageEvent>(&event)) {
         sites[page->site].feed_pages.push_back(std::move(*page));
       }
@@ -99,6 +101,7 @@ class ShardChecker {
     RETURN_IF_ERROR(hash);
     for (auto& [site, events] : sites) {
       check_site(context_, site, events, totals);
+      check_event_feed(context_, site, events, totals);
       check_retries(context_, site, events, totals);
       check_task_progress(context_, site, events, totals);
       check_unplaced_items(context_, availability_, events, totals);

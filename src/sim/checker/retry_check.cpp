@@ -5,6 +5,7 @@
 #include <set>
 
 #include "sim/scenario/scenario_keys.h"
+#include "sim/scenario/task_zones.h"
 
 namespace fleetbrain::sim {
 namespace {
@@ -48,6 +49,7 @@ class RetryCheck {
 
   void check_limit_and_backoff(const TaskEvents& task) {
     std::set<std::uint64_t> returned_attempts;
+    std::set<std::uint64_t> retried_attempts = list_retried_attempts(task);
     const PickEvent* failure = nullptr;
     for (const PickEvent& event : task.steps) {
       if (event.step == PickStep::kFailedGrasp || event.step == PickStep::kGiveBack) {
@@ -55,6 +57,12 @@ class RetryCheck {
       } else if (event.step == PickStep::kPermit) {
         returned_attempts.erase(event.attempt);
       } else if (event.step == PickStep::kAssigned) {
+        // The retry of a failed task resets its counts and its backoff.
+        if (std::erase_if(retried_attempts,
+                          [&](std::uint64_t attempt) { return attempt < event.attempt; }) > 0) {
+          returned_attempts.clear();
+          failure = nullptr;
+        }
         if (returned_attempts.insert(event.attempt).second &&
             returned_attempts.size() == kMaxReturnCount * (1 + events_.resets.size()) + 1) {
           report_step(event,
@@ -68,8 +76,7 @@ class RetryCheck {
   }
 
   void check_failing_robots() {
-    if (!is_undisturbed_ || failing_robot_ids_.empty() ||
-        failing_robot_ids_.size() == context_.scenario->sites[site_].robot_count) {
+    if (!is_undisturbed_ || failing_robot_ids_.empty()) {
       return;
     }
     std::map<std::uint32_t, std::vector<const PickEvent*>> robot_steps;
@@ -77,7 +84,7 @@ class RetryCheck {
       const auto is_of_failing_robot = [&](const PickEvent& event) {
         return failing_robot_ids_.contains(event.robot_id);
       };
-      if (is_shared(task) && !task.steps.empty() &&
+      if (is_shared(task) && has_healthy_robot(task) && !task.steps.empty() &&
           std::ranges::all_of(task.steps, is_of_failing_robot) &&
           std::ranges::none_of(
               task.steps,
@@ -101,6 +108,18 @@ class RetryCheck {
  private:
   static bool is_shared(const TaskEvents& task) {
     return !task.submits.empty() && task.submits.front().pinned_robot_id < 0;
+  }
+
+  [[nodiscard]] bool has_healthy_robot(const TaskEvents& task) const {
+    const Scenario& scenario = *context_.scenario;
+    const std::optional<std::string> zone = find_required_zone(scenario, task);
+    for (std::uint32_t robot_id = 0; robot_id < scenario.sites[site_].robot_count; ++robot_id) {
+      if (!failing_robot_ids_.contains(robot_id) &&
+          (!zone || zone == find_zone(scenario, site_, robot_id))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   // Whether each allowed grasp had a distinct robot, and the last had not failed its previous

@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -33,6 +35,7 @@ struct SiteEvents {
   std::vector<FeedPageEvent> feed_pages;
   std::vector<LedgerResetEvent> resets;
   std::vector<ResumeEvent> resumes;
+  std::vector<EventPageEvent> event_pages;
 };
 
 // From the request to the reply.
@@ -47,6 +50,17 @@ bool is_retained(const std::vector<LedgerResetEvent>& resets, const Interval& co
 // Checks that the feed is gapless and stable and that a consumer skips no pick, and
 // fills in the tasks' feed fields. Returns whether the final read is complete.
 bool check_feed(const RunContext& context, std::uint32_t site, SiteEvents& events, Totals& totals);
+
+// With tasks.follows_events: checks that the event feed is gapless, and agrees with the tasks'
+// final states and the operator's retries.
+void check_event_feed(const RunContext& context, std::uint32_t site, SiteEvents& events,
+                      Totals& totals);
+
+// The zone of the robots that may run the task.
+std::optional<std::string> find_required_zone(const Scenario& scenario, const TaskEvents& task);
+
+// The attempts after which a retry may have taken effect.
+std::set<std::uint64_t> list_retried_attempts(const TaskEvents& task);
 
 // `description` completes the sentence "in attempt=N the robot ...".
 Violation make_step_violation(const Scenario& scenario, const char* promise, const PickEvent& event,

@@ -3,6 +3,7 @@
 #include "ledger/numbering/generation.h"
 #include "sim/checker/site_check.h"
 #include "sim/scenario/scenario_keys.h"
+#include "sim/scenario/task_zones.h"
 
 namespace fleetbrain::sim {
 namespace {
@@ -266,6 +267,10 @@ class TaskCheck {
         task_.submits.front().pinned_robot_id != event.robot_id) {
       report_step(event, "grasped for a task that names another robot");
     }
+    if (const auto zone = find_required_zone(*context_.scenario, task_);
+        zone && zone != find_zone(*context_.scenario, site_, event.robot_id)) {
+      report_step(event, "grasped for a task that requires " + *zone);
+    }
     if (event.step == PickStep::kGrasp && (grasp_ == nullptr || may_run_again(*grasp_, event))) {
       ++allowed_place_count_;
       grasp_ = &event;
@@ -371,6 +376,23 @@ bool is_retained(const std::vector<LedgerResetEvent>& resets, const Interval& co
     return confirmation.end >= reset.retained_time && confirmation.start <= reset.time &&
            reset.time <= time;
   });
+}
+
+std::optional<std::string> find_required_zone(const Scenario& scenario, const TaskEvents& task) {
+  if (task.submits.empty() || task.submits.front().pinned_robot_id >= 0) {
+    return std::nullopt;
+  }
+  return find_task_zone(scenario, task.submits.front().site, task.submits.front().task_id);
+}
+
+std::set<std::uint64_t> list_retried_attempts(const TaskEvents& task) {
+  std::set<std::uint64_t> attempts;
+  for (const ResolveEvent& resolve : task.resolves) {
+    if (resolve.resolution == kRetryResolution && resolve.status / 100 != 4) {
+      attempts.insert(resolve.attempt);
+    }
+  }
+  return attempts;
 }
 
 Violation make_step_violation(const Scenario& scenario, const char* promise, const PickEvent& event,

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "sim/scenario/task_zones.h"
+
 namespace fleetbrain::sim {
 namespace {
 
@@ -53,6 +55,7 @@ class TaskProgressCheck {
   }
 
   void check_assignment(const TaskEvents& task, const PickEvent& assignment) {
+    const std::optional<std::string> zone = find_required_zone(*context_.scenario, task);
     const bool is_pinned = !task.submits.empty() && task.submits.front().pinned_robot_id >= 0;
     // Consecutive, because a robot is also idle between the tasks of a backlog.
     Duration idle_time{};
@@ -62,6 +65,8 @@ class TaskProgressCheck {
          time < assignment.time; time += kIdleSampleInterval) {
       const bool is_any_busy = std::ranges::any_of(robots_, [&](const RobotActivity* robot) {
         return (!is_pinned || robot->identity.robot_id == assignment.robot_id) &&
+               (!zone ||
+                zone == find_zone(*context_.scenario, assignment.site, robot->identity.robot_id)) &&
                robot->find_active_period(time) != nullptr;
       });
       idle_time = is_any_busy ? 0s : idle_time + kIdleSampleInterval;

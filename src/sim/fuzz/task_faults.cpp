@@ -36,4 +36,18 @@ void draw_task_faults(ScenarioDraft& draft) {
   }
 }
 
+void draw_task_features(ScenarioDraft& draft) {
+  Scenario& scenario = draft.get_scenario();
+  // All of them need ledger version 3.
+  if (scenario.virtual_time.outdated_brain_count > 0) {
+    return;
+  }
+  scenario.tasks.zone_count = draft.draw_choice({0U, 0U, 0U, 2U, 3U});
+  scenario.tasks.follows_events = draft.draw_bernoulli(0.6);
+  scenario.virtual_time.retries_failed_tasks = draft.draw_bernoulli(0.4);
+  if (scenario.virtual_time.retries_failed_tasks && scenario.tasks.failure_fraction > 0) {
+    scenario.tasks.failure_fraction = draft.draw_choice({0.4, 0.7});
+  }
+}
+
 }  // namespace fleetbrain::sim

@@ -7,4 +7,7 @@ namespace fleetbrain::sim {
 // In some scenarios, adds bad tasks and grippers that fail every grasp.
 void draw_task_faults(ScenarioDraft& draft);
 
+// In some scenarios, adds zones, a consumer of the event feed, and retries of failed tasks.
+void draw_task_features(ScenarioDraft& draft);
+
 }  // namespace fleetbrain::sim

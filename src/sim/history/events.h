@@ -262,6 +262,26 @@ struct FeedPageEvent {
 };
 BOOST_DESCRIBE_STRUCT(FeedPageEvent, (), (time, site, latency, after_position, entries, is_final))
 
+struct EventFeedEntry {
+  std::uint64_t sequence = 0;
+  std::string type;
+  std::string task_id;
+};
+BOOST_DESCRIBE_STRUCT(EventFeedEntry, (), (sequence, type, task_id))
+
+// One successful GET of the event feed by its one consumer, which has read to the end after the
+// final read of the tasks if `is_final`.
+struct EventPageEvent {
+  Duration time{};  // Of the request.
+  std::uint32_t site = 0;
+  std::vector<EventFeedEntry> entries;
+  bool is_final = false;
+};
+BOOST_DESCRIBE_STRUCT(EventPageEvent, (), (time, site, entries, is_final))
+
+// The ResolveEvent::resolution of the retry of a failed task.
+inline constexpr TaskState kRetryResolution = TaskState::kAssigned;
+
 // One POST that resolves a task in doubt.
 struct ResolveEvent {
   Duration time{};  // Of the request, and of the operator's inspection of the item.
@@ -382,12 +402,12 @@ concept SiteEvent = requires(T event) {
 &&!std::is_same_v<T, ReplicasEvent> && !std::is_same_v<T, ReplicaOutdatedEvent>;
 
 // An alternative's index is its type code in the file, so new ones go last.
-using Event =
-    std::variant<PowerOnEvent, PowerOffEvent, TickRunEvent, RequestEvent, ReplyEvent, GrantEvent,
-                 SceneChangeEvent, RoamingGapEvent, TrafficEvent, MotionEvent, PickEvent,
-                 SubmitEvent, TaskReadEvent, FeedPageEvent, PhaseEvent, ReplicasEvent,
-                 FaultStartEvent, FaultEndEvent, BrainUsageEvent, ViolationEvent, RunErrorEvent,
-                 ResolveEvent, LedgerResetEvent, ActivityEvent, RealTimeEvent, ChunkReplayEvent,
-                 WorkerFailureEvent, TrackingEvent, ReplicaOutdatedEvent, ResumeEvent>;
+using Event = std::variant<PowerOnEvent, PowerOffEvent, TickRunEvent, RequestEvent, ReplyEvent,
+                           GrantEvent, SceneChangeEvent, RoamingGapEvent, TrafficEvent, MotionEvent,
+                           PickEvent, SubmitEvent, TaskReadEvent, FeedPageEvent, PhaseEvent,
+                           ReplicasEvent, FaultStartEvent, FaultEndEvent, BrainUsageEvent,
+                           ViolationEvent, RunErrorEvent, ResolveEvent, LedgerResetEvent,
+                           ActivityEvent, RealTimeEvent, ChunkReplayEvent, WorkerFailureEvent,
+                           TrackingEvent, ReplicaOutdatedEvent, ResumeEvent, EventPageEvent>;
 
 }  // namespace fleetbrain::sim

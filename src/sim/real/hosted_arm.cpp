@@ -9,7 +9,7 @@ namespace fleetbrain::sim {
 HostedArm::HostedArm(const HostContext& context, Options options)
     : context_(context),
       arm_(context.arms, options.robot, options.location,
-           make_robot_options(context.arms.scenario, options.location.access_point),
+           make_robot_options(context.arms.scenario, options.location),
            std::move(options.credentials), *this),
       arm_index_(options.arm_index),
       journal_path_(std::move(options.journal_path)) {}

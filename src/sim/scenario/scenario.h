@@ -73,6 +73,8 @@ struct TaskSettings {
   std::uint64_t preloaded_picks = 0;
   // Unless 0, it is part of each task id, and the sites may hold other clients' tasks.
   std::uint64_t run_id = 0;
+  std::uint32_t zone_count = 0;  // See task_zones.h.
+  bool follows_events = false;
 };
 
 inline constexpr Duration kMaxOutlierDelay = 3s;
@@ -103,6 +105,7 @@ struct VirtualSettings {
   bool requires_full_recovery = false;
   // An operator resolves each task in doubt according to where its item is.
   bool resolves_doubts = false;
+  bool retries_failed_tasks = false;
 };
 
 struct SiteSettings {

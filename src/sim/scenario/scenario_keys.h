@@ -101,6 +101,8 @@ void visit_keys(Keys& keys, TaskSettings& tasks) {
   keys.visit_number("scene_changes_per_robot_hour", tasks.scene_changes_per_robot_hour, 0, 1e6);
   keys.visit_number("preloaded_picks", tasks.preloaded_picks, 0, 1e10);
   keys.visit_number("run_id", tasks.run_id, 0, 1e15);
+  keys.visit_number("zones", tasks.zone_count, 0, 10'000);
+  keys.visit_boolean("follows_events", tasks.follows_events);
 }
 
 template <typename Keys>
@@ -121,6 +123,7 @@ void visit_keys(Keys& keys, VirtualSettings& settings) {
   keys.visit_boolean("skips_infeasible_faults", settings.skips_infeasible_faults);
   keys.visit_boolean("requires_full_recovery", settings.requires_full_recovery);
   keys.visit_boolean("resolves_doubts", settings.resolves_doubts);
+  keys.visit_boolean("retries_failed_tasks", settings.retries_failed_tasks);
 }
 
 // Calls `visit(table_name, settings)` for each table that occurs once.

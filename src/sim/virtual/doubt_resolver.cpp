@@ -5,7 +5,6 @@
 namespace fleetbrain::sim {
 namespace {
 
-constexpr Duration kRoundInterval = 200ms;
 // From the end of the measured time; longer than any permit of the fuzzer.
 constexpr Duration kRequeueTimeout = 60s;
 
@@ -56,18 +55,10 @@ ProcedureStep resolve_task(OperatorContext& context, std::uint32_t site,
 }  // namespace
 
 void plan_doubt_resolution(OperatorContext& context, std::uint32_t site, Procedure& procedure) {
-  procedure.push_back(context.wait_for(kRoundInterval));
-  procedure.push_back(context.repeat_request(
-      site, [] { return OperatorRequest{"/tasks?state=in_doubt"}; },
-      [&context, site, &procedure](const HttpResponse& response) {
-        if (response.status == 200) {
-          const nlohmann::json page = nlohmann::json::parse(response.body);
-          for (const nlohmann::json& task : page.at("tasks")) {
-            procedure.push_back(resolve_task(context, site, task));
-          }
-        }
-        return true;
-      }));
+  context.plan_task_round(site, "in_doubt", procedure,
+                          [&context, site, &procedure](const nlohmann::json& task) {
+                            procedure.push_back(resolve_task(context, site, task));
+                          });
 }
 
 }  // namespace fleetbrain::sim

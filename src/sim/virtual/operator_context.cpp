@@ -69,6 +69,40 @@ ProcedureStep OperatorContext::repeat_request(std::uint32_t site,
   };
 }
 
+ProcedureStep OperatorContext::send_task_action(const char* action,
+                                                const std::shared_ptr<ResolveEvent>& event) {
+  return repeat_request(
+      event->site,
+      [this, action, event] {
+        event->time = get_time();
+        return OperatorRequest{fmt::format("/tasks/{}/{}", event->task_id, action),
+                               {{"attempt", event->attempt}}};
+      },
+      [this, event](const HttpResponse& response) {
+        event->latency = get_time() - event->time;
+        event->status = static_cast<std::uint32_t>(response.status);
+        history.record_event(*event);
+        return true;
+      });
+}
+
+void OperatorContext::plan_task_round(std::uint32_t site, const char* state, Procedure& procedure,
+                                      std::function<void(const nlohmann::json& task)> handle_task) {
+  constexpr Duration kRoundInterval = 200ms;
+  procedure.push_back(wait_for(kRoundInterval));
+  procedure.push_back(repeat_request(
+      site, [state] { return OperatorRequest{fmt::format("/tasks?state={}", state)}; },
+      [handle_task = std::move(handle_task)](const HttpResponse& response) {
+        if (response.status == 200) {
+          const nlohmann::json page = nlohmann::json::parse(response.body);
+          for (const nlohmann::json& task : page.at("tasks")) {
+            handle_task(task);
+          }
+        }
+        return true;
+      }));
+}
+
 ProcedureStep OperatorContext::wait_for(Duration duration) const {
   return [this, duration, end_time = Duration::max()]() mutable {
     end_time = std::min(end_time, get_time() + duration);

@@ -33,6 +33,13 @@ struct OperatorContext {
   // until `handle_response` returns true.
   ProcedureStep repeat_request(std::uint32_t site, std::function<OperatorRequest()> make_request,
                                ResponseHandler handle_response);
+  // Returns a step that posts `action` for event->task_id once, and records `event` with the
+  // response.
+  ProcedureStep send_task_action(const char* action, const std::shared_ptr<ResolveEvent>& event);
+  // Appends steps to `procedure` that wait, list the tasks in `state`, and call `handle_task` for
+  // each.
+  void plan_task_round(std::uint32_t site, const char* state, Procedure& procedure,
+                       std::function<void(const nlohmann::json& task)> handle_task);
   // Returns a step that ends `duration` after its first call.
   [[nodiscard]] ProcedureStep wait_for(Duration duration) const;
   void report_violation(const char* promise, std::string message) const;

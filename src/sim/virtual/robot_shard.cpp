@@ -83,8 +83,9 @@ RobotShard::RobotShard(VirtualContext& context, std::uint32_t shard_index,
       tick_spacing_(kTickPeriod / robots.size()) {
   std::shared_ptr<const RobotOptions> options;
   for (const ShardRobot& robot : robots) {
-    if (!options || robot.location.access_point != arms_.back()->identity.location.access_point) {
-      options = make_robot_options(context.scenario, robot.location.access_point);
+    if (!options || context.scenario.tasks.zone_count > 0 ||
+        robot.location.access_point != arms_.back()->identity.location.access_point) {
+      options = make_robot_options(context.scenario, robot.location);
     }
     links_.add_link(now_, robot.robot, robot.location);
     schedules_.push_back({tick_spacing_ * std::ssize(arms_)});

@@ -24,19 +24,7 @@ Procedure plan_cancellations(OperatorContext& context, std::uint32_t site, std::
         event->task_id = tasks.empty() ? "" : tasks[0].at("id");
         return true;
       });
-  const ProcedureStep cancel_task = context.repeat_request(
-      site,
-      [&context, event] {
-        event->time = context.get_time();
-        return OperatorRequest{fmt::format("/tasks/{}/cancel", event->task_id),
-                               nlohmann::json::object()};
-      },
-      [&context, event](const HttpResponse& response) {
-        event->latency = context.get_time() - event->time;
-        event->status = static_cast<std::uint32_t>(response.status);
-        context.history.record_event(*event);
-        return true;
-      });
+  const ProcedureStep cancel_task = context.send_task_action("cancel", event);
   const Procedure round{context.wait_for(kCancellationInterval), select_task,
                         [=] { return event->task_id.empty() || cancel_task(); }};
   return {[round, count, steps = round]() mutable {

@@ -9,6 +9,7 @@
 #include "sim/virtual/key_revocation.h"
 #include "sim/virtual/site_resumption.h"
 #include "sim/virtual/task_cancellation.h"
+#include "sim/virtual/task_retrier.h"
 #include "sim/world/random_streams.h"
 
 namespace fleetbrain::sim {
@@ -23,6 +24,7 @@ VirtualOperator::VirtualOperator(LedgerShard& ledger, BrainPool& brains, Fleet& 
                make_random(ledger.get_context().scenario.seed, RandomStream::kOperator, 0)} {
   for (std::uint32_t site = 0; site < context_.scenario.sites.size(); ++site) {
     ledgers_.emplace_back(context_, site);
+    task_retries_.emplace_back();
   }
   if (context_.scenario.virtual_time.resolves_doubts) {
     doubt_resolutions_.resize(ledgers_.size());
@@ -65,6 +67,11 @@ std::vector<std::uint32_t> VirtualOperator::advance_procedures() {
   for (std::uint32_t site = 0; site < doubt_resolutions_.size(); ++site) {
     if (advance_procedure(doubt_resolutions_[site])) {
       plan_doubt_resolution(context_, site, doubt_resolutions_[site]);
+    }
+  }
+  for (std::uint32_t site = 0; site < task_retries_.size(); ++site) {
+    if (advance_procedure(task_retries_[site]) && is_retrying_tasks_) {
+      plan_task_retries(context_, site, task_retries_[site]);
     }
   }
   std::vector<std::uint32_t> ended_faults;

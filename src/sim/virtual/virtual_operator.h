@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 
@@ -25,15 +26,19 @@ class VirtualOperator {
     return procedures_.empty() ? std::nullopt : std::optional(procedures_.begin()->first);
   }
   [[nodiscard]] bool is_resuming_site() const { return !resumptions_.empty(); }
+  void stop_retrying_tasks() { is_retrying_tasks_ = false; }
   void stop_resolving_doubts() { doubt_resolutions_.clear(); }
   [[nodiscard]] bool has_pending_write() const {
-    return context_.pending_write_token.use_count() > 1;
+    return context_.pending_write_token.use_count() > 1 ||
+           !std::ranges::all_of(task_retries_, &Procedure::empty);
   }
 
  private:
   OperatorContext context_;
-  std::deque<LedgerProcedures> ledgers_;           // Per site.
-  std::deque<Procedure> doubt_resolutions_;        // Per site.
+  std::deque<LedgerProcedures> ledgers_;     // Per site.
+  std::deque<Procedure> doubt_resolutions_;  // Per site.
+  std::deque<Procedure> task_retries_;       // Per site.
+  bool is_retrying_tasks_ = context_.scenario.virtual_time.retries_failed_tasks;
   std::map<std::uint32_t, Procedure> procedures_;  // By fault.
   // By site. They follow their faults, because robots need no resume to regain cloud control.
   std::map<std::uint32_t, Procedure> resumptions_;

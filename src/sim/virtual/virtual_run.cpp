@@ -83,6 +83,7 @@ class Simulation {
     run_until(get_time() + scenario_.warmup);
     start_phase(Phase::kMeasurement);
     run_until(get_time() + scenario_.duration);
+    operator_.stop_retrying_tasks();
     start_phase(Phase::kDrain);
     run_drain();
     operator_.stop_resolving_doubts();

@@ -44,11 +44,13 @@ LedgerReader::LedgerReader(const Scenario& scenario, std::uint32_t site, Random 
       polled_feed_{fmt::format("0-{}", scenario.tasks.preloaded_picks),
                    scenario.tasks.preloaded_picks},
       final_feed_(polled_feed_),
-      last_listed_task_id_(id_prefix_) {}
+      last_listed_task_id_(id_prefix_),
+      follows_events_(scenario.tasks.follows_events) {}
 
 void LedgerReader::start_polling(Duration now) {
   next_poll_time_ = now;
   next_sample_time_ = now;
+  next_event_poll_time_ = follows_events_ ? now : Duration::max();
 }
 
 void LedgerReader::start_final_read(Duration now) {
@@ -64,14 +66,18 @@ void LedgerReader::handle_timeout(Duration now) {
   if (stage_ == Stage::kPolling && next_sample_time_ <= now) {
     sample_task(now);
   }
+  if (stage_ == Stage::kPolling && next_event_poll_time_ <= now) {
+    poll_events(now);
+  }
   if (next_final_page_time_ <= now) {
     request_final_page(now);
   }
 }
 
 Duration LedgerReader::get_next_deadline() const {
-  return stage_ == Stage::kPolling ? std::min(next_poll_time_, next_sample_time_)
-                                   : next_final_page_time_;
+  return stage_ == Stage::kPolling
+             ? std::min({next_poll_time_, next_sample_time_, next_event_poll_time_})
+             : next_final_page_time_;
 }
 
 void LedgerReader::poll_feed(Duration now) {
@@ -82,6 +88,19 @@ void LedgerReader::poll_feed(Duration now) {
       record_feed_page(reply, polled_feed_, /*is_final=*/false);
     }
     next_poll_time_ = reply.request_time + kPollInterval;
+  });
+}
+
+void LedgerReader::poll_events(Duration now) {
+  next_event_poll_time_ = Duration::max();
+  // Short pages end between any two events.
+  const std::string path =
+      fmt::format("/events?limit={}&wait=1&after={}", 1 << random_.draw_index(12), event_cursor_);
+  caller_.call_api(now, path, {}, [this](const ApiReply& reply) {
+    if (reply.status == 200 && stage_ == Stage::kPolling) {
+      record_event_page(reply);
+    }
+    next_event_poll_time_ = reply.request_time + kPollInterval;
   });
 }
 
@@ -108,7 +127,8 @@ void LedgerReader::request_final_page(Duration now) {
   const std::string path =
       stage_ == Stage::kListingTasks
           ? "/tasks?limit=1000&after=" + encode_url_component(last_listed_task_id_)
-          : "/picks?limit=10000&after=" + final_feed_.text;
+      : stage_ == Stage::kListingPicks ? "/picks?limit=10000&after=" + final_feed_.text
+                                       : "/events?limit=10000&after=" + event_cursor_;
   caller_.call_api(now, path, {}, [this](const ApiReply& reply) { handle_final_page(reply); });
 }
 
@@ -118,8 +138,10 @@ void LedgerReader::handle_final_page(const ApiReply& reply) {
     last_progress_time_ = now;
     if (stage_ == Stage::kListingTasks) {
       record_task_page(reply);
+    } else if (stage_ == Stage::kListingEvents) {
+      stage_ = record_event_page(reply) == 0 ? Stage::kFinished : stage_;
     } else if (record_feed_page(reply, final_feed_, /*is_final=*/true) == 0) {
-      stage_ = Stage::kFinished;
+      stage_ = follows_events_ ? Stage::kListingEvents : Stage::kFinished;
     }
   } else if (now - last_progress_time_ > kFinalReadTimeout) {
     history_.record_event(RunErrorEvent{
@@ -166,6 +188,20 @@ std::size_t LedgerReader::record_feed_page(const ApiReply& reply, FeedCursor& cu
   }
   cursor.text = reply.body.at("next").get<std::string>();
   cursor.position = parse_position(cursor.text);
+  history_.record_event(page);
+  return page.entries.size();
+}
+
+std::size_t LedgerReader::record_event_page(const ApiReply& reply) {
+  EventPageEvent page{reply.request_time, site_};
+  for (const nlohmann::json& event : reply.body.at("events")) {
+    const nlohmann::json& task_id = event.at("task_id");
+    page.entries.push_back({event.at("sequence").get<std::uint64_t>(),
+                            event.at("type").get<std::string>(),
+                            task_id.is_null() ? "" : task_id.get<std::string>()});
+  }
+  page.is_final = stage_ == Stage::kListingEvents && page.entries.empty();
+  event_cursor_ = reply.body.at("next").get<std::string>();
   history_.record_event(page);
   return page.entries.size();
 }

@@ -11,7 +11,7 @@
 namespace fleetbrain::sim {
 
 // Reads one site's ledger, and records each TaskReadEvent and FeedPageEvent. During the run it
-// follows the pick feed and samples tasks; at the end it lists all tasks and then all picks.
+// follows the feeds and samples tasks; at the end it lists all tasks and then all picks.
 class LedgerReader {
  public:
   LedgerReader(const Scenario& scenario, std::uint32_t site, Random random, ApiCaller& caller,
@@ -28,19 +28,28 @@ class LedgerReader {
   [[nodiscard]] bool is_finished() const { return stage_ == Stage::kFinished; }
 
  private:
-  enum class Stage : std::uint8_t { kPolling, kListingTasks, kListingPicks, kFinished };
+  enum class Stage : std::uint8_t {
+    kPolling,
+    kListingTasks,
+    kListingPicks,
+    kListingEvents,
+    kFinished
+  };
   struct FeedCursor {
     std::string text;
     std::uint64_t position = 0;
   };
 
   void poll_feed(Duration now);
+  void poll_events(Duration now);
   void sample_task(Duration now);
   void request_final_page(Duration now);
   void handle_final_page(const ApiReply& reply);
   void record_task_page(const ApiReply& reply);
   // Advances `cursor`, and returns the number of picks on the page.
   std::size_t record_feed_page(const ApiReply& reply, FeedCursor& cursor, bool is_final);
+  // Advances event_cursor_, and returns the number of events on the page.
+  std::size_t record_event_page(const ApiReply& reply);
   void record_task(const ApiReply& reply, std::string task_id, TaskState state, bool is_final);
 
   std::uint32_t site_;
@@ -54,6 +63,9 @@ class LedgerReader {
   FeedCursor polled_feed_;
   FeedCursor final_feed_;
   std::string last_listed_task_id_;
+  bool follows_events_;
+  std::string event_cursor_ = polled_feed_.text;
+  Duration next_event_poll_time_ = Duration::max();
   std::unordered_set<std::string> listed_task_ids_;
   Duration next_poll_time_ = Duration::max();
   Duration next_sample_time_ = Duration::max();

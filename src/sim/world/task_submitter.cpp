@@ -2,6 +2,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "sim/scenario/task_zones.h"
+
 namespace fleetbrain::sim {
 namespace {
 
@@ -66,9 +68,12 @@ void TaskSubmitter::send_batch(Duration now, const std::vector<std::size_t>& bat
   nlohmann::json tasks = nlohmann::json::array();
   for (const std::size_t task_index : batch) {
     nlohmann::json& task = tasks.emplace_back();
-    task["id"] = format_task_id(id_prefix_, task_index);
+    const std::string task_id = format_task_id(id_prefix_, task_index);
+    task["id"] = task_id;
     if (const auto robot_id = tasks_[task_index].pinned_robot_id) {
       task["robot"] = *robot_id;
+    } else if (const auto zone = find_task_zone(scenario_, site_, task_id)) {
+      task["labels"] = {*zone};
     }
     if (const auto defect = tasks_[task_index].defect) {
       task["payload"] = kDefectNames[static_cast<std::size_t>(*defect)];

@@ -20,9 +20,13 @@ std::string format_task_id(const std::string& id_prefix, std::size_t task_index)
 // a request, or many if more than one is due.
 class TaskSubmitter {
  public:
-  TaskSubmitter(std::uint32_t site, std::string id_prefix, ApiCaller& caller,
+  TaskSubmitter(const Scenario& scenario, std::uint32_t site, ApiCaller& caller,
                 HistoryWriter& history)
-      : site_(site), id_prefix_(std::move(id_prefix)), caller_(caller), history_(history) {}
+      : scenario_(scenario),
+        site_(site),
+        id_prefix_(get_task_id_prefix(scenario.tasks)),
+        caller_(caller),
+        history_(history) {}
 
   void add_task(Duration now, const FeedTask& task);
   // Abandons the tasks that are not yet accepted. Requests in flight still complete.
@@ -38,6 +42,7 @@ class TaskSubmitter {
   void send_batch(Duration now, const std::vector<std::size_t>& batch);
   void handle_result(const ApiReply& reply, std::size_t task_index, int status);
 
+  const Scenario& scenario_;
   std::uint32_t site_;
   std::string id_prefix_;
   ApiCaller& caller_;

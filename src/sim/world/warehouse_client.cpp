@@ -28,7 +28,7 @@ WarehouseClient::WarehouseClient(const Scenario& scenario, std::uint32_t site, s
       feed_(scenario, site),
       caller_({site, scenario.sites[site].name, std::move(token), scenario.brains.count},
               make_random(scenario.seed, RandomStream::kWarehouse, 2 * site), transport),
-      submitter_(site, get_task_id_prefix(scenario.tasks), caller_, history),
+      submitter_(scenario, site, caller_, history),
       reader_(scenario, site, make_random(scenario.seed, RandomStream::kWarehouse, 2 * site + 1),
               caller_, history),
       late_outcome_timeout_(get_late_outcome_timeout(scenario)) {}
