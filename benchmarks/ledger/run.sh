@@ -1,13 +1,13 @@
 #!/usr/bin/env bash
 # Runs one ledger benchmark against the release build. docs/performance.md describes them.
-# Usage: run.sh writes|failover|elections|history|interference|site|endpoints|clients|retention [--help]
+# Usage: run.sh writes|cpu|failover|elections|history|interference|site|endpoints|clients|retention [--help]
 set -euo pipefail
 
 directory=$(cd "$(dirname "$0")" && pwd)
 root=$directory/../..
 benchmark=$directory/measure_${1:-}.py
 if [[ ! -f $benchmark ]]; then
-  echo "usage: $0 writes|failover|elections|history|interference|site|endpoints|clients|retention [--help]" >&2
+  echo "usage: $0 writes|cpu|failover|elections|history|interference|site|endpoints|clients|retention [--help]" >&2
   exit 2
 fi
 if [[ $1 == writes ]]; then

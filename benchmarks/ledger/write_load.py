@@ -40,10 +40,12 @@ def describe_host() -> str:
 
 
 @contextmanager
-def create_cluster(replica_count: int = 3) -> Iterator[LocalCluster]:
+def create_cluster(replica_count: int = 3,
+                   binary_directory: Path = BINARY_DIRECTORY) -> Iterator[LocalCluster]:
     """Yields a cluster that is not bootstrapped. No robot takes tasks, so its queue is long."""
     with tempfile.TemporaryDirectory(prefix="fleetbrain-benchmark-") as directory:
-        cluster = LocalCluster(Path(directory), replica_count, replica_count=replica_count)
+        cluster = LocalCluster(Path(directory), replica_count, replica_count=replica_count,
+                               binary_directory=binary_directory)
         cluster.edit_config("max_queued_tasks = 200000", "max_queued_tasks = 20000000")
         try:
             yield cluster

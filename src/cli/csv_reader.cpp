@@ -22,7 +22,7 @@ std::optional<CsvCells> take_csv_row(std::string_view& text, char delimiter) {
   namespace x3 = boost::spirit::x3;
   const auto cell_end = x3::lit(delimiter) | x3::eol | x3::eoi;
   const auto quoted_cell = x3::omit[*x3::lit(' ')] >> '"' >>
-                           *(('"' >> x3::char_('"')) | (x3::byte_ - '"')) >> '"' >>
+                           *(('"' >> x3::char_('"')) | (x3::char_ - '"')) >> '"' >>
                            x3::omit[*x3::lit(' ')];
   CsvCells cells;
   const char* position = text.begin();
@@ -30,7 +30,7 @@ std::optional<CsvCells> take_csv_row(std::string_view& text, char delimiter) {
     std::string& cell = cells.emplace_back();
     if (!x3::parse(position, text.end(), quoted_cell, cell)) {
       const char* start = position;
-      x3::parse(position, text.end(), *(x3::byte_ - cell_end));
+      x3::parse(position, text.end(), *(x3::char_ - cell_end));
       cell = trim_text({start, position});
       if (cell.starts_with('"')) {
         return std::nullopt;

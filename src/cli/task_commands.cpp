@@ -255,7 +255,7 @@ Result<> run_resolve_file(const GlobalOptions& options, const TaskArguments& arg
 Result<> run_retry(const GlobalOptions& options, const TaskArguments& arguments) {
   const auto task = get_json(options, arguments.get_task_path());
   RETURN_IF_ERROR(task);
-  const auto attempt = std::max<std::uint64_t>(task->at("attempt"), 1);
+  const auto attempt = std::max<std::uint64_t>(task->at("attempt").get<std::uint64_t>(), 1);
   return print_task(
       options, post_json(options, arguments.get_task_path() + "/retry", {{"attempt", attempt}}));
 }

@@ -5,6 +5,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 
 #include "api/strict_json.h"
 #include "api/time_zone.h"
@@ -63,6 +64,12 @@ Result<nlohmann::json> convert_cell(const std::string& name, const std::string& 
   return nlohmann::json(text);
 }
 
+bool is_total_label(const std::string& text) {
+  constexpr std::array<std::string_view, 7> kLabels = {"total", "totals", "grand total", "sum",
+                                                       "summe", "gesamt", "ergebnis"};
+  return std::ranges::count(kLabels, trim_text(absl::AsciiStrToLower(text), ": ")) > 0;
+}
+
 bool is_utf8(const std::string& text) {
   try {
     return !nlohmann::json(text).dump().empty();
@@ -114,6 +121,9 @@ Result<nlohmann::json> convert_csv_row(const CsvRow& row, const TimeFormat& time
       return Error{
           fmt::format("{} is {}, so the spreadsheet has dropped digits; format the column as text",
                       quote_value(column), text)};
+    }
+    if (name == "id" && is_total_label(text)) {
+      return Error{fmt::format("id {} marks a row of totals; remove that row", quote_value(text))};
     }
     const Result<nlohmann::json> value = convert_cell(name, text, time_format);
     RETURN_IF_ERROR(value);

@@ -48,6 +48,7 @@ def test_ambiguous_file_names_its_cause(cluster: LocalCluster, tmp_path: Path) -
         (b"id,group\na,b,c\n", "without a name"),
         (b"id,group\na,b\nc\n", ":3: the row has 1 cells"),
         (b"id,group\n", "no task"),
+        (b"id,priority\na,1\nTotal,1\n", "row of totals"),
     ]:
         path.write_bytes(content)
         assert expected in cluster.run_command(*SUBMIT, path, expected_status=1).stderr
