@@ -759,7 +759,8 @@ components:
       type: array
       maxItems: 16
       items: {type: string, pattern: "^[^ ,;]+$", examples: [zone=cold]}
-    UnassignableReason: {enum: [robot_unknown, robot_disabled, labels_unmatched, robot_offline]}
+    UnassignableReason:
+      enum: [robot_unknown, robot_disabled, labels_unmatched, robot_offline, robot_suspended]
     FailureReason:
       enum: [null, grasp_failed, given_back, policy_refused, robot_restarted, robot_silent,
              control_lost]

@@ -40,7 +40,7 @@ constexpr std::array<std::string_view, proto::FailureReason_ARRAYSIZE> kFailureR
     "robot_silent",
     "control_lost"};
 constexpr std::array<std::string_view, proto::UnassignableReason_ARRAYSIZE> kUnassignableNames = {
-    "", "robot_unknown", "robot_disabled", "labels_unmatched", "robot_offline"};
+    "", "robot_unknown", "robot_disabled", "labels_unmatched", "robot_offline", "robot_suspended"};
 constexpr std::array<std::string_view, proto::AttemptRecord::Outcome_ARRAYSIZE> kOutcomeNames = {
     "", "picked", "not_picked", "unknown"};
 constexpr std::array<std::string_view, proto::TaskEvent::Type_ARRAYSIZE> kTaskEventNames = {

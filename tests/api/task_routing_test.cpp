@@ -144,6 +144,18 @@ TEST_F(TaskRoutingTest, SaysWhyNoRobotCanTakeATask) {
   EXPECT_EQ(robot.pick_task(), "both");
 }
 
+TEST_F(TaskRoutingTest, SaysThatTheOnlyRobotWithTheLabelsIsSuspended) {
+  for (int index = 0; index < 5; ++index) {
+    submit_task(std::to_string(index));
+    run_attempt(Outcome::KIND_FAILED);
+    other_robot.pick_task();
+  }
+  robot.send_sync();
+  EXPECT_EQ(submit_json({{"id", "a"}, {"labels", {"zone=a"}}})["unassignable_reason"],
+            "robot_suspended");
+  EXPECT_EQ(robot.take_task().task_id(), "");
+}
+
 TEST(LabelUpgradeTest, LabelsWaitForVersion3AndNeedNoNewBoot) {
   TestSite site(make_site_config(), kLedgerVersion2);
   ScriptedRobot robot(site, 1);

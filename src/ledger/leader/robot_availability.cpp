@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "ledger/state/retry_policy.h"
 #include "support/common/labels.h"
 
 namespace fleetbrain {
@@ -10,6 +11,7 @@ void RobotAvailability::update_robot(RobotId robot_id, proto::RobotMode mode) {
   const proto::RobotRecord& robot = state_.get_robots().get_robot(robot_id);
   const std::size_t index = find_or_add_robot(robot_id);
   online_robots_[index] = mode != proto::ROBOT_MODE_OFFLINE;
+  working_robots_[index] = online_robots_[index] && !is_suspended(robot);
   if (const auto labels = robot.is_disabled() ? std::string_view() : robot.labels();
       labels != robots_[index].labels) {
     set_labels(index, labels);
@@ -40,6 +42,9 @@ proto::UnassignableReason RobotAvailability::find_unassignable_reason(
       return UNASSIGNABLE_REASON_LABELS_UNMATCHED;
     }
     is_online = robots.intersects(online_robots_);
+    if (is_online && !robots.intersects(working_robots_)) {
+      return UNASSIGNABLE_REASON_ROBOT_SUSPENDED;
+    }
   }
   return is_online ? UNASSIGNABLE_REASON_NONE : UNASSIGNABLE_REASON_ROBOT_OFFLINE;
 }
@@ -81,6 +86,7 @@ std::size_t RobotAvailability::find_or_add_robot(RobotId robot_id) {
   }
   if (robots_.size() > online_robots_.size()) {
     online_robots_.resize(2 * robots_.size());
+    working_robots_.resize(online_robots_.size());
     for (auto& label_entry : label_robots_) {
       label_entry.second.resize(online_robots_.size());
     }

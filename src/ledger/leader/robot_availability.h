@@ -51,6 +51,7 @@ class RobotAvailability {
   // Every set has the size of online_robots_.
   std::map<std::string, RobotSet, std::less<>> label_robots_;
   RobotSet online_robots_;
+  RobotSet working_robots_;  // Online and not suspended.
 };
 
 }  // namespace fleetbrain

@@ -33,8 +33,6 @@ class SiteHistory {
   }
   // The last sequence that consumers may read. Unconfirmed picks can still change their cursors.
   [[nodiscard]] std::uint64_t get_feed_end() const;
-  // Whether the site has had `generation` in this history.
-  [[nodiscard]] bool has_generation(std::uint32_t generation) const;
   // Fails if the cursor was never issued.
   [[nodiscard]] Result<proto::PickPage> read_picks(const proto::ReadPicksRequest& request) const;
   [[nodiscard]] proto::CountsReply read_counts(const proto::ReadCountsRequest& request) const;

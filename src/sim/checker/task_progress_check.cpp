@@ -33,11 +33,30 @@ std::uint64_t count_earlier_attempts(const TaskEvents& task, const PickEvent& as
   return std::max<std::uint64_t>(total_count, 1) - 1;
 }
 
+// By docs/ledger.md: after 5 failed grasps in a row a robot can be suspended. It then takes a task
+// 15 s later, and after each further failure twice as late.
+Duration find_max_trial_wait(const SiteEvents& events, const PickEvent& assignment) {
+  std::map<Duration, PickStep, std::greater<>> grasps;
+  for (const auto& [task_id, task] : events.tasks) {
+    for (const PickEvent& event : task.steps) {
+      if (event.robot_id == assignment.robot_id && event.time < assignment.time &&
+          (event.step == PickStep::kFailedGrasp || event.step == PickStep::kPlace)) {
+        grasps[event.time] = event.step;
+      }
+    }
+  }
+  const auto is_pick = [](const auto& entry) { return entry.second == PickStep::kPlace; };
+  const auto failure_count = std::distance(grasps.begin(), std::ranges::find_if(grasps, is_pick));
+  return failure_count < 5 ? 0s
+                           : std::min<Duration>(
+                                 15s * (1 << std::min<std::ptrdiff_t>(failure_count - 5, 5)), 300s);
+}
+
 class TaskProgressCheck {
  public:
   TaskProgressCheck(const RunContext& context, std::uint32_t site, const SiteEvents& events,
                     Totals& totals)
-      : context_(context), totals_(totals), fault_end_time_(context.measured.end) {
+      : context_(context), events_(events), totals_(totals), fault_end_time_(context.measured.end) {
     for (const AppliedFault& applied : context.faults) {
       if (applied.interval.end != kEndOfTime) {
         fault_end_time_ = std::max(fault_end_time_, applied.interval.end);
@@ -72,7 +91,9 @@ class TaskProgressCheck {
       idle_time = is_any_busy ? 0s : idle_time + kIdleSampleInterval;
       max_idle_time = std::max(max_idle_time, idle_time);
     }
-    if (max_idle_time > kMaxIdleWait) {
+    // Every robot of a zone can be suspended, because other zones' robots prove their defects.
+    if (max_idle_time > kMaxIdleWait &&
+        (!zone || max_idle_time > kMaxIdleWait + find_max_trial_wait(events_, assignment))) {
       totals_.add_violation(make_step_violation(
           *context_.scenario, "P5", assignment,
           fmt::format("got a task that had waited {} ms beyond its backoff for idle robots",
@@ -106,6 +127,7 @@ class TaskProgressCheck {
   }
 
   const RunContext& context_;
+  const SiteEvents& events_;
   Totals& totals_;
   Duration fault_end_time_;
   std::vector<const RobotActivity*> robots_;
