@@ -35,8 +35,9 @@ Result<Json> query_brains(const GlobalOptions& options, const ConfigFile& config
   const auto client = ApiClient::create_client(options, config);
   RETURN_IF_ERROR(client);
   const auto statuses = client->call_brains(config.cluster.brains, "GET", "/v1/brain");
-  const auto refusal = std::ranges::find_if(
-      statuses, [](const Result<Json>& status) { return !status && status.error().code == 401; });
+  const auto refusal = std::ranges::find_if(statuses, [](const Result<Json>& status) {
+    return !status && (status.error().code == 401 || status.error().code == 403);
+  });
   if (refusal != statuses.end() &&
       std::ranges::all_of(statuses, [](const Result<Json>& status) { return !status; })) {
     return refusal->error();

@@ -118,6 +118,9 @@ def test_tokens_are_limited_to_their_sites_and_lifetime(
         assert cluster.send_request(method, target, token=token).status == expected_status, target
     assert cluster.send_request("GET", "/v1/sites", token=token).parse_json() == {
         "sites": [{"name": "north", "id": 0}]}
+    (cluster.directory / "token").write_text(token)
+    assert "limited to sites=north" in cluster.run_command(
+        "brain", "list", "--token-file", cluster.directory / "token", expected_status=1).stderr
     wait_until(lambda: cluster.send_request("GET", "/v1/sites", token=brief_token).status == 401)
     assert "brief expired at" in cluster.send_request("GET", "/v1/sites", token=brief_token).text
 
