@@ -152,6 +152,10 @@ void Channel::set_parity_group_size(std::uint8_t size) {
   implementation_->get_sender().set_parity_group_size(size);
 }
 
+void Channel::set_pacing_time(Duration time) {
+  implementation_->get_sender().set_pacing_time(time);
+}
+
 Duration Channel::get_reassembly_time() const { return implementation_->get_reassembly_time(); }
 
 void Channel::record_peer_version(const Endpoint& peer, PacketVersion version) {

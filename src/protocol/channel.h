@@ -47,6 +47,8 @@ class Channel {
 
   // Replaces ChannelOptions::parity_group_size for later messages.
   void set_parity_group_size(std::uint8_t size);
+  // Spreads the fragments of each later message over at least this time.
+  void set_pacing_time(Duration time);
 
   // A replayed packet can deliver its message again: the receiver deduplicates by sequence.
   ReceiveStatus receive_packet(Duration now, const Endpoint& source, std::string_view packet,

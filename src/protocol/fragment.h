@@ -7,6 +7,7 @@
 #include <string>
 #include <string_view>
 
+#include "fleetbrain/time.h"
 #include "protocol/packet_cipher.h"
 
 // The plaintext of a packet is one frame: a FrameType byte, then, little-endian,
@@ -17,6 +18,11 @@ namespace fleetbrain {
 
 // The largest encoded message: a 1 MiB observation and the rest of its request.
 inline constexpr std::size_t kMaxMessageBytes = (1 << 20) + (64 << 10);
+
+// While a message arrives slowly, its receiver sends a kResend frame without bits at this interval.
+// Where each flow has its own queue, the sender's probes wait behind the fragments, and only its
+// other peers would answer.
+inline constexpr Duration kProgressInterval = 40ms;
 
 enum class FrameType : std::uint8_t { kWhole, kFragment, kResend };
 

@@ -9,7 +9,9 @@ namespace {
 
 constexpr std::size_t kMaxTransferCount = 4;
 // About one Wi-Fi aggregate, and a fifth of a default socket buffer.
-constexpr std::size_t kMaxBurstPacketCount = 32;
+constexpr int kMaxBurstPacketCount = 32;
+// At a low pacing rate, a receiver would take a longer pause for a loss.
+constexpr Duration kMaxBurstInterval = 10ms;
 
 }  // namespace
 
@@ -27,8 +29,11 @@ void FragmentSender::send_message(Duration now, const Endpoint& destination, std
   }
   // Heavier loss means congestion, which more resends would worsen.
   const std::size_t resend_budget = layout.data_count / 4 + 4;
-  transfers_.push_back(
-      {next_message_id_++, destination, expiry, layout, std::move(bytes), resend_budget});
+  const Duration packet_interval =
+      std::max(from_seconds(kMinMtuPacketBytes / options_.pacing_bytes_per_s),
+               pacing_time_ / static_cast<std::int64_t>(layout.get_fragment_count()));
+  transfers_.push_back({next_message_id_++, destination, expiry, layout, std::move(bytes),
+                        resend_budget, packet_interval});
   handle_timeout(now);
 }
 
@@ -48,7 +53,7 @@ bool FragmentSender::handle_resend_request(Duration now, std::string_view body) 
     }
   }
   // A part of the missing fragments would not complete the message.
-  if (indices.size() <= transfer->resend_budget) {
+  if (!indices.empty() && indices.size() <= transfer->resend_budget) {
     transfer->resend_budget -= indices.size();
     transfer->resend_indices = std::move(indices);
     handle_timeout(now);
@@ -58,12 +63,13 @@ bool FragmentSender::handle_resend_request(Duration now, std::string_view body) 
 
 void FragmentSender::handle_timeout(Duration now) {
   std::erase_if(transfers_, [&](const Transfer& transfer) { return transfer.expiry < now; });
-  const Duration burst_end = now + get_send_time(kMaxBurstPacketCount);
-  if (sink_.is_blocked()) {
-    link_idle_time_ = burst_end;
-  }
   std::string frame;
   for (Transfer& transfer : transfers_) {
+    const Duration burst_end =
+        now + std::min(kMaxBurstPacketCount * transfer.packet_interval, kMaxBurstInterval);
+    if (transfer.has_unsent_fragment() && sink_.is_blocked()) {
+      link_idle_time_ = burst_end;
+    }
     while (transfer.has_unsent_fragment() && link_idle_time_ < burst_end) {
       send_next_fragment(now, transfer, frame);
     }
@@ -94,12 +100,7 @@ void FragmentSender::send_next_fragment(Duration now, Transfer& transfer, std::s
                    std::string_view(transfer.buffer).substr(index * size, size)},
                   frame);
   sink_.send_frame(transfer.destination, frame);
-  link_idle_time_ = std::max(link_idle_time_, now) + get_send_time(1);
-}
-
-Duration FragmentSender::get_send_time(std::size_t packet_count) const {
-  return from_seconds(kMinMtuPacketBytes / options_.pacing_bytes_per_s) *
-         static_cast<std::int64_t>(packet_count);
+  link_idle_time_ = std::max(link_idle_time_, now) + transfer.packet_interval;
 }
 
 }  // namespace fleetbrain

@@ -24,6 +24,7 @@ class FragmentSender {
   void send_message(Duration now, const Endpoint& destination, std::string bytes, Duration expiry,
                     std::size_t max_packet_bytes);
   void set_parity_group_size(std::uint8_t size) { options_.parity_group_size = size; }
+  void set_pacing_time(Duration time) { pacing_time_ = time; }
   // `body` is a kResend frame without its type. Returns false if it is malformed.
   bool handle_resend_request(Duration now, std::string_view body);
   void handle_timeout(Duration now);
@@ -37,6 +38,7 @@ class FragmentSender {
     FragmentLayout layout;
     std::string buffer;
     std::size_t resend_budget;
+    Duration packet_interval;
     std::size_t sent_count = 0;
     std::vector<std::uint16_t> resend_indices;
 
@@ -46,9 +48,9 @@ class FragmentSender {
   };
 
   void send_next_fragment(Duration now, Transfer& transfer, std::string& frame);
-  [[nodiscard]] Duration get_send_time(std::size_t packet_count) const;
 
   ChannelOptions options_;
+  Duration pacing_time_{};
   std::uint64_t next_message_id_;
   FrameSink& sink_;
   std::vector<Transfer> transfers_;  // Oldest first.

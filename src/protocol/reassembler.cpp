@@ -29,7 +29,8 @@ Reassembler::Reassembly::Reassembly(Duration now, const Fragment& fragment)
       deficits(std::max<std::size_t>(layout.parity_count, 1)),
       total_deficit(layout.data_count),
       first_arrival(now),
-      last_arrival(now) {
+      last_arrival(now),
+      progress_time(now + kProgressInterval) {
   for (std::size_t index = 0; index < layout.data_count; ++index) {
     ++deficits[layout.get_group(index)];
   }
@@ -58,6 +59,10 @@ std::optional<FragmentBuffer> Reassembler::add_fragment(Duration now, const Endp
     --reassembly->total_deficit;
   }
   if (reassembly->total_deficit > 0) {
+    if (requests_resends_ && now >= reassembly->progress_time) {
+      reassembly->progress_time = now + kProgressInterval;
+      send_resend_frame(*reassembly, {});
+    }
     return std::nullopt;
   }
   reassembly_time_ = now - reassembly->first_arrival;
@@ -126,11 +131,15 @@ void Reassembler::request_resend(Duration now, Reassembly& reassembly) {
       get_mutable_bytes(bitmap)[index / 8] |= static_cast<std::uint8_t>(1U << index % 8);
     }
   }
-  std::string frame;
-  append_fields(frame, static_cast<std::uint8_t>(FrameType::kResend), reassembly.message_id);
-  sink_.send_frame(reassembly.source, frame + bitmap);
+  send_resend_frame(reassembly, bitmap);
   ++reassembly.request_count;
   schedule_deadline(now, reassembly);
+}
+
+void Reassembler::send_resend_frame(const Reassembly& reassembly, std::string_view bitmap) {
+  std::string frame;
+  append_fields(frame, static_cast<std::uint8_t>(FrameType::kResend), reassembly.message_id);
+  sink_.send_frame(reassembly.source, frame.append(bitmap));
 }
 
 void Reassembler::schedule_deadline(Duration now, Reassembly& reassembly) const {

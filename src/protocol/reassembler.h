@@ -45,6 +45,7 @@ class Reassembler {
     Endpoint source;
     Duration first_arrival;
     Duration last_arrival;
+    Duration progress_time;  // Of the next report of progress.
     Duration max_arrival_gap{};
     Duration deadline{};
     std::uint16_t max_index = 0;
@@ -53,6 +54,7 @@ class Reassembler {
 
   Reassembly* find_reassembly(Duration now, const Fragment& fragment);
   FragmentBuffer finish_reassembly(Reassembly& reassembly);
+  void send_resend_frame(const Reassembly& reassembly, std::string_view bitmap);
   void request_resend(Duration now, Reassembly& reassembly);
   void schedule_deadline(Duration now, Reassembly& reassembly) const;
   [[nodiscard]] bool can_request_resend(const Reassembly& reassembly) const;

@@ -189,6 +189,9 @@ void RobotCore::handle_datagram(RobotTime now, const Endpoint& source, std::stri
   core.read_tick_events();
   if (status == Channel::ReceiveStatus::kComplete) {
     core.dispatch_message(now, source, message);
+  } else if (const auto& owner = core.leases.get_active_grant();
+             owner && owner->endpoint == source) {
+    core.leases.get_detector().record_transfer_progress(now);
   }
   core.run_due_work(now);
 }

@@ -76,11 +76,11 @@ TEST_F(DemandTest, ReadmittedRobotAcceptsATaskOnlyOnceItsFirstChunkRuns) {
   expect_no_fallback_after_newest_sync();
 }
 
-TEST(ObservationBudgetTest, StartsAtTheNominalSizeWhichBoundsTheMinimum) {
+TEST(ObservationBudgetTest, StartsAtTheMinimumSizeWhichTheNominalOneBounds) {
   RobotOptions options = make_test_options();
   options.observation_bytes = 900;
   options.min_observation_bytes = 300;
-  EXPECT_EQ(ScriptedCluster(options).get_status().observation_budget_bytes, 900);
+  EXPECT_EQ(ScriptedCluster(options).get_status().observation_budget_bytes, 300);
   options.min_observation_bytes = 901;
   EXPECT_EQ(validate_robot_options(options).error().message,
             "min_observation_bytes=901, expected at most observation_bytes=900");

@@ -232,6 +232,9 @@ void ScriptedCluster::reply_to_request(std::uint32_t brain_index,
   proto::RequestSchedule& schedule = *chunk.mutable_schedule();
   schedule.set_period_ns(from_seconds(1 / options_->rate_hz).count());
   schedule.set_active_period_ns(schedule.period_ns());
+  // The minimum rates are the nominal ones, so link control has no slow start.
+  schedule.set_max_active_period_ms(static_cast<std::uint32_t>(1000 / options_->rate_hz));
+  schedule.set_max_idle_period_ms(schedule.max_active_period_ms());
   schedule.set_expected_hold_time_ns(brain.hold_time.count());
   schedule.set_planned_hold_time_ms(static_cast<std::uint32_t>(brain.hold_time / 1ms));
   schedule.set_hold_time_ns(brain.hold_time.count());

@@ -27,6 +27,7 @@ void LinkSummary::add_report(const proto::LinkReport& report) {
   }
   // The comparison is false for NaN.
   if (degradation != proto::LINK_DEGRADATION_NONE && report.congestion_level() > 0) {
+    ++level_count_;
     level_sum_ += std::min(report.congestion_level(), kMaxReportedLevel);
   }
 }
@@ -59,8 +60,8 @@ std::optional<proto::AccessPointLink> LinkSummary::get_status() const {
 }
 
 std::optional<float> LinkSummary::get_mean_congestion_level() const {
-  const std::uint32_t count = report_count_ - degradation_counts_[proto::LINK_DEGRADATION_NONE];
-  return count > 0 ? std::optional(static_cast<float>(level_sum_ / count)) : std::nullopt;
+  return level_count_ > 0 ? std::optional(static_cast<float>(level_sum_ / level_count_))
+                          : std::nullopt;
 }
 
 }  // namespace fleetbrain

@@ -28,6 +28,7 @@ class LinkSummary {
   std::uint32_t sized_report_count_ = 0;  // Those with nominal_observation_bytes.
   std::uint64_t nominal_bytes_sum_ = 0;
   std::uint64_t active_bytes_sum_ = 0;
+  std::uint32_t level_count_ = 0;  // Only robots of release 0.2.0 report a level, and use the mean.
   double level_sum_ = 0;
 };
 

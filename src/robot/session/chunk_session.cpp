@@ -56,7 +56,8 @@ void ChunkSession::handle_timeout(RobotTime now) {
       cycle_.get_periodic_time() > now + get_turnaround()) {
     cycle_.schedule_extra_request();
   }
-  cycle_.set_min_period(get_link().get_min_period(activity_));
+  cycle_.set_link_limits(get_link().get_min_period(activity_),
+                         get_link().get_earliest_request_time());
   while (const std::optional<RobotTime> send_time = cycle_.poll_overdue_request(now)) {
     update_detector().handle_overdue_request(now, *send_time, is_request_fragmented_);
     // A retry waits for the reply to a probe, unless that takes longer than the computation.
@@ -108,7 +109,7 @@ Result<> ChunkSession::send_request(RobotTime now) {
   if (is_request_fragmented_ && context_.leases.get_detector().is_owner_silent()) {
     return {};
   }
-  if (!get_link().admits_request(now, activity_)) {
+  if (!get_link().admits_request(now)) {
     update_detector().suspect_owner(now);
     return Error{"the access point has no airtime for this robot's requests"};
   }
@@ -125,6 +126,9 @@ Result<> ChunkSession::send_request(RobotTime now) {
                      .scene_version = scene_version_,
                      .permitted_attempt = context_.attempts.get_permitted_attempt(),
                      .motion_lag = snapshot.motion_lag};
+  header.start_time = std::max(
+      header.start_time,
+      std::min(now + get_link().get_min_start_delay(activity_), publisher_.get_coverage_end()));
   // Shared by all cores of a thread, so that a request allocates nothing and a core stays small.
   thread_local proto::UplinkMessage message;
   proto::ChunkRequest& request = *message.mutable_chunk_request();
@@ -148,13 +152,19 @@ Result<> ChunkSession::send_request(RobotTime now) {
   return {};
 }
 
+// A queue can be newer than the round trips that the estimator knows.
+Duration ChunkSession::get_margin() const {
+  return std::max(get_round_trip(),
+                  path_.get_min_round_trip() + get_link().get_queueing_allowance());
+}
+
 // If the reply itself would be too late to show a loss, a probe confirms the request's arrival.
 Duration ChunkSession::choose_reply_timeout(RobotTime now) const {
   const Duration turnaround = get_turnaround();
   const bool can_confirm = !is_request_fragmented_ && now < publisher_.get_coverage_end();
   const Duration confirmation_time = std::max(get_failover_deadline() - now, 2 * get_round_trip());
   return (can_confirm && confirmation_time < turnaround / 2 ? confirmation_time : turnaround) +
-         get_link().get_queueing_allowance();
+         get_margin() - get_round_trip();
 }
 
 void ChunkSession::encode_scheduling_fields(proto::ChunkRequest& request) const {
@@ -162,13 +172,11 @@ void ChunkSession::encode_scheduling_fields(proto::ChunkRequest& request) const 
   request.set_omits_observation(omits_observation());
   request.set_min_period_ns(get_link().get_min_period(activity_).count());
   request.set_extra_reply_count(std::max<int>(get_link().get_reply_copy_count() - 1, is_failover_));
-  // A queue can be newer than the round trips that the estimator knows.
-  const Duration allowance = get_link().get_queueing_allowance();
   const Duration round_trip =
-      std::max(path_.get_likely_round_trip(), path_.get_min_round_trip() + allowance / 4);
-  const Duration margin = std::max(get_round_trip(), path_.get_min_round_trip() + allowance / 2);
+      std::max(path_.get_likely_round_trip(),
+               path_.get_min_round_trip() + get_link().get_queueing_allowance() / 2);
   request.set_round_trip_ns(round_trip.count());
-  request.set_extra_margin_us(static_cast<std::uint32_t>((margin - round_trip) / 1us));
+  request.set_extra_margin_us(static_cast<std::uint32_t>((get_margin() - round_trip) / 1us));
   request.set_has_dropped_chunk(newest_received_sequence_ >
                                 publisher_.get_newest_header().sequence);
   request.set_is_failover(is_failover_);
@@ -368,7 +376,7 @@ void ChunkSession::schedule_retry(RobotTime now) {
        publisher_.get_coverage_end() <= now);
   const bool is_urgent = cycle_.get_period() <= active_period_ ||
                          cycle_.get_periodic_time() + get_turnaround() > get_failover_deadline();
-  if (has_failed && is_urgent && get_link().admits_request(now, activity_)) {
+  if (has_failed && is_urgent) {
     cycle_.schedule_retry();
   }
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "protocol/fragment.h"
+
 namespace fleetbrain {
 namespace {
 
@@ -93,9 +95,6 @@ void FailoverDetector::handle_reply(RobotTime now, bool has_failed,
     enter_state(now, kServed);
   }
   request_handover(now, schedule.handover());
-  if (state_ == kServed && service_.hold_time > timing_.max_hold_time) {
-    enter_state(now, kOffering);
-  }
 }
 
 void FailoverDetector::request_handover(RobotTime now, Handover handover) {
@@ -106,6 +105,8 @@ void FailoverDetector::request_handover(RobotTime now, Handover handover) {
     if (state_ == kServed) {
       enter_state(now, kOffering);
     }
+  } else if (state_ == kServed && service_.hold_time > timing_.max_hold_time) {
+    enter_state(now, kOffering);
   }
 }
 
@@ -128,7 +129,8 @@ RobotTime FailoverDetector::get_next_round_time() const {
   }
   const Duration interval =
       std::max(get_round_interval(), scale_duration(timing_.min_round_interval, interval_factor_));
-  return round_ < first_round_ ? progress_time_ : round_time_ + interval;
+  return round_ < first_round_ ? std::max(progress_time_, round_time_ + timing_.min_round_interval)
+                               : round_time_ + interval;
 }
 
 std::uint32_t FailoverDetector::start_round(RobotTime now) {
@@ -176,6 +178,7 @@ FailoverDetector::Decision FailoverDetector::handle_owner_reply(RobotTime now, s
   }
   owner_ = {};
   service_.reply_time = now;
+  service_.hold_time = 1ms * reply.planned_hold_time_ms();
   trial_count_ = reply.trial_count();
   request_handover(now, reply.can_serve() ? proto::RequestSchedule::HANDOVER_NONE
                                           : proto::RequestSchedule::HANDOVER_REQUIRED);
@@ -240,6 +243,9 @@ bool FailoverDetector::is_silent(const Peer& peer) {
 
 // The link's jitter alone can put another brain's replies first.
 bool FailoverDetector::has_failed(const Peer& peer) const {
+  if (&peer == &owner_ && round_time_ < transfer_time_ + 3 * kProgressInterval) {
+    return false;
+  }
   return is_silent(peer) && peer.missed_round_count >= get_failure_threshold() &&
          round_time_ - peer.first_missed_time >= timing_.round_trip - timing_.min_round_trip;
 }

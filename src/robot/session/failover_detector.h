@@ -46,6 +46,9 @@ class FailoverDetector {
   // Forgets all evidence about the previous owner or standby.
   void reset_owner();
   void reset_standby();
+  // The owner has sent a packet that is no whole message: a transfer is in progress.
+  void record_transfer_progress(RobotTime now) { transfer_time_ = now; }
+  void set_min_round_interval(Duration interval) { timing_.min_round_interval = interval; }
   void set_timing(const Timing& timing) { timing_ = timing; }
 
   // Probes until the owner replies.
@@ -134,6 +137,7 @@ class FailoverDetector {
 
   std::uint32_t round_ = 0;
   std::uint32_t first_round_ = 0;  // Of the current or, in kServed, the previous state.
+  RobotTime transfer_time_ = RobotTime::min();
   RobotTime round_time_;
   RobotTime progress_time_;  // Of the newest change of state, standby or evidence.
   Random random_;

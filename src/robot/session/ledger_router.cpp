@@ -88,10 +88,8 @@ void LedgerRouter::send_probe(RobotTime now, const Endpoint& endpoint) {
 }
 
 bool LedgerRouter::probe_seeds(RobotTime now) {
-  if (context_.message_sender.get_link().is_congested()) {
-    return false;
-  }
-  const std::vector<Endpoint> targets = seeds_.select_probe_targets(now);
+  const std::vector<Endpoint> targets = seeds_.select_probe_targets(
+      now, 2 * context_.message_sender.get_link().get_min_probe_interval());
   for (const Endpoint& endpoint : targets) {
     send_probe(now, endpoint);
   }

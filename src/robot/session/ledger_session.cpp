@@ -99,6 +99,17 @@ void LedgerSession::start_boot(RobotTime now, BootCount expected_boot_count) {
 void LedgerSession::schedule_call(RobotTime time, Duration max_deferral) {
   next_call_time_ = time;
   max_deferral_ = max_deferral;
+  unanswered_call_time_.reset();
+}
+
+RobotTime LedgerSession::get_call_time(bool shares_access) const {
+  if (!unanswered_call_time_) {
+    return shares_access ? next_call_time_ : next_call_time_ + max_deferral_;
+  }
+  // On a congested or silent link, a retry is as rare as a probe, and travels with one.
+  const Duration interval = context_.message_sender.get_link().get_min_probe_interval();
+  return std::max(next_call_time_,
+                  *unanswered_call_time_ + (shares_access ? interval / 2 : interval));
 }
 
 void LedgerSession::stop_boot() {
@@ -266,13 +277,18 @@ void LedgerSession::handle_timeout(RobotTime now) {
     const bool is_readmitted = state.accepts_task && journal_.get_unsaved_outcomes().empty() &&
                                state.active_epoch == reported_state_.active_epoch &&
                                reported_state_.session_state == SessionState::kRefused;
-    schedule_call(is_readmitted ? std::max(now, chunks_.get_gap_end()) : now);
-    reported_state_ = state;
+    const ReportedState previous_state = std::exchange(reported_state_, state);
+    const bool is_urgent =
+        state.attempt_revision != previous_state.attempt_revision ||
+        state.active_epoch != previous_state.active_epoch ||
+        (previous_state.accepts_task && state.session_state == SessionState::kCloud) ||
+        has_pending_work() || context_.message_sender.get_link().has_spare_airtime();
+    schedule_call(is_readmitted ? std::max(now, chunks_.get_gap_end()) : now,
+                  is_urgent ? 0ns : kMaxSyncDeferral);
     is_next_call_periodic_ = false;
     retry_count_ = 0;
   }
-  if (now <
-      (context_.message_sender.get_send_time() == now ? next_call_time_ : get_next_deadline())) {
+  if (now < get_call_time(/*shares_access=*/context_.message_sender.get_send_time() == now)) {
     return;
   }
   proto::UplinkMessage message;
@@ -286,10 +302,8 @@ void LedgerSession::handle_timeout(RobotTime now) {
     encode_sync_request(now, *message.mutable_sync_request());
   }
   is_next_call_periodic_ = false;
-  // On a congested link, a retry travels with the next round of probes.
-  schedule_call(
-      now + draw_retry_interval() + get_batching_delay(message),
-      std::min(context_.message_sender.get_link().get_min_probe_interval(), kMaxSyncDeferral));
+  schedule_call(now + draw_retry_interval() + get_batching_delay(message));
+  unanswered_call_time_ = now;
   router_.send_call(now, message, next_call_time_, get_state(now));
 }
 

@@ -20,7 +20,9 @@ class LedgerSession {
   void handle_sync_prompt(RobotTime now, const proto::SyncPrompt& prompt);
   // Sends the call that is due, or a sync if the state has changed.
   void handle_timeout(RobotTime now);
-  [[nodiscard]] RobotTime get_next_deadline() const { return next_call_time_ + max_deferral_; }
+  [[nodiscard]] RobotTime get_next_deadline() const {
+    return get_call_time(/*shares_access=*/false);
+  }
   [[nodiscard]] SessionState get_state(RobotTime now) const;
   LedgerRouter& get_router() { return router_; }
 
@@ -40,6 +42,8 @@ class LedgerSession {
   void start_boot(RobotTime now, BootCount expected_boot_count);
   void stop_boot();
   void schedule_call(RobotTime time, Duration max_deferral = {});
+  // `shares_access` is true at the time of another message of the robot.
+  [[nodiscard]] RobotTime get_call_time(bool shares_access) const;
   [[nodiscard]] bool is_booting() const { return !boot_nonce_.empty(); }
   [[nodiscard]] bool is_fenced() const;
   [[nodiscard]] ReportedState collect_state(RobotTime now) const;
@@ -66,6 +70,7 @@ class LedgerSession {
 
   RobotTime next_call_time_;
   Duration max_deferral_{};  // For which the call then waits for another message of the robot.
+  std::optional<RobotTime> unanswered_call_time_;  // Set if the next call is a retry.
   bool is_next_call_periodic_ = false;
   int retry_count_ = 0;         // Since the last change or progress.
   int refused_sync_count_ = 0;  // Since the last sync under cloud control.

@@ -5,313 +5,303 @@
 #include <utility>
 
 #include "protocol/channel_options.h"
-#include "support/common/datagram.h"
 
+// journal/link_control.md has the measurements behind these values.
 namespace fleetbrain {
 namespace {
 
-// The queueing delay that counts as congestion. It is above the scheduling jitter of a host, and
-// below the shortest queue of an access point.
-constexpr Duration kCongestedQueueingDelay = 12ms;
-// Below 0, so that one delayed packet costs no rate.
-constexpr double kMinLevel = -0.25;
-// The gains of the PI controller from the queueing delay to the level, with time in control
-// periods.
-constexpr double kProportionalGain = 0.6;
-constexpr double kIntegralGain = 0.45;
-// The queueing delay at which randomly timed camera requests use 85% of a fast access point. The
-// target rises toward the minimum demand, so that a robot that has yielded more recovers sooner.
-constexpr Duration kTargetDelay = 5ms;
-constexpr double kMinTargetFraction = 0.35;  // With smaller observations.
-constexpr Duration kMaxDelayError = 4 * kCongestedQueueingDelay;
-// A link that loses a higher fraction of large requests is assumed to have a full queue.
-constexpr double kMaxOverflowRate = 0.25;
-// While the queue stays empty for longer than kSpareAirtimeDelay, the level falls at a speed that
-// grows by kRecoveryAcceleration per second.
-constexpr Duration kSpareAirtimeDelay = 1s;
-constexpr double kRecoveryAcceleration = 0.1;
-// Bounds the effect of one sample, and of one mean level from the leader.
-constexpr double kMaxLevelStep = 0.5;
-// A shed robot tries again after this time, because its probes cannot tell a queue from jitter.
-constexpr Duration kMaxSheddingTime = 30s;
-// Packets are sent as often as it takes to lose at most this fraction of the messages.
-constexpr double kAcceptedLossRate = 0.02;
-constexpr int kMaxCopyCount = 3;
+// The target of the queueing delay at the nominal demand. A higher jitter replaces it.
+constexpr Duration kTargetDelay = 2500us;
+// At the minimum demand the target is higher by this fraction, so that a robot that has yielded
+// more recovers sooner.
+constexpr double kTargetGrowth = 1.25;
+// In units of the level per second, for each multiple of the target by which the delay exceeds it.
+// A higher gain turns the samples' noise into unequal shares.
+constexpr double kIntegralGain = 0.04;
+// In units of the level, for a delay of one period above the target.
+constexpr double kProportionalGain = 2;
+// Of the mean delay.
+constexpr Duration kSmoothingTime = 400ms;
+// Without a queue, the level falls at a speed that reaches these, in units per second, after
+// kMemoryTime. Large requests collide before they queue, and so leave little time to stop.
+constexpr double kRecoverySpeed = 0.85;
+constexpr double kLargeRequestRecoverySpeed = 0.28;
+// Also the time constant with which the peak delay decays.
+constexpr Duration kMemoryTime = 8s;
+// The response to an outage, and to each further consecutive loss of a large request. A robot
+// without a queue stays this far below 0, so that one such event costs it nothing.
+constexpr double kLevelStep = 0.5;
+// A site's robots power on together, and spread their first requests over this time if they are
+// large.
+constexpr Duration kMaxStartDelay = 800ms;
+constexpr Duration kMaxProbeInterval = 400ms;
+// No brain has answered for this long in an outage.
+constexpr Duration kOutageTime = 250ms;
+// The delay that robots cause by returning together, on a busy link. On others it is a third.
+constexpr Duration kSurgeDelay = 90ms;
+// The base delay expires after one to two of these.
+constexpr Duration kWindowDuration = 15s;
+// Keeps the robots of one access point from sending in step.
+constexpr double kPeriodJitter = 0.1;
+// A request may occupy the link for this part of the nominal period, and its queue for this long.
+constexpr double kMaxTransferFraction = 0.7;
+constexpr Duration kMaxBurstTime = 50ms;
+// A packet is sent twice above this loss rate, and three times above three times this rate.
+constexpr double kAcceptedLossRate = 0.025;
 
-static_assert(kIntegralGain < kProportionalGain, "the queue would oscillate");
-static_assert(2 * kTargetDelay < kCongestedQueueingDelay);
+double divide_durations(Duration dividend, Duration divisor) {
+  return to_seconds(dividend) / to_seconds(divisor);
+}
 
-double limit_step(double change) { return std::clamp(change, -kMaxLevelStep, kMaxLevelStep); }
+Duration get_max_start_delay(const RobotOptions& options) {
+  const auto bytes =
+      static_cast<double>(options.min_observation_bytes.value_or(options.observation_bytes));
+  return scale_duration(kMaxStartDelay, std::clamp(bytes / kLargeRequestBytes, 0.25, 1.0));
+}
 
 }  // namespace
 
-LinkController::LinkController(const RobotOptions& options, double shedding_rank)
+LinkController::LinkController(const RobotOptions& options, std::uint64_t random_seed)
     : demand_(options),
       horizon_(options.horizon),
-      shedding_rank_(shedding_rank),
-      level_(kMinLevel) {
-  // Slow start: a site's robots power on together, and none has yet seen the empty queue.
-  if (options.observation_bytes >= kLargeMessagePacketCount * kMaxPacketBytes) {
-    start_slowly(LinkDemand::kIdleLevel);
-  }
-}
-
-void LinkController::start_slowly(double level) {
-  change_level(level - level_);
-  empty_queue_time_ = 4 * kSpareAirtimeDelay;
-}
+      random_(random_seed),
+      start_delay_(scale_duration(get_max_start_delay(options), random_.draw_fraction())),
+      level_(demand_.get_min_rate_level()),
+      surge_delay_(demand_.limits_large_requests(level_) ? kSurgeDelay : kSurgeDelay / 3),
+      window_level_(level_) {}
 
 void LinkController::record_uplink(RobotTime now, const Endpoint& destination,
                                    const proto::UplinkMessage& message) {
-  monitor_.record_uplink(now, destination, message);
+  start_time_ = start_time_.value_or(now + start_delay_);
   if (message.has_chunk_request()) {
-    const Activity activity = message.chunk_request().activity() == proto::ACTIVITY_IDLE
-                                  ? Activity::kIdle
-                                  : Activity::kActive;
-    if (const double level = get_level(activity); level > level_) {
-      start_slowly(level);
-    }
-    request_activity_ = activity;
+    record_request(now, destination, message.chunk_request());
   }
-  if (message.has_probe()) {
-    silence_time_ = silence_time_.value_or(now);
-    // All robots of the access point will return at once, each with a request, probes and a sync.
-    // That adds little to fragmented requests, so only their present congestion counts.
-    const bool may_congest =
-        has_been_congested_ && (level_ > 0 || !monitor_.is_request_fragmented());
-    if (may_congest && now - *silence_time_ > horizon_ / 4 &&
-        !std::exchange(is_after_outage_, true)) {
-      change_level(std::clamp(demand_.get_min_size_level() - level_, 0.0, kMaxLevelStep));
-    }
+  if (!message.has_probe()) {
+    return;
+  }
+  probe_time_ = probe_time_.value_or(now);
+  if (std::exchange(silent_time_, now - *probe_time_) < kOutageTime &&
+      silent_time_ >= kOutageTime) {
+    surge_delay_ = is_busy() ? kSurgeDelay : kSurgeDelay / 3;
+    change_level(kLevelStep);
+  }
+}
+
+void LinkController::record_request(RobotTime now, const Endpoint& destination,
+                                    const proto::ChunkRequest& request) {
+  activity_ = request.activity() == proto::ACTIVITY_IDLE ? Activity::kIdle : Activity::kActive;
+  period_factor_ = random_.draw_uniform(1 - kPeriodJitter, 1);
+  monitor_.record_request(now, destination, request);
+  // A full queue drops a fragment of almost every large request, and its delay no longer grows.
+  if (monitor_.get_consecutive_loss_count() > 1 && monitor_.is_request_large()) {
+    change_level(kLevelStep);
+    recovery_progress_ = std::min(recovery_progress_, 0.0);
+  }
+  if (monitor_.get_consecutive_loss_count() > 0) {
+    window_level_ = level_;
   }
 }
 
 void LinkController::record_downlink(RobotTime now, const Endpoint& source,
                                      const proto::DownlinkMessage& message) {
-  silence_time_.reset();
-  if (message.sync_reply().has_mean_congestion_level()) {
-    follow_mean_level(now, message.sync_reply().mean_congestion_level());
+  probe_time_.reset();
+  silent_time_ = {};
+  const auto record_reply = [&](const auto& reply) {
+    if (const auto delay = monitor_.record_reply(now, reply.sequence(), reply.schedule())) {
+      const bool is_first_reply = !std::exchange(has_limits_, true);
+      demand_.update_limits(reply.schedule(), is_first_reply ? 0 : level_);
+      level_ = is_first_reply ? std::min(level_, demand_.get_min_rate_level()) : level_;
+      handle_sample(now, *delay);
+    }
+  };
+  if (message.has_chunk()) {
+    record_reply(message.chunk());
+  } else if (message.has_go_local()) {
+    record_reply(message.go_local());
+  } else if (const auto delay = monitor_.record_probe_reply(now, source, message.probe_reply())) {
+    // A probe's round trip includes any pause of the brain, so it does not move the level.
+    record_delay(now, *delay);
   }
-  if (const auto sample = monitor_.record_downlink(now, source, message)) {
-    demand_.update_limits(message.has_chunk() ? message.chunk().schedule()
-                                              : message.go_local().schedule());
-    handle_queue_sample(now, *sample);
-  }
-  while (const auto delivery = monitor_.poll_delivery()) {
-    handle_delivery(*delivery);
-  }
-  update_shedding(now);
 }
 
-// Requests that take more airtime need a longer queue to fill the link. The robot's own size cannot
-// lower the target: the robot that has yielded most would yield more.
-Duration LinkController::get_target_delay() const {
-  const double size_fraction =
-      std::max(std::pow(demand_.get_size_fraction(mean_level_), 1.5), kMinTargetFraction);
-  const Duration transfer_delay =
-      std::min(2 * (monitor_.get_transfer_time() - kTargetDelay), kMaxDelayError / 3);
-  const double yielded_fraction = std::clamp(level_ / demand_.get_min_rate_level(), 0.0, 1.0);
-  return scale_duration(std::max(kTargetDelay, transfer_delay),
-                        size_fraction * (1 + std::pow(yielded_fraction, 3) / 2));
+void LinkController::record_delay(RobotTime now, Duration delay) {
+  standing_delay_ = std::min(std::exchange(newest_delay_, delay), delay);
+  delay_time_ = now;
 }
 
-// The queueing delay that the controller acts on.
-Duration LinkController::interpret_sample(RobotTime now,
-                                          const LinkMonitor::QueueSample& sample) const {
-  // A robot that has started behind a full queue takes its delay for the path's.
-  if (sample.is_probe ? sample.follows_lost_probe && is_shed(now)
-                      : overflow_rate_ > kMaxOverflowRate) {
-    return std::max(sample.queueing_delay, kMaxDelayError);
+void LinkController::handle_sample(RobotTime now, Duration queueing_delay) {
+  // An outage says nothing about the queue.
+  const Duration max_elapsed = std::max(demand_.get_period(level_, activity_), horizon_ / 2);
+  const Duration elapsed = std::min(now - sample_time_.value_or(now), max_elapsed);
+  const double weight = divide_durations(elapsed, elapsed + kSmoothingTime);
+  const Duration delay = std::min(queueing_delay, horizon_ / 2);
+  const Duration jitter = monitor_.get_jitter();
+  sample_time_ = now;
+  record_delay(now, delay);
+  mean_delay_ += scale_duration(delay - mean_delay_, weight);
+  peak_delay_ =
+      std::max(delay - 3 * jitter,
+               scale_duration(peak_delay_, 1 - divide_durations(elapsed, elapsed + kMemoryTime)));
+  surge_delay_ = scale_duration(surge_delay_, 1 - weight);
+  idle_fraction_ = activity_ == Activity::kIdle ? 1 : idle_fraction_ * (1 - weight);
+
+  const Duration target = compute_target_delay();
+  const double recovery_speed = update_recovery(elapsed, target);
+  const Duration lasting_delay = delay - std::clamp(delay, 0ns, 2 * surge_delay_);
+  const double error = divide_durations(lasting_delay, target) - 1;
+  change_level(std::min(
+      to_seconds(elapsed) * (std::min(kIntegralGain * error, 1.0) - recovery_speed), kLevelStep));
+  const Duration excess_delay = std::max(predict_delay() - target - jitter, 0ns);
+  const Duration period = demand_.get_period(level_, Activity::kActive);
+  proportional_level_ = kProportionalGain * std::log2(1 + divide_durations(excess_delay, period));
+
+  // A queue drains when its senders halve their demand. A delay that outlasts two halvings without
+  // any loss is the path's, as after a change of route.
+  window_level_ = std::min(window_level_, level_);
+  if (now > window_time_ + kWindowDuration || level_ > window_level_ + 1) {
+    monitor_.start_window();
+    window_time_ = now;
+    window_level_ = level_;
   }
-  if (!sample.is_probe || !is_shed(now)) {
-    return sample.queueing_delay;
-  }
-  // A shed robot has only probes, to which a fluctuating queue looks like jitter. Real jitter has
-  // lengthened the transfer of its large requests.
-  const Duration jitter =
-      std::clamp(monitor_.get_transfer_time() - kCongestedQueueingDelay, 0ns, kMaxDelayError);
-  return std::max(monitor_.get_queue().get_excess_delay() - jitter, 0ns);
 }
 
-void LinkController::handle_queue_sample(RobotTime now, const LinkMonitor::QueueSample& sample) {
-  queueing_delay_ = sample.queueing_delay;
-  is_after_outage_ = is_after_outage_ && sample.is_probe;
-  const Duration delay = interpret_sample(now, sample);
-  const Duration target = get_target_delay();
-  const double period_s = to_seconds(demand_.get_control_period(level_));
-
-  const double previous_speed = get_recovery_speed();
-  empty_queue_time_ = delay < target / 2 ? empty_queue_time_ + sample.elapsed : 0ns;
-  // A queue shows about two periods after the recovery has passed the link's capacity.
-  change_level(std::max(previous_speed - get_recovery_speed(), 0.0) * 2 * period_s);
-
-  unapplied_time_ += sample.elapsed;
-  // Probes follow a late reply, and the first to return has the least delay.
-  if (sample.is_probe && !is_shed(now) && !is_congested()) {
-    return;
-  }
-  const Duration growth = delay - std::exchange(applied_delay_, delay);
-  // The integral must not wind up while a long queue drains.
-  const Duration max_error = growth < -kCongestedQueueingDelay ? 0ns : kMaxDelayError;
+double LinkController::update_recovery(Duration elapsed, Duration target) {
+  const bool is_large = demand_.limits_large_requests(level_);
   const double speed =
-      kIntegralGain * to_seconds(std::min(delay - target, max_error)) / (period_s * period_s) -
-      get_recovery_speed();
-  const double change = (limit_step(speed * to_seconds(std::exchange(unapplied_time_, {})) +
-                                    kProportionalGain * to_seconds(growth) / period_s));
-  change_level(change);
-  check_standing_delay(now, change);
-  has_been_congested_ |= is_congested() && level_ > 0;
-}
-
-// A queue drains once its senders have yielded one unit of the level. A delay that remains constant
-// is the path's, as after a change of route.
-void LinkController::check_standing_delay(RobotTime now, double level_change) {
-  QueueEstimator& queue = monitor_.get_queue();
-  standing_level_change_ = std::max(standing_level_change_ + level_change, 0.0);
-  if (standing_level_change_ == 0 || overflow_rate_ > kMaxOverflowRate ||
-      !queue.is_delay_constant(kCongestedQueueingDelay, monitor_.is_request_large())) {
-    queue.reset_standing_delay();
-    standing_time_ = now;
-  } else if (standing_level_change_ > 1 && now > standing_time_ + 2 * kSpareAirtimeDelay) {
-    queue.accept_standing_delay();
-    standing_level_change_ = 0;
+      std::max(recovery_progress_, 0.0) * (is_large ? kLargeRequestRecoverySpeed : kRecoverySpeed);
+  // A recovery stops at a clear sign of a queue, and starts again after a time without a faint one.
+  const Duration clear_delay =
+      std::max(std::min(mean_delay_, 2 * standing_delay_), mean_delay_ - 2 * monitor_.get_jitter());
+  if (monitor_.has_jitter() && (speed > 0 ? clear_delay > target : mean_delay_ > target * 2 / 3)) {
+    recovery_progress_ = -1.0 / 3;
+    return 0;
   }
-}
-
-double LinkController::get_recovery_speed() const {
-  const double speed = kRecoveryAcceleration * to_seconds(empty_queue_time_ - kSpareAirtimeDelay);
-  return level_ > 0 ? std::max(speed, 0.0) : 0;
-}
-
-void LinkController::handle_delivery(const LinkMonitor::Delivery& delivery) {
-  consecutive_loss_count_ = delivery.received_copy_count == 0 ? consecutive_loss_count_ + 1 : 0;
-  const bool is_overflow = consecutive_loss_count_ > 0 && monitor_.is_request_large();
-  overflow_rate_ += ((is_overflow ? 1 : 0) - overflow_rate_) / 8;
-  // A full queue drops a fragment of almost every large request, and its delay no longer changes.
-  // Halving the distance to the minimum demand also brings the robots' levels together.
-  // A roaming gap also loses two requests, so a robot with spare airtime waits for a third.
-  if (consecutive_loss_count_ > (has_spare_airtime() && !is_congested() ? 2 : 1) &&
-      (monitor_.is_request_large() || (is_congested() && level_ > 0))) {
-    const double min_step = consecutive_loss_count_ > 2 ? kMaxLevelStep : 0;
-    change_level(std::max((demand_.get_min_rate_level() - level_) / 2, min_step));
-    empty_queue_time_ = {};
-  }
-  if (!is_congested()) {
-    // A single reply is also missing if its request was lost, so it stands for two packets.
-    const double missing_count =
-        std::max(delivery.expected_copy_count - delivery.received_copy_count, 0);
-    loss_rate_ += (missing_count / std::max(delivery.expected_copy_count, 2) - loss_rate_) / 32;
-  }
-}
-
-// The mean is about one sync old, so it is compared with the level at the previous sync. A robot
-// that finds no queue is on another access point than its label says, and does not yield.
-void LinkController::follow_mean_level(RobotTime now, double mean_level) {
-  if (now < sync_time_ + 800ms || !std::isfinite(mean_level)) {
-    return;
-  }
-  const double difference = mean_level - (now < sync_time_ + 2400ms ? sync_level_ : level_);
-  if (difference < 0 || empty_queue_time_ < kSpareAirtimeDelay) {
-    change_level(limit_step(difference / 2));
-  }
-  mean_level_ = mean_level;
-  sync_time_ = now;
-  sync_level_ = level_;
-}
-
-void LinkController::update_shedding(RobotTime now) {
-  if (level_ < LinkDemand::kIdleLevel && !shedding_end_time_) {
-    return;
-  }
-  const double min_rate_level = demand_.get_min_rate_level();
-  if (empty_queue_time_ >= kSpareAirtimeDelay || now > shedding_end_time_.value_or(now)) {
-    level_ = std::min(level_, min_rate_level);
-  }
-  // Probes would save little of the airtime of small requests.
-  const double fraction = (level_ - min_rate_level) / LinkDemand::kSheddingRange;
-  if (fraction <= shedding_rank_ * 3 / 4 || !monitor_.is_request_large()) {
-    shedding_end_time_.reset();
-  } else if (fraction > shedding_rank_ && !shedding_end_time_) {
-    shedding_end_time_ = now + scale_duration(kMaxSheddingTime, 1 - shedding_rank_ / 2);
-  }
+  recovery_progress_ = std::min(recovery_progress_ + divide_durations(elapsed, kMemoryTime), 1.0);
+  return speed;
 }
 
 void LinkController::change_level(double change) {
-  level_ = std::clamp(level_ + change, kMinLevel, demand_.get_max_level());
+  level_ = std::clamp(level_ + change, -kLevelStep, demand_.get_max_level());
 }
 
-bool LinkController::is_congested() const { return queueing_delay_ >= kCongestedQueueingDelay; }
-
-// On a slow link, an idle robot finds no queue although its own active demand would not fit.
-double LinkController::get_level(Activity activity) const {
-  const bool is_activation = activity == Activity::kActive && request_activity_ == Activity::kIdle;
-  return is_activation ? demand_.find_activation_level(level_, monitor_.get_transfer_time())
-                       : level_;
+// The proportional term sheds no robot.
+double LinkController::get_level() const {
+  return std::clamp(demand_.get_min_rate_level(), level_, level_ + proportional_level_);
 }
 
-bool LinkController::admits_request(RobotTime now, Activity activity) const {
-  // An extra request must neither queue behind the previous one, nor retry into a full queue.
-  const bool is_overflowing = consecutive_loss_count_ > (is_congested() ? 0 : 1);
-  const Duration min_gap = is_overflowing
-                               ? get_min_period(Activity::kActive)
-                               : std::min(monitor_.get_transfer_time(), get_min_period(activity));
-  if (level_ > LinkDemand::kIdleLevel && now < monitor_.get_request_time() + min_gap * 3 / 4) {
+Duration LinkController::compute_target_delay() const {
+  const double fraction = std::max(level_, 0.0) / demand_.get_min_rate_level();
+  return scale_duration(std::max(kTargetDelay, monitor_.get_jitter()),
+                        1 + kTargetGrowth * fraction * fraction);
+}
+
+// One sample counts at once as far as jitter cannot explain it.
+Duration LinkController::predict_delay() const {
+  const Duration noise = 8 * std::max(kTargetDelay, monitor_.get_jitter());
+  return std::max({mean_delay_ + surge_delay_, newest_delay_ - noise, 0ns});
+}
+
+// During a recovery, only a power-on or large requests can overload the link without a warning.
+bool LinkController::is_busy() const {
+  return !has_limits_ || demand_.limits_large_requests(level_) ||
+         (level_ > 0 && recovery_progress_ <= 0);
+}
+
+bool LinkController::is_congested() const {
+  return !has_spare_airtime() && predict_delay() > 4 * compute_target_delay();
+}
+
+Duration LinkController::get_min_period(Activity activity) const {
+  // A wave of tasks must not multiply the traffic at once: a limited rate starts at its minimum.
+  double level = get_level();
+  if (level > demand_.get_full_rate_level()) {
+    level += idle_fraction_ * std::max(demand_.get_min_rate_level() - level, 0.0);
+  }
+  Duration period = demand_.get_period(level, activity);
+  // A slow start must not delay the detection of a failed owner.
+  if (!is_busy()) {
+    period = std::min(period, kMaxProbeInterval);
+  }
+  return period > demand_.get_nominal_period() ? scale_duration(period, period_factor_) : 0ns;
+}
+
+// A robot that is alone on a slow link finds no queue until its requests overlap.
+double LinkController::get_max_bytes() const {
+  return kMaxTransferFraction * to_seconds(demand_.get_nominal_period()) *
+         monitor_.get_bytes_per_second();
+}
+
+bool LinkController::admits_request(RobotTime now) const {
+  if (probe_time_ && !has_spare_airtime() && monitor_.is_request_fragmented()) {
     return false;
   }
-  // The request and its reply each wait in the queue.
-  return 2 * queueing_delay_ < horizon_ && (activity == Activity::kActive || !is_shed(now));
+  return !is_congested() || standing_delay_ < horizon_ / 6 ||
+         now > delay_time_ + 2 * kMaxProbeInterval;
 }
 
-Duration LinkController::predict_queueing_delay() const {
-  const Duration delay =
-      has_spare_airtime() ? queueing_delay_ : monitor_.get_queue().get_excess_delay();
-  return is_after_outage_ ? std::max(delay, 3 * kCongestedQueueingDelay) : delay;
+// Behind a queue, retries must not raise the rate.
+RobotTime LinkController::get_earliest_request_time() const {
+  const Duration min_gap = is_congested() ? get_min_period(Activity::kActive) * 3 / 4 : 0ns;
+  return std::max(monitor_.get_request_time() + min_gap, start_time_.value_or(RobotTime{}));
 }
 
 Duration LinkController::get_queueing_allowance() const {
-  return std::min(3 * predict_queueing_delay(), horizon_ / 2);
+  const Duration peak_delay = has_spare_airtime() ? 0ns : peak_delay_;
+  return std::min(2 * std::max(predict_delay(), peak_delay), horizon_ / 4);
 }
 
-// Probes are negligible beside fragmented requests, which wait for their replies after an outage.
+// A late start costs an idle robot nothing, and spares a retry when a cell stalls.
+Duration LinkController::get_min_start_delay(Activity activity) const {
+  return activity == Activity::kIdle && demand_.limits_large_requests(level_) ? horizon_ * 2 / 5
+                                                                              : 0ns;
+}
+
 Duration LinkController::get_min_probe_interval() const {
-  const Duration delay =
-      monitor_.is_request_fragmented() ? queueing_delay_ : 2 * get_queueing_allowance();
-  return std::min<Duration>(delay, kSpareAirtimeDelay / 4);
-}
-
-bool LinkController::has_spare_airtime() const { return level_ < -kMinLevel; }
-
-int LinkController::get_copy_count() const {
-  int count = 1;
-  for (double loss_rate = loss_rate_; loss_rate > kAcceptedLossRate && count < kMaxCopyCount;
-       ++count) {
-    loss_rate *= loss_rate_;
+  Duration interval = silent_time_ >= kOutageTime ? (is_busy() ? silent_time_ : kOutageTime) : 0ns;
+  // Small requests go on during an outage. Fragmented ones do not, and probes take their turns.
+  if (monitor_.is_request_fragmented()) {
+    interval = std::min(interval, demand_.get_period(level_, activity_));
   }
-  // Even 1% of lost chunks sets the 99th percentile of the plan's age.
-  const bool is_copy_cheap = monitor_.is_request_fragmented() || !has_been_congested_;
-  return std::max(count, is_copy_cheap && loss_rate_ > 0 ? 2 : 1);
+  // On a busy link, unanswered probes are more likely to be queued than lost.
+  if (probe_time_ && is_busy()) {
+    interval = std::max(
+        interval, scale_duration(kOutageTime, std::min(level_ / LinkDemand::kIdleLevel, 1.0)));
+  }
+  // No chunk is of use after such a round trip, whether or not it has become the base delay.
+  interval = std::max(interval, monitor_.get_round_trip() - horizon_ / 2);
+  return std::min(std::max({interval, surge_delay_, 2 * std::min(newest_delay_, predict_delay())}),
+                  kMaxProbeInterval);
 }
 
-int LinkController::get_request_copy_count() const {
-  return has_spare_airtime() && !monitor_.is_request_fragmented() ? get_copy_count() : 1;
+Duration LinkController::get_pacing_time(std::size_t message_bytes) const {
+  const Duration max_time = std::min(demand_.get_period(level_, Activity::kActive), horizon_ / 4);
+  // A request that exceeds the queue never arrives, so its transfer time stays unknown.
+  if (monitor_.get_consecutive_loss_count() > 2) {
+    return max_time;
+  }
+  const double seconds = static_cast<double>(message_bytes) / monitor_.get_bytes_per_second();
+  return std::clamp(from_seconds(seconds) - kMaxBurstTime, 0ns, max_time);
 }
 
-// A copy of the reply costs less airtime than the retry of a fragmented request.
+// Behind a queue, copies of small messages would multiply the traffic that fills it.
 int LinkController::get_reply_copy_count() const {
-  return has_spare_airtime() || monitor_.is_request_fragmented() ? get_copy_count() : 1;
+  if (is_congested() && !monitor_.is_request_fragmented()) {
+    return 1;
+  }
+  const double loss_rate = monitor_.get_loss_rate();
+  return 1 + (loss_rate > kAcceptedLossRate ? 1 : 0) + (loss_rate > 3 * kAcceptedLossRate ? 1 : 0);
 }
 
 // A group repairs one loss, so it should expect a third of one.
 std::uint8_t LinkController::get_parity_group_size() const {
   const double max_size = ChannelOptions{}.parity_group_size;
-  const double size = has_spare_airtime() ? 1 / std::max(3 * loss_rate_, 1 / max_size) : max_size;
-  return static_cast<std::uint8_t>(std::ceil(size));
+  const double loss_rate = has_spare_airtime() ? monitor_.get_loss_rate() : 0;
+  return static_cast<std::uint8_t>(std::ceil(1 / std::max(3 * loss_rate, 1 / max_size)));
 }
 
 void LinkController::fill_report(proto::LinkReport& report) const {
-  demand_.fill_report(level_, report);
-  report.set_queueing_delay_us(static_cast<std::uint32_t>(queueing_delay_ / 1us));
-  report.set_congestion_level(static_cast<float>(std::max(level_, 0.0)));
+  demand_.fill_report(get_level(), get_max_bytes(), report);
+  report.set_queueing_delay_us(static_cast<std::uint32_t>(std::max(mean_delay_, 0ns) / 1us));
 }
 
 }  // namespace fleetbrain

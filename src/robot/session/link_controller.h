@@ -2,89 +2,90 @@
 
 #include "robot/session/link_demand.h"
 #include "robot/session/link_monitor.h"
+#include "support/common/random.h"
 
 namespace fleetbrain {
 
-// Fits the robot's traffic to its fraction of the access point; see docs/link_control.md. All
-// robots behind one queue measure the same delay, and so approach the same congestion level. The
-// mean level from the site's leader only makes that faster.
+// Fits the robot's traffic to its share of the access point; see docs/link_control.md. All robots
+// of one access point measure the same queue, and so approach the same congestion level.
 class LinkController {
  public:
-  // `shedding_rank`, from 0 to 1, orders the idle robots that go local: the lowest goes first.
-  LinkController(const RobotOptions& options, double shedding_rank);
+  LinkController(const RobotOptions& options, std::uint64_t random_seed);
 
   void record_uplink(RobotTime now, const Endpoint& destination,
                      const proto::UplinkMessage& message);
   void record_downlink(RobotTime now, const Endpoint& source,
                        const proto::DownlinkMessage& message);
 
-  // 0 for no limit.
-  [[nodiscard]] Duration get_min_period(Activity activity) const {
-    return demand_.get_min_period(get_level(activity), activity);
-  }
+  // 0 for no limit. That of a shed robot exceeds the horizon.
+  [[nodiscard]] Duration get_min_period(Activity activity) const;
   // In bytes of tensor data; 0 for no budget.
   [[nodiscard]] std::size_t get_observation_budget(Activity activity) const {
-    return demand_.get_observation_budget(get_level(activity), activity);
+    return demand_.get_observation_budget(get_level(), activity, get_max_bytes());
   }
+  // It applies to retries and other extra requests too.
+  [[nodiscard]] RobotTime get_earliest_request_time() const;
   // If false, the robot sends a probe instead of the request, whose reply can change the result.
-  [[nodiscard]] bool admits_request(RobotTime now, Activity activity) const;
-  // The newest sample found a queue, so a missed deadline is the link's fault.
-  [[nodiscard]] bool is_congested() const;
-  [[nodiscard]] bool has_spare_airtime() const;
-  // The time that a request and its reply may spend in a queue that still grows.
+  [[nodiscard]] bool admits_request(RobotTime now) const;
+  // The time that a reply may spend in a queue that the round trips do not show yet.
   [[nodiscard]] Duration get_queueing_allowance() const;
-  // More frequent probes would only wait in the queue, and lengthen it.
+  // It applies as far as the coverage allows.
+  [[nodiscard]] Duration get_min_start_delay(Activity activity) const;
+  // More frequent probes would only lengthen the queue.
   [[nodiscard]] Duration get_min_probe_interval() const;
+  [[nodiscard]] bool has_spare_airtime() const { return level_ <= 0; }
 
   // The redundancy of the next request and of its reply.
-  [[nodiscard]] int get_request_copy_count() const;
+  [[nodiscard]] int get_request_copy_count() const {
+    return monitor_.is_request_fragmented() ? 1 : get_reply_copy_count();
+  }
   [[nodiscard]] int get_reply_copy_count() const;
   [[nodiscard]] std::uint8_t get_parity_group_size() const;
+  // The time over which the fragments of a message are spread; 0 for no limit.
+  [[nodiscard]] Duration get_pacing_time(std::size_t message_bytes) const;
 
   // Sets all fields but bytes_per_s.
   void fill_report(proto::LinkReport& report) const;
 
  private:
-  void handle_queue_sample(RobotTime now, const LinkMonitor::QueueSample& sample);
-  void check_standing_delay(RobotTime now, double level_change);
-  [[nodiscard]] Duration get_target_delay() const;
-  [[nodiscard]] Duration interpret_sample(RobotTime now,
-                                          const LinkMonitor::QueueSample& sample) const;
-  void start_slowly(double level);
-  void handle_delivery(const LinkMonitor::Delivery& delivery);
-  void follow_mean_level(RobotTime now, double mean_level);
-  void update_shedding(RobotTime now);
+  void record_request(RobotTime now, const Endpoint& destination,
+                      const proto::ChunkRequest& request);
+  void record_delay(RobotTime now, Duration delay);
+  void handle_sample(RobotTime now, Duration queueing_delay);
+  // Returns the speed at which the level falls, in units per second.
+  double update_recovery(Duration elapsed, Duration target);
   void change_level(double change);
-  [[nodiscard]] double get_level(Activity activity) const;
-  // In units of the level per second.
-  [[nodiscard]] double get_recovery_speed() const;
-  [[nodiscard]] Duration predict_queueing_delay() const;
-  [[nodiscard]] int get_copy_count() const;
-  [[nodiscard]] bool is_shed(RobotTime now) const { return now < shedding_end_time_.value_or(now); }
+  [[nodiscard]] double get_level() const;
+  [[nodiscard]] Duration predict_delay() const;
+  [[nodiscard]] bool is_busy() const;
+  [[nodiscard]] bool is_congested() const;
+  [[nodiscard]] Duration compute_target_delay() const;
+  [[nodiscard]] double get_max_bytes() const;
 
   LinkMonitor monitor_;
   LinkDemand demand_;
   Duration horizon_;
-  double shedding_rank_;
-  double level_;
-  Duration queueing_delay_{};               // Of the newest sample.
-  Duration applied_delay_{};                // Of the newest sample that has changed the level.
-  Duration unapplied_time_{};               // Since that sample.
-  Duration empty_queue_time_{};             // For which no sample has found a queue.
-  RobotTime sync_time_ = RobotTime::min();  // Of the newest mean level that was followed.
-  double sync_level_ = 0;                   // level_ at that time.
-  double mean_level_ = 0;
-  RobotTime standing_time_;           // When the measurement of the standing delay started.
-  double standing_level_change_ = 0;  // That the current delay has caused.
-  std::optional<RobotTime>
-      silence_time_;  // Of the first probe since the newest message of any brain.
-  Activity request_activity_ = Activity::kIdle;  // Of the newest request.
-  bool has_been_congested_ = false;
-  bool is_after_outage_ = false;  // Of a link that has been congested, until a request's reply.
-  std::optional<RobotTime> shedding_end_time_;
-  double loss_rate_ = 0;      // Of packets, without those lost to congestion.
-  double overflow_rate_ = 0;  // The fraction of recent large requests without a reply in time.
-  int consecutive_loss_count_ = 0;
+  Random random_;
+  Duration start_delay_;
+  double level_;  // The integral term.
+  double proportional_level_ = 0;
+  double recovery_progress_ = 1;  // At most 1. The recovery starts above 0.
+  double idle_fraction_ = 0;      // 1 while the robot is idle; it decays after an activation.
+  double period_factor_ = 1;      // Drawn for each request.
+  Duration newest_delay_{};
+  Duration standing_delay_{};  // The lower of the two newest samples.
+  Duration mean_delay_{};
+  Duration peak_delay_{};
+  Duration surge_delay_;  // Expected from the robots that power on or return with this one.
+  std::optional<RobotTime> start_time_;
+  std::optional<RobotTime> sample_time_;  // Of the newest reply to a request.
+  RobotTime delay_time_;                  // Of newest_delay_.
+  RobotTime window_time_;                 // The start of the monitor's current window.
+  double window_level_;                   // The lowest level_ since then, or since a loss.
+  std::optional<RobotTime> probe_time_;   // Of the first probe since any brain's newest message.
+  Duration silent_time_{};                // From then to the newest probe.
+  Activity activity_ = Activity::kIdle;   // Of the newest request.
+  bool has_limits_ = false;               // An owner has stated the minimum rates.
 };
 
 }  // namespace fleetbrain

@@ -6,14 +6,20 @@
 namespace fleetbrain {
 namespace {
 
-double compute_log_ratio(Duration longer, Duration shorter) {
-  return std::log(std::max(to_seconds(longer) / to_seconds(shorter), 1.0));
+// A shed robot is without a chunk for at most this long at a time, so that it keeps its lease and
+// its samples, and returns within the 2 s of P4.
+constexpr Duration kMaxShedTime = 1s;
+// A smaller observation takes less airtime than the rest of its request.
+constexpr double kNegligibleBytes = 256;
+
+double count_doublings(Duration from, Duration to) {
+  return std::log2(std::max(to_seconds(to) / to_seconds(from), 1.0));
 }
 
-double compute_size_range(const RobotOptions& options) {
-  const std::size_t min_bytes = options.min_observation_bytes.value_or(options.observation_bytes);
-  return std::log(static_cast<double>(std::max<std::size_t>(options.observation_bytes, 1)) /
-                  static_cast<double>(std::max<std::size_t>(min_bytes, 1)));
+// Geometric, with `fraction` limited to the range from 0 to 1.
+Duration interpolate_period(Duration from, Duration to, double fraction) {
+  return scale_duration(from,
+                        std::exp2(std::clamp(fraction, 0.0, 1.0) * count_doublings(from, to)));
 }
 
 std::uint32_t to_reduction_percent(double remaining_fraction) {
@@ -23,77 +29,78 @@ std::uint32_t to_reduction_percent(double remaining_fraction) {
 }  // namespace
 
 LinkDemand::LinkDemand(const RobotOptions& options)
-    : nominal_bytes_(options.observation_bytes),
-      size_range_(compute_size_range(options)),
+    : nominal_bytes_(static_cast<double>(options.observation_bytes)),
+      min_bytes_(
+          static_cast<double>(options.min_observation_bytes.value_or(options.observation_bytes))),
+      size_range_(
+          std::log2(std::max(nominal_bytes_ / std::max(min_bytes_, kNegligibleBytes), 1.0))),
       horizon_(options.horizon),
       nominal_period_(from_seconds(1 / options.rate_hz)),
       max_active_period_(horizon_ / 2),
-      max_idle_period_(horizon_ / 2) {}
+      max_idle_period_(horizon_ / 2),
+      rate_range_(count_doublings(nominal_period_, max_active_period_)) {}
 
-void LinkDemand::update_limits(const proto::RequestSchedule& schedule) {
+void LinkDemand::update_limits(const proto::RequestSchedule& schedule, double level) {
   const auto update_period = [&](Duration& period, Duration value) {
     period = value > 0ns ? std::min(value, horizon_) : period;
   };
   update_period(nominal_period_, Duration{schedule.active_period_ns()});
   update_period(max_active_period_, 1ms * schedule.max_active_period_ms());
-  update_period(max_idle_period_, 1ms * schedule.max_idle_period_ms());
+  // The owner shortens the idle period as delays grow, which would feed a queue that causes them.
+  const Duration min_idle_period =
+      level > kIdleLevel ? std::min(max_idle_period_, horizon_ / 2) : 0ns;
+  update_period(max_idle_period_,
+                std::max<Duration>(1ms * schedule.max_idle_period_ms(), min_idle_period));
+  max_idle_period_ = std::min(max_idle_period_, std::max(horizon_ / 2, max_active_period_));
+  rate_range_ = count_doublings(nominal_period_, max_active_period_);
 }
 
-double LinkDemand::get_min_rate_level() const {
-  return get_min_size_level() + compute_log_ratio(max_active_period_, nominal_period_);
+bool LinkDemand::limits_large_requests(double level) const {
+  return level > kIdleLevel && level <= get_min_rate_level() &&
+         get_observation_budget(level, Activity::kActive, nominal_bytes_) > kLargeRequestBytes;
 }
 
-double LinkDemand::get_max_level() const {
-  return get_min_size_level() + kSheddingRange + compute_log_ratio(horizon_, nominal_period_);
-}
-
-Duration LinkDemand::get_min_period(double level, Activity activity) const {
+Duration LinkDemand::get_period(double level, Activity activity) const {
   if (level <= 0) {
-    return 0ns;
+    return nominal_period_;
   }
-  const double min_rate_level = get_min_rate_level();
-  double exponent = activity == Activity::kActive
-                        ? std::min(level, min_rate_level) - get_min_size_level()
-                        : std::min(level / kIdleLevel, 1.0) *
-                              compute_log_ratio(max_idle_period_, nominal_period_);
-  exponent += std::max(level - min_rate_level - kSheddingRange, 0.0);
-  return exponent > 0 ? std::min(scale_duration(nominal_period_, std::exp(exponent)), horizon_)
-                      : 0ns;
+  const double excess_level = level - get_shedding_level();
+  if (activity == Activity::kIdle) {
+    return excess_level > 0
+               ? interpolate_period(max_idle_period_, horizon_ + kMaxShedTime, excess_level)
+               : interpolate_period(nominal_period_, max_idle_period_, level / kIdleLevel);
+  }
+  return excess_level > 0
+             ? interpolate_period(max_active_period_, horizon_, excess_level - 1)
+             : scale_duration(
+                   nominal_period_,
+                   std::exp2(std::max(std::min(level, get_min_rate_level()) - get_full_rate_level(),
+                                      0.0)));
 }
 
-Duration LinkDemand::get_control_period(double level) const {
-  return level < kIdleLevel ? std::max(max_idle_period_ / 2, nominal_period_)
-                            : std::max(get_min_period(level, Activity::kActive), nominal_period_);
-}
-
-std::size_t LinkDemand::get_observation_budget(double level, Activity activity) const {
+std::size_t LinkDemand::get_observation_budget(double level, Activity activity,
+                                               double max_bytes) const {
   const double exponent =
       activity == Activity::kActive ? level - kIdleLevel : level / kIdleLevel * size_range_;
-  return static_cast<std::size_t>(std::llround(static_cast<double>(nominal_bytes_) *
-                                               std::exp(-std::clamp(exponent, 0.0, size_range_))));
+  const double bytes = std::min(nominal_bytes_ * std::exp2(-std::max(exponent, 0.0)), max_bytes);
+  return static_cast<std::size_t>(
+      std::llround(std::min(std::max({bytes, min_bytes_, 1.0}), nominal_bytes_)));
 }
 
-double LinkDemand::find_activation_level(double idle_level, Duration transfer_time) const {
-  const double size_ratio = std::exp(std::clamp(idle_level / kIdleLevel, 0.0, 1.0) * size_range_);
-  const double excess =
-      compute_log_ratio(scale_duration(transfer_time, size_ratio), nominal_period_);
-  return excess > 0 ? std::max(idle_level, std::min(kIdleLevel + excess, get_min_rate_level()))
-                    : idle_level;
-}
-
-double LinkDemand::get_size_fraction(double level) const {
-  return std::exp(-std::clamp(level - kIdleLevel, 0.0, size_range_));
-}
-
-void LinkDemand::fill_report(double level, proto::LinkReport& report) const {
+void LinkDemand::fill_report(double level, double max_bytes, proto::LinkReport& report) const {
+  const auto bytes =
+      static_cast<double>(get_observation_budget(level, Activity::kActive, max_bytes));
+  const Duration period = std::max(get_period(level, Activity::kActive), nominal_period_);
   // The values of LinkDegradation count the thresholds below the level.
-  const auto thresholds = {0.0, kIdleLevel, get_min_size_level(), get_min_rate_level()};
+  const auto thresholds = {0.0, kIdleLevel, get_full_rate_level(), get_shedding_level()};
   report.set_degradation(static_cast<proto::LinkDegradation>(
       std::ranges::count_if(thresholds, [&](double threshold) { return level > threshold; })));
-  const Duration period = std::max(get_min_period(level, Activity::kActive), nominal_period_);
   report.set_rate_reduction_percent(
       to_reduction_percent(to_seconds(nominal_period_) / to_seconds(period)));
-  report.set_size_reduction_percent(to_reduction_percent(get_size_fraction(level)));
+  if (bytes < nominal_bytes_) {
+    report.set_degradation(std::max(report.degradation(), proto::LINK_DEGRADATION_ACTIVE_SIZE));
+    report.set_size_reduction_percent(to_reduction_percent(bytes / nominal_bytes_));
+  }
   if (report.degradation() > proto::LINK_DEGRADATION_IDLE) {
     report.set_nominal_observation_bytes(static_cast<std::uint32_t>(nominal_bytes_));
   }

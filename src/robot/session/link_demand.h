@@ -5,51 +5,57 @@
 
 namespace fleetbrain {
 
+// Such a request takes more airtime than the rest of its exchange.
+inline constexpr std::size_t kLargeRequestBytes = 3500;
+
 // The order of degradation: maps a congestion level to the robot's request period and observation
-// size. One unit of the level divides an active robot's airtime by e.
+// size. One unit of the level halves an active robot's size or rate.
 //
-//   Level                     What falls
-//   up to 0                   nothing
-//   to kIdleLevel             an idle robot's rate and size, to their minimum
-//   to get_min_size_level()   an active robot's size, to its minimum
-//   to get_min_rate_level()   an active robot's rate, to its minimum
-//   kSheddingRange more       idle robots go local, each at a level of its own
-//   to get_max_level()        every rate, below its minimum
+//   Level                      What falls
+//   up to 0                    nothing
+//   to kIdleLevel              an idle robot's rate and size, to their minimum
+//   to get_full_rate_level()   an active robot's size, to its minimum; then nothing for one unit
+//   to get_min_rate_level()    an active robot's rate, to its minimum
+//   to get_shedding_level()    nothing
+//   to get_max_level()         an idle robot's rate below its minimum, and then an active robot's
+//
+// The units in which nothing falls keep that order among robots whose levels differ by noise.
 class LinkDemand {
  public:
-  static constexpr double kIdleLevel = 1;
-  static constexpr double kSheddingRange = 0.5;
+  // If a quarter of the robots work, the idle ones can lower the demand by two units.
+  static constexpr double kIdleLevel = 2;
 
   explicit LinkDemand(const RobotOptions& options);
 
   // Takes the nominal and minimum rates from the owner.
-  void update_limits(const proto::RequestSchedule& schedule);
+  void update_limits(const proto::RequestSchedule& schedule, double level);
 
-  // 0 for no limit.
-  [[nodiscard]] Duration get_min_period(double level, Activity activity) const;
-  // The period of the robots whose airtime changes with the level.
-  [[nodiscard]] Duration get_control_period(double level) const;
-  // In bytes of tensor data; 0 for no budget.
-  [[nodiscard]] std::size_t get_observation_budget(double level, Activity activity) const;
-  // The lowest level from `idle_level` up at which the robot's own active demand fits a link that
-  // carries one of its idle requests in `transfer_time`.
-  [[nodiscard]] double find_activation_level(double idle_level, Duration transfer_time) const;
-  // Of an active robot's nominal size.
-  [[nodiscard]] double get_size_fraction(double level) const;
+  [[nodiscard]] Duration get_nominal_period() const { return nominal_period_; }
+  [[nodiscard]] Duration get_period(double level, Activity activity) const;
+  // In bytes of tensor data; 0 for no budget. `max_bytes` lowers it, but not below the minimum.
+  [[nodiscard]] std::size_t get_observation_budget(double level, Activity activity,
+                                                   double max_bytes) const;
   // Sets the degradation and the reductions.
-  void fill_report(double level, proto::LinkReport& report) const;
+  void fill_report(double level, double max_bytes, proto::LinkReport& report) const;
 
-  [[nodiscard]] double get_min_size_level() const { return kIdleLevel + size_range_; }
-  [[nodiscard]] double get_min_rate_level() const;
-  [[nodiscard]] double get_max_level() const;
+  // Whether the level determines the airtime of large requests of active robots.
+  [[nodiscard]] bool limits_large_requests(double level) const;
+  [[nodiscard]] double get_full_rate_level() const {
+    return kIdleLevel + size_range_ + std::min(size_range_, 1.0);
+  }
+  [[nodiscard]] double get_min_rate_level() const { return get_full_rate_level() + rate_range_; }
+  [[nodiscard]] double get_shedding_level() const { return get_min_rate_level() + 1; }
+  [[nodiscard]] double get_max_level() const { return get_shedding_level() + 2; }
 
  private:
-  std::size_t nominal_bytes_;
-  double size_range_;  // The logarithm of the nominal size over the minimum.
+  double nominal_bytes_;
+  double min_bytes_;
+  double size_range_;  // In units of the level.
   Duration horizon_;
   Duration nominal_period_;
   Duration max_active_period_;
   Duration max_idle_period_;
+  double rate_range_;  // In units of the level.
 };
 
 }  // namespace fleetbrain

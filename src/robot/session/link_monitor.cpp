@@ -1,7 +1,7 @@
 #include "robot/session/link_monitor.h"
 
 #include <algorithm>
-#include <type_traits>
+#include <numeric>
 #include <utility>
 
 #include "protocol/packet_cipher.h"
@@ -9,142 +9,150 @@
 namespace fleetbrain {
 namespace {
 
-// Bounds the memory for requests and probes without a reply.
-constexpr std::size_t kMaxExchangeCount = 64;
-// A longer pause between samples is an outage, which says nothing about the queue.
-constexpr Duration kMaxSampleInterval = 1s;
+// The jitter and the loss rate are means of about this many requests.
+constexpr int kMeanSampleCount = 32;
+// A request and its chunk can take this much longer than a probe and its reply, without a queue.
+constexpr Duration kProbeSlack = 8ms;
 
-std::uint32_t to_wrapped_microseconds(RobotTime time) {
-  return static_cast<std::uint32_t>(time.time_since_epoch() / 1us);
+std::uint32_t count_packets(std::uint32_t message_bytes) {
+  return message_bytes / std::uint32_t{kMinMtuPacketBytes - kPacketOverheadBytes} + 1;
+}
+
+void push_newest(auto& entries, const auto& entry) {
+  std::shift_right(entries.begin(), entries.end(), 1);
+  entries[0] = entry;
 }
 
 }  // namespace
 
-void LinkMonitor::record_uplink(RobotTime now, const Endpoint& destination,
-                                const proto::UplinkMessage& message) {
-  // Probes of the standby have odd ids, and those of other brains have the id 0.
-  if (const std::uint64_t id = message.probe().probe_id(); id != 0 && id % 2 == 0) {
-    if (std::exchange(owner_, destination) != destination) {
-      reset_owner(now);
-    }
-    add_exchange({id,
-                  now,
-                  now,
-                  {1, 0},
-                  /*is_probe=*/true,
-                  /*needs_report=*/false});
+void LinkMonitor::record_request(RobotTime now, const Endpoint& destination,
+                                 const proto::ChunkRequest& message) {
+  if (std::exchange(owner_, destination) != destination) {
+    is_owner_new_ |= requests_[0].sequence != 0;
+    transit_time_us_.reset();
+    requests_ = {};
+    consecutive_loss_count_ = 0;
   }
-  if (!message.has_chunk_request()) {
+  const bool is_retry = std::ranges::any_of(requests_, [&](const Request& request) {
+    return request.is_missing && request.sequence > arrived_sequence_;
+  });
+  consecutive_loss_count_ += is_retry ? 1 : 0;
+  push_newest(requests_,
+              Request{message.sequence(), now, static_cast<std::uint32_t>(message.ByteSizeLong()),
+                      static_cast<std::uint8_t>(message.extra_reply_count() + 1)});
+}
+
+void LinkMonitor::update_loss_rate(const Request& request) {
+  if (request.reply_count == 0 && !request.is_missing) {
     return;
   }
-  const proto::ChunkRequest& request = message.chunk_request();
-  if (owner_ != destination || (epoch_ != 0 && epoch_ != request.grant().epoch())) {
-    reset_owner(now);
-  }
-  owner_ = destination;
-  epoch_ = request.grant().epoch();
-  // A brain replaces a request that still waits for its batch, and does not answer it.
-  if (now - request_time_ < expected_hold_time_ / 2) {
-    for (Exchange& exchange : exchanges_) {
-      exchange.needs_report &= exchange.id != request.sequence() - 1;
-    }
-  }
-  request_bytes_ = message.ByteSizeLong();
-  request_packet_count_ = request_bytes_ / (kMinMtuPacketBytes - kPacketOverheadBytes) + 1;
-  add_exchange({request.sequence(),
-                now,
-                now + expected_hold_time_ + Duration{request.round_trip_ns()} +
-                    1us * request.extra_margin_us(),
-                {static_cast<int>(request.extra_reply_count()) + 1, 0},
-                /*is_probe=*/false,
-                /*needs_report=*/reply_time_ >= request_time_});
-  request_time_ = now + 1ns;
+  // A single reply is also missing if its request was lost, so it stands for two packets.
+  const double missing_count = std::max(request.expected_reply_count - request.reply_count, 0);
+  loss_rate_ += (missing_count / std::max<int>(request.expected_reply_count, 2) - loss_rate_) /
+                std::max(sample_count_, kMeanSampleCount / 4);
 }
 
-void LinkMonitor::reset_owner(RobotTime now) {
-  queue_.reset_clock();
-  exchanges_.clear();
-  reply_time_ = request_time_ = now;
-}
-
-// It rises slowly, because a repaired request takes a further round trip.
-void LinkMonitor::update_transfer_time(Duration round_trip, bool is_probe) {
-  if (is_probe) {
-    min_probe_round_trip_ = std::min(min_probe_round_trip_, round_trip);
-    return;
-  }
-  const Duration other_time = min_probe_round_trip_ + 2 * queue_.get_excess_delay();
-  const Duration time = is_request_fragmented() ? std::max(round_trip - other_time, 0ns) : 0ns;
-  transfer_time_ = std::min(time, (7 * transfer_time_.value_or(time) + time) / 8);
-}
-
-void LinkMonitor::add_exchange(const Exchange& exchange) {
-  if (exchanges_.size() == kMaxExchangeCount) {
-    exchanges_.erase(exchanges_.begin());
-  }
-  exchanges_.push_back(exchange);
-}
-
-std::optional<LinkMonitor::QueueSample> LinkMonitor::record_reply(RobotTime now, std::uint64_t id,
-                                                                  const auto& timing) {
-  constexpr bool kIsProbe = std::is_same_v<decltype(timing), const proto::ProbeReply&>;
-  const auto exchange = std::ranges::find_if(exchanges_, [&](const Exchange& entry) {
-    return entry.id == id && entry.is_probe == kIsProbe;
-  });
-  if (exchange == exchanges_.end() || ++exchange->delivery.received_copy_count > 1) {
+std::optional<Duration> LinkMonitor::record_reply(RobotTime now, std::uint64_t sequence,
+                                                  const proto::RequestSchedule& schedule) {
+  const auto request = std::ranges::find(requests_, sequence, &Request::sequence);
+  if (request == requests_.end() || request->reply_count == request->expected_reply_count ||
+      ++request->reply_count > 1) {
     return std::nullopt;
   }
-  const RobotTime send_time = exchange->send_time;
-  const bool follows_lost_probe = std::any_of(exchanges_.begin(), exchange,
-                                              [](const Exchange& entry) { return entry.is_probe; });
-  std::erase_if(exchanges_, [&](const Exchange& entry) {
-    return !entry.needs_report && entry.send_time <= send_time && (entry.is_probe || !kIsProbe);
-  });
-  const Duration elapsed = std::min(now - sample_time_.value_or(now), kMaxSampleInterval);
-  sample_time_ = now;
-  if (timing.has_arrival_time_us()) {
-    Duration hold_time{};
-    if constexpr (!kIsProbe) {
-      hold_time = std::clamp(Duration{timing.hold_time_ns()}, 0ns, now - send_time);
-    }
-    const Duration round_trip = now - send_time - hold_time;
-    queue_.add_sample(timing.arrival_time_us() - to_wrapped_microseconds(send_time), round_trip,
-                      kIsProbe);
-    update_transfer_time(round_trip, kIsProbe);
+  record_arrival(sequence);
+  if (std::next(request) != requests_.end() && std::next(request)->sequence != 0) {
+    Request& previous = *std::next(request);
+    // A brain does not answer a request that a newer one has replaced in its queue.
+    previous.is_missing |=
+        request->send_time - previous.send_time > Duration{schedule.hold_time_ns()};
+    update_loss_rate(previous);
   }
-  return QueueSample{queue_.get_queueing_delay(kIsProbe ? 1 : request_packet_count_), elapsed,
-                     kIsProbe, follows_lost_probe};
+  Duration round_trip = now - request->send_time;
+  round_trip -= std::clamp(Duration{schedule.hold_time_ns()}, 0ns, round_trip);
+  const Duration transfer_time =
+      std::min<Duration>(1us * schedule.reassembly_time_us(), round_trip);
+  // It rises slowly, because a repaired request takes a further round trip.
+  const double seconds_per_byte = to_seconds(transfer_time) / request->byte_count;
+  seconds_per_byte_ =
+      std::min(seconds_per_byte, std::midpoint(seconds_per_byte, seconds_per_byte_));
+  update_jitter(schedule.arrival_time_us() + schedule.reassembly_time_us() -
+                static_cast<std::uint32_t>(request->send_time.time_since_epoch() / 1us));
+  // The first of a request's packets to arrive has that much less jitter than the reply.
+  return subtract_base_delay(round_trip - transfer_time) - jitter_ -
+         jitter_ / count_packets(request->byte_count);
 }
 
-std::optional<LinkMonitor::QueueSample> LinkMonitor::record_downlink(
-    RobotTime now, const Endpoint& source, const proto::DownlinkMessage& message) {
-  if (source != owner_) {
+std::optional<Duration> LinkMonitor::record_probe_reply(RobotTime now, const Endpoint& source,
+                                                        const proto::ProbeReply& reply) {
+  const RobotTime send_time{Duration{reply.send_time_ns()}};
+  if (!reply.has_send_time_ns() || send_time < probe_time_ || send_time > now) {
     return std::nullopt;
   }
-  reply_time_ = now;
-  switch (message.body_case()) {
-    case proto::DownlinkMessage::kChunk:
-      expected_hold_time_ = Duration{message.chunk().schedule().expected_hold_time_ns()};
-      return record_reply(now, message.chunk().sequence(), message.chunk().schedule());
-    case proto::DownlinkMessage::kGoLocal:
-      return record_reply(now, message.go_local().sequence(), message.go_local().schedule());
-    case proto::DownlinkMessage::kProbeReply:
-      return record_reply(now, message.probe_reply().probe_id(), message.probe_reply());
-    default:
-      return std::nullopt;
+  if (source == owner_) {
+    record_arrival(reply.pending_sequence());
+    for (Request& request : requests_) {
+      request.is_missing |= request.sequence > arrived_sequence_ && request.send_time < send_time;
+    }
+  }
+  if (std::exchange(probe_time_, send_time) == send_time) {
+    return std::nullopt;
+  }
+  round_trip_ = now - send_time;
+  // The first requests may all meet a queue. Later probes may be a nearer standby's.
+  if (requests_[0].sequence == 0 || source == owner_) {
+    min_round_trips_[0] = std::min(min_round_trips_[0], round_trip_ + kProbeSlack);
+  }
+  // A probe has no copies, and so more jitter than a request.
+  return std::max(round_trip_ - std::ranges::min(min_round_trips_) - 4 * jitter_, 0ns);
+}
+
+void LinkMonitor::record_arrival(std::uint64_t sequence) {
+  const auto request = std::ranges::find(requests_, sequence, &Request::sequence);
+  if (sequence > arrived_sequence_ && request != requests_.end()) {
+    request->is_missing = false;
+    arrived_sequence_ = sequence;
+    consecutive_loss_count_ = 0;
   }
 }
 
-std::optional<LinkMonitor::Delivery> LinkMonitor::poll_delivery() {
-  for (Exchange& exchange : exchanges_) {
-    const Delivery delivery = exchange.delivery;
-    if (exchange.needs_report && (exchange.deadline < reply_time_ ||
-                                  delivery.received_copy_count >= delivery.expected_copy_count)) {
-      exchange.needs_report = false;
-      return delivery;
+// Contention delays replies long before requests, so the uplink shows the path's own jitter.
+void LinkMonitor::update_jitter(std::uint32_t transit_time_us) {
+  if (const auto previous_us = std::exchange(transit_time_us_, transit_time_us)) {
+    push_newest(changes_, 1us * static_cast<std::int32_t>(transit_time_us - *previous_us));
+    const auto [low, high] = std::ranges::minmax(changes_);
+    const Duration limit = 8 * (jitter_ + 1ms);
+    // Repeated large changes in both directions are new jitter, unless large requests stall a cell.
+    const auto is_large = [&](Duration change) { return std::chrono::abs(change) > limit / 2; };
+    if (std::ranges::count_if(changes_, is_large) > 2 && std::min(-low, high) > limit / 2 &&
+        !is_request_large()) {
+      jitter_ = std::min(-low, high);
+      sample_count_ = 2;
     }
+    // A queue that comes or goes must not count as jitter, so the mean rises slowly and falls fast.
+    const Duration sample =
+        std::min(std::chrono::abs(changes_[0]), sample_count_ > 1 ? limit : round_trip_);
+    sample_count_ = std::min(sample_count_ + 1, kMeanSampleCount);
+    jitter_ = std::min(jitter_ + (sample - jitter_) / sample_count_, 3 * std::max(-low, high));
   }
-  return std::nullopt;
 }
+
+Duration LinkMonitor::subtract_base_delay(Duration round_trip) {
+  round_trip_ = round_trip;
+  // A new owner can be further away. Its first reply is assumed to have met the same queue.
+  if (std::exchange(is_owner_new_, false)) {
+    const Duration base_delay =
+        std::max(round_trip - excess_delay_ - 4 * jitter_, std::ranges::min(min_round_trips_));
+    min_round_trips_.fill(base_delay);
+  }
+  min_round_trips_[0] = std::min(min_round_trips_[0], round_trip);
+  excess_delay_ = std::max(round_trip - std::ranges::min(min_round_trips_), 0ns);
+  return excess_delay_;
+}
+
+bool LinkMonitor::is_request_fragmented() const {
+  return count_packets(requests_[0].byte_count) > 1;
+}
+
+void LinkMonitor::start_window() { push_newest(min_round_trips_, 1h); }
 
 }  // namespace fleetbrain

@@ -1,78 +1,80 @@
 #pragma once
 
+#include <array>
+#include <limits>
 #include <optional>
-#include <vector>
 
+#include "fleetbrain/time.h"
 #include "proto/robot_packet.pb.h"
-#include "robot/session/queue_estimator.h"
+#include "robot/session/link_demand.h"
 #include "support/common/endpoint.h"
 
 namespace fleetbrain {
 
-// Measures queueing delay and delivery, by matching the owner's replies to requests and probes.
+// Measures the path to the owner, by matching its replies to requests and probes.
 class LinkMonitor {
  public:
-  struct QueueSample {
-    Duration queueing_delay;
-    Duration elapsed;  // Since the previous sample, without the length of an outage.
-    bool is_probe;
-    bool follows_lost_probe;
-  };
-  // What had arrived of a request's reply at its start time.
-  struct Delivery {
-    int expected_copy_count;
-    int received_copy_count;
-  };
+  void record_request(RobotTime now, const Endpoint& destination,
+                      const proto::ChunkRequest& message);
+  // For the first copy of a reply, both return its queueing delay: the round trip less the hold
+  // time, the transfer time, the base delay and the mean jitter. Jitter can make it negative.
+  std::optional<Duration> record_reply(RobotTime now, std::uint64_t sequence,
+                                       const proto::RequestSchedule& schedule);
+  std::optional<Duration> record_probe_reply(RobotTime now, const Endpoint& source,
+                                             const proto::ProbeReply& reply);
+  // The base delay is the minimum round trip in the current window and the previous one.
+  void start_window();
 
-  void record_uplink(RobotTime now, const Endpoint& destination,
-                     const proto::UplinkMessage& message);
-  // Returns a sample for the first copy of each reply of the owner.
-  std::optional<QueueSample> record_downlink(RobotTime now, const Endpoint& source,
-                                             const proto::DownlinkMessage& message);
-  // Returns each request once, when the owner has been heard after its start time. Of the requests
-  // that an outage or a failed owner leaves unanswered, at most the first is returned.
-  std::optional<Delivery> poll_delivery();
-
-  // Of the newest request.
-  [[nodiscard]] RobotTime get_request_time() const { return request_time_; }
-  [[nodiscard]] std::size_t get_request_bytes() const { return request_bytes_; }
-  [[nodiscard]] bool is_request_fragmented() const { return request_packet_count_ > 1; }
-  [[nodiscard]] bool is_request_large() const {
-    return request_packet_count_ >= kLargeMessagePacketCount;
+  // The newest, without the hold time and the transfer time.
+  [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
+  // The mean change of the uplink's delay between requests.
+  [[nodiscard]] Duration get_jitter() const { return jitter_; }
+  [[nodiscard]] bool has_jitter() const { return sample_count_ > 2; }
+  // At which the fragments of a request arrive.
+  [[nodiscard]] double get_bytes_per_second() const {
+    return seconds_per_byte_ > 0 ? 1 / seconds_per_byte_ : std::numeric_limits<double>::infinity();
   }
-  // About how long the link takes to carry a fragmented request, without queueing; otherwise 0.
-  [[nodiscard]] Duration get_transfer_time() const { return transfer_time_.value_or(0ns); }
-  QueueEstimator& get_queue() { return queue_; }
-  [[nodiscard]] const QueueEstimator& get_queue() const { return queue_; }
+  // Of packets.
+  [[nodiscard]] double get_loss_rate() const { return loss_rate_; }
+  // The requests that have followed a missing one since the owner last received any.
+  [[nodiscard]] int get_consecutive_loss_count() const { return consecutive_loss_count_; }
+  // Of the newest request.
+  [[nodiscard]] RobotTime get_request_time() const { return requests_[0].send_time; }
+  [[nodiscard]] bool is_request_fragmented() const;
+  [[nodiscard]] bool is_request_large() const {
+    return requests_[0].byte_count > kLargeRequestBytes;
+  }
 
  private:
-  struct Exchange {
-    std::uint64_t id;  // The request's sequence, or the probe_id.
-    RobotTime send_time;
-    RobotTime deadline;
-    Delivery delivery;
-    bool is_probe;
-    bool needs_report;  // By poll_delivery.
+  struct Request {
+    std::uint64_t sequence = 0;
+    RobotTime send_time = RobotTime::min();
+    std::uint32_t byte_count = 0;
+    std::uint8_t expected_reply_count = 0;
+    std::uint8_t reply_count = 0;
+    bool is_missing = false;  // The reply to a later message has overtaken its own.
   };
 
-  void reset_owner(RobotTime now);
-  void update_transfer_time(Duration round_trip, bool is_probe);
-  void add_exchange(const Exchange& exchange);
-  // `timing` is a RequestSchedule or a ProbeReply.
-  std::optional<QueueSample> record_reply(RobotTime now, std::uint64_t id, const auto& timing);
+  void record_arrival(std::uint64_t sequence);
+  void update_loss_rate(const Request& request);
+  void update_jitter(std::uint32_t transit_time_us);
+  Duration subtract_base_delay(Duration round_trip);
 
   Endpoint owner_;
-  std::uint64_t epoch_ = 0;
-  std::vector<Exchange> exchanges_;  // Oldest first.
-  QueueEstimator queue_;
-  RobotTime request_time_;  // Of the newest request.
-  RobotTime reply_time_;    // Of the owner's newest message.
-  std::optional<RobotTime> sample_time_;
-  Duration min_probe_round_trip_ = 1h;
-  std::optional<Duration> transfer_time_;
-  Duration expected_hold_time_{};
-  std::size_t request_bytes_ = 0;
-  std::size_t request_packet_count_ = 1;
+  std::array<Request, 4> requests_;     // Newest first.
+  RobotTime probe_time_;                // Of the newest answered probe.
+  std::uint64_t arrived_sequence_ = 0;  // The newest that the owner is known to have received.
+  std::array<Duration, 2> min_round_trips_{1h, 1h};  // Newest first.
+  Duration excess_delay_{};  // Of the newest round trip over the base delay.
+  Duration round_trip_{};
+  bool is_owner_new_ = false;
+  std::optional<std::uint32_t> transit_time_us_;  // On two clocks, modulo 2^32.
+  std::array<Duration, 6> changes_{};             // Of transit_time_us_, newest first.
+  Duration jitter_{};
+  int sample_count_ = 0;
+  double seconds_per_byte_ = 0;
+  double loss_rate_ = 0;
+  int consecutive_loss_count_ = 0;
 };
 
 }  // namespace fleetbrain

@@ -1,18 +1,17 @@
 #include "robot/session/message_sender.h"
 
-#include "support/common/random.h"
-
 namespace fleetbrain {
 
 MessageSender::MessageSender(const RobotOptions& options, const RobotCredentials& credentials,
                              SecureRandom& random, RobotEnvironment& environment)
     : environment_(environment),
       channel_(ChannelRole::kRobot, credentials.identity, credentials.key, random, *this),
-      link_(options, Random(credentials.identity.robot_id.value).draw_fraction()) {}
+      link_(options, random.draw_integer()) {}
 
 bool MessageSender::send_message(RobotTime now, const Endpoint& destination,
                                  const proto::UplinkMessage& message, Duration lifetime) {
   channel_.set_parity_group_size(link_.get_parity_group_size());
+  channel_.set_pacing_time(std::min(link_.get_pacing_time(message.ByteSizeLong()), lifetime / 2));
   if (!channel_.send_message(now.time_since_epoch(), destination, message, lifetime)) {
     return false;
   }

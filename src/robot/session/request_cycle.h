@@ -22,7 +22,7 @@ class RequestCycle {
 
   // In the past if a request is due.
   [[nodiscard]] RobotTime get_next_request_time() const {
-    return std::max(resume_time_, std::min(extra_time_, get_periodic_time()));
+    return std::max({resume_time_, earliest_time_, std::min(extra_time_, get_periodic_time())});
   }
   [[nodiscard]] RobotTime get_periodic_time() const {
     return std::max(std::min(periodic_time_, invited_time_), previous_time_ + min_period_);
@@ -33,8 +33,11 @@ class RequestCycle {
   void start_period(RobotTime now);
   // `next_time` is that of the request after `sequence`, if the owner has named one.
   void set_schedule(PlanSequence sequence, Duration period, std::optional<RobotTime> next_time);
-  // The link's limit, which extra requests may exceed.
-  void set_min_period(Duration period) { min_period_ = period; }
+  // Extra requests may exceed the limit of `min_period`.
+  void set_link_limits(Duration min_period, RobotTime earliest_time) {
+    min_period_ = min_period;
+    earliest_time_ = earliest_time;
+  }
   // Ignores an invitation that a request since `min_time` has already met.
   void accept_invitation(RobotTime time, RobotTime min_time);
   // A request as soon as possible. Retries back off until reset_backoff.
@@ -72,6 +75,7 @@ class RequestCycle {
   RobotTime invited_time_ = RobotTime::max();
   RobotTime extra_time_ = RobotTime::max();
   RobotTime previous_time_ = kDistantPast;
+  RobotTime earliest_time_ = kDistantPast;
   RobotTime resume_time_ = kDistantPast;
   PlanSequence newest_sequence_;
   std::vector<PendingRequest> requests_;  // In ascending order of sequence.

@@ -30,11 +30,11 @@ const Endpoint& SeedSelector::select_call_target() {
   return target.endpoint;
 }
 
-std::vector<Endpoint> SeedSelector::select_probe_targets(RobotTime now) {
-  if (now < next_probe_time_) {
+std::vector<Endpoint> SeedSelector::select_probe_targets(RobotTime now, Duration min_interval) {
+  if (now < probe_time_ + std::max(min_interval, kMinProbeInterval)) {
     return {};
   }
-  next_probe_time_ = now + kMinProbeInterval;
+  probe_time_ = now;
   std::vector<Endpoint> targets(std::min(seeds_.size(), kMaxProbeTargetCount));
   for (Endpoint& target : targets) {
     target = seeds_[probe_index_++ % seeds_.size()].endpoint;

@@ -21,7 +21,7 @@ class SeedSelector {
   // The seed that was called least recently, of those that answer.
   const Endpoint& select_call_target();
   // Starts a round of probes. Returns the next few seeds, or none if the last round is recent.
-  std::vector<Endpoint> select_probe_targets(RobotTime now);
+  std::vector<Endpoint> select_probe_targets(RobotTime now, Duration min_interval = {});
   // The seed that answered last.
   [[nodiscard]] const Endpoint& get_reference_brain() const {
     return find_reference_brain().endpoint;
@@ -43,7 +43,7 @@ class SeedSelector {
   std::vector<Seed> seeds_;
   std::uint64_t call_count_ = 0;
   std::size_t probe_index_ = 0;
-  RobotTime next_probe_time_ = RobotTime::min();
+  RobotTime probe_time_ = RobotTime::min();  // Of the newest round.
 };
 
 }  // namespace fleetbrain

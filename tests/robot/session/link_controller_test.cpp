@@ -4,8 +4,6 @@
 
 #include <cmath>
 
-#include "support/common/random.h"
-
 namespace fleetbrain {
 namespace {
 
@@ -18,29 +16,42 @@ RobotOptions make_link_options(std::size_t nominal_bytes, std::size_t min_bytes)
   return {.horizon = 1s, .observation_bytes = nominal_bytes, .min_observation_bytes = min_bytes};
 }
 
+proto::RequestSchedule make_link_schedule() {
+  proto::RequestSchedule schedule;
+  schedule.set_max_active_period_ms(200);
+  schedule.set_max_idle_period_ms(400);
+  return schedule;
+}
+
 // One robot's controller, with an owner whose delays and losses the test chooses.
 class ScriptedLink {
  public:
   explicit ScriptedLink(std::size_t nominal_bytes = kNominalBytes,
-                        std::size_t min_bytes = kMinBytes)
-      : controller(make_link_options(nominal_bytes, min_bytes), /*shedding_rank=*/0.5) {
-    exchange_probe(0ms);
-    run_exchanges(50, 0ms);
+                        std::size_t min_bytes = kMinBytes, int exchange_count = 300)
+      : controller(make_link_options(nominal_bytes, min_bytes), /*random_seed=*/1) {
+    exchange_probe();
+    run_exchanges(exchange_count);
   }
 
-  // Each exchange takes 100 ms of `now`, and waits for `queueing_delay` in each direction.
-  void run_exchanges(int count, Duration queueing_delay) {
+  // Each exchange takes at least 100 ms of `now`.
+  void run_exchanges(int count, Duration downlink_delay = {}, Duration uplink_delay = {}) {
     for (int index = 0; index < count; ++index) {
       const int copy_count = send_request();
       proto::DownlinkMessage reply;
-      reply.mutable_chunk()->set_sequence(id_);
+      reply.mutable_chunk()->set_sequence(sequence_);
       proto::RequestSchedule& schedule = *reply.mutable_chunk()->mutable_schedule();
-      schedule.set_arrival_time_us(get_arrival_time_us(queueing_delay));
-      schedule.set_max_active_period_ms(200);
-      schedule.set_max_idle_period_ms(500);
+      schedule = make_link_schedule();
+      schedule.set_hold_time_ns(hold_time.count());
+      schedule.set_arrival_time_us(
+          static_cast<std::uint32_t>((now.time_since_epoch() + clock_offset + uplink_delay) / 1us));
+      const Duration transfer_time = byte_time * static_cast<std::int64_t>(sent_bytes_);
+      schedule.set_reassembly_time_us(static_cast<std::uint32_t>(transfer_time / 1us));
+      const RobotTime reply_time =
+          now + 10ms + uplink_delay + transfer_time + hold_time + downlink_delay;
       for (int copy = 0; copy < copy_count; ++copy) {
-        controller.record_downlink(now + 10ms + transfer_time + 2 * queueing_delay, {}, reply);
+        controller.record_downlink(reply_time, owner, reply);
       }
+      now = std::max(now, reply_time - 100ms);
     }
   }
 
@@ -49,119 +60,139 @@ class ScriptedLink {
     now += 100ms;
     proto::UplinkMessage message;
     proto::ChunkRequest& request = *message.mutable_chunk_request();
-    request.set_sequence(id_ += 2);
-    request.set_delay_ns(Duration{50ms}.count());
+    request.set_sequence(++sequence_);
     request.set_activity(activity == kActive ? proto::ACTIVITY_ACTIVE : proto::ACTIVITY_IDLE);
     request.set_extra_reply_count(controller.get_reply_copy_count() - 1);
-    request.add_tensors()->mutable_data()->resize(controller.get_observation_budget(activity));
-    controller.record_uplink(now, {}, message);
+    sent_bytes_ = std::min(controller.get_observation_budget(activity), max_frame_bytes);
+    request.add_tensors()->mutable_data()->resize(sent_bytes_);
+    controller.record_uplink(now, owner, message);
     return static_cast<int>(request.extra_reply_count()) + 1;
   }
 
-  void exchange_probe(Duration queueing_delay) {
+  void send_probe() {
     now += 100ms;
     proto::UplinkMessage probe;
-    probe.mutable_probe()->set_probe_id(id_ += 2);
-    controller.record_uplink(now, {}, probe);
+    probe.mutable_probe()->set_probe_id(1);
+    controller.record_uplink(now, owner, probe);
+  }
+
+  void exchange_probe(Duration delay = {}, bool is_request_pending = false) {
+    send_probe();
     proto::DownlinkMessage reply;
-    reply.mutable_probe_reply()->set_probe_id(id_);
-    reply.mutable_probe_reply()->set_arrival_time_us(get_arrival_time_us(queueing_delay));
-    controller.record_downlink(now + 10ms + 2 * queueing_delay, {}, reply);
+    reply.mutable_probe_reply()->set_send_time_ns(to_nanoseconds(now));
+    reply.mutable_probe_reply()->set_pending_sequence(is_request_pending ? sequence_ : 0);
+    controller.record_downlink(now + 10ms + delay, owner, reply);
   }
 
   // The owner answers the probe after each of them.
   void lose_requests(int count) {
     for (int index = 0; index < count; ++index) {
       send_request();
-      exchange_probe(0ms);
+      exchange_probe();
     }
   }
 
-  void receive_mean_level(float level) {
-    proto::DownlinkMessage reply;
-    reply.mutable_sync_reply()->set_mean_congestion_level(level);
-    controller.record_downlink(now, {}, reply);
-  }
-
-  [[nodiscard]] proto::LinkReport get_report() const {
+  [[nodiscard]] proto::LinkDegradation get_degradation() const {
     proto::LinkReport report;
     controller.fill_report(report);
-    return report;
+    return report.degradation();
   }
-  [[nodiscard]] bool has_nominal_demand() const { return controller.get_min_period(kIdle) == 0ns; }
+  [[nodiscard]] bool has_nominal_demand() const {
+    return get_degradation() == proto::LINK_DEGRADATION_NONE;
+  }
 
   LinkController controller;
   RobotTime now{1h};
+  Endpoint owner{.port = 1};
   Activity activity = kActive;
-  Duration transfer_time{};
-  // The owner's microsecond counter wraps 10 s after the start.
-  Duration clock_offset = 1us * (std::int64_t{1} << 32) - 1h - 10s;
+  Duration hold_time = 20ms;
+  Duration byte_time{};
+  std::size_t max_frame_bytes = SIZE_MAX;
+  // The owner's microsecond counter wraps 40 s after the start.
+  Duration clock_offset = 1us * (std::int64_t{1} << 32) - 1h - 40s;
 
  private:
-  [[nodiscard]] std::uint32_t get_arrival_time_us(Duration queueing_delay) const {
-    return static_cast<std::uint32_t>((now.time_since_epoch() + clock_offset + queueing_delay) /
-                                      1us);
-  }
-
-  std::uint64_t id_ = 0;
+  std::uint64_t sequence_ = 0;
+  std::size_t sent_bytes_ = 0;
 };
 
 TEST(LinkDemandTest, FollowsTheOrderOfDegradation) {
   LinkDemand demand(make_link_options(kNominalBytes, kMinBytes));
-  proto::RequestSchedule schedule;
-  schedule.set_max_active_period_ms(200);
-  schedule.set_max_idle_period_ms(400);
-  demand.update_limits(schedule);
+  demand.update_limits(make_link_schedule(), 0);
   const struct {
     double level;
     double idle_period_s;
     std::size_t idle_bytes;
     double active_period_s;
     std::size_t active_bytes;
-  } cases[] = {{0, 0, kNominalBytes, 0, kNominalBytes},
-               {0.5, 0.2, 30'000, 0, kNominalBytes},
-               {1, 0.4, kMinBytes, 0, kNominalBytes},
-               {1 + std::log(2), 0.4, kMinBytes, 0, 30'000},
-               {1 + std::log(6), 0.4, kMinBytes, 0.15, kMinBytes},
-               {1.5 + std::log(8), 0.4, kMinBytes, 0.2, kMinBytes},
-               {demand.get_max_level(), 1, kMinBytes, 1, kMinBytes}};
+  } cases[] = {{0, 0.1, kNominalBytes, 0.1, kNominalBytes},
+               {1, 0.2, 30'000, 0.1, kNominalBytes},
+               {2, 0.4, kMinBytes, 0.1, kNominalBytes},
+               {3, 0.4, kMinBytes, 0.1, 30'000},
+               {5, 0.4, kMinBytes, 0.1, kMinBytes},
+               {5 + std::log2(1.5), 0.4, kMinBytes, 0.15, kMinBytes},
+               {7, 0.4, kMinBytes, 0.2, kMinBytes},
+               {8, 2, kMinBytes, 0.2, kMinBytes},
+               {demand.get_max_level(), 2, kMinBytes, 1, kMinBytes}};
   for (const auto& [level, idle_period_s, idle_bytes, active_period_s, active_bytes] : cases) {
     SCOPED_TRACE(level);
-    EXPECT_NEAR(to_seconds(demand.get_min_period(level, kIdle)), idle_period_s, 1e-6);
-    EXPECT_NEAR(to_seconds(demand.get_min_period(level, kActive)), active_period_s, 1e-6);
-    EXPECT_EQ(demand.get_observation_budget(level, kIdle), idle_bytes);
-    EXPECT_EQ(demand.get_observation_budget(level, kActive), active_bytes);
+    EXPECT_NEAR(to_seconds(demand.get_period(level, kIdle)), idle_period_s, 1e-6);
+    EXPECT_NEAR(to_seconds(demand.get_period(level, kActive)), active_period_s, 1e-6);
+    EXPECT_EQ(demand.get_observation_budget(level, kIdle, INFINITY), idle_bytes);
+    EXPECT_EQ(demand.get_observation_budget(level, kActive, INFINITY), active_bytes);
   }
 }
 
-TEST(LinkControllerTest, YieldsToAQueueAndRecovers) {
+TEST(LinkDemandTest, CongestionDoesNotRaiseTheMinimumIdleRate) {
+  LinkDemand demand(make_link_options(kNominalBytes, kMinBytes));
+  proto::RequestSchedule schedule = make_link_schedule();
+  demand.update_limits(schedule, 0);
+  schedule.set_max_idle_period_ms(250);
+  demand.update_limits(schedule, 3);
+  EXPECT_EQ(demand.get_period(3, kIdle), 400ms);
+}
+
+TEST(LinkControllerTest, StartsAtTheMinimumDemandAtEverySize) {
+  for (const std::size_t byte_count : {std::size_t{256}, kNominalBytes}) {
+    ScriptedLink link(byte_count, byte_count / 4, /*exchange_count=*/1);
+    EXPECT_GT(link.controller.get_min_period(kActive), 170ms);
+    EXPECT_GT(link.controller.get_min_period(kIdle), 350ms);
+    link.run_exchanges(150);
+    EXPECT_TRUE(link.has_nominal_demand()) << byte_count;
+  }
+}
+
+TEST(LinkControllerTest, YieldsToAQueueOfRepliesAndRecovers) {
   ScriptedLink link;
-  ASSERT_TRUE(link.has_nominal_demand());
-  for (int step = 1; step <= 12; ++step) {
-    link.run_exchanges(3, step * 8ms);
+  Random random(1);
+  for (int index = 0; index < 400; ++index) {
+    link.run_exchanges(1, scale_duration(20ms, random.draw_exponential(1)));
   }
-  EXPECT_TRUE(link.controller.is_congested());
-  EXPECT_LT(link.controller.get_observation_budget(kActive), kNominalBytes);
-  link.run_exchanges(100, 0ms);
+  EXPECT_EQ(link.controller.get_observation_budget(kActive), kMinBytes);
+  EXPECT_GT(link.controller.get_queueing_allowance(), 60ms);
+  link.run_exchanges(300);
   EXPECT_TRUE(link.has_nominal_demand());
+  EXPECT_LT(link.controller.get_queueing_allowance(), 1ms);
 }
 
-TEST(LinkControllerTest, JitterIsNoCongestion) {
+TEST(LinkControllerTest, JitterInBothDirectionsIsNoCongestion) {
   ScriptedLink link(256, 256);
   Random random(1);
   int limited_count = 0;
   for (int index = 0; index < 2000; ++index) {
-    link.run_exchanges(1, scale_duration(30ms, random.draw_exponential(1)));
+    const Duration uplink_delay = scale_duration(30ms, random.draw_exponential(1));
+    link.run_exchanges(1, scale_duration(30ms, random.draw_exponential(1)), uplink_delay);
     limited_count += link.has_nominal_demand() ? 0 : 1;
   }
   EXPECT_LT(limited_count, 40);
 }
 
-TEST(LinkControllerTest, DriftAndStepsOfTheOwnersClockAreNoCongestion) {
+TEST(LinkControllerTest, TheOwnersClockAndHoldTimeAreNoCongestion) {
   ScriptedLink link;
   for (int index = 0; index < 3000; ++index) {
     link.clock_offset += index == 1500 ? 1min : 20us;
-    link.run_exchanges(1, 0ms);
+    link.hold_time = 1ms * (index % 90);
+    link.run_exchanges(1);
     ASSERT_TRUE(link.has_nominal_demand()) << index;
   }
 }
@@ -169,82 +200,102 @@ TEST(LinkControllerTest, DriftAndStepsOfTheOwnersClockAreNoCongestion) {
 TEST(LinkControllerTest, ALongerPathBecomesTheBaseDelay) {
   for (const Duration step : {10ms, 60ms, 400ms}) {
     ScriptedLink link;
+    int limited_count = 0;
     for (int index = 0; index < 600; ++index) {
-      link.run_exchanges(1, step);
-      ASSERT_EQ(link.controller.get_min_period(kActive), 0ns) << step / 1ms << " " << index;
+      link.run_exchanges(1, step, step);
+      limited_count += link.controller.get_min_period(kActive) > 0ns ? 1 : 0;
+      ASSERT_NE(link.get_degradation(), proto::LINK_DEGRADATION_SHEDDING);
     }
+    EXPECT_LE(limited_count, step < 400ms ? 0 : 30) << step / 1ms;
     EXPECT_TRUE(link.has_nominal_demand()) << step / 1ms;
   }
 }
 
-TEST(LinkControllerTest, OneEarlyPacketDoesNotLowerTheBaseDelay) {
+TEST(LinkControllerTest, AMoreDistantOwnerIsNoCongestion) {
   ScriptedLink link;
-  link.run_exchanges(1, -4ms);
-  link.run_exchanges(1, 0ms);
-  EXPECT_EQ(link.get_report().queueing_delay_us(), 0);
-}
-
-TEST(LinkControllerTest, AnOutageCountsAsOneLoss) {
-  ScriptedLink link;
-  for (int index = 0; index < 20; ++index) {
-    link.send_request();
-  }
-  link.exchange_probe(0ms);
+  link.owner.port = 2;
+  link.run_exchanges(10, 30ms, 30ms);
   EXPECT_TRUE(link.has_nominal_demand());
 }
 
-TEST(LinkControllerTest, ShedsAnIdleRobotUntilItsProbesFindNoQueue) {
+TEST(LinkControllerTest, TheMinimumOfOneEarlyPacketExpires) {
   ScriptedLink link;
-  link.lose_requests(8);
-  EXPECT_EQ(link.get_report().degradation(), proto::LINK_DEGRADATION_SHEDDING);
-  EXPECT_FALSE(link.controller.admits_request(link.now, kActive)) << "a retry";
-  EXPECT_TRUE(link.controller.admits_request(link.now + 1s, kActive));
-  for (int index = 0; index < 31; ++index) {
-    ASSERT_FALSE(link.controller.admits_request(link.now, kIdle)) << index;
-    link.exchange_probe(index < 20 ? 15ms : 0ms);
+  link.run_exchanges(1, -4ms, -4ms);
+  for (int index = 0; index < 450; ++index) {
+    link.run_exchanges(1);
+    ASSERT_LE(link.get_degradation(), proto::LINK_DEGRADATION_IDLE);
   }
-  EXPECT_TRUE(link.controller.admits_request(link.now, kIdle));
+  EXPECT_TRUE(link.has_nominal_demand());
 }
 
-TEST(LinkControllerTest, SendsNoRequestThatCannotArriveInTime) {
-  ScriptedLink link;
-  link.run_exchanges(1, 600ms);
-  EXPECT_FALSE(link.controller.admits_request(link.now + 2s, kActive));
-  link.exchange_probe(20ms);
-  EXPECT_TRUE(link.controller.admits_request(link.now + 2s, kActive));
-}
-
-TEST(LinkControllerTest, RepeatsPacketsOnlyWithSpareAirtime) {
+TEST(LinkControllerTest, AnOutageSlowsProbesAndCountsAsOneLoss) {
   ScriptedLink link(256, 256);
-  EXPECT_EQ(link.controller.get_request_copy_count(), 1);
-  link.lose_requests(1);
-  EXPECT_EQ(link.controller.get_request_copy_count(), 2);
-  link.lose_requests(8);
-  EXPECT_EQ(link.controller.get_reply_copy_count(), 3);
-  link.run_exchanges(15, 80ms);
+  for (int index = 0; index < 20; ++index) {
+    link.send_request();
+    link.send_probe();
+  }
+  EXPECT_EQ(link.controller.get_min_probe_interval(), 250ms);
+  link.exchange_probe();
+  link.run_exchanges(1);
+  EXPECT_EQ(link.controller.get_reply_copy_count(), 1);
+  EXPECT_EQ(link.controller.get_min_period(kActive), 0ns);
+  link.run_exchanges(10);
+  EXPECT_TRUE(link.has_nominal_demand());
+}
+
+TEST(LinkControllerTest, LostLargeRequestsShedAnIdleRobotAndSpreadTheFragments) {
+  ScriptedLink link(kNominalBytes, kNominalBytes);
+  link.lose_requests(13);
+  EXPECT_GT(link.controller.get_min_period(kIdle), 1s);
+  EXPECT_LE(link.controller.get_min_period(kActive), 200ms);
+  EXPECT_EQ(link.controller.get_pacing_time(kNominalBytes), 200ms);
+  link.run_exchanges(200);
+  EXPECT_TRUE(link.has_nominal_demand());
+  EXPECT_EQ(link.controller.get_pacing_time(kNominalBytes), 0ns);
+}
+
+TEST(LinkControllerTest, RequestsThatWaitInTheOwnerAreNoLosses) {
+  ScriptedLink link;
+  for (int index = 0; index < 10; ++index) {
+    link.send_request();
+    link.exchange_probe({}, /*is_request_pending=*/true);
+  }
+  EXPECT_TRUE(link.has_nominal_demand());
+}
+
+TEST(LinkControllerTest, SendsNoRequestIntoALongQueueUntilItsSampleExpires) {
+  ScriptedLink link;
+  link.run_exchanges(3, 600ms);
+  EXPECT_FALSE(link.controller.admits_request(link.now + 500ms));
+  EXPECT_TRUE(link.controller.admits_request(link.now + 2s));
+  link.exchange_probe(20ms);
+  EXPECT_TRUE(link.controller.admits_request(link.now + 100ms));
+}
+
+TEST(LinkControllerTest, RedundancyFollowsRecentLoss) {
+  ScriptedLink link(256, 256);
+  for (const int expected_count : {1, 2, 2, 3}) {
+    link.lose_requests(1);
+    link.run_exchanges(1);
+    EXPECT_EQ(link.controller.get_request_copy_count(), expected_count);
+  }
+  ScriptedLink congested_link = link;
+  congested_link.run_exchanges(10, 80ms);
+  EXPECT_EQ(congested_link.controller.get_request_copy_count(), 1);
+  link.run_exchanges(60);
   EXPECT_EQ(link.controller.get_request_copy_count(), 1);
   EXPECT_EQ(link.controller.get_reply_copy_count(), 1);
 }
 
-TEST(LinkControllerTest, AnActivationFitsASlowLink) {
+// The frames are far below the budget, so no queue shows that the budget would not fit.
+TEST(LinkControllerTest, TheBudgetAndThePacingFitASlowLink) {
   ScriptedLink link;
   link.activity = kIdle;
-  link.transfer_time = 300ms;
-  link.run_exchanges(100, 0ms);
-  EXPECT_NEAR(static_cast<double>(link.controller.get_observation_budget(kActive)), 20'000, 100);
-}
-
-TEST(LinkControllerTest, FollowsTheMeanLevelOnlyBehindAQueue) {
-  ScriptedLink mislabeled_link;
-  mislabeled_link.receive_mean_level(3);
-  EXPECT_TRUE(mislabeled_link.has_nominal_demand());
-
-  ScriptedLink link;
-  link.run_exchanges(1, 5ms);
-  link.receive_mean_level(NAN);
-  ASSERT_TRUE(link.has_nominal_demand());
-  link.receive_mean_level(3);
-  EXPECT_EQ(link.get_report().degradation(), proto::LINK_DEGRADATION_IDLE);
+  link.max_frame_bytes = 10'000;
+  link.byte_time = 2us;
+  link.run_exchanges(100);
+  EXPECT_NEAR(static_cast<double>(link.controller.get_observation_budget(kActive)), 35'000, 500);
+  EXPECT_NEAR(to_milliseconds(link.controller.get_pacing_time(65'000)), 80, 1);
 }
 
 }  // namespace
