@@ -203,7 +203,9 @@ void ScriptedCluster::reply_to_message(std::uint32_t brain_index,
     reply.set_can_serve(true);
     reply.set_is_stalled(brain.is_stalled);
     if (!brain.is_outdated) {
-      reply.set_planned_hold_time_ms(static_cast<std::uint32_t>(brain.hold_time / 1ms));
+      reply.set_planned_hold_time_ms(brain.schedule.planned_hold_time_ms() > 0
+                                         ? brain.schedule.planned_hold_time_ms()
+                                         : static_cast<std::uint32_t>(brain.hold_time / 1ms));
       reply.set_send_time_ns(message.probe().send_time_ns());
     }
     reply.set_pending_sequence(now_ < brain.reply_time ? brain.sequence : 0);
