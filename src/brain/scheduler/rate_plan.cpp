@@ -5,8 +5,8 @@
 namespace fleetbrain {
 namespace {
 
-// A chunk's own start delay, and most of one each for a retry and a failover.
-constexpr double kReservedDelayCount = 2.5;
+// A request becomes overdue, a probe and its repetitions fail, and the standby computes a chunk.
+constexpr double kReservedDelayCount = 3.25;
 
 // The highest rate in [low_hz, high_hz] that `fits`, to a relative error of 1e-3, or low_hz.
 double find_highest_rate(double low_hz, double high_hz, const auto& fits) {

@@ -42,7 +42,7 @@ void RequestPlanner::update_plan(BrainTime now) {
                            return robot->demand.is_held;
                          }) > worker_count;
   wait_time_ = is_shared ? batch_interval_ : 0ns;
-  likely_batch_time_ = cost_model.predict_likely_time(batch_size_) + kTimerSlack;
+  likely_batch_time_ = cost_model.predict_likely_time(batch_size_ + 1) + kTimerSlack;
   late_batch_time_ = cost_model.predict_upper_time(batch_size_, kHoldDeviationCount);
 
   Duration total_wait{};
@@ -57,6 +57,10 @@ void RequestPlanner::update_plan(BrainTime now) {
       is_inviting_ ? std::min(next_invitation_time_, now + 3 * batch_interval_) : BrainTime::max();
 }
 
+Duration RequestPlanner::get_nominal_period(const RobotService& robot) const {
+  return from_seconds(1 / get_nominal_rates(admission_.get_control()).get_offered_hz(robot.demand));
+}
+
 // The rates suit the mean robot. One with a longer delay or shorter chunks needs a shorter period.
 Duration RequestPlanner::get_period(const RobotService& robot) const {
   const ControlConfig& control = admission_.get_control();
@@ -66,14 +70,14 @@ Duration RequestPlanner::get_period(const RobotService& robot) const {
       rate_hz >= admission_.get_rates().held_hz && !control.min_idle_rate_hz
           ? compute_safe_period(horizon, planned_hold_time_ + robot.demand.margin)
           : std::max(horizon - planned_hold_time_ - robot.demand.round_trip, horizon / 2);
-  const double max_hz = get_nominal_rates(control).get_offered_hz(robot.demand);
-  return std::min(from_seconds(1 / rate_hz), std::max(max_period, from_seconds(1 / max_hz)));
+  return std::min(from_seconds(1 / rate_hz), std::max(max_period, get_nominal_period(robot)));
 }
 
 // A request that precedes the reply to its predecessor ages by the batch time's jitter. One that
 // follows the reply waits for the next worker.
 bool RequestPlanner::awaits_replies(const RobotService& robot) const {
-  return likely_batch_time_ >= get_period(robot) && wait_time_ <= late_batch_time_ - batch_time_;
+  return !robot.demand.is_held && robot.demand.accepts_invitations &&
+         likely_batch_time_ >= get_period(robot) && wait_time_ <= late_batch_time_ - batch_time_;
 }
 
 Duration RequestPlanner::get_guard_time(const RobotService& robot) const {
@@ -112,8 +116,9 @@ BrainTime RequestPlanner::record_request(const RequestContext& request, RobotSer
   timing.source = request.source;
   timing.invitation_count = 0;
   timing.coverage_deadline = is_joining ? request.get_deadline() : request.get_coverage_deadline();
+  // Replies pace a robot that awaits them, so after a fast batch it need not wait for the mean.
+  const Duration period = awaits_replies(robot) ? get_nominal_period(robot) : get_period(robot);
   // At the nominal rate, a request that is slightly early or late does not shift the later ones.
-  const Duration period = get_period(robot);
   const Duration tolerance = std::min(batch_interval_ + request.margin, period) / 2;
   const bool is_on_schedule = admission_.is_rate_nominal(robot.demand) &&
                               timing.due_time >= request.origin_time - tolerance &&

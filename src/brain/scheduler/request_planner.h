@@ -44,6 +44,7 @@ class RequestPlanner {
   [[nodiscard]] Duration predict_hold_time(const RobotService& robot) const;
 
  private:
+  [[nodiscard]] Duration get_nominal_period(const RobotService& robot) const;
   [[nodiscard]] Duration get_period(const RobotService& robot) const;
   [[nodiscard]] Duration get_guard_time(const RobotService& robot) const;
   [[nodiscard]] Duration get_lead_time(const RobotService& robot) const {
