@@ -42,6 +42,8 @@ within 0.7, 0.7 and 1.0 s. Resolving the tasks one by one had been estimated at 
 - **Restoring a newer backup after an older state** sent a consumer picks again that it had read in between: 3 of 1,000 scenarios
   with up to three recoveries and dense robot faults. The same reports now add those cursors to the retained picks.
 
+After both fixes, 6,000 new scenarios of that kind and 10,000 new fuzzer seeds had no violation of P3 and lost no task.
+
 ## What cannot be detected
 
 A journal that is rolled back, or a clone that works, after the robot's last boot with the lost ledger leaves no evidence on

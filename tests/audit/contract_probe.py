@@ -238,8 +238,9 @@ class ContractProbe:
         the feed, an old task, and the new task's state before the resume."""
         self._submit_tasks({"id": task_id})
         self._robot.runtime.set_accepting_tasks(True)
-        self._robot.run_until(lambda _: self._send("GET", "status")[1].get("unreported_robots") == 0,
-                              "the robot's report")
+        self._robot.run_until(
+            lambda _: self._send("GET", "status")[1].get("unreported_robots") == 0,
+            "the robot's report")
         self._robot.run_for_duration(2)
         [held_state] = self._read_task(task_id, "state")
         self._cluster.run_command("ledger", "resume", PROBE_SITE)

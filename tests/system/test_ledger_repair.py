@@ -1,7 +1,6 @@
 """Repairs of a ledger while simulated arms work, judged by the checker."""
 
 import re
-import shutil
 from collections.abc import Callable
 from pathlib import Path
 
