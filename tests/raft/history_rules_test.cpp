@@ -120,6 +120,51 @@ TEST_F(HistoryRuleTest, ALeadersReplyCancelsAForcedRecoveryForGood) {
   EXPECT_EQ(node->get_term(), 1U);
 }
 
+TEST_F(HistoryRuleTest, AForcedRecoveryCollectsRepliesAgainAfterARestart) {
+  ASSERT_TRUE(node->force_recovery(now));
+  for (int restart_count = 0; restart_count < 10; ++restart_count) {
+    advance_time(900ms);
+    restart_peer(1);
+  }
+  EXPECT_EQ(node->get_term(), 1U);
+  advance_time(2s);
+  EXPECT_EQ(node->get_role(), Role::kLeader);
+}
+
+TEST_F(HistoryRuleTest, AnEmptyDiskInstallsTheBackupOfARestoredGroup) {
+  start_node({}, StoredState{});
+  deliver_message(make_history_reply(1, kGeneration));
+  introduce_peers(node->get_term());
+  for (const std::uint32_t sender_id : {1, 2}) {
+    deliver_message(make_recovery_reply(sender_id, {3, 9}, three_voters));
+  }
+  EXPECT_FALSE(install_snapshot({3, 8}, three_voters));
+  EXPECT_TRUE(install_snapshot({3, 9}, three_voters));
+}
+
+TEST_F(HistoryRuleTest, AMemberWithoutALeaderLooksForALaterGenerationAndYieldsToIt) {
+  recover_node();
+  node->set_seed_members(make_ids({9}));
+  Message reply = make_history_reply(9, kGeneration);
+  reply.set_has_leader(true);
+  reply.mutable_history_reply()->set_is_from_leader(true);
+  for (const bool is_overdue : {false, true}) {
+    advance_time(1500ms);
+    EXPECT_EQ(std::ranges::count(sent_messages, 9U, &Message::receiver_id) > 0, is_overdue);
+    deliver_message(reply);
+    EXPECT_EQ(node->is_obsolete(), is_overdue);
+  }
+}
+
+TEST_F(HistoryRuleTest, FollowsALeaderOfVersion1IntoALaterGeneration) {
+  const Term term = get_first_term(1) + 1;
+  deliver_message(make_append(1, term, {1, 1}, /*entry_count=*/0));
+  EXPECT_TRUE(node->is_obsolete());
+  start_node({}, StoredState{});
+  deliver_message(make_append(1, term, {1, 1}, /*entry_count=*/0));
+  EXPECT_EQ(node->get_term(), term);
+}
+
 TEST_F(HistoryRuleTest, AGenerationWithoutALeaderIsHiddenFromBuildsOfVersion1) {
   const Options options{.group_id = 5};
   restart_node(options);

@@ -67,10 +67,8 @@ TEST_F(RecoveryRuleTest, IgnoresALongerLogOfReplacedVoters) {
   const Configuration replaced = make_configuration(make_ids({1}), make_ids({1, 2}));
   const Configuration current = make_next_configuration(replaced, make_ids({2}), make_ids({2}));
   for (const std::uint32_t sender_id : {1, 2}) {
-    Message message = make_recovery_reply(sender_id);
-    proto::RaftRecoveryReply& reply = *message.mutable_recovery_reply();
-    encode_position({.term = 3, .index = 10 - sender_id}, *reply.mutable_last_position());
-    *reply.mutable_configuration() = sender_id == 1 ? replaced : current;
+    Message message = make_recovery_reply(sender_id, {.term = 3, .index = 10 - sender_id},
+                                          sender_id == 1 ? replaced : current);
     message.set_is_recovering(sender_id == 1);
     deliver_message(message);
   }
@@ -82,10 +80,7 @@ TEST_F(RecoveryRuleTest, AnEmptyDiskIsInitializedOnlyByItsRecovery) {
   start_node({}, StoredState{});
   introduce_peers(/*term=*/3);
   for (const std::uint32_t sender_id : {1, 2, 3}) {
-    Message reply = make_recovery_reply(sender_id);
-    encode_position({3, 9}, *reply.mutable_recovery_reply()->mutable_last_position());
-    *reply.mutable_recovery_reply()->mutable_configuration() = configuration;
-    deliver_message(reply);
+    deliver_message(make_recovery_reply(sender_id, {3, 9}, configuration));
   }
   Message reply = make_fetch_reply(1, {3, 9});
   reply.mutable_fetch_reply()->mutable_segment()->clear_entries();

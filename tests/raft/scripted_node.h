@@ -88,12 +88,17 @@ class ScriptedNodeTest : public testing::Test {
 
   // The reply reports the node's own log.
   Message make_recovery_reply(std::uint32_t sender_id) {
+    return make_recovery_reply(sender_id, get_status().last_position, get_status().configuration);
+  }
+
+  Message make_recovery_reply(std::uint32_t sender_id, LogPosition last_position,
+                              const Configuration& configuration) {
     Message message = make_message(sender_id);
     proto::RaftRecoveryReply& reply = *message.mutable_recovery_reply();
     reply.set_nonce(list_sent(Message::kRecoveryRequest).back().recovery_request().nonce());
     reply.set_is_initialized(true);
-    encode_position(get_status().last_position, *reply.mutable_last_position());
-    *reply.mutable_configuration() = get_status().configuration;
+    encode_position(last_position, *reply.mutable_last_position());
+    *reply.mutable_configuration() = configuration;
     return message;
   }
 
@@ -117,8 +122,7 @@ class ScriptedNodeTest : public testing::Test {
   // Ends the recovery round with member 1 as the source of a log that ends at `position`.
   void recover_up_to(LogPosition position) {
     introduce_peers(position.term);
-    Message reply = make_recovery_reply(1);
-    encode_position(position, *reply.mutable_recovery_reply()->mutable_last_position());
+    const Message reply = make_recovery_reply(1, position, get_status().configuration);
     for (const Message& message : {reply, make_recovery_reply(2), make_recovery_reply(3)}) {
       deliver_message(message);
     }
