@@ -60,6 +60,20 @@ own checks hide unless two commands race. A third run, on recovery and membershi
 `recovery_round_continues` had stopped catching it within an hour of other changes. A whole group rarely produces these
 orders of events, so the new tests script each message to one node, or apply commands to the state directly.
 
+A build for each mutant made such runs rare. Now one build holds them all, behind a run-time index: 879 mutants of
+`src/raft` took 9 minutes on 3 cores of a loaded host, with the scripted tests only.
+
+| Files | Mutants | Survived | After new tests |
+|---|---|---|---|
+| `src/raft` without `timing.cpp` | 879 | 277 | 192, with 6 seeds of the simulation too |
+| Task transitions, retries, the hold and robots' knowledge, under `ledger_test` | 306 | 94 | 48 |
+
+The test of a candidate's vote for itself had passed without the rule, because the recovery before it stores the same
+vote. No scripted test covered a truncation's write, a higher own incarnation, or the sync before a forced generation is sent.
+Four more tests followed the last Raft run. By reading, the other Raft survivors change timing, memory use or status
+text, or remove one of two redundant guards. The ledger's are mostly timestamps, status fields, size limits, alarms and
+the exact bytes of older ledger versions.
+
 ## Spin with five members
 
 | Bounds, with 2 terms and 1 restart | States | Time |
