@@ -72,6 +72,7 @@ struct RobotDemand {
 // When a served robot sends, which RequestPlanner decides.
 struct RobotTiming {
   Endpoint source;
+  std::uint32_t extra_reply_count = 0;
   BrainTime due_time = BrainTime::min();     // The origin_time of the next request.
   BrainTime coverage_deadline;               // As in RequestContext, for the newest chunk.
   BrainTime finish_time = BrainTime::min();  // Of its newest computation, or a prediction.

@@ -87,7 +87,10 @@ void ReplySender::send_invitations(BrainTime now) {
     message.mutable_invitation()->set_epoch(robot.verified_epoch.value);
     message.mutable_invitation()->set_observation_time_ns(
         to_nanoseconds(robot.clock.to_robot_time(origin_time)));
-    state_.robots.send_message(now, key, robot.service.timing.source, message, kShortReplyLifetime);
+    const RobotTiming& timing = robot.service.timing;
+    for (std::uint32_t index = 0; index <= timing.extra_reply_count; ++index) {
+      state_.robots.send_message(now, key, timing.source, message, kShortReplyLifetime);
+    }
   }
 }
 

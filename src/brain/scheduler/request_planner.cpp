@@ -114,6 +114,7 @@ BrainTime RequestPlanner::record_request(const RequestContext& request, RobotSer
   const bool is_joining =
       request.coverage == 0ns && !robot.demand.is_active && timing.due_time == BrainTime::min();
   timing.source = request.source;
+  timing.extra_reply_count = request.extra_reply_count;
   timing.invitation_count = 0;
   timing.coverage_deadline = is_joining ? request.get_deadline() : request.get_coverage_deadline();
   // Replies pace a robot that awaits them, so after a fast batch it need not wait for the mean.
