@@ -114,7 +114,7 @@ Result<nlohmann::json> convert_csv_row(const CsvRow& row, const TimeFormat& time
   for (const auto& [column, text] : row) {
     std::string name = absl::AsciiStrToLower(std::string(column));
     std::ranges::replace(name, ' ', '_');
-    if (!is_utf8(name + ' ' + text)) {
+    if (!is_utf8(name) || !is_utf8(text)) {
       return Error{"the row or the header is not UTF-8; save the file as \"CSV UTF-8\""};
     }
     if (is_scientific_notation(text)) {

@@ -34,22 +34,29 @@ std::uint64_t count_earlier_attempts(const TaskEvents& task, const PickEvent& as
 }
 
 // By docs/ledger.md: after 5 failed grasps in a row a robot can be suspended. It then takes a task
-// 15 s later, and after each further failure twice as late.
-Duration find_max_trial_wait(const SiteEvents& events, const PickEvent& assignment) {
-  std::map<Duration, PickStep, std::greater<>> grasps;
+// after 15 s, and each further one after twice the previous interval.
+Duration find_max_trial_wait(const SiteEvents& events, std::uint32_t robot_id, Duration time) {
+  std::multimap<Duration, PickStep> steps;
   for (const auto& [task_id, task] : events.tasks) {
     for (const PickEvent& event : task.steps) {
-      if (event.robot_id == assignment.robot_id && event.time < assignment.time &&
-          (event.step == PickStep::kFailedGrasp || event.step == PickStep::kPlace)) {
-        grasps[event.time] = event.step;
+      if (event.robot_id == robot_id && event.time < time) {
+        steps.emplace(event.time, event.step);
       }
     }
   }
-  const auto is_pick = [](const auto& entry) { return entry.second == PickStep::kPlace; };
-  const auto failure_count = std::distance(grasps.begin(), std::ranges::find_if(grasps, is_pick));
-  return failure_count < 5 ? 0s
-                           : std::min<Duration>(
-                                 15s * (1 << std::min<std::ptrdiff_t>(failure_count - 5, 5)), 300s);
+  int failure_count = 0;
+  Duration wait{};
+  for (const auto& [step_time, step] : steps) {
+    if (step == PickStep::kPlace) {
+      failure_count = 0;
+      wait = 0s;
+    } else if (step == PickStep::kAssigned) {
+      wait = std::min<Duration>(2 * wait, 300s);
+    } else if (step == PickStep::kFailedGrasp && ++failure_count == 5) {
+      wait = 15s;
+    }
+  }
+  return wait;
 }
 
 class TaskProgressCheck {
@@ -89,11 +96,14 @@ class TaskProgressCheck {
                robot->find_active_period(time) != nullptr;
       });
       idle_time = is_any_busy ? 0s : idle_time + kIdleSampleInterval;
-      max_idle_time = std::max(max_idle_time, idle_time);
+      // Every robot of a zone can be suspended, because other zones' robots prove their defects.
+      if (idle_time > kMaxIdleWait &&
+          (!zone ||
+           idle_time > kMaxIdleWait + find_max_trial_wait(events_, assignment.robot_id, time))) {
+        max_idle_time = std::max(max_idle_time, idle_time);
+      }
     }
-    // Every robot of a zone can be suspended, because other zones' robots prove their defects.
-    if (max_idle_time > kMaxIdleWait &&
-        (!zone || max_idle_time > kMaxIdleWait + find_max_trial_wait(events_, assignment))) {
+    if (max_idle_time > kMaxIdleWait) {
       totals_.add_violation(make_step_violation(
           *context_.scenario, "P5", assignment,
           fmt::format("got a task that had waited {} ms beyond its backoff for idle robots",
