@@ -1017,7 +1017,8 @@ components:
     Brain:
       type: object
       required: [id, state, robots, site_robots, active_robots, shed_robots, demand_hz, capacity_hz,
-                 load, rate_hz, idle_rate_hz, hold_time_p99_ms]
+                 load, rate_hz, idle_rate_hz, hold_time_p99_ms, idle_robots, held_robots,
+                 max_rate_hz, required_horizon_ms]
       properties:
         id: {type: integer}
         state: {enum: [serving, not_ready, draining, lost]}
@@ -1025,6 +1026,12 @@ components:
         site_robots: {$ref: "#/components/schemas/Count"}
         shed_robots: {$ref: "#/components/schemas/Count"}
         active_robots: {$ref: "#/components/schemas/Count"}
+        idle_robots: {$ref: "#/components/schemas/Count"}
+        held_robots: {$ref: "#/components/schemas/Count"}
+        max_rate_hz: {type: [number, "null"], description: Set if a slow policy limits the rate.}
+        required_horizon_ms:
+          type: [integer, "null"]
+          description: Set if the policy is too slow for the configured horizon.
         demand_hz: {type: number}
         capacity_hz: {type: number}
         load: {type: [number, "null"]}
@@ -1091,8 +1098,8 @@ components:
         demand_hz:
           type: number
           description: Active robots at the nominal rate plus idle robots at their minimum rate.
-        rate_hz: {type: [number, "null"], description: The mean rate announced to active robots.}
-        idle_rate_hz: {type: [number, "null"], description: The mean rate announced to idle robots.}
+        rate_hz: {type: [number, "null"], description: The mean chunk rate of active robots.}
+        idle_rate_hz: {type: [number, "null"], description: The mean chunk rate of idle robots.}
         robots: {$ref: "#/components/schemas/ModeCounts"}
         access_points:
           type: array
@@ -1217,7 +1224,8 @@ components:
       type: object
       required: [id, version, digests, uptime_s, ready, draining, stopping, detail, robots,
                  shed_robots, active_robots, demand_hz, capacity_hz, load, rate_hz, idle_rate_hz,
-                 hold_time_p99_ms, chunks, replicas]
+                 hold_time_p99_ms, chunks, replicas, idle_robots, held_robots, max_rate_hz,
+                 required_horizon_ms, held_chunks]
       properties:
         id: {type: integer}
         version: {type: string}
@@ -1233,6 +1241,12 @@ components:
         robots: {$ref: "#/components/schemas/Count"}
         shed_robots: {$ref: "#/components/schemas/Count"}
         active_robots: {$ref: "#/components/schemas/Count"}
+        idle_robots: {$ref: "#/components/schemas/Count"}
+        held_robots: {$ref: "#/components/schemas/Count"}
+        max_rate_hz: {type: [number, "null"], description: Set if a slow policy limits the rate.}
+        required_horizon_ms:
+          type: [integer, "null"]
+          description: Set if the policy is too slow for the configured horizon.
         demand_hz: {type: number}
         capacity_hz: {type: number}
         load: {type: number}
@@ -1240,6 +1254,7 @@ components:
         idle_rate_hz: {type: number}
         hold_time_p99_ms: {type: number}
         chunks: {$ref: "#/components/schemas/Count"}
+        held_chunks: {$ref: "#/components/schemas/Count"}
         replicas:
           type: array
           items:

@@ -13,6 +13,7 @@ export const LOCAL_MODES = ["starting", "no_reply", "refused", "offline"];
 const MODES = ["cloud", ...LOCAL_MODES, "disabled", "unknown"];
 const BRAIN_TONES = {
   serving: "accent", overloaded: "warning", draining: "other", "not ready": "unknown", lost: "bad",
+  "policy too slow": "bad",
 };
 const MAX_NAMED_ACCESS_POINT_COUNT = 3;
 const NAME_ORDER = new Intl.Collator("en", { numeric: true });
@@ -116,11 +117,22 @@ export function renderLatency({ history }) {
  * @param {Brain} brain
  * @returns {keyof BRAIN_TONES}
  */
-function getBrainCondition({ state, load, shed_robots: shedCount }) {
+function getBrainCondition({ state, load, shed_robots: shedCount, required_horizon_ms: horizon }) {
+  if (horizon && (state === "serving" || state === "not_ready")) {
+    return "policy too slow";
+  }
   if (state === "serving" && ((load || 0) > 1 || shedCount > 0)) {
     return "overloaded";
   }
   return state === "not_ready" ? "not ready" : state;
+}
+
+/** @param {Brain} brain */
+function describePolicyLimit({ required_horizon_ms: horizon, max_rate_hz: maxRate }) {
+  if (horizon) {
+    return [`The policy needs horizon_ms = ${horizon}.`];
+  }
+  return maxRate ? [`The policy's call time limits the rate to ${formatRate(maxRate)} Hz.`] : [];
 }
 
 /** @param {SiteStatus} status */
@@ -137,15 +149,18 @@ export function renderBrains({ brains }) {
       tone: BRAIN_TONES[condition],
       detail: `${condition}, load ${Math.round(percent)}%, ` +
         `${brain.active_robots} active arms at ${formatRate(brain.rate_hz)} Hz, ` +
-        `${brain.robots - brain.active_robots} idle at ${formatRate(brain.idle_rate_hz)} Hz, ` +
-        `${brain.shed_robots} sent local`,
+        `${brain.idle_robots} idle at ${formatRate(brain.idle_rate_hz)} Hz ` +
+        `(${brain.held_robots} held), ${brain.shed_robots} sent local`,
     };
   });
   const legend = Object.entries(BRAIN_TONES).flatMap(([condition, tone]) => {
     const count = bars.filter((bar) => bar.tone === tone).length;
     return count > 0 ? [createLabel(tone, `${count} ${condition}`)] : [];
   });
-  return [createBarChart("Load of each brain", bars), createRow(legend)];
+  const notes = brains.filter((brain) => brain.state !== "lost")
+    .sort((first, second) => (second.required_horizon_ms || 0) - (first.required_horizon_ms || 0))
+    .flatMap(describePolicyLimit).slice(0, 1).map((text) => createNote(text));
+  return [createBarChart("Load of each brain", bars), createRow(legend), ...notes];
 }
 
 /**

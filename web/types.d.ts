@@ -11,10 +11,14 @@ interface Brain {
   state: "serving" | "not_ready" | "draining" | "lost";
   robots: number;
   active_robots: number;
+  idle_robots: number;
+  held_robots: number;
   shed_robots: number;
   load: number | null;
   rate_hz: number;
   idle_rate_hz: number;
+  max_rate_hz: number | null;
+  required_horizon_ms: number | null;
 }
 
 interface Sample {

@@ -126,6 +126,14 @@ groups:
           summary: "{{ $value }} robots are sent local for lack of capacity."
           runbook: runbook.md#fleetbrainrobotsshed
 
+      - alert: FleetbrainPolicyTooSlow
+        expr: max(fleetbrain_required_horizon_seconds) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The policy is too slow, and needs a horizon of {{ $value }} s."
+          runbook: runbook.md#fleetbrainpolicytooslow
+
       - alert: FleetbrainPoolNearCapacity
         expr: >-
           sum(fleetbrain_load_ratio * fleetbrain_capacity_hertz)

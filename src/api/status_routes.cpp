@@ -31,14 +31,30 @@ std::string_view get_brain_state(const proto::BrainSummary& brain) {
   return brain.report().can_serve() ? "serving" : "not_ready";
 }
 
+struct ServedCounts {
+  std::uint32_t active_count = 0;
+  std::uint32_t idle_count = 0;
+};
+
+// Before release 0.3.0, active_robot_count includes shed robots. Idle ones are shed first.
+ServedCounts count_served_robots(const proto::LoadReport& report) {
+  const std::uint32_t served_count =
+      report.robot_count() - std::min(report.shed_robot_count(), report.robot_count());
+  const std::uint32_t active_count = std::min(report.active_robot_count(), served_count);
+  return {active_count, served_count - active_count};
+}
+
 void write_brain(JsonWriter& writer, const proto::BrainSummary& brain) {
   const proto::LoadReport& report = brain.report();
+  const ServedCounts counts = count_served_robots(report);
   writer.begin_object()
       .add_number("id", report.brain_id())
       .add_string("state", get_brain_state(brain))
       .add_number("robots", report.robot_count())
       .add_number("site_robots", report.site_robot_count())
-      .add_number("active_robots", report.active_robot_count())
+      .add_number("active_robots", counts.active_count)
+      .add_number("idle_robots", counts.idle_count)
+      .add_number("held_robots", report.held_robot_count())
       .add_number("shed_robots", report.shed_robot_count())
       .add_number("demand_hz", report.demand_hz())
       .add_number("capacity_hz", report.capacity_hz())
@@ -46,29 +62,41 @@ void write_brain(JsonWriter& writer, const proto::BrainSummary& brain) {
                           report.demand_hz() / report.capacity_hz())
       .add_number("rate_hz", report.rate_hz())
       .add_number("idle_rate_hz", report.idle_rate_hz())
+      .add_number_or_null("max_rate_hz", report.max_rate_hz() > 0, report.max_rate_hz())
+      .add_number_or_null("required_horizon_ms", report.required_horizon_ms() > 0,
+                          report.required_horizon_ms())
       .add_number("hold_time_p99_ms", report.hold_time_p99_ms())
       .end_object();
 }
 
-// The rates are means over the site's robots, and null if no brain reports one of them.
-void write_site_demand(JsonWriter& writer, const proto::SiteStatus& status) {
+// The mean over the site's active or idle robots, or null without any. Each brain's robots are
+// attributed to its sites in proportion.
+void write_site_rate(JsonWriter& writer, const proto::SiteStatus& status, bool is_active) {
   double robot_count = 0;
-  double demand_hz = 0;
   double rate_sum_hz = 0;
-  double idle_rate_sum_hz = 0;
   for (const proto::BrainSummary& brain : status.brains()) {
-    if (!brain.is_lost()) {
-      const double count = brain.report().site_robot_count();
+    if (const proto::LoadReport& report = brain.report();
+        !brain.is_lost() && report.robot_count() > 0) {
+      const ServedCounts counts = count_served_robots(report);
+      const double count =
+          static_cast<double>(is_active ? counts.active_count : counts.idle_count) *
+          report.site_robot_count() / report.robot_count();
       robot_count += count;
-      demand_hz += brain.report().site_demand_hz();
-      rate_sum_hz += count * brain.report().rate_hz();
-      idle_rate_sum_hz += count * brain.report().idle_rate_hz();
+      rate_sum_hz += count * (is_active ? report.rate_hz() : report.idle_rate_hz());
     }
   }
-  writer.add_number("demand_hz", demand_hz)
-      .add_number_or_null("rate_hz", robot_count > 0, rate_sum_hz / std::max(robot_count, 1.0))
-      .add_number_or_null("idle_rate_hz", robot_count > 0,
-                          idle_rate_sum_hz / std::max(robot_count, 1.0));
+  writer.add_number_or_null(is_active ? "rate_hz" : "idle_rate_hz", robot_count > 0,
+                            robot_count > 0 ? rate_sum_hz / robot_count : 0);
+}
+
+void write_site_demand(JsonWriter& writer, const proto::SiteStatus& status) {
+  double demand_hz = 0;
+  for (const proto::BrainSummary& brain : status.brains()) {
+    demand_hz += brain.is_lost() ? 0 : brain.report().site_demand_hz();
+  }
+  writer.add_number("demand_hz", demand_hz);
+  write_site_rate(writer, status, /*is_active=*/true);
+  write_site_rate(writer, status, /*is_active=*/false);
 }
 
 void write_link(JsonWriter& writer, const proto::AccessPointLink& link, double nominal_rate_hz) {

@@ -52,6 +52,11 @@ class BrainCore::Implementation {
     return now - arrival_time > horizon / 2;
   }
 
+  void update_packet_limit(BrainTime now) {
+    packet_limit.update_rates(now, scheduler.get_counters().held_chunk_count);
+    scheduler.set_driver_limits(packet_limit.get_limits());
+  }
+
   void dispatch_message(BrainTime now, BrainTime arrival_time, const Endpoint& source,
                         RobotEntry& robot, proto::UplinkMessage& uplink) {
     if (uplink.has_chunk_request()) {
@@ -107,8 +112,8 @@ void BrainCore::handle_bulk_output(BrainTime now, std::size_t receiver_index,
   Implementation& core = *implementation_;
   core.detect_pause(now);
   if (receiver.take_load_update()) {
-    core.packet_limit.set_bulk_load(now, receiver_index, receiver.get_load());
-    core.scheduler.set_driver_limits(core.packet_limit.get_limits());
+    core.packet_limit.set_bulk_load(receiver_index, receiver.get_load());
+    core.update_packet_limit(now);
     receiver.copy_revocations(core.robots);
   }
   for (BulkMessage& bulk : receiver.get_messages()) {
@@ -170,6 +175,7 @@ void BrainCore::handle_timeout(BrainTime now) {
   core.ledger_link.handle_timeout(now);
   if (now >= core.next_report_time) {
     core.next_report_time = now + kLoadReportInterval;
+    core.update_packet_limit(now);
     core.ledger_link.send_load_reports(now, get_status(now),
                                        core.scheduler.get_admission().get_robots());
   }
@@ -202,7 +208,7 @@ void BrainCore::set_driver_limits(const DriverLimits& limits) {
 }
 
 std::uint64_t BrainCore::get_request_count() const {
-  return implementation_->scheduler.get_request_count();
+  return implementation_->scheduler.get_counters().request_count;
 }
 
 BrainStatus BrainCore::get_status(BrainTime now) const {

@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <string>
 
 #include "brain/transport/bulk_load.h"
 #include "fleetbrain/time.h"
@@ -35,20 +36,29 @@ struct BrainStatus {
   bool can_serve = false;
   bool is_draining = false;
   std::size_t robot_count = 0;
-  std::size_t active_robot_count = 0;  // It includes robots that state no activity.
+  // These three sum to robot_count. A robot that states no activity is active unless it is held.
+  std::size_t active_robot_count = 0;
+  std::size_t idle_robot_count = 0;
   std::size_t shed_robot_count = 0;
+  std::size_t held_robot_count = 0;         // Of idle_robot_count.
   std::size_t quarantined_robot_count = 0;  // By this brain. They are not in robot_count.
   double capacity_hz = 0;
   double capacity_error = 0;  // Relative standard error of capacity_hz.
-  // Active robots at the nominal rate and idle ones at min_idle_rate_hz, shed ones included.
-  double demand_hz = 0;
-  double load = 0;  // demand_hz over capacity_hz.
+  double demand_hz = 0;       // See LoadReport.
+  double load = 0;            // demand_hz over capacity_hz.
   proto::Degradation degradation = proto::DEGRADATION_NONE;
   // The announced request rates of active and of idle robots, and their lower bounds.
   double rate_hz = 0;
   double idle_rate_hz = 0;
   double min_rate_hz = 0;
   double min_idle_rate_hz = 0;
+  // See ChunkRateMeter.
+  double measured_rate_hz = 0;
+  double measured_idle_rate_hz = 0;
+  double max_rate_hz = 0;  // See LoadReport.
+  // 0 and empty, unless the policy is too slow for the horizon.
+  Duration required_horizon{};
+  std::string slow_policy_description;
   Duration hold_time_p99{};
   BrainCounters counters;
   VersionMismatches version_mismatches;

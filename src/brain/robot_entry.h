@@ -67,6 +67,8 @@ struct RobotDemand {
   // RequestContext::min_margin and margin.
   Duration round_trip{};
   Duration margin{};
+
+  [[nodiscard]] bool is_working() const { return is_active && !is_held; }
 };
 
 // When a served robot sends, which RequestPlanner decides.
@@ -94,6 +96,7 @@ struct RobotService {
   RobotTiming timing;
   // From the observation of its newest chunk to the expiry, which a short trajectory advances.
   Duration chunk_horizon = Duration::max();
+  std::uint32_t chunk_count = 0;  // Since the newest sample of ChunkRateMeter.
 };
 
 // What a brain keeps about a robot. All of it can be rebuilt from the next request.

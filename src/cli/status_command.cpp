@@ -10,17 +10,46 @@
 namespace fleetbrain {
 namespace {
 
+Json list_policy_warnings(const Json& brains) {
+  Json warnings = Json::array();
+  for (const Json& brain : brains) {
+    const std::string id = format_cell(brain.at("id"));
+    if (const Json horizon_ms = brain.value("required_horizon_ms", Json()); !horizon_ms.is_null()) {
+      warnings.push_back(fmt::format("brain {}: the policy is too slow, and needs horizon_ms = {}",
+                                     id, format_cell(horizon_ms)));
+    } else if (const Json rate_hz = brain.value("max_rate_hz", Json()); !rate_hz.is_null()) {
+      warnings.push_back(
+          fmt::format("brain {}: the policy's call time limits the rate to {:.1f} Hz", id,
+                      rate_hz.get<double>()));
+    }
+  }
+  return warnings;
+}
+
 Json summarize_pool(const Json& brains) {
   Json states = {{"ready", 0}, {"unready", 0}, {"draining", 0}, {"down", 0}};
+  int active_count = 0;
+  int idle_count = 0;
+  int shed_count = 0;
   double demand_hz = 0;
   double capacity_hz = 0;
   for (const Json& brain : brains) {
     Json& count = states[brain.at("state").get<std::string>()];
     count = count.get<int>() + 1;
+    // Before release 0.3.0, a brain has no idle_robots, and its active_robots includes shed ones.
+    const int served_count = brain.value("robots", 0) - brain.value("shed_robots", 0);
+    const int brain_active_count =
+        std::min(brain.value("active_robots", served_count), served_count);
+    active_count += brain_active_count;
+    idle_count += served_count - brain_active_count;
+    shed_count += brain.value("shed_robots", 0);
     demand_hz += brain.value("load", 0.0) * brain.value("capacity_hz", 0.0);
     capacity_hz += brain.value("draining", true) ? 0 : brain.value("capacity_hz", 0.0);
   }
-  return {{"brains", states}, {"load", capacity_hz > 0 ? Json(demand_hz / capacity_hz) : Json()}};
+  return {{"brains", states},
+          {"load", capacity_hz > 0 ? Json(demand_hz / capacity_hz) : Json()},
+          {"robots", {{"active", active_count}, {"idle", idle_count}, {"shed", shed_count}}},
+          {"warnings", list_policy_warnings(brains)}};
 }
 
 // Finds the leader of the highest term, and counts the replicas that have caught up.
@@ -128,13 +157,19 @@ Result<> run_status(const GlobalOptions& options) {
   }
   print_outcome(
       options, status,
-      fmt::format("Brains: {}. Load: {}.\n", fmt::join(counts, ", "), format_cell(status["load"])));
+      fmt::format("Brains: {}. Load: {}. Robots: {} active, {} idle, {} shed.\n",
+                  fmt::join(counts, ", "), format_cell(status["load"]),
+                  format_cell(status["robots"]["active"]), format_cell(status["robots"]["idle"]),
+                  format_cell(status["robots"]["shed"])));
   if (!options.is_json) {
     print_table(sites, {"site",      "leader",    "replicas",     "cloud",         "local",
                         "offline",   "suspended", "unreported",   "queued",        "retrying",
                         "started",   "in_doubt",  "picked",       "failed",        "alarms",
                         "demand_hz", "rate_hz",   "idle_rate_hz", "congested_aps", "detail"});
     std::ranges::for_each(sites, print_hold);
+    for (const Json& warning : status["warnings"]) {
+      fmt::print("warning: {}\n", format_cell(warning));
+    }
     std::ranges::for_each(sites, print_unassignable_tasks);
   }
   if (status["brains"]["down"] == brains->size()) {

@@ -162,6 +162,10 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
     return observations_.prepare_observation(now, request);
   }
 
+  Result<> check_sensors(std::size_t byte_budget) override {
+    return observations_.check_sensors(byte_budget);
+  }
+
   Result<> capture_observation(RobotTime /*now*/, std::size_t byte_budget,
                                google::protobuf::RepeatedPtrField<proto::Tensor>& output) override {
     RETURN_IF_ERROR(observations_.take_observation(byte_budget, output));

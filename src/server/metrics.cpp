@@ -66,23 +66,33 @@ void add_brain_metrics(const BrainStatus& brain, MetricList& list) {
                   brain.quarantined_robot_count);
   list.add_metric("fleetbrain_capacity_hertz", "Measured chunks per second at full batches.",
                   brain.capacity_hz);
-  list.add_metric("fleetbrain_active_robots", "Robots that hold a task or move.",
+  list.add_metric("fleetbrain_active_robots", "Served robots that hold a task or move.",
                   brain.active_robot_count);
+  list.add_metric("fleetbrain_idle_robots", "Served robots that are idle.", brain.idle_robot_count);
+  list.add_metric("fleetbrain_held_robots", "Idle robots that need no policy call.",
+                  brain.held_robot_count);
   list.add_metric("fleetbrain_demand_hertz",
                   "Active robots at the nominal rate plus idle robots at their minimum rate.",
                   brain.demand_hz);
   list.add_metric("fleetbrain_load_ratio", "Demand over capacity.", brain.load);
-  list.add_metric("fleetbrain_rate_hertz", "Request rate announced to active robots.",
-                  brain.rate_hz);
-  list.add_metric("fleetbrain_idle_rate_hertz", "Request rate announced to idle robots.",
-                  brain.idle_rate_hz);
+  list.add_metric("fleetbrain_rate_hertz", "Measured chunk rate of an active robot.",
+                  brain.measured_rate_hz);
+  list.add_metric("fleetbrain_idle_rate_hertz", "Measured chunk rate of an idle robot.",
+                  brain.measured_idle_rate_hz);
+  list.add_metric("fleetbrain_max_rate_hertz",
+                  "Rate limit of a slow policy; 0 if it allows rate_hz.", brain.max_rate_hz);
+  list.add_metric("fleetbrain_required_horizon_seconds",
+                  "Horizon that the policy needs; 0 if the configured one suffices.",
+                  to_seconds(brain.required_horizon));
   list.add_metric("fleetbrain_hold_time_p99_seconds",
                   "Recent 99th percentile from a request's arrival to its chunk.",
                   to_seconds(brain.hold_time_p99));
   add_bulk_metrics(brain.bulk_load, list);
   const BrainCounters& counters = brain.counters;
   list.add_metric("fleetbrain_chunk_requests_total", "Chunk requests.", counters.request_count);
-  list.add_metric("fleetbrain_chunks_total", "Chunks sent.", counters.chunk_count);
+  list.add_metric("fleetbrain_chunks_total", "Chunks of the policy.", counters.chunk_count);
+  list.add_metric("fleetbrain_held_chunks_total", "Chunks sent without a policy call.",
+                  counters.held_chunk_count);
   list.add_metric("fleetbrain_batches_total", "Policy batches.", counters.batch_count);
   list.add_metric("fleetbrain_go_local_total", "Requests answered with go_local.",
                   counters.go_local_count);

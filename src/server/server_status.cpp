@@ -15,7 +15,8 @@ std::string_view get_unready_reason(const ServerStatus& status) {
     return "the brain is draining";
   }
   if (!status.brain.can_serve) {
-    return "no policy worker is ready";
+    const std::string_view description = status.brain.slow_policy_description;
+    return description.empty() ? "no policy worker is ready" : description;
   }
   return status.ledger.is_ready ? "" : "a ledger replica has not caught up or has no leader";
 }
@@ -54,25 +55,34 @@ HttpResponse render_server_status(const ServerStatus& status, const ClusterConfi
   for (const ReplicaStatus& replica : status.ledger.replicas) {
     replicas.push_back(render_replica(replica, config));
   }
-  const Json body = {{"id", status.brain_id.value},
-                     {"version", FLEETBRAIN_VERSION},
-                     {"digests", status.digests},
-                     {"uptime_s", status.uptime / 1s},
-                     {"ready", get_unready_reason(status).empty()},
-                     {"draining", status.brain.is_draining},
-                     {"stopping", status.is_stopping},
-                     {"detail", get_unready_reason(status)},
-                     {"robots", status.brain.robot_count},
-                     {"active_robots", status.brain.active_robot_count},
-                     {"shed_robots", status.brain.shed_robot_count},
-                     {"demand_hz", status.brain.demand_hz},
-                     {"capacity_hz", status.brain.capacity_hz},
-                     {"load", status.brain.load},
-                     {"rate_hz", status.brain.rate_hz},
-                     {"idle_rate_hz", status.brain.idle_rate_hz},
-                     {"hold_time_p99_ms", to_milliseconds(status.brain.hold_time_p99)},
-                     {"chunks", status.brain.counters.chunk_count},
-                     {"replicas", replicas}};
+  const BrainStatus& brain = status.brain;
+  const std::string_view reason = get_unready_reason(status);
+  const Json body = {
+      {"id", status.brain_id.value},
+      {"version", FLEETBRAIN_VERSION},
+      {"digests", status.digests},
+      {"uptime_s", status.uptime / 1s},
+      {"ready", reason.empty()},
+      {"draining", status.brain.is_draining},
+      {"stopping", status.is_stopping},
+      {"detail", reason.empty() ? brain.slow_policy_description : std::string(reason)},
+      {"robots", brain.robot_count},
+      {"active_robots", brain.active_robot_count},
+      {"idle_robots", brain.idle_robot_count},
+      {"shed_robots", brain.shed_robot_count},
+      {"held_robots", brain.held_robot_count},
+      {"demand_hz", brain.demand_hz},
+      {"capacity_hz", brain.capacity_hz},
+      {"load", brain.load},
+      {"rate_hz", brain.measured_rate_hz},
+      {"idle_rate_hz", brain.measured_idle_rate_hz},
+      {"max_rate_hz", brain.max_rate_hz > 0 ? Json(brain.max_rate_hz) : Json()},
+      {"required_horizon_ms",
+       brain.required_horizon > 0ns ? Json(brain.required_horizon / 1ms) : Json()},
+      {"hold_time_p99_ms", to_milliseconds(brain.hold_time_p99)},
+      {"chunks", brain.counters.chunk_count},
+      {"held_chunks", brain.counters.held_chunk_count},
+      {"replicas", replicas}};
   return make_json_response(200, body.dump(-1, ' ', false, Json::error_handler_t::replace));
 }
 

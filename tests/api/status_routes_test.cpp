@@ -92,6 +92,10 @@ TEST_F(StatusRoutesTest, ShowsDemandAndBothRates) {
     report.set_demand_hz(300);
     report.set_site_demand_hz(100);
     report.set_site_robot_count(brain_id == 0 ? 30 : 10);
+    report.set_robot_count(40);
+    report.set_active_robot_count(15);
+    report.set_shed_robot_count(5);
+    report.set_required_horizon_ms(brain_id == 0 ? 0 : 650);
     report.set_rate_hz(10);
     report.set_min_rate_hz(5);
     report.set_idle_rate_hz(brain_id == 0 ? 3 : 7);
@@ -103,6 +107,9 @@ TEST_F(StatusRoutesTest, ShowsDemandAndBothRates) {
   EXPECT_EQ(status["idle_rate_hz"], 4);
   EXPECT_EQ(status["brains"][0]["load"], 0.75);
   EXPECT_EQ(status["brains"][1]["idle_rate_hz"], 7);
+  EXPECT_EQ(status["brains"][0]["idle_robots"], 20);
+  EXPECT_EQ(status["brains"][0]["required_horizon_ms"], nullptr);
+  EXPECT_EQ(status["brains"][1]["required_horizon_ms"], 650);
 }
 
 TEST_F(StatusRoutesTest, ReportsASilentBrainAsLost) {

@@ -54,6 +54,13 @@ void BrainHarness::start_robots(int count, SiteId site_id) {
   }
 }
 
+void BrainHarness::start_fleet(int count, proto::Activity activity) {
+  for (int index = 0; index < count; ++index) {
+    start_robots(1);
+    robots.back().activity = activity;
+  }
+}
+
 proto::UplinkMessage BrainHarness::make_request(Robot& robot) {
   proto::UplinkMessage message;
   proto::ChunkRequest& request = *message.mutable_chunk_request();

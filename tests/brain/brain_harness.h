@@ -54,6 +54,7 @@ class BrainHarness : public BrainEnvironment {
   Robot& add_robot(SiteId site_id = SiteId{0});
   // Adds robots that all send their first request now.
   void start_robots(int count, SiteId site_id = SiteId{0});
+  void start_fleet(int count, proto::Activity activity);
   proto::UplinkMessage make_request(Robot& robot);
   std::string seal_message(Robot& robot, const proto::UplinkMessage& message);
   void deliver_packet(const std::string& packet, Duration age = 0s);

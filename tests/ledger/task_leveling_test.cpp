@@ -118,5 +118,48 @@ TEST(TaskLevelerTest, TakesOnlyTheSitesFractionOfTheFreeCapacityPerReport) {
   EXPECT_EQ(wake_up_count, 4);
 }
 
+TEST(TaskLevelerTest, LimitsAWaveOfHeldRobotsToTheCapacityThatIsKnown) {
+  const BrainTime now{1s};
+  const struct {
+    float capacity_hz;
+    float capacity_error;
+    std::uint32_t claim_count;
+  } cases[] = {{0, 0, 1}, {500, 0.2F, 60}, {500, 0, 90}};
+  for (const auto& test_case : cases) {
+    BrainView owner{.report = proto::LoadReport(), .report_time = now};
+    proto::LoadReport& report = *owner.report;
+    report.set_capacity_hz(test_case.capacity_hz);
+    report.set_capacity_error(test_case.capacity_error);
+    report.set_min_rate_hz(5);
+    report.set_robot_count(200);
+    report.set_site_robot_count(200);
+    report.set_held_robot_count(200);
+    TaskLeveler leveler;
+    std::uint32_t claim_count = 0;
+    while (claim_count < 200 && leveler.has_task_capacity(now, owner, {})) {
+      leveler.record_claim(now, owner, RobotId{claim_count++});
+    }
+    EXPECT_EQ(claim_count, test_case.claim_count);
+  }
+}
+
+TEST(PoolViewTest, HeldRobotsKeepASmallDemandThatSpreadsThem) {
+  ClusterConfig config;
+  config.brains.push_back({.id = BrainId{0}});
+  config.sites.push_back({.id = SiteId{0}});
+  config.policy.idle_mode = IdleMode::kHold;
+  BrainTime now{1s};
+  PoolView pool;
+  pool.update_config(now, config, SiteId{0});
+  proto::LoadReport report;
+  report.set_min_rate_hz(5);
+  report.set_site_robot_count(100);
+  for (; now < BrainTime{60s}; now += 250ms) {
+    pool.record_report(now, report);
+    pool.refresh_loads(now);
+  }
+  EXPECT_DOUBLE_EQ(pool.get_robot_demand_hz(), 0.2);
+}
+
 }  // namespace
 }  // namespace fleetbrain

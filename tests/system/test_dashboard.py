@@ -151,3 +151,16 @@ def test_says_what_a_restored_site_waits_for(browser: Any,
     cluster.start_brains()
     browser.get(f"{cluster.get_api_url()}/#token={cluster.token}")
     wait_for_text(browser, "#notices", "ledger resume")
+
+
+def test_names_a_policy_that_is_too_slow(browser: Any,
+                                         create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster(brain_count=1)
+    cluster.edit_config('# idle = "hold"', 'idle = "hold"')
+    cluster.edit_config("batch_base_ms = 8", "batch_base_ms = 450")
+    cluster.bootstrap_brains()
+    cluster.start_brains()
+    browser.get(f"{cluster.get_api_url()}/#token={cluster.token}")
+    wait_for_text(browser, "#brains", "1 policy too slow")
+    wait_for_text(browser, "#brains", "The policy needs horizon_ms = ")
+    wait_until(lambda: "too slow, and needs horizon_ms = " in cluster.run_command("status").stdout)

@@ -113,6 +113,7 @@ void Admission::update_min_rates(const WorkerPool& workers, Duration hold_time) 
     mean.min_delay += robot->demand.round_trip / robot_count;
     mean.delay += robot->demand.margin / robot_count;
   }
+  mean_round_trip_ = mean.min_delay - hold_time;
   // A robot has one computation at a time.
   const auto limit_rates = [&](RequestRates rates, std::size_t batch_size) {
     const double max_hz = 1 / to_seconds(workers.get_cost_model().predict_time(batch_size) + 1ns);

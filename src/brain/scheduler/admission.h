@@ -37,8 +37,8 @@ class Admission {
   [[nodiscard]] bool is_rate_nominal(const RobotDemand& demand) const {
     return rates_.get_offered_hz(demand) >= get_nominal_rates(control_).get_offered_hz(demand);
   }
-  // Active robots at the nominal rate and idle ones at their minimum, shed ones included.
-  [[nodiscard]] double get_demand_hz() const { return demand_hz_; }
+  [[nodiscard]] Duration get_mean_round_trip() const { return mean_round_trip_; }
+  // Of active robots at the nominal rate and idle ones at their minimum, shed ones included.
   [[nodiscard]] double get_load() const { return capacity_hz_ > 0 ? demand_hz_ / capacity_hz_ : 0; }
   [[nodiscard]] proto::Degradation get_degradation() const { return degradation_; }
   [[nodiscard]] const RequestRates& get_rates() const { return rates_; }
@@ -69,6 +69,7 @@ class Admission {
   double capacity_hz_ = 0;
   double demand_hz_ = 0;
   double scene_change_count_ = 0;  // It decays exponentially.
+  Duration mean_round_trip_{};
   BrainTime plan_time_;
   std::map<RobotKey, BrainTime> reservation_end_times_;
   double served_min_demand_hz_ = 0;  // Of the served robots at min_rates_.

@@ -71,6 +71,9 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
       state_.workers.finish_batch(now - delivery_delay, worker_index, outcome);
   state_.isolation.handle_finished_batch(now, batch, chunks ? Result<>() : chunks.error(), faults);
   calibration_.handle_finished_batch(now, batch, batch.size > 0 && has_valid_chunk_.front());
+  if (batch.size == 0) {
+    state_.example_time = chunks && !batch.was_paused ? batch.duration : 0ns;
+  }
   last_batch_time_ = now;
   std::vector<RequestContext> stale_requests;
   stamps_.assign(batch.request_contexts.size(), std::nullopt);
@@ -222,9 +225,10 @@ void BatchDispatcher::calibrate_if_idle(BrainTime now) {
   }
 }
 
-// Without requests, calibration batches are the cost model's only samples.
+// Without requests, calibration batches are the cost model's only samples, and the only
+// test of each worker.
 void BatchDispatcher::start_calibration(BrainTime now) {
-  const std::optional<std::size_t> worker_index = state_.workers.find_idle_worker();
+  const std::optional<std::size_t> worker_index = state_.workers.find_longest_idle_worker();
   if (worker_index &&
       (calibration_.get_input() != nullptr || state_.workers.is_policy_too_slow() ||
        state_.policy.idle_mode == IdleMode::kHold) &&

@@ -62,6 +62,7 @@ BrainTime ChunkScheduler::get_next_deadline() const {
 
 void ChunkScheduler::update_plan(BrainTime now) {
   state_.update_plan(now);
+  rate_meter_.record_sample(now, state_.admission.get_robots());
   next_plan_time_ =
       now + std::min(from_seconds(1 / state_.admission.get_rates().active_hz), kMaxPlanInterval);
   dispatcher_.refuse_expired_requests(now);
@@ -71,6 +72,11 @@ void ChunkScheduler::update_plan(BrainTime now) {
 BrainStatus ChunkScheduler::get_status(BrainTime now) const {
   const Admission& admission = state_.admission;
   const std::size_t robot_count = admission.get_robots().size();
+  // A rate that the policy's speed denies even to a single robot is no demand for more capacity.
+  const double nominal_hz = admission.get_control().rate_hz;
+  const double max_hz = std::min(
+      nominal_hz,
+      kTargetUtilization / to_seconds(state_.workers.get_cost_model().predict_mean_time(1) + 1ns));
   BrainStatus status{
       .can_serve = state_.can_serve(now),
       .is_draining = state_.is_draining,
@@ -79,18 +85,27 @@ BrainStatus ChunkScheduler::get_status(BrainTime now) const {
       .capacity_hz = state_.workers.compute_nominal_capacity_hz(now),
       .capacity_error = state_.workers.get_cost_model().compute_relative_error(
           state_.workers.get_max_batch_size()),
-      .demand_hz = admission.get_demand_hz(),
-
+      .demand_hz = compute_demand_hz(admission.get_robots(),
+                                     {max_hz, std::min(max_hz, admission.get_min_rates().idle_hz)}),
       .degradation = admission.get_degradation(),
       .rate_hz = admission.get_rates().active_hz,
       .idle_rate_hz = admission.get_rates().idle_hz,
       .min_rate_hz = admission.get_min_rates().active_hz,
       .min_idle_rate_hz = admission.get_min_rates().idle_hz,
+      .measured_rate_hz = rate_meter_.compute_rate_hz(/*is_working=*/true),
+      .measured_idle_rate_hz = rate_meter_.compute_rate_hz(/*is_working=*/false),
+      .max_rate_hz = max_hz < nominal_hz ? max_hz : 0,
+      .required_horizon = state_.compute_required_horizon(),
+      .slow_policy_description = state_.describe_slow_policy(),
       .hold_time_p99 = robot_count > 0 ? replies_.compute_hold_time_p99() : Duration{},
       .counters = state_.counters};
   for (const RobotService* robot : admission.get_robots()) {
-    status.active_robot_count += robot->demand.is_active ? 1 : 0;
-    status.shed_robot_count += robot->state == ServiceState::kShed ? 1 : 0;
+    if (robot->state == ServiceState::kShed) {
+      ++status.shed_robot_count;
+    } else {
+      ++(robot->demand.is_working() ? status.active_robot_count : status.idle_robot_count);
+    }
+    status.held_robot_count += robot->demand.is_held ? 1 : 0;
   }
   status.load = status.capacity_hz > 0 ? status.demand_hz / status.capacity_hz : 0;
   status.counters.rejected_packet_count = state_.robots.get_rejected_packet_count();

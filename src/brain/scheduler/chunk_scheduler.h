@@ -1,6 +1,7 @@
 #pragma once
 
 #include "brain/scheduler/batch_dispatcher.h"
+#include "brain/scheduler/chunk_rate_meter.h"
 #include "brain/scheduler/request_intake.h"
 
 namespace fleetbrain {
@@ -32,7 +33,7 @@ class ChunkScheduler {
   [[nodiscard]] ReplySender& get_reply_sender() { return replies_; }
 
   [[nodiscard]] BrainStatus get_status(BrainTime now) const;
-  [[nodiscard]] std::uint64_t get_request_count() const { return state_.counters.request_count; }
+  [[nodiscard]] const BrainCounters& get_counters() const { return state_.counters; }
   [[nodiscard]] const Admission& get_admission() const { return state_.admission; }
 
  private:
@@ -42,6 +43,7 @@ class ChunkScheduler {
   ReplySender replies_;
   RequestIntake intake_;
   BatchDispatcher dispatcher_;
+  ChunkRateMeter rate_meter_;
   BrainTime next_plan_time_;
 };
 

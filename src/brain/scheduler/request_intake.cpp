@@ -189,10 +189,10 @@ void RequestIntake::admit_request(BrainTime now, const RequestContext& request_c
   state_.admission.record_request(now, demand, robot.service);
   if (state_.workers.count_usable_workers(now) == 0) {
     replies_.send_go_local(now, request_context, proto::GoLocal::REASON_POLICY_FAILURE,
-                           state_.workers.describe_slow_policy());
+                           state_.describe_slow_policy());
   } else if (robot.service.state == ServiceState::kShed) {
-    replies_.send_go_local(now, request_context, proto::GoLocal::REASON_SHED, {},
-                           Admission::kShedRetryTime);
+    replies_.send_go_local(now, request_context, proto::GoLocal::REASON_SHED,
+                           state_.describe_slow_policy(), Admission::kShedRetryTime);
   } else if (demand.is_held) {
     hold_position(now, queued, robot);
   } else if (request.omits_observation()) {

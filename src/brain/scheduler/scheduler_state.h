@@ -22,10 +22,17 @@ struct SchedulerState {
   BrainTime dispatch_time = BrainTime::max();  // When an idle worker can start queued requests.
   bool is_draining = false;
   BrainCounters counters;
+  Duration example_time{};  // Of the newest calibration with the policy's example input.
 
   [[nodiscard]] bool can_serve(BrainTime now) const {
     return !is_draining && workers.count_usable_workers(now) > 0;
   }
+  // Of a batch of one robot.
+  [[nodiscard]] Duration estimate_call_time(double deviation_count) const;
+  // The horizon that two turnarounds need; 0 unless the policy is too slow for the configured one.
+  [[nodiscard]] Duration compute_required_horizon() const;
+  // Empty if compute_required_horizon() is 0.
+  [[nodiscard]] std::string describe_slow_policy() const;
   void update_plan(BrainTime now) {
     admission.update_plan(now, workers, planner.get_planned_hold_time());
     planner.update_plan(now);

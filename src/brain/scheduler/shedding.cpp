@@ -36,7 +36,10 @@ SheddingPlan::SheddingPlan(BrainTime now, const std::vector<RobotService*>& robo
                            const RequestRates& min_rates)
     : now_(now), min_rates_(min_rates) {
   for (RobotService* robot : robots) {
-    sites_[robot->site_id].insert_robot(robot);
+    // Shedding a held robot frees no worker, and a refusal takes as many packets as a held chunk.
+    if (!robot->demand.is_held) {
+      sites_[robot->site_id].insert_robot(robot);
+    }
   }
   for (const auto& [site_id, site] : sites_) {
     served_count_ += std::ssize(site.served);

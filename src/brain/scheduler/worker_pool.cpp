@@ -59,6 +59,13 @@ std::optional<std::size_t> WorkerPool::find_idle_worker() const {
   return worker != workers_.end() ? std::optional(worker - workers_.begin()) : std::nullopt;
 }
 
+std::optional<std::size_t> WorkerPool::find_longest_idle_worker() const {
+  const auto worker = std::ranges::min_element(workers_, {}, [](const Worker& candidate) {
+    return candidate.is_ready && !candidate.batch ? candidate.finish_time : BrainTime::max();
+  });
+  return find_idle_worker() ? std::optional(worker - workers_.begin()) : std::nullopt;
+}
+
 void WorkerPool::start_batch(BrainTime now, std::size_t worker_index, std::size_t batch_size,
                              std::vector<RequestContext> request_contexts, bool is_trial) {
   // The first batch counts as hung once it has taken longer than any usable batch may.
@@ -162,14 +169,6 @@ bool WorkerPool::is_outlier(BrainTime now, const WorkerBatch& batch) const {
 
 bool WorkerPool::is_policy_too_slow() const {
   return cost_model_.predict_likely_time(1) > max_batch_time_;
-}
-
-std::string WorkerPool::describe_slow_policy() const {
-  const std::int64_t time_ms = cost_model_.predict_likely_time(1) / 1ms;
-  return is_policy_too_slow()
-             ? "the policy takes " + std::to_string(time_ms) +
-                   " ms, and needs a horizon_ms above " + std::to_string(2 * time_ms)
-             : std::string();
 }
 
 bool WorkerPool::is_stalled() const {

@@ -53,6 +53,8 @@ class WorkerPool {
   void mark_ready(BrainTime now, std::size_t worker_index, Duration warm_up_time = {});
   void mark_failed(std::size_t worker_index) { workers_.at(worker_index).is_ready = false; }
   [[nodiscard]] std::optional<std::size_t> find_idle_worker() const;
+  // The idle worker whose newest batch is the oldest.
+  [[nodiscard]] std::optional<std::size_t> find_longest_idle_worker() const;
   // Whether a calibration must first show that the worker is healthy, if the time of a trial on it
   // is to say anything about the input.
   [[nodiscard]] bool needs_calibration(BrainTime now, std::size_t worker_index) const;
@@ -74,8 +76,6 @@ class WorkerPool {
   WorkerBatch finish_batch(BrainTime now, std::size_t worker_index, BatchOutcome outcome);
   // By the cost model, not even a batch of one is answered in time.
   [[nodiscard]] bool is_policy_too_slow() const;
-  // Empty unless is_policy_too_slow().
-  [[nodiscard]] std::string describe_slow_policy() const;
   // The whole process was stopped for `duration`, which says nothing about the policy.
   void exclude_pause(Duration duration);
 

@@ -140,9 +140,12 @@ proto::LoadReport LedgerLink::count_robots(BrainTime now, const BrainStatus& sta
   report.set_active_robot_count(static_cast<std::uint32_t>(status.active_robot_count));
   report.set_task_robot_count(task_robot_count);
   report.set_shed_robot_count(static_cast<std::uint32_t>(status.shed_robot_count));
-  report.set_rate_hz(static_cast<float>(status.rate_hz));
+  report.set_held_robot_count(static_cast<std::uint32_t>(status.held_robot_count));
+  report.set_required_horizon_ms(static_cast<std::uint32_t>(status.required_horizon / 1ms));
+  report.set_max_rate_hz(static_cast<float>(status.max_rate_hz));
+  report.set_rate_hz(static_cast<float>(status.measured_rate_hz));
   report.set_min_rate_hz(static_cast<float>(status.min_rate_hz));
-  report.set_idle_rate_hz(static_cast<float>(status.idle_rate_hz));
+  report.set_idle_rate_hz(static_cast<float>(status.measured_idle_rate_hz));
   report.set_min_idle_rate_hz(static_cast<float>(status.min_idle_rate_hz));
   report.set_hold_time_p99_ms(static_cast<float>(to_milliseconds(status.hold_time_p99)));
   return report;

@@ -8,13 +8,16 @@
 namespace fleetbrain {
 
 // Converts the loads of a brain's BulkReceivers into a limit on its request rate, for the current
-// mix of request sizes, and combines it with the driver's limit for small packets.
+// mix of request sizes, and combines it with the driver's limit for small packets. The result is
+// what held robots leave for the requests that need the policy.
 class PacketLimit {
  public:
   void set_driver_limits(const DriverLimits& limits) { driver_limits_ = limits; }
   // For each chunk request that has not passed through a BulkReceiver.
   void count_small_request() { ++small_request_count_; }
-  void set_bulk_load(BrainTime now, std::size_t receiver_index, const BulkLoad& load);
+  // `held_chunk_count` is the total since the start of the process.
+  void update_rates(BrainTime now, std::uint64_t held_chunk_count);
+  void set_bulk_load(std::size_t receiver_index, const BulkLoad& load);
 
   [[nodiscard]] DriverLimits get_limits() const;
   [[nodiscard]] const BulkLoad& get_total_load() const { return total_load_; }
@@ -26,6 +29,8 @@ class PacketLimit {
   BrainTime window_start_time_;
   double small_request_count_ = 0;  // Since window_start_time_.
   double small_request_rate_hz_ = 0;
+  std::uint64_t held_chunk_count_ = 0;  // At window_start_time_.
+  double held_rate_hz_ = 0;
 };
 
 }  // namespace fleetbrain

@@ -18,6 +18,9 @@ constexpr Duration kDemandTimeConstant = 5s;
 // A capacity within this fraction plus three standard errors of the median counts as the median, so
 // that the measurement noise of equal machines moves no robot.
 constexpr double kCapacityTolerance = 0.04;
+// Held robots have no demand. A site counts as if at least this fraction of its robots worked, so
+// that they are spread over the brains before their tasks arrive.
+constexpr double kMinWorkingFraction = 0.02;
 
 double filter_capacity(const BrainView& brain, double median_worker_capacity_hz) {
   const double typical_hz = median_worker_capacity_hz * brain.worker_count;
@@ -33,6 +36,8 @@ double filter_capacity(const BrainView& brain, double median_worker_capacity_hz)
 
 void PoolView::update_config(BrainTime now, const ClusterConfig& config, SiteId site_id) {
   rate_hz_ = config.control.rate_hz;
+  min_robot_demand_hz_ =
+      config.policy.idle_mode == IdleMode::kHold ? kMinWorkingFraction * rate_hz_ : 0;
   for (BrainView& brain : brains_) {
     brain.is_configured = false;
     brain.weight = 0;
@@ -132,14 +137,18 @@ void PoolView::update_robot_demand(BrainTime now) {
       demand_sample_weight_ += brain.report->site_robot_count();
     }
   }
-  robot_demand_hz_ = demand_sum_hz > 0 ? demand_sum_hz / demand_sample_weight_ : rate_hz_;
+  const double mean_hz = demand_sample_weight_ > 0
+                             ? std::max(demand_sum_hz / demand_sample_weight_, min_robot_demand_hz_)
+                             : 0;
+  robot_demand_hz_ = mean_hz > 0 ? mean_hz : rate_hz_;
 }
 
 void PoolView::refresh_brain(BrainTime now, BrainView& brain) const {
   brain.capacity_hz = filter_capacity(brain, median_worker_capacity_hz_);
   brain.load_per_robot = robot_demand_hz_ / brain.capacity_hz;
+  const bool has_idle_demand = brain.report && brain.report->held_robot_count() == 0;
   brain.load_per_activation =
-      (rate_hz_ - (brain.report ? brain.report->min_idle_rate_hz() : 0)) / brain.capacity_hz;
+      (rate_hz_ - (has_idle_demand ? brain.report->min_idle_rate_hz() : 0)) / brain.capacity_hz;
   const BrainTime reported_until =
       std::max(brain.report_time - kActivationDelay, now - kLostTimeout);
   std::erase_if(brain.activation_times, [&](BrainTime time) { return time < reported_until; });

@@ -93,6 +93,7 @@ class PoolView {
   double rate_hz_ = 0;
   double median_worker_capacity_hz_ = 0;
   double robot_demand_hz_ = 0;
+  double min_robot_demand_hz_ = 0;
   double demand_sample_weight_ = 0;  // The decayed number of robots in robot_demand_hz_.
   double subset_load_ = 0;
   BrainTime next_refresh_time_ = BrainTime::min();

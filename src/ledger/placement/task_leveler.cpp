@@ -14,6 +14,8 @@ constexpr double kMaxTaskLoad = 0.9;
 // Higher, so that a backlog of shared tasks does not starve pinned ones.
 constexpr double kMaxPinnedTaskLoad = (1 + kMaxTaskLoad) / 2;
 static_assert(kAmpleCapacityLoad < kMaxTaskLoad && kMaxPinnedTaskLoad < 1);
+// The standard errors by which an extrapolated capacity is lowered.
+constexpr double kCapacityErrorCount = 2;
 
 }  // namespace
 
@@ -30,12 +32,15 @@ double compute_link_pressure(const proto::LinkReport& link) {
 
 bool TaskLeveler::has_task_capacity(BrainTime now, const BrainView& owner,
                                     const TaskCandidate& candidate) const {
-  if (!owner.report || PoolView::is_lost(now, owner) || owner.report->capacity_hz() <= 0 ||
-      owner.report->min_rate_hz() <= 0 || wake_ups_.contains(candidate.robot_id)) {
+  if (!owner.report || PoolView::is_lost(now, owner) || owner.report->min_rate_hz() <= 0 ||
+      wake_ups_.contains(candidate.robot_id)) {
     return true;
   }
   const proto::LoadReport& report = *owner.report;
-  const double slot_count = report.capacity_hz() / report.min_rate_hz();
+  // Held robots form no batches, so the capacity for them is an extrapolation from small batches.
+  const bool has_held_robots = report.held_robot_count() > 0;
+  const double error = has_held_robots ? kCapacityErrorCount * report.capacity_error() : 0;
+  const double slot_count = std::exp(-error) * report.capacity_hz() / report.min_rate_hz();
   if (report.shed_robot_count() == 0 && report.robot_count() <= slot_count) {
     return true;
   }
@@ -44,6 +49,9 @@ bool TaskLeveler::has_task_capacity(BrainTime now, const BrainView& owner,
                           std::ranges::count(wake_ups_, owner.id, [](const auto& entry) {
                             return entry.second.owner_id;
                           }));
+  if (slot_count <= 0) {
+    return !has_held_robots || pending_count == 0;  // The first task measures the capacity.
+  }
   const double max_load = candidate.has_pinned_task ? kMaxPinnedTaskLoad : kMaxTaskLoad;
   const double free_count =
       std::max(std::floor(max_load * slot_count), 1.0) - report.task_robot_count();

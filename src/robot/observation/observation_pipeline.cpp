@@ -33,7 +33,7 @@ bool ObservationPipeline::prepare_observation(RobotTime now, const UpcomingReque
   if (!is_fresh || request.scene_version != scene_version_) {
     prepared_observation_.reset();
   }
-  if (!prepared_observation_) {
+  if (!prepared_observation_ && request.send_time != RobotTime::max()) {
     if (now + lead_time_ >= request.send_time) {
       start_job(now, request);
     } else {
@@ -83,12 +83,30 @@ Result<> ObservationPipeline::call_integrator(std::size_t byte_budget) {
   return {};
 }
 
-Result<ObservationPipeline::Observation> ObservationPipeline::process_tensors(
-    std::size_t byte_budget) {
+Result<SensorFrame> ObservationPipeline::find_oldest_frame() {
   for (const Tensor& tensor : tensors_) {
     RETURN_IF_ERROR(validate_tensor(tensor));
   }
-  const Result<SensorFrame> frame = frame_tracker_.find_oldest_frame(read_robot_clock(), tensors_);
+  return frame_tracker_.find_oldest_frame(read_robot_clock(), tensors_);
+}
+
+Result<> ObservationPipeline::check_sensors(std::size_t byte_budget) {
+  if (job_.valid()) {
+    std::ignore = job_.get();
+  }
+  prepared_observation_.reset();
+  observation_bytes_ = 0;
+  jpeg_quality_ = 0;
+  RETURN_IF_ERROR(call_integrator(byte_budget));
+  const Result<SensorFrame> frame = find_oldest_frame();
+  RETURN_IF_ERROR(frame);
+  oldest_frame_ = *frame;
+  return {};
+}
+
+Result<ObservationPipeline::Observation> ObservationPipeline::process_tensors(
+    std::size_t byte_budget) {
+  const Result<SensorFrame> frame = find_oldest_frame();
   RETURN_IF_ERROR(frame);
   const Result<int> quality = compressor_.compress_images(tensors_, byte_budget, images_);
   RETURN_IF_ERROR(quality);

@@ -21,6 +21,7 @@ class ObservationPipeline {
   bool prepare_observation(RobotTime now, const UpcomingRequest& request);
   Result<> take_observation(std::size_t byte_budget,
                             google::protobuf::RepeatedPtrField<proto::Tensor>& output);
+  Result<> check_sensors(std::size_t byte_budget);
   [[nodiscard]] SensorFrame get_oldest_frame() const { return oldest_frame_; }
 
   // When the newest call of prepare_observation must be repeated; RobotTime::max() if it need not
@@ -35,6 +36,7 @@ class ObservationPipeline {
   };
 
   Result<> call_integrator(std::size_t byte_budget);
+  Result<SensorFrame> find_oldest_frame();
   Result<Observation> process_tensors(std::size_t byte_budget);
   void start_job(RobotTime now, const UpcomingRequest& request);
   void finish_job(RobotTime now);

@@ -20,7 +20,7 @@ struct SensorFrame {
 };
 
 struct UpcomingRequest {
-  RobotTime send_time;  // In the past if the request is due.
+  RobotTime send_time;  // In the past if the request is due; max() if it has no observation.
   std::size_t byte_budget = 0;
   std::uint64_t scene_version = 0;
 };
@@ -46,7 +46,9 @@ class RobotEnvironment : public DatagramSink {
       google::protobuf::RepeatedPtrField<proto::Tensor>& /*tensors*/) {
     return {};
   }
-  // The oldest data that the newest capture_observation has added.
+  // Reads the sensors as capture_observation does, but only to find the age of their data.
+  virtual Result<> check_sensors(std::size_t /*byte_budget*/) { return {}; }
+  // The oldest data of the newest capture_observation or check_sensors.
   [[nodiscard]] virtual SensorFrame get_oldest_frame() const { return {}; }
 
   // Sees every message that is sent.

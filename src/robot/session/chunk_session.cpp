@@ -75,10 +75,11 @@ void ChunkSession::handle_timeout(RobotTime now) {
 }
 
 bool ChunkSession::prepare_observation(RobotTime now) {
-  is_observation_ready_ = omits_observation() ||
-                          context_.environment.prepare_observation(
-                              now, {cycle_.get_next_request_time(),
-                                    get_link().get_observation_budget(activity_), scene_version_});
+  const UpcomingRequest request{
+      omits_observation() ? RobotTime::max() : cycle_.get_next_request_time(),
+      get_link().get_observation_budget(activity_), scene_version_};
+  is_observation_ready_ =
+      context_.environment.prepare_observation(now, request) || omits_observation();
   return is_observation_ready_;
 }
 

@@ -10,6 +10,8 @@ namespace {
 
 // Of the horizon. A chunk that starts later is not worth its computation.
 constexpr double kMaxDelayFraction = 0.875;
+// A held arm with a failed sensor leaves cloud control, so that the ledger assigns it no task.
+constexpr Duration kSensorCheckInterval = 1s;
 
 }  // namespace
 
@@ -42,25 +44,37 @@ Result<> RequestEncoder::encode_request(ChunkHeader& header, const MotionSnapsho
   encode_committed_motion(header, snapshot, request);
   context_.attempts.fill_chunk_request(request);
   request.clear_tensors();
-  const Duration horizon = context_.options.horizon;
-  if (!request.omits_observation()) {
-    RETURN_IF_ERROR(
-        context_.environment.capture_observation(now, byte_budget, *request.mutable_tensors()));
-    if (const SensorFrame frame = context_.environment.get_oldest_frame();
-        frame.capture_time < now) {
-      header.expiry_time = frame.capture_time + horizon;
-      if (header.expiry_time <=
-          now + std::min(context_.options.tick_period + turnaround, horizon / 2)) {
-        return Error{"stale observation: tensor \"" + std::string(frame.tensor_name) + "\" is " +
-                     std::to_string((now - frame.capture_time) / 1ms) + " ms old, and horizon is " +
-                     std::to_string(horizon / 1ms) + " ms"};
-      }
-    }
-  }
+  RETURN_IF_ERROR(read_sensors(header, byte_budget, turnaround, request));
   const Duration max_delay = scale_duration(header.expiry_time - now, kMaxDelayFraction);
   request.set_delay_ns(std::min(header.start_time - now, max_delay).count());
   request.set_max_delay_ns(max_delay.count());
   request.set_horizon_ns((header.expiry_time - now).count());
+  return {};
+}
+
+Result<> RequestEncoder::read_sensors(ChunkHeader& header, std::size_t byte_budget,
+                                      Duration turnaround, proto::ChunkRequest& request) {
+  const RobotTime now = header.observation_time;
+  const bool is_held = request.omits_observation();
+  if (is_held && now < next_sensor_check_time_) {
+    return {};
+  }
+  next_sensor_check_time_ = now;
+  RobotEnvironment& environment = context_.environment;
+  RETURN_IF_ERROR(
+      is_held ? environment.check_sensors(byte_budget)
+              : environment.capture_observation(now, byte_budget, *request.mutable_tensors()));
+  if (const SensorFrame frame = environment.get_oldest_frame(); frame.capture_time < now) {
+    const Duration horizon = context_.options.horizon;
+    const RobotTime expiry_time = frame.capture_time + horizon;
+    if (expiry_time <= now + std::min(context_.options.tick_period + turnaround, horizon / 2)) {
+      return Error{"stale observation: tensor \"" + std::string(frame.tensor_name) + "\" is " +
+                   std::to_string((now - frame.capture_time) / 1ms) + " ms old, and horizon is " +
+                   std::to_string(horizon / 1ms) + " ms"};
+    }
+    header.expiry_time = is_held ? header.expiry_time : expiry_time;
+  }
+  next_sensor_check_time_ = now + kSensorCheckInterval;
   return {};
 }
 

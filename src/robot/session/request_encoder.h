@@ -17,12 +17,15 @@ class RequestEncoder {
                           proto::ChunkRequest& request);
 
  private:
+  Result<> read_sensors(ChunkHeader& header, std::size_t byte_budget, Duration turnaround,
+                        proto::ChunkRequest& request);
   void encode_committed_motion(const ChunkHeader& header, const MotionSnapshot& snapshot,
                                proto::ChunkRequest& request);
 
   SessionContext context_;
   ChunkPublisher& publisher_;
   std::uint64_t joint_fingerprint_;
+  RobotTime next_sensor_check_time_ = RobotTime::min();
 };
 
 }  // namespace fleetbrain

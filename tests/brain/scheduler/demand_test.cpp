@@ -11,12 +11,6 @@ class DemandTest : public testing::TestWithParam<bool>, public BrainHarness {
  protected:
   DemandTest() { has_fixed_start = GetParam(); }
 
-  void start_fleet(int count, proto::Activity activity) {
-    for (int index = 0; index < count; ++index) {
-      start_robots(1);
-      robots.back().activity = activity;
-    }
-  }
   BrainStatus measure_steady_state() {
     run_for(8s);
     reset_counts();

@@ -39,7 +39,7 @@ class BulkReceiverTest : public testing::Test {
       EXPECT_EQ(bulk.message.chunk_request().tensors_size(), bulk.is_dropped ? 0 : 1);
       ++(bulk.is_dropped ? dropped_counts : complete_counts)[bulk.identity.robot_id.value];
     }
-    limit.set_bulk_load(now, 0, receiver.get_load());
+    limit.set_bulk_load(0, receiver.get_load());
   }
 
   void send_request(Channel& channel, Duration open_time) {
@@ -72,6 +72,15 @@ TEST_F(BulkReceiverTest, MeasuresTheLimitAndDropsNothingBelowIt) {
   run_for(3s, 0.8);
   EXPECT_EQ(complete_counts, std::vector<int>(kRobotCount, 30));
   EXPECT_NEAR(limit.get_limits().capacity_hz, 200 / 0.8 * BulkLoad::kTargetBusyFraction, 5);
+}
+
+TEST_F(BulkReceiverTest, HeldRobotsLowerTheLimitOnlyByTheirLargeRequests) {
+  limit.set_bulk_load(0, {.busy_fraction = BulkLoad::kTargetBusyFraction, .messages_per_s = 200});
+  for (int index = 0; index < 500; ++index) {
+    limit.count_small_request();
+  }
+  limit.update_rates(BrainTime{1s}, /*held_chunk_count=*/550);
+  EXPECT_DOUBLE_EQ(limit.get_limits().capacity_hz, 150);
 }
 
 TEST_F(BulkReceiverTest, OverloadDropsWholeMessagesInTurnAndReportsEach) {

@@ -135,5 +135,26 @@ TEST_F(ObservationPipelineTest, ExceptionOfTheIntegratorSkipsTheRequest) {
   EXPECT_EQ(take_observation().error().message, "capture_observation failed: no camera");
 }
 
+TEST_F(ObservationPipelineTest, SensorCheckFindsTheOldestFrameWithoutAJob) {
+  now_ += 1s;
+  ASSERT_TRUE(pipeline_.check_sensors(request_.byte_budget));
+  EXPECT_EQ(pipeline_.get_oldest_frame().capture_time, now_);
+  EXPECT_FALSE(is_job_done_);
+  has_camera_failed_ = true;
+  EXPECT_FALSE(pipeline_.check_sensors(request_.byte_budget));
+}
+
+TEST_F(ObservationPipelineTest, DiscardsAJobThatStartedBeforeTheArmWasHeld) {
+  start_early_job();
+  request_.send_time = RobotTime::max();
+  finish_job();
+  EXPECT_EQ(pipeline_.take_deadline(), RobotTime::max());
+  request_.send_time = now_ += 500ms;
+  ASSERT_FALSE(prepare_observation());
+  finish_job();
+  ASSERT_TRUE(take_observation());
+  EXPECT_EQ(pipeline_.get_oldest_frame().capture_time, request_.send_time);
+}
+
 }  // namespace
 }  // namespace fleetbrain

@@ -17,6 +17,16 @@ class StampTest : public RobotFixture {
     EXPECT_TRUE(cluster.run_until([&] { return get_newest_request().time > time; }));
     return cluster.get_time();
   }
+  void hold_arm() {
+    cluster.arm_goal = cluster.ticks.back().arm_position;
+    cluster.brains[0].modify_reply = [](const auto& request, auto& reply) {
+      reply.mutable_chunk()->set_is_hold(request.activity() == proto::ACTIVITY_IDLE);
+      EXPECT_EQ(request.tensors().empty(), request.omits_observation());
+      EXPECT_FALSE(request.has_task() && request.omits_observation());
+    };
+    cluster.run_for(3s);
+    EXPECT_TRUE(get_newest_request().message.chunk_request().omits_observation());
+  }
   // Modifies one chunk, runs for 1 s, and returns whether that chunk ran.
   bool run_modified_chunk(const std::function<void(proto::Chunk&)>& modify) {
     modify_next_reply([&](proto::DownlinkMessage& reply) {
@@ -94,15 +104,34 @@ TEST_F(StampTest, FollowsEachInvitationOfItsOwnerOnce) {
   }
 }
 
-TEST_F(StampTest, HeldArmOmitsItsObservationUntilItHasATask) {
-  cluster.arm_goal = cluster.ticks.back().arm_position;
-  cluster.brains[0].modify_reply = [](const auto& request, auto& reply) {
-    reply.mutable_chunk()->set_is_hold(request.activity() == proto::ACTIVITY_IDLE);
-    EXPECT_EQ(request.tensors().empty(), request.omits_observation());
-    EXPECT_FALSE(request.has_task() && request.omits_observation());
+TEST_F(StampTest, HeldArmWithAStaleCameraLeavesCloudControl) {
+  hold_arm();
+  const auto get_control_state = [&] {
+    return cluster.find_messages(kSyncCase).back().message.sync_request().control_state();
   };
+  cluster.capture_time = cluster.get_time();
   cluster.run_for(3s);
-  EXPECT_TRUE(get_newest_request().message.chunk_request().omits_observation());
+  EXPECT_EQ(get_control_state(), proto::SyncRequest::CONTROL_STATE_REFUSED);
+  EXPECT_THAT(cluster.get_status().refusal, testing::HasSubstr("stale observation"));
+  cluster.capture_time = RobotTime::max();
+  cluster.run_for(2s);
+  EXPECT_EQ(get_control_state(), proto::SyncRequest::CONTROL_STATE_CLOUD);
+  EXPECT_EQ(cluster.get_status().counters.owner_change_count, 0);
+}
+
+TEST_F(StampTest, HeldArmRequestsAChunkOneTickAfterItsAssignment) {
+  hold_arm();
+  cluster.assign_task("t1");
+  const RobotTime queue_time = cluster.get_time();
+  ASSERT_TRUE(
+      cluster.run_until([&] { return get_newest_request().message.chunk_request().has_task(); }));
+  // The sync's round trip, the journal write and one tick.
+  EXPECT_LE(get_newest_request().time - cluster.find_messages(kSyncCase, queue_time).at(0).time,
+            25ms);
+}
+
+TEST_F(StampTest, HeldArmOmitsItsObservationUntilItHasATask) {
+  hold_arm();
   cluster.assign_task("t1");
   cluster.run_for(2s);
   EXPECT_TRUE(get_newest_request().message.chunk_request().has_task());

@@ -3,7 +3,6 @@
 import http.client
 import itertools
 import signal
-import sys
 import threading
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -13,9 +12,8 @@ from typing import Any
 
 import pytest
 
-from local_cluster import (
-    BINARY_DIRECTORY, SOURCE_DIRECTORY, LocalCluster, run_fleetbrain, start_process, wait_until)
-from releases import RELEASES, Release
+from local_cluster import BINARY_DIRECTORY, SOURCE_DIRECTORY, LocalCluster, run_fleetbrain, wait_until
+from releases import RELEASES, Release, run_arm
 
 SITE = "/v1/sites/north"
 ROBOT_IDS = set(range(len(RELEASES)))
@@ -27,13 +25,7 @@ def run_arms(cluster: LocalCluster, source_directories: list[Path]) -> Iterator[
     """Runs robot N with the SDK of source_directories[N]. It keeps its credentials and journal."""
     with ExitStack() as stack:
         for robot_id, directory in enumerate(source_directories):
-            arm = stack.enter_context(start_process(
-                [sys.executable, RELEASES[robot_id].directory / "examples/toy_arm/toy_arm.py",
-                 cluster.directory / f"north-{robot_id}.toml",
-                 cluster.directory / f"journal-{robot_id}"],
-                cluster.directory / f"arm-{robot_id}.log",
-                {"PYTHONPATH": str(directory / "build/release/python")}))
-            stack.callback(arm.kill)
+            stack.enter_context(run_arm(cluster, robot_id, RELEASES[robot_id], directory))
         yield
 
 

@@ -1,0 +1,120 @@
+#include <gmock/gmock.h>
+
+#include "brain/brain_harness.h"
+
+namespace fleetbrain {
+namespace {
+
+// Each worker computes 333 chunks a second.
+class IdleHoldTest : public testing::Test, public BrainHarness {
+ protected:
+  explicit IdleHoldTest(std::uint32_t worker_count = 1) : BrainHarness(worker_count) {
+    has_fixed_start = false;
+    update_config({}, /*max_batch=*/8, IdleMode::kHold);
+    start_fleet(kHeldCount, proto::ACTIVITY_IDLE);
+  }
+
+  static constexpr int kHeldCount = 40;
+};
+
+TEST_F(IdleHoldTest, CountsHeldRobotsAndChunksSeparately) {
+  start_fleet(2, proto::ACTIVITY_ACTIVE);
+  run_for(10s);
+  const BrainStatus status = core->get_status(now);
+  EXPECT_EQ(status.active_robot_count, 2);
+  EXPECT_EQ(status.idle_robot_count, kHeldCount);
+  EXPECT_EQ(status.held_robot_count, kHeldCount);
+  EXPECT_EQ(status.demand_hz, 20);
+  EXPECT_NEAR(static_cast<double>(status.counters.chunk_count), 200, 4);
+  EXPECT_NEAR(static_cast<double>(status.counters.held_chunk_count),
+              kHeldCount * robots.front().chunk_count, kHeldCount);
+}
+
+TEST_F(IdleHoldTest, ShedsNoHeldRobot) {
+  start_fleet(90, proto::ACTIVITY_ACTIVE);
+  for (int step = 0; step < 100; ++step) {
+    run_for(50ms);
+    ASSERT_EQ(core->get_status(now).idle_robot_count, kHeldCount);
+  }
+  EXPECT_EQ(core->get_status(now).degradation, proto::DEGRADATION_ACTIVE_SHEDDING);
+  EXPECT_EQ(robots.front().go_local_count, 0);
+}
+
+TEST_F(IdleHoldTest, HeldRobotsCountAgainstThePacketLimit) {
+  core->set_driver_limits({.capacity_hz = 300});
+  start_fleet(25, proto::ACTIVITY_ACTIVE);
+  run_for(5s);
+  const std::uint64_t request_count = core->get_request_count();
+  run_for(10s);
+  EXPECT_THAT(core->get_request_count() - request_count,
+              testing::AllOf(testing::Gt(2700), testing::Le(3000)));
+}
+
+TEST_F(IdleHoldTest, CostModelFollowsThePolicyWithoutRequests) {
+  start_fleet(1, proto::ACTIVITY_ACTIVE);
+  run_for(2s);
+  robots.back().is_running = false;
+  run_for(1s);
+  const BrainStatus status = core->get_status(now);
+  computed_robot_ids.clear();
+  batch_base = 38ms;
+  run_for(2s);
+  EXPECT_LT(core->get_status(now).capacity_hz, status.capacity_hz / 2);
+  EXPECT_EQ(core->get_status(now).counters.chunk_count, status.counters.chunk_count);
+  // A held robot's input has no tensors, so it must never be the one that is replayed.
+  EXPECT_THAT(computed_robot_ids, testing::Each(kHeldCount));
+}
+
+TEST_F(IdleHoldTest, BrainWithAFailedWorkerHoldsNoRobot) {
+  run_for(200ms);
+  core->handle_worker_failure(now, 0);
+  reset_counts();
+  run_for(1s);
+  EXPECT_FALSE(core->get_status(now).can_serve);
+  EXPECT_EQ(robots.front().chunk_count, 0);
+  EXPECT_EQ(robots.front().replies.at(0).go_local().schedule().handover(),
+            proto::RequestSchedule::HANDOVER_REQUIRED);
+}
+
+TEST_F(IdleHoldTest, ExampleInputShowsASlowPolicyBeforeTheFirstTask) {
+  batch_base = 450ms;
+  run_for(2s);
+  EXPECT_EQ(core->get_status(now).counters.batch_count, 0);
+  EXPECT_GT(core->get_status(now).required_horizon, 900ms);
+}
+
+class IdleHoldWorkersTest : public IdleHoldTest {
+ protected:
+  IdleHoldWorkersTest() : IdleHoldTest(/*worker_count=*/3) {}
+
+  void start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) override {
+    batch_base = worker_index >= first_hung_index ? 1h : 8ms;
+    BrainHarness::start_batch(worker_index, std::move(inputs));
+  }
+
+  std::size_t first_hung_index = 3;
+};
+
+TEST_F(IdleHoldWorkersTest, DetectsAHangBeforeTheFirstTask) {
+  run_for(1s);
+  ASSERT_TRUE(core->get_status(now).can_serve);
+  first_hung_index = 0;
+  run_for(1s);
+  reset_counts();
+  run_for(1s);
+  EXPECT_FALSE(core->get_status(now).can_serve);
+  EXPECT_EQ(robots.front().chunk_count, 0);
+}
+
+TEST_F(IdleHoldWorkersTest, DetectsOneHungWorkerWithoutRequests) {
+  start_fleet(1, proto::ACTIVITY_ACTIVE);
+  run_for(2s);
+  robots.back().is_running = false;
+  const double capacity_hz = core->get_status(now).capacity_hz;
+  first_hung_index = 2;
+  run_for(3s);
+  EXPECT_NEAR(core->get_status(now).capacity_hz / capacity_hz, 2.0 / 3, 0.02);
+}
+
+}  // namespace
+}  // namespace fleetbrain
