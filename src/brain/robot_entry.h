@@ -99,6 +99,9 @@ struct RobotService {
   std::uint32_t chunk_count = 0;  // Since the newest sample of ChunkRateMeter.
 };
 
+// Whether the policy accepts the layout of a robot's observations.
+enum class InputCheck : std::uint8_t { kUnchecked, kPending, kPassed };
+
 // What a brain keeps about a robot. All of it can be rebuilt from the next request.
 struct RobotEntry {
   RobotIdentity identity;
@@ -109,6 +112,7 @@ struct RobotEntry {
   std::uint64_t scene_version = 0;
   Epoch verified_epoch;          // The newest grant whose MAC was checked.
   Epoch complete_request_epoch;  // Of the newest request that was not dropped.
+  InputCheck input_check = InputCheck::kUnchecked;
   ClockMapping clock;
   PlanChain plan;
   RobotService service;

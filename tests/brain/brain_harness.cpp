@@ -86,6 +86,7 @@ proto::UplinkMessage BrainHarness::make_request(Robot& robot) {
     request.set_chunk_gap(request.sequence() - robot.accepted_sequence);
   }
   request.set_min_period_ns(robot.min_period.count());
+  request.set_omits_observation(robot.omits_observation);
   request.set_horizon_ns(config_->control.horizon.count());
   request.set_round_trip_ns(1);
   request.add_joint_positions(0);

@@ -24,6 +24,7 @@ class BrainHarness : public BrainEnvironment {
     bool receives_invitations = true;
     bool is_running = false;
     bool has_task = false;
+    bool omits_observation = false;
     proto::Activity activity = proto::ACTIVITY_UNSPECIFIED;
     Duration min_period{};
     Duration period = 100ms;

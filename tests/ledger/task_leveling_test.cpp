@@ -124,7 +124,8 @@ TEST(TaskLevelerTest, LimitsAWaveOfHeldRobotsToTheCapacityThatIsKnown) {
     float capacity_hz;
     float capacity_error;
     std::uint32_t claim_count;
-  } cases[] = {{0, 0, 1}, {500, 0.2F, 60}, {500, 0, 90}};
+    bool can_serve = true;
+  } cases[] = {{0, 0, 0, false}, {0, 0, 1}, {500, 0.2F, 60}, {500, 0, 90}};
   for (const auto& test_case : cases) {
     BrainView owner{.report = proto::LoadReport(), .report_time = now};
     proto::LoadReport& report = *owner.report;
@@ -134,6 +135,7 @@ TEST(TaskLevelerTest, LimitsAWaveOfHeldRobotsToTheCapacityThatIsKnown) {
     report.set_robot_count(200);
     report.set_site_robot_count(200);
     report.set_held_robot_count(200);
+    report.set_can_serve(test_case.can_serve);
     TaskLeveler leveler;
     std::uint32_t claim_count = 0;
     while (claim_count < 200 && leveler.has_task_capacity(now, owner, {})) {

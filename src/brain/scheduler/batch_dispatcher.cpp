@@ -9,6 +9,9 @@ namespace fleetbrain {
 namespace {
 
 constexpr Duration kCalibrationInterval = 300ms;
+// A brain that holds its arms waits this many call times between calibrations, up to the maximum.
+constexpr int kHeldCalibrationCallCount = 10;
+constexpr Duration kMaxCalibrationInterval = 1s;
 // Standard deviations of the batch time that a splice time allows for, if the coverage permits.
 constexpr double kSpliceDeviationCount = 2;
 
@@ -220,7 +223,13 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
 }
 
 void BatchDispatcher::calibrate_if_idle(BrainTime now) {
-  if (state_.queue.get_entries().empty() && now - last_batch_time_ > kCalibrationInterval) {
+  const bool is_holding =
+      state_.policy.idle_mode == IdleMode::kHold &&
+      state_.workers.count_usable_workers(now) == state_.workers.get_worker_count();
+  const Duration interval =
+      std::clamp(is_holding ? kHeldCalibrationCallCount * state_.estimate_call_time(0) : 0ns,
+                 kCalibrationInterval, kMaxCalibrationInterval);
+  if (state_.queue.get_entries().empty() && now - last_batch_time_ > interval) {
     start_calibration(now);
   }
 }

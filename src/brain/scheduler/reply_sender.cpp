@@ -135,6 +135,7 @@ std::optional<ChunkStamp> ReplySender::stamp_chunk(BrainTime now,
   service.timing.coverage_deadline = request_context.get_coverage_deadline();
   if (stamp) {
     ++service.chunk_count;
+    robot->input_check = stamp->is_hold ? robot->input_check : InputCheck::kPassed;
     service.chunk_horizon = stamp->expiry_delay;
     service.timing.coverage_deadline += stamp->expiry_delay - request_context.coverage;
   }

@@ -182,12 +182,15 @@ void RequestIntake::admit_request(BrainTime now, const RequestContext& request_c
     state_.admission.record_scene_change();
   }
 
+  const bool has_worker = state_.workers.count_usable_workers(now) > 0;
   RobotDemand demand = decode_demand(request_context, request);
   demand.is_held = state_.policy.idle_mode == IdleMode::kHold &&
                    demand.shed_rank == ShedRank::kIdle &&
-                   robot.plan.is_at_rest(joints, queued.context, queued.committed_motion);
+                   robot.plan.is_at_rest(joints, queued.context, queued.committed_motion) &&
+                   !(has_worker && request_input_check(request, robot));
   state_.admission.record_request(now, demand, robot.service);
-  if (state_.workers.count_usable_workers(now) == 0) {
+  // Without a usable worker, a held chunk requires a handover, and the ledger assigns no task.
+  if (!demand.is_held && !has_worker) {
     replies_.send_go_local(now, request_context, proto::GoLocal::REASON_POLICY_FAILURE,
                            state_.describe_slow_policy());
   } else if (robot.service.state == ServiceState::kShed) {
@@ -204,6 +207,19 @@ void RequestIntake::admit_request(BrainTime now, const RequestContext& request_c
       state_.dispatch_time = now;
     }
   }
+}
+
+// True if the policy must run although the arm could be held. A missing or misshapen tensor is then
+// refused before the arm gets a task. A check starts only if it delays no queued request.
+bool RequestIntake::request_input_check(const proto::ChunkRequest& request,
+                                        RobotEntry& robot) const {
+  if (robot.input_check != InputCheck::kPassed) {
+    const bool is_pending =
+        !request.omits_observation() && robot.service.state != ServiceState::kShed &&
+        (robot.input_check == InputCheck::kPending || state_.queue.get_entries().empty());
+    robot.input_check = is_pending ? InputCheck::kPending : InputCheck::kUnchecked;
+  }
+  return robot.input_check == InputCheck::kPending;
 }
 
 void RequestIntake::hold_position(BrainTime now, QueuedRequest& request, RobotEntry& robot) {

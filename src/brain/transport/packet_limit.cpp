@@ -12,6 +12,8 @@ namespace {
 constexpr double kMinMeasuredUtilization = 0.25;
 // Of a limit, however much of it held robots use.
 constexpr double kMinPolicyFraction = 0.1;
+// It spans several periods of held robots, whose requests can arrive together.
+constexpr double kHeldRateWindowSeconds = 4;
 
 double subtract_held_rate(double limit_hz, double held_rate_hz) {
   return std::max(limit_hz - held_rate_hz, kMinPolicyFraction * limit_hz);
@@ -37,6 +39,8 @@ void PacketLimit::update_rates(BrainTime now, std::uint64_t held_chunk_count) {
   if (const Duration window = now - window_start_time_; window >= PacketCapacityMeter::kWindow) {
     small_request_rate_hz_ = std::exchange(small_request_count_, 0) / to_seconds(window);
     held_rate_hz_ = static_cast<double>(held_chunk_count - held_chunk_count_) / to_seconds(window);
+    mean_held_rate_hz_ = std::lerp(mean_held_rate_hz_, held_rate_hz_,
+                                   std::min(to_seconds(window) / kHeldRateWindowSeconds, 1.0));
     held_chunk_count_ = held_chunk_count;
     window_start_time_ = now;
   }
@@ -44,7 +48,7 @@ void PacketLimit::update_rates(BrainTime now, std::uint64_t held_chunk_count) {
 
 DriverLimits PacketLimit::get_limits() const {
   DriverLimits limits = driver_limits_;
-  limits.capacity_hz = subtract_held_rate(limits.capacity_hz, held_rate_hz_);
+  limits.capacity_hz = subtract_held_rate(limits.capacity_hz, mean_held_rate_hz_);
   if (total_load_.get_utilization() >= kMinMeasuredUtilization) {
     // Only a held robot of an SDK before 0.3.0 sends large requests.
     const double small_held_hz = std::min(held_rate_hz_, small_request_rate_hz_);

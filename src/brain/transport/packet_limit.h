@@ -31,6 +31,7 @@ class PacketLimit {
   double small_request_rate_hz_ = 0;
   std::uint64_t held_chunk_count_ = 0;  // At window_start_time_.
   double held_rate_hz_ = 0;
+  double mean_held_rate_hz_ = 0;
 };
 
 }  // namespace fleetbrain

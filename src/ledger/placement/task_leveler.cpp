@@ -50,7 +50,8 @@ bool TaskLeveler::has_task_capacity(BrainTime now, const BrainView& owner,
                             return entry.second.owner_id;
                           }));
   if (slot_count <= 0) {
-    return !has_held_robots || pending_count == 0;  // The first task measures the capacity.
+    // The first task measures the capacity.
+    return !has_held_robots || (report.can_serve() && pending_count == 0);
   }
   const double max_load = candidate.has_pinned_task ? kMaxPinnedTaskLoad : kMaxTaskLoad;
   const double free_count =

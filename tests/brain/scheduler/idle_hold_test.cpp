@@ -12,6 +12,15 @@ class IdleHoldTest : public testing::Test, public BrainHarness {
     has_fixed_start = false;
     update_config({}, /*max_batch=*/8, IdleMode::kHold);
     start_fleet(kHeldCount, proto::ACTIVITY_IDLE);
+    for (Robot& robot : robots) {
+      robot.omits_observation = true;
+    }
+  }
+
+  void expect_unusable_brain() const {
+    EXPECT_FALSE(core->get_status(now).can_serve);
+    EXPECT_EQ(robots.front().replies.back().chunk().schedule().handover(),
+              proto::RequestSchedule::HANDOVER_REQUIRED);
   }
 
   static constexpr int kHeldCount = 40;
@@ -30,6 +39,25 @@ TEST_F(IdleHoldTest, CountsHeldRobotsAndChunksSeparately) {
               kHeldCount * robots.front().chunk_count, kHeldCount);
 }
 
+TEST_F(IdleHoldTest, HoldsARobotOnlyAfterThePolicyAcceptsItsObservation) {
+  start_fleet(1, proto::ACTIVITY_IDLE);
+  Robot& robot = robots.back();
+  robot.effect = InputEffect::kRefuse;
+  run_for(3s);
+  EXPECT_EQ(robot.chunk_count, 0);
+  EXPECT_EQ(robot.replies.back().go_local().detail(), "no camera");
+  robot.effect.reset();
+  run_for(3s);
+  EXPECT_EQ(core->get_status(now).counters.chunk_count, 1);
+  EXPECT_TRUE(robot.replies.back().chunk().is_hold());
+}
+
+TEST_F(IdleHoldTest, CalibrationTakesATenthOfOneWorker) {
+  batch_base = 100ms;
+  run_for(11s);
+  EXPECT_THAT(batch_sizes.size(), testing::AllOf(testing::Ge(8), testing::Le(11)));
+}
+
 TEST_F(IdleHoldTest, ShedsNoHeldRobot) {
   start_fleet(90, proto::ACTIVITY_ACTIVE);
   for (int step = 0; step < 100; ++step) {
@@ -46,8 +74,10 @@ TEST_F(IdleHoldTest, HeldRobotsCountAgainstThePacketLimit) {
   run_for(5s);
   const std::uint64_t request_count = core->get_request_count();
   run_for(10s);
-  EXPECT_THAT(core->get_request_count() - request_count,
-              testing::AllOf(testing::Gt(2700), testing::Le(3000)));
+  EXPECT_LE(core->get_request_count() - request_count, 3000);
+  const BrainStatus status = core->get_status(now);
+  EXPECT_NEAR(status.capacity_hz, 300 - kHeldCount * status.measured_idle_rate_hz, 10);
+  EXPECT_GT(25 * status.measured_rate_hz, 0.9 * status.capacity_hz);
 }
 
 TEST_F(IdleHoldTest, CostModelFollowsThePolicyWithoutRequests) {
@@ -65,15 +95,11 @@ TEST_F(IdleHoldTest, CostModelFollowsThePolicyWithoutRequests) {
   EXPECT_THAT(computed_robot_ids, testing::Each(kHeldCount));
 }
 
-TEST_F(IdleHoldTest, BrainWithAFailedWorkerHoldsNoRobot) {
+TEST_F(IdleHoldTest, BrainWithAFailedWorkerRequiresAHandover) {
   run_for(200ms);
   core->handle_worker_failure(now, 0);
-  reset_counts();
   run_for(1s);
-  EXPECT_FALSE(core->get_status(now).can_serve);
-  EXPECT_EQ(robots.front().chunk_count, 0);
-  EXPECT_EQ(robots.front().replies.at(0).go_local().schedule().handover(),
-            proto::RequestSchedule::HANDOVER_REQUIRED);
+  expect_unusable_brain();
 }
 
 TEST_F(IdleHoldTest, ExampleInputShowsASlowPolicyBeforeTheFirstTask) {
@@ -99,11 +125,8 @@ TEST_F(IdleHoldWorkersTest, DetectsAHangBeforeTheFirstTask) {
   run_for(1s);
   ASSERT_TRUE(core->get_status(now).can_serve);
   first_hung_index = 0;
-  run_for(1s);
-  reset_counts();
-  run_for(1s);
-  EXPECT_FALSE(core->get_status(now).can_serve);
-  EXPECT_EQ(robots.front().chunk_count, 0);
+  run_for(2s);
+  expect_unusable_brain();
 }
 
 TEST_F(IdleHoldWorkersTest, DetectsOneHungWorkerWithoutRequests) {

@@ -7,7 +7,9 @@ namespace {
 
 class BrainStatusTest : public testing::Test, public BrainHarness {
  protected:
-  BrainStatusTest() { has_fixed_start = false; }
+  explicit BrainStatusTest(std::uint32_t worker_count = 1) : BrainHarness(worker_count) {
+    has_fixed_start = false;
+  }
 
   BrainStatus run_one_robot(Duration call_time, Duration horizon) {
     update_config({.horizon = horizon}, /*max_batch=*/1);
@@ -55,7 +57,12 @@ TEST_F(BrainStatusTest, PolicyThatLimitsTheRateIsNoOverload) {
   EXPECT_EQ(status.required_horizon, 0s);
 }
 
-TEST_F(BrainStatusTest, NamesTheHorizonThatASlowPolicyNeeds) {
+class TwoWorkerStatusTest : public BrainStatusTest {
+ protected:
+  TwoWorkerStatusTest() : BrainStatusTest(/*worker_count=*/2) {}
+};
+
+TEST_F(TwoWorkerStatusTest, NamesTheHorizonThatASlowPolicyNeeds) {
   const BrainStatus status = run_one_robot(260ms, /*horizon=*/500ms);
   EXPECT_TRUE(status.can_serve);
   EXPECT_LE(status.load, 1);
