@@ -24,6 +24,16 @@ inline void set_remaining_time(BrainTime now, BrainTime end_time, proto::Quarant
       std::chrono::ceil<std::chrono::milliseconds>(std::max(end_time, now) - now).count()));
 }
 
+// Returns the end of a quarantine after another report of it, which can extend it or end it early.
+inline BrainTime merge_end_time(BrainTime now, BrainTime end_time, std::int64_t duration_ms,
+                                const proto::Quarantine& message) {
+  if (message.remaining_ms() == 0 || message.duration_ms() == duration_ms) {
+    return std::min(end_time, get_end_time(now, message));
+  }
+  return now < end_time && message.duration_ms() > duration_ms ? get_end_time(now, message)
+                                                               : end_time;
+}
+
 // Returns one printable ASCII line that keeps a refusal within one packet. It keeps the end, where
 // a traceback names the exception.
 inline std::string shorten_cause(std::string_view cause) {

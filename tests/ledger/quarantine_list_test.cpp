@@ -9,13 +9,14 @@ namespace {
 
 class QuarantineListTest : public testing::Test {
  protected:
-  void report_quarantine(std::uint32_t robot_id, std::uint64_t sequence,
-                         std::uint32_t remaining_ms) {
+  void report_quarantine(std::uint32_t robot_id, std::uint64_t sequence, std::uint32_t remaining_ms,
+                         std::uint32_t duration_ms = 0) {
     proto::LoadReport report;
     proto::Quarantine& quarantine = *report.add_quarantines();
     quarantine.set_robot_id(robot_id);
     quarantine.set_sequence(sequence);
     quarantine.set_remaining_ms(remaining_ms);
+    quarantine.set_duration_ms(duration_ms);
     send_report(report);
   }
 
@@ -50,6 +51,16 @@ TEST_F(QuarantineListTest, EndReachesABrainThatWasCutOffAndSparesALaterQuarantin
   EXPECT_FALSE(list.is_quarantined(now, RobotId{3}));
   report_quarantine(3, /*sequence=*/21, 30'000);
   EXPECT_TRUE(list.is_quarantined(now, RobotId{3}));
+}
+
+TEST_F(QuarantineListTest, LongerDurationExtendsAQuarantineUnlessAnOperatorHasEndedIt) {
+  report_quarantine(3, /*sequence=*/20, 2000, /*duration_ms=*/2000);
+  report_quarantine(3, /*sequence=*/20, 7000, /*duration_ms=*/8000);
+  report_quarantine(3, /*sequence=*/20, 2000, /*duration_ms=*/2000);
+  EXPECT_EQ(send_report().quarantines().at(0).remaining_ms(), 7000);
+  list.end_quarantine(now, RobotId{3});
+  report_quarantine(3, /*sequence=*/20, 14'000, /*duration_ms=*/16'000);
+  EXPECT_FALSE(list.is_quarantined(now, RobotId{3}));
 }
 
 TEST_F(QuarantineListTest, LongListTakesSeveralReplies) {

@@ -85,9 +85,11 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
       stamps_[index] = replies_.stamp_chunk(now, batch.request_contexts[index], (*chunks)[index]);
     }
     // A request that has waited for this one is replaced if a fresh one would start about as soon.
+    // A trial always needs a fresh one, because the robot may have moved meanwhile.
     const RobotKey key = batch.request_contexts[index].robot_key;
     if (const RequestContext* waiting = state_.queue.find_request(key);
-        waiting != nullptr && state_.planner.is_stale(now, *waiting)) {
+        waiting != nullptr &&
+        (state_.planner.is_stale(now, *waiting) || state_.isolation.get_trial_count(key) > 0)) {
       stale_requests.push_back(*waiting);
       state_.queue.take_request(key).input = {};
     }
@@ -119,9 +121,8 @@ void BatchDispatcher::refuse_expired_requests(BrainTime now) {
         context.get_deadline() < finish_time) {
       state_.queue.take_request(context.robot_key).input = {};
       // Unlike REASON_DEADLINE, REASON_QUARANTINED does not count toward a failover.
-      const WorkerBatch* batch = state_.workers.find_batch(context.robot_key);
       replies_.send_go_local(now, context,
-                             batch != nullptr && batch->is_timed_trial()
+                             state_.find_timed_trial(context.robot_key) != nullptr
                                  ? proto::GoLocal::REASON_QUARANTINED
                                  : proto::GoLocal::REASON_DEADLINE);
     }
@@ -141,10 +142,11 @@ bool BatchDispatcher::select_batch(BrainTime now) {
       break;
     }
     if (finish_time > request.context.get_deadline() ||
-        state_.workers.blocks_request(now, request.context)) {
+        state_.workers.blocks_request(request.context)) {
       continue;
     }
-    const bool needs_trial = state_.isolation.get_trial_count(request.context.robot_key) > 0;
+    const bool needs_trial = state_.isolation.get_trial_count(request.context.robot_key) > 0 ||
+                             state_.workers.find_batch(request.context.robot_key) != nullptr;
     if (first_input == nullptr || (!needs_trial && has_equal_layout(*first_input, request.input))) {
       batch_robots_.push_back(request.context.robot_key);
       first_input = &request.input;
@@ -178,7 +180,8 @@ void BatchDispatcher::start_batches(BrainTime now) {
       refuse_expired_requests(now);
       return;
     }
-    if (is_trial && state_.workers.needs_calibration(now, *worker_index)) {
+    if (state_.isolation.get_trial_count(batch_robots_.front()) > 0 &&
+        state_.workers.needs_calibration(now, *worker_index)) {
       start_calibration_batch(now, *worker_index);
     } else {
       start_batch(now, *worker_index, is_trial);

@@ -39,7 +39,7 @@ void ChunkScheduler::exclude_pause(Duration duration) {
 void ChunkScheduler::handle_worker_ready(BrainTime now, std::size_t worker_index,
                                          Duration warm_up_time) {
   state_.workers.mark_ready(now, worker_index, warm_up_time);
-  state_.isolation.handle_worker_ready(worker_index);
+  state_.isolation.handle_worker_ready(now, worker_index);
 }
 
 void ChunkScheduler::handle_worker_failure(BrainTime now, std::size_t worker_index) {
@@ -65,6 +65,7 @@ void ChunkScheduler::update_plan(BrainTime now) {
   rate_meter_.record_sample(now, state_.admission.get_robots());
   next_plan_time_ =
       now + std::min(from_seconds(1 / state_.admission.get_rates().active_hz), kMaxPlanInterval);
+  state_.isolation.extend_quarantines(now);
   dispatcher_.refuse_expired_requests(now);
   dispatcher_.calibrate_if_idle(now);
 }

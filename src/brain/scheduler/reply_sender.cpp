@@ -20,8 +20,12 @@ void ReplySender::update_config(const ClusterConfig& config) {
 }
 
 bool ReplySender::refuse_if_quarantined(BrainTime now, const RequestContext& request_context) {
-  const std::optional<FaultIsolation::Refusal> refusal =
+  std::optional<FaultIsolation::Refusal> refusal =
       state_.isolation.find_refusal(now, request_context);
+  if (const WorkerBatch* trial = state_.find_timed_trial(request_context.robot_key);
+      !refusal && trial != nullptr && trial->is_overdue) {
+    refusal = {.cause = "the policy is still computing an earlier input of this robot"};
+  }
   if (refusal) {
     send_go_local(now, request_context, proto::GoLocal::REASON_QUARANTINED, refusal->cause,
                   refusal->retry_after);
@@ -30,9 +34,17 @@ bool ReplySender::refuse_if_quarantined(BrainTime now, const RequestContext& req
 }
 
 // Refusals can move a robot before the batch that holds its input is overdue.
-std::uint32_t ReplySender::get_handover_trial_count(RobotKey robot_key) const {
-  return std::max(state_.isolation.get_trial_count(robot_key),
-                  state_.workers.find_batch(robot_key) != nullptr ? 1U : 0U);
+IsolationState ReplySender::get_handover_state(BrainTime now, RobotKey robot_key) const {
+  IsolationState state = state_.isolation.get_state(now, robot_key);
+  const WorkerBatch* batch = state_.workers.find_batch(robot_key);
+  if (batch != nullptr && batch->is_overdue && batch->is_timed_trial()) {
+    // The next owner must wait for the result, which the leader relays.
+    state.remaining_time = FaultIsolation::kFirstBackoffFactor * (now - batch->start_time);
+    state.quarantine_duration = std::max(state.quarantine_duration, state.remaining_time);
+  } else if (batch != nullptr && now > batch->late_time) {
+    state.trial_count = std::max(state.trial_count, 1U);
+  }
+  return state;
 }
 
 void ReplySender::reply_to_probe(BrainTime now, BrainTime arrival_time, const Endpoint& source,
@@ -52,8 +64,9 @@ void ReplySender::reply_to_probe(BrainTime now, BrainTime arrival_time, const En
     reply.set_send_time_ns(probe.send_time_ns());
   }
   reply.set_brain_id(state_.brain_id.value);
-  const bool is_quarantined = state_.isolation.forbids_handover(now, key);
-  reply.set_trial_count(get_handover_trial_count(key));
+  const bool is_quarantined =
+      state_.isolation.is_quarantined(now, key) || state_.find_timed_trial(key) != nullptr;
+  reply.set_trial_count(get_handover_state(now, key).encode_bits());
   reply.set_can_serve(is_quarantined ? !state_.is_draining : state_.can_serve(now));
   reply.set_is_stalled(!is_quarantined && state_.workers.is_stalled());
   // A released SDK does not read is_stalled, and would stay until its chunk has expired.
@@ -106,7 +119,8 @@ void ReplySender::fill_schedule(BrainTime now, const RequestContext& request_con
   schedule.set_max_active_period_ms(static_cast<std::uint32_t>(1000 / min_rates.active_hz));
   schedule.set_max_idle_period_ms(static_cast<std::uint32_t>(1000 / min_rates.idle_hz));
   schedule.set_hold_time_ns((now - request_context.arrival_time).count());
-  schedule.set_trial_count(state_.isolation.get_trial_count(request_context.robot_key));
+  schedule.set_trial_count(
+      state_.isolation.get_state(now, request_context.robot_key).encode_bits());
   RobotEntry* robot = state_.robots.find_robot(request_context.robot_key);
   if (robot == nullptr) {
     return;
@@ -181,6 +195,11 @@ void ReplySender::send_go_local(BrainTime now, const RequestContext& request_con
                                 proto::GoLocal::Reason reason, const std::string& detail,
                                 Duration retry_after) {
   ++state_.counters.go_local_count;
+  // A handover during the robot's trial would repeat that trial on another brain.
+  if (reason == proto::GoLocal::REASON_POLICY_FAILURE &&
+      state_.find_timed_trial(request_context.robot_key) != nullptr) {
+    reason = proto::GoLocal::REASON_QUARANTINED;
+  }
   proto::DownlinkMessage message;
   proto::GoLocal& go_local = *message.mutable_go_local();
   go_local.set_sequence(request_context.sequence.value);
@@ -195,7 +214,8 @@ void ReplySender::send_go_local(BrainTime now, const RequestContext& request_con
   go_local.set_is_link_fault(reason == proto::GoLocal::REASON_DEADLINE &&
                              request_context.arrival_time > request_context.get_deadline());
   fill_schedule(now, request_context, *go_local.mutable_schedule());
-  go_local.mutable_schedule()->set_trial_count(get_handover_trial_count(request_context.robot_key));
+  go_local.mutable_schedule()->set_trial_count(
+      get_handover_state(now, request_context.robot_key).encode_bits());
   if (is_input_fault(reason) && !state_.is_draining) {
     go_local.mutable_schedule()->clear_handover();
   }

@@ -29,7 +29,7 @@ class ReplySender {
   [[nodiscard]] Duration compute_hold_time_p99() const;
 
  private:
-  [[nodiscard]] std::uint32_t get_handover_trial_count(RobotKey robot_key) const;
+  [[nodiscard]] IsolationState get_handover_state(BrainTime now, RobotKey robot_key) const;
   void transmit_chunk(BrainTime now, const RequestContext& request_context,
                       const Trajectory& trajectory, const ChunkStamp& stamp);
   void fill_schedule(BrainTime now, const RequestContext& request_context,

@@ -154,9 +154,7 @@ void RequestIntake::handle_request(BrainTime now, BrainTime arrival_time, const 
         kErrorRetryTime);
     return;
   }
-  if (is_new_lease) {
-    state_.isolation.handle_new_lease(now, request_context.robot_key, request);
-  }
+  state_.isolation.adopt_state(now, request_context, request, is_new_lease);
   if (!replies_.refuse_if_quarantined(now, request_context)) {
     admit_request(now, request_context, robot, request);
   }

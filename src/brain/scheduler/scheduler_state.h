@@ -33,6 +33,12 @@ struct SchedulerState {
   [[nodiscard]] Duration compute_required_horizon() const;
   // Empty if compute_required_horizon() is 0.
   [[nodiscard]] std::string describe_slow_policy() const;
+  // The running trial of a suspect robot, if an overrun would be its input's fault; else nullptr.
+  [[nodiscard]] const WorkerBatch* find_timed_trial(RobotKey robot_key) const {
+    const WorkerBatch* batch =
+        isolation.get_trial_count(robot_key) > 0 ? workers.find_batch(robot_key) : nullptr;
+    return batch != nullptr && batch->is_timed_trial() ? batch : nullptr;
+  }
   void update_plan(BrainTime now) {
     admission.update_plan(now, workers, planner.get_planned_hold_time());
     planner.update_plan(now);

@@ -74,14 +74,20 @@ void WorkerPool::start_batch(BrainTime now, std::size_t worker_index, std::size_
           ? cost_model_.predict_upper_time(std::max<std::size_t>(batch_size, 1), 3)
           : max_batch_time_ - scale_duration(horizon_, kHangFractionOfHorizon);
   Worker& worker = workers_[worker_index];
+  // Until the superseded batch is overdue, the worker's newest batch can precede a slowdown.
+  const WorkerBatch* superseded = is_trial ? find_batch(request_contexts[0].robot_key) : nullptr;
   worker.batch =
       WorkerBatch{.worker_index = worker_index,
                   .size = batch_size,
                   .start_time = now,
                   .hang_timeout = expected_time + scale_duration(horizon_, kHangFractionOfHorizon),
+                  .late_time = now + (cost_model_.has_samples()
+                                          ? expected_time
+                                          : scale_duration(horizon_, kHangFractionOfHorizon)),
                   .restart_time = worker.warm_up_time,
                   .is_trial = is_trial,
-                  .follows_timely_batch = worker.was_timely && has_finished_recently(now, worker),
+                  .has_timely_reference = worker.was_timely && has_finished_recently(now, worker) &&
+                                          (superseded == nullptr || superseded->is_overdue),
                   .request_contexts = std::move(request_contexts)};
 }
 
@@ -96,15 +102,19 @@ const WorkerBatch* WorkerPool::find_batch(RobotKey robot_key) const {
   return newest;
 }
 
-bool WorkerPool::blocks_request(BrainTime now, const RequestContext& request) const {
+bool WorkerPool::blocks_request(const RequestContext& request) const {
   const WorkerBatch* batch = find_batch(request.robot_key);
   if (batch == nullptr || batch->is_trial) {
     return batch != nullptr;
   }
-  return batch->find_request(request.robot_key)->scene_version == request.scene_version &&
-         (!batch->is_overdue || now + cost_model_.predict_likely_time(1) +
-                                        scale_duration(horizon_, kHangFractionOfHorizon) <
-                                    request.get_coverage_deadline());
+  if (batch->find_request(request.robot_key)->scene_version != request.scene_version) {
+    return request.arrival_time > batch->late_time && !batch->is_overdue;
+  }
+  // Decided by arrival_time, because the robot of a request that has waited may have another owner.
+  return !batch->is_overdue || request.arrival_time < batch->start_time + batch->hang_timeout ||
+         request.arrival_time + nominal_period_ + cost_model_.predict_likely_time(1) +
+                 scale_duration(horizon_, kHangFractionOfHorizon) <
+             request.get_coverage_deadline();
 }
 
 const WorkerBatch* WorkerPool::detect_overdue_batch(BrainTime now) {
@@ -133,6 +143,11 @@ WorkerBatch WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
   const bool is_inconclusive =
       batch.size == 0 && !cost_model_.has_samples() && 2 * batch.duration > batch.hang_timeout;
   worker.was_timely = !has_overrun && !is_inconclusive;
+  for (Worker& other : workers_) {
+    if (worker.was_timely && other.batch && other.batch->start_time <= batch.start_time) {
+      other.batch->has_timely_reference = true;
+    }
+  }
   worker.was_calibration = batch.request_contexts.empty();
   if (outcome == BatchOutcome::kComputed && !batch.was_paused &&
       !(batch.is_too_slow && batch.is_timed_trial())) {

@@ -21,9 +21,11 @@ struct WorkerBatch {
   std::size_t size = 0;
   BrainTime start_time;
   Duration hang_timeout{};
+  BrainTime late_time;      // A normal batch has finished by then.
   Duration restart_time{};  // What the worker's newest warm-up took.
   bool is_trial = false;    // Of one robot, whose input may be what made an earlier batch fail.
-  bool follows_timely_batch = false;
+  // A batch just before it, or one that started later, has run at the normal speed.
+  bool has_timely_reference = false;
   bool was_paused = false;
   bool is_overdue = false;
   std::vector<RequestContext> request_contexts;
@@ -39,8 +41,8 @@ struct WorkerBatch {
     const auto request = std::ranges::find(request_contexts, robot_key, &RequestContext::robot_key);
     return request != request_contexts.end() ? &*request : nullptr;
   }
-  // The worker ran at its normal speed just before, so an overrun is due to the input.
-  [[nodiscard]] bool is_timed_trial() const { return is_trial && follows_timely_batch; }
+  // An overrun is due to the input, and not to a slowdown of the brain.
+  [[nodiscard]] bool is_timed_trial() const { return is_trial && has_timely_reference; }
 };
 
 // The state of a brain's accelerators, and the capacity that they have shown.
@@ -64,8 +66,9 @@ class WorkerPool {
   // The newest running batch that holds one of the robot's requests, or nullptr.
   [[nodiscard]] const WorkerBatch* find_batch(RobotKey robot_key) const;
   // A robot has one computation at a time. A request supersedes one for another scene, or an
-  // overdue one once its coverage is short, but never a trial: that could fail a second worker.
-  [[nodiscard]] bool blocks_request(BrainTime now, const RequestContext& request) const;
+  // overdue one if the next request would be too late. It then runs as a trial, which nothing
+  // supersedes, so that one robot's inputs occupy at most two workers.
+  [[nodiscard]] bool blocks_request(const RequestContext& request) const;
   // Marks and returns one running batch that has newly exceeded its hang timeout, or nullptr.
   const WorkerBatch* detect_overdue_batch(BrainTime now);
   // Of the running batch.

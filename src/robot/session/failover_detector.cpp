@@ -179,7 +179,8 @@ FailoverDetector::Decision FailoverDetector::handle_owner_reply(RobotTime now, s
   owner_ = {};
   service_.reply_time = now;
   service_.hold_time = 1ms * reply.planned_hold_time_ms();
-  trial_count_ = reply.trial_count();
+  // An owner that has restarted knows nothing of the robot until its next request.
+  trial_count_ = reply.trial_count() != 0 ? reply.trial_count() : trial_count_;
   request_handover(now, reply.can_serve() ? proto::RequestSchedule::HANDOVER_NONE
                                           : proto::RequestSchedule::HANDOVER_REQUIRED);
   return reply.can_serve() ? Decision::kOwnerReplied : Decision::kStay;

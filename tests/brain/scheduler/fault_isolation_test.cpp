@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "brain/brain_harness.h"
+#include "brain/scheduler/isolation_state.h"
 
 namespace fleetbrain {
 namespace {
@@ -9,7 +10,9 @@ using enum InputEffect;
 using proto::GoLocal;
 
 class FaultIsolationHarness : public BrainHarness {
- protected:
+ public:
+  using BrainHarness::BrainHarness;
+
   // Returns one of 24 running robots, which are enough to share batches.
   Robot& start_fleet() {
     start_robots(24);
@@ -106,6 +109,110 @@ TEST_P(FaultIsolationTest, TakesOverTheTrialOfAPreviousOwner) {
     run_for(2s);
     EXPECT_EQ(get_refusal(robot).reason(), expected_reason);
   }
+}
+
+TEST_P(FaultIsolationTest, RobotCarriesItsQuarantineToAnOwnerWithoutALeader) {
+  Robot& robot = start_fleet();
+  robot.effect = kCrash;
+  run_for(3s);
+  FaultIsolationHarness next_owner;
+  Robot& moved_robot = next_owner.add_robot();
+  proto::UplinkMessage message = next_owner.make_request(moved_robot);
+  message.mutable_chunk_request()->set_trial_count(get_refusal(robot).schedule().trial_count());
+  next_owner.send_message(moved_robot, message);
+  moved_robot.is_running = true;
+  next_owner.run_for(6s);
+  EXPECT_EQ(moved_robot.chunk_count, 0);
+  EXPECT_EQ(next_owner.get_load_report().second.quarantines_size(), 1);
+  next_owner.run_for(2s);
+  EXPECT_GT(moved_robot.chunk_count, 0);
+}
+
+TEST(IsolationStateTest, KeepsTrialCountsAndRoundsTimesUp) {
+  EXPECT_EQ(IsolationState{64}.encode_bits(), 64);
+  for (const Duration time : std::initializer_list<Duration>{0s, 33ms, 8s, 1h}) {
+    const IsolationState state =
+        IsolationState::decode_bits(IsolationState{64, true, time, 1h}.encode_bits());
+    EXPECT_EQ(state.trial_count, 64);
+    EXPECT_TRUE(state.is_task_specific);
+    EXPECT_GE(state.remaining_time, time);
+    EXPECT_LE(state.remaining_time, time + time / 200);
+    EXPECT_EQ(state.quarantine_duration, 1h);
+  }
+  EXPECT_EQ(IsolationState::decode_bits(UINT32_MAX).remaining_time, kMaxQuarantineDuration);
+}
+
+TEST_P(FaultIsolationTest, QuarantineGrowsWithARestartThatOutlastsTheWarmUp) {
+  Robot& robot = add_robot();
+  robot.effect = kCrash;
+  proto::UplinkMessage message = make_request(robot);
+  message.mutable_chunk_request()->set_trial_count(1);
+  send_message(robot, message);
+  robot.is_running = true;
+  run_for(8 * kSimulatedRestartTime);
+  EXPECT_EQ(effect_count, 1);
+  run_for(1s);
+  EXPECT_EQ(effect_count, 2);
+}
+
+TEST_P(FaultIsolationTest, FailuresThatAnotherRobotExplainsRequireOneTrialEach) {
+  batch_base = 70ms;
+  start_fleet();
+  for (std::size_t index = 0; index < 3; ++index) {
+    robots[index].effect = kCrash;
+    run_for(6s);
+    robots[index].is_running = false;
+    run_for(6s);
+  }
+  for (std::size_t index = 3; index < robots.size(); ++index) {
+    for (const proto::DownlinkMessage& reply : robots[index].replies) {
+      ASSERT_LE(reply.go_local().schedule().trial_count(), 1);
+    }
+  }
+}
+
+TEST_P(FaultIsolationTest, ConsecutiveStallsOfAPolicyThatOftenStallsAreNoFailure) {
+  start_fleet();
+  slow_input_delay = 250ms;
+  for (std::size_t index = 0; index < 8; ++index) {
+    Robot& robot = robots[index];
+    robot.effect = kSlow;
+    effect_count = 0;
+    for (int step = 0; step < 1000 && effect_count < (index < 7 ? 1 : 3); ++step) {
+      run_for(5ms);
+    }
+    robot.effect.reset();
+    run_for(600ms);
+  }
+  EXPECT_EQ(effect_count, 3);
+  for (const proto::DownlinkMessage& reply : robots[7].replies) {
+    ASSERT_NE(reply.go_local().reason(), GoLocal::REASON_QUARANTINED);
+  }
+}
+
+TEST(SeveralWorkersTest, SceneChangesOfAHangingInputOccupyTwoWorkers) {
+  FaultIsolationHarness brain(/*worker_count=*/4);
+  brain.has_fixed_start = false;
+  BrainHarness::Robot& robot = brain.start_fleet();
+  robot.is_running = false;
+  robot.effect = kHang;
+  for (std::uint64_t scene_version = 1; scene_version <= 100; ++scene_version) {
+    proto::UplinkMessage message = brain.make_request(robot);
+    message.mutable_chunk_request()->set_scene_version(scene_version);
+    brain.send_message(robot, message);
+    brain.run_for(5ms);
+  }
+  EXPECT_EQ(brain.effect_count, 2);
+}
+
+TEST_P(FaultIsolationTest, RobotThatLeavesATimelyBatchNeedsNoTrial) {
+  batch_base = 1s;
+  Robot& robot = add_robot();
+  send_message(robot, make_request(robot));
+  run_for(50ms);
+  EXPECT_EQ(send_probe(robot).trial_count(), 0);
+  run_for(150ms);
+  EXPECT_EQ(send_probe(robot).trial_count(), 1);
 }
 
 TEST_P(FaultIsolationTest, FailedWarmUpEndsTheQuarantineOnEveryBrain) {

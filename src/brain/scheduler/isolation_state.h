@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cmath>
+#include <cstdint>
+
+#include "protocol/quarantine.h"
+
+namespace fleetbrain {
+
+// What a robot carries from one owner to the next, so that it needs neither a leader nor the
+// previous owner. It is packed into the `trial_count` fields, which every SDK since 0.2.0 returns
+// unchanged. A brain of 0.2.0 reads a quarantine as its maximum number of trials.
+struct IsolationState {
+  std::uint32_t trial_count = 0;   // Bits 0-6.
+  bool is_task_specific = false;   // Bit 7: the quarantine applies to the robot's task only.
+  Duration remaining_time{};       // Bits 8-19; 0 without a quarantine.
+  Duration quarantine_duration{};  // Bits 20-31.
+
+  // Rounds each time up, by at most 0.4% and a millisecond.
+  [[nodiscard]] std::uint32_t encode_bits() const {
+    const auto encode_time = [](Duration time) {
+      return static_cast<std::uint32_t>(
+          std::ceil(kStepsPerDoubling *
+                    std::log2(1 + to_milliseconds(std::min(time, kMaxQuarantineDuration)))));
+    };
+    return trial_count | (is_task_specific ? 0x80U : 0U) | encode_time(remaining_time) << 8 |
+           encode_time(quarantine_duration) << 20;
+  }
+
+  static IsolationState decode_bits(std::uint32_t bits) {
+    const auto decode_time = [](std::uint32_t step_count) {
+      return std::min(from_seconds((std::exp2(step_count / kStepsPerDoubling) - 1) / 1000),
+                      kMaxQuarantineDuration);
+    };
+    return {bits & 0x7f, (bits & 0x80) != 0, decode_time(bits >> 8 & 0xfff),
+            decode_time(bits >> 20)};
+  }
+
+  static constexpr double kStepsPerDoubling = 180;
+};
+
+}  // namespace fleetbrain
