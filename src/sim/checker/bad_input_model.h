@@ -30,9 +30,9 @@ inline Duration get_worker_outage(const Scenario& scenario, const Fault& fault) 
   }
 }
 
-// The faults of brains that can move a robot to another owner within `interval`.
-inline std::ptrdiff_t count_brain_faults(const RunContext& context, const Interval& interval) {
-  return std::ranges::count_if(context.faults, [&](const AppliedFault& applied) {
+// Whether a fault of a brain can move a robot to another owner within `interval`.
+inline bool has_brain_fault(const RunContext& context, const Interval& interval) {
+  return std::ranges::any_of(context.faults, [&](const AppliedFault& applied) {
     return !applied.brains.empty() && applied.fault->kind != FaultKind::kClockJump &&
            applied.fault->kind != FaultKind::kConfigChange &&
            applied.interval.start <= interval.end &&
@@ -46,10 +46,15 @@ inline std::uint32_t get_max_failed_worker_count(const RunContext& context, Dura
   std::uint32_t count = 0;
   for (const AppliedFault& applied : context.faults) {
     const Duration outage = get_worker_outage(*context.scenario, *applied.fault);
-    // With recorded failures, their own intervals apply: a slowed or paused brain extends them.
-    const Duration end = context.has_worker_failures() ? kEndOfTime : applied.interval.end + outage;
-    if (outage > 0s && Interval{applied.interval.start, end}.contains_time(time)) {
-      const bool has_other_fault = count_brain_faults(context, {time - outage, time}) > 0;
+    // A slowed or paused brain extends a failure beyond `outage`.
+    const auto is_own_failure = [&](const WorkerFailureEvent& failure) {
+      return Interval{failure.time, failure.time + failure.duration}.contains_time(time) &&
+             std::ranges::find_first_of(failure.robots, applied.robots) != failure.robots.end();
+    };
+    if (outage > 0s && time >= applied.interval.start &&
+        (time < applied.interval.end + outage ||
+         std::ranges::any_of(context.worker_failures, is_own_failure))) {
+      const bool has_other_fault = has_brain_fault(context, {time - outage, time});
       count += (kDetectionFailureCount + (has_other_fault ? 1 : 0)) * applied.fault->count;
     }
   }

@@ -8,6 +8,10 @@ namespace {
 constexpr Duration kBystanderTimeBefore = 5s;
 constexpr Duration kBystanderTimeAfter = 2s;
 
+bool is_first_copy_late(const RobotHistory& robot, const Exchange& exchange) {
+  return !robot.has_timely_chunk(exchange) || exchange.chunk->time != exchange.chunk_arrival;
+}
+
 // Counts a chunk for P5, unless a replay or the robot's side explains a delay.
 void count_lateness(const RobotHistory& robot, const Exchange& exchange, Totals& totals) {
   const Interval round_trip{exchange.request.time, *exchange.chunk_arrival + 1ns};
@@ -18,7 +22,7 @@ void count_lateness(const RobotHistory& robot, const Exchange& exchange, Totals&
   const std::int64_t window = (round_trip.end - robot.context.warmup_start) / kLatenessWindow;
   Lateness& lateness = totals.lateness[{exchange.request.brain, window}];
   ++lateness.chunk_count;
-  lateness.late_count += robot.has_timely_chunk(exchange) ? 0 : 1;
+  lateness.late_count += is_first_copy_late(robot, exchange) ? 1 : 0;
 }
 
 void measure_exchange(const RobotHistory& robot, const Exchange& exchange, Totals& totals) {
@@ -31,7 +35,7 @@ void measure_exchange(const RobotHistory& robot, const Exchange& exchange, Total
     return;
   }
   ++bin.counters.arrived_chunks;
-  bin.counters.late_chunks += robot.has_timely_chunk(exchange) ? 0 : 1;
+  bin.counters.late_chunks += is_first_copy_late(robot, exchange) ? 1 : 0;
   count_lateness(robot, exchange, totals);
   if (robot.context.measured.contains_time(time)) {
     bin.latency.add_sample(*exchange.chunk_arrival - time);

@@ -5,7 +5,6 @@
 #include "sim/checker/bad_input_model.h"
 #include "sim/checker/robot_checks.h"
 #include "sim/scenario/scenario_keys.h"
-#include "sim/scenario/turnaround.h"
 
 namespace fleetbrain::sim {
 namespace {
@@ -41,31 +40,22 @@ IntervalSet list_disturbed_times(const RobotHistory& robot, const AppliedFault& 
   return times;
 }
 
-// The times at which the workers cannot carry the minimum demand, and one turnaround after each,
-// before which no chunk can arrive.
-void add_shortages(const RobotHistory& robot, const Availability& availability,
-                   const Interval& interval, IntervalSet& times) {
-  const Duration turnaround = get_checked_turnaround(*robot.context.scenario);
-  for (Duration time = interval.start; time < interval.end; time += kTickPeriod) {
-    if (availability.is_capacity_short(robot.identity, time)) {
-      times.add_interval({time, time + kTickPeriod + turnaround});
-    }
-  }
-}
-
 // The batches that the robot's input may fail within `interval`, which starts at the first of them,
 // if each costs a worker at least `cost`.
 std::ptrdiff_t get_max_failure_count(const RobotHistory& robot, const Fault& fault,
                                      const Interval& interval, Duration cost) {
   // After a first slow trial, the quarantine lasts only one period.
   std::ptrdiff_t count = kDetectionFailureCount + (fault.effect == InputEffect::kSlow ? 1 : 0) +
-                         count_brain_faults(robot.context, interval);
-  // A robot that has lost its task gets an early trial.
-  count += std::ranges::count_if(robot.context.activity.robots.at(robot.robot).active_periods,
-                                 [&](const ActivePeriod& period) {
-                                   return period.interval.end > interval.start &&
-                                          period.interval.end <= interval.end + kTickPeriod;
-                                 });
+                         (has_brain_fault(robot.context, interval) ? 1 : 0);
+  // The first quarantine ends when the robot has lost its task.
+  const auto ends_in_interval = [&](const ActivePeriod& period) {
+    return period.interval.end > interval.start &&
+           period.interval.end <= interval.end + kTickPeriod;
+  };
+  if (std::ranges::any_of(robot.context.activity.robots.at(robot.robot).active_periods,
+                          ends_in_interval)) {
+    ++count;
+  }
   // One trial follows each quarantine. 2% covers the clock drift.
   Duration remaining_time = scale_duration(interval.get_length(), 1.02);
   for (int factor = kQuarantineFactor; (remaining_time -= factor * cost) >= 0s;
@@ -75,6 +65,25 @@ std::ptrdiff_t get_max_failure_count(const RobotHistory& robot, const Fault& fau
   return count;
 }
 
+// A worker_failure event is recorded when its batch starts. Returns whether the brain was killed
+// before that batch had raised, crashed or overrun.
+bool is_aborted(const RunContext& context, InputEffect effect, const WorkerFailureEvent& failure) {
+  const Duration overrun_time = context.scenario->control.horizon / 5;
+  Duration failure_delay = failure.duration;
+  if (effect == InputEffect::kCrash) {
+    failure_delay -= kSimulatedRestartTime;
+  } else if (effect == InputEffect::kHang) {
+    failure_delay += overrun_time - kSimulatedBatchTimeout - kSimulatedRestartTime;
+  } else if (effect == InputEffect::kSlow) {
+    failure_delay += overrun_time - context.scenario->control.horizon;
+  }
+  return std::ranges::any_of(context.faults, [&](const AppliedFault& applied) {
+    return applied.fault->kind == FaultKind::kBrainKill && applied.includes_brain(failure.brain) &&
+           Interval{failure.time, failure.time + failure_delay}.contains_time(
+               applied.interval.start);
+  });
+}
+
 // Returns the number of batches that the robot's input has failed during `applied`.
 int check_failed_batches(const RobotHistory& robot, const AppliedFault& applied, Totals& totals) {
   int count = 0;
@@ -82,7 +91,8 @@ int check_failed_batches(const RobotHistory& robot, const AppliedFault& applied,
   Duration cost = kEndOfTime;
   for (const WorkerFailureEvent& failure : robot.context.worker_failures) {
     if (!applied.interval.contains_time(failure.time) ||
-        std::ranges::count(failure.robots, robot.robot) == 0) {
+        std::ranges::count(failure.robots, robot.robot) == 0 ||
+        is_aborted(robot.context, applied.fault->effect, failure)) {
       continue;
     }
     first_time = std::min(first_time, failure.time);
@@ -130,11 +140,11 @@ void check_bad_input(const RobotHistory& robot, const AppliedFault& applied,
   const Scenario& scenario = *robot.context.scenario;
   const Interval interval =
       applied.interval.intersect_with({-kEndOfTime, robot.boots.back().interval.end});
-  IntervalSet disturbed_times = list_disturbed_times(robot, applied);
-  add_shortages(robot, availability, interval, disturbed_times);
+  const IntervalSet disturbed_times = list_disturbed_times(robot, applied);
   const auto is_checked = [&](Duration time) {
     return interval.contains_time(time) && !disturbed_times.contains_time(time) &&
-           !robot.stalled_times.contains_time(time);
+           !robot.stalled_times.contains_time(time) &&
+           !availability.is_capacity_short(robot.identity, time);
   };
   if (applied.includes_robot(robot.robot)) {
     const int move_count = count_owner_changes(robot, is_checked);

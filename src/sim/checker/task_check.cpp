@@ -27,6 +27,23 @@ bool includes_robot_id(const RunContext& context, const AppliedFault& applied, s
   });
 }
 
+// Whether the robot of `grasp` can have failed to report it to a restored ledger before `time`.
+bool may_miss_report(const RunContext& context, const PickEvent& grasp, Duration time) {
+  using enum FaultKind;
+  return context.scenario->virtual_time.journal_failure_fraction > 0 ||
+         std::ranges::any_of(context.faults, [&](const AppliedFault& applied) {
+           const Fault& fault = *applied.fault;
+           const bool is_robot_fault =
+               is_kind(fault, kRobotRestart, kRobotClone, kRobotRevoke, kRobotPause) &&
+               includes_robot_id(context, applied, grasp.site, grasp.robot_id);
+           const bool is_link_fault =
+               fault.kind == kPartition ||
+               (is_kind(fault, kApOutage, kWifiDegrade) && fault.site == grasp.site);
+           return (is_robot_fault || is_link_fault) && applied.interval.start <= time &&
+                  grasp.time <= applied.interval.end;
+         });
+}
+
 class TaskCheck {
  public:
   TaskCheck(const RunContext& context, std::uint32_t site, const std::string& task_id,
@@ -184,6 +201,13 @@ class TaskCheck {
            std::ranges::any_of(task_.steps, is_erased_permit);
   }
 
+  // The releases that wrote history versions 1 and 2 resumed a restored site without an operator,
+  // and promised P3 only for the picks that a robot could report by `time`.
+  [[nodiscard]] bool is_unreported_in_old_release(const PickEvent& grasp, Duration time) const {
+    return context_.history_version < 3 && may_be_erased() &&
+           may_miss_report(context_, grasp, time);
+  }
+
   [[nodiscard]] const PickEvent& find_first_step(const PickEvent& event) const {
     return *std::ranges::find_if(
         task_.steps, [&](const PickEvent& step) { return is_same_attempt(step, event); });
@@ -192,7 +216,10 @@ class TaskCheck {
   // Whether the promises allow `second` after `first` has moved the item: the operator accepted
   // that risk, or the item moved while the operator's requeue was in flight.
   [[nodiscard]] bool may_run_again(const PickEvent& first, const PickEvent& second) const {
-    if (is_accepted_risk(first, kAttemptSeries.get_generation(second.attempt))) {
+    const std::uint32_t generation = kAttemptSeries.get_generation(second.attempt);
+    if (is_accepted_risk(first, generation) ||
+        (kAttemptSeries.get_generation(first.attempt) != generation &&
+         is_unreported_in_old_release(first, second.time))) {
       return true;
     }
     std::map<std::uint64_t, Interval>
@@ -303,8 +330,9 @@ class TaskCheck {
   // The item has moved, and the final state is not Picked.
   void check_unsaved_pick(TaskState state) {
     const Duration read_time = final_read_ != nullptr ? final_read_->time : kEndOfTime;
-    if (grasp_->time >= read_time || (is_accepted_risk(*grasp_, kMaxGeneration) &&
-                                      has_restarted(grasp_->robot_id, {grasp_->time, read_time}))) {
+    if (grasp_->time >= read_time || is_unreported_in_old_release(*grasp_, read_time) ||
+        (is_accepted_risk(*grasp_, kMaxGeneration) &&
+         has_restarted(grasp_->robot_id, {grasp_->time, read_time}))) {
       return;
     }
     // After a restart, the outcome that was acknowledged may be "unknown" instead of "picked".

@@ -50,6 +50,21 @@ TEST_F(IsolationTest, ThirdFailedBatchNeedsAQuarantineOrAnotherFault) {
   expect_violation("P8: its input failed 3 batches within 7000 ms, limit 2");
   add_fault({.kind = FaultKind::kBrainPause}, 1s, 2s, {2});
   expect_no_violation();
+  add_fault({.kind = FaultKind::kBrainPause}, 3s, 4s, {2});
+  add_event(WorkerFailureEvent{7100ms, 3, 1s, {0}});
+  expect_violation("P8: its input failed 4 batches within 7100 ms, limit 3");
+}
+
+TEST_F(IsolationTest, BatchHasNotFailedIfItsBrainIsKilledBeforeItOverruns) {
+  add_bad_input(InputEffect::kHang, /*bad_robot=*/0);
+  add_run_with_fallback(0s, 9s);
+  add_fault({.kind = FaultKind::kBrainKill}, 1s, 2s, {3});
+  for (const std::uint32_t brain : {0, 1, 2, 3}) {
+    add_event(WorkerFailureEvent{brain == 3 ? 850ms : 1100ms, brain, 3s, {0}});
+  }
+  expect_no_violation();
+  std::get<WorkerFailureEvent>(events.back()).time = 830ms;
+  expect_violation("P8: its input failed 4 batches");
 }
 
 TEST_F(IsolationTest, RefusedRobotMustKeepItsOwner) {

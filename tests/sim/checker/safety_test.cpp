@@ -98,6 +98,7 @@ TEST_F(SafetyTest, AcceptsSecondCopyWithALaterStampAfterALateOne) {
   add_ticks(1100ms, 1200ms, 1, add_exchange(900ms, 1, /*latency=*/100ms));
   add_event(ReplyEvent{1050ms, 0, last_sequence, 1, 1, true, 0, 200ms});
   expect_no_violation();
+  EXPECT_GT(make_report().metrics.late_chunk_fraction, 0);
 }
 
 TEST_F(SafetyTest, ChunkThatStartsAtItsExpiryIsLate) {
