@@ -11,10 +11,10 @@ void QuarantineList::exchange_quarantines(BrainTime now, const proto::LoadReport
     const BrainTime end_time = get_end_time(now, message);
     if (message.sequence() > entry.message.sequence()) {
       entry = {message, end_time, end_time};
-    } else if (message.sequence() == entry.message.sequence()) {
+    } else if (message.sequence() == entry.message.sequence() && now < entry.end_time) {
       const std::uint32_t duration_ms = entry.message.duration_ms();
-      entry.end_time = merge_end_time(now, entry.end_time, duration_ms, message);
-      entry.reported_end_time = merge_end_time(now, entry.reported_end_time, duration_ms, message);
+      entry.end_time = entry.reported_end_time =
+          merge_end_time(now, entry.end_time, duration_ms, message);
       entry.message.set_duration_ms(std::max(duration_ms, message.duration_ms()));
     }
   }
