@@ -192,7 +192,8 @@ void LedgerSession::handle_sync_reply(RobotTime now, const Endpoint& source,
     start_boot(now, {});
     return;
   } else if (!is_fenced()) {
-    if (reply.move_to_standby()) {
+    // A trial that is running would run again on the standby.
+    if (reply.move_to_standby() && context_.leases.get_detector().get_trial_count() == 0) {
       context_.leases.get_detector().request_handover(now,
                                                       proto::RequestSchedule::HANDOVER_IF_CAPACITY);
     }

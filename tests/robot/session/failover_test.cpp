@@ -126,6 +126,20 @@ TEST_F(FailoverTest, AsksTheLedgerThroughASeedWhenBothBrainsAreSilent) {
   EXPECT_EQ(cluster.count_fallback_ticks(start_time + 1500ms), 0);
 }
 
+TEST_F(FailoverTest, LedgerMovesARobotOnlyAfterItsTrials) {
+  cluster.brains[0].schedule.set_trial_count(1);
+  cluster.brains[1].has_capacity = true;
+  cluster.run_for(500ms);
+  cluster.modify_sync_reply = [](const proto::SyncRequest& /*request*/, proto::SyncReply& reply) {
+    reply.set_move_to_standby(true);
+  };
+  cluster.run_for(4s);
+  EXPECT_EQ(cluster.get_status().owner_id, BrainId{0});
+  cluster.brains[0].schedule.set_trial_count(0);
+  cluster.run_for(4s);
+  EXPECT_EQ(cluster.get_status().owner_id, BrainId{1});
+}
+
 TEST_F(FailoverTest, OptionalHandoverNeedsCapacity) {
   cluster.brains[0].schedule.set_handover(proto::RequestSchedule::HANDOVER_IF_CAPACITY);
   cluster.brains[0].schedule.set_load(1.25F);
