@@ -9,7 +9,7 @@ up to 8 times, and the reruns saw arrays that the policy had already modified.
 
 ## Decision
 
-One rule covers exceptions, crashes, hangs and overruns (`brain/fault_isolation`). Each robot of a failed
+One rule covers exceptions, crashes, hangs and overruns (`brain/scheduler/fault_isolation`). Each robot of a failed
 batch runs alone once. A failure alone starts a quarantine, whose length is a multiple of what the failure
 cost the worker, so that a model that loads for a minute needs no setting.
 

@@ -277,6 +277,7 @@ Availability::Availability(const RunContext& context)
       const double capacity_hz =
           brain.is_reachable() ? get_timely_capacity_hz(*context.scenario, brain.slow_factor) : 0;
       segment.reachable_capacity_hz += capacity_hz;
+      segment.has_reachable_brain |= brain.is_reachable();
       segment.worker_capacities_hz.push_back(capacity_hz / context.scenario->brains.worker_count);
       segment.usable_brains.push_back(brain.is_reachable() && brain.slow_factor <= 1);
     }
@@ -296,8 +297,6 @@ double Availability::get_chunk_capacity(const Interval& interval) const {
 }
 
 bool Availability::is_capacity_short(const PowerOnEvent& robot, Duration time) const {
-  // Above the rounding error of the sum. Even an arm that only holds needs one worker that runs.
-  constexpr double kMinCapacityHz = 1e-3;
   const Segment& segment = find_segment(time);
   double capacity_hz = segment.reachable_capacity_hz;
   for (const std::uint32_t brain : list_failed_workers(time)) {
@@ -307,7 +306,8 @@ bool Availability::is_capacity_short(const PowerOnEvent& robot, Duration time) c
     capacity_hz -= get_max_failed_worker_count(context_, time) *
                    std::ranges::max(segment.worker_capacities_hz);
   }
-  return capacity_hz < std::max(minimum_demand_.get_required_capacity_hz(time), kMinCapacityHz) ||
+  return !segment.has_reachable_brain ||
+         std::max(capacity_hz, 0.0) < minimum_demand_.get_required_capacity_hz(time) ||
          minimum_demand_.is_airtime_short(robot, time);
 }
 

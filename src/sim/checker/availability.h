@@ -50,6 +50,7 @@ class Availability {
     double reachable_capacity_hz = 0;
     std::vector<double>
         worker_capacities_hz;  // Per brain: one worker's part of the previous member.
+    bool has_reachable_brain = false;
     std::vector<bool> usable_brains;
     std::vector<bool> site_quorums;
   };

@@ -122,6 +122,15 @@ TEST_F(RecoveryTest, IdleArmThatHoldsNeedsNoCapacityAndSendsNoTensors) {
   expect_no_violation();
 }
 
+TEST_F(RecoveryTest, IdleArmThatHoldsNeedsNoUsableWorker) {
+  add_fault({.kind = kBrainKill}, 1s, std::nullopt, {0, 1});
+  add_fault({.kind = kBrainSlow, .factor = 300}, 1s, 7s, {2, 3, 4});
+  add_run_with_fallback(1s, 8s);
+  expect_no_violation();
+  scenario.policy.idle_mode = IdleMode::kHold;
+  expect_violation("P4");
+}
+
 TEST_F(RecoveryTest, IsNotSuspendedWhileCapacityCoversDemand) {
   add_fault({.kind = kBrainKill}, 1s, std::nullopt, {1});
   add_fault({.kind = kBrainSlow, .factor = 40}, 1s, 6s, {0, 2, 3, 4});  // 10 Hz in all.

@@ -130,6 +130,31 @@ TEST_F(TaskTest, AResetExplainsASecondPickOnlyIfTheOperatorAcceptedItsRobot) {
   expect_no_violation();
 }
 
+TEST_F(TaskTest, InVersion2AResetExplainsASecondPickOnlyIfTheRobotCouldNotReportTheFirst) {
+  struct Version2History final : HistorySource {
+    [[nodiscard]] std::uint32_t get_version() const override { return 2; }
+    Result<> read_blocks(std::uint32_t shard, const BlockCallback& callback) const override {
+      return memory.read_blocks(shard, callback);
+    }
+    MemoryHistory memory;
+  } history;
+  // Replies have another encoding in that version.
+  std::erase_if(events, [](const Event& event) {
+    return std::holds_alternative<ReplyEvent>(event) || std::holds_alternative<TickRunEvent>(event);
+  });
+  add_pick();
+  add_event(LedgerResetEvent{5s, 0, /*retained_time=*/0s});
+  add_steps(6s, {kPermit, kGrasp}, kAttemptSeries.get_next_number(0, /*generation=*/1));
+  write_history(history.memory);
+  const auto count_p3_violations = [&] {
+    return std::ranges::count(check_history(scenario, history, 1)->violations, "P3",
+                              &Violation::promise);
+  };
+  EXPECT_EQ(count_p3_violations(), 1);
+  scenario.virtual_time.journal_failure_fraction = 0.5;
+  EXPECT_EQ(count_p3_violations(), 0);
+}
+
 TEST_F(TaskTest, AnAcceptedRobotDoesNotExplainRepeatingAPickThatTheBackupHolds) {
   add_pick();
   add_event(LedgerResetEvent{5s, 0, /*retained_time=*/4s});
