@@ -12,7 +12,8 @@ from typing import Any
 
 import pytest
 
-from local_cluster import BINARY_DIRECTORY, SOURCE_DIRECTORY, LocalCluster, run_fleetbrain, wait_until
+from local_cluster import (
+    BINARY_DIRECTORY, SOURCE_DIRECTORY, LocalCluster, run_fleetbrain, wait_until)
 from releases import RELEASES, Release, run_arm
 
 SITE = "/v1/sites/north"
