@@ -56,6 +56,21 @@ TEST_F(RetentionRoutesTest, IdIsRefusedForTheRetentionPeriodAfterItsTaskHasClose
   EXPECT_EQ(site.replay_log(1), site.store.values);
 }
 
+// A robot answers an attempt that it has finished with that outcome, and moves no item.
+TEST_F(RetentionRoutesTest, ResubmittedIdRepeatsNoAttemptOfItsPurgedTask) {
+  enable_retention();
+  submit_task("a");
+  const proto::AttemptKey purged_key = robot.start_task();
+  robot.report_outcome(purged_key, proto::Outcome::KIND_PICKED);
+  site.wall_start += 49h;
+  ASSERT_EQ(purge_tasks({"a"}), 1);
+  site.crash_leader();
+  submit_task("a");
+  EXPECT_GT(robot.start_task().attempt(), purged_key.attempt());
+  robot.report_outcome(purged_key, proto::Outcome::KIND_PICKED);
+  EXPECT_NE(get_json(kTasksPath + "/a")["state"], "picked");
+}
+
 TEST_F(RetentionRoutesTest, FeedRefusesACursorThatWouldSkipAPurgedPick) {
   enable_retention();
   pick_task("a");

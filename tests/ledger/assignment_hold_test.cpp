@@ -1,4 +1,5 @@
 #include "ledger/ledger_fixture.h"
+#include "ledger/state/recovery.h"
 #include "ledger/state/site_state.h"
 
 namespace fleetbrain {
@@ -240,11 +241,33 @@ TEST_F(AssignmentHoldTest, ReportDoesNotRecreateAPurgedPick) {
   backup = site.store;
   ASSERT_EQ(SiteState(backup).apply_command(command.SerializeAsString())[0].purged_task_count(), 1);
   restore_backup();
-  robot.add_outcome(key, Outcome::KIND_PICKED);
-  *robot.state.mutable_outcomes(0)->add_feed_positions() = position;
-  robot.send_sync();
-  EXPECT_THAT(get_picked_ids(0, 1), IsEmpty());
-  EXPECT_EQ(SiteState(site.store).get_history().get_record().pick_count(), 1);
+  for (const bool is_resubmitted : {false, true}) {
+    if (is_resubmitted) {
+      submit_task("a");
+    }
+    robot.add_outcome(key, Outcome::KIND_PICKED);
+    *robot.state.mutable_outcomes(0)->add_feed_positions() = position;
+    robot.send_sync();
+    EXPECT_THAT(get_picked_ids(0, 1), IsEmpty());
+    EXPECT_EQ(SiteState(site.store).get_history().get_record().pick_count(), 1);
+  }
+  EXPECT_EQ(get_task("a").state(), TASK_STATE_QUEUED);
+}
+
+// The other history may have given the same pick counts to other picks.
+TEST_F(AssignmentHoldTest, ReinstatementMakesRobotsReportEveryRetainedPick) {
+  robot.pick_task();
+  robot.pick_task();
+  proto::GenerationStart start;
+  start.set_generation(1);
+  start.set_is_reinstated(true);
+  SiteState state(site.store);
+  state.apply_command(make_generation_command(state, start, site.get_wall_time(), {}));
+  site.crash_leader();
+  robot.state.set_saved_generation(0);
+  const proto::SyncReply reply = robot.send_sync();
+  ASSERT_TRUE(reply.has_restored_position());
+  EXPECT_EQ(reply.restored_position().pick_count(), 0);
 }
 
 // The parameter says whether the lost history committed "b" at the survivor's sequence of "a".

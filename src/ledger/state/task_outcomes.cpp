@@ -156,7 +156,8 @@ void record_unknown_pick(TaskTransaction& transaction, RobotId robot_id, const O
   transaction.tasks.store_task(std::move(task), std::nullopt);
 }
 
-// After a reinstatement, robots report every retained pick, however old.
+// After a reinstatement, robots report every retained pick, however old. Its id may name a new
+// task by then.
 bool is_purged_pick(const SiteHistory& history, const Outcome& outcome) {
   return std::ranges::any_of(outcome.feed_positions(), [&](const proto::LedgerPosition& position) {
     return position.pick_count() != 0 &&
@@ -174,10 +175,10 @@ bool is_new_outcome(const TaskTable& tasks, std::uint32_t generation, RobotId ro
 }
 
 void record_outcome(TaskTransaction& transaction, RobotId robot_id, const Outcome& outcome) {
-  std::optional<proto::Task> task = transaction.tasks.find_task(outcome.key().task_id());
-  if (!task && is_purged_pick(transaction.history, outcome)) {
+  if (is_purged_pick(transaction.history, outcome)) {
     return;
   }
+  std::optional<proto::Task> task = transaction.tasks.find_task(outcome.key().task_id());
   if (transaction.history.is_reconciling_feed() && !outcome.feed_positions().empty()) {
     transaction.history.reconcile_pick(task ? task->pick_sequence() : 0, outcome);
   }

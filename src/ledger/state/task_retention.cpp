@@ -42,6 +42,8 @@ proto::LedgerResponse purge_tasks(TaskTransaction& transaction,
     const std::optional<proto::Task> task = transaction.tasks.find_task(task_id);
     if (task && is_expired_task(*task, request.closed_before_ms()) &&
         (task->pick_sequence() == 0 || transaction.history.try_purge_pick(task->pick_sequence()))) {
+      proto::SiteRecord& site = transaction.history.modify_record();
+      site.set_max_purged_attempt(std::max(site.max_purged_attempt(), task->attempt()));
       transaction.tasks.erase_closed_task(*task);
       ++purged_count;
     }

@@ -124,7 +124,10 @@ void TaskTransaction::update_task(proto::Task task) const {
 }
 
 void TaskTransaction::advance_attempt(proto::Task& task) const {
-  task.set_attempt(kAttemptSeries.get_next_number(task.attempt(), history.get_generation()));
+  // A purged task may have had the same id, and robots remember its attempts.
+  const std::uint64_t previous_attempt =
+      task.attempt() != 0 ? task.attempt() : history.get_record().max_purged_attempt();
+  task.set_attempt(kAttemptSeries.get_next_number(previous_attempt, history.get_generation()));
 }
 
 void TaskTransaction::append_pick(proto::Task& task, const proto::Outcome& report) const {
