@@ -13,7 +13,7 @@ namespace {
 
 constexpr Duration kTrafficInterval = 1s;
 constexpr Duration kMotionInterval = 4s;
-constexpr Duration kFingerSettlingTime = 150ms;
+constexpr Duration kFingerSettlingTime = 30 * kTickPeriod;
 // A tick can write the journal for this long after the gripper's command has moved.
 constexpr Duration kMaxGripRecordDelay = 30ms;
 constexpr double kMinGripperSpeed = 1e-4;  // Metres per second.
@@ -135,6 +135,17 @@ bool SimulatedArm::run_tick(Duration scheduled_time, Duration now) {
   }
   core_->handle_timeout(robot_time);
   return true;
+}
+
+void SimulatedArm::skip_tick(Duration now) {
+  if (!core_ || now != last_tick_time_ + kFingerSettlingTime) {
+    return;
+  }
+  // Every other event makes the program report an outcome, so it waits for the next tick.
+  if (WorkCell cell = cell_; cell.advance_time(kFingerSettlingTime) == WorkCell::Event::kGrasp) {
+    cell_ = std::move(cell);
+    handle_cell_event(now, WorkCell::Event::kGrasp);
+  }
 }
 
 Duration SimulatedArm::get_next_event_tick_time() const {

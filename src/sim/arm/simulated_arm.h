@@ -57,6 +57,8 @@ class SimulatedArm final : private RobotEnvironment {
   // the ticks that it misses. Returns true if the tick may have changed get_next_deadline().
   // A task with TaskDefect::kCrash powers the arm off, and the caller must restart it.
   bool run_tick(Duration scheduled_time, Duration now);
+  // Replaces run_tick while the program is paused. The fingers still complete a commanded grasp.
+  void skip_tick(Duration now);
 
   // No tick before this time is expected to leave work for the session. A driver in virtual time
   // may postpone those ticks, provided that it runs them before any other call.

@@ -229,7 +229,11 @@ RobotShard::Arm& RobotShard::run_ticks(std::uint32_t arm_index, Duration end_tim
   bool has_session_run = false;
   for (Duration& time = schedules_[arm_index].next_tick_time; time < end_time;
        time += kTickPeriod) {
-    has_session_run |= !arm.is_paused && arm.simulated.run_tick(time, time);
+    if (arm.is_paused) {
+      arm.simulated.skip_tick(time);
+    } else {
+      has_session_run |= arm.simulated.run_tick(time, time);
+    }
   }
   if (has_session_run) {
     if (!arm.simulated.is_powered_on()) {
