@@ -39,10 +39,20 @@ def find_run(events: Events, index: int = 10) -> Event:
     return [run for run in find_events(events, type="tick_run") if run["sequence"]][index]
 
 
-def find_message(events: Events, event_type: str) -> Event:
-    """Returns the request or the reply of find_run's chunk."""
+def find_copies(events: Events, event_type: str) -> Events:
+    """Returns every copy of the request or the reply of find_run's chunk."""
     run = find_run(events)
-    return find_events(events, type=event_type, robot=run["robot"], sequence=run["sequence"])[0]
+    return find_events(events, type=event_type, robot=run["robot"], sequence=run["sequence"],
+                       epoch=run["epoch"])
+
+
+def find_message(events: Events, event_type: str) -> Event:
+    return find_copies(events, event_type)[0]
+
+
+def remove_message(events: Events, event_type: str) -> None:
+    for copy in find_copies(events, event_type):
+        events.remove(copy)
 
 
 def find_feed(events: Events) -> Events:
@@ -125,8 +135,8 @@ def set_limit(events: Events, line: str) -> None:
 
 
 MUTATIONS: dict[str, Callable[[Events], object]] = {
-    "P1.unrequested": lambda events: events.remove(find_message(events, "request")),
-    "P1.not_arrived": lambda events: events.remove(find_message(events, "reply")),
+    "P1.unrequested": lambda events: remove_message(events, "request"),
+    "P1.not_arrived": lambda events: remove_message(events, "reply"),
     "P1.expired": lambda events: find_run(events).update(last_lag_ns=SECOND_NS),
     "P1.fenced_epoch": lambda events: find_run(events).update(epoch=2**60),
     "P2.run_order": lambda events: find_run(events).update(sequence=1),
