@@ -492,7 +492,7 @@ paths:
       summary: Start to move the ledger to these brains
       x-role: admin
       parameters: [{$ref: "#/components/parameters/reason"}]
-      requestBody: &members_body
+      requestBody:
         required: true
         content:
           application/json:
@@ -500,7 +500,10 @@ paths:
               type: object
               required: [members]
               properties:
-                members: {type: array, minItems: 1, uniqueItems: true, items: {type: integer}}
+                members: &member_ids {type: array, minItems: 1, uniqueItems: true, items: {type: integer}}
+                accept_no_fault_tolerance:
+                  type: boolean
+                  description: Without it, going from 3 or more members to fewer gets 409, unless the others are down
       responses: &membership_responses
         "202":
           description: The change has started
@@ -517,7 +520,11 @@ paths:
       summary: Continue without these members; asserts that no other disk was rolled back
       x-role: admin
       parameters: [{$ref: "#/components/parameters/reason"}]
-      requestBody: *members_body
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {type: object, required: [members], properties: {members: *member_ids}}
       responses:
         "202":
           description: The remaining members no longer wait for these

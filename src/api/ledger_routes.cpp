@@ -13,6 +13,8 @@
 namespace fleetbrain {
 namespace {
 
+constexpr int kMinFaultTolerantMemberCount = 3;
+
 using IdList = google::protobuf::RepeatedField<std::uint32_t>;
 
 constexpr std::uint32_t kMaxIdentifier = std::numeric_limits<std::uint32_t>::max();
@@ -147,12 +149,8 @@ Result<> bootstrap_ledger(ApiHandler& api, const RouteRequest& request, HttpCall
   return {};
 }
 
-// Parses a body of the form {"members": [...]} into `member_ids`.
-Result<> read_members(const ApiHandler& api, const RouteRequest& request, IdList& member_ids) {
-  const Result<nlohmann::json> body = parse_json_body(request.http.body);
-  RETURN_IF_ERROR(body);
-  RETURN_IF_ERROR(check_fields(*body, {}, {"members"}));
-  const nlohmann::json members = body->value("members", nlohmann::json());
+Result<> read_members(const ApiHandler& api, const nlohmann::json& body, IdList& member_ids) {
+  const nlohmann::json members = body.value("members", nlohmann::json());
   if (!members.is_array() || members.empty()) {
     return Error{
         fmt::format("members must be an array of brain ids, got {}", quote_value(members))};
@@ -171,16 +169,13 @@ Result<> read_members(const ApiHandler& api, const RouteRequest& request, IdList
   return {};
 }
 
-Result<> change_members(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
-  proto::LedgerRequest call = make_site_request(request);
-  RETURN_IF_ERROR(read_members(
-      api, request, *call.mutable_admin_request()->mutable_change_members()->mutable_members()));
-  proto::LedgerRequest read = make_site_request(request);
+void submit_member_change(BrainTime start_time, ApiHandler& api, proto::LedgerRequest call,
+                          proto::LedgerRequest read, HttpCallback callback) {
   *read.mutable_admin_request() = make_status_request();
   api.get_ledger().submit_request(
-      request.now, std::move(read), kLedgerTimeout,
-      [&api, call, callback = std::move(callback)](BrainTime now,
-                                                   const proto::LedgerResponse& current) mutable {
+      start_time, std::move(read), kLedgerTimeout,
+      [&api, call = std::move(call), callback = std::move(callback)](
+          BrainTime now, const proto::LedgerResponse& current) mutable {
         if (!is_ok(current)) {
           return callback(now, make_problem_response(current));
         }
@@ -189,6 +184,56 @@ Result<> change_members(ApiHandler& api, const RouteRequest& request, HttpCallba
         *change.mutable_expected_target_members() = report.target_members();
         change.set_expected_voter_change_count(report.voter_change_count());
         api.call_ledger(now, std::move(call), std::move(callback), render_accepted_change);
+      });
+}
+
+// Members that are down add no fault tolerance, so their removal is never refused.
+Result<> check_fault_tolerance(const ReplicaQueryResult& query_result, int new_member_count) {
+  const proto::ReplicaReport* newest = query_result.find_newest_report();
+  if (newest == nullptr || std::min(newest->members_size(), newest->target_members_size()) <
+                               kMinFaultTolerantMemberCount) {
+    return {};
+  }
+  const auto running_count =
+      std::ranges::count_if(query_result.get_reports(), [&](const proto::ReplicaReport* report) {
+        return report->role() != "stopped" &&
+               std::ranges::count(newest->members(), report->brain_id()) > 0;
+      });
+  if (new_member_count < running_count) {
+    return Error{fmt::format(
+        "the list replaces all {} members, and with only {} the failure of one brain stops the "
+        "site. Name at least {} brains, use `ledger replace`, or set accept_no_fault_tolerance "
+        "(--accept-no-fault-tolerance)",
+        newest->members_size(), new_member_count, kMinFaultTolerantMemberCount)};
+  }
+  return {};
+}
+
+Result<> change_members(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  const Result<nlohmann::json> body = parse_json_body(request.http.body);
+  RETURN_IF_ERROR(body);
+  RETURN_IF_ERROR(check_fields(*body, {}, {"members", "accept_no_fault_tolerance"}));
+  const nlohmann::json acceptance = body->value("accept_no_fault_tolerance", nlohmann::json());
+  if (!acceptance.is_boolean() && !acceptance.is_null()) {
+    return Error{fmt::format("accept_no_fault_tolerance must be true or false, got {}",
+                             quote_value(acceptance))};
+  }
+  const proto::LedgerRequest read = make_site_request(request);
+  proto::LedgerRequest call = read;
+  IdList& member_ids = *call.mutable_admin_request()->mutable_change_members()->mutable_members();
+  RETURN_IF_ERROR(read_members(api, *body, member_ids));
+  if (acceptance == true || member_ids.size() >= kMinFaultTolerantMemberCount) {
+    submit_member_change(request.now, api, call, read, std::move(callback));
+    return {};
+  }
+  query_replicas(
+      request.now, api.get_ledger(), *request.site, make_status_request(),
+      [&api, call, read, member_count = member_ids.size(), callback = std::move(callback)](
+          BrainTime now, const ReplicaQueryResult& query_result) {
+        if (const Result<> result = check_fault_tolerance(query_result, member_count); !result) {
+          return callback(now, make_problem_response(409, result.error().message));
+        }
+        submit_member_change(now, api, call, read, callback);
       });
   return {};
 }
@@ -238,9 +283,11 @@ Result<> check_lost_members(const ReplicaQueryResult& query_result, const IdList
 }
 
 Result<> declare_lost(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  const Result<nlohmann::json> body = parse_json_body(request.http.body);
+  RETURN_IF_ERROR(body);
+  RETURN_IF_ERROR(check_fields(*body, {}, {"members"}));
   proto::AdminRequest declaration;
-  RETURN_IF_ERROR(
-      read_members(api, request, *declaration.mutable_declare_lost()->mutable_members()));
+  RETURN_IF_ERROR(read_members(api, *body, *declaration.mutable_declare_lost()->mutable_members()));
   query_replicas(request.now, api.get_ledger(), *request.site, make_status_request(),
                  [&api, site = *request.site, declaration, callback = std::move(callback)](
                      BrainTime now, const ReplicaQueryResult& query_result) {

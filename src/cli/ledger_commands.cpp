@@ -13,7 +13,6 @@ namespace fleetbrain {
 namespace {
 
 constexpr Duration kPollInterval = 100ms;
-constexpr std::size_t kMinFaultTolerantMemberCount = 3;
 constexpr std::string_view kForcedRecoveryRisk =
     "a forced recovery loses every task and pick that only the missing replicas hold, makes every "
     "robot boot again and assigns no task until `ledger resume`. The missing replicas must be "
@@ -120,10 +119,15 @@ Result<> run_bootstrap(const GlobalOptions& options, const LedgerArguments& argu
 }
 
 Result<> change_members(const GlobalOptions& options, LedgerSession& session,
-                        std::vector<std::uint32_t> member_ids) {
+                        std::vector<std::uint32_t> member_ids,
+                        bool accepts_no_fault_tolerance = false) {
   std::ranges::sort(member_ids);
   const Json members = member_ids;
-  const auto accepted = session.client.post_json(session.path + "/members", {{"members", members}});
+  Json body = {{"members", members}};
+  if (accepts_no_fault_tolerance) {
+    body["accept_no_fault_tolerance"] = true;  // Earlier releases refuse the field.
+  }
+  const auto accepted = session.client.post_json(session.path + "/members", body);
   RETURN_IF_ERROR(accepted);
   RETURN_IF_ERROR(session.wait_for_leader([&] {
     return !is_earlier_status(session.status, *accepted) &&
@@ -141,17 +145,8 @@ Result<> change_members(const GlobalOptions& options, LedgerSession& session,
 Result<> run_set_members(const GlobalOptions& options, const LedgerArguments& arguments) {
   auto session = open_session(options, arguments);
   RETURN_IF_ERROR(session);
-  const std::size_t member_count =
-      std::min(session->status.at("members").size(), session->status.at("target_members").size());
-  if (member_count >= kMinFaultTolerantMemberCount &&
-      arguments.member_ids.size() < kMinFaultTolerantMemberCount &&
-      !arguments.accepts_no_fault_tolerance) {
-    return Error{fmt::format(
-        "the list replaces all {} members, and with only [{}] the failure of one brain stops the "
-        "site. Name at least {} brains, use `ledger replace`, or pass --accept-no-fault-tolerance",
-        member_count, fmt::join(arguments.member_ids, ", "), kMinFaultTolerantMemberCount)};
-  }
-  return change_members(options, *session, arguments.member_ids);
+  return change_members(options, *session, arguments.member_ids,
+                        arguments.accepts_no_fault_tolerance);
 }
 
 Result<> run_replace(const GlobalOptions& options, const LedgerArguments& arguments) {

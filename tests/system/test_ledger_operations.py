@@ -118,6 +118,7 @@ def test_set_members_refuses_to_remove_all_fault_tolerance(cluster: LocalCluster
         result = cluster.run_command("ledger", "set-members", "north", member_ids,
                                      expected_status=1)
         assert "--accept-no-fault-tolerance" in result.stderr
+    assert cluster.send_request("POST", f"{LEDGER}/members", {"members": [2]}).status == 409
     assert get_status(cluster)["target_members"] == [0, 1, 2]
 
 
@@ -234,6 +235,7 @@ def test_online_backup_restores_to_new_cluster(cluster: LocalCluster, create_clu
     ("members", {"members": [0, 0]}, "distinct configured brains, got 0"),
     ("members", {"members": [0, 9]}, "distinct configured brains, got 9"),
     ("members", {"members": ["0"]}, "members must be"),
+    ("members", {"members": [0], "accept_no_fault_tolerance": 1}, "must be true or false, got 1"),
     ("force-recover", {"generation": 0}, "accept_data_loss must be true"),
     ("resume", {}, "generation is missing"),
     ("resume", {"generation": 0, "accept_unreported": "all"}, "must be an array"),

@@ -92,7 +92,8 @@ ProcedureStep LedgerProcedures::request_members(const BrainList& members) {
   return context_.repeat_request(
       site_,
       [=] {
-        return OperatorRequest{"/ledger/members", {{"members", members}}};
+        return OperatorRequest{"/ledger/members",
+                               {{"members", members}, {"accept_no_fault_tolerance", true}}};
       },
       [this](const HttpResponse& response) {
         if (response.status == 202) {
