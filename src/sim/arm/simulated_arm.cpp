@@ -321,6 +321,7 @@ void SimulatedArm::advance_pick(Duration now, const TickOutput& output) {
              cell_.is_near_item(permit_lead_time_)) {
     core_->request_permit();
   } else if (output.pick_state == PickState::kPermitSpent) {
+    record_pick_step(now, PickStep::kSpent);
     core_->report_outcome(PickOutcome::kFailed);
   }
 }

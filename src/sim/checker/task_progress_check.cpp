@@ -52,7 +52,8 @@ Duration find_max_trial_wait(const SiteEvents& events, std::uint32_t robot_id, D
       wait = 0s;
     } else if (step == PickStep::kAssigned) {
       wait = std::min<Duration>(2 * wait, 300s);
-    } else if (step == PickStep::kFailedGrasp && ++failure_count == 5) {
+    } else if ((step == PickStep::kFailedGrasp || step == PickStep::kSpent) &&
+               ++failure_count == 5) {
       wait = 15s;
     }
   }

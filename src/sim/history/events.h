@@ -179,9 +179,10 @@ enum class PickStep : std::uint8_t {
   kDrop,         // The item left the gripper outside the bin.
   kAssigned,     // The first tick with the attempt.
   kGiveBack,     // The arm gave the task back without a permit.
+  kSpent,        // The permit ended during the closing, and the arm reported a failure.
 };
 BOOST_DESCRIBE_ENUM(PickStep, kPermit, kGrasp, kFailedGrasp, kPlace, kSaved, kDrop, kAssigned,
-                    kGiveBack)
+                    kGiveBack, kSpent)
 
 struct PickEvent {
   Duration time{};

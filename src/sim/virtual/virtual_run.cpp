@@ -29,6 +29,9 @@ constexpr std::size_t kMaxCachedRobotCount = 128;
 constexpr Duration kElectionTimeout = 60s;
 // Above the backoffs of the most retries that a task can get. Ledger version 1 retries for ever.
 constexpr Duration kMaxDrainExtension = 30min;
+// By docs/ledger.md, the longest wait of a zone whose robots are all suspended.
+constexpr Duration kMaxTrialInterval = 5min;
+constexpr const char* kOpenTaskDescription = "a task is still open";
 constexpr Duration kDrainPollInterval = 100ms;
 
 void create_cluster(VirtualContext& context) {
@@ -125,8 +128,14 @@ class Simulation {
     std::string unrecovered_part;
     // A robot that recovers can requeue a task, so only a later status shows the end of the drain.
     Duration unrecovered_time{};
-    while (get_time() < end_time) {
-      run_until(std::min(get_time() + kDrainPollInterval, end_time));
+    // The checker rejects such a wait unless a suspension explains it.
+    const auto get_deadline = [&] {
+      const bool may_await_trial =
+          scenario_.tasks.zone_count > 0 && unrecovered_part == kOpenTaskDescription;
+      return may_await_trial ? end_time + kMaxTrialInterval : end_time;
+    };
+    while (get_time() < get_deadline()) {
+      run_until(std::min(get_time() + kDrainPollInterval, get_deadline()));
       // The checker bounds each task's wait, so the sum of the backoffs needs no bound.
       if (requires_recovery && fleet_.poll_new_attempts(get_time())) {
         end_time = std::min(get_time() + scenario_.drain, max_end_time);
@@ -162,7 +171,7 @@ class Simulation {
     if (description.empty()) {
       description = fleet_.describe_unrecovered_robot(get_time());
     }
-    return description.empty() && !warehouse_.is_drained() ? "a task is still open" : description;
+    return description.empty() && !warehouse_.is_drained() ? kOpenTaskDescription : description;
   }
 
   void run_until(Duration end_time) {
