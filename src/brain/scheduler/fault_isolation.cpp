@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "ledger/placement/site_subset.h"
 #include "protocol/quarantine.h"
 
 namespace fleetbrain {
@@ -16,6 +15,8 @@ constexpr std::uint32_t kMaxBackoffFactor = 128;
 constexpr Duration kRecordLifetime = 300s;
 // Bounds retry_after, and with it the time until a changed task_hash is seen.
 constexpr Duration kMaxRetryTime = 400ms;
+// The quarantine must last until load reports have relayed its extension.
+constexpr Duration kMinRestartTime = 250ms;
 // The weight of one input in stall_rate_.
 constexpr double kStallRateWeight = 1.0 / 256;
 // The accepted probability that the policy's own stalls give a robot's input a trial.
@@ -108,9 +109,8 @@ void FaultIsolation::handle_finished_batch(BrainTime now, const WorkerBatch& bat
     stall_rate_ *= 1 - kStallRateWeight;
     const auto fault = std::ranges::find(faults, index, &InputFault::input_index);
     if (!result) {
-      // The quarantine must last until load reports have relayed its extension.
       handle_failed_input(now, batch, request_context,
-                          batch.duration + std::max(batch.restart_time, kLoadReportInterval),
+                          batch.duration + std::max(batch.restart_time, kMinRestartTime),
                           result.error().message);
       if (batch.is_trial) {
         failed_trials_[batch.worker_index] = {request_context.robot_key, batch.start_time};

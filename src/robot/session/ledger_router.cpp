@@ -84,10 +84,6 @@ void LedgerRouter::record_reply(RobotTime now, const Endpoint& source) {
 void LedgerRouter::send_probe(RobotTime now, const Endpoint& endpoint) {
   proto::UplinkMessage message;
   message.mutable_probe();  // The id 0 belongs to no round of the FailoverDetector.
-  // The reply measures the round trip, without which a distant first owner would count as failed.
-  if (!context_.leases.get_active_grant()) {
-    message.mutable_probe()->set_send_time_ns(to_nanoseconds(now));
-  }
   context_.message_sender.send_message(now, endpoint, message, SeedSelector::kMinProbeInterval);
 }
 
