@@ -1,6 +1,6 @@
 """Compares JPEG and H.264 at equal image error, on the cameras of examples/physics_arm.
 
-Run it with the interpreter and environment of examples/physics_arm/run.sh. It needs ffmpeg.
+Run it with examples/physics_arm/python.sh. It needs ffmpeg.
 The error is against the frames without sensor noise, and sizes are the sum of both cameras.
 """
 

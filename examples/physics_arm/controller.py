@@ -35,6 +35,7 @@ class SensorMessage:
 @dataclass
 class CommandMessage:
     positions: Array
+    velocities: Array
     is_on_chunk: bool
     owner_id: int
     request: RequestSample
@@ -59,7 +60,8 @@ class Controller:
                 capture_times_s=dict.fromkeys(frames.images, frames.capture_time_s))
         status = self.runtime.get_status()
         return CommandMessage(
-            output.positions, output.source == CommandSource.CHUNK, status.owner_id,
+            output.positions, output.velocities, output.source == CommandSource.CHUNK,
+            status.owner_id,
             RequestSample(status.counters.request_count, status.observation_bytes,
                           status.jpeg_quality))
 

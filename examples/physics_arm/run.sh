@@ -1,13 +1,3 @@
 #!/usr/bin/env bash
-# Installs MuJoCo, builds fleetbrain, and runs run_picks.py with the given options.
-set -euo pipefail
-root=$(realpath "$(dirname "$0")/../..")
-
-"$root/scripts/install_packages.sh" "$root/examples/physics_arm/packages.txt"
-"$root/scripts/build.sh" all
-# The Python version is that of Debian 12, for which the build compiles fleetbrain.robot.
-environment=$("$root/scripts/create_conda_environment.sh" physics_arm \
-  python=3.11 mujoco-python=3.3 'pillow>=10.1')
-export PATH=$root/build/release/bin:$PATH PYTHONPATH=$root/build/release/python
-export MUJOCO_GL=osmesa OPENBLAS_NUM_THREADS=1 LP_NUM_THREADS=2
-exec "$environment/bin/python" -B "$root/examples/physics_arm/run_picks.py" "$@"
+# Runs run_picks.py with the given options.
+exec "$(dirname "$0")/python.sh" "$(dirname "$0")/run_picks.py" "$@"

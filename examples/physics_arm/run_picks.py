@@ -14,6 +14,7 @@ from cameras import write_video
 from cluster import Cluster
 from faults import FAULTS, GRIPPER_NOISE
 from image_monitor import COLUMN_TITLES, ImageMonitor
+from link_relay import Link
 from pick_monitor import LIFTED_HEIGHT, PickMonitor
 from work_cell import TIMEOUT_S, VIDEO_PERIOD_S, WorkCell
 
@@ -21,11 +22,16 @@ ITEM_POSITIONS = ((0.45, -0.22), (0.52, -0.18), (0.4, -0.26))
 FAULT_DISTANCE = 0.08  # A fault starts once the item is this many metres nearer to the bins.
 
 
+def get_item(index: int) -> tuple[tuple[float, float], str]:
+    """Returns the position and the color of the item of a pick."""
+    return ITEM_POSITIONS[index % len(ITEM_POSITIONS)], list(ITEM_COLORS)[index % len(ITEM_COLORS)]
+
+
 def run_pick(cell: WorkCell, cluster: Cluster, index: int, fault_name: str) -> list[str]:
     """Returns the violations."""
     simulation = cell.simulation
-    position = ITEM_POSITIONS[index % len(ITEM_POSITIONS)]
-    simulation.present_item(position, list(ITEM_COLORS)[index % len(ITEM_COLORS)])
+    position, color = get_item(index)
+    simulation.present_item(position, color)
     cell.monitor = monitor = PickMonitor()
     # API calls block, so they run beside the simulation.
     with ThreadPoolExecutor(1) as executor:
@@ -91,7 +97,7 @@ def main() -> None:
         parser.error(f"--link-mbit-s={arguments.link_mbit_s}, expected more than 0")
     arguments.output_directory.mkdir(parents=True, exist_ok=True)
     directory = Path(tempfile.mkdtemp(prefix="cluster-", dir=arguments.output_directory.resolve()))
-    with closing(Cluster(directory, arguments.link_mbit_s)) as cluster:
+    with closing(Cluster(directory, Link(arguments.link_mbit_s))) as cluster:
         with closing(WorkCell(cluster.start_site(), directory / "journal")) as cell:
             violations = run_picks(cell, cluster, arguments.faults)
     video_path = arguments.output_directory / "picks.gif"

@@ -1,17 +1,24 @@
 """The brains' policy: picks the box at the task's position, and sorts it by its color.
 
 It is scripted and stateless. A task's payload is {"item": [x, y], "has_gripper_noise": bool}.
+Usage: sorting_policy.py INFERENCE_TIME_S, the minimum duration of a call.
 """
 
 import math
+import sys
+import time
+from typing import Any
 
 import mujoco
 import numpy as np
+from numpy.typing import ArrayLike
 
 from arm_model import (
     ARM_JOINT_COUNT, CAMERA_NAMES, HOME_POSITIONS, IMAGE_SHAPE, ITEM_HALF_HEIGHT,
     PLANNED_JOINT_SPEED, PLANNED_TOOL_SPEED, Array, load_model)
-from fleetbrain.policy import Chunk, Observation, serve_policy
+from fleetbrain.policy import Chunk, Observation, Task, serve_policy
+
+Tensors = dict[str, Any]
 
 STEP_S = 0.05
 # Lengths in metres.
@@ -30,45 +37,57 @@ OPEN_OUTPUT_PROBABILITY = 0.2
 
 
 class SortingPolicy:
-    def __init__(self) -> None:
+    def __init__(self, inference_time_s: float = 0) -> None:
+        self.inference_time_s = inference_time_s
         self.model = load_model()
         self.data = mujoco.MjData(self.model)
         self.random = np.random.default_rng(1)
 
     def compute_chunks(self, batch: list[Observation]) -> list[Chunk]:
-        return [self.compute_chunk(observation) for observation in batch]
+        end_time_s = time.monotonic() + self.inference_time_s
+        chunks = [self.compute_chunk(entry.tensors, entry.task, entry.committed_positions[-1],
+                                     entry.committed_velocities[-1],
+                                     entry.horizon_s - entry.delay_s) for entry in batch]
+        time.sleep(max(end_time_s - time.monotonic(), 0))
+        return chunks
 
-    def compute_chunk(self, observation: Observation) -> Chunk:
-        positions = [observation.committed_positions[-1].astype(np.float64)]
-        velocities = [observation.committed_velocities[-1].astype(np.float64)]
-        target = self.choose_target(observation)
-        for _ in range(math.ceil((observation.horizon_s - observation.delay_s) / STEP_S)):
-            self.data.qpos[:ARM_JOINT_COUNT] = positions[-1][:-1]
-            mujoco.mj_kinematics(self.model, self.data)
-            mujoco.mj_comPos(self.model, self.data)
-            tool_position = self.data.site("tool").xpos
-            has_arrived = (target is not None and
-                           math.dist(tool_position, [*target, GRASP_HEIGHT]) < ARRIVAL_TOLERANCE)
+    def compute_chunk(self, tensors: Tensors, task: Task | None, start_positions: ArrayLike,
+                      start_velocities: ArrayLike, duration_s: float) -> Chunk:
+        positions = [np.array(start_positions, np.float64)]
+        velocities = [np.array(start_velocities, np.float64)]
+        target = self.choose_target(tensors, task)
+        for _ in range(math.ceil(duration_s / STEP_S)):
+            desired_velocities, has_arrived = self.evaluate_field(positions[-1][:-1], target)
             width = positions[-1][-1]
-            width_error = self.choose_width(observation, has_arrived, width) - width
+            width_error = self.choose_width(tensors, task, has_arrived, width) - width
             velocities.append(np.append(
-                self.compute_joint_velocities(compute_tool_velocity(tool_position, target),
-                                              velocities[-1][:-1]),
+                limit_acceleration(desired_velocities, velocities[-1][:-1]),
                 np.clip(GRIPPER_GAIN * width_error, -GRIPPER_SPEED, GRIPPER_SPEED)))
             positions.append(positions[-1] + (velocities[-2] + velocities[-1]) * STEP_S / 2)
         return Chunk(positions, STEP_S, velocities)
 
-    def choose_target(self, observation: Observation) -> Array | None:
+    def compute_actions(self, tensors: Tensors, task: Task | None, measured_positions: Array,
+                        row_count: int) -> Array:
+        """Plans from the measured positions alone, as an openpi model does. Rows are STEP_S apart."""
+        rows = [measured_positions.astype(np.float64)]
+        target = self.choose_target(tensors, task)
+        for _ in range(row_count):
+            velocities, has_arrived = self.evaluate_field(rows[-1][:-1], target)
+            rows.append(np.append(rows[-1][:-1] + velocities * STEP_S,
+                                  self.choose_width(tensors, task, has_arrived, rows[-1][-1])))
+        return np.array(rows[1:])
+
+    def choose_target(self, tensors: Tensors, task: Task | None) -> Array | None:
         """Returns the x and y coordinates of the item, or of the bin for a held item."""
-        if observation.tensors["is_holding"]:
-            red, _, blue = observation.tensors["wrist"].astype(int).T
+        if tensors["is_holding"]:
+            red, _, blue = tensors["wrist"].astype(int).T
             color = "red" if np.sum(red > 2 * blue) > np.sum(blue > 2 * red) else "blue"
             return np.array(self.model.site(f"{color}_bin").pos[:2])
-        return np.array(observation.task.parse_payload()["item"]) if observation.task else None
+        return np.array(task.parse_payload()["item"]) if task else None
 
-    def choose_width(self, observation: Observation, has_arrived: bool, width: float) -> float:
-        task = observation.task
-        if observation.tensors["is_holding"]:
+    def choose_width(self, tensors: Tensors, task: Task | None, has_arrived: bool,
+                     width: float) -> float:
+        if tensors["is_holding"]:
             goal = OPEN_WIDTH if has_arrived else CLOSED_WIDTH
         elif task:
             goal = CLOSED_WIDTH if has_arrived and task.has_permit else APPROACH_WIDTH
@@ -81,19 +100,29 @@ class SortingPolicy:
             return OPEN_WIDTH
         return goal + self.random.uniform(-0.004, 0.004)
 
-    def compute_joint_velocities(self, tool_velocity: Array, previous_velocities: Array) -> Array:
-        """Differential inverse kinematics at self.data, with the gripper pointing down."""
+    def evaluate_field(self, arm_positions: Array, target: Array | None) -> tuple[Array, bool]:
+        """Returns the joints' desired velocities, and whether the tool has arrived at `target`."""
+        self.data.qpos[:ARM_JOINT_COUNT] = arm_positions
+        mujoco.mj_kinematics(self.model, self.data)
+        mujoco.mj_comPos(self.model, self.data)
+        # Differential inverse kinematics, with the gripper pointing down.
         jacobian = np.zeros((6, self.model.nv))
         tool = self.data.site("tool")
         mujoco.mj_jacSite(self.model, self.data, jacobian[:3], jacobian[3:], tool.id)
         jacobian = jacobian[:, :ARM_JOINT_COUNT]
         rotation_error = np.cross(tool.xmat.reshape(3, 3).T, np.diag([-1, 1, -1])).sum(axis=0) / 2
-        twist = np.append(tool_velocity, TOOL_GAIN * rotation_error)
+        twist = np.append(compute_tool_velocity(tool.xpos, target), TOOL_GAIN * rotation_error)
         # The redundant degree of freedom moves toward the home pose.
-        posture = HOME_POSITIONS - self.data.qpos[:ARM_JOINT_COUNT]
+        posture = HOME_POSITIONS - arm_positions
         desired = posture + np.linalg.pinv(jacobian) @ (twist - jacobian @ posture)
-        change = limit_norm(desired, PLANNED_JOINT_SPEED, np.inf) - previous_velocities
-        return previous_velocities + limit_norm(change, JOINT_ACCELERATION * STEP_S, np.inf)
+        has_arrived = (target is not None and
+                       math.dist(tool.xpos, [*target, GRASP_HEIGHT]) < ARRIVAL_TOLERANCE)
+        return limit_norm(desired, PLANNED_JOINT_SPEED, np.inf), has_arrived
+
+
+def limit_acceleration(velocities: Array, previous_velocities: Array) -> Array:
+    change = velocities - previous_velocities
+    return previous_velocities + limit_norm(change, JOINT_ACCELERATION * STEP_S, np.inf)
 
 
 def compute_tool_velocity(position: Array, target: Array | None) -> Array:
@@ -115,5 +144,5 @@ def limit_norm(vector: Array, max_norm: float, order: float) -> Array:
 
 if __name__ == "__main__":
     images = {name: np.zeros(IMAGE_SHAPE, np.uint8) for name in CAMERA_NAMES}
-    serve_policy(SortingPolicy().compute_chunks,
+    serve_policy(SortingPolicy(float(sys.argv[1])).compute_chunks,
                  example_tensors={**images, "is_holding": np.array([False])})
