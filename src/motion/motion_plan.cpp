@@ -10,8 +10,6 @@
 namespace fleetbrain {
 namespace {
 
-// Of a joint's max_velocity.
-constexpr double kRestVelocityFraction = 0.01;
 // A discontinuity is tolerated if max_velocity and max_acceleration span it in this time.
 constexpr double kContinuityToleranceSeconds = 0.01;
 
@@ -94,6 +92,12 @@ bool MotionPlan::is_continued_by(std::span<const JointSpecification> joints,
     }
   }
   return true;
+}
+
+void MotionPlan::shift_times(Duration delay) {
+  for (RobotTime& time : times_) {
+    time += delay;
+  }
 }
 
 void MotionPlan::erase_before(RobotTime time) {

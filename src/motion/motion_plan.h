@@ -16,7 +16,9 @@ struct JointSample {
   std::vector<double> velocities;
 };
 
-// Allows the noise that a learned policy commands while it holds a pose.
+// Of a joint's max_velocity. Allows the noise that a learned policy commands while it holds a pose.
+inline constexpr double kRestVelocityFraction = 0.01;
+
 bool is_at_rest(std::span<const JointSpecification> joints, std::span<const double> velocities);
 
 // The motion of an arm if no further chunk arrives: a cubic Hermite spline through unevenly spaced
@@ -44,6 +46,7 @@ class MotionPlan {
                                      const Trajectory& chunk, RobotTime origin,
                                      RobotTime start_time) const;
 
+  void shift_times(Duration delay);
   // Keeps the motion from `time` on.
   void erase_before(RobotTime time);
   // Keeps the motion up to `time`, which becomes the last knot.

@@ -4,8 +4,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <limits>
 
 #include "motion/joint_limits.h"
+#include "motion/motion_plan.h"
 #include "policy/openpi/reference_tracker.h"
 #include "protocol/conversion.h"
 #include "support/common/check.h"
@@ -20,6 +22,8 @@ constexpr Duration kWaypointStep = 25ms;
 constexpr double kMaxServoLagSeconds = 0.1;
 // A velocity action above this multiple of the joint's limit is refused.
 constexpr double kMaxVelocityRatio = 10;
+// Resolves a delay of 300 ms to about one tick.
+constexpr int kSearchStepCount = 64;
 
 std::span<const float> get_last_waypoint(const std::vector<float>& values,
                                          std::size_t joint_count) {
@@ -156,26 +160,78 @@ ServoError estimate_servo_error(const PolicyInput& input, std::size_t joint_inde
   return {from_seconds(fraction * lag_s), fraction * steady_error};
 }
 
-// Fills in `reference`, which has its step and its number of waypoints.
-void compute_reference(const OpenpiSettings& settings, const PolicyInput& input,
-                       const ActionMatrix& actions, std::size_t column, JointReference& reference) {
-  const OpenpiJoint& mapping = settings.action_joints[column];
-  const std::vector<double> positions = compute_positions(settings, input, actions, column);
+// One column of the actions, as commands.
+struct JointPlan {
+  std::size_t joint_index = 0;
+  std::vector<double> positions;  // See compute_positions.
   // A gripper's position error is its force, and its width does not depend on its observed width.
-  const bool is_width = settings.joints[mapping.joint_index].type == JointType::kGripper &&
-                        mapping.action_kind == ActionKind::kPosition;
-  const ServoError servo =
-      is_width ? ServoError{}
-               : estimate_servo_error(input, mapping.joint_index, positions, settings.action_step);
-  Duration time = input.delay + servo.lag;
+  bool is_width = false;
+  ServoError servo;
+};
+
+JointPlan make_joint_plan(const OpenpiSettings& settings, const PolicyInput& input,
+                          const ActionMatrix& actions, std::size_t column) {
+  const OpenpiJoint& mapping = settings.action_joints[column];
+  JointPlan plan{.joint_index = mapping.joint_index,
+                 .positions = compute_positions(settings, input, actions, column),
+                 .is_width = settings.joints[mapping.joint_index].type == JointType::kGripper &&
+                             mapping.action_kind == ActionKind::kPosition};
+  if (!plan.is_width) {
+    plan.servo =
+        estimate_servo_error(input, plan.joint_index, plan.positions, settings.action_step);
+  }
+  return plan;
+}
+
+JointWaypoint sample_plan(const JointPlan& plan, Duration action_step, Duration time) {
+  JointWaypoint waypoint =
+      sample_positions(plan.positions, action_step,
+                       plan.is_width ? std::max(time, action_step) : time + plan.servo.lag);
+  waypoint.position += plan.servo.steady_error;
+  return waypoint;
+}
+
+// Returns the time from `preferred_time` to `limit_time` at which `plans` are nearest to the end of
+// the committed motion. Distances are in seconds at max_velocity. The velocities distinguish the
+// two sides of a reversal.
+Duration find_nearest_time(const OpenpiSettings& settings, const PolicyInput& input,
+                           std::span<const JointPlan> plans, Duration preferred_time,
+                           Duration limit_time) {
+  const auto positions =
+      get_last_waypoint(input.committed_motion.positions, settings.joints.size());
+  const auto velocities =
+      get_last_waypoint(input.committed_motion.velocities, settings.joints.size());
+  std::pair nearest{std::numeric_limits<double>::infinity(), preferred_time};
+  for (int index = 0; index <= kSearchStepCount; ++index) {
+    const Duration shift = (limit_time - preferred_time) * index / kSearchStepCount;
+    // Noise on a plan at rest does not justify a shift.
+    double cost = std::pow(kRestVelocityFraction * to_seconds(shift), 2);
+    for (const JointPlan& plan : plans) {
+      const std::size_t joint = plan.joint_index;
+      const JointWaypoint planned = sample_plan(plan, settings.action_step, preferred_time + shift);
+      const double velocity_weight = plan.is_width ? 0 : to_seconds(kWaypointStep);
+      cost += (std::pow(planned.position - positions[joint], 2) +
+               std::pow(velocity_weight * (planned.velocity - velocities[joint]), 2)) /
+              std::pow(settings.joints[joint].max_velocity, 2);
+    }
+    nearest = std::min(nearest, {cost, preferred_time + shift});
+  }
+  return nearest.second;
+}
+
+// Fills in `reference`, which has its step and its number of waypoints, from `start_time` of
+// `plan`.
+void compute_reference(const OpenpiSettings& settings, const PolicyInput& input,
+                       const JointPlan& plan, Duration start_time, JointReference& reference) {
+  const std::vector<double>& positions = plan.positions;
+  Duration time = start_time;
   for (JointWaypoint& waypoint : reference.waypoints) {
-    waypoint = sample_positions(positions, settings.action_step, time);
-    waypoint.position += servo.steady_error;
+    waypoint = sample_plan(plan, settings.action_step, time);
     time += reference.step;
   }
   // A model sees a correction one delay late and then repeats it, so a faster correction
   // oscillates.
-  reference.correction_time = reference.step + (is_width ? 0ns : 2 * input.delay);
+  reference.correction_time = reference.step + (plan.is_width ? 0ns : 2 * input.delay);
   for (std::size_t row = 1; row < positions.size(); ++row) {
     reference.max_speed =
         std::max(reference.max_speed,
@@ -191,26 +247,6 @@ std::vector<JointReference> make_empty_references(std::size_t joint_count, Durat
       joint_count, {span / step_count, std::vector<JointWaypoint>(step_count + 1)});
 }
 
-Trajectory track_references(const OpenpiSettings& settings, const PolicyInput& input,
-                            std::span<const JointReference> references) {
-  const std::size_t waypoint_count = references.front().waypoints.size();
-  const std::size_t joint_count = references.size();
-  const std::vector<float> zeros(waypoint_count * joint_count);
-  Trajectory chunk{joint_count, references.front().step, zeros, zeros};
-  const auto start_positions = get_last_waypoint(input.committed_motion.positions, joint_count);
-  const auto start_velocities = get_last_waypoint(input.committed_motion.velocities, joint_count);
-  for (std::size_t joint = 0; joint < joint_count; ++joint) {
-    const std::vector<JointWaypoint> motion =
-        track_reference(settings.joints[joint], {start_positions[joint], start_velocities[joint]},
-                        references[joint]);
-    for (std::size_t index = 0; index < waypoint_count; ++index) {
-      chunk.positions[index * joint_count + joint] = static_cast<float>(motion[index].position);
-      chunk.velocities[index * joint_count + joint] = static_cast<float>(motion[index].velocity);
-    }
-  }
-  return chunk;
-}
-
 }  // namespace
 
 Result<Trajectory> resample_actions(const OpenpiSettings& settings, const PolicyInput& input,
@@ -224,16 +260,29 @@ Result<Trajectory> resample_actions(const OpenpiSettings& settings, const Policy
                              actions->row_count, input.delay / 1ms)};
   }
   std::vector<JointReference> references = make_empty_references(settings.joints.size(), span);
+  std::vector<JointPlan> arm_plans;
+  std::vector<JointPlan> width_plans;
   for (std::size_t column = 0; column < settings.action_joints.size(); ++column) {
-    compute_reference(settings, input, *actions, column,
-                      references[settings.action_joints[column].joint_index]);
+    JointPlan plan = make_joint_plan(settings, input, *actions, column);
+    (plan.is_width ? width_plans : arm_plans).push_back(std::move(plan));
   }
-  return track_references(settings, input, references);
+  const Duration arm_time = find_nearest_time(settings, input, arm_plans, input.delay, 0ns);
+  for (const JointPlan& plan : arm_plans) {
+    compute_reference(settings, input, plan, arm_time, references[plan.joint_index]);
+  }
+  // A gripper waits for the arm, but does not undo a part of its stroke.
+  for (const JointPlan& plan : width_plans) {
+    compute_reference(settings, input, plan,
+                      find_nearest_time(settings, input, {&plan, 1}, arm_time, input.delay),
+                      references[plan.joint_index]);
+  }
+  return track_references(settings.joints, input.committed_motion, references);
 }
 
 Trajectory plan_hold(const OpenpiSettings& settings, const PolicyInput& input) {
   const Duration span = std::max(input.horizon - input.delay, kWaypointStep);
-  return track_references(settings, input, make_empty_references(settings.joints.size(), span));
+  return track_references(settings.joints, input.committed_motion,
+                          make_empty_references(settings.joints.size(), span));
 }
 
 }  // namespace fleetbrain

@@ -5,10 +5,11 @@
 namespace fleetbrain {
 
 // Converts a model's actions to a chunk. Row i is the state (i + 1) action steps after the
-// observation, so the rows that elapse before the chunk starts are skipped. The chunk continues the
-// position and velocity of the committed motion, and tracks the actions within the joints' limits;
-// joints without a column stop. Fails if an action is not finite or far outside the limits, or if
-// the actions end within one step of the chunk's start. Requires a column for each action joint.
+// observation. Of the rows that elapse before the chunk starts, those that the committed motion
+// covers are skipped. The chunk continues the position and velocity of the committed motion, and
+// tracks the actions within the joints' limits; joints without a column stop. Fails if an action is
+// not finite or far outside the limits, or if the actions end within one step of the chunk's start.
+// Requires a column for each action joint.
 Result<Trajectory> resample_actions(const OpenpiSettings& settings, const PolicyInput& input,
                                     const ActionMatrix& model_actions);
 

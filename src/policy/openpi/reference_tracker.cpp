@@ -29,35 +29,100 @@ std::vector<double> compute_bounds(const JointSpecification& joint, const JointR
   return bounds;
 }
 
+// Each step has constant acceleration, which the robot's cubic interpolation reproduces exactly.
+class JointTracker {
+ public:
+  JointTracker(const JointSpecification& joint, const JointReference& reference,
+               JointWaypoint start)
+      : joint_(joint),
+        reference_(reference),
+        step_(to_seconds(reference.step)),
+        acceleration_(kAccelerationFraction * joint.max_acceleration),
+        upper_bounds_(compute_bounds(joint, reference, 1)),
+        lower_bounds_(compute_bounds(joint, reference, -1)),
+        state_(start) {}
+
+  // Chooses the velocity at waypoint `index`. Returns the multiple of the acceleration limit that
+  // it needs.
+  double plan_step(std::size_t index) {
+    const double coasted_position = state_.position + state_.velocity * step_ / 2;
+    min_velocity_ = -get_max_speed(lower_bounds_[index] + coasted_position);
+    max_velocity_ = get_max_speed(upper_bounds_[index] - coasted_position);
+    // Solves velocity = target.velocity + error / correction_time for the error after this step.
+    const JointWaypoint target = reference_.waypoints[index];
+    const double correction_time = to_seconds(reference_.correction_time);
+    const double velocity =
+        (target.velocity * correction_time + target.position - coasted_position) /
+        (correction_time + step_ / 2);
+    velocity_change_ = std::clamp(velocity, min_velocity_, max_velocity_) - state_.velocity;
+    return std::abs(velocity_change_) / (acceleration_ * step_);
+  }
+
+  // Applies `fraction` of the planned change of velocity, or more if the joint has to brake.
+  void advance_state(double fraction) {
+    const double velocity = std::clamp(
+        std::clamp(state_.velocity + fraction * velocity_change_, min_velocity_, max_velocity_),
+        state_.velocity - acceleration_ * step_, state_.velocity + acceleration_ * step_);
+    state_ = {state_.position + (state_.velocity + velocity) * step_ / 2, velocity};
+  }
+
+  [[nodiscard]] JointWaypoint get_state() const { return state_; }
+
+ private:
+  [[nodiscard]] double get_max_speed(double distance) const {
+    return std::min({joint_.max_velocity, reference_.max_speed,
+                     get_stopping_speed(distance, acceleration_, step_)});
+  }
+
+  const JointSpecification& joint_;
+  const JointReference& reference_;
+  double step_;
+  double acceleration_;
+  std::vector<double> upper_bounds_;
+  std::vector<double> lower_bounds_;
+  JointWaypoint state_;
+  // Of the planned step.
+  double min_velocity_ = 0;
+  double max_velocity_ = 0;
+  double velocity_change_ = 0;
+};
+
 }  // namespace
 
-// Each step has constant acceleration, which the robot's cubic interpolation reproduces exactly.
-std::vector<JointWaypoint> track_reference(const JointSpecification& joint, JointWaypoint start,
-                                           const JointReference& reference) {
-  const double step = to_seconds(reference.step);
-  const double correction_time = to_seconds(reference.correction_time);
-  const double acceleration = kAccelerationFraction * joint.max_acceleration;
-  const std::vector<double> upper_bounds = compute_bounds(joint, reference, 1);
-  const std::vector<double> lower_bounds = compute_bounds(joint, reference, -1);
-  const auto get_max_speed = [&](double distance) {
-    return std::min({joint.max_velocity, reference.max_speed,
-                     get_stopping_speed(distance, acceleration, step)});
-  };
-  std::vector<JointWaypoint> motion{start};
-  for (std::size_t index = 1; index < reference.waypoints.size(); ++index) {
-    const JointWaypoint previous = motion.back();
-    const double coasted_position = previous.position + previous.velocity * step / 2;
-    const JointWaypoint target = reference.waypoints[index];
-    // Solves velocity = target.velocity + error / correction_time for the error after this step.
-    double velocity = (target.velocity * correction_time + target.position - coasted_position) /
-                      (correction_time + step / 2);
-    velocity = std::clamp(velocity, -get_max_speed(lower_bounds[index] + coasted_position),
-                          get_max_speed(upper_bounds[index] - coasted_position));
-    velocity = std::clamp(velocity, previous.velocity - acceleration * step,
-                          previous.velocity + acceleration * step);
-    motion.push_back({coasted_position + velocity * step / 2, velocity});
+Trajectory track_references(std::span<const JointSpecification> joints,
+                            const Trajectory& committed_motion,
+                            std::span<const JointReference> references) {
+  const std::size_t start_index = committed_motion.positions.size() - joints.size();
+  std::vector<JointTracker> trackers;
+  trackers.reserve(joints.size());
+  for (std::size_t joint = 0; joint < joints.size(); ++joint) {
+    trackers.emplace_back(joints[joint], references[joint],
+                          JointWaypoint{committed_motion.positions[start_index + joint],
+                                        committed_motion.velocities[start_index + joint]});
   }
-  return motion;
+  const auto is_arm_joint = [&](std::size_t joint) {
+    return joints[joint].type != JointType::kGripper;
+  };
+  Trajectory chunk{.joint_count = joints.size(), .step = references.front().step};
+  const auto append_waypoint = [&] {
+    for (const JointTracker& tracker : trackers) {
+      chunk.positions.push_back(static_cast<float>(tracker.get_state().position));
+      chunk.velocities.push_back(static_cast<float>(tracker.get_state().velocity));
+    }
+  };
+  append_waypoint();
+  for (std::size_t index = 1; index < references.front().waypoints.size(); ++index) {
+    double arm_ratio = 1;
+    for (std::size_t joint = 0; joint < joints.size(); ++joint) {
+      const double ratio = trackers[joint].plan_step(index);
+      arm_ratio = std::max(arm_ratio, is_arm_joint(joint) ? ratio : 1);
+    }
+    for (std::size_t joint = 0; joint < joints.size(); ++joint) {
+      trackers[joint].advance_state(is_arm_joint(joint) ? 1 / arm_ratio : 1);
+    }
+    append_waypoint();
+  }
+  return chunk;
 }
 
 }  // namespace fleetbrain

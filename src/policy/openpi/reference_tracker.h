@@ -19,10 +19,12 @@ struct JointReference {
   double max_speed = 0;        // The plan's highest speed, which no correction exceeds.
 };
 
-// Returns one waypoint for each of `reference`. The first is `start`. The motion is within the
-// velocity and acceleration limits of `joint`, and brakes in time not to pass the joint's range or
-// the position at which `reference` stops or reverses.
-std::vector<JointWaypoint> track_reference(const JointSpecification& joint, JointWaypoint start,
-                                           const JointReference& reference);
+// Returns one waypoint for each of the references. The first is the last of `committed_motion`.
+// Each joint stays within its velocity and acceleration limits, and brakes in time not to pass its
+// range or the position at which its reference stops or reverses. The accelerations of the arm's
+// joints are scaled alike, which keeps the direction of the motion.
+Trajectory track_references(std::span<const JointSpecification> joints,
+                            const Trajectory& committed_motion,
+                            std::span<const JointReference> references);
 
 }  // namespace fleetbrain

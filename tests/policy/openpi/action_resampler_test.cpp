@@ -8,6 +8,7 @@
 #include <numbers>
 
 #include "motion/interpolation.h"
+#include "motion/motion_plan.h"
 #include "policy/openpi/reference_tracker.h"
 
 namespace fleetbrain {
@@ -169,12 +170,48 @@ TEST(ActionResamplerTest, VelocitiesAreClippedScaledAndLimitedTogether) {
   const Trajectory fast = *resample_row({kWrist, kWrist}, {first, second}, {4, -0.5});
   EXPECT_NEAR(fast.velocities.end()[-2], 2, 1e-6);
   EXPECT_NEAR(fast.velocities.end()[-1], -1, 1e-6);
+  for (std::size_t index = 0; index < fast.velocities.size(); index += 2) {
+    EXPECT_NEAR(fast.velocities[index], -2 * fast.velocities[index + 1], 1e-6) << index;
+  }
 }
 
 TEST(ActionResamplerTest, ThresholdSelectsAnEndOfTheRange) {
   const OpenpiJoint mapping{.scale = -12.5, .offset = 1, .threshold = 0.5};
   EXPECT_NEAR(resample_row({kGripper}, {mapping}, {0.51})->positions.back(), 0, 1e-6);
   EXPECT_NEAR(resample_row({kGripper}, {mapping}, {0.5})->positions.back(), 0.08, 1e-6);
+}
+
+// The model moves the wrist from 0 at 0.1 rad/s, and closes the gripper from `closing_row` on. The
+// arm rests for the whole delay, with a measured width of 0.04.
+Trajectory resample_grasp(std::size_t closing_row, float commanded_width) {
+  ActionMatrix actions{15, 2, {}};
+  for (std::size_t row = 0; row < actions.row_count; ++row) {
+    actions.values.push_back(0.1 * to_seconds(kActionStep) * static_cast<double>(row + 1));
+    actions.values.push_back(row < closing_row ? 0.04 : 0);
+  }
+  return *resample_actions(
+      {.action_step = kActionStep, .action_joints = {{0}, {1}}, .joints = {kWrist, kGripper}},
+      {.joint_positions = {0, 0.04F},
+       .joint_velocities = {0, 0},
+       .delay = 400ms,
+       .horizon = 1s,
+       .committed_motion = {2, 400ms, {0, commanded_width}, {0, 0}}},
+      actions);
+}
+
+TEST(ActionResamplerTest, GripperWaitsForAnArmThatIsBehindTheActions) {
+  JointSample sample(2);
+  const Trajectory chunk = resample_grasp(5, 0.04F);
+  sample_trajectory(chunk, 300ms, sample.get_target());
+  EXPECT_THAT(sample.positions, testing::Pointwise(testing::DoubleNear(0.002), {0.03, 0.04}));
+  EXPECT_LT(chunk.positions.back(), 0.01);
+}
+
+TEST(ActionResamplerTest, ArmThatStartsFromRestKeepsItsGrip) {
+  const Trajectory chunk = resample_grasp(0, 0);
+  for (std::size_t index = 1; index < chunk.positions.size(); index += 2) {
+    EXPECT_EQ(chunk.positions[index], 0);
+  }
 }
 
 TEST(ActionResamplerTest, RefusesActionsInOtherUnits) {
