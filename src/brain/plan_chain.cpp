@@ -44,9 +44,13 @@ bool PlanChain::is_at_rest(Joints joints, const RequestContext& request,
   return !plan.get_times().empty() && plan.find_rest_time(joints) <= request.observation_time;
 }
 
-bool PlanChain::adopt_plan(RequestContext& request, MotionPlan& committed_motion) {
+bool PlanChain::adopt_plan(Joints joints, RequestContext& request, MotionPlan& committed_motion) {
   if (continues_own_plan(request, committed_motion)) {
     links_.erase(links_.begin(), std::ranges::find(links_, request.plan_sequence, &Link::sequence));
+    if (request.motion_lag_us != motion_lag_us_) {
+      plan_.shift_times(1us * static_cast<std::int32_t>(request.motion_lag_us - motion_lag_us_));
+      plan_.splice_braking(joints, expiry_time_);
+    }
     plan_.erase_before(request.observation_time);
     request.coverage = expiry_time_ - request.observation_time;
     request.min_delay = std::clamp(links_.back().start_time - request.observation_time,
@@ -60,6 +64,7 @@ bool PlanChain::adopt_plan(RequestContext& request, MotionPlan& committed_motion
   }
   sequence_ = request.sequence;
   epoch_ = request.epoch;
+  motion_lag_us_ = request.motion_lag_us;
   scene_version_ = request.scene_version;
   return true;
 }

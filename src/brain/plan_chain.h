@@ -32,7 +32,7 @@ class PlanChain {
   // Continues the chunks in flight if they descend from the request's plan, and then updates the
   // request's coverage and min_delay. Otherwise swaps in `committed_motion`. Returns false if the
   // request has omitted its motion, and refers to a chunk that this brain does not have.
-  bool adopt_plan(RequestContext& request, MotionPlan& committed_motion);
+  bool adopt_plan(Joints joints, RequestContext& request, MotionPlan& committed_motion);
   // Whether the plan that adopt_plan would take has no motion.
   [[nodiscard]] bool is_at_rest(Joints joints, const RequestContext& request,
                                 const MotionPlan& committed_motion) const;
@@ -78,6 +78,7 @@ class PlanChain {
   Epoch epoch_;
   std::uint64_t scene_version_ = 0;
   RobotTime splice_time_;
+  std::uint32_t motion_lag_us_ = 0;
   bool is_hold_ = false;
   SentChunk sent_;
 };

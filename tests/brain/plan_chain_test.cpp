@@ -30,7 +30,7 @@ class PlanChainTest : public testing::Test {
 
   // Splices 100 ms after the observation.
   bool dispatch_request(MotionPlan motion) {
-    if (!chain.adopt_plan(request, motion)) {
+    if (!chain.adopt_plan(joints, request, motion)) {
       return false;
     }
     chain.fill_input(request, 100ms, input);
@@ -154,6 +154,26 @@ TEST_F(PlanChainTest, OwnPlanBrakesAtItsExpiry) {
   request.plan_sequence = PlanSequence{11};
   ASSERT_TRUE(dispatch_request({}));
   EXPECT_THAT(input.committed_motion.positions, match_positions({-0.55F, -0.6F, -0.6375F}));
+}
+
+TEST_F(PlanChainTest, LostMotionTimeDelaysTheChunkInFlight) {
+  request.motion_lag_us = UINT32_MAX - 5'000;
+  send_reversal();
+  advance_request(60ms);
+  request.motion_lag_us += 20'000;
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    ASSERT_TRUE(dispatch_request(make_motion(1)));
+    EXPECT_NEAR(input.committed_motion.positions.back(), 0.06, 1e-6);
+  }
+}
+
+TEST_F(PlanChainTest, LostMotionTimeDoesNotDelayTheBraking) {
+  send_reversal();
+  advance_request(750ms);
+  request.plan_sequence = PlanSequence{11};
+  request.motion_lag_us = 50'000;
+  ASSERT_TRUE(dispatch_request({}));
+  EXPECT_THAT(input.committed_motion.positions, match_positions({-0.5F, -0.55F, -0.5875F}));
 }
 
 TEST_F(PlanChainTest, NewerComputationSupersedesTheRunningOne) {

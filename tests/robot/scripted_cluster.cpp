@@ -248,6 +248,8 @@ void ScriptedCluster::reply_to_request(std::uint32_t brain_index,
       std::max(Duration{request.delay_ns()}, brain.min_delay));
   chunk.set_start_delay_ns(delay.count());
   chunk.set_parent_gap(request.chunk_gap());
+  const Duration motion_lag = 1us * request.motion_lag_us();
+  brain.plan.shift_times(motion_lag - std::exchange(brain.motion_lag, motion_lag));
   if (request.has_committed_motion()) {
     brain.plan = decode_committed_motion(request);
   }

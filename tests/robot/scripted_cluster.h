@@ -34,6 +34,7 @@ struct ScriptedBrain {
   std::uint64_t sequence = 0;
   RobotTime reply_time;
   MotionPlan plan;
+  Duration motion_lag{};
 };
 
 using MessageFilter = bool (proto::UplinkMessage::*)() const;

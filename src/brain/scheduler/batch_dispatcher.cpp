@@ -205,7 +205,7 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
     if (robot == nullptr || (is_trial && replies_.refuse_if_quarantined(now, context))) {
       continue;
     }
-    if (!robot->plan.adopt_plan(context, committed_motion)) {
+    if (!robot->plan.adopt_plan(state_.policy.joints, context, committed_motion)) {
       replies_.send_go_local(now, context, proto::GoLocal::REASON_DEADLINE);
       continue;
     }

@@ -36,6 +36,7 @@ RequestContext make_request_context(BrainTime arrival_time, const Endpoint& sour
           .task_hash = request.has_task() ? std::hash<std::string>{}(request.task().task_id()) : 0,
           .plan_sequence = PlanSequence{request.sequence() - request.chunk_gap()},
           .has_dropped_chunk = request.has_dropped_chunk(),
+          .motion_lag_us = static_cast<std::uint32_t>(request.motion_lag_us()),
           .observation_time = observation_time,
           .min_delay = min_delay,
           .max_delay = std::max(min_delay, Duration{request.max_delay_ns()}),
@@ -225,7 +226,7 @@ void RequestIntake::hold_position(BrainTime now, QueuedRequest& request, RobotEn
   if (state_.queue.contains_robot(robot.service.key)) {
     state_.queue.take_request(robot.service.key).input = {};
   }
-  if (!robot.plan.adopt_plan(request.context, request.committed_motion)) {
+  if (!robot.plan.adopt_plan(state_.policy.joints, request.context, request.committed_motion)) {
     replies_.send_go_local(now, request.context, proto::GoLocal::REASON_DEADLINE);
     return;
   }

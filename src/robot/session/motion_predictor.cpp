@@ -62,8 +62,10 @@ const MotionPlan& MotionPredictor::predict_motion(const MotionSnapshot& snapshot
     }
   }
   append_knot(time_);
-  // An arm at rest needs one knot.
-  if (plan.find_rest_time(options_.joints) == plan.get_times().front()) {
+  // A constant position needs one knot. find_rest_time would also accept a slow approach.
+  if (const std::span positions = plan.get_knots().positions;
+      std::ranges::equal(positions.subspan(options_.joints.size()),
+                         positions.first(positions.size() - options_.joints.size()))) {
     plan.clear_knots(options_.joints.size());
     plan.append_knot(request.observation_time, limiter_.get_command().positions,
                      limiter_.get_command().velocities);
