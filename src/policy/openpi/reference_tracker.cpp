@@ -42,17 +42,22 @@ class JointTracker {
         lower_bounds_(compute_bounds(joint, reference, -1)),
         state_(start) {}
 
-  // Chooses the velocity at waypoint `index`. Returns the multiple of the acceleration limit that
-  // it needs.
-  double plan_step(std::size_t index) {
+  // Chooses the velocity at the fractional waypoint index `phase`, which is at least 1. Returns the
+  // multiple of the acceleration limit that it needs.
+  double plan_step(double phase) {
+    const auto index = static_cast<std::size_t>(std::ceil(phase));
     const double coasted_position = state_.position + state_.velocity * step_ / 2;
     min_velocity_ = -get_max_speed(lower_bounds_[index] + coasted_position);
     max_velocity_ = get_max_speed(upper_bounds_[index] - coasted_position);
-    // Solves velocity = target.velocity + error / correction_time for the error after this step.
-    const JointWaypoint target = reference_.waypoints[index];
+    const JointWaypoint next = reference_.waypoints[index];
+    const JointWaypoint previous = reference_.waypoints[index - 1];
+    const double weight = std::ceil(phase) - phase;
+    target_ = {std::lerp(next.position, previous.position, weight),
+               std::lerp(next.velocity, previous.velocity, weight)};
+    // Solves velocity = target_.velocity + error / correction_time for the error after this step.
     const double correction_time = to_seconds(reference_.correction_time);
     const double velocity =
-        (target.velocity * correction_time + target.position - coasted_position) /
+        (target_.velocity * correction_time + target_.position - coasted_position) /
         (correction_time + step_ / 2);
     velocity_change_ = std::clamp(velocity, min_velocity_, max_velocity_) - state_.velocity;
     return std::abs(velocity_change_) / (acceleration_ * step_);
@@ -67,6 +72,7 @@ class JointTracker {
   }
 
   [[nodiscard]] JointWaypoint get_state() const { return state_; }
+  [[nodiscard]] JointWaypoint get_target() const { return target_; }
 
  private:
   [[nodiscard]] double get_max_speed(double distance) const {
@@ -82,6 +88,7 @@ class JointTracker {
   std::vector<double> lower_bounds_;
   JointWaypoint state_;
   // Of the planned step.
+  JointWaypoint target_;
   double min_velocity_ = 0;
   double max_velocity_ = 0;
   double velocity_change_ = 0;
@@ -111,14 +118,26 @@ Trajectory track_references(std::span<const JointSpecification> joints,
     }
   };
   append_waypoint();
+  double phase = 0;
   for (std::size_t index = 1; index < references.front().waypoints.size(); ++index) {
+    ++phase;
     double arm_ratio = 1;
     for (std::size_t joint = 0; joint < joints.size(); ++joint) {
-      const double ratio = trackers[joint].plan_step(index);
+      const double ratio = trackers[joint].plan_step(phase);
       arm_ratio = std::max(arm_ratio, is_arm_joint(joint) ? ratio : 1);
     }
+    double projected_error = 0;
+    double squared_distance = 0;
     for (std::size_t joint = 0; joint < joints.size(); ++joint) {
-      trackers[joint].advance_state(is_arm_joint(joint) ? 1 / arm_ratio : 1);
+      JointTracker& tracker = trackers[joint];
+      tracker.advance_state(is_arm_joint(joint) ? 1 / arm_ratio : 1);
+      const double distance =
+          is_arm_joint(joint) ? tracker.get_target().velocity * to_seconds(chunk.step) : 0;
+      projected_error += distance * (tracker.get_target().position - tracker.get_state().position);
+      squared_distance += distance * distance;
+    }
+    if (arm_ratio > 1 && projected_error > 0) {
+      phase -= std::min(projected_error / squared_distance, 1.0);
     }
     append_waypoint();
   }

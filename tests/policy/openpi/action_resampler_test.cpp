@@ -207,6 +207,24 @@ TEST(ActionResamplerTest, GripperWaitsForAnArmThatIsBehindTheActions) {
   EXPECT_LT(chunk.positions.back(), 0.01);
 }
 
+TEST(ReferenceTrackerTest, AccelerationDelaysTheReferenceAndKeepsItsPath) {
+  // The first joint starts at 1 rad/s, and the second accelerates once the first is at 0.3 rad.
+  std::vector<JointReference> references(2, {25ms, {}, 700ms, 2});
+  for (int index = 0; index <= 40; ++index) {
+    const double time_s = index * 0.025;
+    const double speed = std::max(time_s - 0.3, 0.0);
+    references[0].waypoints.push_back({time_s, 1});
+    references[1].waypoints.push_back({speed * speed / 2, speed});
+  }
+  const Trajectory chunk =
+      track_references(std::array{kWrist, kWrist}, {2, 25ms, {0, 0}, {0, 0}}, references);
+  for (std::size_t index = 0; index < chunk.positions.size(); index += 2) {
+    EXPECT_LT(chunk.velocities[index], 1.01);
+    EXPECT_NEAR(chunk.positions[index + 1],
+                std::pow(std::max(chunk.positions[index] - 0.3, 0.0), 2) / 2, 0.002);
+  }
+}
+
 TEST(ActionResamplerTest, ArmThatStartsFromRestKeepsItsGrip) {
   const Trajectory chunk = resample_grasp(0, 0);
   for (std::size_t index = 1; index < chunk.positions.size(); index += 2) {
