@@ -10,7 +10,6 @@ from arm_model import Array
 from cluster import Cluster, PolicyOptions
 from measure_motion import start_cell
 from run_picks import run_pick
-from work_cell import WorkCell
 
 INFERENCE_TIME_S = 0.075
 SETTLING_TIME_S = 8

@@ -122,8 +122,8 @@ def main() -> None:
     times_s = [time_ms / 1000 for time_ms in arguments.inference_ms]
     failures = []
     with ProcessPoolExecutor(arguments.jobs, multiprocessing.get_context("spawn")) as executor:
-        local_runs = {key: executor.submit(run_locally, *key, arguments.picks)
-                      for key in itertools.product(arguments.kinds, times_s)}
+        local_runs = {(kind, time_s): executor.submit(run_locally, kind, time_s, arguments.picks)
+                      for kind, time_s in itertools.product(arguments.kinds, times_s)}
         policies = itertools.starmap(
             PolicyOptions, itertools.product(arguments.kinds, times_s, arguments.workers))
         runs = {policy: executor.submit(run_remotely, policy, arguments.picks)

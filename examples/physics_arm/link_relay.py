@@ -1,4 +1,4 @@
-"""Forwards the robot's UDP packets to the brains and back over a link that is slow, lossy or cut."""
+"""Forwards UDP packets between the robot and the brains over a slow, lossy or cut link."""
 
 import contextlib
 import math

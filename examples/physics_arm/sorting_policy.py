@@ -68,7 +68,7 @@ class SortingPolicy:
 
     def compute_actions(self, tensors: Tensors, task: Task | None, measured_positions: Array,
                         row_count: int) -> Array:
-        """Plans from the measured positions alone, as an openpi model does. Rows are STEP_S apart."""
+        """Plans from measured positions alone, as an openpi model does. Rows are STEP_S apart."""
         rows = [measured_positions.astype(np.float64)]
         target = self.choose_target(tensors, task)
         for _ in range(row_count):
