@@ -16,7 +16,6 @@ constexpr double kMinInvitationGain = 0.04;
 constexpr double kHoldDeviationCount = 3;
 // The same for the time that requests are invited to, so that a worker rarely waits for them.
 constexpr double kEarlyDeviationCount = -1;
-constexpr double kPostponedFraction = 0.5;
 // Of the batch interval. Workers that start small batches together leave a long gap after them.
 constexpr double kStaggerFraction = 0.8;
 
@@ -135,10 +134,16 @@ void RequestPlanner::record_dispatch(BrainTime now, const RequestContext& reques
   timing.finish_time =
       now + workers_.get_cost_model().predict_upper_time(batch_size, kEarlyDeviationCount);
   timing.coverage_deadline = request.get_coverage_deadline() + request.horizon - request.coverage;
-  // A request that has waited for more than a batch postpones the next, which spreads requests out.
-  const Duration excess = now - request.arrival_time - batch_interval_;
-  if (excess > 0ns && !needs_invitation(robot)) {
-    timing.due_time += scale_duration(std::min(excess, get_period(robot)), kPostponedFraction);
+  // A hold time that the plan and its jitter do not explain postpones the robot's next request,
+  // which spreads requests out. A fixed start loses its chunk to any excess, so it allows no
+  // jitter.
+  const Duration hold_time =
+      now - request.arrival_time +
+      workers_.get_cost_model().predict_upper_time(
+          batch_size, robot.demand.accepts_invitations ? kEarlyDeviationCount : 0);
+  if (!needs_invitation(robot)) {
+    timing.due_time +=
+        std::clamp(hold_time - batch_time_ - batch_interval_, 0ns, get_period(robot));
   }
 }
 
@@ -225,8 +230,13 @@ const std::vector<RequestPlanner::Invitation>& RequestPlanner::invite_robots(Bra
       backlog_count > 1 ? now + (backlog_count + 2) * batch_interval_ : now - batch_time_;
   BrainTime batch_time = queue_size > 0 ? now : BrainTime::max();
   for (const RobotService* robot : candidates_) {
-    batch_time = std::min(batch_time, std::max(robot->timing.due_time + get_guard_time(*robot),
-                                               robot->timing.ready_time));
+    // No worker idles while a robot's rate is too low for a retry.
+    const RequestRates& rates = admission_.get_rates();
+    const Duration offset = rates.get_offered_hz(robot->demand) < rates.held_hz
+                                ? -batch_interval_
+                                : get_guard_time(*robot);
+    batch_time =
+        std::min(batch_time, std::max(robot->timing.due_time + offset, robot->timing.ready_time));
   }
   batch_time = std::max(batch_time, workers_.predict_free_time(now, kEarlyDeviationCount));
   if (batch_time > now + 2 * batch_interval_ || queue_size >= max_size) {

@@ -23,6 +23,11 @@ constexpr Duration kSchedulingSlack = 3ms;
 // The jitter is the mean difference between consecutive samples. Unlike a deviation from the mean,
 // it does not grow with a queue or with a change of the path.
 void PathEstimator::add_sample(RobotTime now, Duration round_trip) {
+  // One sample can measure a pause of the process, so a large rise needs a second one.
+  const Duration previous = std::exchange(measured_round_trip_, round_trip);
+  if (has_sample()) {
+    round_trip = std::min(round_trip, previous + scale_duration(kMaxJitter, kSafeJitterCount));
+  }
   samples_[sample_count_++ % samples_.size()] = {now, round_trip};
   Duration total = round_trip;
   Duration total_difference{};
@@ -30,6 +35,12 @@ void PathEstimator::add_sample(RobotTime now, Duration round_trip) {
   std::int64_t count = 1;
   for (; count < std::ssize(samples_) && get_sample(count).time > now - kSampleLifetime; ++count) {
     const Sample& sample = get_sample(count);
+    // Consecutive samples far above the recent ones are from a disturbance that has ended.
+    if (sample.time <= now - kRecentTime &&
+        std::min(sample.round_trip, get_sample(count + 1).round_trip) >
+            recent_maximum + scale_duration(kMaxJitter, kSafeJitterCount)) {
+      break;
+    }
     total += sample.round_trip;
     total_difference += std::chrono::abs(sample.round_trip - get_sample(count - 1).round_trip);
     min_round_trip_ = std::min(min_round_trip_, sample.round_trip);

@@ -31,6 +31,7 @@ class PathEstimator {
 
   std::array<Sample, 32> samples_;
   std::size_t sample_count_ = 0;
+  Duration measured_round_trip_{};  // Of the newest sample.
   Duration min_round_trip_{};
   Duration likely_round_trip_{};
   Duration safe_round_trip_{};

@@ -20,7 +20,7 @@ class InvitationTest : public testing::Test, public BrainHarness {
     for (Robot& robot : robots) {
       robot.activity = activity;
     }
-    run_for(10s);
+    run_for(8s);
     reset_counts();
   }
   void TearDown() override {

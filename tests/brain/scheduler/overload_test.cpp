@@ -40,8 +40,7 @@ TEST_P(OverloadTest, SpreadsSimultaneousRobotsOverThePeriod) {
   for (const Robot& robot : robots) {
     EXPECT_EQ(robot.chunk_count, 20);
   }
-  // No request waits for more than one batch of at most 24 ms.
-  EXPECT_LT(core->get_status(now).hold_time_p99, 48ms);
+  EXPECT_LT(core->get_status(now).hold_time_p99, 42ms);
   EXPECT_NEAR(core->get_status(now).capacity_hz, 333, 5);
 }
 

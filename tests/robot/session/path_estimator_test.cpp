@@ -57,11 +57,20 @@ TEST_F(PathEstimatorTest, FollowsAnIncreaseAtOnceAndItsMinimumExpires) {
   EXPECT_EQ(estimator.get_min_round_trip(), 200ms);
 }
 
-TEST_F(PathEstimatorTest, EndedStallAddsAtMost250MsAfterOneHorizonAtAnyRate) {
+TEST_F(PathEstimatorTest, LargeRiseNeedsTwoSamples) {
+  add_samples(32, 10ms, 100ms);
+  add_samples(1, 1300ms, 100ms);
+  EXPECT_LT(estimator.get_safe_round_trip(), 400ms);
+  add_samples(1, 1300ms, 100ms);
+  EXPECT_GT(estimator.get_likely_round_trip(), 1300ms);
+}
+
+TEST_F(PathEstimatorTest, ForgetsAStallAfterOneHorizonAtAnyRate) {
   for (const Duration period : {50ms, 100ms, 700ms}) {
-    add_samples(32, 700ms, period);
+    add_samples(32, 310ms, period);
+    EXPECT_GT(estimator.get_safe_round_trip(), 310ms);
     add_samples(static_cast<int>(800ms / period), 10ms, period);
-    EXPECT_LE(estimator.get_safe_round_trip(), 260ms);
+    EXPECT_LT(estimator.get_safe_round_trip(), 40ms);
     add_samples(32, 10ms, period);
     EXPECT_EQ(estimator.get_safe_round_trip(), 13ms);
   }
