@@ -6,7 +6,7 @@ them itself. Those calls had side effects, and each needed a replacement. Figure
 | An idle call used to | Options | Choice |
 |---|---|---|
 | Show a stale camera | Check at the assignment: too late, the arm has the task. Check at every request: the integrator's callback costs as before | One capture a second, neither compressed nor sent |
-| Show a wrong tensor | Nothing: the first version. An openpi arm with a transposed image was `CLOUD` until its first task. Check every arm: a power-on then needs the capacity of `"run"` | The first observation runs the policy if no request is queued |
+| Show a wrong tensor | Nothing: the first version. An openpi arm with a transposed image was `CLOUD` until its first task. Check every arm: a power-on then needs the capacity of `"run"` | The first observation runs the policy if no request is queued. A stall ends the check: waiting for it violated P4 at power-on in 2 of 1,001 fuzz seeds |
 | Measure the policy | The example's time: a policy need not have an example. A held input: it has no tensors | Replay a recent input. At 300 ms intervals a 250 ms policy would take 45% of a worker, so the interval is ten calls, from 0.3 to 1 s |
 | Test every worker | The first idle worker: a hang of another never shows | The worker that has been idle longest |
 | Expose a brain without workers | Refuse held arms at once, or after 2 s: fallback for arms that need no worker | Hold them, require a handover, and assign no task |

@@ -209,12 +209,15 @@ void RequestIntake::admit_request(BrainTime now, const RequestContext& request_c
 }
 
 // True if the policy must run although the arm could be held. A missing or misshapen tensor is then
-// refused before the arm gets a task. A check starts only if it delays no queued request.
+// refused before the arm gets a task. A check starts only if it delays no queued request,
+// and a stall ends it.
 bool RequestIntake::request_input_check(const proto::ChunkRequest& request,
                                         RobotEntry& robot) const {
   if (robot.input_check != InputCheck::kPassed) {
+    const WorkerBatch* batch = state_.workers.find_batch(robot.service.key);
+    const bool is_stalled = state_.workers.is_stalled() || (batch != nullptr && batch->is_overdue);
     const bool is_pending =
-        !request.omits_observation() && robot.service.state != ServiceState::kShed &&
+        !is_stalled && !request.omits_observation() && robot.service.state != ServiceState::kShed &&
         (robot.input_check == InputCheck::kPending || state_.queue.get_entries().empty());
     robot.input_check = is_pending ? InputCheck::kPending : InputCheck::kUnchecked;
   }

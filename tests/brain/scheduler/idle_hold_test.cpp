@@ -129,6 +129,15 @@ TEST_F(IdleHoldWorkersTest, DetectsAHangBeforeTheFirstTask) {
   expect_unusable_brain();
 }
 
+TEST_F(IdleHoldWorkersTest, HoldsARobotWhoseInputCheckStalls) {
+  start_fleet(1, proto::ACTIVITY_IDLE);
+  run_for(100ms);
+  first_hung_index = 0;
+  start_fleet(1, proto::ACTIVITY_IDLE);
+  run_for(400ms);
+  EXPECT_GT(robots.back().chunk_count, 0);
+}
+
 TEST_F(IdleHoldWorkersTest, DetectsOneHungWorkerWithoutRequests) {
   start_fleet(1, proto::ACTIVITY_ACTIVE);
   run_for(2s);
