@@ -1,6 +1,7 @@
 #include "brain/transport/packet_limit.h"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "brain/transport/packet_capacity_meter.h"
