@@ -227,6 +227,20 @@ TEST_F(RecoveryTest, TaskMustBeAssignedSoonAfterItsBackoff) {
   expect_no_violation();
 }
 
+TEST_F(RecoveryTest, ZoneMayWaitForATrialAfterFiveReportedFailures) {
+  scenario.virtual_time.requires_full_recovery = true;
+  scenario.tasks.zone_count = 1;
+  add_boot_until(10s);
+  add_event(SubmitEvent{
+      .time = 1s, .task_id = "task-1", .pinned_robot_id = -1, .result = SubmitResult::kUnknown});
+  add_event(PickEvent{30s, 0, 0, "task-1", /*attempt=*/1, PickStep::kAssigned});
+  for (std::uint64_t attempt = 1; attempt <= 5; ++attempt) {
+    expect_violation("P5: .* waited 20000 ms beyond its backoff");
+    add_event(PickEvent{5s, 0, 0, "task-0", attempt, PickStep::kSpent});
+  }
+  expect_no_violation();
+}
+
 TEST_F(RecoveryTest, IsNotSuspendedWhileTheLedgerHasAQuorum) {
   add_event(GrantEvent{-4500ms, 0, 2, 2});
   add_fault({.kind = kBrainKill}, 1s, 6s, {1, 2});
