@@ -107,6 +107,14 @@ TEST_F(ChannelTest, SendsEachFragmentOnceIntoADeadLink) {
   EXPECT_EQ(uplink_packets.size(), 61);
 }
 
+TEST_F(ChannelTest, PacingTimeSpreadsAMessageAndTheReceiverReportsProgress) {
+  pair.set_pacing_time(150ms);
+  expect_delivery(make_data(kFrameBytes));
+  EXPECT_NEAR(to_milliseconds(pair.deliveries.at(0).time), 145, 10);
+  EXPECT_EQ(uplink_packets.size(), 61);
+  EXPECT_EQ(downlink_packets.size(), 3);
+}
+
 TEST_F(ChannelTest, SmallMessageOvertakesAPacedLargeOne) {
   ASSERT_TRUE(pair.send_data(make_data(1 << 20), kLifetime));
   ASSERT_TRUE(pair.send_data("probe", kLifetime));

@@ -78,12 +78,12 @@ TEST_F(DemandTest, ReadmittedRobotAcceptsATaskOnlyOnceItsFirstChunkRuns) {
 
 TEST(ObservationBudgetTest, StartsAtTheMinimumSizeWhichTheNominalOneBounds) {
   RobotOptions options = make_test_options();
-  options.observation_bytes = 900;
-  options.min_observation_bytes = 300;
-  EXPECT_EQ(ScriptedCluster(options).get_status().observation_budget_bytes, 300);
-  options.min_observation_bytes = 901;
+  options.observation_bytes = 9000;
+  options.min_observation_bytes = 3000;
+  EXPECT_EQ(ScriptedCluster(options).get_status().observation_budget_bytes, 3000);
+  options.min_observation_bytes = 9001;
   EXPECT_EQ(validate_robot_options(options).error().message,
-            "min_observation_bytes=901, expected at most observation_bytes=900");
+            "min_observation_bytes=9001, expected at most observation_bytes=9000");
 }
 
 }  // namespace

@@ -263,7 +263,9 @@ void ScriptedCluster::reply_to_request(std::uint32_t brain_index,
   if (brain.modify_reply) {
     brain.modify_reply(request, response);
   }
-  send_to_robot(brain_index, response, brain.hold_time + link_delay);
+  for (std::uint32_t index = 0; index <= request.extra_reply_count(); ++index) {
+    send_to_robot(brain_index, response, brain.hold_time + link_delay);
+  }
 }
 
 proto::Grant ScriptedCluster::issue_grant(std::uint32_t brain_index) {

@@ -57,7 +57,7 @@ void ChunkSession::handle_timeout(RobotTime now) {
     cycle_.schedule_extra_request();
   }
   cycle_.set_link_limits(get_link().get_min_period(activity_),
-                         get_link().get_earliest_request_time());
+                         get_link().get_earliest_request_time(activity_));
   while (const std::optional<RobotTime> send_time = cycle_.poll_overdue_request(now)) {
     update_detector().handle_overdue_request(now, *send_time, is_request_fragmented_);
     // A retry waits for the reply to a probe, unless that takes longer than the computation.
@@ -110,7 +110,7 @@ Result<> ChunkSession::send_request(RobotTime now) {
   if (is_request_fragmented_ && context_.leases.get_detector().is_owner_silent()) {
     return {};
   }
-  if (!get_link().admits_request(now)) {
+  if (get_link().is_stalled(now)) {
     update_detector().suspect_owner(now);
     return Error{"the access point has no airtime for this robot's requests"};
   }
@@ -145,12 +145,17 @@ Result<> ChunkSession::send_request(RobotTime now) {
   is_request_fragmented_ = static_cast<std::size_t>(message.GetCachedSize()) >=
                            kMinMtuPacketBytes - kPacketOverheadBytes;
   ++context_.counters.request_count;
-  const RobotTime overdue_time = now + choose_reply_timeout(now);
+  const RobotTime overdue_time =
+      now + choose_reply_timeout(now) + get_link().get_pacing_time(message.GetCachedSize());
   // A request without a reply supersedes an older refusal.
   if (cycle_.add_request({header, activity_, overdue_time}) > newest_replied_sequence_) {
     clear_refusal();
   }
   return {};
+}
+
+bool ChunkSession::is_coverage_critical() const {
+  return cycle_.get_periodic_time() + get_turnaround() > get_failover_deadline();
 }
 
 // A queue can be newer than the round trips that the estimator knows.
@@ -172,7 +177,9 @@ void ChunkSession::encode_scheduling_fields(proto::ChunkRequest& request) const 
   request.set_activity(demand_.encode_activity());
   request.set_omits_observation(omits_observation());
   request.set_min_period_ns(get_link().get_min_period(activity_).count());
-  request.set_extra_reply_count(std::max<int>(get_link().get_reply_copy_count() - 1, is_failover_));
+  const bool is_loss_costly = is_coverage_critical() || get_turnaround() > active_period_ * 5 / 4;
+  request.set_extra_reply_count(
+      std::max<int>(get_link().get_copy_count(is_loss_costly) - 1, is_failover_));
   const Duration round_trip =
       std::max(path_.get_likely_round_trip(),
                path_.get_min_round_trip() + get_link().get_queueing_allowance() / 2);
@@ -375,8 +382,7 @@ void ChunkSession::schedule_retry(RobotTime now) {
       cycle_.get_next_overdue_time() == RobotTime::max() &&
       (publisher_.get_newest_header().sequence != cycle_.get_newest_sequence() ||
        publisher_.get_coverage_end() <= now);
-  const bool is_urgent = cycle_.get_period() <= active_period_ ||
-                         cycle_.get_periodic_time() + get_turnaround() > get_failover_deadline();
+  const bool is_urgent = cycle_.get_period() <= active_period_ || is_coverage_critical();
   if (has_failed && is_urgent) {
     cycle_.schedule_retry();
   }
@@ -391,8 +397,7 @@ FailoverDetector& ChunkSession::update_detector() {
        .min_round_interval = get_link().get_min_probe_interval(),
        .failover_deadline = get_failover_deadline(),
        .coverage_end = publisher_.get_coverage_end(),
-       .is_coverage_critical =
-           cycle_.get_periodic_time() + get_turnaround() > get_failover_deadline(),
+       .is_coverage_critical = is_coverage_critical(),
        .max_hold_time = scale_duration(context_.options.horizon, kSlowOwnerFraction) -
                         path_.get_min_round_trip()});
   return detector;

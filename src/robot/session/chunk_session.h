@@ -58,6 +58,7 @@ class ChunkSession {
  private:
   bool prepare_observation(RobotTime now);
   Result<> send_request(RobotTime now);
+  [[nodiscard]] bool is_coverage_critical() const;
   [[nodiscard]] Duration get_margin() const;
   [[nodiscard]] Duration choose_reply_timeout(RobotTime now) const;
   void encode_scheduling_fields(proto::ChunkRequest& request) const;

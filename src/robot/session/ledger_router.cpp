@@ -88,8 +88,9 @@ void LedgerRouter::send_probe(RobotTime now, const Endpoint& endpoint) {
 }
 
 bool LedgerRouter::probe_seeds(RobotTime now) {
+  const LinkController& link = context_.message_sender.get_link();
   const std::vector<Endpoint> targets = seeds_.select_probe_targets(
-      now, 2 * context_.message_sender.get_link().get_min_probe_interval());
+      now, (link.is_stalled(now) ? 4 : 2) * link.get_min_probe_interval());
   for (const Endpoint& endpoint : targets) {
     send_probe(now, endpoint);
   }

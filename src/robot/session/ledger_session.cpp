@@ -109,7 +109,7 @@ RobotTime LedgerSession::get_call_time(bool shares_access) const {
   // On a congested or silent link, a retry is as rare as a probe, and travels with one.
   const Duration interval = context_.message_sender.get_link().get_min_probe_interval();
   return std::max(next_call_time_,
-                  *unanswered_call_time_ + (shares_access ? interval / 2 : interval));
+                  *unanswered_call_time_ + (shares_access ? interval / 2 : interval * 5 / 4));
 }
 
 void LedgerSession::stop_boot() {
@@ -264,6 +264,9 @@ LedgerSession::ReportedState LedgerSession::collect_state(RobotTime now) const {
 }
 
 void LedgerSession::handle_timeout(RobotTime now) {
+  if (!std::exchange(has_started_, true)) {
+    schedule_call(now + context_.message_sender.get_link().get_boot_delay());
+  }
   if (!is_booting() && !is_fenced() && chunks_.needs_new_boot()) {
     start_boot(now, context_.leases.get_boot_count());
   }

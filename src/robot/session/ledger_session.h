@@ -71,6 +71,7 @@ class LedgerSession {
   RobotTime next_call_time_;
   Duration max_deferral_{};  // For which the call then waits for another message of the robot.
   std::optional<RobotTime> unanswered_call_time_;  // Set if the next call is a retry.
+  bool has_started_ = false;
   bool is_next_call_periodic_ = false;
   int retry_count_ = 0;         // Since the last change or progress.
   int refused_sync_count_ = 0;  // Since the last sync under cloud control.

@@ -5,12 +5,14 @@
 #include <utility>
 
 #include "protocol/channel_options.h"
+#include "support/common/datagram.h"
 
 // journal/link_control.md has the measurements behind these values.
 namespace fleetbrain {
 namespace {
 
-// The target of the queueing delay at the nominal demand. A higher jitter replaces it.
+// The target of the queueing delay at the nominal demand. It is twice this without large requests,
+// and a higher jitter replaces it.
 constexpr Duration kTargetDelay = 2500us;
 // At the minimum demand the target is higher by this fraction, so that a robot that has yielded
 // more recovers sooner.
@@ -28,17 +30,21 @@ constexpr double kRecoverySpeed = 0.85;
 constexpr double kLargeRequestRecoverySpeed = 0.28;
 // Also the time constant with which the peak delay decays.
 constexpr Duration kMemoryTime = 8s;
+// A stopped recovery starts again after this part of kMemoryTime.
+constexpr double kStoppedRecovery = -1.0 / 3;
 // The response to an outage, and to each further consecutive loss of a large request. A robot
 // without a queue stays this far below 0, so that one such event costs it nothing.
 constexpr double kLevelStep = 0.5;
-// A site's robots power on together, and spread their first requests over this time if they are
-// large.
-constexpr Duration kMaxStartDelay = 800ms;
+// A site's robots power on together. They spread their boots over up to this time, by the size of
+// their requests, and then their first requests over a quarter of it.
+constexpr Duration kMaxBootDelay = 800ms;
 constexpr Duration kMaxProbeInterval = 400ms;
 // No brain has answered for this long in an outage.
 constexpr Duration kOutageTime = 250ms;
 // The delay that robots cause by returning together, on a busy link. On others it is a third.
 constexpr Duration kSurgeDelay = 90ms;
+// After an outage or a very long delay, large requests wait for a probe with less delay than this.
+constexpr Duration kResumeDelay = 80ms;
 // The base delay expires after one to two of these.
 constexpr Duration kWindowDuration = 15s;
 // Keeps the robots of one access point from sending in step.
@@ -48,41 +54,49 @@ constexpr double kMaxTransferFraction = 0.7;
 constexpr Duration kMaxBurstTime = 50ms;
 // A packet is sent twice above this loss rate, and three times above three times this rate.
 constexpr double kAcceptedLossRate = 0.025;
+// One loss keeps the rate above this for about 300 requests.
+constexpr double kRecentLossRate = 1e-6;
 
 double divide_durations(Duration dividend, Duration divisor) {
   return to_seconds(dividend) / to_seconds(divisor);
 }
 
-Duration get_max_start_delay(const RobotOptions& options) {
-  const auto bytes =
-      static_cast<double>(options.min_observation_bytes.value_or(options.observation_bytes));
-  return scale_duration(kMaxStartDelay, std::clamp(bytes / kLargeRequestBytes, 0.25, 1.0));
+// From 0 for a robot without sensor data to 1 for one whose requests are always large.
+double compute_size_weight(const RobotOptions& options) {
+  const std::size_t bytes = options.min_observation_bytes.value_or(options.observation_bytes);
+  return std::min(static_cast<double>(bytes) / kLargeRequestBytes, 1.0);
 }
 
 }  // namespace
 
 LinkController::LinkController(const RobotOptions& options, std::uint64_t random_seed)
-    : demand_(options),
+    : monitor_(/*max_jitter=*/options.horizon / 12),
+      demand_(options),
       horizon_(options.horizon),
       random_(random_seed),
-      start_delay_(scale_duration(get_max_start_delay(options), random_.draw_fraction())),
-      level_(demand_.get_min_rate_level()),
+      boot_delay_(
+          scale_duration(kMaxBootDelay, compute_size_weight(options) * random_.draw_fraction())),
+      level_(options.observation_bytes > kMinMtuPacketBytes ? demand_.get_min_rate_level()
+                                                            : LinkDemand::kIdleLevel / 2),
       surge_delay_(demand_.limits_large_requests(level_) ? kSurgeDelay : kSurgeDelay / 3),
       window_level_(level_) {}
 
 void LinkController::record_uplink(RobotTime now, const Endpoint& destination,
                                    const proto::UplinkMessage& message) {
-  start_time_ = start_time_.value_or(now + start_delay_);
+  if (!start_time_) {
+    start_time_ = now + random_.draw_duration(0ns, kMaxBootDelay / 4);
+  }
   if (message.has_chunk_request()) {
     record_request(now, destination, message.chunk_request());
   }
-  if (!message.has_probe()) {
+  if (!message.has_probe() && !message.has_boot_request()) {
     return;
   }
   probe_time_ = probe_time_.value_or(now);
-  if (std::exchange(silent_time_, now - *probe_time_) < kOutageTime &&
+  if (std::exchange(silent_time_, now - *probe_time_ - monitor_.get_base_delay()) < kOutageTime &&
       silent_time_ >= kOutageTime) {
     surge_delay_ = is_busy() ? kSurgeDelay : kSurgeDelay / 3;
+    stall_time_ = is_busy() ? std::optional(now) : std::nullopt;
     change_level(kLevelStep);
   }
 }
@@ -95,7 +109,7 @@ void LinkController::record_request(RobotTime now, const Endpoint& destination,
   // A full queue drops a fragment of almost every large request, and its delay no longer grows.
   if (monitor_.get_consecutive_loss_count() > 1 && monitor_.is_request_large()) {
     change_level(kLevelStep);
-    recovery_progress_ = std::min(recovery_progress_, 0.0);
+    recovery_progress_ = kStoppedRecovery;
   }
   if (monitor_.get_consecutive_loss_count() > 0) {
     window_level_ = level_;
@@ -107,7 +121,8 @@ void LinkController::record_downlink(RobotTime now, const Endpoint& source,
   probe_time_.reset();
   silent_time_ = {};
   const auto record_reply = [&](const auto& reply) {
-    if (const auto delay = monitor_.record_reply(now, reply.sequence(), reply.schedule())) {
+    if (const auto delay =
+            monitor_.record_reply(now, reply.sequence(), reply.schedule(), message.has_chunk())) {
       const bool is_first_reply = !std::exchange(has_limits_, true);
       demand_.update_limits(reply.schedule(), is_first_reply ? 0 : level_);
       level_ = is_first_reply ? std::min(level_, demand_.get_min_rate_level()) : level_;
@@ -125,8 +140,12 @@ void LinkController::record_downlink(RobotTime now, const Endpoint& source,
 }
 
 void LinkController::record_delay(RobotTime now, Duration delay) {
+  if (delay < kResumeDelay) {
+    stall_time_.reset();
+  } else if (delay >= horizon_ / 2 || !has_limits_) {
+    stall_time_ = stall_time_.value_or(now);
+  }
   standing_delay_ = std::min(std::exchange(newest_delay_, delay), delay);
-  delay_time_ = now;
 }
 
 void LinkController::handle_sample(RobotTime now, Duration queueing_delay) {
@@ -173,7 +192,7 @@ double LinkController::update_recovery(Duration elapsed, Duration target) {
   const Duration clear_delay =
       std::max(std::min(mean_delay_, 2 * standing_delay_), mean_delay_ - 2 * monitor_.get_jitter());
   if (monitor_.has_jitter() && (speed > 0 ? clear_delay > target : mean_delay_ > target * 2 / 3)) {
-    recovery_progress_ = -1.0 / 3;
+    recovery_progress_ = kStoppedRecovery;
     return 0;
   }
   recovery_progress_ = std::min(recovery_progress_ + divide_durations(elapsed, kMemoryTime), 1.0);
@@ -190,8 +209,9 @@ double LinkController::get_level() const {
 }
 
 Duration LinkController::compute_target_delay() const {
-  const double fraction = std::max(level_, 0.0) / demand_.get_min_rate_level();
-  return scale_duration(std::max(kTargetDelay, monitor_.get_jitter()),
+  const double fraction = std::clamp(level_ / demand_.get_min_rate_level(), 0.0, 1.0);
+  const bool is_large = demand_.get_nominal_bytes() > kLargeRequestBytes;
+  return scale_duration(std::max(is_large ? kTargetDelay : 2 * kTargetDelay, monitor_.get_jitter()),
                         1 + kTargetGrowth * fraction * fraction);
 }
 
@@ -231,18 +251,26 @@ double LinkController::get_max_bytes() const {
          monitor_.get_bytes_per_second();
 }
 
-bool LinkController::admits_request(RobotTime now) const {
-  if (probe_time_ && !has_spare_airtime() && monitor_.is_request_fragmented()) {
-    return false;
-  }
-  return !is_congested() || standing_delay_ < horizon_ / 6 ||
-         now > delay_time_ + 2 * kMaxProbeInterval;
+bool LinkController::is_stalled(RobotTime now) const {
+  const bool is_large = has_limits_ ? monitor_.is_request_large()
+                                    : get_observation_budget(activity_) > kLargeRequestBytes;
+  return is_large && stall_time_ && now < *stall_time_ + kMemoryTime;
 }
 
-// Behind a queue, retries must not raise the rate.
-RobotTime LinkController::get_earliest_request_time() const {
-  const Duration min_gap = is_congested() ? get_min_period(Activity::kActive) * 3 / 4 : 0ns;
-  return std::max(monitor_.get_request_time() + min_gap, start_time_.value_or(RobotTime{}));
+RobotTime LinkController::get_earliest_request_time(Activity activity) const {
+  RobotTime time = start_time_.value_or(RobotTime{});
+  if (probe_time_ && is_busy() && monitor_.is_request_fragmented() && monitor_.is_reply_awaited()) {
+    time = std::max(time, *probe_time_ + 2 * kMaxProbeInterval);
+  }
+  // Behind a queue, retries must not raise the rate, and a long queue gets time to drain.
+  const bool is_shed = level_ > demand_.get_shedding_level();
+  if (is_congested() || is_shed) {
+    const Duration min_gap =
+        std::max(get_min_period(is_shed ? activity : Activity::kActive) * 3 / 4,
+                 std::min(standing_delay_, kMaxProbeInterval));
+    time = std::max(time, monitor_.get_request_time() + min_gap);
+  }
+  return time;
 }
 
 Duration LinkController::get_queueing_allowance() const {
@@ -258,8 +286,9 @@ Duration LinkController::get_min_start_delay(Activity activity) const {
 
 Duration LinkController::get_min_probe_interval() const {
   Duration interval = silent_time_ >= kOutageTime ? (is_busy() ? silent_time_ : kOutageTime) : 0ns;
-  // Small requests go on during an outage. Fragmented ones do not, and probes take their turns.
-  if (monitor_.is_request_fragmented()) {
+  // Frequent small requests show the end of an outage by themselves.
+  if (monitor_.is_request_fragmented() ||
+      (!is_busy() && monitor_.get_request_interval() > kOutageTime / 2)) {
     interval = std::min(interval, demand_.get_period(level_, activity_));
   }
   // On a busy link, unanswered probes are more likely to be queued than lost.
@@ -267,10 +296,11 @@ Duration LinkController::get_min_probe_interval() const {
     interval = std::max(
         interval, scale_duration(kOutageTime, std::min(level_ / LinkDemand::kIdleLevel, 1.0)));
   }
+  interval = std::max({interval, surge_delay_, 2 * std::min(newest_delay_, predict_delay())});
   // No chunk is of use after such a round trip, whether or not it has become the base delay.
-  interval = std::max(interval, monitor_.get_round_trip() - horizon_ / 2);
-  return std::min(std::max({interval, surge_delay_, 2 * std::min(newest_delay_, predict_delay())}),
-                  kMaxProbeInterval);
+  const Duration excess_round_trip =
+      std::min(2 * monitor_.get_round_trip() - horizon_, kMaxProbeInterval * 3 / 2);
+  return std::max(std::min(interval, kMaxProbeInterval), excess_round_trip);
 }
 
 Duration LinkController::get_pacing_time(std::size_t message_bytes) const {
@@ -284,12 +314,17 @@ Duration LinkController::get_pacing_time(std::size_t message_bytes) const {
 }
 
 // Behind a queue, copies of small messages would multiply the traffic that fills it.
-int LinkController::get_reply_copy_count() const {
+int LinkController::get_copy_count(bool is_loss_costly) const {
   if (is_congested() && !monitor_.is_request_fragmented()) {
     return 1;
   }
   const double loss_rate = monitor_.get_loss_rate();
-  return 1 + (loss_rate > kAcceptedLossRate ? 1 : 0) + (loss_rate > 3 * kAcceptedLossRate ? 1 : 0);
+  // The first of two copies also has half the jitter.
+  const bool is_copy_useful =
+      has_spare_airtime() && surge_delay_ < kTargetDelay &&
+      (monitor_.get_jitter() > horizon_ / 64 || (is_loss_costly && loss_rate > kRecentLossRate));
+  return 1 + (is_copy_useful || loss_rate > kAcceptedLossRate ? 1 : 0) +
+         (loss_rate > 3 * kAcceptedLossRate ? 1 : 0);
 }
 
 // A group repairs one loss, so it should expect a third of one.

@@ -23,10 +23,11 @@ class LinkController {
   [[nodiscard]] std::size_t get_observation_budget(Activity activity) const {
     return demand_.get_observation_budget(get_level(), activity, get_max_bytes());
   }
+  [[nodiscard]] Duration get_boot_delay() const { return boot_delay_; }
   // It applies to retries and other extra requests too.
-  [[nodiscard]] RobotTime get_earliest_request_time() const;
-  // If false, the robot sends a probe instead of the request, whose reply can change the result.
-  [[nodiscard]] bool admits_request(RobotTime now) const;
+  [[nodiscard]] RobotTime get_earliest_request_time(Activity activity) const;
+  // If true, the robot sends probes instead of requests. A prompt reply ends that.
+  [[nodiscard]] bool is_stalled(RobotTime now) const;
   // The time that a reply may spend in a queue that the round trips do not show yet.
   [[nodiscard]] Duration get_queueing_allowance() const;
   // It applies as far as the coverage allows.
@@ -35,11 +36,11 @@ class LinkController {
   [[nodiscard]] Duration get_min_probe_interval() const;
   [[nodiscard]] bool has_spare_airtime() const { return level_ <= 0; }
 
-  // The redundancy of the next request and of its reply.
-  [[nodiscard]] int get_request_copy_count() const {
-    return monitor_.is_request_fragmented() ? 1 : get_reply_copy_count();
-  }
-  [[nodiscard]] int get_reply_copy_count() const;
+  // Of the next chunk, and of its request unless that is fragmented. `is_loss_costly` means that a
+  // retry would come too late.
+  [[nodiscard]] int get_copy_count(bool is_loss_costly) const;
+  // Of the newest request.
+  [[nodiscard]] bool is_request_fragmented() const { return monitor_.is_request_fragmented(); }
   [[nodiscard]] std::uint8_t get_parity_group_size() const;
   // The time over which the fragments of a message are spread; 0 for no limit.
   [[nodiscard]] Duration get_pacing_time(std::size_t message_bytes) const;
@@ -66,7 +67,7 @@ class LinkController {
   LinkDemand demand_;
   Duration horizon_;
   Random random_;
-  Duration start_delay_;
+  Duration boot_delay_;
   double level_;  // The integral term.
   double proportional_level_ = 0;
   double recovery_progress_ = 1;  // At most 1. The recovery starts above 0.
@@ -79,13 +80,14 @@ class LinkController {
   Duration surge_delay_;  // Expected from the robots that power on or return with this one.
   std::optional<RobotTime> start_time_;
   std::optional<RobotTime> sample_time_;  // Of the newest reply to a request.
-  RobotTime delay_time_;                  // Of newest_delay_.
-  RobotTime window_time_;                 // The start of the monitor's current window.
-  double window_level_;                   // The lowest level_ since then, or since a loss.
-  std::optional<RobotTime> probe_time_;   // Of the first probe since any brain's newest message.
-  Duration silent_time_{};                // From then to the newest probe.
-  Activity activity_ = Activity::kIdle;   // Of the newest request.
-  bool has_limits_ = false;               // An owner has stated the minimum rates.
+  std::optional<RobotTime> stall_time_;
+  RobotTime window_time_;  // The start of the monitor's current window.
+  double window_level_;    // The lowest level_ since then, or since a loss.
+  std::optional<RobotTime>
+      probe_time_;          // Of the first probe or boot call since any brain's newest message.
+  Duration silent_time_{};  // From then to the newest probe.
+  Activity activity_ = Activity::kIdle;  // Of the newest request.
+  bool has_limits_ = false;              // An owner has stated the minimum rates.
 };
 
 }  // namespace fleetbrain

@@ -30,6 +30,7 @@ class LinkDemand {
   // Takes the nominal and minimum rates from the owner.
   void update_limits(const proto::RequestSchedule& schedule, double level);
 
+  [[nodiscard]] double get_nominal_bytes() const { return nominal_bytes_; }
   [[nodiscard]] Duration get_nominal_period() const { return nominal_period_; }
   [[nodiscard]] Duration get_period(double level, Activity activity) const;
   // In bytes of tensor data; 0 for no budget. `max_bytes` lowers it, but not below the minimum.

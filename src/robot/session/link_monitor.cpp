@@ -11,6 +11,8 @@ namespace {
 
 // The jitter and the loss rate are means of about this many requests.
 constexpr int kMeanSampleCount = 32;
+// Fragments that arrive over a longer time have been paced or resent.
+constexpr Duration kMaxJitterSpread = 80ms;
 // A request and its chunk can take this much longer than a probe and its reply, without a queue.
 constexpr Duration kProbeSlack = 8ms;
 
@@ -53,18 +55,22 @@ void LinkMonitor::update_loss_rate(const Request& request) {
 }
 
 std::optional<Duration> LinkMonitor::record_reply(RobotTime now, std::uint64_t sequence,
-                                                  const proto::RequestSchedule& schedule) {
+                                                  const proto::RequestSchedule& schedule,
+                                                  bool is_chunk) {
   const auto request = std::ranges::find(requests_, sequence, &Request::sequence);
   if (request == requests_.end() || request->reply_count == request->expected_reply_count ||
       ++request->reply_count > 1) {
     return std::nullopt;
   }
+  if (!is_chunk) {
+    request->expected_reply_count = 1;
+  }
   record_arrival(sequence);
   if (std::next(request) != requests_.end() && std::next(request)->sequence != 0) {
     Request& previous = *std::next(request);
+    request_interval_ = request->send_time - previous.send_time;
     // A brain does not answer a request that a newer one has replaced in its queue.
-    previous.is_missing |=
-        request->send_time - previous.send_time > Duration{schedule.hold_time_ns()};
+    previous.is_missing |= request_interval_ > Duration{schedule.hold_time_ns()};
     update_loss_rate(previous);
   }
   Duration round_trip = now - request->send_time;
@@ -75,8 +81,13 @@ std::optional<Duration> LinkMonitor::record_reply(RobotTime now, std::uint64_t s
   const double seconds_per_byte = to_seconds(transfer_time) / request->byte_count;
   seconds_per_byte_ =
       std::min(seconds_per_byte, std::midpoint(seconds_per_byte, seconds_per_byte_));
-  update_jitter(schedule.arrival_time_us() + schedule.reassembly_time_us() -
+  update_jitter(schedule.arrival_time_us() +
+                static_cast<std::uint32_t>(std::min(transfer_time, kMaxJitterSpread) / 1us) -
                 static_cast<std::uint32_t>(request->send_time.time_since_epoch() / 1us));
+  // Jitter or a slow link would also spread the fragments. Collisions delay them all together.
+  if (request->byte_count > kLargeRequestBytes) {
+    jitter_ = std::min(jitter_, kProbeSlack + 2 * transfer_time);
+  }
   // The first of a request's packets to arrive has that much less jitter than the reply.
   return subtract_base_delay(round_trip - transfer_time) - jitter_ -
          jitter_ / count_packets(request->byte_count);
@@ -132,7 +143,8 @@ void LinkMonitor::update_jitter(std::uint32_t transit_time_us) {
     const Duration sample =
         std::min(std::chrono::abs(changes_[0]), sample_count_ > 1 ? limit : round_trip_);
     sample_count_ = std::min(sample_count_ + 1, kMeanSampleCount);
-    jitter_ = std::min(jitter_ + (sample - jitter_) / sample_count_, 3 * std::max(-low, high));
+    jitter_ = std::min(
+        {jitter_ + (sample - jitter_) / sample_count_, 3 * std::max(-low, high), max_jitter_});
   }
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <limits>
 #include <optional>
@@ -14,17 +15,25 @@ namespace fleetbrain {
 // Measures the path to the owner, by matching its replies to requests and probes.
 class LinkMonitor {
  public:
+  explicit LinkMonitor(Duration max_jitter) : max_jitter_(max_jitter) {}
+
   void record_request(RobotTime now, const Endpoint& destination,
                       const proto::ChunkRequest& message);
   // For the first copy of a reply, both return its queueing delay: the round trip less the hold
   // time, the transfer time, the base delay and the mean jitter. Jitter can make it negative.
   std::optional<Duration> record_reply(RobotTime now, std::uint64_t sequence,
-                                       const proto::RequestSchedule& schedule);
+                                       const proto::RequestSchedule& schedule, bool is_chunk);
   std::optional<Duration> record_probe_reply(RobotTime now, const Endpoint& source,
                                              const proto::ProbeReply& reply);
   // The base delay is the minimum round trip in the current window and the previous one.
   void start_window();
 
+  // 0 while it is unknown.
+  [[nodiscard]] Duration get_base_delay() const {
+    return std::min({min_round_trips_[0], min_round_trips_[1], round_trip_});
+  }
+  // Between the newest answered request and its predecessor.
+  [[nodiscard]] Duration get_request_interval() const { return request_interval_; }
   // The newest, without the hold time and the transfer time.
   [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
   // The mean change of the uplink's delay between requests.
@@ -40,6 +49,7 @@ class LinkMonitor {
   [[nodiscard]] int get_consecutive_loss_count() const { return consecutive_loss_count_; }
   // Of the newest request.
   [[nodiscard]] RobotTime get_request_time() const { return requests_[0].send_time; }
+  [[nodiscard]] bool is_reply_awaited() const { return requests_[0].sequence > arrived_sequence_; }
   [[nodiscard]] bool is_request_fragmented() const;
   [[nodiscard]] bool is_request_large() const {
     return requests_[0].byte_count > kLargeRequestBytes;
@@ -60,6 +70,7 @@ class LinkMonitor {
   void update_jitter(std::uint32_t transit_time_us);
   Duration subtract_base_delay(Duration round_trip);
 
+  Duration max_jitter_;
   Endpoint owner_;
   std::array<Request, 4> requests_;     // Newest first.
   RobotTime probe_time_;                // Of the newest answered probe.
@@ -67,13 +78,14 @@ class LinkMonitor {
   std::array<Duration, 2> min_round_trips_{1h, 1h};  // Newest first.
   Duration excess_delay_{};  // Of the newest round trip over the base delay.
   Duration round_trip_{};
+  Duration request_interval_{};
   bool is_owner_new_ = false;
   std::optional<std::uint32_t> transit_time_us_;  // On two clocks, modulo 2^32.
   std::array<Duration, 6> changes_{};             // Of transit_time_us_, newest first.
   Duration jitter_{};
   int sample_count_ = 0;
   double seconds_per_byte_ = 0;
-  double loss_rate_ = 0;
+  double loss_rate_ = 0.001;
   int consecutive_loss_count_ = 0;
 };
 

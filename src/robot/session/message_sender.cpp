@@ -17,8 +17,9 @@ bool MessageSender::send_message(RobotTime now, const Endpoint& destination,
   }
   send_time_ = now;
   link_.record_uplink(now, destination, message);
-  const int copy_count = message.has_chunk_request() ? link_.get_request_copy_count() : 1;
-  for (int index = 1; index < copy_count; ++index) {
+  const std::uint32_t copy_count =
+      link_.is_request_fragmented() ? 0 : message.chunk_request().extra_reply_count();
+  for (std::uint32_t index = 0; index < copy_count; ++index) {
     channel_.send_message(now.time_since_epoch(), destination, message, lifetime);
   }
   environment_.observe_uplink(now, destination, message);

@@ -34,6 +34,20 @@ TEST_F(FailoverTest, CongestedLinkGetsFewerProbesThanRequests) {
   EXPECT_EQ(cluster.ticks.back().source, CommandSource::kChunk);
 }
 
+// With a queue for each flow, only the owner's probes wait behind a slow transfer.
+TEST_F(FailoverTest, OwnerWithATransferInProgressHasNotFailed) {
+  proto::DownlinkMessage fragmented_message;
+  fragmented_message.mutable_go_local()->mutable_detail()->resize(3000);
+  cluster.brains[0].is_silent = true;
+  for (int index = 0; index < 15; ++index) {
+    cluster.send_to_robot(0, fragmented_message, 0ms);
+    cluster.run_for(kProgressInterval);
+  }
+  EXPECT_EQ(cluster.get_status().owner_id, BrainId{0});
+  cluster.run_for(300ms);
+  EXPECT_EQ(cluster.get_status().owner_id, BrainId{1});
+}
+
 TEST_F(FailoverTest, AdoptionIsReportedAndTheNewStandbyIsUsed) {
   cluster.modify_sync_reply = [&](const proto::SyncRequest& request, proto::SyncReply& reply) {
     if (request.adopted_epoch() == 2 && request.standby_epoch() == 0) {

@@ -62,7 +62,7 @@ class ScriptedLink {
     proto::ChunkRequest& request = *message.mutable_chunk_request();
     request.set_sequence(++sequence_);
     request.set_activity(activity == kActive ? proto::ACTIVITY_ACTIVE : proto::ACTIVITY_IDLE);
-    request.set_extra_reply_count(controller.get_reply_copy_count() - 1);
+    request.set_extra_reply_count(get_copy_count() - 1);
     sent_bytes_ = std::min(controller.get_observation_budget(activity), max_frame_bytes);
     request.add_tensors()->mutable_data()->resize(sent_bytes_);
     controller.record_uplink(now, owner, message);
@@ -96,6 +96,9 @@ class ScriptedLink {
     proto::LinkReport report;
     controller.fill_report(report);
     return report.degradation();
+  }
+  [[nodiscard]] int get_copy_count() const {
+    return controller.get_copy_count(/*is_loss_costly=*/false);
   }
   [[nodiscard]] bool has_nominal_demand() const {
     return get_degradation() == proto::LINK_DEGRADATION_NONE;
@@ -152,14 +155,34 @@ TEST(LinkDemandTest, CongestionDoesNotRaiseTheMinimumIdleRate) {
   EXPECT_EQ(demand.get_period(3, kIdle), 400ms);
 }
 
-TEST(LinkControllerTest, StartsAtTheMinimumDemandAtEverySize) {
-  for (const std::size_t byte_count : {std::size_t{256}, kNominalBytes}) {
+TEST(LinkControllerTest, StartsAtTheMinimumDemandIfRequestsAreFragmented) {
+  for (const std::size_t byte_count : {std::size_t{2000}, kNominalBytes}) {
     ScriptedLink link(byte_count, byte_count / 4, /*exchange_count=*/1);
     EXPECT_GT(link.controller.get_min_period(kActive), 170ms);
     EXPECT_GT(link.controller.get_min_period(kIdle), 350ms);
     link.run_exchanges(150);
     EXPECT_TRUE(link.has_nominal_demand()) << byte_count;
   }
+}
+
+TEST(LinkControllerTest, SmallRequestsStartAtALowerIdleRate) {
+  ScriptedLink link(256, 256, /*exchange_count=*/1);
+  EXPECT_GT(link.controller.get_min_period(kIdle), 170ms);
+  EXPECT_EQ(link.controller.get_min_period(kActive), 0ns);
+  link.run_exchanges(15);
+  EXPECT_TRUE(link.has_nominal_demand());
+}
+
+TEST(LinkControllerTest, ProbesOfADistantOwnerAreNoOutage) {
+  ScriptedLink link(256, 256);
+  link.owner.port = 2;
+  for (int round = 0; round < 5; ++round) {
+    link.run_exchanges(1, 150ms, 150ms);
+    for (int index = 0; index < 4; ++index) {
+      link.send_probe();
+    }
+  }
+  EXPECT_TRUE(link.has_nominal_demand());
 }
 
 TEST(LinkControllerTest, YieldsToAQueueOfRepliesAndRecovers) {
@@ -237,7 +260,7 @@ TEST(LinkControllerTest, AnOutageSlowsProbesAndCountsAsOneLoss) {
   EXPECT_EQ(link.controller.get_min_probe_interval(), 250ms);
   link.exchange_probe();
   link.run_exchanges(1);
-  EXPECT_EQ(link.controller.get_reply_copy_count(), 1);
+  EXPECT_EQ(link.get_copy_count(), 1);
   EXPECT_EQ(link.controller.get_min_period(kActive), 0ns);
   link.run_exchanges(10);
   EXPECT_TRUE(link.has_nominal_demand());
@@ -263,13 +286,26 @@ TEST(LinkControllerTest, RequestsThatWaitInTheOwnerAreNoLosses) {
   EXPECT_TRUE(link.has_nominal_demand());
 }
 
-TEST(LinkControllerTest, SendsNoRequestIntoALongQueueUntilItsSampleExpires) {
+TEST(LinkControllerTest, RequestsWaitForALongQueueToDrain) {
   ScriptedLink link;
   link.run_exchanges(3, 600ms);
-  EXPECT_FALSE(link.controller.admits_request(link.now + 500ms));
-  EXPECT_TRUE(link.controller.admits_request(link.now + 2s));
+  EXPECT_TRUE(link.controller.is_stalled(link.now));
+  link.exchange_probe(300ms);
+  EXPECT_TRUE(link.controller.is_stalled(link.now));
+  EXPECT_FALSE(link.controller.is_stalled(link.now + 10s));
   link.exchange_probe(20ms);
-  EXPECT_TRUE(link.controller.admits_request(link.now + 100ms));
+  EXPECT_FALSE(link.controller.is_stalled(link.now));
+}
+
+TEST(LinkControllerTest, LargeRequestsOnABusyLinkWaitForTheReplyToAProbe) {
+  ScriptedLink link(kNominalBytes, kMinBytes, /*exchange_count=*/20);
+  link.send_request();
+  link.send_probe();
+  EXPECT_GT(link.controller.get_earliest_request_time(kActive), link.now + 500ms);
+  EXPECT_EQ(link.controller.get_min_probe_interval(), 250ms);
+  link.exchange_probe();
+  EXPECT_LT(link.controller.get_earliest_request_time(kActive), link.now);
+  EXPECT_LT(link.controller.get_min_probe_interval(), 10ms);
 }
 
 TEST(LinkControllerTest, RedundancyFollowsRecentLoss) {
@@ -277,14 +313,16 @@ TEST(LinkControllerTest, RedundancyFollowsRecentLoss) {
   for (const int expected_count : {1, 2, 2, 3}) {
     link.lose_requests(1);
     link.run_exchanges(1);
-    EXPECT_EQ(link.controller.get_request_copy_count(), expected_count);
+    EXPECT_EQ(link.get_copy_count(), expected_count);
   }
   ScriptedLink congested_link = link;
   congested_link.run_exchanges(10, 80ms);
-  EXPECT_EQ(congested_link.controller.get_request_copy_count(), 1);
+  EXPECT_EQ(congested_link.get_copy_count(), 1);
   link.run_exchanges(60);
-  EXPECT_EQ(link.controller.get_request_copy_count(), 1);
-  EXPECT_EQ(link.controller.get_reply_copy_count(), 1);
+  EXPECT_EQ(link.get_copy_count(), 1);
+  EXPECT_EQ(link.controller.get_copy_count(/*is_loss_costly=*/true), 2);
+  link.run_exchanges(400);
+  EXPECT_EQ(link.controller.get_copy_count(/*is_loss_costly=*/true), 1);
 }
 
 // The frames are far below the budget, so no queue shows that the budget would not fit.
