@@ -54,3 +54,39 @@ Trials also follow ordinary stalls. On `heavy_tail.toml`, seeds 1-7, avoidable f
   other. The promise and the checker allow a third failure while another brain fault is recent.
 - **Counting a warm-up as a timely batch** let a brain that had restarted while slowed quarantine its first
   robot (fuzzer seed 8021466). A brain without a measured batch now runs the example before any trial.
+
+## Counting every failed batch
+
+Once histories recorded each failed batch, 41 of 5,000 fuzzer seeds broke the bound, although the checker allowed
+one more batch for every brain fault. The [review](check_review.md) then reduced that to one in total.
+
+| Cause | Change |
+|---|---|
+| The first quarantine used the warm-up time, and ended before the worker had restarted | It grows while the worker is down. A floor of 1 s would have fitted only the simulator |
+| The owner and the leader both lost the quarantine | The robot carries it, packed into `trial_count`, which the SDK of 0.2.0 also returns |
+| A request that had waited started a trial after its robot had moved | A trial takes a fresh request |
+| Each scene change ran another input of a hanging robot | A request that supersedes a running one is a trial, which nothing supersedes |
+| The robot left during its trial | Neither the owner nor the ledger asks it to, and the next owner waits for an overdue trial |
+| Three stalls in a row quarantined a healthy arm for 3 s | The overruns needed follow the measured stall rate. On `long_stalls.toml`, seeds 1-5, no arm got more than two refusals with that reason |
+| Any probe during a batch made the robot a suspect, so one slowdown could blame it (seed 71017565) | Only a late batch does |
+| Robots that shared a crash needed 8 and then 64 trials | The culprit's quarantine clears the others |
+
+The first two changes fixed 38 of the 41 seeds. The stricter check then failed 32 of 8,000. The next three were
+measured only together. Rejected:
+
+- **No trial at all for a robot that leaves a running batch:** 37 of those 8,000 seeds failed in place of 32.
+- **Adopting a carried trial count on every request** turned the brain's own precaution into a suspicion, and kept
+  a healthy arm in fallback for 3.5 s (`slow_brain.toml`, seed 4).
+- **A trial after two consecutive owners without an answer** fixed at most one of 22 seeds.
+- **Measuring the round trip with the probes of a boot** was meant to stop false failovers from a distant first
+  owner. Robots then paused their requests for seconds, and 9 more of 3,000 seeds violated P4. The mechanism is unknown.
+
+## What remains
+
+On seeds 600001-620000, 34 break the bound. Only the seeds with a raising, slow, crashing or hanging input of over
+300 ms were run. The histories that were read, of an earlier range, had these causes:
+
+- The robot changes owner before any reply has told it of the failure: after packet loss, a false failover at
+  boot, or several brain faults in a row. Its next owner cannot tell it from a healthy robot.
+- Two copies of a brain each run the input twice.
+- Every brain restarts while the trial hangs, so its result is never known.
