@@ -48,6 +48,12 @@ struct FaultSpan {
   std::string description;
   Duration start{};
   std::optional<Duration> end;
+  std::vector<std::uint32_t> brains;  // Those that it hit.
+  // The remaining figures are the whole fleet's from `start` until `cost_end`.
+  Duration cost_end{};
+  double avoidable_fallback_s = 0;  // Summed over the robots.
+  double excused_fallback_s = 0;
+  std::uint64_t owner_change_count = 0;
 };
 
 struct Report {
@@ -61,7 +67,7 @@ struct Report {
   // The robots with the most avoidable fallback, as "<site>/<robot id>" and milliseconds.
   std::vector<std::pair<std::string, double>> worst_robots;
   std::vector<TimelinePoint> timeline;
-  std::vector<FaultSpan> faults;
+  std::vector<FaultSpan> faults;  // In order of their starts.
 
   [[nodiscard]] ExitStatus get_exit_status() const {
     if (metrics.violation_count > 0) {

@@ -6,6 +6,8 @@ namespace fleetbrain::sim {
 namespace {
 
 constexpr std::size_t kListedRobotCount = 10;
+// A fault's cost includes this much time after its end.
+constexpr Duration kFaultRecoveryDuration = 2s;
 
 double get_ratio(auto numerator, auto denominator) {
   return denominator > 0 ? static_cast<double>(numerator) / static_cast<double>(denominator) : 0;
@@ -166,13 +168,50 @@ void add_timeline(const RunContext& context, const Availability& availability, c
     point.capacity_per_s = availability.get_chunk_capacity(interval) / length_s;
     report.timeline.push_back(point);
   }
-  for (const AppliedFault& applied : context.faults) {
-    FaultSpan& span = report.faults.emplace_back(FaultSpan{
-        describe_fault(*context.scenario, *applied.fault), applied.interval.start - origin});
-    if (applied.interval.end != kEndOfTime) {
-      span.end = applied.interval.end - origin;
+}
+
+// Includes each bin that overlaps `interval`.
+Counters sum_counters(const Totals& totals, const Interval& interval) {
+  Counters sum;
+  for (std::size_t index = 0; index < totals.bins.size(); ++index) {
+    if (totals.get_bin_interval(index).intersect_with(interval).get_length() > Duration{}) {
+      sum += totals.bins[index].counters;
     }
   }
+  return sum;
+}
+
+// The cost of a fault without an end is counted until the next fault starts.
+Duration find_cost_end(const RunContext& context, const Interval& fault) {
+  if (fault.end != kEndOfTime) {
+    return fault.end + kFaultRecoveryDuration;
+  }
+  Duration end = context.measured.end;
+  for (const AppliedFault& other : context.faults) {
+    if (other.interval.start > fault.start) {
+      end = std::min(end, other.interval.start);
+    }
+  }
+  return std::max(end, fault.start + kFaultRecoveryDuration);
+}
+
+void add_faults(const RunContext& context, const Totals& totals, Report& report) {
+  const Duration origin = context.measured.start;
+  for (const AppliedFault& applied : context.faults) {
+    const auto [start, end] = applied.interval;
+    const Duration cost_end =
+        std::min(find_cost_end(context, applied.interval), context.measured.end);
+    const Counters sum = sum_counters(totals, {start, cost_end});
+    report.faults.push_back({.description = describe_fault(*context.scenario, *applied.fault),
+                             .start = start - origin,
+                             .end = end != kEndOfTime ? std::optional(end - origin) : std::nullopt,
+                             .brains = applied.brains,
+                             .cost_end = cost_end - origin,
+                             .avoidable_fallback_s = to_robot_seconds(sum.avoidable_ticks),
+                             .excused_fallback_s = to_robot_seconds(count_excused_ticks(sum)),
+                             .owner_change_count = sum.adoptions});
+  }
+  std::ranges::stable_sort(report.faults, {}, &FaultSpan::start);
 }
 
 void add_worst_robots(Totals& totals, Report& report) {
@@ -224,6 +263,7 @@ Report build_report(const RunContext& context, const Availability& availability,
   set_motion_metrics(totals, metrics);
   set_brain_metrics(context, sum, metrics);
   add_timeline(context, availability, totals, report);
+  add_faults(context, totals, report);
   add_worst_robots(totals, report);
   totals.truncate_violations();
   report.violations = std::move(totals.violations);

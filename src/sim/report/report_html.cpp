@@ -22,7 +22,11 @@ polyline { fill: none; stroke: currentColor; stroke-width: 1.5; stroke-linejoin:
 .series0 { color: #1f6fd0; } .series1 { color: #c77700; } .series2 { color: #1a8a4a; }
 .fault { color: #d33a2c; } .fault rect { fill: #d33a2c14; }
 .fault path { stroke: currentColor; stroke-dasharray: 3 3; }
-ul, ol { margin: 0; } pre { overflow-x: auto; }
+ul { margin: 0; } pre, .table { overflow-x: auto; }
+table { width: 100%; border-collapse: collapse; font-variant-numeric: tabular-nums; }
+th, td { padding: 3px 14px 3px 0; border-bottom: 1px solid #8883; text-align: left; }
+th { max-width: 150px; font-size: 13px; vertical-align: bottom; }
+td:nth-child(-n+4) { white-space: nowrap; }
 dl { columns: 340px; column-gap: 36px; margin: 0; font-variant-numeric: tabular-nums; }
 dl div { display: flex; justify-content: space-between; border-bottom: 1px solid #8883;
   break-inside: avoid; }
@@ -42,12 +46,12 @@ std::string render_list(std::string_view heading, std::string_view tag,
 std::string render_plots(const Scenario& scenario, const Report& report) {
   using Point = TimelinePoint;
   const std::pair<std::string_view, std::vector<PlotSeries>> plots[] = {
-      {"Avoidable fallback, ppm of ticks", {{"avoidable", &Point::avoidable_fallback_ppm}}},
-      {"Excused fallback, ppm of ticks", {{"excused", &Point::excused_fallback_ppm}}},
+      {"Avoidable fallback, ticks per million", {{"avoidable", &Point::avoidable_fallback_ppm}}},
+      {"Excused fallback, ticks per million", {{"excused", &Point::excused_fallback_ppm}}},
       {"Latency, ms", {{"p99", &Point::latency_p99_ms}, {"p50", &Point::latency_p50_ms}}},
       {"Chunks per second", {{"run", &Point::chunks_per_s}, {"capacity", &Point::capacity_per_s}}},
       {"Missed chunks per second",
-       {{"late", &Point::late_chunks_per_s}, {"go_local", &Point::go_local_per_s}}},
+       {{"late", &Point::late_chunks_per_s}, {"sent local", &Point::go_local_per_s}}},
       {"Events per second",
        {{"owner changes", &Point::owner_changes_per_s}, {"picks", &Point::picks_per_s}}}};
   std::string html = "<h2>Over the measured time</h2>\n<div class=\"plots\">\n";
@@ -57,9 +61,38 @@ std::string render_plots(const Scenario& scenario, const Report& report) {
   return html + "</div>\n";
 }
 
-std::string format_fault(const FaultSpan& fault) {
-  return fmt::format("{}, at {:.2f} s{}", escape_html(fault.description), to_seconds(fault.start),
-                     fault.end ? fmt::format(" until {:.2f} s", to_seconds(*fault.end)) : "");
+std::string render_fault_row(const std::vector<FaultSpan>& faults, std::size_t index) {
+  const FaultSpan& fault = faults[index];
+  std::vector<std::size_t> overlapping_numbers;
+  for (std::size_t other = 0; other < faults.size(); ++other) {
+    if (other != index && faults[other].start < fault.cost_end &&
+        fault.start < faults[other].cost_end) {
+      overlapping_numbers.push_back(other + 1);
+    }
+  }
+  return fmt::format(
+      "<tr><td>{}<td>{:.1f} s<td>{}<td>{}<td>{}<td>{:.2f}<td>{:.2f}<td>{}<td>{:.1f} s<td>{}</tr>\n",
+      index + 1, to_seconds(fault.start),
+      fault.end ? fmt::format("{:.1f} s", to_seconds(*fault.end)) : "never",
+      escape_html(fault.description), fmt::join(fault.brains, ", "), fault.avoidable_fallback_s,
+      fault.excused_fallback_s, fault.owner_change_count, to_seconds(fault.cost_end),
+      fmt::join(overlapping_numbers, ", "));
+}
+
+std::string render_fault_table(const std::vector<FaultSpan>& faults) {
+  if (faults.empty()) {
+    return "";
+  }
+  std::string html =
+      "<h2>Faults</h2>\n<div class=\"table\"><table>\n<tr><th>No.<th>Start<th>End<th>Fault"
+      "<th>Brains hit<th>Avoidable fallback, robot-seconds<th>Excused fallback, robot-seconds"
+      "<th>Owner changes<th>Counted until<th>Overlaps no.</tr>\n";
+  for (std::size_t index = 0; index < faults.size(); ++index) {
+    html += render_fault_row(faults, index);
+  }
+  return html +
+         "</table></div>\n<p>Each cost is the whole fleet's from the fault's start, so it includes "
+         "that of overlapping faults. The plots mark the faults by number.</p>\n";
 }
 
 std::string format_limit(const ExpectationResult& result) {
@@ -92,8 +125,8 @@ std::string render_report_html(const Scenario& scenario, const Report& report) {
       metrics.load * 100, format_metric(metrics.avoidable_fallback_ppm),
       report.get_exit_status() == ExitStatus::kSuccess ? "pass" : "fail", format_verdict(report));
   html += render_list("Errors", "ul", report.errors, escape_html);
+  html += render_fault_table(report.faults);
   html += render_plots(scenario, report);
-  html += render_list("Faults", "ol", report.faults, format_fault);
   html += render_list("Limits", "ul", report.expectations, format_limit);
   html += render_list("Violations", "ul", report.violations, [](const Violation& violation) {
     return escape_html(format_violation(violation));

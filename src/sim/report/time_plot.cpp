@@ -13,7 +13,7 @@ namespace {
 // In SVG units.
 constexpr double kWidth = 560;
 constexpr double kHeight = 190;
-constexpr double kLeft = 56;
+constexpr double kLeft = 66;
 constexpr double kRight = kWidth - 16;
 constexpr double kTop = 18;
 constexpr double kBottom = kHeight - 24;
@@ -59,25 +59,42 @@ std::string render_grid(const Axes& axes) {
   return svg;
 }
 
-std::string render_faults(const Axes& axes, const std::vector<FaultSpan>& faults) {
+// Faults whose labels would overlap share one, such as "3-5".
+std::string render_fault_labels(const Axes& axes, const std::vector<FaultSpan>& faults) {
+  constexpr double kCharacterWidth = 7.5;
   std::string svg;
-  // Simultaneous faults share a label and a band, which would otherwise darken with each.
-  std::map<std::pair<long, long>, std::vector<std::size_t>> groups;
-  for (std::size_t index = 0; index < faults.size(); ++index) {
-    const FaultSpan& fault = faults[index];
-    groups[{std::lround(axes.get_x(to_seconds(fault.start))),
-            std::lround(axes.get_x(to_seconds(fault.end.value_or(fault.start))))}]
-        .push_back(index);
-  }
-  for (const auto& [range, indices] : groups) {
-    svg += fmt::format(
-        R"(<g class="fault"><title>{0}</title><rect x="{1}" y="{2}" width="{3}" height="{4}"/>)"
-        R"(<path d="M{1} {2}v{4}"/><text x="{1}" y="{5}" text-anchor="middle">{6}{7}</text></g>)",
-        escape_html(faults[indices.front()].description), range.first, kTop,
-        range.second - range.first, kBottom - kTop, kTop - 5, indices.front() + 1,
-        indices.size() > 1 ? "+" : "");
+  for (std::size_t index = 0; index < faults.size();) {
+    const double x = axes.get_x(to_seconds(faults[index].start));
+    const std::size_t first_number = ++index;
+    std::string label = std::to_string(first_number);
+    while (index < faults.size() &&
+           axes.get_x(to_seconds(faults[index].start)) <
+               x + kCharacterWidth * static_cast<double>(label.size() + 1)) {
+      label = fmt::format("{}-{}", first_number, ++index);
+    }
+    svg += fmt::format(R"(<text class="fault" x="{:.1f}" y="{}">{}</text>)",
+                       x - kCharacterWidth / 2, kTop - 5, label);
   }
   return svg;
+}
+
+std::string render_faults(const Axes& axes, const std::vector<FaultSpan>& faults) {
+  // Simultaneous faults share a band, which would otherwise darken with each.
+  std::map<std::pair<long, long>, std::vector<std::string>> bands;
+  for (const FaultSpan& fault : faults) {
+    bands[{std::lround(axes.get_x(to_seconds(fault.start))),
+           std::lround(axes.get_x(to_seconds(fault.end.value_or(fault.start))))}]
+        .push_back(escape_html(fault.description));
+  }
+  std::string svg;
+  for (const auto& [range, descriptions] : bands) {
+    svg += fmt::format(
+        R"(<g class="fault"><title>{0}</title><rect x="{1}" y="{2}" width="{3}" height="{4}"/>)"
+        R"(<path d="M{1} {2}v{4}"/></g>)",
+        fmt::join(descriptions, "; "), range.first, kTop, range.second - range.first,
+        kBottom - kTop);
+  }
+  return svg + render_fault_labels(axes, faults);
 }
 
 }  // namespace

@@ -58,5 +58,17 @@ TEST_F(ReportTest, HtmlIsSelfContainedMarksFaultsAndEscapesText) {
                     Not(ContainsRegex("<script|<img|href=|src=|nan,|,-?nan"))));
 }
 
+TEST_F(ReportTest, HtmlListsFaultsInTimeOrderWithTheirBrainsAndCosts) {
+  add_fault({.kind = FaultKind::kBrainKill}, 8s, 9s, {2});
+  add_fault({.kind = FaultKind::kBrainKill}, 7900ms, 9s, {1});
+  EXPECT_THAT(
+      render_report_html(scenario, make_report()),
+      AllOf(HasSubstr("<td>1<td>1.0 s<td>3.0 s<td>ap_outage north "
+                      "access_point=0<td><td>0.00<td>1.50<td>0<td>5.0 s<td></tr>"),
+            ContainsRegex(
+                "<td>2<td>7.9 s<td>9.0 s<td>[^<]+<td>1<td>0.00<td>0.00<td>0<td>[^<]+<td>3</tr>"),
+            HasSubstr(">2-3</text>")));
+}
+
 }  // namespace
 }  // namespace fleetbrain::sim
