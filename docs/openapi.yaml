@@ -18,6 +18,17 @@ security:
   - token: []
 
 paths:
+  /v1/access:
+    get:
+      operationId: getAccess
+      summary: Read the token's name and role, and the API address of each brain
+      x-role: read
+      responses:
+        "200":
+          description: The token and the brains
+          content: {application/json: {schema: {$ref: "#/components/schemas/Access"}}}
+        4XX: {$ref: "#/components/responses/Refused"}
+
   /v1/sites:
     get:
       operationId: listSites
@@ -1045,10 +1056,24 @@ components:
         rate_hz: {type: number}
         idle_rate_hz: {type: number}
         hold_time_p99_ms: {type: number}
+    Access:
+      type: object
+      required: [token_name, role, brains]
+      properties:
+        token_name: {type: string}
+        role: {enum: [read, submit, admin]}
+        brains:
+          type: array
+          items:
+            type: object
+            required: [id, api_address]
+            properties:
+              id: {type: integer}
+              api_address: {type: string, description: "HOST:PORT, as configured."}
     Sample:
       type: object
       required: [time, cloud_robots, local_robots, ticks, fallback_ticks, turnaround_p50_ms,
-                 turnaround_p99_ms]
+                 turnaround_p99_ms, queued_tasks, picked_tasks]
       properties:
         time: {$ref: "#/components/schemas/Time"}
         turnaround_p50_ms: {type: number}
@@ -1057,13 +1082,24 @@ components:
         local_robots: {$ref: "#/components/schemas/Count"}
         ticks: {$ref: "#/components/schemas/Count"}
         fallback_ticks: {$ref: "#/components/schemas/Count"}
+        queued_tasks: {type: [integer, "null"]}
+        picked_tasks: {type: [integer, "null"], description: The site's total so far.}
     SiteStatus:
       type: object
       required: [site, generation, tasks, alarms, retrying_tasks, suspended_robots,
                  unassignable_tasks, unassignable,
                  unreported_robots, robots, demand_hz, rate_hz, idle_rate_hz, access_points, brains,
-                 history, hold, max_permit_duration_s, quarantined_robots, last_backup_at]
+                 history, hold, max_permit_duration_s, quarantined_robots, last_backup_at, hours]
       properties:
+        hours:
+          type: array
+          description: The picks of the last 24 UTC hours. Empty without the parameter `history`.
+          items:
+            type: object
+            required: [start, picked]
+            properties:
+              start: {$ref: "#/components/schemas/Time"}
+              picked: {$ref: "#/components/schemas/Count"}
         site: {type: string}
         generation: {$ref: "#/components/schemas/Count"}
         tasks: {$ref: "#/components/schemas/TaskCounts"}
@@ -1145,8 +1181,9 @@ components:
         epoch: {type: string, pattern: "^[0-9]+$"}
     RobotEvent:
       type: object
-      required: [time, event, mode, reason, owner]
+      required: [time, start_unknown, event, mode, reason, owner]
       properties:
+        start_unknown: {type: boolean, description: The mode began at or before `time`.}
         time: {$ref: "#/components/schemas/Time"}
         event: {enum: [booted, owner_granted, standby_adopted, mode_changed]}
         mode: {enum: [null, unknown, cloud, starting, no_reply, refused, offline, disabled]}
@@ -1156,6 +1193,7 @@ components:
       type: object
       required: [id, mode, reason, access_point, boot_count, key_generation, owner, standby, labels,
                  task_id, failed_grasps, suspended, sync_age_ms, turnaround_ms, simulated,
+                 offline_since, doubt_task_id,
                  sdk_version, trial_task_in_ms, quarantined, quarantine_cause,
                  quarantine_ends_in_ms, secret_number]
       properties:
@@ -1178,6 +1216,8 @@ components:
         quarantined: {type: boolean}
         quarantine_cause: {type: [string, "null"]}
         quarantine_ends_in_ms: {$ref: "#/components/schemas/OptionalCount"}
+        doubt_task_id: {type: [string, "null"]}
+        offline_since: {type: [string, "null"], format: date-time}
         sync_age_ms: {type: [integer, "null"]}
         turnaround_ms: {type: [number, "null"]}
         timeline: {type: array, items: {$ref: "#/components/schemas/RobotEvent"}}

@@ -127,9 +127,9 @@ HttpResponse make_unauthenticated_response(const Error& error) {
   return response;
 }
 
-// The list of sites is the only route without a site that is filtered by the token's scope.
+// /v1/sites is filtered by the token's scope, and /v1/access has no data of any site.
 Result<> check_token_scope(const Route& route, const RouteRequest& request) {
-  if (request.token == nullptr || route.pattern == "/v1/sites" ||
+  if (request.token == nullptr || route.pattern == "/v1/sites" || route.pattern == "/v1/access" ||
       request.token->allows_site(find_parameter(request, "site").value_or(""))) {
     return {};
   }

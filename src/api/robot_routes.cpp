@@ -94,6 +94,7 @@ void write_robot_fields(JsonWriter& writer, const proto::RobotStatus& robot) {
   write_lease(writer, "owner", robot.owner());
   write_lease(writer, "standby", robot.standby());
   writer.add_string_or_null("task_id", robot.task_id())
+      .add_string_or_null("doubt_task_id", robot.doubt_task_id())
       .add_number("failed_grasps", robot.consecutive_failure_count())
       .add_boolean("suspended", robot.is_suspended())
       .add_number_or_null("trial_task_in_ms", robot.has_trial_delay_ms(), robot.trial_delay_ms())
@@ -103,12 +104,15 @@ void write_robot_fields(JsonWriter& writer, const proto::RobotStatus& robot) {
                           robot.quarantine().remaining_ms())
       .add_number_or_null("sync_age_ms", robot.has_sync_age_ms(), robot.sync_age_ms())
       .add_number_or_null("turnaround_ms", robot.turnaround_us() > 0, robot.turnaround_us() / 1e3);
+  robot.offline_since_ms() != 0 ? writer.add_time("offline_since", robot.offline_since_ms())
+                                : writer.add_null("offline_since");
 }
 
 void write_event(JsonWriter& writer, const proto::RobotEvent& event) {
   const bool has_mode = event.kind() == proto::RobotEvent::KIND_MODE_CHANGED;
   writer.begin_object()
       .add_time("time", event.time_ms())
+      .add_boolean("start_unknown", event.is_start_unknown())
       .add_string("event", get_enum_name(kEventNames, event.kind()))
       .add_string_or_null("mode", has_mode ? get_enum_name(kRobotModeNames, event.mode()) : "")
       .add_string_or_null("reason", has_mode ? get_local_reason(event) : "");

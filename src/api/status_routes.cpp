@@ -124,6 +124,9 @@ void write_sample(JsonWriter& writer, const proto::FleetSample& sample) {
       .add_number("fallback_ticks", sample.fallback_tick_count())
       .add_number("turnaround_p50_ms", sample.turnaround_p50_us() / 1e3)
       .add_number("turnaround_p99_ms", sample.turnaround_p99_us() / 1e3)
+      .add_number_or_null("queued_tasks", sample.has_queued_task_count(),
+                          sample.queued_task_count())
+      .add_number_or_null("picked_tasks", sample.has_pick_count(), sample.pick_count())
       .end_object();
 }
 
@@ -195,6 +198,13 @@ HttpResponse render_status(const std::string& site_name, double nominal_rate_hz,
   for (const proto::BrainSummary& brain : status.brains()) {
     write_brain(writer, brain);
   }
+  writer.end_array().begin_array("hours");
+  for (const proto::HourCounts& hour : status.hours()) {
+    writer.begin_object()
+        .add_time("start", hour.start_time_ms())
+        .add_number("picked", hour.pick_count())
+        .end_object();
+  }
   writer.end_array().begin_array("history");
   for (const proto::FleetSample& sample : status.history()) {
     write_sample(writer, sample);
@@ -231,9 +241,28 @@ Result<> list_sites(ApiHandler& api, const RouteRequest& request, HttpCallback c
   return {};
 }
 
+Result<> get_access(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
+  JsonWriter writer;
+  writer.begin_object()
+      .add_string("token_name", request.token->name)
+      .add_string("role", get_role_name(request.token->role))
+      .begin_array("brains");
+  for (const BrainConfig& brain : api.get_config().brains) {
+    writer.begin_object()
+        .add_number("id", brain.id.value)
+        .add_string("api_address",
+                    brain.api_name.empty() ? format_endpoint(brain.api_endpoint) : brain.api_name)
+        .end_object();
+  }
+  writer.end_array().end_object();
+  std::exchange(callback, {})(request.now, make_json_response(200, writer.finish_text()));
+  return {};
+}
+
 }  // namespace
 
 void add_status_routes(ApiHandler& api) {
+  api.add_route({"GET", "/v1/access", ApiRole::kRead, {}, bind_api(api, get_access)});
   api.add_route({"GET", "/v1/sites", ApiRole::kRead, {}, bind_api(api, list_sites)});
   api.add_route({"GET",
                  "/v1/sites/{site}/status",

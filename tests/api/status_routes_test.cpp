@@ -27,7 +27,8 @@ TEST_F(StatusRoutesTest, CountsRobotsByModeAndAccessPoint) {
   EXPECT_EQ(status["access_points"][1]["robots"]["refused"], 1);
   EXPECT_EQ(status["history"], json::parse(R"([{"time": "2027-01-08T00:00:04.000Z",
       "cloud_robots": 1, "local_robots": 2, "ticks": 200, "fallback_ticks": 50,
-      "turnaround_p50_ms": 61.5, "turnaround_p99_ms": 61.5}])"));
+      "turnaround_p50_ms": 61.5, "turnaround_p99_ms": 61.5,
+      "queued_tasks": 0, "picked_tasks": 0}])"));
 
   json page = get_json(kSitePath + "/robots?mode=local&limit=1");
   EXPECT_EQ(page["robots"][0]["id"], 2);
@@ -118,6 +119,47 @@ TEST_F(StatusRoutesTest, ReportsASilentBrainAsLost) {
   const json brains = get_json(kSitePath + "/status")["brains"];
   EXPECT_EQ(brains[0]["state"], "serving");
   EXPECT_EQ(brains[3]["state"], "lost");
+
+  site.crash_leader();
+  site.advance_time(10s);
+  EXPECT_EQ(get_json(kSitePath + "/status")["brains"][3]["state"], "lost");
+}
+
+TEST_F(StatusRoutesTest, OfflineRobotKeepsItsAccessPointAndTimelineOnANewLeader) {
+  robot.state.set_access_point("dock");
+  site.advance_time(1s);
+  robot.send_sync();
+  site.advance_time(10s);
+  const json expected_robot = get_json(kSitePath + "/robots/1");
+  EXPECT_EQ(expected_robot["offline_since"], "2027-01-08T00:00:01.000Z");
+  site.crash_leader();
+  site.advance_time(10s);
+  for (const char* key : {"mode", "access_point", "offline_since", "timeline"}) {
+    EXPECT_EQ(get_json(kSitePath + "/robots/1")[key], expected_robot[key]) << key;
+  }
+}
+
+TEST_F(StatusRoutesTest, OfflineTimeIsUnknownIfTheLeaderFailedBeforeRecordingIt) {
+  robot.send_sync();
+  site.advance_time(10s);
+  robot.send_sync();
+  site.advance_time(2s);
+  site.crash_leader();
+  site.advance_time(10s);
+  const json offline_robot = get_json(kSitePath + "/robots/1");
+  EXPECT_EQ(offline_robot["mode"], "offline");
+  EXPECT_EQ(offline_robot["offline_since"], nullptr);
+  EXPECT_EQ(offline_robot["timeline"].back()["start_unknown"], true);
+}
+
+TEST_F(StatusRoutesTest, SampleOmitsTheTicksOfAnOfflinePeriod) {
+  robot.send_sync();
+  site.advance_time(10s);
+  robot.state.set_tick_count(2000);
+  robot.state.set_fallback_tick_count(1900);
+  robot.send_sync();
+  site.advance_time(1s);
+  EXPECT_EQ(get_json(kSitePath + "/status?history=1")["history"][0]["fallback_ticks"], 0);
 }
 
 TEST_F(StatusRoutesTest, RobotShowsWhyItIsLocalAndItsOwnersOnANewLeader) {

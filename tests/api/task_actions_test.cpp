@@ -150,6 +150,34 @@ TEST_F(TaskActionsTest, BulkResolutionHasTheChecksOfASingleOne) {
   resolve_tasks(400);
 }
 
+TEST_F(TaskActionsTest, StatusCountsThePicksOfEachHourAcrossMidnightOnANewLeader) {
+  const std::chrono::sys_days first_day = std::chrono::year(2027) / 3 / 27;
+  for (const auto time : {21h + 59min, 23h + 0min, 23h + 58min, 24h + 0min, 25h + 20min}) {
+    site.wall_start = first_day + time - site.now.time_since_epoch();
+    submit_task(std::to_string(time.count()));
+    robot.pick_task();
+  }
+  site.crash_leader();
+  const json hours = get_json(kSitePath + "/status?history=1")["hours"];
+  ASSERT_EQ(hours.size(), 24);
+  EXPECT_EQ(hours.back()["start"], "2027-03-28T01:00:00.000Z");
+  std::vector<int> counts;
+  for (std::size_t index = 18; index < hours.size(); ++index) {
+    counts.push_back(hours[index]["picked"]);
+  }
+  EXPECT_THAT(counts, testing::ElementsAre(0, 1, 0, 2, 1, 1));
+}
+
+TEST_F(TaskActionsTest, RobotNamesItsTaskInDoubtUntilItIsResolved) {
+  submit_task("a");
+  const proto::AttemptKey key = robot.start_task();
+  site.advance_time(10s);
+  EXPECT_EQ(get_json(kSitePath + "/robots/1")["doubt_task_id"], "a");
+  EXPECT_EQ(get_json(kSitePath + "/robots/2")["doubt_task_id"], nullptr);
+  robot.report_outcome(key, Outcome::KIND_PICKED);
+  EXPECT_EQ(get_json(kSitePath + "/robots/1")["doubt_task_id"], nullptr);
+}
+
 TEST_F(TaskActionsTest, CountsFollowTheTimeZoneAcrossADaylightSavingChange) {
   // Berlin's offset rises from 1 to 2 hours on the next day.
   const std::chrono::sys_days first_day = std::chrono::year(2027) / 3 / 27;

@@ -175,7 +175,7 @@ def test_every_operation_matches_its_schemas(create_cluster: Callable[..., Local
         for task_id in (task["id"], "missing")]})
     assert client.call("readEvents")["events"]
     for name in ("listSites", "readCounts", "enrollRobot", "disableRobot", "releaseRobot",
-                 "listExpiredTasks"):
+                 "listExpiredTasks", "getAccess"):
         client.call(name)
     client.call("purgeTasks", {"ids": ["a"]}, reason="test")
     assert client.call("readAuditLog")["entries"]

@@ -19,6 +19,10 @@ using enum proto::RobotMode;
 constexpr Duration kOfflineTimeout = 3s;
 constexpr std::size_t kMaxAccessPointBytes = 64;
 constexpr std::size_t kMaxModeChangeCount = 16;
+// Each permit rewrites the robot's record, so the record stays small.
+constexpr std::ptrdiff_t kRecordedModeChangeCount = 4;
+// Of one sample. It bounds the ledger writes that the outage of a whole site causes.
+constexpr int kMaxPresenceOperationCount = 200;
 // A filtered page ends early after this many robots.
 constexpr std::size_t kMaxScannedRobotCount = 2000;
 
@@ -62,6 +66,12 @@ std::uint64_t get_increase(std::uint64_t previous, std::uint64_t current) {
   return current - std::min(previous, current);
 }
 
+bool has_booted_since(const proto::RobotRecord& robot, std::int64_t time_ms) {
+  return std::ranges::any_of(robot.events(), [&](const proto::RobotEvent& event) {
+    return event.kind() == proto::RobotEvent::KIND_BOOTED && event.time_ms() >= time_ms;
+  });
+}
+
 RobotId get_robot_id(RobotId robot_id) { return robot_id; }
 RobotId get_robot_id(const std::pair<const RobotId, proto::RobotRecord>& entry) {
   return entry.first;
@@ -87,11 +97,20 @@ proto::RobotPage fill_page(const auto& candidates, const proto::ListRobotsReques
 
 }  // namespace
 
+FleetMonitor::FleetMonitor(LeaderContext& context, const QuarantineList& quarantines,
+                           const TaskDispatcher& dispatcher)
+    : context_(context),
+      quarantines_(quarantines),
+      dispatcher_(dispatcher),
+      start_wall_time_ms_(to_unix_milliseconds(context.host.get_wall_time())) {}
+
 void FleetMonitor::record_sync(BrainTime now, RobotId robot_id, const proto::SyncRequest& sync) {
   RobotView& view = modify_view(robot_id);
   const BootCount boot_count = get_boot_count(PlanSequence{sync.sync_id()});
   // Fallback ticks between power-on and the first chunk are expected, and are not counted.
-  if (std::exchange(view.boot_count, boot_count) == boot_count && view.has_run_chunk) {
+  // Neither are the ticks of an offline period, which do not belong to this sample's interval.
+  if (std::exchange(view.boot_count, boot_count) == boot_count && view.has_run_chunk &&
+      view.sync_time && now - *view.sync_time < kOfflineTimeout) {
     next_sample_.set_tick_count(next_sample_.tick_count() +
                                 get_increase(view.tick_count, sync.tick_count()));
     next_sample_.set_fallback_tick_count(
@@ -99,6 +118,7 @@ void FleetMonitor::record_sync(BrainTime now, RobotId robot_id, const proto::Syn
         get_increase(view.fallback_tick_count, sync.fallback_tick_count()));
   }
   view.sync_time = now;
+  view.sync_wall_time_ms = to_unix_milliseconds(context_.host.get_wall_time());
   view.has_run_chunk = sync.adopted_epoch() != 0;
   view.tick_count = sync.tick_count();
   view.fallback_tick_count = sync.fallback_tick_count();
@@ -122,8 +142,12 @@ void FleetMonitor::sample_fleet(BrainTime now) {
   access_points_.clear();
   std::vector<std::uint32_t> turnarounds;
   auto entry = access_points_.end();
+  int presence_operation_count = 0;
   for (const auto& [robot_id, robot] : context_.state.get_robots().get_robots()) {
-    const RobotView& view = refresh_view(now, robot_id, robot);
+    RobotView& view = refresh_view(now, robot_id, robot);
+    if (presence_operation_count < kMaxPresenceOperationCount && record_presence(robot_id, view)) {
+      ++presence_operation_count;
+    }
     const proto::RobotMode mode = view.mode;
     if (entry == access_points_.end() || entry->first != view.access_point) {
       entry = access_points_.try_emplace(view.access_point).first;
@@ -147,6 +171,8 @@ void FleetMonitor::sample_fleet(BrainTime now) {
   }
   sample.set_turnaround_p50_us(compute_percentile(turnarounds, 50));
   sample.set_turnaround_p99_us(compute_percentile(turnarounds, 99));
+  sample.set_queued_task_count(context_.state.get_tasks().get_task_count(proto::TASK_STATE_QUEUED));
+  sample.set_pick_count(context_.state.get_history().get_record().pick_count());
   if (samples_.size() > kMaxSampleCount) {
     samples_.pop_front();
   }
@@ -172,6 +198,10 @@ proto::SiteStatus FleetMonitor::get_site_status(BrainTime now, std::size_t sampl
   status.set_alarm_count(record.alarm_count());
   if (record.format_version() >= kLedgerVersion3) {
     status.set_last_backup_time_ms(record.last_backup_time_ms());
+    if (sample_count > 0) {
+      context_.state.get_history().count_hourly_picks(
+          to_unix_milliseconds(context_.host.get_wall_time()), status);
+    }
   }
   status.set_retrying_task_count(context_.state.get_tasks().get_retry_queue().size());
   status.set_quarantined_robot_count(quarantined_robot_count_);
@@ -210,16 +240,8 @@ proto::LedgerResponse FleetMonitor::get_robot_status(BrainTime now, RobotId robo
   proto::RobotStatus& status = *response.mutable_robot() =
       describe_robot(now, robot_id, entry->second);
   *status.mutable_events() = entry->second.events();
-  for (const ModeChange& change : get_view(robot_id).mode_changes) {
-    proto::RobotEvent& event = *status.add_events();
-    event.set_time_ms(change.time_ms);
-    event.set_kind(proto::RobotEvent::KIND_MODE_CHANGED);
-    event.mutable_owner()->set_epoch(change.epoch);
-    event.mutable_owner()->set_brain_id(change.brain_id);
-    event.set_mode(change.mode);
-    event.set_go_local_reason(change.reason);
-    event.set_is_link_fault(change.is_link_fault);
-  }
+  const std::vector<proto::RobotEvent>& mode_changes = get_view(robot_id).mode_changes;
+  status.mutable_events()->Add(mode_changes.begin(), mode_changes.end());
   std::stable_sort(
       status.mutable_events()->begin(), status.mutable_events()->end(),
       [](const auto& left, const auto& right) { return left.time_ms() < right.time_ms(); });
@@ -248,10 +270,17 @@ proto::RobotPage FleetMonitor::list_robots(BrainTime now,
 
 FleetMonitor::RobotView& FleetMonitor::modify_view(RobotId robot_id) {
   const auto [entry, is_new] = views_.try_emplace(robot_id);
+  RobotView& view = entry->second;
   if (is_new) {
     exceptional_robot_ids_.insert(robot_id);
+    const proto::RobotPresence& presence =
+        context_.state.get_robots().get_robot(robot_id).presence();
+    view.mode = presence.offline_since_ms() != 0 ? ROBOT_MODE_OFFLINE : ROBOT_MODE_UNKNOWN;
+    view.sync_wall_time_ms = view.recorded_offline_since_ms = presence.offline_since_ms();
+    view.access_point = presence.access_point();
+    view.mode_changes.assign(presence.mode_changes().begin(), presence.mode_changes().end());
   }
-  return entry->second;
+  return view;
 }
 
 FleetMonitor::RobotView& FleetMonitor::refresh_view(BrainTime now, RobotId robot_id,
@@ -270,6 +299,9 @@ void FleetMonitor::set_mode(RobotId robot_id, RobotView& view, proto::RobotMode 
   if (view.mode == mode && view.reason == reason && view.is_link_fault == has_link_fault) {
     return;
   }
+  const proto::RobotRecord& robot = context_.state.get_robots().get_robot(robot_id);
+  const bool is_start_unknown = view.mode == ROBOT_MODE_UNKNOWN && robot.boot_count() != 0 &&
+                                !has_booted_since(robot, start_wall_time_ms_);
   view.mode = mode;
   view.reason = reason;
   view.is_link_fault = has_link_fault;
@@ -281,9 +313,36 @@ void FleetMonitor::set_mode(RobotId robot_id, RobotView& view, proto::RobotMode 
   if (view.mode_changes.size() == kMaxModeChangeCount) {
     view.mode_changes.erase(view.mode_changes.begin());
   }
-  const proto::Lease& owner = context_.state.get_robots().get_robot(robot_id).owner();
-  view.mode_changes.push_back({to_unix_milliseconds(context_.host.get_wall_time()), owner.epoch(),
-                               owner.brain_id(), mode, reason, has_link_fault});
+  proto::RobotEvent& event = view.mode_changes.emplace_back();
+  event.set_time_ms(to_unix_milliseconds(context_.host.get_wall_time()));
+  event.set_kind(proto::RobotEvent::KIND_MODE_CHANGED);
+  *event.mutable_owner() = robot.owner();
+  event.set_mode(mode);
+  event.set_go_local_reason(reason);
+  event.set_is_link_fault(has_link_fault);
+  event.set_is_start_unknown(is_start_unknown);
+}
+
+bool FleetMonitor::record_presence(RobotId robot_id, RobotView& view) {
+  const std::int64_t offline_since_ms =
+      view.mode == ROBOT_MODE_OFFLINE ? view.sync_wall_time_ms : 0;
+  if (offline_since_ms == view.recorded_offline_since_ms ||
+      context_.commands.get_ledger_version() < kLedgerVersion3 || context_.commands.is_full()) {
+    return false;
+  }
+  view.recorded_offline_since_ms = offline_since_ms;
+  proto::Operation operation;
+  operation.mutable_record_presence()->set_robot_id(robot_id.value);
+  proto::RobotPresence& presence = *operation.mutable_record_presence()->mutable_presence();
+  if (offline_since_ms != 0) {
+    presence.set_offline_since_ms(offline_since_ms);
+    presence.set_access_point(view.access_point);
+  }
+  presence.mutable_mode_changes()->Add(
+      view.mode_changes.end() - std::min(std::ssize(view.mode_changes), kRecordedModeChangeCount),
+      view.mode_changes.end());
+  context_.commands.submit_operation(operation, [](BrainTime, const proto::LedgerResponse&) {});
+  return true;
 }
 
 const FleetMonitor::RobotView& FleetMonitor::get_view(RobotId robot_id) const {
@@ -331,6 +390,10 @@ proto::RobotStatus FleetMonitor::describe_robot(BrainTime now, RobotId robot_id,
   status.set_labels(robot.labels());
   if (const proto::Task* task = context_.state.get_tasks().find_robot_task(robot_id)) {
     status.set_task_id(task->id());
+  }
+  status.set_doubt_task_id(context_.state.get_tasks().find_doubt_task_id(robot_id));
+  if (status.mode() == ROBOT_MODE_OFFLINE) {
+    status.set_offline_since_ms(view.sync_wall_time_ms);
   }
   if (view.sync_time) {
     status.set_sync_age_ms((now - *view.sync_time) / 1ms);

@@ -20,16 +20,15 @@ namespace fleetbrain {
 inline constexpr std::array kLocalModes = {proto::ROBOT_MODE_STARTING, proto::ROBOT_MODE_NO_REPLY,
                                            proto::ROBOT_MODE_REFUSED, proto::ROBOT_MODE_OFFLINE};
 
-// What the leader has received from its robots during this term. It informs operators and decides
-// nothing.
+// What the leader has received from its robots during this term, and what earlier leaders recorded
+// about offline robots. It informs operators and decides nothing.
 class FleetMonitor {
  public:
   static constexpr std::uint32_t kMaxSampleCount = 600;
   static constexpr std::uint32_t kMaxPageSize = 1000;
 
   FleetMonitor(LeaderContext& context, const QuarantineList& quarantines,
-               const TaskDispatcher& dispatcher)
-      : context_(context), quarantines_(quarantines), dispatcher_(dispatcher) {}
+               const TaskDispatcher& dispatcher);
 
   // Requires a sync of the current boot that is newer than all earlier ones.
   void record_sync(BrainTime now, RobotId robot_id, const proto::SyncRequest& sync);
@@ -48,20 +47,14 @@ class FleetMonitor {
 
  private:
   using ModeCounts = std::array<std::uint32_t, proto::RobotMode_ARRAYSIZE>;
-  struct ModeChange {
-    std::int64_t time_ms = 0;
-    std::uint64_t epoch = 0;
-    std::uint32_t brain_id = 0;
-    proto::RobotMode mode = proto::ROBOT_MODE_UNKNOWN;
-    proto::GoLocal::Reason reason = proto::GoLocal::REASON_UNSPECIFIED;
-    bool is_link_fault = false;
-  };
   struct AccessPointView {
     ModeCounts robot_counts{};
     LinkSummary link;
   };
   struct RobotView {
     std::optional<BrainTime> sync_time;
+    std::int64_t sync_wall_time_ms = 0;          // 0 if unknown. It can be from an earlier term.
+    std::int64_t recorded_offline_since_ms = 0;  // Of the newest submitted RobotPresence.
     BootCount boot_count;
     bool has_run_chunk = false;
     std::uint64_t tick_count = 0;
@@ -72,13 +65,15 @@ class FleetMonitor {
     bool is_link_fault = false;
     std::string access_point;
     std::optional<proto::LinkReport> link;
-    std::vector<ModeChange> mode_changes;
+    std::vector<proto::RobotEvent> mode_changes;
   };
 
   RobotView& modify_view(RobotId robot_id);
   RobotView& refresh_view(BrainTime now, RobotId robot_id, const proto::RobotRecord& robot);
   void set_mode(RobotId robot_id, RobotView& view, proto::RobotMode mode,
                 proto::GoLocal::Reason reason);
+  // Submits a RobotPresence if the robot has gone offline or returned. Returns true if it did.
+  bool record_presence(RobotId robot_id, RobotView& view);
   [[nodiscard]] const RobotView& get_view(RobotId robot_id) const;
   [[nodiscard]] proto::RobotMode get_mode(BrainTime now, const proto::RobotRecord& robot,
                                           const RobotView& view) const;
@@ -88,6 +83,7 @@ class FleetMonitor {
   LeaderContext& context_;
   const QuarantineList& quarantines_;
   const TaskDispatcher& dispatcher_;
+  std::int64_t start_wall_time_ms_;
   std::unordered_map<RobotId, RobotView> views_;
   // The views in any other mode than cloud. They are few, and are the ones that operators list.
   std::set<RobotId> exceptional_robot_ids_;

@@ -126,6 +126,9 @@ class Placement::Implementation {
     for (const BrainView& brain : pool_.get_brains()) {
       if (brain.report && brain.is_configured) {
         loads.push_back({*brain.report, PoolView::is_lost(now, brain)});
+      } else if (brain.weight > 0 && PoolView::is_lost(now, brain)) {
+        loads.push_back({.is_lost = true});
+        loads.back().report.set_brain_id(brain.id.value);
       }
     }
     return loads;

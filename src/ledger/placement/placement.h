@@ -62,7 +62,8 @@ class Placement {
                                      const FailureReport& failure_report);
   // nullptr if the robot has no owner. Valid until the next call of another method.
   BrainView* find_owner(BrainTime now, RobotId robot_id);
-  // The newest report of each brain that has sent one.
+  // The newest report of each brain. It is empty for a brain of the subset that is lost without
+  // one.
   [[nodiscard]] std::vector<BrainLoad> get_brain_loads(BrainTime now) const;
 
  private:

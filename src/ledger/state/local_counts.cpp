@@ -52,6 +52,18 @@ void store_day_snapshot(StateStore& store, std::uint32_t interval, const proto::
   }
 }
 
+std::uint64_t count_picks_of_hour(StateStore& store, const proto::DayCounts& total,
+                                  std::chrono::hours hour) {
+  const auto count_earlier_picks = [&](std::chrono::hours time) {
+    return time == std::chrono::days(total.day() + 1)
+               ? total.picked_count()
+               : find_day_snapshot(store, static_cast<std::uint32_t>(time / kCountInterval))
+                     .value_or(total)
+                     .picked_count();
+  };
+  return count_earlier_picks(hour + 1h) - count_earlier_picks(hour);
+}
+
 std::map<std::uint32_t, proto::DayCounts> convert_to_local_days(
     StateStore& store, const std::map<std::uint32_t, proto::DayCounts>& utc_days,
     const google::protobuf::RepeatedPtrField<proto::UtcOffset>& time_zone) {

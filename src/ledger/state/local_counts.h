@@ -14,6 +14,10 @@ inline constexpr std::chrono::seconds kCountInterval = 15min;
 // `interval` counts from 1970. Does nothing if the clock has stepped back within the day.
 void store_day_snapshot(StateStore& store, std::uint32_t interval, const proto::DayCounts& counts);
 
+// `total` has the counts of the UTC day of `hour`, which counts from 1970.
+std::uint64_t count_picks_of_hour(StateStore& store, const proto::DayCounts& total,
+                                  std::chrono::hours hour);
+
 // `time_zone` is that of a ReadCountsRequest.
 std::map<std::uint32_t, proto::DayCounts> convert_to_local_days(
     StateStore& store, const std::map<std::uint32_t, proto::DayCounts>& utc_days,

@@ -220,6 +220,7 @@ void RobotRegistry::require_reports(const proto::SiteRecord& site, std::uint32_t
     if (!site.has_hold()) {
       robot.set_restored_boot_count(robot.boot_count());
     }
+    robot.clear_presence();  // The robot may have reported since the restored state.
     // A robot that was disabled already can have started no attempt since.
     if (robot.is_disabled() &&
         (!site.has_hold() || has_complete_report(robot, site.generation()))) {
@@ -242,6 +243,12 @@ void RobotRegistry::record_report(const proto::RobotOperation& operation) {
   if (!operation.labels().empty()) {
     robot.set_labels(operation.labels());
   }
+  write_robot(robot_id);
+}
+
+void RobotRegistry::record_presence(const proto::PresenceOperation& operation) {
+  const RobotId robot_id{operation.robot_id()};
+  *modify_robot(robot_id).mutable_presence() = operation.presence();
   write_robot(robot_id);
 }
 

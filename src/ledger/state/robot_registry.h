@@ -65,6 +65,7 @@ class RobotRegistry {
   void require_reports(const proto::SiteRecord& site, std::uint32_t next_generation);
   // Stores the report, the sdk_version and the labels of `operation`, where present.
   void record_report(const proto::RobotOperation& operation);
+  void record_presence(const proto::PresenceOperation& operation);
   void count_permit(RobotId robot_id);
   void count_failed_grasp(RobotId robot_id);
   // Another robot has picked a task that this one had tried.

@@ -133,6 +133,24 @@ proto::CountsReply SiteHistory::read_counts(const proto::ReadCountsRequest& requ
   return reply;
 }
 
+void SiteHistory::count_hourly_picks(std::int64_t time_ms, proto::SiteStatus& status) const {
+  const auto last_hour = std::chrono::floor<std::chrono::hours>(time_ms * 1ms);
+  const std::chrono::hours first_hour = std::max(last_hour - 23h, 0h);
+  proto::ReadCountsRequest request;
+  request.set_first_day(static_cast<std::uint32_t>(first_hour / 24h));
+  request.set_last_day(request.first_day() + 1);
+  const proto::CountsReply reply = read_counts(request);
+  for (std::chrono::hours hour = first_hour; hour <= last_hour; ++hour) {
+    proto::HourCounts& counts = *status.add_hours();
+    counts.set_start_time_ms(hour / 1ms);
+    for (const proto::DayCounts& total : reply.days()) {
+      if (total.day() == hour / 24h) {
+        counts.set_pick_count(count_picks_of_hour(store_, total, hour));
+      }
+    }
+  }
+}
+
 proto::SiteRecord& SiteHistory::modify_record() {
   is_modified_ = true;
   return record_;

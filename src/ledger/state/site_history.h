@@ -36,6 +36,8 @@ class SiteHistory {
   // Fails if the cursor was never issued.
   [[nodiscard]] Result<proto::PickPage> read_picks(const proto::ReadPicksRequest& request) const;
   [[nodiscard]] proto::CountsReply read_counts(const proto::ReadCountsRequest& request) const;
+  // Sets status.hours().
+  void count_hourly_picks(std::int64_t time_ms, proto::SiteStatus& status) const;
   [[nodiscard]] proto::FeedCursor make_cursor(std::uint64_t sequence) const;
 
   // The remaining methods may be called only while a command is applied.

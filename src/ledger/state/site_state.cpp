@@ -157,6 +157,9 @@ proto::LedgerResponse SiteState::apply_operation(TaskTransaction& transaction,
         history_.modify_record().set_last_backup_time_ms(time_ms);
       }
       break;
+    case proto::Operation::kRecordPresence:
+      robots_.record_presence(operation.record_presence());
+      break;
     case proto::Operation::kPurgeTasks:
       return purge_tasks(transaction, operation.purge_tasks());
     case proto::Operation::BODY_NOT_SET:

@@ -132,6 +132,11 @@ const proto::Task* TaskTable::find_robot_task(RobotId robot_id) const {
   return entry != robot_tasks_.end() ? &entry->second : nullptr;
 }
 
+std::string TaskTable::find_doubt_task_id(RobotId robot_id) const {
+  const auto entry = doubt_task_ids_.lower_bound({robot_id, ""});
+  return entry != doubt_task_ids_.end() && entry->first == robot_id ? entry->second : "";
+}
+
 std::optional<proto::Task> TaskTable::find_next_task(const proto::RobotOperation& claim,
                                                      std::string_view robot_labels) const {
   const Queue::value_type* first = nullptr;
@@ -307,6 +312,8 @@ void TaskTable::insert_open_task(const proto::Task& task, std::string record, st
     enqueue_task(task, open_task);
   } else if (task.state() != proto::TASK_STATE_IN_DOUBT) {
     CHECK(robot_tasks_.emplace(RobotId{task.robot_id()}, task).second);
+  } else if (task.has_robot_id()) {
+    doubt_task_ids_.emplace(RobotId{task.robot_id()}, task.id());
   }
 }
 
@@ -318,6 +325,8 @@ std::uint64_t TaskTable::remove_open_task(proto::TaskState state, std::string_vi
     dequeue_task(task, entry->open_task.get());
   } else if (state != proto::TASK_STATE_IN_DOUBT) {
     robot_tasks_.erase(RobotId{task.robot_id()});
+  } else {
+    doubt_task_ids_.erase({RobotId{task.robot_id()}, task.id()});
   }
   payload_bytes_ -= get_content_bytes(task);
   const std::uint64_t slot = entry->open_task->slot;

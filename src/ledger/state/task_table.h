@@ -9,6 +9,7 @@
 #include <memory>
 #include <optional>
 #include <queue>
+#include <set>
 #include <string>
 #include <string_view>
 #include <tuple>
@@ -63,6 +64,8 @@ class TaskTable {
   [[nodiscard]] std::optional<proto::Task> find_open_task(std::string_view task_id) const;
   // The task that is assigned to the robot, or started by it and not in doubt.
   [[nodiscard]] const proto::Task* find_robot_task(RobotId robot_id) const;
+  // The lowest id of the robot's tasks in doubt; empty without any.
+  [[nodiscard]] std::string find_doubt_task_id(RobotId robot_id) const;
   // The queued task that the robot should run next: by QueueKey. Of the retry queue, only
   // claim.retry_task_id() is considered.
   [[nodiscard]] std::optional<proto::Task> find_next_task(const proto::RobotOperation& claim,
@@ -159,6 +162,7 @@ class TaskTable {
   std::unordered_map<const OpenTask*, std::uint64_t> retry_sequences_;  // Keys of retry_queue_.
   std::uint64_t next_retry_sequence_ = 0;
   std::unordered_map<RobotId, proto::Task> robot_tasks_;
+  std::set<std::pair<RobotId, std::string>> doubt_task_ids_;
   // The lowest free slot is used first, so a restarted replica chooses like the others.
   std::priority_queue<std::uint64_t, std::vector<std::uint64_t>, std::greater<>> free_slots_;
   std::uint64_t slot_count_ = 0;
