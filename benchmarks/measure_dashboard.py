@@ -35,6 +35,8 @@ def main() -> None:
     with start_browser() as browser:
         token = arguments.token_file.read_text().strip()
         browser.get(f"{arguments.url.rstrip('/')}/#token={token}")
+        browser.implicitly_wait(60)
+        browser.find_element("css selector", "#fleet h2 a").click()
         wait_until(lambda: "serving" in browser.find_element("id", "brains").text)
         browser.execute_script(OBSERVE_LONG_TASKS)
         browser.execute_cdp_cmd("Performance.enable", {})

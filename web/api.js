@@ -14,8 +14,8 @@ export class ApiError extends Error {
   }
 }
 
-export function hasToken() {
-  return sessionStorage.getItem(TOKEN_KEY) !== null;
+export function getToken() {
+  return sessionStorage.getItem(TOKEN_KEY);
 }
 
 /** @param {string | null} token */
@@ -29,32 +29,35 @@ export function setToken(token) {
 
 /**
  * @param {string} path Below /v1.
- * @param {Record<string, string | number | null>} parameters Those that are null are omitted.
- * @returns {Promise<any>}
+ * @param {Query} parameters Those that are null are omitted.
+ * @param {object | null} requestBody With it, the method is POST.
+ * @returns {Promise<any>} The response's body, or an ApiError.
  */
-export async function fetchJson(path, parameters = {}) {
+export async function fetchJson(path, parameters, requestBody = null) {
   const query = new URLSearchParams(Object.entries(parameters)
     .filter(([, value]) => value !== null).map(([name, value]) => [name, String(value)]));
-  const token = encodeURIComponent(sessionStorage.getItem(TOKEN_KEY) || "");
+  const token = encodeURIComponent(getToken() || "");
   const controller = new AbortController();
   const timer = setTimeout(() => controller.abort(), TIMEOUT_MS);
-  let response;
-  let body;
   try {
-    response = await fetch(`v1/${path}?${query}`, {
+    const response = await fetch(`v1/${path}?${query}`, {
+      method: requestBody === null ? "GET" : "POST",
+      body: requestBody && JSON.stringify(requestBody),
       headers: { Authorization: `Bearer ${token}` },
       cache: "no-store",
       signal: controller.signal,
     });
-    body = await response.json();
+    const body = await response.json();
+    return response.ok ? body : new ApiError(response.status,
+      response.status === 503 ? "No leader of this site's ledger answers." : body.detail);
   } catch (error) {
-    throw new ApiError(0, "This brain does not answer. Any other brain serves the same dashboard.");
+    return new ApiError(0, "This brain does not answer.");
   } finally {
     clearTimeout(timer);
   }
-  if (!response.ok) {
-    throw new ApiError(response.status,
-      response.status === 503 ? "No leader of this site's ledger answers." : body.detail);
-  }
-  return body;
+}
+
+/** @param {...(string | number)} segments The site's name, and the path below it. */
+export function makeSitePath(...segments) {
+  return `sites/${segments.map(encodeURIComponent).join("/")}`;
 }

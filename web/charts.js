@@ -1,14 +1,13 @@
 // SVG charts with a value axis that starts at 0.
 
-import { createElement, createLabel, createRow, formatClock } from "./dom.js";
+import { createElement, createLabel, createRow, formatClock, formatNumber } from "./dom.js";
 
-const WIDTH = 440;
-const HEIGHT = 150;
-const LEFT = 46;
+const WIDTH = 300;
+const HEIGHT = 125;
+const LEFT = 52;
 const TOP = 8;
 const BOTTOM = HEIGHT - 18;
 const MIN_TIME_SPAN_MS = 30000;
-const MAX_BAR_PITCH = 40;
 
 /**
  * The smallest of 1, 2, 4, 6, 8 or 10 times a power of ten that is at least `value`.
@@ -38,7 +37,7 @@ function createChart(description, limit, unit, endLabels, marks) {
   const grid = [0, limit / 2, limit].flatMap((value) => [
     createElement("line", { x1: LEFT, x2: WIDTH, y1: getY(value, limit), y2: getY(value, limit) }),
     createElement("text", { x: LEFT - 5, y: getY(value, limit) + 3, "text-anchor": "end" },
-      `${Number(value.toPrecision(3))}${unit}`),
+      `${formatNumber(value)}${unit}`),
   ]);
   return createElement("svg",
     { viewBox: `0 0 ${WIDTH} ${HEIGHT}`, role: "img", "aria-label": description }, ...grid,
@@ -70,7 +69,7 @@ export function createLineChart(allSeries, unit, minLimit) {
   const legend = allSeries.map(({ name, tone, points }) => {
     const { value } = points[points.length - 1];
     return createLabel(tone,
-      value === null ? name : `${name} ${Number(value.toPrecision(3))}${unit}`);
+      `${name} ${value === null ? "unknown" : formatNumber(value) + unit}`);
   });
   return [
     createChart(`${allSeries.map((series) => series.name).join(" and ")} over time`, limit, unit,
@@ -81,20 +80,18 @@ export function createLineChart(allSeries, unit, minLimit) {
 
 /**
  * @param {string} description
- * @param {{name: string, percent: number, tone: string, detail: string}[]} bars Not empty.
+ * @param {{name: string, value: number}[]} bars Not empty.
  */
 export function createBarChart(description, bars) {
-  const maxPercent = Math.max(...bars.map((bar) => bar.percent));
-  const limit = maxPercent <= 100 ? 100 : roundUpLimit(maxPercent);
+  const limit = roundUpLimit(Math.max(10, ...bars.map((bar) => bar.value)));
   const pitch = (WIDTH - LEFT) / bars.length;
-  const width = 0.8 * Math.min(pitch, MAX_BAR_PITCH);
-  const marks = bars.map(({ name, percent, tone, detail }, index) => {
-    const y = Math.min(getY(percent, limit), BOTTOM - 2);
+  const marks = bars.map(({ name, value }, index) => {
+    const y = getY(value, limit);
     return createElement("rect",
-      { class: tone, x: LEFT + pitch * (index + 0.5) - width / 2, width, y, height: BOTTOM - y },
-      createElement("title", {}, `${name}: ${detail}`));
+      { class: "accent", x: LEFT + pitch * index, width: 0.8 * pitch, y, height: BOTTOM - y },
+      createElement("title", {}, `${name}: ${formatNumber(value)}`));
   });
-  return createChart(description, limit, "%", [bars[0].name, bars[bars.length - 1].name], marks);
+  return createChart(description, limit, "", [bars[0].name, bars[bars.length - 1].name], marks);
 }
 
 /** @param {{tone: string, count: number, detail: string}[]} parts Their sum is positive. */

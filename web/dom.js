@@ -24,31 +24,54 @@ export function createElement(tag, attributes, ...children) {
 }
 
 /** @param {string} selector */
+export function findInput(selector) {
+  return /** @type {HTMLInputElement} */ (findElement(selector));
+}
+
+/** @param {string} selector */
 export function findElement(selector) {
   return /** @type {HTMLElement} */ (document.querySelector(selector));
 }
 
+/** @param {Node} node */
+function getNodeKey(node) {
+  return `${node.nodeName} ${node instanceof Element ? node.getAttribute("data-key") : ""}`;
+}
+
 /**
- * Makes the children of `parent` equal to `nodes`. It keeps the elements that it can, so that a
- * refresh does not take away the focus, a selection or a click in progress.
+ * Makes the children of `parent` equal to `nodes`. It reuses the element that has the same tag and
+ * data-key, so that the focus, a selection or a click stays with its row when other rows change.
  * @param {Element} parent
  * @param {Node[]} nodes
  */
 export function updateChildren(parent, nodes) {
-  const oldNodes = [...parent.childNodes];
-  nodes.forEach((node, index) => {
-    const oldNode = oldNodes[index];
-    if (oldNode === undefined) {
-      parent.append(node);
-    } else if (oldNode instanceof Element && node instanceof Element &&
-               oldNode.tagName === node.tagName) {
+  const focusedElement = document.activeElement;
+  const unusedNodes = [...parent.childNodes];
+  const children = nodes.map((node) => {
+    const key = getNodeKey(node);
+    const index = unusedNodes.findIndex((candidate) => getNodeKey(candidate) === key);
+    if (index < 0) {
+      return node;
+    }
+    const [oldNode] = unusedNodes.splice(index, 1);
+    if (oldNode instanceof Element && node instanceof Element) {
       updateAttributes(oldNode, node);
       updateChildren(oldNode, [...node.childNodes]);
-    } else if (!oldNode.isEqualNode(node)) {
-      oldNode.replaceWith(node);
+    } else if (oldNode.nodeValue !== node.nodeValue) {
+      oldNode.nodeValue = node.nodeValue;
+    }
+    return oldNode;
+  });
+  unusedNodes.forEach((node) => node.remove());
+  children.forEach((child, index) => {
+    if (parent.childNodes[index] !== child) {
+      parent.insertBefore(child, parent.childNodes[index] || null);
     }
   });
-  oldNodes.slice(nodes.length).forEach((node) => node.remove());
+  // An element loses the focus when it moves.
+  if (focusedElement instanceof HTMLElement && focusedElement !== document.activeElement) {
+    focusedElement.focus({ preventScroll: true });
+  }
 }
 
 /**
@@ -70,14 +93,32 @@ function updateAttributes(element, source) {
 
 /**
  * @param {string[]} headings
- * @param {Content[][]} rows
+ * @param {Content[][]} rows The text of the first cell identifies a row.
  */
 export function createTable(headings, rows) {
-  return createElement("table", {},
+  return createElement("div", { class: "table" }, createElement("table", {},
     createElement("thead", {},
       createElement("tr", {}, ...headings.map((heading) => createElement("th", {}, heading)))),
     createElement("tbody", {}, ...rows.map((row) =>
-      createElement("tr", {}, ...row.map((cell) => createElement("td", {}, cell))))));
+      createElement("tr", { "data-key": row[0] instanceof Node ? row[0].textContent : row[0] },
+        ...row.map((cell) => createElement("td", {}, cell)))))));
+}
+
+/** @param {[string, Content | null][]} fields Those without a value are omitted. */
+export function createFieldList(fields) {
+  return createElement("dl", {}, ...fields.flatMap(([name, value]) => value
+    ? [createElement("dt", {}, name), createElement("dd", { "data-key": name }, value)] : []));
+}
+
+/**
+ * @param {string} name
+ * @param {string} text
+ * @param {string | null} tone
+ * @param {string | null} href
+ */
+export function createTile(name, text, tone = null, href = null) {
+  return createElement(href === null ? "div" : "a", { class: "tile", href },
+    createElement("small", {}, name), createElement("strong", { class: tone }, text));
 }
 
 /** @param {...Content} children */
@@ -115,6 +156,19 @@ export function formatClock(unixMilliseconds) {
 /** @param {number} value */
 export function formatNumber(value) {
   return NUMBER_FORMAT.format(value);
+}
+
+/**
+ * @param {number} count
+ * @param {string} noun Singular, with a regular plural.
+ */
+export function formatCount(count, noun) {
+  return `${formatNumber(count)} ${noun}${count === 1 ? "" : "s"}`;
+}
+
+/** @param {number | null} rate */
+export function formatRate(rate) {
+  return rate === null ? "-" : rate.toFixed(1);
 }
 
 /** @param {string} name Such as "no_reply". */

@@ -1,217 +1,191 @@
-// Signs the user in, and refreshes the panels. The work per refresh does not depend on the number
-// of arms: the ledger's leader counts them, and the list shows one page.
+// Signs the user in, and renders the selected page. The work per refresh does not depend on the
+// number of arms: the ledger's leader counts them, and a list shows one page.
 
-import { ApiError, fetchJson, hasToken, setToken } from "./api.js";
-import { createNote, findElement, updateChildren } from "./dom.js";
-import { renderRobot, renderRobots } from "./robot_views.js";
-import { getSelected, makeFragment } from "./selection.js";
+import { getToken, makeSitePath, setToken } from "./api.js";
 import {
-  renderAccessPoints, renderBrains, renderDoubts, renderFallback, renderLatency, renderLedger,
-  renderNotices, renderSiteLink, renderSummary,
+  createElement, createNote, findElement, findInput, formatClock, updateChildren,
+} from "./dom.js";
+import {
+  renderConnectionError, renderFleet, renderProblems, renderSiteLinks,
+} from "./fleet_views.js";
+import { BACKGROUND, FOREGROUND, HEARTBEAT, readResource, startPolling } from "./resources.js";
+import { renderRobot, renderRobotFilters, renderRobots } from "./robot_views.js";
+import { getSelected, makeFragment } from "./selection.js";
+import { readSite } from "./site_model.js";
+import {
+  renderAccessPoints, renderBrains, renderFallback, renderLatency, renderLedger, renderPicks,
+  renderQueue, renderSummary,
 } from "./site_views.js";
+import { updateTaskForm } from "./task_form.js";
+import { getSelectedState, renderTask, renderTaskFilters, renderTasks } from "./task_views.js";
 
-const REFRESH_INTERVAL_MS = 1000;
-const SITE_LIST_INTERVAL_MS = 3000;
-const SAMPLE_COUNT = 300;
-const ROBOT_PAGE_SIZE = 10;
-const DOUBT_PAGE_SIZE = 50;
+const PAGE_SIZE = 10;
 
-/** @type {Map<string, SiteStatus | null | undefined>} See renderSiteLink. */
-let siteStatuses = new Map();
-/** @type {Map<string, string>} The current error of each source. */
-const errors = new Map();
-// Increases when the selection changes, which ends the earlier polling loops.
-let selectionVersion = 0;
-
-/** @param {string} site */
-function getSitePath(site) {
-  return `sites/${encodeURIComponent(site)}`;
-}
+const dialog = /** @type {HTMLDialogElement} */ (findElement("dialog"));
+let signInError = "";
 
 /**
- * @param {string} source
- * @param {string | null} message
- */
-function setError(source, message) {
-  if (message === null) {
-    errors.delete(source);
-  } else {
-    errors.set(source, message);
-  }
-  findElement("#error").hidden = errors.size === 0;
-  findElement("#error").textContent = [...new Set(errors.values())].join(" ");
-}
-
-/**
- * Repeats `load` until the selection changes. After a failure the old content is dimmed.
+ * Content that is not current is dimmed, and says when it was read.
  * @template Value
- * @param {() => Promise<Value>} load
+ * @param {Resource<Value>} resource
  * @param {Record<string, (value: Value) => Node[]>} renderers By the selector of their panel.
  */
-async function pollPanels(load, renderers, intervalMs = REFRESH_INTERVAL_MS) {
-  const version = selectionVersion;
-  while (version === selectionVersion) {
-    if (!document.hidden) {
-      const result = await load().catch((error) => {
-        if (error instanceof ApiError) {
-          return error;
-        }
-        throw error;
-      });
-      if (version === selectionVersion) {
-        showResult(result, renderers);
-      }
-    }
-    await new Promise((resolve) => setTimeout(resolve, intervalMs));
-  }
-}
-
-/**
- * @template Value
- * @param {Value | ApiError} result
- * @param {Record<string, (value: Value) => Node[]>} renderers
- */
-function showResult(result, renderers) {
-  if (result instanceof ApiError && result.status === 401) {
-    signOut();
-    setError("token", "The token is unknown or revoked.");
-    return;
-  }
+function showPanels({ value, error, isStale, updateTime }, renderers) {
   for (const [selector, render] of Object.entries(renderers)) {
-    const panel = findElement(selector);
-    const isRefused = result instanceof ApiError && [400, 404].includes(result.status);
-    const isStale = result instanceof ApiError && !isRefused;
-    panel.classList.toggle("is-stale", isStale);
-    setError(selector, isStale ? result.message : null);
-    if (!isStale) {
-      updateChildren(panel,
-        result instanceof ApiError ? [createNote(result.message)] : render(result));
+    const nodes = value === null ? [createNote(error?.message || "Loading…")] : render(value);
+    if (isStale && value !== null) {
+      nodes.push(createElement("p", { class: "age", "data-key": "age" },
+        `Not updated since ${formatClock(updateTime)}.`));
     }
+    findElement(selector).classList.toggle("is-stale", isStale && value !== null);
+    updateChildren(findElement(selector), nodes);
   }
 }
 
-function renderSiteLinks() {
-  return [...siteStatuses].map(([site, status]) =>
-    renderSiteLink(site, status, site === getSelected("site")));
-}
-
-/** @type {Set<string>} Sites whose status is being read; a slow one does not delay the others. */
-const pendingSites = new Set();
-
-async function loadSites() {
-  /** @type {{sites: {name: string}[]}} */
-  const { sites } = await fetchJson("sites");
-  siteStatuses = new Map(sites.map(({ name }) => [name, siteStatuses.get(name)]));
-  if (getSelected("site") === null && sites.length > 0) {
-    location.replace(makeFragment({ site: sites[0].name }));
-  }
-  for (const { name } of sites.filter((site) => !pendingSites.has(site.name))) {
-    pendingSites.add(name);
-    fetchJson(`${getSitePath(name)}/status`).catch(() => null).then((status) => {
-      pendingSites.delete(name);
-      if (siteStatuses.has(name)) {
-        siteStatuses.set(name, status);
-        updateChildren(findElement("#sites"), renderSiteLinks());
-      }
-    });
-  }
-}
-
-/** @param {string} path Of the selected site. */
-function pollSite(path) {
-  pollPanels(() => fetchJson(`${path}/status`, { history: SAMPLE_COUNT }), {
-    "#notices": renderNotices,
-    "#summary": renderSummary,
+/** @param {Site} site */
+function showSite(site) {
+  updateChildren(findElement("#notices"), renderProblems(site));
+  updateChildren(findElement("#task-filters"), renderTaskFilters());
+  updateChildren(findElement("#robot-filters"), renderRobotFilters());
+  showPanels(site.status, {
+    "#summary": (status) => renderSummary(status, site.today),
+    "#picks": renderPicks,
+    "#queue": renderQueue,
     "#fallback": renderFallback,
     "#latency": renderLatency,
     "#brains": renderBrains,
     "#access-points": renderAccessPoints,
   });
-  pollPanels(() => fetchJson(`${path}/ledger`), { "#ledger": renderLedger });
-  pollPanels(() => fetchJson(`${path}/tasks`, { state: "in_doubt", limit: DOUBT_PAGE_SIZE }),
-    { "#doubts": renderDoubts });
-  pollPanels(() => loadRobotPage(path), { "#robots": renderRobots });
-  const robot = getSelected("robot");
-  if (robot) {
-    pollPanels(() => fetchJson(`${path}/robots/${encodeURIComponent(robot)}`),
-      { "#robot": renderRobot });
+  showPanels(site.ledger, { "#ledger": renderLedger });
+  showPanels(readResource(makeSitePath(site.name, "tasks"), {
+    state: getSelectedState(), after: getSelected("task_after"), limit: PAGE_SIZE,
+  }, FOREGROUND), { "#tasks": renderTasks });
+  showPanels(readResource(makeSitePath(site.name, "robots"), {
+    mode: getSelected("mode"), access_point: getSelected("access_point"),
+    after: getSelected("after"), limit: PAGE_SIZE,
+  }, FOREGROUND), { "#robots": renderRobots });
+}
+
+/**
+ * Shows the selected task or arm in the dialog.
+ * @param {string | null} site
+ * @param {string} role
+ */
+function showDetails(site, role) {
+  const taskId = getSelected("task");
+  const id = taskId || getSelected("robot");
+  if (site === null || !id) {
+    dialog.close();
+    return;
+  }
+  const resource =
+    readResource(makeSitePath(site, taskId ? "tasks" : "robots", id), {}, FOREGROUND);
+  updateChildren(findElement("#details-title"), [new Text(`${taskId ? "Task" : "Arm"} ${id}`)]);
+  showPanels(resource, { "#details": (value) => taskId ? renderTask(value) : renderRobot(value) });
+  updateTaskForm(site, taskId ? resource.value : null, role);
+  if (!dialog.open) {
+    dialog.showModal();
+  }
+}
+
+/** @param {Resource<Access>} access */
+function showFleet(access) {
+  const selectedName = getSelected("site");
+  /** @param {string} name */
+  const readCurrentSite = (name) => {
+    const site = readSite(name, name === selectedName);
+    return access.isStale ? {
+      ...site, status: { ...site.status, isStale: true }, ledger: { ...site.ledger, isStale: true },
+    } : site;
+  };
+  /** @type {{name: string}[]} */
+  const siteList = readResource("sites", {}, BACKGROUND).value?.sites || [];
+  const sites = siteList.map(({ name }) => readCurrentSite(name));
+  updateChildren(findElement("#error"), access.isStale ? renderConnectionError(access, sites) : []);
+  updateChildren(findElement("#sites"), renderSiteLinks(sites));
+  findElement("#fleet").hidden = selectedName !== null;
+  findElement("#site").hidden = selectedName === null;
+  if (selectedName === null) {
+    updateChildren(findElement("#fleet"), renderFleet(sites));
   } else {
-    showResult(null, { "#robot": () => [createNote("Select an arm, or enter its number.")] });
+    showSite(readCurrentSite(selectedName));
+  }
+  showDetails(selectedName, access.value?.role || "");
+}
+
+/** @returns {Resource<Access>} */
+function readAccess() {
+  return readResource("access", {}, HEARTBEAT, `access ${getToken()}`);
+}
+
+function renderPage() {
+  const error = getToken() === null ? null : readAccess().error;
+  if (error && [401, 403].includes(error.status)) {
+    signInError = `Cannot sign in: ${error.message}.`;
+    setToken(null);
+  }
+  const isSignedIn = getToken() !== null;
+  findElement("#sign-in").hidden = isSignedIn;
+  for (const selector of ["#sign-out", "#sites", "main"]) {
+    findElement(selector).hidden = !isSignedIn;
+  }
+  if (isSignedIn) {
+    signInError = "";
+    showFleet(readAccess());
+  } else {
+    findElement("#error").textContent = signInError;
+    dialog.close();
+  }
+}
+
+const updatePage = startPolling(renderPage);
+
+function applySelection() {
+  // A link may carry the token. It is removed before it reaches a bookmark or a screenshot.
+  setToken(getSelected("token") ?? getToken());
+  const panel = document.getElementById(getSelected("panel") || "")?.closest("section");
+  history.replaceState(null, "", makeFragment({ token: null, panel: null }));
+  updatePage();
+  if (panel) {
+    panel.tabIndex = -1;
+    panel.focus();
+    panel.scrollIntoView();
   }
 }
 
 /**
- * Skips the empty pages that a filter leaves in a large site.
- * @param {string} path
+ * @param {string} selector Of a form with one input.
+ * @param {(text: string) => void} handleText
  */
-async function loadRobotPage(path) {
-  const filter = {
-    mode: getSelected("mode"), access_point: getSelected("access_point"), limit: ROBOT_PAGE_SIZE,
-  };
-  /** @type {RobotPage} */
-  let page = await fetchJson(`${path}/robots`, { ...filter, after: getSelected("after") });
-  while (page.robots.length === 0 && page.next !== null) {
-    page = await fetchJson(`${path}/robots`, { ...filter, after: page.next });
-  }
-  return page;
+function addSubmitHandler(selector, handleText) {
+  findElement(selector).addEventListener("submit", (event) => {
+    event.preventDefault();
+    const input = findInput(`${selector} input`);
+    handleText(input.value);
+    input.value = "";
+    updatePage();
+  });
 }
 
-/** @type {string | null} */
-let shownSite = null;
-
-function showSelection() {
-  // A link may carry the token. It is removed before it reaches a bookmark or a screenshot.
-  if (getSelected("token") !== null) {
-    setToken(getSelected("token"));
-    history.replaceState(null, "", makeFragment({ token: null }));
-  }
-  ++selectionVersion;
-  [...errors.keys()].forEach((source) => setError(source, null));
-  const site = hasToken() ? getSelected("site") : null;
-  if (site !== shownSite) {
-    document.querySelectorAll("#notices, #summary, .panel > div")
-      .forEach((panel) => panel.replaceChildren());
-    shownSite = site;
-  }
-  findElement("#sign-in").hidden = hasToken();
-  findElement("#sign-out").hidden = !hasToken();
-  findElement("main").hidden = site === null;
-  findInput("#robot-number").value = getSelected("robot") || "";
-  updateChildren(findElement("#sites"), renderSiteLinks());
-  if (hasToken()) {
-    pollPanels(loadSites, { "#sites": renderSiteLinks }, SITE_LIST_INTERVAL_MS);
-  }
-  if (site !== null) {
-    pollSite(getSitePath(site));
-  }
+function closeDetails() {
+  location.hash = makeFragment({ robot: null, task: null });
 }
 
-function signOut() {
+addSubmitHandler("#sign-in", setToken);
+addSubmitHandler("#find-robot", (robot) => location.assign(makeFragment({ robot, task: null })));
+addSubmitHandler("#find-task", (task) => location.assign(makeFragment({ task, robot: null })));
+findElement("#sign-out").addEventListener("click", () => {
   setToken(null);
-  siteStatuses.clear();
-  showSelection();
-}
-
-/** @param {string} selector */
-function findInput(selector) {
-  return /** @type {HTMLInputElement} */ (findElement(selector));
-}
-
-findElement("#sign-in").addEventListener("submit", (event) => {
-  event.preventDefault();
-  setToken(findInput("#token").value);
-  findInput("#token").value = "";
-  showSelection();
+  updatePage();
 });
-findElement("#find-robot").addEventListener("submit", (event) => {
-  event.preventDefault();
-  location.hash = makeFragment({ robot: findInput("#robot-number").value });
-});
-findElement("#summary").addEventListener("click", (event) => {
-  if (event.target instanceof HTMLAnchorElement) {
-    findElement("#robots").scrollIntoView({ block: "center" });
+// A URL can stay in the browser's history, so only a read token is passed to another brain.
+findElement("#error").addEventListener("click", (event) => {
+  if (event.target instanceof HTMLAnchorElement && readAccess().value?.role === "read") {
+    event.preventDefault();
+    location.assign(`${event.target.origin}/${makeFragment({ token: getToken() })}`);
   }
 });
-findElement("#sign-out").addEventListener("click", signOut);
-window.addEventListener("hashchange", showSelection);
-showSelection();
+findElement("#close-details").addEventListener("click", closeDetails);
+dialog.addEventListener("cancel", closeDetails);
+window.addEventListener("hashchange", applySelection);
+applySelection();

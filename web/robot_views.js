@@ -1,11 +1,13 @@
 // The list of arms and one arm's timeline. Each function returns the children of its panel.
 
 import {
-  createElement, createLabel, createNote, createRow, createTable, createTime, formatClock,
-  formatName, formatNumber,
+  createElement, createFieldList, createLabel, createNote, createRow, createTable, createTime,
+  formatClock, formatName, formatNumber,
 } from "./dom.js";
-import { createLink, getSelected } from "./selection.js";
-import { LOCAL_MODES } from "./site_views.js";
+import {
+  createLink, createPageLinks, createRobotLink, createTaskLink, getSelected,
+} from "./selection.js";
+import { LOCAL_MODES } from "./site_model.js";
 
 const MODE_FILTERS =
   [null, "local", "cloud", ...LOCAL_MODES, "disabled", "quarantined", "suspended"];
@@ -58,59 +60,82 @@ function createRestrictionNotes(robot) {
   return texts.map((text) => createElement("p", {}, text));
 }
 
+/** @param {Robot} robot */
+function formatLatency({ mode, turnaround_ms: latency }) {
+  return mode === "cloud" && latency !== null ? `${Math.round(latency)} ms` : "";
+}
+
 /** @param {Lease | null} lease */
 function formatLease(lease) {
   return lease === null ? "none" : `brain ${lease.brain}, epoch ${lease.epoch}`;
 }
 
-/** @param {RobotPage} page */
-export function renderRobots({ robots, next }) {
+/** @param {Robot} robot */
+function createRobotTasks({ task_id: taskId, doubt_task_id: doubtTaskId }) {
+  return createElement("span", {}, createTaskLink(taskId), ...doubtTaskId === null
+    ? [taskId === null ? "none" : ""]
+    : [" ", createLabel("warning", "in doubt:"), " ", createTaskLink(doubtTaskId)]);
+}
+
+export function renderRobotFilters() {
   const selectedMode = getSelected("mode");
   const accessPoint = getSelected("access_point");
   const filters = MODE_FILTERS.map((mode) =>
     createLink({ mode, after: null }, formatName(mode || "all"), mode === selectedMode));
   if (accessPoint !== null) {
-    filters.push(createLink({ access_point: null, after: null }, `${accessPoint} ×`, true));
+    filters.push(
+      createLink({ access_point: null, after: null }, `${accessPoint || "unknown"} ×`, true));
   }
+  return [createRow(filters)];
+}
+
+/** @param {RobotPage} page */
+export function renderRobots({ robots, next }) {
   const rows = robots.map((robot) => [
-    createLink({ robot: robot.id }, String(robot.id)),
+    createRobotLink(robot.id),
     createElement("span", { title: robot.reason }, createStateLabel(robot),
       ...createRestrictionNotes(robot)),
-    robot.access_point,
-    formatLease(robot.owner),
-    robot.mode === "cloud" && robot.turnaround_ms !== null
-      ? `${Math.round(robot.turnaround_ms)} ms` : "",
-    robot.task_id || "",
+    createRobotTasks(robot),
+    robot.access_point || "unknown",
+    robot.owner === null ? "none" : String(robot.owner.brain),
+    formatLatency(robot),
   ]);
   return [
-    createRow(filters),
     rows.length > 0
-      ? createTable(["Arm", "Mode", "Access point", "Owner", "Latency", "Task"], rows)
+      ? createTable(["Arm", "Mode", "Task", "Access point", "Brain", "Latency"], rows)
       : createNote("No arm matches."),
-    createRow([
-      ...getSelected("after") === null ? [] : [createLink({ after: null }, "First page")],
-      ...next === null ? [] : [createLink({ after: next }, "Next page")],
-    ]),
+    createPageLinks("after", rows.length, next),
   ];
 }
 
 /** @param {Robot} robot */
 export function renderRobot(robot) {
-  const rows = [...robot.timeline].reverse().map(({ time, event, mode, reason, owner }) => [
-    createTime(time),
-    mode === null
-      ? EVENT_NAMES[event]
-      : createElement("span", {}, createModeLabel(mode), " ",
-        createElement("small", {}, reason || "")),
-    owner === null ? "none" : `brain ${owner.brain}`,
-    owner === null ? "" : owner.epoch,
+  const rows = [...robot.timeline].reverse().map((event) => [
+    createElement("span", {}, event.start_unknown ? "unknown, before" : "", createTime(event.time)),
+    event.mode === null
+      ? EVENT_NAMES[event.event]
+      : createElement("span", {}, createModeLabel(event.mode), " ",
+        createElement("small", {}, event.reason || "")),
+    formatLease(event.owner),
   ]);
+  const offlineTime = robot.offline_since === null
+    ? "unknown: it has not reported to the site's current leader" : createTime(robot.offline_since);
   return [
-    createElement("p", {}, createElement("b", {}, `Arm ${robot.id} `), createStateLabel(robot),
+    createElement("p", {}, createStateLabel(robot),
       robot.reason === null || robot.quarantined ? "" : `: ${robot.reason}`),
     ...createRestrictionNotes(robot),
-    createNote(`Owner: ${formatLease(robot.owner)}. Standby: ${formatLease(robot.standby)}. ` +
-      `Boot ${formatNumber(robot.boot_count)}. Task: ${robot.task_id || "none"}.`),
-    createTable(["Time", "Event", "Owner", "Epoch"], rows),
+    createFieldList([
+      ["Offline since", robot.mode === "offline" ? offlineTime : null],
+      ["Task", createRobotTasks(robot)],
+      ["Access point", robot.access_point || "unknown"],
+      ["Labels", robot.labels.join(" ")],
+      ["Owner", formatLease(robot.owner)],
+      ["Standby", formatLease(robot.standby)],
+      ["Latency", formatLatency(robot)],
+      ["Boot", formatNumber(robot.boot_count)],
+    ]),
+    createTable(["Time", "Event", "Owner"], rows),
+    createNote("These are the newest events. Changes of mode under an earlier leader of the " +
+      "site can be missing."),
   ];
 }

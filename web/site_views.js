@@ -2,85 +2,58 @@
 
 import { createBarChart, createLineChart, createStackedBar } from "./charts.js";
 import {
-  createElement, createLabel, createNote, createRow, createTable, createTime, formatName,
-  formatNumber,
+  createElement, createLabel, createNote, createRow, createTable, createTile, formatName,
+  formatNumber, formatRate,
 } from "./dom.js";
-import { createLink } from "./selection.js";
+import { createExpandableTable, createLink, makeFragment } from "./selection.js";
+import {
+  LOCAL_MODES, MODES, computeLinkCost, countRobots, getBrainCondition, isReplicaReady,
+} from "./site_model.js";
 
-/** @type {Mode[]} */
-export const LOCAL_MODES = ["starting", "no_reply", "refused", "offline"];
-/** @type {Mode[]} */
-const MODES = ["cloud", ...LOCAL_MODES, "disabled", "unknown"];
+// The worst condition is first.
 const BRAIN_TONES = {
-  serving: "accent", overloaded: "warning", draining: "other", "not ready": "unknown", lost: "bad",
-  "policy too slow": "bad",
+  lost: "bad", "policy too slow": "bad", "not ready": "unknown", overloaded: "warning",
+  draining: "other", serving: "good",
 };
-const MAX_NAMED_ACCESS_POINT_COUNT = 3;
 const NAME_ORDER = new Intl.Collator("en", { numeric: true });
-
-/**
- * @param {ModeCounts} counts
- * @param {Mode[]} modes
- */
-function countRobots(counts, modes = MODES) {
-  return modes.reduce((sum, mode) => sum + counts[mode], 0);
-}
+const HOUR_FORMAT =
+  new Intl.DateTimeFormat("en-GB", { weekday: "short", hour: "2-digit", minute: "2-digit" });
+const PICK_RATE_SAMPLE_COUNT = 60;
+const HOUR_MS = 3600000;
 
 /** @param {ModeCounts} counts */
 function formatCloudShare(counts) {
   return `${formatNumber(counts.cloud)} / ${formatNumber(countRobots(counts))}`;
 }
 
-/** @param {number | null} rate */
-function formatRate(rate) {
-  return typeof rate === "number" ? rate.toFixed(1) : "-";
-}
-
 /**
- * @param {string} site
- * @param {SiteStatus | null | undefined} status null if the site does not answer.
- * @param {boolean} isCurrent
+ * @param {SiteStatus} status
+ * @param {DayCounts | null} today
  */
-export function renderSiteLink(site, status, isCurrent) {
-  const link = createElement("a",
-    { href: `#${new URLSearchParams({ site })}`, "aria-current": isCurrent ? "true" : null },
-    createElement("b", {}, site), " ");
-  if (status === null) {
-    link.append(createLabel("bad", "no answer"));
-  } else if (status !== undefined) {
-    const hasProblem = status.hold ||
-      countRobots(status.robots, LOCAL_MODES) + status.tasks.in_doubt + status.suspended_robots > 0;
-    link.append(createLabel(hasProblem ? "warning" : "good", formatCloudShare(status.robots)));
-  }
-  return link;
-}
-
-/** @param {SiteStatus} status */
-export function renderSummary(status) {
-  const { robots, tasks, alarms } = status;
-  /** @type {(name: Content, text: string, tone?: string | null) => Element} */
-  const createTile = (name, text, tone = null) => createElement("div", {},
-    createElement("small", {}, name), createElement("strong", { class: tone }, text));
-  /** @type {(name: Content, count: number, tone: string) => Element} */
-  const createProblemTile = (name, count, tone) =>
-    createTile(name, formatNumber(count), count > 0 ? tone : null);
-  /** @type {(mode: string, text: string) => Element} */
-  const createFilterLink = (mode, text) =>
-    createLink({ mode, access_point: null, after: null }, text);
+export function renderSummary(status, today) {
+  const { robots, tasks } = status;
+  /** @type {(name: string, count: number, tone: string | null, selection: Query) => Element} */
+  const createFilterTile = (name, count, tone, selection) =>
+    createTile(name, formatNumber(count), count > 0 ? tone : null,
+      makeFragment({ access_point: null, after: null, task_after: null, ...selection }));
+  /** @type {(name: string, count: number, tone: string, mode: string) => Element} */
+  const createRobotTile = (name, count, tone, mode) =>
+    createFilterTile(name, count, tone, { mode, panel: "robots" });
+  /** @type {(name: string, count: number, tone: string | null, state: string) => Element} */
+  const createTaskTile = (name, count, tone, state) =>
+    createFilterTile(name, count, tone, { state, panel: "tasks" });
   return [
     createTile("Cloud control", formatCloudShare(robots)),
-    createProblemTile("Local or offline", countRobots(robots, LOCAL_MODES), "warning"),
-    createTile("Demand, Hz", formatNumber(Math.round(status.demand_hz))),
-    createTile("Active / idle, Hz",
-      `${formatRate(status.rate_hz)} / ${formatRate(status.idle_rate_hz)}`),
-    createTile("Tasks queued", formatNumber(tasks.queued)),
+    createRobotTile("Local or offline", countRobots(robots, LOCAL_MODES), "warning", "local"),
+    createRobotTile("Quarantined", status.quarantined_robots, "bad", "quarantined"),
+    createRobotTile("Suspended", status.suspended_robots, "bad", "suspended"),
+    createTile("Picks today", today === null
+      ? "unknown" : `${today.approximate ? "about " : ""}${formatNumber(today.picked)}`),
+    createTaskTile("Tasks queued", tasks.queued, null, "queued"),
     createTile("Tasks running", formatNumber(tasks.assigned + tasks.started)),
-    createTile("Picks saved", formatNumber(tasks.picked)),
-    createProblemTile("Tasks in doubt", tasks.in_doubt, "warning"),
-    createProblemTile(createFilterLink("quarantined", "Quarantined"), status.quarantined_robots,
-      "bad"),
-    createProblemTile(createFilterLink("suspended", "Suspended"), status.suspended_robots, "bad"),
-    createProblemTile("Alarms", alarms, "bad"),
+    createTaskTile("In doubt", tasks.in_doubt, "warning", "in_doubt"),
+    createTaskTile("Failed", tasks.failed, "warning", "failed"),
+    createTaskTile("Alarms", status.alarms, "bad", "alarm"),
   ];
 }
 
@@ -94,11 +67,42 @@ function makePoints(history, getValue) {
 
 /** @param {SiteStatus} status */
 export function renderFallback({ history }) {
-  const points = makePoints(history,
-    (sample) => sample.ticks > 0 ? 100 * sample.fallback_ticks / sample.ticks : null);
-  return points.some((point) => point.value !== null)
-    ? createLineChart([{ name: "fallback", tone: "warning", points }], "%", 1)
+  /** @type {(count: number, total: number) => number | null} */
+  const computePercent = (count, total) => total > 0 ? 100 * count / total : null;
+  const robotPoints = makePoints(history,
+    (sample) => computePercent(sample.local_robots, sample.local_robots + sample.cloud_robots));
+  const tickPoints =
+    makePoints(history, (sample) => computePercent(sample.fallback_ticks, sample.ticks));
+  return robotPoints.some((point) => point.value !== null)
+    ? createLineChart([
+      { name: "arms local or offline", tone: "bad", points: robotPoints },
+      { name: "ticks of online arms", tone: "warning", points: tickPoints },
+    ], "%", 1)
     : [createNote("No arm has reported yet.")];
+}
+
+/** @param {SiteStatus} status */
+export function renderQueue({ history }) {
+  const points = makePoints(history, (sample) => sample.queued_tasks);
+  return points.length > 0
+    ? createLineChart([{ name: "queued", tone: "accent", points }], "", 10) : [];
+}
+
+/** @param {SiteStatus} status */
+export function renderPicks({ history, hours }) {
+  if (hours.length === 0) {
+    return [createNote("Unknown until the site has ledger version 3.")];
+  }
+  const chart = createBarChart("Picks in each of the last 24 hours", hours.map((hour) => (
+    { name: HOUR_FORMAT.format(Date.parse(hour.start)), value: hour.picked })));
+  const points = makePoints(history.slice(-PICK_RATE_SAMPLE_COUNT), (item) => item.picked_tasks);
+  const first = points.shift();
+  const last = points.pop();
+  if (!first || !last || first.value === null || last.value === null || last.time <= first.time) {
+    return [chart];
+  }
+  const rate = Math.round((last.value - first.value) * HOUR_MS / (last.time - first.time));
+  return [chart, createRow([createLabel("accent", `now ${formatNumber(rate)} an hour`)])];
 }
 
 /** @param {SiteStatus} status */
@@ -113,18 +117,22 @@ export function renderLatency({ history }) {
     : [createNote("No arm is under cloud control.")];
 }
 
-/**
- * @param {Brain} brain
- * @returns {keyof BRAIN_TONES}
- */
-function getBrainCondition({ state, load, shed_robots: shedCount, required_horizon_ms: horizon }) {
-  if (horizon && (state === "serving" || state === "not_ready")) {
-    return "policy too slow";
-  }
-  if (state === "serving" && ((load || 0) > 1 || shedCount > 0)) {
-    return "overloaded";
-  }
-  return state === "not_ready" ? "not ready" : state;
+/** @param {Brain} brain */
+function createBrainRow(brain) {
+  const condition = getBrainCondition(brain);
+  /** @type {(count: number, rate: number) => string} */
+  const formatService = (count, rate) => count > 0 ? `${count} at ${formatRate(rate)}\xa0Hz` : "0";
+  return [
+    String(brain.id),
+    createLabel(BRAIN_TONES[condition], condition),
+    ...condition === "lost" ? ["-", "-", "-", "-"] : [
+      brain.load === null ? "-" : `${Math.round(100 * brain.load)}%`,
+      formatService(brain.active_robots, brain.rate_hz),
+      formatService(brain.idle_robots, brain.idle_rate_hz) +
+        (brain.held_robots > 0 ? `, ${brain.held_robots} held` : ""),
+      String(brain.shed_robots),
+    ],
+  ];
 }
 
 /** @param {Brain} brain */
@@ -136,43 +144,30 @@ function describePolicyLimit({ required_horizon_ms: horizon, max_rate_hz: maxRat
 }
 
 /** @param {SiteStatus} status */
-export function renderBrains({ brains }) {
+export function renderBrains(status) {
+  const { brains } = status;
   if (brains.length === 0) {
     return [createNote("No brain has reported yet.")];
   }
-  const bars = brains.map((brain) => {
-    const percent = 100 * (brain.load || 0);
-    const condition = getBrainCondition(brain);
-    return {
-      name: `brain ${brain.id}`,
-      percent,
-      tone: BRAIN_TONES[condition],
-      detail: `${condition}, load ${Math.round(percent)}%, ` +
-        `${brain.active_robots} active arms at ${formatRate(brain.rate_hz)} Hz, ` +
-        `${brain.idle_robots} idle at ${formatRate(brain.idle_rate_hz)} Hz ` +
-        `(${brain.held_robots} held), ${brain.shed_robots} sent local`,
-    };
-  });
   const legend = Object.entries(BRAIN_TONES).flatMap(([condition, tone]) => {
-    const count = bars.filter((bar) => bar.tone === tone).length;
+    const count = brains.filter((brain) => getBrainCondition(brain) === condition).length;
     return count > 0 ? [createLabel(tone, `${count} ${condition}`)] : [];
   });
+  /** @type {(brain: Brain) => number} */
+  const getRank = (brain) => Object.keys(BRAIN_TONES).indexOf(getBrainCondition(brain));
+  const rows = [...brains].sort((left, right) => getRank(left) - getRank(right))
+    .map(createBrainRow);
   const notes = brains.filter((brain) => brain.state !== "lost")
-    .sort((first, second) => (second.required_horizon_ms || 0) - (first.required_horizon_ms || 0))
+    .sort((left, right) => (right.required_horizon_ms || 0) - (left.required_horizon_ms || 0))
     .flatMap(describePolicyLimit).slice(0, 1).map((text) => createNote(text));
-  return [createBarChart("Load of each brain", bars), createRow(legend), ...notes];
-}
-
-/**
- * The fraction of their traffic that working arms give up, plus 1 if some arms are local for it.
- * @param {AccessPointLink | undefined} link
- */
-function computeLinkCost(link) {
-  if (!link || link.degradation === "none" || link.degradation === "idle") {
-    return 0;
-  }
-  return Math.max(1 - link.active_rate_fraction * link.active_size_fraction, Number.EPSILON) +
-    (link.degradation === "shedding" ? 1 : 0);
+  return [
+    createRow(legend),
+    ...createExpandableTable("brains", ["Brain", "State", "Load", "Working", "Idle", "Shed"], rows),
+    createNote(`Demand ${formatNumber(Math.round(status.demand_hz))} Hz.`,
+      status.rate_hz === null ? "" : ` Working arms get ${formatRate(status.rate_hz)} Hz.`,
+      status.idle_rate_hz === null ? "" : ` Idle arms get ${formatRate(status.idle_rate_hz)} Hz.`),
+    ...notes,
+  ];
 }
 
 /** @param {AccessPointLink} link */
@@ -185,34 +180,8 @@ function createLinkLabel(link) {
 
 /** @param {string} name */
 function createAccessPointLink(name) {
-  return name === "" ? "unknown" : createLink({ access_point: name, after: null }, name);
-}
-
-/** @param {AccessPointLink} link */
-function describeLinkCost(link) {
-  const sizes = link.active_observation_bytes === null || link.nominal_observation_bytes === null
-    ? `${Math.round(100 * link.active_size_fraction)}% of their bytes`
-    : `${formatNumber(link.active_observation_bytes)} of ` +
-      `${formatNumber(link.nominal_observation_bytes)} bytes`;
-  return `working arms get ${formatRate(link.active_rate_hz)} of ` +
-    `${formatRate(link.nominal_rate_hz)} Hz, and ${sizes} an observation.` +
-    (link.degradation === "shedding" ? " Some arms get no airtime." : "");
-}
-
-/** @param {SiteStatus} status */
-export function renderNotices({ hold, access_points: accessPoints }) {
-  const lines = accessPoints
-    .flatMap(({ name, link }) => link && computeLinkCost(link) > 0 ? [{ name, link }] : [])
-    .sort((left, right) => computeLinkCost(right.link) - computeLinkCost(left.link))
-    .map(({ name, link }) => createElement("p", {},
-      createElement("b", {}, "Access point ", createAccessPointLink(name), " ",
-        createLinkLabel(link)), `: ${describeLinkCost(link)}`));
-  const omittedCount = lines.splice(MAX_NAMED_ACCESS_POINT_COUNT).length;
-  if (hold) {
-    lines.unshift(createElement("p", {}, createElement("b", {}, createLabel("bad", "On hold")),
-      `: ${hold.detail}`));
-  }
-  return omittedCount > 0 ? [...lines, createNote(`And ${omittedCount} more, below.`)] : lines;
+  return createLink({ access_point: name, mode: null, after: null, panel: "robots" },
+    name || "unknown");
 }
 
 /** @param {SiteStatus} status */
@@ -225,7 +194,7 @@ export function renderAccessPoints({ robots, access_points: accessPoints }) {
     { tone: mode, count: counts[mode], detail: `${formatNumber(counts[mode])} ${formatName(mode)}` }
   ));
   /** @type {(counts: ModeCounts) => number} */
-  const getRank = (counts) => countRobots(counts, LOCAL_MODES) > 0 ? 0 : 1;
+  const getRank = (counts) => -countRobots(counts, LOCAL_MODES);
   const rows = [...accessPoints]
     .sort((left, right) => computeLinkCost(right.link) - computeLinkCost(left.link) ||
       getRank(left.robots) - getRank(right.robots) || NAME_ORDER.compare(left.name, right.name))
@@ -238,15 +207,13 @@ export function renderAccessPoints({ robots, access_points: accessPoints }) {
     ]);
   return [
     createRow(getParts(robots).map(({ tone, detail }) => createLabel(tone, detail))),
-    createTable(["Access point", "Modes", "Cloud", "Mbit/s", "Link"], rows),
+    ...createExpandableTable("access_points", ["Name", "Modes", "Cloud", "Mbit/s", "Link"], rows),
   ];
 }
 
 /** @param {LedgerStatus} status */
 export function renderLedger({ leader, generation, changing_members: isChanging, replicas }) {
-  /** @type {(role: string) => boolean} */
-  const isReady = (role) => role === "leader" || role === "follower";
-  const readyCount = replicas.filter((replica) => isReady(replica.role)).length;
+  const readyCount = replicas.filter(isReplicaReady).length;
   const tone = readyCount === replicas.length ? "good" : "warning";
   return [
     createRow([
@@ -256,29 +223,11 @@ export function renderLedger({ leader, generation, changing_members: isChanging,
       createElement("small", {},
         `generation ${generation}${isChanging ? ", members are changing" : ""}`),
     ]),
-    createTable(["Brain", "Role", "Applied index"], replicas.map((replica) => [
+    createTable(["Brain", "Role", "Applied"], replicas.map((replica) => [
       String(replica.brain),
       createElement("span", { title: replica.detail },
-        createLabel(isReady(replica.role) ? "good" : "bad", replica.role)),
+        createLabel(isReplicaReady(replica) ? "good" : "bad", replica.role)),
       replica.applied_index === null ? "" : formatNumber(replica.applied_index),
     ])),
-  ];
-}
-
-/** @param {TaskPage} page */
-export function renderDoubts({ tasks, next }) {
-  if (tasks.length === 0) {
-    return [createNote("None.")];
-  }
-  return [
-    createTable(["Task", "Arm", "Reason", "Since"], tasks.map((task) => [
-      task.id,
-      task.assigned_robot === null
-        ? "" : createLink({ robot: task.assigned_robot }, String(task.assigned_robot)),
-      formatName(task.doubt_reason),
-      createTime(task.updated_at),
-    ])),
-    createNote(next === null ? "" : `These are the first ${tasks.length}. `,
-      "Inspect the cell, then run ", createElement("code", {}, "fleetbrain task resolve"), "."),
   ];
 }

@@ -3,6 +3,11 @@
 type Mode = "unknown" | "cloud" | "starting" | "no_reply" | "refused" | "offline" | "disabled";
 type ModeCounts = Record<Mode, number>;
 type Content = Node | string;
+type Query = Record<string, string | number | null>;
+
+interface Access { role: string; brains: { id: number; api_address: string }[] }
+
+interface DayCounts { picked: number; failed: number; approximate?: true }
 
 interface Lease { brain: number; epoch: string }
 
@@ -24,6 +29,9 @@ interface Brain {
 interface Sample {
   time: string;
   cloud_robots: number;
+  local_robots: number;
+  queued_tasks: number | null;
+  picked_tasks: number | null;
   ticks: number;
   fallback_ticks: number;
   turnaround_p50_ms: number;
@@ -54,6 +62,9 @@ interface SiteStatus {
   access_points: { name: string; robots: ModeCounts; link?: AccessPointLink }[];
   brains: Brain[];
   history: Sample[];
+  hours: { start: string; picked: number }[];
+  unassignable_tasks: number;
+  unassignable: { robot: number | null; labels: string[]; reason: string; tasks: number }[];
 }
 
 interface LedgerStatus {
@@ -63,13 +74,68 @@ interface LedgerStatus {
   replicas: { brain: number; role: string; applied_index: number | null; detail: string | null }[];
 }
 
-interface TaskPage {
-  tasks: { id: string; assigned_robot: number | null; doubt_reason: string; updated_at: string }[];
-  next: string | null;
+interface Attempt {
+  attempt: number;
+  robot: number | null;
+  assigned_at: string | null;
+  outcome: string | null;
+  failure_reason: string | null;
+  doubt_reason: string | null;
+  resolution: string | null;
+  reason: string | null;
+  result: unknown;
+}
+
+interface Task {
+  id: string;
+  state: string;
+  payload: unknown;
+  priority: number;
+  labels: string[];
+  group: string | null;
+  due_at: string | null;
+  robot: number | null;
+  assigned_robot: number | null;
+  attempt: number;
+  attempts: Attempt[];
+  retryable: boolean;
+  alarm: string | null;
+  doubt_reason: string | null;
+  failure_reason: string | null;
+  unassignable_reason: string | null;
+  submitted_at: string;
+  updated_at: string;
+}
+
+interface TaskPage { tasks: Task[]; next: string | null }
+
+// A polled response. `value` is the newest one, which is kept after a failure.
+interface Resource<Value> {
+  value: Value | null;
+  error: { status: number; message: string } | null;
+  updateTime: number;
+  isStale: boolean;
+}
+
+interface Site {
+  name: string;
+  status: Resource<SiteStatus>;
+  ledger: Resource<LedgerStatus>;
+  today: DayCounts | null;
+  hasRecentAlarm: boolean;
+}
+
+interface Problem {
+  key: string;
+  tone: "bad" | "warning" | "unknown";
+  text: string;
+  advice: string;
+  selection?: Query;
 }
 
 interface RobotEvent {
   time: string;
+  start_unknown: boolean;
   event: "booted" | "owner_granted" | "standby_adopted" | "mode_changed";
   mode: Mode | null;
   reason: string | null;
@@ -85,6 +151,9 @@ interface Robot {
   owner: Lease | null;
   standby: Lease | null;
   task_id: string | null;
+  doubt_task_id: string | null;
+  offline_since: string | null;
+  labels: string[];
   failed_grasps: number;
   suspended: boolean;
   trial_task_in_ms: number | null;

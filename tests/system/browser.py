@@ -18,6 +18,7 @@ def start_browser(width: int = 1440, height: int = 1000) -> Any:
         options.add_argument(f"--{flag}")
     if os.geteuid() == 0:  # Chromium refuses to start as root with its sandbox.
         options.add_argument("--no-sandbox")
+    options.accept_insecure_certs = True  # `fleetbrain init` makes a self-signed certificate.
     options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
     service = Service(shutil.which("chromedriver") or "chromedriver")
     return webdriver.Chrome(service=service, options=options)

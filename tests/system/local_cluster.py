@@ -8,6 +8,7 @@ import random
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import time
 from collections.abc import Callable, Sequence
@@ -157,6 +158,19 @@ class LocalCluster:
         wait_until(lambda: process.poll() is not None or
                    self.send_request("GET", "/healthz", brain_id=brain_id).status == 200)
         assert process.poll() is None, self.get_log_path(brain_id).read_text()
+
+    def start_tls_brain(self) -> int:
+        """Bootstraps the cluster, starts brain 0 with HTTPS, and returns the port of its API."""
+        self.bootstrap_brains()
+        with socket.create_server(("", 0)) as reservation:
+            port: int = reservation.getsockname()[1]
+        # A brain uses TLS on every address but loopback.
+        self.processes[0] = start_process(
+            [self.binary_directory / "fleetbrain", "brain", "--config", self.config_path, "--id", 0,
+             "--data-directory", self.get_data_directory(0), "--listen-api", f"0.0.0.0:{port}"],
+            self.get_log_path(0))
+        wait_until(lambda: '"started"' in self.get_log_path(0).read_text())
+        return port
 
     def start_brains(self) -> None:
         """Starts every brain that is not running, and waits until all are ready."""

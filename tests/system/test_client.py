@@ -2,7 +2,6 @@
 
 import http.server
 import random
-import socket
 import sqlite3
 import ssl
 import subprocess
@@ -16,8 +15,7 @@ from pathlib import Path
 import pytest
 
 from fleet_run import FleetRun
-from local_cluster import (
-    BINARY_DIRECTORY, SOURCE_DIRECTORY, LocalCluster, start_process, wait_until)
+from local_cluster import SOURCE_DIRECTORY, LocalCluster, start_process, wait_until
 
 sys.path.insert(0, str(SOURCE_DIRECTORY / "python"))
 from fleetbrain.client import ApiError, Client, NewTask, UnavailableError  # noqa: E402
@@ -74,24 +72,10 @@ def test_bulk_submission_of_the_largest_non_ascii_payloads(cluster: LocalCluster
         assert client.get_task("999").payload == payload
 
 
-def start_tls_brain(cluster: LocalCluster) -> int:
-    """Returns the port of its API."""
-    cluster.bootstrap_brains()
-    with socket.create_server(("", 0)) as reservation:
-        port = reservation.getsockname()[1]
-    # A brain uses TLS on every address but loopback.
-    cluster.processes[0] = start_process(
-        [BINARY_DIRECTORY / "fleetbrain", "brain", "--config", cluster.config_path, "--id", 0,
-         "--data-directory", cluster.get_data_directory(0), "--listen-api", f"0.0.0.0:{port}"],
-        cluster.get_log_path(0))
-    wait_until(lambda: '"started"' in cluster.get_log_path(0).read_text())
-    return port
-
-
 def test_https_needs_the_certificate_of_the_cluster(
         create_cluster: Callable[..., LocalCluster], monkeypatch: pytest.MonkeyPatch) -> None:
     cluster = create_cluster(brain_count=1)
-    port = start_tls_brain(cluster)
+    port = cluster.start_tls_brain()
     url = f"https://{cluster.host}:{port}"
     ca_file = str(cluster.directory / "secrets/tls.crt")
     with Client(url, cluster.token, "north", ca_file=ca_file) as client:
@@ -102,7 +86,7 @@ def test_https_needs_the_certificate_of_the_cluster(
 
     # The certificate lacks 127.0.0.2, as it lacks the address of a brain that was added later.
     other_cluster = create_cluster(brain_count=1)
-    urls = [f"https://127.0.0.2:{port}", f"https://127.0.0.1:{start_tls_brain(other_cluster)}"]
+    urls = [f"https://127.0.0.2:{port}", f"https://127.0.0.1:{other_cluster.start_tls_brain()}"]
     for _ in range(20):
         with Client(urls, cluster.token, "north", ca_file=ca_file) as client:
             assert client.get_task("0").state == "queued"
