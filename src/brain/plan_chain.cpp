@@ -35,7 +35,10 @@ bool PlanChain::continues_own_plan(const RequestContext& request,
   // A chunk that had not arrived by its start time will never run.
   return link + 1 == links_.end()
              ? committed_motion.get_times().empty()
-             : !request.has_dropped_chunk && link[1].start_time > request.observation_time;
+             : !request.has_dropped_chunk &&
+                   std::all_of(link + 1, links_.end(), [&](const Link& later_link) {
+                     return later_link.start_time > request.observation_time;
+                   });
 }
 
 bool PlanChain::is_at_rest(Joints joints, const RequestContext& request,
@@ -53,8 +56,6 @@ bool PlanChain::adopt_plan(Joints joints, RequestContext& request, MotionPlan& c
     }
     plan_.erase_before(request.observation_time);
     request.coverage = expiry_time_ - request.observation_time;
-    request.min_delay = std::clamp(links_.back().start_time - request.observation_time,
-                                   request.min_delay, request.max_delay);
   } else if (!committed_motion.get_times().empty()) {
     links_.assign(1, {request.plan_sequence, request.observation_time});
     std::swap(plan_, committed_motion);
@@ -69,18 +70,18 @@ bool PlanChain::adopt_plan(Joints joints, RequestContext& request, MotionPlan& c
   return true;
 }
 
-void PlanChain::fill_input(const RequestContext& request, Duration splice_delay,
+void PlanChain::fill_input(Joints joints, const RequestContext& request, Duration splice_delay,
                            PolicyInput& input) {
   splice_time_ = request.observation_time + splice_delay;
   is_hold_ = false;
   input.delay = splice_delay;
   const std::int64_t segment_count =
       count_segments(splice_delay, std::min(step_, kMaxCommittedStep));
-  plan_.sample_trajectory(request.observation_time, splice_delay / segment_count, segment_count + 1,
-                          input.committed_motion);
+  plan_.sample_trajectory(joints, request.observation_time, splice_delay / segment_count,
+                          segment_count + 1, input.committed_motion);
   const Duration remaining_time = expiry_time_ - splice_time_;
   plan_.sample_trajectory(
-      splice_time_, step_,
+      joints, splice_time_, step_,
       remaining_time > 0ns ? std::min<std::int64_t>(remaining_time / step_ + 1, kMaxWaypointCount)
                            : 0,
       input.previous_plan);
@@ -89,7 +90,7 @@ void PlanChain::fill_input(const RequestContext& request, Duration splice_delay,
 void PlanChain::plan_hold(const RequestContext& request, Trajectory& chunk) {
   splice_time_ = request.observation_time + request.min_delay;
   is_hold_ = true;
-  plan_.sample_trajectory(plan_.get_times().back(), step_, 1, chunk);
+  plan_.sample_trajectory({}, plan_.get_times().back(), step_, 1, chunk);
   std::ranges::fill(chunk.velocities, 0);
 }
 

@@ -30,14 +30,15 @@ class PlanChain {
   using Joints = std::span<const JointSpecification>;
 
   // Continues the chunks in flight if they descend from the request's plan, and then updates the
-  // request's coverage and min_delay. Otherwise swaps in `committed_motion`. Returns false if the
+  // request's coverage. Otherwise swaps in `committed_motion`. Returns false if the
   // request has omitted its motion, and refers to a chunk that this brain does not have.
   bool adopt_plan(Joints joints, RequestContext& request, MotionPlan& committed_motion);
   // Whether the plan that adopt_plan would take has no motion.
   [[nodiscard]] bool is_at_rest(Joints joints, const RequestContext& request,
                                 const MotionPlan& committed_motion) const;
   // Sets input.delay to `splice_delay`, and fills in the motion before and after it.
-  void fill_input(const RequestContext& request, Duration splice_delay, PolicyInput& input);
+  void fill_input(Joints joints, const RequestContext& request, Duration splice_delay,
+                  PolicyInput& input);
   // In place of fill_input and the policy: the chunk that holds the plan's final position.
   void plan_hold(const RequestContext& request, Trajectory& chunk);
   // Chooses the start of a chunk that is sent at `now`, and appends the chunk to the plan. Returns

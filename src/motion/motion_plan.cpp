@@ -13,6 +13,24 @@ namespace {
 // A discontinuity is tolerated if max_velocity and max_acceleration span it in this time.
 constexpr double kContinuityToleranceSeconds = 0.01;
 
+// In a shorter segment, a cubic would turn a small position error into a high velocity.
+constexpr Duration kMinCubicDuration = 10ms;
+
+struct Segment {
+  std::size_t first_knot = 0;
+  std::size_t last_knot = 0;  // Equals first_knot after the plan's end.
+  Duration duration{};
+  Duration offset{};
+};
+
+Segment find_segment(const std::vector<RobotTime>& times, RobotTime time) {
+  time = std::max(time, times.front());
+  const auto next = std::ranges::upper_bound(times, time);
+  const auto index = static_cast<std::size_t>(next - times.begin()) - 1;
+  return next == times.end() ? Segment{index, index, 1ns, 0ns}
+                             : Segment{index, index + 1, *next - times[index], time - times[index]};
+}
+
 // Returns one of two buffers of the calling thread, so that sampling allocates nothing.
 JointSample& get_scratch_sample(std::size_t joint_count, std::size_t index = 0) {
   thread_local std::array samples{JointSample(0), JointSample(0)};
@@ -37,14 +55,24 @@ void MotionPlan::clear_knots(std::size_t joint_count) {
 }
 
 void MotionPlan::sample_state(RobotTime time, const JointTarget& output) const {
-  time = std::max(time, times_.front());
-  const auto next = std::ranges::upper_bound(times_, time);
-  const auto index = static_cast<std::size_t>(next - times_.begin()) - 1;
-  sample_segment(knots_, index, next != times_.end() ? *next - times_[index] : 1ns,
-                 time - times_[index], output);
+  const Segment segment = find_segment(times_, time);
+  if (segment.duration >= kMinCubicDuration) {
+    sample_segment(knots_, segment.first_knot, segment.duration, segment.offset, output);
+    return;
+  }
+  const double fraction = to_seconds(segment.offset) / to_seconds(segment.duration);
+  for (std::size_t joint = 0; joint < knots_.joint_count; ++joint) {
+    const auto interpolate_values = [&](const std::vector<float>& values) {
+      return std::lerp(double{values[segment.first_knot * knots_.joint_count + joint]},
+                       double{values[segment.last_knot * knots_.joint_count + joint]}, fraction);
+    };
+    output.positions[joint] = interpolate_values(knots_.positions);
+    output.velocities[joint] = interpolate_values(knots_.velocities);
+  }
 }
 
-void MotionPlan::sample_trajectory(RobotTime start_time, Duration step, std::int64_t waypoint_count,
+void MotionPlan::sample_trajectory(std::span<const JointSpecification> joints, RobotTime start_time,
+                                   Duration step, std::int64_t waypoint_count,
                                    Trajectory& output) const {
   JointSample& sample = get_scratch_sample(knots_.joint_count);
   output.joint_count = knots_.joint_count;
@@ -53,6 +81,17 @@ void MotionPlan::sample_trajectory(RobotTime start_time, Duration step, std::int
   output.velocities.clear();
   for (std::int64_t index = 0; index < waypoint_count; ++index) {
     sample_state(start_time + step * index, sample.get_target());
+    const Segment segment = find_segment(times_, start_time + step * index);
+    const double seconds = to_seconds(std::min(segment.offset, segment.duration - segment.offset));
+    for (std::size_t joint = 0; joint < joints.size(); ++joint) {
+      const auto [lower, upper] =
+          std::minmax(knots_.velocities[segment.first_knot * joints.size() + joint],
+                      knots_.velocities[segment.last_knot * joints.size() + joint]);
+      const double max_change = joints[joint].max_acceleration * seconds;
+      sample.velocities[joint] =
+          std::clamp(std::clamp(sample.velocities[joint], lower - max_change, upper + max_change),
+                     -joints[joint].max_velocity, joints[joint].max_velocity);
+    }
     output.positions.insert(output.positions.end(), sample.positions.begin(),
                             sample.positions.end());
     output.velocities.insert(output.velocities.end(), sample.velocities.begin(),

@@ -37,8 +37,9 @@ class MotionPlan {
   [[nodiscard]] const Trajectory& get_knots() const { return knots_; }
 
   void sample_state(RobotTime time, const JointTarget& output) const;
-  void sample_trajectory(RobotTime start_time, Duration step, std::int64_t waypoint_count,
-                         Trajectory& output) const;
+  // Limits each velocity to what its joint can reach from the adjacent knots.
+  void sample_trajectory(std::span<const JointSpecification> joints, RobotTime start_time,
+                         Duration step, std::int64_t waypoint_count, Trajectory& output) const;
   // From this time on, the arm is at rest.
   [[nodiscard]] RobotTime find_rest_time(std::span<const JointSpecification> joints) const;
   // Whether the arm can change to `chunk`, whose first waypoint is at `origin`, at `start_time`.

@@ -28,12 +28,11 @@ class PlanChainTest : public testing::Test {
     return motion;
   }
 
-  // Splices 100 ms after the observation.
-  bool dispatch_request(MotionPlan motion) {
+  bool dispatch_request(MotionPlan motion, Duration splice_delay = 100ms) {
     if (!chain.adopt_plan(joints, request, motion)) {
       return false;
     }
-    chain.fill_input(request, 100ms, input);
+    chain.fill_input(joints, request, splice_delay, input);
     return true;
   }
   std::optional<ChunkStamp> stamp_chunk(Duration time, const Trajectory& chunk) {
@@ -120,7 +119,6 @@ TEST_F(PlanChainTest, ChainsARequestToTheChunkInFlight) {
   advance_request(60ms);
   ASSERT_TRUE(dispatch_request(make_motion(1)));
   EXPECT_EQ(request.coverage, 740ms);
-  EXPECT_EQ(request.min_delay, 40ms);
   EXPECT_NEAR(input.committed_motion.positions.back(), 0.04, 1e-6);
   EXPECT_THAT(stamp_chunk(100ms, make_chunk(0.04F, -1)), match_stamp(100ms, 0ms, 11));
 }
@@ -174,6 +172,28 @@ TEST_F(PlanChainTest, LostMotionTimeDoesNotDelayTheBraking) {
   request.motion_lag_us = 50'000;
   ASSERT_TRUE(dispatch_request({}));
   EXPECT_THAT(input.committed_motion.positions, match_positions({-0.5F, -0.55F, -0.5875F}));
+}
+
+TEST_F(PlanChainTest, ChunkThatStartsBeforeItsParentReplacesIt) {
+  ASSERT_TRUE(dispatch_request(make_motion(1), 600ms));
+  ASSERT_THAT(stamp_chunk(50ms, make_chunk(0.6F, -1)), match_stamp(600ms, 0ms));
+  advance_request(60ms);
+  ASSERT_TRUE(dispatch_request(make_motion(1)));
+  EXPECT_THAT(stamp_chunk(100ms, make_chunk(0.16F, -1)), match_stamp(100ms, 0ms, 11));
+  advance_request(101ms);  // The child has missed its start.
+  ASSERT_TRUE(dispatch_request(make_motion(1)));
+  EXPECT_NEAR(input.committed_motion.positions.back(), 0.261, 1e-6);
+}
+
+TEST_F(PlanChainTest, PositionStepBetweenKnotsGivesNoUnreachableVelocity) {
+  for (const auto& [offset, max_velocity] : {std::pair<Duration, double>{2us, 0}, {6ms, 0.061}}) {
+    MotionPlan motion;
+    motion.clear_knots(1);
+    motion.append_knot(kRobotStart + 100ms - offset, std::array{0.0F}, std::array{0.0F});
+    motion.append_knot(kRobotStart + 100ms + offset, std::array{0.05F}, std::array{0.0F});
+    ASSERT_TRUE(dispatch_request(motion));
+    EXPECT_LE(input.committed_motion.velocities.back(), max_velocity);
+  }
 }
 
 TEST_F(PlanChainTest, NewerComputationSupersedesTheRunningOne) {

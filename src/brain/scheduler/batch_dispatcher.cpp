@@ -209,7 +209,8 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
       replies_.send_go_local(now, context, proto::GoLocal::REASON_DEADLINE);
       continue;
     }
-    robot->plan.fill_input(context, context.choose_delay(likely_time, safe_time), input);
+    robot->plan.fill_input(state_.policy.joints, context,
+                           context.choose_delay(likely_time, safe_time), input);
     state_.planner.record_dispatch(now, context, size, robot->service);
     contexts.push_back(context);
     inputs.push_back(std::move(input));

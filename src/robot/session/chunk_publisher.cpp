@@ -37,7 +37,8 @@ Result<bool> ChunkPublisher::publish_chunk(const ChunkHeader& header, const prot
            .is_continued_by(options_.joints, trajectory, origin, header.start_time)) {
     return false;
   }
-  if (newest_.expiry_time < header.start_time) {
+  // A chunk that starts before its parent replaces it.
+  if (newest_.expiry_time < header.start_time || header.start_time < gap_end_) {
     gap_end_ = header.start_time;
   }
   newest_ = header;

@@ -41,12 +41,13 @@ const MotionPlan& MotionPredictor::predict_motion(const MotionSnapshot& snapshot
   append_knot(request.observation_time);
   if (time_ < newest.expiry_time) {
     // Knots at the chunk's own waypoints reproduce it exactly.
-    append_knot(newest.start_time);
     const Duration stride = step * ((newest.expiry_time - time_) / step / kMaxSegmentCount + 1);
     const Duration phase = get_chunk_offset(newest, {time_, request.motion_lag}) % stride;
     for (RobotTime time = time_ - phase; time < newest.expiry_time; time += stride) {
+      append_knot(std::min(time, newest.start_time));
       append_knot(time);
     }
+    append_knot(newest.start_time);
     append_knot(newest.expiry_time - 1ns);
   }
   const auto is_moving = [](double velocity) { return velocity != 0; };
