@@ -329,7 +329,9 @@ LedgerResponse RobotCallHandler::make_boot_response(const proto::RobotCall& call
   reply.set_nonce(call.boot_request().nonce());
   reply.set_accepted(robot.boot_nonce() == call.boot_request().nonce());
   reply.set_boot_count(robot.boot_count());
-  reply.set_last_permit_number(robot.last_permit_number());
+  if (context_.commands.get_ledger_version() >= kLedgerVersion3) {
+    reply.set_last_permit_number(robot.last_permit_number());
+  }
   reply.set_leader_term(context_.term);
   if (reply.accepted()) {
     add_grants(context_, robot_id, reply);

@@ -123,7 +123,8 @@ OutcomeJournal::OutcomeJournal(std::string_view journal, RobotEnvironment& envir
   }
   std::ranges::copy_if(contents.outcomes, std::back_inserter(outcomes_), insert_key);
   coverage_ = PermitCoverage(contents.coverage);
-  if (contents.is_damaged) {
+  // Without permit numbers, nothing reveals an old copy of the journal or the work of a clone.
+  if (contents.is_damaged || contents.coverage.has_unnumbered_permits()) {
     coverage_.record_gap();
   }
 }

@@ -21,6 +21,7 @@ void PermitCoverage::fill_boot_request(proto::BootRequest& request) const {
 void PermitCoverage::handle_accepted_boot(const proto::BootReply& reply) {
   is_report_saved_ = false;
   modify_record().set_last_boot_count(reply.boot_count());
+  record_.set_has_unnumbered_permits(!reply.has_last_permit_number());
   // The journal is an old copy, or another process has worked as this robot.
   if (reply.last_permit_number() > record_.last_permit_number()) {
     record_.set_last_permit_number(reply.last_permit_number());

@@ -50,11 +50,13 @@ class OutcomeJournalTest : public testing::Test, private RobotEnvironment {
     journal->handle_sync_reply(reply);
     flush_journal();
   }
-  void boot_robot(std::uint32_t boot_count, std::uint64_t last_permit_number) {
+  void boot_robot(std::uint32_t boot_count, std::optional<std::uint64_t> last_permit_number) {
     restart_robot();
     proto::BootReply reply;
     reply.set_boot_count(boot_count);
-    reply.set_last_permit_number(last_permit_number);
+    if (last_permit_number) {
+      reply.set_last_permit_number(*last_permit_number);
+    }
     journal->get_coverage().handle_accepted_boot(reply);
     journal->handle_sync_reply({});
     flush_journal();
@@ -153,6 +155,14 @@ TEST_F(OutcomeJournalTest, CoverageRestartsWithAnOldCorruptOrEmptyFile) {
     boot_robot(3, 1);
     EXPECT_EQ(get_reported_coverage().first_boot_count(), 2);
   }
+}
+
+TEST_F(OutcomeJournalTest, CoverageRestartsAfterABootWithoutPermitNumbers) {
+  boot_robot(1, std::nullopt);
+  EXPECT_EQ(get_reported_coverage().first_boot_count(), 1);
+  boot_robot(3, 0);
+  boot_robot(4, 0);
+  EXPECT_EQ(get_reported_coverage().first_boot_count(), 3);
 }
 
 TEST_F(OutcomeJournalTest, CoverageRestartsIfTheBackupLacksADroppedPick) {
