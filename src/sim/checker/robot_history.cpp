@@ -225,7 +225,9 @@ const Exchange* RobotHistory::find_covering_chunk(const Boot& boot, Duration tim
       std::max(boot.interval.start, time - context.scenario->control.horizon + 1ns);
   auto exchange = std::ranges::upper_bound(exchanges, time, {}, get_observation_time);
   while (exchange != exchanges.begin() && (--exchange)->request.time >= min_observation_time) {
-    if (has_timely_chunk(*exchange) && exchange->get_start_time(*exchange->chunk) <= time &&
+    // A robot discards every copy of a chunk after the first.
+    if (has_timely_chunk(*exchange) && exchange->chunk->time == exchange->chunk_arrival &&
+        exchange->get_start_time(*exchange->chunk) <= time &&
         exchange->request.epoch >= get_adopted_epoch(time) &&
         time < get_scene_end(exchange->request)) {
       return is_hold_of_active_arm(&*exchange) ? nullptr : &*exchange;

@@ -90,11 +90,15 @@ class TaskProgressCheck {
     for (Duration time = find_backoff_start(task, assignment) +
                          get_retry_backoff(count_earlier_attempts(task, assignment));
          time < assignment.time; time += kIdleSampleInterval) {
+      // An attempt that crashes its arm is shorter than a sample.
+      const auto overlaps_sample = [&](const ActivePeriod& period) {
+        return period.interval.start <= time && period.interval.end > time - kIdleSampleInterval;
+      };
       const bool is_any_busy = std::ranges::any_of(robots_, [&](const RobotActivity* robot) {
         return (!is_pinned || robot->identity.robot_id == assignment.robot_id) &&
                (!zone ||
                 zone == find_zone(*context_.scenario, assignment.site, robot->identity.robot_id)) &&
-               robot->find_active_period(time) != nullptr;
+               std::ranges::any_of(robot->active_periods, overlaps_sample);
       });
       idle_time = is_any_busy ? 0s : idle_time + kIdleSampleInterval;
       // Every robot of a zone can be suspended, because other zones' robots prove their defects.

@@ -129,18 +129,19 @@ class Simulation {
     // A robot that recovers can requeue a task, so only a later status shows the end of the drain.
     Duration unrecovered_time{};
     // The checker rejects such a wait unless a suspension explains it.
-    const auto get_deadline = [&] {
-      const bool may_await_trial =
-          scenario_.tasks.zone_count > 0 && unrecovered_part == kOpenTaskDescription;
-      return may_await_trial ? end_time + kMaxTrialInterval : end_time;
-    };
+    Duration trial_wait{};
+    const auto get_deadline = [&] { return end_time + trial_wait; };
     while (get_time() < get_deadline()) {
       run_until(std::min(get_time() + kDrainPollInterval, get_deadline()));
       // The checker bounds each task's wait, so the sum of the backoffs needs no bound.
       if (requires_recovery && fleet_.poll_new_attempts(get_time())) {
         end_time = std::min(get_time() + scenario_.drain, max_end_time);
+        trial_wait = {};
       }
       unrecovered_part = requires_recovery ? describe_unrecovered_part() : "";
+      if (scenario_.tasks.zone_count > 0 && unrecovered_part == kOpenTaskDescription) {
+        trial_wait = kMaxTrialInterval;
+      }
       unrecovered_time =
           unrecovered_part.empty() ? unrecovered_time : get_time() + kDrainPollInterval;
       if (warehouse_.is_drained(unrecovered_time) && get_time() >= min_drain_end_time_) {

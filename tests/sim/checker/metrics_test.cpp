@@ -71,6 +71,15 @@ TEST_F(MetricsTest, SkippedTicksAreFallbackOnlyAfterTheHeldChunksExpire) {
   EXPECT_DOUBLE_EQ(metrics.late_tick_fraction, 0.1);
 }
 
+TEST_F(MetricsTest, SecondCopyOfALateChunkCoversNoSkippedTick) {
+  add_boot_until(1s);
+  const std::uint64_t sequence = add_exchange(950ms, 1, /*latency=*/100ms);
+  add_cloud_control(2s, 10s);
+  const double expected_ppm = make_report().metrics.avoidable_fallback_ppm;
+  add_event(ReplyEvent{1100ms, 0, sequence, 1, 1, true, 0, 200ms});
+  EXPECT_EQ(make_report().metrics.avoidable_fallback_ppm, expected_ppm);
+}
+
 TEST_F(MetricsTest, PoweredOffTimeHasNoTicks) {
   add_boot_until(1s);
   power_off(1s);

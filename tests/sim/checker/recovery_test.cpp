@@ -222,8 +222,8 @@ TEST_F(RecoveryTest, TaskMustBeAssignedSoonAfterItsBackoff) {
   expect_no_violation();
   std::get<PickEvent>(events.back()).time = 25s;
   expect_violation("P5: .* waited 11000 ms beyond its backoff");
-  add_event(ActivityEvent{15s, 0, "task-1"});
-  add_event(ActivityEvent{16s, 0, ""});
+  add_event(ActivityEvent{15010ms, 0, "task-1"});
+  add_event(ActivityEvent{15015ms, 0, ""});
   expect_no_violation();
 }
 
