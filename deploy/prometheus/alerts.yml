@@ -203,14 +203,6 @@ groups:
           runbook: runbook.md#fleetbrainversionmismatch
 
       # The aggregations join the series of successive leaders.
-      - alert: FleetbrainTasksFailed
-        expr: >-
-          max by (site) (fleetbrain_site_tasks{state="failed"})
-          - min by (site) (min_over_time(fleetbrain_site_tasks{state="failed"}[15m])) > 0
-        labels: {severity: warning}
-        annotations:
-          summary: "{{ $value }} tasks of {{ $labels.site }} have failed in 15 minutes."
-          runbook: runbook.md#fleetbraintasksfailed
 
       - alert: FleetbrainQueueStalled
         expr: >-
