@@ -207,8 +207,8 @@ void BrainCore::set_driver_limits(const DriverLimits& limits) {
   implementation_->scheduler.set_driver_limits(implementation_->packet_limit.get_limits());
 }
 
-std::uint64_t BrainCore::get_request_count() const {
-  return implementation_->scheduler.get_counters().request_count;
+const BrainCounters& BrainCore::get_counters() const {
+  return implementation_->scheduler.get_counters();
 }
 
 BrainStatus BrainCore::get_status(BrainTime now) const {

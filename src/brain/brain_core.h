@@ -55,7 +55,7 @@ class BrainCore {
   // get_status().robot_count is 0.
   void set_draining(BrainTime now, bool is_draining);
   void set_driver_limits(const DriverLimits& limits);
-  [[nodiscard]] std::uint64_t get_request_count() const;
+  [[nodiscard]] const BrainCounters& get_counters() const;
   [[nodiscard]] BrainStatus get_status(BrainTime now) const;
 
  private:

@@ -14,6 +14,9 @@ namespace fleetbrain {
 struct DriverLimits {
   double capacity_hz = std::numeric_limits<double>::infinity();  // Above 0.
   Duration read_delay{};  // How long a request can wait before the core sees it.
+  // The part of capacity_hz that probes take. It lowers rates but sheds no robot, because a shed
+  // robot probes its standby, which would sustain the overload.
+  double probe_rate_hz = 0;
 };
 
 struct QuarantineEvent {

@@ -353,9 +353,12 @@ void ChunkService::finish_events(BrainTime start_time) {
     options_.submit_ledger_requests(std::exchange(requests_, {}));
   }
   now = read_brain_clock();
-  capacity_meter_.record_busy_interval(start_time, now, core_.get_request_count());
+  const BrainCounters& counters = core_.get_counters();
+  capacity_meter_.record_busy_interval(start_time, now, counters.request_count,
+                                       counters.probe_count);
   core_.set_driver_limits({capacity_meter_.get_capacity_hz(),
-                           capacity_meter_.is_rate_high() ? ReadPacer::kHighRateReadDelay : 0ns});
+                           capacity_meter_.is_rate_high() ? ReadPacer::kHighRateReadDelay : 0ns,
+                           capacity_meter_.get_probe_rate_hz()});
   const std::optional<BrainTime> read_time =
       pacer_.get_next_read_time(now, std::ranges::all_of(workers_, &Worker::is_busy));
   set_deferring(deferrable_socket_ && read_time);

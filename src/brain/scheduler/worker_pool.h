@@ -90,7 +90,7 @@ class WorkerPool {
   // Chunks per second at the most efficient batch size, up to the driver's limit; 0 if unknown.
   [[nodiscard]] double compute_capacity_hz(BrainTime now) const;
   // A robot has one computation at a time, so at `rate_hz` a batch may take one period. A size of 1
-  // is always allowed.
+  // is always allowed. It excludes what probes take of the driver's limit.
   [[nodiscard]] double compute_capacity_hz(BrainTime now, double rate_hz) const;
   // For placement: without the batch sizes that only a rate below control.rate_hz allows, except
   // those whose time is mostly the policy's fixed cost.

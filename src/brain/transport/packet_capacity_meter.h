@@ -7,8 +7,8 @@
 
 namespace fleetbrain {
 
-// Estimates how many requests a second a brain can read and answer. One thread at a time does
-// that work, so behind a fast policy it is the limit. Performs no I/O and reads no clock.
+// Estimates how many requests or probes a second a brain can read and answer. One thread at a time
+// does that work, so behind a fast policy it is the limit. Performs no I/O and reads no clock.
 class PacketCapacityMeter {
  public:
   static constexpr Duration kWindow = 250ms;
@@ -21,19 +21,24 @@ class PacketCapacityMeter {
   // A longer interval is a pause of the process.
   static constexpr Duration kMaxBusyInterval = 20ms;
 
-  // Call it for each interval in which a thread handled packets. `request_count` is cumulative.
-  void record_busy_interval(BrainTime start_time, BrainTime end_time, std::uint64_t request_count);
+  // Call it for each interval in which a thread handled packets. The counts are cumulative.
+  void record_busy_interval(BrainTime start_time, BrainTime end_time, std::uint64_t request_count,
+                            std::uint64_t probe_count);
   // Infinite if unknown. Never below kMinRateHz, so a flood cannot stop an ordinary brain.
   [[nodiscard]] double get_capacity_hz() const { return capacity_hz_; }
-  // Whether the newest window had at least kMinRateHz.
+  // The part of that capacity that probes take.
+  [[nodiscard]] double get_probe_rate_hz() const { return probe_rate_hz_; }
+  // Whether the newest window had requests at kMinRateHz or more.
   [[nodiscard]] bool is_rate_high() const { return is_rate_high_; }
 
  private:
   BrainTime window_start_time_;
   Duration busy_time_{};
-  std::uint64_t window_start_count_ = 0;
+  std::uint64_t window_start_request_count_ = 0;
+  std::uint64_t window_start_probe_count_ = 0;
   bool is_rate_high_ = false;
   double seconds_per_request_ = 0;
+  double probe_rate_hz_ = 0;
   double capacity_hz_ = std::numeric_limits<double>::infinity();
 };
 

@@ -1,6 +1,7 @@
 #include "ledger/leader/task_dispatcher.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "ledger/state/retry_policy.h"
@@ -40,6 +41,10 @@ std::uint32_t count_failed_grasps(const proto::RobotRecord& robot,
 }
 
 }  // namespace
+
+bool TaskDispatcher::LastSync::is_idle(BrainTime now) const {
+  return idle_time && now - *idle_time < kCandidateSyncTimeout;
+}
 
 void TaskDispatcher::record_sync(const proto::RobotCall& call) {
   const RobotId robot_id{call.robot_id()};
@@ -123,14 +128,10 @@ void TaskDispatcher::prompt_idle_robots(BrainTime now) {
   std::erase_if(shared_prompt_times_,
                 [&](const auto& entry) { return now - entry.second >= kPromptTimeout; });
   std::int64_t idle_count = 0;
-  for (auto& [robot_id, sync] : last_syncs_) {
-    if (sync.idle_time && now - *sync.idle_time >= kCandidateSyncTimeout) {
-      sync.idle_time.reset();
-    }
-    idle_count += sync.idle_time ? 1 : 0;
-  }
-  const bool has_few_syncs =
-      std::cmp_less(idle_count * kPromptInterval / kSyncInterval, kMaxPromptCount);
+  const bool has_few_syncs = std::ranges::all_of(last_syncs_, [&](const auto& entry) {
+    idle_count += entry.second.is_idle(now) ? 1 : 0;
+    return std::cmp_less(idle_count * kPromptInterval / kSyncInterval, kMaxPromptCount);
+  });
   for (const Claimant& claimant : list_claimants(now, has_few_syncs)) {
     if (claimant.needs_shared_task) {
       const std::size_t task_count =
@@ -154,10 +155,12 @@ void TaskDispatcher::prompt_idle_robots(BrainTime now) {
 std::vector<TaskDispatcher::Claimant> TaskDispatcher::list_claimants(BrainTime now,
                                                                      bool includes_shared_tasks) {
   std::vector<Claimant> claimants;
-  for (const auto& [robot_id, sync] : last_syncs_) {
-    if (!sync.idle_time || !sync.brain_id) {
-      continue;
+  const auto add_claimant = [&](RobotId robot_id) {
+    const auto entry = last_syncs_.find(robot_id);
+    if (entry == last_syncs_.end() || !entry->second.is_idle(now) || !entry->second.brain_id) {
+      return;
     }
+    const LastSync& sync = entry->second;
     const TaskCandidate candidate =
         describe_candidate(robot_id, sync.excludes_shared_queue || !includes_shared_tasks);
     const bool has_pinned_task =
@@ -169,6 +172,18 @@ std::vector<TaskDispatcher::Claimant> TaskDispatcher::list_claimants(BrainTime n
     if (owner != nullptr && leveler_.has_task_capacity(now, *owner, candidate)) {
       claimants.push_back({!has_pinned_task, compute_activation_cost(*owner, sync.link_pressure),
                            now - *sync.idle_time, robot_id, *sync.brain_id});
+    }
+  };
+  // A site with many idle robots must not visit each of them in every kPromptInterval.
+  if (includes_shared_tasks) {
+    std::ranges::for_each(std::views::keys(last_syncs_), add_claimant);
+  } else {
+    const auto& pinned_queues = context_.state.get_tasks().get_pinned_queues();
+    std::ranges::for_each(std::views::keys(pinned_queues), add_claimant);
+    for (const auto& [robot_id, queues] : due_retries_) {
+      if (robot_id && !queues.empty() && !pinned_queues.contains(*robot_id)) {
+        add_claimant(*robot_id);
+      }
     }
   }
   std::ranges::sort(claimants, std::less{});

@@ -62,6 +62,8 @@ class TaskDispatcher {
     double link_pressure = 0;
     std::uint32_t failure_count = 0;
     bool excludes_shared_queue = false;
+
+    [[nodiscard]] bool is_idle(BrainTime now) const;
   };
   struct Claimant {
     bool needs_shared_task = false;

@@ -82,6 +82,8 @@ class TaskTable {
   }
   // By the label set that their tasks require. None is empty.
   [[nodiscard]] const auto& get_shared_queues() const { return shared_queues_.by_labels; }
+  // By pinned_robot_id. None is empty.
+  [[nodiscard]] const auto& get_pinned_queues() const { return pinned_queues_; }
   [[nodiscard]] std::size_t get_pinned_queue_size(RobotId robot_id) const;
   [[nodiscard]] bool has_pinned_task(RobotId robot_id, std::string_view robot_labels) const;
   // One for each requirement of a queued task outside the retry queue.

@@ -72,9 +72,9 @@ TEST_F(IdleHoldTest, HeldRobotsCountAgainstThePacketLimit) {
   core->set_driver_limits({.capacity_hz = 300});
   start_fleet(25, proto::ACTIVITY_ACTIVE);
   run_for(5s);
-  const std::uint64_t request_count = core->get_request_count();
+  const std::uint64_t request_count = core->get_counters().request_count;
   run_for(10s);
-  EXPECT_LE(core->get_request_count() - request_count, 3000);
+  EXPECT_LE(core->get_counters().request_count - request_count, 3000);
   const BrainStatus status = core->get_status(now);
   EXPECT_NEAR(status.capacity_hz, 300 - kHeldCount * status.measured_idle_rate_hz, 10);
   EXPECT_GT(25 * status.measured_rate_hz, 0.9 * status.capacity_hz);

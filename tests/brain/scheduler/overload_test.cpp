@@ -53,6 +53,14 @@ TEST_P(OverloadTest, LowersRateAndAnnouncesDelayForTheDriverLimits) {
   EXPECT_GT(Duration{robots[0].replies.back().chunk().schedule().expected_hold_time_ns()}, 1s);
 }
 
+TEST_P(OverloadTest, LowersRateButShedsNoRobotForProbes) {
+  core->set_driver_limits({.capacity_hz = 200, .probe_rate_hz = 120});
+  start_robots(25);
+  measure_steady_state(1s);
+  EXPECT_DOUBLE_EQ(core->get_status(now).rate_hz, 5);
+  EXPECT_EQ(core->get_status(now).shed_robot_count, 0);
+}
+
 TEST_P(OverloadTest, LowersRateEvenlyAndRestoresIt) {
   start_robots(50);
   measure_steady_state(5s);
