@@ -4,6 +4,8 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
+#include <ranges>
+
 #include "server/packet_steering.h"
 #include "server/policy_factory.h"
 #include "support/common/check.h"
@@ -312,14 +314,15 @@ ChunkService::DrainResult ChunkService::receive_datagrams(DatagramSocket& socket
   for (DrainResult result;;) {
     const auto datagrams = socket.receive_batch();
     const BrainTime now = read_brain_clock();
-    for (const ReceivedDatagram& datagram : datagrams) {
+    auto fresh_datagrams = std::views::filter(datagrams, [&](const ReceivedDatagram& datagram) {
+      return now - datagram.arrival_time <= age_limit;
+    });
+    for (const ReceivedDatagram& datagram : fresh_datagrams) {
       core_.prefetch_sender(datagram.packet);
     }
-    for (const ReceivedDatagram& datagram : datagrams) {
-      if (now - datagram.arrival_time <= age_limit) {
-        core_.handle_datagram(now, datagram.arrival_time, datagram.source, datagram.packet);
-        ++result.packet_count;
-      }
+    for (const ReceivedDatagram& datagram : fresh_datagrams) {
+      core_.handle_datagram(now, datagram.arrival_time, datagram.source, datagram.packet);
+      ++result.packet_count;
     }
     result.is_empty = datagrams.size() < DatagramSocket::kBatchSize;
     if (result.is_empty || result.packet_count >= packet_limit || now >= end_time) {

@@ -8,6 +8,9 @@ namespace {
 
 // Probes and resend requests are smaller.
 constexpr std::uint32_t kMinDeferrableBytes = kPacketOverheadBytes + 32;
+// It holds about 600 probes. The robots of an overloaded brain send many times as many probes as
+// requests, and the kernel must drop the excess: reading it would take most of the brain's time.
+constexpr int kUrgentBufferBytes = 256 << 10;
 
 // The program sees the UDP payload, and returns a socket's index in the order of binding. A load
 // beyond the payload returns 0.
@@ -47,6 +50,10 @@ Result<SteeredSockets> steer_packets(DatagramSocket& socket, std::uint32_t bulk_
     sockets.bulk_sockets.push_back(*std::move(bulk_socket));
   }
   RETURN_IF_ERROR(socket.attach_steering_program(make_steering_program(bulk_socket_count)));
+  if (setsockopt(socket.get_descriptor(), SOL_SOCKET, SO_RCVBUF, &kUrgentBufferBytes,
+                 sizeof(kUrgentBufferBytes)) != 0) {
+    return make_system_error("cannot set SO_RCVBUF of the socket for probes");
+  }
   return sockets;
 }
 

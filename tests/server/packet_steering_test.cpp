@@ -50,6 +50,22 @@ TEST_F(PacketSteeringTest, SeparatesProbesFromSmallRequests) {
   EXPECT_FALSE(DatagramSocket::open_socket(socket->get_endpoint()));
 }
 
+TEST_F(PacketSteeringTest, KernelDropsABacklogOfProbes) {
+  const PacketCipher cipher(ChannelRole::kRobot, {SiteId{1}, RobotId{0}}, SecretKey{1});
+  PacketBuffer buffer;
+  const std::string_view packet = cipher.seal_frame("probe", random, buffer);
+  for (int index = 0; index < 5000; ++index) {
+    sender->send_datagram(socket->get_endpoint(), packet);
+    sender->flush_batch();
+  }
+  std::size_t received_count = 0;
+  while (const std::size_t batch_size = socket->receive_batch().size()) {
+    received_count += batch_size;
+  }
+  EXPECT_GT(received_count, 200);
+  EXPECT_LT(received_count, 1000);
+}
+
 TEST_F(PacketSteeringTest, SpreadsRobotsEvenlyAndKeepsEachOnOneBulkSocket) {
   for (const std::uint32_t stride : {1, 4, 256}) {
     std::map<std::size_t, int> robot_counts;
