@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs a scenario with real processes, and prints its brains' counters from the power-on.
 
-Each row has the mean of the brains: arms and shed arms, the offered rate, and then thousands a
+Each row has the mean of the brains: arms and shed arms, active arms' rate, and then thousands a
 second of the measured capacity, requests, chunks, refusals, probes and ledger requests.
 """
 
@@ -30,7 +30,8 @@ def print_counters(config_path: Path, interval_s: float, row_count: int) -> None
     def read_means() -> dict[str, float]:
         samples = [client.read_metrics(brain["api_address"]) for brain in config["brains"]]
         return {name.removeprefix("fleetbrain_"):
-                sum(sample.get(name, 0) for sample in samples) / len(samples) for name in samples[0]}
+                sum(sample.get(name, 0) for sample in samples) / len(samples)
+                for name in samples[0]}
 
     previous = read_means()
     while (first := read_means())["robots"] == 0:
@@ -60,7 +61,8 @@ def main() -> None:
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="fleetsim-") as directory:
         scenario_path = Path(directory, "scenario.toml")
-        scenario_path.write_text(scale_robot_counts(arguments.scenario.read_text(), arguments.scale))
+        text = arguments.scenario.read_text()
+        scenario_path.write_text(scale_robot_counts(text, arguments.scale))
         config_path = Path(directory, "output/fleetsim-cluster/fleetbrain.toml")
         with subprocess.Popen([arguments.fleetsim, "run", scenario_path, "--output",
                                Path(directory, "output")], stdout=subprocess.DEVNULL) as process:

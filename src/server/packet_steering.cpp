@@ -6,7 +6,7 @@
 namespace fleetbrain {
 namespace {
 
-// Probes and resend requests are smaller.
+// Resend requests, and most probes and boot requests, are smaller.
 constexpr std::uint32_t kMinDeferrableBytes = kPacketOverheadBytes + 32;
 // It holds about 600 probes. The robots of an overloaded brain send many times as many probes as
 // requests, and the kernel must drop the excess: reading it would take most of the brain's time.
