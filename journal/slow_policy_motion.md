@@ -30,8 +30,10 @@ every chunk, so that lag would grow without bound.
 ## Open
 
 - Through openpi the tool still reverses by about 2 to 6 mm along x. The cause is not established.
+- Most direct runs have 2 or 4 extra reversals in seven picks, mainly of the wrist and shoulder. They may be the policy's own
+  motion between two tasks, which the local run lacks; that is not verified.
 - A braking starts on a tick, and its prediction does not. A late tick made the next chunk pull a joint back by 7 mrad.
-- At a load of 70 to 110, runs at 150 and 250 ms reached 39 to 76% of the local rate with 6 to 61 extra reversals, and one
+- At a load of 70 to 110, runs at 150 and 250 ms reached 39 to 76% of the local rate with 6 to 65 extra reversals, and one
   stopped after four picks. That run was not diagnosed; the benchmark assumes that tasks run in their order.
 - The inspected traces had at most 6 ms of trimming, because the inference time is constant. Trimming by 50 ms and jerk
   limits are not measured.

@@ -48,7 +48,7 @@ class RecordingCell(WorkCell):
 
 
 def record_scenes() -> list[Scene]:
-    with tempfile.TemporaryDirectory() as name, closing(Cluster(Path(name), np.inf)) as cluster:
+    with tempfile.TemporaryDirectory() as name, closing(Cluster(Path(name))) as cluster:
         with closing(RecordingCell(cluster.start_site(), Path(name, "journal"))) as cell:
             cell.scenes = []
             cell.run_until(cell.is_on_chunk, "the first chunk")
