@@ -97,7 +97,8 @@ void BrainCore::handle_datagram(BrainTime now, BrainTime arrival_time, const End
     return;
   }
   proto::UplinkMessage& message = core.message;
-  RobotEntry* robot = core.robots.receive_packet(now, source, packet, message);
+  RobotEntry* robot = core.robots.receive_packet(now, source, packet, message, /*filter=*/nullptr,
+                                                 now - arrival_time);
   if (robot == nullptr) {
     return;
   }

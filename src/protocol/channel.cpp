@@ -58,7 +58,8 @@ class Channel::Implementation final : private FrameSink {
   }
 
   ReceiveStatus receive_packet(Duration now, const Endpoint& source, std::string_view packet,
-                               google::protobuf::MessageLite& message, FragmentFilter* filter) {
+                               google::protobuf::MessageLite& message, FragmentFilter* filter,
+                               Duration packet_age) {
     PacketBuffer buffer;
     std::optional<std::string_view> frame = cipher_.open_packet(packet, buffer);
     std::uint8_t type = 0;
@@ -72,7 +73,7 @@ class Channel::Implementation final : private FrameSink {
         return to_receive_status(
             message.ParseFromArray(frame->data(), static_cast<int>(frame->size())));
       case FrameType::kFragment:
-        return receive_fragment(now, source, *frame, message, filter);
+        return receive_fragment(now, source, *frame, message, filter, packet_age);
       case FrameType::kResend:
         return sender_.handle_resend_request(now, *frame) ? ReceiveStatus::kPartial
                                                           : ReceiveStatus::kRejected;
@@ -106,7 +107,8 @@ class Channel::Implementation final : private FrameSink {
   [[nodiscard]] bool is_blocked() const override { return sink_.is_blocked(); }
 
   ReceiveStatus receive_fragment(Duration now, const Endpoint& source, std::string_view body,
-                                 google::protobuf::MessageLite& message, FragmentFilter* filter) {
+                                 google::protobuf::MessageLite& message, FragmentFilter* filter,
+                                 Duration packet_age) {
     const std::optional<Fragment> fragment = decode_fragment(body);
     if (!fragment) {
       return ReceiveStatus::kRejected;
@@ -114,7 +116,8 @@ class Channel::Implementation final : private FrameSink {
     if (filter != nullptr && !filter->admit_fragment(now, *fragment)) {
       return ReceiveStatus::kPartial;
     }
-    std::optional<FragmentBuffer> buffer = reassembler_.add_fragment(now, source, *fragment);
+    std::optional<FragmentBuffer> buffer =
+        reassembler_.add_fragment(now, source, *fragment, packet_age);
     is_message_whole_ = is_message_whole_ && !buffer;
     return buffer ? to_receive_status(buffer->parse_message(message)) : ReceiveStatus::kPartial;
   }
@@ -144,8 +147,8 @@ bool Channel::send_message(Duration now, const Endpoint& destination,
 Channel::ReceiveStatus Channel::receive_packet(Duration now, const Endpoint& source,
                                                std::string_view packet,
                                                google::protobuf::MessageLite& message,
-                                               FragmentFilter* filter) {
-  return implementation_->receive_packet(now, source, packet, message, filter);
+                                               FragmentFilter* filter, Duration packet_age) {
+  return implementation_->receive_packet(now, source, packet, message, filter, packet_age);
 }
 
 void Channel::set_parity_group_size(std::uint8_t size) {

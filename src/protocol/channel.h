@@ -51,9 +51,10 @@ class Channel {
   void set_pacing_time(Duration time);
 
   // A replayed packet can deliver its message again: the receiver deduplicates by sequence.
+  // `packet_age` is its time in the socket's buffer, which the reassembly time excludes.
   ReceiveStatus receive_packet(Duration now, const Endpoint& source, std::string_view packet,
                                google::protobuf::MessageLite& message,
-                               FragmentFilter* filter = nullptr);
+                               FragmentFilter* filter = nullptr, Duration packet_age = {});
 
   // From the first packet of the most recently completed message to its last.
   [[nodiscard]] Duration get_reassembly_time() const;

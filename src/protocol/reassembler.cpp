@@ -28,7 +28,6 @@ Reassembler::Reassembly::Reassembly(Duration now, const Fragment& fragment)
       buffer(layout),
       deficits(std::max<std::size_t>(layout.parity_count, 1)),
       total_deficit(layout.data_count),
-      first_arrival(now),
       last_arrival(now),
       progress_time(now + kProgressInterval) {
   for (std::size_t index = 0; index < layout.data_count; ++index) {
@@ -37,7 +36,8 @@ Reassembler::Reassembly::Reassembly(Duration now, const Fragment& fragment)
 }
 
 std::optional<FragmentBuffer> Reassembler::add_fragment(Duration now, const Endpoint& source,
-                                                        const Fragment& fragment) {
+                                                        const Fragment& fragment,
+                                                        Duration packet_age) {
   Reassembly* reassembly = find_reassembly(now, fragment);
   if (reassembly == nullptr || reassembly->buffer.has_fragment(fragment.index)) {
     return std::nullopt;
@@ -50,6 +50,7 @@ std::optional<FragmentBuffer> Reassembler::add_fragment(Duration now, const Endp
     reassembly->max_arrival_gap =
         std::max(reassembly->max_arrival_gap, now - reassembly->last_arrival);
   }
+  reassembly->first_arrival = std::min(reassembly->first_arrival, now - packet_age);
   reassembly->last_arrival = now;
   reassembly->max_index = std::max(reassembly->max_index, fragment.index);
   schedule_deadline(now, *reassembly);
@@ -65,7 +66,7 @@ std::optional<FragmentBuffer> Reassembler::add_fragment(Duration now, const Endp
     }
     return std::nullopt;
   }
-  reassembly_time_ = now - reassembly->first_arrival;
+  reassembly_time_ = now - packet_age - reassembly->first_arrival;
   return finish_reassembly(*reassembly);
 }
 

@@ -25,7 +25,7 @@ class Reassembler {
 
   // Returns the message that `fragment` completes.
   std::optional<FragmentBuffer> add_fragment(Duration now, const Endpoint& source,
-                                             const Fragment& fragment);
+                                             const Fragment& fragment, Duration packet_age = {});
   void handle_timeout(Duration now);
   [[nodiscard]] Duration get_next_deadline() const;
   [[nodiscard]] std::size_t get_buffer_bytes() const;
@@ -43,7 +43,7 @@ class Reassembler {
     std::vector<std::uint16_t> deficits;
     std::size_t total_deficit;
     Endpoint source;
-    Duration first_arrival;
+    Duration first_arrival = Duration::max();
     Duration last_arrival;
     Duration progress_time;  // Of the next report of progress.
     Duration max_arrival_gap{};

@@ -100,11 +100,17 @@ proto::UplinkMessage BrainHarness::make_request(Robot& robot) {
   return message;
 }
 
-std::string BrainHarness::seal_message(Robot& robot, const proto::UplinkMessage& message) {
+std::vector<std::string> BrainHarness::seal_fragments(Robot& robot,
+                                                      const proto::UplinkMessage& message) {
   const proto::ChunkRequest& request = message.chunk_request();
   robot.request_delays[request.sequence()] = Duration{request.delay_ns()};
+  uplink_.packets.clear();
   robot.channel.send_message(now.time_since_epoch(), {}, message);
-  return uplink_.packet;
+  return uplink_.packets;
+}
+
+std::string BrainHarness::seal_message(Robot& robot, const proto::UplinkMessage& message) {
+  return seal_fragments(robot, message).back();
 }
 
 void BrainHarness::deliver_packet(const std::string& packet, Duration age) {

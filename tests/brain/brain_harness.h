@@ -57,6 +57,7 @@ class BrainHarness : public BrainEnvironment {
   void start_robots(int count, SiteId site_id = SiteId{0});
   void start_fleet(int count, proto::Activity activity);
   proto::UplinkMessage make_request(Robot& robot);
+  std::vector<std::string> seal_fragments(Robot& robot, const proto::UplinkMessage& message);
   std::string seal_message(Robot& robot, const proto::UplinkMessage& message);
   void deliver_packet(const std::string& packet, Duration age = 0s);
   void send_message(Robot& robot, const proto::UplinkMessage& message);
@@ -85,9 +86,9 @@ class BrainHarness : public BrainEnvironment {
  private:
   struct PacketSink : DatagramSink {
     void send_datagram(const Endpoint& /*destination*/, std::string_view sealed) override {
-      packet = sealed;
+      packets.emplace_back(sealed);
     }
-    std::string packet;
+    std::vector<std::string> packets;
   };
 
   struct Worker {

@@ -52,7 +52,7 @@ RobotEntry* RobotTable::accept_sender(BrainTime now, const RobotIdentity& identi
 
 RobotEntry* RobotTable::receive_packet(BrainTime now, const Endpoint& source,
                                        std::string_view packet, proto::UplinkMessage& message,
-                                       FragmentFilter* filter) {
+                                       FragmentFilter* filter, Duration packet_age) {
   const std::optional<RobotIdentity> identity = parse_packet_identity(packet);
   const RobotKey key = identity ? make_robot_key(identity->site_id, identity->robot_id) : 0;
   RobotEntry* robot = find_robot(key);
@@ -69,7 +69,7 @@ RobotEntry* RobotTable::receive_packet(BrainTime now, const Endpoint& source,
   }
   Channel& channel = new_channel ? *new_channel : robot->channel;
   const auto status =
-      channel.receive_packet(now.time_since_epoch(), source, packet, message, filter);
+      channel.receive_packet(now.time_since_epoch(), source, packet, message, filter, packet_age);
   if (status == Channel::ReceiveStatus::kRejected) {
     ++rejected_packet_count_;
     return nullptr;

@@ -24,7 +24,8 @@ class RobotTable {
   // Returns the sender if the packet completes `message`, and nullptr otherwise. A packet that is
   // not authentic allocates no entry and gets no reply.
   RobotEntry* receive_packet(BrainTime now, const Endpoint& source, std::string_view packet,
-                             proto::UplinkMessage& message, FragmentFilter* filter = nullptr);
+                             proto::UplinkMessage& message, FragmentFilter* filter = nullptr,
+                             Duration packet_age = {});
   // For a message that another table has authenticated. Returns nullptr if its key is obsolete.
   RobotEntry* accept_sender(BrainTime now, const RobotIdentity& identity);
   void prefetch_sender(std::string_view packet) const;

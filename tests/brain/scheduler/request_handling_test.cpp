@@ -41,6 +41,24 @@ TEST_P(RequestHandlingTest, RepliesToUnknownRobotInOneRoundTrip) {
   EXPECT_EQ(Duration{chunk.schedule().hold_time_ns()}, 10ms);
 }
 
+TEST_P(RequestHandlingTest, ReassemblyTimeExcludesTimeInSocketBuffer) {
+  proto::UplinkMessage message = make_request(robot);
+  proto::Tensor& tensor = *message.mutable_chunk_request()->add_tensors();
+  tensor.set_name("camera");
+  tensor.set_element_type(static_cast<std::uint32_t>(ElementType::kUint8));
+  tensor.add_shape(2400);
+  tensor.set_data(std::string(2400, 'x'));
+  const std::vector<std::string> packets = seal_fragments(robot, message);
+  deliver_packet(packets[0], 1ms);
+  now += 20ms;
+  for (std::size_t index = 1; index < packets.size(); ++index) {
+    deliver_packet(packets[index], 18ms);
+  }
+  run_for(11ms);
+  ASSERT_EQ(robot.chunk_count, 1);
+  EXPECT_EQ(robot.replies[0].chunk().schedule().reassembly_time_us(), 3000);
+}
+
 TEST_P(RequestHandlingTest, IgnoresForgedReplayedAndStalePackets) {
   const std::string packet = seal_message(robot, make_request(robot));
   std::string forged_packet = packet;
