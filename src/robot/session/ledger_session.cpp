@@ -107,7 +107,8 @@ RobotTime LedgerSession::get_call_time(bool shares_access) const {
     return shares_access ? next_call_time_ : next_call_time_ + max_deferral_;
   }
   // On a congested or silent link, a retry is as rare as a probe, and travels with one.
-  const Duration interval = context_.message_sender.get_link().get_min_probe_interval();
+  const Duration interval = std::min(context_.message_sender.get_link().get_min_probe_interval(),
+                                     is_booting() ? kMaxUrgentRetryInterval : kMaxRetryInterval);
   return std::max(next_call_time_,
                   *unanswered_call_time_ + (shares_access ? interval / 2 : interval * 5 / 4));
 }
