@@ -1,15 +1,87 @@
 # Link control
 
+All figures are from virtual time. The scheduler and the session changed during this work, so only figures within one row
+compare. [shaped_link.md](shaped_link.md) has runs through the kernel, and [contention_model.md](contention_model.md) the cell.
+
 ## Problem
 
-A 300 Mbit/s access point carried 49 arms with 64 KiB frames and then collapsed: its full queue dropped a fragment
+The [first controller](#the-controller-of-020) was built on one FIFO queue. In the contention model, 300 arms never
+finished their boot: all five `contended_` scenarios had 91-99.8% fallback, because boot calls and probes alone kept the cell
+collapsed. It also measured only the uplink, where a cell shows almost nothing.
+
+## The signal
+
+Fixed loads in the cell: 75 active and 225 idle arms, 12 kB, no path jitter. Means in ms.
+
+| Active rate | Uplink delay | Downlink delay | Change of the uplink delay between requests |
+|---|---|---|---|
+| 4 Hz | 0.8 | 0.8 | 0.7 |
+| 7 Hz | 1.4 | 3.2 | 1.4 |
+| 8 Hz | 1.8 | 7.9 | 1.9 |
+| 9 Hz | 2.5 | 63 | 3.0 |
+| 4 Hz, with 8 ms of path jitter | 1.5 | 8.8 | 6.7 |
+
+Samples of a stable queue 100 ms apart are as independent as jitter, so no statistic of the round trip tells the two apart.
+The uplink does: path jitter shows in both directions, and contention mainly in one. On a FIFO link this also accepts a
+fluctuating queue, and reacts only to a standing one.
+
+## What was tried
+
+A throw-away closed-loop model with 33 workloads and a random search gave the first values. It chose 7.9 Hz with no fallback,
+and the same values had over 100,000 ppm in `fleetsim`: the model lacked boots, seed probes and retries, which cause the collapses.
+Below, "cameras" is `contended_cameras`, shortened to 25 s where a row has several seeds. Rows with several changes were not separated.
+
+| Step | Before | After |
+|---|---|---|
+| The failover detector reads the probe interval at each round. It was read only at a request | Cameras: 324,000 ppm, 8,000 probes a second | 2,100 ppm; another seed 82,000 |
+| The second probe round waits 250 ms on a busy link, not 30 | Cameras: 117 and 16,219 ppm | 105-212 |
+| Start margin from the peak delay, retries no faster than the period, slower probes | `interference`: 14,700-18,000 ppm | 1,900-7,600 |
+| A retry that the link refuses is postponed, not dropped | `cameras_hold`: 1,600-3,600 ppm | 123-527 on five seeds, 5,823 on one |
+| Boot calls count as probes, so seeds are not probed every 150 ms | `wave`: cold start 2.7 s | 1.2-1.4 s |
+| Boots spread over 1 s | Cameras at MCS 4: cold start 8.2 s | 1.8 s |
+| Large requests wait for a prompt probe after an outage | Cameras at MCS 3, beyond its minimum demand: 96% fallback | 42% |
+| A margin of 80 ms, not 30, after an outage of a link with spare airtime | `access_point_recovery`: 898 ppm | 13 |
+| A third copy from 7.5% loss, not 16%; slow start ignores samples until the jitter is known | `lossy_link`: about 9,000 ppm | 300-600 |
+| Shed robots do not retry; pacing and repair are not jitter | 600% load: 91% fallback | 31% |
+
+Not kept:
+
+| Option | Result |
+|---|---|
+| Follow the leader's mean level, as 0.2.0 does | Equal shares (`cameras_hold` 9.9 Hz against 8.5-9.5), but no fewer collapses: cameras 574-2,875 ppm against 105-212 |
+| Add the jitter of a request's first packet to the signal | `two_streams`: 10,300-14,700 ppm against 12,800-19,300. A FIFO link at 70% load has the same jitter |
+| A proportional term on the logarithm of the delay | No consistent gain on five scenarios with four seeds |
+| Step back when slow start ends | `two_streams`: 8.4-9.0 Hz, against 8.7-9.3 without it and with a late start of idle chunks |
+| Syncs inside requests | Not built: a small request would need three packets. Back-to-back packets share an access too |
+
+The units of the level in which nothing falls, and the slow rate at the start of a task, were not ablated.
+
+## Wrong guesses
+
+- **The delay warns of a collapse.** Without RTS/CTS the cell is bistable: at 1,050 requests a second it went from 4 ms
+  to a stall within 100 ms. A lower target only makes that rarer, so the work went into making a stall cheap.
+- **Redundancy is not needed at 0.5% loss.** Without it `slow_call` rose from 2,500 to 6,700 ppm, because no retry fits.
+  Copies now depend on what a loss costs. They must be off after an outage: `access_point_recovery` had 5,848 ppm against 4.
+- **250 ms of silence is an outage.** It is one round trip in `long_wan_crash`, whose arms fell to 6.7 Hz.
+- **A refused request can wait for the next period.** It caused P4 violations at low rates. A gate whose samples did not
+  expire left robots without requests for 30 s.
+- **Slow boots cost nothing.** Spreading and slowing every robot's boot made about 1% of the fuzzer's seeds violate P4.
+
+## Why the simulator missed the oscillation behind a deep queue
+
+A simulated camera always fills its budget. A real one stays far below a large budget at its highest JPEG quality, so the
+budget grew with no feedback, until raw frames fitted it and the traffic rose twelvefold in one step. The budget is now bounded by the
+measured rate. This is read from the code. The reported oscillation with plain frames was not reproduced.
+
+## The controller of 0.2.0
+
+Commit b14f337 has it. A 300 Mbit/s access point carried 49 arms with 64 KiB frames and then collapsed: its full queue dropped a fragment
 of nearly every request. Before, `camera_300` had 99.7% fallback, `saturated_access_point` 68% and `lossy_link`
 115,000 ppm, and `access_point_recovery` stayed congested after its outage.
 
-All figures here are single runs in virtual time, on seed 1 unless stated. The scheduler and the session changed
-during this work, so only figures within one row compare. [shaped_link.md](shaped_link.md) has runs through the kernel.
+These are single runs, on seed 1 unless stated.
 
-## Two designs
+### Two designs
 
 **Alone.** Each robot runs a PI controller from the queueing delay to a congestion level, which sets its rate and
 size. Fairness comes from a target delay that rises with the level.
@@ -31,7 +103,7 @@ Alone is stable and fills the link, but a power-on into overload spreads the lev
 only every 15 s. Faster convergence needs a longer queue. With the leader it is 0.07 after 5 s. The leader's part
 stays, as a bounded correction: a robot that finds no queue does not yield to it, so a wrong label costs it nothing.
 
-## What was tried
+### What was tried
 
 | Step | Before | After |
 |---|---|---|
@@ -46,7 +118,7 @@ stays, as a bounded correction: a robot that finds no queue does not yield to it
 
 Rows with several changes were not separated. Slow start, the parity rule and the activation rule were not ablated.
 
-## Wrong guesses
+### Wrong guesses
 
 - **A base delay that creeps up**, against clock drift and route changes, hid a standing queue of 30 ms. Drift is
   now bounded by the round trip, which does not drift, and a longer path is accepted only after the robot has yielded.
@@ -60,9 +132,7 @@ Rows with several changes were not separated. Slow start, the parity rule and th
   requests in silence. The fuzzer found such robots shed on unlimited links.
 - **A period of at least the robot's own transfer time** did not help one arm on a slow link, and was dropped.
 
-## Results at b0b5c33
-
-[The manual](../docs/link_control.md#measurements) has the sweep and the misses.
+### Results at b0b5c33
 
 | Seeds 1-5 | Result |
 |---|---|
@@ -77,7 +147,7 @@ fits at its minimum rate (2.9 Hz, 21,695 ppm), and `access_point_recovery` has 8
 
 The code has 20 named constants and some literal factors; the aim was 10.
 
-## False congestion on a link with spare airtime
+### False congestion on a link with spare airtime
 
 `camera.toml` uses half of its airtime, and missed its limit of 25 ppm with 47.5 (seed 1). A 197 ms roaming gap
 lost two large requests, which the controller took for a full queue: the robot fell to 1.5 Hz, and held for 625 ms
