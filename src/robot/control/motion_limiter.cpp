@@ -27,10 +27,14 @@ double limit_near_bounds(const JointSpecification& joint, const PositionRange& r
   const double speed = std::abs(velocity);
   const double distance =
       velocity > 0 ? range.max_position - coasted_position : coasted_position - range.min_position;
-  if (speed * (speed + acceleration * step) <= 2 * acceleration * distance) {
+  // A stop takes at least one step, so even a low speed covers speed * step.
+  if (speed * (speed + acceleration * step) <= 2 * acceleration * distance &&
+      speed * step <= distance) {
     return velocity;
   }
-  return std::copysign(get_stopping_speed(distance, acceleration, step), velocity);
+  return std::copysign(
+      std::min(get_stopping_speed(distance, acceleration, step), std::max(distance, 0.0) / step),
+      velocity);
 }
 
 }  // namespace

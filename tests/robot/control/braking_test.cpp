@@ -44,6 +44,19 @@ TEST(BrakingTest, JointsStopTogetherOnTheirLine) {
   }
 }
 
+TEST(BrakingTest, GripperStopsAtANearbyClosingLimit) {
+  const std::vector<JointSpecification> joints{{"gripper", JointType::kGripper, 0, 0.1, 0.2, 4}};
+  for (const double distance : {1e-6, 1e-5, 5e-5}) {
+    MotionLimiter limiter(joints);
+    limiter.reset_joint(0, 0.05 + distance, 0);
+    limiter.set_closing_limit(0, 0.05);
+    for (int tick = 0; tick < 10; ++tick) {
+      advance_joint(limiter, 0, 0);
+    }
+    EXPECT_NEAR(limiter.get_command().positions[0], 0.05, 1e-12) << distance;
+  }
+}
+
 TEST(JerkLimitTest, FollowsAFeasibleTargetWithoutLag) {
   const std::vector<JointSpecification> joints{{"elbow", JointType::kRevolute, -1, 1, 2, 10, 100}};
   MotionLimiter limiter(joints);
