@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 from collections.abc import Callable, Iterator
@@ -13,7 +14,8 @@ import pytest
 from arm_driver import (
     list_picked_tasks, run_until, run_until_cloud_control, run_until_saved, start_runtime,
     submit_task)
-from local_cluster import BINARY_DIRECTORY, SOURCE_DIRECTORY, LocalCluster, start_process
+from local_cluster import (
+    BINARY_DIRECTORY, SOURCE_DIRECTORY, LocalCluster, start_process, wait_until)
 from toy_arm import JOINTS, ToyArm
 
 ClusterFactory = Callable[..., LocalCluster]
@@ -132,7 +134,12 @@ def test_dead_or_slow_openpi_server_becomes_a_failover(
         servers[owner_id].send_signal(signal_number)
         position = run_until(arm, lambda tick: tick.epoch > output.epoch).positions[0]
         run_until(arm, lambda tick: tick.positions[0] > position + 0.02)
-        assert runtime.get_status().counters.go_local_count > 0
+        wait_until(lambda: re.search(
+            r"^fleetbrain_go_local_total\S* [1-9]",
+            cluster.send_request("GET", "/metrics", brain_id=owner_id).text, re.MULTILINE))
+        # A probe reply reports a stalled policy, so the robot can leave before that go_local.
+        if signal_number == signal.SIGKILL:
+            assert runtime.get_status().counters.go_local_count > 0
         assert arm.positions[2:] == pytest.approx([0, 1, -2, 0.08])
 
 
