@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <limits>
 #include <vector>
@@ -14,9 +15,13 @@ namespace fleetbrain {
 struct DriverLimits {
   double capacity_hz = std::numeric_limits<double>::infinity();  // Above 0.
   Duration read_delay{};  // How long a request can wait before the core sees it.
-  // The part of capacity_hz that probes take. It lowers rates but sheds no robot, because a shed
-  // robot probes its standby, which would sustain the overload.
+  // The part of capacity_hz that probes take. It lowers rates, but starts no shedding, because a
+  // shed robot probes its standby.
   double probe_rate_hz = 0;
+
+  [[nodiscard]] double get_request_capacity_hz() const {
+    return std::max(capacity_hz - probe_rate_hz, capacity_hz / 2);
+  }
 };
 
 struct QuarantineEvent {

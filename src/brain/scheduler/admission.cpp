@@ -67,6 +67,9 @@ void Admission::exclude_pause(Duration duration) {
 
 void Admission::update_plan(BrainTime now, const WorkerPool& workers, Duration hold_time) {
   capacity_hz_ = workers.compute_capacity_hz(now);
+  if (degradation_ >= proto::DEGRADATION_SHEDDING) {
+    capacity_hz_ = std::min(capacity_hz_, workers.get_driver_limits().get_request_capacity_hz());
+  }
   scene_change_count_ *= std::exp(-to_seconds(std::max(now - std::exchange(plan_time_, now), 0ns)) /
                                   kSceneChangeWindowSeconds);
   remove_absent_robots(now);

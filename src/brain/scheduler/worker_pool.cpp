@@ -244,7 +244,7 @@ double WorkerPool::compute_capacity_hz(BrainTime now) const {
 }
 
 double WorkerPool::compute_capacity_hz(BrainTime now, double rate_hz) const {
-  return std::min(driver_limits_.capacity_hz - driver_limits_.probe_rate_hz,
+  return std::min(driver_limits_.get_request_capacity_hz(),
                   compute_throughput_hz(now, find_batch_size(from_seconds(1 / rate_hz))));
 }
 

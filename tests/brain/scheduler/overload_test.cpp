@@ -61,6 +61,13 @@ TEST_P(OverloadTest, LowersRateButShedsNoRobotForProbes) {
   EXPECT_EQ(core->get_status(now).shed_robot_count, 0);
 }
 
+TEST_P(OverloadTest, LeavesCapacityForProbesWhileItSheds) {
+  core->set_driver_limits({.capacity_hz = 100, .probe_rate_hz = 30});
+  start_robots(25);
+  measure_steady_state(1s);
+  EXPECT_EQ(core->get_status(now).shed_robot_count, 12);
+}
+
 TEST_P(OverloadTest, LowersRateEvenlyAndRestoresIt) {
   start_robots(50);
   measure_steady_state(5s);
