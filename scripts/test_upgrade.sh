@@ -18,8 +18,6 @@ for version in "${!commits[@]}"; do
   directory=$FLEETBRAIN_RELEASES_DIRECTORY/$version
   mkdir -p "$directory"
   git archive "${commits[$version]}" | tar -xf - -C "$directory"
-  # Compiling takes most of this script's time, and two arms need no optimized code.
-  cmake -S "$directory" --preset release --log-level=WARNING -DCMAKE_CXX_FLAGS_RELEASE=-DNDEBUG >/dev/null
   "$directory/scripts/build.sh" fleetbrain python_robot
 done
 [[ ${1:-} != --build-only ]] || exit 0
