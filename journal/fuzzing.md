@@ -96,3 +96,32 @@ and was dropped. That was a wrong conclusion from too few samples: it is part of
 
 At `56d5fd5`, seeds 9000001-9100000, which had never run, all pass in 413 s with 14 jobs (49 ms of CPU a seed). Seven
 recoveries exceed 1.3 s, and the longest takes 1,564 ms.
+
+## Seeds from 200000001
+
+The goal was 300,000 new seeds without a violation of P1-P3, P6 or P7. It was missed: a busy host ran 150,000, and five failed P3.
+
+| Seeds | Commit | Slow recovery | Bad input (P8) | Late chunks | Other |
+|---|---|---|---|---|---|
+| 200000001-200050000 | b243015 | 165 | 354 | 4 | 5 |
+| 200050001-200075000 | e707e2e | 67 | 20 | 2 | 6 |
+| 200075001-200100000 | 0f744b5 | 52 | 29 | 2 | 0 |
+| 200100001-200150000 | 37b5503 | 97 | 77 | 4 | 5 |
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 200042865, 200057732 | **A pick ran twice.** A clone picked before ledger version 3, which alone numbers permits. The original's report counted as complete after a restore | A journal's coverage starts over at the restart after such a boot. No coverage at all for that boot would also have hit arms that never restart |
+| 200051628, 200053819, 200067906 | Link control took a longer route for a queue, and sent no request, so it never renewed its base delay. One arm never placed its item | 982ed3d had just replaced that rule. `longer_route_after_outage.toml` tests it |
+| 200001919, 200054954 | The drain's 120 s ended before the trial of a zone's suspended robot | Open tasks of a scenario with zones get the longest trial interval too. The check of idle waits still judges that time |
+| 200017166 | The checker did not count failures reported for a spent permit toward a suspension | The step `spent` |
+| 200035000, 200037933 | The checker sampled every 100 ms, and missed attempts that crash their arm at once | It tests each interval for an overlap |
+
+Still open:
+
+| Seed | What is known |
+|---|---|
+| 200111268 | P3. An item is grasped 0.89 s after its permit, probably one of 1 s, and dropped 0.5 s later. The guess is a grip that the expiry left too weak. The task does not run again |
+| 200104938 | P3. A leader that was paused across a forced recovery commits an entry of the old generation as it resumes, evidently from buffered acknowledgements. A majority held the entry, and no task is lost |
+| 200115821 | A task waits 10.6 s for an idle robot, against a limit of 10 s |
+| 200063324, 200139197 | A retry has no backoff. In the first, the robot never saw the attempt in between |
+| 200108678 | The drain ends 30 ms after the simulated operator has retried a task |

@@ -272,3 +272,21 @@ That run's history was not kept, so the cause was confirmed on a new real run of
 | By scheduled ticks | 6.50783498560921 |
 
 All three rates are now compared without the tolerance of 0.1%.
+
+## Fifth audit
+
+A reading of the safety changes since b14f337, real runs, and [150,000 fuzzer seeds](fuzzing.md#seeds-from-200000001).
+
+| Finding | Cause | Fix |
+|---|---|---|
+| **A pick was saved that nobody made** | An id that was submitted again after its purge started at attempt 1. A robot answers an attempt among its last eight with the old outcome | A first attempt is above every purged one. A fix in the robot would have missed the released SDKs |
+| The same after a reinstatement | The report of a purged pick was ignored only while no task had its id | It is always ignored. The released SDKs report no feed position, so theirs is not recognized |
+| The API went from 3 replicas to 1 unasked | Only the CLI checked | The route checks. It allows the removal of members that are down, which every release's `declare-lost` needs |
+| No unit test noticed an ignored `is_reinstated` | | A test that the mutant fails |
+| A false P3 after a robot's pause | The cell recorded a grasp only after the pause, so the simulated operator requeued the task | The grasp completes during the pause |
+| `P1.not_arrived` once accepted its mutation | A tenth of the requests now get two replies, and it removed one. That run's history was not kept | It removes every copy |
+| `avoidable_fallback_ppm` was 4,486 against the audit's 4,490 | `fleetsim` let the second copy of a late chunk cover 15 skipped ticks, although robots discard it | Only a first copy covers. That history now gives 4,490 |
+| `overload_faults.toml` had no `go_local`, against a minimum of 1,000 | Idle arms slow down enough for the brains to carry all, at 288 ppm | The scenario sets `min_idle_rate_hz = 5`, and keeps its limits |
+
+The last two were the only findings of six real runs and one of `operations` just before e707e2e, on seed 538013692.
+[The manual](../docs/audit.md#results) has the runs after the fixes. The fuzzer purges no task, so it could not find the first two.
