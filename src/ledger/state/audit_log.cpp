@@ -14,7 +14,7 @@ proto::AuditPage AuditLog::read_entries(const proto::ReadAuditRequest& request) 
       store_, make_key(KeyPrefix::kAuditEntry, request.after_sequence() + 1),
       [&](std::string_view key, std::string_view value) {
         const std::uint64_t sequence = get_key_number(key);
-        (*page.add_entries() = parse_record<proto::AuditEntry>(value)).set_sequence(sequence);
+        (*page.add_entries() = parse_state_record<proto::AuditEntry>(value)).set_sequence(sequence);
         page.set_has_more(sequence < history_.get_record().audit_entry_count());
         byte_count += value.size();
         return page.entries_size() < limit && byte_count < kMaxPageBytes;
@@ -26,7 +26,7 @@ void AuditLog::append_entry(proto::AuditEntry entry, std::int64_t time_ms) {
   constexpr std::int64_t kRetryWindowMs = 60'000;
   const std::uint64_t entry_count = history_.get_record().audit_entry_count();
   if (const auto newest = store_.get_value(make_key(KeyPrefix::kAuditEntry, entry_count))) {
-    entry.set_time_ms(parse_record<proto::AuditEntry>(*newest).time_ms());
+    entry.set_time_ms(parse_state_record<proto::AuditEntry>(*newest).time_ms());
     if (std::abs(time_ms - entry.time_ms()) < kRetryWindowMs &&
         entry.SerializeAsString() == *newest) {
       return;

@@ -144,7 +144,7 @@ EventLog::Entries EventLog::list_entries(Position position, std::uint64_t max_pi
   Entries entries;
   scan_prefix(store_, make_event_key(position.first, position.second + 1),
               [&](std::string_view key, std::string_view value) {
-                auto event = parse_record<proto::TaskEvent>(value);
+                auto event = parse_state_record<proto::TaskEvent>(value);
                 if (event.pick_count() > max_pick_count) {
                   return false;
                 }

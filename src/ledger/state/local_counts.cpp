@@ -16,7 +16,7 @@ std::optional<proto::DayCounts> find_day_snapshot(StateStore& store, std::uint32
   store.scan_range(make_key(KeyPrefix::kDaySnapshot, interval),
                    make_key(KeyPrefix::kDaySnapshot, (day + 1) * kIntervalsPerDay),
                    [&](std::string_view, std::string_view value) {
-                     snapshot = parse_record<proto::DayCounts>(value);
+                     snapshot = parse_state_record<proto::DayCounts>(value);
                      return false;
                    });
   return snapshot;

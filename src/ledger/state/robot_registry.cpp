@@ -93,7 +93,7 @@ RobotRegistry::RobotRegistry(StateStore& store) : store_(store) {
   scan_prefix(
       store_, make_key(KeyPrefix::kRobot), [this](std::string_view key, std::string_view value) {
         const RobotId robot_id{static_cast<std::uint32_t>(get_key_number(key))};
-        const auto& robot = modify_robot(robot_id) = parse_record<proto::RobotRecord>(value);
+        const auto& robot = modify_robot(robot_id) = parse_state_record<proto::RobotRecord>(value);
         if (robot.min_key_generation() > 0) {
           revocations_[robot_id] = robot.min_key_generation();
           ++revocation_change_count_;

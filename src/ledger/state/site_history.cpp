@@ -96,7 +96,7 @@ Result<proto::PickPage> SiteHistory::read_picks(const proto::ReadPicksRequest& r
     store_.scan_range(
         make_key(KeyPrefix::kPick, *position + 1), make_key(KeyPrefix::kPick, last_sequence + 1),
         [&](std::string_view key, std::string_view value) {
-          auto pick = parse_record<proto::Pick>(value);
+          auto pick = parse_state_record<proto::Pick>(value);
           (*pick.mutable_cursor() = make_cursor(get_key_number(key))).MergeFrom(consumer);
           if (!has_read_pick(consumer, pick)) {
             *page.add_picks() = std::move(pick);
@@ -113,7 +113,7 @@ proto::CountsReply SiteHistory::read_counts(const proto::ReadCountsRequest& requ
   const std::uint32_t first_utc_day = std::max(request.first_day(), 1U) - 1;
   scan_prefix(store_, make_key(KeyPrefix::kDay, first_utc_day),
               [&](std::string_view, std::string_view value) {
-                const auto counts = parse_record<proto::DayCounts>(value);
+                const auto counts = parse_state_record<proto::DayCounts>(value);
                 days[counts.day()] = counts;
                 return counts.day() <= request.last_day();
               });

@@ -43,7 +43,7 @@ void scan_prefix(StateStore& store, std::string_view begin_key, const StateStore
 
 // The store verifies checksums, so a record that does not parse is a bug.
 template <typename Record>
-Record parse_record(std::string_view bytes) {
+Record parse_state_record(std::string_view bytes) {
   Record record;
   CHECK(record.ParseFromArray(bytes.data(), static_cast<int>(bytes.size())));
   return record;
@@ -52,7 +52,7 @@ Record parse_record(std::string_view bytes) {
 template <typename Record>
 std::optional<Record> read_record(StateStore& store, std::string_view key) {
   const std::optional<std::string> bytes = store.get_value(key);
-  return bytes ? std::optional(parse_record<Record>(*bytes)) : std::nullopt;
+  return bytes ? std::optional(parse_state_record<Record>(*bytes)) : std::nullopt;
 }
 
 // Returns the initial record if the store is empty.

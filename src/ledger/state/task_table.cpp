@@ -27,7 +27,7 @@ bool is_retry(const proto::Task& task) {
 }
 
 proto::Task parse_closed_task(std::string_view task_id, std::string_view value) {
-  auto task = parse_record<proto::Task>(value);
+  auto task = parse_state_record<proto::Task>(value);
   task.set_id(task_id.data(), task_id.size());
   return task;
 }
@@ -89,7 +89,9 @@ std::size_t get_content_bytes(const proto::Task& task) {
   return byte_count;
 }
 
-proto::Task TaskTable::OpenTask::parse_task() const { return parse_record<proto::Task>(record); }
+proto::Task TaskTable::OpenTask::parse_task() const {
+  return parse_state_record<proto::Task>(record);
+}
 
 TaskTable::IdKey::IdKey(std::string_view task_id) : id(task_id) {
   for (std::size_t index = 0; index < sizeof(prefix); ++index) {
@@ -104,7 +106,7 @@ TaskTable::TaskTable(StateStore& store) : store_(store) {
         while (slot_count_ < slot) {
           free_slots_.push(slot_count_++);
         }
-        insert_open_task(parse_record<proto::Task>(value), std::string(value), slot_count_++);
+        insert_open_task(parse_state_record<proto::Task>(value), std::string(value), slot_count_++);
         return true;
       });
 }
