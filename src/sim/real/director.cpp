@@ -46,6 +46,9 @@ class Director {
 
   void poll_run() {
     const Duration now = control_.get_time();
+    if (now - std::exchange(poll_time_, now) > kRobotHostTimeout / 2) {
+      pause_end_time_ = now;
+    }
     if (Result<> result = check_subscribers(now); !result) {
       finish_run(std::move(result));
     } else if (!phase_) {
@@ -164,7 +167,7 @@ class Director {
         return Error{fmt::format("the run failed on machine {}", machine_names[machine])};
       }
       if (subscriber_id < context_.deployment.partitions.size() && !has_ended_ &&
-          now - state.last_heartbeat_time > kRobotHostTimeout) {
+          now - std::max(state.last_heartbeat_time, pause_end_time_) > kRobotHostTimeout) {
         return Error{fmt::format("robot host {} has been silent for {} s", subscriber_id,
                                  kRobotHostTimeout / 1s)};
       }
@@ -216,6 +219,8 @@ class Director {
   LoopTimer timer_;
   std::optional<Phase> phase_;  // None until the cluster is ready.
   Duration phase_end_time_;
+  Duration poll_time_{};
+  Duration pause_end_time_{};  // Of this process. It receives no heartbeat while it is stopped.
   Duration measurement_start_time_{};
   Duration last_status_time_{};
   bool has_ended_ = false;
