@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Sweeps the number of arms for each given fleetsim, and writes a table and a plot.
 
-accelerator: equal arms on one accelerator, against fallback and plan age.
+accelerator: equal arms on one accelerator with jitter, against fallback and plan age.
 fleet:       arms with tasks on 24 accelerators, against fallback and plan age.
 link:        the load offered to one access point, against goodput and fallback.
 
@@ -22,7 +22,7 @@ from typing import Any
 from run_scenarios import format_value, run_scenario
 from sweep_plot import create_figure, draw_samples, format_range, save_figure
 
-SCENARIO_DIRECTORY = Path(__file__).resolve().parent.parent / "scenarios/capacity"
+SCENARIO_DIRECTORY = Path(__file__).resolve().parent.parent / "scenarios"
 KEY_TITLES = {
     "avoidable_fallback_ppm": "Avoidable fallback (ticks per million)",
     "plan_age_p99_ms": "Plan age of all arms, p99 (ms)",
@@ -49,15 +49,15 @@ class Sweep:
 
 SWEEPS = {
     "accelerator": Sweep(
-        "one_accelerator_48", [], "Arms per accelerator",
+        "timing/jittery_accelerator_44", [], "Arms per accelerator",
         [5, 10, 15, 20, 25, 30, 35, 40, 44, 46, 48, 50, 52, 56],
         ["avoidable_fallback_ppm", "plan_age_p99_ms", "chunk_rate_hz"]),
     "fleet": Sweep(
-        "vla_fleet", ["brains.count = 6", "brains.replicas = 3"], "Arms per accelerator",
+        "capacity/vla_fleet", ["brains.count = 6", "brains.replicas = 3"], "Arms per accelerator",
         [6, 8, 10, 12, 14, 16, 18, 20, 22, 24, 28, 32],
         ["avoidable_fallback_ppm", "plan_age_p99_ms", "active_plan_age_p99_ms"]),
     "link": Sweep(
-        "camera_300", ["duration_s = 20"], "Offered load (% of the link's rate)",
+        "capacity/camera_300", ["duration_s = 20"], "Offered load (% of the link's rate)",
         [50, 70, 90, 100, 125, 150, 200, 300, 400, 500, 600],
         ["link_goodput_percent", "avoidable_fallback_ppm", "worst_robot_avoidable_ms"]),
 }
