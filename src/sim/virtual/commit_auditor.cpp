@@ -39,14 +39,22 @@ Result<> CommitAuditor::check_commit(const CommitEvent& event) {
   }
   const std::uint32_t generation = raft::get_generation(event.term);
   const std::uint32_t newest_generation = get_generation(event.site_id);
-  if (generation < newest_generation) {
+  raft::LogPosition& inherited = inherited_commits_[event.site_id];
+  const bool repeats_inherited_commit = generation == raft::get_generation(inherited.term) &&
+                                        event.term <= inherited.term &&
+                                        event.index <= inherited.index;
+  if (generation < newest_generation && !repeats_inherited_commit) {
     return Error{fmt::format("site={} committed in generation={} after generation={} had begun",
                              event.site_id.value, generation, newest_generation)};
   }
-  auto& ranges = committed_ranges_[event.site_id];
   if (generation > newest_generation) {
-    ranges.clear();
+    const raft::LogPosition last = get_commit_position(event.site_id);
+    const bool is_inherited = std::ranges::all_of(event.voters, [&](BrainId voter) {
+      return holds_entry(voter.value, {event.site_id, last.index, last.term, {}});
+    });
+    inherited = is_inherited ? last : raft::LogPosition{};
   }
+  auto& ranges = committed_ranges_[event.site_id][generation];
   const auto entry = ranges.try_emplace(event.term, IndexRange{event.index, event.index}).first;
   IndexRange& range = entry->second;
   range = {std::min(range.first, event.index), std::max(range.last, event.index)};
@@ -65,7 +73,7 @@ raft::LogPosition CommitAuditor::get_commit_position(SiteId site_id) const {
   if (ranges == committed_ranges_.end()) {
     return {};
   }
-  const auto& [term, range] = *ranges->second.rbegin();
+  const auto& [term, range] = *ranges->second.rbegin()->second.rbegin();
   return {term, range.last};
 }
 

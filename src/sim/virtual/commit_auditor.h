@@ -25,7 +25,8 @@ class CommitAuditor {
   void forget_lost_images(std::uint32_t brain) { lost_images_.erase(brain); }
 
   // Returns an Error unless a majority of the voters has synced the entry, and its term fits those
-  // of all earlier commits. No generation may commit after a later one has.
+  // of all earlier commits. No generation may commit after a later one has. A deposed leader
+  // may only repeat a commit that preceded the later generation, and that this one has inherited.
   Result<> check_commit(const CommitEvent& event);
   // The highest position that any leader of the site has committed.
   [[nodiscard]] raft::LogPosition get_commit_position(SiteId site_id) const;
@@ -50,7 +51,10 @@ class CommitAuditor {
   };
   std::multimap<std::uint32_t, const MemoryDisk*> disks_;
   std::multimap<std::uint32_t, DiskImage> lost_images_;
-  std::map<SiteId, std::map<std::uint64_t, IndexRange>> committed_ranges_;  // By term.
+  // By generation and term.
+  std::map<SiteId, std::map<std::uint32_t, std::map<std::uint64_t, IndexRange>>> committed_ranges_;
+  // The previous generation's last commit, if the newest generation began with that entry.
+  std::map<SiteId, raft::LogPosition> inherited_commits_;
   std::vector<std::pair<Duration, CommitEvent>> commits_;
 };
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "ledger/replica/offline.h"
+#include "ledger/replica/store_layout.h"
 
 namespace fleetbrain::sim {
 namespace {
@@ -39,6 +40,30 @@ TEST(CommitAuditorTest, ALaterGenerationMayReuseAnIndexAndEndsTheEarlierOne) {
   EXPECT_FALSE(auditor.check_commit({site.id, 0, 2, site.replicas}));
   EXPECT_TRUE(auditor.check_commit({site.id, 0, raft::get_first_term(1), site.replicas}));
   EXPECT_FALSE(auditor.check_commit({site.id, 0, 3, site.replicas}));
+}
+
+TEST(CommitAuditorTest, AnEarlierGenerationMayOnlyRepeatAnInheritedCommit) {
+  const SiteConfig site{SiteId{0}, "a", 1, {BrainId{0}}};
+  const CommitEvent old_commit{site.id, 1, 1, site.replicas};
+  for (const bool was_committed : {false, true}) {
+    for (const bool is_inherited : {false, true}) {
+      MemoryDisk old_disk(0, {});
+      MemoryDisk new_disk(0, {});
+      ASSERT_TRUE(bootstrap_replica(old_disk, site));
+      raft::Entry new_entry;
+      new_entry.set_term(raft::get_first_term(1));
+      DiskImage image = is_inherited ? old_disk.copy_durable_image() : DiskImage{};
+      image.tables[site.id][store_layout::make_log_key(2)] = new_entry.SerializeAsString();
+      new_disk.restore_image(image);
+      CommitAuditor auditor;
+      auditor.add_disk(0, old_disk);
+      auditor.add_disk(1, new_disk);
+      ASSERT_TRUE(auditor.check_commit({site.id, was_committed ? 1U : 0U, 1, site.replicas}));
+      ASSERT_TRUE(auditor.check_commit({site.id, 2, new_entry.term(), {BrainId{1}}}));
+      EXPECT_EQ(static_cast<bool>(auditor.check_commit(old_commit)), was_committed && is_inherited)
+          << "was_committed=" << was_committed << " is_inherited=" << is_inherited;
+    }
+  }
 }
 
 }  // namespace
