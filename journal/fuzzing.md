@@ -115,13 +115,13 @@ The goal was 300,000 new seeds without a violation of P1-P3, P6 or P7. It was mi
 | 200001919, 200054954 | The drain's 120 s ended before the trial of a zone's suspended robot | Open tasks of a scenario with zones get the longest trial interval too. The check of idle waits still judges that time |
 | 200017166 | The checker did not count failures reported for a spent permit toward a suspension | The step `spent` |
 | 200035000, 200037933 | The checker sampled every 100 ms, and missed attempts that crash their arm at once | It tests each interval for an overlap |
+| 200111268 | **An item was dropped.** Successive chunks [loosened the grip](permit_gate.md#chunks-that-end-with-the-release) | The command does not open before a planned closing |
+| 200104938 | A leader of term 2, paused across a forced recovery, counted its buffered acknowledgements and then stepped down. Term 3 had committed that index already, and the new generation held it | The check accepts a repeated commit if the new generation began with the old one's last commit. Any other still fails. A timeout in the leader was not tried: a pause can follow its check |
 
 Still open:
 
 | Seed | What is known |
 |---|---|
-| 200111268 | P3. An item is grasped 0.89 s after its permit, probably one of 1 s, and dropped 0.5 s later. The guess is a grip that the expiry left too weak. The task does not run again |
-| 200104938 | P3. A leader that was paused across a forced recovery commits an entry of the old generation as it resumes, evidently from buffered acknowledgements. A majority held the entry, and no task is lost |
 | 200115821 | A task waits 10.6 s for an idle robot, against a limit of 10 s |
 | 200063324, 200139197 | A retry has no backoff. In the first, the robot never saw the attempt in between |
 | 200108678 | The drain ends 30 ms after the simulated operator has retried a task |

@@ -122,3 +122,18 @@ not 11%, but no longer appears within the declared latency plus 100 ms of the pr
 **Wrong guess.** The recorded command was first updated when it had changed by 4% of the gripping error, to save writes. With
 a constant width that error is the whole range, and a restart opened the fingers by 2.7 mm. It is now updated at 0.1% of the
 range, at most every 20 ms.
+
+## Chunks that end with the release
+
+Seed 200111268 dropped an item 0.5 s after its grasp, with a permit of 1 s and a horizon of 2 s. The guess was a grip that the
+expiry had left too weak. It was wrong: the command reached 38 mm on a 50 mm item, and then opened by up to 2 mm with each chunk.
+
+The expiry stopped the fingers until the contact was detected, and they then overshot their plan. From there each chunk started
+wider than the command, and the next request was sent during the correction. The likely feedback is the interpolation of that
+velocity between knots that are 180 ms apart. The rule against a wider start used the chunk's final width, which was the release.
+
+| Option | Result |
+|---|---|
+| Ignore the opening velocity of a chunk that only closes | No effect, because these chunks end open |
+| Limit the target to the end of the plan's next closing | No drop on the 27 of 30 seeds of `planned_release_loosens_grip.toml` that had one. It changes 4 of fuzzer seeds 1-100, in which chunks start up to 8 mm wider shortly before the release |
+| The same, only without a valid permit, and not in the prediction | The same 27 pass, and those 100 histories are unchanged. Chosen |

@@ -89,6 +89,7 @@ void GripperSet::track_arm_motion(Gripper& gripper,
 }
 
 TICK_CODE ClosingRefusal GripperSet::limit_closing(ClosingRule rule, const Chunk* chunk,
+                                                   Duration chunk_offset,
                                                    MotionLimiter& limiter) noexcept {
   const JointTarget target = limiter.get_target();
   may_close_ = is_tightening_ = is_holding_ = false;
@@ -102,7 +103,9 @@ TICK_CODE ClosingRefusal GripperSet::limit_closing(ClosingRule rule, const Chunk
     if (gripper.monitor.is_holding()) {
       is_holding_ = true;
       if (chunk != nullptr) {
-        limiter.ignore_unplanned_opening(gripper.joint, *chunk);
+        limiter.ignore_unplanned_opening(
+            gripper.joint, *chunk,
+            rule == ClosingRule::kNone ? std::nullopt : std::optional(chunk_offset));
       }
       if (const double width = gripper.monitor.get_holding_limit();
           width < commanded_width - kRoundingError * gripper.range) {

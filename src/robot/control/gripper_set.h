@@ -23,7 +23,7 @@ class GripperSet {
                      const JointState& command) noexcept;
   // Sets the closing limits of `limiter`, whose target is from `chunk`, or from the fallback for
   // nullptr. The fallback starts no closing, whatever `rule` is.
-  ClosingRefusal limit_closing(ClosingRule rule, const Chunk* chunk,
+  ClosingRefusal limit_closing(ClosingRule rule, const Chunk* chunk, Duration chunk_offset,
                                MotionLimiter& limiter) noexcept;
   // Restores the gripping force after `limiter` has been reset to the measured state.
   void keep_grips(MotionLimiter& limiter) noexcept;

@@ -7,6 +7,7 @@
 #include "motion/joint_limits.h"
 #include "motion/tick_code.h"
 #include "robot/control/chunk_pool.h"
+#include "robot/control/contact_detector.h"
 #include "robot/control/error_correction.h"
 #include "robot/control/jerk_limit.h"
 
@@ -35,6 +36,20 @@ double limit_near_bounds(const JointSpecification& joint, const PositionRange& r
   return std::copysign(
       std::min(get_stopping_speed(distance, acceleration, step), std::max(distance, 0.0) / step),
       velocity);
+}
+
+// Returns the narrowest width of `joint` between `offset`, where it has `start_width`, and its next
+// opening. A motion of `min_travel` or less is neither an opening nor a closing.
+double find_closing_end(const Trajectory& plan, std::size_t joint, Duration offset,
+                        double start_width, double min_travel) {
+  const auto next_waypoint = static_cast<std::size_t>(std::max(offset, 0ns) / plan.step) + 1;
+  double min_width = start_width;
+  for (std::size_t index = next_waypoint * plan.joint_count + joint;
+       index < plan.positions.size() && plan.positions[index] <= min_width + min_travel;
+       index += plan.joint_count) {
+    min_width = std::min<double>(min_width, plan.positions[index]);
+  }
+  return min_width < start_width - min_travel ? min_width : start_width;
 }
 
 }  // namespace
@@ -141,15 +156,26 @@ void MotionLimiter::sanitize_fallback_target(Duration step) noexcept {
   }
 }
 
-void MotionLimiter::ignore_unplanned_opening(std::size_t joint, const Chunk& chunk) noexcept {
+void MotionLimiter::ignore_unplanned_opening(std::size_t joint, const Chunk& chunk,
+                                             std::optional<Duration> offset) noexcept {
   const JointTarget target = get_target();
-  const Trajectory& plan = chunk.trajectory;
   const double width = get_block(kPositions)[joint];
-  const double final_width = std::span(plan.positions).last(plan.joint_count)[joint];
-  const double max_width = std::max(width, final_width);
-  if (target.positions[joint] > max_width &&
-      target.velocities[joint] < kMinOpeningVelocityFraction * joints_[joint].max_velocity) {
-    target.positions[joint] = max_width;
+  double planned_width = target.positions[joint];
+  if (planned_width <= width) {
+    return;
+  }
+  const Trajectory& plan = chunk.trajectory;
+  const JointSpecification& gripper = joints_[joint];
+  const double min_travel = kMinGripTravel * (gripper.max_position - gripper.min_position);
+  if (offset) {
+    planned_width = find_closing_end(plan, joint, *offset, planned_width, min_travel);
+  }
+  if (target.velocities[joint] < kMinOpeningVelocityFraction * gripper.max_velocity) {
+    planned_width =
+        std::min<double>(planned_width, std::span(plan.positions).last(plan.joint_count)[joint]);
+  }
+  if (planned_width < target.positions[joint]) {
+    target.positions[joint] = std::max(width, planned_width);
     target.velocities[joint] = 0;
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -53,9 +54,11 @@ class MotionLimiter {
   }
 
   // For a gripper that holds an item, whose target is from `chunk`. A plan that was made without
-  // knowledge of the previous one can start wider than the command. Unless the target is opening,
-  // it is limited to the plan's final width.
-  void ignore_unplanned_opening(std::size_t joint, const Chunk& chunk) noexcept;
+  // knowledge of the previous one can start wider than the command. The target is limited to the
+  // end of a closing that follows `offset` before any opening and, unless it is opening, to the
+  // plan's final width.
+  void ignore_unplanned_opening(std::size_t joint, const Chunk& chunk,
+                                std::optional<Duration> offset) noexcept;
 
   // Advances the command by `step` > 0. Returns true if the command has reached the target.
   bool advance_command(Duration step) noexcept;

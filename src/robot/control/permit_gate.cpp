@@ -112,9 +112,11 @@ TICK_CODE void PermitGate::apply_expiry(RobotTime now) noexcept {
   }
 }
 
-TICK_CODE void PermitGate::limit_closing(const Chunk* chunk, MotionLimiter& limiter) noexcept {
-  shared_.closing_refusal.store(grippers_.limit_closing(get_closing_rule(chunk), chunk, limiter),
-                                std::memory_order_relaxed);
+TICK_CODE void PermitGate::limit_closing(const Chunk* chunk, Duration chunk_offset,
+                                         MotionLimiter& limiter) noexcept {
+  shared_.closing_refusal.store(
+      grippers_.limit_closing(get_closing_rule(chunk), chunk, chunk_offset, limiter),
+      std::memory_order_relaxed);
 }
 
 TICK_INLINE ClosingRule PermitGate::get_closing_rule(const Chunk* chunk) const noexcept {

@@ -23,7 +23,7 @@ class PermitGate {
   void update_state(RobotTime now) noexcept;
   // Limits the grippers' motion toward the target of `limiter`, which is from `chunk`, or from the
   // fallback for nullptr.
-  void limit_closing(const Chunk* chunk, MotionLimiter& limiter) noexcept;
+  void limit_closing(const Chunk* chunk, Duration chunk_offset, MotionLimiter& limiter) noexcept;
 
   bool set_holding_signal(std::size_t joint_index, bool is_holding) noexcept {
     return grippers_.set_holding_signal(joint_index, is_holding);

@@ -226,7 +226,7 @@ TICK_INLINE bool TickExecutor::follow_chunk(const Chunk& chunk, const TickInstan
   has_hold_yielded_ = false;
   const JointTarget target = limiter_.get_target();
   sample_chunk_target(chunk, instant, target);
-  permit_gate_.limit_closing(&chunk, limiter_);
+  permit_gate_.limit_closing(&chunk, get_chunk_offset(chunk.header, instant), limiter_);
   return limiter_.advance_command(step);
 }
 
@@ -237,7 +237,7 @@ void TickExecutor::follow_fallback(RobotTime now, Duration step) noexcept {
     fallback_->compute_target(now, monitor_.get_state(), limiter_.get_target());
     limiter_.sanitize_fallback_target(step);
   }
-  permit_gate_.limit_closing(nullptr, limiter_);
+  permit_gate_.limit_closing(nullptr, /*chunk_offset=*/{}, limiter_);
   limiter_.advance_command(step);
 }
 

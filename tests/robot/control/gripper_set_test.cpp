@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "motion/interpolation.h"
+
 namespace fleetbrain {
 namespace {
 
@@ -13,15 +15,29 @@ using Positions = std::array<double, 3>;
 class TwoGripperTest : public testing::Test {
  protected:
   void move_joints(const Positions& goal, ClosingRule rule) {
+    start_chunk({goal, goal});
+    follow_chunk(2s, rule);
+  }
+
+  void start_chunk(const std::vector<Positions>& waypoints) {
     ++chunk.header.sequence.value;
-    chunk.trajectory = {.joint_count = goal.size(), .positions = {goal.begin(), goal.end()}};
-    for (int tick = 0; tick < 400; ++tick) {
+    chunk_offset = {};
+    chunk.trajectory = {.joint_count = options.joints.size(), .step = 200ms};
+    for (const Positions& waypoint : waypoints) {
+      chunk.trajectory.positions.insert(chunk.trajectory.positions.end(), waypoint.begin(),
+                                        waypoint.end());
+    }
+    chunk.trajectory.velocities.resize(chunk.trajectory.positions.size());
+  }
+
+  void follow_chunk(Duration end_offset, ClosingRule rule) {
+    for (; chunk_offset < end_offset; chunk_offset += options.tick_period) {
       const JointState command = limiter.get_command();
       const Positions measured{command.positions[0], std::max(command.positions[1], 0.04),
                                std::max(command.positions[2], 0.04)};
       grippers.observe_state(now += options.tick_period, {measured, command.velocities}, command);
-      std::ranges::copy(goal, limiter.get_target().positions.begin());
-      grippers.limit_closing(rule, &chunk, limiter);
+      sample_trajectory(chunk.trajectory, chunk_offset, limiter.get_target());
+      grippers.limit_closing(rule, &chunk, chunk_offset, limiter);
       limiter.advance_command(options.tick_period);
     }
   }
@@ -36,6 +52,7 @@ class TwoGripperTest : public testing::Test {
   MotionLimiter limiter{options.joints};
   GripperSet grippers{options};
   Chunk chunk;
+  Duration chunk_offset{};
   RobotTime now;
 };
 
@@ -51,6 +68,20 @@ TEST_F(TwoGripperTest, HandoverLeavesOnlyTheReceivingGripperFreeToClose) {
   move_joints({1, 0.01, 0.01}, ClosingRule::kNoTask);
   EXPECT_NEAR(limiter.get_command().positions[1], 0.07, 1e-3);
   EXPECT_NEAR(limiter.get_command().positions[2], 0.01, 1e-3);
+}
+
+TEST_F(TwoGripperTest, ChunkThatStartsWiderKeepsTheGripUntilItsPlannedRelease) {
+  for (const float initial_velocity : {0.0F, 0.015F}) {
+    move_joints({0, 0.07, 0.07}, ClosingRule::kNoTask);
+    grippers.start_permit();
+    move_joints({0, 0.03, 0.07}, ClosingRule::kNone);
+    start_chunk({{0, 0.045, 0.07}, {0, 0.04, 0.07}, {0, 0.03, 0.07}, {0, 0.045, 0.07}});
+    chunk.trajectory.velocities[1] = initial_velocity;
+    follow_chunk(200ms, ClosingRule::kPermitExpired);
+    EXPECT_NEAR(limiter.get_command().positions[1], 0.03, 1e-4) << initial_velocity;
+    follow_chunk(1s, ClosingRule::kPermitExpired);
+    EXPECT_NEAR(limiter.get_command().positions[1], 0.045, 1e-4) << initial_velocity;
+  }
 }
 
 }  // namespace
