@@ -136,4 +136,4 @@ velocity between knots that are 180 ms apart. The rule against a wider start use
 |---|---|
 | Ignore the opening velocity of a chunk that only closes | No effect, because these chunks end open |
 | Limit the target to the end of the plan's next closing | No drop on the 27 of 30 seeds of `planned_release_loosens_grip.toml` that had one. It changes 4 of fuzzer seeds 1-100, in which chunks start up to 8 mm wider shortly before the release |
-| The same, only without a valid permit, and not in the prediction | The same 27 pass, and those 100 histories are unchanged. Chosen |
+| The same, only without a valid permit, and not in the prediction | The same 27 pass, and those 100 histories are unchanged. Rejected, because those four grips still loosen |

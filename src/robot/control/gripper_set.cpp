@@ -103,9 +103,7 @@ TICK_CODE ClosingRefusal GripperSet::limit_closing(ClosingRule rule, const Chunk
     if (gripper.monitor.is_holding()) {
       is_holding_ = true;
       if (chunk != nullptr) {
-        limiter.ignore_unplanned_opening(
-            gripper.joint, *chunk,
-            rule == ClosingRule::kNone ? std::nullopt : std::optional(chunk_offset));
+        limiter.ignore_unplanned_opening(gripper.joint, *chunk, chunk_offset);
       }
       if (const double width = gripper.monitor.get_holding_limit();
           width < commanded_width - kRoundingError * gripper.range) {

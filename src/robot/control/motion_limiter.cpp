@@ -157,7 +157,7 @@ void MotionLimiter::sanitize_fallback_target(Duration step) noexcept {
 }
 
 void MotionLimiter::ignore_unplanned_opening(std::size_t joint, const Chunk& chunk,
-                                             std::optional<Duration> offset) noexcept {
+                                             Duration offset) noexcept {
   const JointTarget target = get_target();
   const double width = get_block(kPositions)[joint];
   double planned_width = target.positions[joint];
@@ -167,9 +167,7 @@ void MotionLimiter::ignore_unplanned_opening(std::size_t joint, const Chunk& chu
   const Trajectory& plan = chunk.trajectory;
   const JointSpecification& gripper = joints_[joint];
   const double min_travel = kMinGripTravel * (gripper.max_position - gripper.min_position);
-  if (offset) {
-    planned_width = find_closing_end(plan, joint, *offset, planned_width, min_travel);
-  }
+  planned_width = find_closing_end(plan, joint, offset, planned_width, min_travel);
   if (target.velocities[joint] < kMinOpeningVelocityFraction * gripper.max_velocity) {
     planned_width =
         std::min<double>(planned_width, std::span(plan.positions).last(plan.joint_count)[joint]);

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <optional>
 #include <span>
 #include <vector>
 
@@ -57,8 +56,7 @@ class MotionLimiter {
   // knowledge of the previous one can start wider than the command. The target is limited to the
   // end of a closing that follows `offset` before any opening and, unless it is opening, to the
   // plan's final width.
-  void ignore_unplanned_opening(std::size_t joint, const Chunk& chunk,
-                                std::optional<Duration> offset) noexcept;
+  void ignore_unplanned_opening(std::size_t joint, const Chunk& chunk, Duration offset) noexcept;
 
   // Advances the command by `step` > 0. Returns true if the command has reached the target.
   bool advance_command(Duration step) noexcept;

@@ -82,7 +82,7 @@ const Chunk* MotionPredictor::sample_chunk(const ChunkHeader& request, RobotTime
     sample_chunk_target(*chunk, instant, limiter_.get_target());
     for (std::size_t joint = 0; is_holding_item_ && joint < options_.joints.size(); ++joint) {
       if (options_.joints[joint].type == JointType::kGripper) {
-        limiter_.ignore_unplanned_opening(joint, *chunk, std::nullopt);
+        limiter_.ignore_unplanned_opening(joint, *chunk, get_chunk_offset(chunk->header, instant));
       }
     }
   }

@@ -71,15 +71,17 @@ TEST_F(TwoGripperTest, HandoverLeavesOnlyTheReceivingGripperFreeToClose) {
 }
 
 TEST_F(TwoGripperTest, ChunkThatStartsWiderKeepsTheGripUntilItsPlannedRelease) {
-  for (const float initial_velocity : {0.0F, 0.015F}) {
+  for (const auto& [initial_velocity, rule] :
+       {std::pair(0.0F, ClosingRule::kPermitExpired),
+        std::pair(0.015F, ClosingRule::kPermitExpired), std::pair(0.015F, ClosingRule::kNone)}) {
     move_joints({0, 0.07, 0.07}, ClosingRule::kNoTask);
     grippers.start_permit();
     move_joints({0, 0.03, 0.07}, ClosingRule::kNone);
     start_chunk({{0, 0.045, 0.07}, {0, 0.04, 0.07}, {0, 0.03, 0.07}, {0, 0.045, 0.07}});
     chunk.trajectory.velocities[1] = initial_velocity;
-    follow_chunk(200ms, ClosingRule::kPermitExpired);
+    follow_chunk(200ms, rule);
     EXPECT_NEAR(limiter.get_command().positions[1], 0.03, 1e-4) << initial_velocity;
-    follow_chunk(1s, ClosingRule::kPermitExpired);
+    follow_chunk(1s, rule);
     EXPECT_NEAR(limiter.get_command().positions[1], 0.045, 1e-4) << initial_velocity;
   }
 }
