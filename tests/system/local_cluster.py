@@ -42,17 +42,26 @@ def wait_until(get_value: Callable[[], Value | None], timeout_s: float = TIMEOUT
         time.sleep(0.05)
 
 
+def read_wildcard_ports() -> set[int]:
+    """Returns the TCP and UDP ports that are bound on every address of this host."""
+    tables = [Path("/proc/net", name) for name in ("tcp", "tcp6", "udp", "udp6")]
+    return {int(port, 16) for table in tables if table.exists()
+            for port in re.findall(r"(?m)^ *\d+: 0+:(\w{4}) ", table.read_text())}
+
+
 def choose_base_port() -> int:
-    """Returns a random port such that the ports within PORT_MARGIN of it are not ephemeral.
+    """Returns a random port such that the ports within PORT_MARGIN of it are neither ephemeral nor
+    bound on every address.
 
     An outgoing connection could take an ephemeral port while its brain is down. A host with too few
-    other ports gets any unprivileged port.
+    other ports gets an ephemeral one.
     """
     first_port, last_port = map(int, EPHEMERAL_RANGE_PATH.read_text().split())
-    ports = range(1024 + PORT_MARGIN, 65536 - PORT_MARGIN)
-    excluded_ports = range(first_port - PORT_MARGIN, last_port + PORT_MARGIN + 1)
-    return random.SystemRandom().choice(
-        [port for port in ports if port not in excluded_ports] or ports)
+    ports = set(range(1024 + PORT_MARGIN, 65536 - PORT_MARGIN))
+    for bound_port in read_wildcard_ports():
+        ports.difference_update(range(bound_port - PORT_MARGIN, bound_port + PORT_MARGIN + 1))
+    ephemeral_ports = range(first_port - PORT_MARGIN, last_port + PORT_MARGIN + 1)
+    return random.SystemRandom().choice(list(ports.difference(ephemeral_ports) or ports))
 
 
 def start_process(arguments: Sequence[object], log_path: Path,
