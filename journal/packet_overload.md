@@ -46,9 +46,16 @@ Each row adds to the one above. The last column is the steady state of each run.
   had 21-24% late ticks, took 8 s to power on and violated P4; the creation of 15,000 journals is the suspected cause.
   So those rows differ in more than the code. `b14f337` collapsed in 2 of 3 runs either way.
 
+**The final runs did not confirm the fix.** At `c91b70d`, on another guest, the minimum of 8 Hz gave 7,000, 12,000 and
+28,000 chunks a second; the hypervisor withheld CPU time from the first two. In the second, a brain answered 16,000
+probes and refused 7,000 requests a second for its 3,100 shed arms, and reserving that capacity kept them shed. So
+dropping the slower probes was probably wrong. That change set the first round interval of a shed robot without
+coverage to 250 ms divided by the failure threshold. It is the next thing to try, with fewer offers to a standby that
+is itself shedding.
+
 The checker knows only the policy's capacity, so it reports P4 for the arms that are shed at the packet limit.
 Not measured: whether a brain leaves a collapse that a long stall has caused. Shedding cannot help at a minimum below
-about 5 Hz, because a shed robot still sends 2.5 requests and 2.5 probes a second.
+about 5 Hz, because a shed robot still sends 2.5 requests and at least as many probes a second.
 
 ## CPU time
 
