@@ -117,6 +117,7 @@ The goal was 300,000 new seeds without a violation of P1-P3, P6 or P7. It was mi
 | 200035000, 200037933 | The checker sampled every 100 ms, and missed attempts that crash their arm at once | It tests each interval for an overlap |
 | 200111268 | **An item was dropped.** Successive chunks [loosened the grip](permit_gate.md#chunks-that-end-with-the-release) | The command does not open before a planned closing |
 | 200104938 | A leader of term 2, paused across a forced recovery, counted its buffered acknowledgements and then stepped down. Term 3 had committed that index already, and the new generation held it | The check accepts a repeated commit if the new generation began with the old one's last commit. Any other still fails. A timeout in the leader was not tried: a pause can follow its check |
+| 2664 | **A task was requeued under a valid permit.** A version 1 attempt had a 30 s permit, the setting was lowered to 1 s, and a clone reported the attempt as unsure | The wait for a permit of unknown duration has no exception for an unsure robot. `clone_reports_version_1_permit.toml` fails without the fix |
 
 Still open:
 

@@ -54,7 +54,7 @@ std::optional<proto::TaskState> take_restored_attempts(proto::Task& task) {
 
 bool has_unknown_permit(const proto::Task& task) {
   return is_open(task.state()) && task.state() >= TASK_STATE_STARTED &&
-         task.permit_duration_ns() == 0 && task.doubt_reason() != proto::DOUBT_REASON_ROBOT_UNSURE;
+         task.permit_duration_ns() == 0;
 }
 
 bool is_retryable(const proto::Task& task) {
