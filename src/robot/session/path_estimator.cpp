@@ -1,6 +1,7 @@
 #include "robot/session/path_estimator.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace fleetbrain {
 namespace {
