@@ -77,3 +77,13 @@ where it has not been ablated. `benchmarks/mechanisms` repeats the ablations.
   avoidable fallback in `slow_jittery_policy`. Starting it anyway would make the limiter exceed the plan's speed.
 - **On a long link, one lost chunk invalidates those in flight behind it,** unless they agree with the motion.
 - **The size aim is missed.** The cost model, fault isolation, shedding and the ledger's session were kept.
+
+## Worse than b14f337
+
+The first run of every scenario on five seeds came after the freeze, and found these. They are not traced, and no fix was tried.
+
+| Scenario and seed, in virtual time | b14f337 | 42dc6bd |
+|---|---|---|
+| `fleet` 4: latency p99; plan age p99 | 60.6 ms; 183 ms | 82.2 ms; 187 ms |
+| `bad_wifi` 1: late chunks; avoidable and total fallback | 0.036%; 20 and 1,797 ppm | 0.104%; 22 and 1,467 ppm |
+| `overlapping_faults` 1: avoidable and total fallback | 9.7 and 23,796 ppm | 49.9 and 23,772 ppm |
