@@ -126,3 +126,16 @@ Still open:
 | 200115821 | A task waits 10.6 s for an idle robot, against a limit of 10 s |
 | 200063324, 200139197 | A retry has no backoff. In the first, the robot never saw the attempt in between |
 | 200108678 | The drain ends 30 ms after the simulated operator has retried a task |
+
+## Seeds from 400000001
+
+300,000 seeds ran at 42dc6bd; `docs/testing.md` has the counts. These findings are open, and no fix was tried:
+
+| Seed | What is known |
+|---|---|
+| 400075175 | **P3.** A permit ended during a closing; the run has permits of 1 s. The next task was assigned 105 ms later, and 10 ms after that the fingers passed the item's width without a permit. They held nothing |
+| 400146228 | **P3.** After a grasp, the gate refuses the closing by the rule `item_released`. The arm never places the item, and still has its task 150 s later |
+| 400060003, 400232481 | `position_jump_ratio` is 2.03 and 1.17, against a limit of 1.01 |
+| 400146065, 400193402, 400243687 | A task waits 18 to 21 s beyond its backoff although robots are idle |
+| 400160224 | One task is unfinished |
+| 400177046, 400193190, 400210298 | No recovery after the faults |
