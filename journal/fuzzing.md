@@ -138,4 +138,5 @@ Still open:
 | 400060003, 400232481 | `position_jump_ratio` is 2.03 and 1.17, against a limit of 1.01 |
 | 400146065, 400193402, 400243687 | A task waits 18 to 21 s beyond its backoff although robots are idle |
 | 400160224 | One task is unfinished |
-| 400177046, 400193190, 400210298 | No recovery after the faults |
+| 400177046, 400210298 | Reported under P4: an arm never finishes its task after the same refusal as in 400146228 |
+| 400193190 | A replica is still a candidate, and a backup has not ended, 120 s after the faults |
