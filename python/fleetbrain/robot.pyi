@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Mapping, Sequence
 from os import PathLike
+from pathlib import Path
 from typing import Any, ClassVar, Final, TypeAlias, overload
 
 import numpy as np
@@ -125,7 +126,11 @@ class Task:
 
 
 class TickOutput:
-    """`epoch` and `sequence` are 0 for the fallback."""
+    """`epoch` and `sequence` are 0 for the fallback.
+
+    `outputs` has the running chunk's outputs that have a value at this tick. It is empty for the
+    fallback, and if an attempt has begun or ended since the chunk's request.
+    """
     positions: Final[_JointArray]
     velocities: Final[_JointArray]
     source: Final[CommandSource]
@@ -134,6 +139,7 @@ class TickOutput:
     pick_state: Final[PickState]
     task: Final[Task | None]
     stop_cause: Final[StopCause]
+    outputs: Final[dict[str, float]]
 
 
 class Counters:
@@ -150,6 +156,16 @@ class Counters:
     invalid_measurement_count: Final[int]
     following_error_count: Final[int]
     loop_stall_count: Final[int]
+
+
+class RecordingStatus:
+    """`newest_path` is of a complete file. `error` is empty once a later file is complete."""
+    written_file_count: Final[int]
+    failed_file_count: Final[int]
+    deleted_file_count: Final[int]
+    dropped_message_count: Final[int]
+    newest_path: Final[Path | None]
+    error: Final[str]
 
 
 class Status:
@@ -172,6 +188,7 @@ class Status:
     activity: Final[Activity]
     has_journal_failed: Final[bool]
     counters: Final[Counters]
+    recording: Final[RecordingStatus]
 
 
 class JpegOptions:
@@ -179,6 +196,14 @@ class JpegOptions:
 
     def __init__(self, tensor_names: Sequence[str], *, min_quality: int = 50,
                  max_quality: int = 90) -> None: ...
+
+
+class RecordingOptions:
+    """Writes ticks, requests and chunks to MCAP files in `directory`. See docs/recording.md."""
+
+    def __init__(self, directory: str | PathLike[str], *, duration_s: float = 10,
+                 records_picks: bool = False, max_buffer_bytes: int = ...,
+                 max_directory_bytes: int = ..., min_free_bytes: int = ...) -> None: ...
 
 
 class RobotRuntime:
@@ -190,7 +215,8 @@ class RobotRuntime:
                  fallback: _Fallback | None = None, min_approach_opening: float = 0.5,
                  dscp: int = 0, observation_bytes: int = 0,
                  min_observation_bytes: int | None = None, jpeg: JpegOptions | None = None,
-                 labels: Sequence[str] = ()) -> None:
+                 recording: RecordingOptions | None = None,
+                 labels: Sequence[str] = (), pool: str = "default") -> None:
         """Raises ValueError for an invalid option or file.
 
         `fallback` maps measured positions and velocities to target ones, on each tick without a
@@ -241,7 +267,9 @@ class RobotRuntime:
 
     def notify_scene_change(self) -> None: ...
     def set_accepting_tasks(self, is_accepting: bool) -> None: ...
+    def set_speed_scale(self, scale: float) -> None: ...
     def set_activity_mode(self, mode: ActivityMode) -> None: ...
+    def save_recording(self) -> bool: ...
     def get_status(self) -> Status: ...
 
     def close(self) -> None:

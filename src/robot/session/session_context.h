@@ -2,6 +2,7 @@
 
 #include "robot/picks/attempt_tracker.h"
 #include "robot/session/grant_manager.h"
+#include "robot/session/input_tracker.h"
 
 namespace fleetbrain {
 
@@ -12,6 +13,7 @@ struct SessionContext {
   RobotEnvironment& environment;
   MessageSender& message_sender;
   GrantManager& leases;
+  InputTracker& inputs;
   AttemptTracker& attempts;
   RobotCounters& counters;
 };
