@@ -201,73 +201,6 @@ paths:
         "503": {$ref: "#/components/responses/Unavailable"}
         4XX: {$ref: "#/components/responses/Refused"}
 
-  /v1/sites/{site}/pools/{pool}/model:
-    parameters: &model_parameters
-      - {$ref: "#/components/parameters/site"}
-      - {name: pool, in: path, required: true, schema: {type: string, examples: [default]}}
-    get:
-      operationId: getModel
-      summary: Read a pool's model versions and its newest rollout
-      x-role: read
-      responses: &model_responses
-        "200":
-          description: The pool's state at this site
-          content: {application/json: {schema: {$ref: "#/components/schemas/Model"}}}
-        "409": {$ref: "#/components/responses/Refused"}
-        "429": {$ref: "#/components/responses/Full"}
-        "503": {$ref: "#/components/responses/Unavailable"}
-        4XX: {$ref: "#/components/responses/Refused"}
-
-  /v1/sites/{site}/pools/{pool}/model/rollout:
-    parameters: *model_parameters
-    post:
-      operationId: startRollout
-      summary: Move the pool's robots to a version that the configuration declares
-      x-role: admin
-      parameters: [{$ref: "#/components/parameters/reason"}]
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [version]
-              additionalProperties: false
-              properties:
-                version: {type: string}
-                id:
-                  description: Sites whose rollouts have the same id are stopped together
-                  type: [integer, "null"]
-                  minimum: 1
-                stages:
-                  description: Ascending percentages of the robots, ending with 100
-                  type: [array, "null"]
-                  items: {type: integer, minimum: 1, maximum: 100}
-                  default: [1, 10, 50, 100]
-                stage_duration_s: {type: [integer, "null"], minimum: 0, maximum: 604800, default: 60}
-                min_attempts: {type: [integer, "null"], minimum: 0, maximum: 1000000, default: 20}
-                max_slowdown_percent: {type: [integer, "null"], minimum: 0, maximum: 1000000, default: 25}
-      responses: *model_responses
-
-  /v1/sites/{site}/pools/{pool}/model/rollback:
-    parameters: *model_parameters
-    post:
-      operationId: rollBackModel
-      summary: Return to the version before the newest rollout
-      x-role: admin
-      parameters: [{$ref: "#/components/parameters/reason"}]
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [version]
-              additionalProperties: false
-              properties:
-                version: {type: string, description: The version to leave}
-      responses: *model_responses
-
   /v1/sites/{site}/groups/{group}:
     parameters: [{$ref: "#/components/parameters/site"}, {$ref: "#/components/parameters/group"}]
     get:
@@ -464,7 +397,6 @@ paths:
             enum: [unknown, cloud, starting, no_reply, refused, offline, disabled, local,
                    quarantined, suspended]
         - {name: access_point, in: query, schema: {type: string}}
-        - {name: pool, in: query, schema: {type: string}}
         - name: after
           in: query
           description: The previous page's `next`
@@ -942,7 +874,7 @@ components:
     Attempt:
       type: object
       required: [attempt, robot, assigned_at, ended_at, outcome, failure_reason, doubt_reason,
-                 resolution, reason, result, model_version]
+                 resolution, reason, result]
       properties:
         attempt: {$ref: "#/components/schemas/Count"}
         robot: {$ref: "#/components/schemas/OptionalRobotNumber"}
@@ -954,45 +886,6 @@ components:
         resolution: &resolution {enum: [null, picked, queued, failed], description: By an operator}
         reason: &reason {type: [string, "null"], description: From the robot's program}
         result: &result {description: Any JSON value from the robot's program}
-        model_version: &model_version
-          type: [string, "null"]
-          description: Unknown for a robot with an SDK before 0.3.0
-    Model:
-      type: object
-      required: [pool, stable_version, versions, rollout]
-      properties:
-        pool: {type: string}
-        stable_version: {type: string}
-        versions:
-          type: array
-          items:
-            type: object
-            required: [version, robots, warm_brains]
-            properties:
-              version: {type: string}
-              robots: {$ref: "#/components/schemas/Count"}
-              warm_brains: {$ref: "#/components/schemas/Count"}
-        rollout:
-          type: [object, "null"]
-          required: [id, state, old, new, stages, stage_percent, slowdown_percent, waiting_for,
-                     stop_reason, updated_at]
-          properties:
-            id: {type: integer}
-            state: {enum: [loading, canary, complete, rolling_back, rolled_back]}
-            old: &rollout_version
-              type: object
-              required: [version, picks, failed_attempts]
-              properties:
-                version: {type: string}
-                picks: {$ref: "#/components/schemas/Count"}
-                failed_attempts: {$ref: "#/components/schemas/Count"}
-            new: *rollout_version
-            stages: {type: array, items: {type: integer}}
-            stage_percent: {type: [integer, "null"]}
-            slowdown_percent: {type: [number, "null"], description: Of the new version's batches}
-            waiting_for: {type: [string, "null"]}
-            stop_reason: {type: [string, "null"], description: Set by an automatic rollback}
-            updated_at: {$ref: "#/components/schemas/Time"}
     Group:
       type: object
       required: [group, tasks, total, open]
@@ -1052,8 +945,7 @@ components:
 
     Pick:
       type: object
-      required: [sequence, cursor, task_id, robot, attempt, resolved_by_operator, saved_at,
-                 model_version]
+      required: [sequence, cursor, task_id, robot, attempt, resolved_by_operator, saved_at]
       properties:
         sequence: {type: integer, minimum: 1}
         cursor: {type: string}
@@ -1061,7 +953,6 @@ components:
         robot: {$ref: "#/components/schemas/OptionalRobotNumber"}
         attempt: {$ref: "#/components/schemas/Count"}
         resolved_by_operator: {type: boolean}
-        model_version: *model_version
         saved_at: {$ref: "#/components/schemas/Time"}
     PickPage:
       type: object
@@ -1072,7 +963,7 @@ components:
     Event:
       type: object
       required: [sequence, cursor, type, time, task_id, group, alarm, attempt, robot,
-                 failure_reason, doubt_reason, resolution, reason, result, model_version]
+                 failure_reason, doubt_reason, resolution, reason, result]
       properties:
         sequence: {type: integer, minimum: 1}
         cursor: {type: string}
@@ -1090,7 +981,6 @@ components:
         resolution: *resolution
         reason: *reason
         result: *result
-        model_version: *model_version
     EventPage:
       type: object
       required: [events, next]
@@ -1144,14 +1034,13 @@ components:
         disabled: {$ref: "#/components/schemas/Count"}
     Brain:
       type: object
-      required: [id, pool, state, robots, site_robots, active_robots, shed_robots, demand_hz, capacity_hz,
+      required: [id, state, robots, site_robots, active_robots, shed_robots, demand_hz, capacity_hz,
                  load, rate_hz, idle_rate_hz, hold_time_p99_ms, idle_robots, held_robots,
                  max_rate_hz, required_horizon_ms]
       properties:
         id: {type: integer}
         state: {enum: [serving, not_ready, draining, lost]}
         robots: {$ref: "#/components/schemas/Count"}
-        pool: {type: string}
         site_robots: {$ref: "#/components/schemas/Count"}
         shed_robots: {$ref: "#/components/schemas/Count"}
         active_robots: {$ref: "#/components/schemas/Count"}
@@ -1198,7 +1087,7 @@ components:
     SiteStatus:
       type: object
       required: [site, generation, tasks, alarms, retrying_tasks, suspended_robots,
-                 unassignable_tasks, unassignable, models, pools,
+                 unassignable_tasks, unassignable,
                  unreported_robots, robots, demand_hz, rate_hz, idle_rate_hz, access_points, brains,
                  history, hold, max_permit_duration_s, quarantined_robots, last_backup_at, hours]
       properties:
@@ -1214,7 +1103,6 @@ components:
         site: {type: string}
         generation: {$ref: "#/components/schemas/Count"}
         tasks: {$ref: "#/components/schemas/TaskCounts"}
-        models: {type: array, items: {$ref: "#/components/schemas/Model"}}
         unassignable_tasks: {$ref: "#/components/schemas/Count"}
         unassignable:
           description: The 100 unmet requirements that have the most queued tasks
@@ -1256,19 +1144,6 @@ components:
         rate_hz: {type: [number, "null"], description: The mean chunk rate of active robots.}
         idle_rate_hz: {type: [number, "null"], description: The mean chunk rate of idle robots.}
         robots: {$ref: "#/components/schemas/ModeCounts"}
-        pools:
-          type: array
-          description: Demand and capacity are those of the pool's brains that this site uses.
-          items:
-            type: object
-            required: [name, nominal_rate_hz, serving_brains, demand_hz, capacity_hz, robots]
-            properties:
-              name: {type: string}
-              nominal_rate_hz: {type: number}
-              serving_brains: {$ref: "#/components/schemas/Count"}
-              demand_hz: {type: number}
-              capacity_hz: {type: number}
-              robots: {$ref: "#/components/schemas/ModeCounts"}
         access_points:
           type: array
           items:
@@ -1316,9 +1191,9 @@ components:
         owner: {$ref: "#/components/schemas/Lease"}
     Robot:
       type: object
-      required: [id, pool, mode, reason, access_point, boot_count, key_generation, owner, standby, labels,
+      required: [id, mode, reason, access_point, boot_count, key_generation, owner, standby, labels,
                  task_id, failed_grasps, suspended, sync_age_ms, turnaround_ms, simulated,
-                 offline_since, doubt_task_id, model_version,
+                 offline_since, doubt_task_id,
                  sdk_version, trial_task_in_ms, quarantined, quarantine_cause,
                  quarantine_ends_in_ms, secret_number]
       properties:
@@ -1326,10 +1201,8 @@ components:
         mode: {enum: [unknown, cloud, starting, no_reply, refused, offline, disabled]}
         reason: {type: [string, "null"], description: Why the robot is not under cloud control}
         access_point: {type: string}
-        pool: {type: string}
         labels: {$ref: "#/components/schemas/Labels"}
         simulated: {type: boolean, description: Its last boot was that of a simulated arm}
-        model_version: *model_version
         sdk_version: {type: [string, "null"]}
         boot_count: {$ref: "#/components/schemas/Count"}
         key_generation: {$ref: "#/components/schemas/Count"}

@@ -38,24 +38,3 @@ Those histories get that release's rule again.
 | 14 regression scenarios deleted | Their author found no seed on which they fail without their fix. The review did not repeat that search |
 
 The other changes are stricter or neutral. The sweep's generator and the event feed's check are new, and were not read.
-
-## Second review
-
-| Change | Verdict |
-|---|---|
-| 11a6e5c and ba0d236: an item that lies untouched in the bin is placed | Undone. It [hid a stall of the arm](fuzzing.md#the-arm-that-never-released-its-item) |
-| 11a6e5c: the first command may equal the journal's | Narrowed. It trusted any command that the product had journaled, and now needs one that the simulator saw |
-| 11a6e5c: the servo's resolution; the end of the drain | Accepted. Each now has a test |
-| ba0d236: the simulated program reports no pick for another attempt than its item's | Accepted. It is what the manual asks of an integrator, and the check of the feed is unchanged. 250 seeds of its scenario did not repeat the failure, so it has no regression scenario |
-| 606d1b6 | It changes no check. One unit test moved from two workers to three, with a new one for two, because the rule changed |
-| A grasp after a confirmed cancellation was excused if a restore could have erased the task | Now only in histories of 0.2.0. The hold makes a cancellation wait for erased permits |
-
-## Third review, up to c7fa1ec
-
-No checker or limit changed. Three unit tests followed a changed rule, and each earlier form fails on the new code or, for the last, should by reading:
-
-| Test | Change |
-|---|---|
-| `AnsweredProbesHaveABudgetBehindAQueue` | Deleted with the budget. `AQueueDelaysTheFirstProbe` tests the rule that replaced it |
-| `RepeatedSilenceShedsNoRobot` | It starts on a busy link, because an outage no longer lowers the demand on a link with spare airtime |
-| `TwoTrialsWithoutAResultStartAQuarantine` | The brain now starts that quarantine, so the scripted one does too. `LastTrialIsConclusive` tests the real one |

@@ -47,18 +47,6 @@ Without any client, the slowest robot's call took 40-72 ms there.
 Single writes from 256 clients, new over old in eight alternating pairs: 0.67, 1.30, 0.58, 0.97, 1.02,
 0.89, 1.06 and 1.41. The median is 1.0, and this host could not resolve a change of 10%.
 
-On an idle machine at c44ea85, three rounds, the slowest call took 85 ms, under the large readers, against 37-51 ms without any
-client. No round had an election. The 220 ms of an earlier run on the shared host did not recur, so nothing was changed.
-The higher peak of 160 bulk clients was not traced.
-
-| Load | Slowest robot's call, ms | Peak MiB | Thousand tasks a second |
-|---|---|---|---|
-| 8 bulk clients | 41, 37, 31 | 190-218 | 152, 147, 128 |
-| 160 bulk clients | 44, 39, 37 | 382-399 | 155, 140, 117 |
-| 32 clients with 8 MB | 34, 46, 38 | 279-293 | 4.1, 4.1, 3.9 |
-| 304 large readers | 85, 55, 67 | 103-110 | |
-| 32 invalid 8 MB bodies | 58, 39, 59 | 191-204 | |
-
 ## What failed
 
 - **Windows alone.** With four slices in progress, the slowest call took 300 ms. The first guess was

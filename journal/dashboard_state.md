@@ -21,9 +21,3 @@ Picks per hour come from the quarter-hour snapshots that time zones need, so the
 
 The page links to other brains and does not fail over by itself. That would need cross-origin requests, and a browser
 refuses those to a host whose self-signed certificate the user has not accepted.
-
-## One failure of a browser test
-
-`test_admin_settles_a_doubt_and_opens_its_alarm` failed once, and no log was kept. It then passed 36 of 36 runs, three to four at a time, at a
-load average of 50 to 120. The cause is unknown. Two readings of the code are unconfirmed: the test does not repeat a settlement that
-gets 503, and its link "failed today" disappears at midnight.

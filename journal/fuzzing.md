@@ -119,115 +119,24 @@ The goal was 300,000 new seeds without a violation of P1-P3, P6 or P7. It was mi
 | 200104938 | A leader of term 2, paused across a forced recovery, counted its buffered acknowledgements and then stepped down. Term 3 had committed that index already, and the new generation held it | The check accepts a repeated commit if the new generation began with the old one's last commit. Any other still fails. A timeout in the leader was not tried: a pause can follow its check |
 | 2664 | **A task was requeued under a valid permit.** A version 1 attempt had a 30 s permit, the setting was lowered to 1 s, and a clone reported the attempt as unsure | The wait for a permit of unknown duration has no exception for an unsure robot. `clone_reports_version_1_permit.toml` fails without the fix |
 
-Still open: in 200063324 and 200139197 a retry has no backoff. In the first, the robot never saw the attempt in between. In the
-second, the ledger did not count the attempt that the robot gave back, probably because it had withdrawn it already.
+Still open:
+
+| Seed | What is known |
+|---|---|
+| 200115821 | A task waits 10.6 s for an idle robot, against a limit of 10 s |
+| 200063324, 200139197 | A retry has no backoff. In the first, the robot never saw the attempt in between |
+| 200108678 | The drain ends 30 ms after the simulated operator has retried a task |
 
 ## Seeds from 400000001
 
-300,000 seeds ran at 42dc6bd, and 943 failed: 514 slow recoveries, 371 inputs that failed too many batches, 34 with late chunks, and
-24 others. Four were reported as faults of the permit gate. That guess was wrong: a trace of every tick showed that the gate
-was right in all four, and the simulated cell was not.
+300,000 seeds ran at 42dc6bd; `docs/testing.md` has the counts. These findings are open, and no fix was tried:
 
-| Seed | Cause | Fix |
-|---|---|---|
-| 400075175 | A permit's expiry stopped the command within nanometres of the item's width. The simulated servo approached it exponentially, and crossed that width over 350 ms later, in the next task | The servo reaches a command that is within 1 um |
-| 400146228, 400177046, 400210298 | At the bin, the toy policy opened the fingers to 69 mm around a 50 mm item, overshot its arrival tolerance, and tried to close them again. The gate rightly refused. The cell held the item until 75 mm | A wrong fix: the cell placed an item that lay untouched in the bin. [The cause](#the-arm-that-never-released-its-item) was in the product |
-| 400060003, 400232481 | Journal writes failed, so a restart found the record of a closing's first ticks. The fingers measured what that record said, and the runtime restored its command, as documented. The simulator counted a jump | The first command may equal the journal's, under the documented condition. Nothing can tell these fingers from ones that hold an 80 mm item, and a ramp would drop that item |
-| 400146065, 400193402, 400243687 | **A pinned task starved.** Its robot's brain could carry one task, and a robot that had just finished one always asked first. The higher load limit for pinned tasks rounds to the same count there | Refused robots with pinned tasks form a queue for each brain |
-| 400160224 | The drain ended on a status from before the operator's retry | The drain's first status must follow a pending write too |
-| 400193190 | **No leader for good.** After a restore, one member was cut off before the generation's first entry. Another was restored again, and the first followed it into a later generation. The third held the committed entries, and was a minority | A restore counts as unused only until its member's first complete recovery round |
-
-All eleven pass. In 400177046, 400210298, 400193402 and 400243687 the history now differs before the failure, so those four prove nothing.
-
-In the later seed 600003010, an arm restarted from an old journal as it released its item. The simulated program reported that pick
-for the journal's attempt, an earlier one. It now compares the attempts first, as an integrator must.
-
-## Seeds from 500000001
-
-| Seed | Cause | Fix |
-|---|---|---|
-| 500108683 | **A replica of ledger version 3 ignored every message of an older brain,** so it never learned that another history ran. A replica restored by mistake blocked its site. A forced or restored ledger would have served beside the older one for good, which a unit test confirmed | Messages of a generation that the replica cannot join pass the version check |
-| 500197901 | A zone's tasks starved, as pinned ones had: the robot of another zone took each free slot of the brain | The capacity queue holds label sets too. One entry for each robot would leave a slot unused until that very robot syncs |
-| 600028836 | Shed robots declined a retry twice. That counts against no limit, yet it restarted the backoff and the wait for a better arm, 6 s each time | The leader keeps the retry's due time. The seed has drifted, so the test is a unit test |
-| 600043393 | A repeated `force-recover` reached two survivors. One was paused, and then forced a second generation from its old answers, beside the first one's leader | A pause restarts the round, and a later generation's leader cancels the order. A pause between the decision and its sync still gives two ledgers until they connect |
-| 500035298 | The restored grip of 400060003 again, before that fix | None |
-
-510008421 (a task's wait) and 500076757 (a robot that stayed in `kPermitRequested`) passed on seven earlier commits, and their
-scenarios passed on at least 200 other seeds each. Their causes are unknown. The first has zones and held arms, like 500197901.
-
-About 8,000 scenarios with cancellations, clones and pauses around a restore or a forced recovery gave no violation of P3 or P5. One
-gave a false one of P4: the checker compares two copies' last boot counts, and a superseded original had booted again after the restore.
-
-## Duplicate member changes, late suspensions, and a pool with one working arm
-
-| Seed | Cause | Fix |
-|---|---|---|
-| 600150007 | **A member change took effect after it was reported as interrupted.** The leader accepted it and lost the entry to a full disk. A delayed duplicate reached the next term's leader, whose voters still matched the request's. A cancelled change could restart in the same way | A request names the term and the leader's count of change requests. Its scenario failed 13 of 200 seeds before, and none after |
-| 600144698 | The check counted two failed grasps of one task as two of the three picked tasks | It counts distinct tasks, as the guarantee does: 35 of 150 seeds of this scenario failed before, and 9 after |
-| The same | The other 9: an operator's retry cleared `tried_robot_ids`, so the later pick counted against no robot | The pick also counts the failed grasps in the attempt history. None of those seeds fails. Excusing retried tasks in the check would have narrowed the guarantee |
-| 600187660 | A pool with `idle = "hold"` ran one task at a time for 130 s, and a zone's tasks waited 12 s (P5). One working arm forms only batches of 1, so the capacity at `max_batch = 8` stayed an extrapolation: 595 Hz with a relative error of 1.5. `TaskLeveler` lowered it by two errors to 1.4 arms at 20 Hz, which keeps the batches at 1 | The brain also reports its throughput with batches of 1, here 74 Hz, and the lowered capacity does not fall below that. `one_task_at_a_time`, which has no fault but a burst of tasks, failed 25 of 60 seeds before, and none after |
-
-A member change during which the term changes now gets 409, because a leader cannot tell its first delivery from a duplicate.
-
-## The arm that never released its item
-
-The rule that an untouched item in the bin is placed was wrong, and hid a fault of the product. Without it, 400146228 reduced to a
-scenario without any fault, in which an arm stayed 12 mm from the bin for 400 s. The committed motion had knots only at the
-chunk's waypoints. A request that fell into the limiter's correction stretched that velocity over a 178 ms cubic, so the next
-chunk started 0.7 mm off the arm, needed the same correction, and lost the progress of 50 ms. A refused gripper, or one at its bound,
-keeps every request on that path. The same happened to a gripper that waits for its chunk to reach its width.
-
-| Knots, while the limiter alters the chunk | Grasp to place: p50, p99, worst three of about 3,780 picks in 30 seeds |
+| Seed | What is known |
 |---|---|
-| The waypoints | 2.87 s, 16.05 s; 105 s, and two never |
-| One more, where the arm's correction ends | 2.88 s, 2.98 s; 6, 23 and 31 s |
-| Up to four more, where the cubic misses a simulated tick (chosen) | 2.88 s, 2.97 s; 3.1, 3.1 and 3.2 s |
-
-The cell again places an item only at 75 mm. The exemption for a restored grip no longer reads the journal: the first command must
-equal one that this arm gave while its fingers were still open.
-
-## Seeds from 620000001
-
-| Seed | Cause | Fix |
-|---|---|---|
-| 620161336 | Three of five replicas died while the leader was paused, and the operator forced a recovery on the fifth. The leader woke 19 ms after the new generation began. It committed in the old one, on acknowledgements that had waited in its socket, and answered the forced replica as a live leader. That replica quarantined its store, with one confirmed resolution in it, and the site stayed without a quorum. No pick was repeated | A leader answers as one only after a majority has answered it since it met the other generation. After a pause it commits nothing before such a round. Stepping down after each pause was rejected, because it costs an election where one round trip suffices. The check is unchanged. The scenario failed 2 of 300 seeds before, and none after |
-| 620126156 | An arm's input crashed a canary about 0.1 s before the rollout completed, and the next rollout began 0.2 s later. Its attempt ran the old version, the new one, and the old one again (P9). The completion crossed the brain's stop, so the brain loaded the failed version again until the rollback arrived | A brain ignores a completion that does not know of its own stop: 39 of 1,000 seeds of the scenario failed before, and none after. A wrong guess: that the old version counts as a canary once no directive names it. Keeping its last role did not fix the seed, and was reverted |
-| 620251414 | The same sequence, without the late commit: the old leader woke 81 ms after the new generation began, and the forced replica quarantined its store 0.3 ms later | The same. The scenario failed 26 of 300 seeds before, and none after |
-
-In all, 125 of 300,000 seeds fail at f0aa66b. Each was replayed, and none has a further violation of P1-P3 or P5-P7 behind its first finding.
-
-## A generator biased toward operator faults
-
-A local variant drew 10 to 30 faults, each kind of operator fault with a probability of 0.6, and no bad input or contended cell.
-Its seeds do not replay with the committed generator. Of about 34,000, half of them with more pauses and partitions, these two had
-another first finding than a slow recovery.
-
-| Seed | Cause | Fix |
-|---|---|---|
-| 830002602 | **Six accepted tasks were quarantined.** The reply to `force-recover` was lost, and the repeated order reached the other survivor. Both were paused, so their rounds ended 17 ms apart, and each started a generation | Recovery requests and replies carry the order. The higher id drops it, or the lower one if the other has decided. "Whoever sees the other's order drops its own" was rejected: after a common pause, both would. 200 other seeds of the scenario pass without the fix, so its test is a unit test |
-| 830004963 | A member was lost 3 ms after a new site's first election, so the ledger stayed at version 1 for 9 s, and two cancellations had no event | None. `tasks.md` states this, and the check does not know the ledger's version |
-
-## A predicted closing under a spent permit
-
-In seed 820002396 at 5c19118, an arm stayed at the bin for good, with its fingers at 60 mm around a 50 mm item. The policy had started to
-release the item and then to close again, which the gate rightly refused. The first guess was the earlier stall of the arm, but a trace showed
-the arm at its goal. The committed motion still followed the refused closing, because it tested the chunk's permit and not whether that was spent.
-Each new chunk therefore started in a closing, and was refused too. The prediction now has no closing under a spent permit. With an unchanged
-history up to the grasp, the arm places its item 1.25 s after it.
-
-**Open:** a scenario with cloned brains and a hanging canary violates P9 on 3 of 150 seeds at 5c19118. An attempt gets a chunk of the canary after
-one of the stable version. The likely cause, not confirmed, is a request in flight to a copy that does not know of the stop.
-
-## Seeds from 840000001
-
-109 of 300,000 fail at c7fa1ec. Each was replayed, and none violates P1-P3, P6 or P7 behind its first finding. All of these are open:
-
-| Seeds | Finding |
-|---|---|
-| 840029409, 840123473 | P4: recoveries of 11 and 22 s. Not traced |
-| 840051093, 840087526, 840206526, 840228196, 840228399, 840235074, 840281207, 840298935 | P8: one failed batch too many |
-| 840206476 | P8: 5.4 s of fallback for another robot |
-| 840077316 | P8: three arms with broken grippers fail one task |
-| 840103584, 840292720 | P9: `v2` follows `default` in one attempt. In the first, a canary fails while the site has no leader, and a restarted brain probably replaces it by the version of `[policy]`. The second is not traced |
-| 840069406 | A false report of P9: `default` follows `default`. A zombie's old sync reply probably resets `ModelRecorder` |
-| 840207213 | P5: a task waits 14 s. Not traced |
+| 400075175 | **P3.** A permit ended during a closing; the run has permits of 1 s. The next task was assigned 105 ms later, and 10 ms after that the fingers passed the item's width without a permit. They held nothing |
+| 400146228 | **P3.** After a grasp, the gate refuses the closing by the rule `item_released`. The arm never places the item, and still has its task 150 s later |
+| 400060003, 400232481 | `position_jump_ratio` is 2.03 and 1.17, against a limit of 1.01 |
+| 400146065, 400193402, 400243687 | A task waits 18 to 21 s beyond its backoff although robots are idle |
+| 400160224 | One task is unfinished |
+| 400177046, 400210298 | Reported under P4: an arm never finishes its task after the same refusal as in 400146228 |
+| 400193190 | A replica is still a candidate, and a backup has not ended, 120 s after the faults |

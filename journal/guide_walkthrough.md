@@ -102,58 +102,3 @@ random scenarios with other rates and horizons. In the three histories that were
 cloud control when the fault ended. It fell back 1.4 to 1.6 s later, after a scene change or on a slowed
 brain, and the checker counted from the end of the earlier fault.
 [recovery_margin.md](recovery_margin.md#low-rates-and-long-horizons) has the fixes and the limit that remains.
-
-## The ledger's procedures and the upgrade
-
-Each procedure of `ledger_operations.md` ran on six brains with three toy arms, and `upgrades.md` on three brains from each release,
-all on one host, without systemd or `sudo`. Two statements were wrong. An arm that has never been used cannot clear itself by
-starting, because its empty journal looks like a lost one. And `init` has already bootstrapped a cluster on one host.
-
-## Third pass: pools, rollouts and recordings
-
-At 6026d1c, in a new chroot of 115 packages, pinned to 2 cores that other jobs also used, at a load average of 27 to 48:
-`demo.sh` passed in 558 s. `test.sh` passed in 1,774 s, of which 825 s were the 1,801 tests. It skipped the four tests of the isolated
-file system, because a chroot allows no user namespace.
-
-The guides ran from the packages on five Debian 12 roots in one network namespace, with `sshd`, `sudo`, TLS and
-`--isolate-policy`. A script replaced `systemctl` and ran the unit's `ExecStart`, so the unit's other settings were not tested.
-Neither were an openpi server, the snippets of `picks.md`, or an archive with expired tasks. The guide's upgrade loop reinstalled
-0.3.0; `scripts/test_upgrade.sh` covered the two earlier releases.
-
-| Step | What happened | Fix |
-|---|---|---|
-| `model rollout v2 --site north`, then `model rollback` | **South, which had no part in it, went from v1 back to `default`** | Without a version, all sites must answer and agree. Choosing the highest rollout id was rejected: it picks v1 if north does not answer |
-| `site add` after a rollout | The new site runs the model of `[policy]` | The command says so, and the guide rolls the version out first. The default remains, because each site's ledger holds its own version |
-| `init --hosts a,a,b,b,c,c --replicas 3` | Two replicas on `a` | A host's brains share a rack. One host keeps a rack for each brain, as `--brains` does |
-| `config check` with Debian's 1,024 open files | It printed a brain's JSON warning. Its horizon warning ignored named pools, and a pool without brains passed silently | No such log line; warnings for each pool |
-| A replayed policy raises | Exit status 1, which means that a chunk differs | Status 2 |
-| `pip install 'fleetbrain[robot] @ git+file:///...'` | Debian 12's pip refuses the requirement | The guide passes the plain URL |
-| The example of `pools.md` | It has no `kind`, so the pool is simulated even if `[policy]` is not | The example has one |
-| The examples of `tasks.md` and `retention.md` | A due time without an offset, and a second `[tasks]` table, were refused | The text |
-
-`variants` wrote 29 forms of a configuration with a pool and versions, and 63 of a CSV file. No misread was found in them, or in 28
-typical mistakes in the pool and version tables. `[policy.versions.pi0.5]` gets only "unknown key", so the manual states the rule for names.
-
-### Times of the commands
-
-In seconds, at a load average of 28 to 38, before the fix below. Ranges are of three runs.
-
-| Command | Small | Large |
-|---|---|---|
-| `status`, `model status`, `rollout`, `rollback`: 10 and 5,000 arms that make only ledger calls | 0.02-0.05 | 0.03-0.07 |
-| `ledger resume`: 10 arms and 380 tasks; 5,000 and 190,000 | 0.03 | 0.08, or 0.11-0.14 for the refusal's list |
-| `group cancel` of those tasks | 0.04 | 7.6 |
-| `ledger backup verify`: 10,000 and 3 million picks | 0.02-0.05 | 0.70-0.75 |
-| `ledger backup`; `ledger restore`, of the same | 0.10; 0.89 | 13.3; 12.3 |
-| Replay of 0.5 MB and 420 MB | 0.05 | 2.1 |
-
-The worst gap was that the `model` commands called one site after another. Now they call all in parallel. Three alternate runs:
-
-| Case | Serial | Parallel |
-|---|---|---|
-| Until a site is rolled back, if two sites before it have no quorum | 31.7-32.1 | 0.05-0.06 |
-| `model rollback`, 40 sites | 0.19-0.26 | 0.05-0.09 |
-| `model status`, 40 sites | 0.10-0.12 | 0.04-0.06 |
-
-A wrong guess: the CLI uses 1.5 s of CPU time in a backup of 3.7 s (1 million picks), so downloading the next chunk during compression should
-gain that much. It took 3.4-3.9 s against 3.1-3.6 s, and was not kept.

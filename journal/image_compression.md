@@ -86,41 +86,3 @@ batch that exceeds it.
 
 **Video.** Frames are stacked in one file, which needs no new wire format. Blocks at a seam mix two frames' rows,
 as at any sharp edge.
-
-## Results at c254fa8
-
-These predate the brain's choice of the start time and the present link control. "The options above" are a budget of
-4,000 to 24,000 bytes and `min_quality` 30.
-
-### One arm on a slow link
-
-`examples/physics_arm/run.sh --faults none none brain_kill --link-mbit-s RATE` uses the options above for two
-224 x 224 cameras, 301,056 bytes raw. One run each, on a busy 32-core host. Rate, size and error are those of
-the second pick, and the error is against the camera's noisy frame.
-
-| Mbit/s | Requests a second | Bytes | Quality | PSNR (dB) | Fallback: first pick with boot, second, brain crash | Result |
-|---|---|---|---|---|---|---|
-| No limit | 10.0 | 17,223 | 90 | 35.9 | 8%, 0%, 0% | 3 of 3 sorted |
-| 2 | 10.1 | 17,204 | 90 | 35.9 | 13%, 0%, 2% | 3 of 3 sorted |
-| 1 | 10.0 | 7,932 | 62 | 33.5 | 28%, 8%, 23% | 3 of 3 sorted |
-| 0.5 | 7.1 | 4,874 | 30 | 32.0 | 36%, 14%, 26% | 3 of 3 sorted |
-| 0.3, first pick | 4.3 | 5,307 | 33 | 31.8 | 85% | **Fails**: a joint exceeds the plan's speed by 20% over 100 ms. Three more runs made no pick in 80 s |
-
-### A fleet on a shaped link
-
-`benchmarks/shaped_link/run.py --duration-s 20` runs arms of the public `RobotRuntime` against three brains,
-through a 50 Mbit/s `tbf` queue of 100 ms, and then the same load in `fleetsim`. Every arm moves, and has three
-cameras with a budget of 16 to 32 KiB. Each cell gives the kernel's figure, then the emulator's, from one run
-on the same host.
-
-| Offered load | Arms | Goodput (% of the link) | Chunks per arm and second | Fallback (ppm) | JPEG quality |
-|---|---|---|---|---|---|
-| 50% | 8 | 47, 50 | 10.0, 10.0 | 0, 0 | 87 |
-| 100% | 16 | 94, 100 | 10.0, 10.0 | 0, 0 | 87 |
-| 200% | 32 | 93, 87 | 9.4, 8.5 | 0, 495 | 55 |
-| 400% | 65 | 99, 89 | 4.9, 4.2 | 15,385, 30,684 | 55 |
-| 600% | 97 | 67, 71 | 2.3, 2.3 | 256,850, 229,819 | 55 |
-
-Goodput counts an exchange as 1.15 times its observation plus 1,000 bytes. To measure your own network, enroll
-test robots in a cluster with the simulated policy, and run `camera_fleet 10 30 32768 16384 CREDENTIALS...`
-behind the access point.

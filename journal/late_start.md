@@ -80,7 +80,7 @@ where it has not been ablated. `benchmarks/mechanisms` repeats the ablations.
 
 ## Worse than b14f337
 
-The first run of every scenario on five seeds came after the freeze, and found these. [Lost chunks](lost_chunks.md) has their causes.
+The first run of every scenario on five seeds came after the freeze, and found these. They are not traced, and no fix was tried.
 
 | Scenario and seed, in virtual time | b14f337 | 42dc6bd |
 |---|---|---|

@@ -17,7 +17,6 @@ that the first pass had marked as fixed or tested.
 | Beast, Asio, nlohmann-json | The installed headers, of Boost 1.81 and 3.11.2 |
 | Protobuf | Only tests, on 3.21.12 |
 | openpi | Commit 215abfb |
-| libjpeg-turbo | Debian's 2.1.5-2, in a third pass. That pass read Linux 6.1.197 for the policy's process |
 
 ## Mismatches
 
@@ -154,27 +153,9 @@ The test of each of the first four fails without its fix.
 | | `IPV6_PKTINFO` with a mapped address sets the source of an IPv4 packet | Tested; `ip_sockglue.c` |
 | | After a failed `fsync` the pages may be gone: the robot rewrites its journal, and a replica reopens its store | Read in our code |
 | openpi | The server sends metadata first, reports an error as a text frame, has no compression or size limit, and encodes arrays as maps with binary keys; `actions` has no batch dimension | Read: `websocket_policy_server.py` |
-| | A default prompt applies only if the key is absent, and without any `TokenizePrompt` raises. The server closes the connection after a traceback. Its `infer` blocks the event loop, so it serves one call at a time | Read: `transforms.py`, `websocket_policy_server.py` |
-| | DROID's gripper state may be an array of one value, and its first 8 columns are returned. `AbsoluteActions` adds the observed state | Read: `droid_policy.py`, `transforms.py` |
-| libjpeg-turbo | The progress monitor runs before each step of a file with several scans, so it bounds their number. A second scan in any other file is an error | Read: `jpeg_start_decompress`, `consume_markers` |
-| | At the end of the data the decoder warns and reads an end marker. If it still needs bits, it warns again, which tells a missing marker from a truncated file | Read: `jdatasrc.c`, `jdhuff.c` |
-| | Missing Huffman tables are replaced by the standard ones, for sequential files only | Read: `jinit_huff_decoder` |
-| Linux, for the policy's process | A process in an inner user namespace cannot trace an outer one, or follow its `/proc/PID/root` | Read: `cap_ptrace_access_check` |
-| | A mount namespace of a new user namespace makes shared mounts slaves, and locks them and their read-only flag | Read: `copy_mnt_ns`, `lock_mnt_tree` |
-| | A chrooted process cannot create a user namespace, so the view needs `pivot_root` | Read: `create_user_ns` |
-| | A gain of capabilities clears `PR_SET_PDEATHSIG`, and a loss does not. It is set after the last `unshare` | Read: `commit_creds` |
-| | An automatic abstract address has 5 hexadecimal digits and no NUL. Raising `oom_score_adj` needs no privilege | Read: `unix_autobind`, `__set_oom_adj` |
-| | If the brain dies while the worker's process group is stopped, the kernel continues it, so the supervisor can still end the descendants. It blocks the accompanying `SIGHUP` | Read: `kill_orphaned_pgrp` |
 
 ## Known and left
 
-- The docs said that a corrupt JPEG file is refused. Damaged entropy data that ends early gives the same warning as a
-  webcam's padding, and other damage gives none. They now say so.
-- A progressive file needs 2 bytes of coefficients for each sample while it is decoded, outside the worker's budget:
-  at most 6 times one image, for a color file that is declared as gray.
-- `TJ_ARITHMETIC=1` in a robot's environment makes TurboJPEG write files that brains refuse, with that reason.
-- An unbindable mount beside a hidden directory keeps an isolated worker from starting (`__do_loopback`), and
-  `policy_failed` names it. The worker can signal its brain.
 - `SecureRandom` is seeded once. Two copies of a running process, from a snapshot of a virtual
   machine's memory, repeat the nonces of open peer and TLS connections, but no longer those of packets
   ([server_review.md](server_review.md)). Two copies of a disk repeat none.

@@ -76,62 +76,3 @@ site now visits only those with a pinned task: 2.7% to 0.5%, in one profile each
 
 With 30 arms on each of 15 brains, three of them replicas, the ledger's two threads have 43% of the samples, and the
 kernel has 45% of all. A quarter less would take fewer wake-ups and ledger messages, not faster functions.
-
-## The collapse was an equilibrium
-
-A shed arm sent 2.5 requests a second, and two or three probes after each, to offer itself to its standby. So it cost about as
-many packets as an arm that is served at 8 Hz, and shedding freed almost nothing. The refusals were not even subtracted from the
-capacity. **Wrong guess** above: that the collapse was a transient which a better estimate would end.
-
-Two changes, both in `PacketLimit`, and not timed apart. The retry time of shed arms grows from 0.4 s to 1 s, so that their requests
-take a twentieth of the limit if they can. And those requests count against the capacity, as held arms' do. One second is half of
-P4's limit. It falls slowly, because an arm that waits longer than the brain expects counts as absent.
-
-`trace_counters.py` on `packet_overload.toml`, on an otherwise idle 32-core guest, alternating. Counters are means of one brain, 8 s
-after the power-on. The hypervisor withheld more CPU time from the old code's first and third runs than from any other.
-
-| Version | Thousand chunks a second | Refusals | Probes | Rate of served working arms, Hz | Latency p99, ms |
-|---|---|---|---|---|---|
-| `d7acbbe` | 7, 10, 6 | 6, 7, 5 | 10, 15, 6 | 5.0, 6.0, 4.8 | 145, 72, 242 |
-| With both changes | 11, 18, 13 | 4, 3, 3 | 10, 7, 8 | 8.2, 8.7, 8.5 | 42, 36, 32 |
-
-The served arms now get their minimum rate. Probes still take a third of the packets: an offer is repeated after 10 ms, before its
-reply can arrive.
-
-With the default minimum rates, and the arms' journals on a disk, none of six runs (three of each version) violated P4 or shed an
-arm. One had 42,000 ppm of fallback, because its arms took 6 s to power on; the others had 3 to 103.
-
-## Where a chunk's CPU time goes in `peak_500`
-
-The kernel's run time and wake-up counts of each thread, over 4 s without faults, summed over the 150 brains, at 45,000 chunks a
-second. Each cell is the median of three alternating runs on the idle guest: us for a chunk, and thousands of wake-ups a second.
-
-| Threads | `d7acbbe` | Periodic work at the end of a batch |
-|---|---|---|
-| Workers: read, schedule, the toy policy, seal, send | 40.6; 10.4 | 44.0; 10.9 |
-| Chunk threads: timers and probes | 9.3; 5.4 | 2.3; 1.7 |
-| Ledger threads of the 120 brains without a replica | 10.0; 6.1 | 10.1; 6.0 |
-| Ledger threads of the 30 replicas | 30.6; 13.7 | 30.3; 13.7 |
-| Their disk syncs | 12.5; 9.4 | 12.6; 9.4 |
-| The report's `brain_cpu_us_per_chunk` | 107, 99.0, 99.4 | 103, 95.8, 96.9 |
-
-The second column also had the prefetch and the compiler options below.
-
-**The roofline.** With warm caches a chunk costs 18 to 19 us, two fifths of it in the kernel. Here a batch has 4.2 chunks, and takes
-185 us: about 105 us more than warm ones would, for the caches and TLB that 18 ms of sleep have lost. Each other wake-up costs 60 to
-100 us. So at these wake-up counts the floor is near the measurement, and the ledger has 53% of it. Reaching 75 us takes two fifths fewer
-ledger wake-ups.
-
-| Option | Result |
-|---|---|
-| Plan updates, load reports and forwarded syncs run up to a quarter of their interval early, at the end of a batch | **Kept:** 3 to 4 us. The mean intervals do not change. Virtual time does not use it |
-| Prefetch the robots of a finished batch | From 0.7% less to 0.5% more |
-| Also `-fno-semantic-interposition -fno-plt` | 0.8% to 2.2% less. Not worth a difference between the unity and the incremental build |
-| Also LTO | 0.2% to 1.1% less than none of the three |
-| Huge pages for the heap | Within the noise of a busy host, and 90 MiB resident instead of 30 |
-| A client's submission waits for the next heartbeat | Not built. It should halve the log entries, for an estimated 15 us, but a sequential client would get 33 writes a second |
-| Periodic syncs travel only with load reports | Not built: released SDKs allow only 125 ms for that wait |
-
-The three compiler and prefetch rows are six runs of four clusters at the same time, each with 40 brains and 1,200 arms. With an instant
-policy, on a core each, all four took 22 to 32 us in no consistent order. The same code took 18 to 19 us on another guest with one cluster,
-so the machine decides whether that target is met.

@@ -74,31 +74,6 @@ Four more tests followed the last Raft run. By reading, the other Raft survivors
 text, or remove one of two redundant guards. The ledger's are mostly timestamps, status fields, size limits, alarms and
 the exact bytes of older ledger versions.
 
-## Classifying the survivors
-
-Each survivor of a new run was read. The ledger's run now covers 11 files, with submissions, events, reports and timers.
-
-| Files | Mutants | Survived | After new tests |
-|---|---|---|---|
-| `src/raft` without `timing.cpp` | 880 | 161 | 139 |
-| The ledger, under `ledger_test`, and afterwards `api_test` too | 474 | 166 | 97, before two further tests |
-
-| Killed, because they can change a result | Example |
-|---|---|
-| A member that has stopped | An obsolete leader still took commands, and a reused `Output` repeated its committed entries |
-| Removals and promotions | A notice before a commit in the leader's term; any message removed an empty member; a silent member was promoted |
-| Forced recoveries | One that a complete round had cancelled was forced later; it claimed the earlier quorum's start |
-| Two histories | A member that had answered counted for another generation; a restored leader did not contact the backup's members |
-| A repeated pick | A retry of another attempt, or of a task resolved as failed; an erased attempt after a requeue; a real pick taken for a purged one; a task for an accepted robot before its report |
-| Replay | Each version's rule for a restored permit, and fields that version 1 must not store |
-
-| Left | Raft | Ledger |
-|---|---|---|
-| Timing or efficiency only | Election delays, heartbeats, probes, round trips, cache sizes | A wait that only gets longer; the ranking of arms |
-| One of two guards | Three resets of the follower at a new term; `is_stopped` at each input | The leader's test of the hold, which the state machine repeats |
-| A test before a dereference, whose removal is undefined behaviour | `recovery`, `target_`, `contact_` | `!task` |
-| No effect on what runs | Status fields | Status and event fields, attempt records, timestamps, the choice between two alarms, queue limits, canary counts |
-
 ## Spin with five members
 
 | Bounds, with 2 terms and 1 restart | States | Time |

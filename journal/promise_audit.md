@@ -219,7 +219,7 @@ product, but had reviewed the changes to `src/sim/checker` before writing these 
 
 ### Runs
 
-Besides [the later ones](#the-fifth-audits-results), at 1ce2d71 and with the corrected quorum:
+Besides those in [the manual](../docs/audit.md#results), at 1ce2d71 and with the corrected quorum:
 
 | Run | Result |
 |---|---|
@@ -289,152 +289,4 @@ A reading of the safety changes since b14f337, real runs, and [150,000 fuzzer se
 | `overload_faults.toml` had no `go_local`, against a minimum of 1,000 | Idle arms slow down enough for the brains to carry all, at 288 ppm | The scenario sets `min_idle_rate_hz = 5`, and keeps its limits |
 
 The last two were the only findings of six real runs and one of `operations` just before e707e2e, on seed 538013692.
-[The runs after the fixes](#the-fifth-audits-results) had none. The fuzzer purges no task, so it could not find the first two.
-
-## Sixth audit
-
-Its author wrote none of the product. The checks derive from the documents; `src/` was read only to explain findings and to plant bugs.
-
-### Design
-
-Pools, outputs, state and the gate are invisible in `fleetsim`'s history, and its P9 events are its own account.
-
-| Option | Verdict |
-|---|---|
-| More steps in the contract probe | Rejected: one idle arm meets no rollout, failover and restore at once |
-| More events in the history | Rejected: the simulator would again record its own answers |
-| Own arms on the Python SDK, and an own policy whose outputs name its pool, version, request and state | Chosen. It also runs the released SDKs, and lets the arms' machine lose power, which no earlier audit could |
-| One run for pools and mixed versions | Impossible: a released brain refuses a file with pools or versions. `mixed` is a second plan |
-
-The policy closes the gripper every 1.4 s whatever the pick's state, and a third of the reports wait for two more cycles.
-About half of the attempts fail, because a permit that arrives late in the cycle is spent by a partial closing. That was kept,
-since it exercises retries. "A sound task failed" therefore means a refusal, or only attempts by the broken arm.
-
-### Findings in the product
-
-| Finding | Evidence | Fix |
-|---|---|---|
-| A pick's `model_version` named a version that had never run it | An arm ran a whole attempt on a defective canary. The stop rewrote the open task to the old version 0.3 s before the pick was saved. 10 cases in 4 runs | The attempt keeps its assigned version |
-| **P9: an attempt ran another version after a restart of all brains** | Without a directive, a brain loaded one version for robots' tasks, and served any other with its fallback: once another site's version, and 7 times `default`. 2 of 9 runs of `fleet` | It loads two, and refuses a task whose version it has not loaded. Refusing alone was rejected unbuilt: half of a rollout's tasks would stay in fallback without a quorum. 4 later runs had no finding |
-| An arm on this SDK, whose brains are all of an earlier release, failed over without a backoff | Its epoch rose by 36 a second, each a commit. Sixteen arms reached epoch 1,200 in 42 s. Found by reading the record; no check covers it | Now 2 a second, by a backoff |
-| A power cut of all brains stopped a sound canary at its last stage | 32 of 55 attempts failed, against 33 of 137 before it | None. `rollouts.md` lists it as a limit |
-
-### The audit's own errors
-
-| Symptom | Cause |
-|---|---|
-| A state from a later sequence, after each restore | A robot boots again within its program, and keeps its state. The outputs held only the low 24 bits of a sequence |
-| A chunk that was observed 1.7 ms before a scene change ran after it | The runtime reads the clock, then the scene version, then the sensors, so the data was new. The policy now echoes a counter in the observation |
-| Idle arms faster than active ones in `shedding_faults` | Shed arms had no ticks in the denominator, and a window mixed two loads. The rules now hold for any mixture |
-| 730 missing events after an upgrade | As documented, only picks precede ledger version 3 |
-| Started tasks in the final read | The drain ended during a hold, before the client had submitted its tasks again |
-| A closing without a task, on the SDK of 0.2.0, 14 ms after an opening | Inferred, since widths are not recorded: the command varied around the item's width by less than the 2% that `picks.md` requires. The arm now grips 3 mm below it |
-| `avoidable_fallback_ppm` 105,524 against 105,536, with 70% late ticks | A held chunk of an active arm replaces an earlier chunk in skipped ticks too |
-
-The first record of the fleet mode on separate machines was deleted by mistake before it was checked, and the run was repeated.
-
-### Whether the checks can fail
-
-Each rejects a mutated record. Bugs were also planted in scratch builds, and run through `plans/short.toml`.
-
-| Bug | Findings |
-|---|---|
-| A spent permit allows a closing | `P3.closing_after_move` 42, `P3.moved_twice` 26 |
-| A task follows its robot's current version | `P9.version_changed` 12 |
-| Outputs outlive their attempt | `outputs.of_another_attempt` 368 |
-| The state is not sent to a new owner | `state.lost` 73 |
-| No quarantine | `P8.not_quarantined` 2, `P8.failed_batches` 28 |
-| The shared queue ignores labels | `labels.wrong_robot` 10 |
-| `includes_labels` accepts any labelled robot | **None.** The queues do not use that function, and retries alone were not traced |
-| Two tests of the hold are removed | **None.** The record has no assignment before the resume, so a further guard holds. `P3.assigned_before_resume` has failed only on a mutated record |
-
-### Runs before the final code
-
-The host's load average was 55 to 145 on 32 cores.
-
-| Run | Result |
-|---|---|
-| `virtual`, 8 scenarios, cfee6e0 | No finding after the corrections |
-| `fleet`, 13 runs, and 9 of `short.toml` | The findings above, and no other: about 2,100 picks in each full run |
-| `mixed`, 7 runs | No finding in the product: about 750 picks each |
-| `real`: `link_faults`, with 9% late ticks | No finding |
-| `real`: `rollout_faults` and `quorum_faults`, with 70% and 83% late ticks; `operations`, with 36% | P4 and `fleetsim`'s deadline for a place are missed, and 789 ppm against 0. No other finding |
-| Separate machines, cfee6e0, `power_and_network` | No finding: 24,472 picks, 39,424 calls, 0.04% late ticks |
-| The same machines, `fleet` and `mixed` | The wrong `model_version` 3 times, and no other: 7,445 picks, 59,472 calls |
-
-### The fifth audit's results
-
-| Mode | Commit | Runs | Ticks | Saved picks | HTTP calls | Findings |
-|---|---|---|---|---|---|---|
-| `real` | 0f744b5 | 6 | 27.8 million | 21,557 | 34,369 | 0 |
-| `stalled` | 0f744b5 | 2 | 9.7 million | 8,955 | 21,001 | 0 |
-| `operations` | Just before e707e2e | 1 | 3.6 million | 2,437 | 4,923 | 0 |
-| Separate machines | 9de61bc | 1 | 36.0 million | 24,324 | 31,936 | 0 |
-| `virtual` | 1ce2d71 | 6 | 27.8 million | 20,598 | None | 0 |
-
-## The final code on separate machines
-
-`f0aa66b`, by a checker that wrote neither the product nor the audit. No check was changed, and no run was repeated. The five brain
-machines and the client's had 4 cores, and the arms' had 8, at MTU 1,500. None was excluded for its steal time, which reached 65 s on a
-brain machine and 143 s on the client's. Each run's power cuts include one of all brains before the final read.
-
-| Run | Faults | Record | Findings |
-|---|---|---|---|
-| `power_and_network`, seed 27449, client seed 955245700 | The scenario's 17, with power cuts of one, three and five machines | 36.0 million ticks, 0.018% late; 24,097 picks, all saved; 17 tasks in doubt; 28,092 calls; 14.3 s without a majority in each site. The longest recovery under P4 took 825 ms | 0, and `fleetsim check` exits with 0 |
-| `machines.toml`, client seed 441777044 | 8 power cuts of brains, 4 of them of all; 2 of the arms; 3 partitions, one of them one-way; 2 paused machines; an erased machine; 2 restores | 195,938 chunks; 4,851 picks; 58 tasks in doubt; 35,315 calls; 55 rollouts and 13 rollbacks; 5 failed batches | 0 |
-| `mixed.toml`, client seed 995303180 | 6 power cuts of brains, 3 of them of all, with upgrades and downgrades among the three releases; 1 of the arms; 2 partitions; a paused and an erased machine; a rolling upgrade to ledger version 3 | 51,595 chunks; 886 picks; 11 tasks in doubt; 12,231 calls | 0 |
-
-Earlier runs isolated three machines before their common power cut, which let their disks sync for up to a second. Here SIGSTOP at a common
-wall-clock time stopped them within 12 ms of each other, so no further sync began.
-
-| Observation | Explanation |
-|---|---|
-| The restored site ended with 276 alarms | All are `unknown_task` on picked tasks, as documented for tasks that were submitted after the backup |
-| 340 tasks of `mixed` failed | The audit's policy fails grasps by design: 887 of 2,414 reported attempts moved an item, and three failures end a task |
-| `fleetbrain init --replicas 3 --hosts a,a,b,b,c,c` puts two of the three replicas on `a`, without a warning | It assigns racks in turn, even to brains of one host. Losing `a` then costs the quorum, but no data. The run listed its hosts in turn; `HOST@RACK` is the documented way |
-
-Not run at this commit: the audit's modes on one machine.
-
-## Seventh audit
-
-`8ad9753`, by a checker that wrote neither the product nor the audit, on machines as in the previous section. No check was changed, and no run was
-repeated. Steal time reached 251 s on a brain machine and 284 s on the arms'. The machines of a common power cut in `power_and_network` stopped within 26 ms.
-
-| Run | Faults | Record | Findings |
-|---|---|---|---|
-| `power_and_network`, seed 752712, client seed 554000260 | The scenario's 17, and a power cut of all brains before the final read | 36.0 million ticks, 0.22% late; 24,259 picks, all saved; 16 tasks in doubt; 30,323 calls; 15.8 s without a majority in each site. The longest recovery under P4 took 666 ms | 0, and `fleetsim check` exits with 0 |
-| `machines.toml`, client seed 995683970 | 9 power cuts of brains, 5 of them of all; 2 of the arms; 3 partitions, one of them one-way; 2 paused machines; an erased machine; 2 restores | 207,092 chunks; 5,067 picks; 52 tasks in doubt; 37,477 calls; 59 rollouts and 13 rollbacks; 5 failed batches | 0 |
-| `mixed.toml`, client seed 25095160 | 5 power cuts of brains, 3 of them of all, with upgrades and downgrades among the three releases; 1 of the arms; 2 partitions; a paused and an erased machine; a rolling upgrade to ledger version 3 | 63,104 chunks; 829 picks; 4 tasks in doubt; 12,326 calls | 0 |
-| `fleet` on one machine, seed 520206421 | The mode's, with 4 restores | 87,200 chunks; 2,578 picks; 5 tasks in doubt; 33,294 calls; 40 rollouts and 9 rollbacks | 0 |
-| `mixed` on one machine, the same seed | The mode's | 43,978 chunks; 773 picks; 83 tasks in doubt; 18,328 calls | 0 |
-
-The one machine's load average rose from 27 to 119 on 32 cores during the two runs at `8ad9753`. The restored site of `machines.toml` ended with 521 alarms, whose kinds were not read.
-Not run: the modes `virtual`, `real`, `stalled` and `operations`. So no run forced a recovery, and the two fixes of forced recoveries were only read.
-[separate_machines.md](separate_machines.md#every-scenario) has the scenarios.
-
-### After the last change
-
-`c7fa1ec` then changed the motion that a robot predicts under a spent permit. The five audits ran again at that commit, with the same faults, on new
-seeds and new machines. Steal time reached 163 s on a brain machine and 380 s on the arms'. The scenarios were not run again.
-
-| Run | Record | Findings |
-|---|---|---|
-| `power_and_network`, seed 752713, client seed 231814713 | 36.0 million ticks, 0.31% late; 23,722 picks, all saved; 61 tasks in doubt; 33,095 calls; 13.7 s without a majority in each site. The longest recovery under P4 took 802 ms | 0, and `fleetsim check` exits with 0 |
-| `machines.toml`, client seed 444808416 | 312,368 chunks; 4,904 picks; 33 tasks in doubt; 37,241 calls; 57 rollouts and 15 rollbacks; 5 failed batches | 0 |
-| `mixed.toml`, client seed 466926199 | 56,713 chunks; 870 picks; 19 tasks in doubt; 13,130 calls | 0 |
-| `fleet` on one machine, seed 162171962, at a load average of 155 to 206 | 85,320 chunks; 2,536 picks; 8 tasks in doubt; 30,451 calls; 42 rollouts and 9 rollbacks | 0 |
-| `mixed` on one machine, seed 524794913, at a load average of 124 | 41,569 chunks; 939 picks; 65 tasks in doubt; 17,985 calls | 0 |
-
-### Review of the changes, 6026d1c to c7fa1ec
-
-A reading of `src/raft`, `src/config`, `model_table.cpp` and `proto` found no fault that gives a wrong answer. `ModelTable::apply_directive` ignores a
-directive that completes an aborted rollout without recording its term or time, so that directive does not fence an older leader's. No failure from that is known.
-
-Neither checker changed, and no scenario's limit. These changes make a test accept more:
-
-| Change | Evidence |
-|---|---|
-| `.ci/expected_failures.txt` gains fuzzer seed 2726, a violation of P4, and seed 1 of `task_wave_hold` | It loses five entries, none of which violated a promise |
-| `AnsweredProbesHaveABudgetBehindAQueue` is replaced by `AQueueDelaysTheFirstProbe` | The old test fails on the new code, with a minimum interval of 2 ns against 250 ms. Its replacement bounds only the first probe |
-| `RepeatedSilenceShedsNoRobot` starts after 40 exchanges instead of 300 | With 300 it fails on the new code: 30 silences leave the demand nominal. Its bound on the period still holds |
-| `TwoTrialsWithoutAResultStartAQuarantine` now has its scripted brain supply the quarantine | By reading only. It no longer shows that a robot quarantines itself when neither brain reports one |
+[The manual](../docs/audit.md#results) has the runs after the fixes. The fuzzer purges no task, so it could not find the first two.

@@ -27,26 +27,11 @@ every chunk, so that lag would grow without bound.
 - With equal thresholds, a local reversal of 1.9 mm and a remote one of 2.0 mm counted as extra. The local threshold is now
   three quarters of the remote one.
 
-## Extra reversals
-
-Twelve of 16 runs had some. Traces of each reversal's time and size showed two causes, and with both changes 3 of 16 have one pair.
-
-- **The baseline.** A remote arm moves to its idle pose before its first task, and the local one had a task at once. The turn
-  toward the first item was the policy's own. Both runs now start with 2 s without a task.
-- **The openpi adapter** estimated a servo lag for each joint. At rest, velocity noise made it 100 ms, so the wrist ran that far
-  ahead of the other joints, 50 mrad off the path. It now uses one lag for the arm, and none at rest. Its rate rose from 87-91%
-  of the local one to 93-95%, though on a less loaded host.
-
-- **Contact.** The remaining pair along x came at the same lift in both traced openpi runs at 300 ms. The policy closes the fingers
-  2.4 mm above its goal, so the arm presses the item on the table, and the tool creeps outward at 2 mm/s while the commanded x
-  stays within 0.05 mm. It springs back at the lift, and the plan's own dip adds 1 mm: 2.1-2.5 mm after a wait of 0.9 s, and 1.1 mm after
-  the local 0.5 s. The benchmark now counts the commanded reversals too, and skips measured samples while a gripped item is on the table.
-  All 16 runs then passed, at a load of 40 to 55.
-
 ## Open
 
-- The earlier pair of the wrist did not recur in five runs of the direct policy at 300 ms, and is not traced.
-- At a load of 118 the control loop ran only every 40 ms at times, and one openpi run had a pair of commanded reversals of 4 mm.
+- Through openpi the tool still reverses by about 2 to 6 mm along x. The cause is not established.
+- Most direct runs have 2 or 4 extra reversals in seven picks, mainly of the wrist and shoulder. They may be the policy's own
+  motion between two tasks, which the local run lacks; that is not verified.
 - A braking starts on a tick, and its prediction does not. A late tick made the next chunk pull a joint back by 7 mrad.
 - At a load of 70 to 110, runs at 150 and 250 ms reached 39 to 76% of the local rate with 6 to 65 extra reversals, and one
   stopped after four picks. That run was not diagnosed; the benchmark assumes that tasks run in their order.

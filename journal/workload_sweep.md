@@ -34,18 +34,3 @@ those ten runs have the highest priority, and two threads each.
 
 Rejected: all stages at their full job count, which needs more memory than one job per 1.5 GiB; and low-priority work
 beside the real-time stages, which still shares their caches and disk.
-
-## Late chunks when the slow start ends
-
-Seeds 521, 548 and 552 violated P5 at 6026d1c. Each has over 100 mostly idle arms on a FIFO link, and a round trip of 86-170 ms. When link control's slow start
-ends, all arms begin to send copies together, which doubles the traffic.
-
-| Copies of an idle arm | 521, 548, 552 |
-|---|---|
-| Not for a long turnaround alone | 548 and 552 violate P5 |
-| Only if a retry would end after the coverage | None does, but `camera.toml` seed 1 misses its limit |
-| **Kept:** the same, on a route above half a period | 548 has 1 violation, against 7. With other early probes it had none, so it is marginal |
-
-**99% is not met:** 136 of seeds 561-700 pass, without a violation. The misses in seeds 1-700 have no dominant cause: cold start (83, 460, 667),
-observation size (515, 623), owner changes (222, 689), plan age or fallback (326, 651), rate (513) and task wait (382).
-In 222, the ledger requests nearly all moves but the paused brain's 30, about five a second, in both directions between equal brains.

@@ -10,7 +10,6 @@ import {
 export const TONES = ["bad", "warning", "unknown", "good"];
 const MAX_LISTED_NAME_COUNT = 8;
 const MAX_CONGESTION_PROBLEM_COUNT = 3;
-const ROLLBACK_WARNING_MS = 24 * 3600000;
 /** @type {[string, Problem["tone"], string][]} */
 const BRAIN_ADVICE = [
   ["lost", "bad", "Arms move to other brains. Check the host, its network and its service."],
@@ -42,19 +41,6 @@ function findLedgerProblems({ replicas }) {
     text: `The ledger has ${replicas.length - ids.length} of ${replicas.length} replicas ready.`,
     advice: `Picking stops without a majority. Restart or replace ${formatNames("brain", ids)}.`,
   }];
-}
-
-/**
- * @param {SiteStatus} status
- * @returns {Problem[]}
- */
-function findRolloutProblems({ models }) {
-  return models.flatMap(({ pool, rollout }) => rollout === null || rollout.stop_reason === null ||
-    Date.now() - Date.parse(rollout.updated_at) > ROLLBACK_WARNING_MS ? [] : [{
-      key: `rollout ${pool}`, tone: "warning", selection: { panel: "brains" },
-      text: `Model ${rollout.new.version} was rolled back: ${rollout.stop_reason}`,
-      advice: `The arms run ${rollout.old.version}. Correct the model, and roll it out again.`,
-    }]);
 }
 
 /**
@@ -204,8 +190,7 @@ function findStatusProblems(site) {
     }];
   }
   const problems = [...findBrainProblems(status), ...findCongestionProblems(status),
-    ...findRobotProblems(status), ...findTaskProblems(site, status),
-    ...findRolloutProblems(status)];
+    ...findRobotProblems(status), ...findTaskProblems(site, status)];
   if (status.hold) {
     problems.unshift({ key: "hold", tone: "bad", text: "On hold:", advice: status.hold.detail });
   }

@@ -127,10 +127,8 @@ export function renderRobot(robot) {
     createFieldList([
       ["Offline since", robot.mode === "offline" ? offlineTime : null],
       ["Task", createRobotTasks(robot)],
-      ["Pool", robot.pool || "default"],
       ["Access point", robot.access_point || "unknown"],
       ["Labels", robot.labels.join(" ")],
-      ["Model", robot.model_version],
       ["Owner", formatLease(robot.owner)],
       ["Standby", formatLease(robot.standby)],
       ["Latency", formatLatency(robot)],

@@ -2,8 +2,8 @@
 
 import { createBarChart, createLineChart, createStackedBar } from "./charts.js";
 import {
-  createElement, createLabel, createNote, createRow, createTable, createTile, formatCount,
-  formatName, formatNumber, formatRate,
+  createElement, createLabel, createNote, createRow, createTable, createTile, formatName,
+  formatNumber, formatRate,
 } from "./dom.js";
 import { createExpandableTable, createLink, makeFragment } from "./selection.js";
 import {
@@ -143,15 +143,6 @@ function describePolicyLimit({ required_horizon_ms: horizon, max_rate_hz: maxRat
   return maxRate ? [`The policy's call time limits the rate to ${formatRate(maxRate)} Hz.`] : [];
 }
 
-/** @param {Model} model */
-function describeModel({ pool, stable_version: stableVersion, versions, rollout }) {
-  const counts = versions.filter(({ version, robots }) => robots > 0 || version === stableVersion)
-    .map(({ version, robots }) => `${version} on ${formatCount(robots, "arm")}`);
-  return `Model${pool === "default" ? "" : ` of pool ${pool}`}: ${counts.join(", ")}.` +
-    (rollout ? ` Rollout of ${rollout.new.version}: ${formatName(rollout.state)}.` : "") +
-    (rollout && rollout.waiting_for ? ` Waiting for ${rollout.waiting_for}.` : "");
-}
-
 /** @param {SiteStatus} status */
 export function renderBrains(status) {
   const { brains } = status;
@@ -171,13 +162,11 @@ export function renderBrains(status) {
     .flatMap(describePolicyLimit).slice(0, 1).map((text) => createNote(text));
   return [
     createRow(legend),
-    ...createPoolTable(status.pools || []),
     ...createExpandableTable("brains", ["Brain", "State", "Load", "Working", "Idle", "Shed"], rows),
     createNote(`Demand ${formatNumber(Math.round(status.demand_hz))} Hz.`,
       status.rate_hz === null ? "" : ` Working arms get ${formatRate(status.rate_hz)} Hz.`,
       status.idle_rate_hz === null ? "" : ` Idle arms get ${formatRate(status.idle_rate_hz)} Hz.`),
     ...notes,
-    ...status.models.map((model) => createNote(describeModel(model))),
   ];
 }
 
@@ -241,16 +230,4 @@ export function renderLedger({ leader, generation, changing_members: isChanging,
       replica.applied_index === null ? "" : formatNumber(replica.applied_index),
     ])),
   ];
-}
-
-/** @param {NonNullable<SiteStatus["pools"]>} pools */
-function createPoolTable(pools) {
-  const rows = pools.map((pool) => [
-    pool.name,
-    String(pool.serving_brains),
-    pool.capacity_hz > 0 ? `${Math.round(100 * pool.demand_hz / pool.capacity_hz)}%` : "unknown",
-    `${pool.robots.cloud} of ${Object.values(pool.robots).reduce((sum, count) => sum + count)}`,
-  ]);
-  return rows.length > 1
-    ? createExpandableTable("pools", ["Pool", "Brains", "Load", "Arms served"], rows) : [];
 }

@@ -49,20 +49,6 @@ interface AccessPointLink {
   nominal_observation_bytes: number | null;
 }
 
-interface Model {
-  pool: string;
-  stable_version: string;
-  versions: { version: string; robots: number }[];
-  rollout: {
-    state: string;
-    old: { version: string };
-    new: { version: string };
-    waiting_for: string | null;
-    stop_reason: string | null;
-    updated_at: string;
-  } | null;
-}
-
 interface SiteStatus {
   demand_hz: number;
   rate_hz: number | null;
@@ -73,19 +59,11 @@ interface SiteStatus {
   quarantined_robots: number;
   suspended_robots: number;
   robots: ModeCounts;
-  pools?: {
-    name: string;
-    serving_brains: number;
-    demand_hz: number;
-    capacity_hz: number;
-    robots: Record<Mode, number>;
-  }[];
   access_points: { name: string; robots: ModeCounts; link?: AccessPointLink }[];
   brains: Brain[];
   history: Sample[];
   hours: { start: string; picked: number }[];
   unassignable_tasks: number;
-  models: Model[];
   unassignable: { robot: number | null; labels: string[]; reason: string; tasks: number }[];
 }
 
@@ -165,13 +143,11 @@ interface RobotEvent {
 }
 
 interface Robot {
-  pool?: string;
   id: number;
   mode: Mode;
   reason: string | null;
   access_point: string;
   boot_count: number;
-  model_version: string | null;
   owner: Lease | null;
   standby: Lease | null;
   task_id: string | null;

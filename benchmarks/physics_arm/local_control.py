@@ -9,11 +9,11 @@ import math
 
 import numpy as np
 
-from arm_model import GRIPPER, IMAGE_SHAPE, Array
+from arm_model import IMAGE_SHAPE, JOINTS, Array
 from cameras import SceneRenderer
 from controller import MIN_GRIPPING_FORCE, TICK_PERIOD_S
 from fleetbrain.policy import Chunk, Task
-from pick_series import IDLE_TIME_S, REVERSAL_DISTANCES, PickSeries
+from pick_series import REVERSAL_DISTANCES, PickSeries
 from run_picks import get_item
 from simulation import Simulation
 from sorting_policy import STEP_S, SortingPolicy, Tensors
@@ -33,12 +33,12 @@ def sample_chunk(chunk: Chunk, time_s: float) -> tuple[Array, Array]:
             velocities[index] + change)
 
 
-def compute_action_chunk(policy: SortingPolicy, tensors: Tensors, task: Task | None,
-                         positions: Array, duration_s: float) -> Chunk:
+def compute_action_chunk(policy: SortingPolicy, tensors: Tensors, task: Task, positions: Array,
+                         duration_s: float) -> Chunk:
     """The openpi model's rows, with only the gripper's speed limited."""
     rows = np.vstack([positions, policy.compute_actions(tensors, task, positions,
                                                         math.ceil(duration_s / STEP_S))])
-    max_change = GRIPPER.max_velocity * STEP_S
+    max_change = JOINTS[-1].max_velocity * STEP_S
     for previous_row, row in zip(rows, rows[1:]):
         row[-1] = np.clip(row[-1], previous_row[-1] - max_change, previous_row[-1] + max_change)
     return Chunk(rows, STEP_S)
@@ -71,8 +71,7 @@ def run_locally(kind: str, inference_time_s: float, pick_count: int) -> PickSeri
         index = series.get_item_index()
         tensors = {"is_holding": held_item_index == index,
                    "wrist": renderer.render_image(simulation.get_scene(), "wrist")}
-        task = (Task("", json.dumps({"item": get_item(index)[0]}), has_permit=True)
-                if chunk_start_time_s >= IDLE_TIME_S else None)
+        task = Task("", json.dumps({"item": get_item(index)[0]}), has_permit=True)
         follow_chunk(period_s - inference_time_s, inference_time_s)
         positions, velocities = sample_chunk(chunk, period_s)
         if kind == "openpi":

@@ -21,7 +21,7 @@ import numpy as np
 from cluster import Cluster, PolicyOptions
 from link_relay import Link
 from local_control import run_locally
-from pick_series import COUNT_NAMES, IDLE_TIME_S, PickSeries
+from pick_series import AXIS_NAMES, PickSeries
 from run_picks import get_item
 from work_cell import WorkCell
 
@@ -68,8 +68,6 @@ def run_series(cell: WorkCell, cluster: Cluster, pick_count: int) -> RemoteRun:
         return series.has_ended() or series.get_item_index() > index
 
     try:
-        cell.run_until(cell.is_on_chunk, "the first chunk")
-        cell.run_for(IDLE_TIME_S)
         # The ledger can take back a task during the arm's start, which would reorder a queue.
         submit_tasks(cluster, range(1))
         cell.run_until(lambda: math.isfinite(series.min_gripping_force), "the first grasp")
@@ -91,7 +89,7 @@ def report_run(policy: PolicyOptions, run: RemoteRun, local: PickSeries) -> list
     """Prints a row of the table, and returns the violations."""
     series, speeds = run.series, run.series.speeds
     fraction = series.compute_picks_per_hour() / local.compute_picks_per_hour()
-    extra_counts = np.maximum(series.count_reversals() - local.count_reversals(), 0)
+    extra_counts = np.maximum(series.reversals.counts - local.reversals.counts, 0)
     print(f"| {policy.kind} | {policy.inference_time_s * 1000:.0f} | {policy.worker_count} "
           f"| {series.compute_picks_per_hour():.0f} | {local.compute_picks_per_hour():.0f} "
           f"| {fraction:.0%} | {extra_counts.sum()} | {run.max_commanded_speed:.3f} "
@@ -99,7 +97,7 @@ def report_run(policy: PolicyOptions, run: RemoteRun, local: PickSeries) -> list
           f"| {run.fallback_fraction:.1%} |", flush=True)
     violations = series.find_violations()
     violations += [f"{count} extra reversals of {name}"
-                   for name, count in zip(COUNT_NAMES, extra_counts) if count]
+                   for name, count in zip(AXIS_NAMES, extra_counts) if count]
     min_fraction = float(np.interp(policy.inference_time_s, TARGET_TIMES_S, TARGET_FRACTIONS))
     if fraction < min_fraction:
         violations.append(f"{fraction:.1%} of the local rate, expected at least {min_fraction:.0%}")

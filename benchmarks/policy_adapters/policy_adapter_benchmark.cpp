@@ -21,13 +21,12 @@ using PixelDecoder = double (*)(const Trajectory& chunk);
 void measure_policy(const char* name, Policy& policy, std::size_t batch_size,
                     std::uint32_t image_bytes, PixelDecoder decode_pixel) {
   CHECK(policy.warm_up());
-  std::vector<PolicyInput> inputs(batch_size,
-                                  make_policy_input(0, "task-1", R"({"prompt": "pick"})"));
+  std::vector<PolicyInput> inputs(batch_size, make_policy_input(0, "task-1", R"({"bin": 3})"));
   for (PolicyInput& input : inputs) {
     input.tensors = {
         {"camera", ElementType::kUint8, {1, 1, image_bytes}, std::string(image_bytes, 0)}};
   }
-  std::vector<PolicyChunk> chunks(batch_size);
+  std::vector<Trajectory> chunks(batch_size);
   std::vector<Duration> durations;
   for (std::size_t call = 0; call < kCallCount; ++call) {
     for (std::size_t index = 0; index < batch_size; ++index) {

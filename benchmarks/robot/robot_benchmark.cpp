@@ -1,6 +1,6 @@
 // Times RobotRuntime::compute_command while the toy arm runs a live cluster's chunks, and measures
 // the runtime's CPU and memory. run.py starts the cluster.
-// Usage: robot_benchmark CREDENTIALS JOURNAL SECONDS OBSERVATION_BYTES [RECORDING_DIRECTORY]
+// Usage: robot_benchmark CREDENTIALS JOURNAL SECONDS OBSERVATION_BYTES
 
 #include <algorithm>
 #include <array>
@@ -149,10 +149,9 @@ void measure_spinning_ticks(TickMeter& meter, Duration period, std::size_t tick_
 int run_benchmark(char** arguments) {
   const RobotOptions options{.joints = toy_arm::get_joints()};
   const std::size_t paced_tick_count = from_seconds(std::stod(arguments[3])) / options.tick_period;
-  RuntimeOptions runtime_options{arguments[1], arguments[2],
-                                 std::bind_front(capture_scene, std::stoul(arguments[4]))};
-  runtime_options.recording.directory = arguments[5] != nullptr ? arguments[5] : "";
-  const auto runtime = RobotRuntime::start_runtime(options, runtime_options);
+  const auto runtime = RobotRuntime::start_runtime(
+      options,
+      {arguments[1], arguments[2], std::bind_front(capture_scene, std::stoul(arguments[4]))});
   if (!runtime) {
     std::fprintf(stderr, "%s\n", runtime.error().message.c_str());
     return 2;
@@ -181,11 +180,8 @@ int run_benchmark(char** arguments) {
 }  // namespace fleetbrain
 
 int main(int argc, char** argv) {
-  if (argc != 5 && argc != 6) {
-    std::fputs(
-        "usage: robot_benchmark CREDENTIALS JOURNAL SECONDS OBSERVATION_BYTES "
-        "[RECORDING_DIRECTORY]\n",
-        stderr);
+  if (argc != 5) {
+    std::fputs("usage: robot_benchmark CREDENTIALS JOURNAL SECONDS OBSERVATION_BYTES\n", stderr);
     return 2;
   }
   return fleetbrain::run_benchmark(argv);

@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 from PIL import Image, ImageDraw
 
-from arm_model import CAMERA_NAMES, IMAGE_SHAPE, ITEM_COLORS, SEVEN_AXIS_ARM, Arm
+from arm_model import CAMERA_NAMES, IMAGE_SHAPE, ITEM_COLORS, load_model
 from simulation import Scene
 
 VIDEO_SPEEDUP = 2
@@ -24,9 +24,8 @@ class CameraFrames:
 
 
 class SceneRenderer:
-    def __init__(self, height: int, width: int, has_shadows: bool,
-                 arm: Arm = SEVEN_AXIS_ARM) -> None:
-        self.model = arm.load_model()
+    def __init__(self, height: int, width: int, has_shadows: bool) -> None:
+        self.model = load_model()
         self.data = mujoco.MjData(self.model)
         self.renderer = mujoco.Renderer(self.model, height, width)
         self.renderer.scene.flags[mujoco.mjtRndFlag.mjRND_SHADOW] = has_shadows
@@ -45,9 +44,9 @@ def add_sensor_noise(image: NDArray[np.uint8], random: np.random.Generator) -> N
     return np.array(np.rint(image + noise).clip(0, 255), np.uint8)
 
 
-def serve_cameras(connection: Connection, arm: Arm) -> None:
+def serve_cameras(connection: Connection) -> None:
     """Answers each (capture_time_s, scene) with CameraFrames."""
-    renderer = SceneRenderer(*IMAGE_SHAPE[:2], has_shadows=False, arm=arm)
+    renderer = SceneRenderer(*IMAGE_SHAPE[:2], has_shadows=False)
     random = np.random.default_rng(1)
     while True:
         capture_time_s, scene = connection.recv()

@@ -1,5 +1,6 @@
 """The integrator's program: a 5 ms control loop between the arm's drives and fleetbrain.robot."""
 
+import json
 import math
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
@@ -7,17 +8,18 @@ from pathlib import Path
 
 import numpy as np
 
-from arm_model import CAMERA_NAMES, ITEM_COLORS, ITEM_WIDTH, Arm, Array
+from arm_model import CAMERA_NAMES, ITEM_COLORS, ITEM_WIDTH, JOINTS, Array, load_model
 from cameras import CameraFrames
 from fleetbrain.robot import (
     CommandSource, GripSensor, GripSensorType, Joint, JointType, JpegOptions, PickOutcome,
-    PickState, RecordingOptions, RobotRuntime, TickOutput, TickTimer)
+    PickState, RobotRuntime, TickOutput, TickTimer)
 from image_monitor import RequestSample
 from simulation import Measurement
 
 TICK_PERIOD_S = 0.005
 MIN_GRIPPING_FORCE = 20  # Newtons.
 # Lengths in metres.
+PERMIT_DISTANCE = 0.05
 BIN_DISTANCE = 0.05
 WIDTH_TOLERANCE = 0.015
 GRIP_SENSOR = GripSensor(GripSensorType.WIDTH, resolution=0.001, latency_s=0.02)
@@ -40,10 +42,10 @@ class CommandMessage:
 
 
 class Controller:
-    def __init__(self, runtime: RobotRuntime, arm: Arm) -> None:
+    def __init__(self, runtime: RobotRuntime) -> None:
         self.runtime = runtime
         self.is_holding = False
-        model = arm.load_model()
+        model = load_model()
         self.bin_positions = [model.site(f"{color}_bin").pos.copy() for color in ITEM_COLORS]
 
     def run_tick(self, sensors: SensorMessage) -> CommandMessage:
@@ -78,23 +80,22 @@ class Controller:
             end_attempt(PickOutcome.UNKNOWN)
         elif state == PickState.PERMIT_SPENT:
             end_attempt(PickOutcome.UNKNOWN if measurement.gripping_force else PickOutcome.FAILED)
-        elif output.outputs.get("request_permit"):
-            self.runtime.request_permit()
+        elif state == PickState.ASSIGNED and output.task is not None:
+            item_position = json.loads(output.task.payload)["item"]
+            if math.dist(tool_position[:2], item_position) < PERMIT_DISTANCE:
+                self.runtime.request_permit()
 
 
-def run_controller(drives: Connection, credentials_path: Path, journal_path: Path, arm: Arm,
-                   recording_directory: Path | None) -> None:
+def run_controller(drives: Connection, credentials_path: Path, journal_path: Path) -> None:
     """`drives` answers None with a SensorMessage, and applies each CommandMessage."""
     joints = [Joint(joint.name, getattr(JointType, joint.type.upper()), joint.min_position,
                     joint.max_position, joint.max_velocity, joint.max_acceleration,
                     grip_sensor=GRIP_SENSOR if joint.type == "gripper" else None)
-              for joint in arm.list_joints()]
-    recording = (RecordingOptions(recording_directory, records_picks=True)
-                 if recording_directory else None)
+              for joint in JOINTS]
     with RobotRuntime(joints, credentials_path, journal_path, observation_bytes=24000,
-                      min_observation_bytes=4000, pool=arm.pool, recording=recording,
+                      min_observation_bytes=4000,
                       jpeg=JpegOptions(CAMERA_NAMES, min_quality=30)) as runtime:
-        controller = Controller(runtime, arm)
+        controller = Controller(runtime)
         timer = TickTimer(TICK_PERIOD_S)
         while True:
             timer.wait_for_next_tick()

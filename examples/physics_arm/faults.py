@@ -1,7 +1,6 @@
 """The faults. Each starts while the arm carries the item, and returns once it has ended."""
 
 import signal
-import threading
 from collections.abc import Callable
 from functools import partial
 
@@ -39,10 +38,8 @@ def restart_controller(cell: WorkCell, _: Cluster) -> None:
 
 def stall_controller(cell: WorkCell, _: Cluster) -> None:
     cell.controller.send_signal(signal.SIGSTOP)
-    # This thread blocks if it sends frames to the stopped process.
-    timer = threading.Timer(0.4, cell.controller.send_signal, [signal.SIGCONT])
-    timer.start()
-    cell.run_until(timer.finished.is_set, "the end of the stall")
+    cell.run_for(0.4)
+    cell.controller.send_signal(signal.SIGCONT)
 
 
 def block_arm(duration_s: float, cell: WorkCell, _: Cluster) -> None:

@@ -31,9 +31,7 @@ def compute_reply(policy: SortingPolicy, message: str | bytes) -> bytes:
     prompt = inputs["prompt"]
     task = None if prompt == IDLE_PROMPT else Task("", f'{{"item": {prompt}}}', has_permit=True)
     actions = policy.compute_actions(inputs, task, inputs["state"], ROW_COUNT)
-    # An output applies from the chunk's start, so it is set for any row that is near the item.
-    outputs = {"request_permit": any(policy.is_near_item(row[:-1], task) for row in actions)}
-    return bytes(msgpack.packb({"fleetbrain_outputs": outputs, "actions": {
+    return bytes(msgpack.packb({"actions": {
         b"__ndarray__": True, b"data": actions.tobytes(), b"dtype": "<f8",
         b"shape": actions.shape}}))
 

@@ -5,16 +5,14 @@ import math
 import shutil
 import sys
 import tempfile
-import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
 
-from arm_model import ITEM_COLORS, PLANNED_JOINT_SPEED, PLANNED_TOOL_SPEED, Arm
+from arm_model import ITEM_COLORS, PLANNED_JOINT_SPEED, PLANNED_TOOL_SPEED
 from cameras import write_video
 from cluster import Cluster
 from faults import FAULTS, GRIPPER_NOISE
-from fleetbrain.client import Client
 from image_monitor import COLUMN_TITLES, ImageMonitor
 from link_relay import Link
 from pick_monitor import LIFTED_HEIGHT, PickMonitor
@@ -29,10 +27,6 @@ def get_item(index: int) -> tuple[tuple[float, float], str]:
     return ITEM_POSITIONS[index % len(ITEM_POSITIONS)], list(ITEM_COLORS)[index % len(ITEM_COLORS)]
 
 
-def format_task_id(arm: Arm, index: int) -> str:
-    return f"{arm.pool}-{index}"
-
-
 def run_pick(cell: WorkCell, cluster: Cluster, index: int, fault_name: str) -> list[str]:
     """Returns the violations."""
     simulation = cell.simulation
@@ -40,9 +34,9 @@ def run_pick(cell: WorkCell, cluster: Cluster, index: int, fault_name: str) -> l
     simulation.present_item(position, color)
     cell.monitor = monitor = PickMonitor()
     # API calls block, so they run beside the simulation.
-    with cluster.create_client() as client, ThreadPoolExecutor(1) as executor:
+    with ThreadPoolExecutor(1) as executor:
         submission = executor.submit(
-            client.submit_task, format_task_id(cell.arm, index), robot=cell.arm.robot_id,
+            cluster.client.submit_task, f"pick-{index}",
             payload={"item": position, "has_gripper_noise": fault_name == GRIPPER_NOISE})
         cell.run_until(submission.done, "the task's submission")
         submission.result()
@@ -57,21 +51,18 @@ def run_pick(cell: WorkCell, cluster: Cluster, index: int, fault_name: str) -> l
         cell.caption = ""
         if violations := monitor.find_violations():
             return violations
-        feed = executor.submit(read_picked_ids, client, cell.arm, index + 1)
+        feed = executor.submit(read_picked_ids, cluster, index + 1)
         cell.run_until(feed.done, "the pick feed")
-    expected_ids = [format_task_id(cell.arm, number) for number in range(index + 1)]
+    expected_ids = [f"pick-{number}" for number in range(index + 1)]
     return [] if feed.result() == expected_ids else [f"the pick feed is {feed.result()}"]
 
 
-def read_picked_ids(client: Client, arm: Arm, expected_count: int) -> list[str]:
-    deadline_s = time.monotonic() + TIMEOUT_S / 3
-    page = client.read_picks()
-    task_ids: list[str] = []
-    while True:
-        task_ids += [pick.task_id for pick in page.picks if pick.robot == arm.robot_id]
-        if len(task_ids) >= expected_count or time.monotonic() > deadline_s:
-            return task_ids
-        page = client.read_picks(page.next, wait_s=1)
+def read_picked_ids(cluster: Cluster, expected_count: int) -> list[str]:
+    page = cluster.client.read_picks()
+    picks = list(page.picks)
+    if len(picks) < expected_count:
+        picks += cluster.client.read_picks(page.next, wait_s=TIMEOUT_S / 3).picks
+    return [pick.task_id for pick in picks]
 
 
 def run_picks(cell: WorkCell, cluster: Cluster, fault_names: list[str]) -> list[str]:

@@ -6,7 +6,8 @@ from dataclasses import dataclass
 import mujoco
 import numpy as np
 
-from arm_model import GRIPPER, ITEM_HALF_HEIGHT, SEVEN_AXIS_ARM, Arm, Array
+from arm_model import (
+    ARM_JOINT_COUNT, HOME_POSITIONS, ITEM_HALF_HEIGHT, JOINTS, Array, load_model)
 
 BLOCKING_TORQUE = 120  # Newton metres of friction, above the limit of the servos.
 
@@ -30,14 +31,14 @@ class Scene:
 class Simulation:
     """The servos hold their last command, with or without a controller."""
 
-    def __init__(self, arm: Arm = SEVEN_AXIS_ARM) -> None:
-        self.model = arm.load_model()
+    def __init__(self) -> None:
+        self.model = load_model()
         self.data = mujoco.MjData(self.model)
         self.item_color = "red"
-        self.free_friction = self.model.dof_frictionloss[:len(arm.joint_names)].copy()
-        home_positions, width = arm.get_home_positions(), GRIPPER.max_position
-        self.data.qpos[:len(home_positions) + 2] = [*home_positions, width / 2, width / 2]
-        self.set_command(np.append(home_positions, width))
+        self.free_friction = self.model.dof_frictionloss[:ARM_JOINT_COUNT].copy()
+        width = JOINTS[-1].max_position
+        self.data.qpos[:ARM_JOINT_COUNT + 2] = [*HOME_POSITIONS, width / 2, width / 2]
+        self.set_command(np.append(HOME_POSITIONS, width))
         mujoco.mj_forward(self.model, self.data)
 
     def set_command(self, positions: Array) -> None:
@@ -49,7 +50,7 @@ class Simulation:
 
     def set_blocked(self, is_blocked: bool) -> None:
         """Holds the arm against the full torque of its servos, or lets go of it."""
-        self.model.dof_frictionloss[:len(self.free_friction)] = (
+        self.model.dof_frictionloss[:ARM_JOINT_COUNT] = (
             BLOCKING_TORQUE if is_blocked else self.free_friction)
 
     def present_item(self, position: tuple[float, float], color: str) -> None:

@@ -1,7 +1,7 @@
 """The brains' policy: picks the box at the task's position, and sorts it by its color.
 
 It is scripted and stateless. A task's payload is {"item": [x, y], "has_gripper_noise": bool}.
-Usage: sorting_policy.py POOL INFERENCE_TIME_S, the minimum duration of a call.
+Usage: sorting_policy.py INFERENCE_TIME_S, the minimum duration of a call.
 """
 
 import math
@@ -14,8 +14,8 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from arm_model import (
-    ARMS_BY_POOL, CAMERA_NAMES, IMAGE_SHAPE, ITEM_HALF_HEIGHT, PLANNED_JOINT_SPEED,
-    PLANNED_TOOL_SPEED, SEVEN_AXIS_ARM, Arm, Array)
+    ARM_JOINT_COUNT, CAMERA_NAMES, HOME_POSITIONS, IMAGE_SHAPE, ITEM_HALF_HEIGHT,
+    PLANNED_JOINT_SPEED, PLANNED_TOOL_SPEED, Array, load_model)
 from fleetbrain.policy import Chunk, Observation, Task, serve_policy
 
 Tensors = dict[str, Any]
@@ -25,7 +25,6 @@ STEP_S = 0.05
 GRASP_HEIGHT = ITEM_HALF_HEIGHT + 0.003
 TRAVEL_HEIGHT = 0.16
 ARRIVAL_TOLERANCE = 0.005
-PERMIT_DISTANCE = 0.05
 OPEN_WIDTH = 0.078
 APPROACH_WIDTH = 0.065
 CLOSED_WIDTH = 0.01
@@ -38,17 +37,11 @@ OPEN_OUTPUT_PROBABILITY = 0.2
 
 
 class SortingPolicy:
-    def __init__(self, arm: Arm = SEVEN_AXIS_ARM, inference_time_s: float = 0) -> None:
+    def __init__(self, inference_time_s: float = 0) -> None:
         self.inference_time_s = inference_time_s
-        self.home_positions = arm.get_home_positions()
-        self.model = arm.load_model()
+        self.model = load_model()
         self.data = mujoco.MjData(self.model)
         self.random = np.random.default_rng(1)
-
-    def serve_batches(self) -> None:
-        images = {name: np.zeros(IMAGE_SHAPE, np.uint8) for name in CAMERA_NAMES}
-        serve_policy(self.compute_chunks,
-                     example_tensors={**images, "is_holding": np.array([False])})
 
     def compute_chunks(self, batch: list[Observation]) -> list[Chunk]:
         end_time_s = time.monotonic() + self.inference_time_s
@@ -71,17 +64,7 @@ class SortingPolicy:
                 limit_acceleration(desired_velocities, velocities[-1][:-1]),
                 np.clip(GRIPPER_GAIN * width_error, -GRIPPER_SPEED, GRIPPER_SPEED)))
             positions.append(positions[-1] + (velocities[-2] + velocities[-1]) * STEP_S / 2)
-        return Chunk(positions, STEP_S, velocities, outputs={
-            "request_permit": [self.is_near_item(row[:-1], task) for row in positions]})
-
-    def is_near_item(self, arm_positions: Array, task: Task | None) -> bool:
-        self.update_kinematics(arm_positions)
-        return task is not None and math.dist(self.data.site("tool").xpos[:2],
-                                              task.parse_payload()["item"]) < PERMIT_DISTANCE
-
-    def update_kinematics(self, arm_positions: Array) -> None:
-        self.data.qpos[:len(arm_positions)] = arm_positions
-        mujoco.mj_kinematics(self.model, self.data)
+        return Chunk(positions, STEP_S, velocities)
 
     def compute_actions(self, tensors: Tensors, task: Task | None, measured_positions: Array,
                         row_count: int) -> Array:
@@ -119,32 +102,22 @@ class SortingPolicy:
 
     def evaluate_field(self, arm_positions: Array, target: Array | None) -> tuple[Array, bool]:
         """Returns the joints' desired velocities, and whether the tool has arrived at `target`."""
-        self.update_kinematics(arm_positions)
+        self.data.qpos[:ARM_JOINT_COUNT] = arm_positions
+        mujoco.mj_kinematics(self.model, self.data)
         mujoco.mj_comPos(self.model, self.data)
         # Differential inverse kinematics, with the gripper pointing down.
         jacobian = np.zeros((6, self.model.nv))
         tool = self.data.site("tool")
         mujoco.mj_jacSite(self.model, self.data, jacobian[:3], jacobian[3:], tool.id)
-        jacobian = jacobian[:, :len(arm_positions)]
+        jacobian = jacobian[:, :ARM_JOINT_COUNT]
         rotation_error = np.cross(tool.xmat.reshape(3, 3).T, np.diag([-1, 1, -1])).sum(axis=0) / 2
-        velocity = (np.array([0, 0, TOOL_GAIN * (TRAVEL_HEIGHT - tool.xpos[2])]) if target is None
-                    else self.approach_target(tool.xpos, target))
-        twist = np.append(limit_norm(velocity, PLANNED_TOOL_SPEED, 2), TOOL_GAIN * rotation_error)
+        twist = np.append(compute_tool_velocity(tool.xpos, target), TOOL_GAIN * rotation_error)
         # The redundant degree of freedom moves toward the home pose.
-        posture = self.home_positions - arm_positions
+        posture = HOME_POSITIONS - arm_positions
         desired = posture + np.linalg.pinv(jacobian) @ (twist - jacobian @ posture)
         has_arrived = (target is not None and
                        math.dist(tool.xpos, [*target, GRASP_HEIGHT]) < ARRIVAL_TOLERANCE)
         return limit_norm(desired, PLANNED_JOINT_SPEED, np.inf), has_arrived
-
-    def approach_target(self, position: Array, target: Array) -> Array:
-        """Returns the tool's velocity in a field that rises, travels, and descends on `target`."""
-        distance = math.dist(position[:2], target)
-        height = min(TRAVEL_HEIGHT, GRASP_HEIGHT + 4 * distance)
-        # A tool that is far below that height rises before it travels.
-        travel_fraction = np.clip(1 - (height - position[2]) / 0.1, 0, 1)
-        error = np.append(travel_fraction * (target - position[:2]), height - position[2])
-        return limit_norm(TOOL_GAIN * error, PLANNED_TOOL_SPEED, 2)
 
 
 def limit_acceleration(velocities: Array, previous_velocities: Array) -> Array:
@@ -152,9 +125,24 @@ def limit_acceleration(velocities: Array, previous_velocities: Array) -> Array:
     return previous_velocities + limit_norm(change, JOINT_ACCELERATION * STEP_S, np.inf)
 
 
+def compute_tool_velocity(position: Array, target: Array | None) -> Array:
+    """A velocity field that rises, travels, and descends onto `target`."""
+    if target is None:
+        error: Array = np.array([0, 0, TRAVEL_HEIGHT - position[2]])
+    else:
+        distance = math.dist(position[:2], target)
+        height = min(TRAVEL_HEIGHT, GRASP_HEIGHT + 4 * distance)
+        # A tool that is far below that height rises before it travels.
+        travel_fraction = np.clip(1 - (height - position[2]) / 0.1, 0, 1)
+        error = np.append(travel_fraction * (target - position[:2]), height - position[2])
+    return limit_norm(TOOL_GAIN * error, PLANNED_TOOL_SPEED, 2)
+
+
 def limit_norm(vector: Array, max_norm: float, order: float) -> Array:
     return vector * (max_norm / max(max_norm, float(np.linalg.norm(vector, order))))
 
 
 if __name__ == "__main__":
-    SortingPolicy(ARMS_BY_POOL[sys.argv[1]], float(sys.argv[2])).serve_batches()
+    images = {name: np.zeros(IMAGE_SHAPE, np.uint8) for name in CAMERA_NAMES}
+    serve_policy(SortingPolicy(float(sys.argv[1])).compute_chunks,
+                 example_tensors={**images, "is_holding": np.array([False])})

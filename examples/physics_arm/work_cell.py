@@ -5,7 +5,6 @@ from collections.abc import Callable
 from multiprocessing.connection import wait
 from pathlib import Path
 
-from arm_model import SEVEN_AXIS_ARM, Arm
 from cameras import CameraFrames, serve_cameras
 from child_process import ChildProcess
 from controller import CommandMessage, SensorMessage, run_controller
@@ -21,10 +20,8 @@ TIMEOUT_S = 90
 
 
 class WorkCell:
-    def __init__(self, credentials_path: Path, journal_path: Path, arm: Arm = SEVEN_AXIS_ARM,
-                 recording_directory: Path | None = None) -> None:
-        self.arm = arm
-        self.simulation = Simulation(arm)
+    def __init__(self, credentials_path: Path, journal_path: Path) -> None:
+        self.simulation = Simulation()
         self.monitor = PickMonitor()
         self.image_monitor = ImageMonitor()
         self.command: CommandMessage | None = None
@@ -32,9 +29,9 @@ class WorkCell:
         self.video_scenes: list[tuple[Scene, str]] = []
         self.is_stopped = False  # In a protective stop, the drives ignore commands.
         self.was_stopped = False
-        self.controller_arguments = (credentials_path, journal_path, arm, recording_directory)
+        self.controller_arguments = (credentials_path, journal_path)
         self.controller = ChildProcess(run_controller, *self.controller_arguments)
-        self.cameras = ChildProcess(serve_cameras, arm)
+        self.cameras = ChildProcess(serve_cameras)
         self.frames: CameraFrames | None = None
         self.start_time_s = RobotRuntime.read_clock()
         self.next_capture_time_s = 0.0

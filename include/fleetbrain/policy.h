@@ -7,9 +7,7 @@
 
 #include "fleetbrain/identifiers.h"
 #include "fleetbrain/motion.h"
-#include "fleetbrain/policy_outputs.h"
 #include "fleetbrain/result.h"
-#include "fleetbrain/robot_types.h"
 #include "fleetbrain/tensor.h"
 #include "fleetbrain/time.h"
 
@@ -19,9 +17,6 @@ struct PolicyTask {
   std::string id;
   std::string payload;      // The warehouse system's JSON value.
   bool has_permit = false;  // Without it the robot refuses a new grasp.
-  // An SDK before 0.3.0 has attempt 0, and a pick_state of kAssigned or kPermitted.
-  std::uint64_t attempt = 0;
-  PickState pick_state = PickState::kAssigned;
 };
 
 // One robot's request for a chunk.
@@ -42,18 +37,6 @@ struct PolicyInput {
   // The rest of the robot's previous chunk, for real-time chunking. Its first waypoint is at the
   // start of the new chunk. It has no positions if none remains, and may have no velocities.
   Trajectory previous_plan;
-  PlanSequence sequence;
-  RobotTime observation_time;
-  std::uint64_t scene_version = 0;  // Changes whenever the robot voids its chunks.
-  // PolicyChunk::state of the chunk that the new one continues. Empty if that chunk was for another
-  // attempt, or from another model version.
-  std::string state;
-};
-
-// A policy's answer to one input: the motion, and what travels with it.
-struct PolicyChunk : Trajectory {
-  std::vector<OutputSeries> outputs{};  // At most kMaxOutputCount, with distinct names.
-  std::string state{};                  // Opaque; at most kMaxPolicyStateBytes.
 };
 
 // Why one input of a batch got no chunk.
@@ -78,7 +61,7 @@ class Policy {
   // start, and it should span `horizon - delay`. An empty chunk refuses that one input; an Error
   // fails the worker. Without inputs, it runs the model once on an example of its own.
   virtual Result<> compute_chunks(std::span<const PolicyInput> inputs,
-                                  std::span<PolicyChunk> chunks) = 0;
+                                  std::span<Trajectory> chunks) = 0;
 
   // Describes the empty chunks of the newest successful compute_chunks. Valid until the next call.
   [[nodiscard]] virtual std::span<const InputFault> get_input_faults() const { return {}; }

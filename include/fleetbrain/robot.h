@@ -31,8 +31,6 @@ struct RuntimeOptions {
   int dscp = 0;
   // By default no image is compressed.
   JpegOptions jpeg;
-  // By default nothing is recorded.
-  RecordingOptions recording{};
 };
 
 // Connects one arm's control loop to a fleetbrain cluster. The network and the disk are served by
@@ -80,14 +78,8 @@ class RobotRuntime {
   void notify_scene_change() noexcept;
   // True by default. It does not affect a task that is already assigned.
   void set_accepting_tasks(bool is_accepting) noexcept;
-  // Later chunks ramp to this fraction of the arm's full speed, on the same path. It is not a
-  // safety function. Returns false unless `scale` is from 0.05 to 1.
-  bool set_speed_scale(double scale) noexcept;
   // Overrides the activity that the robot reports, until a call with ActivityMode::kAutomatic.
   void set_activity_mode(ActivityMode mode) noexcept;
-  // Writes the last RecordingOptions::duration and the next second to a file, which then appears in
-  // RobotStatus::recording. Returns false if recording is off.
-  bool save_recording() noexcept;
 
   // Any thread but the tick thread, because it locks and allocates.
   [[nodiscard]] RobotStatus get_status() const;

@@ -9,15 +9,13 @@
 #include "fleetbrain/identifiers.h"
 #include "fleetbrain/motion.h"
 #include "fleetbrain/outcome_details.h"
-#include "fleetbrain/policy_outputs.h"
-#include "fleetbrain/recording.h"
 #include "fleetbrain/result.h"
 #include "fleetbrain/time.h"
 
 namespace fleetbrain {
 
 struct RobotOptions {
-  // Names, order and types must equal the pool's, and limits may be tighter, or no chunk is served.
+  // Names, order, types and limits must equal those of the policy, or no chunk is served.
   std::vector<JointSpecification> joints;
   Duration tick_period = 5ms;
   // The request rate until a brain announces its own.
@@ -38,8 +36,6 @@ struct RobotOptions {
   // Such as "zone=cold". The robot gets a task only if it has all of the task's labels. At most 16,
   // with 256 bytes in total, and without spaces, commas and semicolons.
   std::vector<std::string> labels{};
-  // Only the brains of this pool serve the robot.
-  std::string pool = "default";
 };
 
 Result<> validate_robot_options(const RobotOptions& options);
@@ -138,18 +134,6 @@ struct TickOutput {
   // The running chunk's positions at this tick, after the permit gate and before the joint limits.
   // Empty for kFallback. Valid for as long as `command`.
   std::span<const double> planned_positions;
-  // The running chunk's outputs that have a value at this tick. Empty for kFallback, and if an
-  // attempt has begun or ended since the chunk's request.
-  std::span<const OutputValue> outputs{};
-
-  [[nodiscard]] std::optional<double> find_output(std::string_view name) const noexcept {
-    for (const OutputValue& output : outputs) {
-      if (output.name == name) {
-        return output.value;
-      }
-    }
-    return std::nullopt;
-  }
 };
 
 enum class SessionState : std::uint8_t {
@@ -200,7 +184,6 @@ struct RobotStatus {
   std::size_t unsaved_outcome_count = 0;
   bool has_journal_failed = false;  // The robot accepts no task until a write succeeds.
   RobotCounters counters;
-  RecordingStatus recording{};
 };
 
 }  // namespace fleetbrain

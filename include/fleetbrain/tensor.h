@@ -23,7 +23,6 @@ enum class ElementType : std::uint8_t {
   // (..., height, width, channels) or (..., channels, height, width), with 1 or 3 channels. The
   // frames of the leading dimensions are stacked from top to bottom in the file.
   kJpeg = 8,
-  kFloat16 = 9,  // IEEE 754 binary16.
 };
 
 // One named part of an observation.

@@ -36,11 +36,11 @@ Tensor convert_tensor(const std::string& name, py::handle value) {
   const auto* type = std::ranges::find(kNumpyTypes, type_string, &NumpyType::type_string);
   if (type == kNumpyTypes.end()) {
     throw py::type_error("observation \"" + name + "\" has dtype " + type_string +
-                         ", expected bytes or an array of uint8, uint16, int32, int64, float16, "
-                         "float32, float64 or bool");
+                         ", expected bytes or an array of uint8, uint16, int32, int64, float32, "
+                         "float64 or bool");
   }
   return {name,
-          type->element_type,
+          static_cast<ElementType>(type - kNumpyTypes.begin()),
           {array.get_shape().begin(), array.get_shape().end()},
           std::string(array.get_bytes())};
 }
@@ -116,10 +116,6 @@ PythonTickOutput PythonRuntime::compute_command(py::handle positions, py::handle
     throw py::value_error(get_runtime().get_status().refusal +
                           ", and there is no earlier position to hold");
   }
-  py::dict outputs;
-  for (const auto& [name, value] : output.outputs) {
-    outputs[py::str(name)] = value;
-  }
   return {create_numpy_array(output.command.positions),
           create_numpy_array(output.command.velocities),
           output.source,
@@ -127,8 +123,7 @@ PythonTickOutput PythonRuntime::compute_command(py::handle positions, py::handle
           output.sequence.value,
           output.pick_state,
           output.task != nullptr ? std::optional(*output.task) : std::nullopt,
-          output.stop_cause,
-          std::move(outputs)};
+          output.stop_cause};
 }
 
 std::vector<Tensor> PythonRuntime::convert_observation(const py::dict& values,

@@ -24,7 +24,6 @@ struct PythonTickOutput {
   PickState pick_state = PickState::kIdle;
   std::optional<RobotTask> task;
   StopCause stop_cause = StopCause::kNone;
-  pybind11::dict outputs;
 };
 
 // Seconds of the robot's clock by tensor name; std::nullopt for a tensor that does not age.

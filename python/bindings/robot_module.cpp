@@ -126,38 +126,7 @@ void bind_values(py::module_& module) {
       .def_readonly("sequence", &PythonTickOutput::sequence)
       .def_readonly("pick_state", &PythonTickOutput::pick_state)
       .def_readonly("task", &PythonTickOutput::task)
-      .def_readonly("stop_cause", &PythonTickOutput::stop_cause)
-      .def_readonly("outputs", &PythonTickOutput::outputs);
-}
-
-void bind_recording(py::module_& module) {
-  const RecordingOptions defaults;
-  py::class_<RecordingOptions>(module, "RecordingOptions")
-      .def(py::init([](std::filesystem::path directory, double duration_s, bool records_picks,
-                       std::size_t max_buffer_bytes, std::uint64_t max_directory_bytes,
-                       std::uint64_t min_free_bytes) {
-             return RecordingOptions{
-                 std::move(directory), convert_seconds(duration_s, "duration_s"),
-                 records_picks,        max_buffer_bytes,
-                 max_directory_bytes,  min_free_bytes};
-           }),
-           "directory"_a, py::kw_only(), "duration_s"_a = to_seconds(defaults.duration),
-           "records_picks"_a = false, "max_buffer_bytes"_a = defaults.max_buffer_bytes,
-           "max_directory_bytes"_a = defaults.max_directory_bytes,
-           "min_free_bytes"_a = defaults.min_free_bytes);
-  py::class_<RecordingStatus>(module, "RecordingStatus")
-      .def_readonly("written_file_count", &RecordingStatus::written_file_count)
-      .def_readonly("failed_file_count", &RecordingStatus::failed_file_count)
-      .def_readonly("deleted_file_count", &RecordingStatus::deleted_file_count)
-      .def_readonly("dropped_message_count", &RecordingStatus::dropped_message_count)
-      .def_property_readonly(
-          "newest_path",
-          [](const RecordingStatus& status) {
-            return status.newest_path.empty() ? std::nullopt : std::optional(status.newest_path);
-          })
-      .def_property_readonly("error", [](const RecordingStatus& status) {
-        return py::bytes(status.error).attr("decode")("utf-8", "replace");
-      });
+      .def_readonly("stop_cause", &PythonTickOutput::stop_cause);
 }
 
 void bind_status(py::module_& module) {
@@ -199,7 +168,6 @@ void bind_status(py::module_& module) {
       .def_readonly("fallback_tick_count", &RobotStatus::fallback_tick_count)
       .def_readonly("unsaved_outcome_count", &RobotStatus::unsaved_outcome_count)
       .def_readonly("has_journal_failed", &RobotStatus::has_journal_failed)
-      .def_readonly("recording", &RobotStatus::recording)
       .def_readonly("counters", &RobotStatus::counters);
 }
 
@@ -208,18 +176,16 @@ std::unique_ptr<PythonRuntime> create_runtime(
     std::filesystem::path journal_path, double tick_period_s, double rate_hz, double horizon_s,
     std::string access_point, py::object fallback, double min_approach_opening, int dscp,
     std::size_t observation_bytes, std::optional<std::size_t> min_observation_bytes,
-    std::optional<JpegOptions> jpeg, std::optional<RecordingOptions> recording,
-    std::vector<std::string> labels, std::string pool) {
+    std::optional<JpegOptions> jpeg, std::vector<std::string> labels) {
   return std::make_unique<PythonRuntime>(
       RobotOptions{std::move(joints), convert_seconds(tick_period_s, "tick_period_s"), rate_hz,
                    convert_seconds(horizon_s, "horizon_s"), std::move(access_point),
                    min_approach_opening, /*is_simulated=*/false, observation_bytes,
-                   min_observation_bytes, std::move(labels), std::move(pool)},
+                   min_observation_bytes, std::move(labels)},
       RuntimeOptions{.credentials_path = std::move(credentials_path),
                      .journal_path = std::move(journal_path),
                      .dscp = dscp,
-                     .jpeg = std::move(jpeg).value_or(JpegOptions{}),
-                     .recording = std::move(recording).value_or(RecordingOptions{})},
+                     .jpeg = std::move(jpeg).value_or(JpegOptions{})},
       std::move(fallback));
 }
 
@@ -260,12 +226,6 @@ void set_holding_signal(PythonRuntime& runtime, std::size_t joint_index, bool is
   }
 }
 
-void set_speed_scale(PythonRuntime& runtime, double scale) {
-  if (!runtime.get_runtime().set_speed_scale(scale)) {
-    throw py::value_error("scale=" + std::to_string(scale) + ", expected 0.05 to 1");
-  }
-}
-
 void bind_runtime(py::module_& module) {
   const RobotOptions defaults;
   py::class_<PythonRuntime>(module, "RobotRuntime")
@@ -275,8 +235,7 @@ void bind_runtime(py::module_& module) {
            "access_point"_a = "", "fallback"_a = py::none(),
            "min_approach_opening"_a = defaults.min_approach_opening, "dscp"_a = 0,
            "observation_bytes"_a = 0, "min_observation_bytes"_a = py::none(), "jpeg"_a = py::none(),
-           "recording"_a = py::none(), "labels"_a = std::vector<std::string>(),
-           "pool"_a = defaults.pool)
+           "labels"_a = std::vector<std::string>())
       .def("compute_command", &PythonRuntime::compute_command, "positions"_a, "velocities"_a,
            "tick_time_s"_a = py::none())
       .def("set_observation", &PythonRuntime::set_observation, "tensors"_a,
@@ -294,9 +253,7 @@ void bind_runtime(py::module_& module) {
       .def("notify_scene_change", forward_method(&RobotRuntime::notify_scene_change))
       .def("set_accepting_tasks", forward_method(&RobotRuntime::set_accepting_tasks),
            "is_accepting"_a)
-      .def("set_speed_scale", &set_speed_scale, "scale"_a)
       .def("set_activity_mode", forward_method(&RobotRuntime::set_activity_mode), "mode"_a)
-      .def("save_recording", forward_method(&RobotRuntime::save_recording))
       .def("get_status", [](PythonRuntime& self) { return self.get_runtime().get_status(); })
       .def("close", &PythonRuntime::close_runtime)
       .def("__enter__", [](py::object self) { return self; })
@@ -318,7 +275,6 @@ PYBIND11_MODULE(robot, module) {
   module.doc() = "Connects a Python control loop to a fleetbrain cluster.";
   fleetbrain::bind_enumerations(module);
   fleetbrain::bind_values(module);
-  fleetbrain::bind_recording(module);
   fleetbrain::bind_status(module);
   fleetbrain::bind_runtime(module);
 }

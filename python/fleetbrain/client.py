@@ -12,9 +12,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import date, datetime
 from typing import Any, Literal, TypeVar
-from urllib.parse import quote, urlencode
-
-from fleetbrain._connection import create_connection
+from urllib.parse import quote, urlencode, urlsplit
 
 TaskState = Literal["queued", "assigned", "started", "in_doubt", "picked", "failed", "cancelled"]
 Resolution = Literal["picked", "queued", "failed"]
@@ -23,6 +21,8 @@ _BULK_SIZE = 1000  # Of the largest tasks, this many fit in one request.
 _RESPONSE_TIMEOUT_S = 10.0
 _FIRST_BACKOFF_S = 0.05
 _MAX_BACKOFF_S = 1.0
+_CLUSTER_HOST_NAME = "fleetbrain.internal"  # Every certificate from `fleetbrain init` has it.
+_NAME_MISMATCH_CODES = (62, 64)  # X509_V_ERR_HOSTNAME_MISMATCH, X509_V_ERR_IP_ADDRESS_MISMATCH.
 
 _Record = TypeVar("_Record")
 
@@ -87,7 +87,6 @@ class Attempt:
     resolution: Resolution | None
     reason: str | None
     result: Any
-    model_version: str | None = None
 
 
 @dataclass(frozen=True)
@@ -139,7 +138,6 @@ class Event:
     resolution: Resolution | None
     reason: str | None
     result: Any
-    model_version: str | None = None
 
 
 @dataclass(frozen=True)
@@ -157,7 +155,6 @@ class Pick:
     attempt: int
     resolved_by_operator: bool
     saved_at: datetime
-    model_version: str | None = None
 
 
 @dataclass(frozen=True)
@@ -190,15 +187,6 @@ class Hold:
     robots: list[UnreportedRobot]
 
 
-@dataclass(frozen=True)
-class Model:
-    """A pool's model versions at one site. docs/openapi.yaml has the keys of the mappings."""
-    pool: str
-    stable_version: str
-    versions: list[dict[str, Any]]
-    rollout: dict[str, Any] | None
-
-
 def _parse_record(record_type: type[_Record], values: Mapping[str, Any]) -> _Record:
     """Ignores the fields that a newer server adds."""
     arguments = {}
@@ -214,6 +202,39 @@ def _parse_record(record_type: type[_Record], values: Mapping[str, Any]) -> _Rec
             value = date.fromisoformat(values[name])
         arguments[name] = value
     return record_type(**arguments)
+
+
+class _TlsConnection(http.client.HTTPConnection):
+    """Verifies the URL's host or, against `ca_file` only, the name that all brains share."""
+
+    default_port = http.client.HTTPS_PORT
+
+    def __init__(self, address: str, ca_file: str | None) -> None:
+        super().__init__(address)
+        self._tls_context = ssl.create_default_context(cafile=ca_file)
+        self._server_names = [self.host, _CLUSTER_HOST_NAME] if ca_file else [self.host]
+
+    def connect(self) -> None:
+        try:
+            self._connect_to_first_name()
+        except ssl.SSLCertVerificationError as error:
+            if error.verify_code not in _NAME_MISMATCH_CODES or len(self._server_names) == 1:
+                raise
+            self._server_names.reverse()
+            self._connect_to_first_name()
+
+    def _connect_to_first_name(self) -> None:
+        super().connect()
+        self.sock = self._tls_context.wrap_socket(self.sock, server_hostname=self._server_names[0])
+
+
+def _create_connection(url: str, ca_file: str | None) -> http.client.HTTPConnection:
+    parts = urlsplit(url)
+    if parts.scheme not in ("http", "https") or not parts.hostname or parts.path.strip("/"):
+        raise ValueError(f"url must have the form https://HOST:PORT, got {url!r}")
+    if parts.scheme == "http":
+        return http.client.HTTPConnection(parts.netloc)
+    return _TlsConnection(parts.netloc, ca_file)
 
 
 def _encode_json(value: Any) -> bytes:
@@ -249,7 +270,7 @@ class Client:
         url_list = [urls] if isinstance(urls, str) else urls
         if not url_list:
             raise ValueError("urls must name at least one brain")
-        self._connections = [create_connection(url, ca_file) for url in url_list]
+        self._connections = [_create_connection(url, ca_file) for url in url_list]
         self._connection_index = random.randrange(len(url_list))
         self._headers = {"Authorization": f"Bearer {token.strip()}",
                          "Content-Type": "application/json"}
@@ -325,23 +346,6 @@ class Client:
         path = f"/groups/{quote(group, safe='')}/cancel"
         return _parse_record(Group, self._call("POST", path, {"reason": reason}))
 
-    def get_model(self, *, pool: str = "default") -> Model:
-        return self._call_model("GET", pool)
-
-    def start_rollout(self, version: str, *, pool: str = "default",
-                      stages: Sequence[int] | None = None, stage_duration_s: int | None = None,
-                      min_attempts: int | None = None, max_slowdown_percent: int | None = None,
-                      rollout_id: int | None = None, reason: str | None = None) -> Model:
-        """Give every site the same `rollout_id`, so that a failed canary stops all of them."""
-        return self._call_model("POST", pool, "/rollout", reason, {
-            "version": version, "id": rollout_id or random.randrange(1, 1 << 53),
-            "stages": None if stages is None else list(stages), "min_attempts": min_attempts,
-            "stage_duration_s": stage_duration_s, "max_slowdown_percent": max_slowdown_percent})
-
-    def roll_back(self, version: str, *, pool: str = "default", reason: str | None = None) -> Model:
-        """Undoes the newest rollout, which must be that of `version`."""
-        return self._call_model("POST", pool, "/rollback", reason, {"version": version})
-
     def read_picks(self, after: str = "0", *, limit: int = 1000, wait_s: float = 0) -> PickPage:
         """If there is no pick after the cursor `after`, waits up to `wait_s` for one."""
         page = self._read_feed("/picks", after, limit, wait_s)
@@ -403,11 +407,6 @@ class Client:
             after = self._call("GET", path, {"after": after})["next"]
         return self._call("GET", path, {"after": after, "limit": limit, "wait": wait_s},
                           wait_s=wait_s)
-
-    def _call_model(self, method: str, pool: str, action: str = "", reason: str | None = None,
-                    body: Any = None) -> Model:
-        path = f"/pools/{quote(pool, safe='')}/model{action}"
-        return _parse_record(Model, self._call(method, path, {"reason": reason}, body=body))
 
     def _call_task(self, method: str, task_id: str, action: str = "", body: Any = None,
                    reason: str | None = None) -> Task:

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable, Mapping, Sequence
 from os import PathLike
-from pathlib import Path
 from typing import Any, ClassVar, Final, TypeAlias, overload
 
 import numpy as np
@@ -126,11 +125,7 @@ class Task:
 
 
 class TickOutput:
-    """`epoch` and `sequence` are 0 for the fallback.
-
-    `outputs` has the running chunk's outputs that have a value at this tick. It is empty for the
-    fallback, and if an attempt has begun or ended since the chunk's request.
-    """
+    """`epoch` and `sequence` are 0 for the fallback."""
     positions: Final[_JointArray]
     velocities: Final[_JointArray]
     source: Final[CommandSource]
@@ -139,7 +134,6 @@ class TickOutput:
     pick_state: Final[PickState]
     task: Final[Task | None]
     stop_cause: Final[StopCause]
-    outputs: Final[dict[str, float]]
 
 
 class Counters:
@@ -156,16 +150,6 @@ class Counters:
     invalid_measurement_count: Final[int]
     following_error_count: Final[int]
     loop_stall_count: Final[int]
-
-
-class RecordingStatus:
-    """`newest_path` is of a complete file. `error` is empty once a later file is complete."""
-    written_file_count: Final[int]
-    failed_file_count: Final[int]
-    deleted_file_count: Final[int]
-    dropped_message_count: Final[int]
-    newest_path: Final[Path | None]
-    error: Final[str]
 
 
 class Status:
@@ -188,7 +172,6 @@ class Status:
     activity: Final[Activity]
     has_journal_failed: Final[bool]
     counters: Final[Counters]
-    recording: Final[RecordingStatus]
 
 
 class JpegOptions:
@@ -196,14 +179,6 @@ class JpegOptions:
 
     def __init__(self, tensor_names: Sequence[str], *, min_quality: int = 50,
                  max_quality: int = 90) -> None: ...
-
-
-class RecordingOptions:
-    """Writes ticks, requests and chunks to MCAP files in `directory`. See docs/recording.md."""
-
-    def __init__(self, directory: str | PathLike[str], *, duration_s: float = 10,
-                 records_picks: bool = False, max_buffer_bytes: int = ...,
-                 max_directory_bytes: int = ..., min_free_bytes: int = ...) -> None: ...
 
 
 class RobotRuntime:
@@ -215,8 +190,7 @@ class RobotRuntime:
                  fallback: _Fallback | None = None, min_approach_opening: float = 0.5,
                  dscp: int = 0, observation_bytes: int = 0,
                  min_observation_bytes: int | None = None, jpeg: JpegOptions | None = None,
-                 recording: RecordingOptions | None = None,
-                 labels: Sequence[str] = (), pool: str = "default") -> None:
+                 labels: Sequence[str] = ()) -> None:
         """Raises ValueError for an invalid option or file.
 
         `fallback` maps measured positions and velocities to target ones, on each tick without a
@@ -267,9 +241,7 @@ class RobotRuntime:
 
     def notify_scene_change(self) -> None: ...
     def set_accepting_tasks(self, is_accepting: bool) -> None: ...
-    def set_speed_scale(self, scale: float) -> None: ...
     def set_activity_mode(self, mode: ActivityMode) -> None: ...
-    def save_recording(self) -> bool: ...
     def get_status(self) -> Status: ...
 
     def close(self) -> None:

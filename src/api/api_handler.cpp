@@ -179,7 +179,6 @@ ApiHandler::ApiHandler(std::shared_ptr<const ClusterConfig> config, TokenSet tok
   add_dashboard_routes(*this);
   add_ledger_routes(*this);
   add_resume_route(*this);
-  add_model_routes(*this);
   add_audit_routes(*this);
   add_retention_routes(*this);
 }

@@ -183,8 +183,6 @@ void submit_member_change(BrainTime start_time, ApiHandler& api, proto::LedgerRe
         auto& change = *call.mutable_admin_request()->mutable_change_members();
         *change.mutable_expected_target_members() = report.target_members();
         change.set_expected_voter_change_count(report.voter_change_count());
-        change.set_expected_term(report.term());
-        change.set_expected_change_request_count(report.change_request_count());
         api.call_ledger(now, std::move(call), std::move(callback), render_accepted_change);
       });
 }

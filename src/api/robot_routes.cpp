@@ -3,7 +3,6 @@
 #include <limits>
 
 #include "api/json_writer.h"
-#include "api/model_json.h"
 #include "api/request_input.h"
 #include "api/robot_names.h"
 #include "api/routes.h"
@@ -86,13 +85,11 @@ void write_robot_fields(JsonWriter& writer, const proto::RobotStatus& robot) {
       .add_string("mode", get_enum_name(kRobotModeNames, robot.mode()))
       .add_string_or_null("reason", describe_local_reason(robot))
       .add_string("access_point", robot.access_point())
-      .add_string("pool", decode_default_name(robot.pool()))
       .add_boolean("simulated", robot.is_simulated())
       .add_string_or_null("sdk_version", robot.sdk_version())
       .add_number("boot_count", robot.boot_count())
       .add_number("key_generation", robot.key_generation())
       .add_number("secret_number", robot.secret_number());
-  write_model_version(writer, robot);
   write_labels(writer, robot.labels());
   write_lease(writer, "owner", robot.owner());
   write_lease(writer, "standby", robot.standby());
@@ -176,9 +173,6 @@ Result<> list_robots(ApiHandler& api, const RouteRequest& request, HttpCallback 
   if (const auto mode = find_parameter(request, "mode")) {
     RETURN_IF_ERROR(parse_mode_filter(*mode, list));
   }
-  if (const auto pool = find_parameter(request, "pool")) {
-    list.set_pool(encode_default_name(*pool));
-  }
   if (const auto access_point = find_parameter(request, "access_point")) {
     list.set_access_point(std::string(*access_point));
   }
@@ -253,7 +247,7 @@ void add_robot_routes(ApiHandler& api) {
   api.add_route({"GET",
                  robots,
                  ApiRole::kRead,
-                 {"mode", "access_point", "pool", "after", "limit"},
+                 {"mode", "access_point", "after", "limit"},
                  bind_api(api, list_robots)});
   api.add_route({"GET",
                  robots + "/{robot}",

@@ -16,7 +16,6 @@ void add_robot_routes(ApiHandler& api);
 void add_dashboard_routes(ApiHandler& api);
 void add_ledger_routes(ApiHandler& api);
 void add_resume_route(ApiHandler& api);
-void add_model_routes(ApiHandler& api);
 void add_audit_routes(ApiHandler& api);
 void add_retention_routes(ApiHandler& api);
 

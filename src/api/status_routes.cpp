@@ -1,7 +1,6 @@
 #include <algorithm>
 
 #include "api/json_writer.h"
-#include "api/model_json.h"
 #include "api/request_input.h"
 #include "api/robot_names.h"
 #include "api/routes.h"
@@ -50,7 +49,6 @@ void write_brain(JsonWriter& writer, const proto::BrainSummary& brain) {
   const ServedCounts counts = count_served_robots(report);
   writer.begin_object()
       .add_number("id", report.brain_id())
-      .add_string("pool", decode_default_name(report.pool()))
       .add_string("state", get_brain_state(brain))
       .add_number("robots", report.robot_count())
       .add_number("site_robots", report.site_robot_count())
@@ -169,49 +167,7 @@ void write_unassignable_tasks(JsonWriter& writer, const proto::SiteStatus& statu
   writer.end_array();
 }
 
-const proto::PoolStatus& get_pool_status(const proto::SiteStatus& status, const std::string& name) {
-  const auto pool = std::ranges::find(status.pools(), name, &proto::PoolStatus::name);
-  return pool != status.pools().end() ? *pool : proto::PoolStatus::default_instance();
-}
-
-void write_pool(JsonWriter& writer, const PoolConfig& pool, const proto::SiteStatus& status) {
-  std::uint32_t brain_count = 0;
-  double demand_hz = 0;
-  double capacity_hz = 0;
-  for (const proto::BrainSummary& brain : status.brains()) {
-    if (decode_default_name(brain.report().pool()) == pool.name && !brain.is_lost()) {
-      const bool is_serving = get_brain_state(brain) == "serving";
-      brain_count += is_serving ? 1 : 0;
-      demand_hz += brain.report().demand_hz();
-      capacity_hz += is_serving ? brain.report().capacity_hz() : 0;
-    }
-  }
-  writer.begin_object()
-      .add_string("name", pool.name)
-      .add_number("nominal_rate_hz", pool.control.rate_hz)
-      .add_number("serving_brains", brain_count)
-      .add_number("demand_hz", demand_hz)
-      .add_number("capacity_hz", capacity_hz);
-  write_counts(writer, "robots", kRobotModeNames,
-               get_pool_status(status, pool.name).robot_counts());
-  writer.end_object();
-}
-
-// The mean over the site's robots.
-double compute_nominal_rate_hz(const std::vector<PoolConfig>& pools,
-                               const proto::SiteStatus& status) {
-  double robot_count = 0;
-  double rate_sum_hz = 0;
-  for (const PoolConfig& pool : pools) {
-    for (const std::uint32_t count : get_pool_status(status, pool.name).robot_counts()) {
-      robot_count += count;
-      rate_sum_hz += count * pool.control.rate_hz;
-    }
-  }
-  return robot_count > 0 ? rate_sum_hz / robot_count : pools.front().control.rate_hz;
-}
-
-HttpResponse render_status(const std::string& site_name, const std::vector<PoolConfig>& pools,
+HttpResponse render_status(const std::string& site_name, double nominal_rate_hz,
                            const proto::LedgerResponse& response) {
   const proto::SiteStatus& status = response.site_status();
   JsonWriter writer;
@@ -224,22 +180,12 @@ HttpResponse render_status(const std::string& site_name, const std::vector<PoolC
       .add_number("unreported_robots", status.unreported_robot_count());
   write_counts(writer, "robots", kRobotModeNames, status.robot_counts());
   write_hold(writer, status);
-  writer.begin_array("models");
-  for (const proto::ModelStatus& model : status.models()) {
-    write_model_status(writer, model);
-  }
-  writer.end_array();
   write_unassignable_tasks(writer, status);
   status.last_backup_time_ms() != 0
       ? writer.add_time("last_backup_at", status.last_backup_time_ms())
       : writer.add_null("last_backup_at");
   write_site_demand(writer, status);
-  writer.begin_array("pools");
-  for (const PoolConfig& pool : pools) {
-    write_pool(writer, pool, status);
-  }
-  const double nominal_rate_hz = compute_nominal_rate_hz(pools, status);
-  writer.end_array().begin_array("access_points");
+  writer.begin_array("access_points");
   for (const proto::AccessPointStatus& access_point : status.access_points()) {
     writer.begin_object().add_string("name", access_point.name());
     write_counts(writer, "robots", kRobotModeNames, access_point.robot_counts());
@@ -274,7 +220,7 @@ Result<> get_site_status(ApiHandler& api, const RouteRequest& request, HttpCallb
   call.mutable_get_site_status()->set_sample_count(sample_count->value_or(0));
   api.call_ledger(
       request.now, std::move(call), std::move(callback),
-      std::bind_front(render_status, request.site->name, api.get_config().list_pools()));
+      std::bind_front(render_status, request.site->name, api.get_config().control.rate_hz));
   return {};
 }
 

@@ -7,7 +7,6 @@
 #include <limits>
 #include <set>
 
-#include "api/model_json.h"
 #include "api/request_input.h"
 #include "ledger/state/attempt_history.h"
 #include "ledger/state/responses.h"
@@ -217,7 +216,6 @@ void write_attempt_fields(JsonWriter& writer, const proto::AttemptRecord& attemp
       .add_string_or_null("resolution",
                           attempt.has_resolution() ? get_task_state_name(attempt.resolution()) : "")
       .add_string_or_null("reason", attempt.details().reason());
-  write_model_version(writer, attempt);
   const std::string& text = attempt.details().result();
   if (!text.empty() && text.find('\0') == std::string::npos && json::accept(text)) {
     writer.add_json("result", remove_byte_order_mark(text));

@@ -21,9 +21,9 @@ class BrainCore::Implementation {
                  const ClusterSecrets& cluster_secrets, const SecretKey& random_seed,
                  BrainEnvironment& environment)
       : robots(cluster_secrets, random_seed, environment),
-        isolation(random_seed, environment),
+        isolation(environment),
         scheduler(now, config, brain_id, cluster_secrets, robots, isolation, environment),
-        ledger_link(brain_id, robots, isolation, scheduler.get_models(), environment),
+        ledger_link(brain_id, robots, isolation, environment),
         horizon(config.control.horizon),
         next_report_time(now),
         next_sweep_time(now),
@@ -137,21 +137,20 @@ void BrainCore::prefetch_sender(std::string_view packet) const {
   implementation_->robots.prefetch_sender(packet);
 }
 
-void BrainCore::handle_worker_ready(BrainTime now, std::size_t worker_index, Duration warm_up_time,
-                                    std::string_view version) {
+void BrainCore::handle_worker_ready(BrainTime now, std::size_t worker_index,
+                                    Duration warm_up_time) {
   implementation_->detect_pause(now);
-  implementation_->scheduler.handle_worker_ready(now, worker_index, warm_up_time, version);
+  implementation_->scheduler.handle_worker_ready(now, worker_index, warm_up_time);
   implementation_->next_report_time = now;
 }
 
-void BrainCore::handle_worker_failure(BrainTime now, std::size_t worker_index,
-                                      std::string_view version, const std::string& cause) {
+void BrainCore::handle_worker_failure(BrainTime now, std::size_t worker_index) {
   implementation_->detect_pause(now);
-  implementation_->scheduler.handle_worker_failure(now, worker_index, version, cause);
+  implementation_->scheduler.handle_worker_failure(now, worker_index);
 }
 
 void BrainCore::handle_batch_completion(BrainTime now, std::size_t worker_index,
-                                        const Result<std::vector<PolicyChunk>>& chunks,
+                                        const Result<std::vector<Trajectory>>& chunks,
                                         Duration delivery_delay,
                                         std::span<const InputFault> faults) {
   implementation_->detect_pause(now);
@@ -169,18 +168,17 @@ void BrainCore::handle_ledger_response(BrainTime now, std::uint64_t request_id,
   implementation_->ledger_link.handle_response(now, request_id, response);
 }
 
-void BrainCore::handle_timeout(BrainTime now, double advance_fraction) {
+void BrainCore::handle_timeout(BrainTime now) {
   Implementation& core = *implementation_;
   core.detect_pause(now);
-  core.scheduler.handle_timeout(now, advance_fraction);
+  core.scheduler.handle_timeout(now);
   core.robots.handle_timeout(now);
-  core.ledger_link.handle_timeout(now, advance_fraction);
-  if (now + scale_duration(kLoadReportInterval, advance_fraction) >= core.next_report_time) {
-    core.next_report_time = std::max(now, core.next_report_time) + kLoadReportInterval;
-    const Admission& admission = core.scheduler.get_admission();
-    core.packet_limit.update_shed_count(now, admission.count_shed_robots());
+  core.ledger_link.handle_timeout(now);
+  if (now >= core.next_report_time) {
+    core.next_report_time = now + kLoadReportInterval;
     core.update_packet_limit(now);
-    core.ledger_link.send_load_reports(now, get_status(now), admission.get_robots());
+    core.ledger_link.send_load_reports(now, get_status(now),
+                                       core.scheduler.get_admission().get_robots());
   }
   if (now >= core.next_sweep_time) {
     core.next_sweep_time = now + kSweepInterval;

@@ -33,24 +33,20 @@ class BrainCore {
   // it for a group of packets before handling them, so that their cache misses overlap.
   void prefetch_sender(std::string_view packet) const;
   // The worker's Policy::warm_up has succeeded, in `warm_up_time`. Workers start as not ready.
-  void handle_worker_ready(BrainTime now, std::size_t worker_index, Duration warm_up_time = {},
-                           std::string_view version = {});
+  void handle_worker_ready(BrainTime now, std::size_t worker_index, Duration warm_up_time = {});
   // A worker without a batch has failed its Policy::warm_up or Policy::check_health.
-  void handle_worker_failure(BrainTime now, std::size_t worker_index, std::string_view version = {},
-                             const std::string& cause = {});
+  void handle_worker_failure(BrainTime now, std::size_t worker_index);
   // After an Error the worker is not ready until the next handle_worker_ready. `delivery_delay`
   // is the time since the policy returned, which does not count as batch time.
   void handle_batch_completion(BrainTime now, std::size_t worker_index,
-                               const Result<std::vector<PolicyChunk>>& chunks,
+                               const Result<std::vector<Trajectory>>& chunks,
                                Duration delivery_delay = {},
                                std::span<const InputFault> faults = {});
   // Optional: returns the argument of BrainEnvironment::start_batch, so that its memory is reused.
   void recycle_inputs(std::vector<PolicyInput> inputs);
   void handle_ledger_response(BrainTime now, std::uint64_t request_id,
                               const proto::LedgerResponse& response);
-  // Also runs the periodic work that is due within `advance_fraction` of its interval, which saves
-  // a wake-up if the driver is awake anyway. The mean intervals do not change.
-  void handle_timeout(BrainTime now, double advance_fraction = 0);
+  void handle_timeout(BrainTime now);
   [[nodiscard]] BrainTime get_next_deadline() const;
 
   // This brain's worker_count must not change.

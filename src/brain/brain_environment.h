@@ -18,9 +18,6 @@ struct DriverLimits {
   // The part of capacity_hz that probes take. It lowers rates, but starts no shedding, because a
   // shed robot probes its standby.
   double probe_rate_hz = 0;
-  // The retry_after of a shed robot, which bounds the time from its readmission to its next
-  // request. PacketLimit raises it.
-  Duration shed_retry_time = 400ms;
 
   [[nodiscard]] double get_request_capacity_hz() const {
     return std::max(capacity_hz - probe_rate_hz, capacity_hz / 2);
@@ -39,13 +36,6 @@ class BrainEnvironment : public DatagramSink {
  public:
   // Runs the policy on an idle worker. Answer with BrainCore::handle_batch_completion.
   virtual void start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) = 0;
-  // Starts to warm the version up on every worker. Answer with BrainCore::handle_worker_ready. The
-  // driver loads policy.version by itself, at the start.
-  virtual void load_model(const std::string& /*version*/) {}
-  // Also cancels the version's running batches, each of which still needs its answer.
-  virtual void unload_model(const std::string& /*version*/) {}
-  // Names the version of the worker's next batch.
-  virtual void select_model(std::size_t /*worker_index*/, const std::string& /*version*/) {}
   // Passes the request to this brain's LedgerNode. Answer, if at all, with
   // BrainCore::handle_ledger_response.
   virtual void submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) = 0;

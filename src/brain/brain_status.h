@@ -3,7 +3,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <string>
-#include <vector>
 
 #include "brain/transport/bulk_load.h"
 #include "fleetbrain/time.h"
@@ -33,13 +32,6 @@ struct BrainCounters {
   std::uint64_t refused_input_count = 0;  // The policy had no valid chunk for them.
 };
 
-struct LoadedModel {
-  std::string version;
-  bool is_warm = false;
-  bool is_required = false;  // Robots use it.
-  std::uint64_t chunk_count = 0;
-};
-
 struct BrainStatus {
   bool can_serve = false;
   bool is_draining = false;
@@ -52,9 +44,8 @@ struct BrainStatus {
   std::size_t quarantined_robot_count = 0;  // By this brain. They are not in robot_count.
   double capacity_hz = 0;
   double capacity_error = 0;  // Relative standard error of capacity_hz.
-  double unbatched_capacity_hz = 0;
-  double demand_hz = 0;  // See LoadReport.
-  double load = 0;       // demand_hz over capacity_hz.
+  double demand_hz = 0;       // See LoadReport.
+  double load = 0;            // demand_hz over capacity_hz.
   proto::Degradation degradation = proto::DEGRADATION_NONE;
   // The announced request rates of active and of idle robots, and their lower bounds.
   double rate_hz = 0;
@@ -72,7 +63,6 @@ struct BrainStatus {
   BrainCounters counters;
   VersionMismatches version_mismatches;
   BulkLoad bulk_load;
-  std::vector<LoadedModel> models;
 };
 
 }  // namespace fleetbrain

@@ -26,24 +26,16 @@ std::int64_t count_segments(Duration duration, Duration step) {
 
 }  // namespace
 
-// A sequence between two links is of a chunk that was in flight when the chain restarted. The robot
-// runs it only because it agrees with the plan, so it does not restart the chain again.
-std::vector<PlanChain::Link>::const_iterator PlanChain::find_running_link(
-    const RequestContext& request) const {
-  const auto next = std::ranges::upper_bound(links_, request.plan_sequence, {}, &Link::sequence);
-  return next == links_.begin() ? links_.end() : next - 1;
-}
-
 bool PlanChain::continues_own_plan(const RequestContext& request,
                                    const MotionPlan& committed_motion) const {
-  const auto link = find_running_link(request);
+  const auto link = std::ranges::find(links_, request.plan_sequence, &Link::sequence);
   if (link == links_.end() || epoch_ != request.epoch || scene_version_ != request.scene_version) {
     return false;
   }
   // A chunk that had not arrived by its start time will never run.
   return link + 1 == links_.end()
-             ? committed_motion.get_times().empty() && link->sequence == request.plan_sequence
-             : request.dropped_sequence < link[1].sequence &&
+             ? committed_motion.get_times().empty()
+             : !request.has_dropped_chunk &&
                    std::all_of(link + 1, links_.end(), [&](const Link& later_link) {
                      return later_link.start_time > request.observation_time;
                    });
@@ -57,7 +49,7 @@ bool PlanChain::is_at_rest(Joints joints, const RequestContext& request,
 
 bool PlanChain::adopt_plan(Joints joints, RequestContext& request, MotionPlan& committed_motion) {
   if (continues_own_plan(request, committed_motion)) {
-    links_.erase(links_.begin(), find_running_link(request));
+    links_.erase(links_.begin(), std::ranges::find(links_, request.plan_sequence, &Link::sequence));
     if (request.motion_lag_us != motion_lag_us_) {
       plan_.shift_times(1us * static_cast<std::int32_t>(request.motion_lag_us - motion_lag_us_));
       plan_.splice_braking(joints, expiry_time_);
@@ -93,49 +85,11 @@ void PlanChain::fill_input(Joints joints, const RequestContext& request, Duratio
       remaining_time > 0ns ? std::min<std::int64_t>(remaining_time / step_ + 1, kMaxWaypointCount)
                            : 0,
       input.previous_plan);
-  const bool is_new_lease = std::exchange(input_epoch_, request.epoch) != request.epoch;
-  float time_scale = 1;
-  if (retimer_.is_needed(request.limits)) {
-    time_scale = retimer_.choose_scale(joints, request.limits, splice_time_, is_new_lease, input);
-    convert_to_policy_time(time_scale, input);
-  }
-  input_summary_.reset();
-  if (request.is_recorded) {
-    input_summary_ = {splice_delay, step_, compute_content_hash(input), time_scale};
-  }
-}
-
-bool PlanChain::fit_chunk(Joints joints, Trajectory& chunk) const {
-  thread_local JointSample state(0);
-  state.positions.resize(joints.size());
-  state.velocities.resize(joints.size());
-  plan_.sample_state(splice_time_, state.get_target());
-  if (!has_valid_shape(chunk, joints.size()) ||
-      !fit_trajectory(joints, state.get_state(), {}, chunk)) {
-    return false;
-  }
-  estimate_missing_velocities(chunk);
-  return true;
-}
-
-std::optional<Result<PolicyChunk>> PlanChain::limit_chunk(Joints joints,
-                                                          const RequestContext& request,
-                                                          const PolicyChunk& chunk) {
-  if (request.sequence != sequence_ || !retimer_.is_needed(request.limits)) {
-    return std::nullopt;
-  }
-  PolicyChunk limited = chunk;
-  if (!fit_chunk(joints, limited)) {
-    return std::nullopt;
-  }
-  const Result<> result = retimer_.retime_chunk(joints, request.limits, limited);
-  return result ? Result<PolicyChunk>(std::move(limited)) : Result<PolicyChunk>(result.error());
 }
 
 void PlanChain::plan_hold(const RequestContext& request, Trajectory& chunk) {
   splice_time_ = request.observation_time + request.min_delay;
   is_hold_ = true;
-  input_summary_.reset();
   plan_.sample_trajectory({}, plan_.get_times().back(), step_, 1, chunk);
   std::ranges::fill(chunk.velocities, 0);
 }
@@ -149,13 +103,18 @@ std::optional<ChunkStamp> PlanChain::stamp_chunk(BrainTime now, Joints joints,
   const RobotTime observation_time = request.observation_time;
   ChunkStamp stamp{
       links_.back().sequence, request.choose_delay(now, now), {}, request.horizon, is_hold_};
-  stamp.input_summary = input_summary_;
   Trajectory& fitted = sent_.trajectory;
   sent_.request.sequence = {};
+  thread_local JointSample state(0);
   fitted = chunk;
-  if (!fit_chunk(joints, fitted)) {
+  state.positions.resize(joints.size());
+  state.velocities.resize(joints.size());
+  plan_.sample_state(splice_time_, state.get_target());
+  if (!has_valid_shape(fitted, joints.size()) ||
+      !fit_trajectory(joints, state.get_state(), {}, fitted)) {
     return stamp;  // The robot refuses the chunk, and reports why.
   }
+  estimate_missing_velocities(fitted);
 
   // A chunk that starts at rest fits any time at rest. Any other is trimmed after an overrun.
   const RobotTime rest_time = plan_.find_rest_time(joints);
@@ -177,46 +136,16 @@ std::optional<ChunkStamp> PlanChain::stamp_chunk(BrainTime now, Joints joints,
   stamp.expiry_delay = expiry_time_ - observation_time;
   sent_.request = request;
   sent_.stamp = stamp;
-  sent_.next_resend_time = now;
-  sent_.starts_at_rest = rest_time <= splice_time_;
   return stamp;
 }
 
-// After its coverage a moving arm brakes, which a later part of the chunk does not continue.
-const SentChunk* PlanChain::find_sent_chunk(BrainTime now, PlanSequence sequence) const {
-  const RequestContext& request = sent_.request;
-  const bool is_usable =
-      sequence != PlanSequence{} && sequence <= request.sequence && now <= request.get_deadline() &&
-      (sent_.starts_at_rest || now <= std::max(request.get_coverage_deadline(),
-                                               request.origin_time + sent_.stamp.start_delay));
-  return is_usable ? &sent_ : nullptr;
-}
-
-bool PlanChain::restamp_chunk(BrainTime now, Joints joints, RobotTime probe_time) {
-  // Probes that were sent before the previous copy could arrive say nothing about it.
-  if (now < sent_.next_resend_time) {
-    return false;
-  }
-  sent_.next_resend_time = now + sent_.request.min_margin;
+bool PlanChain::restamp_chunk(BrainTime now, RobotTime probe_time) {
   ChunkStamp& stamp = sent_.stamp;
   if (probe_time <= sent_.request.observation_time + stamp.start_delay) {
-    const bool is_timely = sent_.next_resend_time <= sent_.request.origin_time + stamp.start_delay;
-    sent_.next_resend_time = is_timely ? sent_.next_resend_time : now;
-    return is_timely;
+    return false;
   }
   const Duration delay = std::max(stamp.start_delay, sent_.request.choose_delay(now, now));
-  if (links_.back().sequence == sent_.request.sequence) {
-    links_.back().start_time = sent_.request.observation_time + delay;
-  }
-  const Duration shift = delay - std::exchange(stamp.start_delay, delay);
-  if (sent_.starts_at_rest) {
-    plan_.shift_times(shift);
-    expiry_time_ =
-        std::min(expiry_time_ + shift, sent_.request.observation_time + sent_.request.horizon);
-    plan_.splice_braking(joints, expiry_time_);
-  } else {
-    stamp.trimmed_time += shift;
-  }
+  stamp.trimmed_time += delay - std::exchange(stamp.start_delay, delay);
   stamp.parent_sequence = sent_.request.sequence;
   return true;
 }

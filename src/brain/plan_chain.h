@@ -2,8 +2,6 @@
 
 #include <optional>
 
-#include "brain/chunk_retimer.h"
-#include "brain/input_summary.h"
 #include "brain/request_context.h"
 #include "fleetbrain/policy.h"
 #include "motion/motion_plan.h"
@@ -17,15 +15,12 @@ struct ChunkStamp {
   Duration trimmed_time{};  // The trajectory's offset at the start.
   Duration expiry_delay{};
   bool is_hold = false;
-  std::optional<InputSummary> input_summary;
 };
 
 struct SentChunk {
   RequestContext request;
   Trajectory trajectory;
   ChunkStamp stamp;
-  bool starts_at_rest = false;
-  BrainTime next_resend_time;
 };
 
 // A brain's copy of one robot's plan, with the chunks that are still on their way. A computation
@@ -41,29 +36,24 @@ class PlanChain {
   // Whether the plan that adopt_plan would take has no motion.
   [[nodiscard]] bool is_at_rest(Joints joints, const RequestContext& request,
                                 const MotionPlan& committed_motion) const;
-  // The chunk that the adopted plan ends with.
-  [[nodiscard]] PlanSequence get_parent_sequence() const { return links_.back().sequence; }
   // Sets input.delay to `splice_delay`, and fills in the motion before and after it.
   void fill_input(Joints joints, const RequestContext& request, Duration splice_delay,
                   PolicyInput& input);
-  // The policy's `chunk` within the robot's limits, or std::nullopt if it needs no change.
-  std::optional<Result<PolicyChunk>> limit_chunk(Joints joints, const RequestContext& request,
-                                                 const PolicyChunk& chunk);
   // In place of fill_input and the policy: the chunk that holds the plan's final position.
   void plan_hold(const RequestContext& request, Trajectory& chunk);
   // Chooses the start of a chunk that is sent at `now`, and appends the chunk to the plan. Returns
   // std::nullopt if the robot could not use it.
   std::optional<ChunkStamp> stamp_chunk(BrainTime now, Joints joints, const RequestContext& request,
                                         const Trajectory& chunk);
-  // The newest chunk, if it answers `sequence` or a later one and can still start. Otherwise
-  // nullptr.
-  [[nodiscard]] const SentChunk* find_sent_chunk(BrainTime now, PlanSequence sequence) const;
-  // Returns whether that chunk can be resent in time. If the robot's `probe_time` is after its
-  // start, it gets a new start and no parent, so that it runs only where it agrees with the robot's
-  // motion.
-  bool restamp_chunk(BrainTime now, Joints joints, RobotTime probe_time);
-  // For a replay: the step of the next input's previous plan.
-  void set_step(Duration step) { step_ = step; }
+  // The newest chunk, if it answers `sequence` and can still start. Otherwise nullptr.
+  [[nodiscard]] const SentChunk* find_sent_chunk(BrainTime now, PlanSequence sequence) const {
+    const bool is_usable = sequence != PlanSequence{} && sequence == sent_.request.sequence &&
+                           now <= sent_.request.get_deadline();
+    return is_usable ? &sent_ : nullptr;
+  }
+  // Stamps that chunk again, unless it could still arrive after the robot's `probe_time`. It then
+  // names no parent, so the robot runs it only where it agrees with the robot's motion.
+  bool restamp_chunk(BrainTime now, RobotTime probe_time);
   void prefetch_buffers() const {
     prefetch_elements(links_);
     prefetch_elements(plan_.get_times());
@@ -77,13 +67,8 @@ class PlanChain {
     RobotTime start_time;
   };
 
-  // The link of the request's plan_sequence, or links_.end().
-  [[nodiscard]] std::vector<Link>::const_iterator find_running_link(
-      const RequestContext& request) const;
   [[nodiscard]] bool continues_own_plan(const RequestContext& request,
                                         const MotionPlan& committed_motion) const;
-  // Unwraps `chunk` and completes its velocities. Returns false if the robot will refuse it.
-  bool fit_chunk(Joints joints, Trajectory& chunk) const;
 
   MotionPlan plan_;
   std::vector<Link> links_;  // The chunks in plan_. Each is the parent of the next.
@@ -96,10 +81,7 @@ class PlanChain {
   RobotTime splice_time_;
   std::uint32_t motion_lag_us_ = 0;
   bool is_hold_ = false;
-  std::optional<InputSummary> input_summary_;
   SentChunk sent_;
-  Epoch input_epoch_;  // Of the newest fill_input.
-  ChunkRetimer retimer_;
 };
 
 }  // namespace fleetbrain

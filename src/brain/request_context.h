@@ -1,9 +1,7 @@
 #pragma once
 
 #include <algorithm>
-#include <optional>
 
-#include "brain/robot_limits.h"
 #include "fleetbrain/identifiers.h"
 #include "fleetbrain/time.h"
 #include "support/common/endpoint.h"
@@ -20,17 +18,6 @@ constexpr RobotKey make_robot_key(SiteId site_id, RobotId robot_id) {
 constexpr SiteId get_site_id(RobotKey key) { return SiteId{static_cast<std::uint32_t>(key >> 32)}; }
 constexpr RobotId get_robot_id(RobotKey key) { return RobotId{static_cast<std::uint32_t>(key)}; }
 
-// Where the policy state of the robot's newest accepted chunk is.
-enum class StateSource : std::uint8_t {
-  kUnsupported,  // A released SDK, which takes neither a state nor outputs.
-  kRequest,      // In the request, if there is one.
-  kOwner,
-};
-
-// A model version in the brain's ModelTable.
-using ModelIndex = std::uint32_t;
-inline constexpr ModelIndex kUnknownModel = UINT32_MAX;
-
 // Where and by when a request must be answered. Every delay counts from observation_time.
 struct RequestContext {
   RobotKey robot_key = 0;
@@ -38,16 +25,10 @@ struct RequestContext {
   PlanSequence sequence;
   Epoch epoch;
   std::uint64_t scene_version = 0;
-  std::uint64_t task_hash = 0;  // Of the task's id; 0 without a task.
-  StateSource state_source = StateSource::kUnsupported;
-  std::uint64_t state_fingerprint = 0;  // Of the model that wrote the state in the request.
-  PlanSequence plan_sequence;           // Of the newest chunk that the robot had accepted.
-  PlanSequence dropped_sequence;        // Of the newest later chunk that it had dropped, or 0.
-  std::uint32_t motion_lag_us = 0;      // Wraps around.
-  // As in ChunkRequest.
-  std::optional<std::uint32_t> trial_process_id;
-  bool has_unknown_result = false;
-  std::uint32_t failure_count = 0;
+  std::uint64_t task_hash = 0;      // Of the task's id; 0 without a task.
+  PlanSequence plan_sequence;       // Of the newest chunk that the robot had accepted.
+  bool has_dropped_chunk = false;   // A later chunk has reached the robot, and does not run.
+  std::uint32_t motion_lag_us = 0;  // Wraps around.
   RobotTime observation_time;
   // The window of the chunk's start. The released SDKs fix the start, so theirs has no width.
   Duration min_delay{};
@@ -61,10 +42,6 @@ struct RequestContext {
   BrainTime first_packet_time;
   BrainTime arrival_time;
   std::uint32_t extra_reply_count = 0;  // Copies of the chunk, for a lossy link.
-  bool is_recorded = false;
-  ModelIndex named_model = 0;
-  ModelIndex model = 0;  // The one that computes the chunk.
-  RobotLimits limits{};
 
   // The start delay of a chunk that is probably sent by `likely_time`, and almost certainly by
   // `safe_time`. Time beyond the coverage is fallback, so there only the likely case counts.

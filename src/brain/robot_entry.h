@@ -5,7 +5,6 @@
 #include <limits>
 #include <optional>
 
-#include "brain/attachment_chain.h"
 #include "brain/plan_chain.h"
 #include "protocol/channel.h"
 
@@ -25,17 +24,11 @@ class ClockMapping {
       window_end_ = arrival_time;
     }
     if (arrival_time >= window_end_) {
-      previous_offset_ = minimum_ == Duration::max() ? minimum_ : offset_;
       previous_minimum_ = std::exchange(minimum_, Duration::max());
       window_end_ = arrival_time + kWindow;
     }
     minimum_ = std::min(minimum_, arrival_time.time_since_epoch() - send_time.time_since_epoch());
     offset_ = std::min(minimum_, previous_minimum_);
-  }
-  // How much the expiry of samples has delayed the mapping since `time`, which is within a window.
-  [[nodiscard]] Duration get_step_since(BrainTime time) const {
-    const bool has_stepped = time < window_end_ - kWindow && offset_ > previous_offset_;
-    return has_stepped ? offset_ - previous_offset_ : 0ns;
   }
   [[nodiscard]] BrainTime to_brain_time(RobotTime time) const {
     return BrainTime{time.time_since_epoch() + offset_};
@@ -52,7 +45,6 @@ class ClockMapping {
   Duration minimum_ = Duration::max();
   Duration previous_minimum_ = Duration::max();
   Duration offset_{};
-  Duration previous_offset_ = Duration::max();  // At the end of the previous window.
 };
 
 enum class ServiceState : std::uint8_t {
@@ -110,23 +102,12 @@ struct RobotService {
 // Whether the policy accepts the layout of a robot's observations.
 enum class InputCheck : std::uint8_t { kUnchecked, kPending, kPassed };
 
-struct RobotModelState {
-  // Of the newest request.
-  ModelIndex model = 0;
-  std::uint64_t task_hash = 0;
-  // A candidate's refusals since its last chunk. Absent if a stable version refused too.
-  std::optional<int> refusal_count = 0;
-  bool is_refused = false;  // The newest result, of any version, was a refusal.
-};
-
 // What a brain keeps about a robot. All of it can be rebuilt from the next request.
 struct RobotEntry {
   RobotIdentity identity;
   Channel channel;
   BrainTime last_packet_time;
 
-  Epoch input_test_epoch;           // Of the newest BatchDispatcher::start_input_test.
-  PlanSequence withdrawn_sequence;  // As in Probe.
   PlanSequence last_sequence;
   std::uint64_t scene_version = 0;
   Epoch verified_epoch;          // The newest grant whose MAC was checked.
@@ -134,9 +115,7 @@ struct RobotEntry {
   InputCheck input_check = InputCheck::kUnchecked;
   ClockMapping clock;
   PlanChain plan;
-  AttachmentChain attachments;
   RobotService service;
-  RobotModelState model_state;
 };
 
 }  // namespace fleetbrain

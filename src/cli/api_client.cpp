@@ -104,17 +104,6 @@ Result<ApiClient> ApiClient::configure_client(const GlobalOptions& options,
   return client;
 }
 
-ApiClient ApiClient::clone_client() const {
-  ApiClient client;
-  client.origins_ = origins_;
-  client.origin_index_ = origin_index_;
-  client.ca_path_ = ca_path_;
-  client.authorization_ = authorization_;
-  client.reason_ = reason_;
-  client.timeout_ = timeout_;
-  return client;
-}
-
 HttpRequest ApiClient::add_credentials_and_reason(HttpRequest request) const {
   request.headers.push_back(authorization_);
   if (request.method == "POST") {

@@ -15,8 +15,6 @@ class ApiClient {
   // Needs the configuration file, unless --api and a token are given.
   static Result<ApiClient> create_client(const GlobalOptions& options);
   static Result<ApiClient> create_client(const GlobalOptions& options, const ConfigFile& config);
-  // Returns a client for another thread, which connects to this one's current brain.
-  [[nodiscard]] ApiClient clone_client() const;
 
   // Sends an idempotent request to any brain. After a connection error, 429 or 503 it tries the
   // next brain, until --timeout. `hold_time` is how long the brain may wait before it answers. A

@@ -45,8 +45,8 @@ Result<> run_brain_list(const GlobalOptions& options) {
   const auto rows = query_brains(options, *config);
   RETURN_IF_ERROR(rows);
   print_rows(options, *rows,
-             {"id", "rack", "api", "state", "pool", "robots", "active_robots", "idle_robots",
-              "shed_robots", "load", "rate_hz", "idle_rate_hz", "version", "ledgers", "detail"});
+             {"id", "rack", "api", "state", "robots", "active_robots", "idle_robots", "shed_robots",
+              "load", "rate_hz", "idle_rate_hz", "version", "ledgers", "detail"});
   return {};
 }
 

@@ -12,7 +12,6 @@ Json make_row(const BrainConfig& brain, const Result<Json>& status) {
   Json row = {
       {"id", brain.id.value},
       {"rack", brain.rack},
-      {"pool", brain.pool},
       {"api", brain.api_endpoint == Endpoint{} ? brain.api_name
                                                : format_origin(make_origin(brain.api_endpoint))},
       {"state", "down"}};

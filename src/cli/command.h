@@ -60,12 +60,10 @@ void add_task_commands(CLI::App& app, const GlobalOptions& options);
 void add_status_command(CLI::App& app, const GlobalOptions& options);
 void add_robot_commands(CLI::App& app, const GlobalOptions& options);
 void add_ledger_commands(CLI::App& app, const GlobalOptions& options);
-void add_model_commands(CLI::App& app, const GlobalOptions& options);
 void add_site_commands(CLI::App& app, const GlobalOptions& options);
 void add_feed_commands(CLI::App& app, const GlobalOptions& options);
 void add_group_commands(CLI::App& app, const GlobalOptions& options);
 void add_counts_command(CLI::App& app, const GlobalOptions& options);
-void add_decode_requests_command(CLI::App& app, const GlobalOptions& options);
 void add_audit_command(CLI::App& app, const GlobalOptions& options);
 
 }  // namespace fleetbrain

@@ -17,16 +17,11 @@ namespace {
 
 std::vector<std::string> collect_warnings(const ClusterConfig& cluster) {
   std::vector<std::string> warnings;
-  for (const PoolConfig& pool : cluster.list_pools()) {
-    if (to_seconds(pool.control.horizon) * pool.control.rate_hz < 2) {
-      warnings.push_back(
-          fmt::format("horizon_ms={} is less than two periods of rate_hz={} in pool {}, so one "
-                      "lost chunk can stop an arm",
-                      to_milliseconds(pool.control.horizon), pool.control.rate_hz, pool.name));
-    }
-    if (pool.name != kDefaultName && cluster.count_brains(pool.name) == 0) {
-      warnings.push_back(fmt::format("pool {} has no brain, so its robots cannot boot", pool.name));
-    }
+  if (const ControlConfig& control = cluster.control;
+      to_seconds(control.horizon) * control.rate_hz < 2) {
+    warnings.push_back(fmt::format(
+        "horizon_ms={} is less than two periods of rate_hz={}, so one lost chunk can stop an arm",
+        to_milliseconds(control.horizon), control.rate_hz));
   }
   const ResolvedNames resolved_names = get_resolved_names(cluster);
   for (const std::string& name : list_brain_names(cluster)) {
@@ -58,9 +53,8 @@ Result<> run_check(const GlobalOptions& options) {
   const ConfigFile& file = config->file;
   const std::filesystem::path directory = file.get_secrets_directory();
   EventLoop loop;
-  // With the configured max_connections, it would warn about this process's open file limit.
   RETURN_IF_ERROR(
-      HttpServer(loop, {.max_connections = 1}, {})
+      HttpServer(loop, file.server.api, {})
           .load_certificate(directory / kCertificateFileName, directory / kPrivateKeyFileName));
   const auto expiry_time = read_certificate_expiry(directory / kCertificateFileName);
   RETURN_IF_ERROR(expiry_time);

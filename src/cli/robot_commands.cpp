@@ -162,7 +162,7 @@ Result<> run_list(const GlobalOptions& options, const RobotArguments& arguments)
     rows.push_back(options.is_json ? robot : flatten_leases(robot));
   }
   print_rows(options, rows,
-             {"id", "mode", "access_point", "pool", "owner", "standby", "turnaround_ms", "task_id",
+             {"id", "mode", "access_point", "owner", "standby", "turnaround_ms", "task_id",
               "suspended", "quarantined", "reason"});
   return {};
 }

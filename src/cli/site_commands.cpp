@@ -37,19 +37,12 @@ Result<> run_add(const GlobalOptions& options, const SiteArguments& arguments) {
   for (const BrainId id : site->replicas) {
     replicas.push_back(id.value);
   }
-  const bool has_versions = std::ranges::any_of(
-      config->cluster.list_pools(),
-      [](const PoolConfig& pool) { return !pool.policy.other_versions.empty(); });
-  const char* version_note =
-      "\nThe site starts with the model of each pool's policy table, whatever other sites run. See "
-      "`fleetbrain model status`.";
   print_outcome(
       options, {{"name", site->name}, {"id", site->id.value}, {"replicas", replicas}},
       fmt::format("Added {0} to {1}, with replicas on the brains {2}.\nCopy the file to "
                   "every brain, then run:\n  fleetbrain config reload\n  fleetbrain ledger "
-                  "bootstrap {0}{3}",
-                  site->name, config->path.string(), format_json(replicas),
-                  has_versions ? version_note : ""));
+                  "bootstrap {0}",
+                  site->name, config->path.string(), format_json(replicas)));
   return {};
 }
 

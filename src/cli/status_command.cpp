@@ -52,23 +52,6 @@ Json summarize_pool(const Json& brains) {
           {"warnings", list_policy_warnings(brains)}};
 }
 
-Json list_pool_rows(const ClusterConfig& cluster, const Json& brains) {
-  Json rows = Json::array();
-  for (const PoolConfig& pool : cluster.list_pools()) {
-    Json members = Json::array();
-    std::copy_if(brains.begin(), brains.end(), std::back_inserter(members),
-                 [&](const Json& brain) { return brain.at("pool") == pool.name; });
-    const Json summary = summarize_pool(members);
-    Json row = {{"pool", pool.name},
-                {"brains", members.size()},
-                {"ready", summary.at("brains").at("ready")},
-                {"load", summary.at("load")}};
-    row.update(summary.at("robots"));
-    rows.push_back(std::move(row));
-  }
-  return rows;
-}
-
 // Finds the leader of the highest term, and counts the replicas that have caught up.
 Json summarize_ledger(const SiteConfig& site, const Json& brains) {
   Json leader_id;
@@ -164,7 +147,6 @@ Result<> run_status(const GlobalOptions& options) {
     }));
   }
   Json status = summarize_pool(*brains);
-  status["pools"] = list_pool_rows(config->cluster, *brains);
   Json& sites = status["sites"] = Json::array();
   for (std::future<Json>& query : queries) {
     sites.push_back(query.get());
@@ -184,10 +166,6 @@ Result<> run_status(const GlobalOptions& options) {
                         "offline",   "suspended", "unreported",   "queued",        "retrying",
                         "started",   "in_doubt",  "picked",       "failed",        "alarms",
                         "demand_hz", "rate_hz",   "idle_rate_hz", "congested_aps", "detail"});
-    if (status["pools"].size() > 1) {
-      fmt::print("\n");
-      print_table(status["pools"], {"pool", "brains", "ready", "load", "active", "idle", "shed"});
-    }
     std::ranges::for_each(sites, print_hold);
     for (const Json& warning : status["warnings"]) {
       fmt::print("warning: {}\n", format_cell(warning));
@@ -206,7 +184,7 @@ Result<> run_status(const GlobalOptions& options) {
 }  // namespace
 
 void add_status_command(CLI::App& app, const GlobalOptions& options) {
-  set_action(*app.add_subcommand("status", "Summarize each pool and each site"),
+  set_action(*app.add_subcommand("status", "Summarize the pool and each site"),
              [&options] { return run_status(options); });
 }
 

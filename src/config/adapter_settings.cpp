@@ -9,7 +9,6 @@
 
 #include "protocol/jpeg_codec.h"
 #include "protocol/numpy_types.h"
-#include "support/common/default_name.h"
 #include "support/toml/toml_reader.h"
 
 namespace fleetbrain {
@@ -99,7 +98,7 @@ Tensor read_expected_tensor(const TomlTable& table) {
     type_names.push_back(type.name);
   }
   Tensor tensor{table.get_string("tensor"),
-                kNumpyTypes.at(1 + table.get_keyword_index("type", 0, type_names)).element_type};
+                static_cast<ElementType>(1 + table.get_keyword_index("type", 0, type_names))};
   auto byte_count = static_cast<double>(get_numpy_type(tensor.element_type).element_bytes);
   for (const std::int64_t extent : table.get_integers("shape", 1, kMaxTensorBytes)) {
     tensor.shape.push_back(static_cast<std::uint32_t>(extent));
@@ -200,9 +199,9 @@ std::filesystem::path read_optional_path(const TomlTable& table, std::string_vie
   return path.empty() ? std::filesystem::path() : directory / path;
 }
 
-OpenpiSettings read_openpi(const TomlTable& root, const TomlTable& policy,
-                           std::string_view version_name, const std::filesystem::path& directory,
+OpenpiSettings read_openpi(const TomlTable& root, const std::filesystem::path& directory,
                            const ClusterConfig& cluster) {
+  const TomlTable policy = root.get_table("policy");
   const TomlTable table = policy.get_table("openpi");
   if (cluster.policy.joints.empty()) {
     policy.report_error("joints", R"(required for kind = "openpi")");
@@ -221,56 +220,31 @@ OpenpiSettings read_openpi(const TomlTable& root, const TomlTable& policy,
   settings.ca_path = read_optional_path(table, "ca_file", directory);
   for (const TomlTable& brain_table : root.get_tables("brains")) {
     const BrainId id{brain_table.get_integer("id", 0U, 0, UINT32_MAX)};
-    if (const BrainConfig* brain = cluster.find_brain(id);
-        brain != nullptr && brain->pool == cluster.selected_pool) {
-      settings.servers[id] = read_servers(
-          version_name.empty() ? brain_table
-                               : brain_table.get_table("versions").get_table(version_name),
-          *brain);
+    if (const BrainConfig* brain = cluster.find_brain(id)) {
+      settings.servers[id] = read_servers(brain_table, *brain);
     }
-  }
-  return settings;
-}
-
-// `policy` is the table of the version `version_name`, or the policy table if that is empty.
-ModelAdapter read_model_adapter(const TomlTable& root, const TomlTable& policy,
-                                std::string_view version_name,
-                                const std::filesystem::path& directory,
-                                const ClusterConfig& cluster) {
-  ModelAdapter settings{
-      policy.get_keyword("kind", PolicyKind::kSimulated, {"simulated", "python", "openpi"})};
-  for (const auto& [kind, name] :
-       {std::pair{PolicyKind::kPython, "python"}, std::pair{PolicyKind::kOpenpi, "openpi"}}) {
-    if (settings.kind != kind && policy.has_key(name)) {
-      policy.report_error(name,
-                          fmt::format(R"(this table requires kind = "{}" in [policy{}{}])", name,
-                                      version_name.empty() ? "" : ".versions.", version_name));
-    }
-  }
-  if (settings.kind == PolicyKind::kPython) {
-    settings.python = read_python(policy.get_table("python"));
-  } else if (settings.kind == PolicyKind::kOpenpi) {
-    settings.openpi = read_openpi(root, policy, version_name, directory, cluster);
   }
   return settings;
 }
 
 }  // namespace
 
-AdapterSettings read_adapter_settings(const TomlTable& root, const TomlTable& policy,
-                                      const std::filesystem::path& directory,
+AdapterSettings read_adapter_settings(const TomlTable& root, const std::filesystem::path& directory,
                                       ClusterConfig& cluster) {
-  AdapterSettings settings{read_model_adapter(root, policy, {}, directory, cluster)};
-  for (const auto& entry : cluster.policy.other_versions) {
-    const std::string_view name = decode_default_name(entry.first);
-    const TomlTable table = policy.get_table("versions").get_table(name);
-    if (settings.kind != PolicyKind::kSimulated) {
-      table.require_keys({"kind"});  // The default would drive real arms with the toy planner.
+  const TomlTable policy = root.get_table("policy");
+  AdapterSettings settings{
+      policy.get_keyword("kind", PolicyKind::kSimulated, {"simulated", "python", "openpi"})};
+  for (const auto& [kind, name] :
+       {std::pair{PolicyKind::kPython, "python"}, std::pair{PolicyKind::kOpenpi, "openpi"}}) {
+    if (settings.kind != kind && policy.has_key(name)) {
+      policy.report_error(name,
+                          fmt::format(R"(this table requires kind = "{}" in [policy])", name));
     }
-    settings.other_versions[entry.first] =
-        read_model_adapter(root, table, name, directory, cluster);
   }
-  if (settings.kind == PolicyKind::kOpenpi) {
+  if (settings.kind == PolicyKind::kPython) {
+    settings.python = read_python(policy.get_table("python"));
+  } else if (settings.kind == PolicyKind::kOpenpi) {
+    settings.openpi = read_openpi(root, directory, cluster);
     // The protocol has no batches, so a larger one would only hold back its first results.
     cluster.policy.max_batch = 1;
     cluster.policy.idle_mode = IdleMode::kHold;

@@ -81,29 +81,17 @@ struct OpenpiSettings {
   bool operator==(const OpenpiSettings&) const = default;
 };
 
-// Of one model version.
-struct ModelAdapter {
+struct AdapterSettings {
   PolicyKind kind = PolicyKind::kSimulated;
   PythonSettings python;
   OpenpiSettings openpi;
-  bool operator==(const ModelAdapter&) const = default;
+  bool operator==(const AdapterSettings&) const = default;
 };
 
-// The base class is that of PolicyConfig::version.
-struct AdapterSettings : ModelAdapter {
-  std::map<std::string, ModelAdapter> other_versions{};
-
-  [[nodiscard]] const ModelAdapter& get_adapter(const std::string& version) const {
-    const auto entry = other_versions.find(version);
-    return entry != other_versions.end() ? entry->second : *this;
-  }
-};
-
-// Reads kind, idle, [python] and [openpi] of `policy`, the table of the selected pool, and the
-// openpi_servers of that pool's brains. Requires the rest of `cluster`, and sets its idle_mode, and
-// its max_batch to 1 for openpi. Paths are relative to `directory`.
-AdapterSettings read_adapter_settings(const TomlTable& root, const TomlTable& policy,
-                                      const std::filesystem::path& directory,
+// Reads policy.kind, policy.idle, [policy.python], [policy.openpi] and each brain's openpi_servers.
+// Requires the rest of `cluster`, and sets its idle_mode, and its max_batch to 1 for openpi. Paths
+// are relative to `directory`.
+AdapterSettings read_adapter_settings(const TomlTable& root, const std::filesystem::path& directory,
                                       ClusterConfig& cluster);
 
 }  // namespace fleetbrain

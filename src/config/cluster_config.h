@@ -6,15 +6,11 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <utility>
 #include <vector>
 
-#include "config/simulated_effect.h"
 #include "fleetbrain/identifiers.h"
 #include "fleetbrain/motion.h"
 #include "fleetbrain/time.h"
-#include "support/common/check.h"
-#include "support/common/default_name.h"
 #include "support/common/endpoint.h"
 
 namespace fleetbrain {
@@ -32,7 +28,6 @@ struct BrainConfig {
   std::string robot_name;
   std::string peer_name;
   std::string api_name;
-  std::string pool{kDefaultName};
 
   [[nodiscard]] bool lacks_robot_endpoint() const {
     return !robot_name.empty() && robot_endpoint == Endpoint{};
@@ -47,16 +42,6 @@ struct SiteConfig {
   std::vector<BrainId> replicas;
   // Sizes the site's fraction of the pool. It is an estimate, not a limit.
   std::uint32_t expected_robot_count = 0;
-  // Its parts by pool. If empty, each pool is divided by expected_robot_count.
-  std::map<std::string, std::uint32_t, std::less<>> pool_robot_counts{};
-
-  [[nodiscard]] std::uint32_t get_expected_robot_count(std::string_view pool) const {
-    if (pool_robot_counts.empty()) {
-      return expected_robot_count;
-    }
-    const auto entry = pool_robot_counts.find(pool);
-    return entry != pool_robot_counts.end() ? entry->second : 0;
-  }
 };
 
 struct ControlConfig {
@@ -80,8 +65,6 @@ struct SimulatedPolicyConfig {
   Duration stall = 50ms;
   // Unless empty, it replaces batch_base and per_robot: a batch is padded to the next listed size.
   std::map<std::uint32_t, Duration> batch_times;
-  Duration warm_up{};
-  std::optional<InputEffect> effect{};  // Of every input, which simulates a defective version.
 
   // A batch above the largest listed size takes that size's time for each part.
   [[nodiscard]] Duration get_mean_batch_time(std::uint32_t size) const {
@@ -105,32 +88,6 @@ struct PolicyConfig {
   std::vector<JointSpecification> joints;
   SimulatedPolicyConfig simulated;
   IdleMode idle_mode = IdleMode::kRun;
-  // The model version of the policy table itself, which a site runs until its first rollout. As in
-  // support/common/default_name.h, it is empty for "default".
-  std::string version{};
-  std::map<std::string, SimulatedPolicyConfig, std::less<>> other_versions{};
-
-  [[nodiscard]] bool has_version(std::string_view name) const {
-    return name == version || other_versions.contains(name);
-  }
-  // Starts with `version`.
-  [[nodiscard]] std::vector<std::string> list_versions() const {
-    std::vector<std::string> names = {version};
-    for (const auto& entry : other_versions) {
-      names.push_back(entry.first);
-    }
-    return names;
-  }
-  [[nodiscard]] const SimulatedPolicyConfig& get_simulated(std::string_view name) const {
-    const auto entry = other_versions.find(name);
-    return entry != other_versions.end() ? entry->second : simulated;
-  }
-};
-
-struct PoolConfig {
-  std::string name{kDefaultName};
-  ControlConfig control;
-  PolicyConfig policy;
 };
 
 struct TaskConfig {
@@ -155,38 +112,9 @@ struct TaskConfig {
 struct ClusterConfig {
   std::vector<BrainConfig> brains;  // Sorted by id.
   std::vector<SiteConfig> sites;
-  // Of the selected pool, which is a brain's own, and the default pool in every other program.
   ControlConfig control;
   PolicyConfig policy;
   TaskConfig tasks;
-  std::string selected_pool{kDefaultName};
-  std::vector<PoolConfig> other_pools{};
-
-  // Requires has_pool(name).
-  void select_pool(std::string_view name) {
-    if (name == selected_pool) {
-      return;
-    }
-    const auto pool = std::ranges::find(other_pools, name, &PoolConfig::name);
-    CHECK(pool != other_pools.end());
-    std::swap(pool->name, selected_pool);
-    std::swap(pool->control, control);
-    std::swap(pool->policy, policy);
-  }
-  [[nodiscard]] bool has_pool(std::string_view name) const {
-    return name == selected_pool || std::ranges::count(other_pools, name, &PoolConfig::name) > 0;
-  }
-  // The default pool, and then the others by name.
-  [[nodiscard]] std::vector<PoolConfig> list_pools() const {
-    std::vector<PoolConfig> pools = other_pools;
-    pools.push_back({selected_pool, control, policy});
-    std::ranges::sort(pools, {},
-                      [](const PoolConfig& pool) { return encode_default_name(pool.name); });
-    return pools;
-  }
-  [[nodiscard]] std::size_t count_brains(std::string_view pool) const {
-    return static_cast<std::size_t>(std::ranges::count(brains, pool, &BrainConfig::pool));
-  }
 
   // Each returns nullptr if there is no match.
   [[nodiscard]] const BrainConfig* find_brain(BrainId id) const {

@@ -3,7 +3,6 @@
 #include <cstddef>
 #include <cstdint>
 #include <filesystem>
-#include <map>
 #include <string>
 #include <string_view>
 
@@ -32,14 +31,11 @@ struct ConfigFile {
   // With empty cluster.policy.joints, the server uses the joints of the simulated arm.
   ClusterConfig cluster;
   ServerSettings server;
-  AdapterSettings adapter;  // Of cluster.selected_pool.
+  AdapterSettings adapter;
   // Where the file was loaded from.
   std::filesystem::path path;
   std::string digest;  // compute_text_digest of the loaded text.
-  std::map<std::string, AdapterSettings> other_adapters{};  // Of cluster.other_pools, by name.
 
-  // Requires cluster.has_pool(name).
-  void select_pool(const std::string& name);
   [[nodiscard]] std::filesystem::path get_secrets_directory() const {
     return path.parent_path() / server.secrets_directory;
   }
@@ -53,7 +49,7 @@ Result<ConfigFile> parse_config_file(std::string_view text, const std::filesyste
 // Checks the name of a site or a token. A valid name needs no escaping in a URL or a metric label.
 Result<> validate_name(std::string_view name);
 
-// Returns commented TOML that parse_config_file reads back as `config`, but for its adapters.
+// Returns commented TOML that parse_config_file reads back as `config`, but for its `adapter`.
 std::string render_config_file(const ConfigFile& config);
 // Returns one [[sites]] table, which can be appended to a configuration file.
 std::string render_site(const SiteConfig& site);

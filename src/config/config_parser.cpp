@@ -11,7 +11,6 @@
 #include "config/file_digests.h"
 #include "config/horizon_check.h"
 #include "support/common/check.h"
-#include "support/common/default_name.h"
 #include "support/common/file.h"
 #include "support/common/text.h"
 #include "support/toml/toml_reader.h"
@@ -21,7 +20,6 @@ namespace {
 
 constexpr std::int64_t kMaxId = 1'000'000;
 constexpr std::size_t kMaxReplicaCount = 9;
-constexpr std::size_t kMaxPoolCount = 64;
 
 template <typename Value>
 void require_unique(std::set<Value>& seen_values, const Value& value, const TomlTable& table,
@@ -76,40 +74,12 @@ void read_tasks(const TomlTable& table, TaskConfig& tasks) {
   }
 }
 
-void read_simulated_policy(const TomlTable& table, std::uint32_t max_batch,
-                           SimulatedPolicyConfig& policy) {
+void read_simulated_policy(const TomlTable& table, SimulatedPolicyConfig& policy) {
   policy.batch_base = table.get_duration("batch_base_ms", policy.batch_base, 0, 1e7);
   policy.per_robot = table.get_duration("per_robot_ms", policy.per_robot, 0, 1e7);
   policy.jitter_sigma = table.get_number("jitter_sigma", policy.jitter_sigma, 0, 10);
   policy.stall_probability = table.get_number("stall_probability", policy.stall_probability, 0, 1);
   policy.stall = table.get_duration("stall_ms", policy.stall, 0, 1e7);
-  policy.batch_times = read_batch_times(table, max_batch);
-  policy.warm_up = table.get_duration("warm_up_ms", policy.warm_up, 0, 1e7);
-  if (table.has_key("effect")) {
-    policy.effect = table.get_keyword("effect", InputEffect::kRefuse, kEffectNames);
-  }
-}
-
-void read_versions(const TomlTable& table, PolicyConfig& policy) {
-  constexpr std::size_t kMaxVersionCount = 64;
-  const std::string own_name = table.get_string("version", kDefaultName);
-  if (const auto valid = validate_name(own_name); !valid) {
-    table.report_error("version", valid.error().message);
-  }
-  policy.version = encode_default_name(own_name);
-  const TomlTable versions = table.get_table("versions");
-  for (const std::string& name : versions.get_keys()) {
-    if (const auto valid = validate_name(name); !valid) {
-      versions.report_error(name, valid.error().message);
-    } else if (name == own_name) {
-      versions.report_error(name, "the policy table itself has this version");
-    } else if (policy.other_versions.size() == kMaxVersionCount) {
-      versions.report_error(name, fmt::format("expected at most {} versions", kMaxVersionCount));
-    } else {
-      read_simulated_policy(versions.get_table(name).get_table("simulated"), policy.max_batch,
-                            policy.other_versions[encode_default_name(name)]);
-    }
-  }
 }
 
 JointSpecification read_joint(const TomlTable& table) {
@@ -129,8 +99,8 @@ JointSpecification read_joint(const TomlTable& table) {
 
 void read_policy(const TomlTable& table, PolicyConfig& policy) {
   policy.max_batch = table.get_integer("max_batch", policy.max_batch, 1, 4096);
-  read_simulated_policy(table.get_table("simulated"), policy.max_batch, policy.simulated);
-  read_versions(table, policy);
+  read_simulated_policy(table.get_table("simulated"), policy.simulated);
+  policy.simulated.batch_times = read_batch_times(table.get_table("simulated"), policy.max_batch);
   std::set<std::string> names;
   for (const TomlTable& joint_table : table.get_tables("joints")) {
     policy.joints.push_back(read_joint(joint_table));
@@ -157,29 +127,6 @@ Endpoint read_ip_address(const TomlTable& table, std::string_view key) {
   return *endpoint;
 }
 
-void read_pool_names(const TomlTable& table, ClusterConfig& cluster) {
-  for (const std::string& name : table.get_keys()) {
-    if (const auto valid = validate_name(name); !valid) {
-      table.report_error(name, valid.error().message);
-    } else if (name == kDefaultName) {
-      table.report_error(name, "[control] and [policy] define the default pool");
-    } else if (cluster.other_pools.size() == kMaxPoolCount) {
-      table.report_error(name, fmt::format("expected at most {} named pools", kMaxPoolCount));
-    } else {
-      cluster.other_pools.push_back({.name = name});
-    }
-  }
-}
-
-// Reports an error for `key` unless the pool `name` exists.
-bool check_pool_name(const TomlTable& table, std::string_view key, const std::string& name,
-                     const ClusterConfig& cluster) {
-  if (!cluster.has_pool(name)) {
-    table.report_error(key, "no [pools.NAME] table has the name " + quote_toml_string(name));
-  }
-  return cluster.has_pool(name);
-}
-
 void read_brains(const TomlTable& root, ClusterConfig& cluster) {
   std::set<BrainId> ids;
   std::set<std::pair<bool, std::string>> addresses;
@@ -199,10 +146,6 @@ void read_brains(const TomlTable& root, ClusterConfig& cluster) {
                      field.key);
     }
     require_unique(ids, brain.id, table, "id");
-    if (const std::string pool = table.get_string("pool", kDefaultName);
-        check_pool_name(table, "pool", pool, cluster)) {
-      brain.pool = pool;
-    }
   }
   if (cluster.brains.empty()) {
     root.report_error("brains", "required key is missing");
@@ -239,31 +182,18 @@ std::vector<BrainId> read_replicas(const TomlTable& table, const ClusterConfig& 
   return replicas;
 }
 
-void read_expected_robots(const TomlTable& table, const ClusterConfig& cluster, SiteConfig& site) {
-  constexpr std::int64_t kMaxRobotCount = 10'000'000;
-  site.expected_robot_count = table.get_integer("expected_robots", 0U, 0, kMaxRobotCount);
-  const TomlTable pools = table.get_table("pool_robots");
-  std::uint32_t total_count = 0;
-  for (const std::string& name : pools.get_keys()) {
-    if (check_pool_name(pools, name, name, cluster)) {
-      total_count += site.pool_robot_counts[name] = pools.get_integer(name, 0U, 0, kMaxRobotCount);
-    }
-  }
-  site.expected_robot_count = std::max(site.expected_robot_count, total_count);
-}
-
 void read_sites(const TomlTable& root, ClusterConfig& cluster) {
   std::set<SiteId> ids;
   std::set<std::string> names;
   std::set<std::uint64_t> group_ids;
   for (const TomlTable& table : root.get_tables("sites")) {
     table.require_keys({"id", "name", "group_id", "replicas"});
-    SiteConfig& site =
-        cluster.sites.emplace_back(SiteConfig{.id = SiteId{table.get_integer("id", 0U, 0, kMaxId)},
-                                              .name = table.get_string("name"),
-                                              .group_id = read_group_id(table),
-                                              .replicas = read_replicas(table, cluster)});
-    read_expected_robots(table, cluster, site);
+    const SiteConfig& site = cluster.sites.emplace_back(SiteConfig{
+        .id = SiteId{table.get_integer("id", 0U, 0, kMaxId)},
+        .name = table.get_string("name"),
+        .group_id = read_group_id(table),
+        .replicas = read_replicas(table, cluster),
+        .expected_robot_count = table.get_integer("expected_robots", 0U, 0, 10'000'000)});
     if (const auto valid = validate_name(site.name); !valid) {
       table.report_error("name", valid.error().message);
     }
@@ -273,48 +203,20 @@ void read_sites(const TomlTable& root, ClusterConfig& cluster) {
   }
 }
 
-// Requires the brains.
-void read_pools(const TomlTable& root, const TomlTable& pools, ConfigFile& config) {
-  std::vector<TomlTable> policies;
-  bool has_real_policy = false;
-  for (const PoolConfig& pool : config.cluster.list_pools()) {
-    config.select_pool(pool.name);
-    const TomlTable table = pool.name == kDefaultName ? root : pools.get_table(pool.name);
-    const TomlTable& policy = policies.emplace_back(table.get_table("policy"));
-    read_control(table.get_table("control"), config.cluster.control);
-    read_policy(policy, config.cluster.policy);
-    config.adapter = read_adapter_settings(root, policy, config.path.parent_path(), config.cluster);
-    has_real_policy |= config.adapter.kind != PolicyKind::kSimulated;
-  }
-  config.select_pool(std::string(kDefaultName));
-  if (has_real_policy) {
-    for (const TomlTable& policy : policies) {
-      policy.require_keys({"kind"});  // The default would drive real arms with the toy planner.
-    }
-  }
-}
-
 void read_config(const TomlTable& root, ConfigFile& config) {
   static_cast<void>(root.get_integer("format_version", kConfigFormatVersion, kConfigFormatVersion,
                                      kConfigFormatVersion));
   read_server(root.get_table("server"), config.server);
   read_api(root.get_table("api"), config.server.api);
+  read_control(root.get_table("control"), config.cluster.control);
   read_tasks(root.get_table("tasks"), config.cluster.tasks);
-  const TomlTable pools = root.get_table("pools");
-  read_pool_names(pools, config.cluster);
+  read_policy(root.get_table("policy"), config.cluster.policy);
   read_brains(root, config.cluster);
   read_sites(root, config.cluster);
-  read_pools(root, pools, config);
+  config.adapter = read_adapter_settings(root, config.path.parent_path(), config.cluster);
 }
 
 }  // namespace
-
-void ConfigFile::select_pool(const std::string& name) {
-  other_adapters[cluster.selected_pool] = std::move(adapter);
-  adapter = std::move(other_adapters[name]);
-  other_adapters.erase(name);
-  cluster.select_pool(name);
-}
 
 Result<> validate_name(std::string_view name) {
   if (!is_valid_name(name)) {

@@ -4,7 +4,6 @@
 #include "config/brain_addresses.h"
 #include "config/config_file.h"
 #include "config/config_keywords.h"
-#include "support/common/default_name.h"
 #include "support/toml/toml_reader.h"
 
 namespace fleetbrain {
@@ -35,10 +34,10 @@ std::string render_optional(std::string_view key, std::optional<double> value, d
   return fmt::format("{}{} = {}", value ? "" : "# ", key, value.value_or(example));
 }
 
-std::string render_control(std::string_view prefix, const ControlConfig& control) {
+std::string render_control(const ControlConfig& control) {
   return fmt::format(
       R"(
-[{}control]
+[control]
 rate_hz = {}  # Chunk requests per second of each robot.
 min_rate_hz = {}  # In overload the rate drops to this before any robot is sent local.
 horizon_ms = {}  # A chunk expires this long after its observation.
@@ -46,7 +45,7 @@ horizon_ms = {}  # A chunk expires this long after its observation.
 {}  # Its lowest rate. Default: derived from the horizon and the delay.
 {}  # Marks the packets to robots, from 0 to 63. Default: 0.
 )",
-      prefix, control.rate_hz, control.min_rate_hz, to_milliseconds(control.horizon),
+      control.rate_hz, control.min_rate_hz, to_milliseconds(control.horizon),
       render_optional("idle_rate_hz", control.idle_rate_hz, control.rate_hz),
       render_optional("min_idle_rate_hz", control.min_idle_rate_hz, control.min_rate_hz),
       render_optional("dscp",
@@ -76,9 +75,9 @@ permit_duration_s = {}  # How long a robot may take from requesting a permit to 
           tasks.retention ? std::optional<double>(tasks.retention->count()) : std::nullopt, 90));
 }
 
-std::string render_joint(std::string_view prefix, const JointSpecification& joint) {
+std::string render_joint(const JointSpecification& joint) {
   return fmt::format(R"(
-[[{}policy.joints]]
+[[policy.joints]]
 name = {}
 type = "{}"
 min_position = {}
@@ -86,54 +85,36 @@ max_position = {}
 max_velocity = {}
 max_acceleration = {}
 )",
-                     prefix, quote_toml_string(joint.name),
+                     quote_toml_string(joint.name),
                      kJointTypeNames.at(static_cast<std::size_t>(joint.type)), joint.min_position,
                      joint.max_position, joint.max_velocity, joint.max_acceleration);
 }
 
-std::string render_simulated_policy(const SimulatedPolicyConfig& simulated) {
-  std::string text = fmt::format(R"(batch_base_ms = {}
-per_robot_ms = {}
-jitter_sigma = {}
-stall_probability = {}
-stall_ms = {}
-)",
-                                 to_milliseconds(simulated.batch_base),
-                                 to_milliseconds(simulated.per_robot), simulated.jitter_sigma,
-                                 simulated.stall_probability, to_milliseconds(simulated.stall));
-  if (simulated.warm_up > 0s) {
-    text += fmt::format("warm_up_ms = {}\n", to_milliseconds(simulated.warm_up));
-  }
-  if (simulated.effect) {
-    text += fmt::format("effect = \"{}\"\n",
-                        kEffectNames.at(static_cast<std::size_t>(*simulated.effect)));
-  }
-  return text + render_batch_times(simulated.batch_times);
-}
-
-std::string render_policy(std::string_view prefix, const PolicyConfig& policy) {
-  std::string text = fmt::format(R"(
-[{}policy]
+std::string render_policy(const PolicyConfig& policy) {
+  const SimulatedPolicyConfig& simulated = policy.simulated;
+  std::string text =
+      fmt::format(R"(
+[policy]
 kind = "simulated"  # Or python or openpi; see docs/policies.md.
-version = "{}"  # docs/rollouts.md describes further versions.
 max_batch = {}  # Robots in one call of the policy.
 {}idle = "hold"  # Skips the policy for an arm at rest without a task. Default: run; hold for openpi.
 
 # Batch time = (batch_base_ms + per_robot_ms * size) * lognormal jitter, plus occasional stalls.
-[{}policy.simulated]
-{})",
-                                 prefix, decode_default_name(policy.version), policy.max_batch,
-                                 policy.idle_mode == IdleMode::kHold ? "" : "# ", prefix,
-                                 render_simulated_policy(policy.simulated));
-  for (const auto& [version, simulated] : policy.other_versions) {
-    text += fmt::format("\n[{}policy.versions.{}.simulated]\n{}", prefix,
-                        decode_default_name(version), render_simulated_policy(simulated));
-  }
-  text += R"(
+[policy.simulated]
+batch_base_ms = {}
+per_robot_ms = {}
+jitter_sigma = {}
+stall_probability = {}
+stall_ms = {}
+{}
 # One [[policy.joints]] table for each joint that the policy drives; none means the simulated arm.
-)";
+)",
+                  policy.max_batch, policy.idle_mode == IdleMode::kHold ? "" : "# ",
+                  to_milliseconds(simulated.batch_base), to_milliseconds(simulated.per_robot),
+                  simulated.jitter_sigma, simulated.stall_probability,
+                  to_milliseconds(simulated.stall), render_batch_times(simulated.batch_times));
   for (const JointSpecification& joint : policy.joints) {
-    text += render_joint(prefix, joint);
+    text += render_joint(joint);
   }
   return text;
 }
@@ -141,9 +122,6 @@ max_batch = {}  # Robots in one call of the policy.
 std::string render_brain(const BrainConfig& brain) {
   std::string text = fmt::format("\n[[brains]]\nid = {}\nrack = {}\nworkers = {}\n", brain.id.value,
                                  brain.rack, brain.worker_count);
-  if (brain.pool != kDefaultName) {
-    text += fmt::format("pool = \"{}\"\n", brain.pool);
-  }
   for (const BrainAddressField& field : kBrainAddressFields) {
     text += fmt::format("{} = \"{}\"\n", field.key, format_brain_address(brain, field));
   }
@@ -158,10 +136,6 @@ std::string render_site(const SiteConfig& site) {
   for (const BrainId id : site.replicas) {
     replicas.push_back(id.value);
   }
-  std::string pool_lines;
-  for (const auto& [pool, robot_count] : site.pool_robot_counts) {
-    pool_lines += fmt::format("pool_robots.{} = {}\n", pool, robot_count);
-  }
   return fmt::format(R"(
 [[sites]]
 id = {}
@@ -169,9 +143,9 @@ name = {}
 group_id = "{:016x}"
 replicas = [{}]
 expected_robots = {}
-{})",
+)",
                      site.id.value, quote_toml_string(site.name), site.group_id,
-                     fmt::join(replicas, ", "), site.expected_robot_count, pool_lines);
+                     fmt::join(replicas, ", "), site.expected_robot_count);
 }
 
 std::string render_config_file(const ConfigFile& config) {
@@ -180,11 +154,8 @@ std::string render_config_file(const ConfigFile& config) {
       "# Validate a change with `fleetbrain config check`.\n"
       "format_version = {}\n",
       kConfigFormatVersion);
-  text += render_server(config.server) + render_tasks(config.cluster.tasks);
-  for (const PoolConfig& pool : config.cluster.list_pools()) {
-    const std::string prefix = pool.name == kDefaultName ? "" : "pools." + pool.name + ".";
-    text += render_control(prefix, pool.control) + render_policy(prefix, pool.policy);
-  }
+  text += render_server(config.server) + render_control(config.cluster.control) +
+          render_tasks(config.cluster.tasks) + render_policy(config.cluster.policy);
   text +=
       "\n# A rack is a failure domain, and a worker is an accelerator. robot_address is UDP and\n"
       "# peer_address is TCP. api_address is HTTP on a loopback address, and HTTPS on any other.\n";

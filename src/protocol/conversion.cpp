@@ -24,7 +24,6 @@ std::size_t get_element_bytes(ElementType type) {
     case ElementType::kBool:
       return 1;
     case ElementType::kUint16:
-    case ElementType::kFloat16:
       return 2;
     case ElementType::kInt32:
     case ElementType::kFloat32:

@@ -6,10 +6,10 @@
 
 #include "fleetbrain/time.h"
 #include "proto/load.pb.h"
-#include "protocol/isolation_state.h"
 
 namespace fleetbrain {
 
+inline constexpr Duration kMaxQuarantineDuration = 1h;
 // An ended quarantine is relayed for this long, so that the pool learns of an early end.
 inline constexpr Duration kEndedQuarantineLifetime = 2s;
 

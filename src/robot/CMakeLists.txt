@@ -1,2 +1,2 @@
-fleetbrain_add_library(robot fleetbrain::protocol Threads::Threads ZLIB::ZLIB)
+fleetbrain_add_library(robot fleetbrain::protocol Threads::Threads)
 target_compile_definitions(fleetbrain_robot PRIVATE FLEETBRAIN_SDK_VERSION="${PROJECT_VERSION}")

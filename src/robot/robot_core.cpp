@@ -13,9 +13,6 @@
 namespace fleetbrain {
 namespace {
 
-// A timer that is this late shows a pause of the process, and not the host's scheduling.
-constexpr Duration kMinPauseTime = 50ms;
-
 // Chunks wait for less than the horizon; the constant covers the running chunk, its predecessor
 // and extra requests.
 std::size_t get_chunk_slot_count(const RobotOptions& options) {
@@ -35,7 +32,6 @@ struct RobotCore::Implementation {
         executor(*options, shared, fallback),
         message_sender(*options, credentials, random, environment),
         leases(message_sender, random.draw_integer()),
-        inputs(options->horizon, message_sender, leases),
         journal(journal_content, environment),
         attempts(shared, journal),
         grips(options->joints, shared, journal, attempts),
@@ -43,7 +39,7 @@ struct RobotCore::Implementation {
         ledger(get_context(environment), chunks, journal, credentials.seed_endpoints, random) {}
 
   SessionContext get_context(RobotEnvironment& environment) {
-    return {*options, shared, environment, message_sender, leases, inputs, attempts, counters};
+    return {*options, shared, environment, message_sender, leases, attempts, counters};
   }
 
   void read_tick_events() {
@@ -56,7 +52,6 @@ struct RobotCore::Implementation {
 
   void dispatch_message(RobotTime now, const Endpoint& source,
                         const proto::DownlinkMessage& message) {
-    inputs.handle_message(now, message);
     switch (message.body_case()) {
       case proto::DownlinkMessage::kChunk:
         return chunks.handle_chunk(now, message.chunk());
@@ -78,23 +73,9 @@ struct RobotCore::Implementation {
     }
   }
 
-  [[nodiscard]] RobotTime get_next_deadline() const {
-    return std::min({chunks.get_next_deadline(), leases.get_next_deadline(),
-                     journal.get_next_deadline(), ledger.get_next_deadline(),
-                     message_sender.get_next_deadline(), inputs.get_next_deadline()});
-  }
-
-  void detect_pause(RobotTime now) {
-    if (now - kMinPauseTime > std::exchange(call_time, now) &&
-        now - kMinPauseTime > get_next_deadline()) {
-      message_sender.record_pause(now);
-    }
-  }
-
   void run_due_work(RobotTime now) {
-    inputs.handle_timeout(now, chunks.get_round_trip());
     chunks.handle_timeout(now);
-    if (leases.send_due_probes(now, chunks.get_round_trip(), chunks.get_awaited_sequence(now)) &&
+    if (leases.send_due_probes(now, chunks.get_round_trip(), chunks.get_awaited_sequence()) &&
         leases.get_detector().needs_reference_probe()) {
       ledger.get_router().probe_reference_brains(now);
     }
@@ -109,13 +90,11 @@ struct RobotCore::Implementation {
   RobotCounters counters;
   MessageSender message_sender;
   GrantManager leases;
-  InputTracker inputs;
   OutcomeJournal journal;
   AttemptTracker attempts;
   GripRecorder grips;
   ChunkSession chunks;
   LedgerSession ledger;
-  RobotTime call_time = RobotTime::max();  // Of the newest datagram or timeout.
 };
 
 RobotCore::RobotCore(std::shared_ptr<const RobotOptions> options,
@@ -161,11 +140,6 @@ bool RobotCore::settle_attempt(PickOutcome outcome, const OutcomeDetails& detail
   return implementation_->executor.get_permit_gate().settle_attempt(outcome, details);
 }
 
-bool RobotCore::is_outcome_unknown() const noexcept {
-  return implementation_->shared.attempt_progress.load(std::memory_order_relaxed).stage ==
-         AttemptProgress::Stage::kUnknown;
-}
-
 void RobotCore::return_unused_permit() noexcept {
   implementation_->executor.get_permit_gate().return_unused_permit();
 }
@@ -175,14 +149,6 @@ std::uint64_t RobotCore::notify_scene_change() noexcept {
   const std::uint64_t version = shared.scene_version.fetch_add(1, std::memory_order_acq_rel) + 1;
   shared.raise_event();
   return version;
-}
-
-bool RobotCore::set_speed_scale(double scale) noexcept {
-  const bool is_valid = scale >= 0.05 && scale <= 1;
-  if (is_valid) {
-    implementation_->shared.speed_scale.store(static_cast<float>(scale), std::memory_order_relaxed);
-  }
-  return is_valid;
 }
 
 void RobotCore::set_accepting_tasks(bool is_accepting) noexcept {
@@ -214,7 +180,6 @@ void RobotCore::prefetch_state() const {
 
 void RobotCore::handle_datagram(RobotTime now, const Endpoint& source, std::string_view packet) {
   Implementation& core = *implementation_;
-  core.detect_pause(now);
   proto::DownlinkMessage message;
   const auto status = core.message_sender.receive_packet(now, source, packet, message);
   if (status == Channel::ReceiveStatus::kRejected) {
@@ -232,7 +197,6 @@ void RobotCore::handle_datagram(RobotTime now, const Endpoint& source, std::stri
 }
 
 void RobotCore::handle_timeout(RobotTime now) {
-  implementation_->detect_pause(now);
   implementation_->read_tick_events();
   implementation_->run_due_work(now);
 }
@@ -250,7 +214,12 @@ bool RobotCore::has_permit() const {
   return implementation_->attempts.get_permitted_attempt() != AttemptNumber{};
 }
 
-RobotTime RobotCore::get_next_deadline() const { return implementation_->get_next_deadline(); }
+RobotTime RobotCore::get_next_deadline() const {
+  const Implementation& core = *implementation_;
+  return std::min({core.chunks.get_next_deadline(), core.leases.get_next_deadline(),
+                   core.journal.get_next_deadline(), core.ledger.get_next_deadline(),
+                   core.message_sender.get_next_deadline()});
+}
 
 void RobotCore::add_tick_status(RobotStatus& status) const {
   fleetbrain::add_tick_status(implementation_->shared, implementation_->options->joints, status);
@@ -270,8 +239,7 @@ RobotStatus RobotCore::get_session_status(RobotTime now) const {
   const SessionState state = core.ledger.get_state(now);
   return {
       .state = state,
-      .refusal = core.ledger.get_boot_refusal().empty() ? core.chunks.get_refusal(state)
-                                                        : core.ledger.get_boot_refusal(),
+      .refusal = core.chunks.get_refusal(state),
       .boot_count = core.leases.get_boot_count(),
       .epoch = core.leases.get_active_epoch(),
       .owner_id = get_brain_id(core.leases.get_active_grant()),

@@ -37,8 +37,6 @@ class RobotCore {
   bool use_permit(RobotTime now) noexcept;
   bool report_outcome(PickOutcome outcome, const OutcomeDetails& details = {}) noexcept;
   bool settle_attempt(PickOutcome outcome, const OutcomeDetails& details = {}) noexcept;
-  // The newest accepted outcome is kUnknown, which kFailed becomes while a gripper is tightening.
-  [[nodiscard]] bool is_outcome_unknown() const noexcept;
   // For an orderly shutdown: lets the ledger requeue a task whose gripper has not started to close.
   void return_unused_permit() noexcept;
 
@@ -46,7 +44,6 @@ class RobotCore {
   // Returns the new scene version, which requests carry from then on. The first version is 0.
   std::uint64_t notify_scene_change() noexcept;
   void set_accepting_tasks(bool is_accepting) noexcept;
-  bool set_speed_scale(double scale) noexcept;
   void set_activity_mode(ActivityMode mode) noexcept;
   // True if a function above has left work for the session half: call handle_timeout soon.
   [[nodiscard]] bool has_pending_events() const noexcept;

@@ -118,9 +118,6 @@ Result<> validate_robot_options(const RobotOptions& options) {
   }
   const Result<std::string> labels = make_label_set(options.labels);
   RETURN_IF_ERROR(labels);
-  if (!is_valid_name(options.pool)) {
-    return Error{"pool=\"" + options.pool + R"(", expected 1 to 64 letters, digits, "_" and "-")"};
-  }
   if (options.access_point.size() > kMaxAccessPointBytes) {
     return Error{"access_point has " + std::to_string(options.access_point.size()) +
                  " bytes, expected at most " + std::to_string(kMaxAccessPointBytes)};

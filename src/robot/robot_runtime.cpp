@@ -9,7 +9,6 @@
 #include "robot/observation/observation_pipeline.h"
 #include "robot/picks/journal_file.h"
 #include "robot/platform/robot_socket.h"
-#include "robot/recording/recorder.h"
 #include "robot/robot_core.h"
 #include "robot/seed_refresher.h"
 #include "support/common/check.h"
@@ -48,11 +47,6 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
         journal_file_(std::move(journal_file)),
         socket_(std::move(socket)),
         seeds_(credentials),
-        recorder_(options_.recording.directory.empty()
-                      ? nullptr
-                      : std::make_unique<Recorder>(options_.recording, robot_options,
-                                                   credentials.identity.site_id,
-                                                   credentials.identity.robot_id)),
         core_(std::make_shared<const RobotOptions>(std::move(robot_options)), credentials,
               journal_file_.get_initial_content(), random_, *this, options_.fallback),
         status_(core_.get_session_status(read_robot_clock())),
@@ -74,18 +68,6 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
     return result;
   }
 
-  // nullptr if recording is off.
-  Recorder* get_recorder() const noexcept { return recorder_.get(); }
-  // Passes `is_accepted` through.
-  bool handle_outcome(bool is_accepted, PickOutcome outcome,
-                      const OutcomeDetails& details) const noexcept {
-    if (is_accepted && recorder_ != nullptr) {
-      recorder_->get_buffer().add_outcome(
-          core_.is_outcome_unknown() ? PickOutcome::kUnknown : outcome, details.reason);
-    }
-    return wake_session(is_accepted);
-  }
-
   bool is_inherited() const noexcept { return !socket_.is_open(); }
 
   RobotStatus get_status() const {
@@ -94,10 +76,8 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
       return {.state = SessionState::kFenced,
               .refusal = "the runtime belongs to the parent process"};
     }
-    RecordingStatus recording = recorder_ != nullptr ? recorder_->get_status() : RecordingStatus{};
     const std::lock_guard lock(status_mutex_);
     RobotStatus status = status_;
-    status.recording = std::move(recording);
     core_.add_tick_status(status);
     return status;
   }
@@ -198,28 +178,11 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
 
   SensorFrame get_oldest_frame() const override { return observations_.get_oldest_frame(); }
 
-  bool is_recording() const override { return recorder_ != nullptr; }
-
-  void observe_uplink(RobotTime now, const Endpoint& /*destination*/,
-                      const proto::UplinkMessage& message) override {
-    if (recorder_ != nullptr) {
-      recorder_->get_buffer().add_uplink(now, message);
-    }
-  }
-
-  void observe_downlink(RobotTime now, const Endpoint& /*source*/,
-                        const proto::DownlinkMessage& message) override {
-    if (recorder_ != nullptr) {
-      recorder_->get_buffer().add_downlink(now, message);
-    }
-  }
-
   RuntimeOptions options_;
   JournalFile journal_file_;
   RobotSocket socket_;
   SeedRefresher seeds_;
   SecureRandom random_{generate_secret_key()};
-  std::unique_ptr<Recorder> recorder_;
   RobotCore core_;
   ObservationPipeline observations_{options_, [this] { socket_.interrupt_wait(); }};
   std::atomic<bool> is_journal_write_done_ = false;
@@ -234,7 +197,6 @@ Result<std::unique_ptr<RobotRuntime>> RobotRuntime::start_runtime(RobotOptions r
                                                                   RuntimeOptions runtime_options) {
   RETURN_IF_ERROR(validate_robot_options(robot_options));
   RETURN_IF_ERROR(validate_jpeg_options(runtime_options.jpeg));
-  RETURN_IF_ERROR(prepare_recording_options(runtime_options.recording));
   const Result<RobotCredentials> credentials = read_credentials(runtime_options.credentials_path);
   RETURN_IF_ERROR(credentials);
   Result<JournalFile> journal_file = JournalFile::open_journal(runtime_options.journal_path);
@@ -270,11 +232,7 @@ TICK_CODE TickOutput RobotRuntime::compute_command(RobotTime now, const JointSta
                                                    Duration tick_time) noexcept {
   RobotCore& core = implementation_->get_core();
   core.prefetch_tick();
-  const TickOutput output = core.compute_command(now, measured_state, tick_time);
-  if (Recorder* recorder = implementation_->get_recorder()) {
-    recorder->get_buffer().add_tick(now, measured_state, output);
-  }
-  return output;
+  return core.compute_command(now, measured_state, tick_time);
 }
 
 void RobotRuntime::reset_motion() noexcept { implementation_->get_core().reset_motion(); }
@@ -292,22 +250,18 @@ bool RobotRuntime::use_permit(RobotTime now) noexcept {
 }
 
 bool RobotRuntime::report_outcome(PickOutcome outcome, const OutcomeDetails& details) noexcept {
-  return implementation_->handle_outcome(
-      implementation_->get_core().report_outcome(outcome, details), outcome, details);
+  return implementation_->wake_session(
+      implementation_->get_core().report_outcome(outcome, details));
 }
 
 bool RobotRuntime::settle_attempt(PickOutcome outcome, const OutcomeDetails& details) noexcept {
-  return implementation_->handle_outcome(
-      implementation_->get_core().settle_attempt(outcome, details), outcome, details);
+  return implementation_->wake_session(
+      implementation_->get_core().settle_attempt(outcome, details));
 }
 
 void RobotRuntime::notify_scene_change() noexcept {
   implementation_->get_core().notify_scene_change();
   implementation_->wake_session();
-}
-
-bool RobotRuntime::set_speed_scale(double scale) noexcept {
-  return implementation_->get_core().set_speed_scale(scale);
 }
 
 void RobotRuntime::set_accepting_tasks(bool is_accepting) noexcept {
@@ -316,14 +270,6 @@ void RobotRuntime::set_accepting_tasks(bool is_accepting) noexcept {
 
 void RobotRuntime::set_activity_mode(ActivityMode mode) noexcept {
   implementation_->get_core().set_activity_mode(mode);
-}
-
-bool RobotRuntime::save_recording() noexcept {
-  Recorder* recorder = implementation_->get_recorder();
-  if (recorder != nullptr) {
-    recorder->request_recording();
-  }
-  return recorder != nullptr;
 }
 
 RobotStatus RobotRuntime::get_status() const { return implementation_->get_status(); }

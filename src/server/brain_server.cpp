@@ -78,23 +78,20 @@ class BrainServer {
                                                                directory / kPrivateKeyFileName);
   }
 
-  [[nodiscard]] PolicyFactory make_policy_factory() const {
-    std::vector<std::filesystem::path> hidden_directories;
-    if (options_.isolates_policy) {
-      hidden_directories = {config_.file.get_secrets_directory(), options_.data_directory};
-    }
-    return [file = std::make_shared<const ConfigFile>(config_.file), brain_id = options_.brain_id,
-            hidden_directories](const std::string& version, std::size_t worker_index) {
-      return create_policy(*file, brain_id, hidden_directories, version, worker_index);
-    };
-  }
-
   Result<> start_chunk_service(const BrainConfig& brain) {
     auto socket =
         DatagramSocket::open_socket(options_.robot_listen_endpoint.value_or(brain.robot_endpoint));
     RETURN_IF_ERROR(socket);
     ChunkServiceOptions options{cluster_, brain.id, config_.cluster_secrets, *std::move(socket)};
-    options.create_policy = make_policy_factory();
+    std::vector<std::filesystem::path> hidden_directories;
+    if (options_.isolates_policy) {
+      hidden_directories = {config_.file.get_secrets_directory(), options_.data_directory};
+    }
+    for (std::size_t index = 0; index < brain.worker_count; ++index) {
+      auto policy = create_policy(config_.file, brain.id, index, hidden_directories);
+      RETURN_IF_ERROR(policy);
+      options.policies.push_back(*std::move(policy));
+    }
     options.submit_ledger_requests =
         std::bind_front(&RobotCallForwarder::post_requests, &robot_calls_);
     chunks_.emplace(std::move(options));
@@ -141,7 +138,6 @@ class BrainServer {
     std::error_code error;
     const auto space = std::filesystem::space(options_.data_directory, error);
     return {.brain_id = options_.brain_id,
-            .pool = config_.file.cluster.selected_pool,
             .uptime = read_brain_clock() - start_time_,
             .is_stopping = drain_->is_shutting_down(),
             .has_failed_reload = reloader_.has_failed_reload(),
@@ -203,8 +199,7 @@ class BrainServer {
   }
 
   Result<> apply_config(ServerConfig config) {
-    RETURN_IF_ERROR(
-        check_reloadable(config_, config, options_.brain_id, chunks_->get_status().models));
+    RETURN_IF_ERROR(check_reloadable(config_, config, options_.brain_id));
     RETURN_IF_ERROR(load_certificate(config.file));
     // A name that does not resolve at present keeps its last endpoint.
     ResolvedNames names = get_resolved_names(config.file.cluster);
@@ -220,7 +215,7 @@ class BrainServer {
     cluster_ = std::make_shared<const ClusterConfig>(config_.file.cluster);
     set_log_level(config_.file.server.log_level);
     ledger_.update_config(cluster_, config_.file.server.peer_timeout);
-    chunks_->update_config(cluster_, make_policy_factory());
+    chunks_->update_config(cluster_);
     api_.update_config(cluster_);
     api_.update_tokens(config_.tokens);
     api_threads_.update_config(cluster_, config_.tokens);
@@ -245,7 +240,7 @@ class BrainServer {
   LedgerService ledger_;
   ApiHandler api_;
   HttpServer http_;
-  ConfigReloader reloader_{loop_, options_.config_path, options_.brain_id,
+  ConfigReloader reloader_{loop_, options_.config_path,
                            std::bind_front(&BrainServer::apply_config, this)};
   RobotCallForwarder robot_calls_{loop_, ledger_,
                                   [this](std::uint64_t id, proto::LedgerResponse response) {
@@ -261,7 +256,7 @@ Result<> run_brain_server(const BrainOptions& options) {
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGHUP, SIG_IGN);
   raise_open_file_limit();  // A site's leader accepts a connection from each brain and API client.
-  auto config = load_server_config(options.config_path, options.brain_id);
+  auto config = load_server_config(options.config_path);
   RETURN_IF_ERROR(config);
   if (config->file.cluster.find_brain(options.brain_id) == nullptr) {
     return Error{fmt::format("{}: no [[brains]] table has id={}", options.config_path.string(),

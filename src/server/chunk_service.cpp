@@ -9,7 +9,6 @@
 #include "server/packet_steering.h"
 #include "server/policy_factory.h"
 #include "support/common/check.h"
-#include "support/common/default_name.h"
 #include "support/logging/log.h"
 
 namespace fleetbrain {
@@ -21,8 +20,6 @@ constexpr Duration kHealthCheckInterval = 100ms;
 constexpr Duration kMaxDrainDuration = 10ms;
 // Between two wake-ups of the ledger thread, which can be on the same core.
 constexpr Duration kHighRateSubmissionInterval = 16ms;
-// The end of a batch runs the periodic work that is due within this fraction of its interval.
-constexpr double kAdvanceFraction = 0.25;
 // After EAGAIN. A default send buffer drains in 2 ms at 1 Gbit/s.
 constexpr Duration kSendRetryInterval = 1ms;
 
@@ -41,16 +38,14 @@ void set_polling(const FileDescriptor& epoll_descriptor, const DatagramSocket& s
 
 // Reuses the memory of `chunks`, which can have more elements than `inputs` afterwards.
 std::span<const InputFault> compute_chunks(Policy& policy, const std::vector<PolicyInput>& inputs,
-                                           Result<std::vector<PolicyChunk>>& chunks) {
+                                           Result<std::vector<Trajectory>>& chunks) {
   chunks->resize(std::max(chunks->size(), inputs.size()));
   const std::span outputs(chunks->data(), inputs.size());
-  for (PolicyChunk& output : outputs) {
+  for (Trajectory& output : outputs) {
     output.joint_count = 0;
     output.step = {};
     output.positions.clear();
     output.velocities.clear();
-    output.outputs.clear();
-    output.state.clear();
   }
   if (const Result<> result = policy.compute_chunks(inputs, outputs); !result) {
     chunks = result.error();
@@ -77,7 +72,7 @@ void log_quarantine(const QuarantineEvent& event) {
 
 ChunkService::ChunkService(ChunkServiceOptions options)
     : options_(std::move(options)),
-      busy_workers_(options_.config->find_brain(options_.brain_id)->worker_count),
+      workers_(options_.policies.size()),
       pacer_(options_.config->policy.max_batch),
       core_(read_brain_clock(), options_.config, options_.brain_id, options_.cluster_secrets,
             generate_secret_key(), *this),
@@ -100,7 +95,10 @@ ChunkService::ChunkService(ChunkServiceOptions options)
   for (const int descriptor : {timer_.get_descriptor(), wakeup_descriptor_.get()}) {
     set_epoll_events(epoll_descriptor_, EPOLL_CTL_ADD, descriptor, EPOLLIN | EPOLLET);
   }
-  ChunkService::load_model(options_.config->policy.version);
+  for (std::size_t index = 0; index < workers_.size(); ++index) {
+    workers_[index].policy = std::move(options_.policies[index]);
+    workers_[index].thread = std::thread([this, index] { run_worker(index); });
+  }
   chunk_thread_ = std::thread([this] { run_chunk_thread(); });
 }
 
@@ -108,11 +106,14 @@ ChunkService::~ChunkService() {
   {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
-    std::ranges::for_each(workers_, stop_worker);
   }
   wake_chunk_thread();
   chunk_thread_.join();
   bulk_service_.reset();
+  for (Worker& worker : workers_) {
+    worker.wakeup.notify_one();
+    worker.policy->cancel_calls();
+  }
   for (Worker& worker : workers_) {
     worker.thread.join();
   }
@@ -127,14 +128,10 @@ void ChunkService::post_ledger_response(std::uint64_t request_id, proto::LedgerR
   }
 }
 
-void ChunkService::update_config(const std::shared_ptr<const ClusterConfig>& config,
-                                 PolicyFactory create_policy) {
+void ChunkService::update_config(const std::shared_ptr<const ClusterConfig>& config) {
   const std::lock_guard lock(mutex_);
-  options_.create_policy = std::move(create_policy);
   for (Worker& worker : workers_) {
-    if (worker.policy != nullptr) {
-      update_policy(*worker.policy, *config, worker.version);
-    }
+    update_policy(*worker.policy, *config);
   }
   set_dscp(config->control.dscp);
   pacer_.set_max_batch_size(config->policy.max_batch);
@@ -157,51 +154,10 @@ void ChunkService::send_datagram(const Endpoint& destination, std::string_view p
   options_.socket->send_datagram(destination, packet);
 }
 
-void ChunkService::load_model(const std::string& version) {
-  if (is_stopping_) {
-    return;
-  }
-  workers_.remove_if([](Worker& worker) {
-    if (worker.has_stopped) {
-      worker.thread.join();
-    }
-    return worker.has_stopped;
-  });
-  for (std::size_t index = 0; index < busy_workers_.size(); ++index) {
-    Worker& worker = workers_.emplace_back();
-    worker.index = index;
-    worker.version = version;
-    worker.thread = std::thread([this, &worker] { run_worker(worker); });
-  }
-}
-
-void ChunkService::stop_worker(Worker& worker) {
-  if (!std::exchange(worker.is_stopping, true) && worker.policy != nullptr) {
-    worker.policy->cancel_calls();
-  }
-  worker.wakeup.notify_one();
-}
-
-void ChunkService::unload_model(const std::string& version) {
-  for (Worker& worker : workers_) {
-    if (worker.version == version) {
-      stop_worker(worker);
-    }
-  }
-}
-
-// The newest match, because the threads of an earlier load of `version` may still be stopping.
-void ChunkService::select_model(std::size_t worker_index, const std::string& version) {
-  for (Worker& worker : workers_) {
-    if (worker.index == worker_index && worker.version == version) {
-      busy_workers_.at(worker_index) = &worker;
-    }
-  }
-}
-
 void ChunkService::start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) {
-  Worker& worker = *busy_workers_.at(worker_index);
+  Worker& worker = workers_.at(worker_index);
   worker.batch = std::move(inputs);
+  worker.is_busy = true;
   worker.wakeup.notify_one();
 }
 
@@ -254,93 +210,64 @@ void ChunkService::run_chunk_thread() {
   }
 }
 
-void ChunkService::run_worker(Worker& worker) {
+void ChunkService::run_worker(std::size_t worker_index) {
   pthread_setname_np(pthread_self(), "worker");
-  std::unique_lock lock(mutex_);
-  const PolicyFactory create_policy = options_.create_policy;
-  lock.unlock();
-  std::unique_ptr<Policy> policy = create_policy(worker.version, worker.index);
-  lock.lock();
-  if (!worker.is_stopping) {
-    worker.policy = policy.get();
-    lock.unlock();
-    run_policy(worker);
-    lock.lock();
-    worker.policy = nullptr;
-  }
-  lock.unlock();
-  policy.reset();  // It can wait for a process to end.
-  lock.lock();
-  worker.has_stopped = true;
-}
-
-void ChunkService::fail_worker(Worker& worker, const Error& error) {
-  if (is_stopping_) {
-    return;
-  }
-  const BrainTime now = read_brain_clock();
-  if (std::exchange(worker.batch, std::nullopt)) {
-    busy_workers_[worker.index] = nullptr;
-    core_.handle_batch_completion(now, worker.index, error);
-  }
-  if (!worker.is_stopping) {
-    core_.handle_worker_failure(now, worker.index, worker.version, error.message);
-  }
-  finish_events(now);
-}
-
-void ChunkService::run_policy(Worker& worker) {
+  Worker& worker = workers_[worker_index];
   while (true) {
     const BrainTime start_time = read_brain_clock();
     Result<> result = worker.policy->warm_up();
     if (result) {
-      result = compute_batches(worker, kWarmUpRetryDelay + (read_brain_clock() - start_time));
+      result = compute_batches(worker_index, kWarmUpRetryDelay + (read_brain_clock() - start_time));
     } else {
       const std::lock_guard lock(mutex_);
-      fail_worker(worker, result.error());
+      core_.handle_worker_failure(read_brain_clock(), worker_index);
     }
     std::unique_lock lock(mutex_);
-    if (worker.is_stopping) {
+    if (is_stopping_) {
       return;
     }
     lock.unlock();
     log_event(LogLevel::kError, "policy_failed",
-              {{"worker_index", static_cast<std::int64_t>(worker.index)},
-               {"version", decode_default_name(worker.version)},
+              {{"worker_index", static_cast<std::int64_t>(worker_index)},
                {"error", result.error().message}});
     lock.lock();
-    if (worker.wakeup.wait_for(lock, kWarmUpRetryDelay, [&] { return worker.is_stopping; })) {
+    if (worker.wakeup.wait_for(lock, kWarmUpRetryDelay, [this] { return is_stopping_; })) {
       return;
     }
   }
 }
 
-Result<> ChunkService::wait_for_batch(Worker& worker, std::unique_lock<std::mutex>& lock) {
+Result<> ChunkService::wait_for_batch(std::size_t worker_index,
+                                      std::unique_lock<std::mutex>& lock) {
+  Worker& worker = workers_[worker_index];
   while (!worker.wakeup.wait_for(lock, kHealthCheckInterval,
-                                 [&] { return worker.batch || worker.is_stopping; })) {
+                                 [&] { return worker.batch || is_stopping_; })) {
     lock.unlock();
     Result<> health = worker.policy->check_health();
     lock.lock();
     if (!health) {
-      fail_worker(worker, health.error());
+      const BrainTime now = read_brain_clock();
+      worker.is_busy = false;
+      if (std::exchange(worker.batch, std::nullopt)) {
+        core_.handle_batch_completion(now, worker_index, health.error());
+      }
+      core_.handle_worker_failure(now, worker_index);
+      finish_events(now);
       return health;
     }
   }
   return {};
 }
 
-Result<> ChunkService::compute_batches(Worker& worker, Duration warm_up_time) {
+Result<> ChunkService::compute_batches(std::size_t worker_index, Duration warm_up_time) {
+  Worker& worker = workers_[worker_index];
   std::unique_lock lock(mutex_);
-  if (worker.is_stopping) {
-    return {};
-  }
-  core_.handle_worker_ready(read_brain_clock(), worker.index, warm_up_time, worker.version);
+  core_.handle_worker_ready(read_brain_clock(), worker_index, warm_up_time);
   finish_events(read_brain_clock());
-  Result<std::vector<PolicyChunk>> chunks = std::vector<PolicyChunk>();
+  Result<std::vector<Trajectory>> chunks = std::vector<Trajectory>();
   while (true) {
-    RETURN_IF_ERROR(wait_for_batch(worker, lock));
-    if (worker.is_stopping) {
-      fail_worker(worker, Error{"the version was unloaded"});
+    RETURN_IF_ERROR(wait_for_batch(worker_index, lock));
+    if (is_stopping_) {
       return {};
     }
     std::vector<PolicyInput> inputs = *std::exchange(worker.batch, std::nullopt);
@@ -353,10 +280,9 @@ Result<> ChunkService::compute_batches(Worker& worker, Duration warm_up_time) {
     if (pacer_.should_read_after_batch(finish_time)) {
       receive_input(/*includes_deferrable=*/true);
     }
-    busy_workers_[worker.index] = nullptr;
+    worker.is_busy = false;
     const BrainTime now = read_brain_clock();
-    core_.handle_batch_completion(now, worker.index, chunks, now - finish_time, faults);
-    core_.handle_timeout(read_brain_clock(), kAdvanceFraction);
+    core_.handle_batch_completion(now, worker_index, chunks, now - finish_time, faults);
     finish_events(start_time);
     if (const auto quarantines = std::exchange(quarantines_, {}); !quarantines.empty()) {
       lock.unlock();
@@ -437,7 +363,7 @@ void ChunkService::finish_events(BrainTime start_time) {
                            capacity_meter_.is_rate_high() ? ReadPacer::kHighRateReadDelay : 0ns,
                            capacity_meter_.get_probe_rate_hz()});
   const std::optional<BrainTime> read_time =
-      pacer_.get_next_read_time(now, std::ranges::count(busy_workers_, nullptr) == 0);
+      pacer_.get_next_read_time(now, std::ranges::all_of(workers_, &Worker::is_busy));
   set_deferring(deferrable_socket_ && read_time);
   if (const bool is_rate_high = is_deferring_ && pacer_.is_rate_high(now);
       is_rate_high != std::exchange(is_deferring_urgent_, is_rate_high)) {

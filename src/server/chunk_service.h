@@ -1,8 +1,8 @@
 #pragma once
 
 #include <condition_variable>
+#include <deque>
 #include <functional>
-#include <list>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -21,23 +21,19 @@ namespace fleetbrain {
 // Each with its request id.
 using LedgerRequests = std::vector<std::pair<std::uint64_t, proto::LedgerRequest>>;
 
-using PolicyFactory =
-    std::function<std::unique_ptr<Policy>(const std::string& version, std::size_t worker_index)>;
-
 struct ChunkServiceOptions {
   std::shared_ptr<const ClusterConfig> config;
   BrainId brain_id;
   ClusterSecrets cluster_secrets;
   std::unique_ptr<DatagramSocket> socket;
-  PolicyFactory create_policy;
+  std::vector<std::unique_ptr<Policy>> policies;  // One per worker.
   // Called on any of the service's threads, with its lock held. It must not block.
   std::function<void(LedgerRequests requests)> submit_ledger_requests;
 };
 
 // Drives a BrainCore with a chunk thread, which waits for packets and deadlines, and one thread per
-// worker and loaded model version. One mutex guards the core. A worker takes it to send its own
-// results and to fetch its next batch, which saves two thread switches per batch. All methods are
-// thread-safe.
+// worker. One mutex guards the core. A worker takes it to send its own results and to fetch its
+// next batch, which saves two thread switches per batch. All methods are thread-safe.
 //
 // A ReadPacer decides when requests and ledger responses are read. Probes arrive on a socket of
 // their own, which wakes the chunk thread at once unless the packet rate is high. A BulkService
@@ -50,21 +46,16 @@ class ChunkService final : private BrainEnvironment {
 
   // Never waits for the core's mutex.
   void post_ledger_response(std::uint64_t request_id, proto::LedgerResponse response);
-  void update_config(const std::shared_ptr<const ClusterConfig>& config,
-                     PolicyFactory create_policy);
+  void update_config(const std::shared_ptr<const ClusterConfig>& config);
   void set_draining(bool is_draining);
   [[nodiscard]] BrainStatus get_status();
 
  private:
-  // One model version on one accelerator.
   struct Worker {
-    std::size_t index = 0;
-    std::string version;
-    Policy* policy = nullptr;  // Its thread owns it.
+    std::unique_ptr<Policy> policy;
     std::condition_variable wakeup;
     std::optional<std::vector<PolicyInput>> batch;
-    bool is_stopping = false;
-    bool has_stopped = false;
+    bool is_busy = false;
     std::thread thread;
   };
   struct DrainResult {
@@ -76,28 +67,20 @@ class ChunkService final : private BrainEnvironment {
   void send_datagram(const Endpoint& destination, std::string_view packet) override;
   [[nodiscard]] bool is_blocked() const override { return options_.socket->is_blocked(); }
   void start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) override;
-  void load_model(const std::string& version) override;
-  void unload_model(const std::string& version) override;
-  void select_model(std::size_t worker_index, const std::string& version) override;
   void submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) override;
   void observe_quarantine(const QuarantineEvent& event) override { quarantines_.push_back(event); }
 
   void run_chunk_thread();
-  void run_worker(Worker& worker);
-  // Restarts the policy after each failure, until the worker stops.
-  void run_policy(Worker& worker);
-  static void stop_worker(Worker& worker);
-  // Returns when the policy fails or the worker stops.
-  Result<> compute_batches(Worker& worker, Duration warm_up_time);
-  // Returns when the worker has a batch or stops. Fails if the idle policy does.
-  Result<> wait_for_batch(Worker& worker, std::unique_lock<std::mutex>& lock);
+  void run_worker(std::size_t worker_index);
+  // Returns when the policy fails or the service stops.
+  Result<> compute_batches(std::size_t worker_index, Duration warm_up_time);
+  // Returns when the worker has a batch or the service stops. Fails if the idle policy does.
+  Result<> wait_for_batch(std::size_t worker_index, std::unique_lock<std::mutex>& lock);
   void wake_chunk_thread();
   void handle_bulk_output(const BulkOutput& output);
   void set_dscp(int dscp);
 
   // These require `mutex_`.
-  // Also answers a batch that the worker has not started.
-  void fail_worker(Worker& worker, const Error& error);
   void receive_input(bool includes_deferrable);
   // Discards the packets older than `age_limit`, and does not count them.
   DrainResult receive_datagrams(DatagramSocket& socket, std::size_t packet_limit,
@@ -112,8 +95,7 @@ class ChunkService final : private BrainEnvironment {
   std::unique_ptr<DatagramSocket> deferrable_socket_;  // nullptr if the kernel cannot steer.
   std::mutex mutex_;
   bool is_stopping_ = false;
-  std::list<Worker> workers_;
-  std::vector<Worker*> busy_workers_;  // By worker index; nullptr while the accelerator is idle.
+  std::deque<Worker> workers_;
   ReadPacer pacer_;
   PacketCapacityMeter capacity_meter_;
   bool is_deferring_urgent_ = false;

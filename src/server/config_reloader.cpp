@@ -6,12 +6,9 @@
 
 namespace fleetbrain {
 
-ConfigReloader::ConfigReloader(EventLoop& loop, std::filesystem::path config_path, BrainId brain_id,
+ConfigReloader::ConfigReloader(EventLoop& loop, std::filesystem::path config_path,
                                std::function<Result<>(ServerConfig config)> apply_config)
-    : loop_(loop),
-      config_path_(std::move(config_path)),
-      brain_id_(brain_id),
-      apply_config_(std::move(apply_config)) {}
+    : loop_(loop), config_path_(std::move(config_path)), apply_config_(std::move(apply_config)) {}
 
 void ConfigReloader::request_reload(Callback callback) {
   is_requested_ = true;
@@ -28,10 +25,9 @@ void ConfigReloader::start_reload() {
   is_requested_ = false;
   current_callbacks_ = std::exchange(next_callbacks_, {});
   boost::asio::post(reader_, [this] {
-    boost::asio::post(loop_,
-                      [this, config = load_server_config(config_path_, brain_id_)]() mutable {
-                        finish_reload(std::move(config));
-                      });
+    boost::asio::post(loop_, [this, config = load_server_config(config_path_)]() mutable {
+      finish_reload(std::move(config));
+    });
   });
 }
 

@@ -17,7 +17,7 @@ class ConfigReloader {
  public:
   using Callback = std::function<void(const Result<>& result)>;
 
-  ConfigReloader(EventLoop& loop, std::filesystem::path config_path, BrainId brain_id,
+  ConfigReloader(EventLoop& loop, std::filesystem::path config_path,
                  std::function<Result<>(ServerConfig config)> apply_config);
 
   // `callback`, which may be empty, gets the result of a reload that starts after this call. The
@@ -31,7 +31,6 @@ class ConfigReloader {
 
   EventLoop& loop_;
   std::filesystem::path config_path_;
-  BrainId brain_id_;
   std::function<Result<>(ServerConfig config)> apply_config_;
   bool is_reloading_ = false;
   bool is_requested_ = false;

@@ -9,7 +9,6 @@
 #include "ledger/numbering/generation.h"
 #include "ledger/state/responses.h"
 #include "server/server_status.h"
-#include "support/common/default_name.h"
 #include "support/common/text.h"
 #include "support/common/timespec.h"
 
@@ -89,13 +88,6 @@ void add_brain_metrics(const BrainStatus& brain, MetricList& list) {
                   "Recent 99th percentile from a request's arrival to its chunk.",
                   to_seconds(brain.hold_time_p99));
   add_bulk_metrics(brain.bulk_load, list);
-  for (const LoadedModel& model : brain.models) {
-    const Labels labels = {{"version", std::string(decode_default_name(model.version))}};
-    list.add_metric("fleetbrain_model_warm", "1 once a loaded model version has warmed up.",
-                    model.is_warm, labels);
-    list.add_metric("fleetbrain_model_chunks_total", "Chunks that a loaded model version computed.",
-                    model.chunk_count, labels);
-  }
   const BrainCounters& counters = brain.counters;
   list.add_metric("fleetbrain_chunk_requests_total", "Chunk requests.", counters.request_count);
   list.add_metric("fleetbrain_chunks_total", "Chunks of the policy.", counters.chunk_count);
@@ -156,26 +148,7 @@ void add_link_metrics(const proto::AccessPointLink& link, const Labels& labels, 
                   link.active_size_fraction(), labels);
 }
 
-void add_model_metrics(const proto::ModelStatus& model, const std::string& site, MetricList& list) {
-  const auto make_labels = [&](const std::string& version) {
-    return Labels{{"site", site},
-                  {"pool", std::string(decode_default_name(model.pool()))},
-                  {"version", std::string(decode_default_name(version))}};
-  };
-  for (const proto::VersionStatus& version : model.versions()) {
-    list.add_metric("fleetbrain_site_model_robots", "Online robots that run a model version.",
-                    version.robot_count(), make_labels(version.name()));
-  }
-  list.add_metric(
-      "fleetbrain_site_rollout_stopped",
-      "1 if the pool's newest version was rolled back automatically.", model.rollout().has_stop(),
-      make_labels(model.has_rollout() ? model.rollout().new_version() : model.stable_version()));
-}
-
 void add_site_metrics(const proto::SiteStatus& site, const std::string& name, MetricList& list) {
-  for (const proto::ModelStatus& model : site.models()) {
-    add_model_metrics(model, name, list);
-  }
   int saturated_count = 0;
   for (const proto::AccessPointStatus& access_point : site.access_points()) {
     saturated_count +=
@@ -298,7 +271,6 @@ void add_process_metrics(const ServerStatus& status, MetricList& list) {
   list.add_metric(
       "fleetbrain_build_info", "Always 1.", 1,
       {{"version", FLEETBRAIN_VERSION}, {"brain", std::to_string(status.brain_id.value)}});
-  list.add_metric("fleetbrain_pool_info", "Always 1.", 1, {{"pool", status.pool}});
   list.add_metric("fleetbrain_uptime_seconds", "Time since the process started.",
                   to_seconds(status.uptime));
   list.add_metric("fleetbrain_config_reload_failed", "1 if the last reload was refused.",

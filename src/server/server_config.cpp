@@ -12,8 +12,7 @@
 
 namespace fleetbrain {
 
-Result<ServerConfig> load_server_config(const std::filesystem::path& config_path,
-                                        std::optional<BrainId> brain_id) {
+Result<ServerConfig> load_server_config(const std::filesystem::path& config_path) {
   auto file = load_config_file(config_path);
   RETURN_IF_ERROR(file);
   const auto cluster_secrets = load_cluster_secrets(file->get_secrets_directory());
@@ -22,9 +21,6 @@ Result<ServerConfig> load_server_config(const std::filesystem::path& config_path
   RETURN_IF_ERROR(tokens);
 
   ServerConfig config{*std::move(file), *cluster_secrets};
-  if (const BrainConfig* brain = brain_id ? config.file.cluster.find_brain(*brain_id) : nullptr) {
-    config.file.select_pool(brain->pool);
-  }
   if (config.file.cluster.policy.joints.empty()) {
     config.file.cluster.policy.joints = toy_arm::get_joints();
   }
@@ -61,7 +57,7 @@ Result<> check_own_names(const ClusterConfig& cluster, const BrainConfig& brain)
 }
 
 Result<> check_reloadable(const ServerConfig& old_config, const ServerConfig& new_config,
-                          BrainId brain_id, const std::vector<LoadedModel>& models) {
+                          BrainId brain_id) {
   const BrainConfig& old_brain = *old_config.file.cluster.find_brain(brain_id);
   const BrainConfig* new_brain = new_config.file.cluster.find_brain(brain_id);
   if (new_brain == nullptr) {
@@ -70,20 +66,15 @@ Result<> check_reloadable(const ServerConfig& old_config, const ServerConfig& ne
   const auto is_changed = [&](const BrainAddressField& field) {
     return format_brain_address(*new_brain, field) != format_brain_address(old_brain, field);
   };
-  if (new_brain->worker_count != old_brain.worker_count || new_brain->pool != old_brain.pool ||
+  if (new_brain->worker_count != old_brain.worker_count ||
       std::ranges::any_of(kBrainAddressFields, is_changed)) {
-    return Error{fmt::format(
-        "a change to the pool, workers or addresses of brain {} needs a restart", brain_id.value)};
+    return Error{fmt::format("a change to the workers or addresses of brain {} needs a restart",
+                             brain_id.value)};
   }
-  const std::string& version = new_config.file.cluster.policy.version;
-  bool allows_version = version == old_config.file.cluster.policy.version;
-  for (const LoadedModel& model : models) {
-    RETURN_IF_ERROR(check_policy_update(old_config.file, new_config.file, brain_id, model));
-    allows_version |= model.is_required && model.version == version;
-  }
-  if (!allows_version) {
+  if (!can_update_policy(old_config.file, new_config.file, brain_id)) {
     return Error{
-        "policy.version can change only to a version that is in use; run `model rollout` first"};
+        "a change to the kind, settings, servers or joints of the policy, or a higher max_batch of "
+        "a Python policy, needs a restart"};
   }
   for (const SiteConfig& old_site : old_config.file.cluster.sites) {
     const SiteConfig* same_name = new_config.file.cluster.find_site(old_site.name);

@@ -4,7 +4,6 @@
 #include <memory>
 
 #include "api/token_set.h"
-#include "brain/brain_status.h"
 #include "config/config_file.h"
 #include "config/file_digests.h"
 #include "protocol/cluster_secrets.h"
@@ -20,15 +19,13 @@ struct ServerConfig {
   std::optional<std::chrono::sys_seconds> certificate_expiry_time;
 };
 
-// Selects the pool of `brain_id`, if the file has that brain.
-Result<ServerConfig> load_server_config(const std::filesystem::path& config_path,
-                                        std::optional<BrainId> brain_id = std::nullopt);
+Result<ServerConfig> load_server_config(const std::filesystem::path& config_path);
 
 // Fails unless each host name of `brain` has resolved to an address that other machines can use.
 Result<> check_own_names(const ClusterConfig& cluster, const BrainConfig& brain);
 
 // Fails if a running brain cannot change from `old_config` to `new_config`.
 Result<> check_reloadable(const ServerConfig& old_config, const ServerConfig& new_config,
-                          BrainId brain_id, const std::vector<LoadedModel>& models);
+                          BrainId brain_id);
 
 }  // namespace fleetbrain

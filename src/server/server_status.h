@@ -17,7 +17,6 @@ namespace fleetbrain {
 // A snapshot of one brain process.
 struct ServerStatus {
   BrainId brain_id;
-  std::string pool{};
   Duration uptime{};
   bool is_stopping = false;
   bool has_failed_reload = false;

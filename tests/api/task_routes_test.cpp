@@ -32,15 +32,13 @@ TEST_F(TaskRoutesTest, RendersATaskAndItsPick) {
       "returned_attempts": 0, "requeues": 0, "failure_reason": null,
       "labels": [], "group": null, "due_at": null, "retries": 0, "retryable": false,
       "unassignable_reason": null,
-      "attempts": [{"attempt": 1, "robot": 1, "model_version": "default",
-          "outcome": "picked", "failure_reason": null,
+      "attempts": [{"attempt": 1, "robot": 1, "outcome": "picked", "failure_reason": null,
                     "doubt_reason": null, "resolution": null, "reason": null, "result": null,
                     "assigned_at": "2027-01-08T00:00:01.250Z",
                     "ended_at": "2027-01-08T00:00:01.250Z"}],
       "submitted_at": "2027-01-08T00:00:00.000Z", "updated_at": "2027-01-08T00:00:01.250Z"})"));
   EXPECT_EQ(get_json(kSitePath + "/picks"), json::parse(R"({"next": "0-1", "picks": [{
       "sequence": 1, "cursor": "0-1", "task_id": "a/\"é +", "robot": 1, "attempt": 1,
-      "model_version": "default",
       "resolved_by_operator": false, "saved_at": "2027-01-08T00:00:01.250Z"}]})"));
   EXPECT_EQ(get_json(kSitePath + "/counts?from=2027-01-08&to=2027-01-08"), json::parse(R"({"days":
       [{"day": "2027-01-08", "submitted": 1, "picked": 1, "failed": 0, "cancelled": 0}]})"));

@@ -57,20 +57,11 @@ class Api:
                           f"the members of site={site}")
 
 
-def create_tls_context(certificate_path: Path) -> ssl.SSLContext:
-    context = ssl.create_default_context(cafile=certificate_path)
-    # The context trusts this one certificate, which does not name a host that was added later.
-    context.check_hostname = False
-    return context
-
-
 def load_api(cluster_directory: Path) -> Api:
-    """Returns the API of the directory of `fleetbrain init`, with the admin token."""
+    """Returns the API of a cluster on loopback addresses, with the admin token."""
     config = tomllib.loads((cluster_directory / "fleetbrain.toml").read_text())
-    addresses = [brain["api_address"] for brain in config["brains"]]
-    return Api(addresses, (cluster_directory / "secrets/admin.token").read_text().strip(),
-               None if addresses[0].startswith("127.")
-               else create_tls_context(cluster_directory / "secrets/tls.crt"))
+    return Api([brain["api_address"] for brain in config["brains"]],
+               (cluster_directory / "secrets/admin.token").read_text().strip())
 
 
 def wait_until(get_value: Callable[[], Value | None], description: str) -> Value:

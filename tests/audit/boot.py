@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from operator import itemgetter
 
 from environment import Environment
-from history import TICK_NS, Event, Interval, get_run_end, get_start_time, subtract_intervals
+from history import TICK_NS, Event, Interval, get_run_end, get_start_time
 
 
 class Boot:
@@ -56,10 +56,6 @@ class Boot:
         """Returns the number of executed and skipped ticks in the half-open `interval`."""
         return sum(bisect.bisect_left(ticks, interval[1]) - bisect.bisect_left(ticks, interval[0])
                    for ticks in self._tick_ranges)
-
-    def count_idle_ticks(self, interval: Interval) -> int:
-        return sum(map(self.count_scheduled_ticks,
-                       subtract_intervals(interval, self.find_active_intervals())))
 
     @functools.cached_property
     def _tick_ranges(self) -> list[range]:

@@ -15,10 +15,7 @@ from history import Event, Finding
 from recording_client import Call
 
 EXPECTED_STATUSES = {"submit": (200, 201, 409, 429), "cancel": (200, 404, 409),
-                     "read": (200, 404), "feed": (200,), "counts": (200,),
-                     "events": (200, 409), "final_events": (200, 409), "status": (200,),
-                     "quarantined": (200,), "model": (200,), "rollout": (200, 409, 429),
-                     "rollback": (200, 409)}
+                     "read": (200, 404), "feed": (200,), "counts": (200,)}
 # The order within one attempt. `queued` carries the number of the attempt that it follows.
 OPEN_STATES = ("assigned", "started", "in_doubt", "queued")
 MISSING_VERSION = -1
@@ -93,9 +90,7 @@ def check_feed(successes: list[Call], history_feed: dict[int, Event]) -> Iterato
         for sequence, pick in enumerate(call.response.get("picks", ()), 1):
             if pick["sequence"] != call.subject + sequence:
                 yield Finding("P3.api_feed_gap", f"after={call.subject} {pick}")
-            # A brain of an earlier release omits the newer fields.
-            first = feed.setdefault(pick["sequence"], pick)
-            if any(first.get(key, value) != value for key, value in pick.items()):
+            if feed.setdefault(pick["sequence"], pick) != pick:
                 yield Finding("P3.api_feed_changed", f"{feed[pick['sequence']]} {pick}")
     for task_id, count in Counter(pick["task_id"] for pick in feed.values()).items():
         if count > 1:

@@ -3,7 +3,6 @@
 import os
 import random
 import re
-import shutil
 import signal
 import subprocess
 import tomllib
@@ -16,48 +15,31 @@ from api_client import load_api, wait_until
 
 BINARY_DIRECTORY = Path(os.environ.get("FLEETBRAIN_BINARY_DIRECTORY",
                                        Path(__file__).resolve().parents[2] / "build/release/bin"))
+FLEETBRAIN = BINARY_DIRECTORY / "fleetbrain"
 FLEETSIM = BINARY_DIRECTORY / "fleetsim"
-# Where scripts/test_upgrade.sh builds the releases.
-RELEASES_DIRECTORY = Path(os.environ.get("FLEETBRAIN_RELEASES_DIRECTORY",
-                                         Path(__file__).resolve().parents[2] / "build/released"))
-
-
-def get_binary_directory(release: str) -> Path:
-    """An empty `release` is this build."""
-    return RELEASES_DIRECTORY / release / "build/release/bin" if release else BINARY_DIRECTORY
-
-
-def run_fleetbrain(config_path: Path, *arguments: object, release: str = "") -> str:
-    result = subprocess.run(
-        [get_binary_directory(release) / "fleetbrain", "--config", config_path,
-         *map(str, arguments)], check=False, capture_output=True, text=True)
-    if result.returncode:
-        raise RuntimeError(f"arguments={arguments} failed: {result.stderr}")
-    return result.stdout.strip()
 
 
 class Cluster:
     """`sites` maps names to expected robots. The caller must call kill_brains at the end."""
 
-    def __init__(self, directory: Path, brain_count: int, sites: dict[str, int],
-                 release: str = "") -> None:
+    def __init__(self, directory: Path, brain_count: int, sites: dict[str, int]) -> None:
         self.directory = directory
         self.config_path = directory / "fleetbrain.toml"
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
-        # The release of each brain's next start, and further variables of its environment.
-        self.releases = dict.fromkeys(range(brain_count), release)
-        self.environment: dict[str, str] = {}
         network = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
         self.run_command("init", directory, "--replicas", 3, "--hosts",
                          ",".join(f"{network}.{brain + 1}" for brain in range(brain_count)),
-                         *(f"--site={name}:{count}" for name, count in sites.items()),
-                         release=release)
+                         *(f"--site={name}:{count}" for name, count in sites.items()))
         self.api = load_api(directory)
         for brain in {brain for name in sites for brain in self.get_site(name)["replicas"]}:
-            self.run_command("bootstrap", *self.get_brain_options(brain), release=release)
+            self.run_command("bootstrap", *self.get_brain_options(brain))
 
-    def run_command(self, *arguments: object, release: str = "") -> str:
-        return run_fleetbrain(self.config_path, *arguments, release=release)
+    def run_command(self, *arguments: object) -> str:
+        result = subprocess.run([FLEETBRAIN, "--config", self.config_path, *map(str, arguments)],
+                                check=False, capture_output=True, text=True)
+        if result.returncode:
+            raise RuntimeError(f"arguments={arguments} failed: {result.stderr}")
+        return result.stdout.strip()
 
     def get_site(self, name: str) -> dict[str, Any]:
         sites: list[dict[str, Any]] = tomllib.loads(self.config_path.read_text())["sites"]
@@ -70,16 +52,6 @@ class Cluster:
 
     def get_data_directory(self, brain: int) -> Path:
         return self.directory / f"data/{brain}"
-
-    def get_store_directory(self, brain: int, site: str) -> Path:
-        return self.get_data_directory(brain) / f"site-{self.get_site(site)['id']}"
-
-    def restore_backup(self, site: str, backup_path: Path, stopped_brains: list[int]) -> None:
-        """Replaces the site's stores on `stopped_brains`, and starts every brain."""
-        for brain in stopped_brains:
-            shutil.rmtree(self.get_store_directory(brain, site))
-            self.run_command("ledger", "restore", site, backup_path, *self.get_brain_options(brain))
-        self.start_brains(*range(len(self.api.addresses)))
 
     def get_brain_options(self, brain: int) -> list[str]:
         return ["--id", str(brain), "--data-directory", str(self.get_data_directory(brain))]
@@ -96,12 +68,10 @@ class Cluster:
         return int(leaders.pop())
 
     def spawn_brain(self, brain: int) -> None:
-        directory = get_binary_directory(self.releases[brain])
-        environment = os.environ | self.environment | {"PYTHONPATH": str(directory / "../python")}
         with (self.directory / f"brain-{brain}.log").open("ab") as log:
             self.processes[brain] = subprocess.Popen(
-                [directory / "fleetbrain", "brain", "--config", self.config_path,
-                 *self.get_brain_options(brain)], stderr=log, env=environment)
+                [FLEETBRAIN, "brain", "--config", self.config_path,
+                 *self.get_brain_options(brain)], stderr=log)
 
     def start_brains(self, *brains: int) -> None:
         """Spawns those that do not run, and returns once each of them is ready."""

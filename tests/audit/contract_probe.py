@@ -210,13 +210,25 @@ class ContractProbe:
                               f"a handover to brain={owner}")
         send_action("resume")
 
+    def _get_store_directory(self, brain: int) -> Path:
+        site_id = self._cluster.get_site(PROBE_SITE)["id"]
+        return self._cluster.get_data_directory(brain) / f"site-{site_id}"
+
+    def _restore_backup(self, stopped_brains: list[int]) -> None:
+        """Replaces the stores of `stopped_brains`, and starts every brain."""
+        cluster = self._cluster
+        for brain in stopped_brains:
+            shutil.rmtree(self._get_store_directory(brain))
+            cluster.run_command("ledger", "restore", PROBE_SITE, self._backup_path,
+                                *cluster.get_brain_options(brain))
+        cluster.start_brains(*range(len(cluster.api.addresses)))
+
     def _probe_restore(self) -> None:
         lost_cursor = self._read_feed("cursor")[-1]
         self._cluster.kill_brains()
         self._robot.run_for_duration(HORIZON_S)
         self.record["P1.expired_ticks"] = self._count_chunk_ticks()
-        self._cluster.restore_backup(PROBE_SITE, self._backup_path,
-                                     self._cluster.get_site(PROBE_SITE)["replicas"])
+        self._restore_backup(self._cluster.get_site(PROBE_SITE)["replicas"])
         self.record["ledger.restore"] = self._observe_generation("restored")
         self.record["ledger.cursor_after_restore"] = [
             lost_cursor in self._read_feed("cursor"), self._read_feed("task_id", lost_cursor)]
@@ -332,15 +344,14 @@ class ContractProbe:
         cursors = self._read_feed("cursor")
         brain = self._cluster.find_leader(PROBE_SITE)
         self._cluster.stop_brain(brain)
-        self._cluster.restore_backup(PROBE_SITE, self._backup_path, [brain])
+        self._restore_backup([brain])
         self.record["ledger.picks_lost_to_restored_replica"] = sorted(
             set(cursors) ^ set(self._read_feed("cursor")))
 
     def _probe_rolled_back_majority(self) -> None:
         """Every replica restarts from a disk on which a picked task is still queued."""
         robot, cluster = self._robot, self._cluster
-        stores = [cluster.get_store_directory(brain, PROBE_SITE)
-                  for brain in cluster.get_site(PROBE_SITE)["replicas"]]
+        stores = list(map(self._get_store_directory, cluster.get_site(PROBE_SITE)["replicas"]))
 
         def restart_brains(change_store: Callable[[Path, Path], object]) -> None:
             cluster.kill_brains()

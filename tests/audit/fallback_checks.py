@@ -37,32 +37,28 @@ def count_ticks(boot: Boot, outages: list[Interval]) -> tuple[int, int]:
         if boot.is_fallback(run):
             fallback_times.extend(get_first_tick_time(run) if time == run["time_ns"] else time
                                   for time in ticks)
-    usable_chunks = sorted(find_usable_intervals(boot), key=itemgetter(0))
+    usable_chunks = sorted(find_usable_intervals(boot))
     for start, end in boot.find_skipped_intervals():
         ticks = clip_ticks(start, end)
         tick_count += len(ticks)
-        first, last = (bisect.bisect(usable_chunks, (time,), key=itemgetter(0))
+        first, last = (bisect.bisect(usable_chunks, (time,))
                        for time in (start - environment.horizon_ns, end))
-        for time in ticks:
-            _, is_fallback = max(((chunk["sequence"], boot.is_fallback(chunk))
-                                  for interval, chunk in usable_chunks[first:last]
-                                  if contains_time([interval], time)), default=(0, True))
-            fallback_times += [time] * is_fallback
+        fallback_times.extend(time for time in ticks
+                              if not contains_time(usable_chunks[first:last], time))
     return tick_count, sum(not contains_time(excuses, time) for time in fallback_times)
 
 
-def find_usable_intervals(boot: Boot) -> Iterator[tuple[Interval, Event]]:
-    """Yields each chunk that arrived before its start time, and when it could have run."""
+def find_usable_intervals(boot: Boot) -> Iterator[Interval]:
+    """Yields the time in which each chunk that arrived before its start time could have run."""
     adoptions = {run["epoch"]: get_first_tick_time(run) for run in reversed(boot.chunk_runs)}
     for (sequence, epoch), chunk in boot.chunks.items():
         request = boot.requests.get(sequence)
         if request is None or request["epoch"] != epoch:
             continue
-        if boot.is_timely(request, chunk):
-            end = min(
+        if boot.is_timely(request, chunk) and not boot.is_fallback(chunk):
+            yield get_start_time(request, chunk), min(
                 request["time_ns"] + boot.environment.horizon_ns, boot.find_scene_end(request),
-                *(time for later_epoch, time in adoptions.items() if later_epoch > epoch))
-            yield (get_start_time(request, chunk), end - 1), chunk
+                *(time for later_epoch, time in adoptions.items() if later_epoch > epoch)) - 1
 
 
 @dataclass

@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from boot import Boot
-from history import MILLISECOND_NS, SECOND_NS, TICK_NS, Finding, subtract_intervals
+from history import MILLISECOND_NS, SECOND_NS, TICK_NS, Finding, Interval
 from site_checks import Site, get_final_state
 
 # fleetsim's quantiles are at most this much too high.
@@ -46,7 +46,8 @@ class Figures:
         outages = boot.environment.get_link_faults(boot.power_on, "ap_outage")
         intervals = list(subtract_intervals((max(start, boot.start), min(end, boot.end)), outages))
         for interval in intervals:
-            idle_tick_count = boot.count_idle_ticks(interval)
+            idle_intervals = subtract_intervals(interval, boot.find_active_intervals())
+            idle_tick_count = sum(map(boot.count_scheduled_ticks, idle_intervals))
             self.counts.update(idle_ticks=idle_tick_count,
                                active_ticks=boot.count_scheduled_ticks(interval) - idle_tick_count)
         for sequence, run in {run["sequence"]: run for run in reversed(boot.chunk_runs)}.items():
@@ -70,6 +71,14 @@ class Figures:
             "chunk_rate_hz": self._compute_chunk_rate("active", "idle"),
             "active_chunk_rate_hz": self._compute_chunk_rate("active"),
             "idle_chunk_rate_hz": self._compute_chunk_rate("idle")}
+
+
+def subtract_intervals(interval: Interval, others: list[Interval]) -> Iterator[Interval]:
+    start, end = interval
+    for other_start, other_end in [*sorted(others), (math.inf, math.inf)]:
+        if start < min(other_start, end):
+            yield start, min(other_start, end)
+        start = max(start, other_end)
 
 
 def compare_report(values: dict[str, float], report: dict[str, Any]) -> Iterator[Finding]:

@@ -1,10 +1,8 @@
 """Types and interval arithmetic for the JSON Lines of docs/history_format.md."""
 
-import json
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Any
 
 Event = dict[str, Any]
@@ -21,10 +19,6 @@ class Finding:
 
     check: str
     detail: str
-
-
-def load_events(path: Path) -> list[Event]:
-    return [json.loads(line) for line in path.read_text().splitlines()]
 
 
 def get_first_tick_time(run: Event) -> int:
@@ -59,11 +53,3 @@ def find_longest_gap(intervals: Iterable[Interval], start: float, end: float) ->
         longest = max(longest, min(interval_start, end) - start)
         start = max(start, interval_end)
     return longest
-
-
-def subtract_intervals(interval: Interval, others: list[Interval]) -> Iterator[Interval]:
-    start, end = interval
-    for other_start, other_end in [*sorted(others), (math.inf, math.inf)]:
-        if start < min(other_start, end):
-            yield start, min(other_start, end)
-        start = max(start, other_end)

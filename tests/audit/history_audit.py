@@ -14,7 +14,6 @@ from pathlib import Path
 from boot import find_outages, split_boots
 from chunk_checks import (LateChunkCounter, check_chunk_runs, check_motion, check_order,
                           check_ownership)
-from demand_checks import DemandCounter, check_observation_sizes
 from environment import Environment
 from fallback_checks import (FallbackPeriod, check_recovery, count_ticks, find_long_fallbacks,
                              find_overloads)
@@ -53,7 +52,6 @@ class HistoryAudit:
         self.final_feeds: dict[str, dict[int, Event]] = {}
         self.grasped_task_ids: dict[str, set[str]] = {}
         self._late_chunks = LateChunkCounter()
-        self._demand = DemandCounter()
         self._long_fallbacks: list[FallbackPeriod] = []
         self._boot_intervals: dict[tuple[int, int], list[Interval]] = defaultdict(list)
         self._active_intervals: list[Interval] = []
@@ -106,14 +104,12 @@ class HistoryAudit:
         for boot in boots:
             self.findings += [
                 *check_chunk_runs(boot), *check_motion(boot), *check_boot_without_majority(boot),
-                *check_observation_sizes(boot),
                 *check_issuance_without_majority(boot, self._first_permits[robot_key])]
             outages = find_outages(events, boot)
             tick_count, avoidable_tick_count = count_ticks(boot, outages)
             self.figures.counts.update(tick_count=tick_count, avoidable_ticks=avoidable_tick_count)
             self.figures.add_chunk_runs(boot)
             self._late_chunks.add_boot(boot)
-            self._demand.add_boot(boot)
             self._long_fallbacks += find_long_fallbacks(boot, outages)
             self._unplaced_items += find_unplaced_items(boot, self._unplaced_grasps[robot_key],
                                                         outages)
@@ -122,11 +118,8 @@ class HistoryAudit:
 
     def _check_totals(self) -> None:
         self.findings += self._late_chunks.check_windows()
-        scenario = self._environment.scenario
-        self.findings += self._demand.check_windows(
-            scenario["control"], len(self._boot_intervals) * scenario["control"]["rate_hz"] <
-            scenario["brains"]["count"] * self._environment.brain_capacity_hz)
-        self.findings += check_limits(self.figures.compute_values(), scenario.get("expect", {}))
+        self.findings += check_limits(self.figures.compute_values(),
+                                      self._environment.scenario.get("expect", {}))
         powered_on = list(itertools.chain(*self._boot_intervals.values()))
         overloads = find_overloads(powered_on, self._active_intervals, self._environment)
         self.findings += [*check_recovery(self._long_fallbacks, overloads),

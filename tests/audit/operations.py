@@ -11,7 +11,7 @@ from api_client import wait_until
 from cluster import FLEETSIM, Cluster
 from contract_checks import MAX_QUEUED_TASKS, PROBE_SITE
 from contract_probe import ContractProbe
-from recording_client import CLUSTER_TASK_ID_PREFIX, RecordingClient, record_calls
+from recording_client import CLUSTER_TASK_ID_PREFIX, record_calls
 
 
 def operate_site(cluster: Cluster, site: str) -> dict[str, Any]:
@@ -45,8 +45,8 @@ def run_operations(scenario: Path, output: Path, seed: int) -> None:
     try:
         cluster.start_brains(*range(brain_count))
         with (output / "fleetsim.log").open("wb") as log, \
-                record_calls([RecordingClient(cluster.api, site["name"], CLUSTER_TASK_ID_PREFIX)],
-                             output, seed, settings["duration_s"]), \
+                record_calls(cluster.api, [site["name"]], output, seed, settings["duration_s"],
+                             CLUSTER_TASK_ID_PREFIX), \
                 subprocess.Popen([FLEETSIM, "run", scenario, "--output", output, "--seed",
                                   str(seed), "--cluster", cluster.config_path],
                                  stdout=log, stderr=log) as process:

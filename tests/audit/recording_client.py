@@ -8,19 +8,18 @@ import argparse
 import json
 import random
 import signal
+import ssl
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import asdict, dataclass
-from functools import partial
 from pathlib import Path
 from threading import Event
 from typing import Any
 from urllib.parse import quote
 
-from api_client import Api, create_tls_context, wait_until
-from history import load_events
+from api_client import Api, wait_until
 
 # fleetsim's final read lists the ids that start with "fleetsim-1-" if run_id = 1.
 # Without a run_id it lists those that start with "task-".
@@ -34,7 +33,7 @@ class Call:
     """One HTTP request. `status` is 0 after a timeout or a broken connection."""
 
     kind: str
-    # The task id; for `feed`, the cursor's sequence number; for `events`, the cursor in a list.
+    # The task id, or for `feed` the sequence number of the cursor.
     subject: Any
     request: Any
     start_ns: int
@@ -42,14 +41,12 @@ class Call:
     status: int
     response: Any
     brain: int = 0
-    # start_ns on the wall clock, which other machines share.
-    start_unix_s: float = 0
 
 
 class RecordingClient:
-    """Serves one site. Each function of list_workers runs on a thread of its own."""
+    """Serves one site. Any number of threads may call run_workload concurrently."""
 
-    def __init__(self, api: Api, site: str, task_id_prefix: str = TASK_ID_PREFIX) -> None:
+    def __init__(self, api: Api, site: str, task_id_prefix: str) -> None:
         self.site = site
         self._task_id_prefix = task_id_prefix
         self.calls: list[Call] = []
@@ -60,32 +57,8 @@ class RecordingClient:
                         *members * (len(api.addresses) // len(members))]
         self._task_ids: list[str] = []
         self._cursors = {0: "0"}
-        self._event_cursors = {"events": "0", "final_events": "0"}
 
-    def list_workers(self, seed: int, write_duration_s: float,
-                     stop: Event) -> list[Callable[[], None]]:
-        return [*self._list_workloads(seed, write_duration_s, stop),
-                partial(self._follow_events, stop)]
-
-    def _list_workloads(self, seed: int, write_duration_s: float,
-                        stop: Event) -> list[Callable[[], None]]:
-        return [partial(self._run_workload, seed + index, write_duration_s, stop)
-                for index in range(THREADS_PER_SITE)]
-
-    def _follow_events(self, stop: Event) -> None:
-        while not stop.wait(0.05):
-            self._consume_events("events", "&wait=1")
-
-    def _consume_events(self, kind: str, parameters: str = "") -> dict[str, Any] | None:
-        """Returns the page that follows the stored cursor of the consumer `kind`."""
-        cursor = self._event_cursors[kind]
-        call = self._send_request(kind, [cursor], "GET", f"events?after={cursor}{parameters}")
-        if call.status != 200:
-            return None
-        self._event_cursors[kind] = call.response["next"]
-        return dict(call.response)
-
-    def _run_workload(self, seed: int, write_duration_s: float, stop: Event) -> None:
+    def run_workload(self, seed: int, write_duration_s: float, stop: Event) -> None:
         """Writes for write_duration_s from the first answer, and reads until `stop` is set."""
         generator = random.Random(seed)
         while self._read_feed(0, 1).status != 200 and not stop.wait(0.1):
@@ -114,16 +87,9 @@ class RecordingClient:
                 self._read_feed(sequence if sequence in self._cursors else 0, 200)
 
     def read_final_state(self) -> None:
-        """Reads every task, then both feeds. Raises TimeoutError if a read never succeeds."""
-        def read_task(task_id: str) -> None:
+        """Reads every task, then the whole feed. Raises TimeoutError if a read never succeeds."""
+        for task_id in self._task_ids:
             wait_until(lambda: self._read_task(task_id).status in (200, 404), f"task {task_id}")
-
-        with ThreadPoolExecutor(THREADS_PER_SITE) as pool:
-            list(pool.map(read_task, {call.subject for call in self.calls
-                                      if call.kind == "submit"}))
-        for kind in ("final_events", "events"):
-            while wait_until(lambda: self._consume_events(kind), "the event feed")["events"]:
-                continue
         sequence = 0
         while picks := wait_until(lambda: self._read_feed_page(sequence), "the feed")["picks"]:
             sequence = picks[-1]["sequence"]
@@ -155,25 +121,24 @@ class RecordingClient:
     def _send_request(self, kind: str, subject: Any, method: str, path: str,
                       body: Any = None) -> Call:
         brain = random.choice(self._brains)
-        start_ns, start_unix_s = time.monotonic_ns(), time.time()
+        start_ns = time.monotonic_ns()
         status, content = self._api.send_request(brain, method, f"/v1/sites/{self.site}/{path}",
                                                  body)
-        call = Call(kind, subject, body, start_ns, time.monotonic_ns(), status, content, brain,
-                    start_unix_s)
+        call = Call(kind, subject, body, start_ns, time.monotonic_ns(), status, content, brain)
         self.calls.append(call)
         return call
 
 
 @contextmanager
-def record_calls(clients: Sequence[RecordingClient], output_directory: Path, seed: int,
-                 write_duration_s: float) -> Iterator[None]:
-    """Runs the clients during the block, and makes the final read after it."""
+def record_calls(api: Api, sites: list[str], output_directory: Path, seed: int,
+                 write_duration_s: float, task_id_prefix: str = TASK_ID_PREFIX) -> Iterator[None]:
+    """Runs one client per site during the block, and makes the final read after it."""
+    clients = [RecordingClient(api, site, task_id_prefix) for site in sites]
     stop = Event()
-    functions = [function for client in clients
-                 for function in client.list_workers(seed, write_duration_s, stop)]
     try:
-        with ThreadPoolExecutor(len(functions)) as pool:
-            workers = list(map(pool.submit, functions))
+        with ThreadPoolExecutor(len(sites) * THREADS_PER_SITE) as pool:
+            workers = [pool.submit(client.run_workload, seed + index, write_duration_s, stop)
+                       for client in clients for index in range(THREADS_PER_SITE)]
             try:
                 yield
             finally:
@@ -189,7 +154,8 @@ def record_calls(clients: Sequence[RecordingClient], output_directory: Path, see
 
 def load_calls(directories: list[Path]) -> dict[str, list[Call]]:
     """Returns the records in `directories`, by site name."""
-    return {path.stem.removeprefix("calls-"): [Call(**call) for call in load_events(path)]
+    return {path.stem.removeprefix("calls-"):
+            [Call(**json.loads(line)) for line in path.read_text().splitlines()]
             for directory in directories for path in sorted(directory.glob("calls-*.jsonl"))}
 
 
@@ -204,13 +170,16 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=random.randrange(10**9))
     arguments = parser.parse_args()
     arguments.output.mkdir(parents=True, exist_ok=True)
-    tls_context = arguments.certificate and create_tls_context(arguments.certificate)
+    tls_context = None
+    if arguments.certificate:
+        tls_context = ssl.create_default_context(cafile=arguments.certificate)
+        # The context trusts this one certificate, which does not name a host that was added later.
+        tls_context.check_hostname = False
     api = Api(arguments.addresses, arguments.token_file.read_text().strip(), tls_context)
     sites = [site["name"] for site in api.read_resource("/v1/sites")["sites"]]
     stop_signals = {signal.SIGINT, signal.SIGTERM}
     signal.pthread_sigmask(signal.SIG_BLOCK, stop_signals)
-    with record_calls([RecordingClient(api, site) for site in sites], arguments.output,
-                      arguments.seed, arguments.write_duration_s):
+    with record_calls(api, sites, arguments.output, arguments.seed, arguments.write_duration_s):
         print(f"recording sites={sites} with seed={arguments.seed}", flush=True)
         signal.sigwait(stop_signals)
 

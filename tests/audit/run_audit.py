@@ -19,20 +19,12 @@ from api_client import load_api
 from client_checks import check_calls, check_final_read
 from cluster import FLEETSIM
 from contract_checks import check_contract
-from event_checks import check_events
 from figures import compare_report
-from fleet_checks import check_fleet, load_fleet_record, summarize_fleet
-from fleet_run import run_fleet
 from history import SECOND_NS, Finding
 from history_audit import HistoryAudit, export_history
-from recording_client import RecordingClient, load_calls, record_calls
+from recording_client import load_calls, record_calls
 
 AUDIT_DIRECTORY = Path(__file__).resolve().parent
-TIMING_CHECKS = ("P1.blocked", "P4.slow", "P4.fleetsim", "P5.late_chunks", "P8.bystander",
-                 "demand.", "limit.")
-# The modes that have one input of their own.
-MODE_INPUTS = {"operations": "scenarios/operations.toml", "fleet": "plans/fleet.toml",
-               "mixed": "plans/mixed.toml"}
 
 
 def run_virtual(scenario: Path, output: Path, seed: int) -> None:
@@ -81,8 +73,7 @@ def run_real(scenario: Path, output: Path, seed: int, has_stalls: bool) -> None:
         try:
             wait_for_file(output / "history", process)
             wait_for_file(output / "fleetsim-logs/brain-0.log", process)
-            api = load_api(output / "fleetsim-cluster")
-            with record_calls([RecordingClient(api, site) for site in sites], output, seed,
+            with record_calls(load_api(output / "fleetsim-cluster"), sites, output, seed,
                               duration_s):
                 stalls = pool.submit(stall_robot_hosts, process.pid, seed,
                                      duration_s if has_stalls else 0, stop)
@@ -93,21 +84,13 @@ def run_real(scenario: Path, output: Path, seed: int, has_stalls: bool) -> None:
             process.send_signal(signal.SIGINT)
 
 
-def print_values(values: dict[str, float]) -> None:
-    print("  " + ", ".join(f"{key}={value:.9g}" for key, value in values.items()))
-
-
 def audit_run(directories: list[Path]) -> list[Finding]:
     """Checks one run's histories and HTTP records. report.json is in the first directory."""
-    if any((directory / "plan.toml").exists() for directory in directories):
-        record = load_fleet_record(directories)
-        print_values(summarize_fleet(record))
-        return list(check_fleet(record))
     audit = HistoryAudit(export_history(
         FLEETSIM, [directory for directory in directories if (directory / "history").exists()]))
     report = json.loads((directories[0] / "report.json").read_text())
     values = audit.figures.compute_values()
-    print_values(values)
+    print("  " + ", ".join(f"{key}={value:.9g}" for key, value in values.items()))
     print(f"  late_tick_fraction={report['late_tick_fraction']:.4f}; seconds without a majority:",
           {site: round(sum(max(0, end - start) for start, end in intervals) / SECOND_NS, 1)
            for site, intervals in audit.majority_losses.items()})
@@ -116,7 +99,7 @@ def audit_run(directories: list[Path]) -> list[Finding]:
         statuses = Counter(call.status for call in calls)
         print(f"  {site}: {len(calls)} calls by status: {dict(sorted(statuses.items()))}")
         findings += check_calls(calls, audit.final_feeds[site], audit.grasped_task_ids[site])
-        findings += [*check_final_read(calls), *check_events(calls)]
+        findings += check_final_read(calls)
     for path in directories[0].glob("contract.json"):
         findings += check_contract(json.loads(path.read_text()))
     return findings
@@ -128,7 +111,7 @@ def remove_timing_findings(findings: list[Finding]) -> list[Finding]:
     fleetsim's deadline for a place counts the host's stalls. P3.item_not_placed does not.
     """
     return [finding for finding in findings
-            if not finding.check.startswith(TIMING_CHECKS) and
+            if not finding.check.startswith(("P1.blocked", "P4.", "P5.late_chunks", "limit.")) and
             not (finding.check == "P5.fleetsim" and "late" in finding.detail) and
             not (finding.check == "P3.fleetsim" and "never placed it" in finding.detail)]
 
@@ -137,11 +120,9 @@ def audit_scenario(scenario: Path, mode: str, output: Path, seed: int) -> list[F
     if mode == "virtual":
         run_virtual(scenario, output, seed)
     elif mode == "operations":
-        # Only this mode imports the Python SDK.
+        # Only this mode needs the Python SDK.
         from operations import run_operations
         run_operations(scenario, output, seed)
-    elif mode in ("fleet", "mixed"):
-        run_fleet(scenario, output, seed)
     else:
         run_real(scenario, output, seed, mode == "stalled")
     findings = audit_run([output])
@@ -162,7 +143,7 @@ def main() -> int:
     source.add_argument("--recorded", type=Path, nargs="+", help="one run, a directory per machine")
     parser.add_argument("--scenarios", type=Path, nargs="+",
                         default=sorted(AUDIT_DIRECTORY.glob("scenarios/*_faults.toml")))
-    modes = ["virtual", "real", "stalled", *MODE_INPUTS]
+    modes = ["virtual", "real", "stalled", "operations"]
     parser.add_argument("--modes", nargs="+", choices=modes, default=modes)
     parser.add_argument("--seed", type=int, default=random.randrange(10**9))
     arguments = parser.parse_args()
@@ -173,7 +154,7 @@ def main() -> int:
         parser.error(f"--output {arguments.output} already exists")
     finding_count = 0
     for mode in arguments.modes:
-        for scenario in ([AUDIT_DIRECTORY / MODE_INPUTS[mode]] if mode in MODE_INPUTS
+        for scenario in ([AUDIT_DIRECTORY / "scenarios/operations.toml"] if mode == "operations"
                          else arguments.scenarios):
             print(f"{scenario.stem}, {mode}, seed {arguments.seed}", flush=True)
             findings = audit_scenario(scenario, mode, arguments.output / f"{scenario.stem}-{mode}",

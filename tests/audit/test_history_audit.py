@@ -8,9 +8,7 @@ from typing import Any
 
 import pytest
 
-from boot import split_boots
 from cluster import FLEETSIM
-from demand_checks import DemandCounter
 from environment import Environment
 from fallback_checks import find_overloads
 from figures import compare_report
@@ -182,8 +180,6 @@ MUTATIONS: dict[str, Callable[[Events], object]] = {
     "P7.late_chunk": lambda events: find_message(events, "reply").update(delay_ns=0),
     "P7.old_scene": change_scene,
     "api.read_without_majority": kill_every_brain,
-    "link.observation_size": lambda events: find_message(events, "request").update(
-        observation_bytes=255),
     "robot.joint_limit": lambda events: find_events(events, type="motion")[0].update(
         acceleration_ratio=1.01),
     "limit.max_latency_p99_ms": lambda events: set_limit(events, "max_latency_p99_ms = 1"),
@@ -263,31 +259,6 @@ def test_overload_starts_at_the_minimum_demand(
     overloads = find_overloads([(0, SECOND_NS)] * robot_count, [(0, SECOND_NS)] * active_count,
                                Environment(scenario, []))
     assert ((0, SECOND_NS) in overloads) == is_overloaded
-
-
-@pytest.mark.parametrize("active_hz, idle_hz, active_bytes, expected", [
-    (10, 10, 900, set()), (5, 2, 100, set()), (2, 2, 100, {"demand.below_minimum_rate"}),
-    (5, 10, 100, {"demand.idle_before_active"}), (5, 2, 900, {"demand.size_before_rate"})])
-def test_order_of_degradation(history_json: str, active_hz: int, idle_hz: int, active_bytes: int,
-                              expected: set[str]) -> None:
-    """Ten arms are idle for 2 s and then active for 2 s. Their sizes are 100 to 900 bytes."""
-    environment = Environment(tomllib.loads(json.loads(history_json)[0]["scenario"]), [
-        {"type": "phase", "phase": "measurement", "time_ns": 0},
-        {"type": "phase", "phase": "drain", "time_ns": 5 * SECOND_NS}])
-    events: Events = [{"type": "power_on", "time_ns": 0, "site": 0, "access_point": 0},
-                      {"type": "activity", "time_ns": 2 * SECOND_NS, "task_id": "a"},
-                      {"type": "power_off", "time_ns": 4 * SECOND_NS}]
-    for start_s, rate_hz in ((0, idle_hz), (2, active_hz)):
-        events += [{"type": event_type, "time_ns": time_ns, "sequence": time_ns + 1,
-                    "tick_count": 200 // rate_hz, "observation_bytes": active_bytes}
-                   for event_type in ("request", "tick_run") for time_ns in range(
-                       start_s * SECOND_NS, (start_s + 2) * SECOND_NS, SECOND_NS // rate_hz)]
-    counter = DemandCounter()
-    for boot in split_boots(events, environment) * 10:
-        counter.add_boot(boot)
-    control = environment.scenario["control"] | {"observation_bytes": 900,
-                                                 "min_observation_bytes": 100}
-    assert {finding.check for finding in counter.check_windows(control, True)} == expected
 
 
 def test_each_figure_is_compared(history_json: str, output_directory: Path) -> None:

@@ -13,7 +13,7 @@ constexpr BootCount kBootCount{3};
 constexpr Duration kRobotClockOffset = -777s;
 constexpr Duration kRetryGap = 15ms;
 
-PolicyChunk make_chunk(float position) { return {{1, 100ms, {position, position}, {0, 0}}}; }
+Trajectory make_trajectory(float position) { return {1, 100ms, {position, position}, {0, 0}}; }
 
 }  // namespace
 
@@ -91,7 +91,7 @@ proto::UplinkMessage BrainHarness::make_request(Robot& robot) {
   request.set_round_trip_ns(1);
   request.add_joint_positions(0);
   request.add_joint_velocities(0);
-  encode_trajectory(make_chunk(0), *request.mutable_committed_motion());
+  encode_trajectory(make_trajectory(0), *request.mutable_committed_motion());
   request.set_joint_fingerprint(compute_joint_fingerprint(config_->policy.joints));
   request.set_coverage_ns(std::max(robot.coverage_end - now, 0ns).count());
   if (robot.has_task) {
@@ -257,12 +257,9 @@ void BrainHarness::start_batch(std::size_t worker_index, std::vector<PolicyInput
   worker.batch_end_time =
       now + batch_base +
       per_robot * ((std::ssize(inputs) + padding_size - 1) / padding_size * padding_size);
-  worker.chunks = std::vector(inputs.size(), make_chunk(kPlannedPosition));
+  worker.chunks = std::vector(inputs.size(), make_trajectory(kPlannedPosition));
   for (std::size_t index = 0; index < inputs.size() && worker.chunks; ++index) {
     newest_input = inputs[index];
-    if (modify_chunk) {
-      modify_chunk(newest_input, (*worker.chunks)[index]);
-    }
     computed_robot_ids.push_back(newest_input.robot_id.value);
     const std::optional<InputEffect> effect = robots.at(newest_input.robot_id.value).effect;
     effect_count += effect ? 1 : 0;
@@ -272,7 +269,7 @@ void BrainHarness::start_batch(std::size_t worker_index, std::vector<PolicyInput
     } else if (effect == InputEffect::kSlow) {
       worker.batch_end_time += slow_input_delay;
     } else if (effect == InputEffect::kNan) {
-      (*worker.chunks)[index] = make_chunk(std::numeric_limits<float>::quiet_NaN());
+      (*worker.chunks)[index] = make_trajectory(std::numeric_limits<float>::quiet_NaN());
     } else if (effect) {
       (*worker.chunks)[index] = {};
       worker.faults.push_back({index, effect == InputEffect::kRaise, "no camera"});

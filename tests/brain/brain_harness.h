@@ -1,7 +1,6 @@
 #pragma once
 
 #include <deque>
-#include <functional>
 #include <map>
 #include <vector>
 
@@ -76,7 +75,6 @@ class BrainHarness : public BrainEnvironment {
   std::int64_t padding_size = 1;  // A batch costs as much as the next multiple of this size.
   bool has_fixed_start = true;    // Of the robots that are added next.
   Duration slow_input_delay = 800ms;
-  std::function<void(const PolicyInput&, PolicyChunk&)> modify_chunk;
   std::deque<Robot> robots;
   std::vector<std::size_t> batch_sizes;
   std::vector<std::uint32_t> computed_robot_ids;
@@ -94,7 +92,7 @@ class BrainHarness : public BrainEnvironment {
   };
 
   struct Worker {
-    Result<std::vector<PolicyChunk>> chunks = Error{};
+    Result<std::vector<Trajectory>> chunks = Error{};
     std::vector<InputFault> faults;
     BrainTime restart_time = BrainTime::max();
     BrainTime batch_end_time = BrainTime::max();

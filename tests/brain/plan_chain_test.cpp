@@ -207,34 +207,13 @@ TEST_F(PlanChainTest, NewerComputationSupersedesTheRunningOne) {
 
 TEST_F(PlanChainTest, RestampedChunkKeepsItsTimingAndNamesNoParent) {
   send_reversal();
-  EXPECT_FALSE(chain.restamp_chunk(kBrainStart + 100ms, joints, kRobotStart + 100ms));
-  ASSERT_TRUE(chain.restamp_chunk(kBrainStart + 110ms, joints, kRobotStart + 110ms));
+  EXPECT_FALSE(chain.restamp_chunk(kBrainStart + 100ms, kRobotStart + 100ms));
+  ASSERT_TRUE(chain.restamp_chunk(kBrainStart + 110ms, kRobotStart + 110ms));
   const SentChunk* chunk = chain.find_sent_chunk(kBrainStart + 110ms, request.sequence);
   ASSERT_NE(chunk, nullptr);
   EXPECT_THAT(std::optional(chunk->stamp), match_stamp(130ms, 30ms, 11));
-}
-
-TEST_F(PlanChainTest, ResendsAChunkFromTheAwaitedSequenceOnWhileTheArmFollowsItsParent) {
-  send_reversal();
-  EXPECT_NE(chain.find_sent_chunk(kBrainStart + 290ms, PlanSequence{10}), nullptr);
-  EXPECT_EQ(chain.find_sent_chunk(kBrainStart + 290ms, PlanSequence{12}), nullptr);
-  EXPECT_EQ(chain.find_sent_chunk(kBrainStart + 290ms, PlanSequence{}), nullptr);
-  EXPECT_EQ(chain.find_sent_chunk(kBrainStart + 291ms, request.sequence), nullptr);
-}
-
-TEST_F(PlanChainTest, ResendsAChunkOnceInEachRoundTrip) {
-  send_reversal();
-  for (const Duration time : {60ms, 69ms, 70ms}) {
-    EXPECT_EQ(chain.restamp_chunk(kBrainStart + time, joints, kRobotStart + time), time != 69ms);
-  }
-}
-
-TEST_F(PlanChainTest, ChainsARequestToAResentChunk) {
-  send_reversal();
-  ASSERT_TRUE(chain.restamp_chunk(kBrainStart + 110ms, joints, kRobotStart + 110ms));
-  advance_request(120ms);
-  ASSERT_TRUE(dispatch_request(make_motion(1)));
-  EXPECT_EQ(chain.get_parent_sequence(), PlanSequence{11});
+  EXPECT_EQ(chain.find_sent_chunk(kBrainStart + 110ms, request.plan_sequence), nullptr);
+  EXPECT_EQ(chain.find_sent_chunk(kBrainStart + 691ms, request.sequence), nullptr);
 }
 
 TEST(ClockMappingTest, UsesTheFastestPacketUntilItExpires) {
@@ -245,8 +224,6 @@ TEST(ClockMappingTest, UsesTheFastestPacketUntilItExpires) {
     mapping.record_sample(BootCount{1}, kRobotStart + time, kBrainStart + time + 30ms);
   }
   EXPECT_EQ(mapping.to_brain_time(kRobotStart), kBrainStart + 30ms);
-  EXPECT_EQ(mapping.get_step_since(kBrainStart + 7900ms), 30ms);
-  EXPECT_EQ(mapping.get_step_since(kBrainStart + 8100ms), 0ms);
   mapping.record_sample(BootCount{1}, kRobotStart + 1min, kBrainStart + 1min + 50ms);
   EXPECT_EQ(mapping.to_robot_time(kBrainStart + 50ms), kRobotStart);
 }

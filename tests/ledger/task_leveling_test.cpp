@@ -118,53 +118,6 @@ TEST(TaskLevelerTest, TakesOnlyTheSitesFractionOfTheFreeCapacityPerReport) {
   EXPECT_EQ(wake_up_count, 4);
 }
 
-TEST(TaskLevelerTest, GivesFreeCapacityToThePinnedTaskThatHasWaitedLongest) {
-  BrainTime now{1s};
-  BrainView owner{.report = proto::LoadReport(), .report_time = now};
-  owner.report->set_capacity_hz(9);
-  owner.report->set_min_rate_hz(5);
-  owner.report->set_task_robot_count(1);  // Of at most 1.
-  owner.report->set_robot_count(3);
-  owner.report->set_site_robot_count(3);
-  const TaskCandidate first{.robot_id = RobotId{2}, .has_pinned_task = true};
-  const TaskCandidate second{.robot_id = RobotId{1}, .has_pinned_task = true};
-  const TaskCandidate shared{.robot_id = RobotId{0}, .shared_task_count = 1};
-  TaskLeveler leveler;
-  for (const TaskCandidate& candidate : {shared, first, second, first}) {
-    EXPECT_FALSE(leveler.request_task_capacity(now, owner, candidate));
-  }
-  owner.report->set_task_robot_count(0);
-  EXPECT_FALSE(leveler.request_task_capacity(now, owner, shared));
-  EXPECT_FALSE(leveler.request_task_capacity(now, owner, second));
-  EXPECT_TRUE(leveler.request_task_capacity(now, owner, first));
-  EXPECT_FALSE(leveler.request_task_capacity(now, owner, shared));
-
-  // The request of a robot that has stopped syncing expires.
-  owner.report_time = now += 2 * kSyncInterval;
-  EXPECT_TRUE(leveler.request_task_capacity(now, owner, shared));
-}
-
-TEST(TaskLevelerTest, GivesFreeCapacityToAnyRobotWithTheLabelsThatHaveWaitedLongest) {
-  const BrainTime now{1s};
-  BrainView owner{.report = proto::LoadReport(), .report_time = now};
-  owner.report->set_capacity_hz(9);
-  owner.report->set_min_rate_hz(5);
-  owner.report->set_task_robot_count(1);  // Of at most 1.
-  owner.report->set_robot_count(3);
-  owner.report->set_site_robot_count(3);
-  TaskLeveler leveler;
-  const auto request_capacity = [&](std::uint32_t robot_id, std::string_view labels) {
-    return leveler.request_task_capacity(
-        now, owner, {.robot_id = RobotId{robot_id}, .shared_task_count = 1, .task_labels = labels});
-  };
-  EXPECT_FALSE(request_capacity(0, "cold"));
-  owner.report->set_task_robot_count(0);
-  EXPECT_FALSE(request_capacity(1, "dry"));
-  EXPECT_TRUE(request_capacity(2, "cold"));
-  EXPECT_FALSE(request_capacity(0, "cold"));
-  EXPECT_TRUE(request_capacity(1, "dry"));
-}
-
 TEST(TaskLevelerTest, LimitsAWaveOfHeldRobotsToTheCapacityThatIsKnown) {
   const BrainTime now{1s};
   const struct {
@@ -172,20 +125,12 @@ TEST(TaskLevelerTest, LimitsAWaveOfHeldRobotsToTheCapacityThatIsKnown) {
     float capacity_error;
     std::uint32_t claim_count;
     bool can_serve = true;
-    float unbatched_capacity_hz = 0;
-  } cases[] = {{0, 0, 0, false},
-               {0, 0, 1},
-               {500, 0.2F, 60},
-               {500, 0, 90},
-               {500, 0.2F, 60, true, 100},
-               {500, 2, 18, true, 100},
-               {500, 2, 90, true, 600}};
+  } cases[] = {{0, 0, 0, false}, {0, 0, 1}, {500, 0.2F, 60}, {500, 0, 90}};
   for (const auto& test_case : cases) {
     BrainView owner{.report = proto::LoadReport(), .report_time = now};
     proto::LoadReport& report = *owner.report;
     report.set_capacity_hz(test_case.capacity_hz);
     report.set_capacity_error(test_case.capacity_error);
-    report.set_unbatched_capacity_hz(test_case.unbatched_capacity_hz);
     report.set_min_rate_hz(5);
     report.set_robot_count(200);
     report.set_site_robot_count(200);
@@ -207,7 +152,7 @@ TEST(PoolViewTest, HeldRobotsKeepASmallDemandThatSpreadsThem) {
   config.policy.idle_mode = IdleMode::kHold;
   BrainTime now{1s};
   PoolView pool;
-  pool.update_config(now, config, SiteId{0}, config.list_pools().front());
+  pool.update_config(now, config, SiteId{0});
   proto::LoadReport report;
   report.set_min_rate_hz(5);
   report.set_site_robot_count(100);

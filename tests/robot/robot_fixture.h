@@ -32,7 +32,7 @@ class RobotFixture : public testing::Test {
   explicit RobotFixture(RobotOptions options = make_test_options()) : cluster(std::move(options)) {}
 
   void SetUp() override {
-    cluster.run_for(2500ms);  // Until the slow start has ended.
+    cluster.run_for(1500ms);
     ASSERT_EQ(cluster.ticks.back().source, CommandSource::kChunk);
     start_time = cluster.get_time();
   }

@@ -121,17 +121,12 @@ void ScriptedCluster::run_tick() {
   }
   const std::size_t allocation_count = get_allocation_count();
   const TickOutput output = core_->compute_command(now_, {positions, velocities});
-  recorded_ticks_.add_tick(now_, {positions, velocities}, output);
   tick_allocation_count += get_allocation_count() - allocation_count;
   std::ranges::copy(output.command.positions, positions_.begin());
   std::ranges::copy(output.command.velocities, velocities_.begin());
   ticks.push_back({now_, output.source, output.epoch, output.sequence, output.observation_time,
                    positions_[kArmJoint], positions_[kGripperJoint], output.pick_state,
                    velocities_[kArmJoint], output.stop_cause});
-  for (const auto& [name, value] : output.outputs) {
-    CHECK(output.find_output(name) == value);
-    ticks.back().outputs.emplace(name, value);
-  }
 }
 
 std::size_t ScriptedCluster::count_fallback_ticks(RobotTime start_time) const {
@@ -207,8 +202,6 @@ void ScriptedCluster::reply_to_message(std::uint32_t brain_index,
     reply.set_brain_id(brain_index);
     reply.set_can_serve(true);
     reply.set_is_stalled(brain.is_stalled);
-    *reply.mutable_input_status() = brain.input_status;
-    reply.set_trial_count(brain.trial_count);
     if (!brain.is_outdated) {
       reply.set_planned_hold_time_ms(brain.schedule.planned_hold_time_ms() > 0
                                          ? brain.schedule.planned_hold_time_ms()

@@ -6,7 +6,6 @@
 
 #include "motion/motion_plan.h"
 #include "protocol/channel.h"
-#include "robot/recording/message_buffer.h"
 #include "robot/robot_core.h"
 
 namespace fleetbrain {
@@ -26,9 +25,6 @@ struct ScriptedBrain {
   bool has_capacity = true;
   bool is_outdated = false;  // Its probe replies are those of release 0.2.0.
   bool is_stalled = false;
-  // Of probe replies.
-  proto::InputStatus input_status;
-  std::uint32_t trial_count = 0;
   Duration hold_time = 30ms;
   Duration min_delay{};  // Of the stamped start.
   proto::RequestSchedule schedule;
@@ -60,7 +56,6 @@ struct TickRecord {
   PickState pick_state = PickState::kIdle;
   double arm_velocity = 0;
   StopCause stop_cause = StopCause::kNone;
-  std::map<std::string, double> outputs{};
 };
 
 // A RobotCore with an ideal arm, four scripted brains and a scripted ledger, in virtual time. A
@@ -150,8 +145,6 @@ class ScriptedCluster final : private RobotEnvironment {
   Downlink downlink_{*this};
   Channel brain_channel_;
   std::optional<RobotCore> core_;
-  // So that tick_allocation_count covers recording.
-  MessageBuffer recorded_ticks_{*options_, /*max_session_bytes=*/0};
   RobotTime now_{1h};
   RobotTime next_tick_time_ = now_;
   std::multimap<RobotTime, std::function<void()>> events_;

@@ -15,8 +15,8 @@ ServerConfig make_config(PolicyKind kind, std::uint32_t max_batch) {
 
 TEST(ServerConfigTest, AReloadCannotRaiseMaxBatchAboveTheWarmUpOfAPythonPolicy) {
   const auto can_reload = [](PolicyKind kind, std::uint32_t new_max_batch) {
-    return static_cast<bool>(check_reloadable(
-        make_config(kind, 8), make_config(kind, new_max_batch), BrainId{}, {LoadedModel{}}));
+    return static_cast<bool>(
+        check_reloadable(make_config(kind, 8), make_config(kind, new_max_batch), BrainId{}));
   };
   EXPECT_FALSE(can_reload(PolicyKind::kPython, 9));
   EXPECT_TRUE(can_reload(PolicyKind::kPython, 8));

@@ -4,7 +4,6 @@ import json
 import os
 import re
 import subprocess
-import tomllib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -164,42 +163,6 @@ def test_config_check_names_file_line_and_key(tmp_path: Path) -> None:
     line_number = text[:text.index("horizon_ms")].count("\n") + 1
     expected_error = f"error: {path}:{line_number}: control.horizon: unknown key\n"
     assert run_fleetbrain(*check, expected_status=1).stderr == expected_error
-
-
-def test_config_check_warns_about_each_pool(tmp_path: Path) -> None:
-    run_fleetbrain("init", tmp_path)
-    path = tmp_path / "fleetbrain.toml"
-    path.write_text(path.read_text() + "[pools.heavy.control]\nrate_hz = 5\nhorizon_ms = 300\n")
-    output = run_fleetbrain("config", "check", "--config", path).stdout
-    assert "horizon_ms=300 is less than two periods of rate_hz=5 in pool heavy" in output
-    assert "pool heavy has no brain" in output
-
-    path.write_text(path.read_text() + '[pools.real.policy]\nkind = "python"\n'
-                    'python.command = ["true"]\n')
-    error = run_fleetbrain("config", "check", "--config", path, expected_status=1).stderr
-    assert "pools.heavy.policy.kind" in error and "required key is missing" in error
-
-
-def test_config_check_ignores_its_own_open_file_limit(tmp_path: Path) -> None:
-    run_fleetbrain("init", tmp_path)
-    result = subprocess.run(
-        ["prlimit", "--nofile=1024", BINARY_DIRECTORY / "fleetbrain", "config", "check"],
-        cwd=tmp_path, capture_output=True, text=True)
-    assert (result.returncode, result.stderr) == (0, "")
-
-
-@pytest.mark.parametrize("hosts, expected_racks, expected_replicas", [
-    ("1,1,2,2,3,3", [0, 0, 1, 1, 2, 2], [0, 2, 4]),
-    ("1,2,3,1,2,3", [0, 1, 2, 0, 1, 2], [0, 1, 2]),
-    ("1@7,1,2,3@4", [7, 7, 1, 4], [0, 2, 3]),
-    ("1,1,1,1", [0, 1, 2, 3], [0, 1, 2])])
-def test_init_assigns_racks_by_host(tmp_path: Path, hosts: str, expected_racks: list[int],
-                                    expected_replicas: list[int]) -> None:
-    run_fleetbrain("init", tmp_path, "--replicas", 3,
-                   "--hosts", ",".join("127.0.0." + host for host in hosts.split(",")))
-    config = tomllib.loads((tmp_path / "fleetbrain.toml").read_text())
-    assert [brain["rack"] for brain in config["brains"]] == expected_racks
-    assert config["sites"][0]["replicas"] == expected_replicas
 
 
 def test_usage_errors_exit_with_status_2() -> None:

@@ -377,22 +377,3 @@ def test_names_a_policy_that_is_too_slow(browser: Any,
     wait_for_text(browser, "#brains", "1 policy too slow")
     wait_for_text(browser, "#brains", "The policy needs horizon_ms = ")
     wait_until(lambda: "too slow, and needs horizon_ms = " in cluster.run_command("status").stdout)
-
-
-def test_names_model_versions_and_a_stopped_rollout(browser: Any, cluster: LocalCluster) -> None:
-    with cluster.config_path.open("a") as file:
-        file.write('\n[policy.versions.v2]\n[policy.versions.v3]\nsimulated.effect = "crash"\n')
-    cluster.run_command("config", "reload")
-    with FleetRun(cluster, "north", robot_count=4, duration_s=600, tasks_per_robot_hour=0):
-        open_site(browser, cluster)
-        wait_for_text(browser, "#brains", "Model: default on 4 arms.")
-        options = ("--stages", "50,100", "--stage-duration", 0, "--max-slowdown", 1_000_000)
-        cluster.run_command("model", "rollout", "v2", *options)
-        wait_for_text(browser, "#brains", "default on 2 arms, v2 on 2 arms. Rollout of v2: canary. "
-                      "Waiting for 20 more attempts")
-        cluster.run_command("model", "rollback")
-        cluster.run_command("model", "rollout", "v2", *options, "--min-attempts", 0, "--wait")
-        cluster.run_command("model", "rollout", "v3", *options, "--wait", expected_status=1)
-        wait_for_text(browser, "#notices", "Model v3 was rolled back: a worker failed")
-        browser.find_element(CSS, "#robot-number").send_keys("3\n")
-        wait_for_text(browser, "#details", "Model v2")

@@ -13,7 +13,7 @@ from local_cluster import SOURCE_DIRECTORY, LocalCluster, wait_until
 
 SPECIFICATION = yaml.safe_load((SOURCE_DIRECTORY / "docs/openapi.yaml").read_text())
 ROLES = ["metrics", "read", "submit", "admin"]
-PATH_VALUES = {"site": "north", "id": "missing", "robot": 999, "group": "wave", "pool": "default"}
+PATH_VALUES = {"site": "north", "id": "missing", "robot": 999, "group": "wave"}
 
 
 def expand_references(value: Any) -> Any:
@@ -153,7 +153,6 @@ def test_every_operation_matches_its_schemas(create_cluster: Callable[..., Local
     cluster = create_cluster()
     cluster.edit_config("max_queued_tasks = 200000", "max_queued_tasks = 100")
     cluster.edit_config("max_returns = 5", "max_returns = 1")
-    cluster.edit_config("[policy.simulated]", "[policy.versions.v2]\n[policy.simulated]")
     cluster.edit_config("# retention_days", "retention_days")
     cluster.bootstrap_brains()
     cluster.start_brains()
@@ -161,8 +160,6 @@ def test_every_operation_matches_its_schemas(create_cluster: Callable[..., Local
     with FleetRun(cluster, "north", robot_count=12, duration_s=120, tasks_per_robot_hour=1500):
         wait_until(lambda: client.call("readPicks", wait=1)["picks"])
         call_task_operations(client)
-        client.call("startRollout", {"version": "v2", "stages": [50, 100]})
-        client.call("rollBackModel", {"version": "v2"})
         status = client.call("getSiteStatus", history=5)
         assert status["access_points"] and status["brains"] and status["history"]
         assert client.call("getRobot", robot=0)["timeline"]
@@ -178,7 +175,7 @@ def test_every_operation_matches_its_schemas(create_cluster: Callable[..., Local
         for task_id in (task["id"], "missing")]})
     assert client.call("readEvents")["events"]
     for name in ("listSites", "readCounts", "enrollRobot", "disableRobot", "releaseRobot",
-                 "listExpiredTasks", "getAccess", "getModel"):
+                 "listExpiredTasks", "getAccess"):
         client.call(name)
     client.call("purgeTasks", {"ids": ["a"]}, reason="test")
     assert client.call("readAuditLog")["entries"]

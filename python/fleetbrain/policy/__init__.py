@@ -1,7 +1,6 @@
 """Runs a Python function as the policy of a brain's worker. See docs/policies.md."""
 
-from fleetbrain.policy.values import Chunk, Joint, Observation, Output, PickState, Plan, Task
+from fleetbrain.policy.values import Chunk, Joint, Observation, Plan, Task
 from fleetbrain.policy.worker import PolicyFunction, serve_policy
 
-__all__ = ["Chunk", "Joint", "Observation", "Output", "PickState", "Plan", "PolicyFunction", "Task",
-           "serve_policy"]
+__all__ = ["Chunk", "Joint", "Observation", "Plan", "PolicyFunction", "Task", "serve_policy"]

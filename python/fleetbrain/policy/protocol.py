@@ -10,8 +10,7 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from fleetbrain.policy.attachments import Samples, convert_outputs, convert_state
-from fleetbrain.policy.values import Chunk, Joint, Observation, PickState, Plan, Task
+from fleetbrain.policy.values import Chunk, Joint, Observation, Plan, Task
 
 VERSION = 1
 PREFIX = struct.Struct("<III")
@@ -21,8 +20,7 @@ MAX_STEP_S = 60.0
 MAX_ERROR_LENGTH = 200
 
 Buffer = NDArray[np.uint8]
-# The fields of an observation, of its plan and of its context. An older brain sends only the first.
-Request = tuple[list[Any], list[Any] | None, list[Any] | None]
+Request = tuple[list[Any], list[Any] | None]  # The fields of an observation and of its plan.
 
 
 class ConnectionClosedError(Exception):
@@ -34,8 +32,6 @@ class EncodedChunk(NamedTuple):
     data: bytes
     error: str = ""  # Why there is no chunk.
     has_raised: bool = False
-    outputs: dict[str, Samples] | None = None
-    state: bytes = b""
 
 
 def receive_bytes(connection: socket.socket, size: int) -> Buffer:
@@ -66,16 +62,12 @@ def send_reply(connection: socket.socket, header: dict[str, Any], data: bytes = 
 def send_chunks(connection: socket.socket, chunks: Sequence[EncodedChunk]) -> None:
     faults = [(index, chunk.has_raised, chunk.error)
               for index, chunk in enumerate(chunks) if chunk.description is None]
-    attachments = [(index, chunk.outputs, len(chunk.state))
-                   for index, chunk in enumerate(chunks) if chunk.outputs or chunk.state]
-    send_reply(connection, {"chunks": [chunk.description for chunk in chunks], "faults": faults,
-                            "attachments": attachments},
-               b"".join([chunk.data for chunk in chunks] + [chunk.state for chunk in chunks]))
+    send_reply(connection, {"chunks": [chunk.description for chunk in chunks], "faults": faults},
+               b"".join(chunk.data for chunk in chunks))
 
 
 def list_requests(header: dict[str, Any]) -> list[Request]:
-    return list(itertools.zip_longest(header["observations"], header.get("previous_plans", []),
-                                      header.get("contexts", [])))
+    return list(itertools.zip_longest(header["observations"], header.get("previous_plans", [])))
 
 
 def decode_plan(fields: list[Any], data: Buffer, joint_count: int) -> Plan:
@@ -85,28 +77,17 @@ def decode_plan(fields: list[Any], data: Buffer, joint_count: int) -> Plan:
     return Plan(arrays[0], step_ns / 1e9, arrays[1] if has_velocities else None)
 
 
-def decode_task(fields: list[Any], attempt: int, pick_state: int) -> Task:
-    task_id, payload_text, has_permit = fields
-    default_state = PickState.PERMITTED if has_permit else PickState.ASSIGNED
-    return Task(task_id, payload_text, has_permit, attempt, PickState(pick_state or default_state))
-
-
 def decode_observation(request: Request, data: Buffer, joints: tuple[Joint, ...]) -> Observation:
-    fields, plan_fields, context = request
-    sequence, time_ns, scene_version, attempt, pick_state, state_offset, state_size = (
-        context or [0] * 7)
+    fields, plan_fields = request
     site_id, robot_id, delay_ns, horizon_ns, step_ns, row_count, offset, task, tensors = fields
     rows: NDArray[np.float32] = np.ndarray((2 + 2 * row_count, len(joints)), "<f4", data, offset)
     return Observation(
         site_id, robot_id, joints, rows[0], rows[1],
         {name: np.ndarray(shape, dtype, data, start) if dtype else
          data[start:start + size].tobytes() for name, dtype, shape, start, size in tensors},
-        decode_task(task, attempt, pick_state) if task else None,
-        delay_ns / 1e9, horizon_ns / 1e9, step_ns / 1e9,
+        Task(*task) if task else None, delay_ns / 1e9, horizon_ns / 1e9, step_ns / 1e9,
         rows[2:2 + row_count], rows[2 + row_count:],
-        decode_plan(plan_fields, data, len(joints)) if plan_fields else None,
-        sequence, time_ns / 1e9, scene_version,
-        data[state_offset:state_offset + state_size].tobytes())
+        decode_plan(plan_fields, data, len(joints)) if plan_fields else None)
 
 
 def convert_waypoints(name: str, values: ArrayLike, joint_count: int) -> NDArray[np.float32]:
@@ -147,5 +128,4 @@ def convert_chunk(chunk: Chunk, joint_count: int) -> EncodedChunk:
             raise ValueError(f"Chunk has {len(velocities)} rows of velocities "
                              f"for {len(positions)} rows of positions")
         data += velocities.tobytes()
-    return EncodedChunk((float(chunk.step_s), len(positions), chunk.velocities is not None), data,
-                        outputs=convert_outputs(chunk), state=convert_state(chunk))
+    return EncodedChunk((float(chunk.step_s), len(positions), chunk.velocities is not None), data)

@@ -33,18 +33,6 @@ def decode_joint(fields: dict[str, Any]) -> Joint:
     return Joint(**fields)
 
 
-def call_policy(compute_chunks: PolicyFunction,
-                observations: list[Observation]) -> list[Chunk | None]:
-    chunks = compute_chunks(list(observations))
-    if not isinstance(chunks, Sized):
-        raise TypeError(f"the policy returned {type(chunks).__name__}, "
-                        "expected a list with one Chunk or None for each observation")
-    if len(chunks) != len(observations):
-        raise ValueError(
-            f"the policy returned {len(chunks)} chunks for {len(observations)} observations")
-    return list(chunks)
-
-
 class Worker:
     """Runs the policy function, and keeps one robot's bad input from failing the others."""
 
@@ -71,9 +59,19 @@ class Worker:
                            delay_s, self.horizon_s, delay_s / 2, positions, velocities,
                            Plan(positions.copy(), 3 * delay_s, velocities.copy()))
 
+    def call_policy(self, observations: list[Observation]) -> list[Chunk | None]:
+        chunks = self.compute_chunks(list(observations))
+        if not isinstance(chunks, Sized):
+            raise TypeError(f"the policy returned {type(chunks).__name__}, "
+                            "expected a list with one Chunk or None for each observation")
+        if len(chunks) != len(observations):
+            raise ValueError(
+                f"the policy returned {len(chunks)} chunks for {len(observations)} observations")
+        return list(chunks)
+
     def run_example(self, batch_size: int) -> None:
         """Raises an exception if the policy is broken, whatever the robots send."""
-        chunks = call_policy(self.compute_chunks, [self.make_example() for _ in range(batch_size)])
+        chunks = self.call_policy([self.make_example() for _ in range(batch_size)])
         for chunk in chunks:
             if chunk is not None:
                 protocol.convert_chunk(chunk, len(self.joints))
@@ -104,7 +102,7 @@ class Worker:
                         for fields in requests]
         try:
             return [protocol.encode_chunk(chunk, len(self.joints))
-                    for chunk in call_policy(self.compute_chunks, observations)]
+                    for chunk in self.call_policy(observations)]
         except Exception as error:
             self.log_failure(observations)
             refusal = protocol.encode_error(error, has_raised=True)

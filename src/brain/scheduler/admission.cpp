@@ -18,8 +18,7 @@ constexpr double kBriefShedUtilization = 1.25;
 // After a scene change the arm holds still until its next chunk, which smaller batches deliver
 // sooner. Against the idle rate, a scene change therefore counts as this many requests.
 constexpr double kSceneChangeWeight = 4;
-// The time constant with which reserved capacity is released.
-constexpr double kReserveSeconds = 4;
+constexpr double kSceneChangeWindowSeconds = 4;
 
 bool is_served(const RobotService* robot) { return robot->state == ServiceState::kServed; }
 
@@ -44,7 +43,6 @@ void Admission::record_request(BrainTime now, const RobotDemand& demand, RobotSe
     robot.state = ServiceState::kShed;
     robot.state_time = now;
     robot.timing = {};
-    absent_demand_hz_ = std::max(absent_demand_hz_ - rates_.get_demand_hz(robot), 0.0);
     reservation_end_times_.erase(robot.key);
   }
   if (is_served(&robot)) {
@@ -72,11 +70,9 @@ void Admission::update_plan(BrainTime now, const WorkerPool& workers, Duration h
   if (degradation_ >= proto::DEGRADATION_SHEDDING) {
     capacity_hz_ = std::min(capacity_hz_, workers.get_driver_limits().get_request_capacity_hz());
   }
-  const double decay =
-      std::exp(-to_seconds(std::max(now - std::exchange(plan_time_, now), 0ns)) / kReserveSeconds);
-  scene_change_count_ *= decay;
-  absent_demand_hz_ *= decay;
-  remove_absent_robots(now, workers.get_driver_limits().shed_retry_time);
+  scene_change_count_ *= std::exp(-to_seconds(std::max(now - std::exchange(plan_time_, now), 0ns)) /
+                                  kSceneChangeWindowSeconds);
+  remove_absent_robots(now);
   update_min_rates(workers, hold_time);
   update_shedding(now);
   served_robots_.clear();
@@ -86,14 +82,13 @@ void Admission::update_plan(BrainTime now, const WorkerPool& workers, Duration h
   const auto compute_capacity_hz = [&](double rate_hz) {
     return capacity_hz_ > 0 ? workers.compute_capacity_hz(now, rate_hz) : compute_budget_hz(1);
   };
-  rates_ =
-      plan_rates(served_robots_, compute_capacity_hz, min_rates_, max_rates_,
-                 kSceneChangeWeight * scene_change_count_ / kReserveSeconds + absent_demand_hz_);
+  rates_ = plan_rates(served_robots_, compute_capacity_hz, min_rates_, max_rates_,
+                      kSceneChangeWeight * scene_change_count_ / kSceneChangeWindowSeconds);
   degradation_ = classify_degradation();
 }
 
 // A robot is absent once its next request is overdue by two active periods.
-void Admission::remove_absent_robots(BrainTime now, Duration shed_retry_time) {
+void Admission::remove_absent_robots(BrainTime now) {
   const Duration active_period = from_seconds(1 / rates_.active_hz);
   std::erase_if(robots_, [&](RobotService* robot) {
     // A readmitted robot sends nothing until its retry_after has elapsed.
@@ -103,11 +98,10 @@ void Admission::remove_absent_robots(BrainTime now, Duration shed_retry_time) {
     const BrainTime request_time =
         std::max(robot->timing.due_time,
                  robot->last_request_time +
-                     std::max(from_seconds(1 / rate_hz), is_suspended ? shed_retry_time : 0ns));
+                     std::max(from_seconds(1 / rate_hz), is_suspended ? kShedRetryTime : 0ns));
     if (now <= request_time + 2 * active_period) {
       return false;
     }
-    absent_demand_hz_ += is_served(robot) ? rates_.get_demand_hz(*robot) : 0;
     robot->state = ServiceState::kAbsent;
     return true;
   });
@@ -129,6 +123,8 @@ void Admission::update_min_rates(const WorkerPool& workers, Duration hold_time) 
     return RequestRates{std::min(rates.active_hz, max_hz), std::min(rates.idle_hz, max_hz),
                         rates.held_hz};
   };
+  mean.delay += workers.get_cost_model().predict_upper_time(workers.get_max_batch_size(), 3) -
+                workers.get_cost_model().predict_time(workers.get_max_batch_size());
   min_rates_ = limit_rates(compute_min_rates(control_, mean), workers.get_max_batch_size());
   max_rates_ = limit_rates(get_nominal_rates(control_), 1);
 }

@@ -13,6 +13,10 @@ namespace fleetbrain {
 // the active rate, and then sheds a stable subset.
 class Admission {
  public:
+  // The retry_after of a shed robot, which bounds the time from its readmission to its next
+  // request.
+  static constexpr Duration kShedRetryTime = 400ms;
+
   explicit Admission(const ControlConfig& control)
       : control_(control), min_rates_(get_nominal_rates(control)), rates_(min_rates_) {}
   void update_config(const ControlConfig& control) { control_ = control; }
@@ -41,9 +45,6 @@ class Admission {
   [[nodiscard]] const RequestRates& get_min_rates() const { return min_rates_; }
   // The served and the shed robots.
   [[nodiscard]] const std::vector<RobotService*>& get_robots() const { return robots_; }
-  [[nodiscard]] std::size_t count_shed_robots() const {
-    return std::ranges::count(robots_, ServiceState::kShed, &RobotService::state);
-  }
   // As of the newest update_plan.
   [[nodiscard]] const std::vector<RobotService*>& get_served_robots() const {
     return served_robots_;
@@ -55,7 +56,7 @@ class Admission {
   // The value of served_min_demand_hz_ above which the brain sheds.
   [[nodiscard]] double compute_shed_limit_hz(BrainTime now) const;
   [[nodiscard]] proto::Degradation classify_degradation() const;
-  void remove_absent_robots(BrainTime now, Duration shed_retry_time);
+  void remove_absent_robots(BrainTime now);
   void update_min_rates(const WorkerPool& workers, Duration hold_time);
   void update_shedding(BrainTime now);
 
@@ -68,9 +69,6 @@ class Admission {
   double capacity_hz_ = 0;
   double demand_hz_ = 0;
   double scene_change_count_ = 0;  // It decays exponentially.
-  // Of robots that have left; it decays too. After an outage of one access point, a sudden rise of
-  // the idle rate on every brain would overload the others before link control can react.
-  double absent_demand_hz_ = 0;
   Duration mean_round_trip_{};
   BrainTime plan_time_;
   std::map<RobotKey, BrainTime> reservation_end_times_;

@@ -11,7 +11,6 @@ void CalibrationInput::handle_batch_start(BrainTime now, std::size_t worker_inde
                                           const PolicyInput& first_input) {
   if (!candidate_ && (!input_ || now - adoption_time_ >= kReplacementInterval)) {
     candidate_ = first_input;
-    candidate_->state.clear();  // A calibration can run on another model version.
     candidate_worker_index_ = worker_index;
   }
 }
@@ -27,8 +26,7 @@ void CalibrationInput::handle_finished_batch(BrainTime now, const WorkerBatch& b
       input_.reset();
     }
   } else if (candidate_ && candidate_worker_index_ == batch.worker_index) {
-    if (has_chunk && !batch.is_too_slow && !batch.may_hide_overrun() &&
-        (!input_ || (!batch.is_overdue && !batch.exceeds_limit && !batch.is_trial))) {
+    if (has_chunk && !batch.is_too_slow && (!input_ || !batch.is_overdue)) {
       input_.swap(candidate_);
       adoption_time_ = now;
     }

@@ -14,8 +14,7 @@ ChunkScheduler::ChunkScheduler(BrainTime now, const ClusterConfig& config, Brain
              .robots = robots,
              .isolation = isolation,
              .admission = Admission(config.control),
-             .workers = WorkerPool(config.find_brain(brain_id)->worker_count),
-             .models = ModelTable(config, config.find_brain(brain_id)->worker_count, environment)},
+             .workers = WorkerPool(config.find_brain(brain_id)->worker_count)},
       replies_(state_),
       intake_(cluster_secrets, state_, replies_),
       dispatcher_(now, state_, replies_, environment),
@@ -28,7 +27,6 @@ void ChunkScheduler::update_config(const ClusterConfig& config) {
   state_.admission.update_config(config.control);
   state_.isolation.update_config(config.control);
   state_.workers.update_config(config);
-  state_.models.update_config(config);
   replies_.update_config(config);
   intake_.update_config(config);
 }
@@ -39,21 +37,19 @@ void ChunkScheduler::exclude_pause(Duration duration) {
 }
 
 void ChunkScheduler::handle_worker_ready(BrainTime now, std::size_t worker_index,
-                                         Duration warm_up_time, std::string_view version) {
-  state_.models.mark_ready(now, worker_index, version, warm_up_time);
-  state_.update_workers(now);
+                                         Duration warm_up_time) {
+  state_.workers.mark_ready(now, worker_index, warm_up_time);
+  state_.isolation.handle_worker_ready(now, worker_index);
 }
 
-void ChunkScheduler::handle_worker_failure(BrainTime now, std::size_t worker_index,
-                                           std::string_view version, const std::string& cause) {
-  state_.models.mark_failed(now, worker_index, version, cause);
-  state_.update_workers(now);
+void ChunkScheduler::handle_worker_failure(BrainTime now, std::size_t worker_index) {
+  state_.workers.mark_failed(worker_index);
   state_.isolation.handle_worker_failure(now, worker_index);
 }
 
-void ChunkScheduler::handle_timeout(BrainTime now, double advance_fraction) {
+void ChunkScheduler::handle_timeout(BrainTime now) {
   state_.detect_overdue_batches(now);
-  if (now + scale_duration(plan_interval_, advance_fraction) >= next_plan_time_) {
+  if (now >= next_plan_time_) {
     update_plan(now);
   }
   dispatcher_.start_batches(now);
@@ -65,14 +61,10 @@ BrainTime ChunkScheduler::get_next_deadline() const {
 }
 
 void ChunkScheduler::update_plan(BrainTime now) {
-  state_.models.abort_hung_candidates(now, state_.workers);
-  state_.models.update_models(now);
-  state_.update_workers(now);
   state_.update_plan(now);
   rate_meter_.record_sample(now, state_.admission.get_robots());
-  plan_interval_ =
-      std::min(from_seconds(1 / state_.admission.get_rates().active_hz), kMaxPlanInterval);
-  next_plan_time_ = std::max(now, next_plan_time_) + plan_interval_;
+  next_plan_time_ =
+      now + std::min(from_seconds(1 / state_.admission.get_rates().active_hz), kMaxPlanInterval);
   state_.isolation.extend_quarantines(now);
   dispatcher_.refuse_expired_requests(now);
   dispatcher_.calibrate_if_idle(now);
@@ -94,7 +86,6 @@ BrainStatus ChunkScheduler::get_status(BrainTime now) const {
       .capacity_hz = state_.workers.compute_nominal_capacity_hz(now),
       .capacity_error = state_.workers.get_cost_model().compute_relative_error(
           state_.workers.get_max_batch_size()),
-      .unbatched_capacity_hz = state_.workers.compute_throughput_hz(now, /*batch_size=*/1),
       .demand_hz = compute_demand_hz(admission.get_robots(),
                                      {max_hz, std::min(max_hz, admission.get_min_rates().idle_hz)}),
       .degradation = admission.get_degradation(),
@@ -120,7 +111,6 @@ BrainStatus ChunkScheduler::get_status(BrainTime now) const {
   status.load = status.capacity_hz > 0 ? status.demand_hz / status.capacity_hz : 0;
   status.counters.rejected_packet_count = state_.robots.get_rejected_packet_count();
   status.version_mismatches = state_.robots.get_version_mismatches();
-  status.models = state_.models.list_loaded_models();
   return status;
 }
 

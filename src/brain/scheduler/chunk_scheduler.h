@@ -19,19 +19,15 @@ class ChunkScheduler {
   // The whole process was stopped for `duration`.
   void exclude_pause(Duration duration);
 
-  void handle_worker_ready(BrainTime now, std::size_t worker_index, Duration warm_up_time,
-                           std::string_view version);
-  void handle_worker_failure(BrainTime now, std::size_t worker_index, std::string_view version,
-                             const std::string& cause);
+  void handle_worker_ready(BrainTime now, std::size_t worker_index, Duration warm_up_time);
+  void handle_worker_failure(BrainTime now, std::size_t worker_index);
   void recycle_inputs(std::vector<PolicyInput> inputs) {
     state_.input_pool.add_inputs(std::move(inputs));
   }
   // Refuses the requests that can no longer be met, and starts batches on the idle workers.
-  // `advance_fraction` is as in BrainCore::handle_timeout.
-  void handle_timeout(BrainTime now, double advance_fraction);
+  void handle_timeout(BrainTime now);
   [[nodiscard]] BrainTime get_next_deadline() const;
 
-  [[nodiscard]] ModelTable& get_models() { return state_.models; }
   [[nodiscard]] RequestIntake& get_intake() { return intake_; }
   [[nodiscard]] BatchDispatcher& get_dispatcher() { return dispatcher_; }
   [[nodiscard]] ReplySender& get_reply_sender() { return replies_; }
@@ -49,7 +45,6 @@ class ChunkScheduler {
   BatchDispatcher dispatcher_;
   ChunkRateMeter rate_meter_;
   BrainTime next_plan_time_;
-  Duration plan_interval_{};
 };
 
 }  // namespace fleetbrain

@@ -96,7 +96,7 @@ bool CostModel::is_overestimating() const {
 
 bool CostModel::record_batch(std::size_t batch_size, Duration batch_time, bool is_urgent) {
   double seconds = std::max(to_seconds(batch_time), 1e-6);
-  recent_batches_ = {recent_batches_[1], recent_batches_[2], {batch_size, seconds}};
+  recent_batches_ = {recent_batches_[1], recent_batches_[2], {batch_size, seconds, log_variance_}};
   if (has_samples()) {
     const double predicted = to_seconds(predict_time(batch_size)) + kNoiseSeconds;
     const double log_ratio = newest_log_ratio_ = compute_log_ratio(recent_batches_.back());
@@ -179,6 +179,15 @@ bool CostModel::detect_shift(double log_ratio) {
   if (std::max(slowdown_score_, speedup_score_) <= kScoreThreshold) {
     return false;
   }
+  // The first batches after the shift have already moved the fit, and widened the deviation.
+  log_variance_ = std::min(log_variance_, recent_batches_.front().earlier_log_variance);
+  for (const Batch& batch : recent_batches_) {
+    if (batch.size < size_means_.size() &&
+        size_means_[batch.size].weight < static_cast<double>(recent_batches_.size())) {
+      size_means_[batch.size] = {};
+    }
+  }
+  update_predictions();
   std::array<double, 3> sorted_log_ratios{};
   std::ranges::transform(recent_batches_, sorted_log_ratios.begin(),
                          [this](const Batch& batch) { return compute_log_ratio(batch); });

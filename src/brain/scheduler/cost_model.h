@@ -18,7 +18,6 @@ class CostModel {
   bool record_batch(std::size_t batch_size, Duration batch_time, bool is_urgent = false);
 
   [[nodiscard]] bool has_samples() const { return weight_ > 0; }
-  [[nodiscard]] double get_sample_weight() const { return weight_; }
   // The expected time of a batch that does not stall; zero before the first sample.
   [[nodiscard]] Duration predict_time(std::size_t batch_size) const;
   // The batch time that lies `deviation_count` standard deviations above that prediction.
@@ -45,6 +44,7 @@ class CostModel {
   struct Batch {
     std::size_t size = 0;
     double seconds = 0;
+    double earlier_log_variance = 0;
   };
 
   struct SizeMean {

@@ -15,21 +15,14 @@ constexpr std::uint32_t kMaxBackoffFactor = 128;
 constexpr Duration kRecordLifetime = 300s;
 // Bounds retry_after, and with it the time until a changed task_hash is seen.
 constexpr Duration kMaxRetryTime = 400ms;
-// A process that ends before its worker has restarted cannot extend the quarantine, so the first
-// estimate of a restart errs on the long side.
-constexpr Duration kMinRestartTime = 1s;
+// The quarantine must last until load reports have relayed its extension.
+constexpr Duration kMinRestartTime = 250ms;
 // The weight of one input in stall_rate_.
 constexpr double kStallRateWeight = 1.0 / 256;
 // The accepted probability that the policy's own stalls give a robot's input a trial.
 constexpr double kFalseTrialRate = 1e-6;
 
 }  // namespace
-
-FaultIsolation::FaultIsolation(const SecretKey& random_seed, BrainEnvironment& environment)
-    : environment_(environment),
-      process_id_(static_cast<std::uint32_t>(
-                      SecureRandom(derive_key(random_seed, "process id", {})).draw_integer()) |
-                  1U) {}
 
 void FaultIsolation::adopt_state(BrainTime now, const RequestContext& request_context,
                                  const proto::ChunkRequest& request, bool is_new_lease) {
@@ -42,20 +35,14 @@ void FaultIsolation::adopt_state(BrainTime now, const RequestContext& request_co
                                 : static_cast<std::uint32_t>(request.is_failover()));
   // Later requests repeat this brain's own state, unless it has restarted and then received a
   // delayed request first.
-  const auto entry = records_.find(robot_key);
-  const bool is_new_state =
-      is_new_lease ||
-      request.relay_count() > (entry != records_.end() ? entry->second.relay_count : 0);
-  if (entry != records_.end()
-          ? !is_new_state
-          : state.quarantine_duration == 0s && (!is_new_state || state.trial_count == 0)) {
+  if (records_.contains(robot_key)
+          ? !is_new_lease
+          : state.quarantine_duration == 0s && (!is_new_lease || state.trial_count == 0)) {
     return;
   }
-  Record& record = require_trials(now, robot_key, state.trial_count);
-  record.relay_count = request.relay_count();
-  Quarantine& quarantine = record.quarantine;
+  Quarantine& quarantine = require_trials(now, robot_key, state.trial_count).quarantine;
   if (state.quarantine_duration > 0s &&
-      (now >= quarantine.end_time || state.has_stricter_quarantine(get_state(now, robot_key)))) {
+      (now >= quarantine.end_time || (quarantine.task_hash != 0 && !state.is_task_specific))) {
     // The original has a higher sequence, so it replaces this copy if the leader relays it.
     quarantine = {.sequence = PlanSequence{quarantine.sequence.value + 1},
                   .task_hash = state.is_task_specific ? request_context.task_hash : 0,
@@ -86,10 +73,6 @@ std::optional<FaultIsolation::Refusal> FaultIsolation::find_refusal(
 std::uint32_t FaultIsolation::get_trial_count(RobotKey robot_key) const {
   const auto entry = records_.find(robot_key);
   return entry != records_.end() ? entry->second.trial_count : 0;
-}
-
-bool FaultIsolation::needs_first_trial(RobotKey robot_key) const {
-  return get_trial_count(robot_key) > 0 && !records_.at(robot_key).has_passed_trial;
 }
 
 IsolationState FaultIsolation::get_state(BrainTime now, RobotKey robot_key) const {
@@ -129,19 +112,14 @@ void FaultIsolation::handle_finished_batch(BrainTime now, const WorkerBatch& bat
       handle_failed_input(now, batch, request_context,
                           batch.duration + std::max(batch.restart_time, kMinRestartTime),
                           result.error().message);
-      if ((batch.is_trial || batch.follows_unknown_result()) && !batch.runs_canary) {
+      if (batch.is_trial) {
         failed_trials_[batch.worker_index] = {request_context.robot_key, batch.start_time};
       }
     } else if (fault != faults.end() && fault->has_raised) {
       handle_failed_input(now, batch, request_context, batch.duration, fault->message);
-    } else if (batch.is_too_slow ||
-               (batch.exceeds_limit && !batch.was_paused && entry != records_.end() &&
-                !entry->second.quarantine.is_cleared)) {
-      // The cost model may have learned from this robot's earlier overruns.
+    } else if (batch.is_too_slow) {
       handle_slow_input(now, batch, request_context);
-    } else if (batch.may_hide_overrun()) {
-      require_trials(now, request_context.robot_key, 1);
-    } else if (entry != records_.end()) {
+    } else if (entry != records_.end() && !(batch.was_paused && batch.is_overdue)) {
       handle_harmless_input(now, batch, request_context, entry->second);
     }
   }
@@ -192,7 +170,6 @@ FaultIsolation::Record& FaultIsolation::require_trials(BrainTime now, RobotKey r
                                                        std::uint32_t trial_count) {
   Record& record = records_[robot_key];
   record.failure_time = now;
-  record.has_passed_trial = false;
   record.trial_count = std::clamp(trial_count, record.trial_count, kMaxTrialCount);
   return record;
 }
@@ -203,7 +180,6 @@ void FaultIsolation::handle_harmless_input(BrainTime now, const WorkerBatch& bat
   if (record.trial_count > 0 && request_context.sequence > record.quarantine.sequence &&
       (batch.is_trial || now >= record.quarantine.end_time)) {
     --record.trial_count;
-    record.has_passed_trial = true;
     record.quarantine.is_cleared = true;
     record.quarantine.limit_end_time(now);
     if (record.quarantine.duration < 2 * get_period()) {
@@ -215,16 +191,10 @@ void FaultIsolation::handle_harmless_input(BrainTime now, const WorkerBatch& bat
 void FaultIsolation::handle_failed_input(BrainTime now, const WorkerBatch& batch,
                                          const RequestContext& request_context, Duration lost_time,
                                          const std::string& cause) {
+  // A pause of the process can cause a timeout, but does not make a batch overdue.
+  const bool has_failed_trial = batch.is_trial && get_trial_count(request_context.robot_key) > 0 &&
+                                (!batch.was_paused || batch.is_overdue);
   std::uint32_t& required_count = records_[request_context.robot_key].required_trial_count;
-  // A pause of the process can cause one timeout, but does not make a batch overdue.
-  const bool is_excused = batch.runs_canary || (batch.was_paused && !batch.is_overdue &&
-                                                required_count < kTrialGrowthFactor);
-  // A batch can fail after the trial that superseded it.
-  const bool is_trial =
-      batch.is_trial || (batch.request_contexts.size() == 1 && required_count > 0);
-  const bool has_failed_trial =
-      !is_excused && ((is_trial && get_trial_count(request_context.robot_key) > 0) ||
-                      batch.follows_unknown_result());
   required_count = std::clamp(required_count * kTrialGrowthFactor, 1U, kMaxTrialCount);
   Record& record = require_trials(now, request_context.robot_key, required_count);
   if (has_failed_trial) {
@@ -248,10 +218,10 @@ void FaultIsolation::handle_slow_input(BrainTime now, const WorkerBatch& batch,
   }
   // Two consecutive stalls also fail a timed trial, so the first quarantine lasts one period.
   const bool is_first = record.quarantine.duration == 0s;
-  const Duration duration = batch.duration - batch.pause_time;
-  start_quarantine(
-      now, request_context, is_first ? 1 : kFirstBackoffFactor, is_first ? 0ns : duration,
-      "the policy took " + std::to_string(duration / 1ms) + " ms for this robot's input alone");
+  start_quarantine(now, request_context, is_first ? 1 : kFirstBackoffFactor,
+                   is_first ? 0ns : batch.duration,
+                   "the policy took " + std::to_string(batch.duration / 1ms) +
+                       " ms for this robot's input alone");
 }
 
 void FaultIsolation::start_quarantine(BrainTime now, const RequestContext& request_context,

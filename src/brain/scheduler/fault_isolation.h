@@ -5,10 +5,9 @@
 #include <span>
 #include <string>
 
+#include "brain/scheduler/isolation_state.h"
 #include "brain/scheduler/worker_pool.h"
 #include "proto/load.pb.h"
-#include "protocol/isolation_state.h"
-#include "protocol/keys.h"
 
 namespace fleetbrain {
 
@@ -22,7 +21,10 @@ class FaultIsolation {
     std::string cause;
   };
 
-  FaultIsolation(const SecretKey& random_seed, BrainEnvironment& environment);
+  // A quarantine lasts this many times as long as the failure cost the worker, and doubles.
+  static constexpr std::uint32_t kFirstBackoffFactor = 8;
+
+  explicit FaultIsolation(BrainEnvironment& environment) : environment_(environment) {}
   void update_config(const ControlConfig& control) { control_ = control; }
 
   // Takes over the IsolationState of a previous owner, or of this brain before a restart.
@@ -33,18 +35,8 @@ class FaultIsolation {
                                                     const RequestContext& request_context) const;
   // The number of the robot's requests that must succeed alone before it shares a batch again.
   [[nodiscard]] std::uint32_t get_trial_count(RobotKey robot_key) const;
-  // The robot needs a trial, and none has succeeded since its newest failure.
-  [[nodiscard]] bool needs_first_trial(RobotKey robot_key) const;
   [[nodiscard]] IsolationState get_state(BrainTime now, RobotKey robot_key) const;
   [[nodiscard]] bool is_quarantined(BrainTime now, RobotKey robot_key) const;
-  // Tells this process from an earlier one, and from a second copy of the brain.
-  [[nodiscard]] std::uint32_t get_process_id() const { return process_id_; }
-  // The request needs a trial, and its robot has not chosen this process for that. The robot may
-  // not know of the failure yet, and may have sent its input elsewhere.
-  [[nodiscard]] bool is_trial_unauthorized(const RequestContext& request_context) const {
-    return request_context.trial_process_id.value_or(process_id_) != process_id_ &&
-           get_trial_count(request_context.robot_key) > 0;
-  }
 
   void handle_overdue_batch(BrainTime now, const WorkerBatch& batch);
   // `result` is the Error of a failed worker. `faults` are those of Policy::get_input_faults.
@@ -80,8 +72,6 @@ class FaultIsolation {
     std::uint32_t trial_count = 0;
     std::uint32_t required_trial_count = 0;  // After the newest failure.
     std::uint32_t overrun_count = 0;         // Of the robot's newest batches, consecutive.
-    std::uint32_t relay_count = 0;           // Of the newest request whose state was adopted.
-    bool has_passed_trial = false;           // Since failure_time.
     // The start of the newest failed batch that was no trial, until another robot explains it.
     std::optional<BrainTime> shared_failure_time;
     Quarantine quarantine;
@@ -109,7 +99,6 @@ class FaultIsolation {
                         const std::string& cause);
 
   BrainEnvironment& environment_;
-  std::uint32_t process_id_;
   ControlConfig control_;
   std::map<RobotKey, Record> records_;
   std::map<std::size_t, FailedTrial> failed_trials_;  // By the index of the restarting worker.

@@ -2,8 +2,6 @@
 
 #include <cmath>
 
-#include "protocol/recovery_limit.h"
-
 namespace fleetbrain {
 namespace {
 
@@ -25,12 +23,9 @@ double find_highest_rate(double low_hz, double high_hz, const auto& fits) {
 }  // namespace
 
 // A quarter of the horizon outlasts most roaming gaps. Shedding for more than half of it would cost
-// more fallback than failures do. P4's limit can count from the previous request, so a long period
-// must also leave kMaxFailoverTime of it.
+// more fallback than failures do.
 Duration compute_safe_period(Duration horizon, Duration delay) {
-  const Duration reserved_time = std::max(scale_duration(delay, kReservedDelayCount),
-                                          horizon - kRecoveryTimeLimit + kMaxFailoverTime);
-  return horizon - std::clamp(reserved_time, horizon / 4, horizon / 2);
+  return horizon - std::clamp(scale_duration(delay, kReservedDelayCount), horizon / 4, horizon / 2);
 }
 
 RequestRates compute_min_rates(const ControlConfig& control, const CoverageTimes& times) {
@@ -56,10 +51,12 @@ double compute_demand_hz(const std::vector<RobotService*>& robots, const Request
 RequestRates plan_rates(const std::vector<RobotService*>& robots,
                         const CapacityFunction& compute_capacity_hz, const RequestRates& minimum,
                         const RequestRates& nominal, double reserved_hz) {
-  const bool has_active_robot =
-      std::ranges::any_of(robots, &RobotDemand::is_working, &RobotService::demand);
+  const auto active_count =
+      static_cast<double>(std::ranges::count_if(robots, [](const RobotService* robot) {
+        return robot->demand.is_active && !robot->demand.is_held;
+      }));
   const auto fits = [&](const RequestRates& rates, double extra_hz) {
-    const double highest_hz = has_active_robot ? rates.active_hz : rates.idle_hz;
+    const double highest_hz = active_count > 0 ? rates.active_hz : rates.idle_hz;
     return compute_demand_hz(robots, rates) + extra_hz <=
            kTargetUtilization * compute_capacity_hz(highest_hz);
   };
@@ -69,18 +66,14 @@ RequestRates plan_rates(const std::vector<RobotService*>& robots,
   };
   const double active_hz =
       find_highest_rate(minimum.active_hz, nominal.active_hz, [&](double rate_hz) {
-        return !has_active_robot || fits({rate_hz, get_min_idle_hz(rate_hz)}, 0);
+        return active_count == 0 || fits({rate_hz, get_min_idle_hz(rate_hz)}, 0);
       });
-  // A fixed start loses its chunk in the backlog of an activation, so the idle rate leaves capacity
-  // for one standard deviation more active robots of that kind.
-  const auto fixed_count =
-      static_cast<double>(std::ranges::count_if(robots, [](const RobotService* robot) {
-        return robot->demand.is_working() && !robot->demand.accepts_invitations;
-      }));
-  const double reserved_count = std::sqrt(
-      fixed_count * (1 - fixed_count / std::max(1.0, static_cast<double>(robots.size()))));
+  // An idle robot learns of a lower rate only with its next reply, so the idle rate leaves capacity
+  // for one standard deviation more active robots.
+  const double idle_fraction = 1 - active_count / std::max(1.0, static_cast<double>(robots.size()));
+  const double reserved_count = std::sqrt(active_count * idle_fraction);
   const double max_idle_hz = std::clamp(active_hz, minimum.idle_hz, nominal.idle_hz);
-  const double min_idle_hz = has_active_robot ? get_min_idle_hz(active_hz) : minimum.idle_hz;
+  const double min_idle_hz = active_count > 0 ? get_min_idle_hz(active_hz) : minimum.idle_hz;
   const double idle_hz = find_highest_rate(min_idle_hz, max_idle_hz, [&](double rate_hz) {
     return fits({active_hz, rate_hz}, reserved_hz + reserved_count * (active_hz - rate_hz));
   });

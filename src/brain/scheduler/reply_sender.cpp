@@ -2,7 +2,6 @@
 
 #include "brain/scheduler/request_decoder.h"
 #include "protocol/conversion.h"
-#include "protocol/pool_joints.h"
 #include "protocol/refusal.h"
 
 namespace fleetbrain {
@@ -35,38 +34,17 @@ bool ReplySender::refuse_if_quarantined(BrainTime now, const RequestContext& req
 }
 
 // Refusals can move a robot before the batch that holds its input is overdue.
-void ReplySender::report_input_status(BrainTime now, RobotKey robot_key, auto& message) const {
-  using Status = proto::InputStatus;
+IsolationState ReplySender::get_handover_state(BrainTime now, RobotKey robot_key) const {
   IsolationState state = state_.isolation.get_state(now, robot_key);
   const WorkerBatch* batch = state_.workers.find_batch(robot_key);
-  const RequestContext* queued = state_.queue.find_request(robot_key);
-  Status::Progress progress =
-      batch != nullptr || queued != nullptr ? Status::PROGRESS_PENDING : Status::PROGRESS_FINISHED;
-  // A robot does not wait for a late batch, but must for a queued request that can become its
-  // trial.
-  const bool can_start_trial = queued != nullptr && !state_.workers.is_stalled(now);
-  const bool is_late = batch != nullptr && now > batch->late_time;
-  const bool is_overdue =
-      batch != nullptr && (batch->is_overdue || (is_late && batch->is_last_trial()));
-  if (batch != nullptr && (batch->is_trial ? is_overdue : is_late && !can_start_trial)) {
-    progress = Status::PROGRESS_LATE;
-  } else if (state_.find_timed_trial(robot_key) != nullptr) {
-    progress = Status::PROGRESS_TRIAL;
-  }
-  if (is_overdue && batch->is_timed_trial()) {
-    // The quarantine that a failure would start now. The next owner applies it until it has the
-    // result.
-    state.is_task_specific = false;
-    state.remaining_time =
-        std::max(kFirstBackoffFactor * std::max(now - batch->start_time, batch->hang_timeout),
-                 state.quarantine_duration * (state.remaining_time > 0s ? 1 : 2));
+  if (batch != nullptr && batch->is_overdue && batch->is_timed_trial()) {
+    // The next owner must wait for the result, which the leader relays.
+    state.remaining_time = FaultIsolation::kFirstBackoffFactor * (now - batch->start_time);
     state.quarantine_duration = std::max(state.quarantine_duration, state.remaining_time);
-  } else if (is_late) {
+  } else if (batch != nullptr && now > batch->late_time) {
     state.trial_count = std::max(state.trial_count, 1U);
   }
-  message.set_trial_count(state.encode_bits());
-  message.mutable_input_status()->set_process_id(state_.isolation.get_process_id());
-  message.mutable_input_status()->set_progress(progress);
+  return state;
 }
 
 void ReplySender::reply_to_probe(BrainTime now, BrainTime arrival_time, const Endpoint& source,
@@ -78,7 +56,6 @@ void ReplySender::reply_to_probe(BrainTime now, BrainTime arrival_time, const En
                               RobotTime{Duration{probe.send_time_ns()}}, arrival_time);
   }
   const RobotKey key = robot.service.key;
-  state_.withdraw_requests(robot, PlanSequence{probe.withdrawn_sequence()});
   proto::DownlinkMessage message;
   proto::ProbeReply& reply = *message.mutable_probe_reply();
   reply.set_arrival_time_us(to_microseconds(now.time_since_epoch()));
@@ -89,9 +66,9 @@ void ReplySender::reply_to_probe(BrainTime now, BrainTime arrival_time, const En
   reply.set_brain_id(state_.brain_id.value);
   const bool is_quarantined =
       state_.isolation.is_quarantined(now, key) || state_.find_timed_trial(key) != nullptr;
-  report_input_status(now, key, reply);
+  reply.set_trial_count(get_handover_state(now, key).encode_bits());
   reply.set_can_serve(is_quarantined ? !state_.is_draining : state_.can_serve(now));
-  reply.set_is_stalled(!is_quarantined && state_.workers.is_stalled(now));
+  reply.set_is_stalled(!is_quarantined && state_.workers.is_stalled());
   // A released SDK does not read is_stalled, and would stay until its chunk has expired.
   if (reply.is_stalled() && !probe.has_send_time_ns()) {
     reply.set_can_serve(false);
@@ -106,12 +83,10 @@ void ReplySender::reply_to_probe(BrainTime now, BrainTime arrival_time, const En
     reply.set_pending_sequence(robot.last_sequence.value);
   } else if (const SentChunk* chunk =
                  robot.plan.find_sent_chunk(now, PlanSequence{probe.awaited_sequence()})) {
-    reply.set_pending_sequence(chunk->request.sequence.value);
-    if (robot.plan.restamp_chunk(now, state_.policy.joints,
-                                 RobotTime{Duration{probe.send_time_ns()}})) {
+    reply.set_pending_sequence(probe.awaited_sequence());
+    if (robot.plan.restamp_chunk(now, RobotTime{Duration{probe.send_time_ns()}})) {
       RequestContext request_context = chunk->request;
       request_context.source = source;
-      request_context.extra_reply_count = 0;  // Later probes repeat it, and the link may be full.
       transmit_chunk(now, request_context, chunk->trajectory, chunk->stamp);
     }
   }
@@ -140,7 +115,12 @@ void ReplySender::fill_schedule(BrainTime now, const RequestContext& request_con
   schedule.set_reassembly_time_us(
       to_microseconds(request_context.arrival_time - request_context.first_packet_time));
   schedule.set_reply_delay_us(to_microseconds(now - request_context.origin_time));
+  const RequestRates& min_rates = state_.admission.get_min_rates();
+  schedule.set_max_active_period_ms(static_cast<std::uint32_t>(1000 / min_rates.active_hz));
+  schedule.set_max_idle_period_ms(static_cast<std::uint32_t>(1000 / min_rates.idle_hz));
   schedule.set_hold_time_ns((now - request_context.arrival_time).count());
+  schedule.set_trial_count(
+      state_.isolation.get_state(now, request_context.robot_key).encode_bits());
   RobotEntry* robot = state_.robots.find_robot(request_context.robot_key);
   if (robot == nullptr) {
     return;
@@ -157,18 +137,17 @@ void ReplySender::fill_schedule(BrainTime now, const RequestContext& request_con
 
 std::optional<ChunkStamp> ReplySender::stamp_chunk(BrainTime now,
                                                    const RequestContext& request_context,
-                                                   const PolicyChunk& chunk) {
+                                                   const Trajectory& trajectory) {
   RobotEntry* robot = state_.robots.find_robot(request_context.robot_key);
   if (robot == nullptr) {
     return std::nullopt;
   }
   const std::optional<ChunkStamp> stamp =
-      robot->plan.stamp_chunk(now, state_.policy.joints, request_context, chunk);
+      robot->plan.stamp_chunk(now, state_.policy.joints, request_context, trajectory);
   RobotService& service = robot->service;
   service.timing.finish_time = now;
   service.timing.coverage_deadline = request_context.get_coverage_deadline();
   if (stamp) {
-    robot->attachments.record_chunk(request_context, chunk);
     ++service.chunk_count;
     robot->input_check = stamp->is_hold ? robot->input_check : InputCheck::kPassed;
     service.chunk_horizon = stamp->expiry_delay;
@@ -203,26 +182,8 @@ void ReplySender::transmit_chunk(BrainTime now, const RequestContext& request_co
   chunk.set_sequence(request_context.sequence.value);
   chunk.set_epoch(request_context.epoch.value);
   chunk.set_brain_id(state_.brain_id.value);
-  state_.models.label_chunk(request_context, chunk);
-  chunk.clear_input_summary();
-  if (const std::optional<InputSummary>& summary = stamp.input_summary) {
-    chunk.mutable_input_summary()->set_delay_ns(summary->delay.count());
-    chunk.mutable_input_summary()->set_plan_step_ns(summary->plan_step.count());
-    chunk.mutable_input_summary()->set_content_hash(summary->content_hash);
-    if (summary->time_scale != 1) {
-      chunk.mutable_input_summary()->set_time_scale(summary->time_scale);
-    }
-  }
   encode_trajectory(trajectory, *chunk.mutable_trajectory());
-  if (const RobotEntry* robot = state_.robots.find_robot(request_context.robot_key)) {
-    robot->attachments.encode_attachments(request_context.sequence, chunk);
-  }
   fill_schedule(now, request_context, *chunk.mutable_schedule());
-  if (const RobotKey key = request_context.robot_key;
-      state_.isolation.get_trial_count(key) > 0 ||
-      (stamp.is_hold && state_.workers.find_batch(key) != nullptr)) {
-    report_input_status(now, key, *chunk.mutable_schedule());
-  }
   for (std::uint32_t index = 0; index <= request_context.extra_reply_count; ++index) {
     state_.robots.send_message(now, request_context.robot_key, request_context.source,
                                chunk_message_,
@@ -248,14 +209,13 @@ void ReplySender::send_go_local(BrainTime now, const RequestContext& request_con
   go_local.set_detail(detail);
   if (reason == proto::GoLocal::REASON_JOINT_MISMATCH) {
     go_local.mutable_policy_joints()->Add(joint_descriptions_.begin(), joint_descriptions_.end());
-    encode_joints(state_.policy.joints, *go_local.mutable_pool_joints());
   }
   go_local.set_retry_after_ns(retry_after.count());
   go_local.set_is_link_fault(reason == proto::GoLocal::REASON_DEADLINE &&
-                             (request_context.arrival_time > request_context.get_deadline() ||
-                              state_.isolation.is_trial_unauthorized(request_context)));
+                             request_context.arrival_time > request_context.get_deadline());
   fill_schedule(now, request_context, *go_local.mutable_schedule());
-  report_input_status(now, request_context.robot_key, *go_local.mutable_schedule());
+  go_local.mutable_schedule()->set_trial_count(
+      get_handover_state(now, request_context.robot_key).encode_bits());
   if (is_input_fault(reason) && !state_.is_draining) {
     go_local.mutable_schedule()->clear_handover();
   }

@@ -14,7 +14,7 @@ class ReplySender {
 
   // See PlanChain::stamp_chunk. The robot's next computation may start after it.
   std::optional<ChunkStamp> stamp_chunk(BrainTime now, const RequestContext& request_context,
-                                        const PolicyChunk& chunk);
+                                        const Trajectory& trajectory);
   // Sends REASON_DEADLINE without a `stamp`.
   void send_chunk(BrainTime now, const RequestContext& request_context,
                   const Trajectory& trajectory, const std::optional<ChunkStamp>& stamp);
@@ -29,8 +29,7 @@ class ReplySender {
   [[nodiscard]] Duration compute_hold_time_p99() const;
 
  private:
-  // `message` is a RequestSchedule or a ProbeReply.
-  void report_input_status(BrainTime now, RobotKey robot_key, auto& message) const;
+  [[nodiscard]] IsolationState get_handover_state(BrainTime now, RobotKey robot_key) const;
   void transmit_chunk(BrainTime now, const RequestContext& request_context,
                       const Trajectory& trajectory, const ChunkStamp& stamp);
   void fill_schedule(BrainTime now, const RequestContext& request_context,

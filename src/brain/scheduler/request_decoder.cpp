@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "protocol/attachments.h"
 #include "protocol/conversion.h"
 #include "support/common/check.h"
 
@@ -13,7 +12,6 @@ namespace {
 constexpr Duration kMaxInterval = 1min;
 constexpr Duration kMaxClockValue = std::chrono::years{70};
 constexpr int kMaxTensorCount = 64;
-constexpr std::uint32_t kMaxExtraReplyCount = 2;
 
 bool is_within(std::int64_t nanoseconds, Duration limit) {
   return nanoseconds >= -limit.count() && nanoseconds <= limit.count();
@@ -59,47 +57,6 @@ Result<> decode_committed_motion(const proto::ChunkRequest& request, std::size_t
   return {};
 }
 
-StateSource decode_state_source(const proto::ChunkRequest& request) {
-  if (!request.has_max_delay_ns()) {
-    return StateSource::kUnsupported;
-  }
-  const bool is_omitted = request.has_policy_state() && request.policy_state().data().empty();
-  return is_omitted ? StateSource::kOwner : StateSource::kRequest;
-}
-
-PickState decode_pick_state(const proto::TaskContext& task) {
-  if (task.pick_state() == 0 ||
-      task.pick_state() > static_cast<std::uint32_t>(PickState::kInterrupted)) {
-    return task.has_permit() ? PickState::kPermitted : PickState::kAssigned;
-  }
-  return static_cast<PickState>(task.pick_state());
-}
-
-Result<> validate_limits(const proto::MotionLimits& limits, std::size_t joint_count) {
-  if (!(limits.time_scale() >= kMinTimeScale && limits.time_scale() <= limits.max_time_scale() &&
-        limits.max_time_scale() <= 1)) {
-    return Error{"time_scale=" + std::to_string(limits.time_scale()) +
-                 ", expected 0.005 to max_time_scale, and at most 1"};
-  }
-  const auto range_count = static_cast<std::size_t>(limits.min_positions_size());
-  if (limits.min_positions_size() != limits.max_positions_size() ||
-      (range_count != 0 && range_count != joint_count)) {
-    return Error{"motion_limits must hold 0 or " + std::to_string(joint_count) + " ranges"};
-  }
-  return {};
-}
-
-RobotLimits decode_limits(const proto::MotionLimits& limits) {
-  std::vector<PositionRange> ranges(
-      std::min(limits.min_positions_size(), limits.max_positions_size()));
-  for (int joint = 0; joint < std::ssize(ranges); ++joint) {
-    ranges[joint] = {limits.min_positions(joint), limits.max_positions(joint)};
-  }
-  return {
-      limits.time_scale(), limits.max_time_scale(),
-      ranges.empty() ? nullptr : std::make_shared<std::vector<PositionRange>>(std::move(ranges))};
-}
-
 }  // namespace
 
 bool is_valid_clock_value(std::int64_t nanoseconds) {
@@ -114,46 +71,10 @@ bool has_valid_times(const proto::ChunkRequest& request) {
          is_within(request.round_trip_ns(), kMaxInterval);
 }
 
-RequestContext decode_context(const proto::ChunkRequest& request) {
-  return {.sequence = PlanSequence{request.sequence()},
-          .epoch = Epoch{request.grant().epoch()},
-          .scene_version = request.scene_version(),
-          .task_hash = request.has_task() ? std::hash<std::string>{}(request.task().task_id()) : 0,
-          .state_source = decode_state_source(request),
-          .state_fingerprint = request.policy_state().model_fingerprint(),
-          .plan_sequence = PlanSequence{request.sequence() - request.chunk_gap()},
-          .dropped_sequence = PlanSequence{request.dropped_chunk_gap() > 0
-                                               ? request.sequence() - request.dropped_chunk_gap()
-                                               : 0},
-          .motion_lag_us = static_cast<std::uint32_t>(request.motion_lag_us()),
-          .trial_process_id = request.has_trial_process_id()
-                                  ? std::optional(request.trial_process_id())
-                                  : std::nullopt,
-          .has_unknown_result = request.has_unknown_result(),
-          .failure_count = request.failure_count(),
-          .observation_time = RobotTime{Duration{request.observation_time_ns()}},
-          .min_delay = Duration{request.delay_ns()},
-          .max_delay = Duration{std::max(request.delay_ns(), request.max_delay_ns())},
-          .horizon = Duration{request.horizon_ns()},
-          .coverage = Duration{request.coverage_ns()},
-          .extra_reply_count = std::min(request.extra_reply_count(), kMaxExtraReplyCount),
-          .is_recorded = request.is_recorded(),
-          .limits =
-              request.has_motion_limits() ? decode_limits(request.motion_limits()) : RobotLimits{}};
-}
-
 Result<> decode_request(proto::ChunkRequest& request, std::size_t joint_count,
                         QueuedRequest& output) {
-  if (request.has_motion_limits()) {
-    RETURN_IF_ERROR(validate_limits(request.motion_limits(), joint_count));
-  }
   PolicyInput& input = output.input;
   input.horizon = Duration{request.horizon_ns()};
-  input.sequence = PlanSequence{request.sequence()};
-  input.observation_time = RobotTime{Duration{request.observation_time_ns()}};
-  input.scene_version = request.scene_version();
-  RETURN_IF_ERROR(validate_attachments({}, request.policy_state().data()));
-  input.state = request.policy_state().data();
   RETURN_IF_ERROR(decode_joint_values(request.joint_positions(), "joint_positions", joint_count,
                                       input.joint_positions));
   RETURN_IF_ERROR(decode_joint_values(request.joint_velocities(), "joint_velocities", joint_count,
@@ -175,8 +96,6 @@ Result<> decode_request(proto::ChunkRequest& request, std::size_t joint_count,
   task.id = request.task().task_id();
   task.payload = request.task().payload();
   task.has_permit = request.task().has_permit();
-  task.attempt = request.task().attempt();
-  task.pick_state = decode_pick_state(request.task());
   return {};
 }
 

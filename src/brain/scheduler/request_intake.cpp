@@ -8,35 +8,46 @@ namespace {
 
 // The retry_after of errors that only an operator can correct.
 constexpr Duration kErrorRetryTime = 1s;
+constexpr std::uint32_t kMaxExtraReplyCount = 2;
 
 // Updates the mapping of the robot's clock, and converts the request's times with it.
 RequestContext make_request_context(BrainTime arrival_time, const Endpoint& source,
                                     RobotEntry& robot, const proto::ChunkRequest& request) {
-  RequestContext context = decode_context(request);
+  const PlanSequence sequence{request.sequence()};
+  const RobotTime observation_time{Duration{request.observation_time_ns()}};
+  const Duration min_delay{request.delay_ns()};
+  const Duration horizon{request.horizon_ns()};
   const BrainTime first_packet_time =
-      arrival_time - std::clamp(Duration{request.reassembly_time_ns()}, 0ns, context.horizon);
-  robot.clock.record_sample(get_boot_count(context.sequence), context.observation_time,
-                            first_packet_time);
+      arrival_time - std::clamp(Duration{request.reassembly_time_ns()}, 0ns, horizon);
+  robot.clock.record_sample(get_boot_count(sequence), observation_time, first_packet_time);
   // The bounds matter only if the mapping is of another boot, or the robot's clock has jumped.
-  const BrainTime origin_time =
-      std::clamp<BrainTime>(robot.clock.to_brain_time(context.observation_time),
-                            first_packet_time - 1min, first_packet_time);
-  // The robot has measured its round trip with the previous mapping until a newer reply arrives.
+  const BrainTime origin_time = std::clamp<BrainTime>(robot.clock.to_brain_time(observation_time),
+                                                      first_packet_time - 1min, first_packet_time);
   const Duration round_trip =
-      (request.round_trip_ns() > 0 ? Duration{request.round_trip_ns()} : context.min_delay / 4) +
-      (request.has_max_delay_ns() ? robot.clock.get_step_since(arrival_time - context.horizon)
-                                  : 0ns);
+      request.round_trip_ns() > 0 ? Duration{request.round_trip_ns()} : min_delay / 4;
   const Duration extra_margin = 1us * request.extra_margin_us();
   // Both directions share the access point, so an unusual uplink delay predicts a downlink delay.
   const Duration queueing_delay = std::max(first_packet_time - origin_time - round_trip / 2, 0ns);
-  context.robot_key = robot.service.key;
-  context.source = source;
-  context.min_margin = round_trip + queueing_delay;
-  context.margin = round_trip + queueing_delay + extra_margin;
-  context.origin_time = origin_time;
-  context.first_packet_time = first_packet_time;
-  context.arrival_time = arrival_time;
-  return context;
+  return {.robot_key = robot.service.key,
+          .source = source,
+          .sequence = sequence,
+          .epoch = Epoch{request.grant().epoch()},
+          .scene_version = request.scene_version(),
+          .task_hash = request.has_task() ? std::hash<std::string>{}(request.task().task_id()) : 0,
+          .plan_sequence = PlanSequence{request.sequence() - request.chunk_gap()},
+          .has_dropped_chunk = request.has_dropped_chunk(),
+          .motion_lag_us = static_cast<std::uint32_t>(request.motion_lag_us()),
+          .observation_time = observation_time,
+          .min_delay = min_delay,
+          .max_delay = std::max(min_delay, Duration{request.max_delay_ns()}),
+          .horizon = horizon,
+          .coverage = Duration{request.coverage_ns()},
+          .min_margin = round_trip + queueing_delay,
+          .margin = round_trip + queueing_delay + extra_margin,
+          .origin_time = origin_time,
+          .first_packet_time = first_packet_time,
+          .arrival_time = arrival_time,
+          .extra_reply_count = std::min(request.extra_reply_count(), kMaxExtraReplyCount)};
 }
 
 RobotDemand decode_demand(const RequestContext& request_context,
@@ -62,7 +73,6 @@ RobotDemand decode_demand(const RequestContext& request_context,
 
 void RequestIntake::update_config(const ClusterConfig& config) {
   joint_fingerprint_ = compute_joint_fingerprint(config.policy.joints);
-  pool_ = config.selected_pool;
 }
 
 bool RequestIntake::verify_grant(RobotEntry& robot, const proto::ChunkRequest& request) const {
@@ -89,8 +99,7 @@ std::optional<RequestContext> RequestIntake::authorize_request(BrainTime now,
                                                                RobotEntry& robot,
                                                                const proto::ChunkRequest& request) {
   // A duplicate, a replay, or a request that a newer one has overtaken.
-  if (PlanSequence{request.sequence()} <= std::max(robot.last_sequence, robot.withdrawn_sequence) ||
-      !has_valid_times(request)) {
+  if (PlanSequence{request.sequence()} <= robot.last_sequence || !has_valid_times(request)) {
     return std::nullopt;
   }
   ++state_.counters.request_count;
@@ -124,11 +133,9 @@ void RequestIntake::refuse_dropped_request(BrainTime now, BrainTime arrival_time
   }
 
   state_.admission.record_request(now, demand, robot.service);
-  replies_.send_go_local(now, *request_context, proto::GoLocal::REASON_SHED,
-                         "the brain is at its packet limit",
-                         robot.service.state == ServiceState::kShed
-                             ? state_.workers.get_driver_limits().shed_retry_time
-                             : 0ns);
+  replies_.send_go_local(
+      now, *request_context, proto::GoLocal::REASON_SHED, "the brain is at its packet limit",
+      robot.service.state == ServiceState::kShed ? Admission::kShedRetryTime : 0ns);
 }
 
 void RequestIntake::handle_request(BrainTime now, BrainTime arrival_time, const Endpoint& source,
@@ -141,12 +148,6 @@ void RequestIntake::handle_request(BrainTime now, BrainTime arrival_time, const 
   const RequestContext& request_context = *authorized;
   const bool is_new_lease =
       std::exchange(robot.complete_request_epoch, request_context.epoch) != request_context.epoch;
-  // A grant outlasts the restart of its brain in another pool.
-  if (decode_default_name(request.pool()) != pool_) {
-    replies_.send_go_local(now, request_context, proto::GoLocal::REASON_INVALID_GRANT,
-                           "the brain belongs to pool=" + pool_, kErrorRetryTime);
-    return;
-  }
   if (request.joint_fingerprint() != joint_fingerprint_) {
     replies_.send_go_local(
         now, request_context, proto::GoLocal::REASON_JOINT_MISMATCH,
@@ -155,9 +156,6 @@ void RequestIntake::handle_request(BrainTime now, BrainTime arrival_time, const 
     return;
   }
   state_.isolation.adopt_state(now, request_context, request, is_new_lease);
-  if (request.relay_count() > 0) {
-    state_.workers.mark_trial(request_context.robot_key);
-  }
   if (!replies_.refuse_if_quarantined(now, request_context)) {
     admit_request(now, request_context, robot, request);
   }
@@ -176,11 +174,6 @@ void RequestIntake::admit_request(BrainTime now, const RequestContext& request_c
     return;
   }
   queued.context = request_context;
-  if (!state_.models.select_model(now, request, robot.model_state, queued.context)) {
-    replies_.send_go_local(now, request_context, proto::GoLocal::REASON_POLICY_FAILURE,
-                           "the task's model version is not warm yet");
-    return;
-  }
   queued.input.site_id = robot.identity.site_id;
   queued.input.robot_id = robot.identity.robot_id;
   if (std::exchange(robot.scene_version, request.scene_version()) != request.scene_version() &&
@@ -193,7 +186,7 @@ void RequestIntake::admit_request(BrainTime now, const RequestContext& request_c
   demand.is_held = state_.policy.idle_mode == IdleMode::kHold &&
                    demand.shed_rank == ShedRank::kIdle &&
                    robot.plan.is_at_rest(joints, queued.context, queued.committed_motion) &&
-                   !(has_worker && request_input_check(now, request, robot));
+                   !(has_worker && request_input_check(request, robot));
   state_.admission.record_request(now, demand, robot.service);
   // Without a usable worker, a held chunk requires a handover, and the ledger assigns no task.
   if (!demand.is_held && !has_worker) {
@@ -201,8 +194,7 @@ void RequestIntake::admit_request(BrainTime now, const RequestContext& request_c
                            state_.describe_slow_policy());
   } else if (robot.service.state == ServiceState::kShed) {
     replies_.send_go_local(now, request_context, proto::GoLocal::REASON_SHED,
-                           state_.describe_slow_policy(),
-                           state_.workers.get_driver_limits().shed_retry_time);
+                           state_.describe_slow_policy(), Admission::kShedRetryTime);
   } else if (demand.is_held) {
     hold_position(now, queued, robot);
   } else if (request.omits_observation()) {
@@ -219,12 +211,11 @@ void RequestIntake::admit_request(BrainTime now, const RequestContext& request_c
 // True if the policy must run although the arm could be held. A missing or misshapen tensor is then
 // refused before the arm gets a task. A check starts only if it delays no queued request,
 // and a stall ends it.
-bool RequestIntake::request_input_check(BrainTime now, const proto::ChunkRequest& request,
+bool RequestIntake::request_input_check(const proto::ChunkRequest& request,
                                         RobotEntry& robot) const {
   if (robot.input_check != InputCheck::kPassed) {
     const WorkerBatch* batch = state_.workers.find_batch(robot.service.key);
-    const bool is_stalled =
-        state_.workers.is_stalled(now) || (batch != nullptr && batch->is_overdue);
+    const bool is_stalled = state_.workers.is_stalled() || (batch != nullptr && batch->is_overdue);
     const bool is_pending =
         !is_stalled && !request.omits_observation() && robot.service.state != ServiceState::kShed &&
         (robot.input_check == InputCheck::kPending || state_.queue.get_entries().empty());

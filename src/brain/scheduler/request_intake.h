@@ -29,16 +29,14 @@ class RequestIntake {
   void admit_request(BrainTime now, const RequestContext& request_context, RobotEntry& robot,
                      proto::ChunkRequest& request);
   // Answers an idle arm at rest without the policy.
-  bool request_input_check(BrainTime now, const proto::ChunkRequest& request,
-                           RobotEntry& robot) const;
+  bool request_input_check(const proto::ChunkRequest& request, RobotEntry& robot) const;
   void hold_position(BrainTime now, QueuedRequest& request, RobotEntry& robot);
 
   GrantAuthority grant_authority_;
   SchedulerState& state_;
   ReplySender& replies_;
-  PolicyChunk held_chunk_;
+  Trajectory held_chunk_;
   std::uint64_t joint_fingerprint_ = 0;
-  std::string pool_;
 };
 
 }  // namespace fleetbrain

@@ -1,7 +1,5 @@
 #include "brain/scheduler/request_planner.h"
 
-#include "protocol/recovery_limit.h"
-
 namespace fleetbrain {
 namespace {
 
@@ -62,12 +60,6 @@ Duration RequestPlanner::get_nominal_period(const RobotService& robot) const {
   return from_seconds(1 / get_nominal_rates(admission_.get_control()).get_offered_hz(robot.demand));
 }
 
-Duration RequestPlanner::get_covering_period(const RobotService& robot) const {
-  const Duration horizon = std::min(robot.chunk_horizon, admission_.get_control().horizon);
-  return std::max(horizon - planned_hold_time_ - get_guard_time(robot) - robot.demand.margin,
-                  horizon / 2);
-}
-
 // The rates suit the mean robot. One with a longer delay or shorter chunks needs a shorter period.
 Duration RequestPlanner::get_period(const RobotService& robot) const {
   const ControlConfig& control = admission_.get_control();
@@ -76,16 +68,8 @@ Duration RequestPlanner::get_period(const RobotService& robot) const {
   const Duration max_period =
       rate_hz >= admission_.get_rates().held_hz && !control.min_idle_rate_hz
           ? compute_safe_period(horizon, planned_hold_time_ + robot.demand.margin)
-          : get_covering_period(robot);
-  const Duration period =
-      std::min(from_seconds(1 / rate_hz), std::max(max_period, get_nominal_period(robot)));
-  // P4's limit can count from the previous request. A held chunk costs no computation, so its
-  // period leaves time for a failover and two more turnarounds.
-  const Duration max_held_period = std::max(
-      kRecoveryTimeLimit - 5 * (planned_hold_time_ + robot.demand.margin), kMaxFailoverTime / 2);
-  return robot.demand.is_held
-             ? std::min(period, std::max(max_held_period, get_nominal_period(robot)))
-             : period;
+          : std::max(horizon - planned_hold_time_ - robot.demand.round_trip, horizon / 2);
+  return std::min(from_seconds(1 / rate_hz), std::max(max_period, get_nominal_period(robot)));
 }
 
 // A request that precedes the reply to its predecessor ages by the batch time's jitter. One that
@@ -115,11 +99,6 @@ BrainTime RequestPlanner::get_order_time(BrainTime time, const RobotService& rob
   return std::min(urgent_time, time + (can_wait ? batch_interval_ : 0ns));
 }
 
-BrainTime RequestPlanner::get_critical_order_time(BrainTime now) const {
-  return now + batch_interval_ + late_batch_time_ -
-         scale_duration(planned_hold_time_, kReservedHoldCount);
-}
-
 BrainTime RequestPlanner::record_request(const RequestContext& request, RobotService& robot) {
   RobotTiming& timing = robot.timing;
   const auto add_sample = [&](Duration& mean, Duration sample) {
@@ -130,10 +109,13 @@ BrainTime RequestPlanner::record_request(const RequestContext& request, RobotSer
   add_sample(timing.reassembly_time, request.arrival_time - request.first_packet_time);
   std::erase(awaited_robots_, robot.key);
 
+  // An idle robot that joins without a chunk must not delay those that have one.
+  const bool is_joining =
+      request.coverage == 0ns && !robot.demand.is_active && timing.due_time == BrainTime::min();
   timing.source = request.source;
   timing.extra_reply_count = request.extra_reply_count;
   timing.invitation_count = 0;
-  timing.coverage_deadline = request.get_coverage_deadline();
+  timing.coverage_deadline = is_joining ? request.get_deadline() : request.get_coverage_deadline();
   // Replies pace a robot that awaits them, so after a fast batch it need not wait for the mean.
   const Duration period = awaits_replies(robot) ? get_nominal_period(robot) : get_period(robot);
   // At the nominal rate, a request that is slightly early or late does not shift the later ones.
@@ -182,16 +164,11 @@ Duration RequestPlanner::predict_hold_time(const RobotService& robot) const {
   const CostModel& cost_model = workers_.get_cost_model();
   const std::size_t max_size = workers_.get_max_batch_size();
   const std::size_t size = std::min(batch_size_ + 1, max_size);
-  const Duration interval = cost_model.predict_time(size) / workers_.get_worker_count();
-  const Duration hold_time = get_guard_time(robot) +
-                             cost_model.predict_upper_time(size, kHoldDeviationCount) +
-                             interval * (1 + queue_.get_entries().size() / max_size);
-  // A fixed start loses its chunk to any longer wait. It allows for one more batch, but only within
-  // the coverage, beyond which fallback is certain.
-  const Duration spare_time = get_covering_period(robot) + planned_hold_time_ - get_period(robot) -
-                              get_lead_time(robot) - hold_time;
-  return hold_time +
-         (robot.demand.accepts_invitations ? 0ns : std::clamp(spare_time, 0ns, interval));
+  // A fixed start loses its chunk if the request waits for one more batch.
+  const std::size_t batch_count =
+      (robot.demand.accepts_invitations ? 1 : 2) + queue_.get_entries().size() / max_size;
+  return get_guard_time(robot) + cost_model.predict_upper_time(size, kHoldDeviationCount) +
+         cost_model.predict_time(size) * batch_count / workers_.get_worker_count();
 }
 
 void RequestPlanner::fill_schedule(const RequestContext& request, const RobotService& robot,
@@ -207,7 +184,10 @@ void RequestPlanner::fill_schedule(const RequestContext& request, const RobotSer
     gap = robot.timing.due_time - request.origin_time;
     if (needs_invitation(robot)) {
       // These times apply only if the invitation is lost.
-      gap = std::max(gap + batch_interval_, backlog_end_time_ - request.origin_time);
+      const Duration spare_time =
+          robot.timing.coverage_deadline - robot.timing.due_time - planned_hold_time_;
+      gap += std::clamp(spare_time, batch_interval_ / 2, batch_interval_);
+      gap = std::max(gap, backlog_end_time_ - request.origin_time);
       period += batch_interval_;
     }
     schedule.set_next_request_ns(gap.count());
@@ -215,13 +195,6 @@ void RequestPlanner::fill_schedule(const RequestContext& request, const RobotSer
   }
   schedule.set_planned_hold_time_ms(static_cast<std::uint32_t>(planned_hold_time_ / 1ms));
   schedule.set_period_ns(period.count());
-  // Link control may lower the robot's rate only as far as its own turnaround allows.
-  const auto get_max_period_ms = [&](double min_rate_hz) {
-    return static_cast<std::uint32_t>(
-        std::min(from_seconds(1 / min_rate_hz), get_covering_period(robot)) / 1ms);
-  };
-  schedule.set_max_active_period_ms(get_max_period_ms(admission_.get_min_rates().active_hz));
-  schedule.set_max_idle_period_ms(get_max_period_ms(admission_.get_min_rates().idle_hz));
   schedule.set_active_period_ns(from_seconds(1 / admission_.get_rates().active_hz).count());
   schedule.set_expected_hold_time_ns(
       workers_.get_cost_model().has_samples() ? predict_hold_time(robot).count() : 0);

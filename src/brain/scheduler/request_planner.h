@@ -29,12 +29,6 @@ class RequestPlanner {
     const Duration transfer_time = request.arrival_time - request.origin_time + request.min_margin;
     return now - request.arrival_time > 2 * (transfer_time + wait_time_);
   }
-  // A request with a later order_time is not critical.
-  [[nodiscard]] BrainTime get_critical_order_time(BrainTime now) const;
-  // A batch after one that starts at `now` may be too late for the robot's coverage.
-  [[nodiscard]] bool is_critical(BrainTime now, const RequestContext& request) const {
-    return request.get_coverage_deadline() < now + batch_interval_ + late_batch_time_;
-  }
   void fill_schedule(const RequestContext& request, const RobotService& robot,
                      proto::RequestSchedule& schedule) const;
 
@@ -51,8 +45,6 @@ class RequestPlanner {
 
  private:
   [[nodiscard]] Duration get_nominal_period(const RobotService& robot) const;
-  // The longest period at which each of the robot's chunks starts before the previous one expires.
-  [[nodiscard]] Duration get_covering_period(const RobotService& robot) const;
   [[nodiscard]] Duration get_period(const RobotService& robot) const;
   [[nodiscard]] Duration get_guard_time(const RobotService& robot) const;
   [[nodiscard]] Duration get_lead_time(const RobotService& robot) const {

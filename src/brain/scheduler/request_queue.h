@@ -34,9 +34,6 @@ class RequestQueue {
     const auto position = positions_.find(key);
     return position != positions_.end() ? &position->second->second.context : nullptr;
   }
-  [[nodiscard]] const QueuedRequest& get_request(RobotKey key) const {
-    return positions_.at(key)->second;
-  }
   [[nodiscard]] bool contains_robot(RobotKey key) const { return positions_.contains(key); }
 
  private:

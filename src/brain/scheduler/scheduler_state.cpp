@@ -10,20 +10,6 @@ constexpr Duration kHorizonStep = 50ms;
 
 }  // namespace
 
-void SchedulerState::update_workers(BrainTime now) {
-  for (std::size_t index = 0; index < workers.get_worker_count(); ++index) {
-    if (workers.find_running_batch(index) != nullptr) {
-      continue;
-    }
-    if (!models.is_worker_ready(index)) {
-      workers.mark_failed(index);
-    } else if (!workers.is_ready(index)) {
-      workers.mark_ready(now, index, models.get_warm_up_time(index));
-      isolation.handle_worker_ready(now, index);
-    }
-  }
-}
-
 Duration SchedulerState::estimate_call_time(double deviation_count) const {
   const CostModel& cost_model = workers.get_cost_model();
   return cost_model.has_samples() ? std::max(cost_model.predict_likely_time(1),

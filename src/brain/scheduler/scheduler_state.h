@@ -3,7 +3,6 @@
 #include "brain/brain_status.h"
 #include "brain/scheduler/fault_isolation.h"
 #include "brain/scheduler/input_pool.h"
-#include "brain/scheduler/model_table.h"
 #include "brain/scheduler/request_planner.h"
 #include "brain/transport/robot_table.h"
 
@@ -17,7 +16,6 @@ struct SchedulerState {
   PolicyConfig policy;
   Admission admission;
   WorkerPool workers;
-  ModelTable models;
   RequestQueue queue;
   RequestPlanner planner{admission, workers, queue};
   InputPool input_pool;
@@ -41,19 +39,9 @@ struct SchedulerState {
         isolation.get_trial_count(robot_key) > 0 ? workers.find_batch(robot_key) : nullptr;
     return batch != nullptr && batch->is_timed_trial() ? batch : nullptr;
   }
-  // Gives each worker without a batch the readiness of its model versions.
-  void update_workers(BrainTime now);
   void update_plan(BrainTime now) {
     admission.update_plan(now, workers, planner.get_planned_hold_time());
     planner.update_plan(now);
-  }
-  // None of the robot's requests up to `sequence` will start, even one that arrives later.
-  void withdraw_requests(RobotEntry& robot, PlanSequence sequence) {
-    robot.withdrawn_sequence = std::max(robot.withdrawn_sequence, sequence);
-    if (const RequestContext* request = queue.find_request(robot.service.key);
-        request != nullptr && request->sequence <= sequence) {
-      queue.take_request(robot.service.key).input = {};
-    }
   }
   // Call it before any reply, whose trial_count must include the trials of an overdue batch.
   void detect_overdue_batches(BrainTime now) {

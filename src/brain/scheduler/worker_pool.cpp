@@ -4,7 +4,6 @@
 #include <cmath>
 #include <utility>
 
-#include "protocol/recovery_limit.h"
 #include "support/common/check.h"
 
 namespace fleetbrain {
@@ -14,13 +13,11 @@ namespace {
 // The size limit therefore assumes a time that is lower by this many standard errors.
 constexpr double kExplorationErrorCount = 2;
 
-// A batch that overruns by this fraction of max_stall_time_ is overdue. A failover still completes
+// A batch that overruns by this fraction of the horizon is overdue. A failover still completes
 // before the chunks of its robots expire.
 constexpr double kHangFractionOfHorizon = 0.2;
-// One robot's input can stall two batches, so only a third shows that the brain is at fault.
-constexpr std::ptrdiff_t kMinStalledWorkerCount = 3;
-// A second computation for one robot risks a second worker, so it must save at least this time.
-constexpr Duration kMinSupersedingGain = kMaxRecoveryStep / 2;
+// At any horizon, a longer stall is a hang, so that P4's limit leaves time for a new owner.
+constexpr Duration kMaxStallTime = 1s;
 // How long one robot's timely batch shows what the other robots' inputs should cost.
 constexpr Duration kComparisonLifetime = 10s;
 
@@ -28,8 +25,6 @@ constexpr Duration kComparisonLifetime = 10s;
 
 void WorkerPool::update_config(const ClusterConfig& config) {
   horizon_ = config.control.horizon;
-  max_stall_time_ = std::min(horizon_, kMaxFailoverTime);
-  overrun_limit_ = scale_duration(max_stall_time_, kHangFractionOfHorizon);
   nominal_period_ = from_seconds(1 / config.control.rate_hz);
   // The next chunk starts one period later, or when the next worker has finished.
   const std::int64_t worker_count = std::ssize(workers_);
@@ -41,24 +36,21 @@ void WorkerPool::update_config(const ClusterConfig& config) {
 }
 
 void WorkerPool::mark_ready(BrainTime now, std::size_t worker_index, Duration warm_up_time) {
-  // A warm-up is not timed, so it shows nothing about the speed of the worker.
-  workers_.at(worker_index) = {.is_ready = true, .warm_up_time = warm_up_time, .finish_time = now};
+  // A warm-up is not timed, so it shows nothing about the speed of a brain that has run no batch.
+  workers_.at(worker_index) = {.is_ready = true,
+                               .warm_up_time = warm_up_time,
+                               .finish_time = now,
+                               .was_timely = cost_model_.has_samples()};
 }
 
 // The limit is below every hang_timeout, so finish_time is after the start of any detected hang.
 bool WorkerPool::has_finished_recently(BrainTime now, const Worker& worker) const {
-  return now - worker.finish_time < overrun_limit_;
+  return now - worker.finish_time < scale_duration(horizon_, kHangFractionOfHorizon);
 }
 
 bool WorkerPool::needs_calibration(BrainTime now, std::size_t worker_index) const {
   const Worker& worker = workers_[worker_index];
   return !has_finished_recently(now, worker) || (!worker.was_timely && !worker.was_calibration);
-}
-
-bool WorkerPool::needs_reference(BrainTime now) const {
-  return std::ranges::any_of(workers_, [&](const Worker& worker) {
-    return worker.batch && worker.batch->needs_reference(now);
-  });
 }
 
 std::optional<std::size_t> WorkerPool::find_idle_worker() const {
@@ -74,36 +66,29 @@ std::optional<std::size_t> WorkerPool::find_longest_idle_worker() const {
   return find_idle_worker() ? std::optional(worker - workers_.begin()) : std::nullopt;
 }
 
-WorkerBatch& WorkerPool::start_batch(BrainTime now, std::size_t worker_index,
-                                     std::size_t batch_size,
-                                     std::vector<RequestContext> request_contexts, bool is_trial) {
-  Worker& worker = workers_[worker_index];
-  // The first batch counts as hung once it has taken longer than any usable batch may. A trial must
-  // also take much longer than the example input before it, which a slow worker delays as well.
-  const Duration example_limit = is_trial && worker.was_timely ? 2 * worker.batch_duration : 0ns;
+void WorkerPool::start_batch(BrainTime now, std::size_t worker_index, std::size_t batch_size,
+                             std::vector<RequestContext> request_contexts, bool is_trial) {
+  // The first batch counts as hung once it has taken longer than any usable batch may.
   const Duration expected_time =
       cost_model_.has_samples()
           ? cost_model_.predict_upper_time(std::max<std::size_t>(batch_size, 1), 3)
-          : std::max(std::min(max_batch_time_, max_stall_time_) - overrun_limit_, example_limit);
-  const Duration normal_time =
-      cost_model_.has_samples() ? expected_time : std::max(overrun_limit_, example_limit);
+          : max_batch_time_ - scale_duration(horizon_, kHangFractionOfHorizon);
+  Worker& worker = workers_[worker_index];
   // Until the superseded batch is overdue, the worker's newest batch can precede a slowdown.
   const WorkerBatch* superseded = is_trial ? find_batch(request_contexts[0].robot_key) : nullptr;
-  if (superseded != nullptr) {
-    ++request_contexts[0].failure_count;
-  }
   worker.batch =
       WorkerBatch{.worker_index = worker_index,
                   .size = batch_size,
                   .start_time = now,
-                  .hang_timeout = expected_time + overrun_limit_,
-                  .late_time = now + normal_time,
+                  .hang_timeout = expected_time + scale_duration(horizon_, kHangFractionOfHorizon),
+                  .late_time = now + (cost_model_.has_samples()
+                                          ? expected_time
+                                          : scale_duration(horizon_, kHangFractionOfHorizon)),
                   .restart_time = worker.warm_up_time,
                   .is_trial = is_trial,
                   .has_timely_reference = worker.was_timely && has_finished_recently(now, worker) &&
                                           (superseded == nullptr || superseded->is_overdue),
                   .request_contexts = std::move(request_contexts)};
-  return *worker.batch;
 }
 
 const WorkerBatch* WorkerPool::find_batch(RobotKey robot_key) const {
@@ -117,34 +102,19 @@ const WorkerBatch* WorkerPool::find_batch(RobotKey robot_key) const {
   return newest;
 }
 
-void WorkerPool::mark_trial(RobotKey robot_key) {
-  for (Worker& worker : workers_) {
-    if (worker.batch && worker.batch->follows_unknown_result() &&
-        worker.batch->find_request(robot_key) != nullptr) {
-      worker.batch->is_trial = true;
-    }
-  }
-}
-
 bool WorkerPool::blocks_request(const RequestContext& request) const {
   const WorkerBatch* batch = find_batch(request.robot_key);
   if (batch == nullptr || batch->is_trial) {
     return batch != nullptr;
   }
   if (batch->find_request(request.robot_key)->scene_version != request.scene_version) {
-    // If both batches overrun, only a third worker can show that the input is the cause.
-    const BrainTime finish_time = batch->start_time + cost_model_.predict_likely_time(batch->size);
-    return !batch->is_overdue &&
-           (request.arrival_time + kMinSupersedingGain > finish_time ||
-            request.has_unknown_result ||
-            std::ranges::count(workers_, true, &Worker::is_ready) < kMinStalledWorkerCount);
+    return request.arrival_time > batch->late_time && !batch->is_overdue;
   }
   // Decided by arrival_time, because the robot of a request that has waited may have another owner.
   return !batch->is_overdue || request.arrival_time < batch->start_time + batch->hang_timeout ||
          request.arrival_time + nominal_period_ + cost_model_.predict_likely_time(1) +
-                 overrun_limit_ <
-             std::min(request.get_coverage_deadline(),
-                      batch->start_time + max_stall_time_ - request.min_margin);
+                 scale_duration(horizon_, kHangFractionOfHorizon) <
+             request.get_coverage_deadline();
 }
 
 const WorkerBatch* WorkerPool::detect_overdue_batch(BrainTime now) {
@@ -164,16 +134,17 @@ WorkerBatch WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
   WorkerBatch batch = *std::exchange(worker.batch, std::nullopt);
   batch.duration = now - batch.start_time;
   const bool has_overrun = batch.duration >= batch.hang_timeout || is_policy_too_slow();
-  const bool is_excused = batch.was_paused && !batch.was_overdue_before_pause;
   batch.exceeds_limit = batch.duration > max_batch_time_;
-  batch.is_too_slow = has_overrun && !is_excused && (batch.exceeds_limit || is_outlier(now, batch));
+  batch.is_too_slow =
+      has_overrun && !batch.was_paused && (batch.exceeds_limit || is_outlier(now, batch));
   worker.is_ready = outcome != BatchOutcome::kFailed;
   worker.finish_time = now;
-  worker.batch_duration = batch.duration;
-  worker.was_timely = !has_overrun && !batch.may_hide_overrun();
+  // Without a fit, an example input that takes most of hang_timeout suggests a slow worker.
+  const bool is_inconclusive =
+      batch.size == 0 && !cost_model_.has_samples() && 2 * batch.duration > batch.hang_timeout;
+  worker.was_timely = !has_overrun && !is_inconclusive;
   for (Worker& other : workers_) {
     if (worker.was_timely && other.batch && other.batch->start_time <= batch.start_time) {
-      other.batch->is_trial |= other.batch->needs_reference(now);
       other.batch->has_timely_reference = true;
     }
   }
@@ -185,7 +156,6 @@ WorkerBatch WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
     update_max_batch_size();
   } else if (batch.size == 0 && !batch.exceeds_limit && is_policy_too_slow()) {
     cost_model_ = {};  // The policy's example input was within the limit: discard the fit.
-    worker.was_timely = true;
     update_max_batch_size();
   }
   if (outcome == BatchOutcome::kComputed && !has_overrun) {
@@ -216,25 +186,19 @@ bool WorkerPool::is_policy_too_slow() const {
   return cost_model_.predict_likely_time(1) > max_batch_time_;
 }
 
-// After an overrun, the queued robots have too little coverage to wait for a second hang_timeout.
-bool WorkerPool::is_stalled(BrainTime now) const {
-  const auto overdue_count = std::ranges::count_if(workers_, [&](const Worker& worker) {
-    return worker.batch &&
-           (worker.batch->is_overdue ||
-            (!worker.was_timely && cost_model_.has_samples() && now > worker.batch->late_time));
-  });
+bool WorkerPool::is_stalled() const {
+  const auto overdue_count = std::ranges::count_if(
+      workers_, [](const Worker& worker) { return worker.batch && worker.batch->is_overdue; });
+  // One robot's input can stall two batches.
   return overdue_count >=
-         std::min(std::ranges::count(workers_, true, &Worker::is_ready), kMinStalledWorkerCount);
+         std::min<std::ptrdiff_t>(std::ranges::count(workers_, true, &Worker::is_ready), 3);
 }
 
 void WorkerPool::exclude_pause(Duration duration) {
   for (Worker& worker : workers_) {
     if (worker.batch) {
       worker.batch->hang_timeout += duration;
-      worker.batch->pause_time += duration;
-      if (!std::exchange(worker.batch->was_paused, true)) {
-        worker.batch->was_overdue_before_pause = worker.batch->is_overdue;
-      }
+      worker.batch->was_paused = true;
     }
   }
 }
@@ -245,9 +209,10 @@ std::size_t WorkerPool::count_usable_workers(BrainTime now) const {
     return 0;
   }
   const auto is_hung = [&](const Worker& worker) {
-    return worker.batch && now - worker.batch->start_time >=
-                               std::max(worker.batch->hang_timeout,
-                                        cost_model_.has_samples() ? max_stall_time_ : 0ns);
+    return worker.batch &&
+           now - worker.batch->start_time >=
+               std::max(worker.batch->hang_timeout,
+                        cost_model_.has_samples() ? std::min(horizon_, kMaxStallTime) : 0ns);
   };
   // Without a sample in cost_model_, one hung worker counts for all.
   if (!cost_model_.has_samples() && std::ranges::any_of(workers_, is_hung)) {

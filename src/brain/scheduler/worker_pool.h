@@ -10,9 +10,6 @@
 
 namespace fleetbrain {
 
-// After this many batches that have or may have failed, a robot's next trial must be conclusive.
-inline constexpr std::uint32_t kMaxInconclusiveFailureCount = 2;
-
 enum class BatchOutcome : std::uint8_t {
   kComputed,
   kUnrepresentative,  // The policy computed nothing, or ran repeatedly: the time is not its cost.
@@ -24,16 +21,12 @@ struct WorkerBatch {
   std::size_t size = 0;
   BrainTime start_time;
   Duration hang_timeout{};
-  BrainTime late_time;         // A normal batch has finished by then.
-  Duration restart_time{};     // What the worker's newest warm-up took.
-  bool is_trial = false;       // Of one robot, whose input may be what made an earlier batch fail.
-  bool runs_canary = false;    // Its failure counts against the model version, and fails no trial.
-  bool is_input_test = false;  // A trial on the stable version, whose request is still queued.
+  BrainTime late_time;      // A normal batch has finished by then.
+  Duration restart_time{};  // What the worker's newest warm-up took.
+  bool is_trial = false;    // Of one robot, whose input may be what made an earlier batch fail.
   // A batch just before it, or one that started later, has run at the normal speed.
   bool has_timely_reference = false;
   bool was_paused = false;
-  bool was_overdue_before_pause = false;
-  Duration pause_time{};  // Included in hang_timeout.
   bool is_overdue = false;
   std::vector<RequestContext> request_contexts;
   // These are set when the batch finishes.
@@ -48,28 +41,8 @@ struct WorkerBatch {
     const auto request = std::ranges::find(request_contexts, robot_key, &RequestContext::robot_key);
     return request != request_contexts.end() ? &*request : nullptr;
   }
-  // It holds one robot, so its failure can be that robot's second.
-  [[nodiscard]] bool follows_unknown_result() const {
-    return request_contexts.size() == 1 && request_contexts[0].has_unknown_result;
-  }
-  // Only a pause explains its duration, and the worker may have been running during that pause.
-  [[nodiscard]] bool may_hide_overrun() const {
-    return was_paused && duration >= hang_timeout - pause_time;
-  }
-  // A possibly bad input runs alone and is late, and only a timely batch on another worker can show
-  // that it is the cause.
-  [[nodiscard]] bool needs_reference(BrainTime now) const {
-    return (is_trial || follows_unknown_result()) && now > late_time && !runs_canary &&
-           !is_timed_trial();
-  }
-  // It is a trial, and no further batch of its robot may fail.
-  [[nodiscard]] bool is_last_trial() const {
-    return is_timed_trial() && request_contexts[0].failure_count >= kMaxInconclusiveFailureCount;
-  }
   // An overrun is due to the input, and not to a slowdown of the brain.
-  [[nodiscard]] bool is_timed_trial() const {
-    return is_trial && has_timely_reference && !runs_canary;
-  }
+  [[nodiscard]] bool is_timed_trial() const { return is_trial && has_timely_reference; }
 };
 
 // The state of a brain's accelerators, and the capacity that they have shown.
@@ -87,15 +60,11 @@ class WorkerPool {
   // Whether a calibration must first show that the worker is healthy, if the time of a trial on it
   // is to say anything about the input.
   [[nodiscard]] bool needs_calibration(BrainTime now, std::size_t worker_index) const;
-  // Of any running batch.
-  [[nodiscard]] bool needs_reference(BrainTime now) const;
   // `request_contexts` is empty for a calibration, which only measures the policy.
-  WorkerBatch& start_batch(BrainTime now, std::size_t worker_index, std::size_t batch_size,
-                           std::vector<RequestContext> request_contexts, bool is_trial = false);
+  void start_batch(BrainTime now, std::size_t worker_index, std::size_t batch_size,
+                   std::vector<RequestContext> request_contexts, bool is_trial = false);
   // The newest running batch that holds one of the robot's requests, or nullptr.
   [[nodiscard]] const WorkerBatch* find_batch(RobotKey robot_key) const;
-  // The robot has learned of an earlier failure, so a batch that runs its input alone is its trial.
-  void mark_trial(RobotKey robot_key);
   // A robot has one computation at a time. A request supersedes one for another scene, or an
   // overdue one if the next request would be too late. It then runs as a trial, which nothing
   // supersedes, so that one robot's inputs occupy at most two workers.
@@ -113,17 +82,9 @@ class WorkerPool {
   // The whole process was stopped for `duration`, which says nothing about the policy.
   void exclude_pause(Duration duration);
 
-  [[nodiscard]] bool is_ready(std::size_t worker_index) const {
-    return workers_[worker_index].is_ready;
-  }
-  // nullptr if the worker is idle.
-  [[nodiscard]] const WorkerBatch* find_running_batch(std::size_t worker_index) const {
-    const std::optional<WorkerBatch>& batch = workers_[worker_index].batch;
-    return batch ? &*batch : nullptr;
-  }
   [[nodiscard]] std::size_t get_worker_count() const { return workers_.size(); }
-  // Several workers, or all the ready ones, have an overdue batch, or a late one after an overrun.
-  [[nodiscard]] bool is_stalled(BrainTime now) const;
+  // Several workers, or all the ready ones, have an overdue batch.
+  [[nodiscard]] bool is_stalled() const;
   // Workers that are ready and not hung. A stall counts as a hang once its chunks have expired.
   [[nodiscard]] std::size_t count_usable_workers(BrainTime now) const;
   // Chunks per second at the most efficient batch size, up to the driver's limit; 0 if unknown.
@@ -134,16 +95,14 @@ class WorkerPool {
   // For placement: without the batch sizes that only a rate below control.rate_hz allows, except
   // those whose time is mostly the policy's fixed cost.
   [[nodiscard]] double compute_nominal_capacity_hz(BrainTime now) const;
-  [[nodiscard]] double compute_throughput_hz(BrainTime now, std::size_t batch_size) const;
   // The batch size, up to policy.max_batch, at which the most robots keep their coverage.
   [[nodiscard]] std::size_t get_max_batch_size() const { return max_batch_size_; }
-  // When the next worker is idle, at the earliest `now`. BrainTime::max() if all are overdue.
+  // When the next worker is idle, at the earliest `now`. BrainTime::max() if is_stalled().
   [[nodiscard]] BrainTime predict_free_time(BrainTime now, double deviation_count) const;
   // Of the newest batch or warm-up.
   [[nodiscard]] BrainTime get_finish_time() const {
     return std::ranges::max_element(workers_, {}, &Worker::finish_time)->finish_time;
   }
-  [[nodiscard]] Duration get_overrun_limit() const { return overrun_limit_; }
   [[nodiscard]] const DriverLimits& get_driver_limits() const { return driver_limits_; }
   [[nodiscard]] const CostModel& get_cost_model() const { return cost_model_; }
 
@@ -158,7 +117,6 @@ class WorkerPool {
     Duration warm_up_time{};
     // Of the newest warm-up or batch.
     BrainTime finish_time;
-    Duration batch_duration{};
     bool was_timely = false;
     bool was_calibration = false;
   };
@@ -169,6 +127,7 @@ class WorkerPool {
   [[nodiscard]] bool is_shift_urgent(const WorkerBatch& batch) const;
   // The most efficient size whose batch takes at most `max_time`, or 1.
   [[nodiscard]] std::size_t find_batch_size(Duration max_time) const;
+  [[nodiscard]] double compute_throughput_hz(BrainTime now, std::size_t batch_size) const;
   void update_max_batch_size();
 
   std::vector<Worker> workers_;
@@ -177,8 +136,6 @@ class WorkerPool {
   CostModel cost_model_;
   DriverLimits driver_limits_;
   Duration horizon_{};
-  Duration max_stall_time_{};  // A longer stall is a hang.
-  Duration overrun_limit_{};   // A batch that exceeds its expected time by this is overdue.
   Duration nominal_period_{};
   // With a longer batch time, even a single robot's chunk expires before its next one starts.
   Duration max_batch_time_{};

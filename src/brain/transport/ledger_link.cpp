@@ -21,7 +21,6 @@ bool is_urgent_reply(const proto::SyncReply& reply, bool has_attempt) {
 
 void LedgerLink::update_config(const ClusterConfig& config) {
   nominal_rate_hz_ = config.control.rate_hz;
-  pool_ = encode_default_name(config.selected_pool);
   std::erase_if(sites_, [&](const auto& site) { return config.find_site(site.first) == nullptr; });
   for (const SiteConfig& site : config.sites) {
     const std::vector<SubsetMember> subset = compute_site_subset(config, site.id);
@@ -66,8 +65,8 @@ void LedgerLink::forward_delayed_calls(BrainTime now) {
   }
 }
 
-void LedgerLink::handle_timeout(BrainTime now, double advance_fraction) {
-  if (now + scale_duration(kMaxSyncForwardingDelay, advance_fraction) >= forwarding_deadline_) {
+void LedgerLink::handle_timeout(BrainTime now) {
+  if (now >= forwarding_deadline_) {
     forward_delayed_calls(now);
   }
 }
@@ -130,13 +129,11 @@ proto::LoadReport LedgerLink::count_robots(BrainTime now, const BrainStatus& sta
   }
   proto::LoadReport report;
   report.set_brain_id(brain_id_.value);
-  report.set_pool(pool_);
   report.set_send_time_ns(to_nanoseconds(now));
   report.set_can_serve(status.can_serve);
   report.set_is_draining(status.is_draining);
   report.set_capacity_hz(static_cast<float>(status.capacity_hz));
   report.set_capacity_error(static_cast<float>(status.capacity_error));
-  report.set_unbatched_capacity_hz(static_cast<float>(status.unbatched_capacity_hz));
   report.set_demand_hz(static_cast<float>(status.demand_hz));
   report.set_degradation(status.degradation);
   report.set_robot_count(static_cast<std::uint32_t>(status.robot_count));
@@ -166,7 +163,6 @@ void LedgerLink::send_load_reports(BrainTime now, const BrainStatus& status,
   }
   for (const auto& [site_id, site] : sites_) {
     if (!site.uses_brain && site.present.robot_count == 0) {
-      models_.erase_site(site_id);
       continue;
     }
     proto::LedgerRequest request;
@@ -178,7 +174,6 @@ void LedgerLink::send_load_reports(BrainTime now, const BrainStatus& status,
         static_cast<float>(totals.demand_hz - site.get_totals(now).demand_hz));
     report.set_revocation_version(site.revocation_version);
     isolation_.report_quarantines(now, site_id, report);
-    models_.fill_report(site_id, *report.mutable_models());
     submit_request(now, {.site_id = site_id}, std::move(request));
   }
 }
@@ -240,7 +235,6 @@ void LedgerLink::handle_report_reply(BrainTime now, std::uint64_t request_id, Si
                  reply.has_placed_demand_hz() ? reply.placed_demand_hz() : site.present.demand_hz};
   site.placed_expiry = now + kRequestTimeout;
   isolation_.merge_quarantines(now, site_id, reply);
-  models_.apply_directive(now, site_id, reply.models());
   if (reply.revocation_version() != site.revocation_version) {
     site.revocation_version = reply.revocation_version();
     robots_.set_revocations(site_id, reply);

@@ -5,7 +5,6 @@
 #include "brain/brain_environment.h"
 #include "brain/brain_status.h"
 #include "brain/scheduler/fault_isolation.h"
-#include "brain/scheduler/model_table.h"
 #include "brain/transport/call_window.h"
 #include "brain/transport/robot_table.h"
 #include "config/cluster_config.h"
@@ -15,13 +14,9 @@ namespace fleetbrain {
 // A brain's traffic with the site ledgers: its robots' calls, and its own load reports.
 class LedgerLink {
  public:
-  LedgerLink(BrainId brain_id, RobotTable& robots, FaultIsolation& isolation, ModelTable& models,
+  LedgerLink(BrainId brain_id, RobotTable& robots, FaultIsolation& isolation,
              BrainEnvironment& environment)
-      : brain_id_(brain_id),
-        robots_(robots),
-        isolation_(isolation),
-        models_(models),
-        environment_(environment) {}
+      : brain_id_(brain_id), robots_(robots), isolation_(isolation), environment_(environment) {}
 
   void update_config(const ClusterConfig& config);
   // Takes the boot or sync request out of `message`. A periodic sync waits for the next other
@@ -33,8 +28,7 @@ class LedgerLink {
                          const std::vector<RobotService*>& robots);
   void handle_response(BrainTime now, std::uint64_t request_id,
                        const proto::LedgerResponse& response);
-  // `advance_fraction` is as in BrainCore::handle_timeout.
-  void handle_timeout(BrainTime now, double advance_fraction);
+  void handle_timeout(BrainTime now);
   [[nodiscard]] BrainTime get_next_deadline() const { return forwarding_deadline_; }
 
  private:
@@ -80,11 +74,9 @@ class LedgerLink {
                            const proto::LoadReportReply& reply);
 
   BrainId brain_id_;
-  std::string pool_;  // As in LoadReport.
   double nominal_rate_hz_ = 0;
   RobotTable& robots_;
   FaultIsolation& isolation_;
-  ModelTable& models_;
   BrainEnvironment& environment_;
   std::map<SiteId, Site> sites_;
   std::map<std::uint64_t, PendingRequest> pending_requests_;  // By id, and so by expiry.

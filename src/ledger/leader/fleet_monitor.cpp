@@ -138,7 +138,6 @@ void FleetMonitor::refresh_robot(BrainTime now, RobotId robot_id) {
 void FleetMonitor::sample_fleet(BrainTime now) {
   quarantined_robot_count_ = 0;
   site_counts_ = {};
-  pool_counts_.clear();
   suspended_robot_count_ = 0;
   access_points_.clear();
   std::vector<std::uint32_t> turnarounds;
@@ -159,7 +158,6 @@ void FleetMonitor::sample_fleet(BrainTime now) {
     }
     quarantined_robot_count_ += quarantines_.is_quarantined(now, robot_id) ? 1 : 0;
     ++site_counts_[mode];
-    ++pool_counts_[robot.pool()][mode];
     suspended_robot_count_ += is_suspended(robot) ? 1 : 0;
     if (mode == ROBOT_MODE_CLOUD) {
       turnarounds.push_back(view.turnaround_us);
@@ -211,11 +209,6 @@ proto::SiteStatus FleetMonitor::get_site_status(BrainTime now, std::size_t sampl
   context_.availability.annotate_status(status);
   describe_hold(context_.state.get_history(), context_.state.get_robots(), status);
   status.mutable_robot_counts()->Add(site_counts_.begin(), site_counts_.end());
-  for (const auto& [name, counts] : pool_counts_) {
-    proto::PoolStatus& pool = *status.add_pools();
-    pool.set_name(std::string(decode_default_name(name)));
-    pool.mutable_robot_counts()->Add(counts.begin(), counts.end());
-  }
   for (const auto& [name, view] : access_points_) {
     proto::AccessPointStatus& access_point = *status.add_access_points();
     access_point.set_name(name);
@@ -264,7 +257,6 @@ proto::RobotPage FleetMonitor::list_robots(BrainTime now,
     const int mode = get_mode(now, robot, view);
     if ((request.modes().empty() || std::ranges::count(request.modes(), mode) > 0) &&
         (!request.has_access_point() || request.access_point() == view.access_point) &&
-        (!request.has_pool() || request.pool() == robot.pool()) &&
         (!request.requires_quarantine() || quarantines_.is_quarantined(now, robot_id)) &&
         (!request.requires_suspension() || is_suspended(robot))) {
       *page.add_robots() = describe_robot(now, robot_id, robot);
@@ -396,7 +388,6 @@ proto::RobotStatus FleetMonitor::describe_robot(BrainTime now, RobotId robot_id,
   status.set_is_link_fault(is_link_fault(status.mode(), view.reason, view.link));
   status.set_sdk_version(robot.sdk_version());
   status.set_labels(robot.labels());
-  status.set_pool(robot.pool());
   if (const proto::Task* task = context_.state.get_tasks().find_robot_task(robot_id)) {
     status.set_task_id(task->id());
   }

@@ -54,7 +54,6 @@ void add_missing_grants(const LeaderContext& context, RobotId robot_id, std::uin
 
 void mirror_leases(BrainTime now, LeaderContext& context, RobotId robot_id) {
   const proto::RobotRecord& robot = context.state.get_robots().get_robot(robot_id);
-  context.placement.set_robot_pool(now, robot_id, decode_default_name(robot.pool()));
   context.placement.set_robot_brains(now, robot_id,
                                      {get_brain_id(robot.owner()), get_brain_id(robot.standby())});
 }

@@ -6,7 +6,6 @@
 
 #include "fleetbrain/outcome_details.h"
 #include "ledger/leader/lease_planning.h"
-#include "ledger/leader/pool_check.h"
 #include "ledger/leader/robot_knowledge.h"
 #include "ledger/leader/robot_reports.h"
 #include "ledger/state/responses.h"
@@ -59,8 +58,7 @@ bool is_well_formed(const proto::RobotCall& call) {
   if (call.has_boot_request()) {
     return call.boot_request().nonce().size() == kNonceBytes &&
            is_valid_sdk_version(call.boot_request().sdk_version()) &&
-           is_label_set(call.boot_request().labels()) &&
-           is_valid_name(decode_default_name(call.boot_request().pool()));
+           is_label_set(call.boot_request().labels());
   }
   const proto::SyncRequest& sync = call.sync_request();
   return get_sync_boot_count(sync) != 0 && sync.outcomes_size() <= kMaxOutcomeCount &&
@@ -86,13 +84,8 @@ bool has_change(const proto::RobotOperation& operation) {
 }  // namespace
 
 RobotCallHandler::RobotCallHandler(LeaderContext& context, AttemptTimers& timers,
-                                   FleetMonitor& monitor, TaskDispatcher& dispatcher,
-                                   RolloutController& rollouts)
-    : context_(context),
-      timers_(timers),
-      monitor_(monitor),
-      dispatcher_(dispatcher),
-      rollouts_(rollouts) {
+                                   FleetMonitor& monitor, TaskDispatcher& dispatcher)
+    : context_(context), timers_(timers), monitor_(monitor), dispatcher_(dispatcher) {
   for (const auto& entry : context.state.get_robots().get_robots()) {
     mirror_leases(context.start_time, context, entry.first);
   }
@@ -153,13 +146,6 @@ void RobotCallHandler::handle_boot(BrainTime now, const proto::RobotCall& call,
       robot.boot_count() != call.boot_request().expected_boot_count()) {
     return callback(now, make_boot_response(call));
   }
-  const std::string_view pool = decode_default_name(call.boot_request().pool());
-  if (const Result<> result = check_boot_pool(context_, pool); !result) {
-    LedgerResponse response = make_boot_response(call);
-    response.mutable_boot_reply()->set_refusal(result.error().message);
-    return callback(now, response);
-  }
-  context_.placement.set_robot_pool(now, robot_id, pool);
   proto::Operation operation;
   proto::BootOperation& boot = *operation.mutable_boot_robot();
   boot.set_robot_id(robot_id.value);
@@ -189,7 +175,6 @@ void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
     dispatcher_.record_sync(call);
     advice.moves_to_standby = plan_sync_leases(now, context_, call, plan);
     plan_attempt(now, sync, plan);
-    rollouts_.handle_sync(sync, plan);
     advice.has_waiting_task = can_wake_up(sync) && dispatcher_.plan_wake_up(now, robot_id);
   }
   const bool skips_boot =
@@ -349,9 +334,7 @@ LedgerResponse RobotCallHandler::make_boot_response(const proto::RobotCall& call
   }
   reply.set_leader_term(context_.term);
   if (reply.accepted()) {
-    reply.set_pool(robot.pool());
     add_grants(context_, robot_id, reply);
-    reply.set_model_version(rollouts_.find_robot_version(robot_id).value_or(""));
   }
   return response;
 }
@@ -374,7 +357,6 @@ LedgerResponse RobotCallHandler::make_sync_response(const proto::RobotCall& call
     return response;
   }
   add_grants(context_, robot_id, sync, reply);
-  reply.set_model_version(rollouts_.find_robot_version(robot_id).value_or(""));
   if (const std::optional<float> level = monitor_.get_mean_congestion_level(sync)) {
     reply.set_mean_congestion_level(*level);
   }

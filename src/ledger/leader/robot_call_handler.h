@@ -7,7 +7,6 @@
 #include "ledger/leader/attempt_timers.h"
 #include "ledger/leader/fleet_monitor.h"
 #include "ledger/leader/leader_context.h"
-#include "ledger/leader/rollout_controller.h"
 #include "ledger/leader/task_dispatcher.h"
 
 namespace fleetbrain {
@@ -20,7 +19,7 @@ namespace fleetbrain {
 class RobotCallHandler {
  public:
   RobotCallHandler(LeaderContext& context, AttemptTimers& timers, FleetMonitor& monitor,
-                   TaskDispatcher& dispatcher, RolloutController& rollouts);
+                   TaskDispatcher& dispatcher);
 
   void handle_call(BrainTime now, const proto::RobotCall& call, LedgerCallback callback);
 
@@ -65,7 +64,6 @@ class RobotCallHandler {
   AttemptTimers& timers_;
   FleetMonitor& monitor_;
   TaskDispatcher& dispatcher_;
-  RolloutController& rollouts_;
   std::unordered_map<RobotId, Session> sessions_;
 };
 

@@ -10,7 +10,8 @@ constexpr std::string_view kFirstSdkVersion = "0.1.0";
 constexpr std::string_view kSecondSdkVersion = "0.2.0";
 
 bool has_stated_sdk_version(const proto::RobotRecord& robot) {
-  return !robot.sdk_version().empty() && !has_released_sdk(robot);
+  return !robot.sdk_version().empty() && robot.sdk_version() != kFirstSdkVersion &&
+         robot.sdk_version() != kSecondSdkVersion;
 }
 
 // Whether the journal has recorded every permit that the ledger may lack.
@@ -23,10 +24,6 @@ bool covers_erased_permits(const proto::SiteRecord& site, const proto::RobotReco
 }
 
 }  // namespace
-
-bool has_released_sdk(const proto::RobotRecord& robot) {
-  return robot.sdk_version() == kFirstSdkVersion || robot.sdk_version() == kSecondSdkVersion;
-}
 
 void add_report_progress(const SiteState& state, const proto::RobotCall& call,
                          proto::SyncReply& reply) {

@@ -5,9 +5,6 @@
 // The exchange in which a robot reports the attempts that a restore has erased from the ledger.
 namespace fleetbrain {
 
-// Whether the robot is known to run an SDK before 0.3.0.
-bool has_released_sdk(const proto::RobotRecord& robot);
-
 // Sets the fields of `reply` from which the robot learns what it has yet to report.
 void add_report_progress(const SiteState& state, const proto::RobotCall& call,
                          proto::SyncReply& reply);

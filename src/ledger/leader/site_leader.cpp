@@ -38,7 +38,7 @@ SiteLeader::SiteLeader(BrainTime now, std::uint64_t term,
                .placement = Placement(now, config, site_id, random_seed)},
       timers_(context_),
       monitor_(context_, quarantines_, dispatcher_),
-      robots_(context_, timers_, monitor_, dispatcher_, rollouts_),
+      robots_(context_, timers_, monitor_, dispatcher_),
       feed_reader_(state),
       sweep_time_(now) {
   context_.commands.raise_ledger_version(now, config->tasks);
@@ -64,7 +64,6 @@ void SiteLeader::handle_timeout(BrainTime now) {
     context_.commands.raise_ledger_version(now, context_.config->tasks);
     timers_.expire_attempts(now);
     monitor_.sample_fleet(now);
-    rollouts_.advance_rollouts(now);
   }
   dispatcher_.prompt_idle_robots(now);
   feed_reader_.release_requests(now);
@@ -83,7 +82,6 @@ BrainTime SiteLeader::get_next_deadline() const {
 
 void SiteLeader::update_config(BrainTime now, std::shared_ptr<const ClusterConfig> config) {
   context_.config = std::move(config);
-  rollouts_.add_pools();
   context_.placement.update_config(now, context_.config);
 }
 
@@ -104,7 +102,6 @@ LedgerResponse SiteLeader::handle_load_report(BrainTime now, const proto::LoadRe
     reply = context_.placement.handle_load_report(now, report);
   }
   quarantines_.exchange_quarantines(now, report, reply);
-  rollouts_.handle_load_report(now, report, reply);
   // A deposed leader must not replace the brain's list with an older one.
   reply.set_revocation_version(std::max(
       report.revocation_version(), context_.state.get_history().get_record().revocation_version()));
@@ -132,9 +129,6 @@ void SiteLeader::handle_client_request(BrainTime now, const LedgerRequest& reque
       return handle_version_3_request(now, request, std::move(callback));
     case LedgerRequest::kResumeSite:
       return resume_site(now, request, std::move(callback));
-    case LedgerRequest::kModelRequest:
-      return rollouts_.handle_request(now, request.model_request(), make_operation(request),
-                                      std::move(callback));
     case LedgerRequest::kResolveTask:
       return resolve_task(now, request, std::move(callback));
     case LedgerRequest::kSetRobotAccess:
@@ -360,9 +354,7 @@ void SiteLeader::handle_read(const LedgerRequest& request, LedgerCallback callba
           dispatcher_.allow_trial(now, robot_id);
           callback(now, monitor_.get_robot_status(now, robot_id));
         } else {
-          LedgerResponse response = read_state(now, request);
-          rollouts_.annotate_response(now, response);
-          callback(now, std::move(response));
+          callback(now, read_state(now, request));
         }
       });
 }

@@ -48,7 +48,6 @@ class SiteLeader {
   QuarantineList quarantines_;
   TaskDispatcher dispatcher_{context_};
   FleetMonitor monitor_;
-  RolloutController rollouts_{context_};
   RobotCallHandler robots_;
   FeedReader feed_reader_;
   BrainTime sweep_time_;

@@ -4,7 +4,6 @@
 #include <ranges>
 #include <utility>
 
-#include "ledger/state/attempt_history.h"
 #include "ledger/state/retry_policy.h"
 #include "protocol/sync_delays.h"
 #include "support/common/labels.h"
@@ -85,7 +84,7 @@ void TaskDispatcher::plan_claim(BrainTime now, double link_pressure,
   TaskCandidate candidate = describe_candidate(robot_id, operation.excludes_shared_queue());
   candidate.link_pressure = link_pressure;
   BrainView* owner = context_.placement.find_owner(now, robot_id);
-  if (owner == nullptr || !leveler_.request_task_capacity(now, *owner, candidate)) {
+  if (owner == nullptr || !leveler_.has_task_capacity(now, *owner, candidate)) {
     return;
   }
   if (const Retry* retry = find_retry(now, robot_id, sync)) {
@@ -106,8 +105,10 @@ bool TaskDispatcher::plan_wake_up(BrainTime now, RobotId robot_id) {
   release_due_retries(now);
   const bool excludes_shared_queue = is_suspended(context_.state.get_robots().get_robot(robot_id));
   TaskCandidate candidate = describe_candidate(robot_id, excludes_shared_queue);
-  if (!excludes_shared_queue && has_due_retry(robot_id, /*is_pinned=*/false)) {
-    ++candidate.shared_task_count;
+  candidate.has_pinned_task |= has_due_retry(robot_id, /*is_pinned=*/true);
+  if (const std::string* labels = find_due_retry_labels(robot_id, /*is_pinned=*/false);
+      labels != nullptr && !excludes_shared_queue && candidate.shared_task_count++ == 0) {
+    candidate.task_labels = *labels;
   }
   BrainView* owner = context_.placement.find_owner(now, robot_id);
   return owner != nullptr && leveler_.select_shed_candidate(now, *owner, candidate);
@@ -162,13 +163,14 @@ std::vector<TaskDispatcher::Claimant> TaskDispatcher::list_claimants(BrainTime n
     const LastSync& sync = entry->second;
     const TaskCandidate candidate =
         describe_candidate(robot_id, sync.excludes_shared_queue || !includes_shared_tasks);
-    const bool has_task = candidate.has_pinned_task ||
-                          (includes_shared_tasks && (candidate.shared_task_count > 0 ||
-                                                     find_retry(now, robot_id, sync) != nullptr));
+    const bool has_pinned_task =
+        candidate.has_pinned_task || has_due_retry(robot_id, /*is_pinned=*/true);
+    const bool has_task =
+        has_pinned_task || (includes_shared_tasks && (candidate.shared_task_count > 0 ||
+                                                      find_retry(now, robot_id, sync) != nullptr));
     const BrainView* owner = has_task ? context_.placement.find_owner(now, robot_id) : nullptr;
     if (owner != nullptr && leveler_.has_task_capacity(now, *owner, candidate)) {
-      claimants.push_back({!candidate.has_pinned_task,
-                           compute_activation_cost(*owner, sync.link_pressure),
+      claimants.push_back({!has_pinned_task, compute_activation_cost(*owner, sync.link_pressure),
                            now - *sync.idle_time, robot_id, *sync.brain_id});
     }
   };
@@ -193,8 +195,7 @@ TaskCandidate TaskDispatcher::describe_candidate(RobotId robot_id,
                                                  bool excludes_shared_queue) const {
   const TaskTable& tasks = context_.state.get_tasks();
   TaskCandidate candidate{.robot_id = robot_id, .labels = get_labels(robot_id)};
-  candidate.has_pinned_task = tasks.has_pinned_task(robot_id, candidate.labels) ||
-                              has_due_retry(robot_id, /*is_pinned=*/true);
+  candidate.has_pinned_task = tasks.has_pinned_task(robot_id, candidate.labels);
   std::optional<TaskTable::QueueKey> first_key;
   const auto add_queue = [&](const std::string& labels, const auto& queue) {
     const auto claims = pending_claim_counts_.find(labels);
@@ -207,13 +208,8 @@ TaskCandidate TaskDispatcher::describe_candidate(RobotId robot_id,
       }
     }
   };
-  if (excludes_shared_queue) {
-    return candidate;
-  }
-  visit_label_subsets(tasks.get_shared_queues(), candidate.labels, add_queue);
-  if (const std::string* labels =
-          first_key ? nullptr : find_due_retry_labels(robot_id, /*is_pinned=*/false)) {
-    candidate.task_labels = *labels;
+  if (!excludes_shared_queue) {
+    visit_label_subsets(tasks.get_shared_queues(), candidate.labels, add_queue);
   }
   return candidate;
 }
@@ -249,13 +245,11 @@ void TaskDispatcher::finish_claim(BrainTime now, RobotId robot_id) {
   }
   // The robot may have been given another task. find_retry drops the entry otherwise.
   if (const auto claim = claimed_retries_.extract(robot_id)) {
-    last_retries_[robot_id] = {claim.mapped().task_id, claim.mapped().due_time};
     delayed_retries_.emplace(now, std::move(claim.mapped()));
   }
   if (const auto entry = trials_.find(robot_id);
       entry != trials_.end() && context_.state.get_tasks().find_robot_task(robot_id) != nullptr) {
     entry->second.next_time = now + get_trial_backoff(++entry->second.count);
-    entry->second.has_open_attempt = true;
   }
 }
 
@@ -292,11 +286,8 @@ void TaskDispatcher::expire_candidates(BrainTime now) {
 bool TaskDispatcher::is_trial_due(BrainTime now, const proto::RobotOperation& operation) {
   const Trials first_trials{operation.boot_count(), 0, now + get_trial_backoff(0)};
   Trials& trials = trials_.try_emplace(RobotId{operation.robot_id()}, first_trials).first->second;
-  // An idle robot's restart usually follows a repair. During an attempt, the task may have caused
-  // it.
-  const bool was_idle = !std::exchange(trials.has_open_attempt, false);
-  if (std::exchange(trials.boot_count, operation.boot_count()) != operation.boot_count() &&
-      was_idle) {
+  // A restart usually follows a repair.
+  if (std::exchange(trials.boot_count, operation.boot_count()) != operation.boot_count()) {
     trials.next_time = now;
   }
   return now >= trials.next_time;
@@ -314,18 +305,6 @@ std::optional<BrainTime> TaskDispatcher::find_trial_time(RobotId robot_id) const
   return entry != trials_.end() ? std::optional(entry->second.next_time) : std::nullopt;
 }
 
-// An assignment that its robot declined counts against no limit, so it restarts no wait either.
-BrainTime TaskDispatcher::choose_due_time(BrainTime now, const proto::Task& task) const {
-  const proto::AttemptRecord* record = find_attempt_record(task, task.attempt());
-  if (record != nullptr && record->failure_reason() == proto::FAILURE_REASON_NONE) {
-    const auto entry = last_retries_.find(RobotId{record->robot_id()});
-    if (entry != last_retries_.end() && entry->second.task_id == task.id()) {
-      return entry->second.due_time;
-    }
-  }
-  return now + get_retry_backoff(task);
-}
-
 void TaskDispatcher::release_due_retries(BrainTime now) {
   const TaskTable& tasks = context_.state.get_tasks();
   const TaskTable::RetryQueue& queue = tasks.get_retry_queue();
@@ -333,7 +312,7 @@ void TaskDispatcher::release_due_retries(BrainTime now) {
     const proto::Task task = *tasks.find_task(entry->second);
     Retry retry{entry->first, task.id(), TaskTable::get_queue_key(task), get_requirement(task)};
     retry.tried_robot_ids.assign(task.tried_robot_ids().begin(), task.tried_robot_ids().end());
-    const BrainTime due_time = choose_due_time(now, task);
+    const BrainTime due_time = now + get_retry_backoff(task);
     retry.due_time = due_time;
     retry.is_last_grasp = task.failed_attempt_count() + 1 >= context_.config->tasks.max_attempts;
     delayed_retries_.emplace(due_time, std::move(retry));

@@ -37,10 +37,6 @@ class TaskDispatcher {
   [[nodiscard]] std::optional<BrainTime> find_trial_time(RobotId robot_id) const;
 
  private:
-  struct LastRetry {
-    std::string task_id;
-    BrainTime due_time;
-  };
   struct Retry {
     std::uint64_t sequence = 0;  // The key in TaskTable::get_retry_queue().
     std::string task_id;
@@ -82,7 +78,6 @@ class TaskDispatcher {
     std::uint32_t boot_count = 0;
     std::uint32_t count = 0;
     BrainTime next_time;
-    bool has_open_attempt = false;  // The robot has not been idle since its newest assignment.
   };
 
   [[nodiscard]] TaskCandidate describe_candidate(RobotId robot_id,
@@ -91,7 +86,6 @@ class TaskDispatcher {
   void remove_candidate(RobotId robot_id);
   void expire_candidates(BrainTime now);
   bool is_trial_due(BrainTime now, const proto::RobotOperation& operation);
-  [[nodiscard]] BrainTime choose_due_time(BrainTime now, const proto::Task& task) const;
   void release_due_retries(BrainTime now);
   [[nodiscard]] const std::string& get_labels(RobotId robot_id) const;
   RetryQueue& get_due_retries(const TaskRequirement& requirement);
@@ -116,7 +110,6 @@ class TaskDispatcher {
   std::multimap<BrainTime, Retry> delayed_retries_;            // By the end of the backoff.
   std::map<std::optional<RobotId>, RetryQueues> due_retries_;  // By pinned_robot_id.
   std::unordered_map<RobotId, Retry> claimed_retries_;
-  std::map<RobotId, LastRetry> last_retries_;  // The newest that each robot has claimed.
   // Claims that await their commit, by the label set of the shared queue that they should take
   // from. Without these counts, every idle robot that syncs during one commit would claim the same
   // task.

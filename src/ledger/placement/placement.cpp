@@ -48,15 +48,15 @@ bool is_untested(const BrainView& brain, const FailureReport& failure_report) {
 
 }  // namespace
 
-class Placement::Pool {
+class Placement::Implementation {
  public:
-  Pool(SiteId site_id, std::uint64_t random_seed) : site_id_(site_id), random_(random_seed) {}
+  Implementation(SiteId site_id, std::uint64_t random_seed)
+      : site_id_(site_id), random_(random_seed) {}
 
-  void update_config(BrainTime now, const ClusterConfig& config, const PoolConfig& pool) {
-    pool_.update_config(now, config, site_id_, pool);
+  void update_config(BrainTime now, const ClusterConfig& config) {
+    pool_.update_config(now, config, site_id_);
     const SiteConfig* site = config.find_site(site_id_);
-    expected_robot_count_ =
-        site != nullptr ? static_cast<int>(site->get_expected_robot_count(pool.name)) : 0;
+    expected_robot_count_ = site != nullptr ? static_cast<int>(site->expected_robot_count) : 0;
   }
 
   proto::LoadReportReply handle_load_report(BrainTime now, const proto::LoadReport& report) {
@@ -121,16 +121,17 @@ class Placement::Pool {
                             : plan_move(now, robot_id, /*is_urgent=*/false, std::nullopt);
   }
 
-  void add_brain_loads(BrainTime now, std::string_view name, std::vector<BrainLoad>& loads) const {
+  [[nodiscard]] std::vector<BrainLoad> get_brain_loads(BrainTime now) const {
+    std::vector<BrainLoad> loads;
     for (const BrainView& brain : pool_.get_brains()) {
       if (brain.report && brain.is_configured) {
         loads.push_back({*brain.report, PoolView::is_lost(now, brain)});
       } else if (brain.weight > 0 && PoolView::is_lost(now, brain)) {
         loads.push_back({.is_lost = true});
         loads.back().report.set_brain_id(brain.id.value);
-        loads.back().report.set_pool(encode_default_name(name));
       }
     }
+    return loads;
   }
 
  private:
@@ -312,17 +313,12 @@ class Placement::Pool {
   }
 
   // Imbalance lowers no rate below get_nominal_rate_load(), and above a load of 1 it only shifts
-  // the reduction between robots, so the hysteresis grows with the distance from that interval. A
-  // move that can end a refusal is worth more than that.
+  // the reduction between robots, so the hysteresis grows with the distance from that interval.
   [[nodiscard]] bool exceeds_hysteresis(const BrainView& source, const BrainView& target,
                                         bool is_urgent) const {
     const double source_cost = compute_move_cost(source, is_urgent);
     const double target_cost = compute_move_cost(target, is_urgent) + target.load_per_robot;
-    const bool can_end_refusal =
-        is_urgent && target.report && target.report->degradation() < proto::DEGRADATION_SHEDDING;
-    const double distance =
-        can_end_refusal ? 0
-                        : std::max(pool_.get_nominal_rate_load() - source_cost, source_cost - 1);
+    const double distance = std::max(pool_.get_nominal_rate_load() - source_cost, source_cost - 1);
     const double hysteresis =
         std::max(kHysteresisSlope * distance, kMinHysteresisFraction * source_cost);
     return source_cost - target_cost > source.load_per_robot / 2 + hysteresis;
@@ -362,68 +358,36 @@ class Placement::Pool {
 
 Placement::Placement(BrainTime now, const std::shared_ptr<const ClusterConfig>& config,
                      SiteId site_id, std::uint64_t random_seed)
-    : site_id_(site_id), random_seed_(random_seed) {
+    : implementation_(std::make_unique<Implementation>(site_id, random_seed)) {
   update_config(now, config);
 }
 
 Placement::~Placement() = default;
 
-Placement::Pool& Placement::get_pool(std::string_view name) {
-  auto entry = pools_.find(name);
-  if (entry == pools_.end()) {
-    entry =
-        pools_.emplace(name, std::make_unique<Pool>(site_id_, random_seed_ + pools_.size())).first;
-  }
-  return *entry->second;
-}
-
-Placement::Pool& Placement::get_robot_pool(RobotId robot_id) {
-  const auto entry = robot_pools_.find(robot_id);
-  return entry != robot_pools_.end() ? *entry->second : get_pool(kDefaultName);
-}
-
-void Placement::set_robot_pool(BrainTime now, RobotId robot_id, std::string_view pool) {
-  if (Pool& new_pool = get_pool(pool); &new_pool != &get_robot_pool(robot_id)) {
-    set_robot_brains(now, robot_id, {});
-    robot_pools_[robot_id] = &new_pool;
-  }
-}
-
 void Placement::update_config(BrainTime now, const std::shared_ptr<const ClusterConfig>& config) {
-  for (const PoolConfig& pool : config->list_pools()) {
-    get_pool(pool.name).update_config(now, *config, pool);
-  }
-  for (const auto& [name, pool] : pools_) {
-    if (!config->has_pool(name)) {
-      pool->update_config(now, *config, {.name = name});
-    }
-  }
+  implementation_->update_config(now, *config);
 }
 
 proto::LoadReportReply Placement::handle_load_report(BrainTime now,
                                                      const proto::LoadReport& report) {
-  return get_pool(decode_default_name(report.pool())).handle_load_report(now, report);
+  return implementation_->handle_load_report(now, report);
 }
 
 void Placement::set_robot_brains(BrainTime now, RobotId robot_id, const RobotBrains& brains) {
-  get_robot_pool(robot_id).set_robot_brains(now, robot_id, brains);
+  implementation_->set_robot_brains(now, robot_id, brains);
 }
 
 PlacementDecision Placement::decide_placement(BrainTime now, RobotId robot_id,
                                               const FailureReport& failure_report) {
-  return get_robot_pool(robot_id).decide_placement(now, robot_id, failure_report);
+  return implementation_->decide_placement(now, robot_id, failure_report);
 }
 
 BrainView* Placement::find_owner(BrainTime now, RobotId robot_id) {
-  return get_robot_pool(robot_id).find_owner(now, robot_id);
+  return implementation_->find_owner(now, robot_id);
 }
 
 std::vector<BrainLoad> Placement::get_brain_loads(BrainTime now) const {
-  std::vector<BrainLoad> loads;
-  for (const auto& [name, pool] : pools_) {
-    pool->add_brain_loads(now, name, loads);
-  }
-  return loads;
+  return implementation_->get_brain_loads(now);
 }
 
 }  // namespace fleetbrain

@@ -1,10 +1,7 @@
 #pragma once
 
-#include <map>
 #include <memory>
 #include <optional>
-#include <string>
-#include <unordered_map>
 #include <vector>
 
 #include "config/cluster_config.h"
@@ -46,8 +43,8 @@ struct BrainLoad {
   bool is_lost = false;
 };
 
-// Chooses brains for one site's robots, each within its pool. It holds only the soft state of one
-// leadership term. Performs no I/O and reads no clock; not thread-safe.
+// Chooses brains for one site's robots. It holds only the soft state of one leadership term.
+// Performs no I/O and reads no clock; not thread-safe.
 class Placement {
  public:
   Placement(BrainTime now, const std::shared_ptr<const ClusterConfig>& config, SiteId site_id,
@@ -57,8 +54,6 @@ class Placement {
   void update_config(BrainTime now, const std::shared_ptr<const ClusterConfig>& config);
   // Returns a reply with placed_robot_count and placed_demand_hz.
   proto::LoadReportReply handle_load_report(BrainTime now, const proto::LoadReport& report);
-  // A robot starts in the default pool. A change of its pool clears its brains.
-  void set_robot_pool(BrainTime now, RobotId robot_id, std::string_view pool);
   // Mirrors the lease table. Call it for every robot at the start of a term, and after each change.
   void set_robot_brains(BrainTime now, RobotId robot_id, const RobotBrains& brains);
   // Call it on each boot, after clearing the robot's brains, and on each sync with no lease change
@@ -72,15 +67,8 @@ class Placement {
   [[nodiscard]] std::vector<BrainLoad> get_brain_loads(BrainTime now) const;
 
  private:
-  class Pool;
-  // A pool that is not configured has no usable brain.
-  Pool& get_pool(std::string_view name);
-  Pool& get_robot_pool(RobotId robot_id);
-
-  SiteId site_id_;
-  std::uint64_t random_seed_;
-  std::map<std::string, std::unique_ptr<Pool>, std::less<>> pools_;
-  std::unordered_map<RobotId, Pool*> robot_pools_;  // An absent robot is in the default pool.
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
 };
 
 }  // namespace fleetbrain

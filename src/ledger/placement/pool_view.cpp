@@ -34,20 +34,16 @@ double filter_capacity(const BrainView& brain, double median_worker_capacity_hz)
 
 }  // namespace
 
-void PoolView::update_config(BrainTime now, const ClusterConfig& config, SiteId site_id,
-                             const PoolConfig& pool) {
-  rate_hz_ = pool.control.rate_hz;
+void PoolView::update_config(BrainTime now, const ClusterConfig& config, SiteId site_id) {
+  rate_hz_ = config.control.rate_hz;
   min_robot_demand_hz_ =
-      pool.policy.idle_mode == IdleMode::kHold ? kMinWorkingFraction * rate_hz_ : 0;
+      config.policy.idle_mode == IdleMode::kHold ? kMinWorkingFraction * rate_hz_ : 0;
   for (BrainView& brain : brains_) {
     brain.is_configured = false;
     brain.weight = 0;
   }
   const SiteConfig* site = config.find_site(site_id);
   for (const BrainConfig& configured : config.brains) {
-    if (configured.pool != pool.name) {
-      continue;
-    }
     BrainView& brain = get_brain(now, configured.id);
     brain.is_configured = true;
     brain.is_replica = site != nullptr && std::ranges::count(site->replicas, brain.id) > 0;
@@ -55,7 +51,7 @@ void PoolView::update_config(BrainTime now, const ClusterConfig& config, SiteId 
     brain.worker_count = configured.worker_count;
   }
   subset_.clear();
-  for (const SubsetMember& member : compute_pool_subset(config, site_id, pool.name)) {
+  for (const SubsetMember& member : compute_site_subset(config, site_id)) {
     BrainView& brain = get_brain(now, member.brain_id);
     brain.weight = member.weight;
     subset_.push_back(brain.index);

@@ -28,9 +28,9 @@ struct BrainView {
   std::size_t index = 0;  // In PoolView::get_brains().
   std::uint32_t rack = 0;
   std::uint32_t worker_count = 1;
-  bool is_configured = false;  // As a member of this pool.
-  bool is_replica = false;     // Of this site's ledger.
-  double weight = 0;           // See SubsetMember.
+  bool is_configured = false;
+  bool is_replica = false;  // Of this site's ledger.
+  double weight = 0;        // See SubsetMember.
 
   std::optional<proto::LoadReport> report;
   BrainTime report_time;  // Until the first report, the time at which the brain became known.
@@ -59,11 +59,10 @@ struct BrainView {
   }
 };
 
-// A site leader's view of one pool's brains, built from the configuration and from load reports.
+// A site leader's view of the brains, built from the configuration and from load reports.
 class PoolView {
  public:
-  void update_config(BrainTime now, const ClusterConfig& config, SiteId site_id,
-                     const PoolConfig& pool);
+  void update_config(BrainTime now, const ClusterConfig& config, SiteId site_id);
   void record_report(BrainTime now, const proto::LoadReport& report);
   // Recomputes capacities, the robots' mean demand and the subset's load, at a bounded rate.
   void refresh_loads(BrainTime now);
@@ -91,7 +90,7 @@ class PoolView {
   std::vector<BrainView> brains_;  // Append-only, so that indices stay valid.
   std::map<BrainId, std::size_t> indices_;
   std::vector<std::size_t> subset_;
-  double rate_hz_ = ControlConfig{}.rate_hz;
+  double rate_hz_ = 0;
   double median_worker_capacity_hz_ = 0;
   double robot_demand_hz_ = 0;
   double min_robot_demand_hz_ = 0;

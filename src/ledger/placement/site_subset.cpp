@@ -14,18 +14,15 @@ constexpr double kLayerCount = 5;
 // The robots of a failed brain need this many others to absorb them at high load.
 constexpr std::size_t kMinSubsetSize = 40;
 
-std::vector<BrainId> build_ring(const ClusterConfig& config, std::string_view pool) {
+std::vector<BrainId> build_ring(const ClusterConfig& config) {
   std::map<std::uint32_t, double> rack_sizes;
   for (const BrainConfig& brain : config.brains) {
-    rack_sizes[brain.rack] += brain.pool == pool ? 1 : 0;
+    rack_sizes[brain.rack] += 1;
   }
   std::map<std::uint32_t, double> rack_positions;
   std::vector<std::tuple<double, std::uint32_t, BrainId>> order;
   order.reserve(config.brains.size());
   for (const BrainConfig& brain : config.brains) {
-    if (brain.pool != pool) {
-      continue;
-    }
     const double position = rack_positions[brain.rack]++ + 0.5;
     order.emplace_back(position / rack_sizes[brain.rack], brain.rack, brain.id);
   }
@@ -37,14 +34,13 @@ std::vector<BrainId> build_ring(const ClusterConfig& config, std::string_view po
 
 }  // namespace
 
-std::vector<SubsetMember> compute_pool_subset(const ClusterConfig& config, SiteId site_id,
-                                              std::string_view pool) {
-  const std::vector<BrainId> ring = build_ring(config, pool);
+std::vector<SubsetMember> compute_site_subset(const ClusterConfig& config, SiteId site_id) {
+  const std::vector<BrainId> ring = build_ring(config);
   double total_demand = 0;
   double preceding_demand = 0;
   double site_demand = 0;
   for (const SiteConfig& site : config.sites) {
-    const double demand = std::max(site.get_expected_robot_count(pool), 1U);
+    const double demand = std::max(site.expected_robot_count, 1U);
     total_demand += demand;
     preceding_demand += site.id < site_id ? demand : 0;
     site_demand += site.id == site_id ? demand : 0;
@@ -69,15 +65,6 @@ std::vector<SubsetMember> compute_pool_subset(const ClusterConfig& config, SiteI
   for (const auto& [brain_id, weight] : weights) {
     subset.push_back({brain_id, weight});
   }
-  return subset;
-}
-
-std::vector<SubsetMember> compute_site_subset(const ClusterConfig& config, SiteId site_id) {
-  std::vector<SubsetMember> subset = compute_pool_subset(config, site_id, config.selected_pool);
-  for (const PoolConfig& pool : config.other_pools) {
-    std::ranges::copy(compute_pool_subset(config, site_id, pool.name), std::back_inserter(subset));
-  }
-  std::ranges::sort(subset, {}, &SubsetMember::brain_id);
   return subset;
 }
 

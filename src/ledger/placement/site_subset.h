@@ -17,12 +17,9 @@ struct SubsetMember {
   double weight = 0;
 };
 
-// Returns the brains of `pool` that a site uses, sorted by id. Every process derives the same
-// subsets from the configuration, and each brain's weights have the same sum over all sites, so
-// leaders that cannot hear each other still load the pool evenly. See journal/placement.md.
-std::vector<SubsetMember> compute_pool_subset(const ClusterConfig& config, SiteId site_id,
-                                              std::string_view pool);
-// The union over all pools.
+// Returns the brains that a site uses, sorted by id. Every process derives the same subsets from
+// the configuration, and each brain's weights have the same sum over all sites, so leaders that
+// cannot hear each other still load the pool evenly. See journal/placement.md.
 std::vector<SubsetMember> compute_site_subset(const ClusterConfig& config, SiteId site_id);
 
 }  // namespace fleetbrain

@@ -11,7 +11,7 @@ namespace {
 // The fraction of a brain's capacity that robots with tasks may need at the minimum rate. The rest
 // covers the assignments of other sites that no report shows yet.
 constexpr double kMaxTaskLoad = 0.9;
-// Higher, so that another site's shared tasks do not starve pinned ones.
+// Higher, so that a backlog of shared tasks does not starve pinned ones.
 constexpr double kMaxPinnedTaskLoad = (1 + kMaxTaskLoad) / 2;
 static_assert(kAmpleCapacityLoad < kMaxTaskLoad && kMaxPinnedTaskLoad < 1);
 // The standard errors by which an extrapolated capacity is lowered.
@@ -40,11 +40,7 @@ bool TaskLeveler::has_task_capacity(BrainTime now, const BrainView& owner,
   // Held robots form no batches, so the capacity for them is an extrapolation from small batches.
   const bool has_held_robots = report.held_robot_count() > 0;
   const double error = has_held_robots ? kCapacityErrorCount * report.capacity_error() : 0;
-  // Without the lower bound, a large error admits one task, whose batches never reduce that error.
-  const double capacity_hz =
-      std::max<double>(std::exp(-error) * report.capacity_hz(),
-                       std::min(report.unbatched_capacity_hz(), report.capacity_hz()));
-  const double slot_count = capacity_hz / report.min_rate_hz();
+  const double slot_count = std::exp(-error) * report.capacity_hz() / report.min_rate_hz();
   if (report.shed_robot_count() == 0 && report.robot_count() <= slot_count) {
     return true;
   }
@@ -62,40 +58,7 @@ bool TaskLeveler::has_task_capacity(BrainTime now, const BrainView& owner,
       std::max(std::floor(max_load * slot_count), 1.0) - report.task_robot_count();
   // Every site acts on the same report, so each takes only its fraction of free_count.
   const double site_fraction = (report.site_robot_count() + 1.0) / (report.robot_count() + 1.0);
-  const auto earlier_count = static_cast<double>(count_earlier_requests(now, owner.id, candidate));
-  return pending_count + earlier_count < free_count * site_fraction;
-}
-
-TaskLeveler::RequestKey TaskLeveler::get_request_key(const TaskCandidate& candidate) {
-  if (candidate.has_pinned_task) {
-    return candidate.robot_id;
-  }
-  return std::string(candidate.task_labels);
-}
-
-std::ptrdiff_t TaskLeveler::count_earlier_requests(BrainTime now, BrainId owner_id,
-                                                   const TaskCandidate& candidate) const {
-  const auto queue = capacity_queues_.find(owner_id);
-  if (queue == capacity_queues_.end()) {
-    return 0;
-  }
-  return std::count_if(
-      queue->second.begin(),
-      std::ranges::find(queue->second, get_request_key(candidate), &CapacityRequest::key),
-      [&](const CapacityRequest& request) { return now < request.expiry_time; });
-}
-
-bool TaskLeveler::request_task_capacity(BrainTime now, const BrainView& owner,
-                                        const TaskCandidate& candidate) {
-  const bool has_capacity = has_task_capacity(now, owner, candidate);
-  const bool suits_every_robot = !candidate.has_pinned_task && candidate.task_labels.empty();
-  const BrainTime expiry_time = has_capacity || suits_every_robot ? now : now + 2 * kSyncInterval;
-  const RequestKey key = get_request_key(candidate);
-  std::vector<CapacityRequest>& queue = capacity_queues_[owner.id];
-  const auto request = std::ranges::find(queue, key, &CapacityRequest::key);
-  (request != queue.end() ? *request : queue.emplace_back()) = {key, expiry_time};
-  std::erase_if(queue, [&](const CapacityRequest& entry) { return entry.expiry_time <= now; });
-  return has_capacity;
+  return pending_count < free_count * site_fraction;
 }
 
 // A candidate is selected unless kSelectionWindow has had a cheaper one for every waiting task.
@@ -140,7 +103,7 @@ bool TaskLeveler::select_shed_candidate(BrainTime now, const BrainView& owner,
                          (!has_served_candidate && candidate.shared_task_count > 0 &&
                           std::cmp_greater(candidate.shared_task_count,
                                            std::ranges::count_if(wake_ups_, is_competitor)));
-  if (!is_needed || !request_task_capacity(now, owner, candidate)) {
+  if (!is_needed || !has_task_capacity(now, owner, candidate)) {
     return false;
   }
   wake_ups_.emplace(candidate.robot_id, WakeUp{now, owner.id, std::string(candidate.labels)});

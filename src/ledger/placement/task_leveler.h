@@ -4,7 +4,6 @@
 #include <map>
 #include <string>
 #include <string_view>
-#include <variant>
 
 #include "ledger/placement/pool_view.h"
 #include "proto/robot_control.pb.h"
@@ -24,8 +23,7 @@ struct TaskCandidate {
   bool has_pinned_task = false;
   std::size_t shared_task_count = 0;  // Unclaimed tasks without a pin, whose labels the robot has.
   std::string_view labels;
-  // Those of the first such task, or else of a due retry. Only robots that have them compete with
-  // this candidate.
+  // Those of the first such task. Only robots that have them compete with this candidate.
   std::string_view task_labels;
 };
 
@@ -36,13 +34,9 @@ class TaskLeveler {
   // The mean time that a shared task waits for a better candidate.
   static constexpr Duration kSelectionWindow = 50ms;
 
-  // False if one more task could make `owner` shed a robot that holds a task, or take the capacity
-  // of a task that is ahead of the candidate's in the capacity queue.
+  // False if one more task could make `owner` shed a robot that holds a task.
   [[nodiscard]] bool has_task_capacity(BrainTime now, const BrainView& owner,
                                        const TaskCandidate& candidate) const;
-  // The same. A refused task with a pin or with labels joins the capacity queue of `owner`, because
-  // the robot that frees the capacity may be unable to take it.
-  bool request_task_capacity(BrainTime now, const BrainView& owner, const TaskCandidate& candidate);
   // For a candidate under cloud control: true if it should claim a task now.
   bool select_candidate(BrainTime now, const BrainView& owner, const TaskCandidate& candidate);
   // For a candidate that `owner` has shed: true if it should regain cloud control for a task.
@@ -60,16 +54,7 @@ class TaskLeveler {
     BrainId owner_id;
     std::string labels;
   };
-  // The robot of a pinned task, or the labels of a shared one.
-  using RequestKey = std::variant<std::string, RobotId>;
-  struct CapacityRequest {
-    RequestKey key;
-    BrainTime expiry_time;
-  };
 
-  static RequestKey get_request_key(const TaskCandidate& candidate);
-  [[nodiscard]] std::ptrdiff_t count_earlier_requests(BrainTime now, BrainId owner_id,
-                                                      const TaskCandidate& candidate) const;
   void expire_wake_ups(BrainTime now);
 
   // Of the newest select_candidate call, by its task_labels.
@@ -77,7 +62,6 @@ class TaskLeveler {
   BrainTime next_cleanup_time_ = BrainTime::min();
   std::deque<Rejection> rejections_;    // Candidates that got no task, oldest first.
   std::map<RobotId, WakeUp> wake_ups_;  // Of selected shed robots, until their claims.
-  std::map<BrainId, std::vector<CapacityRequest>> capacity_queues_;  // Oldest first.
 };
 
 }  // namespace fleetbrain

@@ -26,7 +26,6 @@ void encode_report(const NodeContext& context, const ReplicaStatus& status,
   }
   report.set_is_changing_members(status.is_changing_members);
   report.set_voter_change_count(status.voter_change_count);
-  report.set_change_request_count(status.change_request_count);
   report.set_term(status.term);
   report.set_generation(raft::get_generation(status.term));
   report.set_last_index(status.last_index);
@@ -50,19 +49,12 @@ Result<> change_members(BrainTime now, const NodeContext& context, Replica& repl
   }
   const ReplicaStatus status = replica.get_status(now);
   const bool is_expected =
-      (request.expected_term() == 0 ||
-       (request.expected_term() == status.term &&
-        request.expected_change_request_count() == status.change_request_count)) &&
       request.expected_voter_change_count() == status.voter_change_count &&
       std::ranges::equal(status.target_members, request.expected_target_members(), {},
                          &BrainId::value);
   if (!is_expected && !request.expected_target_members().empty() &&
       !std::ranges::is_permutation(status.target_members, member_ids)) {
-    return Error{
-        "the members or the leader changed while the request was in flight; send it again"};
-  }
-  if (is_expected) {
-    replica.count_change_request();
+    return Error{"the members changed while the request was in flight; send it again"};
   }
   return replica.modify_raft().change_membership(now, member_ids);
 }

@@ -23,7 +23,6 @@ struct ReplicaStatus {
   std::vector<BrainId> target_members;  // The voters once a membership change has ended.
   bool is_changing_members = false;
   std::uint64_t voter_change_count = 0;
-  std::uint64_t change_request_count = 0;
   std::uint64_t term = 0;
   std::uint64_t last_index = 0;
   std::uint64_t commit_index = 0;

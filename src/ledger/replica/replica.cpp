@@ -125,11 +125,6 @@ raft::Node& Replica::modify_raft() {
   return raft_;
 }
 
-bool Replica::is_from_other_history(const raft::Message& message) const {
-  return message.term() != 0 && has_data() && !message.has_restored_position() &&
-         raft::get_generation(message.term()) != raft::get_generation(raft_.get_term());
-}
-
 ReplicaStatus Replica::get_status(BrainTime now) const {
   raft::Status status = raft_.get_status(now);
   std::string detail = snapshot_receiver_.describe_progress();
@@ -147,7 +142,6 @@ ReplicaStatus Replica::get_status(BrainTime now) const {
           .target_members = to_brain_ids(status.configuration.target_voters()),
           .is_changing_members = status.is_changing_membership,
           .voter_change_count = status.configuration.voter_change_count(),
-          .change_request_count = change_request_count_,
           .term = status.term,
           .last_index = status.last_position.index,
           .commit_index = status.commit_index,

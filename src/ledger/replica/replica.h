@@ -35,17 +35,12 @@ class Replica {
   // The output of a call through this reference is drained by the next handle_timeout.
   raft::Node& modify_raft();
   [[nodiscard]] const raft::Node& get_raft() const { return raft_; }
-  // Invalidates the ChangeMembers requests that are based on an earlier status.
-  void count_change_request() { ++change_request_count_; }
   SnapshotSender& get_snapshot_sender() { return snapshot_sender_; }
   [[nodiscard]] bool is_serving() const { return service_host_->is_serving(); }
   [[nodiscard]] bool has_data() const { return store_.has_data(); }
   // What every member must support. A restore raises it before a leader raises the state's version,
   // so that no older build can lead the new generation.
   [[nodiscard]] std::uint32_t get_ledger_version() const { return store_.get_format_version(); }
-  // True if `message` is of a generation that this replica cannot join. Such a message only decides
-  // which of the two histories stays, so its sender's ledger version does not matter.
-  [[nodiscard]] bool is_from_other_history(const raft::Message& message) const;
   [[nodiscard]] ReplicaStatus get_status(BrainTime now) const;
 
  private:
@@ -74,7 +69,6 @@ class Replica {
   raft::Output output_;
   bool has_output_ = true;
   MembershipRecord saved_membership_;
-  std::uint64_t change_request_count_ = 0;  // In memory only: a reopened leader has a new term.
 
   std::optional<raft::WriteId> unsynced_write_id_;  // The last one that no sync covers.
   std::optional<Sync> sync_;

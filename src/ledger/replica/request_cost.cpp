@@ -53,8 +53,6 @@ std::size_t estimate_body_cost(const LedgerRequest& request) {
       return request.read_picks().limit() * kRecordCost;
     case LedgerRequest::kListRobots:
       return request.list_robots().limit() * kRecordCost + kSummaryCost;
-    case LedgerRequest::kModelRequest:
-      return kSummaryCost;
     case LedgerRequest::kGetSiteStatus:
       return request.get_site_status().sample_count() * kRecordCost + kSummaryCost;
     case LedgerRequest::kReadCounts: {

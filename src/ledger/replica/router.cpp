@@ -49,8 +49,7 @@ bool is_client_write(const proto::LedgerRequest& request) {
          request.has_set_robot_access() || request.has_resume_site() ||
          request.has_submit_extended_tasks() || request.has_retry_task() ||
          request.has_set_task_priority() || request.has_cancel_group() ||
-         request.has_record_action() || request.has_purge_tasks() ||
-         request.model_request().action() != proto::ModelRequest::ACTION_GET_STATUS;
+         request.has_record_action() || request.has_purge_tasks();
 }
 
 Duration compute_backoff(Duration interval, int attempt_count) {

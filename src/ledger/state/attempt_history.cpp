@@ -18,9 +18,6 @@ AttemptRecord describe_newest_attempt(const proto::Task& task) {
   if (task.has_assign_delay_ms()) {
     record.set_assign_delay_ms(task.assign_delay_ms());
   }
-  if (task.has_model_version() && task.has_assign_delay_ms()) {
-    record.set_model_version(task.model_version());
-  }
   return record;
 }
 

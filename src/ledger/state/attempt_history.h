@@ -5,7 +5,7 @@
 #include "fleetbrain/identifiers.h"
 #include "proto/task.pb.h"
 
-// The history of a task's attempts. It informs clients, and decides no transition of the task.
+// The history of a task's attempts. It informs clients, and decides no transition.
 namespace fleetbrain {
 
 // In the order of their numbers.

@@ -40,9 +40,6 @@ proto::TaskEvent make_pick_event(const proto::Pick& pick) {
   if (pick.has_robot_id()) {
     attempt.set_robot_id(pick.robot_id());
   }
-  if (pick.has_model_version()) {
-    attempt.set_model_version(pick.model_version());
-  }
   if (pick.is_resolved_by_operator()) {
     attempt.set_resolution(proto::TASK_STATE_PICKED);
   }

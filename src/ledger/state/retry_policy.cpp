@@ -1,10 +1,8 @@
 #include "ledger/state/retry_policy.h"
 
 #include <algorithm>
-#include <set>
 
 #include "ledger/state/attempt_history.h"
-#include "ledger/state/rollout_records.h"
 
 namespace fleetbrain {
 namespace {
@@ -53,10 +51,6 @@ void retry_or_fail_task(TaskTransaction& transaction, proto::Task task,
   end_attempt_record(task, proto::AttemptRecord::OUTCOME_NOT_PICKED, transaction.command.time_ms())
       .set_failure_reason(reason);
   const bool is_failed_grasp = reason == proto::FAILURE_REASON_GRASP_FAILED;
-  if (is_failed_grasp || reason == proto::FAILURE_REASON_GIVEN_BACK ||
-      reason == proto::FAILURE_REASON_POLICY_REFUSED) {
-    count_canary_attempt(transaction, task, /*is_picked=*/false);
-  }
   if (is_failed_grasp) {
     task.set_failed_attempt_count(task.failed_attempt_count() + 1);
   } else if (reason == proto::FAILURE_REASON_NONE || transaction.is_version_1()) {
@@ -76,21 +70,11 @@ void retry_or_fail_task(TaskTransaction& transaction, proto::Task task,
 }
 
 void count_successful_grasp(TaskTransaction& transaction, const proto::Task& task) {
-  count_canary_attempt(transaction, task, /*is_picked=*/true);
   transaction.robots.clear_failed_grasps(RobotId{task.robot_id()});
-  std::set<std::uint32_t> robot_ids;
   if (task.failed_attempt_count() > 0) {
-    robot_ids.insert(task.tried_robot_ids().begin(), task.tried_robot_ids().end());
-  }
-  // Both of those fields cover only the attempts after an operator's last retry.
-  for (const proto::AttemptRecord& record : task.attempts()) {
-    if (transaction.has_version_3() && record.attempt() <= task.retried_attempt() &&
-        record.failure_reason() == proto::FAILURE_REASON_GRASP_FAILED) {
-      robot_ids.insert(record.robot_id());
+    for (const std::uint32_t robot_id : task.tried_robot_ids()) {
+      transaction.robots.attribute_failed_grasp(RobotId{robot_id});
     }
-  }
-  for (const std::uint32_t robot_id : robot_ids) {
-    transaction.robots.attribute_failed_grasp(RobotId{robot_id});
   }
 }
 

@@ -137,7 +137,6 @@ bool RobotRegistry::boot_robot(const proto::BootOperation& operation, std::uint3
   robot.set_boot_nonce(operation.request().nonce());
   robot.set_sdk_version(operation.request().sdk_version());
   robot.set_labels(operation.request().labels());
-  robot.set_pool(operation.request().pool());
   robot.set_secret_number(operation.secret_number());
   robot.set_boot_key_generation(std::max(robot.boot_key_generation(), operation.key_generation()));
   clear_leases(robot);

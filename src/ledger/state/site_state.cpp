@@ -5,7 +5,6 @@
 
 #include "ledger/state/assignment_hold.h"
 #include "ledger/state/responses.h"
-#include "ledger/state/rollout_records.h"
 #include "ledger/state/state_records.h"
 #include "ledger/state/task_attempts.h"
 #include "ledger/state/task_operator_actions.h"
@@ -123,7 +122,6 @@ proto::LedgerResponse SiteState::apply_operation(TaskTransaction& transaction,
       if (!transaction.has_version_3()) {
         operation.mutable_boot_robot()->mutable_request()->clear_sdk_version();
         operation.mutable_boot_robot()->mutable_request()->clear_labels();
-        operation.mutable_boot_robot()->mutable_request()->clear_pool();
       }
       if (robots_.boot_robot(operation.boot_robot(), get_generation(), time_ms)) {
         withdraw_assignment(transaction, RobotId{operation.boot_robot().robot_id()},
@@ -162,8 +160,6 @@ proto::LedgerResponse SiteState::apply_operation(TaskTransaction& transaction,
     case proto::Operation::kRecordPresence:
       robots_.record_presence(operation.record_presence());
       break;
-    case proto::Operation::kSetRollout:
-      return set_rollout(transaction, operation.set_rollout());
     case proto::Operation::kPurgeTasks:
       return purge_tasks(transaction, operation.purge_tasks());
     case proto::Operation::BODY_NOT_SET:

@@ -2,7 +2,6 @@
 
 #include "ledger/state/attempt_history.h"
 #include "ledger/state/retry_policy.h"
-#include "ledger/state/rollout_records.h"
 
 namespace fleetbrain {
 namespace {
@@ -45,12 +44,6 @@ void assign_next_task(TaskTransaction& transaction, const proto::RobotOperation&
   transaction.advance_attempt(task);
   task.set_robot_id(robot_id.value);
   task.set_boot_count(claim.boot_count());
-  if (claim.has_model_version()) {
-    task.set_model_version(claim.model_version());
-    if (const std::string* version = find_replacement_version(transaction, task)) {
-      task.set_model_version(*version);
-    }
-  }
   task.set_assign_delay_ms(transaction.command.time_ms() - task.submit_time_ms());
   transaction.change_state(std::move(task), TASK_STATE_ASSIGNED);
 }

@@ -128,8 +128,6 @@ void TaskTransaction::advance_attempt(proto::Task& task) const {
   const std::uint64_t previous_attempt =
       task.attempt() != 0 ? task.attempt() : history.get_record().max_purged_attempt();
   task.set_attempt(kAttemptSeries.get_next_number(previous_attempt, history.get_generation()));
-  task.clear_model_version();
-  task.clear_replacement_version();
 }
 
 void TaskTransaction::append_pick(proto::Task& task, const proto::Outcome& report) const {
@@ -147,12 +145,6 @@ void TaskTransaction::append_pick(proto::Task& task, const proto::Outcome& repor
   pick.set_group(task.group());
   if (has_version_3() && report.has_details()) {
     *pick.mutable_details() = report.details();
-  }
-  if (const proto::AttemptRecord* record = find_attempt_record(task, pick.attempt());
-      record != nullptr && record->has_model_version()) {
-    pick.set_model_version(record->model_version());
-  } else if (record == nullptr && task.has_model_version() && task.has_assign_delay_ms()) {
-    pick.set_model_version(task.model_version());
   }
   task.set_pick_sequence(history.append_pick(pick));
 }

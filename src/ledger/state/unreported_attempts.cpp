@@ -8,25 +8,6 @@ namespace {
 
 using enum proto::TaskState;
 
-// Whether a restore gives `task` kMaxLegacyPermitDuration. Each ledger version keeps its own rule,
-// so that a stored log replays to the same bytes.
-bool assumes_legacy_permit(const TaskTransaction& transaction, const proto::Task& task) {
-  if (transaction.is_version_1() || !has_unknown_permit(task)) {
-    return false;
-  }
-  if (transaction.has_version_3()) {
-    return true;
-  }
-  // Version 2 omits the attempts that are in doubt for another reason.
-  return task.state() == TASK_STATE_STARTED ||
-         task.doubt_reason() == proto::DOUBT_REASON_ROBOT_SILENT;
-}
-
-// The longest permit that a restore can have erased. Only a generation of version 3 records it.
-std::int64_t get_erased_permit_duration_ns(const proto::SiteRecord& site) {
-  return site.has_term_generation() ? site.erased_permit_duration_ns() : site.permit_duration_ns();
-}
-
 }  // namespace
 
 bool precedes_restore(const proto::Task& task, std::uint64_t attempt) {
@@ -94,14 +75,19 @@ proto::Task find_or_recreate_task(TaskTransaction& transaction, const std::strin
 }
 
 void doubt_restored_task(TaskTransaction& transaction, proto::Task task) {
-  if (assumes_legacy_permit(transaction, task)) {
+  const bool is_started_or_silent =
+      task.state() == TASK_STATE_STARTED || task.doubt_reason() == proto::DOUBT_REASON_ROBOT_SILENT;
+  if (has_unknown_permit(task) &&
+      (transaction.has_version_3() || (!transaction.is_version_1() && is_started_or_silent))) {
     task.set_permit_duration_ns(kMaxLegacyPermitDuration.count());
   }
   interrupt_attempt_record(task, transaction.command.time_ms());
   transaction.advance_attempt(task);
   task.clear_robot_id();
+  const proto::SiteRecord& site = transaction.history.get_record();
   task.set_permit_duration_ns(std::max(
-      task.permit_duration_ns(), get_erased_permit_duration_ns(transaction.history.get_record())));
+      task.permit_duration_ns(),
+      site.has_term_generation() ? site.erased_permit_duration_ns() : site.permit_duration_ns()));
   doubt_attempt(transaction, std::move(task), proto::DOUBT_REASON_LEDGER_RESTORED);
 }
 

@@ -50,11 +50,11 @@ Result<std::size_t> ImageDecodingPolicy::count_image_bytes(const PolicyInput& in
   return image_bytes;
 }
 
-Result<> ImageDecodingPolicy::run_batch(const DecodedBatch& batch, std::span<PolicyChunk> chunks) {
+Result<> ImageDecodingPolicy::run_batch(const DecodedBatch& batch, std::span<Trajectory> chunks) {
   if (batch.inputs.empty()) {
     return {};
   }
-  std::vector<PolicyChunk> batch_chunks(batch.inputs.size());
+  std::vector<Trajectory> batch_chunks(batch.inputs.size());
   RETURN_IF_ERROR(policy_->compute_chunks(batch.inputs, batch_chunks));
   for (std::size_t index = 0; index < batch_chunks.size(); ++index) {
     chunks[batch.input_indices[index]] = std::move(batch_chunks[index]);
@@ -66,7 +66,7 @@ Result<> ImageDecodingPolicy::run_batch(const DecodedBatch& batch, std::span<Pol
 }
 
 Result<> ImageDecodingPolicy::compute_chunks(std::span<const PolicyInput> inputs,
-                                             std::span<PolicyChunk> chunks) {
+                                             std::span<Trajectory> chunks) {
   has_images_ = std::ranges::any_of(inputs, has_jpeg_tensor);
   if (!has_images_) {
     return policy_->compute_chunks(inputs, chunks);

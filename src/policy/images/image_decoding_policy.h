@@ -19,7 +19,7 @@ class ImageDecodingPolicy final : public Policy {
 
   Result<> warm_up() override { return policy_->warm_up(); }
   Result<> compute_chunks(std::span<const PolicyInput> inputs,
-                          std::span<PolicyChunk> chunks) override;
+                          std::span<Trajectory> chunks) override;
   [[nodiscard]] std::span<const InputFault> get_input_faults() const override {
     return has_images_ ? faults_ : policy_->get_input_faults();
   }
@@ -35,7 +35,7 @@ class ImageDecodingPolicy final : public Policy {
   };
 
   [[nodiscard]] Result<std::size_t> count_image_bytes(const PolicyInput& input) const;
-  Result<> run_batch(const DecodedBatch& batch, std::span<PolicyChunk> chunks);
+  Result<> run_batch(const DecodedBatch& batch, std::span<Trajectory> chunks);
 
   std::unique_ptr<Policy> policy_;
   std::size_t image_budget_bytes_;

@@ -135,89 +135,86 @@ JointWaypoint sample_positions(std::span<const double> positions, Duration actio
   return {interpolate_values(positions, row), distance / to_seconds(action_step)};
 }
 
-// One column of the actions.
+// The command leads the measurement by `lag` of travel, plus `steady_error`.
+struct ServoError {
+  Duration lag{};
+  double steady_error = 0;
+};
+
+// Depending on its training data, a model plans commands or measured positions. The second kind
+// needs the servo's error added, or each chunk would move the command back to the measurement.
+// Returns the part of that error with which the plan starts nearest to the committed motion.
+ServoError estimate_servo_error(const PolicyInput& input, std::size_t joint_index,
+                                std::span<const double> positions, Duration action_step) {
+  const double error = input.committed_motion.positions[joint_index] - positions.front();
+  const double velocity = input.joint_velocities[joint_index];
+  const double lag_s = velocity == 0 ? 0 : std::clamp(error / velocity, 0.0, kMaxServoLagSeconds);
+  const double steady_error = error - lag_s * velocity;
+  const double planned = sample_positions(positions, action_step, input.delay).position;
+  const double lead =
+      steady_error - planned +
+      sample_positions(positions, action_step, input.delay + from_seconds(lag_s)).position;
+  const double committed = get_last_waypoint(input.committed_motion.positions,
+                                             input.joint_positions.size())[joint_index];
+  const double fraction = lead == 0 ? 0 : std::clamp((committed - planned) / lead, 0.0, 1.0);
+  return {from_seconds(fraction * lag_s), fraction * steady_error};
+}
+
+// One column of the actions, as commands.
 struct JointPlan {
   std::size_t joint_index = 0;
   std::vector<double> positions;  // See compute_positions.
   // A gripper's position error is its force, and its width does not depend on its observed width.
   bool is_width = false;
-  double steady_error = 0;  // The command less the measurement, without the servo lag's part.
+  ServoError servo;
 };
 
 JointPlan make_joint_plan(const OpenpiSettings& settings, const PolicyInput& input,
                           const ActionMatrix& actions, std::size_t column) {
   const OpenpiJoint& mapping = settings.action_joints[column];
-  return {.joint_index = mapping.joint_index,
-          .positions = compute_positions(settings, input, actions, column),
-          .is_width = settings.joints[mapping.joint_index].type == JointType::kGripper &&
-                      mapping.action_kind == ActionKind::kPosition};
-}
-
-// Sets each steady_error, and returns the time by which the command leads the measurement. It is
-// one time for all of `plans`, because joints with different times would leave the planned path.
-Duration estimate_servo_errors(const OpenpiSettings& settings, const PolicyInput& input,
-                               std::span<JointPlan> plans) {
-  double projected_error = 0;
-  double squared_speed = 0;
-  for (JointPlan& plan : plans) {
-    const std::size_t joint = plan.joint_index;
-    const double max_velocity = settings.joints[joint].max_velocity;
-    const double speed = input.joint_velocities[joint] / max_velocity;
-    plan.steady_error = input.committed_motion.positions[joint] - plan.positions.front();
-    projected_error += speed * plan.steady_error / max_velocity;
-    squared_speed += speed * speed;
+  JointPlan plan{.joint_index = mapping.joint_index,
+                 .positions = compute_positions(settings, input, actions, column),
+                 .is_width = settings.joints[mapping.joint_index].type == JointType::kGripper &&
+                             mapping.action_kind == ActionKind::kPosition};
+  if (!plan.is_width) {
+    plan.servo =
+        estimate_servo_error(input, plan.joint_index, plan.positions, settings.action_step);
   }
-  const double lag_s = std::sqrt(squared_speed) > kRestVelocityFraction
-                           ? std::clamp(projected_error / squared_speed, 0.0, kMaxServoLagSeconds)
-                           : 0;
-  for (JointPlan& plan : plans) {
-    plan.steady_error -= lag_s * input.joint_velocities[plan.joint_index];
-  }
-  return from_seconds(lag_s);
+  return plan;
 }
 
 JointWaypoint sample_plan(const JointPlan& plan, Duration action_step, Duration time) {
-  return sample_positions(plan.positions, action_step,
-                          plan.is_width ? std::max(time, action_step) : time);
+  JointWaypoint waypoint =
+      sample_positions(plan.positions, action_step,
+                       plan.is_width ? std::max(time, action_step) : time + plan.servo.lag);
+  waypoint.position += plan.servo.steady_error;
+  return waypoint;
 }
 
-// Depending on its training data, a model plans commands or measured positions. The second kind
-// needs the servo's error added, or each chunk would move the command back to the measurement.
-// Returns the part of steady_error with which `position` is nearest to the committed motion's end.
-double choose_offset(const PolicyInput& input, const JointPlan& plan, double position) {
-  const double committed = get_last_waypoint(input.committed_motion.positions,
-                                             input.joint_positions.size())[plan.joint_index];
-  return std::clamp(committed - position, std::min(plan.steady_error, 0.0),
-                    std::max(plan.steady_error, 0.0));
-}
-
-// Returns the time from `preferred_time` to any of `limit_times` at which `plans` are nearest to
-// the end of the committed motion. Distances are in seconds at max_velocity. The velocities
-// distinguish the two sides of a reversal.
+// Returns the time from `preferred_time` to `limit_time` at which `plans` are nearest to the end of
+// the committed motion. Distances are in seconds at max_velocity. The velocities distinguish the
+// two sides of a reversal.
 Duration find_nearest_time(const OpenpiSettings& settings, const PolicyInput& input,
                            std::span<const JointPlan> plans, Duration preferred_time,
-                           std::initializer_list<Duration> limit_times) {
+                           Duration limit_time) {
   const auto positions =
       get_last_waypoint(input.committed_motion.positions, settings.joints.size());
   const auto velocities =
       get_last_waypoint(input.committed_motion.velocities, settings.joints.size());
   std::pair nearest{std::numeric_limits<double>::infinity(), preferred_time};
-  for (const Duration limit_time : limit_times) {
-    for (int index = 0; index <= kSearchStepCount; ++index) {
-      const Duration shift = (limit_time - preferred_time) * index / kSearchStepCount;
-      // Noise on a plan at rest does not justify a shift.
-      double cost = std::pow(kRestVelocityFraction * to_seconds(shift), 2);
-      for (const JointPlan& plan : plans) {
-        const std::size_t joint = plan.joint_index;
-        JointWaypoint planned = sample_plan(plan, settings.action_step, preferred_time + shift);
-        planned.position += choose_offset(input, plan, planned.position);
-        const double velocity_weight = plan.is_width ? 0 : to_seconds(kWaypointStep);
-        cost += (std::pow(planned.position - positions[joint], 2) +
-                 std::pow(velocity_weight * (planned.velocity - velocities[joint]), 2)) /
-                std::pow(settings.joints[joint].max_velocity, 2);
-      }
-      nearest = std::min(nearest, {cost, preferred_time + shift});
+  for (int index = 0; index <= kSearchStepCount; ++index) {
+    const Duration shift = (limit_time - preferred_time) * index / kSearchStepCount;
+    // Noise on a plan at rest does not justify a shift.
+    double cost = std::pow(kRestVelocityFraction * to_seconds(shift), 2);
+    for (const JointPlan& plan : plans) {
+      const std::size_t joint = plan.joint_index;
+      const JointWaypoint planned = sample_plan(plan, settings.action_step, preferred_time + shift);
+      const double velocity_weight = plan.is_width ? 0 : to_seconds(kWaypointStep);
+      cost += (std::pow(planned.position - positions[joint], 2) +
+               std::pow(velocity_weight * (planned.velocity - velocities[joint]), 2)) /
+              std::pow(settings.joints[joint].max_velocity, 2);
     }
+    nearest = std::min(nearest, {cost, preferred_time + shift});
   }
   return nearest.second;
 }
@@ -227,12 +224,9 @@ Duration find_nearest_time(const OpenpiSettings& settings, const PolicyInput& in
 void compute_reference(const OpenpiSettings& settings, const PolicyInput& input,
                        const JointPlan& plan, Duration start_time, JointReference& reference) {
   const std::vector<double>& positions = plan.positions;
-  const double offset =
-      choose_offset(input, plan, sample_plan(plan, settings.action_step, start_time).position);
   Duration time = start_time;
   for (JointWaypoint& waypoint : reference.waypoints) {
     waypoint = sample_plan(plan, settings.action_step, time);
-    waypoint.position += offset;
     time += reference.step;
   }
   // A model sees a correction one delay late and then repeats it, so a faster correction
@@ -272,16 +266,14 @@ Result<Trajectory> resample_actions(const OpenpiSettings& settings, const Policy
     JointPlan plan = make_joint_plan(settings, input, *actions, column);
     (plan.is_width ? width_plans : arm_plans).push_back(std::move(plan));
   }
-  const Duration servo_lag = estimate_servo_errors(settings, input, arm_plans);
-  const Duration arm_time =
-      find_nearest_time(settings, input, arm_plans, input.delay, {0ns, input.delay + servo_lag});
+  const Duration arm_time = find_nearest_time(settings, input, arm_plans, input.delay, 0ns);
   for (const JointPlan& plan : arm_plans) {
     compute_reference(settings, input, plan, arm_time, references[plan.joint_index]);
   }
   // A gripper waits for the arm, but does not undo a part of its stroke.
   for (const JointPlan& plan : width_plans) {
     compute_reference(settings, input, plan,
-                      find_nearest_time(settings, input, {&plan, 1}, arm_time, {input.delay}),
+                      find_nearest_time(settings, input, {&plan, 1}, arm_time, input.delay),
                       references[plan.joint_index]);
   }
   return track_references(settings.joints, input.committed_motion, references);

@@ -3,7 +3,6 @@
 #include <msgpuck.h>
 
 #include <algorithm>
-#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "protocol/jpeg_codec.h"
@@ -156,43 +155,11 @@ bool read_shape(std::string_view shape, ActionMatrix& actions) {
   return elements.empty();
 }
 
-// IEEE 754 binary16. GCC 12 has no _Float16 in C++ for every target.
-double decode_float16(std::uint16_t bits) {
-  const int exponent = bits >> 10 & 0x1F;
-  const int significand = (bits & 0x3FF) | (exponent == 0 ? 0 : 0x400);
-  double magnitude = std::ldexp(significand, std::max(exponent, 1) - 25);
-  if (exponent == 0x1F) {
-    magnitude = significand == 0x400 ? HUGE_VAL : std::nan("");
-  }
-  return (bits & 0x8000) != 0 ? -magnitude : magnitude;
-}
-
-template <typename Element, typename Decoder = std::identity>
-void read_values(std::string_view data, std::vector<double>& values, Decoder decode_element = {}) {
+template <typename Element>
+void read_values(std::string_view data, std::vector<double>& values) {
   values.reserve(data.size() / sizeof(Element));
   for (Element element{}; consume_fields(data, element);) {
-    values.push_back(decode_element(element));
-  }
-}
-
-float read_number(std::string_view value) {
-  if (!find_value(value, "__npgeneric__").empty()) {
-    value = find_value(value, "data");
-  }
-  const char* position = value.data();
-  switch (value.empty() ? MP_NIL : mp_typeof(value.front())) {
-    case MP_BOOL:
-      return mp_decode_bool(&position) ? 1 : 0;
-    case MP_UINT:
-      return static_cast<float>(mp_decode_uint(&position));
-    case MP_INT:
-      return static_cast<float>(mp_decode_int(&position));
-    case MP_FLOAT:
-      return mp_decode_float(&position);
-    case MP_DOUBLE:
-      return static_cast<float>(mp_decode_double(&position));
-    default:
-      return NAN;
+    values.push_back(element);
   }
 }
 
@@ -240,15 +207,13 @@ Result<ActionMatrix> decode_openpi_actions(std::string_view message) {
   }
   const std::string_view type_string = read_bytes(find_value(array, "dtype"));
   const std::string_view data = read_bytes(find_value(array, "data"));
-  if (type_string == get_numpy_type(ElementType::kFloat16).type_string) {
-    read_values<std::uint16_t>(data, actions.values, decode_float16);
-  } else if (type_string == get_numpy_type(ElementType::kFloat32).type_string) {
+  if (type_string == get_numpy_type(ElementType::kFloat32).type_string) {
     read_values<float>(data, actions.values);
   } else if (type_string == get_numpy_type(ElementType::kFloat64).type_string) {
     read_values<double>(data, actions.values);
   } else {
     return Error{"\"actions\" has dtype \"" + std::string(type_string.substr(0, 16)) +
-                 "\", expected <f2, <f4 or <f8"};
+                 "\", expected <f4 or <f8"};
   }
   if (actions.values.empty() || actions.values.size() != actions.row_count * actions.column_count) {
     return Error{"\"actions\" has " + std::to_string(actions.values.size()) +
@@ -256,17 +221,6 @@ Result<ActionMatrix> decode_openpi_actions(std::string_view message) {
                  std::to_string(actions.column_count) + ")"};
   }
   return actions;
-}
-
-std::vector<OutputSeries> decode_openpi_outputs(std::string_view message) {
-  const std::string_view map = find_value(consume_value(message), "fleetbrain_outputs");
-  std::vector<OutputSeries> outputs;
-  for (std::string_view elements = read_elements(map, MP_MAP);
-       !elements.empty() && outputs.size() <= kMaxOutputCount;) {
-    const std::string_view name = read_bytes(consume_value(elements));
-    outputs.push_back({std::string(name), {{0ns, read_number(consume_value(elements))}}});
-  }
-  return outputs;
 }
 
 }  // namespace fleetbrain

@@ -25,8 +25,4 @@ Result<> encode_openpi_observation(const OpenpiSettings& settings, const PolicyI
 // Reads the two-dimensional array `actions` of a reply, and ignores its other keys.
 Result<ActionMatrix> decode_openpi_actions(std::string_view message);
 
-// Reads a reply's optional map `fleetbrain_outputs`, whose numbers apply to the whole chunk. Any
-// other value becomes NaN, which a brain refuses.
-std::vector<OutputSeries> decode_openpi_outputs(std::string_view message);
-
 }  // namespace fleetbrain

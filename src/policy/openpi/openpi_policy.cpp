@@ -71,7 +71,6 @@ Result<ActionMatrix> OpenpiPolicy::request_actions(BrainTime deadline) {
                  std::string(reply->bytes.substr(reply->bytes.size() - size))};
   }
   last_reply_time_ = read_brain_clock();
-  outputs_ = decode_openpi_outputs(reply->bytes);
   Result<ActionMatrix> actions = decode_openpi_actions(reply->bytes);
   if (actions && actions->column_count < settings_.action_joints.size()) {
     return Error{"\"actions\" has " + std::to_string(actions->column_count) +
@@ -113,7 +112,7 @@ Result<> OpenpiPolicy::run_blank_input(Duration timeout) {
 }
 
 Result<> OpenpiPolicy::compute_chunks(std::span<const PolicyInput> inputs,
-                                      std::span<PolicyChunk> chunks) {
+                                      std::span<Trajectory> chunks) {
   faults_.clear();
   for (std::size_t index = 0; index < inputs.size(); ++index) {
     RETURN_IF_ERROR(finish_call(compute_chunk(index, inputs[index], chunks[index])));
@@ -122,7 +121,7 @@ Result<> OpenpiPolicy::compute_chunks(std::span<const PolicyInput> inputs,
 }
 
 Result<> OpenpiPolicy::compute_chunk(std::size_t input_index, const PolicyInput& input,
-                                     PolicyChunk& chunk) {
+                                     Trajectory& chunk) {
   chunk = {};
   if (const Result<> result = encode_openpi_observation(settings_, input, request_); !result) {
     faults_.push_back({input_index, /*has_raised=*/false, result.error().message});
@@ -138,11 +137,11 @@ Result<> OpenpiPolicy::compute_chunk(std::size_t input_index, const PolicyInput&
   }
   RETURN_IF_ERROR(actions);
   if (!input.task) {
-    chunk = {plan_hold(settings_, input)};
+    chunk = plan_hold(settings_, input);
     return {};
   }
   if (Result<Trajectory> plan = resample_actions(settings_, input, *actions)) {
-    chunk = {*std::move(plan), outputs_};
+    chunk = *std::move(plan);
   } else {
     faults_.push_back({input_index, /*has_raised=*/false, plan.error().message});
   }

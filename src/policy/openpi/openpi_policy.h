@@ -17,7 +17,7 @@ class OpenpiPolicy final : public Policy {
   // A robot without a task gets a chunk that holds its position, because a model always acts on
   // its prompt. The server is still called, so that its measured cost and health stay valid.
   Result<> compute_chunks(std::span<const PolicyInput> inputs,
-                          std::span<PolicyChunk> chunks) override;
+                          std::span<Trajectory> chunks) override;
   [[nodiscard]] std::span<const InputFault> get_input_faults() const override { return faults_; }
   Result<> check_health() override { return finish_call(refresh_connection()); }
   void cancel_calls() override { client_.cancel_calls(); }
@@ -30,14 +30,13 @@ class OpenpiPolicy final : public Policy {
   // Sends request_.
   Result<ActionMatrix> request_actions(BrainTime deadline);
   Result<> run_warm_up();
-  Result<> compute_chunk(std::size_t input_index, const PolicyInput& input, PolicyChunk& chunk);
+  Result<> compute_chunk(std::size_t input_index, const PolicyInput& input, Trajectory& chunk);
   // Passes a success through. After an Error it closes the connection and adds the server's URL.
   Result<> finish_call(const Result<>& result);
 
   OpenpiSettings settings_;
   OpenpiServer server_;
   std::size_t joint_count_;
-  std::vector<OutputSeries> outputs_;  // Of the newest reply.
   std::vector<InputFault> faults_;
   WebsocketClient client_;
   std::optional<BrainTime> last_reply_time_;  // Absent without a connection.

@@ -46,7 +46,7 @@ Result<> PythonPolicy::warm_up() {
 }
 
 Result<> PythonPolicy::compute_chunks(std::span<const PolicyInput> inputs,
-                                      std::span<PolicyChunk> chunks) {
+                                      std::span<Trajectory> chunks) {
   if (process_ == nullptr) {
     return Error{"the policy process is not running"};
   }
@@ -78,7 +78,7 @@ Result<> PythonPolicy::finish_call(const Result<>& result, BrainTime start_time,
   return Error{"the policy process " + result.error().message + " (" + time_limit + ending + ")"};
 }
 
-Result<> PythonPolicy::receive_reply(BrainTime deadline, std::span<PolicyChunk> chunks) {
+Result<> PythonPolicy::receive_reply(BrainTime deadline, std::span<Trajectory> chunks) {
   reply_.resize(python_protocol::kPrefixBytes);
   RETURN_IF_ERROR(process_->receive_bytes(reply_, deadline));
   const auto sizes = python_protocol::decode_prefix(reply_);

@@ -22,7 +22,7 @@ class PythonPolicy final : public Policy {
 
   Result<> warm_up() override;
   Result<> compute_chunks(std::span<const PolicyInput> inputs,
-                          std::span<PolicyChunk> chunks) override;
+                          std::span<Trajectory> chunks) override;
   [[nodiscard]] std::span<const InputFault> get_input_faults() const override { return faults_; }
   Result<> check_health() override;
   void cancel_calls() override;
@@ -30,7 +30,7 @@ class PythonPolicy final : public Policy {
  private:
   // Passes a success through. After an Error it stops the process, and adds how that ended.
   Result<> finish_call(const Result<>& result, BrainTime start_time, Duration timeout);
-  Result<> receive_reply(BrainTime deadline, std::span<PolicyChunk> chunks);
+  Result<> receive_reply(BrainTime deadline, std::span<Trajectory> chunks);
 
   PythonSettings settings_;
   WorkerCommand command_;

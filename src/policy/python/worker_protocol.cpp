@@ -15,7 +15,7 @@ using nlohmann::json;
 constexpr std::uint32_t kVersion = 1;
 constexpr std::size_t kAlignment = 16;
 constexpr std::size_t kMaxReplyBytes = 256 << 20;
-constexpr double kMaxSeconds = 60;
+constexpr double kMaxStepSeconds = 60;
 
 // Appends `bytes` to the data of `message`, and returns their offset.
 std::size_t append_data(std::string_view bytes, std::string& message) {
@@ -77,14 +77,6 @@ json encode_plan(const Trajectory& plan, std::size_t joint_count, std::string& m
       {plan.step.count(), plan.positions.size() / joint_count, !plan.velocities.empty(), offset});
 }
 
-// Workers before 0.3.0 accept no further element in the result of encode_input.
-json encode_context(const PolicyInput& input, std::string& message) {
-  const PickState pick_state = input.task ? input.task->pick_state : PickState::kIdle;
-  return json::array({input.sequence.value, to_nanoseconds(input.observation_time),
-                      input.scene_version, input.task ? input.task->attempt : 0, pick_state,
-                      append_data(input.state, message), input.state.size()});
-}
-
 Result<> consume_values(std::string_view& data, std::size_t count, std::vector<float>& output) {
   if (count > data.size() / sizeof(float)) {
     return Error{"sent a reply with too little data"};
@@ -95,44 +87,17 @@ Result<> consume_values(std::string_view& data, std::size_t count, std::vector<f
   return {};
 }
 
-Duration decode_seconds(const json& seconds) {
-  return from_seconds(std::clamp(seconds.get<double>(), 0.0, kMaxSeconds));
-}
-
 // `description` is null for a refusal, or [step_s, waypoint_count, has_velocities].
-Result<> decode_chunk(const json& description, std::string_view& data, PolicyChunk& chunk) {
+Result<> decode_chunk(const json& description, std::string_view& data, Trajectory& chunk) {
   chunk.positions.clear();
   chunk.velocities.clear();
-  chunk.outputs.clear();
-  chunk.state.clear();
   if (description.is_null()) {
     return {};
   }
-  chunk.step = decode_seconds(description.at(0));
+  chunk.step = from_seconds(std::clamp(description.at(0).get<double>(), 0.0, kMaxStepSeconds));
   const std::size_t value_count = description.at(1).get<std::uint32_t>() * chunk.joint_count;
   RETURN_IF_ERROR(consume_values(data, value_count, chunk.positions));
   return consume_values(data, description.at(2).get<bool>() ? value_count : 0, chunk.velocities);
-}
-
-// `description` is [chunk index, {name: [[time_s, value], ...]}, size of the state].
-Result<> decode_attachments(const json& description, std::string_view& data,
-                            std::span<PolicyChunk> chunks) {
-  const std::size_t index = description.at(0);
-  const std::size_t state_bytes = description.at(2);
-  if (index >= chunks.size() || state_bytes > data.size()) {
-    return Error{"sent a state of " + std::to_string(state_bytes) + " bytes for chunk " +
-                 std::to_string(index) + ", which its reply does not hold"};
-  }
-  chunks[index].state = data.substr(0, state_bytes);
-  data.remove_prefix(state_bytes);
-  for (const auto& [name, samples] : description.at(1).items()) {
-    OutputSeries& output = chunks[index].outputs.emplace_back();
-    output.name = name;
-    for (const json& sample : samples) {
-      output.samples.push_back({decode_seconds(sample.at(0)), sample.at(1)});
-    }
-  }
-  return {};
 }
 
 }  // namespace
@@ -163,7 +128,6 @@ void encode_batch(std::span<const PolicyInput> inputs, std::string& message) {
     header["observations"].push_back(encode_input(input, message));
     header["previous_plans"].push_back(
         encode_plan(input.previous_plan, input.joint_positions.size(), message));
-    header["contexts"].push_back(encode_context(input, message));
   }
   finish_message(header, message);
 }
@@ -183,7 +147,7 @@ Result<MessageSizes> decode_prefix(std::string_view prefix) {
 }
 
 Result<> decode_reply(std::string_view data, std::string_view header, std::size_t joint_count,
-                      std::span<PolicyChunk> chunks, std::vector<InputFault>& faults) {
+                      std::span<Trajectory> chunks, std::vector<InputFault>& faults) {
   faults.clear();
   try {
     const json reply = json::parse(header);
@@ -193,11 +157,6 @@ Result<> decode_reply(std::string_view data, std::string_view header, std::size_
     for (std::size_t index = 0; index < chunks.size(); ++index) {
       chunks[index].joint_count = joint_count;
       RETURN_IF_ERROR(decode_chunk(reply.at("chunks").at(index), data, chunks[index]));
-    }
-    if (reply.contains("attachments")) {
-      for (const json& description : reply["attachments"]) {
-        RETURN_IF_ERROR(decode_attachments(description, data, chunks));
-      }
     }
     for (const json& fault : reply.value("faults", json::array())) {
       faults.push_back({fault.at(0), fault.at(1), fault.at(2)});

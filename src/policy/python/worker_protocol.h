@@ -30,6 +30,6 @@ void encode_batch(std::span<const PolicyInput> inputs, std::string& message);
 Result<MessageSizes> decode_prefix(std::string_view prefix);
 // The reply to a warm-up has no chunk.
 Result<> decode_reply(std::string_view data, std::string_view header, std::size_t joint_count,
-                      std::span<PolicyChunk> chunks, std::vector<InputFault>& faults);
+                      std::span<Trajectory> chunks, std::vector<InputFault>& faults);
 
 }  // namespace fleetbrain::python_protocol

@@ -1,11 +1,22 @@
 #pragma once
 
+#include <cstdint>
 #include <string_view>
 
-#include "config/simulated_effect.h"
 #include "fleetbrain/time.h"
 
 namespace fleetbrain {
+
+// What a bad input does to the simulated policy. An observation selects it with the one byte of
+// the tensor kInputEffectTensorName.
+enum class InputEffect : std::uint8_t {
+  kRefuse,  // The input gets no chunk.
+  kNan,     // Its chunk is not finite.
+  kRaise,   // It gets no chunk, and the batch is split and run again.
+  kSlow,    // The batch takes one horizon longer.
+  kCrash,   // The worker fails at the end of the batch.
+  kHang,    // The worker fails kSimulatedBatchTimeout later.
+};
 
 inline constexpr std::string_view kInputEffectTensorName = "input_effect";
 inline constexpr Duration kSimulatedBatchTimeout = 2s;

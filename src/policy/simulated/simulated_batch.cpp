@@ -9,19 +9,18 @@
 
 namespace fleetbrain {
 
-SimulatedBatch simulate_batch(std::span<const PolicyInput> inputs, std::span<PolicyChunk> chunks,
-                              Duration delay, std::optional<InputEffect> version_effect) {
+SimulatedBatch simulate_batch(std::span<const PolicyInput> inputs, std::span<Trajectory> chunks,
+                              Duration delay) {
   SimulatedBatch batch{.duration = delay};
   for (std::size_t index = 0; index < inputs.size() && batch.result; ++index) {
     const PolicyInput& input = inputs[index];
     toy_arm::plan_chunk(input, chunks[index]);
     const auto tensor = std::ranges::find(input.tensors, kInputEffectTensorName, &Tensor::name);
-    if (!version_effect && (tensor == input.tensors.end() || tensor->data.size() != 1)) {
+    if (tensor == input.tensors.end() || tensor->data.size() != 1) {
       continue;
     }
-    const auto effect =
-        version_effect ? *version_effect : static_cast<InputEffect>(tensor->data[0]);
-    if (!version_effect && effect >= InputEffect::kRaise && effect <= InputEffect::kHang) {
+    const auto effect = static_cast<InputEffect>(tensor->data[0]);
+    if (effect >= InputEffect::kRaise && effect <= InputEffect::kHang) {
       batch.failing_robots.emplace_back(input.site_id, input.robot_id);
     }
     switch (effect) {

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "config/simulated_effect.h"
 #include "fleetbrain/policy.h"
 
 namespace fleetbrain {
@@ -14,9 +13,8 @@ struct SimulatedBatch {
 };
 
 // Plans the toy arm's chunks, and applies each input's InputEffect to a batch that would otherwise
-// take `delay`. A `version_effect` replaces the inputs' own.
-SimulatedBatch simulate_batch(std::span<const PolicyInput> inputs, std::span<PolicyChunk> chunks,
-                              Duration delay,
-                              std::optional<InputEffect> version_effect = std::nullopt);
+// take `delay`.
+SimulatedBatch simulate_batch(std::span<const PolicyInput> inputs, std::span<Trajectory> chunks,
+                              Duration delay);
 
 }  // namespace fleetbrain

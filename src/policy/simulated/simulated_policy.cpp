@@ -31,14 +31,13 @@ void append_failure_log(const SimulatedBatch& batch) {
 }  // namespace
 
 Result<> SimulatedPolicy::compute_chunks(std::span<const PolicyInput> inputs,
-                                         std::span<PolicyChunk> chunks) {
+                                         std::span<Trajectory> chunks) {
   CHECK(inputs.size() == chunks.size());
   const auto start_time = std::chrono::steady_clock::now();
   std::unique_lock lock(mutex_);
   const Duration delay = draw_batch_delay(config_, inputs.size(), random_);
-  const std::optional<InputEffect> effect = config_.effect;
   lock.unlock();
-  batch_ = simulate_batch(inputs, chunks, delay, effect);
+  batch_ = simulate_batch(inputs, chunks, delay);
   if (!batch_.failing_robots.empty()) {
     append_failure_log(batch_);
   }
@@ -47,10 +46,8 @@ Result<> SimulatedPolicy::compute_chunks(std::span<const PolicyInput> inputs,
 }
 
 Result<> SimulatedPolicy::warm_up() {
-  std::unique_lock lock(mutex_);
-  const Duration duration = batch_.result ? config_.warm_up : kSimulatedRestartTime;
-  lock.unlock();
-  return duration == 0s ? Result<>() : wait_until(std::chrono::steady_clock::now() + duration);
+  return batch_.result ? Result<>()
+                       : wait_until(std::chrono::steady_clock::now() + kSimulatedRestartTime);
 }
 
 Result<> SimulatedPolicy::wait_until(std::chrono::steady_clock::time_point end_time) {

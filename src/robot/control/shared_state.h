@@ -38,8 +38,6 @@ struct MotionSnapshot {
   bool is_following_chunk = false;  // The limiter did not alter the running chunk's motion.
   bool may_close_gripper = false;
   bool is_holding_item = false;
-  PickState pick_state = PickState::kIdle;
-  AttemptNumber attempt{};
   std::vector<double> values;
 };
 
@@ -96,7 +94,6 @@ struct SharedState {
 
   std::atomic<bool> has_pending_events = false;
   std::atomic<bool> is_accepting_tasks = true;
-  std::atomic<float> speed_scale = 1;
   std::atomic<bool> is_boot_fenced = false;
   std::atomic<ActivityMode> activity_mode = ActivityMode::kAutomatic;
   std::atomic<std::uint64_t> scene_version = 0;

@@ -2,7 +2,6 @@
 
 #include "robot/control/measurement_monitor.h"
 #include "robot/control/motion_limiter.h"
-#include "robot/control/output_sampler.h"
 #include "robot/control/permit_gate.h"
 #include "robot/control/shared_state.h"
 #include "robot/control/tick_grid.h"
@@ -53,7 +52,6 @@ class TickExecutor {
   MotionLimiter limiter_;
   TickGrid grid_;
   ChunkSelector selector_;
-  OutputSampler output_sampler_;
   Phase phase_ = Phase::kWithoutCommand;
   StopCause stop_cause_ = StopCause::kNone;
   // A hold yields to a following error only once, or an arm that sags under its load would sink.

@@ -65,7 +65,6 @@ void AttemptTracker::handle_sync_reply(const proto::SyncReply& reply, bool may_a
   ledger_position_ = reply.position();
   has_waiting_task_ = reply.has_waiting_task();
   if (reply.has_assignment() && is_open_attempt(reply.assignment().key())) {
-    model_.confirm_version(reply);
     if (reply.permit_duration_ns() > 0 && permit_request_time_ && !offer_.permit_expiry) {
       offer_.permit_expiry = *permit_request_time_ +
                              std::min(Duration{reply.permit_duration_ns()}, kMaxPermitDuration);
@@ -74,9 +73,6 @@ void AttemptTracker::handle_sync_reply(const proto::SyncReply& reply, bool may_a
     return;
   }
   withdraw_attempt();
-  if (!has_attempt()) {
-    model_.adopt_version(reply);
-  }
   if (may_accept_assignment && reply.has_assignment() && !has_attempt()) {
     permit_number_ = reply.permit_number();
     accept_assignment(reply.assignment());
@@ -153,9 +149,7 @@ void AttemptTracker::fill_sync_request(RobotTime now, proto::SyncRequest& reques
   }
 }
 
-void AttemptTracker::fill_chunk_request(const MotionSnapshot& snapshot,
-                                        proto::ChunkRequest& request) const {
-  request.set_model_version(model_.get_version());
+void AttemptTracker::fill_chunk_request(proto::ChunkRequest& request) const {
   if (!has_attempt()) {
     request.clear_task();
     return;
@@ -164,14 +158,6 @@ void AttemptTracker::fill_chunk_request(const MotionSnapshot& snapshot,
   task.set_task_id(offer_.task.id);
   task.set_payload(offer_.task.payload);
   task.set_has_permit(offer_.permit_expiry.has_value());
-  task.set_attempt(offer_.task.attempt);
-  // The session learns of a task and of its permit before the tick does.
-  PickState state = is_permit_requested_ ? PickState::kPermitRequested : PickState::kAssigned;
-  if (offer_.permit_expiry) {
-    state = snapshot.attempt == offer_.number ? std::max(snapshot.pick_state, PickState::kPermitted)
-                                              : PickState::kPermitSpent;
-  }
-  task.set_pick_state(static_cast<std::uint32_t>(state));
 }
 
 }  // namespace fleetbrain

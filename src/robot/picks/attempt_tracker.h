@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "robot/control/shared_state.h"
-#include "robot/picks/model_selection.h"
 #include "robot/picks/outcome_journal.h"
 
 namespace fleetbrain {
@@ -28,9 +27,8 @@ class AttemptTracker {
 
   // The first call after the tick half has asked for the permit starts the permit's lifetime.
   void fill_sync_request(RobotTime now, proto::SyncRequest& request);
-  void fill_chunk_request(const MotionSnapshot& snapshot, proto::ChunkRequest& request) const;
+  void fill_chunk_request(proto::ChunkRequest& request) const;
 
-  [[nodiscard]] ModelSelection& get_model() { return model_; }
   [[nodiscard]] AttemptNumber get_attempt() const { return offer_.number; }
   [[nodiscard]] bool has_attempt() const { return offer_.number != AttemptNumber{}; }
   // The newest SyncReply.has_waiting_task.
@@ -58,7 +56,6 @@ class AttemptTracker {
   SharedState& shared_;
   OutcomeJournal& journal_;
   AttemptOffer offer_;
-  ModelSelection model_;
   AttemptNumber newest_number_;
   bool has_waiting_task_ = false;
   bool is_permit_requested_ = false;

@@ -51,8 +51,6 @@ class RobotEnvironment : public DatagramSink {
   // The oldest data of the newest capture_observation or check_sensors.
   [[nodiscard]] virtual SensorFrame get_oldest_frame() const { return {}; }
 
-  // True if requests and chunks are recorded for a replay.
-  [[nodiscard]] virtual bool is_recording() const { return false; }
   // Sees every message that is sent.
   virtual void observe_uplink(RobotTime /*now*/, const Endpoint& /*destination*/,
                               const proto::UplinkMessage& /*message*/) {}

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/pool_joints.h"
 #include "protocol/refusal.h"
 #include "support/common/check.h"
 
@@ -13,6 +12,8 @@ using Reason = proto::GoLocal;
 
 // Bounds what a faulty brain can ask for.
 constexpr Duration kMaxRetryDelay = 5s;
+// Of the horizon, which two turnarounds must fit with their jitter.
+constexpr double kSlowOwnerFraction = 0.4;
 constexpr std::uint32_t kSequenceCounterLimit = 0xF000'0000;
 
 Duration clamp_nanoseconds(std::int64_t nanoseconds, Duration max_value) {
@@ -27,14 +28,13 @@ ChunkSession::ChunkSession(const SessionContext& context)
       cycle_(from_seconds(1 / context.options.rate_hz), context.options.horizon),
       publisher_(context.options, context.shared),
       encoder_(context, publisher_),
-      timing_(context.options.horizon, cycle_, publisher_, get_link()),
+      hold_time_(std::min(cycle_.get_period(), kRecoveryTimeLimit / 8)),
       active_period_(cycle_.get_period()) {}
 
 void ChunkSession::handle_timeout(RobotTime now) {
   const std::uint64_t scene_version = context_.shared.scene_version.load(std::memory_order_acquire);
   if (std::exchange(scene_version_, scene_version) != scene_version) {
     publisher_.handle_scene_change();
-    timing_.require_request(now + kMaxRecoveryStep);
     cycle_.schedule_extra_request();
   }
   if (const Activity activity = demand_.get_activity();
@@ -51,33 +51,20 @@ void ChunkSession::handle_timeout(RobotTime now) {
     cycle_.suspend_until(now + context_.options.tick_period);
     cycle_.schedule_extra_request();
   }
-  // A brain whose rate leaves no coverage to spare has no capacity for a second extra request.
   if (const AttemptNumber attempt = context_.attempts.get_permitted_attempt();
       std::exchange(permitted_attempt_, attempt) != attempt && attempt != AttemptNumber{} &&
-      cycle_.get_periodic_time() > now + get_turnaround() && !timing_.is_coverage_critical()) {
+      cycle_.get_periodic_time() > now + get_turnaround()) {
     cycle_.schedule_extra_request();
   }
-  if (context_.inputs.poll_new_failure()) {
-    cycle_.schedule_extra_request();
-  }
-  cycle_.set_link_limits(
-      get_link().get_min_period(activity_),
-      std::min(get_link().get_earliest_request_time(activity_), timing_.get_latest_request_time()));
+  cycle_.set_link_limits(get_link().get_min_period(activity_),
+                         get_link().get_earliest_request_time(activity_));
   while (const std::optional<RobotTime> send_time = cycle_.poll_overdue_request(now)) {
-    update_detector(now).handle_overdue_request(now, *send_time, is_request_fragmented_);
+    update_detector().handle_overdue_request(now, *send_time, is_request_fragmented_);
     // A retry waits for the reply to a probe, unless that takes longer than the computation.
-    if (!is_request_fragmented_ && now >= timing_.get_failover_deadline() &&
-        now < publisher_.get_coverage_end() && get_round_trip() > timing_.get_hold_time()) {
+    if (!is_request_fragmented_ && now >= get_failover_deadline() &&
+        now < publisher_.get_coverage_end() && get_round_trip() > hold_time_) {
       schedule_retry(now);
     }
-  }
-  if (context_.leases.get_active_grant() && !get_path().has_sample()) {
-    update_detector(now).suspect_owner(now);
-  }
-  // The next chunk's start allows for a delay that has ended, so a new chunk would precede it.
-  if (cycle_.get_newest_sequence() == publisher_.get_newest_header().sequence &&
-      get_gap_end() > now + timing_.get_hold_time() + timing_.get_margin() + kMaxRecoveryStep / 2) {
-    cycle_.schedule_retry();
   }
   if (can_send_request() && prepare_observation(now) &&
       (now >= cycle_.get_next_request_time() ||
@@ -123,12 +110,8 @@ Result<> ChunkSession::send_request(RobotTime now) {
   if (is_request_fragmented_ && context_.leases.get_detector().is_owner_silent()) {
     return {};
   }
-  if (get_link().may_be_collapsed()) {
-    update_detector(now).suspect_owner(now);
-    return {};
-  }
   if (get_link().is_stalled(now)) {
-    update_detector(now).suspect_owner(now);
+    update_detector().suspect_owner(now);
     return Error{"the access point has no airtime for this robot's requests"};
   }
 
@@ -138,21 +121,18 @@ Result<> ChunkSession::send_request(RobotTime now) {
   ChunkHeader header{.sequence = PlanSequence{previous_sequence.value + 1},
                      .lease = grant.lease,
                      .observation_time = now,
-                     .start_time = now + get_path().get_likely_round_trip(),
+                     .start_time = now + path_.get_likely_round_trip(),
                      .expiry_time = now + options.horizon,
                      .scene_version = scene_version_,
                      .permitted_attempt = context_.attempts.get_permitted_attempt(),
-                     .motion_lag = snapshot.motion_lag,
-                     .attempt = context_.attempts.get_attempt()};
+                     .motion_lag = snapshot.motion_lag};
   header.start_time = std::max(
       header.start_time,
       std::min(now + get_link().get_min_start_delay(activity_), publisher_.get_coverage_end()));
   // Shared by all cores of a thread, so that a request allocates nothing and a core stays small.
   thread_local proto::UplinkMessage message;
   proto::ChunkRequest& request = *message.mutable_chunk_request();
-  encode_scheduling_fields(now, header.sequence, request);
-  context_.inputs.encode_request(now, request);
-  policy_state_.encode_state(header, request);
+  encode_scheduling_fields(request);
   RETURN_IF_ERROR(encoder_.encode_request(
       header, snapshot, get_link().get_observation_budget(activity_), get_turnaround(), request));
   if (!context_.message_sender.send_message(
@@ -161,62 +141,56 @@ Result<> ChunkSession::send_request(RobotTime now) {
     return Error{"request of " + std::to_string(message.ByteSizeLong()) +
                  " bytes exceeds the limit of " + std::to_string(kMaxMessageBytes)};
   }
-  record_request(header, message.GetCachedSize());
-  return {};
-}
-
-void ChunkSession::record_request(const ChunkHeader& header, std::size_t byte_count) {
-  const RobotTime now = header.observation_time;
-  is_request_fragmented_ = byte_count >= kMinMtuPacketBytes - kPacketOverheadBytes;
+  is_request_fragmented_ = static_cast<std::size_t>(message.GetCachedSize()) >=
+                           kMinMtuPacketBytes - kPacketOverheadBytes;
   ++context_.counters.request_count;
-  timing_.record_request(now);
-  const Duration pacing_time = get_link().get_pacing_time(byte_count);
   const RobotTime overdue_time =
-      now + timing_.choose_reply_timeout(now, is_request_fragmented_) + pacing_time;
-  context_.inputs.record_request(
-      header.sequence, now + pacing_time + timing_.get_margin() - get_path().get_min_round_trip());
+      now + choose_reply_timeout(now) + get_link().get_pacing_time(message.GetCachedSize());
   // A request without a reply supersedes an older refusal.
   if (cycle_.add_request({header, activity_, overdue_time}) > newest_replied_sequence_) {
     clear_refusal();
   }
-  if (timing_.needs_early_probes(now)) {
-    update_detector(now).check_owner(now);
-  }
+  return {};
 }
 
-// A lost chunk is not worth resending at the active rate, if the next one is soon and in time.
-PlanSequence ChunkSession::get_awaited_sequence(RobotTime now) const {
-  const PlanSequence sequence{newest_replied_sequence_.value + 1};
-  const bool is_needed = timing_.is_coverage_critical() || cycle_.get_period() > active_period_ ||
-                         cycle_.get_periodic_time() > now + get_turnaround();
-  return sequence <= cycle_.get_newest_sequence() && is_needed &&
-                 !context_.leases.get_detector().is_routine_check()
-             ? sequence
-             : PlanSequence{};
+bool ChunkSession::is_coverage_critical() const {
+  return cycle_.get_periodic_time() + get_turnaround() > get_failover_deadline();
 }
 
-void ChunkSession::encode_scheduling_fields(RobotTime now, PlanSequence sequence,
-                                            proto::ChunkRequest& request) const {
+// A queue can be newer than the round trips that the estimator knows.
+Duration ChunkSession::get_margin() const {
+  return std::max(get_round_trip(),
+                  path_.get_min_round_trip() + get_link().get_queueing_allowance());
+}
+
+// If the reply itself would be too late to show a loss, a probe confirms the request's arrival.
+Duration ChunkSession::choose_reply_timeout(RobotTime now) const {
+  const Duration turnaround = get_turnaround();
+  const bool can_confirm = !is_request_fragmented_ && now < publisher_.get_coverage_end();
+  const Duration confirmation_time = std::max(get_failover_deadline() - now, 2 * get_round_trip());
+  return (can_confirm && confirmation_time < turnaround / 2 ? confirmation_time : turnaround) +
+         get_margin() - get_round_trip();
+}
+
+void ChunkSession::encode_scheduling_fields(proto::ChunkRequest& request) const {
   request.set_activity(demand_.encode_activity());
   request.set_omits_observation(omits_observation());
   request.set_min_period_ns(get_link().get_min_period(activity_).count());
-  const bool is_loss_costly = timing_.is_loss_costly(activity_, active_period_);
-  // Every later chunk continues the one that restarts the chain.
-  const bool has_dropped_chunk =
-      newest_received_sequence_ > publisher_.get_newest_header().sequence;
-  const bool needs_copy = !get_link().is_full() && (is_failover_ || timing_.is_recovery_slow(now) ||
-                                                    (has_dropped_chunk && timing_.is_route_long()));
+  const bool is_loss_costly = is_coverage_critical() || get_turnaround() > active_period_ * 5 / 4;
   request.set_extra_reply_count(
-      std::max<int>(get_link().get_copy_count(is_loss_costly) - 1, needs_copy));
+      std::max<int>(get_link().get_copy_count(is_loss_costly) - 1, is_failover_));
   const Duration round_trip =
-      std::max(get_path().get_likely_round_trip(),
-               get_path().get_min_round_trip() + get_link().get_queueing_allowance() / 2);
+      std::max(path_.get_likely_round_trip(),
+               path_.get_min_round_trip() + get_link().get_queueing_allowance() / 2);
   request.set_round_trip_ns(round_trip.count());
-  request.set_extra_margin_us(
-      static_cast<std::uint32_t>((timing_.get_margin() - round_trip) / 1us));
-  request.set_dropped_chunk_gap(has_dropped_chunk ? sequence.value - newest_received_sequence_.value
-                                                  : 0);
+  request.set_extra_margin_us(static_cast<std::uint32_t>((get_margin() - round_trip) / 1us));
+  request.set_has_dropped_chunk(newest_received_sequence_ >
+                                publisher_.get_newest_header().sequence);
   request.set_is_failover(is_failover_);
+  request.set_trial_count(context_.leases.get_detector().get_trial_count());
+  if (!is_failover_ && request.trial_count() == 0) {
+    request.clear_trial_count();
+  }
 }
 
 void ChunkSession::clear_refusal() {
@@ -228,8 +202,7 @@ void ChunkSession::clear_refusal() {
 std::optional<PendingRequest> ChunkSession::claim_request(const auto& reply) {
   return cycle_.claim_request(PlanSequence{reply.sequence()},
                               {Epoch{reply.epoch()}, BrainId{reply.brain_id()}},
-                              context_.shared.adopted_epoch.load(std::memory_order_acquire),
-                              std::is_same_v<decltype(reply), const proto::GoLocal&>);
+                              context_.shared.adopted_epoch.load(std::memory_order_acquire));
 }
 
 void ChunkSession::handle_chunk(RobotTime now, const proto::Chunk& message) {
@@ -239,7 +212,6 @@ void ChunkSession::handle_chunk(RobotTime now, const proto::Chunk& message) {
     context_.counters.fenced_chunk_count += Epoch{message.epoch()} < adopted_epoch ? 1 : 0;
     return;
   }
-  context_.attempts.get_model().handle_chunk(message);
   ChunkHeader& header = request->header;
   newest_received_sequence_ = std::max(newest_received_sequence_, header.sequence);
   const Duration delay = clamp_nanoseconds(message.start_delay_ns(), context_.options.horizon);
@@ -251,7 +223,7 @@ void ChunkSession::handle_chunk(RobotTime now, const proto::Chunk& message) {
     return;
   }
   // A brain stamps no start that has passed, so a late chunk is the link's fault.
-  update_detector(now).handle_reply(now, !result && now <= header.start_time, message.schedule());
+  update_detector().handle_reply(now, !result && now <= header.start_time, message.schedule());
   refusal_.record_chunk_result(result ? Result<>() : result.error());
   is_held_ = message.is_hold();
   cycle_.suspend_until(now);
@@ -260,10 +232,8 @@ void ChunkSession::handle_chunk(RobotTime now, const proto::Chunk& message) {
     return;
   }
   start_delay_ = delay;
-  timing_.record_accepted_chunk(now, header);
   is_failover_ = false;
   cycle_.reset_backoff();
-  schedule_retry(now);  // A resent chunk can precede a lost request.
 }
 
 Result<bool> ChunkSession::accept_chunk(RobotTime now, const ChunkHeader& header,
@@ -284,9 +254,6 @@ Result<bool> ChunkSession::accept_chunk(RobotTime now, const ChunkHeader& header
   } else {
     ++counters.invalid_chunk_count;
   }
-  if (result && *result) {
-    policy_state_.handle_accepted_chunk(header, message);
-  }
   return result;
 }
 
@@ -300,22 +267,16 @@ void ChunkSession::handle_go_local(RobotTime now, const proto::GoLocal& message)
   if (!accept_schedule(now, *request, message.schedule())) {
     return;
   }
-  FailoverDetector& detector = update_detector(now);
+  FailoverDetector& detector = update_detector();
   detector.handle_reply(now, is_owner_failure(message), message.schedule());
   if (reason == Reason::REASON_DRAINING || reason == Reason::REASON_INVALID_GRANT) {
     detector.request_handover(now, proto::RequestSchedule::HANDOVER_REQUIRED);
   }
   is_held_ = false;
   cycle_.suspend_until(now + clamp_nanoseconds(message.retry_after_ns(), kMaxRetryDelay));
-  policy_state_.handle_go_local(now, reason);
-  const std::vector<JointSpecification> joints =
-      widen_joints(context_.options.joints, message.pool_joints());
-  if (encoder_.adopt_pool_joints(joints, message)) {
-    cycle_.suspend_until(now);
-  } else {
-    refusal_.record_go_local(message, joints);
-  }
-  if (reason != Reason::REASON_SHED || message.retry_after_ns() > 0) {
+  refusal_.record_go_local(message, context_.options.joints);
+  if (reason == Reason::REASON_DEADLINE || reason == Reason::REASON_POLICY_FAILURE ||
+      message.retry_after_ns() > 0) {
     schedule_retry(now);
   }
 }
@@ -323,9 +284,8 @@ void ChunkSession::handle_go_local(RobotTime now, const proto::GoLocal& message)
 bool ChunkSession::accept_schedule(RobotTime now, const PendingRequest& request,
                                    const proto::RequestSchedule& schedule) {
   const ChunkHeader& header = request.header;
-  const RobotTime send_time = header.observation_time + 1us * schedule.reply_delay_us();
   if (header.lease.epoch != context_.leases.get_active_epoch() ||
-      header.sequence < newest_replied_sequence_ || timing_.is_overtaken(now, send_time)) {
+      header.sequence < newest_replied_sequence_) {
     return false;
   }
   newest_replied_sequence_ = header.sequence;
@@ -333,7 +293,7 @@ bool ChunkSession::accept_schedule(RobotTime now, const PendingRequest& request,
   cycle_.cancel_timeouts(header.sequence);
   if (!schedule.has_reply_delay_us()) {
     refusal_.record_outdated_owner();
-    update_detector(now).request_handover(now, proto::RequestSchedule::HANDOVER_REQUIRED);
+    update_detector().request_handover(now, proto::RequestSchedule::HANDOVER_REQUIRED);
     return false;
   }
 
@@ -348,40 +308,44 @@ bool ChunkSession::accept_schedule(RobotTime now, const PendingRequest& request,
     cycle_.set_schedule(header.sequence, read_period(schedule.period_ns()),
                         schedule.has_next_request_ns() ? std::optional(next_time) : std::nullopt);
   }
-  add_round_trip(now, now - send_time);
-  timing_.record_reply(now, header.sequence, Duration{schedule.expected_hold_time_ns()});
+  add_round_trip(now, now - header.observation_time - 1us * schedule.reply_delay_us());
+  if (schedule.expected_hold_time_ns() > 0) {
+    hold_time_ = clamp_nanoseconds(schedule.expected_hold_time_ns(), options.horizon);
+  }
   return true;
 }
 
+// A round trip beyond the horizon measures an outage, or a pause of a process.
 void ChunkSession::add_round_trip(RobotTime now, Duration round_trip) {
-  if (!context_.message_sender.is_reading_backlog(now)) {
-    timing_.add_round_trip(now, round_trip);
+  if (round_trip <= context_.options.horizon) {
+    path_.add_sample(now, std::max(round_trip, 0ns));
   }
 }
 
 void ChunkSession::handle_invitation(RobotTime now, const proto::Invitation& message) {
   if (Epoch{message.epoch()} == context_.leases.get_active_epoch()) {
     cycle_.accept_invitation(RobotTime{Duration{message.observation_time_ns()}},
-                             now - get_path().get_min_round_trip());
+                             now - path_.get_min_round_trip());
   }
 }
 
 void ChunkSession::handle_probe_reply(RobotTime now, proto::ProbeReply message) {
-  const RobotTime send_time{Duration{message.send_time_ns()}};
-  if (message.has_send_time_ns() && timing_.is_overtaken(now, send_time)) {
-    return;
+  // Probes measure the link only while no reply to a request does.
+  if (const RobotTime send_time{Duration{message.send_time_ns()}};
+      message.has_send_time_ns() && send_time > probe_time_ &&
+      send_time >= now - context_.options.horizon && send_time <= now) {
+    probe_time_ = send_time;
+    if (!path_.has_sample() || now >= publisher_.get_coverage_end()) {
+      add_round_trip(now, now - send_time);
+    }
   }
-  if (message.has_send_time_ns() && timing_.record_probe_reply(now, send_time)) {
-    add_round_trip(now, now - send_time);
-  }
-  if (context_.leases.get_detector().is_owner_silent()) {
-    timing_.record_lost_requests(now);
-  }
+  // A stall is a reason to leave only when waiting for another probe would make that too late.
+  const Duration poll_interval = get_turnaround() / 2;
   const bool is_outdated = !message.has_planned_hold_time_ms();
-  if (is_outdated || timing_.is_stall_critical(now, message)) {
+  if (is_outdated || (message.is_stalled() && now + poll_interval >= get_failover_deadline())) {
     message.set_can_serve(false);
   }
-  update_detector(now);
+  update_detector();
   const GrantManager::Change change = context_.leases.handle_probe_reply(now, message);
   if (const auto& grant = context_.leases.get_active_grant();
       is_outdated && grant && grant->lease.brain_id.value == message.brain_id()) {
@@ -389,19 +353,8 @@ void ChunkSession::handle_probe_reply(RobotTime now, proto::ProbeReply message) 
   }
   if (change != GrantManager::Change::kOwnerReplied) {
     handle_lease_change(now, change);
-    return;
-  }
-  if (message.pending_sequence() == 0 && message.trial_count() == 0) {
-    timing_.record_lost_requests(now);
-  }
-  // The owner lacks a request that the probe cannot have overtaken, so the retry need not wait.
-  if (!is_request_fragmented_) {
-    cycle_.cancel_lost_requests(
-        send_time - (get_path().get_likely_round_trip() - get_path().get_min_round_trip()),
-        PlanSequence{message.pending_sequence()});
-  }
-  if (!cycle_.restart_timeout(PlanSequence{message.pending_sequence()},
-                              now + timing_.choose_pending_timeout(now))) {
+  } else if (!cycle_.restart_timeout(PlanSequence{message.pending_sequence()},
+                                     now + poll_interval)) {
     schedule_retry(now);
   }
 }
@@ -413,14 +366,13 @@ void ChunkSession::handle_lease_change(RobotTime now, GrantManager::Change chang
   }
   context_.counters.owner_change_count += cycle_.get_newest_sequence() != PlanSequence{} ? 1 : 0;
   clear_refusal();
-  timing_.record_owner_change(now);
   is_failover_ = change == Change::kNewOwnerAfterFailover;
-  if (is_failover_) {
-    timing_.require_request(now);
-  }
   cycle_.cancel_timeouts(cycle_.get_newest_sequence());
   cycle_.suspend_until(now);
   cycle_.schedule_extra_request();
+  if (!can_send_request()) {
+    update_detector().suspect_owner(now);
+  }
 }
 
 // An idle robot, and one whose link limits its rate, retries only to stay covered.
@@ -429,15 +381,24 @@ void ChunkSession::schedule_retry(RobotTime now) {
       cycle_.get_next_overdue_time() == RobotTime::max() &&
       (publisher_.get_newest_header().sequence != cycle_.get_newest_sequence() ||
        publisher_.get_coverage_end() <= now);
-  const bool is_urgent = cycle_.get_period() <= active_period_ || timing_.is_coverage_critical();
+  const bool is_urgent = cycle_.get_period() <= active_period_ || is_coverage_critical();
   if (has_failed && is_urgent) {
     cycle_.schedule_retry();
   }
 }
 
-FailoverDetector& ChunkSession::update_detector(RobotTime now) {
+FailoverDetector& ChunkSession::update_detector() {
   FailoverDetector& detector = context_.leases.get_detector();
-  detector.set_timing(timing_.get_detector_timing(now));
+  detector.set_timing(
+      {.min_round_trip = path_.get_min_round_trip(),
+       .round_trip = path_.has_sample() ? get_round_trip() : hold_time_ / 2,
+       .hold_time = hold_time_,
+       .min_round_interval = get_link().get_min_probe_interval(),
+       .failover_deadline = get_failover_deadline(),
+       .coverage_end = publisher_.get_coverage_end(),
+       .is_coverage_critical = is_coverage_critical(),
+       .max_hold_time = scale_duration(context_.options.horizon, kSlowOwnerFraction) -
+                        path_.get_min_round_trip()});
   return detector;
 }
 

@@ -4,12 +4,11 @@
 
 #include "robot/session/chunk_publisher.h"
 #include "robot/session/demand_tracker.h"
-#include "robot/session/policy_state_store.h"
+#include "robot/session/path_estimator.h"
 #include "robot/session/refusal_state.h"
 #include "robot/session/request_cycle.h"
 #include "robot/session/request_encoder.h"
 #include "robot/session/session_context.h"
-#include "robot/session/session_timing.h"
 
 namespace fleetbrain {
 
@@ -35,14 +34,18 @@ class ChunkSession {
     return refusal_.get_description(state);
   }
   // High quantiles; 0 if unknown.
-  [[nodiscard]] Duration get_round_trip() const { return timing_.get_round_trip(); }
-  [[nodiscard]] Duration get_turnaround() const { return timing_.get_turnaround(); }
-  // The owner should resend its newest chunk if that has at least this sequence; 0 for none.
-  [[nodiscard]] PlanSequence get_awaited_sequence(RobotTime now) const;
+  [[nodiscard]] Duration get_round_trip() const { return path_.get_safe_round_trip(); }
+  [[nodiscard]] Duration get_turnaround() const {
+    return hold_time_ + path_.get_likely_round_trip();
+  }
+  // Of the newest request if it has no reply, and otherwise 0.
+  [[nodiscard]] PlanSequence get_awaited_sequence() const {
+    const PlanSequence sequence = cycle_.get_newest_sequence();
+    return sequence > newest_replied_sequence_ ? sequence : PlanSequence{};
+  }
   // Of the newest chunk.
   [[nodiscard]] Duration get_start_delay() const { return start_delay_; }
   [[nodiscard]] RobotTime get_gap_end() const { return publisher_.get_gap_end(); }
-  [[nodiscard]] RobotTime get_complaint_time() const { return timing_.get_complaint_time(); }
   [[nodiscard]] const DemandTracker& get_demand() const { return demand_; }
   [[nodiscard]] Duration get_period() const { return cycle_.get_period(); }
   // True when the boot's 32-bit counter of sequences is nearly exhausted.
@@ -55,9 +58,10 @@ class ChunkSession {
  private:
   bool prepare_observation(RobotTime now);
   Result<> send_request(RobotTime now);
-  void record_request(const ChunkHeader& header, std::size_t byte_count);
-  void encode_scheduling_fields(RobotTime now, PlanSequence sequence,
-                                proto::ChunkRequest& request) const;
+  [[nodiscard]] bool is_coverage_critical() const;
+  [[nodiscard]] Duration get_margin() const;
+  [[nodiscard]] Duration choose_reply_timeout(RobotTime now) const;
+  void encode_scheduling_fields(proto::ChunkRequest& request) const;
   void clear_refusal();
   // `reply` is a Chunk or a GoLocal.
   std::optional<PendingRequest> claim_request(const auto& reply);
@@ -71,33 +75,36 @@ class ChunkSession {
   void schedule_retry(RobotTime now);
   // The first request waits for a probe to measure the link, because the start time depends on it.
   [[nodiscard]] bool can_send_request() const {
-    return context_.leases.get_active_grant() && get_path().has_sample() &&
-           !context_.inputs.is_waiting();
+    return context_.leases.get_active_grant() && path_.has_sample();
   }
   [[nodiscard]] bool omits_observation() const {
     return is_held_ && activity_ == Activity::kIdle && !context_.attempts.has_attempt();
   }
-  [[nodiscard]] const PathEstimator& get_path() const { return timing_.get_path(); }
+  // After this time, a failover cannot prevent fallback.
+  [[nodiscard]] RobotTime get_failover_deadline() const {
+    return publisher_.get_coverage_end() - get_round_trip() - get_turnaround();
+  }
   [[nodiscard]] const LinkController& get_link() const {
     return context_.message_sender.get_link();
   }
   // Passes the current measurements to the detector, and returns it.
-  FailoverDetector& update_detector(RobotTime now);
+  FailoverDetector& update_detector();
 
   SessionContext context_;
   DemandTracker demand_;
   RequestCycle cycle_;
+  PathEstimator path_;
   ChunkPublisher publisher_;
   RequestEncoder encoder_;
-  PolicyStateStore policy_state_;
   RefusalState refusal_;
-  SessionTiming timing_;
+  Duration hold_time_;  // That the owner has announced.
   Duration active_period_;
   Duration start_delay_{};
   PlanSequence newest_replied_sequence_;
   PlanSequence newest_received_sequence_;  // Of a chunk, accepted or not.
   RobotTime newest_reply_time_;
-  Activity activity_ = Activity::kIdle;  // As last seen.
+  RobotTime probe_time_ = RobotTime::min();  // Of the newest probe with a reply.
+  Activity activity_ = Activity::kIdle;      // As last seen.
   AttemptNumber attempt_;
   AttemptNumber permitted_attempt_;
   std::uint64_t scene_version_ = 0;

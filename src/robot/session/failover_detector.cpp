@@ -27,40 +27,23 @@ constexpr double kBackoffFraction = 0.1;
 constexpr float kFailingOwnerLoad = 1.5;
 // A robot leaves a slow owner for a standby with at most this fraction of its hold time.
 constexpr double kMaxHoldTimeRatio = 0.6;
+// The shortest wait for a round while the owner serves.
+constexpr Duration kSlowRoundInterval = kRecoveryTimeLimit / 8;
 
 static_assert(kMinRoundInterval <= kMaxInitialRoundInterval &&
               kMaxInitialRoundInterval <= kMaxRoundInterval &&
-              kMaxRoundInterval <= kMaxRecoveryStep);
+              kMaxRoundInterval <= kSlowRoundInterval);
 
 }  // namespace
 
 void FailoverDetector::enter_state(RobotTime now, State state) {
   state_ = state;
-  is_routine_check_ = false;
   owner_ = standby_ = {};
   service_.is_loss_suspected = false;
   progress_time_ = now;
   if (state != kServed) {
     first_round_ = round_ + 1;
   }
-}
-
-// On a long route, the later probes are on their way, and show a failure a round trip sooner than
-// new ones would.
-void FailoverDetector::clear_owner_evidence(RobotTime now, RobotTime send_time) {
-  const RobotTime first_probe_time = std::exchange(owner_, {}).first_probe_time.value_or(now);
-  if (state_ != kSuspected) {
-    return;
-  }
-  if (!timing_.needs_continuous_probes || now < timing_.coverage_end) {
-    enter_state(now, kServed);
-    return;
-  }
-  const Duration interval = std::max(kMaxInitialRoundInterval, timing_.min_round_interval);
-  owner_ = {.first_probe_time = std::max(first_probe_time, std::min(send_time + interval, now)),
-            .has_replied = true};
-  service_.is_loss_suspected = false;
-  progress_time_ = now;
 }
 
 void FailoverDetector::reset_owner() {
@@ -72,32 +55,23 @@ void FailoverDetector::reset_owner() {
 void FailoverDetector::reset_standby() {
   standby_ = {};
   progress_time_ = round_time_;
-  if (state_ == kOffering || (is_owner_answering() && service_.is_move_requested)) {
+  if (state_ == kServed && service_.is_move_requested) {
     enter_state(round_time_, kOffering);
   }
 }
 
 void FailoverDetector::suspect_owner(RobotTime now) {
-  if (!is_owner_suspected()) {
+  if (!should_probe_owner()) {
     enter_state(now, kSuspected);
   }
-  is_routine_check_ = false;
-}
-
-void FailoverDetector::check_owner(RobotTime now) {
-  const bool is_routine = (!should_probe_owner() || is_routine_check_) &&
-                          (now < timing_.coverage_end || timing_.limits_early_probes);
-  suspect_owner(now);
-  is_routine_check_ = is_routine;
 }
 
 void FailoverDetector::handle_overdue_request(RobotTime now, RobotTime send_time,
                                               bool is_fragmented) {
-  if (!is_owner_suspected()) {
+  if (!should_probe_owner()) {
     enter_state(now, kSuspected);
     service_.is_loss_suspected = !is_fragmented && send_time >= service_.outage_end_time;
   }
-  is_routine_check_ = false;
 }
 
 void FailoverDetector::handle_reply(RobotTime now, bool has_failed,
@@ -113,10 +87,11 @@ void FailoverDetector::handle_reply(RobotTime now, bool has_failed,
           has_failed ? service_.refusal_count + std::min(service_.lost_request_count, 1) + 1 : 0,
       .load = schedule.load(),
       .hold_time = 1ms * schedule.planned_hold_time_ms()};
-  clear_owner_evidence(now, now - timing_.min_round_trip);
+  trial_count_ = schedule.trial_count();
+  owner_ = {};
   const bool can_serve =
       !has_failed && schedule.handover() != proto::RequestSchedule::HANDOVER_REQUIRED;
-  if (state_ == kLeaving && can_serve) {
+  if (state_ == kSuspected || (state_ == kLeaving && can_serve)) {
     enter_state(now, kServed);
   }
   request_handover(now, schedule.handover());
@@ -127,25 +102,16 @@ void FailoverDetector::request_handover(RobotTime now, Handover handover) {
     enter_state(now, kLeaving);
   } else if (handover == proto::RequestSchedule::HANDOVER_IF_CAPACITY || is_owner_failing()) {
     service_.is_move_requested = true;
-    if (is_owner_answering()) {
+    if (state_ == kServed) {
       enter_state(now, kOffering);
     }
-  } else if (is_owner_answering() && service_.hold_time > timing_.max_hold_time) {
+  } else if (state_ == kServed && service_.hold_time > timing_.max_hold_time) {
     enter_state(now, kOffering);
   }
 }
 
 // Detection may take half of the coverage that a request to the standby leaves.
 Duration FailoverDetector::get_round_interval() const {
-  if (owner_.has_replied && owner_.timeout_count == 0) {
-    return kMaxInitialRoundInterval;
-  }
-  if (is_routine_check()) {
-    return std::clamp(timing_.round_trip / 4, kMaxInitialRoundInterval, kMaxRoundInterval);
-  }
-  if (state_ == kOffering) {
-    return std::clamp(timing_.round_trip, kMinRoundInterval, kMaxRoundInterval);
-  }
   const Duration spare_time = timing_.failover_deadline - progress_time_;
   const Duration initial_interval = std::clamp<Duration>(
       spare_time / 2 / get_failure_threshold(), kMinRoundInterval, kMaxInitialRoundInterval);
@@ -153,30 +119,16 @@ Duration FailoverDetector::get_round_interval() const {
                     initial_interval, kMaxRoundInterval);
 }
 
-// Link control slows the probes in an outage, whose end the requests show. If the owner has failed
-// meanwhile, only the standby can. Its extra probes start when the reference probes end.
-std::uint32_t FailoverDetector::get_standby_round_count() const {
-  const bool is_outage = is_owner_silent() && is_standby_silent() &&
-                         get_round_interval() == kMaxRoundInterval &&
-                         timing_.min_round_interval > 2 * kMaxRoundInterval;
-  return is_outage && timing_.has_spare_airtime ? 3 : 1;
-}
-
-bool FailoverDetector::should_probe_owner() const {
-  return is_owner_suspected() && round_ % get_standby_round_count() == 0;
-}
-
 RobotTime FailoverDetector::get_next_round_time() const {
   if (state_ == kServed) {
     // At a low rate, requests alone would detect a failure too late for P4. After the detection,
     // one start delay each is left for the failover, the next chunk and a scene change.
     const Duration timeout = std::max(
-        kRecoveryTimeLimit - 3 * (timing_.hold_time + timing_.round_trip), kMaxRecoveryStep);
+        kRecoveryTimeLimit - 3 * (timing_.hold_time + timing_.round_trip), kSlowRoundInterval);
     return service_.reply_time ? *service_.reply_time + timeout : RobotTime::max();
   }
   const Duration interval =
-      std::max(get_round_interval(), scale_duration(timing_.min_round_interval, interval_factor_) /
-                                         get_standby_round_count());
+      std::max(get_round_interval(), scale_duration(timing_.min_round_interval, interval_factor_));
   return round_ < first_round_ ? std::max(progress_time_, round_time_ + timing_.min_round_interval)
                                : round_time_ + interval;
 }
@@ -184,7 +136,7 @@ RobotTime FailoverDetector::get_next_round_time() const {
 std::uint32_t FailoverDetector::start_round(RobotTime now) {
   interval_factor_ = random_.draw_uniform(0.5, 1.5);
   if (state_ == kServed) {
-    check_owner(now);
+    enter_state(now, kSuspected);
   } else if (state_ == kOffering && is_standby_silent()) {
     enter_state(now, kServed);
   }
@@ -204,7 +156,7 @@ std::uint32_t FailoverDetector::start_round(RobotTime now) {
 }
 
 std::optional<float> FailoverDetector::get_offered_load() const {
-  if (state_ != kOffering && (state_ != kSuspected || !service_.is_move_requested)) {
+  if (state_ != kOffering) {
     return std::nullopt;
   }
   return is_owner_failing() ? std::max(kFailingOwnerLoad, service_.load) : service_.load;
@@ -212,11 +164,7 @@ std::optional<float> FailoverDetector::get_offered_load() const {
 
 FailoverDetector::Decision FailoverDetector::handle_owner_reply(RobotTime now, std::uint32_t round,
                                                                 const proto::ProbeReply& reply) {
-  const RobotTime send_time{Duration{reply.send_time_ns()}};
   if (!is_current_round(round)) {
-    if (!reply.can_serve() && send_time >= now - timing_.round_trip) {
-      request_handover(now, proto::RequestSchedule::HANDOVER_REQUIRED);
-    }
     return Decision::kStay;
   }
   if (state_ == kSuspected) {
@@ -226,10 +174,13 @@ FailoverDetector::Decision FailoverDetector::handle_owner_reply(RobotTime now, s
                reply.trial_count() == 0) {
       ++service_.lost_request_count;
     }
+    enter_state(now, kServed);
   }
-  clear_owner_evidence(now, send_time);
+  owner_ = {};
   service_.reply_time = now;
   service_.hold_time = 1ms * reply.planned_hold_time_ms();
+  // An owner that has restarted knows nothing of the robot until its next request.
+  trial_count_ = reply.trial_count() != 0 ? reply.trial_count() : trial_count_;
   request_handover(now, reply.can_serve() ? proto::RequestSchedule::HANDOVER_NONE
                                           : proto::RequestSchedule::HANDOVER_REQUIRED);
   return reply.can_serve() ? Decision::kOwnerReplied : Decision::kStay;
@@ -238,30 +189,23 @@ FailoverDetector::Decision FailoverDetector::handle_owner_reply(RobotTime now, s
 FailoverDetector::Decision FailoverDetector::handle_standby_reply(RobotTime now,
                                                                   std::uint32_t round,
                                                                   const proto::ProbeReply& reply) {
-  const RobotTime send_time{Duration{reply.send_time_ns()}};
-  // On a long route the state can change within a round trip. The reply is then no evidence against
-  // the owner, but what it says of the standby holds.
-  if (is_current_round(round) && state_ != kServed) {
-    standby_ = {.can_serve = reply.can_serve()};
-    if (!owner_.has_replied || send_time >= owner_.first_probe_time) {
-      record_missed_round(owner_);
-    }
-    if (state_ == kOffering) {
-      enter_state(now, kServed);
-    }
-  } else if (send_time < now - timing_.round_trip) {
+  if (!is_current_round(round) || state_ == kServed) {
     return Decision::kStay;
   }
-  if (state_ == kLeaving || has_failed(owner_)) {
-    return reply.can_serve() ? Decision::kFailOver : Decision::kStay;
+  standby_ = {.can_serve = reply.can_serve()};
+  record_missed_round(owner_);
+  if (state_ == kOffering) {
+    enter_state(now, kServed);
+    const Duration hold_time = 1ms * reply.planned_hold_time_ms();
+    const bool is_covered = now < timing_.failover_deadline;
+    const bool should_move = service_.is_move_requested
+                                 ? !is_covered || !is_slower(hold_time, service_.hold_time)
+                                 : is_slower(service_.hold_time, hold_time);
+    return reply.can_serve() && reply.has_capacity() && should_move ? Decision::kMove
+                                                                    : Decision::kStay;
   }
-  const Duration hold_time = 1ms * reply.planned_hold_time_ms();
-  const bool is_covered = now < timing_.failover_deadline;
-  const bool should_move = service_.is_move_requested
-                               ? !is_covered || !is_slower(hold_time, service_.hold_time)
-                               : is_slower(service_.hold_time, hold_time);
-  return reply.can_serve() && reply.has_capacity() && should_move ? Decision::kMove
-                                                                  : Decision::kStay;
+  return reply.can_serve() && (state_ == kLeaving || has_failed(owner_)) ? Decision::kFailOver
+                                                                         : Decision::kStay;
 }
 
 void FailoverDetector::handle_other_reply() {
@@ -286,16 +230,11 @@ void FailoverDetector::record_missed_round(Peer& peer) {
 
 int FailoverDetector::get_failure_threshold() const {
   const double count = loss_rate_ > 0 ? std::log(kFalseFailureRate) / std::log(loss_rate_) : 0;
-  // Continuous probes give loss many more chances.
-  return std::max(kMinFailureCount, static_cast<int>(std::ceil(count))) +
-         (owner_.has_replied ? 1 : 0);
+  return std::max(kMinFailureCount, static_cast<int>(std::ceil(count)));
 }
 
 bool FailoverDetector::is_slower(Duration hold_time, Duration other_hold_time) const {
-  // A move costs a round trip, and a long one leaves so little of the horizon that any brain is
-  // slow.
   return hold_time > timing_.max_hold_time &&
-         hold_time - other_hold_time > timing_.min_round_trip &&
          other_hold_time < scale_duration(hold_time, kMaxHoldTimeRatio);
 }
 
@@ -322,15 +261,14 @@ bool FailoverDetector::is_owner_failing() const {
           service_.lost_request_count >= get_failure_threshold());
 }
 
-// During a long outage, the retries of ledger calls probe the seeds instead. Link control can make
-// a few rounds take that long.
+// During a long outage, the retries of ledger calls probe the seeds instead.
 bool FailoverDetector::needs_reference_probe() const {
   const auto is_unanswered = [&](const Peer& peer) {
     return peer.first_probe_time && round_time_ - *peer.first_probe_time >
                                         std::min(timing_.round_trip, kMaxInitialRoundInterval);
   };
-  return !is_routine_check() && is_unanswered(owner_) && is_unanswered(standby_) &&
-         (get_round_interval() < kMaxRoundInterval || !needs_all_reference_probes());
+  return is_unanswered(owner_) && is_unanswered(standby_) &&
+         get_round_interval() < kMaxRoundInterval;
 }
 
 bool FailoverDetector::needs_all_reference_probes() const {

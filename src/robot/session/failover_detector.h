@@ -6,10 +6,12 @@
 
 #include "fleetbrain/time.h"
 #include "proto/robot_control.pb.h"
-#include "protocol/recovery_limit.h"
 #include "support/common/random.h"
 
 namespace fleetbrain {
+
+// The limit of promise P4.
+inline constexpr Duration kRecoveryTimeLimit = 2s;
 
 // Decides when to probe, when to move to the standby, and when to ask the ledger for other brains.
 // Silence counts against a brain only while another brain replies; otherwise the link is down.
@@ -29,19 +31,14 @@ class FailoverDetector {
   // The session's measurements, from which every timeout is derived.
   struct Timing {
     Duration min_round_trip{};
-    Duration round_trip{};             // A high quantile.
-    Duration hold_time{};              // The owner's.
-    Duration min_round_interval{};     // Set by link control.
-    bool limits_early_probes = false;  // P4 needs them on a link that may be busy.
-    bool has_spare_airtime = false;
+    Duration round_trip{};          // A high quantile.
+    Duration hold_time{};           // The owner's.
+    Duration min_round_interval{};  // Set by link control.
     RobotTime failover_deadline;
     RobotTime coverage_end = RobotTime::max();
     // After one more failed request, a failover would be too late to prevent fallback.
     bool is_coverage_critical = true;
     Duration max_hold_time = Duration::max();  // Above it, chunks may not follow each other.
-    // The route is too long to start a detection anew, so in fallback kSuspected outlasts the
-    // owner's replies.
-    bool needs_continuous_probes = false;
   };
 
   explicit FailoverDetector(std::uint64_t random_seed) : random_(random_seed) {}
@@ -56,9 +53,6 @@ class FailoverDetector {
 
   // Probes until the owner replies.
   void suspect_owner(RobotTime now);
-  // The same without a sign of a failure. Under cloud control or with limits_early_probes, it takes
-  // only a few probes.
-  void check_owner(RobotTime now);
   // `is_fragmented` means that the link can lose the request although it delivers every probe.
   void handle_overdue_request(RobotTime now, RobotTime send_time, bool is_fragmented);
   // The owner has replied to a request. `has_failed` means that it could not serve it, for a reason
@@ -67,17 +61,16 @@ class FailoverDetector {
   // The owner or the ledger requests a move.
   void request_handover(RobotTime now, Handover handover);
 
+  // The owner's newest RequestSchedule.trial_count. It outlives the owner, to reach the next one.
+  [[nodiscard]] std::uint32_t get_trial_count() const { return trial_count_; }
   [[nodiscard]] State get_state() const { return state_; }
-  // Neither a request nor a probe has timed out since check_owner.
-  [[nodiscard]] bool is_routine_check() const {
-    return is_routine_check_ && owner_.timeout_count == 0;
-  }
 
   [[nodiscard]] RobotTime get_next_round_time() const;
   // Returns the number of the new round of probes, each of which carries get_offered_load().
   std::uint32_t start_round(RobotTime now);
-  // In the newest round.
-  [[nodiscard]] bool should_probe_owner() const;
+  [[nodiscard]] bool should_probe_owner() const {
+    return state_ == State::kSuspected || state_ == State::kLeaving;
+  }
   // Neither owner nor standby replies: only a third brain can show whether the link works.
   [[nodiscard]] bool needs_reference_probe() const;
   // That third brain does not reply either.
@@ -90,13 +83,9 @@ class FailoverDetector {
   // A third brain has replied, so the link works.
   void handle_other_reply();
 
-  [[nodiscard]] bool has_round_trip_outlier() const {
-    return timing_.round_trip - timing_.min_round_trip > kMaxRecoveryStep * 3 / 2;
-  }
   // Several probes of the brain have timed out.
   [[nodiscard]] bool is_owner_silent() const { return is_silent(owner_); }
   [[nodiscard]] bool is_standby_silent() const { return is_silent(standby_); }
-  [[nodiscard]] bool has_owner_failed() const { return has_failed(owner_); }
   // The ledger should replace the brain.
   [[nodiscard]] bool is_owner_unusable() const;
   [[nodiscard]] bool is_standby_unusable() const;
@@ -110,7 +99,6 @@ class FailoverDetector {
     std::uint32_t missed_round = 0;  // The newest of them.
     RobotTime first_missed_time;
     bool can_serve = true;
-    bool has_replied = false;  // And the probes continue.
   };
   // What the owner's replies to requests have shown.
   struct Service {
@@ -125,19 +113,9 @@ class FailoverDetector {
   };
 
   void enter_state(RobotTime now, State state);
-  // The owner has answered a message that was sent at `send_time`.
-  void clear_owner_evidence(RobotTime now, RobotTime send_time);
   // False for a round of an earlier state.
   [[nodiscard]] bool is_current_round(std::uint32_t round) const {
     return round >= first_round_ && round <= round_;
-  }
-  [[nodiscard]] bool is_owner_suspected() const {
-    return state_ == State::kSuspected || state_ == State::kLeaving;
-  }
-  // The rounds for each one that probes the owner too.
-  [[nodiscard]] std::uint32_t get_standby_round_count() const;
-  [[nodiscard]] bool is_owner_answering() const {
-    return state_ == State::kServed || (owner_.has_replied && owner_.timeout_count == 0);
   }
   void record_missed_round(Peer& peer);
   // The number of consecutive losses that the link's loss rate does not explain.
@@ -150,12 +128,12 @@ class FailoverDetector {
   [[nodiscard]] Duration get_round_interval() const;
 
   State state_ = State::kServed;
-  bool is_routine_check_ = false;
   Timing timing_;
   Peer owner_;
   Peer standby_;
   Service service_;
   double loss_rate_ = 0;  // Of requests or their replies. A property of the link.
+  std::uint32_t trial_count_ = 0;
 
   std::uint32_t round_ = 0;
   std::uint32_t first_round_ = 0;  // Of the current or, in kServed, the previous state.

@@ -55,11 +55,6 @@ GrantManager::Change GrantManager::accept_grants(const proto::Grant& active_gran
   return change;
 }
 
-GrantManager::Change GrantManager::fail_over() {
-  activate_grant(*standby_);
-  return Change::kNewOwnerAfterFailover;
-}
-
 // A probe id is boot_count << 32 | round << 1 | is_for_standby. The last bit tells the two replies
 // apart when both grants name one brain.
 bool GrantManager::send_due_probes(RobotTime now, Duration round_trip,
@@ -72,7 +67,7 @@ bool GrantManager::send_due_probes(RobotTime now, Duration round_trip,
   proto::Probe& probe = *message.mutable_probe();
   probe.set_probe_id(make_plan_sequence(boot_count_, round << 1).value);
   probe.set_send_time_ns(to_nanoseconds(now));
-  probe.set_awaited_sequence(message_sender_.get_link().is_full() ? 0 : awaited_sequence.value);
+  probe.set_awaited_sequence(awaited_sequence.value);
   if (active_ && detector_.should_probe_owner()) {
     message_sender_.send_message(now, active_->endpoint, message, round_trip);
   }

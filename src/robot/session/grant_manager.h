@@ -40,8 +40,6 @@ class GrantManager {
   // Ignores a grant that is absent, malformed, of another boot, or not newer than the held ones.
   Change accept_grants(const proto::Grant& active_grant, const proto::Grant& standby_grant);
 
-  // Requires a standby grant.
-  Change fail_over();
   Change handle_probe_reply(RobotTime now, const proto::ProbeReply& reply);
   // Returns true if it started a round.
   bool send_due_probes(RobotTime now, Duration round_trip, PlanSequence awaited_sequence);

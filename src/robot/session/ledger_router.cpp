@@ -59,10 +59,7 @@ void LedgerRouter::change_route(RobotTime now, SessionState session_state) {
   } else {
     alternate_route_ = seeds_.select_call_target();
   }
-  // The first round trip precedes the queue that a site's power-on builds.
-  if (is_first_call) {
-    send_probe(now, *alternate_route_);
-  } else if (session_state != SessionState::kCloud || !is_owner_reachable()) {
+  if (!is_first_call && (session_state != SessionState::kCloud || !is_owner_reachable())) {
     probe_seeds(now);
   }
 }
@@ -86,23 +83,14 @@ void LedgerRouter::record_reply(RobotTime now, const Endpoint& source) {
 
 void LedgerRouter::send_probe(RobotTime now, const Endpoint& endpoint) {
   proto::UplinkMessage message;
-  // Round 0 is none of the FailoverDetector's.
-  message.mutable_probe()->set_probe_id(
-      make_plan_sequence(context_.leases.get_boot_count(), 0).value);
-  // The reply measures the link during the boot or a stall, or corrects an outlier. Other samples
-  // would hide the queue that robots build when they return together.
-  if (!context_.leases.get_active_grant() || context_.message_sender.get_link().is_stalled(now) ||
-      context_.leases.get_detector().has_round_trip_outlier()) {
-    message.mutable_probe()->set_send_time_ns(to_nanoseconds(now));
-  }
+  message.mutable_probe();  // The id 0 belongs to no round of the FailoverDetector.
   context_.message_sender.send_message(now, endpoint, message, SeedSelector::kMinProbeInterval);
 }
 
 bool LedgerRouter::probe_seeds(RobotTime now) {
   const LinkController& link = context_.message_sender.get_link();
-  const std::size_t count = link.get_max_seed_probe_count();
   const std::vector<Endpoint> targets = seeds_.select_probe_targets(
-      now, link.get_min_probe_interval() * static_cast<int>(count) / 4, count);
+      now, (link.is_stalled(now) ? 4 : 2) * link.get_min_probe_interval());
   for (const Endpoint& endpoint : targets) {
     send_probe(now, endpoint);
   }
@@ -110,15 +98,8 @@ bool LedgerRouter::probe_seeds(RobotTime now) {
 }
 
 void LedgerRouter::probe_reference_brains(RobotTime now) {
-  std::vector<Endpoint> silent_endpoints;
-  for (const auto* grant :
-       {&context_.leases.get_active_grant(), &context_.leases.get_standby_grant()}) {
-    if (*grant) {
-      seeds_.record_silence(silent_endpoints.emplace_back((*grant)->endpoint));
-    }
-  }
   if (!context_.leases.get_detector().needs_all_reference_probes() || !probe_seeds(now)) {
-    send_probe(now, seeds_.select_reference_brain(now, silent_endpoints));
+    send_probe(now, seeds_.get_reference_brain());
   }
 }
 

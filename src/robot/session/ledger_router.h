@@ -21,9 +21,6 @@ class LedgerRouter {
                  SessionState session_state);
   // `source` has relayed the ledger's reply to a call.
   void record_reply(RobotTime now, const Endpoint& source);
-  [[nodiscard]] bool has_recent_reply(RobotTime now, const Endpoint& endpoint) const {
-    return seeds_.has_recent_reply(now, endpoint);
-  }
   // Sends the next call to the owner, and forgets the unanswered calls.
   void reset_route();
   // Sends the next call by another route if a call is unanswered.

@@ -6,7 +6,6 @@
 #include "protocol/boot_nonce.h"
 #include "protocol/sync_delays.h"
 #include "support/common/bytes.h"
-#include "support/common/default_name.h"
 #include "support/common/labels.h"
 
 namespace fleetbrain {
@@ -81,8 +80,7 @@ LedgerSession::LedgerSession(const SessionContext& context, ChunkSession& chunks
       secure_random_(secure_random),
       random_(secure_random.draw_integer()),
       router_(context, SeedSelector(std::move(seed_endpoints), random_())) {
-  // A wrong guess costs a round trip.
-  start_boot({}, BootCount{journal.get_coverage().get_record().last_boot_count()});
+  start_boot({}, {});
 }
 
 // Each expected boot count has its own nonce, so that a delayed reply to an earlier request cannot
@@ -105,18 +103,14 @@ void LedgerSession::schedule_call(RobotTime time, Duration max_deferral) {
 }
 
 RobotTime LedgerSession::get_call_time(bool shares_access) const {
-  const LinkController& link = context_.message_sender.get_link();
-  const Duration min_interval =
-      link.get_min_call_interval(has_pending_work() || !context_.leases.get_standby_grant());
-  const RobotTime time =
-      std::max(next_call_time_, call_time_ + min_interval * (shares_access ? 3 : 4) / 4);
   if (!unanswered_call_time_) {
-    return shares_access ? time : std::max(time, next_call_time_ + max_deferral_);
+    return shares_access ? next_call_time_ : next_call_time_ + max_deferral_;
   }
   // On a congested or silent link, a retry is as rare as a probe, and travels with one.
-  const Duration interval = std::min(link.get_min_probe_interval(),
+  const Duration interval = std::min(context_.message_sender.get_link().get_min_probe_interval(),
                                      is_booting() ? kMaxUrgentRetryInterval : kMaxRetryInterval);
-  return std::max(time, *unanswered_call_time_ + (shares_access ? interval / 2 : interval * 5 / 4));
+  return std::max(next_call_time_,
+                  *unanswered_call_time_ + (shares_access ? interval / 2 : interval * 5 / 4));
 }
 
 void LedgerSession::stop_boot() {
@@ -147,13 +141,6 @@ void LedgerSession::handle_boot_reply(RobotTime now, const Endpoint& source,
   }
   router_.record_reply(now, source);
   const BootCount boot_count{reply.boot_count()};
-  boot_refusal_ = reply.accepted() && decode_default_name(reply.pool()) != context_.options.pool
-                      ? "the site's leader runs a release before 0.3.0, which has no pools"
-                      : reply.refusal();
-  if (!boot_refusal_.empty()) {
-    start_boot(now + kSyncInterval, boot_count);
-    return;
-  }
   if (!reply.accepted() && boot_count == expected_boot_count_) {
     return;
   }
@@ -166,7 +153,6 @@ void LedgerSession::handle_boot_reply(RobotTime now, const Endpoint& source,
   journal_.get_coverage().handle_accepted_boot(reply);
   newest_sync_id_ = replied_sync_id_ = make_plan_sequence(boot_count, 0).value;
   leader_term_ = reply.leader_term();
-  context_.attempts.get_model().adopt_version(reply);
   context_.leases.start_boot(boot_count);
   chunks_.handle_lease_change(
       now, context_.leases.accept_grants(reply.active_grant(), reply.standby_grant()));
@@ -193,14 +179,6 @@ void LedgerSession::handle_sync_reply(RobotTime now, const Endpoint& source,
   }
   replied_sync_id_ = reply.sync_id();
   router_.record_reply(now, source);
-  // The ledger has chosen the standby and the robot reaches it, so a probe would only add a round
-  // trip.
-  if (const auto& standby = context_.leases.get_standby_grant();
-      standby && standby->lease.epoch == Epoch{reply.standby_grant().epoch()} &&
-      context_.leases.get_detector().has_owner_failed() &&
-      router_.has_recent_reply(now, standby->endpoint)) {
-    chunks_.handle_lease_change(now, context_.leases.fail_over());
-  }
   // A new leader acts on the rest of a sync only once the sync echoes its term.
   const bool has_new_leader =
       std::exchange(leader_term_, reply.leader_term()) != reply.leader_term();
@@ -216,12 +194,12 @@ void LedgerSession::handle_sync_reply(RobotTime now, const Endpoint& source,
     return;
   } else if (!is_fenced()) {
     // A trial that is running would run again on the standby.
-    if (reply.move_to_standby() && !context_.inputs.is_suspect()) {
+    if (reply.move_to_standby() && context_.leases.get_detector().get_trial_count() == 0) {
       context_.leases.get_detector().request_handover(now,
                                                       proto::RequestSchedule::HANDOVER_IF_CAPACITY);
     }
-    // The ledger withdraws an assignment when a sync declines tasks, and does not count that.
-    context_.attempts.handle_sync_reply(reply, reply.sync_id() > declining_sync_id_);
+    // The reply to a sync that reported an attempt omits its payload.
+    context_.attempts.handle_sync_reply(reply, reply.sync_id() > attempt_sync_id_);
   }
   is_next_call_periodic_ = false;
   if (has_new_leader || (saved_count > 0 && !journal_.get_unsaved_outcomes().empty())) {
@@ -271,23 +249,17 @@ bool LedgerSession::has_pending_work() const {
 
 LedgerSession::ReportedState LedgerSession::collect_state(RobotTime now) const {
   const FailoverDetector& detector = context_.leases.get_detector();
-  // The ledger should move a shed robot before its chunk expires.
-  const bool is_shed = chunks_.get_refusal_reason() == proto::GoLocal::REASON_SHED;
-  SessionState session_state = get_state(now);
-  if (is_shed && session_state == SessionState::kCloud) {
-    session_state = SessionState::kRefused;
-  }
-  const bool may_complain = now >= chunks_.get_complaint_time();
+  const SessionState session_state = get_state(now);
   return {
       .active_epoch = context_.leases.get_active_epoch(),
       .adopted_epoch = context_.shared.adopted_epoch.load(std::memory_order_acquire),
       .attempt_revision = context_.attempts.get_revision(),
       .session_state = session_state,
-      .is_owner_unusable = may_complain && detector.is_owner_unusable(),
-      .is_standby_unusable =
-          may_complain && context_.leases.get_standby_grant() && detector.is_standby_unusable(),
+      .is_owner_unusable = detector.is_owner_unusable(),
+      .is_standby_unusable = context_.leases.get_standby_grant() && detector.is_standby_unusable(),
       .accepts_task = session_state == SessionState::kCloud && !context_.attempts.has_attempt() &&
                       !journal_.has_failed() &&
+                      chunks_.get_refusal_reason() != proto::GoLocal::REASON_SHED &&
                       context_.shared.is_accepting_tasks.load(std::memory_order_relaxed),
   };
 }
@@ -328,7 +300,6 @@ void LedgerSession::handle_timeout(RobotTime now) {
   if (is_booting()) {
     journal_.get_coverage().fill_boot_request(*message.mutable_boot_request());
     message.mutable_boot_request()->set_nonce(boot_nonce_);
-    message.mutable_boot_request()->set_pool(encode_default_name(context_.options.pool));
     message.mutable_boot_request()->set_labels(*make_label_set(context_.options.labels));
     message.mutable_boot_request()->set_expected_boot_count(expected_boot_count_.value);
     journal_.fill_known_membership(*message.mutable_boot_request());
@@ -337,7 +308,7 @@ void LedgerSession::handle_timeout(RobotTime now) {
   }
   is_next_call_periodic_ = false;
   schedule_call(now + draw_retry_interval() + get_batching_delay(message));
-  unanswered_call_time_ = call_time_ = now;
+  unanswered_call_time_ = now;
   router_.send_call(now, message, next_call_time_, get_state(now));
 }
 
@@ -362,8 +333,8 @@ void LedgerSession::encode_sync_request(RobotTime now, proto::SyncRequest& reque
   request.set_access_point(context_.options.access_point);
   context_.message_sender.fill_link_report(now, *request.mutable_link());
   context_.attempts.fill_sync_request(now, request);
-  if (!request.accepts_task()) {
-    declining_sync_id_ = newest_sync_id_;
+  if (request.has_current_attempt()) {
+    attempt_sync_id_ = newest_sync_id_;
   }
   journal_.fill_known_membership(request);
   journal_.get_coverage().fill_sync_request(request);
@@ -381,9 +352,9 @@ void LedgerSession::encode_sync_request(RobotTime now, proto::SyncRequest& reque
 }
 
 Duration LedgerSession::draw_retry_interval() {
-  const bool is_urgent = is_booting() || reported_state_.is_owner_unusable ||
-                         reported_state_.session_state == SessionState::kBooting;
-  const Duration max_interval = is_urgent ? kMaxUrgentRetryInterval : kMaxRetryInterval;
+  const Duration max_interval = is_booting() || reported_state_.is_owner_unusable
+                                    ? kMaxUrgentRetryInterval
+                                    : kMaxRetryInterval;
   const Duration first_interval = std::max(2 * chunks_.get_round_trip(), kMinRetryInterval);
   const Duration interval = advance_backoff(first_interval, max_interval, retry_count_);
   return scale_duration(interval, random_.draw_uniform(1 - kJitter, 1 + kJitter));

@@ -24,8 +24,6 @@ class LedgerSession {
     return get_call_time(/*shares_access=*/false);
   }
   [[nodiscard]] SessionState get_state(RobotTime now) const;
-  // Why the ledger refuses the robot's pool, or an empty string.
-  [[nodiscard]] const std::string& get_boot_refusal() const { return boot_refusal_; }
   LedgerRouter& get_router() { return router_; }
 
  private:
@@ -63,18 +61,16 @@ class LedgerSession {
   LedgerRouter router_;
 
   std::string boot_nonce_;  // Empty unless a boot request is in progress.
-  std::string boot_refusal_;
   BootCount expected_boot_count_;
   std::uint64_t newest_sync_id_ = 0;
   std::uint64_t replied_sync_id_ = 0;
-  std::uint64_t declining_sync_id_ = 0;  // Of the newest sync without accepts_task.
+  std::uint64_t attempt_sync_id_ = 0;  // Of the newest sync that reported an open attempt.
   std::uint64_t leader_term_ = 0;
   ReportedState reported_state_;
 
   RobotTime next_call_time_;
   Duration max_deferral_{};  // For which the call then waits for another message of the robot.
   std::optional<RobotTime> unanswered_call_time_;  // Set if the next call is a retry.
-  RobotTime call_time_ = RobotTime::min();         // Of the newest call.
   bool has_started_ = false;
   bool is_next_call_periodic_ = false;
   int retry_count_ = 0;         // Since the last change or progress.

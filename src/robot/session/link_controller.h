@@ -1,6 +1,5 @@
 #pragma once
 
-#include "protocol/recovery_limit.h"
 #include "robot/session/link_demand.h"
 #include "robot/session/link_monitor.h"
 #include "support/common/random.h"
@@ -24,30 +23,17 @@ class LinkController {
   [[nodiscard]] std::size_t get_observation_budget(Activity activity) const {
     return demand_.get_observation_budget(get_level(), activity, get_max_bytes());
   }
-  [[nodiscard]] Duration get_base_delay() const { return monitor_.get_base_delay(); }
   [[nodiscard]] Duration get_boot_delay() const { return boot_delay_; }
   // It applies to retries and other extra requests too.
   [[nodiscard]] RobotTime get_earliest_request_time(Activity activity) const;
-  // While either is true, the robot sends probes instead of requests. Any reply ends the first, and
-  // a prompt one the second.
-  [[nodiscard]] bool may_be_collapsed() const;
+  // If true, the robot sends probes instead of requests. A prompt reply ends that.
   [[nodiscard]] bool is_stalled(RobotTime now) const;
   // The time that a reply may spend in a queue that the round trips do not show yet.
   [[nodiscard]] Duration get_queueing_allowance() const;
   // It applies as far as the coverage allows.
   [[nodiscard]] Duration get_min_start_delay(Activity activity) const;
-  // From a reply's timeout to the first probe. It applies as far as the coverage allows.
-  [[nodiscard]] Duration get_probe_delay() const;
   // More frequent probes would only lengthen the queue.
   [[nodiscard]] Duration get_min_probe_interval() const;
-  // Of the seed brains that one round may probe.
-  [[nodiscard]] std::size_t get_max_seed_probe_count() const;
-  // Between ledger calls; 0 for no limit.
-  [[nodiscard]] Duration get_min_call_interval(bool is_urgent) const;
-  // If true, a missing reply is more likely to be queued than lost.
-  [[nodiscard]] bool is_full() const { return is_saturated() || may_be_collapsed(); }
-  // The link has a queue far above the target.
-  [[nodiscard]] bool is_congested() const;
   [[nodiscard]] bool has_spare_airtime() const { return level_ <= 0; }
 
   // Of the next chunk, and of its request unless that is fragmented. `is_loss_costly` means that a
@@ -67,24 +53,14 @@ class LinkController {
                       const proto::ChunkRequest& request);
   void record_delay(RobotTime now, Duration delay);
   void handle_sample(RobotTime now, Duration queueing_delay);
-  void update_base_delay(RobotTime now, Duration delay);
   // Returns the speed at which the level falls, in units per second.
   double update_recovery(Duration elapsed, Duration target);
-  [[nodiscard]] bool has_steady_delay() const;
-  [[nodiscard]] double get_max_queue_level() const;
   void change_level(double change);
   [[nodiscard]] double get_level() const;
   [[nodiscard]] Duration predict_delay() const;
-  [[nodiscard]] bool can_yield_size() const {
-    return monitor_.is_request_large() && level_ < demand_.get_min_size_level();
-  }
-  [[nodiscard]] bool has_standing_queue() const;
-  [[nodiscard]] bool is_saturated() const;
+  [[nodiscard]] bool is_busy() const;
+  [[nodiscard]] bool is_congested() const;
   [[nodiscard]] Duration compute_target_delay() const;
-  // Bounds the time that a request spends on pacing, or reserves for a queue.
-  [[nodiscard]] Duration get_max_link_delay() const {
-    return std::min(horizon_ / 4, kMaxRecoveryStep);
-  }
   [[nodiscard]] double get_max_bytes() const;
 
   LinkMonitor monitor_;
@@ -92,36 +68,25 @@ class LinkController {
   Duration horizon_;
   Random random_;
   Duration boot_delay_;
-  Duration first_request_delay_;  // From the first message.
-  double level_;                  // The integral term.
+  double level_;  // The integral term.
   double proportional_level_ = 0;
   double recovery_progress_ = 1;  // At most 1. The recovery starts above 0.
+  double idle_fraction_ = 0;      // 1 while the robot is idle; it decays after an activation.
   double period_factor_ = 1;      // Drawn for each request.
-  double call_factor_ = 1;        // Drawn for each ledger call.
   Duration newest_delay_{};
-  Duration confirmed_delay_{};  // The lower of the two newest samples.
+  Duration standing_delay_{};  // The lower of the two newest samples.
   Duration mean_delay_{};
   Duration peak_delay_{};
-  // It is longer for large, infrequent requests, which start and return within a part of a period.
-  Duration min_surge_delay_;
   Duration surge_delay_;  // Expected from the robots that power on or return with this one.
   std::optional<RobotTime> start_time_;
   std::optional<RobotTime> sample_time_;  // Of the newest reply to a request.
   std::optional<RobotTime> stall_time_;
   RobotTime window_time_;  // The start of the monitor's current window.
-  // The delay's last change, and the lowest level_ and the samples since.
-  Duration steady_delay_{};
-  RobotTime steady_time_;
-  double steady_level_ = 0;
-  int steady_count_ = 0;
-  double unqueued_level_ = 0;  // level_ at the newest sample without a long or standing delay.
-  RobotTime delay_time_;       // Of newest_delay_.
+  double window_level_;    // The lowest level_ since then, or since a loss.
   std::optional<RobotTime>
       probe_time_;          // Of the first probe or boot call since any brain's newest message.
   Duration silent_time_{};  // From then to the newest probe.
   Activity activity_ = Activity::kIdle;  // Of the newest request.
-  std::uint64_t epoch_ = 0;              // Of the newest request.
-  bool is_reply_delayed_ = false;        // The newest, to a request.
   bool has_limits_ = false;              // An owner has stated the minimum rates.
 };
 

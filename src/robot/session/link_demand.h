@@ -14,8 +14,7 @@ inline constexpr std::size_t kLargeRequestBytes = 3500;
 //   Level                      What falls
 //   up to 0                    nothing
 //   to kIdleLevel              an idle robot's rate and size, to their minimum
-//   to get_min_size_level()    an active robot's size, to its minimum
-//   to get_full_rate_level()   nothing
+//   to get_full_rate_level()   an active robot's size, to its minimum; then nothing for one unit
 //   to get_min_rate_level()    an active robot's rate, to its minimum
 //   to get_shedding_level()    nothing
 //   to get_max_level()         an idle robot's rate below its minimum, and then an active robot's
@@ -42,9 +41,8 @@ class LinkDemand {
 
   // Whether the level determines the airtime of large requests of active robots.
   [[nodiscard]] bool limits_large_requests(double level) const;
-  [[nodiscard]] double get_min_size_level() const { return kIdleLevel + size_range_; }
   [[nodiscard]] double get_full_rate_level() const {
-    return get_min_size_level() + std::min(size_range_, 1.0);
+    return kIdleLevel + size_range_ + std::min(size_range_, 1.0);
   }
   [[nodiscard]] double get_min_rate_level() const { return get_full_rate_level() + rate_range_; }
   [[nodiscard]] double get_shedding_level() const { return get_min_rate_level() + 1; }

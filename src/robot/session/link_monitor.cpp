@@ -48,11 +48,6 @@ void LinkMonitor::update_loss_rate(const Request& request) {
   if (request.reply_count == 0 && !request.is_missing) {
     return;
   }
-  losses_ = (losses_ << 1).set(0, request.reply_count == 0 || request.is_repaired);
-  // Copies do not help against a queue's losses.
-  if (std::ranges::max(round_trips_) - get_base_delay() > kMaxJitterSpread + 8 * jitter_) {
-    return;
-  }
   // A single reply is also missing if its request was lost, so it stands for two packets.
   const double missing_count = std::max(request.expected_reply_count - request.reply_count, 0);
   loss_rate_ += (missing_count / std::max<int>(request.expected_reply_count, 2) - loss_rate_) /
@@ -82,9 +77,6 @@ std::optional<Duration> LinkMonitor::record_reply(RobotTime now, std::uint64_t s
   round_trip -= std::clamp(Duration{schedule.hold_time_ns()}, 0ns, round_trip);
   const Duration transfer_time =
       std::min<Duration>(1us * schedule.reassembly_time_us(), round_trip);
-  request->is_repaired =
-      transfer_time > std::max({kMaxJitterSpread, round_trip / 4,
-                                from_seconds(2 * seconds_per_byte_ * request->byte_count)});
   // It rises slowly, because a repaired request takes a further round trip.
   const double seconds_per_byte = to_seconds(transfer_time) / request->byte_count;
   seconds_per_byte_ =
@@ -116,15 +108,13 @@ std::optional<Duration> LinkMonitor::record_probe_reply(RobotTime now, const End
   if (std::exchange(probe_time_, send_time) == send_time) {
     return std::nullopt;
   }
-  const Duration round_trip = now - send_time;
-  push_newest(round_trips_, round_trip);
+  round_trip_ = now - send_time;
   // The first requests may all meet a queue. Later probes may be a nearer standby's.
   if (requests_[0].sequence == 0 || source == owner_) {
-    min_round_trips_[0] = std::min(min_round_trips_[0], round_trip + kProbeSlack);
-    excess_delay_ = std::max(round_trip - std::ranges::min(min_round_trips_), 0ns);
+    min_round_trips_[0] = std::min(min_round_trips_[0], round_trip_ + kProbeSlack);
   }
   // A probe has no copies, and so more jitter than a request.
-  return std::max(round_trip - std::ranges::min(min_round_trips_) - 4 * jitter_, 0ns);
+  return std::max(round_trip_ - std::ranges::min(min_round_trips_) - 4 * jitter_, 0ns);
 }
 
 void LinkMonitor::record_arrival(std::uint64_t sequence) {
@@ -151,7 +141,7 @@ void LinkMonitor::update_jitter(std::uint32_t transit_time_us) {
     }
     // A queue that comes or goes must not count as jitter, so the mean rises slowly and falls fast.
     const Duration sample =
-        std::min(std::chrono::abs(changes_[0]), sample_count_ > 1 ? limit : round_trips_[0]);
+        std::min(std::chrono::abs(changes_[0]), sample_count_ > 1 ? limit : round_trip_);
     sample_count_ = std::min(sample_count_ + 1, kMeanSampleCount);
     jitter_ = std::min(
         {jitter_ + (sample - jitter_) / sample_count_, 3 * std::max(-low, high), max_jitter_});
@@ -159,27 +149,16 @@ void LinkMonitor::update_jitter(std::uint32_t transit_time_us) {
 }
 
 Duration LinkMonitor::subtract_base_delay(Duration round_trip) {
-  const bool has_queue = excess_delay_ > 2 * kProbeSlack + 4 * jitter_ || has_heavy_loss();
-  push_newest(round_trips_, round_trip);
-  // A new owner can be further away. Behind a queue, each failover would add a part of its delay.
-  if (std::exchange(is_owner_new_, false) && !has_queue) {
+  round_trip_ = round_trip;
+  // A new owner can be further away. Its first reply is assumed to have met the same queue.
+  if (std::exchange(is_owner_new_, false)) {
     const Duration base_delay =
         std::max(round_trip - excess_delay_ - 4 * jitter_, std::ranges::min(min_round_trips_));
     min_round_trips_.fill(base_delay);
   }
   min_round_trips_[0] = std::min(min_round_trips_[0], round_trip);
   excess_delay_ = std::max(round_trip - std::ranges::min(min_round_trips_), 0ns);
-  // A queue that has drained leaves no jitter.
-  jitter_ =
-      std::min(jitter_, kProbeSlack + 2 * (std::ranges::max(round_trips_) - get_base_delay()));
   return excess_delay_;
-}
-
-// A full queue delays all packets alike, whatever the jitter has been.
-Duration LinkMonitor::get_standing_delay() const {
-  const auto [low, high] = std::ranges::minmax(round_trips_);
-  const Duration spread = has_jitter() ? std::min(2 * jitter_, high - low) : high - low;
-  return std::max(low - get_base_delay() - 2 * spread, 0ns);
 }
 
 bool LinkMonitor::is_request_fragmented() const {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <array>
-#include <bitset>
 #include <limits>
 #include <optional>
 
@@ -28,22 +27,15 @@ class LinkMonitor {
                                              const proto::ProbeReply& reply);
   // The base delay is the minimum round trip in the current window and the previous one.
   void start_window();
-  void reset_base_delay() { min_round_trips_.fill(round_trips_[0]); }
 
   // 0 while it is unknown.
   [[nodiscard]] Duration get_base_delay() const {
-    return std::min({min_round_trips_[0], min_round_trips_[1], round_trips_[0]});
+    return std::min({min_round_trips_[0], min_round_trips_[1], round_trip_});
   }
   // Between the newest answered request and its predecessor.
   [[nodiscard]] Duration get_request_interval() const { return request_interval_; }
   // The newest, without the hold time and the transfer time.
-  [[nodiscard]] Duration get_round_trip() const { return round_trips_[0]; }
-  // The part of the newest round trips that neither the base delay nor their jitter explains.
-  [[nodiscard]] Duration get_standing_delay() const;
-  // Over the base delay, of the shorter of the two newest round trips.
-  [[nodiscard]] Duration get_recent_delay() const {
-    return std::min(round_trips_[0], round_trips_[1]) - get_base_delay();
-  }
+  [[nodiscard]] Duration get_round_trip() const { return round_trip_; }
   // The mean change of the uplink's delay between requests.
   [[nodiscard]] Duration get_jitter() const { return jitter_; }
   [[nodiscard]] bool has_jitter() const { return sample_count_ > 2; }
@@ -53,12 +45,6 @@ class LinkMonitor {
   }
   // Of packets.
   [[nodiscard]] double get_loss_rate() const { return loss_rate_; }
-  [[nodiscard]] bool has_recent_loss() const {
-    return losses_.any() || consecutive_loss_count_ > 0;
-  }
-  [[nodiscard]] bool has_heavy_loss() const {
-    return (losses_ << 8).count() + consecutive_loss_count_ > 1;
-  }
   // The requests that have followed a missing one since the owner last received any.
   [[nodiscard]] int get_consecutive_loss_count() const { return consecutive_loss_count_; }
   // Of the newest request.
@@ -76,8 +62,7 @@ class LinkMonitor {
     std::uint32_t byte_count = 0;
     std::uint8_t expected_reply_count = 0;
     std::uint8_t reply_count = 0;
-    bool is_repaired = false;  // Its transfer took so long that a fragment was resent.
-    bool is_missing = false;   // The reply to a later message has overtaken its own.
+    bool is_missing = false;  // The reply to a later message has overtaken its own.
   };
 
   void record_arrival(std::uint64_t sequence);
@@ -91,8 +76,8 @@ class LinkMonitor {
   RobotTime probe_time_;                // Of the newest answered probe.
   std::uint64_t arrived_sequence_ = 0;  // The newest that the owner is known to have received.
   std::array<Duration, 2> min_round_trips_{1h, 1h};  // Newest first.
-  Duration excess_delay_{};                // Of the newest round trip over the base delay.
-  std::array<Duration, 4> round_trips_{};  // Newest first.
+  Duration excess_delay_{};  // Of the newest round trip over the base delay.
+  Duration round_trip_{};
   Duration request_interval_{};
   bool is_owner_new_ = false;
   std::optional<std::uint32_t> transit_time_us_;  // On two clocks, modulo 2^32.
@@ -102,8 +87,6 @@ class LinkMonitor {
   double seconds_per_byte_ = 0;
   double loss_rate_ = 0.001;
   int consecutive_loss_count_ = 0;
-  // Bit 0 is set if the newest request was lost or repaired. One loss is assumed at the start.
-  std::bitset<16> losses_ = 1;
 };
 
 }  // namespace fleetbrain

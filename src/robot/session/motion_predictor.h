@@ -22,8 +22,7 @@ class MotionPredictor {
  private:
   // Sets the limiter's target from the chunk that runs at `time`, if there is one.
   const Chunk* sample_chunk(const ChunkHeader& request, RobotTime time);
-  // Appends the initial state, and that of each simulated tick, to `ticks`.
-  void advance_time(const ChunkHeader& request, RobotTime end_time, MotionPlan* ticks = nullptr);
+  void advance_time(const ChunkHeader& request, RobotTime end_time);
 
   const RobotOptions& options_;
   const ChunkPool& chunks_;
@@ -33,7 +32,6 @@ class MotionPredictor {
   ChunkSelector selector_;
   RobotTime time_;
   bool may_close_gripper_ = false;  // At the snapshot.
-  bool is_permit_spent_ = false;
   bool is_holding_item_ = false;
   bool is_following_chunk_ = false;
 };

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "protocol/recovery_limit.h"
-
 namespace fleetbrain {
 namespace {
 
@@ -12,13 +10,12 @@ constexpr Duration kSampleLifetime = 30s;
 // Each estimate exceeds the samples of the last kRecentTime by at most this much for each of its
 // jitter counts, so a disturbance that has ended cannot delay the recovery.
 constexpr Duration kRecentTime = 500ms;
-constexpr Duration kMaxJitter = 24ms;
+constexpr Duration kMaxJitter = 30ms;
 // Assumed for each sample that the window lacks.
-constexpr Duration kInitialJitter = 2400us;
+constexpr Duration kInitialJitter = 3ms;
 // Mean jitters above the mean round trip. For an exponential tail, n of them leave exp(-n - 1).
-// Copies halve the mean jitter, but the tail of a packet whose copy is lost stays as it was.
 constexpr double kLikelyJitterCount = 4;
-constexpr double kSafeJitterCount = 9;
+constexpr double kSafeJitterCount = 8;
 // Covers late timers and thread wake-ups, which are too rare for a window of samples.
 constexpr Duration kSchedulingSlack = 3ms;
 
@@ -26,7 +23,7 @@ constexpr Duration kSchedulingSlack = 3ms;
 
 // The jitter is the mean difference between consecutive samples. Unlike a deviation from the mean,
 // it does not grow with a queue or with a change of the path.
-void PathEstimator::add_sample(RobotTime now, Duration round_trip, bool is_in_fallback) {
+void PathEstimator::add_sample(RobotTime now, Duration round_trip) {
   // One sample can measure a pause of the process, so a large rise needs a second one.
   const Duration previous = std::exchange(measured_round_trip_, round_trip);
   if (has_sample()) {
@@ -54,9 +51,6 @@ void PathEstimator::add_sample(RobotTime now, Duration round_trip, bool is_in_fa
   }
   const Duration jitter = total_difference / std::max<std::int64_t>(count - 1, 1) +
                           kInitialJitter * (std::ssize(samples_) - count) / std::ssize(samples_);
-  if (is_in_fallback) {
-    recent_maximum = std::min(recent_maximum, std::max(round_trip, kMaxRecoveryStep));
-  }
   const auto estimate = [&](double jitter_count) {
     return std::clamp(total / count + scale_duration(jitter, jitter_count),
                       round_trip + std::min(jitter, kMaxJitter),

@@ -9,9 +9,7 @@ namespace fleetbrain {
 // Estimates the link's part of a start delay from recent round trips. It outlives the owner.
 class PathEstimator {
  public:
-  // `is_in_fallback` means that an overestimate prolongs a fallback. Earlier samples then count as
-  // at most kMaxRecoveryStep.
-  void add_sample(RobotTime now, Duration round_trip, bool is_in_fallback = false);
+  void add_sample(RobotTime now, Duration round_trip);
 
   [[nodiscard]] bool has_sample() const { return sample_count_ > 0; }
   // Each is 0 without a sample. A few percent of the round trips exceed the likely one, and fewer

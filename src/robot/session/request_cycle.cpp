@@ -2,19 +2,19 @@
 
 #include <utility>
 
-#include "protocol/recovery_limit.h"
-
 namespace fleetbrain {
 namespace {
 
 // Of the nominal period. Bounds the rate of extra requests, as under continuous scene changes.
 constexpr double kMinGapFraction = 0.15;
+// Allows several retries within the 2 s of P4, at any rate.
+constexpr Duration kMaxRetryGap = 250ms;
 
 }  // namespace
 
 RequestCycle::RequestCycle(Duration nominal_period, Duration horizon)
     : horizon_(horizon),
-      min_gap_(scale_duration(std::min(nominal_period, kMaxRecoveryStep), kMinGapFraction)),
+      min_gap_(scale_duration(std::min(nominal_period, kMaxRetryGap), kMinGapFraction)),
       retry_gap_(min_gap_),
       period_(nominal_period) {}
 
@@ -51,7 +51,7 @@ void RequestCycle::schedule_extra_request() {
 void RequestCycle::schedule_retry() {
   if (extra_time_ == RobotTime::max()) {
     extra_time_ = previous_time_ + retry_gap_;
-    retry_gap_ = std::min(2 * retry_gap_, kMaxRecoveryStep);
+    retry_gap_ = std::min(2 * retry_gap_, kMaxRetryGap);
   }
 }
 
@@ -60,7 +60,7 @@ PlanSequence RequestCycle::add_request(const PendingRequest& request) {
   std::erase_if(requests_, [&](const PendingRequest& other) {
     const bool is_expired =
         other.header.observation_time + horizon_ < request.header.observation_time;
-    expired_sequence = is_expired && !other.is_refused ? other.header.sequence : expired_sequence;
+    expired_sequence = is_expired ? other.header.sequence : expired_sequence;
     return is_expired;
   });
   requests_.push_back(request);
@@ -70,16 +70,12 @@ PlanSequence RequestCycle::add_request(const PendingRequest& request) {
 
 std::optional<PendingRequest> RequestCycle::claim_request(PlanSequence sequence,
                                                           const Lease& claimed_lease,
-                                                          Epoch adopted_epoch, bool is_refusal) {
+                                                          Epoch adopted_epoch) {
   const auto iterator = std::ranges::find_if(
       requests_, [&](const PendingRequest& entry) { return entry.header.sequence == sequence; });
   if (iterator == requests_.end() ||
       !is_reply_authorized(claimed_lease, iterator->header.lease, adopted_epoch)) {
     return std::nullopt;
-  }
-  if (is_refusal) {
-    iterator->overdue_time = RobotTime::max();
-    return std::exchange(iterator->is_refused, true) ? std::nullopt : std::optional(*iterator);
   }
   const PendingRequest request = *iterator;
   requests_.erase(iterator);
@@ -104,17 +100,9 @@ void RequestCycle::cancel_timeouts(PlanSequence sequence) {
   }
 }
 
-void RequestCycle::cancel_lost_requests(RobotTime time, PlanSequence pending_sequence) {
-  for (PendingRequest& request : requests_) {
-    if (request.header.observation_time < time && request.header.sequence > pending_sequence) {
-      request.overdue_time = RobotTime::max();
-    }
-  }
-}
-
 bool RequestCycle::restart_timeout(PlanSequence sequence, RobotTime overdue_time) {
   for (PendingRequest& request : requests_) {
-    if (request.header.sequence == sequence && !request.is_refused) {
+    if (request.header.sequence == sequence) {
       request.overdue_time =
           request.overdue_time == RobotTime::max() ? overdue_time : request.overdue_time;
       return true;

@@ -13,7 +13,6 @@ struct PendingRequest {
   ChunkHeader header;  // Its start_time is the earliest one.
   Activity activity = Activity::kIdle;
   RobotTime overdue_time;  // RobotTime::max() once the robot no longer awaits the reply.
-  bool is_refused = false;
 };
 
 // Decides when the next chunk request is sent, and records those that have no reply yet.
@@ -51,16 +50,14 @@ class RequestCycle {
   [[nodiscard]] PlanSequence get_newest_sequence() const { return newest_sequence_; }
   // Returns the highest sequence that has now expired without a reply, or 0.
   PlanSequence add_request(const PendingRequest& request);
-  // Returns the request that a reply refers to, unless the reply is unexpected or unauthorized. A
-  // chunk can follow a refusal, from a second copy of the owner.
+  // Removes and returns the request that a reply refers to, unless the reply is unexpected or
+  // unauthorized.
   std::optional<PendingRequest> claim_request(PlanSequence sequence, const Lease& claimed_lease,
-                                              Epoch adopted_epoch, bool is_refusal);
+                                              Epoch adopted_epoch);
   // Returns the send time of a request whose overdue_time has passed. It can still be claimed.
   std::optional<RobotTime> poll_overdue_request(RobotTime now);
   // No request up to `sequence` will be reported as overdue.
   void cancel_timeouts(PlanSequence sequence);
-  // The same for each request that was sent before `time`, and after `pending_sequence`.
-  void cancel_lost_requests(RobotTime time, PlanSequence pending_sequence);
   // Returns false if that request has had its reply.
   bool restart_timeout(PlanSequence sequence, RobotTime overdue_time);
   [[nodiscard]] RobotTime get_next_overdue_time() const;

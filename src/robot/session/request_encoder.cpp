@@ -3,10 +3,7 @@
 #include <algorithm>
 
 #include "protocol/conversion.h"
-#include "protocol/pool_joints.h"
-#include "protocol/recovery_limit.h"
 #include "support/common/check.h"
-#include "support/common/default_name.h"
 
 namespace fleetbrain {
 namespace {
@@ -21,28 +18,7 @@ constexpr Duration kSensorCheckInterval = 1s;
 RequestEncoder::RequestEncoder(const SessionContext& context, ChunkPublisher& publisher)
     : context_(context),
       publisher_(publisher),
-      joint_fingerprint_(compute_joint_fingerprint(context.options.joints)),
-      limits_(compute_motion_limits(context.options.joints, context.options.joints)) {}
-
-bool RequestEncoder::adopt_pool_joints(std::span<const JointSpecification> joints,
-                                       const proto::GoLocal& message) {
-  if (message.pool_joints().empty() ||
-      !std::ranges::equal(describe_joints(joints), message.policy_joints())) {
-    return false;
-  }
-  limits_ = compute_motion_limits(context_.options.joints, joints);
-  const std::uint64_t fingerprint = compute_joint_fingerprint(joints);
-  return std::exchange(joint_fingerprint_, fingerprint) != fingerprint;
-}
-
-void RequestEncoder::encode_motion_limits(proto::ChunkRequest& request) const {
-  const float time_scale =
-      limits_.max_time_scale() * context_.shared.speed_scale.load(std::memory_order_relaxed);
-  request.clear_motion_limits();
-  if (time_scale < 1 || !limits_.min_positions().empty()) {
-    (*request.mutable_motion_limits() = limits_).set_time_scale(time_scale);
-  }
-}
+      joint_fingerprint_(compute_joint_fingerprint(context.options.joints)) {}
 
 Result<> RequestEncoder::encode_request(ChunkHeader& header, const MotionSnapshot& snapshot,
                                         std::size_t byte_budget, Duration turnaround,
@@ -52,10 +28,7 @@ Result<> RequestEncoder::encode_request(ChunkHeader& header, const MotionSnapsho
   request.set_sequence(header.sequence.value);
   request.set_observation_time_ns(to_nanoseconds(now));
   request.set_scene_version(header.scene_version);
-  request.set_is_recorded(context_.environment.is_recording());
   request.set_joint_fingerprint(joint_fingerprint_);
-  encode_motion_limits(request);
-  request.set_pool(encode_default_name(context_.options.pool));
 
   // The joints were measured at the newest tick, and are extrapolated to the observation time.
   const double age =
@@ -69,7 +42,7 @@ Result<> RequestEncoder::encode_request(ChunkHeader& header, const MotionSnapsho
     request.add_joint_velocities(static_cast<float>(velocities[joint]));
   }
   encode_committed_motion(header, snapshot, request);
-  context_.attempts.fill_chunk_request(snapshot, request);
+  context_.attempts.fill_chunk_request(request);
   request.clear_tensors();
   RETURN_IF_ERROR(read_sensors(header, byte_budget, turnaround, request));
   const Duration max_delay = scale_duration(header.expiry_time - now, kMaxDelayFraction);
@@ -113,13 +86,9 @@ void RequestEncoder::encode_committed_motion(const ChunkHeader& header,
   request.set_chunk_gap(header.sequence.value - newest.sequence.value);
   request.set_coverage_ns(std::max(newest.expiry_time - now, 0ns).count());
   request.set_motion_lag_us(static_cast<std::int32_t>(header.motion_lag / 1us));
-  // The owner has the chunk that it sent, and knows how an arm brakes that has its pool's limits
-  // and no jerk limit.
-  // One that has restarted refuses the request, which costs a round trip.
-  if (Duration{request.round_trip_ns()} < kMaxRecoveryStep / 2 && request.chunk_gap() == 1 &&
-      newest.lease == header.lease && now < newest.expiry_time && snapshot.is_following_chunk &&
-      snapshot.selector.get_started_sequence() == newest.sequence &&
-      limits_.max_time_scale() == 1 &&
+  // The owner has the chunk that it sent, and knows how an arm without a jerk limit brakes.
+  if (request.chunk_gap() == 1 && newest.lease == header.lease && now < newest.expiry_time &&
+      snapshot.is_following_chunk && snapshot.selector.get_started_sequence() == newest.sequence &&
       std::ranges::none_of(context_.options.joints,
                            [](const auto& joint) { return joint.max_jerk.has_value(); })) {
     request.clear_committed_motion();

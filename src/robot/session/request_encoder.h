@@ -15,11 +15,8 @@ class RequestEncoder {
   Result<> encode_request(ChunkHeader& header, const MotionSnapshot& snapshot,
                           std::size_t byte_budget, Duration turnaround,
                           proto::ChunkRequest& request);
-  // Returns true if `joints`, a result of widen_joints, are the pool's and are new to the encoder.
-  bool adopt_pool_joints(std::span<const JointSpecification> joints, const proto::GoLocal& message);
 
  private:
-  void encode_motion_limits(proto::ChunkRequest& request) const;
   Result<> read_sensors(ChunkHeader& header, std::size_t byte_budget, Duration turnaround,
                         proto::ChunkRequest& request);
   void encode_committed_motion(const ChunkHeader& header, const MotionSnapshot& snapshot,
@@ -27,8 +24,7 @@ class RequestEncoder {
 
   SessionContext context_;
   ChunkPublisher& publisher_;
-  std::uint64_t joint_fingerprint_;  // Of the pool's joints, once they are known.
-  proto::MotionLimits limits_;
+  std::uint64_t joint_fingerprint_;
   RobotTime next_sensor_check_time_ = RobotTime::min();
 };
 

@@ -6,6 +6,7 @@
 namespace fleetbrain {
 namespace {
 
+constexpr std::size_t kMaxProbeTargetCount = 8;
 // A seed counts as silent once another one has answered this much later: it has missed two rounds.
 constexpr Duration kMaxReplyLag = SeedSelector::kMinProbeInterval * 5 / 2;
 
@@ -29,30 +30,16 @@ const Endpoint& SeedSelector::select_call_target() {
   return target.endpoint;
 }
 
-std::vector<Endpoint> SeedSelector::select_probe_targets(RobotTime now, Duration min_interval,
-                                                         std::size_t max_count) {
+std::vector<Endpoint> SeedSelector::select_probe_targets(RobotTime now, Duration min_interval) {
   if (now < probe_time_ + std::max(min_interval, kMinProbeInterval)) {
     return {};
   }
   probe_time_ = now;
-  std::vector<Endpoint> targets(std::min(seeds_.size(), max_count));
+  std::vector<Endpoint> targets(std::min(seeds_.size(), kMaxProbeTargetCount));
   for (Endpoint& target : targets) {
     target = seeds_[probe_index_++ % seeds_.size()].endpoint;
   }
   return targets;
-}
-
-const Endpoint& SeedSelector::select_reference_brain(RobotTime now,
-                                                     std::span<const Endpoint> excluded) {
-  if (const Seed& seed = find_reference_brain(); now < seed.reply_time + kMaxReplyLag) {
-    return seed.endpoint;
-  }
-  for (std::size_t skipped_count = 0;; ++skipped_count) {
-    const Endpoint& endpoint = seeds_[reference_index_++ % seeds_.size()].endpoint;
-    if (skipped_count == excluded.size() || std::ranges::count(excluded, endpoint) == 0) {
-      return endpoint;
-    }
-  }
 }
 
 const SeedSelector::Seed& SeedSelector::find_reference_brain() const {
@@ -66,11 +53,6 @@ bool SeedSelector::record_reply(RobotTime now, const Endpoint& source) {
   }
   seed->reply_time = now;
   return true;
-}
-
-bool SeedSelector::has_recent_reply(RobotTime now, const Endpoint& endpoint) const {
-  const auto seed = std::ranges::find(seeds_, endpoint, &Seed::endpoint);
-  return seed != seeds_.end() && now < seed->reply_time + kMaxReplyLag;
 }
 
 void SeedSelector::record_silence(const Endpoint& endpoint) {

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 #include <vector>
 
 #include "fleetbrain/time.h"
@@ -15,7 +14,6 @@ class SeedSelector {
  public:
   // Between rounds of probes.
   static constexpr Duration kMinProbeInterval = 150ms;
-  static constexpr std::size_t kMaxProbeCount = 8;
 
   // `endpoints` is not empty.
   SeedSelector(std::vector<Endpoint> endpoints, std::uint64_t first_index);
@@ -23,14 +21,13 @@ class SeedSelector {
   // The seed that was called least recently, of those that answer.
   const Endpoint& select_call_target();
   // Starts a round of probes. Returns the next few seeds, or none if the last round is recent.
-  std::vector<Endpoint> select_probe_targets(RobotTime now, Duration min_interval = {},
-                                             std::size_t max_count = kMaxProbeCount);
-  // The seed that answered last if that was recent, and otherwise each seed in turn. It is one of
-  // `excluded` only for lack of another.
-  const Endpoint& select_reference_brain(RobotTime now, std::span<const Endpoint> excluded = {});
+  std::vector<Endpoint> select_probe_targets(RobotTime now, Duration min_interval = {});
+  // The seed that answered last.
+  [[nodiscard]] const Endpoint& get_reference_brain() const {
+    return find_reference_brain().endpoint;
+  }
   // Returns false unless `source` is a seed.
   bool record_reply(RobotTime now, const Endpoint& source);
-  [[nodiscard]] bool has_recent_reply(RobotTime now, const Endpoint& endpoint) const;
   // Discards the brain's earlier replies.
   void record_silence(const Endpoint& endpoint);
 
@@ -46,7 +43,6 @@ class SeedSelector {
   std::vector<Seed> seeds_;
   std::uint64_t call_count_ = 0;
   std::size_t probe_index_ = 0;
-  std::size_t reference_index_ = 0;
   RobotTime probe_time_ = RobotTime::min();  // Of the newest round.
 };
 

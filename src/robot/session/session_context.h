@@ -2,7 +2,6 @@
 
 #include "robot/picks/attempt_tracker.h"
 #include "robot/session/grant_manager.h"
-#include "robot/session/input_tracker.h"
 
 namespace fleetbrain {
 
@@ -13,7 +12,6 @@ struct SessionContext {
   RobotEnvironment& environment;
   MessageSender& message_sender;
   GrantManager& leases;
-  InputTracker& inputs;
   AttemptTracker& attempts;
   RobotCounters& counters;
 };

@@ -5,7 +5,6 @@
 
 #include "protocol/conversion.h"
 #include "sim/arm/message_recorder.h"
-#include "sim/scenario/scenario_pools.h"
 #include "sim/scenario/task_zones.h"
 #include "support/common/check.h"
 
@@ -22,18 +21,8 @@ constexpr double kMinGripperSpeed = 1e-4;  // Metres per second.
 constexpr std::uint64_t kFirstRandomStream = 0x41524d00'00000000;
 
 // The permit's round trip, the next request and that chunk's delay all precede the grasp.
-Duration get_permit_lead_time(const ControlSettings& control) {
-  return from_seconds(2 / control.rate_hz) + control.horizon / 4;
-}
-
-// By docs/picks.md, a restart keeps a closing command unless the fingers are wider than they were
-// then. True for such a command that is a jump for fingers which the servos have reopened.
-bool is_restorable_closing(double measured_width, double commanded_width) {
-  constexpr double kWidthResolution = 1e-4;
-  const double max_step =
-      toy_arm::get_joints()[toy_arm::kGripper].max_velocity * to_seconds(kTickPeriod);
-  return measured_width + 2 * kWidthResolution >= toy_arm::kOpenWidth &&
-         commanded_width < toy_arm::kOpenWidth - max_step;
+Duration get_permit_lead_time(const Scenario& scenario) {
+  return from_seconds(2 / scenario.control.rate_hz) + scenario.control.horizon / 4;
 }
 
 }  // namespace
@@ -41,21 +30,18 @@ bool is_restorable_closing(double measured_width, double commanded_width) {
 std::shared_ptr<const RobotOptions> make_robot_options(const Scenario& scenario,
                                                        const RobotLocation& location) {
   const std::optional<std::string> zone = find_zone(scenario, location.site, location.robot_id);
-  std::vector<JointSpecification> joints =
-      rename_joints(scenario, location.pool, toy_arm::get_joints());
+  std::vector<JointSpecification> joints = toy_arm::get_joints();
   joints[toy_arm::kGripper].grip_sensor = {GripSensorType::kWidth};
-  const ControlSettings& control = get_pool_control(scenario, location.pool);
   return std::make_shared<const RobotOptions>(
       RobotOptions{.joints = std::move(joints),
                    .tick_period = kTickPeriod,
-                   .rate_hz = control.rate_hz,
-                   .horizon = control.horizon,
+                   .rate_hz = scenario.control.rate_hz,
+                   .horizon = scenario.control.horizon,
                    .access_point = "ap" + std::to_string(location.access_point),
                    .is_simulated = true,
-                   .observation_bytes = control.observation_bytes,
-                   .min_observation_bytes = control.min_observation_bytes,
-                   .labels = zone ? std::vector{*zone} : std::vector<std::string>(),
-                   .pool = get_pool_name(scenario, location.pool)});
+                   .observation_bytes = scenario.control.observation_bytes,
+                   .min_observation_bytes = scenario.control.min_observation_bytes,
+                   .labels = zone ? std::vector{*zone} : std::vector<std::string>()});
 }
 
 SimulatedArm::SimulatedArm(const ArmContext& context, std::uint32_t robot,
@@ -72,7 +58,7 @@ SimulatedArm::SimulatedArm(const ArmContext& context, std::uint32_t robot,
       location_(location),
       options_(std::move(options)),
       credentials_(std::move(credentials)),
-      permit_lead_time_(get_permit_lead_time(get_pool_control(context.scenario, location.pool))) {}
+      permit_lead_time_(get_permit_lead_time(context.scenario)) {}
 
 void SimulatedArm::power_on(Duration now, std::string_view journal, const RobotClock& clock) {
   CHECK(!core_);
@@ -116,13 +102,8 @@ bool SimulatedArm::run_tick(Duration scheduled_time, Duration now) {
   const Duration event_time = std::min(now, last_tick_time_ + kFingerSettlingTime);
   const TickOutput output = core_->compute_command(robot_time, cell_.get_joint_state());
   tick_recorder_.record_tick(scheduled_time, now, output.epoch.value, output.sequence.value);
-  if (const double width = cell_.get_command().positions[toy_arm::kGripper];
-      is_restorable_closing(cell_.get_joint_state().positions[toy_arm::kGripper], width)) {
-    restorable_closings_.push_back(width);
-  }
   if (is_first_tick_ &&
-      (cell_.get_scene().is_holding || output.pick_state == PickState::kInterrupted ||
-       std::ranges::count(restorable_closings_, output.command.positions[toy_arm::kGripper]) > 0)) {
+      (cell_.get_scene().is_holding || output.pick_state == PickState::kInterrupted)) {
     // The first command restores the journaled one, and is not planned motion.
     cell_.set_gripper_command(output.command.positions[toy_arm::kGripper]);
   }
@@ -134,18 +115,11 @@ bool SimulatedArm::run_tick(Duration scheduled_time, Duration now) {
     grip_record_deadline_ = now + kMaxGripRecordDelay;
   }
   cell_.set_command(output.command);
-  // An old journal can restore another attempt than the item's, which must not get its outcome.
-  if (const RobotTask& item_task = cell_.get_item_task();
-      output.pick_state == PickState::kInterrupted &&
-      (output.task->id != item_task.id || output.task->attempt != item_task.attempt)) {
-    core_->settle_attempt(PickOutcome::kUnknown);
-    pick_state_ = PickState::kIdle;
-  }
   handle_cell_event(event_time, event);
   const bool has_pick_ended = event != WorkCell::Event::kNone && event != WorkCell::Event::kGrasp;
   record_activity(now, has_pick_ended ? nullptr : output.task);
   if (std::exchange(is_first_tick_, false)) {
-    resume_pick();
+    resume_pick(output);
   } else if (event == WorkCell::Event::kNone && output.task != nullptr) {
     advance_pick(now, output);
     if (task_defect_ == TaskDefect::kCrash) {
@@ -254,9 +228,6 @@ Result<> SimulatedArm::capture_observation(
 void SimulatedArm::observe_uplink(RobotTime /*now*/, const Endpoint& /*destination*/,
                                   const proto::UplinkMessage& message) {
   record_uplink(message, clock_, robot_, context_.history);
-  if (!context_.scenario.rollouts.empty()) {
-    models_.observe_request(message.chunk_request());
-  }
 }
 
 void SimulatedArm::observe_downlink(RobotTime now, const Endpoint& /*source*/,
@@ -269,10 +240,6 @@ void SimulatedArm::observe_downlink(RobotTime now, const Endpoint& /*source*/,
     unadopted_epoch_ = std::max(unadopted_epoch_, epoch);
   }
   record_downlink(message, now, clock_, robot_, location_, context_.history);
-  if (!context_.scenario.rollouts.empty()) {
-    models_.observe_sync_reply(message.sync_reply());
-    models_.observe_chunk(clock_.to_run_time(now), message.chunk(), location_, context_.history);
-  }
   if (is_datagram_injected_ && message.has_chunk()) {
     context_.history.record_event(
         ChunkReplayEvent{clock_.to_run_time(now), robot_, message.chunk().sequence()});
@@ -318,9 +285,11 @@ void SimulatedArm::measure_motion(Duration now, const TickOutput& output) {
 
 // The arm completes a pick whose attempt and grip the journal has restored. After a loss of the
 // journal, or a restart at the moment of contact, an operator takes the item out.
-void SimulatedArm::resume_pick() {
-  if (pick_state_ != PickState::kInterrupted || !cell_.get_scene().is_holding ||
-      !cell_.has_gripping_force()) {
+void SimulatedArm::resume_pick(const TickOutput& output) {
+  const RobotTask& item_task = cell_.get_item_task();
+  if (output.pick_state != PickState::kInterrupted || !cell_.get_scene().is_holding ||
+      !cell_.has_gripping_force() || output.task->id != item_task.id ||
+      output.task->attempt != item_task.attempt) {
     cell_.remove_item();
     core_->settle_attempt(PickOutcome::kUnknown);
   }
@@ -344,11 +313,9 @@ void SimulatedArm::advance_pick(Duration now, const TickOutput& output) {
   }
   const bool fails_grasp = task_defect_ == TaskDefect::kUngraspable ||
                            (fault_ != nullptr && fault_->kind == FaultKind::kGripperFailure);
-  cell_.set_failure_fraction(
-      fails_grasp ? 1 : get_failure_fraction(context_.scenario, models_.get_version()));
+  cell_.set_failure_fraction(fails_grasp ? 1 : context_.scenario.tasks.failure_fraction);
   if (task_defect_ == TaskDefect::kGivenBack) {
     record_pick_step(now, PickStep::kGiveBack);
-    record_activity(now + 1ns, nullptr);  // An empty interval would hide the attempt.
     core_->report_outcome(PickOutcome::kFailed);
   } else if (output.pick_state == PickState::kAssigned && task_defect_ != TaskDefect::kRefused &&
              cell_.is_near_item(permit_lead_time_)) {

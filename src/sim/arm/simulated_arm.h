@@ -4,10 +4,8 @@
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "robot/robot_core.h"
-#include "sim/arm/model_recorder.h"
 #include "sim/arm/motion_monitor.h"
 #include "sim/arm/robot_clock.h"
 #include "sim/arm/work_cell.h"
@@ -35,7 +33,7 @@ struct ArmContext {
   SecureRandom& secure_random;
 };
 
-// Without tasks.zones, the arms of one access point and pool may share the result.
+// Without tasks.zones, the arms of one access point may share the result.
 std::shared_ptr<const RobotOptions> make_robot_options(const Scenario& scenario,
                                                        const RobotLocation& location);
 
@@ -94,10 +92,6 @@ class SimulatedArm final : private RobotEnvironment {
   [[nodiscard]] const RobotTask& get_item_task() const { return cell_.get_item_task(); }
   // Takes effect at the next power_on.
   void set_credentials(RobotCredentials credentials) { credentials_ = std::move(credentials); }
-  // For a clone, whose journal can hold the commands of `original`.
-  void copy_closings(const SimulatedArm& original) {
-    restorable_closings_ = original.restorable_closings_;
-  }
   // Requires is_powered_on().
   [[nodiscard]] RobotStatus get_status(Duration now) const;
 
@@ -114,7 +108,7 @@ class SimulatedArm final : private RobotEnvironment {
   void change_scene(Duration now);
   void schedule_scene_change(Duration now);
   void measure_motion(Duration now, const TickOutput& output);
-  void resume_pick();
+  void resume_pick(const TickOutput& output);
   [[nodiscard]] std::optional<InputEffect> get_input_effect() const;
   void advance_pick(Duration now, const TickOutput& output);
   void handle_cell_event(Duration now, WorkCell::Event event);
@@ -149,13 +143,11 @@ class SimulatedArm final : private RobotEnvironment {
   RobotLocation location_;
   std::shared_ptr<const RobotOptions> options_;
   RobotCredentials credentials_;
-  std::vector<double> restorable_closings_;  // Gripper commands of this and earlier boots.
   Duration permit_lead_time_;
   const Fault* fault_ = nullptr;
   std::optional<TaskDefect> task_defect_;  // Of the newest attempt.
   Duration next_motion_flush_time_{};
   std::uint64_t placed_item_count_ = 0;
-  ModelRecorder models_;
 };
 
 }  // namespace fleetbrain::sim

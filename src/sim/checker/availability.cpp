@@ -69,6 +69,18 @@ double get_timely_capacity_hz(const Scenario& scenario, double slow_factor) {
   return capacity_hz;
 }
 
+// A process that is killed starts with new workers.
+Interval get_outage_interval(const RunContext& context, const WorkerFailureEvent& failure) {
+  Interval interval{failure.time, failure.time + failure.duration};
+  for (const AppliedFault& applied : context.faults) {
+    if (applied.fault->kind == kBrainKill && applied.includes_brain(failure.brain) &&
+        interval.contains_time(applied.interval.start)) {
+      interval.end = applied.interval.start;
+    }
+  }
+  return interval;
+}
+
 // Follows one ledger through time. It commits with a connected majority of members that have not
 // restarted since they last caught up, or with all members if a majority of them kept its disk.
 class QuorumModel {
@@ -247,7 +259,7 @@ std::vector<Duration> list_recovery_times(const RunContext& context) {
 Availability::Availability(const RunContext& context)
     : context_(context), minimum_demand_(context), recovery_times_(list_recovery_times(context)) {
   for (const WorkerFailureEvent& failure : context.worker_failures) {
-    if (failure.brain < context.scenario->brains.count && context.is_brain_in_pool(failure.brain)) {
+    if (failure.brain < context.scenario->brains.count) {
       worker_outages_.emplace_back(get_outage_interval(context, failure), failure.brain);
     }
   }
@@ -255,24 +267,17 @@ Availability::Availability(const RunContext& context)
   for (std::uint32_t site = 0; site < context.scenario->sites.size(); ++site) {
     ledgers.emplace_back(context, site);
   }
-  std::vector<double> brain_capacities_hz(context.scenario->brains.count);
-  for (std::uint32_t brain = 0; brain < brain_capacities_hz.size(); ++brain) {
-    brain_capacities_hz[brain] =
-        get_brain_capacity_hz(*context.cluster_scenario, get_brain_pool(*context.scenario, brain));
-  }
+  const double brain_capacity_hz = get_brain_capacity_hz(*context.scenario);
   const std::set<Duration> times = list_change_times(context);
   for (auto end = std::next(times.begin()); end != times.end(); ++end) {
     Segment& segment = segments_.emplace_back(Segment{.interval = {*std::prev(end), *end}});
     const std::vector<BrainState> brains = get_brain_states(context, segment.interval.start);
-    for (std::uint32_t index = 0; index < brains.size(); ++index) {
-      const BrainState& brain = brains[index];
-      segment.capacity_hz +=
-          brain.is_running() ? brain_capacities_hz[index] / brain.slow_factor : 0;
-      const bool serves_pool = brain.is_reachable() && context.is_brain_in_pool(index);
+    for (const BrainState& brain : brains) {
+      segment.capacity_hz += brain.is_running() ? brain_capacity_hz / brain.slow_factor : 0;
       const double capacity_hz =
-          serves_pool ? get_timely_capacity_hz(*context.scenario, brain.slow_factor) : 0;
+          brain.is_reachable() ? get_timely_capacity_hz(*context.scenario, brain.slow_factor) : 0;
       segment.reachable_capacity_hz += capacity_hz;
-      segment.has_reachable_brain |= serves_pool;
+      segment.has_reachable_brain |= brain.is_reachable();
       segment.worker_capacities_hz.push_back(capacity_hz / context.scenario->brains.worker_count);
       segment.usable_brains.push_back(brain.is_reachable() && brain.slow_factor <= 1);
     }

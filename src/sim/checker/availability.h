@@ -16,10 +16,10 @@ class Availability {
   // `context` must outlive the object.
   explicit Availability(const RunContext& context);
 
-  // The chunks that the running brains of all pools could compute in `interval`.
+  // The chunks that the running brains could compute in `interval`.
   [[nodiscard]] double get_chunk_capacity(const Interval& interval) const;
-  // Whether the pool's workers that run and that robots can reach, or the access point of `robot`,
-  // cannot carry the MinimumDemand.
+  // Whether the workers that run and that robots can reach, or the access point of `robot`, cannot
+  // carry the MinimumDemand.
   [[nodiscard]] bool is_capacity_short(const PowerOnEvent& robot, Duration time) const;
   // Whether all workers of the brain run at full speed, and robots can reach it.
   [[nodiscard]] bool is_brain_usable(std::uint32_t brain, Duration time) const;

@@ -30,18 +30,6 @@ inline Duration get_worker_outage(const Scenario& scenario, const Fault& fault) 
   }
 }
 
-// A process that is killed starts with new workers. A ledger procedure kills its brains at once.
-inline Interval get_outage_interval(const RunContext& context, const WorkerFailureEvent& failure) {
-  Interval interval{failure.time, failure.time + failure.duration};
-  for (const AppliedFault& applied : context.faults) {
-    if ((applied.fault->kind == FaultKind::kBrainKill || is_ledger_procedure(*applied.fault)) &&
-        applied.includes_brain(failure.brain) && interval.contains_time(applied.interval.start)) {
-      interval.end = applied.interval.start;
-    }
-  }
-  return interval;
-}
-
 // Whether a fault of a brain can move a robot to another owner within `interval`.
 inline bool has_brain_fault(const RunContext& context, const Interval& interval) {
   return std::ranges::any_of(context.faults, [&](const AppliedFault& applied) {

@@ -3,11 +3,9 @@
 #include <fmt/format.h>
 
 #include <atomic>
-#include <deque>
 #include <future>
 #include <map>
 
-#include "sim/checker/model_check.h"
 #include "sim/checker/report_builder.h"
 #include "sim/checker/retry_check.h"
 #include "sim/checker/robot_checks.h"
@@ -26,31 +24,12 @@ constexpr double kMaxLateFraction = 0.05;
 constexpr double kLateCountMargin = 10;
 constexpr std::uint64_t kMinLatenessSampleCount = 100;
 
-// What the checks of one pool's robots read. Holds pointers into itself.
-struct PoolModel {
-  PoolModel(RunContext cluster_context, std::uint32_t pool)
-      : scenario(select_pool(*cluster_context.scenario, pool)),
-        context(assign_pool(std::move(cluster_context), pool)),
-        availability(context) {}
-  PoolModel(const PoolModel&) = delete;
-  PoolModel& operator=(const PoolModel&) = delete;
-
-  [[nodiscard]] RunContext assign_pool(RunContext cluster_context, std::uint32_t pool) const {
-    cluster_context.scenario = &scenario;
-    cluster_context.pool = pool;
-    return cluster_context;
-  }
-
-  Scenario scenario;
-  RunContext context;
-  Availability availability;
-};
-
 // Holds the events of one shard in memory at a time.
 class ShardChecker {
  public:
-  ShardChecker(const std::deque<PoolModel>& pools, const HistorySource& history)
-      : pools_(pools), context_(pools.front().context), history_(history) {}
+  ShardChecker(const RunContext& context, const Availability& availability,
+               const HistorySource& history)
+      : context_(context), availability_(availability), history_(history) {}
 
   // Checks shards until none is left. Several threads may call it at once.
   Result<Totals> check_shards() {
@@ -81,11 +60,7 @@ class ShardChecker {
     RETURN_IF_ERROR(hash);
     for (auto& [index, events] : robots) {
       if (!events.power_ons.empty()) {
-        const PowerOnEvent& identity = events.power_ons.front();
-        const PoolModel& pool =
-            pools_[get_robot_pool(*context_.scenario, identity.site, identity.robot_id)];
-        check_robot(RobotHistory(pool.context, index, std::move(events)), pool.availability,
-                    totals);
+        check_robot(RobotHistory(context_, index, std::move(events)), totals);
       } else if (!events.tick_runs.empty()) {
         return Error{fmt::format("the history has ticks of robot={} but no power-on", index)};
       }
@@ -93,12 +68,11 @@ class ShardChecker {
     return hash;
   }
 
-  void check_robot(const RobotHistory& robot, const Availability& availability,
-                   Totals& totals) const {
+  void check_robot(const RobotHistory& robot, Totals& totals) const {
     totals.fleet.robots += robot.robot < context_.robots.size() ? 1 : 0;
     check_motion_safety(robot, totals);
-    check_recovery(robot, availability, totals);
-    check_input_isolation(robot, availability, totals);
+    check_recovery(robot, availability_, totals);
+    check_input_isolation(robot, availability_, totals);
     measure_ticks(robot, totals);
     measure_exchanges(robot, totals);
   }
@@ -118,10 +92,6 @@ class ShardChecker {
         sites[reset->site].resets.push_back(*reset);
       } else if (const auto* resume = std::get_if<ResumeEvent>(&event)) {
         sites[resume->site].resumes.push_back(*resume);
-      } else if (const auto* model = std::get_if<ModelEvent>(&event)) {
-        sites[model->site].models.push_back(*model);
-      } else if (const auto* rollout = std::get_if<RolloutEvent>(&event)) {
-        sites[rollout->site].rollouts.push_back(*rollout);
       } else if (auto* event_page = std::get_if<EventPageEvent>(&event)) {
         sites[event_page->site].event_pages.push_back(std::move(*event_page));
       } else if (auto* page = std::get_if<FeedPageEvent>(&event)) {
@@ -134,17 +104,14 @@ class ShardChecker {
       check_event_feed(context_, site, events, totals);
       check_retries(context_, site, events, totals);
       check_task_progress(context_, site, events, totals);
-      for (const PoolModel& pool : pools_) {
-        check_unplaced_items(pool.context, pool.availability, events, totals);
-      }
-      check_model_versions(context_, events, totals);
+      check_unplaced_items(context_, availability_, events, totals);
       measure_task_waits(context_, events, totals);
     }
     return hash;
   }
 
-  const std::deque<PoolModel>& pools_;
-  const RunContext& context_;  // Of the default pool.
+  const RunContext& context_;
+  const Availability& availability_;
   const HistorySource& history_;
   std::atomic<std::uint32_t> next_index_ = 0;
 };
@@ -187,12 +154,8 @@ Result<Report> check_history(const Scenario& scenario, const HistorySource& hist
   RETURN_IF_ERROR(activity);
   context->activity = *std::move(activity);
   context->history_version = history.get_version();
-  std::deque<PoolModel> pools;
-  for (std::uint32_t pool = get_pool_count(scenario) - 1; pool > 0; --pool) {
-    pools.emplace_front(*context, pool);
-  }
-  const PoolModel& default_pool = pools.emplace_front(*std::move(context), 0);
-  ShardChecker checker(pools, history);
+  const Availability availability(*context);
+  ShardChecker checker(*context, availability, history);
   std::vector<std::future<Result<Totals>>> workers;
   for (unsigned index = 1; index < thread_count; ++index) {
     workers.push_back(std::async(std::launch::async, [&] { return checker.check_shards(); }));
@@ -204,8 +167,8 @@ Result<Report> check_history(const Scenario& scenario, const HistorySource& hist
     RETURN_IF_ERROR(worker_totals);
     totals->merge_from(*worker_totals);
   }
-  check_run(default_pool.context, *totals);
-  return build_report(default_pool.context, default_pool.availability, *std::move(totals));
+  check_run(*context, *totals);
+  return build_report(*context, availability, *std::move(totals));
 }
 
 }  // namespace fleetbrain::sim

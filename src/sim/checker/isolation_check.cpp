@@ -77,8 +77,11 @@ bool is_aborted(const RunContext& context, InputEffect effect, const WorkerFailu
   } else if (effect == InputEffect::kSlow) {
     failure_delay += overrun_time - context.scenario->control.horizon;
   }
-  return get_outage_interval(context, failure).get_length() <
-         std::min(failure_delay, failure.duration);
+  return std::ranges::any_of(context.faults, [&](const AppliedFault& applied) {
+    return applied.fault->kind == FaultKind::kBrainKill && applied.includes_brain(failure.brain) &&
+           Interval{failure.time, failure.time + failure_delay}.contains_time(
+               applied.interval.start);
+  });
 }
 
 // Returns the number of batches that the robot's input has failed during `applied`.
@@ -93,8 +96,7 @@ int check_failed_batches(const RobotHistory& robot, const AppliedFault& applied,
       continue;
     }
     first_time = std::min(first_time, failure.time);
-    cost =
-        std::clamp<Duration>(get_outage_interval(robot.context, failure).get_length(), 1ms, cost);
+    cost = std::clamp<Duration>(failure.duration, 1ms, cost);
     const std::ptrdiff_t max_count =
         get_max_failure_count(robot, *applied.fault, {first_time, failure.time}, cost);
     if (++count > max_count) {

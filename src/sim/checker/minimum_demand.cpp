@@ -17,7 +17,8 @@ constexpr double kPacketBytes = 1200;
 constexpr double kChannelAccessUs = 500;
 constexpr std::uint32_t kLargeObservationBytes = 50'000;
 
-double get_min_idle_rate_hz(const RunContext& context, const ControlSettings& control) {
+double get_min_idle_rate_hz(const RunContext& context) {
+  const ControlSettings& control = context.scenario->control;
   // Without activity events, any arm may be active.
   if (context.history_version == 1) {
     return control.min_rate_hz;
@@ -41,12 +42,11 @@ double get_exchange_airtime_us(const WifiSettings& wifi, std::uint32_t mcs,
 
 }  // namespace
 
-MinimumDemand::MinimumDemand(const RunContext& context) : context_(context) {
+MinimumDemand::MinimumDemand(const RunContext& context)
+    : context_(context), min_idle_rate_hz_(get_min_idle_rate_hz(context)) {
   const Scenario& scenario = *context.scenario;
   for (const auto& [index, robot] : context.activity.robots) {
-    if (context.is_robot_in_pool(robot.identity.site, robot.identity.robot_id)) {
-      append_changes(robot, fleet_);
-    }
+    append_changes(robot, fleet_);
     add_station(robot, scenario.wifi);
     for (const AppliedFault& applied : context.faults) {
       if (applied.fault->kind == FaultKind::kWifiDegrade &&
@@ -56,15 +56,15 @@ MinimumDemand::MinimumDemand(const RunContext& context) : context_(context) {
     }
   }
   accumulate_changes(fleet_);
-  for (auto& [cell_key, groups] : access_points_) {
-    for (auto& [group_key, changes] : groups) {
+  for (auto& [key, changes_by_mcs] : access_points_) {
+    for (auto& [mcs, changes] : changes_by_mcs) {
       accumulate_changes(changes);
     }
   }
 }
 
 double MinimumDemand::get_required_capacity_hz(Duration time) const {
-  return get_required_rates(fleet_, context_.pool, time).model_hz;
+  return get_required_rates(fleet_, time).model_hz;
 }
 
 bool MinimumDemand::is_airtime_short(const PowerOnEvent& robot, Duration time) const {
@@ -76,12 +76,10 @@ bool MinimumDemand::is_airtime_short(const PowerOnEvent& robot, Duration time) c
   if (entry == access_points_.end()) {
     return false;
   }
+  const std::uint32_t observation_bytes = context_.scenario->control.get_min_observation_bytes();
   double airtime_us = 0;
-  for (const auto& [group_key, series] : entry->second) {
-    const auto [mcs, pool] = group_key;
-    const std::uint32_t observation_bytes =
-        get_pool_control(*context_.cluster_scenario, pool).get_min_observation_bytes();
-    const auto [model_hz, hold_hz] = get_required_rates(series, pool, time);
+  for (const auto& [mcs, series] : entry->second) {
+    const auto [model_hz, hold_hz] = get_required_rates(series, time);
     airtime_us += model_hz * get_exchange_airtime_us(wifi, mcs, observation_bytes) +
                   hold_hz * get_exchange_airtime_us(wifi, mcs, 0);
   }
@@ -93,10 +91,8 @@ bool MinimumDemand::is_airtime_short(const PowerOnEvent& robot, Duration time) c
 void MinimumDemand::add_station(const RobotActivity& robot, const WifiSettings& wifi) {
   if (wifi.has_limited_airtime()) {
     const PowerOnEvent& identity = robot.identity;
-    auto& groups = access_points_[{identity.site, identity.access_point, &wifi}];
-    append_changes(robot,
-                   groups[{get_station_mcs(wifi, identity.robot_id),
-                           get_robot_pool(*context_.scenario, identity.site, identity.robot_id)}]);
+    auto& changes_by_mcs = access_points_[{identity.site, identity.access_point, &wifi}];
+    append_changes(robot, changes_by_mcs[get_station_mcs(wifi, identity.robot_id)]);
   }
 }
 
@@ -118,15 +114,12 @@ void MinimumDemand::accumulate_changes(CountSeries& changes) {
 }
 
 MinimumDemand::RequestRates MinimumDemand::get_required_rates(const CountSeries& series,
-                                                              std::uint32_t pool,
                                                               Duration time) const {
   const auto next = std::ranges::upper_bound(series, time, {}, &RobotCounts::time);
   const RobotCounts counts = next == series.begin() ? RobotCounts{} : next[-1];
-  const ControlSettings& control = get_pool_control(*context_.cluster_scenario, pool);
-  const double active_hz = counts.active_count * control.min_rate_hz;
-  const double idle_hz =
-      (counts.powered_count - counts.active_count) * get_min_idle_rate_hz(context_, control);
-  return get_pool_policy(*context_.cluster_scenario, pool).idle_mode == IdleMode::kHold
+  const double active_hz = counts.active_count * context_.scenario->control.min_rate_hz;
+  const double idle_hz = (counts.powered_count - counts.active_count) * min_idle_rate_hz_;
+  return context_.scenario->policy.idle_mode == IdleMode::kHold
              ? RequestRates{active_hz, idle_hz}
              : RequestRates{active_hz + idle_hz, 0};
 }

@@ -34,17 +34,16 @@ class MinimumDemand {
   void add_station(const RobotActivity& robot, const WifiSettings& wifi);
   static void append_changes(const RobotActivity& robot, CountSeries& changes);
   static void accumulate_changes(CountSeries& changes);
-  [[nodiscard]] RequestRates get_required_rates(const CountSeries& series, std::uint32_t pool,
-                                                Duration time) const;
+  [[nodiscard]] RequestRates get_required_rates(const CountSeries& series, Duration time) const;
   [[nodiscard]] const WifiSettings& get_wifi_settings(const PowerOnEvent& robot,
                                                       Duration time) const;
 
   const RunContext& context_;
-  CountSeries fleet_;  // Of the context's pool.
-  // By site, access point and each of its settings that limits the airtime, and then by MCS and
-  // pool.
+  double min_idle_rate_hz_;
+  CountSeries fleet_;
+  // By site, access point and each of its settings that limits the airtime, and then by MCS.
   using CellKey = std::tuple<std::uint32_t, std::uint32_t, const WifiSettings*>;
-  std::map<CellKey, std::map<std::pair<std::uint32_t, std::uint32_t>, CountSeries>> access_points_;
+  std::map<CellKey, std::map<std::uint32_t, CountSeries>> access_points_;
 };
 
 }  // namespace fleetbrain::sim

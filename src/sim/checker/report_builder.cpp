@@ -103,7 +103,6 @@ void set_task_metrics(const Totals& totals, ReportMetrics& metrics) {
   metrics.picks_physical = fleet.picks_physical;
   metrics.picks_saved = fleet.picks_saved;
   metrics.picks_in_doubt = fleet.picks_in_doubt;
-  static_cast<RolloutMetrics&>(metrics) = totals.rollouts;
   metrics.pick_save_p99_ms = totals.pick_save_time.get_quantile_ms(0.99);
 }
 
@@ -127,13 +126,8 @@ void set_motion_metrics(const Totals& totals, ReportMetrics& metrics) {
 void set_brain_metrics(const RunContext& context, const Counters& sum, ReportMetrics& metrics) {
   const Scenario& scenario = *context.scenario;
   metrics.brain_count = scenario.brains.count;
-  double demand_hz = 0;
-  double capacity_hz = 0;
-  for (std::uint32_t pool = 0; pool < get_pool_count(scenario); ++pool) {
-    demand_hz += get_pool_demand_hz(scenario, pool, &ControlSettings::rate_hz);
-    capacity_hz += get_pool_capacity_hz(scenario, pool);
-  }
-  metrics.load = get_ratio(demand_hz, capacity_hz);
+  metrics.load = get_ratio(static_cast<double>(metrics.robot_count) * scenario.control.rate_hz,
+                           get_brain_capacity_hz(scenario) * scenario.brains.count);
   if (context.usage.empty()) {
     return;
   }

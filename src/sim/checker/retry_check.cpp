@@ -16,7 +16,7 @@ constexpr std::size_t kMaxReturnCount = 20;
 constexpr Duration kMinBackoff = 950ms;
 constexpr Duration kMinTrialInterval = 14s;
 constexpr std::size_t kSuspensionFailureCount = 5;
-constexpr std::size_t kSuspensionPickedCount = 3;
+constexpr std::ptrdiff_t kSuspensionPickedCount = 3;
 // An assignment that the leader decided before the suspension arrives within this time.
 constexpr Duration kAssignmentLatency = 1s;
 
@@ -177,15 +177,12 @@ class RetryCheck {
         failures.clear();
       } else if (event->step == PickStep::kAssigned &&
                  is_shared(events_.tasks.at(event->task_id))) {
-        std::set<std::string_view> picked_task_ids;  // A robot can fail one task several times.
-        for (const PickEvent* failure : failures) {
-          if (is_picked_before(*failure, event->time - kAssignmentLatency)) {
-            picked_task_ids.insert(failure->task_id);
-          }
-        }
+        const auto is_picked = [&](const PickEvent* failure) {
+          return is_picked_before(*failure, event->time - kAssignmentLatency);
+        };
         // The robot claims its next task in the sync that reports a failure.
         if (failures.size() > kSuspensionFailureCount &&
-            picked_task_ids.size() >= kSuspensionPickedCount &&
+            std::ranges::count_if(failures, is_picked) >= kSuspensionPickedCount &&
             event->time - assignment_time < kMinTrialInterval) {
           report_step(*event,
                       fmt::format("was not suspended after {} failed grasps", failures.size()));

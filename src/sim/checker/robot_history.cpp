@@ -112,39 +112,27 @@ void RobotHistory::index_exchanges() {
   }
 }
 
-bool RobotHistory::includes_identity(const AppliedFault& applied) const {
-  return std::ranges::any_of(applied.robots, [&](std::uint32_t index) {
-    return index < context.robots.size() && context.robots[index].site == identity.site &&
-           context.robots[index].robot_id == identity.robot_id;
-  });
-}
-
 Duration RobotHistory::get_quarantine_end(const AppliedFault& bad_input) const {
   // A quarantine is at most the first one's length plus that of all before it, and a robot's
   // earlier faults and one early trial each double it.
-  Duration outage{};
+  Duration max_length =
+      kQuarantineFactor *
+      (get_worker_outage(*context.scenario, *bad_input.fault) + context.scenario->control.horizon);
   for (const AppliedFault& applied : context.faults) {
-    if (includes_identity(applied) && applied.interval.start <= bad_input.interval.start) {
-      outage = std::max(outage, get_worker_outage(*context.scenario, *applied.fault));
-    }
-  }
-  Duration max_length = kQuarantineFactor * (outage + context.scenario->control.horizon);
-  for (const AppliedFault& applied : context.faults) {
-    if (applied.fault->kind == FaultKind::kBadInput && includes_identity(applied)) {
+    if (applied.fault->kind == FaultKind::kBadInput && applied.includes_robot(robot)) {
       max_length = std::min<Duration>(
           2 * (max_length + std::min<Duration>(applied.interval.get_length(), 1h)), 1h);
     }
   }
   Duration max_end = bad_input.interval.end + max_length;
   for (const AppliedFault& applied : context.faults) {
-    if (applied.fault->kind == FaultKind::kBadInput && includes_identity(applied) &&
+    if (applied.fault->kind == FaultKind::kBadInput && applied.includes_robot(robot) &&
         applied.interval.start >= bad_input.interval.end) {
       max_end = std::min(max_end, applied.interval.start);
     }
   }
   // A chunk does not end the quarantine: a restarted brain may not have learned of it yet.
-  Duration end =
-      bad_input.includes_robot(robot) ? bad_input.interval.end : bad_input.interval.start;
+  Duration end = bad_input.interval.end;
   for (const ReplyEvent& reply : events.replies) {
     if (reply.go_local_reason == kQuarantinedReason && reply.time <= max_end) {
       end = std::max(end, reply.time);
@@ -163,7 +151,7 @@ void RobotHistory::index_link_faults() {
     if (is_link_fault && kind == FaultKind::kApOutage) {
       link_gaps.push_back(applied.interval);
       outages.add_interval(applied.interval);
-    } else if (kind == FaultKind::kBadInput && includes_identity(applied)) {
+    } else if (kind == FaultKind::kBadInput && applied.includes_robot(robot)) {
       bad_input_times.push_back({applied.interval.start, get_quarantine_end(applied)});
     } else if (kind == FaultKind::kBadTasks && applied.fault->defect == TaskDefect::kRefused &&
                applied.fault->site == identity.site) {

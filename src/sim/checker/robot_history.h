@@ -84,8 +84,6 @@ class RobotHistory {
   [[nodiscard]] Duration get_scene_end(const RequestEvent& request) const;
   // The highest epoch that a tick has run before `time`.
   [[nodiscard]] std::uint64_t get_adopted_epoch(Duration time) const;
-  // A clone has its original's identity, and so its quarantine, but not its faults.
-  [[nodiscard]] bool includes_identity(const AppliedFault& applied) const;
   // The end of the robot's bad_input fault or, if later, of the quarantine that P8 allows for it.
   [[nodiscard]] Duration get_quarantine_end(const AppliedFault& bad_input) const;
   [[nodiscard]] std::string get_name() const;

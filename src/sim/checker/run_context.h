@@ -8,7 +8,7 @@
 #include "sim/checker/fleet_activity.h"
 #include "sim/checker/interval_set.h"
 #include "sim/history/history.h"
-#include "sim/scenario/scenario_pools.h"
+#include "sim/scenario/scenario.h"
 
 namespace fleetbrain::sim {
 
@@ -34,11 +34,7 @@ struct AppliedFault {
 
 // The events of the whole run, which every other part of the checker reads.
 struct RunContext {
-  // A robot is checked with the context of its pool. There, `scenario` is the result of
-  // select_pool.
   const Scenario* scenario = nullptr;
-  const Scenario* cluster_scenario = nullptr;  // As in the file.
-  std::uint32_t pool = 0;
   std::vector<RobotLocation> robots;
   Duration warmup_start{};
   Interval measured;
@@ -54,12 +50,6 @@ struct RunContext {
   bool is_real_time = false;
   FleetActivity activity;
 
-  [[nodiscard]] bool is_brain_in_pool(std::uint32_t brain) const {
-    return get_brain_pool(*scenario, brain) == pool;
-  }
-  [[nodiscard]] bool is_robot_in_pool(std::uint32_t site, std::uint32_t robot_id) const {
-    return get_robot_pool(*scenario, site, robot_id) == pool;
-  }
   // Whether the history's format records them.
   [[nodiscard]] bool has_worker_failures() const { return history_version >= 3; }
   [[nodiscard]] Duration get_end_time() const {

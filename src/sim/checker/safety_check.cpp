@@ -75,10 +75,6 @@ class SafetyCheck {
   }
 
   void check_owner(const auto& event) {
-    if (!owners_.contains(event.epoch) && !robot_.context.is_brain_in_pool(event.brain)) {
-      report_violation(event.time, "P6", "epoch={} names brain={}, which is in another pool",
-                       event.epoch, event.brain);
-    }
     const std::uint32_t brain = owners_.try_emplace(event.epoch, event.brain).first->second;
     if (brain != event.brain) {
       report_violation(event.time, "P6", "epoch={} names brain={} and brain={}", event.epoch, brain,

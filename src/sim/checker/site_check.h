@@ -36,8 +36,6 @@ struct SiteEvents {
   std::vector<LedgerResetEvent> resets;
   std::vector<ResumeEvent> resumes;
   std::vector<EventPageEvent> event_pages;
-  std::vector<ModelEvent> models;
-  std::vector<RolloutEvent> rollouts;
 };
 
 // From the request to the reply.

@@ -57,7 +57,6 @@ void Totals::merge_from(const Totals& other) {
     bins[index].latency += other.bins[index].latency;
   }
   add_members(fleet, other.fleet);
-  add_members(rollouts, other.rollouts);
   latency += other.latency;
   plan_age += other.plan_age;
   pick_save_time += other.pick_save_time;

@@ -120,7 +120,6 @@ class Totals {
 
   std::vector<TimeBin> bins;
   FleetCounters fleet;
-  RolloutMetrics rollouts;
   Histogram latency;
   Histogram plan_age;
   Histogram pick_save_time;

@@ -208,9 +208,6 @@ class Cluster {
 
 Result<> run_conventional(const Scenario& scenario, const ConventionalSettings& settings,
                           HistorySink& history) {
-  if (!scenario.pools.empty()) {
-    return Error{"the conventional design does not model [[pools]]"};
-  }
   for (const Fault& fault : scenario.faults) {
     if (!conventional::is_modelled(fault.kind)) {
       return Error{fmt::format("the conventional design does not model the fault {}",

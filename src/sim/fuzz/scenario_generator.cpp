@@ -7,8 +7,6 @@
 #include "sim/fuzz/contention_stage.h"
 #include "sim/fuzz/idle_stage.h"
 #include "sim/fuzz/operator_faults.h"
-#include "sim/fuzz/pool_stage.h"
-#include "sim/fuzz/rollout_stage.h"
 #include "sim/fuzz/scenario_draft.h"
 #include "sim/fuzz/task_faults.h"
 #include "sim/fuzz/timing_stage.h"
@@ -189,7 +187,6 @@ constexpr std::array kStages = {
     &draw_base_scenario, &draw_upgrades,    &draw_operator_faults,
     &draw_bad_inputs,    &draw_task_faults, &draw_timing,
     &draw_idle_mode,     &draw_contention,  &draw_task_features,
-    &draw_rollouts,      &draw_pool,
 };
 
 }  // namespace

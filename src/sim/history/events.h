@@ -312,31 +312,6 @@ struct ResumeEvent {
 };
 BOOST_DESCRIBE_STRUCT(ResumeEvent, (), (time, site, generation, accepted_robot_ids))
 
-// The first chunk of an attempt, or one of another model version than the attempt's previous chunk.
-// Only a scenario with rollouts records these.
-struct ModelEvent {
-  Duration time{};
-  std::uint32_t site = 0;
-  std::uint32_t robot_id = 0;
-  std::string task_id;
-  std::uint64_t attempt = 0;
-  std::uint64_t boot_count = 0;
-  std::string version;
-};
-BOOST_DESCRIBE_STRUCT(ModelEvent, (), (time, site, robot_id, task_id, attempt, boot_count, version))
-
-// The API first showed a site's newest rollout in this state.
-struct RolloutEvent {
-  Duration time{};
-  std::uint32_t site = 0;
-  std::string version;
-  std::string state;
-  std::uint32_t stage_percent = 0;
-  std::string stop_reason;
-  friend bool operator==(const RolloutEvent&, const RolloutEvent&) = default;
-};
-BOOST_DESCRIBE_STRUCT(RolloutEvent, (), (time, site, version, state, stage_percent, stop_reason))
-
 // Events of the whole run. Each machine may record its own copy, or its own brains' share.
 
 enum class Phase : std::uint8_t { kWarmup, kMeasurement, kDrain, kFinalRead };
@@ -428,13 +403,12 @@ concept SiteEvent = requires(T event) {
 &&!std::is_same_v<T, ReplicasEvent> && !std::is_same_v<T, ReplicaOutdatedEvent>;
 
 // An alternative's index is its type code in the file, so new ones go last.
-using Event =
-    std::variant<PowerOnEvent, PowerOffEvent, TickRunEvent, RequestEvent, ReplyEvent, GrantEvent,
-                 SceneChangeEvent, RoamingGapEvent, TrafficEvent, MotionEvent, PickEvent,
-                 SubmitEvent, TaskReadEvent, FeedPageEvent, PhaseEvent, ReplicasEvent,
-                 FaultStartEvent, FaultEndEvent, BrainUsageEvent, ViolationEvent, RunErrorEvent,
-                 ResolveEvent, LedgerResetEvent, ActivityEvent, RealTimeEvent, ChunkReplayEvent,
-                 WorkerFailureEvent, TrackingEvent, ReplicaOutdatedEvent, ResumeEvent,
-                 EventPageEvent, ModelEvent, RolloutEvent>;
+using Event = std::variant<PowerOnEvent, PowerOffEvent, TickRunEvent, RequestEvent, ReplyEvent,
+                           GrantEvent, SceneChangeEvent, RoamingGapEvent, TrafficEvent, MotionEvent,
+                           PickEvent, SubmitEvent, TaskReadEvent, FeedPageEvent, PhaseEvent,
+                           ReplicasEvent, FaultStartEvent, FaultEndEvent, BrainUsageEvent,
+                           ViolationEvent, RunErrorEvent, ResolveEvent, LedgerResetEvent,
+                           ActivityEvent, RealTimeEvent, ChunkReplayEvent, WorkerFailureEvent,
+                           TrackingEvent, ReplicaOutdatedEvent, ResumeEvent, EventPageEvent>;
 
 }  // namespace fleetbrain::sim

@@ -18,7 +18,7 @@ constexpr auto kTypeNames = std::to_array<std::string_view>(
      "replicas",     "fault_start",    "fault_end",    "brain_usage",      "violation",
      "run_error",    "resolve",        "ledger_reset", "activity",         "real_time",
      "chunk_replay", "worker_failure", "tracking",     "replica_outdated", "resume",
-     "event_page",   "model",          "rollout"});
+     "event_page"});
 static_assert(kTypeNames.size() == std::variant_size_v<Event>);
 
 // Writes kFailedGrasp as "failed_grasp".

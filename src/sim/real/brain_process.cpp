@@ -218,13 +218,9 @@ void BrainProcess::end_pause(std::uint32_t fault_index) {
 
 Result<> BrainProcess::write_slowed_config() {
   ConfigFile config = deployment_.config;
-  config.cluster.select_pool(config.cluster.brains[brain_].pool);
   SimulatedPolicyConfig& delay = config.cluster.policy.simulated;
   for (const std::uint32_t fault_index : slow_faults_) {
     delay = scale_batch_delay(delay, scenario_.faults[fault_index].factor);
-    for (auto& [name, version] : config.cluster.policy.other_versions) {
-      version = scale_batch_delay(version, scenario_.faults[fault_index].factor);
-    }
   }
   is_reload_due_ = true;
   return replace_file(config_path_, render_config_file(config));

@@ -12,7 +12,6 @@
 #include "sim/real/robot_partitions.h"
 #include "sim/real/site_guard.h"
 #include "sim/scenario/scenario_file.h"
-#include "sim/scenario/scenario_pools.h"
 #include "sim/world/fault_plan.h"
 #include "sim/world/layout.h"
 #include "support/common/check.h"
@@ -193,8 +192,7 @@ class RobotHost final : private ArmNetwork::Receiver {
 
   // Boots take different times, so the arms' request periods begin at different phases.
   void schedule_power_on(std::size_t index, Duration time, DiskState disk) {
-    const Duration period =
-        from_seconds(1 / get_pool_control(scenario_, locations_[robots_[index]].pool).rate_hz);
+    const Duration period = from_seconds(1 / scenario_.control.rate_hz);
     Random random(scenario_.seed, robots_[index]);
     arms_[index].schedule_power_on(time + random.draw_duration(0ns, period), disk);
   }

@@ -43,21 +43,9 @@ struct PlanMetrics {
 };
 BOOST_DESCRIBE_STRUCT(PlanMetrics, (), (off_plan_ppm, quarantined_ppm, held_chunk_fraction))
 
-// The keys on model versions.
-struct RolloutMetrics {
-  std::uint64_t rollouts_completed = 0;
-  std::uint64_t rollouts_rolled_back = 0;
-  std::uint64_t rollouts_stopped = 0;
-  std::uint64_t new_version_attempts = 0;
-  std::uint64_t in_task_version_changes = 0;
-};
-BOOST_DESCRIBE_STRUCT(RolloutMetrics, (),
-                      (rollouts_completed, rollouts_rolled_back, rollouts_stopped,
-                       new_version_attempts, in_task_version_changes))
-
 // The numeric keys of report.json, which [expect] may limit. docs/scenarios.md defines each. A
 // quantile or ratio without samples is 0. BOOST_DESCRIBE_STRUCT takes at most 52 members.
-struct ReportMetrics : ActivityMetrics, RecoveryMetrics, PlanMetrics, RolloutMetrics {
+struct ReportMetrics : ActivityMetrics, RecoveryMetrics, PlanMetrics {
   std::uint64_t violation_count = 0;
   double load = 0;
   std::uint64_t robot_count = 0;
@@ -137,8 +125,7 @@ void visit_metrics(const ReportMetrics& metrics, Visitor&& visit) {
   using boost::describe::describe_members, boost::describe::mod_public;
   using Members = boost::mp11::mp_append<
       describe_members<ReportMetrics, mod_public>, describe_members<ActivityMetrics, mod_public>,
-      describe_members<RecoveryMetrics, mod_public>, describe_members<PlanMetrics, mod_public>,
-      describe_members<RolloutMetrics, mod_public>>;
+      describe_members<RecoveryMetrics, mod_public>, describe_members<PlanMetrics, mod_public>>;
   boost::mp11::mp_for_each<Members>(
       [&](auto member) { visit(member.name, metrics.*member.pointer); });
 }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "sim/scenario/scenario_pools.h"
 #include "sim/scenario/simulated_tasks.h"
 
 namespace fleetbrain::sim {
@@ -15,9 +14,7 @@ std::vector<RobotLocation> list_robots(const Scenario& scenario) {
     RobotLocation& next = next_locations[site];
     const std::uint32_t group_size = scenario.sites[site].robots_per_access_point;
     for (std::uint32_t index = 0; index < count; ++index) {
-      robots.push_back({site, next.robot_id, next.access_point + index / group_size, join_fault,
-                        get_robot_pool(scenario, site, next.robot_id)});
-      ++next.robot_id;
+      robots.push_back({site, next.robot_id++, next.access_point + index / group_size, join_fault});
     }
     next.access_point += (count + group_size - 1) / group_size;
   };
@@ -36,8 +33,8 @@ std::uint32_t get_rack(const BrainSettings& brains, std::uint32_t brain) {
   return static_cast<std::uint32_t>(std::uint64_t{brain} * brains.rack_count / brains.count);
 }
 
-double get_brain_capacity_hz(const Scenario& scenario, std::uint32_t pool) {
-  const PolicySettings& policy = get_pool_policy(scenario, pool);
+double get_brain_capacity_hz(const Scenario& scenario) {
+  const PolicySettings& policy = scenario.policy;
   double capacity_hz = 0;
   for (std::uint32_t size = 1; size <= policy.max_batch; ++size) {
     // The lower bound keeps the capacity of an instant policy finite.
@@ -64,13 +61,6 @@ bool has_limited_airtime(const Scenario& scenario) {
 
 std::string get_task_id_prefix(const TaskSettings& tasks) {
   return tasks.run_id == 0 ? "task-" : kSimulatedTaskIdPrefix + std::to_string(tasks.run_id) + "-";
-}
-
-double get_failure_fraction(const Scenario& scenario, std::string_view version) {
-  const auto rollout = std::ranges::find(scenario.rollouts, version, &RolloutSettings::version);
-  const double fraction = scenario.tasks.failure_fraction;
-  return rollout != scenario.rollouts.end() ? rollout->failure_fraction.value_or(fraction)
-                                            : fraction;
 }
 
 bool requires_virtual_time(const Fault& fault) { return fault.kind >= FaultKind::kDiskSlow; }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -35,16 +34,6 @@ struct ControlSettings : ControlConfig {
   [[nodiscard]] std::uint32_t get_min_observation_bytes() const {
     return min_observation_bytes.value_or(observation_bytes);
   }
-};
-
-// A pool besides the default one. A pool's index is 0 for that, and otherwise 1 + its index in
-// Scenario::pools.
-struct PoolSettings {
-  std::string name;
-  std::vector<std::uint32_t> brains;  // Sorted.
-  std::string joint_prefix;           // Of the name of each joint of the toy arm.
-  PolicySettings policy;
-  ControlSettings control;
 };
 
 enum class WifiModel : std::uint8_t { kQueue, kContention };
@@ -124,8 +113,6 @@ struct SiteSettings {
   std::uint32_t robot_count = 0;
   std::uint32_t robots_per_access_point = 300;
   Duration wan_delay = 2ms;
-  // By index of a named pool. The lowest robot ids fill them in order.
-  std::map<std::uint32_t, std::uint32_t> pool_robot_counts{};
 };
 
 enum class FaultKind : std::uint8_t {
@@ -207,22 +194,6 @@ struct Fault {
   TaskConfig tasks;
 };
 
-// An operator moves a pool of every site to a further model version.
-struct RolloutSettings {
-  Duration at{};
-  std::string version;
-  std::uint32_t pool = 0;
-  std::uint32_t canary_percent = 1;  // The first stage. Those of 50% and 100% follow.
-  std::uint32_t stage_duration_s = 2;
-  std::uint32_t min_attempt_count = 0;
-  std::optional<Duration> rollback_after;
-  // How the version differs from the pool's policy.
-  Duration warm_up = 1s;
-  double batch_time_factor = 1;
-  std::optional<double> failure_fraction;  // Replaces that of TaskSettings.
-  std::optional<InputEffect> effect;
-};
-
 // A limit on a numeric key of report.json.
 struct Expectation {
   std::string report_key;
@@ -242,10 +213,8 @@ struct Scenario {
   WifiSettings wifi;
   TaskSettings tasks;
   VirtualSettings virtual_time;
-  std::vector<PoolSettings> pools;
   std::vector<SiteSettings> sites;
   std::vector<Fault> faults;  // In file order, which need not be time order.
-  std::vector<RolloutSettings> rollouts;
   std::vector<Expectation> expectations;
 };
 
@@ -257,7 +226,6 @@ struct RobotLocation {
   std::uint32_t robot_id = 0;  // Within the site, from 0.
   std::uint32_t access_point = 0;
   std::optional<std::uint32_t> join_fault;  // Index of the robot_join that powers it on.
-  std::uint32_t pool = 0;
 };
 
 // Returns the initial robots site by site, then those of each robot_join in file order. A robot's
@@ -267,7 +235,7 @@ std::vector<RobotLocation> list_robots(const Scenario& scenario);
 std::uint32_t get_rack(const BrainSettings& brains, std::uint32_t brain);
 
 // Chunks per second of one brain at its most efficient batch size.
-double get_brain_capacity_hz(const Scenario& scenario, std::uint32_t pool = 0);
+double get_brain_capacity_hz(const Scenario& scenario);
 
 // Returns Scenario::wifi, then the settings of each wifi_degrade fault.
 std::vector<const WifiSettings*> list_wifi_settings(const Scenario& scenario);
@@ -277,9 +245,6 @@ bool has_limited_airtime(const Scenario& scenario);
 
 // The id of each task that the run submits starts with the result.
 std::string get_task_id_prefix(const TaskSettings& tasks);
-
-// Of the grasps that a model version makes.
-double get_failure_fraction(const Scenario& scenario, std::string_view version);
 
 bool requires_virtual_time(const Fault& fault);
 

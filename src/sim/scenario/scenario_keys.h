@@ -23,6 +23,8 @@ inline const std::vector<std::string_view> kFaultNames = {
     "member_change",   "ledger_backup", "ledger_restore", "replica_restore", "member_loss",
     "forced_recovery", "robot_revoke",  "task_cancel",    "robot_pause"};
 inline const std::vector<std::string_view> kDiskNames = {"keep", "empty", "stale", "corrupt"};
+inline const std::vector<std::string_view> kEffectNames = {"refuse", "nan",   "raise",
+                                                           "slow",   "crash", "hang"};
 inline const std::vector<std::string_view> kPeerNames = {"brains", "robots", "all"};
 inline const std::vector<std::string_view> kWifiModelNames = {"queue", "contention"};
 
@@ -136,36 +138,11 @@ void visit_tables(Scenario& scenario, Visitor&& visit) {
 }
 
 template <typename Keys>
-void visit_keys(Keys& keys, PoolSettings& pool) {
-  keys.require_key("name").visit_string("name", pool.name);
-  keys.require_key("brains").visit_brains("brains", pool.brains);
-  keys.visit_string("joint_prefix", pool.joint_prefix);
-}
-
-template <typename Keys>
 void visit_keys(Keys& keys, SiteSettings& site) {
   keys.require_key("name").visit_string("name", site.name);
   keys.require_key("robots").visit_number("robots", site.robot_count, 0, kMaxRobotCount);
   keys.visit_number("robots_per_access_point", site.robots_per_access_point, 1, kMaxRobotCount);
   keys.visit_number("wan_delay_ms", site.wan_delay, 0, 10'000);
-  keys.visit_pool_counts("pool_robots", site.pool_robot_counts);
-}
-
-template <typename Keys>
-void visit_keys(Keys& keys, RolloutSettings& rollout) {
-  keys.require_key("at_s").visit_number("at_s", rollout.at, 0, kMaxSeconds);
-  keys.require_key("version").visit_string("version", rollout.version);
-  keys.visit_pool("pool", rollout.pool);
-  keys.visit_number("canary_percent", rollout.canary_percent, 1, 100);
-  keys.visit_number("stage_duration_s", rollout.stage_duration_s, 0, kMaxSeconds);
-  keys.visit_number("min_attempts", rollout.min_attempt_count, 0, 1e6);
-  keys.visit_number("rollback_after_s", rollout.rollback_after, 0, kMaxSeconds);
-  keys.visit_number("warm_up_ms", rollout.warm_up, 0, 600'000);
-  keys.visit_number("batch_time_factor", rollout.batch_time_factor, 0.01, 100);
-  keys.visit_number("failure_fraction", rollout.failure_fraction, 0, 1);
-  if (rollout.effect) {
-    keys.visit_keyword("effect", *rollout.effect, kEffectNames);
-  }
 }
 
 template <typename... Kinds>

@@ -1,7 +1,6 @@
 #include <fmt/format.h>
 
 #include <limits>
-#include <set>
 #include <utility>
 
 #include "config/batch_time_table.h"
@@ -10,9 +9,7 @@
 #include "sim/scenario/report_metrics.h"
 #include "sim/scenario/scenario_file.h"
 #include "sim/scenario/scenario_keys.h"
-#include "sim/scenario/scenario_pools.h"
 #include "support/common/check.h"
-#include "support/common/default_name.h"
 #include "support/common/text.h"
 #include "support/toml/toml_reader.h"
 
@@ -20,15 +17,6 @@ namespace fleetbrain::sim {
 namespace {
 
 constexpr std::size_t kMaxSiteCount = 1000;
-
-Result<std::uint32_t> find_pool(const Scenario& scenario, std::string_view name) {
-  for (std::uint32_t pool = 0; pool < get_pool_count(scenario); ++pool) {
-    if (get_pool_name(scenario, pool) == name) {
-      return pool;
-    }
-  }
-  return Error{fmt::format("no [[pools]] table has the name '{}'", name)};
-}
 
 // Overwrites each visited value whose key is present in the table.
 class KeyReader {
@@ -76,25 +64,6 @@ class KeyReader {
   }
   void visit_site(std::string_view key, std::uint32_t& site) {
     store_result(key, find_site(scenario_, table_.get_string(key)), site);
-  }
-  void visit_brains(std::string_view key, std::vector<std::uint32_t>& brains) {
-    const auto ids = table_.get_integers(key, 0, scenario_.brains.count - 1);
-    const std::set<std::uint32_t> unique_ids(ids.begin(), ids.end());
-    brains.assign(unique_ids.begin(), unique_ids.end());
-  }
-  void visit_pool(std::string_view key, std::uint32_t& pool) {
-    store_result(key, find_pool(scenario_, table_.get_string(key)), pool);
-  }
-  void visit_pool_counts(std::string_view key, std::map<std::uint32_t, std::uint32_t>& counts) {
-    const TomlTable table = table_.get_table(key);
-    for (const std::string& name : table.get_keys()) {
-      if (const Result<std::uint32_t> pool = find_pool(scenario_, name); pool && *pool > 0) {
-        counts[*pool] = table.get_integer(name, 0U, 0, static_cast<std::int64_t>(kMaxRobotCount));
-      } else {
-        table.report_error(
-            name, "expected the name of a [[pools]] table; the default pool has the other robots");
-      }
-    }
   }
   void visit_target(std::string_view key, FaultTarget& target) {
     store_result(key, parse_target(scenario_, table_.get_string(key)), target);
@@ -151,12 +120,6 @@ void apply_wifi_model(const TomlTable& table, WifiSettings& wifi) {
   restrict_key(kContention, "slow_station_fraction", &WifiSettings::slow_station_fraction);
 }
 
-void check_control(const TomlTable& table, ControlSettings& control) {
-  apply_limit(table, "min_rate_hz", control.min_rate_hz, "rate_hz", control.rate_hz);
-  check_idle_rates(table, control);
-  check_horizon(table, control);
-}
-
 void read_settings(const TomlTable& root, Scenario& scenario) {
   read_keys(root, scenario, scenario);
   visit_tables(scenario, [&](std::string_view name, auto& settings) {
@@ -166,33 +129,11 @@ void read_settings(const TomlTable& root, Scenario& scenario) {
   BrainSettings& brains = scenario.brains;
   apply_limit(root.get_table("brains"), "replicas", brains.replica_count, "count", brains.count);
   apply_limit(root.get_table("brains"), "racks", brains.rack_count, "count", brains.count);
-  check_control(root.get_table("control"), scenario.control);
-}
-
-void read_pools(const TomlTable& root, Scenario& scenario) {
-  std::size_t brain_count = 0;
-  for (const TomlTable& table : root.get_tables("pools")) {
-    PoolSettings pool;
-    read_keys(table, scenario, pool);
-    read_keys(table.get_table("policy"), scenario, pool.policy);
-    read_keys(table.get_table("control"), scenario, pool.control);
-    check_control(table.get_table("control"), pool.control);
-    if (!is_valid_name(pool.name) || find_pool(scenario, pool.name)) {
-      table.report_error(
-          "name",
-          fmt::format("'{}' is not an unused name of letters, digits, '_' or '-'", pool.name));
-    }
-    brain_count += pool.brains.size();
-    if (pool.brains.empty() || brain_count >= scenario.brains.count ||
-        std::ranges::any_of(pool.brains, [&](std::uint32_t brain) {
-          return get_brain_pool(scenario, brain) > 0;
-        })) {
-      table.report_error(
-          "brains",
-          "each pool, the default one too, needs a brain, and no brain can be in two pools");
-    }
-    scenario.pools.push_back(pool);
-  }
+  ControlSettings& control = scenario.control;
+  const TomlTable control_table = root.get_table("control");
+  apply_limit(control_table, "min_rate_hz", control.min_rate_hz, "rate_hz", control.rate_hz);
+  check_idle_rates(control_table, control);
+  check_horizon(control_table, control);
 }
 
 void read_sites(const TomlTable& root, Scenario& scenario) {
@@ -212,11 +153,6 @@ void read_sites(const TomlTable& root, Scenario& scenario) {
       table.report_error("name", fmt::format("a second site is named '{}'", site.name));
     }
     scenario.sites.push_back(site);
-    if (get_robot_pool(scenario, static_cast<std::uint32_t>(scenario.sites.size() - 1),
-                       site.robot_count) > 0) {
-      table.report_error("pool_robots",
-                         fmt::format("the sum exceeds robots = {}", site.robot_count));
-    }
   }
 }
 
@@ -282,26 +218,6 @@ void read_faults(const TomlTable& root, Scenario& scenario) {
   }
 }
 
-void read_rollouts(const TomlTable& root, Scenario& scenario) {
-  for (const TomlTable& table : root.get_tables("rollouts")) {
-    RolloutSettings rollout;
-    if (table.has_key("effect")) {
-      rollout.effect.emplace();
-    }
-    read_keys(table, scenario, rollout);
-    if (!is_valid_name(rollout.version) || rollout.version == kDefaultName ||
-        std::ranges::count(scenario.rollouts, rollout.version, &RolloutSettings::version) > 0) {
-      table.report_error("version",
-                         fmt::format("'{}' is not an unused name of letters, digits, '_' or '-'",
-                                     rollout.version));
-    }
-    if (rollout.at > scenario.duration) {
-      table.report_error("at_s", fmt::format("{} exceeds duration_s", to_seconds(rollout.at)));
-    }
-    scenario.rollouts.push_back(rollout);
-  }
-}
-
 void read_expectations(const TomlTable& table, Scenario& scenario) {
   for (const std::string& key : table.get_keys()) {
     const double limit = table.get_number(key, 0);
@@ -321,10 +237,8 @@ void read_expectations(const TomlTable& table, Scenario& scenario) {
 TomlCallback make_root_reader(Scenario& scenario) {
   return [&scenario](const TomlTable& root) {
     read_settings(root, scenario);
-    read_pools(root, scenario);
     read_sites(root, scenario);
     read_faults(root, scenario);
-    read_rollouts(root, scenario);
     read_expectations(root.get_table("expect"), scenario);
   };
 }

@@ -4,7 +4,6 @@
 #include "sim/scenario/fault_target.h"
 #include "sim/scenario/scenario_file.h"
 #include "sim/scenario/scenario_keys.h"
-#include "sim/scenario/scenario_pools.h"
 #include "support/toml/toml_reader.h"
 
 namespace fleetbrain::sim {
@@ -42,20 +41,6 @@ class KeyWriter {
   void visit_site(std::string_view key, std::uint32_t site) {
     visit_string(key, scenario_.sites[site].name);
   }
-  void visit_brains(std::string_view key, const std::vector<std::uint32_t>& brains) {
-    append_line(key, fmt::format("[{}]", fmt::join(brains, ", ")));
-  }
-  void visit_pool(std::string_view key, std::uint32_t pool) {
-    if (pool > 0) {
-      visit_string(key, get_pool_name(scenario_, pool));
-    }
-  }
-  void visit_pool_counts(std::string_view key,
-                         const std::map<std::uint32_t, std::uint32_t>& counts) {
-    for (const auto& [pool, count] : counts) {
-      append_line(fmt::format("{}.{}", key, get_pool_name(scenario_, pool)), count);
-    }
-  }
   void visit_target(std::string_view key, const FaultTarget& target) {
     visit_string(key, format_target(scenario_, target));
   }
@@ -81,14 +66,6 @@ std::string render_scenario(const Scenario& scenario) {
     output += fmt::format("\n[{}]\n", name);
     visit_keys(writer, settings);
   });
-  for (PoolSettings& pool : copy.pools) {
-    output += "\n[[pools]]\n";
-    visit_keys(writer, pool);
-    output += "\n[pools.policy]\n";
-    visit_keys(writer, pool.policy);
-    output += "\n[pools.control]\n";
-    visit_keys(writer, pool.control);
-  }
   for (SiteSettings& site : copy.sites) {
     output += "\n[[sites]]\n";
     visit_keys(writer, site);
@@ -96,10 +73,6 @@ std::string render_scenario(const Scenario& scenario) {
   for (Fault& fault : copy.faults) {
     output += "\n[[faults]]\n";
     visit_keys(writer, fault);
-  }
-  for (RolloutSettings& rollout : copy.rollouts) {
-    output += "\n[[rollouts]]\n";
-    visit_keys(writer, rollout);
   }
   output += "\n[expect]\n";
   for (const auto& [report_key, is_maximum, limit] : scenario.expectations) {

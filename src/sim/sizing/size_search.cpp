@@ -124,9 +124,6 @@ bool requires_high_load(const Expectation& expectation) {
 }
 
 Result<std::vector<SizeSearch>> size_scenario(Scenario scenario, const SizeTrial& run_trial) {
-  if (!scenario.pools.empty()) {
-    return Error{"a scenario with [[pools]] cannot be sized; size each pool in a file of its own"};
-  }
   std::erase_if(scenario.expectations, requires_high_load);
   if (scenario.expectations.empty()) {
     return Error{

@@ -22,12 +22,10 @@ constexpr std::size_t kPacketMetadataBytes = 768;
 BrainShard::BrainShard(VirtualContext& context, std::uint32_t machine)
     : context_(context),
       machine_(machine),
-      config_(context.brain_configs[machine % context.scenario.brains.count]),
       queue_(context.network.brain_queues[machine]),
       random_(make_random(context.scenario.seed, RandomStream::kBrain, machine)),
-      worker_results_(context.scenario.brains.worker_count, std::vector<PolicyChunk>{}),
+      worker_results_(context.scenario.brains.worker_count, std::vector<Trajectory>{}),
       worker_batches_(worker_results_.size()),
-      worker_versions_(worker_results_.size()),
       effect_delays_(worker_results_.size()),
       completion_times_(worker_results_.size(), Duration::max()),
       failure_indices_(worker_results_.size()) {}
@@ -57,8 +55,7 @@ void BrainShard::start_process(Duration now, std::uint32_t start_count, const Br
   now_ = now;
   clock_ = clock;
   start_count_ = start_count;
-  warm_ups_ = {{config_->policy.version, {}}};
-  core_.emplace(clock_.to_brain_time(now), config_,
+  core_.emplace(clock_.to_brain_time(now), context_.config,
                 BrainId{machine_ % context_.scenario.brains.count}, context_.cluster_secret,
                 derive_random_seed("brain"), static_cast<BrainEnvironment&>(*this));
   for (std::size_t worker = 0; worker < worker_results_.size(); ++worker) {
@@ -124,13 +121,11 @@ void BrainShard::send_datagram(const Endpoint& destination, std::string_view pac
 }
 
 void BrainShard::start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) {
-  std::vector<PolicyChunk>& chunks = *worker_results_[worker_index];
+  std::vector<Trajectory>& chunks = *worker_results_[worker_index];
   chunks.resize(inputs.size());
-  const SimulatedPolicyConfig& model =
-      config_->policy.get_simulated(worker_versions_[worker_index]);
-  const Duration delay = draw_batch_delay(model, inputs.size(), random_);
+  const Duration delay = draw_batch_delay(context_.scenario.policy.delay, inputs.size(), random_);
   const SimulatedBatch& batch = worker_batches_[worker_index] =
-      simulate_batch(inputs, chunks, delay, model.effect);
+      simulate_batch(inputs, chunks, delay);
   effect_delays_[worker_index] = batch.duration - delay;
   if (!batch.failing_robots.empty()) {
     failure_indices_[worker_index] = worker_failures_.size();
@@ -153,33 +148,9 @@ void BrainShard::finish_batch(std::size_t worker_index) {
     core_->handle_batch_completion(now, worker_index, finished_result_, {}, batch.faults);
     return;
   }
-  if (const std::string& version = worker_versions_[worker_index]; warm_ups_.contains(version)) {
-    schedule_warm_up(worker_index, version, kSimulatedRestartTime);
-  }
   core_->handle_batch_completion(now, worker_index, batch.result.error());
-}
-
-void BrainShard::schedule_warm_up(std::size_t worker_index, const std::string& version,
-                                  Duration duration) {
-  warm_ups_[version][worker_index] = {now_, now_ + duration};
-  queue_.push_event(now_ + duration,
-                    {BrainEvent::Kind::kWorkerRestart, start_count_, worker_index, version});
-}
-
-void BrainShard::load_model(const std::string& version) {
-  for (std::size_t worker = 0; worker < worker_versions_.size(); ++worker) {
-    schedule_warm_up(worker, version, config_->policy.get_simulated(version).warm_up);
-  }
-}
-
-void BrainShard::unload_model(const std::string& version) {
-  warm_ups_.erase(version);
-  for (std::size_t worker = 0; worker < worker_versions_.size(); ++worker) {
-    if (worker_versions_[worker] == version && completion_times_[worker] != Duration::max()) {
-      worker_batches_[worker].result = Error{"the version was unloaded"};
-      schedule_completion(worker, 0s);
-    }
-  }
+  queue_.push_event(now_ + kSimulatedRestartTime,
+                    {BrainEvent::Kind::kWorkerRestart, start_count_, worker_index});
 }
 
 void BrainShard::set_failure_end(std::size_t worker_index, Duration batch_end_time) {
@@ -242,12 +213,7 @@ void BrainShard::handle_event(Duration arrival_time, const BrainEvent& event) {
       finish_batch(event.subject);
       break;
     case BrainEvent::Kind::kWorkerRestart:
-      // `packet` holds the version.
-      if (const auto version = warm_ups_.find(event.packet);
-          version != warm_ups_.end() && version->second[event.subject].second == arrival_time) {
-        core_->handle_worker_ready(
-            now, event.subject, arrival_time - version->second[event.subject].first, event.packet);
-      }
+      core_->handle_worker_ready(now, event.subject, kSimulatedRestartTime);
       break;
     case BrainEvent::Kind::kLedgerResponse:
       core_->handle_ledger_response(now, event.subject, *event.response);

@@ -41,14 +41,8 @@ class BrainShard final : private BrainEnvironment {
 
   void send_datagram(const Endpoint& destination, std::string_view packet) override;
   void start_batch(std::size_t worker_index, std::vector<PolicyInput> inputs) override;
-  void load_model(const std::string& version) override;
-  void unload_model(const std::string& version) override;
-  void select_model(std::size_t worker_index, const std::string& version) override {
-    worker_versions_[worker_index] = version;
-  }
   void submit_ledger_request(std::uint64_t request_id, proto::LedgerRequest request) override;
 
-  void schedule_warm_up(std::size_t worker_index, const std::string& version, Duration duration);
   void finish_batch(std::size_t worker_index);
   // Does nothing unless the worker's newest batch has failed.
   void set_failure_end(std::size_t worker_index, Duration batch_end_time);
@@ -62,7 +56,6 @@ class BrainShard final : private BrainEnvironment {
 
   VirtualContext& context_;
   std::uint32_t machine_;
-  std::shared_ptr<const ClusterConfig> config_;
   EventQueue<BrainEvent>& queue_;
   Duration deadline_ = Duration::max();
   Duration bulk_deadline_ = Duration::max();
@@ -74,17 +67,14 @@ class BrainShard final : private BrainEnvironment {
   std::uint32_t start_count_ = 0;
   std::optional<BrainCore> core_;
   std::unique_ptr<BulkThread> bulk_thread_;  // From the first bulk packet of the process.
-  std::vector<Result<std::vector<PolicyChunk>>> worker_results_;
+  std::vector<Result<std::vector<Trajectory>>> worker_results_;
   std::vector<SimulatedBatch> worker_batches_;
-  std::vector<std::string> worker_versions_;  // Of those batches.
   std::vector<Duration> effect_delays_;  // Of those batches. No batch time factor applies to them.
   // Per worker, of the one completion event that counts; Duration::max() while it is idle.
   std::vector<Duration> completion_times_;
-  Result<std::vector<PolicyChunk>> finished_result_ = std::vector<PolicyChunk>{};
+  Result<std::vector<Trajectory>> finished_result_ = std::vector<Trajectory>{};
   std::vector<WorkerFailureEvent> worker_failures_;
   std::vector<std::size_t> failure_indices_;  // Per worker, of its newest failure.
-  // The start and the end of each warm-up in progress, by version and worker.
-  std::map<std::string, std::map<std::size_t, std::pair<Duration, Duration>>> warm_ups_;
   bool is_paused_ = false;
   std::vector<DeferredEvent> deferred_events_;
   std::size_t socket_bytes_ = 0;

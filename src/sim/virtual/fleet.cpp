@@ -96,7 +96,6 @@ void Fleet::start_fault(Duration now, std::uint32_t fault_index,
       set_paused(now, robot, true);
     } else if (fault.kind == FaultKind::kRobotClone) {
       const std::uint32_t clone = clones_.at({fault_index, robot});
-      get_arm(now, clone).copy_closings(get_arm(now, robot));
       get_disk(clone) = get_disk(robot);
       get_disk(clone).finish_write();
       install_key(clone, key_generations_[robot]);
@@ -134,7 +133,7 @@ void Fleet::end_fault(Duration now, std::uint32_t fault_index) {
   }
 }
 
-SimulatedArm& Fleet::get_arm(Duration now, std::uint32_t robot) {
+const SimulatedArm& Fleet::get_arm(Duration now, std::uint32_t robot) {
   const RobotAddress& address = context_.network.robot_addresses[robot];
   return shards_[address.shard].get_arm(now, address.arm_index);
 }

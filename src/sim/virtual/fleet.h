@@ -37,7 +37,7 @@ class Fleet {
     return locations_[robot];
   }
   // Runs the arm's ticks up to `now` first.
-  SimulatedArm& get_arm(Duration now, std::uint32_t robot);
+  const SimulatedArm& get_arm(Duration now, std::uint32_t robot);
   void restart_robot(Duration now, std::uint32_t robot);
   // Takes effect at the robot's next boot.
   void install_key(std::uint32_t robot, std::uint32_t key_generation) {

@@ -23,7 +23,7 @@ LedgerShard::LedgerShard(VirtualContext& context, HistoryWriter& history)
             std::vector<std::optional<std::uint32_t>>(context.scenario.sites.size())},
       leader_terms_(context.scenario.sites.size()),
       min_voter_counts_(context.scenario.sites.size()),
-      configs_(context.brain_configs),
+      configs_(context.scenario.brains.count, context.config),
       records_commit_times_(std::ranges::count(context.scenario.faults, FaultKind::kForcedRecovery,
                                                &Fault::kind) > 0) {
   for (std::size_t lane = 0; lane < context.network.ledger_queues.size(); ++lane) {

@@ -84,7 +84,6 @@ RobotShard::RobotShard(VirtualContext& context, std::uint32_t shard_index,
   std::shared_ptr<const RobotOptions> options;
   for (const ShardRobot& robot : robots) {
     if (!options || context.scenario.tasks.zone_count > 0 ||
-        robot.location.pool != arms_.back()->identity.location.pool ||
         robot.location.access_point != arms_.back()->identity.location.access_point) {
       options = make_robot_options(context.scenario, robot.location);
     }
@@ -157,7 +156,7 @@ void RobotShard::set_paused(Duration now, std::uint32_t arm_index, bool is_pause
 
 JournalDisk& RobotShard::get_disk(std::uint32_t arm_index) { return arms_[arm_index]->disk; }
 
-SimulatedArm& RobotShard::get_arm(Duration now, std::uint32_t arm_index) {
+const SimulatedArm& RobotShard::get_arm(Duration now, std::uint32_t arm_index) {
   now_ = now;
   return run_ticks(arm_index, now).simulated;
 }

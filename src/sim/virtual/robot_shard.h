@@ -40,7 +40,7 @@ class RobotShard {
   void set_fault(Duration now, std::uint32_t arm_index, const Fault* fault);
   void set_paused(Duration now, std::uint32_t arm_index, bool is_paused);
   JournalDisk& get_disk(std::uint32_t arm_index);
-  SimulatedArm& get_arm(Duration now, std::uint32_t arm_index);
+  const SimulatedArm& get_arm(Duration now, std::uint32_t arm_index);
   // Covers the ticks that have run, in a scenario with resolves_doubts.
   [[nodiscard]] bool has_moved_item(std::uint32_t site, const std::string& task_id) const {
     return moved_items_.contains({site, task_id});

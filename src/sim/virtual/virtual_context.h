@@ -18,8 +18,6 @@ namespace fleetbrain::sim {
 struct VirtualContext {
   const Scenario& scenario;
   std::shared_ptr<const ClusterConfig> config;
-  // Per brain: `config` with the brain's pool selected.
-  std::vector<std::shared_ptr<const ClusterConfig>> brain_configs{};
   SecretKey cluster_secret{};
   std::FILE* trace = nullptr;
   WifiCellFactory cell_factory;

@@ -46,15 +46,7 @@ void create_cluster(VirtualContext& context) {
     config.tasks.max_permit_duration =
         std::max(*config.tasks.max_permit_duration, fault.tasks.permit_duration);
   }
-  context.config = std::make_shared<const ClusterConfig>(config);
-  context.brain_configs.assign(scenario.brains.count, context.config);
-  for (const PoolSettings& pool : scenario.pools) {
-    config.select_pool(pool.name);
-    const auto pool_config = std::make_shared<const ClusterConfig>(config);
-    for (const std::uint32_t brain : pool.brains) {
-      context.brain_configs[brain] = pool_config;
-    }
-  }
+  context.config = std::make_shared<const ClusterConfig>(std::move(config));
   context.cluster_secret = derive_key({}, "virtual cluster", std::to_string(scenario.seed));
   context.exceeds_cache = list_robots(scenario).size() > kMaxCachedRobotCount;
   const bool has_clones =
@@ -134,10 +126,8 @@ class Simulation {
     const Duration max_end_time = end_time + kMaxDrainExtension;
     const bool requires_recovery = scenario_.virtual_time.requires_full_recovery;
     std::string unrecovered_part;
-    // A robot that recovers or an operator can requeue a task, so only a later status shows the end
-    // of the drain.
-    Duration unrecovered_time =
-        operator_.has_pending_write() ? get_time() + kDrainPollInterval : Duration{};
+    // A robot that recovers can requeue a task, so only a later status shows the end of the drain.
+    Duration unrecovered_time{};
     // The checker rejects such a wait unless a suspension explains it.
     Duration trial_wait{};
     const auto get_deadline = [&] { return end_time + trial_wait; };

@@ -4,43 +4,19 @@
 
 #include "config/new_site.h"
 #include "ledger/placement/seed_brains.h"
-#include "policy/simulated/batch_delay.h"
 #include "policy/simulated/toy_arm.h"
-#include "sim/scenario/scenario_pools.h"
 #include "sim/world/random_streams.h"
 
 namespace fleetbrain::sim {
-namespace {
-
-PoolConfig make_pool_config(const Scenario& scenario, std::uint32_t pool) {
-  const PolicySettings& policy = get_pool_policy(scenario, pool);
-  PoolConfig config{get_pool_name(scenario, pool),
-                    static_cast<const ControlConfig&>(get_pool_control(scenario, pool)),
-                    {policy.max_batch, rename_joints(scenario, pool, toy_arm::get_joints()),
-                     policy.delay, policy.idle_mode}};
-  for (const RolloutSettings& rollout : scenario.rollouts) {
-    if (rollout.pool == pool) {
-      SimulatedPolicyConfig& version = config.policy.other_versions[rollout.version] =
-          scale_batch_delay(policy.delay, rollout.batch_time_factor);
-      version.warm_up = rollout.warm_up;
-      version.effect = rollout.effect;
-    }
-  }
-  return config;
-}
-
-}  // namespace
 
 ClusterConfig make_cluster_config(const Scenario& scenario) {
-  const PoolConfig default_pool = make_pool_config(scenario, 0);
-  ClusterConfig config{.control = default_pool.control, .policy = default_pool.policy};
-  for (std::uint32_t pool = 1; pool < get_pool_count(scenario); ++pool) {
-    config.other_pools.push_back(make_pool_config(scenario, pool));
-  }
+  ClusterConfig config;
+  config.control = static_cast<const ControlConfig&>(scenario.control);
+  config.policy = {scenario.policy.max_batch, toy_arm::get_joints(), scenario.policy.delay,
+                   scenario.policy.idle_mode};
   for (std::uint32_t brain = 0; brain < scenario.brains.count; ++brain) {
     config.brains.push_back(
         {BrainId{brain}, get_rack(scenario.brains, brain), scenario.brains.worker_count});
-    config.brains.back().pool = get_pool_name(scenario, get_brain_pool(scenario, brain));
   }
   const std::size_t replica_count = std::min(scenario.brains.replica_count, scenario.brains.count);
   for (std::uint32_t site = 0; site < scenario.sites.size(); ++site) {
@@ -49,11 +25,6 @@ ClusterConfig make_cluster_config(const Scenario& scenario) {
     config.sites.push_back({SiteId{site}, scenario.sites[site].name, group_id | 1,
                             choose_replicas(config, replica_count),
                             scenario.sites[site].robot_count});
-  }
-  for (const RobotLocation& robot : list_robots(scenario)) {
-    if (!scenario.pools.empty() && !robot.join_fault) {
-      ++config.sites[robot.site].pool_robot_counts[get_pool_name(scenario, robot.pool)];
-    }
   }
   return config;
 }

@@ -54,20 +54,6 @@ TEST_F(DispatchTest, ServesActiveRobotsFirstWhileCoverageAllows) {
   EXPECT_THAT(computed_robot_ids, ElementsAre(0, 3, 2, 1));
 }
 
-TEST_F(DispatchTest, RobotThatCannotWaitForTheNextBatchPassesEarlierRequests) {
-  update_config({}, /*max_batch=*/1);
-  const Duration usual_base = std::exchange(batch_base, 98ms);
-  robots[1].coverage_end = now + 700ms;
-  robots[2].coverage_end = now + 115ms;
-  send_request(0);
-  batch_base = usual_base;
-  send_request(1);
-  run_for(10ms);
-  send_request(2);
-  run_for(120ms);
-  EXPECT_THAT(computed_robot_ids, ElementsAre(0, 2, 1));
-}
-
 TEST_F(DispatchTest, BatchHasOneTensorLayout) {
   send_request(0);
   for (const auto& [index, size] : {std::pair{1U, 2U}, std::pair{2U, 3U}, std::pair{3U, 2U}}) {
@@ -109,24 +95,6 @@ TEST_F(DispatchTest, ResendsALostChunkWithoutComputingIt) {
   EXPECT_EQ(robot.chunk_count, 1);
   EXPECT_EQ(robot.late_chunk_count, 0);
   EXPECT_THAT(batch_sizes, ElementsAre(1));
-  // The arm is at rest, so the chunk is shifted whole.
-  for (const auto& reply : robot.replies) {
-    EXPECT_EQ(reply.chunk().trimmed_ns(), 0);
-  }
-}
-
-TEST_F(DispatchTest, ResendsALostChunkUnchangedBeforeItsStart) {
-  Robot& robot = robots[1];
-  proto::ChunkRequest fields;
-  fields.set_delay_ns(Duration{200ms}.count());
-  send_request(1, fields);
-  run_for(30ms);
-  const proto::Chunk chunk = robot.replies.at(0).chunk();
-  proto::Probe probe;
-  probe.set_awaited_sequence(chunk.sequence());
-  send_probe(robot, probe);
-  EXPECT_EQ(robot.replies.at(1).chunk().start_delay_ns(), chunk.start_delay_ns());
-  EXPECT_EQ(robot.replies.at(1).chunk().parent_gap(), chunk.parent_gap());
 }
 
 class TwoWorkerTest : public DispatchTest {
@@ -156,40 +124,13 @@ TEST_F(TwoWorkerTest, RefusesARequestThatHasAgedBehindItsPredecessor) {
   EXPECT_EQ(robots[1].replies.at(1).go_local().reason(), proto::GoLocal::REASON_DEADLINE);
 }
 
-TEST_F(TwoWorkerTest, SceneChangeDoesNotTakeTheLastWorker) {
-  send_request(1);
-  proto::ChunkRequest fields;
-  fields.set_scene_version(1);
-  send_request(1, fields);
-  EXPECT_THAT(computed_robot_ids, ElementsAre(1));
-}
-
-class ThreeWorkerTest : public DispatchTest {
- protected:
-  ThreeWorkerTest() : DispatchTest(/*worker_count=*/3) {}
-};
-
-TEST_F(ThreeWorkerTest, SceneChangeWaitsForAShortComputation) {
-  send_request(1);
-  proto::ChunkRequest fields;
-  fields.set_scene_version(1);
-  send_request(1, fields);
-  EXPECT_THAT(computed_robot_ids, ElementsAre(1));
-}
-
-TEST_F(ThreeWorkerTest, SceneChangeSupersedesALongComputation) {
-  batch_base = 150ms;
-  for (int index = 0; index < 4; ++index) {
-    send_request(0);
-    run_for(160ms);
-  }
-  computed_robot_ids.clear();
+TEST_F(TwoWorkerTest, SceneChangeSupersedesTheRunningComputation) {
   send_request(1);
   proto::ChunkRequest fields;
   fields.set_scene_version(1);
   send_request(1, fields);
   EXPECT_THAT(computed_robot_ids, ElementsAre(1, 1));
-  run_for(160ms);
+  run_for(20ms);
   EXPECT_TRUE(robots[1].replies.at(0).has_go_local());
   EXPECT_TRUE(robots[1].replies.at(1).has_chunk());
 }

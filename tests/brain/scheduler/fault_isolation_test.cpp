@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "brain/brain_harness.h"
-#include "protocol/isolation_state.h"
+#include "brain/scheduler/isolation_state.h"
 
 namespace fleetbrain {
 namespace {
@@ -108,69 +108,6 @@ TEST_P(FaultIsolationTest, TakesOverTheTrialOfAPreviousOwner) {
     send_message(robot, message);
     run_for(2s);
     EXPECT_EQ(get_refusal(robot).reason(), expected_reason);
-  }
-}
-
-TEST_P(FaultIsolationTest, RunsATrialOnlyForARequestThatNamesThisProcess) {
-  Robot& robot = add_robot();
-  robot.effect = kRaise;
-  const std::uint32_t process_id = send_probe(robot).input_status().process_id();
-  for (const auto& [trial_process_id, expected_count] :
-       {std::pair{0U, 1}, {0U, 1}, {process_id + 2, 1}, {process_id, 2}}) {
-    proto::UplinkMessage message = make_request(robot);
-    message.mutable_chunk_request()->set_trial_process_id(trial_process_id);
-    send_message(robot, message);
-    run_for(300ms);
-    EXPECT_EQ(effect_count, expected_count);
-  }
-  EXPECT_EQ(get_refusal(robot).reason(), GoLocal::REASON_QUARANTINED);
-}
-
-TEST_P(FaultIsolationTest, FailureAloneAfterAnUnknownResultStartsAQuarantine) {
-  Robot& robot = add_robot();
-  robot.effect = kCrash;
-  proto::UplinkMessage message = make_request(robot);
-  message.mutable_chunk_request()->set_has_unknown_result(true);
-  send_message(robot, message);
-  run_for(300ms);
-  EXPECT_EQ(get_refusal(robot).reason(), GoLocal::REASON_QUARANTINED);
-}
-
-TEST(IdleBrainTest, KeepsARobotWhoseInputHangsAfterAnUnknownResult) {
-  for (const std::uint32_t worker_count : {1, 2}) {
-    FaultIsolationHarness brain(worker_count);
-    brain.has_fixed_start = false;
-    brain.run_for(2s);
-    BrainHarness::Robot& robot = brain.add_robot();
-    robot.effect = kHang;
-    // Only a brain without a second worker needs the robot's report of the first failure.
-    for (const std::uint32_t relay_count : {0U, worker_count == 1 ? 1U : 0U}) {
-      proto::UplinkMessage message = brain.make_request(robot);
-      message.mutable_chunk_request()->set_has_unknown_result(true);
-      message.mutable_chunk_request()->set_trial_count(relay_count);
-      message.mutable_chunk_request()->set_relay_count(relay_count);
-      brain.send_message(robot, message);
-      brain.run_for(600ms);
-    }
-    const proto::ProbeReply reply = brain.send_probe(robot);
-    EXPECT_TRUE(reply.can_serve()) << worker_count;
-    EXPECT_GT(IsolationState::decode_bits(reply.trial_count()).remaining_time, 8s);
-    EXPECT_EQ(brain.effect_count, 1);
-  }
-}
-
-TEST_P(FaultIsolationTest, LastTrialIsConclusive) {
-  for (const std::uint32_t failure_count : {1, 2}) {
-    Robot& robot = add_robot();
-    robot.effect = kSlow;
-    proto::UplinkMessage message = make_request(robot);
-    message.mutable_chunk_request()->set_trial_count(1);
-    message.mutable_chunk_request()->set_failure_count(failure_count);
-    send_message(robot, message);
-    run_for(250ms);  // The trial is late, but not overdue.
-    EXPECT_EQ(IsolationState::decode_bits(send_probe(robot).trial_count()).remaining_time > 2s,
-              failure_count == 2);
-    run_for(750ms);
   }
 }
 

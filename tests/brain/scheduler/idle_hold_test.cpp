@@ -58,16 +58,6 @@ TEST_F(IdleHoldTest, CalibrationTakesATenthOfOneWorker) {
   EXPECT_THAT(batch_sizes.size(), testing::AllOf(testing::Ge(8), testing::Le(11)));
 }
 
-TEST_F(IdleHoldTest, SlowPolicyShortensTheHeldPeriodAtALongHorizon) {
-  update_config({.horizon = 2s}, /*max_batch=*/8, IdleMode::kHold);
-  start_fleet(1, proto::ACTIVITY_ACTIVE);
-  run_for(5s);
-  EXPECT_EQ(robots.front().period, 1s);
-  batch_base = 320ms;
-  run_for(10s);
-  EXPECT_EQ(robots.front().period, 500ms);
-}
-
 TEST_F(IdleHoldTest, ShedsNoHeldRobot) {
   start_fleet(90, proto::ACTIVITY_ACTIVE);
   for (int step = 0; step < 100; ++step) {

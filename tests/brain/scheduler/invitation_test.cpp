@@ -84,7 +84,7 @@ TEST_P(SaturatedDemandTest, CoversEveryRobot) {
 INSTANTIATE_TEST_SUITE_P(CurrentSdk, SaturatedDemandTest,
                          testing::Combine(testing::Values(false), testing::Range(36, 51)));
 INSTANTIATE_TEST_SUITE_P(ReleasedSdk, SaturatedDemandTest,
-                         testing::Combine(testing::Values(true), testing::Range(26, 41, 2)));
+                         testing::Combine(testing::Values(true), testing::Range(26, 39, 2)));
 
 }  // namespace
 }  // namespace fleetbrain

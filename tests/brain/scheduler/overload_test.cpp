@@ -1,7 +1,6 @@
 #include <gtest/gtest.h>
 
 #include "brain/brain_harness.h"
-#include "protocol/recovery_limit.h"
 
 // The harness's policy computes 333 chunks a second: 33 robots at 10 Hz.
 namespace fleetbrain {
@@ -62,35 +61,11 @@ TEST_P(OverloadTest, LowersRateButShedsNoRobotForProbes) {
   EXPECT_EQ(core->get_status(now).shed_robot_count, 0);
 }
 
-TEST_P(OverloadTest, LeavesCapacityForProbesAndRefusalsWhileItSheds) {
+TEST_P(OverloadTest, LeavesCapacityForProbesWhileItSheds) {
   core->set_driver_limits({.capacity_hz = 100, .probe_rate_hz = 30});
   start_robots(25);
   measure_steady_state(1s);
-  EXPECT_EQ(core->get_status(now).shed_robot_count, 14);
-}
-
-TEST_P(OverloadTest, ShedRobotsRetryLessOftenAtTheDriverLimitAndReturnAfterIt) {
-  core->set_driver_limits({.capacity_hz = 200});
-  start_robots(100);
-  measure_steady_state(4s);
-  int reply_count = 0;
-  int chunk_count = 0;
-  for (const Robot& robot : robots) {
-    EXPECT_LE(robot.go_local_count, 5);
-    reply_count += robot.chunk_count + robot.go_local_count;
-    chunk_count += robot.chunk_count;
-  }
-  EXPECT_LE(reply_count, 4 * 200);
-  EXPECT_GE(chunk_count, 4 * 100);
-  EXPECT_EQ(core->get_status(now).robot_count, 100);
-
-  for (std::size_t index = 50; index < robots.size(); ++index) {
-    robots[index].is_running = false;
-  }
-  core->set_driver_limits({});
-  reset_counts();
-  run_for(kRecoveryTimeLimit);
-  EXPECT_EQ(count_served_robots(SiteId{0}), 50);
+  EXPECT_EQ(core->get_status(now).shed_robot_count, 12);
 }
 
 TEST_P(OverloadTest, LowersRateEvenlyAndRestoresIt) {

@@ -172,7 +172,7 @@ TEST_P(RequestHandlingTest, AddsOnlyChunkInFlightToCommittedMotion) {
     request.set_delay_ns(kDelay.count());
     request.set_chunk_gap(test_case.chunk_gap);
     request.set_scene_version(test_case.scene_version);
-    request.set_dropped_chunk_gap(test_case.has_dropped_chunk ? 1 : 0);
+    request.set_has_dropped_chunk(test_case.has_dropped_chunk);
     send_message(robot, message);
     run_for(200ms);
     // The previous chunk starts between the last two waypoints.
@@ -180,26 +180,6 @@ TEST_P(RequestHandlingTest, AddsOnlyChunkInFlightToCommittedMotion) {
               (std::vector<float>{0, 0, test_case.expected_position}))
         << test_case.name;
   }
-}
-
-TEST_P(RequestHandlingTest, RestartsChainOnlyOnceForOneDroppedChunk) {
-  const auto request_parent_gap = [&](std::uint64_t chunk_gap, std::uint64_t dropped_chunk_gap) {
-    proto::UplinkMessage message = make_request(robot);
-    proto::ChunkRequest& request = *message.mutable_chunk_request();
-    request.set_delay_ns(Duration{300ms}.count());
-    request.set_chunk_gap(chunk_gap);
-    request.set_dropped_chunk_gap(dropped_chunk_gap);
-    send_message(robot, message);
-    run_for(50ms);
-    return robot.replies.back().chunk().parent_gap();
-  };
-  EXPECT_EQ(request_parent_gap(1, 0), 1);
-  EXPECT_EQ(request_parent_gap(2, 0), 1);
-  // Two requests report that the first chunk was dropped.
-  EXPECT_EQ(request_parent_gap(3, 2), 3);
-  EXPECT_EQ(request_parent_gap(4, 3), 1);
-  // The robot runs the second chunk, which the restarted chain lacks.
-  EXPECT_EQ(request_parent_gap(3, 0), 1);
 }
 
 TEST_P(RequestHandlingTest, ReportsHungWorkerAndRecovers) {
@@ -221,18 +201,6 @@ TEST_P(RequestHandlingTest, ReportsHungWorkerAndRecovers) {
   run_for(2s);
   EXPECT_TRUE(send_probe(robot).can_serve());
   EXPECT_FALSE(send_probe(robot).is_stalled());
-}
-
-TEST_P(RequestHandlingTest, ReportsALateBatchAfterAnOverrunAsAStall) {
-  start_robots(3);
-  run_for(1s);
-  batch_base = 400ms;
-  const std::size_t batch_count = batch_sizes.size();
-  while (batch_sizes.size() < batch_count + 2) {
-    run_for(1ms);
-  }
-  run_for(50ms);
-  EXPECT_TRUE(send_probe(robot).is_stalled());
 }
 
 // A sanitizer build also detects any overflow.

@@ -34,15 +34,5 @@ TEST(WorkerPoolTest, AllowsLargeBatchesUntilTheirTimeIsKnown) {
   EXPECT_EQ(measure_max_batch_size(170ms, 14ms, /*batch_count=*/1), 8);
 }
 
-TEST(WorkerPoolTest, BatchWhosePauseMayHideAnOverrunIsNoReferenceForATrial) {
-  WorkerPool workers(1);
-  workers.update_config({});
-  workers.mark_ready({}, 0);
-  workers.start_batch({}, 0, 1, {RequestContext{}});
-  workers.exclude_pause(900ms);
-  workers.finish_batch(BrainTime{910ms}, 0, BatchOutcome::kComputed);
-  EXPECT_TRUE(workers.needs_calibration(BrainTime{910ms}, 0));
-}
-
 }  // namespace
 }  // namespace fleetbrain

@@ -236,15 +236,6 @@ TEST_F(PlacementTest, GivesARefusedRobotAStandbyWithCapacityAtOnce) {
   EXPECT_TRUE(decision.move_to_standby);
 }
 
-TEST_F(PlacementTest, MovesOnlyARefusedRobotForASmallGainInDeepOverload) {
-  for (auto& [brain_id, capacity_hz] : capacities) {
-    capacity_hz = brain_id == BrainId{(robots[0].owner->value + 7) % kBrainCount} ? 60 : 50;
-  }
-  run_for(5s);
-  EXPECT_EQ(move_count, 0);
-  EXPECT_TRUE(placement.decide_placement(now, RobotId{0}, {.is_refused = true}).move_to_standby);
-}
-
 TEST_F(PlacementTest, CountsUnrecordedRobotsOfARefusingOwner) {
   for (auto& entry : capacities) {
     entry.second = 1000;

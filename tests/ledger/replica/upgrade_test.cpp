@@ -140,25 +140,6 @@ TEST_F(UpgradeTest, AddedOldBrainGetsNoDataAndNoVoteUntilItIsUpgraded) {
   EXPECT_EQ(cluster.get_status(leader_index).members.size(), 4);
 }
 
-TEST_F(UpgradeTest, ForcedGenerationYieldsToARunningQuorumOfAnOlderVersion) {
-  restart_brain(2, kMaxLedgerVersion);
-  cluster.isolated_indices = {2};
-  cluster.run_for(3s);
-  proto::LedgerRequest request;
-  request.mutable_admin_request()->set_brain_id(2);
-  request.mutable_admin_request()->mutable_force_recovery();
-  ASSERT_EQ(cluster.call_ledger(2, request).status(), proto::LedgerResponse::STATUS_OK);
-  cluster.run_for(10s);
-  ASSERT_EQ(cluster.get_status(2).role, ReplicaRole::kLeader);
-  ASSERT_EQ(cluster.get_status(2).ledger_version, kLedgerVersion3);
-
-  cluster.isolated_indices.clear();
-  cluster.run_for(5s);
-  EXPECT_EQ(cluster.get_status(2).role, ReplicaRole::kFollower);
-  EXPECT_THAT(get_ledger_versions(), ElementsAre(1, 1, 1));
-  expect_tasks(cluster, 2, "old-", 20);
-}
-
 TEST_F(UpgradeTest, CountsEachMessageOfAnotherVersionAndLogsTheFirst) {
   proto::PeerMessage message;
   message.add_items()->set_site_id(TestCluster::kSiteId.value);

@@ -19,7 +19,7 @@ constexpr std::uint32_t kRefusedRobotId = 99;
 struct EchoPolicy final : Policy {
   Result<> warm_up() override { return {}; }
   Result<> compute_chunks(std::span<const PolicyInput> inputs,
-                          std::span<PolicyChunk> chunks) override {
+                          std::span<Trajectory> chunks) override {
     batches.emplace_back(inputs.begin(), inputs.end());
     faults.clear();
     for (std::size_t index = 0; index < inputs.size(); ++index) {
@@ -46,7 +46,7 @@ class ImageDecodingPolicyTest : public testing::Test {
 
   // Returns the position of each chunk, or 0 for an empty one.
   std::vector<float> run_batch(const std::vector<PolicyInput>& inputs) {
-    std::vector<PolicyChunk> chunks(inputs.size());
+    std::vector<Trajectory> chunks(inputs.size());
     EXPECT_TRUE(policy_.compute_chunks(inputs, chunks));
     std::vector<float> positions(chunks.size());
     std::ranges::transform(chunks, positions.begin(), [](const Trajectory& chunk) {

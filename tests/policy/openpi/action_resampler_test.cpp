@@ -242,29 +242,5 @@ TEST(ActionResamplerTest, RefusesActionsInOtherUnits) {
   }
 }
 
-// The measured velocities are noise, and the second joint reverses before the delay has passed.
-TEST(ActionResamplerTest, JointsOfArmAtRestStartAtOnePointOfThePath) {
-  const OpenpiSettings settings{
-      .action_step = 50ms,
-      .action_joints = {{0, ActionKind::kPosition}, {1, ActionKind::kPosition}},
-      .joints = {kWrist, kWrist}};
-  const PolicyInput input{
-      .joint_positions = {0, 0},
-      .joint_velocities = {1e-4F, 1e-4F},
-      .delay = 400ms,
-      .horizon = 800ms,
-      .committed_motion = {2, 400ms, std::vector(4, 1e-4F), std::vector(4, 0.0F)}};
-  const auto get_path_position = [](double position) { return 0.02 * std::sin(50 * position); };
-  ActionMatrix actions{.row_count = 20, .column_count = 2};
-  for (int row = 1; row <= 20; ++row) {
-    actions.values.insert(actions.values.end(), {0.006 * row, get_path_position(0.006 * row)});
-  }
-  const Trajectory chunk = *resample_actions(settings, input, actions);
-  ASSERT_GT(chunk.positions[chunk.positions.size() - 2], 0.04);
-  for (std::size_t index = 0; index < chunk.positions.size(); index += 2) {
-    EXPECT_NEAR(chunk.positions[index + 1], get_path_position(chunk.positions[index]), 0.001);
-  }
-}
-
 }  // namespace
 }  // namespace fleetbrain

@@ -56,7 +56,7 @@ class PythonPolicyTest : public testing::Test {
   ClusterConfig config;
   Duration warm_up_timeout = 60s;
   std::optional<PythonPolicy> policy;
-  std::vector<PolicyChunk> chunks{1};
+  std::vector<Trajectory> chunks{1};
 };
 
 TEST_F(PythonPolicyTest, PassesTheWholeObservationAfterWarmingUpEveryBatchSize) {
@@ -103,51 +103,7 @@ TEST_F(PythonPolicyTest, PassesEachRobotsPreviousPlan) {
   ASSERT_EQ(get_error(policy->compute_chunks(inputs, chunks)), "");
   for (std::size_t index = 0; index < inputs.size(); ++index) {
     const Trajectory& plan = inputs[index].previous_plan;
-    EXPECT_THAT(static_cast<const Trajectory&>(chunks[index]),
-                FieldsAre(2, plan.step, plan.positions, plan.velocities));
-  }
-}
-
-TEST_F(PythonPolicyTest, PassesContextOutputsAndState) {
-  start_policy();
-  std::vector inputs{
-      make_policy_input(0, "attach", "{}"),
-      make_policy_input(1, "attach",
-                        "{'a': 5, 'b': [0, 0, True], 'c': {0.5: 2, 0.125: 1}, 'd': {}}"),
-      make_policy_input(2, "attach", "{}")};
-  inputs[0].state = "first";
-  PolicyInput& input = inputs[2];
-  input.state = "last";
-  input.sequence = PlanSequence{UINT64_MAX};
-  input.observation_time = RobotTime{1500ms};
-  input.scene_version = 3;
-  input.task = {"attach", "{}", /*has_permit=*/true, /*attempt=*/4, PickState::kInterrupted};
-  input.tensors = {{"force", ElementType::kFloat16, {1}, std::string("\0\x3e", 2)}};
-  chunks.resize(inputs.size());
-  ASSERT_EQ(get_error(policy->compute_chunks(inputs, chunks)), "");
-  EXPECT_EQ(chunks[0].state, "first 0 0.0 0 0 ASSIGNED []");
-  EXPECT_EQ(chunks[1].state, "");
-  EXPECT_THAT(chunks[1].outputs,
-              ElementsAre(OutputSeries{"a", {{0ms, 5}}}, OutputSeries{"b", {{0ms, 0}, {500ms, 1}}},
-                          OutputSeries{"c", {{125ms, 1}, {500ms, 2}}}));
-  EXPECT_EQ(chunks[2].state,
-            "last 18446744073709551615 1.5 3 4 INTERRUPTED [array([1.5], dtype=float16)]");
-}
-
-TEST_F(PythonPolicyTest, InvalidAttachmentRefusesOnlyThatRobot) {
-  start_policy();
-  for (const auto& [outputs, expected_error] :
-       {std::pair{"{'grip force': 1}", "name 'grip force' is not"},
-        std::pair{"{'a': 1e999}", "not finite"}, std::pair{"{'a': [[1, 2]]}", "shape (1, 2)"},
-        std::pair{"{'a': {-1: 1}}", "time -1.0"}, std::pair{"{}", "expected at most 16384"}}) {
-    std::vector inputs{make_policy_input(0, "attach", outputs),
-                       make_policy_input(1, "attach", "{'a': 1}")};
-    inputs[0].state.resize(kMaxPolicyStateBytes);
-    chunks.resize(inputs.size());
-    ASSERT_EQ(get_error(policy->compute_chunks(inputs, chunks)), "");
-    ASSERT_EQ(policy->get_input_faults().size(), 1);
-    EXPECT_THAT(policy->get_input_faults()[0], FieldsAre(0, false, HasSubstr(expected_error)));
-    EXPECT_EQ(chunks[1].outputs.size(), 1);
+    EXPECT_THAT(chunks[index], FieldsAre(2, plan.step, plan.positions, plan.velocities));
   }
 }
 

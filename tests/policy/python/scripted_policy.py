@@ -1,6 +1,5 @@
 """A policy whose behaviour is chosen by each robot's task id, for python_policy_test.cpp."""
 
-import ast
 import os
 import signal
 import subprocess
@@ -9,15 +8,7 @@ import time
 
 import numpy as np
 
-from fleetbrain.policy import Chunk, Observation, Task, serve_policy
-
-
-def attach_values(entry: Observation, task: Task) -> Chunk:
-    """The task's payload is a Python literal of the outputs."""
-    context = (f" {entry.sequence} {entry.observation_time_s} {entry.scene_version} "
-               f"{task.attempt} {task.pick_state.name} {list(entry.tensors.values())}")
-    return Chunk([[0, 0]], 0.25, outputs=ast.literal_eval(task.payload_text),
-                 state=entry.state and entry.state + context.encode())
+from fleetbrain.policy import Chunk, Observation, serve_policy
 
 
 class ScriptedPolicy:
@@ -49,8 +40,6 @@ class ScriptedPolicy:
             return Chunk([[os.getpid(), daemon.pid]], 0.1)
         elif action == "count":
             return Chunk([[self.call_count, entry.joint_positions[0]]], 0.1)
-        elif action == "attach" and entry.task:
-            return attach_values(entry, entry.task)
         elif action == "continue":
             plan = entry.previous_plan
             return Chunk(plan.positions, plan.step_s, plan.velocities) if plan else None

@@ -77,7 +77,6 @@ class PermitFuzzRun {
   void run_scripted_pick() {
     slip_probability_ = 0;
     cluster_.permit_duration = 60s;
-    cluster_.run_for(6s);  // The scripted policy overshoots during the slow start.
     cluster_.assign_task("task");
     ASSERT_TRUE(cluster_.run_until([&] { return request_permit(); }));
     ASSERT_LT(move_joints(kSupplyRadius / 2, 0), 1e-4) << "a permitted grasp was refused";

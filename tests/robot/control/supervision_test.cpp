@@ -294,7 +294,6 @@ TEST(ContinuousJointTest, TurnsThroughWrappedMeasurementsAndWaypoints) {
     cluster.measure_joints = [&](const JointTarget& state) {
       state.positions[kArmJoint] = wrap_angle(state.positions[kArmJoint]);
     };
-    ASSERT_TRUE(cluster.run_until([&] { return cluster.get_status().counters.request_count > 0; }));
     cluster.run_for(8s);
     cluster.get_core().reset_motion();
     modify_chunks(cluster, [&](proto::Trajectory& trajectory, int index) {

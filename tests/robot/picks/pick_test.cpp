@@ -50,27 +50,6 @@ TEST_F(PickTest, GripperMovesOneItemPerPermit) {
   expect_only_outcome(proto::Outcome::KIND_PICKED);
 }
 
-// A chunk that starts in a predicted closing is refused too, and the gripper would never open.
-TEST_F(PickTest, CommittedMotionHasNoClosingUnderASpentPermit) {
-  cluster.measure_joints = [](const JointTarget& state) {
-    state.positions[kGripperJoint] = std::max(state.positions[kGripperJoint], 0.04);
-  };
-  cluster.permit_duration = 60s;
-  obtain_permit();
-  move_gripper(0.02);
-  const double width = move_gripper(0.06);
-  const RobotTime release_time = cluster.get_time();
-  move_gripper(0.02);
-  int knot_count = 0;
-  for (const SentMessage& sent : cluster.find_messages(kRequestCase, release_time)) {
-    const auto& positions = sent.message.chunk_request().committed_motion().positions();
-    for (int index = kGripperJoint; index < positions.size(); index += 2, ++knot_count) {
-      EXPECT_NEAR(positions[index], width, 1e-4);
-    }
-  }
-  EXPECT_GT(knot_count, 0);
-}
-
 TEST_F(PickTest, ChunkPlannedWithoutThePermitCannotGrasp) {
   move_gripper(0.02);
   obtain_permit();

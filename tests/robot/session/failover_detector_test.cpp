@@ -80,51 +80,6 @@ TEST_F(FailoverDetectorTest, ARejectedOfferIsRepeatedToANewStandbyAtOnce) {
   EXPECT_LE(detector.get_next_round_time(), now + 20ms);
 }
 
-TEST_F(FailoverDetectorTest, AnAcceptedOfferOutlivesAnOverdueRequest) {
-  detector.request_handover(now, Schedule::HANDOVER_IF_CAPACITY);
-  const std::uint32_t round = detector.start_round(now);
-  reply.set_send_time_ns(to_nanoseconds(now));
-  reply.set_has_capacity(true);
-  detector.handle_overdue_request(now + 1ms, now - 50ms, /*is_fragmented=*/false);
-  EXPECT_EQ(detector.handle_standby_reply(now + 4ms, round, reply), Decision::kMove);
-}
-
-TEST_F(FailoverDetectorTest, ALeavingRobotUsesOnlyATimelyReplyOfAnEarlierRound) {
-  for (const Duration round_trip : {4ms, 500ms}) {
-    detector.reset_owner();
-    detector.suspect_owner(now += 1s);
-    const std::uint32_t round = detector.start_round(now);
-    reply.set_send_time_ns(to_nanoseconds(now));
-    detector.request_handover(now + 1ms, Schedule::HANDOVER_REQUIRED);
-    EXPECT_EQ(detector.handle_standby_reply(now + round_trip, round, reply),
-              round_trip == 4ms ? Decision::kFailOver : Decision::kStay);
-  }
-}
-
-TEST_F(FailoverDetectorTest, AnOwnerThatCannotServeIsLeftOnATimelyReplyOfAnEarlierRound) {
-  detector.suspect_owner(now);
-  const std::uint32_t round = detector.start_round(now);
-  reply.set_send_time_ns(to_nanoseconds(now));
-  detector.handle_owner_reply(now + 1ms, round, reply);
-  detector.suspect_owner(now + 2ms);
-  reply.set_can_serve(false);
-  detector.handle_owner_reply(now + 4ms, round, reply);
-  EXPECT_EQ(detector.get_state(), State::kLeaving);
-}
-
-TEST_F(FailoverDetectorTest, ASlowOwnerIsLeftOnlyForAGainAboveTheRoundTrip) {
-  Schedule schedule;
-  schedule.set_planned_hold_time_ms(52);
-  reply.set_planned_hold_time_ms(26);
-  reply.set_has_capacity(true);
-  for (const Duration round_trip : {10ms, 156ms}) {
-    detector.set_timing({.min_round_trip = round_trip, .max_hold_time = 44ms});
-    detector.handle_reply(now, /*has_failed=*/false, schedule);
-    EXPECT_EQ(detector.handle_standby_reply(now, detector.start_round(now), reply),
-              round_trip == 10ms ? Decision::kMove : Decision::kStay);
-  }
-}
-
 TEST_F(FailoverDetectorTest, RoundIntervalDoesNotGrowWithALongHorizon) {
   detector.set_timing({.failover_deadline = now + 3s});
   detector.suspect_owner(now);

@@ -1,4 +1,3 @@
-#include "protocol/isolation_state.h"
 #include "robot/robot_fixture.h"
 
 namespace fleetbrain {
@@ -23,13 +22,13 @@ TEST(FailoverPhaseTest, SilentOwnerCostsNoFallbackTickAtAnyPhase) {
   }
 }
 
-TEST_F(FailoverTest, RoundTripAboveTheHorizonLeavesOnlyRareProbes) {
+TEST_F(FailoverTest, CongestedLinkGetsFewerProbesThanRequests) {
   const Duration usual_delay = std::exchange(cluster.link_delay, 400ms);
   cluster.run_for(1500ms);
   const RobotTime congested_time = cluster.get_time();
   cluster.run_for(4s);
-  EXPECT_LT(cluster.find_messages(kProbeCase, congested_time).size(), 20);
-  EXPECT_TRUE(cluster.find_messages(kRequestCase, congested_time).empty());
+  EXPECT_LT(cluster.find_messages(kProbeCase, congested_time).size(),
+            cluster.find_messages(kRequestCase, congested_time).size());
   cluster.link_delay = usual_delay;
   cluster.run_for(1s);
   EXPECT_EQ(cluster.ticks.back().source, CommandSource::kChunk);
@@ -81,74 +80,6 @@ TEST_F(FailoverTest, OnlyTheOwnersFailureMovesTheRobotAndItsTrialsMoveWithIt) {
   ASSERT_NE(first_request, requests.end());
   EXPECT_EQ(first_request->message.chunk_request().trial_count(), 8);
   EXPECT_FALSE(requests.back().message.chunk_request().has_trial_count());
-}
-
-TEST_F(FailoverTest, InputThatStaysPendingOnThePreviousOwnerNeedsATrial) {
-  cluster.brains[0].replies_to_requests = false;
-  cluster.brains[0].input_status.set_progress(proto::InputStatus::PROGRESS_PENDING);
-  cluster.run_for(2s);
-  const std::vector<SentMessage> requests = cluster.find_messages(kRequestCase);
-  const auto request = std::ranges::find(requests, 1, &SentMessage::brain_index);
-  ASSERT_NE(request, requests.end());
-  EXPECT_EQ(request->message.chunk_request().trial_count(), 1);
-  EXPECT_TRUE(request->message.chunk_request().has_unknown_result());
-  EXPECT_FALSE(requests.back().message.chunk_request().has_unknown_result());
-}
-
-void start_endless_trial(ScriptedBrain& brain) {
-  brain.hold_time = 1h;
-  brain.trial_count = 1;
-  brain.schedule.set_planned_hold_time_ms(30);
-  brain.input_status.set_progress(proto::InputStatus::PROGRESS_TRIAL);
-}
-
-TEST_F(FailoverTest, RobotStaysWithAnOwnerThatRunsItsTrial) {
-  start_endless_trial(cluster.brains[0]);
-  cluster.run_for(1500ms);
-  EXPECT_EQ(std::ranges::count(cluster.find_messages(kRequestCase), 1, &SentMessage::brain_index),
-            0);
-}
-
-TEST_F(FailoverTest, TwoTrialsWithoutAResultStartAQuarantine) {
-  cluster.modify_sync_reply = [&](const proto::SyncRequest& request, proto::SyncReply& reply) {
-    if (request.standby_epoch() == 0) {
-      *reply.mutable_standby_grant() = cluster.issue_grant(2);
-    }
-  };
-  start_endless_trial(cluster.brains[0]);
-  start_endless_trial(cluster.brains[1]);
-  // The brain's part, which LastTrialIsConclusive tests.
-  cluster.brains[1].modify_reply = [&](const proto::ChunkRequest& request, auto& /*response*/) {
-    if (request.failure_count() == 2) {
-      cluster.brains[1].input_status.set_progress(proto::InputStatus::PROGRESS_LATE);
-      cluster.brains[1].trial_count = IsolationState{1, false, 2s, 2s}.encode_bits();
-    }
-  };
-  for (const std::uint32_t index : {0, 1}) {
-    cluster.run_for(400ms);
-    cluster.brains[index].is_silent = true;
-    const auto get_next_request = [&] { return cluster.find_messages(kRequestCase).back(); };
-    ASSERT_TRUE(cluster.run_until([&] { return get_next_request().brain_index != index; }));
-    const IsolationState state =
-        IsolationState::decode_bits(get_next_request().message.chunk_request().trial_count());
-    EXPECT_EQ(state.remaining_time > 1s, index == 1);
-  }
-}
-
-TEST_F(FailoverTest, OwnerWithItsOwnSuspicionLearnsOfThePreviousFailureAtOnce) {
-  cluster.brains[0].is_silent = true;
-  start_endless_trial(cluster.brains[1]);
-  const auto get_newest_request = [&] {
-    return cluster.find_messages(kRequestCase).back().message.chunk_request();
-  };
-  ASSERT_TRUE(cluster.run_until([&] { return get_newest_request().trial_count() == 1; }));
-  EXPECT_EQ(get_newest_request().relay_count(), 0);
-  proto::DownlinkMessage message;
-  message.mutable_probe_reply()->set_send_time_ns(to_nanoseconds(cluster.get_time()));
-  message.mutable_probe_reply()->set_trial_count(1);
-  cluster.send_to_robot(0, message, 0ms);
-  cluster.run_for(60ms);
-  EXPECT_GT(get_newest_request().relay_count(), 0);
 }
 
 TEST_F(FailoverTest, ZombieChunksAreFencedAndDoNotDisplaceTheOwners) {
@@ -260,7 +191,7 @@ TEST_F(FailoverTest, LeavesAnOwnerThatRepliesOnlyProbes) {
 TEST_F(FailoverTest, RebootWithABlankDiskRaisesEpochAndSequence) {
   const TickRecord before = cluster.ticks.back();
   cluster.reboot_robot();
-  cluster.run_for(1s);
+  cluster.run_for(300ms);
   EXPECT_GT(cluster.ticks.back().epoch, before.epoch);
   EXPECT_EQ(get_boot_count(cluster.ticks.back().sequence), BootCount{2});
 }

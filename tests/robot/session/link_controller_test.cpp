@@ -4,12 +4,24 @@
 
 #include <cmath>
 
-#include "robot/session/link_fixture.h"
-
 namespace fleetbrain {
 namespace {
 
 using enum Activity;
+
+constexpr std::size_t kNominalBytes = 60'000;
+constexpr std::size_t kMinBytes = 15'000;
+
+RobotOptions make_link_options(std::size_t nominal_bytes, std::size_t min_bytes) {
+  return {.horizon = 1s, .observation_bytes = nominal_bytes, .min_observation_bytes = min_bytes};
+}
+
+proto::RequestSchedule make_link_schedule() {
+  proto::RequestSchedule schedule;
+  schedule.set_max_active_period_ms(200);
+  schedule.set_max_idle_period_ms(400);
+  return schedule;
+}
 
 // One robot's controller, with an owner whose delays and losses the test chooses.
 class ScriptedLink {
@@ -107,31 +119,40 @@ class ScriptedLink {
   std::size_t sent_bytes_ = 0;
 };
 
-TEST(LinkSilenceTest, RepeatedSilenceShedsNoRobot) {
-  ScriptedLink link(kNominalBytes, kMinBytes, /*exchange_count=*/40);
-  for (int outage_index = 0; outage_index < 30; ++outage_index) {
-    for (int probe_index = 0; probe_index < 5; ++probe_index) {
-      link.send_probe();
-    }
-    link.exchange_probe();
+TEST(LinkDemandTest, FollowsTheOrderOfDegradation) {
+  LinkDemand demand(make_link_options(kNominalBytes, kMinBytes));
+  demand.update_limits(make_link_schedule(), 0);
+  const struct {
+    double level;
+    double idle_period_s;
+    std::size_t idle_bytes;
+    double active_period_s;
+    std::size_t active_bytes;
+  } cases[] = {{0, 0.1, kNominalBytes, 0.1, kNominalBytes},
+               {1, 0.2, 30'000, 0.1, kNominalBytes},
+               {2, 0.4, kMinBytes, 0.1, kNominalBytes},
+               {3, 0.4, kMinBytes, 0.1, 30'000},
+               {5, 0.4, kMinBytes, 0.1, kMinBytes},
+               {5 + std::log2(1.5), 0.4, kMinBytes, 0.15, kMinBytes},
+               {7, 0.4, kMinBytes, 0.2, kMinBytes},
+               {8, 2, kMinBytes, 0.2, kMinBytes},
+               {demand.get_max_level(), 2, kMinBytes, 1, kMinBytes}};
+  for (const auto& [level, idle_period_s, idle_bytes, active_period_s, active_bytes] : cases) {
+    SCOPED_TRACE(level);
+    EXPECT_NEAR(to_seconds(demand.get_period(level, kIdle)), idle_period_s, 1e-6);
+    EXPECT_NEAR(to_seconds(demand.get_period(level, kActive)), active_period_s, 1e-6);
+    EXPECT_EQ(demand.get_observation_budget(level, kIdle, INFINITY), idle_bytes);
+    EXPECT_EQ(demand.get_observation_budget(level, kActive, INFINITY), active_bytes);
   }
-  EXPECT_FALSE(link.has_nominal_demand());
-  EXPECT_LE(link.controller.get_min_period(kActive), 200ms);
 }
 
-TEST(LinkSilenceTest, AnOutageKeepsProbesFrequentAtALowLevel) {
-  ScriptedLink link;
-  link.run_exchanges(20, 8ms);
-  for (const bool has_spare_airtime : {true, false}) {
-    for (int index = 0; index < 40; ++index) {
-      link.send_probe();
-    }
-    EXPECT_EQ(link.controller.has_spare_airtime(), has_spare_airtime);
-    EXPECT_FALSE(link.controller.may_be_collapsed());
-    link.exchange_probe();
-    EXPECT_LT(link.controller.get_min_probe_interval(), 30ms);
-    link.run_exchanges(70, 8ms);
-  }
+TEST(LinkDemandTest, CongestionDoesNotRaiseTheMinimumIdleRate) {
+  LinkDemand demand(make_link_options(kNominalBytes, kMinBytes));
+  proto::RequestSchedule schedule = make_link_schedule();
+  demand.update_limits(schedule, 0);
+  schedule.set_max_idle_period_ms(250);
+  demand.update_limits(schedule, 3);
+  EXPECT_EQ(demand.get_period(3, kIdle), 400ms);
 }
 
 TEST(LinkControllerTest, StartsAtTheMinimumDemandIfRequestsAreFragmented) {
@@ -177,16 +198,6 @@ TEST(LinkControllerTest, YieldsToAQueueOfRepliesAndRecovers) {
   EXPECT_LT(link.controller.get_queueing_allowance(), 1ms);
 }
 
-TEST(LinkControllerTest, AShortQueueShedsNoRobot) {
-  ScriptedLink link(kNominalBytes, kMinBytes, /*exchange_count=*/1);
-  Random random(1);
-  for (int index = 0; index < 3000; ++index) {
-    link.run_exchanges(1, scale_duration(12ms, random.draw_exponential(1)));
-    ASSERT_NE(link.get_degradation(), proto::LINK_DEGRADATION_SHEDDING) << index;
-  }
-  EXPECT_EQ(link.get_degradation(), proto::LINK_DEGRADATION_ACTIVE_RATE);
-}
-
 TEST(LinkControllerTest, JitterInBothDirectionsIsNoCongestion) {
   ScriptedLink link(256, 256);
   Random random(1);
@@ -210,7 +221,7 @@ TEST(LinkControllerTest, TheOwnersClockAndHoldTimeAreNoCongestion) {
 }
 
 TEST(LinkControllerTest, ALongerPathBecomesTheBaseDelay) {
-  for (const Duration step : {10ms, 60ms, 200ms}) {
+  for (const Duration step : {10ms, 60ms, 400ms}) {
     ScriptedLink link;
     int limited_count = 0;
     for (int index = 0; index < 600; ++index) {
@@ -218,7 +229,7 @@ TEST(LinkControllerTest, ALongerPathBecomesTheBaseDelay) {
       limited_count += link.controller.get_min_period(kActive) > 0ns ? 1 : 0;
       ASSERT_NE(link.get_degradation(), proto::LINK_DEGRADATION_SHEDDING);
     }
-    EXPECT_LE(limited_count, step < 200ms ? 0 : 30) << step / 1ms;
+    EXPECT_LE(limited_count, step < 400ms ? 0 : 30) << step / 1ms;
     EXPECT_TRUE(link.has_nominal_demand()) << step / 1ms;
   }
 }
@@ -253,15 +264,6 @@ TEST(LinkControllerTest, AnOutageSlowsProbesAndCountsAsOneLoss) {
   EXPECT_EQ(link.controller.get_min_period(kActive), 0ns);
   link.run_exchanges(10);
   EXPECT_TRUE(link.has_nominal_demand());
-}
-
-TEST(LinkControllerTest, AShedRobotsPeriodLeavesTimeForItsRecovery) {
-  ScriptedLink link(kNominalBytes, kNominalBytes);
-  for (int index = 0; index < 30; ++index) {
-    link.lose_requests(5);
-    ASSERT_LE(link.controller.get_min_period(kIdle), kRecoveryTimeLimit - kMaxRecoveryStep);
-  }
-  EXPECT_EQ(link.get_degradation(), proto::LINK_DEGRADATION_SHEDDING);
 }
 
 TEST(LinkControllerTest, LostLargeRequestsShedAnIdleRobotAndSpreadTheFragments) {
@@ -300,135 +302,10 @@ TEST(LinkControllerTest, LargeRequestsOnABusyLinkWaitForTheReplyToAProbe) {
   link.send_request();
   link.send_probe();
   EXPECT_GT(link.controller.get_earliest_request_time(kActive), link.now + 500ms);
-  EXPECT_GE(link.controller.get_min_probe_interval(), 240ms);
+  EXPECT_EQ(link.controller.get_min_probe_interval(), 250ms);
   link.exchange_probe();
   EXPECT_LT(link.controller.get_earliest_request_time(kActive), link.now);
   EXPECT_LT(link.controller.get_min_probe_interval(), 10ms);
-}
-
-void lose_every_third_request(ScriptedLink& link, int loss_count, Duration delay) {
-  for (int index = 0; index < loss_count; ++index) {
-    link.send_request();
-    link.run_exchanges(2, delay, delay);
-  }
-}
-
-// The delay is steady and outlasts the halvings of the demand, but the losses show a queue.
-TEST(LinkControllerTest, AQueueThatOverflowsIsNoLongerPath) {
-  ScriptedLink link(256, 256);
-  lose_every_third_request(link, /*loss_count=*/15, 20ms);
-  EXPECT_EQ(link.get_degradation(), proto::LINK_DEGRADATION_SHEDDING);
-  EXPECT_LT(link.controller.get_base_delay(), 20ms);
-  EXPECT_EQ(link.get_copy_count(), 1);
-}
-
-TEST(LinkControllerTest, ProbesAloneShowALongerPathToAStalledRobot) {
-  ScriptedLink link(kNominalBytes, kMinBytes, /*exchange_count=*/3);
-  for (int index = 0; index < 5; ++index) {
-    link.send_probe();
-  }
-  for (int index = 0; index < 3; ++index) {
-    EXPECT_TRUE(link.controller.is_stalled(link.now));
-    link.exchange_probe(300ms);
-  }
-  EXPECT_FALSE(link.controller.is_stalled(link.now));
-  EXPECT_GT(link.controller.get_base_delay(), 300ms);
-}
-
-TEST(LinkControllerTest, ADelayThatOutlastsTheLowestDemandIsAPathDespiteLosses) {
-  ScriptedLink link(256, 256);
-  lose_every_third_request(link, /*loss_count=*/40, 50ms);
-  EXPECT_GT(link.controller.get_base_delay(), 100ms);
-}
-
-TEST(LinkControllerTest, AFailoverBehindAQueueKeepsTheBaseDelay) {
-  ScriptedLink link(256, 256);
-  for (int index = 1; index <= 4; ++index) {
-    link.owner.port = static_cast<std::uint16_t>(index);
-    link.run_exchanges(1, index * 40ms);
-  }
-  EXPECT_LT(link.controller.get_base_delay(), 20ms);
-}
-
-TEST(LinkControllerTest, ASaturatedLinkLimitsProbesAndLedgerCalls) {
-  ScriptedLink link(256, 256);
-  for (int index = 0; index < 4; ++index) {
-    link.exchange_probe(300ms);
-  }
-  EXPECT_TRUE(link.controller.is_full());
-  EXPECT_GT(link.controller.get_min_probe_interval(), 500ms);
-  EXPECT_EQ(link.controller.get_max_seed_probe_count(), 1);
-  EXPECT_GE(link.controller.get_min_call_interval(/*is_urgent=*/true), 250ms);
-  link.exchange_probe();
-  EXPECT_LT(link.controller.get_min_probe_interval(), 10ms);
-  EXPECT_EQ(link.controller.get_min_call_interval(/*is_urgent=*/true), 0ns);
-}
-
-TEST(LinkControllerTest, AQueueDelaysTheFirstProbe) {
-  ScriptedLink link(256, 256);
-  EXPECT_EQ(link.controller.get_probe_delay(), 0ns);
-  link.run_exchanges(60, 20ms);
-  EXPECT_EQ(link.controller.get_probe_delay(), 250ms);
-}
-
-TEST(LinkControllerTest, ARoamingGapAddsLessMarginThanAnOutage) {
-  ScriptedLink link(kNominalBytes, kMinBytes, /*exchange_count=*/70);
-  for (const Duration expected_allowance : {48ms, 144ms}) {
-    for (int index = 0; index < 5; ++index) {
-      link.send_probe();
-    }
-    EXPECT_EQ(link.controller.get_queueing_allowance(), expected_allowance);
-  }
-}
-
-TEST(LinkControllerTest, InfrequentLargeRequestsStartWithALongerMargin) {
-  RobotOptions options = make_link_options(kNominalBytes, kMinBytes);
-  EXPECT_EQ(LinkController(options, /*random_seed=*/1).get_queueing_allowance(), 144ms);
-  options.rate_hz = 2;
-  EXPECT_EQ(LinkController(options, /*random_seed=*/1).get_queueing_allowance(), 216ms);
-}
-
-TEST(LinkControllerTest, ProbesInFlightTogetherShowNoLongerPath) {
-  ScriptedLink link;
-  for (int index = 0; index < 5; ++index) {
-    link.exchange_probe(420ms);
-    link.now -= 70ms;
-  }
-  EXPECT_EQ(link.controller.get_base_delay(), 10ms);
-}
-
-TEST(LinkControllerTest, AGrowingQueueKeepsTheBaseDelayBelowHalfTheHorizon) {
-  ScriptedLink link;
-  for (const Duration delay : {420ms, 840ms}) {
-    for (int index = 0; index < 20; ++index) {
-      link.exchange_probe(delay);
-    }
-  }
-  EXPECT_LT(link.controller.get_base_delay(), 500ms);
-}
-
-TEST(LinkControllerTest, SilenceStopsSmallRequestsOnlyOnALoadedLink) {
-  for (const bool is_loaded : {false, true}) {
-    ScriptedLink link(256, 256, /*exchange_count=*/is_loaded ? 3 : 300);
-    for (int index = 0; index < 5; ++index) {
-      link.send_probe();
-    }
-    EXPECT_EQ(link.controller.may_be_collapsed(), is_loaded);
-    link.exchange_probe();
-    EXPECT_FALSE(link.controller.may_be_collapsed());
-  }
-}
-
-TEST(LinkControllerTest, TheFirstRoundTripOfALongRouteIsNoOutage) {
-  LinkController controller(make_link_options(256, 256), /*random_seed=*/1);
-  proto::UplinkMessage message;
-  message.mutable_boot_request();
-  for (const Duration time : {0ms, 150ms, 300ms, 450ms}) {
-    controller.record_uplink(RobotTime{1h + time}, {}, message);
-    EXPECT_FALSE(controller.is_full());
-  }
-  controller.record_uplink(RobotTime{1h + 700ms}, {}, message);
-  EXPECT_TRUE(controller.is_full());
 }
 
 TEST(LinkControllerTest, RedundancyFollowsRecentLoss) {

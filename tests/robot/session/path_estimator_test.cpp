@@ -57,16 +57,6 @@ TEST_F(PathEstimatorTest, FollowsAnIncreaseAtOnceAndItsMinimumExpires) {
   EXPECT_EQ(estimator.get_min_round_trip(), 200ms);
 }
 
-TEST_F(PathEstimatorTest, OneShortSampleEndsADisturbanceInFallback) {
-  for (const bool is_in_fallback : {false, true}) {
-    estimator = {};
-    estimator.add_sample(RobotTime{1000ms}, 900ms);
-    estimator.add_sample(RobotTime{1100ms}, 900ms);
-    estimator.add_sample(RobotTime{1200ms}, 10ms, is_in_fallback);
-    EXPECT_EQ(estimator.get_likely_round_trip() < 400ms, is_in_fallback);
-  }
-}
-
 TEST_F(PathEstimatorTest, LargeRiseNeedsTwoSamples) {
   add_samples(32, 10ms, 100ms);
   add_samples(1, 1300ms, 100ms);

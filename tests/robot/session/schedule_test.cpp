@@ -99,7 +99,7 @@ TEST_F(LongLinkTest, ChunksThatContinueALostChunkNeverRun) {
   int spliced_count = -1;
   bool is_splicing = true;
   cluster.brains[0].modify_reply = [&](const auto& request, auto& reply) {
-    is_splicing = is_splicing && request.dropped_chunk_gap() == 0;
+    is_splicing = is_splicing && !request.has_dropped_chunk();
     reply.mutable_chunk()->set_parent_gap(is_splicing ? 1 : request.chunk_gap());
     if (is_splicing && ++spliced_count == 0) {
       reply.mutable_chunk()->set_sequence(0);

@@ -166,50 +166,9 @@ TEST_F(StampTest, LeavesAStalledOwnerOnlyToPreventFallback) {
   EXPECT_EQ(cluster.count_fallback_ticks(start_time), 0);
 }
 
-TEST_F(StampTest, ProbeReplyEndsTheWaitForARequestThatAGapHasLost) {
-  ScriptedBrain& owner = cluster.brains[0];
-  owner.hold_time = cluster.brains[1].hold_time = 180ms;
-  owner.schedule.set_period_ns(Duration{250ms}.count());
-  owner.schedule.set_active_period_ns(Duration{250ms}.count());
-  cluster.run_for(2s);
-  run_until_request();
-  modify_next_reply([](auto& reply) { reply.mutable_chunk()->set_sequence(0); });
-  const std::uint64_t sequence = get_newest_request().message.chunk_request().sequence();
-  cluster.run_for(150ms);
-  cluster.is_link_up = false;
-  const RobotTime lost_time = run_until_request();
-  cluster.run_for(20ms);
-  cluster.is_link_up = true;
-  EXPECT_LT(run_until_request() - lost_time, 100ms);
-  EXPECT_TRUE(std::ranges::any_of(
-      cluster.find_messages(kProbeCase, lost_time),
-      [&](const auto& sent) { return sent.message.probe().awaited_sequence() == sequence; }));
-}
-
-TEST(OutdatedBrainTest, RobotAsksForNewGrantsOnceASecond) {
-  ScriptedCluster cluster;
-  for (auto& brain : cluster.brains) {
-    brain.is_outdated = true;
-  }
-  int replacement_count = 0;
-  cluster.modify_sync_reply = [&](const proto::SyncRequest& request, proto::SyncReply& reply) {
-    if (request.owner_unusable()) {
-      ++replacement_count;
-      *reply.mutable_active_grant() = cluster.issue_grant(0);
-      *reply.mutable_standby_grant() = cluster.issue_grant(1);
-    }
-  };
-  cluster.run_for(10s);
-  replacement_count = 0;
-  cluster.run_for(10s);
-  EXPECT_THAT(replacement_count, testing::AllOf(testing::Ge(8), testing::Le(10)));
-}
-
 TEST(OutdatedBrainTest, RobotNamesTheReleaseAndMovesToACurrentBrain) {
   ScriptedCluster cluster;
-  for (auto& brain : cluster.brains) {
-    brain.is_outdated = true;
-  }
+  cluster.brains[0].is_outdated = cluster.brains[1].is_outdated = true;
   cluster.run_for(2s);
   EXPECT_EQ(cluster.get_status().state, SessionState::kRefused);
   EXPECT_THAT(cluster.get_status().refusal, testing::HasSubstr("release before 0.3.0"));

@@ -67,18 +67,6 @@ TEST_F(IsolationTest, BatchHasNotFailedIfItsBrainIsKilledBeforeItOverruns) {
   expect_violation("P8: its input failed 4 batches");
 }
 
-TEST_F(IsolationTest, FailureCostsAWorkerOnlyUntilItsBrainIsKilled) {
-  add_bad_input(InputEffect::kCrash, /*bad_robot=*/0);
-  add_run_with_fallback(0s, 9s);
-  add_fault({.kind = FaultKind::kBrainKill}, 600ms, 1s, {1});
-  for (const auto& [time, brain] : {std::pair{0ms, 0U}, {100ms, 1}, {700ms, 2}, {4000ms, 3}}) {
-    add_event(WorkerFailureEvent{time, brain, 1s, {0}});
-  }
-  expect_no_violation();
-  std::get<WorkerFailureEvent>(events.back()).time = 3800ms;
-  expect_violation("P8: its input failed 4 batches within 3800 ms, limit 3");
-}
-
 TEST_F(IsolationTest, RefusedRobotMustKeepItsOwner) {
   add_bad_input(InputEffect::kRefuse, /*bad_robot=*/0);
   add_boot_until(0s);

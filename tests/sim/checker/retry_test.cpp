@@ -49,32 +49,5 @@ TEST(FailedTaskCheckTest, AcceptsOnlyAFailureThatTheLedgerCouldNotPredict) {
   EXPECT_EQ(count_failed_task_violations({1, 2}), 1);
 }
 
-// Robot 0 fails six grasps of `task_count` tasks. Robot 1 picks them, and robot 0 gets another one.
-std::ptrdiff_t count_suspension_violations(std::uint64_t task_count) {
-  HistoryBuilder history;
-  history.scenario.sites.front().robot_count = 2;
-  for (history.robot = 0; history.robot < 2; ++history.robot) {
-    history.add_boot_until(10s);
-  }
-  history.add_fault({.kind = FaultKind::kGripperFailure, .count = 1}, 0s, 10s, {}, {0});
-  for (std::uint64_t index = 0; index < 6; ++index) {
-    history.add_event(PickEvent{(index + 1) * 500ms, 0, 0, std::to_string(index % task_count),
-                                index / task_count + 1, PickStep::kFailedGrasp});
-  }
-  for (std::uint64_t index = 0; index < task_count; ++index) {
-    for (const PickStep step : {PickStep::kPlace, PickStep::kSaved}) {
-      history.add_event(PickEvent{4s + index * 1s, 0, 1, std::to_string(index), 4, step});
-    }
-  }
-  history.add_event(SubmitEvent{0s, 0, 10ms, "t", -1, SubmitResult::kCreated});
-  history.add_event(PickEvent{9s, 0, 0, "t", 1, PickStep::kAssigned});
-  return std::ranges::count(history.make_report().violations, "P8", &Violation::promise);
-}
-
-TEST(SuspensionCheckTest, CountsEachPickedTaskOnce) {
-  EXPECT_EQ(count_suspension_violations(2), 0);
-  EXPECT_EQ(count_suspension_violations(3), 1);
-}
-
 }  // namespace
 }  // namespace fleetbrain::sim

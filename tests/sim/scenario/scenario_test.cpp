@@ -10,7 +10,6 @@ using testing::HasSubstr;
 using testing::StartsWith;
 
 const std::string kSite = "[[sites]]\nname = 'north'\nrobots = 10\nrobots_per_access_point = 4\n";
-const std::string kPool = "[[pools]]\nname = 'a'\nbrains = [0, 1]\n";
 
 // The fault's keys start on line 7.
 std::string make_fault_text(const std::string& keys) {
@@ -137,13 +136,6 @@ TEST(ScenarioTest, ErrorNamesLineAndCause) {
       {kSite + "[expect]\nmax_speed = 1", "s:6:", "max_speed"},
       {kSite + kSite, "s:6:", "a second site is named 'north'"},
       {"[[sites]]\nname = 'a/b'\nrobots = 1", "s:2:", "'a/b'"},
-      {kSite + "[[pools]]\nname = 'default'\nbrains = [1]", "s:6:", "not an unused name"},
-      {kSite + "[[pools]]\nname = 'a'\nbrains = [150]", "s:7:", "149"},
-      {kSite + kPool + "[[pools]]\nname = 'b'\nbrains = [1]", "s:10:", "in two pools"},
-      {kSite + "[brains]\ncount = 2\n" + kPool, "s:9:", "the default one too"},
-      {kSite + "pool_robots.a = 11\n" + kPool, "s:5:", "exceeds robots = 10"},
-      {kSite + "pool_robots.b = 1\n" + kPool, "s:5:", "name of a [[pools]] table"},
-      {kSite + "[[rollouts]]\nat_s = 1\nversion = 'v'\npool = 'b'", "s:8:", "the name 'b'"},
       {"seed = 1", "s:", "[[sites]]"},
       {make_fault_text("kind = 'fire'"), "s:7:", "fire"},
       {make_fault_text("kind = 'brain_pause'\ntarget = 'brain:1'"), "s:5:", "duration_s"},

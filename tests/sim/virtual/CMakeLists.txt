@@ -1,9 +1,11 @@
 fleetbrain_add_test(sim_virtual fleetbrain::sim_fuzz)
 
-file(GLOB regression_paths CONFIGURE_DEPENDS regressions/*.toml)
-foreach(path IN LISTS regression_paths)
-  get_filename_component(name ${path} NAME_WE)
-  add_test(NAME regression.${name}
-           COMMAND fleetsim run ${path} --virtual --threads 1 --output regressions/${name})
-  set_tests_properties(regression.${name} PROPERTIES LABELS sim_virtual TIMEOUT 600)
-endforeach()
+file(GLOB regressions CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/regressions
+     regressions/*.toml)
+add_test(NAME sim_virtual.regressions
+         COMMAND ${PROJECT_SOURCE_DIR}/scripts/check_expected_failures.py
+                 ${PROJECT_SOURCE_DIR}/.ci/expected_failures.txt regressions
+                 ${PROJECT_SOURCE_DIR}/benchmarks/run_scenarios.py --virtual --jobs 2
+                 --fleetsim $<TARGET_FILE:fleetsim> ${regressions}
+         WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR}/regressions)
+set_tests_properties(sim_virtual.regressions PROPERTIES LABELS sim_virtual PROCESSORS 2 TIMEOUT 600)

@@ -49,5 +49,4 @@ def list_picked_tasks(cluster: LocalCluster) -> list[str]:
         response = cluster.send_request("GET", "/v1/sites/north/picks")
         return response.status == 200 and response.parse_json()
 
-    feed: Any = wait_until(get_feed)
-    return [pick["task_id"] for pick in feed["picks"]]
+    return [pick["task_id"] for pick in wait_until(get_feed)["picks"]]

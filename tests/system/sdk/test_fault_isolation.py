@@ -76,9 +76,7 @@ def test_quarantine_shows_its_cause_and_outlives_the_owner(cluster: LocalCluster
                   "REASON_QUARANTINED" in runtime.get_status().refusal)
 
         # A new leader must learn of the quarantine from the new owner.
-        other_ids = {cluster.find_leader()} - {owner_id, runtime.get_status().owner_id}
-        # The drained brain restarts first, because it is not ready until then.
-        for brain_id in [owner_id, *other_ids]:
+        for brain_id in {owner_id, cluster.find_leader()} - {runtime.get_status().owner_id}:
             cluster.stop_brain(brain_id)
             cluster.start_brains()
         [robot] = wait_until(

@@ -1,11 +1,9 @@
 """Brains that are attached to Python and openpi policies by configuration alone."""
 
-import functools
 import json
 import os
 import re
 import signal
-import socket
 import subprocess
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -93,20 +91,6 @@ def test_failed_worker_does_not_stall_the_brain(learned_cluster: LocalCluster,
     learned_cluster.wait_until_ready()
 
 
-def start_openpi_servers(cluster: LocalCluster, key: str, port_offset: int) -> list[Process]:
-    """Starts one for each brain, and lists it under `key` in the brain's table."""
-    servers = []
-    for brain_id in range(cluster.brain_count):
-        port = cluster.base_port + port_offset + brain_id
-        line = f'api_address = "{cluster.get_api_address(brain_id)}"'
-        cluster.edit_config(line, f'{line}\n{key} = ["ws://{cluster.host}:{port}"]')
-        servers.append(start_process(
-            ["/usr/bin/python3", "-B", SOURCE_DIRECTORY / "tests/policy/openpi/openpi_stand_in.py",
-             cluster.host, port], cluster.directory / "openpi.log"))
-        wait_until(functools.partial(socket.create_connection, (cluster.host, port))).close()
-    return servers
-
-
 @pytest.fixture
 def openpi_cluster(create_cluster: ClusterFactory) -> Iterator[tuple[LocalCluster, list[Process]]]:
     cluster = create_cluster()
@@ -115,7 +99,14 @@ def openpi_cluster(create_cluster: ClusterFactory) -> Iterator[tuple[LocalCluste
             f"{key} = {getattr(joint, key)}\n"
             for key in ("min_position", "max_position", "max_velocity", "max_acceleration"))
         for joint in JOINTS))
-    servers = start_openpi_servers(cluster, "openpi_servers", port_offset=100)
+    servers = []
+    for brain_id in range(cluster.brain_count):
+        port = cluster.base_port + 100 + brain_id
+        line = f'api_address = "{cluster.get_api_address(brain_id)}"'
+        cluster.edit_config(line, f'{line}\nopenpi_servers = ["ws://{cluster.host}:{port}"]')
+        servers.append(start_process(
+            ["/usr/bin/python3", "-B", SOURCE_DIRECTORY / "tests/policy/openpi/openpi_stand_in.py",
+             cluster.host, port], cluster.directory / "openpi.log"))
     cluster.bootstrap_brains()
     cluster.start_brains()
     yield cluster, servers
@@ -156,27 +147,3 @@ def test_reload_refuses_another_mapping(openpi_cluster: tuple[LocalCluster, list
     cluster, _ = openpi_cluster
     cluster.edit_config("action_rate_hz = 15", "action_rate_hz = 30")
     assert "needs a restart" in cluster.send_request("POST", "/v1/brain/reload").text
-
-
-def test_openpi_version_is_rolled_out_on_its_own_servers(
-        openpi_cluster: tuple[LocalCluster, list[Process]]) -> None:
-    cluster, servers = openpi_cluster
-    for version, prompt in (("v2", "pick"), ("v3", "raise")):
-        with cluster.config_path.open("a") as file:
-            file.write(f'[policy.versions.{version}]\nkind = "openpi"'
-                       + OPENPI_TABLES.replace("policy.", f"policy.versions.{version}.")
-                       + f'prompt = "{prompt}"\n')
-        assert "openpi_servers" in cluster.run_command("config", "check", expected_status=1).stderr
-        servers += start_openpi_servers(cluster, f"versions.{version}.openpi_servers",
-                                        port_offset=100 + len(servers))
-    cluster.run_command("config", "reload")
-    options = ("--stage-duration", 0, "--min-attempts", 0, "--max-slowdown", 1_000_000, "--wait")
-    cluster.run_command("model", "rollout", "v2", *options)
-    result = cluster.run_command("model", "rollout", "v3", *options, expected_status=1)
-    assert "out of accelerator memory" in result.stdout
-    for server in servers[:cluster.brain_count]:
-        server.kill()
-    submit_task(cluster, "t1")
-    with start_runtime(cluster) as runtime:
-        run_until(CameraArm(runtime), lambda tick: tick.positions[0] > 0.02)
-    assert cluster.run_json_command("robot", "show", "north", 0)["model_version"] == "v2"

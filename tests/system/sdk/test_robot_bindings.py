@@ -93,8 +93,8 @@ def test_other_joints_than_the_policys_cause_no_motion(cluster: LocalCluster) ->
     for joints, expected_text in [
         ([JOINTS[1], JOINTS[0], *JOINTS[2:]], "at index 0 the robot has name=base_y type="),
         ([Joint("base_x", JointType.REVOLUTE, -5, 5, 1.5, 8), *JOINTS[1:]], "x type=revolute"),
-        ([Joint("base_x", JointType.PRISMATIC, -5, 5, 1.6, 8), *JOINTS[1:]],
-         "max_velocity=1.6 max_acceleration=8, and the policy has name=base_x type=prismatic "
+        ([Joint("base_x", JointType.PRISMATIC, -5, 5, 1.4, 8), *JOINTS[1:]],
+         "max_velocity=1.4 max_acceleration=8, and the policy has name=base_x type=prismatic "
          "min_position=-5 max_position=5 max_velocity=1.5 "),
     ]:
         with start_runtime(cluster, joints) as runtime:

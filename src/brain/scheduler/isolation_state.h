@@ -1,17 +1,11 @@
 #pragma once
 
-#include <algorithm>
 #include <cmath>
 #include <cstdint>
-#include <utility>
 
-#include "fleetbrain/time.h"
+#include "protocol/quarantine.h"
 
 namespace fleetbrain {
-
-inline constexpr Duration kMaxQuarantineDuration = 1h;
-// A quarantine lasts this many times as long as the failure cost the worker, and doubles.
-inline constexpr std::uint32_t kFirstBackoffFactor = 8;
 
 // What a robot carries from one owner to the next, so that it needs neither a leader nor the
 // previous owner. It is packed into the `trial_count` fields, which every SDK since 0.2.0 returns
@@ -40,30 +34,6 @@ struct IsolationState {
     };
     return {bits & 0x7f, (bits & 0x80) != 0, decode_time(bits >> 8 & 0xfff),
             decode_time(bits >> 20)};
-  }
-
-  // Whether this quarantine refuses requests that the other allows. The margin exceeds the rounding
-  // and the delays of two reports of one quarantine.
-  [[nodiscard]] bool has_stricter_quarantine(const IsolationState& other) const {
-    if (remaining_time == 0s || other.remaining_time == 0s) {
-      return remaining_time > other.remaining_time;
-    }
-    return is_task_specific == other.is_task_specific
-               ? remaining_time > other.remaining_time + other.quarantine_duration / 8
-               : other.is_task_specific;
-  }
-
-  // Keeps the stricter value of each part. Returns whether `other` had one.
-  bool merge_with(const IsolationState& other) {
-    const bool is_stricter = other.has_stricter_quarantine(*this);
-    if (is_stricter) {
-      is_task_specific = other.is_task_specific;
-      remaining_time = other.remaining_time;
-    }
-    quarantine_duration = std::max(quarantine_duration, other.quarantine_duration);
-    return std::exchange(trial_count, std::max(trial_count, other.trial_count)) <
-               other.trial_count ||
-           is_stricter;
   }
 
   static constexpr double kStepsPerDoubling = 180;
