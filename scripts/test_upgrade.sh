@@ -7,6 +7,7 @@ cd "$(dirname "$0")/.."
 declare -rA commits=(
   [0.1.0]=e194939b05d54ccb00b15b7275f5ec5e7496e48b
   [0.2.0]=b14f337a9d86cae6cdcb3fcfa154d8fa09a4eae7
+  [0.3.0]=ca7e064ccc43cf0d0b79bdcf0d8e8e5bbf774fce
 )
 export FLEETBRAIN_RELEASES_DIRECTORY=$PWD/build/released
 

@@ -21,8 +21,11 @@ TEST(ReleasedFilesTest, Version1JournalHoldsItsUnsavedOutcome) {
   EXPECT_EQ(contents.outcomes[0].kind(), proto::Outcome::KIND_PICKED);
 }
 
-TEST(ReleasedFilesTest, Version2JournalHoldsItsSavedAndUnsavedOutcomes) {
-  const JournalContents contents = parse_journal(read_fixture("files_2/journal"));
+class ReleasedJournalTest : public testing::TestWithParam<std::string> {};
+INSTANTIATE_TEST_SUITE_P(Releases, ReleasedJournalTest, testing::Values("files_2", "files_3"));
+
+TEST_P(ReleasedJournalTest, HoldsItsSavedAndUnsavedOutcomes) {
+  const JournalContents contents = parse_journal(read_fixture(GetParam() + "/journal"));
   ASSERT_EQ(contents.saved_records.size(), 1);
   EXPECT_EQ(contents.saved_records[0].outcome().key().task_id(), "saved");
   EXPECT_EQ(contents.saved_records[0].saved_position().pick_count(), 1);
@@ -32,8 +35,8 @@ TEST(ReleasedFilesTest, Version2JournalHoldsItsSavedAndUnsavedOutcomes) {
   EXPECT_FALSE(contents.grip_record.has_attempt());
 }
 
-TEST(ReleasedFilesTest, Version3JournalRecordHoldsTheGrip) {
-  const JournalContents contents = parse_journal(read_fixture("files_2/journal_with_grip"));
+TEST_P(ReleasedJournalTest, HoldsTheGrip) {
+  const JournalContents contents = parse_journal(read_fixture(GetParam() + "/journal_with_grip"));
   EXPECT_EQ(contents.grip_record.attempt().key().task_id(), "journaled");
   ASSERT_EQ(contents.grip_record.grippers_size(), 1);
   EXPECT_EQ(contents.grip_record.grippers(0).joint_name(), "gripper");
@@ -41,7 +44,8 @@ TEST(ReleasedFilesTest, Version3JournalRecordHoldsTheGrip) {
 }
 
 class ReleasedCredentialsTest : public testing::TestWithParam<std::string> {};
-INSTANTIATE_TEST_SUITE_P(Releases, ReleasedCredentialsTest, testing::Values("files_1", "files_2"));
+INSTANTIATE_TEST_SUITE_P(Releases, ReleasedCredentialsTest,
+                         testing::Values("files_1", "files_2", "files_3"));
 
 TEST_P(ReleasedCredentialsTest, AreRead) {
   const auto credentials = parse_robot_credentials(read_fixture(GetParam() + "/north-7.toml"));

@@ -46,6 +46,7 @@ def create_fixture(cluster: LocalCluster, directory: Path) -> None:
     cluster.stop_brains()
     shutil.rmtree(cluster.get_data_directory(0))
     restore_backup(cluster, cluster.directory / "empty.backup")
+    cluster.run_command("ledger", "resume", "north")
     with FleetRun(cluster, "north", robot_count=4, duration_s=120, tasks_per_robot_hour=1000,
                   failure_fraction=0.4):
         wait_until(lambda: len(read_records(cluster)["picks"]) >= 5 and

@@ -1,8 +1,9 @@
-"""A journal of release 0.2.0, whose arm stopped with an item in its fingers."""
+"""The journal of a released SDK, whose arm stopped with an item in its fingers."""
 
 import shutil
 
 import numpy as np
+import pytest
 
 from arm_driver import enroll_robot, start_runtime
 from fleetbrain.robot import PickState
@@ -11,9 +12,10 @@ from local_cluster import SOURCE_DIRECTORY, LocalCluster
 ITEM_WIDTH = 0.045
 
 
-def test_upgraded_sdk_keeps_the_attempt_and_the_grip(cluster: LocalCluster) -> None:
+@pytest.mark.parametrize("fixture", ["files_2", "files_3"])
+def test_upgraded_sdk_keeps_the_attempt_and_the_grip(cluster: LocalCluster, fixture: str) -> None:
     _, journal_path = enroll_robot(cluster)
-    shutil.copyfile(SOURCE_DIRECTORY / "tests/system/fixtures/files_2/journal_with_grip",
+    shutil.copyfile(SOURCE_DIRECTORY / "tests/system/fixtures" / fixture / "journal_with_grip",
                     journal_path)
     with start_runtime(cluster) as runtime:
         output = runtime.compute_command(np.array([0, 0, 0, 1, -2, ITEM_WIDTH]), np.zeros(6))

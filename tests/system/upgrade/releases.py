@@ -24,7 +24,8 @@ class Release:
         return self.directory / "build/release/bin"
 
 
-RELEASES = [Release("0.1.0", ledger_version=1), Release("0.2.0", ledger_version=2)]
+RELEASES = [Release("0.1.0", ledger_version=1), Release("0.2.0", ledger_version=2),
+            Release("0.3.0", ledger_version=3)]
 
 
 @contextmanager
