@@ -54,7 +54,6 @@ def format_value(value: Any) -> str:
 
 
 def describe_failure(report: dict[str, Any]) -> str:
-    """Names every violated promise first, so that a prefix of the result identifies them."""
     promises = sorted({violation["promise"] for violation in report.get("violations", ())})
     return (f"exit status {report['exit_status']} [{' '.join(promises)}] " +
             "; ".join([*report.get("errors", ()), *report.get("missed_limits", ())]))

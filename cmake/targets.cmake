@@ -64,6 +64,16 @@ function(fleetbrain_add_test name)
                        PROPERTIES LABELS ${name} TIMEOUT 600)
 endfunction()
 
+# Defines the CTest test `name`, which runs pytest with ARGN. It counts as several jobs, because it
+# runs clusters of real processes. Their files and logs stay in pytest/<name> until its next run.
+function(fleetbrain_add_pytest name label)
+  file(MAKE_DIRECTORY ${PROJECT_BINARY_DIR}/pytest)
+  add_test(NAME ${name} COMMAND /usr/bin/python3 -B -m pytest -q -rfEs -p no:cacheprovider
+                                --basetemp ${PROJECT_BINARY_DIR}/pytest/${name} ${ARGN})
+  set_tests_properties(${name} PROPERTIES LABELS ${label} TIMEOUT 600 PROCESSORS 4
+    ENVIRONMENT FLEETBRAIN_BINARY_DIRECTORY=${CMAKE_RUNTIME_OUTPUT_DIRECTORY})
+endfunction()
+
 # Marks the CTest tests in ARGN as judging processes against the wall clock, so that CTest leaves
 # them idle cores. See scripts/test.sh for sanitizer builds.
 function(fleetbrain_mark_real_time_tests)

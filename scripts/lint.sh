@@ -38,10 +38,7 @@ check_python_types() {
 # Debian's ESLint needs NODE_PATH under a Node.js from another source.
 check_javascript() { tsc --project web && NODE_PATH=/usr/share/nodejs eslint --format unix web; }
 
-check_openapi() {
-  REDOCLY_TELEMETRY=off REDOCLY_SUPPRESS_UPDATE_NOTICE=true \
-    npx --yes --prefer-offline @redocly/cli@2.87.0 lint --format stylish docs/openapi.yaml
-}
+check_openapi() { scripts/redocly.sh lint --format stylish docs/openapi.yaml; }
 
 check_clang_tidy() {
   # Generates the headers, and one compile command for each file.

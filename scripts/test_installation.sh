@@ -41,5 +41,4 @@ PYTHONPATH=$prefix/lib/python3/dist-packages /usr/bin/python3 -c \
 cp -r "$checkout/examples/control_loop" example
 cmake -S example -B example/build -G Ninja -DCMAKE_PREFIX_PATH="$prefix" >/dev/null
 cmake --build example/build
-"$checkout/scripts/allow_missed_limits.py" \
-  fleetsim run "$prefix/share/fleetbrain/scenarios/demo.toml" --output demo
+fleetsim run "$prefix/share/fleetbrain/scenarios/demo.toml" --output demo

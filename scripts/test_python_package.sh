@@ -13,7 +13,7 @@ run_tests() {
 }
 
 scripts/build.sh fleetbrain python_robot
-environment=$(scripts/create_conda_environment.sh numpy2 python=3.11 'numpy>=2' pytest)
+environment=$(scripts/create_conda_environment.sh numpy2 scripts/numpy2_environment.txt)
 run_tests "$environment/bin/python" build/release/python
 
 /usr/bin/python3 -m pip wheel --quiet --no-build-isolation --no-index --no-cache-dir \

@@ -8,7 +8,7 @@ root=$(realpath "$(dirname "$0")/../..")
 "$root/scripts/build.sh" all
 # The Python version is that of Debian 12, for which the build compiles fleetbrain.robot.
 environment=$("$root/scripts/create_conda_environment.sh" physics_arm \
-  python=3.11 mujoco-python=3.3 'pillow>=10.1' websockets msgpack-python)
+  "$root/examples/physics_arm/environment.txt")
 export PATH=$root/build/release/bin:$PATH
 export PYTHONPATH=$root/build/release/python:$root/examples/physics_arm
 export MUJOCO_GL=osmesa OPENBLAS_NUM_THREADS=1 LP_NUM_THREADS=2

@@ -116,6 +116,13 @@ def remove_timing_findings(findings: list[Finding]) -> list[Finding]:
             not (finding.check == "P3.fleetsim" and "never placed it" in finding.detail)]
 
 
+def audit_test_run(directory: Path) -> list[Finding]:
+    """Checks the timing only with AUDIT_CHECKS_TIMING=1, which needs an idle host."""
+    findings = audit_run([directory])
+    checks_timing = os.environ.get("AUDIT_CHECKS_TIMING") == "1"
+    return findings if checks_timing else remove_timing_findings(findings)
+
+
 def audit_scenario(scenario: Path, mode: str, output: Path, seed: int) -> list[Finding]:
     if mode == "virtual":
         run_virtual(scenario, output, seed)

@@ -7,7 +7,7 @@ import pytest
 
 from client_checks import check_calls, check_final_read
 from recording_client import Call, load_calls
-from run_audit import AUDIT_DIRECTORY, audit_run, remove_timing_findings, run_real
+from run_audit import AUDIT_DIRECTORY, audit_test_run, run_real
 
 # kind, subject, request, status, response
 Step = tuple[str, Any, Any, int, Any]
@@ -70,4 +70,4 @@ def test_real_run_has_no_finding(tmp_path: Path) -> None:
     output = tmp_path / "real"
     run_real(AUDIT_DIRECTORY / "scenarios/short.toml", output, 31337, has_stalls=False)
     assert any(call.status == 201 for call in load_calls([output])["dock"])
-    assert remove_timing_findings(audit_run([output])) == []
+    assert audit_test_run(output) == []

@@ -9,7 +9,7 @@ import pytest
 
 from cluster import BINARY_DIRECTORY, Cluster
 from contract_checks import EXPECTED_RECORD, PROBE_SITE, check_contract
-from run_audit import audit_run, remove_timing_findings
+from run_audit import audit_test_run
 
 if not list(BINARY_DIRECTORY.glob("../python/fleetbrain/*.so")):
     pytest.skip("sanitizer builds have no Python SDK", allow_module_level=True)
@@ -35,7 +35,7 @@ def output_directory(tmp_path_factory: pytest.TempPathFactory) -> Path:
 
 
 def test_operations_have_no_finding(output_directory: Path) -> None:
-    assert remove_timing_findings(audit_run([output_directory])) == []
+    assert audit_test_run(output_directory) == []
 
 
 @pytest.mark.parametrize("check", EXPECTED_RECORD)

@@ -69,6 +69,8 @@ class FleetRun:
                  traceback: TracebackType | None) -> None:
         self.process.send_signal(signal.SIGKILL)
         self.process.wait()
+        if error:
+            print(self.log_path.read_text())
 
     def has_reached_phase(self, phase: str) -> bool:
         """`phase` is "measuring" or "draining"."""

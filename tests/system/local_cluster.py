@@ -8,7 +8,6 @@ import random
 import re
 import shutil
 import signal
-import socket
 import subprocess
 import time
 from collections.abc import Callable, Sequence
@@ -141,8 +140,11 @@ class LocalCluster:
     def get_log_path(self, brain_id: int) -> Path:
         return self.directory / f"brain-{brain_id}.log"
 
+    def get_api_port(self, brain_id: int) -> int:
+        return self.base_port + 3 * brain_id + 2
+
     def get_api_address(self, brain_id: int = 0) -> str:
-        return f"{self.host}:{self.base_port + 3 * brain_id + 2}"
+        return f"{self.host}:{self.get_api_port(brain_id)}"
 
     def get_api_url(self, brain_id: int = 0) -> str:
         return "http://" + self.get_api_address(brain_id)
@@ -173,14 +175,15 @@ class LocalCluster:
     def start_tls_brain(self) -> int:
         """Bootstraps the cluster, starts brain 0 with HTTPS, and returns the port of its API."""
         self.bootstrap_brains()
-        with socket.create_server(("", 0)) as reservation:
-            port: int = reservation.getsockname()[1]
+        port = self.get_api_port(0)
         # A brain uses TLS on every address but loopback.
-        self.processes[0] = start_process(
+        process = self.processes[0] = start_process(
             [self.binary_directory / "fleetbrain", "brain", "--config", self.config_path, "--id", 0,
              "--data-directory", self.get_data_directory(0), "--listen-api", f"0.0.0.0:{port}"],
             self.get_log_path(0))
-        wait_until(lambda: '"started"' in self.get_log_path(0).read_text())
+        wait_until(lambda: process.poll() is not None or
+                   '"started"' in self.get_log_path(0).read_text())
+        assert process.poll() is None, self.get_log_path(0).read_text()
         return port
 
     def start_brains(self) -> None:

@@ -78,11 +78,15 @@ def read_text(browser: Any, selector: str) -> str:
     return " ".join(text.split())
 
 
-def wait_for_text(browser: Any, selector: str, text: str) -> None:
+def wait_for_pattern(browser: Any, selector: str, pattern: str) -> None:
     try:
-        wait_until(lambda: text in read_text(browser, selector))
+        wait_until(lambda: re.search(pattern, read_text(browser, selector)))
     except TimeoutError:
-        pytest.fail(f"{selector} lacks {text!r}: {read_text(browser, 'body')}")
+        pytest.fail(f"{selector} lacks {pattern!r}: {read_text(browser, 'body')}")
+
+
+def wait_for_text(browser: Any, selector: str, text: str) -> None:
+    wait_for_pattern(browser, selector, re.escape(text))
 
 
 def activate_link(browser: Any, selector: str, text: str) -> None:
@@ -345,13 +349,14 @@ def test_names_a_congested_access_point_without_scrolling(browser: Any,
 
 def test_finds_quarantined_and_suspended_arms(browser: Any, cluster: LocalCluster) -> None:
     with FleetRun(cluster, "north", robot_count=8, duration_s=120, tasks_per_robot_hour=2000,
-                  scenario_suffix=FAULTY_ARMS):
+                  scenario_suffix=FAULTY_ARMS) as run:
+        run.wait_for_phase("measuring")
         open_site(browser, cluster)
         for name, pattern in [
                 ("Quarantined", r"Quarantined until [\d:]{8} .* makes the policy fail: \w"),
                 ("Suspended", r"failed grasps in a row. It may try a task at [\d:]{8}")]:
             activate_link(browser, "#summary", name)
-            wait_until(lambda: re.search(pattern, browser.find_element(CSS, "#robots").text))
+            wait_for_pattern(browser, "#robots", pattern)
             assert browser.find_elements(CSS, "#robots .cloud") == []
 
 

@@ -5,6 +5,7 @@ from collections.abc import Callable
 
 import pytest
 
+from fleet_run import FleetRun
 from local_cluster import LocalCluster, wait_until
 
 StartCluster = Callable[[int, int], LocalCluster]
@@ -58,10 +59,19 @@ def test_a_stopped_replica_does_not_count(cluster: LocalCluster) -> None:
 def test_a_brain_reports_that_it_is_stopping(cluster: LocalCluster) -> None:
     assert not cluster.run_json_command("brain", "drain", 0)["stopping"]
     cluster.run_command("brain", "resume", 0)
-    cluster.processes[0].send_signal(signal.SIGTERM)
-    wait_until(lambda: cluster.send_request("GET", "/v1/brain").parse_json()["stopping"])
-    assert "replace brain 0" in get_refusal(cluster, 1)
-    assert cluster.processes.pop(0).wait() == 0
+    cluster.edit_config("drain_timeout_s = 20", "drain_timeout_s = 120")
+    cluster.run_command("config", "reload")
+    # Brain 0 keeps draining while no other brain can take its robot.
+    for brain_id in (1, 2):
+        cluster.run_command("brain", "drain", brain_id)
+    with FleetRun(cluster, "north", robot_count=1, duration_s=300):
+        wait_until(lambda: cluster.send_request("GET", "/v1/brain").parse_json()["robots"])
+        cluster.processes[0].send_signal(signal.SIGTERM)
+        wait_until(lambda: cluster.send_request("GET", "/v1/brain").parse_json()["stopping"])
+        assert "replace brain 0" in get_refusal(cluster, 1)
+        assert cluster.processes[0].poll() is None
+        cluster.run_command("brain", "resume", 1)
+        assert cluster.processes.pop(0).wait() == 0
 
 
 @pytest.mark.parametrize("replica_count", [1, 2])

@@ -11,9 +11,6 @@ list(JOIN python_path ":" python_path)
 file(GLOB test_files CONFIGURE_DEPENDS test_*.py)
 foreach(test_file IN LISTS test_files)
   get_filename_component(name ${test_file} NAME_WE)
-  add_test(NAME sdk.${name}
-           COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider
-                   --confcutdir ${PROJECT_SOURCE_DIR}/tests/system ${test_file})
-  set_tests_properties(sdk.${name} PROPERTIES LABELS sdk TIMEOUT 600 ENVIRONMENT
-    "FLEETBRAIN_BINARY_DIRECTORY=${CMAKE_RUNTIME_OUTPUT_DIRECTORY};PYTHONPATH=${python_path}")
+  fleetbrain_add_pytest(sdk.${name} sdk --confcutdir ${PROJECT_SOURCE_DIR}/tests/system ${test_file})
+  set_property(TEST sdk.${name} APPEND PROPERTY ENVIRONMENT PYTHONPATH=${python_path})
 endforeach()
