@@ -92,6 +92,9 @@ void CommandQueue::flush_requests(const TaskConfig& config) {
       command.set_confirmed_event_count(site_.event_count());
       command.set_max_permit_duration_ns(config.get_max_permit_duration().count());
     }
+    if (ledger_version_ >= kLedgerVersion4 && site_.ledger_id() == 0) {
+      command.set_ledger_id(new_ledger_id_);
+    }
     std::string bytes = command.SerializeAsString() + std::exchange(batch.operations, {});
     host_.propose_command(std::move(bytes), register_batch(std::move(batch)));
   }

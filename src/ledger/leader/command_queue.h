@@ -16,8 +16,12 @@ namespace fleetbrain {
 // one command. Each callback runs once, with STATUS_UNAVAILABLE if the term ends first.
 class CommandQueue {
  public:
-  CommandQueue(SiteHost& host, const proto::SiteRecord& site)
-      : host_(host), site_(site), ledger_version_(site.format_version()) {}
+  // `new_ledger_id` becomes the site's ledger id unless it has one.
+  CommandQueue(SiteHost& host, const proto::SiteRecord& site, std::uint64_t new_ledger_id)
+      : host_(host),
+        site_(site),
+        new_ledger_id_(new_ledger_id),
+        ledger_version_(site.format_version()) {}
 
   // The Command.format_version that an operation submitted now will be applied with.
   [[nodiscard]] std::uint32_t get_ledger_version() const { return ledger_version_; }
@@ -51,6 +55,7 @@ class CommandQueue {
 
   SiteHost& host_;
   const proto::SiteRecord& site_;  // Of the applied state.
+  std::uint64_t new_ledger_id_;
   std::uint32_t ledger_version_;
   std::vector<Batch> batches_;
   std::vector<LedgerCallback> reads_;

@@ -82,6 +82,10 @@ CommandResult SiteState::apply_command(std::string_view bytes) {
       history_.get_record().max_permit_duration_ns() == 0) {
     history_.modify_record().set_max_permit_duration_ns(command.max_permit_duration_ns());
   }
+  if (command.ledger_id() != 0 && get_ledger_id() == 0) {
+    history_.modify_record().set_ledger_id(command.ledger_id());
+    history_.modify_record().set_ledger_id_generation(get_generation());
+  }
   history_.flush_record();
   return result;
 }

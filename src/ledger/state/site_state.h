@@ -39,6 +39,8 @@ class SiteState {
   [[nodiscard]] std::uint32_t get_ledger_version() const {
     return history_.get_record().format_version();
   }
+  // Identifies this ledger across restores and forced recoveries; 0 before version 4.
+  [[nodiscard]] std::uint64_t get_ledger_id() const { return history_.get_record().ledger_id(); }
 
  private:
   proto::LedgerResponse apply_operation(TaskTransaction& transaction, proto::Operation& operation,
