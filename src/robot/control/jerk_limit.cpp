@@ -95,11 +95,14 @@ double get_ramp_acceleration(double velocity_change, double max_jerk, double ste
 double choose_acceleration(const JointSpecification& joint, double max_jerk,
                            const JointMotion& command, const JointMotion& target,
                            double step) noexcept {
-  const auto ramp_to = [&](double velocity) {
-    return get_ramp_acceleration(velocity - command.velocity, max_jerk, step);
+  // The ramp after this step is planned in continuous time, because its steps can be any shorter.
+  const auto get_max_acceleration = [&](double velocity) {
+    return std::min(joint.max_acceleration, get_stopping_speed(joint.max_velocity - velocity,
+                                                               kRampFraction * max_jerk, 2 * step));
   };
   const auto limit_acceleration = [&](double acceleration) {
-    return std::clamp(std::clamp(acceleration, -joint.max_acceleration, joint.max_acceleration),
+    return std::clamp(std::clamp(acceleration, -get_max_acceleration(-command.velocity),
+                                 get_max_acceleration(command.velocity)),
                       command.acceleration - max_jerk * step,
                       command.acceleration + max_jerk * step);
   };
@@ -111,11 +114,10 @@ double choose_acceleration(const JointSpecification& joint, double max_jerk,
   const double tracking_acceleration = get_tracking_acceleration(
       joint, max_jerk, command,
       reachable_position == target.position ? target : JointMotion{reachable_position}, step);
-  const double acceleration = limit_acceleration(
-      std::clamp(tracking_acceleration, ramp_to(-joint.max_velocity), ramp_to(joint.max_velocity)));
+  const double acceleration = limit_acceleration(tracking_acceleration);
   return can_stop_in_range(joint, max_jerk, command, acceleration, step)
              ? acceleration
-             : limit_acceleration(ramp_to(0));
+             : limit_acceleration(get_ramp_acceleration(-command.velocity, max_jerk, step));
 }
 
 }  // namespace fleetbrain

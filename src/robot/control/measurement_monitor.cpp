@@ -25,8 +25,33 @@ constexpr double kBlockedVelocityFraction = 0.25;
 // Fractions of max_velocity: of a command at rest, and of a measured velocity's noise.
 constexpr double kMinCommandedVelocityFraction = 0.02;
 constexpr double kVelocityNoiseFraction = 0.05;
+// In radians. A joint that rests at a limit can be measured this far beyond it.
+constexpr double kRangeTolerance = 0.01;
 
 bool is_valid(double value) { return std::abs(value) < kMaxMagnitude; }
+
+// False for NaN.
+bool is_outside_range(const PositionRange& range, double angle) {
+  return angle < range.min_position - kRangeTolerance ||
+         angle > range.max_position + kRangeTolerance;
+}
+
+// Returns the position of a continuous joint that can have moved any distance since
+// `previous_angle`, which is NaN before the first measurement.
+double find_start_angle(const PositionRange& range, double angle, double previous_angle) {
+  // An angle beyond one turn is from an encoder that has counted the turns itself.
+  if (std::abs(angle) > kFullTurn) {
+    return angle;
+  }
+  angle = is_valid(previous_angle) ? unwrap_angle(angle, previous_angle) : angle;
+  if (!is_outside_range(range, angle) || is_outside_range(range, previous_angle)) {
+    return angle;
+  }
+  // The fewest turns that reach the range, or else come nearest to it.
+  const double margin = std::min(range.max_position - range.min_position, kFullTurn) / 2;
+  return unwrap_angle(angle, angle > range.max_position ? range.max_position - margin
+                                                        : range.min_position + margin);
+}
 
 }  // namespace
 
@@ -46,11 +71,14 @@ TICK_CODE std::optional<std::size_t> MeasurementMonitor::add_measurement(const J
     const double position = state.positions[index];
     double& stored_position = values_[index];
     if (is_valid(position)) {
-      // A position beyond one turn is from an encoder that has counted the turns itself.
-      const bool may_wrap = joints_[index].type == JointType::kContinuous &&
-                            is_valid(stored_position) &&
-                            !(is_restart && std::abs(position) > kFullTurn);
-      stored_position = may_wrap ? unwrap_angle(position, stored_position) : position;
+      if (joints_[index].type != JointType::kContinuous) {
+        stored_position = position;
+      } else if (is_restart) {
+        stored_position =
+            find_start_angle(get_position_range(joints_[index]), position, stored_position);
+      } else {
+        stored_position = unwrap_angle(position, stored_position);
+      }
     }
     const bool is_joint_valid = is_valid(position) && is_valid(state.velocities[index]);
     values_[joint_count + index] = is_joint_valid ? state.velocities[index] : 0;

@@ -17,7 +17,8 @@ class MeasurementMonitor {
   explicit MeasurementMonitor(std::span<const JointSpecification> joints);
 
   // Returns the index of a joint whose position or velocity is invalid. `is_restart` means that the
-  // arm can have moved any distance since the previous measurement.
+  // arm can have moved any distance since the previous measurement; it is true until
+  // has_positions().
   std::optional<std::size_t> add_measurement(const JointState& state, bool is_restart) noexcept;
   // Each joint's newest valid position, in the command's turn, and its velocity, or 0 if invalid.
   [[nodiscard]] JointState get_state() const noexcept {

@@ -217,10 +217,14 @@ TICK_CODE bool MotionLimiter::advance_command(Duration step_duration) noexcept {
       next_velocity = apply_jerk_limit(index, next_velocity, step);
     }
 
-    // A joint that starts outside its range moves only toward it.
+    // A joint that starts outside its range moves only toward it. A gripper that can stop at its
+    // closing limit does so, also within a step that is longer than the previous one.
+    const bool can_stop = velocity * velocity <=
+                          2 * joint.max_acceleration * (position - permitted_range.min_position);
     position =
         std::clamp(position + (velocity + next_velocity) * half_step,
-                   std::min(range.min_position, position), std::max(range.max_position, position));
+                   can_stop ? permitted_range.min_position : std::min(range.min_position, position),
+                   std::max(range.max_position, position));
     velocity = next_velocity;
     has_reached_target &= std::abs(position - target.positions[index]) <= max_change * step &&
                           std::abs(velocity - target.velocities[index]) <= max_change;
