@@ -7,6 +7,7 @@ std::string_view describe_closing_rule(ClosingRule rule) {
     case ClosingRule::kNone:
       break;
     case ClosingRule::kNoTask:
+    case ClosingRule::kOutcomeDeferred:
       return "no_task: the robot has no open attempt";
     case ClosingRule::kNoPermit:
       return "no_permit: a grasp, or a width below min_approach_opening, needs a chunk that was "

@@ -17,6 +17,7 @@ enum class ClosingRule : std::uint16_t {
   kPresumedItemReleased,
   kToolUsed,
   kInterrupted,
+  kOutcomeDeferred,  // The only one that forbids tightening on a held item too.
 };
 
 // Why a gripper does not close as far as the running chunk plans.

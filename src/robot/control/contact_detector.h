@@ -34,10 +34,14 @@ class ContactDetector {
   // The measured width exceeds the command, because of an item or of lag.
   [[nodiscard]] bool is_pressing() const noexcept { return progress_width_.has_value(); }
   [[nodiscard]] bool has_contact() const noexcept { return has_contact_; }
+  // std::nullopt until the first set_holding_signal.
+  [[nodiscard]] std::optional<bool> get_holding_signal() const noexcept { return holding_signal_; }
   // The newest closing can still produce a contact.
   [[nodiscard]] bool is_settling() const noexcept { return is_settling_; }
   // The measurement can predate the newest opening.
   [[nodiscard]] bool is_opening() const noexcept { return remaining_opening_time_ > 0ns; }
+  // The measurement can predate the end of the newest closing.
+  [[nodiscard]] bool is_closing() const noexcept { return remaining_closing_time_ > 0ns; }
 
  private:
   bool detect_stall(double measured_width, double error) noexcept;

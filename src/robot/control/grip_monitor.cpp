@@ -17,16 +17,27 @@ constexpr double kCommandTolerance = 0.05;
 
 GripMonitor::GripMonitor(const JointSpecification& joint, Duration tick_period)
     : detector_(joint, tick_period),
+      min_width_(joint.min_position),
       max_width_(joint.max_position),
       min_travel_(kMinGripTravel * (joint.max_position - joint.min_position)),
       max_deviation_(kMaxWidthDeviation * (joint.max_position - joint.min_position)),
       tick_period_(tick_period),
       has_measured_width_(joint.grip_sensor.type == GripSensorType::kWidth ||
-                          joint.grip_sensor.resolution > 0) {}
+                          joint.grip_sensor.resolution > 0),
+      has_unmeasured_width_(!has_measured_width_ &&
+                            joint.grip_sensor.type != GripSensorType::kUndeclared) {}
 
-TICK_CODE bool GripMonitor::update_widths(double measured_width, double commanded_width) noexcept {
+TICK_CODE bool GripMonitor::update_widths(double measured_width, double commanded_width,
+                                          bool is_permit_valid) noexcept {
   detector_.update_widths(measured_width, commanded_width);
-  has_command_ = true;
+  first_measurement_ = first_measurement_.value_or(measured_width);
+  has_width_changed_ = has_width_changed(measured_width);
+  if (remaining_grasp_time_ > 0ns) {
+    // The timeout lets a grasp continue after a glitch of its sensor.
+    remaining_grasp_time_ = is_permit_valid || grasp_ || detector_.is_closing()
+                                ? kFingerResponseTime
+                                : remaining_grasp_time_ - tick_period_;
+  }
   measured_width_ = measured_width;
   commanded_width_ = commanded_width;
   open_measurement_ = std::max(open_measurement_, measured_width);
@@ -36,7 +47,7 @@ TICK_CODE bool GripMonitor::update_widths(double measured_width, double commande
       (has_sensor() && detector_.has_contact()) ||
       commanded_width < permit_open_command_ - (has_sensor() ? max_deviation_ : min_travel_);
   const GripSensorType sensor_type = detector_.get_sensor_type();
-  if (mode_ != ClosingMode::kGrasp) {
+  if (mode_ != ClosingMode::kGrasp || remaining_grasp_time_ <= 0ns) {
     open_command_ = commanded_width;
     if (mode_ == ClosingMode::kApproach && detector_.has_contact() && !clearance_width_) {
       clearance_width_ = sensor_type == GripSensorType::kWidth
@@ -50,12 +61,12 @@ TICK_CODE bool GripMonitor::update_widths(double measured_width, double commande
     if (!is_grasp_starting()) {
       return false;
     }
-    grasp_ = Grasp{commanded_width, measured_width};
+    grasp_ = Grasp{open_command_, measured_width};
     has_used_permit_ |= !has_sensor();
   }
   Grasp& grasp = *grasp_;
   grasp.is_reopened &= commanded_width >= grasp.min_command;
-  grasp.min_command = std::min(grasp.min_command, commanded_width);
+  update_min_command(grasp);
   grasp.min_measurement = std::min(grasp.min_measurement, measured_width);
   if (detector_.has_contact() && !grasp.contact_width) {
     grasp.contact_width = measured_width;
@@ -72,6 +83,24 @@ TICK_INLINE bool GripMonitor::is_grasp_starting() const noexcept {
   }
   return has_sensor() ? detector_.has_contact() || detector_.is_settling()
                       : commanded_width_ < open_command_ - min_travel_;
+}
+
+TICK_INLINE void GripMonitor::update_min_command(Grasp& grasp) const noexcept {
+  grasp.tightening_travel += std::max(grasp.min_command - commanded_width_, 0.0);
+  grasp.min_command = std::min(grasp.min_command, commanded_width_);
+  grasp.remaining_tightening_time -= tick_period_;
+  if (grasp.tightening_travel > kCommandTolerance * min_travel_) {
+    grasp.tightening_travel = 0;
+    grasp.remaining_tightening_time = kFingerResponseTime;
+  }
+}
+
+bool GripMonitor::is_contact_pending() const noexcept {
+  if (has_touched_item()) {
+    return false;
+  }
+  return has_sensor() ? grasp_ || (detector_.is_opening() && detector_.is_closing())
+                      : is_holding() && has_width_changed_ && detector_.is_settling();
 }
 
 // An item that creeps measures the same as one that slips out, so the grasp continues.
@@ -150,6 +179,7 @@ void GripMonitor::start_permit() noexcept {
 
 void GripMonitor::allow_grasp() noexcept {
   mode_ = ClosingMode::kGrasp;
+  remaining_grasp_time_ = kFingerResponseTime;
   clearance_width_.reset();
 }
 
@@ -202,51 +232,82 @@ TICK_CODE bool GripMonitor::update_record() noexcept {
   return has_changed;
 }
 
+// A width that has never changed can be a driver's constant.
+TICK_INLINE bool GripMonitor::has_width_changed(double measured_width) const noexcept {
+  return has_width_changed_ ||
+         std::abs(measured_width - first_measurement_.value_or(measured_width)) > min_travel_;
+}
+
+// A driver without a width passes 0, which as a boot's first command would close the fingers.
+bool GripMonitor::is_placeholder(double measured_width) const noexcept {
+  return has_unmeasured_width_ && measured_width <= min_width_;
+}
+
+// An unmeasured width shows a release only if the holding signal agrees.
+bool GripMonitor::can_width_show_release() const noexcept {
+  return !detector_.get_holding_signal().value_or(has_unmeasured_width_);
+}
+
 // Fingers that had closed, and are back at the width from which they did, touch no item.
 bool GripMonitor::was_forced_open(const Grip& grip, double measured_width) const noexcept {
-  return detector_.get_sensor_type() != GripSensorType::kNone &&
-         grip.item_width < open_measurement_ - max_deviation_ &&
-         measured_width > open_measurement_ - min_travel_ / 2;
+  // Two measurements of one width differ by up to this.
+  const double error = has_measured_width_ ? 2 * detector_.get_resolution() : 0;
+  return can_width_show_release() && grip.item_width < open_measurement_ - max_deviation_ &&
+         measured_width > open_measurement_ - std::max(min_travel_ / 2, error) &&
+         measured_width > grip.item_width + error;
 }
 
 bool GripMonitor::restore_grasp(const GripSnapshot::Gripper& record, bool is_attempt_open,
                                 double measured_width) noexcept {
   open_measurement_ = record.open_width;
   recorded_grip_ = record.grip;
-  if (record.grip ? was_forced_open(*record.grip, measured_width)
-                  : measured_width >= record.open_width - min_travel_) {
+  has_width_changed_ =
+      !is_placeholder(measured_width) && measured_width < record.open_width - min_travel_;
+  if (record.grip ? was_forced_open(*record.grip, measured_width) : !has_width_changed_) {
     return false;
   }
   const Grip grip = record.grip.value_or(Grip{measured_width, measured_width});
-  // Without kInterrupted, nothing would tell the integrator that the restart has closed the
-  // fingers.
-  if (!is_attempt_open && measured_width > grip.item_width + 2 * detector_.get_resolution()) {
-    return false;
+  // Only a false signal proves that wider fingers are empty. Without kInterrupted, however, nothing
+  // would tell the integrator that the restart has closed them.
+  if (can_width_show_release() && (!is_attempt_open || detector_.get_holding_signal() == false) &&
+      measured_width > grip.item_width + 2 * detector_.get_resolution()) {
+    return is_attempt_open;
   }
   if (!record.grip && has_sensor()) {
     return true;  // No contact of these fingers is known to be permitted.
   }
-  mode_ = ClosingMode::kGrasp;
-  has_command_ = true;
-  // The journal lags a closing command, but a sensor's offset must not close the fingers.
-  commanded_width_ = std::min(grip.commanded_width, measured_width + detector_.get_resolution());
+  allow_grasp();
+  commanded_width_ = grip.commanded_width;
+  if (has_width_changed_) {
+    // The journal lags a closing command, but a sensor's offset must not close the fingers.
+    commanded_width_ = std::min(commanded_width_, measured_width + detector_.get_resolution());
+  }
   permit_min_command_ = commanded_width_;
   open_command_ = permit_open_command_ = std::min(record.open_width, max_width_);
   grasp_ = Grasp{commanded_width_, grip.item_width, /*is_reopened=*/!record.grip};
   return true;
 }
 
-std::optional<double> GripMonitor::restart_motion(double measured_width) noexcept {
-  if (const std::optional<Grip> grip = get_grip()) {
-    if (!was_forced_open(*grip, measured_width)) {
-      return commanded_width_;
-    }
+std::optional<double> GripMonitor::get_restart_command(
+    double measured_width, std::optional<double> previous_command) const noexcept {
+  if (const std::optional<Grip> grip = get_grip();
+      grip && !was_forced_open(*grip, measured_width)) {
+    return previous_command.value_or(commanded_width_);
+  }
+  if (!previous_command) {
+    const bool may_open = is_placeholder(measured_width) && detector_.get_holding_signal() != true;
+    return may_open ? std::optional(max_width_) : std::nullopt;
+  }
+  if (!has_measured_width_ && !has_width_changed(measured_width)) {
+    return previous_command;
+  }
+  if (measured_width >= *previous_command) {
+    return detector_.get_holding_signal() == true ? previous_command : std::nullopt;
   }
   // A sensor's latency or offset must not close the fingers.
-  const bool is_sensor_error =
-      has_command_ && measured_width < commanded_width_ &&
-      (detector_.is_opening() || measured_width > commanded_width_ - max_deviation_);
-  return is_sensor_error ? std::optional(commanded_width_) : std::nullopt;
+  const bool is_sensor_error = has_unmeasured_width_ || detector_.is_opening() ||
+                               measured_width > *previous_command - max_deviation_;
+  return is_sensor_error ? previous_command : std::nullopt;
 }
 
 }  // namespace fleetbrain

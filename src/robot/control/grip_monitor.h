@@ -15,7 +15,7 @@ class GripMonitor {
 
   void set_holding_signal(bool is_holding) noexcept { detector_.set_holding_signal(is_holding); }
   // Returns true if an item can have left the fingers since the previous call.
-  bool update_widths(double measured_width, double commanded_width) noexcept;
+  bool update_widths(double measured_width, double commanded_width, bool is_permit_valid) noexcept;
 
   void start_permit() noexcept;
   // Marks the current closing motion as permitted, so that it starts a grasp.
@@ -34,7 +34,9 @@ class GripMonitor {
   bool restore_grasp(const GripSnapshot::Gripper& record, bool is_attempt_open,
                      double measured_width) noexcept;
   // Returns the command from which motion restarts, or std::nullopt for the measured state.
-  std::optional<double> restart_motion(double measured_width) noexcept;
+  // `previous_command` is std::nullopt in a boot's first tick.
+  [[nodiscard]] std::optional<double> get_restart_command(
+      double measured_width, std::optional<double> previous_command) const noexcept;
   // Returns true if the result of get_record has changed.
   bool update_record() noexcept;
   [[nodiscard]] GripSnapshot::Gripper get_record() const noexcept {
@@ -55,6 +57,12 @@ class GripMonitor {
   // Since start_permit, the fingers can have taken an item.
   [[nodiscard]] bool has_used_permit() const noexcept { return has_used_permit_; }
   [[nodiscard]] bool is_settling() const noexcept { return detector_.is_settling(); }
+  // The fingers can have reached an item that the measurement does not show yet.
+  [[nodiscard]] bool is_contact_pending() const noexcept;
+  // Without a sensor: the fingers are following a command that is the narrowest of their grasp.
+  [[nodiscard]] bool is_presumed_tightening() const noexcept {
+    return !has_sensor() && is_holding() && grasp_->remaining_tightening_time > 0ns;
+  }
   // The narrowest command that needs no permit, because it can only act on the held item.
   [[nodiscard]] double get_holding_limit() const noexcept;
   // The width that clears an obstacle which the fingers have touched on the approach.
@@ -72,25 +80,37 @@ class GripMonitor {
     bool is_reopened = false;
     std::optional<double> contact_width = std::nullopt;  // Measured at the first contact.
     Duration unloaded_duration{};
+    double tightening_travel = 0;  // Of min_command, since remaining_tightening_time was set.
+    Duration remaining_tightening_time{};
   };
 
   [[nodiscard]] bool is_grasp_starting() const noexcept;
+  void update_min_command(Grasp& grasp) const noexcept;
   bool detect_slip(Grasp& grasp, double tolerance) const noexcept;
   // One for each kind of sensor. Each returns the result of update_widths, and can end `grasp`.
   bool detect_release_by_command(Grasp& grasp) noexcept;
   bool detect_release_by_width(Grasp& grasp) noexcept;
   bool detect_release_by_signal(const Grasp& grasp) noexcept;
   [[nodiscard]] std::optional<Grip> get_grip() const noexcept;
+  [[nodiscard]] bool has_width_changed(double measured_width) const noexcept;
+  [[nodiscard]] bool is_placeholder(double measured_width) const noexcept;
+  [[nodiscard]] bool can_width_show_release() const noexcept;
   [[nodiscard]] bool was_forced_open(const Grip& grip, double measured_width) const noexcept;
 
   ContactDetector detector_;
+  double min_width_;
   double max_width_;
   double min_travel_;
   double max_deviation_;
   Duration tick_period_;
+  // As declared. Both are false for GripSensorType::kUndeclared.
   bool has_measured_width_;
+  bool has_unmeasured_width_;
   ClosingMode mode_ = ClosingMode::kNone;
-  bool has_command_ = false;
+  // Positive while a contact can result from a permitted closing, and so starts a grasp.
+  Duration remaining_grasp_time_{};
+  std::optional<double> first_measurement_;
+  bool has_width_changed_ = false;
   bool has_used_permit_ = false;
   bool is_placement_confirmed_ = false;
   double measured_width_ = 0;

@@ -44,8 +44,8 @@ bool GripperSet::set_holding_signal(std::size_t joint_index, bool is_holding) no
 }
 
 TICK_CODE void GripperSet::observe_state(RobotTime now, const JointState& measured_state,
-                                         const JointState& command) noexcept {
-  is_closing_ = false;
+                                         const JointState& command, bool is_permit_valid) noexcept {
+  is_closing_ = is_tightening_ = false;
   const bool may_record = now >= next_record_time_;
   for (Gripper& gripper : grippers_) {
     GripMonitor& monitor = gripper.monitor;
@@ -56,7 +56,7 @@ TICK_CODE void GripperSet::observe_state(RobotTime now, const JointState& measur
       gripper.has_start_positions &= gripper.has_touched_item;
     }
     if (monitor.update_widths(measured_state.positions[gripper.joint],
-                              command.positions[gripper.joint]) &&
+                              command.positions[gripper.joint], is_permit_valid) &&
         gripper.has_moved) {
       release_rule_ =
           monitor.has_sensor() ? ClosingRule::kItemReleased : ClosingRule::kPresumedItemReleased;
@@ -65,8 +65,10 @@ TICK_CODE void GripperSet::observe_state(RobotTime now, const JointState& measur
     gripper.has_touched_item |= monitor.has_touched_item();
     has_started_grasp_ |= monitor.has_used_permit();
     // The tick of a new contact can start to tighten the grip.
-    is_closing_ |= !had_touched_item && (monitor.has_touched_item() || monitor.is_settling() ||
-                                         command.velocities[gripper.joint] < 0);
+    is_tightening_ |=
+        (!had_touched_item && monitor.has_touched_item()) || monitor.is_presumed_tightening();
+    is_closing_ |=
+        !had_touched_item && (monitor.is_settling() || command.velocities[gripper.joint] < 0);
     if (may_record && monitor.update_record()) {
       has_unwritten_grip_ = true;
       next_record_time_ = now + kMinRecordInterval;
@@ -92,7 +94,7 @@ TICK_CODE ClosingRefusal GripperSet::limit_closing(ClosingRule rule, const Chunk
                                                    Duration chunk_offset,
                                                    MotionLimiter& limiter) noexcept {
   const JointTarget target = limiter.get_target();
-  may_close_ = is_tightening_ = is_holding_ = false;
+  may_close_ = is_command_closing_ = is_command_tightening_ = is_holding_ = false;
   ClosingRefusal refusal;
   for (Gripper& gripper : grippers_) {
     const double commanded_width = limiter.get_command().positions[gripper.joint];
@@ -106,10 +108,11 @@ TICK_CODE ClosingRefusal GripperSet::limit_closing(ClosingRule rule, const Chunk
         limiter.ignore_unplanned_opening(gripper.joint, *chunk, chunk_offset);
       }
       if (const double width = gripper.monitor.get_holding_limit();
+          rule != ClosingRule::kOutcomeDeferred &&
           width < commanded_width - kRoundingError * gripper.range) {
         limit.width = std::min(limit.width, width);
       }
-      supervise_grip(gripper, limit.width, limiter);
+      supervise_grip(gripper, limiter);
     } else if (const std::optional<double> width = gripper.monitor.get_clearance_width()) {
       limit = {std::max(limit.width, *width), ClosingRule::kApproachContact};
       if (target.positions[gripper.joint] < *width) {
@@ -119,6 +122,9 @@ TICK_CODE ClosingRefusal GripperSet::limit_closing(ClosingRule rule, const Chunk
     }
     limiter.set_closing_limit(gripper.joint, limit.width);
     may_close_ |= limit.width < kInfinity;
+    if (is_next_command_narrower(gripper, limit.width, limiter)) {
+      (gripper.monitor.has_touched_item() ? is_command_tightening_ : is_command_closing_) = true;
+    }
     if (chunk != nullptr && limit.rule != ClosingRule::kNone &&
         gripper.planned_width <
             std::min(limit.width, commanded_width) - kMinGripTravel * gripper.range) {
@@ -158,18 +164,23 @@ TICK_INLINE GripperSet::ClosingLimit GripperSet::apply_rule(Gripper& gripper, Cl
   return {std::max(gripper.min_approach_width, gripper.monitor.allow_narrowing())};
 }
 
-void GripperSet::supervise_grip(const Gripper& gripper, double limit,
-                                MotionLimiter& limiter) noexcept {
+TICK_INLINE bool GripperSet::is_next_command_narrower(const Gripper& gripper, double limit,
+                                                      MotionLimiter& limiter) const noexcept {
+  const JointSpecification& joint = joints_[gripper.joint];
+  const JointState command = limiter.get_command();
+  const double width = command.positions[gripper.joint];
+  const double closing_speed = std::max(-command.velocities[gripper.joint], 0.0);
+  const double rest_width = width - closing_speed * closing_speed / (2 * joint.max_acceleration);
+  const double target_width = std::max(limiter.get_target().positions[gripper.joint], limit);
+  return std::max(std::min(target_width, rest_width), joint.min_position) <
+         width - kRoundingError * gripper.range;
+}
+
+void GripperSet::supervise_grip(const Gripper& gripper, MotionLimiter& limiter) const noexcept {
   const JointState command = limiter.get_command();
   const JointTarget target = limiter.get_target();
   const double width = command.positions[gripper.joint];
   double& target_width = target.positions[gripper.joint];
-  const double closing_speed = std::max(-command.velocities[gripper.joint], 0.0);
-  const double rest_width =
-      width - closing_speed * closing_speed / (2 * joints_[gripper.joint].max_acceleration);
-  is_tightening_ |=
-      gripper.monitor.has_touched_item() &&
-      std::min(std::max(target_width, limit), rest_width) < width - kRoundingError * gripper.range;
   // A chunk can continue one that never ran. Its release must wait until the arm has caught up.
   for (std::size_t joint = 0; joint < joints_.size() && target_width > width; ++joint) {
     if (joints_[joint].type != JointType::kGripper &&
@@ -181,13 +192,25 @@ void GripperSet::supervise_grip(const Gripper& gripper, double limit,
   }
 }
 
-void GripperSet::keep_grips(MotionLimiter& limiter) noexcept {
-  for (Gripper& gripper : grippers_) {
-    if (const std::optional<double> width =
-            gripper.monitor.restart_motion(limiter.get_command().positions[gripper.joint])) {
-      limiter.reset_joint(gripper.joint, std::max(*width, joints_[gripper.joint].min_position), 0);
+void GripperSet::restart_motion(const JointState& measured_state, bool has_command,
+                                MotionLimiter& limiter) const noexcept {
+  for (const Gripper& gripper : grippers_) {
+    const std::size_t joint = gripper.joint;
+    const double measured_width = measured_state.positions[joint];
+    if (const std::optional<double> width = gripper.monitor.get_restart_command(
+            measured_width,
+            has_command ? std::optional(limiter.get_command().positions[joint]) : std::nullopt)) {
+      limiter.reset_joint(joint, std::max(*width, joints_[joint].min_position), 0);
+    } else {
+      // Braking from a closing velocity would be a closing without a permit.
+      limiter.reset_joint(joint, measured_width, std::max(measured_state.velocities[joint], 0.0));
     }
   }
+}
+
+bool GripperSet::is_contact_pending() const noexcept {
+  return is_command_closing_ ||
+         std::ranges::any_of(grippers_, &GripMonitor::is_contact_pending, &Gripper::monitor);
 }
 
 void GripperSet::start_permit() noexcept {

@@ -19,14 +19,16 @@ class GripperSet {
   // Returns false unless the joint declares GripSensorType::kHoldingSignal.
   bool set_holding_signal(std::size_t joint_index, bool is_holding) noexcept;
   // `command` is that of the previous tick.
-  void observe_state(RobotTime now, const JointState& measured_state,
-                     const JointState& command) noexcept;
+  void observe_state(RobotTime now, const JointState& measured_state, const JointState& command,
+                     bool is_permit_valid) noexcept;
   // Sets the closing limits of `limiter`, whose target is from `chunk`, or from the fallback for
   // nullptr. The fallback starts no closing, whatever `rule` is.
   ClosingRefusal limit_closing(ClosingRule rule, const Chunk* chunk, Duration chunk_offset,
                                MotionLimiter& limiter) noexcept;
-  // Restores the gripping force after `limiter` has been reset to the measured state.
-  void keep_grips(MotionLimiter& limiter) noexcept;
+  // Resets each gripper of `limiter` to the measured state, unless that could weaken a grip or the
+  // width is no evidence. `has_command` is false in a boot's first tick.
+  void restart_motion(const JointState& measured_state, bool has_command,
+                      MotionLimiter& limiter) const noexcept;
 
   void start_permit() noexcept;
   // Each calls its namesake in GripMonitor.
@@ -45,9 +47,13 @@ class GripperSet {
   // kNone unless, since start_permit, an item can have moved with the arm and then left a gripper.
   [[nodiscard]] ClosingRule get_release_rule() const noexcept { return release_rule_; }
   // A command or lagging fingers can still take an item.
-  [[nodiscard]] bool is_closing() const noexcept { return is_closing_ || is_tightening_; }
-  // The newest tick has increased the force on an item.
-  [[nodiscard]] bool is_tightening() const noexcept { return is_tightening_; }
+  [[nodiscard]] bool is_closing() const noexcept { return is_closing_ || is_tightening(); }
+  // In the newest tick, the fingers have reached an item or can have increased the force on one.
+  [[nodiscard]] bool is_tightening() const noexcept {
+    return is_tightening_ || is_command_tightening_;
+  }
+  // It is not yet known whether the newest closing has reached an item.
+  [[nodiscard]] bool is_contact_pending() const noexcept;
   // The newest limit_closing has allowed a gripper to close.
   [[nodiscard]] bool may_close() const noexcept { return may_close_; }
   [[nodiscard]] bool is_holding() const noexcept { return is_holding_; }
@@ -76,7 +82,9 @@ class GripperSet {
 
   static ClosingLimit apply_rule(Gripper& gripper, ClosingRule rule, const Chunk& chunk,
                                  double commanded_width) noexcept;
-  void supervise_grip(const Gripper& gripper, double limit, MotionLimiter& limiter) noexcept;
+  bool is_next_command_narrower(const Gripper& gripper, double limit,
+                                MotionLimiter& limiter) const noexcept;
+  void supervise_grip(const Gripper& gripper, MotionLimiter& limiter) const noexcept;
   void track_arm_motion(Gripper& gripper, const JointState& measured_state) const noexcept;
 
   std::span<const JointSpecification> joints_;
@@ -86,6 +94,9 @@ class GripperSet {
   bool has_started_grasp_ = false;
   bool is_closing_ = false;
   bool is_tightening_ = false;
+  // Of the newest command, which no monitor has observed: without a contact, and with one.
+  bool is_command_closing_ = false;
+  bool is_command_tightening_ = false;
   bool may_close_ = false;
   bool is_holding_ = false;
   bool has_unwritten_grip_ = false;

@@ -30,11 +30,13 @@ PermitGate::PermitGate(const RobotOptions& options, SharedState& shared)
   }
 }
 
-void PermitGate::keep_grips(MotionLimiter& limiter) noexcept {
-  if (!std::exchange(has_restored_grips_, true)) {
-    restore_attempt(limiter.get_command());
+void PermitGate::restart_grippers(const JointState& measured_state,
+                                  MotionLimiter& limiter) noexcept {
+  const bool has_command = std::exchange(has_restored_grips_, true);
+  if (!has_command) {
+    restore_attempt(measured_state);
   }
-  grippers_.keep_grips(limiter);
+  grippers_.restart_motion(measured_state, has_command, limiter);
 }
 
 void PermitGate::restore_attempt(const JointState& measured_state) noexcept {
@@ -53,7 +55,11 @@ TICK_CODE void PermitGate::update_state(RobotTime now) noexcept {
   if (!has_restored_grips_) {
     return;
   }
-  fetch_offer();
+  if (deferred_stage_ != Stage::kNone) {
+    publish_outcome(/*may_defer=*/true);
+  } else {
+    fetch_offer();
+  }
   if (state_ == PickState::kPermitRequested && recorded_number_ == number_) {
     activate_permit(now);
   }
@@ -121,7 +127,7 @@ TICK_CODE void PermitGate::limit_closing(const Chunk* chunk, Duration chunk_offs
 
 TICK_INLINE ClosingRule PermitGate::get_closing_rule(const Chunk* chunk) const noexcept {
   if (state_ == PickState::kIdle) {
-    return ClosingRule::kNoTask;
+    return deferred_stage_ == Stage::kNone ? ClosingRule::kNoTask : ClosingRule::kOutcomeDeferred;
   }
   if (state_ == PickState::kInterrupted) {
     return ClosingRule::kInterrupted;
@@ -135,8 +141,10 @@ TICK_INLINE ClosingRule PermitGate::get_closing_rule(const Chunk* chunk) const n
 }
 
 void PermitGate::return_unused_permit() noexcept {
-  if (state_ == PickState::kPermitRequested ||
-      (state_ == PickState::kPermitted && !grippers_.is_closing())) {
+  if (deferred_stage_ != Stage::kNone) {
+    publish_outcome(/*may_defer=*/false);
+  } else if (state_ == PickState::kPermitRequested ||
+             (state_ == PickState::kPermitted && !grippers_.is_closing())) {
     end_attempt(Stage::kPermitUnused);
   }
 }
@@ -183,17 +191,33 @@ bool PermitGate::settle_attempt(PickOutcome outcome, const OutcomeDetails& detai
 }
 
 void PermitGate::end_attempt(Stage stage) noexcept {
-  if (stage == Stage::kFailed && grippers_.is_tightening()) {
-    // The caller cannot know yet whether the command in progress takes the item.
-    stage = Stage::kUnknown;
-  } else if (stage == Stage::kFailed) {
-    grippers_.cancel_grasps();
-    publish_grips();
-  } else if (stage == Stage::kPicked) {
+  state_ = PickState::kIdle;
+  if (stage == Stage::kFailed || stage == Stage::kUnknown) {
+    deferred_stage_ = stage;
+    publish_outcome(/*may_defer=*/true);
+    return;
+  }
+  if (stage == Stage::kPicked) {
     grippers_.confirm_placement();
   }
-  state_ = PickState::kIdle;
   publish_stage(stage);
+}
+
+// The caller cannot know yet whether a closing in progress takes the item. Until the sensor shows
+// that, the task must not run again, and a restart must find the attempt beside its grip.
+void PermitGate::publish_outcome(bool may_defer) noexcept {
+  const bool is_contact_pending = grippers_.is_contact_pending();
+  if (grippers_.is_tightening() || (is_contact_pending && !may_defer)) {
+    deferred_stage_ = Stage::kUnknown;
+  }
+  if (is_contact_pending && may_defer) {
+    return;
+  }
+  if (deferred_stage_ == Stage::kFailed) {
+    grippers_.cancel_grasps();
+  }
+  publish_grips();
+  publish_stage(std::exchange(deferred_stage_, Stage::kNone));
 }
 
 void PermitGate::publish_details(const OutcomeDetails& details) noexcept {

@@ -11,13 +11,12 @@ class PermitGate {
  public:
   PermitGate(const RobotOptions& options, SharedState& shared);
 
-  // Call it after `limiter` has been reset to the measured state. Restores the command of each
-  // gripper that holds an item; the first call takes over SharedState::restored_grips.
-  void keep_grips(MotionLimiter& limiter) noexcept;
-  // Call it before update_state on each tick that has a finite measurement and a command.
+  // See GripperSet::restart_motion. The first call takes over SharedState::restored_grips.
+  void restart_grippers(const JointState& measured_state, MotionLimiter& limiter) noexcept;
+  // Call it before update_state on each tick that has a command, with the newest valid positions.
   void observe_state(RobotTime now, const JointState& measured_state,
                      const JointState& command) noexcept {
-    grippers_.observe_state(now, measured_state, command);
+    grippers_.observe_state(now, measured_state, command, is_permit_valid());
   }
   // Takes over the session's newest offer, and applies the permit's use and its end.
   void update_state(RobotTime now) noexcept;
@@ -32,11 +31,12 @@ class PermitGate {
   bool use_permit(RobotTime now) noexcept;
   bool report_outcome(PickOutcome outcome, const OutcomeDetails& details = {}) noexcept;
   bool settle_attempt(PickOutcome outcome, const OutcomeDetails& details = {}) noexcept;
-  // Ends the attempt if its permit has been requested and not used.
+  // Ends the attempt if its permit has been requested and not used. A deferred outcome becomes
+  // kUnknown, so that a shutdown does not lose it.
   void return_unused_permit() noexcept;
 
-  [[nodiscard]] bool is_braking() const noexcept {
-    return has_permit() && end_rule_ != ClosingRule::kNone;
+  [[nodiscard]] bool is_permit_valid() const noexcept {
+    return has_permit() && end_rule_ == ClosingRule::kNone;
   }
   [[nodiscard]] bool may_close_gripper() const noexcept { return grippers_.may_close(); }
   [[nodiscard]] bool is_holding_item() const noexcept { return grippers_.is_holding(); }
@@ -50,11 +50,13 @@ class PermitGate {
   [[nodiscard]] bool has_permit() const noexcept {
     return state_ == PickState::kPermitted || state_ == PickState::kGrasping;
   }
+  [[nodiscard]] bool is_braking() const noexcept { return has_permit() && !is_permit_valid(); }
   void restore_attempt(const JointState& measured_state) noexcept;
   void fetch_offer() noexcept;
   void activate_permit(RobotTime now) noexcept;
   void apply_expiry(RobotTime now) noexcept;
   void end_attempt(AttemptProgress::Stage stage) noexcept;
+  void publish_outcome(bool may_defer) noexcept;
   void publish_details(const OutcomeDetails& details) noexcept;
   void publish_stage(AttemptProgress::Stage stage) noexcept;
   [[nodiscard]] ClosingRule get_closing_rule(const Chunk* chunk) const noexcept;
@@ -68,6 +70,8 @@ class PermitGate {
   // Why the permit has ended. The state does not show this until the grippers have stopped, because
   // they can still take the item while they brake.
   ClosingRule end_rule_ = ClosingRule::kNone;
+  // The end of attempt number_, until the session has been told of it.
+  AttemptProgress::Stage deferred_stage_ = AttemptProgress::Stage::kNone;
   bool uses_tool_ = false;  // For recorded_number_.
   AttemptNumber number_;
   AttemptNumber recorded_number_;  // Of the newest attempt that has received its permit.

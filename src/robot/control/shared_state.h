@@ -38,6 +38,7 @@ struct MotionSnapshot {
   bool is_following_chunk = false;  // The limiter did not alter the running chunk's motion.
   bool may_close_gripper = false;
   bool is_holding_item = false;
+  PickState pick_state = PickState::kIdle;
   std::vector<double> values;
 };
 

@@ -44,7 +44,7 @@ TICK_CODE TickOutput TickExecutor::compute_command(RobotTime now, const JointSta
   CHECK(measured_state.positions.size() == options_.joints.size() &&
         measured_state.velocities.size() == options_.joints.size());
   accept_measurement(now, measured_state);
-  if (invalid_tick_count_ == 0) {
+  if (phase_ != Phase::kWithoutCommand) {
     permit_gate_.observe_state(now, monitor_.get_state(), limiter_.get_command());
   }
   permit_gate_.update_state(now);
@@ -98,8 +98,8 @@ TICK_INLINE void TickExecutor::advance_motion(RobotTime now, Duration tick_time,
   increment_counter(shared_.tick_count);
   const TickGrid::Tick tick = grid_.advance_time(now, tick_time);
   const TickInstant instant{now, grid_.get_lag()};
-  // A stall must not postpone the end of a grasp beyond the permit's expiry.
-  if (tick.stall_time > 0ns && permit_gate_.is_braking()) {
+  // A stall must not postpone the end of a closing that has no valid permit.
+  if (tick.stall_time > 0ns && !permit_gate_.is_permit_valid()) {
     limiter_.brake_grippers(tick.stall_time);
   }
   const bool is_measurement_valid = invalid_tick_count_ == 0;
@@ -162,7 +162,7 @@ void TickExecutor::restart_motion(StopCause cause) noexcept {
   const std::span<const double> positions =
       (cause == StopCause::kLoopStall ? limiter_.get_command() : measured_state).positions;
   for (std::size_t index = 0; index < options_.joints.size(); ++index) {
-    if (cause == StopCause::kNone || options_.joints[index].type != JointType::kGripper) {
+    if (options_.joints[index].type != JointType::kGripper) {
       double velocity = measured_state.velocities[index];
       if (cause != StopCause::kNone) {
         // A servo that makes up its error is faster than the plan, and the command must not be.
@@ -174,7 +174,7 @@ void TickExecutor::restart_motion(StopCause cause) noexcept {
     }
   }
   if (cause == StopCause::kNone) {
-    permit_gate_.keep_grips(limiter_);
+    permit_gate_.restart_grippers(measured_state, limiter_);
   }
   following_error_tick_count_ = 0;
   has_hold_yielded_ = cause == StopCause::kFollowingError && fallback_ == nullptr;
@@ -250,6 +250,7 @@ TICK_INLINE void TickExecutor::publish_snapshot(const TickInstant& instant,
   snapshot.is_following_chunk = is_following_chunk;
   snapshot.may_close_gripper = permit_gate_.may_close_gripper();
   snapshot.is_holding_item = permit_gate_.is_holding_item();
+  snapshot.pick_state = permit_gate_.get_state();
   const JointState measured_state = monitor_.get_state();
   const JointState command = limiter_.get_command();
   const std::span<const double> accelerations = limiter_.get_accelerations();

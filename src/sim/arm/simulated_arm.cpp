@@ -16,6 +16,8 @@ constexpr Duration kMotionInterval = 4s;
 constexpr Duration kFingerSettlingTime = 30 * kTickPeriod;
 // A tick can write the journal for this long after the gripper's command has moved.
 constexpr Duration kMaxGripRecordDelay = 30ms;
+// The same after an attempt that has placed no item, whose outcome waits for the fingers to stop.
+constexpr Duration kMaxOutcomeDelay = 500ms;
 constexpr double kMinGripperSpeed = 1e-4;  // Metres per second.
 // Added to the robot's index, which keeps the arms' random streams apart from all others.
 constexpr std::uint64_t kFirstRandomStream = 0x41524d00'00000000;
@@ -112,7 +114,7 @@ bool SimulatedArm::run_tick(Duration scheduled_time, Duration now) {
   has_session_update_ = false;
   unadopted_epoch_ = output.epoch < unadopted_epoch_ ? unadopted_epoch_ : Epoch{};
   if (std::abs(output.command.velocities[toy_arm::kGripper]) > kMinGripperSpeed) {
-    grip_record_deadline_ = now + kMaxGripRecordDelay;
+    grip_record_deadline_ = std::max(grip_record_deadline_, now + kMaxGripRecordDelay);
   }
   cell_.set_command(output.command);
   handle_cell_event(event_time, event);
@@ -291,7 +293,9 @@ void SimulatedArm::resume_pick(const TickOutput& output) {
       !cell_.has_gripping_force() || output.task->id != item_task.id ||
       output.task->attempt != item_task.attempt) {
     cell_.remove_item();
-    core_->settle_attempt(PickOutcome::kUnknown);
+    if (core_->settle_attempt(PickOutcome::kUnknown)) {
+      grip_record_deadline_ = last_tick_time_ + kMaxOutcomeDelay;
+    }
   }
 }
 
@@ -334,6 +338,7 @@ void SimulatedArm::handle_cell_event(Duration now, WorkCell::Event event) {
       break;
     case WorkCell::Event::kFailedGrasp:
       record_pick_step(now, PickStep::kFailedGrasp);
+      grip_record_deadline_ = last_tick_time_ + kMaxOutcomeDelay;
       core_->report_outcome(PickOutcome::kFailed);
       break;
     case WorkCell::Event::kPlace:
@@ -343,6 +348,7 @@ void SimulatedArm::handle_cell_event(Duration now, WorkCell::Event event) {
       break;
     case WorkCell::Event::kDrop:
       record_pick_step(now, PickStep::kDrop);
+      grip_record_deadline_ = last_tick_time_ + kMaxOutcomeDelay;
       core_->report_outcome(PickOutcome::kUnknown);
       break;
     case WorkCell::Event::kNone:

@@ -35,7 +35,8 @@ class TwoGripperTest : public testing::Test {
       const JointState command = limiter.get_command();
       const Positions measured{command.positions[0], std::max(command.positions[1], 0.04),
                                std::max(command.positions[2], 0.04)};
-      grippers.observe_state(now += options.tick_period, {measured, command.velocities}, command);
+      grippers.observe_state(now += options.tick_period, {measured, command.velocities}, command,
+                             /*is_permit_valid=*/rule == ClosingRule::kNone);
       sample_trajectory(chunk.trajectory, chunk_offset, limiter.get_target());
       grippers.limit_closing(rule, &chunk, chunk_offset, limiter);
       limiter.advance_command(options.tick_period);

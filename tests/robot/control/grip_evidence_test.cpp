@@ -1,0 +1,248 @@
+// The gate must not take an ended permit, an old command or an unmeasured width as evidence.
+#include <gmock/gmock.h>
+
+#include "robot/control/gripper_model.h"
+#include "robot/robot_fixture.h"
+
+namespace fleetbrain {
+namespace {
+
+using enum GripSensorType;
+
+constexpr GripSensor kWidthSensor{kWidth, 0.001, 170ms};
+constexpr GripSensor kSignalSensor{kHoldingSignal, 0.001, 170ms};
+constexpr GripSensor kSignalWithoutWidth{kHoldingSignal, 0, 170ms};
+constexpr double kItemWidth = 0.05;
+
+class GripEvidenceTest : public RobotFixture, public testing::WithParamInterface<GripSensor> {
+ protected:
+  GripEvidenceTest() : RobotFixture(make_gripper_options(GetParam())) {}
+
+  void SetUp() override {
+    cluster.arm_goal = 0;
+    cluster.permit_duration = 60s;
+    cluster.measure_joints = [this](const JointTarget& state) {
+      model.measure_joints(state, cluster.get_core());
+      state.positions[kGripperJoint] = constant_width.value_or(state.positions[kGripperJoint]);
+      state.velocities[kGripperJoint] = measured_velocity;
+      state.positions[kArmJoint] += is_arm_measurement_valid ? 0 : std::nan("");
+    };
+    RobotFixture::SetUp();
+    cluster.assign_task("t1");
+    ASSERT_TRUE(cluster.run_until(PickState::kAssigned));
+  }
+
+  // Returns while the fingers are closing.
+  void start_closing(double end_width) {
+    obtain_permit();
+    cluster.gripper_goal = 0;
+    ASSERT_TRUE(cluster.run_until([&] { return get_command() < end_width; }));
+  }
+
+  void grasp_item(double command) {
+    model.item = {.width = kItemWidth};
+    obtain_permit();
+    ASSERT_NEAR(move_gripper(command), command, 1e-4);
+  }
+
+  // Returns the gripper's command.
+  double run_tick() {
+    const std::size_t tick_count = cluster.ticks.size();
+    cluster.run_until([&] { return cluster.ticks.size() > tick_count; });
+    return get_command();
+  }
+
+  proto::Outcome::Kind report_failure() {
+    EXPECT_TRUE(cluster.get_core().report_outcome(PickOutcome::kFailed));
+    run_tick();
+    EXPECT_EQ(cluster.ticks.back().pick_state, PickState::kIdle);
+    cluster.run_for(2s);
+    return cluster.saved_outcomes.at(0).kind();
+  }
+
+  [[nodiscard]] double get_command() const { return cluster.ticks.back().gripper_width; }
+
+  GripperModel model{.delay_tick_count = 10};
+  std::optional<double> constant_width;
+  double measured_velocity = 0;
+  bool is_arm_measurement_valid = true;
+};
+
+TEST_P(GripEvidenceTest, FailureDuringAClosingOntoAnItemIsUnknownAndKeepsTheGrip) {
+  model.item = {.width = kItemWidth};
+  start_closing(kItemWidth - 0.002);
+  EXPECT_EQ(report_failure(), proto::Outcome::KIND_UNKNOWN);
+  const double command = get_command();
+  cluster.reboot_robot();
+  EXPECT_NEAR(run_tick(), command, 1e-4);
+}
+
+TEST_P(GripEvidenceTest, FailureWithEmptyFingersAtRestIsSaved) {
+  obtain_permit();
+  move_gripper(0);
+  EXPECT_EQ(report_failure(), proto::Outcome::KIND_FAILED);
+}
+
+TEST_P(GripEvidenceTest, FailureAsThePermitIsSpentIsSaved) {
+  cluster.permit_duration = 400ms;
+  start_closing(0.07);
+  ASSERT_TRUE(cluster.run_until(PickState::kPermitSpent));
+  EXPECT_EQ(report_failure(), proto::Outcome::KIND_FAILED);
+}
+
+TEST_P(GripEvidenceTest, ResetKeepsTheNewestClosingCommand) {
+  model.item = {.width = kItemWidth};
+  start_closing(kItemWidth - 0.002);
+  const double command = get_command();
+  cluster.get_core().reset_motion();
+  EXPECT_EQ(run_tick(), command);
+}
+
+TEST_P(GripEvidenceTest, ResetAndRestartKeepAClosingThatEndedDuringInvalidMeasurements) {
+  model.item = {.width = kItemWidth};
+  start_closing(kItemWidth);
+  is_arm_measurement_valid = false;
+  cluster.run_for(300ms);
+  const double command = get_command();
+  cluster.get_core().reset_motion();
+  EXPECT_EQ(run_tick(), command);
+  is_arm_measurement_valid = true;
+  cluster.reboot_robot();
+  EXPECT_NEAR(run_tick(), command, 1e-4);
+}
+
+TEST_P(GripEvidenceTest, MeasuredVelocityStartsNoClosing) {
+  measured_velocity = -0.2;
+  cluster.get_core().reset_motion();
+  EXPECT_EQ(run_tick(), kOpenWidth);
+  cluster.reboot_robot();
+  EXPECT_EQ(run_tick(), kOpenWidth);
+}
+
+TEST_P(GripEvidenceTest, ClosingDoesNotResumeAfterTheOutcomeAndALoopStall) {
+  start_closing(kItemWidth);
+  const double command = get_command();
+  ASSERT_TRUE(cluster.get_core().report_outcome(PickOutcome::kUnknown));
+  cluster.runs_ticks = false;
+  cluster.run_for(2s);
+  cluster.runs_ticks = true;
+  EXPECT_EQ(run_tick(), command);
+}
+
+INSTANTIATE_TEST_SUITE_P(AllTypes, GripEvidenceTest,
+                         testing::Values(GripSensor{}, GripSensor{kNone}, kWidthSensor,
+                                         kSignalSensor));
+
+using SensorEvidenceTest = GripEvidenceTest;
+
+TEST_P(SensorEvidenceTest, ContactAfterAnEarlierPickAllowsNoClosing) {
+  grasp_item(0);
+  const double open_width = move_gripper(0.06);
+  ASSERT_TRUE(cluster.get_core().report_outcome(PickOutcome::kPicked));
+  cluster.assign_task("t2");
+  cluster.run_for(500ms);
+  model.item = {.width = open_width + 0.004};
+  cluster.run_for(500ms);
+  EXPECT_GT(move_gripper(0), open_width - 1e-4);
+  EXPECT_THAT(cluster.get_status().refusal, testing::HasSubstr("refused by rule"));
+  ASSERT_TRUE(cluster.get_core().request_permit());
+  EXPECT_NEAR(move_gripper(0), 0, 1e-4);
+}
+
+TEST_P(SensorEvidenceTest, ContactAfterTheReleaseOfARestoredGripAllowsNoClosing) {
+  grasp_item(0);
+  cluster.reboot_robot();
+  const double open_width = move_gripper(0.06);
+  model.item = {.width = open_width + 0.004};
+  cluster.run_for(500ms);
+  EXPECT_GT(move_gripper(0), open_width - 1e-4);
+  EXPECT_THAT(cluster.get_status().refusal, testing::HasSubstr("rule interrupted"));
+}
+
+TEST_P(SensorEvidenceTest, FailureDuringAnEmptyClosingIsSaved) {
+  start_closing(kItemWidth);
+  EXPECT_EQ(report_failure(), proto::Outcome::KIND_FAILED);
+}
+
+TEST_P(SensorEvidenceTest, RestartDoesNotCloseFingersThatAreOpenWithinTheResolution) {
+  model.offset = 0.0009;
+  cluster.run_for(100ms);
+  grasp_item(0);
+  model = {.offset = -0.0009};
+  constant_width = kOpenWidth + model.offset;
+  cluster.reboot_robot();
+  EXPECT_GE(run_tick(), *constant_width);
+}
+
+INSTANTIATE_TEST_SUITE_P(WidthAndSignal, SensorEvidenceTest,
+                         testing::Values(kWidthSensor, kSignalSensor));
+
+using ConstantWidthTest = GripEvidenceTest;
+
+TEST_P(ConstantWidthTest, ResetKeepsTheCommand) {
+  constant_width = 0;
+  cluster.reboot_robot();
+  ASSERT_NEAR(move_gripper(kOpenWidth), kOpenWidth, 1e-4);
+  cluster.run_for(2s);
+  cluster.get_core().reset_motion();
+  EXPECT_NEAR(run_tick(), kOpenWidth, 1e-4);
+}
+
+TEST_P(ConstantWidthTest, RestartDoesNotTightenTheGrip) {
+  constant_width = 0;
+  cluster.run_for(100ms);
+  grasp_item(0.04);
+  const double command =
+      std::ranges::min(cluster.ticks, {}, &TickRecord::gripper_width).gripper_width;
+  cluster.reboot_robot();
+  EXPECT_NEAR(run_tick(), command, 1e-4);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithoutWidth, ConstantWidthTest,
+                         testing::Values(GripSensor{}, GripSensor{kNone}, kSignalWithoutWidth));
+
+using UnmeasuredWidthTest = GripEvidenceTest;
+
+TEST_P(UnmeasuredWidthTest, StartWithAWidthOfZeroDoesNotCloseTheFingers) {
+  constant_width = 0;
+  cluster.run_for(100ms);
+  obtain_permit();
+  cluster.reboot_robot();
+  EXPECT_EQ(run_tick(), kOpenWidth);
+  cluster.journal.clear();
+  cluster.reboot_robot();
+  EXPECT_EQ(run_tick(), kOpenWidth);
+}
+
+TEST_P(UnmeasuredWidthTest, RestartKeepsTheGripAlthoughTheDriverPassesTheOpenWidth) {
+  model.feedback = GripperModel::Feedback::kEcho;
+  grasp_item(0);
+  constant_width = kOpenWidth;
+  cluster.reboot_robot();
+  EXPECT_NEAR(run_tick(), 0, 1e-4);
+  ASSERT_TRUE(cluster.get_core().settle_attempt(PickOutcome::kUnknown));
+  cluster.run_for(1s);
+  cluster.reboot_robot();
+  EXPECT_NEAR(run_tick(), 0, 1e-4);
+}
+
+INSTANTIATE_TEST_SUITE_P(Declared, UnmeasuredWidthTest,
+                         testing::Values(GripSensor{kNone}, kSignalWithoutWidth));
+
+using SignalEvidenceTest = GripEvidenceTest;
+
+TEST_P(SignalEvidenceTest, OldJournalDoesNotCloseWiderFingersThatHoldNothing) {
+  grasp_item(0);
+  const std::string old_journal = cluster.journal;
+  const double open_width = move_gripper(0.06);
+  cluster.journal = old_journal;
+  cluster.reboot_robot();
+  EXPECT_NEAR(move_gripper(0), open_width, 1e-4);
+  EXPECT_EQ(cluster.ticks.back().pick_state, PickState::kInterrupted);
+}
+
+INSTANTIATE_TEST_SUITE_P(WithWidth, SignalEvidenceTest, testing::Values(kSignalSensor));
+INSTANTIATE_TEST_SUITE_P(WithoutWidth, SignalEvidenceTest, testing::Values(kSignalWithoutWidth));
+
+}  // namespace
+}  // namespace fleetbrain
