@@ -22,7 +22,8 @@ class MotionPredictor {
  private:
   // Sets the limiter's target from the chunk that runs at `time`, if there is one.
   const Chunk* sample_chunk(const ChunkHeader& request, RobotTime time);
-  void advance_time(const ChunkHeader& request, RobotTime end_time);
+  // Appends the initial state, and that of each simulated tick, to `ticks`.
+  void advance_time(const ChunkHeader& request, RobotTime end_time, MotionPlan* ticks = nullptr);
 
   const RobotOptions& options_;
   const ChunkPool& chunks_;
@@ -32,6 +33,7 @@ class MotionPredictor {
   ChunkSelector selector_;
   RobotTime time_;
   bool may_close_gripper_ = false;  // At the snapshot.
+  bool is_permit_spent_ = false;
   bool is_holding_item_ = false;
   bool is_following_chunk_ = false;
 };

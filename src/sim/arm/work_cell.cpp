@@ -25,6 +25,8 @@ constexpr double kTypicalSpeed = 0.7;
 // reaction to the task and to the grasp starts to run.
 constexpr Duration kPickOverhead = 550ms;
 constexpr Duration kServoTimeConstant = 30ms;
+// A joint this near its command reaches it. An exponential approach alone would never end.
+constexpr double kServoResolution = 1e-6;
 // The error of the stalled fingers, in metres, at which friction carries an item's weight.
 constexpr double kMinGripError = 0.003;
 
@@ -47,8 +49,8 @@ WorkCell::Event WorkCell::advance_time(Duration step) {
   const bool was_open = positions_[kGripper] > toy_arm::kItemWidth;
   const double gain = std::min(1.0, to_seconds(step) / to_seconds(kServoTimeConstant));
   const auto follow_command = [gain](double command, double& value) {
-    // The threshold keeps a decaying value from becoming subnormal, which is slow.
-    value = std::abs(command - value) < 1e-12 ? command : value + gain * (command - value);
+    value =
+        std::abs(command - value) < kServoResolution ? command : value + gain * (command - value);
   };
   for (std::size_t index = 0; index < toy_arm::kJointCount; ++index) {
     follow_command(commanded_positions_[index], positions_[index]);

@@ -29,6 +29,33 @@ TEST_F(ChunkTest, RunsTenChunksASecondWithoutProbesOrFallback) {
   EXPECT_EQ(cluster.get_status().state, SessionState::kCloud);
 }
 
+TEST_F(ChunkTest, CommittedMotionDoesNotStretchACorrection) {
+  // Each chunk is one long segment, and starts off the arm's path just before the next request.
+  cluster.brains[0].min_delay = 93ms;
+  cluster.brains[0].modify_reply = [](const auto& /*request*/, auto& reply) {
+    proto::Trajectory& motion = *reply.mutable_chunk()->mutable_trajectory();
+    const float position = motion.positions(kArmJoint) + 0.003F;
+    const float velocity = motion.velocities(kArmJoint);
+    const std::array positions{position, 0.0F, position + velocity, 0.0F};
+    const std::array velocities{velocity, 0.0F, velocity, 0.0F};
+    motion.mutable_positions()->Assign(positions.begin(), positions.end());
+    motion.mutable_velocities()->Assign(velocities.begin(), velocities.end());
+    motion.set_step_ns(Duration{1s}.count());
+  };
+  cluster.run_for(300ms);
+  const SentMessage sent = cluster.find_messages(kRequestCase).back();
+  cluster.run_for(100ms);
+  const MotionPlan plan = decode_committed_motion(sent.message.chunk_request());
+  ASSERT_GT(plan.get_times().size(), 1);
+  JointSample state(2);
+  for (const TickRecord& tick : cluster.ticks) {
+    if (tick.time > sent.time && tick.time < sent.time + 90ms) {
+      plan.sample_state(tick.time, state.get_target());
+      EXPECT_NEAR(state.positions[kArmJoint], tick.arm_position, 2e-4);
+    }
+  }
+}
+
 TEST_F(ChunkTest, CommittedMotionEqualsTheCommandedMotion) {
   std::map<RobotTime, proto::Trajectory> chunks;  // Each starts from the committed motion.
   cluster.brains[0].modify_reply = [&](const auto& request, const auto& reply) {

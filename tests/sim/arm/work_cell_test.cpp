@@ -72,6 +72,26 @@ TEST(WorkCellTest, GraspsOnlyByClosingAtTheItem) {
   EXPECT_EQ(move_tool(cell, scene.item, toy_arm::kClosedWidth), Event::kFailedGrasp);
 }
 
+TEST(WorkCellTest, AnItemIsPlacedOnlyOnceTheFingersAreClearOfIt) {
+  WorkCell cell(4s, 0, Random(1));
+  cell.present_item();
+  const toy_arm::Scene scene = cell.get_scene();
+  ASSERT_EQ(move_tool(cell, scene.item, toy_arm::kClosedWidth), Event::kGrasp);
+  EXPECT_EQ(move_tool(cell, scene.bin, toy_arm::kItemWidth), Event::kNone);
+  EXPECT_EQ(move_tool(cell, scene.bin, toy_arm::kReleaseWidth - 0.006), Event::kNone);
+  EXPECT_EQ(move_tool(cell, scene.bin, toy_arm::kOpenWidth), Event::kPlace);
+}
+
+TEST(WorkCellTest, FingersReachAStoppedCommandWithinAFewTimeConstants) {
+  WorkCell cell(4s, 0, Random(1));
+  const double width = toy_arm::kItemWidth - 1e-9;
+  cell.set_gripper_command(width);
+  for (Duration time{}; time < 300ms; time += 5ms) {
+    cell.advance_time(5ms);
+  }
+  EXPECT_EQ(cell.get_joint_state().positions[kGripper], width);
+}
+
 TEST(WorkCellTest, ItemIsLostOutsideTheBinButNotWithTheController) {
   WorkCell cell(4s, 0, Random(1));
   cell.present_item();
