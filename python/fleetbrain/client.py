@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import dataclasses
 import http.client
 import json
 import random
@@ -12,17 +11,20 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from datetime import date, datetime
 from typing import Any, Literal, TypeVar
-from urllib.parse import quote, urlencode, urlsplit
+from urllib.parse import quote, urlencode
+
+from fleetbrain._connection import create_connection, open_connection
 
 TaskState = Literal["queued", "assigned", "started", "in_doubt", "picked", "failed", "cancelled"]
 Resolution = Literal["picked", "queued", "failed"]
 
-_BULK_SIZE = 1000  # Of the largest tasks, this many fit in one request.
+_BULK_SIZE = 1000
+# A brain may take 3 s for each slice of 256 KiB, in which it counts 256 more bytes for each task.
+# A page of three slices ends within _RESPONSE_TIMEOUT_S, so that a slow site still makes progress.
+_MAX_PAGE_BYTES = 512 << 10
 _RESPONSE_TIMEOUT_S = 10.0
 _FIRST_BACKOFF_S = 0.05
 _MAX_BACKOFF_S = 1.0
-_CLUSTER_HOST_NAME = "fleetbrain.internal"  # Every certificate from `fleetbrain init` has it.
-_NAME_MISMATCH_CODES = (62, 64)  # X509_V_ERR_HOSTNAME_MISMATCH, X509_V_ERR_IP_ADDRESS_MISMATCH.
 
 _Record = TypeVar("_Record")
 
@@ -204,39 +206,6 @@ def _parse_record(record_type: type[_Record], values: Mapping[str, Any]) -> _Rec
     return record_type(**arguments)
 
 
-class _TlsConnection(http.client.HTTPConnection):
-    """Verifies the URL's host or, against `ca_file` only, the name that all brains share."""
-
-    default_port = http.client.HTTPS_PORT
-
-    def __init__(self, address: str, ca_file: str | None) -> None:
-        super().__init__(address)
-        self._tls_context = ssl.create_default_context(cafile=ca_file)
-        self._server_names = [self.host, _CLUSTER_HOST_NAME] if ca_file else [self.host]
-
-    def connect(self) -> None:
-        try:
-            self._connect_to_first_name()
-        except ssl.SSLCertVerificationError as error:
-            if error.verify_code not in _NAME_MISMATCH_CODES or len(self._server_names) == 1:
-                raise
-            self._server_names.reverse()
-            self._connect_to_first_name()
-
-    def _connect_to_first_name(self) -> None:
-        super().connect()
-        self.sock = self._tls_context.wrap_socket(self.sock, server_hostname=self._server_names[0])
-
-
-def _create_connection(url: str, ca_file: str | None) -> http.client.HTTPConnection:
-    parts = urlsplit(url)
-    if parts.scheme not in ("http", "https") or not parts.hostname or parts.path.strip("/"):
-        raise ValueError(f"url must have the form https://HOST:PORT, got {url!r}")
-    if parts.scheme == "http":
-        return http.client.HTTPConnection(parts.netloc)
-    return _TlsConnection(parts.netloc, ca_file)
-
-
 def _encode_json(value: Any) -> bytes:
     """Compact UTF-8, in which the server measures a payload. Escapes could triple its size."""
     return json.dumps(value, allow_nan=False, ensure_ascii=False, separators=(",", ":")).encode()
@@ -246,9 +215,22 @@ def _encode_task(task: NewTask) -> dict[str, Any]:
     """Omits the unset fields, some of which brains before 0.3.0 refuse."""
     if isinstance(task.labels, str):
         raise TypeError(f"labels must be a sequence of strings, got the string {task.labels!r}")
-    values = dataclasses.asdict(task) | {"labels": list(task.labels) or None,
-                                         "due_at": task.due_at and task.due_at.isoformat()}
+    values = vars(task) | {"labels": list(task.labels) or None,
+                           "due_at": task.due_at and task.due_at.isoformat()}
     return {name: value for name, value in values.items() if value is not None}
+
+
+def _split_pages(values: Sequence[Any]) -> list[list[Any]]:
+    pages: list[list[Any]] = []
+    page_bytes = 0
+    for value in values:
+        value_bytes = len(_encode_json(value))
+        if not pages or len(pages[-1]) == _BULK_SIZE or page_bytes + value_bytes > _MAX_PAGE_BYTES:
+            pages.append([])
+            page_bytes = 0
+        pages[-1].append(value)
+        page_bytes += value_bytes
+    return pages
 
 
 def _read_detail(body: bytes) -> str:
@@ -270,7 +252,7 @@ class Client:
         url_list = [urls] if isinstance(urls, str) else urls
         if not url_list:
             raise ValueError("urls must name at least one brain")
-        self._connections = [_create_connection(url, ca_file) for url in url_list]
+        self._connections = [create_connection(url, ca_file) for url in url_list]
         self._connection_index = random.randrange(len(url_list))
         self._headers = {"Authorization": f"Bearer {token.strip()}",
                          "Content-Type": "application/json"}
@@ -297,7 +279,8 @@ class Client:
     def submit_tasks(self, tasks: Iterable[NewTask]) -> list[SubmitResult]:
         """Returns a result for each task, in order. The caller resubmits those with status 429.
 
-        Tasks are sent 1,000 at a time, so some may have been accepted if this raises.
+        Tasks are sent in pages of at most 1,000 and 512 KiB, so some may have been accepted if
+        this raises.
         """
         return self._post_in_pages(SubmitResult, "tasks", [_encode_task(task) for task in tasks])
 
@@ -396,9 +379,16 @@ class Client:
     def _post_in_pages(self, result_type: type[_Record], collection: str, values: Sequence[Any],
                        reason: str | None = None) -> list[_Record]:
         results: list[_Record] = []
-        for start in range(0, len(values), _BULK_SIZE):
-            reply = self._call("POST", f"/{collection}", {"reason": reason},
-                               body={collection: values[start:start + _BULK_SIZE]})
+        for page in _split_pages(values):
+            try:
+                reply = self._call("POST", f"/{collection}", {"reason": reason},
+                                   body={collection: page})
+            except ApiError as error:
+                if not results:
+                    raise
+                raise ApiError(error.status, f"{error.detail} (in the page after the first "
+                               f"{len(results)} of {len(values)} {collection}, which keep their "
+                               "effect)") from None
             results.extend(_parse_record(result_type, result) for result in reply["results"])
         return results
 
@@ -422,18 +412,28 @@ class Client:
         content = None if body is None else _encode_json(body)
         deadline = time.monotonic() + self._retry_timeout_s + wait_s
         backoff_s = _FIRST_BACKOFF_S
-        is_outcome_unknown = False
+        is_outcome_unknown = has_connection_failed = False
         unverified_indexes = set()
         while True:
             failure: Exception
             retry_after = ""
+            connection = self._connections[self._connection_index]
+            connection.timeout = _RESPONSE_TIMEOUT_S
+            is_sent = False
             try:
+                open_connection(connection)
+                is_sent = True
                 response, reply = self._send_request(method, target, content, wait_s)
                 if response.status < 300:
                     return json.loads(reply)
                 failure = ApiError(response.status, _read_detail(reply))
                 if response.status < 500 and response.status != 429:
-                    raise failure
+                    # An id with other content refuses every copy of a submission.
+                    has_other_content = (path, response.status) == ("/tasks", 409)
+                    if method == "GET" or not is_outcome_unknown or has_other_content:
+                        raise failure
+                    raise UnavailableError(f"{method} {target}: an attempt with an unknown "
+                                           f"outcome was followed by {failure}") from failure
                 retry_after = response.getheader("Retry-After", "")
                 is_outcome_unknown |= response.status != 429
             except ssl.SSLCertVerificationError as error:
@@ -443,13 +443,14 @@ class Client:
                     raise
             except (OSError, http.client.HTTPException) as error:
                 failure = error
-                is_outcome_unknown = True
-            self._connections[self._connection_index].close()
+                is_outcome_unknown |= is_sent
+                has_connection_failed = True
+            connection.close()
             self._connection_index = (self._connection_index + 1) % len(self._connections)
             delay_s = (int(retry_after) if retry_after.isdecimal() else 0) + \
                 random.uniform(0, backoff_s)
             if time.monotonic() + delay_s > deadline:
-                if is_outcome_unknown:
+                if is_outcome_unknown or has_connection_failed:
                     raise UnavailableError(f"{method} {target}: {failure}") from failure
                 raise failure
             time.sleep(delay_s)
@@ -458,7 +459,6 @@ class Client:
     def _send_request(self, method: str, target: str, content: bytes | None,
                       wait_s: float) -> tuple[http.client.HTTPResponse, bytes]:
         connection = self._connections[self._connection_index]
-        connection.timeout = _RESPONSE_TIMEOUT_S
         try:
             connection.request(method, target, content, self._headers)
             if connection.sock is not None:

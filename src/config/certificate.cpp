@@ -54,6 +54,8 @@ bool fill_certificate(X509* certificate, EVP_PKEY* key, std::span<const std::str
          add_extension(certificate, NID_basic_constraints, "critical,CA:FALSE") &&
          add_extension(certificate, NID_ext_key_usage, "serverAuth") &&
          add_extension(certificate, NID_subject_key_identifier, "hash") &&
+         // All generated certificates have one name. This tells a verifier which is the issuer.
+         add_extension(certificate, NID_authority_key_identifier, "keyid:always") &&
          add_extension(certificate, NID_subject_alt_name, format_alternative_names(hosts)) &&
          X509_sign(certificate, key, EVP_sha256()) > 0;
 }

@@ -104,6 +104,28 @@ def test_https_needs_the_certificate_of_the_cluster(
         client.get_task("0")
 
 
+def test_trusted_file_may_hold_the_old_and_the_new_certificate(
+        create_cluster: Callable[..., LocalCluster], tmp_path: Path) -> None:
+    clusters = [create_cluster(brain_count=1) for _ in range(2)]
+    certificate_paths = [cluster.directory / "secrets/tls.crt" for cluster in clusters]
+    ca_path = tmp_path / "trusted.crt"
+    ca_path.write_text("".join(path.read_text() for path in certificate_paths))
+    for cluster in clusters:
+        with Client(f"https://{cluster.host}:{cluster.start_tls_brain()}", cluster.token, "north",
+                    ca_file=str(ca_path)) as client:
+            assert client.submit_task("a").is_accepted
+        # Other clients verify with OpenSSL's default flags.
+        assert ssl.get_server_certificate((cluster.host, cluster.get_api_port(0)),
+                                          ca_certs=str(ca_path)) in ca_path.read_text()
+
+
+def test_refusal_of_a_later_page_names_the_earlier_ones(cluster: LocalCluster) -> None:
+    tasks = [*(NewTask(str(index)) for index in range(1000)), NewTask("..")]
+    with Client(get_urls(cluster), cluster.token, "north") as client:
+        with pytest.raises(ApiError, match="HTTP 400.*the first 1000 of 1001 tasks"):
+            client.submit_tasks(tasks)
+
+
 def test_lost_response_is_retried_with_the_same_id(cluster: LocalCluster) -> None:
     bodies: list[bytes] = []
     with start_lossy_proxy(cluster, bodies) as url, Client(url, cluster.token, "north") as client:
