@@ -22,6 +22,8 @@ proto::RecoveryRecord parse_name_suffix(std::string_view suffix) {
     record.set_generation(parse_integer<std::uint32_t>(value).value_or(0));
   } else if (suffix == "max_permit_ns") {
     record.set_max_permit_duration_ns(parse_integer<std::int64_t>(value).value_or(0));
+  } else if (suffix == "purged_before_ms") {
+    record.set_purged_before_ms(parse_integer<std::int64_t>(value).value_or(0));
   } else if (const auto robot_id = parse_integer<std::uint32_t>(value);
              robot_id && suffix == "robot") {
     record.add_robot_ids(*robot_id);
@@ -48,6 +50,9 @@ Result<> save_recovery_files(const std::filesystem::path& parent_directory, Site
   }
   if (record.max_permit_duration_ns() != 0) {
     add_name(record.max_permit_duration_ns(), "max_permit_ns");
+  }
+  if (record.purged_before_ms() != 0) {
+    add_name(record.purged_before_ms(), "purged_before_ms");
   }
   for (const std::uint32_t robot_id : record.robot_ids()) {
     add_name(robot_id, "robot");

@@ -95,6 +95,9 @@ void CommandQueue::flush_requests(const TaskConfig& config) {
     if (ledger_version_ >= kLedgerVersion4 && site_.ledger_id() == 0) {
       command.set_ledger_id(new_ledger_id_);
     }
+    if (ledger_version_ >= kLedgerVersion4 && site_.has_hold() && config.retention) {
+      command.set_expired_before_ms(command.time_ms() - *config.retention / 1ms);
+    }
     std::string bytes = command.SerializeAsString() + std::exchange(batch.operations, {});
     host_.propose_command(std::move(bytes), register_batch(std::move(batch)));
   }

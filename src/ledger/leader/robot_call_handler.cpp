@@ -204,8 +204,8 @@ void RobotCallHandler::plan_outcomes(const proto::SyncRequest& sync, bool is_cur
   const std::uint32_t generation = context_.state.get_generation();
   const auto add_outcome = [&](const proto::Outcome& outcome) {
     if (context_.state.get_history().is_reconciling_feed() ||
-        is_new_outcome(context_.state.get_tasks(), generation, RobotId{operation.robot_id()},
-                       outcome)) {
+        is_new_outcome(context_.state.get_tasks(), context_.state.get_history(),
+                       RobotId{operation.robot_id()}, outcome)) {
       *operation.add_outcomes() = outcome;
     }
   };

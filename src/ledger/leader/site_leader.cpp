@@ -314,21 +314,23 @@ void SiteLeader::handle_retention_request(BrainTime now, const LedgerRequest& ca
                            : "tasks.retention_days is not set, so the site keeps every task"));
   }
   const proto::ListExpiredTasksRequest& list = call.list_expired_tasks();
-  const std::int64_t closed_before_ms =
-      std::min(to_unix_milliseconds(context_.host.get_wall_time()),
-               list.has_client_time_ms() ? list.client_time_ms() : INT64_MAX) -
-      *retention / 1ms;
+  const std::int64_t leader_time_ms = to_unix_milliseconds(context_.host.get_wall_time());
+  const std::int64_t client_time_ms =
+      list.has_client_time_ms() ? list.client_time_ms() : leader_time_ms;
+  const std::int64_t closed_before_ms = std::min(leader_time_ms, client_time_ms) - *retention / 1ms;
   if (call.has_purge_tasks()) {
     proto::Operation operation = make_operation(call);
     (*operation.mutable_purge_tasks() = call.purge_tasks()).set_closed_before_ms(closed_before_ms);
     return context_.commands.submit_operation(operation, std::move(callback));
   }
   context_.commands.confirm_read(
-      [this, after_id = list.after_id(), closed_before_ms, callback = std::move(callback)](
-          BrainTime time, LedgerResponse response) {
+      [this, after_id = list.after_id(), closed_before_ms,
+       now_ms = std::max(leader_time_ms, client_time_ms),
+       callback = std::move(callback)](BrainTime time, LedgerResponse response) {
         if (is_ok(response)) {
           *response.mutable_task_page() =
-              list_expired_tasks(context_.state.get_tasks(), after_id, closed_before_ms);
+              list_expired_tasks(context_.state.get_tasks(), context_.state.get_history(), after_id,
+                                 closed_before_ms, now_ms);
         }
         callback(time, std::move(response));
       });

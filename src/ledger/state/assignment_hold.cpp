@@ -77,6 +77,11 @@ void begin_hold(TaskTransaction& transaction, const proto::GenerationStart& star
         site.pick_count() -
         std::min<std::uint64_t>(site.pick_count(), transaction.robots.get_robots().size()));
   }
+  if (transaction.has_version_4()) {
+    site.set_erased_purge_before_ms(
+        std::max(site.erased_purge_before_ms(), start.record().purged_before_ms()));
+    site.mutable_hold()->set_min_erased_purge_before_ms(site.erased_purge_before_ms());
+  }
   site.set_term_generation(start.term_generation());
   transaction.history.raise_generation(start.generation());
 }

@@ -64,7 +64,7 @@ Result<proto::PickPage> EventLog::read_events(const proto::ReadPicksRequest& req
                              position.second, site.event_count())};
   }
   const auto limit = static_cast<int>(std::clamp(request.limit(), 1U, SiteHistory::kMaxPageSize));
-  const Entries entries = list_entries(position, UINT64_MAX, limit + 1);
+  const Entries entries = list_entries(skip_purged_events(position), UINT64_MAX, limit + 1);
   // Only the reports show which picks a consumer of another history has read.
   const bool awaits_reports =
       history_.is_reconciling_feed() && !history_.has_generation(cursor.generation());
@@ -164,6 +164,18 @@ EventLog::Position EventLog::find_position(const proto::FeedCursor& cursor) cons
     if (history_.has_generation(entry.generation())) {
       position = std::max(position, Position(entry.generation(), entry.sequence()));
     }
+  }
+  return position;
+}
+
+EventLog::Position EventLog::skip_purged_events(Position position) const {
+  const std::uint64_t pick_sequence = history_.get_record().last_purged_sequence();
+  // An exponential search: TaskEvent.pick_count never decreases along the log.
+  for (std::uint64_t step = pick_sequence != 0 ? 1 : 0; step > 0;) {
+    const Entries entries =
+        list_entries({position.first, position.second + step - 1}, pick_sequence - 1, 1);
+    position = entries.empty() ? position : entries.front().first;
+    step = entries.empty() ? step / 2 : step * 2;
   }
   return position;
 }

@@ -29,6 +29,8 @@ class EventLog {
   [[nodiscard]] Entries list_entries(Position position, std::uint64_t max_pick_count,
                                      std::size_t limit) const;
   [[nodiscard]] Position find_position(const proto::FeedCursor& cursor) const;
+  // Moves `position` past the events that precede a purged pick, and that purge_events has left.
+  [[nodiscard]] Position skip_purged_events(Position position) const;
 
   StateStore& store_;
   SiteHistory& history_;

@@ -9,12 +9,15 @@ namespace {
 
 constexpr std::uint32_t kIntervalsPerDay = std::chrono::days(1) / kCountInterval;
 
+std::string make_day_end_key(std::uint32_t interval) {
+  const std::uint64_t day = interval / kIntervalsPerDay;
+  return make_key(KeyPrefix::kDaySnapshot, (day + 1) * kIntervalsPerDay);
+}
+
 // Returns the day's first snapshot from `interval` on.
 std::optional<proto::DayCounts> find_day_snapshot(StateStore& store, std::uint32_t interval) {
   std::optional<proto::DayCounts> snapshot;
-  const std::uint64_t day = interval / kIntervalsPerDay;
-  store.scan_range(make_key(KeyPrefix::kDaySnapshot, interval),
-                   make_key(KeyPrefix::kDaySnapshot, (day + 1) * kIntervalsPerDay),
+  store.scan_range(make_key(KeyPrefix::kDaySnapshot, interval), make_day_end_key(interval),
                    [&](std::string_view, std::string_view value) {
                      snapshot = parse_state_record<proto::DayCounts>(value);
                      return false;
@@ -30,17 +33,32 @@ std::uint32_t get_local_day(const google::protobuf::RepeatedPtrField<proto::UtcO
   return static_cast<std::uint32_t>((time + (next - 1)->offset_s() * 1s) / std::chrono::days(1));
 }
 
+std::map<std::uint64_t, proto::DayCounts> list_later_snapshots(StateStore& store,
+                                                               std::uint32_t interval) {
+  std::map<std::uint64_t, proto::DayCounts> snapshots;
+  store.scan_range(make_key(KeyPrefix::kDaySnapshot, interval) + '\0', make_day_end_key(interval),
+                   [&](std::string_view key, std::string_view value) {
+                     snapshots[get_key_number(key)] = parse_state_record<proto::DayCounts>(value);
+                     return true;
+                   });
+  return snapshots;
+}
+
+void add_difference(const proto::DayCounts& start, const proto::DayCounts& end,
+                    proto::DayCounts& sum) {
+  sum.set_submitted_count(sum.submitted_count() + end.submitted_count() - start.submitted_count());
+  sum.set_picked_count(sum.picked_count() + end.picked_count() - start.picked_count());
+  sum.set_failed_count(sum.failed_count() + end.failed_count() - start.failed_count());
+  sum.set_cancelled_count(sum.cancelled_count() + end.cancelled_count() - start.cancelled_count());
+}
+
 // Adds `end` - `start` to `day`. Returns false, and adds no entry, if that is 0.
 bool add_difference(const proto::DayCounts& start, const proto::DayCounts& end, std::uint32_t day,
                     std::map<std::uint32_t, proto::DayCounts>& days) {
   if (start.SerializeAsString() == end.SerializeAsString()) {
     return false;
   }
-  proto::DayCounts& sum = days[day];
-  sum.set_submitted_count(sum.submitted_count() + end.submitted_count() - start.submitted_count());
-  sum.set_picked_count(sum.picked_count() + end.picked_count() - start.picked_count());
-  sum.set_failed_count(sum.failed_count() + end.failed_count() - start.failed_count());
-  sum.set_cancelled_count(sum.cancelled_count() + end.cancelled_count() - start.cancelled_count());
+  add_difference(start, end, days[day]);
   return true;
 }
 
@@ -49,6 +67,22 @@ bool add_difference(const proto::DayCounts& start, const proto::DayCounts& end, 
 void store_day_snapshot(StateStore& store, std::uint32_t interval, const proto::DayCounts& counts) {
   if (!find_day_snapshot(store, interval)) {
     store.put_value(make_key(KeyPrefix::kDaySnapshot, interval), counts.SerializeAsString());
+  }
+}
+
+bool insert_day_snapshot(StateStore& store, std::uint32_t interval,
+                         const proto::DayCounts& counts) {
+  store.put_value(make_key(KeyPrefix::kDaySnapshot, interval),
+                  find_day_snapshot(store, interval).value_or(counts).SerializeAsString());
+  return !list_later_snapshots(store, interval).empty();
+}
+
+void add_to_later_snapshots(StateStore& store, std::uint32_t interval,
+                            const proto::DayCounts& start, const proto::DayCounts& end) {
+  for (auto& [later_interval, snapshot] : list_later_snapshots(store, interval)) {
+    add_difference(start, end, snapshot);
+    store.put_value(make_key(KeyPrefix::kDaySnapshot, later_interval),
+                    snapshot.SerializeAsString());
   }
 }
 

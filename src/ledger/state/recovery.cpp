@@ -1,7 +1,6 @@
 #include "ledger/state/recovery.h"
 
 #include "ledger/state/state_records.h"
-#include "ledger/state/unreported_attempts.h"
 
 namespace fleetbrain {
 
@@ -13,6 +12,7 @@ void merge_recovery_record(const proto::RecoveryRecord& source, proto::RecoveryR
   target.set_generation(std::max(target.generation(), source.generation()));
   target.set_max_permit_duration_ns(
       std::max(target.max_permit_duration_ns(), source.max_permit_duration_ns()));
+  target.set_purged_before_ms(std::max(target.purged_before_ms(), source.purged_before_ms()));
   target.mutable_robot_ids()->MergeFrom(source.robot_ids());
   target.mutable_resolutions()->MergeFrom(source.resolutions());
 }
@@ -36,7 +36,7 @@ std::string make_generation_command(const SiteState& state, proto::GenerationSta
   auto& resolutions = *start.mutable_record()->mutable_resolutions();
   const auto is_retained = [&](const proto::RecoveryRecord::Resolution& resolution) {
     const std::optional<proto::Task> task = state.get_tasks().find_task(resolution.task_id());
-    return task && !is_open(task->state()) && !is_retryable(*task) &&
+    return task && task->has_recovery_record() &&
            state.get_history().has_generation(resolution.feed_position().generation());
   };
   resolutions.erase(std::remove_if(resolutions.begin(), resolutions.end(), is_retained),

@@ -252,8 +252,9 @@ void RobotRegistry::record_presence(const proto::PresenceOperation& operation) {
   write_robot(robot_id);
 }
 
-void RobotRegistry::count_permit(RobotId robot_id) {
+void RobotRegistry::count_permit(RobotId robot_id, std::uint64_t acknowledged_pick_count) {
   proto::RobotRecord& robot = modify_robot(robot_id);
+  robot.set_acknowledged_pick_count(acknowledged_pick_count);
   robot.set_last_permit_number(get_next_permit_number(robot));
   write_robot(robot_id);
 }

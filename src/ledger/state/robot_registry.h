@@ -66,7 +66,7 @@ class RobotRegistry {
   // Stores the report, the sdk_version and the labels of `operation`, where present.
   void record_report(const proto::RobotOperation& operation);
   void record_presence(const proto::PresenceOperation& operation);
-  void count_permit(RobotId robot_id);
+  void count_permit(RobotId robot_id, std::uint64_t acknowledged_pick_count);
   void count_failed_grasp(RobotId robot_id);
   // Another robot has picked a task that this one had tried.
   void attribute_failed_grasp(RobotId robot_id);

@@ -11,17 +11,20 @@
 namespace fleetbrain {
 namespace {
 
+bool has_read_cursor(const proto::FeedCursor& consumer, const proto::FeedCursor& pick_cursor) {
+  return std::ranges::any_of(consumer.erased_cursors(), [&](const proto::FeedCursor& cursor) {
+    return cursor.generation() == pick_cursor.generation() &&
+           cursor.sequence() >= pick_cursor.sequence();
+  });
+}
+
 // Whether the consumer read `pick` before a restore erased it.
 bool has_read_pick(const proto::FeedCursor& consumer, const proto::Pick& pick) {
-  const auto has_read_cursor = [&](const proto::FeedCursor& pick_cursor) {
-    return std::ranges::any_of(consumer.erased_cursors(), [&](const proto::FeedCursor& cursor) {
-      return cursor.generation() == pick_cursor.generation() &&
-             cursor.sequence() >= pick_cursor.sequence();
-    });
-  };
   // The restore of a newer backup brings an erased pick back under its original cursor.
-  return has_read_cursor(pick.cursor()) ||
-         std::ranges::any_of(pick.erased_cursors(), has_read_cursor);
+  return has_read_cursor(consumer, pick.cursor()) ||
+         std::ranges::any_of(pick.erased_cursors(), [&](const proto::FeedCursor& cursor) {
+           return has_read_cursor(consumer, cursor);
+         });
 }
 
 // Returns the consumer's last position in each generation of its history, newest first.
@@ -49,6 +52,17 @@ void add_erased_cursors(const proto::Outcome& report, proto::Pick& pick) {
 
 SiteHistory::SiteHistory(StateStore& store) : store_(store), record_(read_site_record(store)) {}
 
+proto::RecoveryRecord SiteHistory::read_resolutions() const {
+  proto::RecoveryRecord record;
+  scan_prefix(store_, make_key(KeyPrefix::kResolution),
+              [&](std::string_view key, std::string_view) {
+                *record.add_resolutions() =
+                    parse_state_record<proto::RecoveryRecord::Resolution>(key.substr(1));
+                return true;
+              });
+  return record;
+}
+
 std::uint64_t SiteHistory::get_feed_end() const {
   if (is_reconciling_feed()) {
     const std::uint64_t sequence = record_.generation_starts().rbegin()->confirmed_sequence();
@@ -63,8 +77,9 @@ Result<proto::PickPage> SiteHistory::read_picks(const proto::ReadPicksRequest& r
   Result<std::uint64_t> position =
       request.has_after() ? find_position(request.after()) : get_feed_end();
   RETURN_IF_ERROR(position);
+  const std::uint64_t common_sequence = *position;
   if (*position < record_.last_purged_sequence()) {
-    if (!request.skips_purged_picks()) {
+    if (!request.skips_purged_picks() && !has_read_purged_picks(request.after(), *position)) {
       return Error{fmt::format(
           "after={}-{} precedes the purged pick with sequence={}; take the picks through that one "
           "from the archive and the remaining tasks, and continue with after=0",
@@ -86,7 +101,7 @@ Result<proto::PickPage> SiteHistory::read_picks(const proto::ReadPicksRequest& r
   proto::FeedCursor consumer;
   *consumer.mutable_erased_cursors() = request.after().erased_cursors();
   for (proto::FeedCursor& read_position : list_read_positions(request.after())) {
-    if (read_position.sequence() > *position) {
+    if (read_position.sequence() > common_sequence) {
       *consumer.add_erased_cursors() = std::move(read_position);
     }
   }
@@ -173,9 +188,20 @@ proto::DayCounts& SiteHistory::modify_day_counts(std::int64_t time_ms) {
   if (const auto interval = static_cast<std::uint32_t>(time / kCountInterval);
       interval != record_.count_interval() && record_.format_version() >= kLedgerVersion3) {
     record_.set_count_interval(interval);
-    store_day_snapshot(store_, interval, counts);
+    if (record_.format_version() >= kLedgerVersion4) {
+      record_.set_has_later_snapshot(insert_day_snapshot(store_, interval, counts));
+    } else {
+      store_day_snapshot(store_, interval, counts);
+    }
+  }
+  if (record_.has_later_snapshot() && !initial_counts_) {
+    initial_counts_ = counts;
   }
   return counts;
+}
+
+void SiteHistory::store_resolution(const proto::RecoveryRecord::Resolution& resolution) {
+  store_.put_value(make_key(KeyPrefix::kResolution, resolution.SerializeAsString()), {});
 }
 
 std::uint64_t SiteHistory::count_submission(std::int64_t time_ms) {
@@ -251,6 +277,10 @@ void SiteHistory::reconcile_pick(std::uint64_t sequence, const proto::Outcome& r
 }
 
 void SiteHistory::flush_record() {
+  if (const auto initial_counts = std::exchange(initial_counts_, std::nullopt)) {
+    add_to_later_snapshots(store_, record_.count_interval(), *initial_counts,
+                           record_.current_day());
+  }
   if (std::exchange(is_modified_, false)) {
     store_.put_value(make_key(KeyPrefix::kSite), record_.SerializeAsString());
   }
@@ -296,6 +326,18 @@ Result<std::uint64_t> SiteHistory::find_position(const proto::FeedCursor& cursor
                              cursor.sequence(), get_generation(), record_.pick_count())};
   }
   return cursor.sequence();
+}
+
+bool SiteHistory::has_read_purged_picks(const proto::FeedCursor& cursor,
+                                        std::uint64_t position) const {
+  const std::uint64_t last_sequence = record_.last_purged_sequence();
+  // The consumer has read each generation in order, so its last purged pick decides.
+  const auto has_read_previous_generation = [&](const proto::FeedCursor& start) {
+    return start.sequence() <= position || start.sequence() >= last_sequence ||
+           has_read_cursor(cursor, make_cursor(start.sequence()));
+  };
+  return has_read_cursor(cursor, make_cursor(last_sequence)) &&
+         std::ranges::all_of(record_.generation_starts(), has_read_previous_generation);
 }
 
 }  // namespace fleetbrain

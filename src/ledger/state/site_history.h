@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "fleetbrain/result.h"
+#include "ledger/state/clock_history.h"
 #include "ledger/state/site_host.h"
 #include "proto/site_state.pb.h"
 
@@ -24,6 +25,9 @@ class SiteHistory {
 
   [[nodiscard]] const proto::SiteRecord& get_record() const { return record_; }
   [[nodiscard]] std::uint32_t get_generation() const { return record_.generation(); }
+  [[nodiscard]] const ClockHistory& get_clock() const { return clock_; }
+  // Returns the resolutions that store_resolution has stored.
+  [[nodiscard]] proto::RecoveryRecord read_resolutions() const;
   // Whether `generation` is in this history.
   [[nodiscard]] bool has_generation(std::uint32_t generation) const;
   // True from the start of a generation until an operator resumes the site.
@@ -43,6 +47,8 @@ class SiteHistory {
   // The remaining methods may be called only while a command is applied.
   proto::SiteRecord& modify_record();
   proto::DayCounts& modify_day_counts(std::int64_t time_ms);
+  void record_time(std::int64_t time_ms) { clock_.record_time(time_ms); }
+  void store_resolution(const proto::RecoveryRecord::Resolution& resolution);
   // Both return the task's queue_order.
   std::uint64_t count_submission(std::int64_t time_ms);
   std::uint64_t count_reopening();
@@ -61,9 +67,15 @@ class SiteHistory {
 
  private:
   [[nodiscard]] Result<std::uint64_t> find_position(const proto::FeedCursor& cursor) const;
+  // Whether the consumer has read, before a restore, all purged picks after `position`.
+  [[nodiscard]] bool has_read_purged_picks(const proto::FeedCursor& cursor,
+                                           std::uint64_t position) const;
 
   StateStore& store_;
   proto::SiteRecord record_;
+  ClockHistory clock_{store_};
+  // If SiteRecord.has_later_snapshot: the day's counts before the current command.
+  std::optional<proto::DayCounts> initial_counts_;
   bool is_modified_ = false;
 };
 

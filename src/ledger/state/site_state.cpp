@@ -70,6 +70,14 @@ CommandResult SiteState::apply_command(std::string_view bytes) {
     history_.modify_record().set_confirmed_event_count(command.confirmed_event_count());
   }
   TaskTransaction transaction{tasks_, history_, robots_, command, recovery_record_, events_};
+  if (transaction.has_version_4()) {
+    history_.record_time(command.time_ms());
+  }
+  // The record of a purge can be lost, and ledger version 3 wrote none.
+  if (command.expired_before_ms() > 0 && history_.has_hold()) {
+    history_.modify_record().set_erased_purge_before_ms(std::max(
+        command.expired_before_ms(), history_.get_record().hold().min_erased_purge_before_ms()));
+  }
   CommandResult result;
   result.reserve(command.operations_size());
   for (proto::Operation& operation : *command.mutable_operations()) {
@@ -95,6 +103,13 @@ proto::RecoveryRecord SiteState::take_recovery_record() {
   if (std::exchange(recorded_limits_, limits) != limits) {
     recovery_record_.set_generation(limits.first);
     recovery_record_.set_max_permit_duration_ns(limits.second);
+  }
+  if (const std::int64_t time_ms = history_.get_record().purged_before_ms();
+      std::exchange(recorded_purge_ms_, time_ms) != time_ms) {
+    recovery_record_.set_purged_before_ms(time_ms);
+  }
+  if (!std::exchange(has_recorded_resolutions_, true)) {
+    recovery_record_.MergeFrom(history_.read_resolutions());
   }
   for (const RobotId robot_id : robots_.take_new_robot_ids()) {
     recovery_record_.add_robot_ids(robot_id.value);

@@ -57,6 +57,8 @@ class SiteState {
   proto::RecoveryRecord recovery_record_;
   // The generation and max_permit_duration_ns that take_recovery_record has returned.
   std::pair<std::uint32_t, std::int64_t> recorded_limits_;
+  std::int64_t recorded_purge_ms_ = 0;
+  bool has_recorded_resolutions_ = false;  // Those that the store held at first.
 };
 
 // Returns the keys that applying a serialized proto::Command reads to refuse duplicate task ids.

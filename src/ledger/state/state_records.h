@@ -22,6 +22,8 @@ enum class KeyPrefix : char {
   kEvent = 'e',           // Generation and sequence -> TaskEvent.
   kFailedIndex = 'f',     // Task id -> nothing.
   kGroup = 'g',           // Group -> Group.
+  kClock = 'j',           // ClockRecord.
+  kClockSetback = 'k',    // Index -> ClockSetback.
   kGroupIndex = 'm',      // Group, a zero byte and task id -> nothing.
   // Slot -> Task. Slots are reused, so the deletion markers that a restart must skip are bounded
   // by the longest queue and not by the history.
@@ -32,6 +34,8 @@ enum class KeyPrefix : char {
   kSite = 's',         // SiteRecord.
   kClosedTask = 't',   // Task id -> Task.
   kAuditEntry = 'u',   // Sequence -> AuditEntry.
+  kResolution = 'v',   // RecoveryRecord.Resolution -> nothing.
+  kTombstone = 'x',    // Task id -> TaskTombstone.
 };
 
 std::string make_key(KeyPrefix prefix, std::string_view suffix = {});

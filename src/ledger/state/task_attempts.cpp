@@ -61,7 +61,10 @@ void start_attempt(TaskTransaction& transaction, RobotId robot_id, BootCount boo
       started_task.set_permit_duration_ns(std::min(started_task.permit_duration_ns(), limit_ns));
     }
     if (transaction.has_version_3()) {
-      transaction.robots.count_permit(robot_id);
+      // The reply that assigned the task has acknowledged all of the robot's earlier outcomes.
+      transaction.robots.count_permit(robot_id, transaction.has_version_4()
+                                                    ? transaction.history.get_record().pick_count()
+                                                    : 0);
     }
     transaction.change_state(std::move(started_task), TASK_STATE_STARTED);
   }

@@ -4,6 +4,7 @@
 
 #include "ledger/state/attempt_history.h"
 #include "ledger/state/responses.h"
+#include "ledger/state/task_retention.h"
 #include "ledger/state/task_submission.h"
 #include "ledger/state/unreported_attempts.h"
 
@@ -50,6 +51,20 @@ void apply_resolution(TaskTransaction& transaction, proto::Task& task, proto::Ta
     record.mutable_feed_position()->set_generation(transaction.history.get_generation());
     record.mutable_feed_position()->set_pick_count(task.pick_sequence());
   }
+  if (transaction.has_version_4()) {
+    transaction.history.store_resolution(record);
+  }
+}
+
+// Exempts a closed task from purges: without the task, the next recovery would repeat `record`.
+void retain_resolved_task(TaskTransaction& transaction, proto::Task task,
+                          const proto::RecoveryRecord::Resolution& record) {
+  // An attempt that a recovery created does not show whether it stands for a later task.
+  if (record.has_feed_position() && is_reused_id(transaction.history, task, record.attempt())) {
+    transaction.set_alarm(task, proto::ALARM_PICKED_AFTER_CLOSE);
+  }
+  task.set_has_recovery_record(true);
+  transaction.update_task(std::move(task));
 }
 
 // `records` are of one task. They differ if it was resolved or repeated in several generations.
@@ -58,6 +73,10 @@ void repeat_resolution(TaskTransaction& transaction,
   const proto::RecoveryRecord::Resolution* chosen = &records.front();
   proto::Outcome erased_pick;
   for (const proto::RecoveryRecord::Resolution& record : records) {
+    if (const auto task = transaction.tasks.find_task(record.task_id());
+        task && record.has_robot_id()) {
+      repeat_erased_purge(transaction, *task, record.attempt());
+    }
     if (record.has_feed_position()) {
       chosen = &record;
       *erased_pick.add_feed_positions() = record.feed_position();
@@ -66,6 +85,9 @@ void repeat_resolution(TaskTransaction& transaction,
   proto::Task task = find_or_recreate_task(transaction, chosen->task_id());
   if (!is_open(task.state()) && !is_retryable(task)) {
     transaction.history.reconcile_pick(task.pick_sequence(), erased_pick);
+    if (transaction.has_version_4()) {
+      retain_resolved_task(transaction, std::move(task), *chosen);
+    }
     return;
   }
   interrupt_attempt_record(task, transaction.command.time_ms());

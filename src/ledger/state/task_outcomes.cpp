@@ -3,6 +3,7 @@
 #include "ledger/state/attempt_history.h"
 #include "ledger/state/retry_policy.h"
 #include "ledger/state/task_attempts.h"
+#include "ledger/state/task_retention.h"
 #include "ledger/state/unreported_attempts.h"
 
 namespace fleetbrain {
@@ -151,9 +152,22 @@ void record_unknown_pick(TaskTransaction& transaction, RobotId robot_id, const O
   task.set_robot_id(robot_id.value);
   task.set_submit_time_ms(transaction.command.time_ms());
   task.set_lacks_content(!transaction.is_version_1());
+  if (transaction.has_version_4()) {
+    add_reported_attempt(task, robot_id, outcome, transaction.command.time_ms());
+  }
   transaction.set_alarm(task, proto::ALARM_UNKNOWN_TASK);
   transaction.append_pick(task, outcome);
   transaction.tasks.store_task(std::move(task), std::nullopt);
+}
+
+// A picked task's own fields then no longer describe the attempt that closed it.
+void raise_newest_attempt(proto::Task& task, std::uint64_t attempt) {
+  if (task.has_assign_delay_ms()) {
+    end_attempt_record(task, proto::AttemptRecord::OUTCOME_PICKED,
+                       task.submit_time_ms() + task.update_delay_ms());
+  }
+  task.set_picked_attempt(get_picked_attempt(task));
+  task.set_attempt(attempt);
 }
 
 // After a reinstatement, robots report every retained pick, however old. Its id may name a new
@@ -168,17 +182,25 @@ bool is_purged_pick(const SiteHistory& history, const Outcome& outcome) {
 
 }  // namespace
 
-bool is_new_outcome(const TaskTable& tasks, std::uint32_t generation, RobotId robot_id,
+bool is_new_outcome(const TaskTable& tasks, const SiteHistory& history, RobotId robot_id,
                     const Outcome& outcome) {
-  return classify_outcome(tasks.find_task(outcome.key().task_id()), generation, robot_id,
-                          outcome) != OutcomeTarget::kNone;
+  const std::optional<proto::Task> task = tasks.find_task(outcome.key().task_id());
+  return (task && is_reused_id(history, *task, outcome.key().attempt())) ||
+         classify_outcome(task, history.get_generation(), robot_id, outcome) !=
+             OutcomeTarget::kNone;
 }
 
 void record_outcome(TaskTransaction& transaction, RobotId robot_id, const Outcome& outcome) {
-  if (is_purged_pick(transaction.history, outcome)) {
+  const proto::AttemptKey& key = outcome.key();
+  if (is_purged_pick(transaction.history, outcome) ||
+      (get_attempt_generation(key.attempt()) < transaction.history.get_generation() &&
+       transaction.tasks.is_purged_attempt(key))) {
     return;
   }
-  std::optional<proto::Task> task = transaction.tasks.find_task(outcome.key().task_id());
+  std::optional<proto::Task> task = transaction.tasks.find_task(key.task_id());
+  if (task && repeat_erased_purge(transaction, *task, key.attempt())) {
+    task.reset();
+  }
   if (transaction.history.is_reconciling_feed() && !outcome.feed_positions().empty()) {
     transaction.history.reconcile_pick(task ? task->pick_sequence() : 0, outcome);
   }
@@ -204,6 +226,9 @@ void record_outcome(TaskTransaction& transaction, RobotId robot_id, const Outcom
     case OutcomeTarget::kErasedSecondPick:
       transaction.set_alarm(*task, proto::ALARM_PICKED_TWICE);
       add_reported_attempt(*task, robot_id, outcome, transaction.command.time_ms());
+      if (transaction.has_version_4() && key.attempt() > task->attempt()) {
+        raise_newest_attempt(*task, key.attempt());
+      }
       return transaction.update_task(std::move(*task));
     case OutcomeTarget::kNone:
       return;

@@ -6,7 +6,7 @@
 namespace fleetbrain {
 
 // Whether record_outcome may change anything.
-bool is_new_outcome(const TaskTable& tasks, std::uint32_t generation, RobotId robot_id,
+bool is_new_outcome(const TaskTable& tasks, const SiteHistory& history, RobotId robot_id,
                     const proto::Outcome& outcome);
 
 void record_outcome(TaskTransaction& transaction, RobotId robot_id, const proto::Outcome& outcome);

@@ -1,22 +1,60 @@
 #include "ledger/state/task_retention.h"
 
 #include "ledger/state/responses.h"
+#include "ledger/state/unreported_attempts.h"
 
 namespace fleetbrain {
 namespace {
 
+std::int64_t get_close_time_ms(const proto::Task& task) {
+  return task.submit_time_ms() + task.update_delay_ms();
+}
+
 // A late report or a repeated resolution would recreate a purged task, and count its pick again.
-bool is_expired_task(const proto::Task& task, std::int64_t closed_before_ms) {
-  return !is_open(task.state()) &&
-         task.submit_time_ms() + task.update_delay_ms() < closed_before_ms &&
-         task.alarm() == proto::ALARM_NONE && task.unreported_attempts().empty() &&
-         !task.has_recovery_record();
+// `now_ms` is the time of a clock that no applied command reflects.
+bool is_expired_task(const SiteHistory& history, const proto::Task& task,
+                     std::int64_t closed_before_ms, std::int64_t now_ms = 0) {
+  return !is_open(task.state()) && task.alarm() == proto::ALARM_NONE &&
+         task.unreported_attempts().empty() && !task.has_recovery_record() &&
+         history.get_clock().get_latest_time_ms(get_close_time_ms(task), now_ms) < closed_before_ms;
+}
+
+// Whether a journal can hold an outcome of the task that has no feed position: that of an
+// interrupted attempt, or a pick whose acknowledgement has not arrived.
+bool needs_tombstone(const RobotRegistry& robots, const proto::Task& task) {
+  const auto is_ordinary = [](const proto::AttemptRecord& record) {
+    return record.has_assign_delay_ms() && record.doubt_reason() == proto::DOUBT_REASON_NONE &&
+           (record.outcome() == proto::AttemptRecord::OUTCOME_PICKED ||
+            record.failure_reason() == proto::FAILURE_REASON_GRASP_FAILED);
+  };
+  return task.pick_sequence() >
+             robots.get_robot(RobotId{task.robot_id()}).acknowledged_pick_count() ||
+         task.returned_attempt_count() > 0 || !std::ranges::all_of(task.attempts(), is_ordinary);
+}
+
+bool try_purge_task(TaskTransaction& transaction, const proto::Task& task) {
+  if (task.pick_sequence() != 0 && !transaction.history.try_purge_pick(task.pick_sequence())) {
+    return false;
+  }
+  proto::SiteRecord& site = transaction.history.modify_record();
+  site.set_max_purged_attempt(std::max(site.max_purged_attempt(), task.attempt()));
+  transaction.tasks.erase_closed_task(task);
+  if (transaction.has_version_4()) {
+    // Rounded up, because each value becomes a file.
+    const auto hour = std::chrono::floor<std::chrono::hours>(get_close_time_ms(task) * 1ms) + 1h;
+    site.set_purged_before_ms(std::max(site.purged_before_ms(), hour / 1ms));
+    if (needs_tombstone(transaction.robots, task)) {
+      transaction.tasks.store_tombstone(task);
+    }
+  }
+  return true;
 }
 
 }  // namespace
 
-proto::TaskPage list_expired_tasks(const TaskTable& tasks, const std::string& after_id,
-                                   std::int64_t closed_before_ms) {
+proto::TaskPage list_expired_tasks(const TaskTable& tasks, const SiteHistory& history,
+                                   const std::string& after_id, std::int64_t closed_before_ms,
+                                   std::int64_t now_ms) {
   proto::ListTasksRequest request;
   request.set_after_id(after_id);
   request.set_limit(TaskTable::kMaxPageSize);
@@ -24,7 +62,7 @@ proto::TaskPage list_expired_tasks(const TaskTable& tasks, const std::string& af
   proto::TaskPage page;
   page.set_next_id(all_tasks.next_id());
   for (proto::Task& task : *all_tasks.mutable_tasks()) {
-    if (is_expired_task(task, closed_before_ms)) {
+    if (is_expired_task(history, task, closed_before_ms, now_ms)) {
       *page.add_tasks() = std::move(task);
     }
   }
@@ -33,18 +71,16 @@ proto::TaskPage list_expired_tasks(const TaskTable& tasks, const std::string& af
 
 proto::LedgerResponse purge_tasks(TaskTransaction& transaction,
                                   const proto::PurgeRequest& request) {
-  if (transaction.history.has_hold()) {
+  SiteHistory& history = transaction.history;
+  if (history.has_hold()) {
     return make_error_response(proto::LedgerResponse::STATUS_CONFLICT,
                                "no task can be purged before `ledger resume`");
   }
   std::uint32_t purged_count = 0;
   for (const std::string& task_id : request.ids()) {
     const std::optional<proto::Task> task = transaction.tasks.find_task(task_id);
-    if (task && is_expired_task(*task, request.closed_before_ms()) &&
-        (task->pick_sequence() == 0 || transaction.history.try_purge_pick(task->pick_sequence()))) {
-      proto::SiteRecord& site = transaction.history.modify_record();
-      site.set_max_purged_attempt(std::max(site.max_purged_attempt(), task->attempt()));
-      transaction.tasks.erase_closed_task(*task);
+    if (task && is_expired_task(history, *task, request.closed_before_ms()) &&
+        try_purge_task(transaction, *task)) {
       ++purged_count;
     }
   }
@@ -52,6 +88,21 @@ proto::LedgerResponse purge_tasks(TaskTransaction& transaction,
   proto::LedgerResponse response;
   response.set_purged_task_count(purged_count);
   return response;
+}
+
+bool may_have_been_purged(const SiteHistory& history, const proto::Task& task) {
+  const std::int64_t closed_before_ms = history.get_record().erased_purge_before_ms();
+  return closed_before_ms > 0 && is_expired_task(history, task, closed_before_ms);
+}
+
+bool is_reused_id(const SiteHistory& history, const proto::Task& task, std::uint64_t attempt) {
+  return attempt > task.attempt() && get_attempt_generation(attempt) < history.get_generation() &&
+         !is_retryable(task) && may_have_been_purged(history, task);
+}
+
+bool repeat_erased_purge(TaskTransaction& transaction, const proto::Task& task,
+                         std::uint64_t attempt) {
+  return is_reused_id(transaction.history, task, attempt) && try_purge_task(transaction, task);
 }
 
 }  // namespace fleetbrain

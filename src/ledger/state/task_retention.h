@@ -9,9 +9,19 @@ namespace fleetbrain {
 inline constexpr std::size_t kMaxPurgeSize = 250;
 
 // Returns the expired tasks of one page of all tasks, so the page can be empty before the end.
-proto::TaskPage list_expired_tasks(const TaskTable& tasks, const std::string& after_id,
-                                   std::int64_t closed_before_ms);
+// `now_ms` is the later of the leader's and the client's time.
+proto::TaskPage list_expired_tasks(const TaskTable& tasks, const SiteHistory& history,
+                                   const std::string& after_id, std::int64_t closed_before_ms,
+                                   std::int64_t now_ms);
 // Erases those of the request's tasks that have expired, and their picks.
 proto::LedgerResponse purge_tasks(TaskTransaction& transaction, const proto::PurgeRequest& request);
+
+// Whether a history that a recovery has erased can have purged `task`, and so released its id.
+bool may_have_been_purged(const SiteHistory& history, const proto::Task& task);
+// Whether `attempt` belongs to a later task with the id of `task`, which was therefore purged.
+bool is_reused_id(const SiteHistory& history, const proto::Task& task, std::uint64_t attempt);
+// Purges `task` and returns true if is_reused_id.
+bool repeat_erased_purge(TaskTransaction& transaction, const proto::Task& task,
+                         std::uint64_t attempt);
 
 }  // namespace fleetbrain

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "ledger/numbering/generation.h"
+#include "ledger/state/task_retention.h"
 
 namespace fleetbrain {
 namespace {
@@ -112,8 +113,14 @@ proto::SubmitResult submit_task(TaskTransaction& transaction, proto::Task&& task
     if (existing->lacks_content()) {
       restore_content(transaction, *existing, task);
     }
-    if (existing->lacks_content() || has_same_content(*existing, task) ||
-        accepts_any_content(transaction, *existing)) {
+    if (!existing->lacks_content() && may_have_been_purged(transaction.history, *existing)) {
+      result.set_kind(proto::SubmitResult::KIND_CONFLICT);
+      result.set_error_message(fmt::format(
+          "task id={} has expired, and a recovery may have erased its purge; to reuse the id, run "
+          "`ledger archive` after `ledger resume`, and submit it again",
+          task.id()));
+    } else if (existing->lacks_content() || has_same_content(*existing, task) ||
+               accepts_any_content(transaction, *existing)) {
       result.set_kind(proto::SubmitResult::KIND_DUPLICATE);
       result.set_state(existing->state());
     } else {

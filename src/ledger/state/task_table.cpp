@@ -129,6 +129,12 @@ std::optional<proto::Task> TaskTable::find_task(std::string_view task_id) const 
   return value ? std::optional(parse_closed_task(task_id, *value)) : std::nullopt;
 }
 
+bool TaskTable::is_purged_attempt(const proto::AttemptKey& key) const {
+  const auto tombstone =
+      read_record<proto::TaskTombstone>(store_, make_key(KeyPrefix::kTombstone, key.task_id()));
+  return tombstone && key.attempt() <= tombstone->attempt();
+}
+
 const proto::Task* TaskTable::find_robot_task(RobotId robot_id) const {
   const auto entry = robot_tasks_.find(robot_id);
   return entry != robot_tasks_.end() ? &entry->second : nullptr;
@@ -291,6 +297,12 @@ void TaskTable::erase_closed_task(const proto::Task& task) {
     store_.erase_value(make_key(*prefix, task.id()));
   }
   store_.erase_value(make_key(KeyPrefix::kClosedTask, task.id()));
+}
+
+void TaskTable::store_tombstone(const proto::Task& task) {
+  proto::TaskTombstone tombstone;
+  tombstone.set_attempt(task.attempt());
+  store_.put_value(make_key(KeyPrefix::kTombstone, task.id()), tombstone.SerializeAsString());
 }
 
 std::uint64_t TaskTable::allocate_slot() {

@@ -62,6 +62,8 @@ class TaskTable {
 
   [[nodiscard]] std::optional<proto::Task> find_task(std::string_view task_id) const;
   [[nodiscard]] std::optional<proto::Task> find_open_task(std::string_view task_id) const;
+  // Whether a tombstone shows that `key` is an attempt of a purged task.
+  [[nodiscard]] bool is_purged_attempt(const proto::AttemptKey& key) const;
   // The task that is assigned to the robot, or started by it and not in doubt.
   [[nodiscard]] const proto::Task* find_robot_task(RobotId robot_id) const;
   // The lowest id of the robot's tasks in doubt; empty without any.
@@ -101,6 +103,7 @@ class TaskTable {
   void store_task(proto::Task&& task, std::optional<proto::TaskState> previous_state);
   // Requires that `task` has no alarm.
   void erase_closed_task(const proto::Task& task);
+  void store_tombstone(const proto::Task& task);
 
  private:
   // Serialized, because a parsed task takes five allocations and over twice the memory.

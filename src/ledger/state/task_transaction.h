@@ -15,6 +15,7 @@ struct TaskTransaction {
   // version.
   [[nodiscard]] bool is_version_1() const { return command.format_version() < kLedgerVersion2; }
   [[nodiscard]] bool has_version_3() const { return command.format_version() >= kLedgerVersion3; }
+  [[nodiscard]] bool has_version_4() const { return command.format_version() >= kLedgerVersion4; }
 
   // Stores `task` in `state`, clears the fields that `state` does not use, and logs the event.
   void change_state(proto::Task task, proto::TaskState state) const;

@@ -1,0 +1,74 @@
+#include "ledger/state/clock_history.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "ledger/state/state_records.h"
+
+namespace fleetbrain {
+namespace {
+
+// Exceeds the ordinary difference between the clocks of two leaders.
+constexpr std::int64_t kResolutionMs = 60'000;
+
+}  // namespace
+
+ClockHistory::ClockHistory(StateStore& store)
+    : store_(store),
+      record_(read_record<proto::ClockRecord>(store, make_key(KeyPrefix::kClock))
+                  .value_or(proto::ClockRecord{})) {
+  scan_prefix(store, make_key(KeyPrefix::kClockSetback),
+              [this](std::string_view, std::string_view value) {
+                setbacks_.push_back(parse_state_record<proto::ClockSetback>(value));
+                return true;
+              });
+}
+
+std::int64_t ClockHistory::get_latest_time_ms(std::int64_t time_ms, std::int64_t now_ms) const {
+  std::int64_t latest_time_ms = time_ms;
+  for (const proto::ClockSetback& setback : setbacks_) {
+    if (time_ms <= setback.min_time_ms() - kResolutionMs ||
+        time_ms >= setback.max_time_ms() + kResolutionMs) {
+      continue;
+    }
+    if (setback.has_end_time_ms()) {
+      latest_time_ms = std::max(latest_time_ms, setback.end_time_ms());
+    } else if (now_ms >= setback.previous_time_ms()) {
+      latest_time_ms = std::max(latest_time_ms, now_ms);
+    }
+  }
+  return latest_time_ms;
+}
+
+void ClockHistory::record_time(std::int64_t time_ms) {
+  if (std::abs(time_ms - record_.time_ms()) < kResolutionMs) {
+    return;
+  }
+  if (time_ms < record_.time_ms()) {
+    proto::ClockSetback& setback = setbacks_.emplace_back();
+    setback.set_previous_time_ms(record_.time_ms());
+    setback.set_min_time_ms(time_ms);
+    setback.set_max_time_ms(time_ms);
+  }
+  for (std::size_t index = 0; index < setbacks_.size(); ++index) {
+    proto::ClockSetback& setback = setbacks_[index];
+    if (setback.has_end_time_ms()) {
+      continue;
+    }
+    if (time_ms >= setback.previous_time_ms()) {
+      setback.set_end_time_ms(time_ms);
+    } else {
+      setback.set_min_time_ms(std::min(setback.min_time_ms(), time_ms));
+      setback.set_max_time_ms(std::max(setback.max_time_ms(), time_ms));
+    }
+    store_setback(index);
+  }
+  record_.set_time_ms(time_ms);
+  store_.put_value(make_key(KeyPrefix::kClock), record_.SerializeAsString());
+}
+
+void ClockHistory::store_setback(std::size_t index) {
+  store_.put_value(make_key(KeyPrefix::kClockSetback, index), setbacks_[index].SerializeAsString());
+}
+
+}  // namespace fleetbrain

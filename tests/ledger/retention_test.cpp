@@ -1,0 +1,302 @@
+#include "ledger/ledger_fixture.h"
+#include "ledger/state/site_state.h"
+
+namespace fleetbrain {
+namespace {
+
+using std::chrono::days;
+using testing::HasSubstr;
+using testing::Property;
+
+class RetentionTest : public LedgerFixture {
+ protected:
+  void SetUp() override {
+    LedgerFixture::SetUp();
+    set_task_config({.retention = days(30)});
+  }
+  // Returns the outcome as the robot retains it.
+  Outcome pick_task(const std::string& id) {
+    EXPECT_EQ(submit_task(id).kind(), SubmitResult::KIND_CREATED);
+    Outcome outcome;
+    *outcome.mutable_key() = robot.start_task();
+    outcome.set_kind(Outcome::KIND_PICKED);
+    *outcome.add_feed_positions() =
+        robot.report_outcome(outcome.key(), outcome.kind()).feed_positions(0);
+    return outcome;
+  }
+  void repeat_report(const Outcome& outcome) {
+    *robot.state.add_outcomes() = outcome;
+    robot.send_sync();
+  }
+  std::uint32_t purge_task(const std::string& id) {
+    proto::LedgerRequest request;
+    request.mutable_purge_tasks()->add_ids(id);
+    const LedgerResponse response = site.call_ledger(request);
+    EXPECT_EQ(response.status(), LedgerResponse::STATUS_OK);
+    return response.purged_task_count();
+  }
+  // Returns a backup from just before the purge.
+  MemoryStateStore expire_and_purge_task(const std::string& id) {
+    site.wall_start += days(31);
+    MemoryStateStore backup = site.store;
+    EXPECT_EQ(purge_task(id), 1);
+    return backup;
+  }
+  void restore_backup(const MemoryStateStore& backup) {
+    checks_replay = false;
+    site.restore_backup(backup);
+    robot.boot_with_journal();
+  }
+  void resolve_new_task(const std::string& id, proto::TaskState resolution) {
+    submit_task(id);
+    const proto::AttemptKey key = robot.start_task();
+    robot.report_outcome(key, Outcome::KIND_UNKNOWN);
+    ASSERT_EQ(resolve_task(id, key.attempt(), resolution), LedgerResponse::STATUS_OK);
+  }
+  std::uint64_t get_pick_count() {
+    return SiteState(site.store).get_history().get_record().pick_count();
+  }
+  bool has_task(const std::string& id) {
+    return SiteState(site.store).get_tasks().find_task(id).has_value();
+  }
+  LedgerResponse read_picks_after(const proto::FeedCursor& cursor) {
+    proto::LedgerRequest request;
+    *request.mutable_read_picks()->mutable_after() = cursor;
+    request.mutable_read_picks()->set_limit(100);
+    return site.call_ledger(request);
+  }
+};
+
+TEST_F(RetentionTest, ErasedPickOfAReusedIdIsCountedOnce) {
+  const Outcome first_pick = pick_task("a");
+  const MemoryStateStore backup = expire_and_purge_task("a");
+  const Outcome second_pick = pick_task("a");
+  restore_backup(backup);
+  for (const Outcome& outcome : {first_pick, second_pick, first_pick, second_pick}) {
+    repeat_report(outcome);
+  }
+  EXPECT_EQ(get_pick_count(), 2);
+  EXPECT_EQ(get_task("a").attempt(), second_pick.key().attempt());
+  EXPECT_EQ(get_task("a").alarm(), proto::ALARM_UNKNOWN_TASK);
+  EXPECT_EQ(submit_task("a", {.payload = "2"}).kind(), SubmitResult::KIND_DUPLICATE);
+}
+
+TEST_F(RetentionTest, ErasedDoubtOfAReusedIdReturnsAlsoAfterTheResume) {
+  pick_task("a");
+  const MemoryStateStore backup = expire_and_purge_task("a");
+  submit_task("a");
+  const proto::AttemptKey key = robot.start_task();
+  restore_backup(backup);
+  resume_without_reports();
+  robot.report_outcome(key, Outcome::KIND_UNKNOWN);
+  EXPECT_EQ(get_task("a").state(), TASK_STATE_IN_DOUBT);
+}
+
+TEST_F(RetentionTest, ResolutionOfAReusedIdIsRepeatedOnce) {
+  pick_task("a");
+  const MemoryStateStore backup = expire_and_purge_task("a");
+  resolve_new_task("a", TASK_STATE_PICKED);
+  restore_backup(backup);
+  EXPECT_EQ(get_pick_count(), 2);
+  restore_backup(site.store);
+  EXPECT_EQ(get_pick_count(), 2);
+}
+
+TEST_F(RetentionTest, ResolutionThatMayBeOfAReusedIdRaisesAnAlarm) {
+  pick_task("a");
+  const MemoryStateStore backup = expire_and_purge_task("a");
+  submit_task("a");
+  const proto::AttemptKey key = robot.start_task();
+  restore_backup(backup);
+  robot.report_outcome(key, Outcome::KIND_UNKNOWN);
+  resolve_task("a", get_task("a").attempt(), TASK_STATE_PICKED);
+  restore_backup(backup);
+  EXPECT_EQ(get_task("a").alarm(), proto::ALARM_PICKED_AFTER_CLOSE);
+}
+
+// The parameter selects the evidence of the purge: its record, or else the configured retention.
+class ErasedPurgeTest : public RetentionTest, public testing::WithParamInterface<bool> {};
+
+TEST_P(ErasedPurgeTest, IdIsRefusedUntilThePurgeIsRepeated) {
+  pick_task("a");
+  site.wall_start += days(31);
+  pick_task("recent");
+  const MemoryStateStore backup = site.store;
+  ASSERT_EQ(purge_task("a"), 1);
+  if (GetParam()) {
+    set_task_config({});
+  } else {
+    site.recovery_record.Clear();
+  }
+  restore_backup(backup);
+  const SubmitResult refusal = submit_task("a");
+  EXPECT_EQ(refusal.kind(), SubmitResult::KIND_CONFLICT);
+  EXPECT_THAT(refusal.error_message(), HasSubstr("`ledger archive`"));
+  EXPECT_EQ(submit_task("recent").kind(), SubmitResult::KIND_DUPLICATE);
+  resume_without_reports();
+  set_task_config({.retention = days(30)});
+  EXPECT_EQ(purge_task("a"), 1);
+  EXPECT_EQ(pick_task("a").key().task_id(), "a");
+}
+
+INSTANTIATE_TEST_SUITE_P(Evidence, ErasedPurgeTest, testing::Bool());
+
+TEST_F(RetentionTest, TaskThatClosedUnderASlowClockAgesFromItsCorrection) {
+  pick_task("earlier");
+  site.wall_start += days(40);  // The site is idle.
+  site.wall_start -= days(100);
+  pick_task("a");
+  site.wall_start += 1h;
+  pick_task("b");
+  site.wall_start += days(100);
+  site.crash_leader();
+  proto::LedgerRequest request;
+  request.mutable_list_expired_tasks();
+  EXPECT_THAT(site.call_ledger(request).task_page().tasks(),
+              ElementsAre(Property(&proto::Task::id, "earlier")));
+  EXPECT_EQ(purge_task("a") + purge_task("b"), 0);
+  site.wall_start += days(29);
+  EXPECT_EQ(purge_task("a") + purge_task("b"), 0);
+  site.wall_start += days(2);
+  EXPECT_EQ(purge_task("a") + purge_task("b"), 2);
+}
+
+TEST_F(RetentionTest, OneFastClockDoesNotStopLaterPurges) {
+  site.wall_start += days(3000);
+  pick_task("misdated");
+  site.wall_start -= days(3000);
+  pick_task("a");
+  site.wall_start -= days(100);
+  pick_task("b");
+  site.wall_start += days(100);
+  EXPECT_EQ(purge_task("a") + purge_task("b"), 0);
+  site.wall_start += days(31);
+  EXPECT_EQ(purge_task("a") + purge_task("b"), 2);
+}
+
+TEST_F(RetentionTest, PurgedPickWithoutAnAcknowledgementIsNotCountedAgain) {
+  const proto::AttemptKey key = pick_task("a").key();
+  restore_backup(site.store);
+  resume_without_reports();
+  expire_and_purge_task("a");
+  robot.report_outcome(key, Outcome::KIND_PICKED);
+  EXPECT_FALSE(has_task("a"));
+  submit_task("a");
+  robot.report_outcome(key, Outcome::KIND_PICKED);
+  EXPECT_EQ(get_task("a").state(), TASK_STATE_QUEUED);
+  EXPECT_EQ(get_pick_count(), 1);
+  EXPECT_EQ(robot.pick_task(), "a");
+  EXPECT_EQ(get_pick_count(), 2);
+}
+
+TEST_F(RetentionTest, InterruptedAttemptOfAPurgedTaskRaisesNoDoubt) {
+  submit_task("a");
+  const proto::AttemptKey key = robot.take_task();
+  robot.boot_robot();
+  robot.pick_task();
+  pick_task("b");
+  expire_and_purge_task("a");
+  restore_backup(site.store);
+  robot.report_outcome(key, Outcome::KIND_UNKNOWN);
+  EXPECT_FALSE(has_task("a"));
+}
+
+TEST_F(RetentionTest, OrdinaryTaskLeavesNoRecord) {
+  pick_task("ordinary");
+  pick_task("b");
+  expire_and_purge_task("ordinary");
+  for (const auto& [key, value] : site.store.values) {
+    EXPECT_THAT(key + value, testing::Not(HasSubstr("ordinary")));
+  }
+}
+
+TEST_F(RetentionTest, TaskThatADiscardedHistoryResolvedIsNeverPurged) {
+  for (const proto::TaskState resolution : {TASK_STATE_PICKED, TASK_STATE_FAILED}) {
+    const std::string id = std::to_string(resolution);
+    submit_task(id);
+    const proto::AttemptKey key = robot.start_task();
+    const MemoryStateStore older_backup = site.store;
+    robot.report_outcome(key, Outcome::KIND_PICKED);
+    const MemoryStateStore newer_backup = site.store;
+    restore_backup(older_backup);
+    ASSERT_EQ(resolve_task(id, get_task(id).attempt(), resolution), LedgerResponse::STATUS_OK);
+    restore_backup(newer_backup);
+    resume_without_reports();
+    site.wall_start += days(31);
+    EXPECT_EQ(purge_task(id), 0);
+  }
+  restore_backup(site.store);
+  EXPECT_EQ(get_pick_count(), 2);
+}
+
+TEST_F(RetentionTest, StateFromASnapshotYieldsTheRecordsOfResolutionsAndPurges) {
+  pick_task("a");
+  const MemoryStateStore backup = expire_and_purge_task("a");
+  resolve_new_task("b", TASK_STATE_FAILED);
+  SiteState replica(site.store);
+  site.recovery_record = replica.take_recovery_record();
+  EXPECT_EQ(replica.take_recovery_record().ByteSizeLong(), 0);
+  set_task_config({});
+  restore_backup(backup);
+  EXPECT_EQ(submit_task("a").kind(), SubmitResult::KIND_CONFLICT);
+  EXPECT_EQ(get_task("b").state(), TASK_STATE_FAILED);
+}
+
+TEST_F(RetentionTest, EventFeedStartsAfterThePurgedPickWhileEarlierEventsRemain) {
+  for (int index = 0; index < 4100; ++index) {
+    submit_task(std::to_string(index));
+    cancel_task(std::to_string(index));
+  }
+  pick_task("a");
+  submit_task("later");
+  cancel_task("later");
+  expire_and_purge_task("a");
+  proto::LedgerRequest request;
+  proto::ReadPicksRequest& read = *request.mutable_read_picks();
+  read.mutable_after();
+  read.set_limit(1000);
+  read.set_reads_events(true);
+  read.set_skips_purged_picks(true);
+  const proto::PickPage page = site.call_ledger(request).pick_page();
+  ASSERT_EQ(page.events_size(), 1);
+  EXPECT_EQ(page.events(0).sequence(), 4102);
+}
+
+TEST_F(RetentionTest, CursorThatHasReadThePurgedPicksSurvivesASecondRestore) {
+  pick_task("a");
+  const MemoryStateStore older_backup = site.store;
+  pick_task("b");
+  proto::FeedCursor lagging_cursor = read_picks(0, 0).pick_page().next();
+  pick_task("c");
+  proto::FeedCursor cursor = read_picks(0, 0).pick_page().next();
+  expire_and_purge_task("c");
+  const MemoryStateStore newer_backup = site.store;
+  restore_backup(older_backup);
+  resume_without_reports();
+  pick_task("discarded");
+  cursor = read_picks_after(cursor).pick_page().next();
+  lagging_cursor = read_picks_after(lagging_cursor).pick_page().next();
+  restore_backup(newer_backup);
+  resume_without_reports();
+  pick_task("d");
+  EXPECT_THAT(read_picks_after(cursor).pick_page().picks(),
+              ElementsAre(Property(&proto::Pick::task_id, "d")));
+  EXPECT_EQ(read_picks_after(lagging_cursor).status(), LedgerResponse::STATUS_INVALID);
+}
+
+TEST_F(RetentionTest, RecreatedTaskListsEachReportedPick) {
+  const MemoryStateStore backup = site.store;
+  Outcome outcome = pick_task("a");
+  outcome.mutable_details()->set_reason("short_pick");
+  restore_backup(backup);
+  repeat_report(outcome);
+  ASSERT_EQ(get_task("a").attempts_size(), 1);
+  EXPECT_EQ(get_task("a").attempts(0).details().reason(), "short_pick");
+  outcome.mutable_key()->set_attempt(2);
+  repeat_report(outcome);
+  EXPECT_EQ(get_task("a").attempt(), 2);
+  EXPECT_EQ(get_task("a").picked_attempt(), 1);
+}
+
+}  // namespace
+}  // namespace fleetbrain
