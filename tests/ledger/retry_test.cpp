@@ -208,6 +208,14 @@ TEST_F(RetryTest, RestartOfASuspendedRobotStartsATrial) {
   EXPECT_EQ(robot.take_task().task_id(), "a");
 }
 
+TEST_F(RetryTest, RestartDuringATrialKeepsTheBackoff) {
+  suspend_robot();
+  submit_tasks(2);
+  ASSERT_NE(robot.wait_for_task().task_id(), "");
+  robot.boot_robot();
+  EXPECT_EQ(robot.take_task().task_id(), "");
+}
+
 TEST_F(RetryTest, SuspendedRobotIsListedAndItsReleaseStartsATrial) {
   suspend_robot();
   submit_task("a");
@@ -238,6 +246,53 @@ TEST_F(RetryTest, RunOfBadTasksSuspendsNoRobot) {
   }
   EXPECT_EQ(get_robot(1).consecutive_failure_count(), 10);
   EXPECT_EQ(get_site_status().suspended_robot_count(), 0);
+}
+
+TEST_F(RetryTest, PicksOfRetriedTasksSuspendTheRobotThatFailedThem) {
+  submit_tasks(3);
+  for (int count = 0; count < 9; ++count) {
+    site.advance_time(4s);  // The other robot stays silent, so it gets no attempt.
+    fail_grasp(robot);
+  }
+  for (const char* task_id : {"t0", "t1", "t2"}) {
+    ASSERT_EQ(get_task(task_id).state(), TASK_STATE_FAILED);
+    EXPECT_FALSE(get_robot(1).is_suspended());
+    proto::LedgerRequest request;
+    request.mutable_retry_task()->set_id(task_id);
+    request.mutable_retry_task()->set_attempt(get_task(task_id).attempt());
+    site.call_ledger(request);
+    other_robot.pick_task();
+  }
+  EXPECT_TRUE(get_robot(1).is_suspended());
+}
+
+TEST_F(RetryTest, ADeclinedAssignmentDoesNotRestartTheBackoff) {
+  submit_task("a");
+  fail_grasp(robot);
+  ASSERT_EQ(other_robot.wait_for_task().attempt(), 2);
+  other_robot.state.clear_current_attempt();
+  other_robot.state.set_accepts_task(false);
+  other_robot.send_sync();
+  ASSERT_EQ(get_task("a").state(), TASK_STATE_QUEUED);
+  other_robot.state.set_accepts_task(true);
+  EXPECT_TRUE(other_robot.send_sync().has_assignment());
+}
+
+TEST_F(RetryTest, PriorityChangeDoesNotRestartTheBackoff) {
+  site.advance_time(10s);
+  submit_task("a");
+  fail_grasp(robot);
+  const auto take_task_after_change = [&](int priority) {
+    site.advance_time(700ms);
+    proto::LedgerRequest request;
+    request.mutable_set_task_priority()->set_id("a");
+    request.mutable_set_task_priority()->set_priority(priority);
+    EXPECT_EQ(site.call_ledger(request).task().priority(), priority);
+    return other_robot.take_task().task_id();
+  };
+  EXPECT_EQ(other_robot.take_task().task_id(), "");
+  EXPECT_EQ(take_task_after_change(1), "");
+  EXPECT_EQ(take_task_after_change(2), "a");
 }
 
 TEST(Version1RetryTest, StoresNoNewFieldAndRetriesAtOnce) {

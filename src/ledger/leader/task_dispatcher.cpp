@@ -250,6 +250,7 @@ void TaskDispatcher::finish_claim(BrainTime now, RobotId robot_id) {
   if (const auto entry = trials_.find(robot_id);
       entry != trials_.end() && context_.state.get_tasks().find_robot_task(robot_id) != nullptr) {
     entry->second.next_time = now + get_trial_backoff(++entry->second.count);
+    entry->second.has_open_attempt = true;
   }
 }
 
@@ -286,8 +287,10 @@ void TaskDispatcher::expire_candidates(BrainTime now) {
 bool TaskDispatcher::is_trial_due(BrainTime now, const proto::RobotOperation& operation) {
   const Trials first_trials{operation.boot_count(), 0, now + get_trial_backoff(0)};
   Trials& trials = trials_.try_emplace(RobotId{operation.robot_id()}, first_trials).first->second;
-  // A restart usually follows a repair.
-  if (std::exchange(trials.boot_count, operation.boot_count()) != operation.boot_count()) {
+  // An idle robot's restart usually follows a repair. During an attempt, the task may be its cause.
+  const bool was_idle = !std::exchange(trials.has_open_attempt, false);
+  if (std::exchange(trials.boot_count, operation.boot_count()) != operation.boot_count() &&
+      was_idle) {
     trials.next_time = now;
   }
   return now >= trials.next_time;
@@ -305,6 +308,24 @@ std::optional<BrainTime> TaskDispatcher::find_trial_time(RobotId robot_id) const
   return entry != trials_.end() ? std::optional(entry->second.next_time) : std::nullopt;
 }
 
+// Only a failed or returned attempt starts a backoff. A change of priority or a declined assignment
+// also enqueues the task again.
+BrainTime TaskDispatcher::choose_due_time(BrainTime now, const proto::Task& task) {
+  if (backoffs_.size() > max_backoff_count_) {
+    std::erase_if(backoffs_, [this](const auto& entry) {
+      return !context_.state.get_tasks().find_open_task(entry.first);
+    });
+    max_backoff_count_ = 2 * backoffs_.size();
+  }
+  const std::pair failure_key(task.queue_order(),
+                              task.failed_attempt_count() + task.returned_attempt_count());
+  Backoff& backoff = backoffs_[task.id()];
+  if (backoff.failure_key != failure_key) {
+    backoff = {failure_key, now + get_retry_backoff(task)};
+  }
+  return backoff.due_time;
+}
+
 void TaskDispatcher::release_due_retries(BrainTime now) {
   const TaskTable& tasks = context_.state.get_tasks();
   const TaskTable::RetryQueue& queue = tasks.get_retry_queue();
@@ -312,7 +333,7 @@ void TaskDispatcher::release_due_retries(BrainTime now) {
     const proto::Task task = *tasks.find_task(entry->second);
     Retry retry{entry->first, task.id(), TaskTable::get_queue_key(task), get_requirement(task)};
     retry.tried_robot_ids.assign(task.tried_robot_ids().begin(), task.tried_robot_ids().end());
-    const BrainTime due_time = now + get_retry_backoff(task);
+    const BrainTime due_time = choose_due_time(now, task);
     retry.due_time = due_time;
     retry.is_last_grasp = task.failed_attempt_count() + 1 >= context_.config->tasks.max_attempts;
     delayed_retries_.emplace(due_time, std::move(retry));

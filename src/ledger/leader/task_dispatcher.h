@@ -46,6 +46,11 @@ class TaskDispatcher {
     BrainTime due_time;
     bool is_last_grasp = false;  // One more failed grasp ends the task.
   };
+  struct Backoff {
+    // The task's queue_order and its number of failed and returned attempts.
+    std::pair<std::uint64_t, std::uint32_t> failure_key;
+    BrainTime due_time;
+  };
   using RetryQueue = std::map<TaskTable::QueueKey, Retry>;
   using RetryQueues = std::map<std::string, RetryQueue>;  // By label set.
   // A robot that is expected to ask for a task soon.
@@ -78,6 +83,7 @@ class TaskDispatcher {
     std::uint32_t boot_count = 0;
     std::uint32_t count = 0;
     BrainTime next_time;
+    bool has_open_attempt = false;  // The robot has not been idle since its newest assignment.
   };
 
   [[nodiscard]] TaskCandidate describe_candidate(RobotId robot_id,
@@ -86,6 +92,7 @@ class TaskDispatcher {
   void remove_candidate(RobotId robot_id);
   void expire_candidates(BrainTime now);
   bool is_trial_due(BrainTime now, const proto::RobotOperation& operation);
+  BrainTime choose_due_time(BrainTime now, const proto::Task& task);
   void release_due_retries(BrainTime now);
   [[nodiscard]] const std::string& get_labels(RobotId robot_id) const;
   RetryQueue& get_due_retries(const TaskRequirement& requirement);
@@ -110,6 +117,8 @@ class TaskDispatcher {
   std::multimap<BrainTime, Retry> delayed_retries_;            // By the end of the backoff.
   std::map<std::optional<RobotId>, RetryQueues> due_retries_;  // By pinned_robot_id.
   std::unordered_map<RobotId, Retry> claimed_retries_;
+  std::unordered_map<std::string, Backoff> backoffs_;  // By task id. The task may have closed.
+  std::size_t max_backoff_count_ = 0;  // Above it, the entries of closed tasks are erased.
   // Claims that await their commit, by the label set of the shared queue that they should take
   // from. Without these counts, every idle robot that syncs during one commit would claim the same
   // task.

@@ -1,6 +1,7 @@
 #include "ledger/state/retry_policy.h"
 
 #include <algorithm>
+#include <set>
 
 #include "ledger/state/attempt_history.h"
 
@@ -71,10 +72,19 @@ void retry_or_fail_task(TaskTransaction& transaction, proto::Task task,
 
 void count_successful_grasp(TaskTransaction& transaction, const proto::Task& task) {
   transaction.robots.clear_failed_grasps(RobotId{task.robot_id()});
+  std::set<std::uint32_t> robot_ids;
   if (task.failed_attempt_count() > 0) {
-    for (const std::uint32_t robot_id : task.tried_robot_ids()) {
-      transaction.robots.attribute_failed_grasp(RobotId{robot_id});
+    robot_ids.insert(task.tried_robot_ids().begin(), task.tried_robot_ids().end());
+  }
+  // Both of those fields cover only the attempts after a client's last retry.
+  for (const proto::AttemptRecord& record : task.attempts()) {
+    if (transaction.has_version_4() && record.attempt() <= task.retried_attempt() &&
+        record.failure_reason() == proto::FAILURE_REASON_GRASP_FAILED) {
+      robot_ids.insert(record.robot_id());
     }
+  }
+  for (const std::uint32_t robot_id : robot_ids) {
+    transaction.robots.attribute_failed_grasp(RobotId{robot_id});
   }
 }
 
