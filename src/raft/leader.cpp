@@ -51,6 +51,26 @@ void Leader::handle_restart(MemberId member_id) {
   }
 }
 
+void Leader::handle_pause() { sequence_after_pause_ = request_round(); }
+
+bool Leader::confirm_quorum(std::uint32_t other_generation) {
+  if (!sequences_by_generation_.contains(other_generation)) {
+    sequences_by_generation_[other_generation] = request_round();
+  }
+  return get_confirmed_sequence() >= sequences_by_generation_[other_generation];
+}
+
+std::uint64_t Leader::request_round() {
+  is_heartbeat_due_ = true;
+  return sequence_ + 1;
+}
+
+std::uint64_t Leader::get_confirmed_sequence() const {
+  return find_majority_value(state_.log.get_configuration(), [this](MemberId id) {
+    return id == state_.get_id() ? sequence_ + 1 : streams_.at(id).get_counted_sequence();
+  });
+}
+
 BrainTime Leader::get_next_deadline() const {
   BrainTime deadline = heartbeat_deadline_;
   for (const auto& [member_id, stream] : streams_) {
@@ -103,7 +123,7 @@ void Leader::update_commit_index() {
   const LogIndex majority_index = find_majority_value(
       state_.log.get_configuration(), [this](MemberId id) { return get_counted_index(id); });
   // A majority does not protect an entry of an earlier term (Raft, section 5.4.2).
-  if (majority_index >= no_op_index_) {
+  if (majority_index >= no_op_index_ && get_confirmed_sequence() >= sequence_after_pause_) {
     state_.log.advance_commit_index(majority_index);
   }
 }
@@ -129,11 +149,7 @@ std::optional<ReadResult> Leader::take_confirmed_reads() {
   if (!reads_.has_batches()) {
     return std::nullopt;
   }
-  const std::uint64_t confirmed_sequence =
-      find_majority_value(state_.log.get_configuration(), [this](MemberId id) {
-        return id == state_.get_id() ? sequence_ : streams_.at(id).get_counted_sequence();
-      });
-  return reads_.take_confirmed_reads(confirmed_sequence, state_.log.get_applied_index());
+  return reads_.take_confirmed_reads(get_confirmed_sequence(), state_.log.get_applied_index());
 }
 
 LogIndex Leader::limit_compaction_index(BrainTime now, LogIndex index) const {

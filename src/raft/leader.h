@@ -22,6 +22,12 @@ class Leader {
   void handle_append_reply(BrainTime now, const Message& message);
   // Forgets what the member's earlier incarnation acknowledged.
   void handle_restart(MemberId member_id);
+  // Suspends commits until a majority has answered again. The members whose acknowledgements waited
+  // during the pause can have failed since, and a forced recovery can have replaced them.
+  void handle_pause();
+  // True if a majority has answered since the first call with `other_generation`, which proves that
+  // this quorum ran after that generation had begun.
+  bool confirm_quorum(std::uint32_t other_generation);
   // Tells the sender of a message if it is no longer a member.
   void notify_if_removed(MemberId member_id);
   // Returns false if no majority answers, in which case the leadership must end.
@@ -52,6 +58,10 @@ class Leader {
 
   LogPosition append_entry(Entry entry);
   [[nodiscard]] LogIndex get_counted_index(MemberId member_id) const;
+  // Makes a heartbeat round due, and returns its sequence.
+  std::uint64_t request_round();
+  // The last round that a majority has answered.
+  [[nodiscard]] std::uint64_t get_confirmed_sequence() const;
   void update_commit_index();
   [[nodiscard]] bool is_active(BrainTime now, MemberId member_id) const;
   [[nodiscard]] bool has_quorum(BrainTime now) const;
@@ -71,6 +81,8 @@ class Leader {
   std::map<MemberId, ReplicationStream> streams_;
   LogIndex no_op_index_;
   std::uint64_t sequence_ = 0;
+  std::uint64_t sequence_after_pause_ = 0;
+  std::map<std::uint32_t, std::uint64_t> sequences_by_generation_;
   BrainTime heartbeat_deadline_;
   bool is_heartbeat_due_ = false;
 

@@ -31,8 +31,10 @@ bool MemberState::learn_incarnation(MemberId member_id, std::uint64_t number) {
 }
 
 bool MemberState::is_unused_restore() const {
-  return log.get_last_index() > 0 &&
-         get_generation(log.get_last_position().term) < get_generation(get_term());
+  const std::uint32_t generation = get_generation(get_term());
+  // A complete recovery round records a vote, and only a later term clears it.
+  return log.get_last_index() > 0 && get_generation(log.get_last_position().term) < generation &&
+         get_term() == get_first_term(generation) && !get_hard_state().has_voted_for();
 }
 
 void MemberState::learn_quorum_start(std::uint32_t time_s) {

@@ -28,7 +28,8 @@ class MemberState {
   [[nodiscard]] std::uint64_t get_incarnation(MemberId member_id) const;
   // Returns true if `number` is a new incarnation of that member.
   bool learn_incarnation(MemberId member_id, std::uint64_t number);
-  // True while the log holds a restored backup and no entry of this member's generation.
+  // True while the log holds a restored backup, and the members have not agreed on its generation.
+  // After that, another member can hold committed entries of the generation.
   [[nodiscard]] bool is_unused_restore() const;
   // Lowers quorum_start_time_s to at most `time_s`.
   void learn_quorum_start(std::uint32_t time_s);

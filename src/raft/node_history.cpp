@@ -66,7 +66,7 @@ bool Node::Implementation::accept_other_generation(BrainTime now, const Message&
     Message reply = state.make_message(sender_id);
     proto::RaftHistoryReply& own_reply = *reply.mutable_history_reply();
     own_reply.set_incarnation(find_incarnation(message.incarnations(), sender_id));
-    own_reply.set_is_from_leader(leader.has_value());
+    own_reply.set_is_from_leader(leader && leader->confirm_quorum(get_generation(message.term())));
     own_reply.set_requests_reply((can_join || must_yield) && !message.has_history_reply());
     if (const auto leader_id = election.get_leader_id(); leader_id && !leader && state.has_leader) {
       own_reply.set_leader_id(leader_id->value);

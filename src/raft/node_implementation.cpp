@@ -74,7 +74,7 @@ bool Node::Implementation::merge_incarnations(BrainTime now, const Message& mess
       leader->handle_restart(member_id);
     }
     if (recovery) {
-      recovery->handle_restart(now);
+      recovery->restart_round(now);
     }
   }
   const MemberId sender_id{message.sender_id()};
@@ -98,7 +98,11 @@ void Node::Implementation::announce_state(const Message& message) {
 // These messages are valid in any term.
 void Node::Implementation::dispatch_recovery_message(BrainTime now, Message& message) {
   if (message.has_recovery_request()) {
-    reply_to_recovery_request(state, message, leader.has_value());
+    if (recovery) {
+      recovery->handle_recovery_request(message);
+    }
+    reply_to_recovery_request(state, message, leader.has_value(),
+                              recovery && recovery->is_forced());
   } else if (message.has_fetch_request()) {
     reply_to_fetch_request(state, message);
   }
@@ -177,6 +181,13 @@ void Node::Implementation::detect_stall(BrainTime now) {
   if (!recovery && !is_stopped() && lateness > state.options.heartbeat_interval / 4) {
     state.timing.record_silence(now, lateness);
     election.record_stall(lateness);
+  }
+  // Another member can have forced a generation meanwhile, which the replies so far do not show.
+  const bool was_paused = lateness > state.options.max_election_timeout / 2;
+  if (was_paused && recovery) {
+    recovery->restart_round(now);
+  } else if (was_paused && leader) {
+    leader->handle_pause();
   }
   last_input_time_ = now;
 }

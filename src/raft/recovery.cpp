@@ -9,7 +9,8 @@
 
 namespace fleetbrain::raft {
 
-void reply_to_recovery_request(MemberState& state, const Message& message, bool is_leader) {
+void reply_to_recovery_request(MemberState& state, const Message& message, bool is_leader,
+                               bool is_forced) {
   Message response = state.make_message(MemberId{message.sender_id()});
   proto::RaftRecoveryReply& reply = *response.mutable_recovery_reply();
   reply.set_nonce(message.recovery_request().nonce());
@@ -17,6 +18,7 @@ void reply_to_recovery_request(MemberState& state, const Message& message, bool 
   *reply.mutable_configuration() = state.log.get_configuration();
   reply.set_is_initialized(state.get_hard_state().is_initialized());
   reply.set_is_leader(is_leader);
+  reply.set_is_forced(is_forced);
   state.send_message_after_sync(std::move(response));
 }
 
@@ -63,7 +65,7 @@ void Recovery::start_round(BrainTime now) {
 // Every reply of a round then comes from an incarnation that had started before the round, so the
 // answers describe one instant. Dropping only the restarted member's reply is not enough: two
 // members could each reply from a lost disk at different times, and be counted as one loss.
-void Recovery::handle_restart(BrainTime now) {
+void Recovery::restart_round(BrainTime now) {
   if (nonce_) {
     start_round(now);
   }
@@ -74,11 +76,20 @@ void Recovery::force_completion(BrainTime now, BrainTime deadline) {
   start_round(now);
 }
 
+void Recovery::cancel_undecided_completion() {
+  if (forced_members_.empty()) {
+    force_deadline_.reset();
+  }
+}
+
 void Recovery::declare_lost_members(const std::vector<MemberId>& member_ids) {
   lost_members_ = {member_ids.begin(), member_ids.end()};
 }
 
 void Recovery::record_other_generation(const Message& message) {
+  if (message.history_reply().is_from_leader() && message.term() > state_.get_term()) {
+    force_deadline_.reset();
+  }
   if (!message.configuration().voters().empty()) {
     other_generations_[MemberId{message.sender_id()}] = {get_generation(message.term()),
                                                          message.has_restored_position()};
@@ -113,6 +124,14 @@ RecoveryScope Recovery::get_scope() const {
   return scope;
 }
 
+// A repeated order can reach two members. Only the lower id continues, unless the other has
+// decided.
+void Recovery::handle_recovery_request(const Message& message) {
+  if (message.recovery_request().is_forced() && MemberId{message.sender_id()} < state_.get_id()) {
+    cancel_undecided_completion();
+  }
+}
+
 void Recovery::handle_recovery_reply(const Message& message) {
   const proto::RaftRecoveryReply& reply = message.recovery_reply();
   const MemberId sender_id{message.sender_id()};
@@ -123,6 +142,9 @@ void Recovery::handle_recovery_reply(const Message& message) {
                            .is_leader = reply.is_leader()};
     if (replies_[sender_id].last_position != LogPosition{}) {
       replies_[sender_id].configuration = reply.configuration();
+    }
+    if (reply.is_forced()) {
+      cancel_undecided_completion();
     }
   }
 }
@@ -142,6 +164,7 @@ void Recovery::send_recovery_requests(bool is_retry_due) {
   for (const MemberId receiver_id : receivers) {
     Message message = state_.make_message(receiver_id);
     message.mutable_recovery_request()->set_nonce(*nonce_);
+    message.mutable_recovery_request()->set_is_forced(is_forced());
     message.mutable_recovery_request()->set_is_receiver_member(
         is_voter(configuration, receiver_id) || is_target_voter(configuration, receiver_id));
     state_.send_message(std::move(message));

@@ -11,7 +11,8 @@
 namespace fleetbrain::raft {
 
 // Answer the requests of recovering members, in every role.
-void reply_to_recovery_request(MemberState& state, const Message& message, bool is_leader);
+void reply_to_recovery_request(MemberState& state, const Message& message, bool is_leader,
+                               bool is_forced);
 void reply_to_fetch_request(MemberState& state, const Message& message);
 
 // Restores what an earlier incarnation of this member may have promised. It asks the group in
@@ -24,13 +25,15 @@ class Recovery {
 
   // Any member that writes to this one can know the current configuration.
   void add_contact(MemberId member_id);
+  void handle_recovery_request(const Message& message);
   void handle_recovery_reply(const Message& message);
   // Returns true if the log may have changed.
   bool handle_fetch_reply(BrainTime now, Message& message);
-  // Called when any member has a new incarnation.
-  void handle_restart(BrainTime now);
+  // Called when any member has a new incarnation, and after a long pause of this process.
+  void restart_round(BrainTime now);
   // Waives the quorum for the replies that arrive by `deadline`.
   void force_completion(BrainTime now, BrainTime deadline);
+  [[nodiscard]] bool is_forced() const { return force_deadline_.has_value(); }
   void declare_lost_members(const std::vector<MemberId>& member_ids);
   void record_other_generation(const Message& message);
   // True if a majority of the voters holds logs of other generations that are not just backups.
@@ -58,6 +61,7 @@ class Recovery {
 
   [[nodiscard]] RecoveryScope get_scope() const;
   void start_round(BrainTime now);
+  void cancel_undecided_completion();
   void send_recovery_requests(bool is_retry_due);
   void evaluate_round(BrainTime now);
   void adopt_target(BrainTime now);

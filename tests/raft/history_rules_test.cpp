@@ -188,5 +188,102 @@ TEST_F(HistoryRuleTest, AForcedGenerationIsSentOnlyOnceItIsSynced) {
   EXPECT_EQ(sent_messages.back().term(), 1U);
 }
 
+TEST_F(HistoryRuleTest, AForcedGenerationDoesNotInheritTheStartOfAnEarlierQuorum) {
+  Message message = make_message(1);
+  message.set_quorum_start_time_s(1);
+  deliver_message(message);
+  node->set_wall_time(WallTime{kGeneration * 1s});
+  ASSERT_TRUE(node->force_recovery(now));
+  advance_time(8s);
+  EXPECT_EQ(sent_messages.back().quorum_start_time_s(), get_generation(node->get_term()));
+}
+
+TEST_F(HistoryRuleTest, RefusesToForceAGenerationBeyondTheLimit) {
+  node->set_wall_time(WallTime{kMaxGeneration * 1s});
+  EXPECT_FALSE(node->force_recovery(now));
+}
+
+// The source of each complete round stops answering, so that another round follows.
+TEST_F(HistoryRuleTest, ACompleteRoundCancelsAForcedRecoveryForGood) {
+  introduce_peers(/*term=*/1);
+  ASSERT_TRUE(node->force_recovery(now));
+  process_output();
+  recover_up_to({1, 5});
+  advance_time(10s);
+  EXPECT_EQ(node->get_term(), 1U);
+}
+
+TEST_F(HistoryRuleTest, ACompleteRoundCancelsAForcedRecoveryThatIsCopyingEntries) {
+  introduce_peers(/*term=*/1);
+  ASSERT_TRUE(node->force_recovery(now));
+  process_output();
+  deliver_message(make_recovery_reply(1, {1, 5}, get_status().configuration));
+  while (list_sent(Message::kFetchRequest).empty()) {
+    advance_time(10ms);
+  }
+  advance_time(600ms);  // The source stays silent.
+  for (const std::uint32_t sender_id : {2, 3, 4}) {
+    deliver_message(make_recovery_reply(sender_id));
+  }
+  EXPECT_EQ(node->get_role(), Role::kFollower);
+  EXPECT_EQ(node->get_term(), 1U);
+}
+
+TEST_F(HistoryRuleTest, AMemberThatHasAnsweredTheRoundIsInNoOtherGeneration) {
+  start_in_generation(three_voters);
+  introduce_peers(node->get_term());
+  deliver_message(make_recovery_reply(1));
+  deliver_message(make_history_reply(1, kGeneration + 1));
+  deliver_message(make_history_reply(2, kGeneration + 1));
+  EXPECT_FALSE(node->is_obsolete());
+}
+
+TEST_F(HistoryRuleTest, ASeedInAnEarlierGenerationStaysUnknown) {
+  start_in_generation(make_configuration(make_ids({0}), make_ids({0})),
+                      {.seed_members = make_ids({0, 1})});
+  deliver_message(make_history_reply(1, kGeneration - 1));
+  advance_time(2s);
+  EXPECT_EQ(node->get_role(), Role::kRecovering);
+}
+
+TEST_F(HistoryRuleTest, AnEmptyDiskThatHasALeaderJoinsNoOtherGeneration) {
+  start_node({}, StoredState{});
+  deliver_message(make_append(1, /*term=*/2, {2, 9}, /*entry_count=*/0));
+  deliver_message(make_history_reply(2, kGeneration));
+  EXPECT_EQ(node->get_term(), 2U);
+}
+
+TEST_F(HistoryRuleTest, ARestoredLeaderAnnouncesItselfToTheMembersOfTheBackup) {
+  SnapshotMetadata backup;
+  encode_position({2, 9}, *backup.mutable_position());
+  *backup.mutable_configuration() = make_configuration(make_ids({7}), make_ids({7}));
+  start_node({}, make_restored_state(make_ids({0}), backup, kGeneration));
+  advance_time(2s);
+  EXPECT_GT(std::ranges::count(sent_messages, 7U, &Message::receiver_id), 0);
+}
+
+TEST_F(HistoryRuleTest, AForcedRecoveryCollectsRepliesAgainAfterAPause) {
+  ASSERT_TRUE(node->force_recovery(now));
+  process_output();
+  now += 10s;
+  advance_time(900ms);
+  EXPECT_EQ(node->get_term(), 1U);
+  advance_time(1s);
+  EXPECT_EQ(node->get_role(), Role::kLeader);
+}
+
+TEST_F(HistoryRuleTest, TheLeaderOfALaterGenerationCancelsAForcedRecovery) {
+  recover_node();
+  ASSERT_TRUE(node->force_recovery(now));
+  process_output();
+  Message reply = make_history_reply(1, kGeneration);
+  reply.set_has_leader(true);
+  reply.mutable_history_reply()->set_is_from_leader(true);
+  deliver_message(reply);
+  ASSERT_FALSE(node->is_obsolete());
+  advance_time(8s);
+  EXPECT_EQ(node->get_term(), 1U);
+}
+
 }  // namespace
 }  // namespace fleetbrain::raft

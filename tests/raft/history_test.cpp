@@ -71,6 +71,29 @@ TEST_F(HistoryTest, RestoredMembersAgreeOnTheHighestGeneration) {
   EXPECT_EQ(get_generation(get_leader().node->get_term()), generation);
 }
 
+TEST_F(HistoryTest, AMemberThatAgreedOnAGenerationDoesNotFollowAnotherRestore) {
+  start_group({});
+  const MachineState backup = get_leader().machine;
+  stop_all_members();
+  group->message_filter = [](const Message& message) {
+    return (message.sender_id() != 2 && message.receiver_id() != 2) ||
+           (!message.has_append_request() && !message.has_vote_request() &&
+            message.term() == get_first_term(get_generation(message.term())));
+  };
+  for (SimulatedMember& member : group->members) {
+    restore_member(member, backup, make_ids({0, 1, 2}));
+  }
+  ASSERT_TRUE(wait_for_leader());
+  const LogIndex index = commit_commands(5);
+  ASSERT_LT(group->members[2].machine.get_index(), index);
+
+  restore_member(group->members[1], backup, make_ids({0, 1, 2}));
+  group->run_for(1s);
+  group->message_filter = nullptr;
+  ASSERT_TRUE(wait_for_convergence());
+  EXPECT_GE(get_leader().machine.get_index(), index);
+}
+
 TEST_F(HistoryTest, MembersWithDifferentBackupsWaitAndSayWhy) {
   start_group({});
   const MachineState first_backup = get_leader().machine;
@@ -128,6 +151,31 @@ TEST_F(HistoryTest, ALeaderOfALaterGenerationYieldsToTheQuorumThatWasRunning) {
   }
 }
 
+TEST_F(HistoryTest, ALeaderThatWasPausedDuringAForcedRecoveryCommitsNothingAndYields) {
+  start_group({.voter_count = 5});
+  SimulatedMember& leader = get_leader();
+  SimulatedMember& survivor = get_follower(1);
+  const LogIndex commit_index = leader.machine.get_index();
+  ASSERT_TRUE(group->propose_command(leader, 1));
+  const BrainTime pause_end_time = group->now + 10s;
+  group->pause_member(leader, 10s);
+  group->run_for(50ms);  // The acknowledgements wait in the leader's socket.
+  for (SimulatedMember& member : group->members) {
+    if (&member != &leader && &member != &survivor) {
+      group->stop_member(member);
+    }
+  }
+  group->run_for(2s);
+  force_recovery(survivor);
+  ASSERT_TRUE(wait_for_leadership(survivor));
+  const Term term = survivor.node->get_term();
+  group->run_for(pause_end_time - group->now + 50ms);
+  EXPECT_EQ(leader.machine.get_index(), commit_index);
+  group->run_for(5s);
+  EXPECT_TRUE(survivor.node->is_ready_leader());
+  EXPECT_EQ(leader.node->get_term(), term);
+}
+
 TEST_F(HistoryTest, OldMembersThatRestartYieldToARestoredGroup) {
   start_group({.spare_count = 3});
   const MachineState backup = get_leader().machine;
@@ -166,6 +214,21 @@ TEST_F(HistoryTest, SimultaneousForcedRecoveriesDifferAndLeaveOneLeader) {
   EXPECT_EQ(generations.size(), 3U);
   group->cut_links.clear();
   group->run_for(1s);
+  EXPECT_EQ(count_leaders(), 1);
+}
+
+TEST_F(HistoryTest, OneOfTwoConnectedMembersCompletesAForcedRecovery) {
+  start_group({.voter_count = 5});
+  stop_all_members();
+  for (std::uint32_t id = 0; id < 2; ++id) {
+    group->start_member(group->members[id]);
+    force_recovery(group->members[id]);
+  }
+  group->run_for(100ms);
+  for (std::uint32_t id = 0; id < 2; ++id) {  // Their new rounds then end together.
+    group->pause_member(group->members[id], 10s);
+  }
+  EXPECT_FALSE(group->run_until([&] { return count_leaders() > 1; }, 15s));
   EXPECT_EQ(count_leaders(), 1);
 }
 

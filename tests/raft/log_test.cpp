@@ -39,5 +39,26 @@ TEST(LogTest, DeliversAQuarterOfTheBacklogWithinTheApplyLimits) {
   }
 }
 
+TEST(LogTest, KeepsAnEntryThatItCannotRead) {
+  class Reader : public LogReader {
+   public:
+    std::vector<Entry> read_entries(LogIndex first_index, LogIndex /*last_index*/,
+                                    std::size_t /*max_bytes*/) override {
+      Entry entry;
+      entry.set_term(1);
+      entry.set_index(first_index);
+      return std::vector(is_failing ? 0 : 1, entry);
+    }
+    bool is_failing = false;
+  } reader;
+  const Options options;
+  Log log(options, {.last_index = 3}, reader);
+  LogSegment segment;
+  ASSERT_TRUE(log.read_segment(/*next_index=*/1, /*max_bytes=*/1, segment));
+  reader.is_failing = true;
+  EXPECT_FALSE(log.merge_segment(segment));
+  EXPECT_EQ(log.get_last_index(), 3U);
+}
+
 }  // namespace
 }  // namespace fleetbrain::raft

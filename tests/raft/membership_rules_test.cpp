@@ -125,5 +125,64 @@ TEST_F(MembershipRuleTest, ARemovedMemberReportsTheMembershipThatExcludesIt) {
   EXPECT_FALSE(node->is_removed());
 }
 
+TEST_F(MembershipRuleTest, ALeaderSendsNoRemovalNoticeBeforeACommitInItsTerm) {
+  recover_node();
+  elect_node();
+  deliver_message(make_message(7));
+  EXPECT_TRUE(list_sent(Message::kRemovalNotice).empty());
+  acknowledge_log({1, 2});
+  deliver_message(make_message(7));
+  EXPECT_EQ(list_sent(Message::kRemovalNotice).size(), 1U);
+}
+
+TEST_F(MembershipRuleTest, OnlyANoticeRemovesAnEmptyMember) {
+  start_node({}, StoredState{});
+  introduce_peers(/*term=*/1);
+  EXPECT_FALSE(node->is_removed());
+}
+
+TEST_F(MembershipRuleTest, AnElectionOverridesARemovalNotice) {
+  recover_node();
+  Message notice = make_message(1);
+  notice.mutable_removal_notice()->set_commit_index(1);
+  deliver_message(notice);
+  ASSERT_TRUE(node->is_removed());
+  elect_node();
+  EXPECT_FALSE(node->is_removed());
+}
+
+TEST_F(MembershipRuleTest, DoesNotPromoteAMemberThatHasStoppedAnswering) {
+  start_ready_leader();
+  ASSERT_TRUE(node->change_membership(now, make_ids({0, 1, 2, 3, 4, 5})));
+  process_output();
+  acknowledge_log({5});
+  for (const bool is_change_committed : {false, true}) {
+    for (int round = 0; round < 20; ++round) {
+      for (const std::uint32_t sender_id : {1, 2}) {
+        Message reply = make_acknowledgement(sender_id);
+        reply.mutable_append_reply()->set_match_index(is_change_committed ? 3 : 2);
+        deliver_message(reply);
+      }
+      advance_time(30ms);
+    }
+  }
+  ASSERT_TRUE(node->is_ready_leader());
+  EXPECT_EQ(get_status().configuration.voters_size(), 5);
+}
+
+TEST_F(MembershipRuleTest, ALeaderCanBecomeTheSoleVoterButNeverRemovesItself) {
+  for (const std::uint32_t target_id : {0, 1}) {
+    start_node({}, make_bootstrap_state(make_ids({0, 1, 2, 3, 4})));
+    start_ready_leader();
+    ASSERT_TRUE(node->change_membership(now, {MemberId{target_id}}));
+    for (int round = 0; round < 12; ++round) {
+      advance_time(30ms);
+      acknowledge_log({1, 2, 3, 4});
+    }
+    EXPECT_EQ(get_voters(get_status().configuration),
+              target_id == 0 ? make_ids({0}) : make_ids({0, 1}));
+  }
+}
+
 }  // namespace
 }  // namespace fleetbrain::raft

@@ -290,5 +290,15 @@ TEST_F(SafetyRuleTest, ContactsTheLeaderThatAFollowerOfALaterGenerationNames) {
   EXPECT_FALSE(node->is_obsolete());
 }
 
+TEST_F(SafetyRuleTest, BoundsItsPendingReadsAndForgetsThemWhenTheyFail) {
+  restart_node({.max_pending_read_count = 1});
+  start_ready_leader();
+  ASSERT_TRUE(node->request_read());
+  EXPECT_FALSE(node->request_read());
+  introduce_peers(node->get_term() + 1);
+  elect_node();
+  EXPECT_TRUE(node->request_read());
+}
+
 }  // namespace
 }  // namespace fleetbrain::raft
