@@ -29,9 +29,10 @@ Result<> run_add(const GlobalOptions& options, const SiteArguments& arguments) {
   RETURN_IF_ERROR(lock);
   const auto config = load_config(options);
   RETURN_IF_ERROR(config);
-  const auto site = make_new_site(config->cluster, arguments.site, arguments.expected_robot_count,
-                                  arguments.replica_count);
+  auto site = make_new_site(config->cluster, arguments.site, arguments.expected_robot_count,
+                            arguments.replica_count);
   RETURN_IF_ERROR(site);
+  site->id = draw_site_id(config->cluster);
   RETURN_IF_ERROR(append_site(config->path, *site));
   Json replicas = Json::array();
   for (const BrainId id : site->replicas) {

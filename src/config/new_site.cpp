@@ -67,4 +67,17 @@ Result<SiteConfig> make_new_site(const ClusterConfig& cluster, const std::string
                     std::move(replicas), expected_robot_count};
 }
 
+SiteId draw_site_id(const ClusterConfig& cluster) {
+  // Above the ids of make_new_site, and within the range that every release parses.
+  constexpr std::uint32_t kFirstId = 10'000;
+  constexpr std::uint32_t kIdCount = 990'000;
+  SecureRandom random(generate_secret_key());
+  while (true) {
+    const SiteId id{kFirstId + static_cast<std::uint32_t>(random.draw_integer() % kIdCount)};
+    if (cluster.find_site(id) == nullptr) {
+      return id;
+    }
+  }
+}
+
 }  // namespace fleetbrain

@@ -21,4 +21,8 @@ std::vector<BrainId> choose_replicas(const ClusterConfig& cluster, std::size_t r
 Result<SiteConfig> make_new_site(const ClusterConfig& cluster, const std::string& name,
                                  std::uint32_t expected_robot_count, std::size_t replica_count);
 
+// Returns a random id that no site of `cluster` has. The next id could be that of a removed site,
+// whose robot keys and records would then apply to the new one, and no file lists those sites.
+SiteId draw_site_id(const ClusterConfig& cluster);
+
 }  // namespace fleetbrain
