@@ -39,7 +39,9 @@ Result<std::vector<std::string>> list_marker_files(const std::filesystem::path& 
        entry.increment(error)) {
     names.push_back(entry->path().filename());
   }
-  if (error && error != std::errc::no_such_file_or_directory) {
+  std::error_code link_error;  // A dangling link names records that are not mounted.
+  if (error &&
+      (error != std::errc::no_such_file_or_directory || is_symlink(directory, link_error))) {
     return Error{fmt::format("cannot list {}: {}", directory.string(), error.message())};
   }
   return names;

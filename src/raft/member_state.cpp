@@ -57,6 +57,9 @@ Message MemberState::make_message(MemberId receiver_id) const {
   if (quorum_start_time_s) {
     message.set_quorum_start_time_s(*quorum_start_time_s);
   }
+  if (state_generation > get_generation(get_term())) {
+    message.set_state_generation(state_generation);
+  }
   if (is_unused_restore()) {
     encode_position(log.get_last_position(), *message.mutable_restored_position());
   }

@@ -23,6 +23,9 @@ class MemberState {
   [[nodiscard]] MemberId get_id() const { return options.member_id; }
   [[nodiscard]] Term get_term() const { return hard_state_.term(); }
   [[nodiscard]] const HardState& get_hard_state() const { return hard_state_; }
+  [[nodiscard]] HistoryRank get_history_rank() const {
+    return make_history_rank(get_term(), state_generation);
+  }
   // Schedules a write.
   HardState& edit_hard_state();
   [[nodiscard]] std::uint64_t get_incarnation(MemberId member_id) const;
@@ -53,6 +56,8 @@ class MemberState {
 
   const Options options;
   std::vector<MemberId> seed_members = options.seed_members;
+  ExternalRecords records;
+  std::uint32_t state_generation = 0;  // See Node::set_state_generation.
   Log log;
   Timing timing;
   Random random;

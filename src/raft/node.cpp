@@ -82,6 +82,14 @@ void Node::set_seed_members(std::vector<MemberId> member_ids) {
   implementation_->state.seed_members = std::move(member_ids);
 }
 
+void Node::set_external_records(const ExternalRecords& records) {
+  implementation_->state.records = records;
+}
+
+void Node::set_state_generation(std::uint32_t generation) {
+  implementation_->state.state_generation = generation;
+}
+
 void Node::handle_message(BrainTime now, Message message) {
   begin_input(now).handle_message(now, message);
 }
@@ -201,7 +209,8 @@ Status Node::get_status(BrainTime now) const {
                     !log.is_configuration_committed() || configuration.is_unconfirmed() ||
                     get_voters(configuration) != get_target_voters(configuration),
                 .election_timeout = node.state.timing.get_election_timeout(now),
-                .waiting_reason = node.recovery ? node.recovery->describe_progress() : ""};
+                .waiting_reason = node.recovery ? node.recovery->describe_progress()
+                                                : node.state.records.read_error};
   if (node.leader && status.is_changing_membership) {
     if (const auto member_ids = node.leader->list_lagging_targets(); !member_ids.empty()) {
       status.waiting_reason = fmt::format("the member change waits for members {}", member_ids);

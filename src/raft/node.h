@@ -37,6 +37,10 @@ class Node {
   void set_wall_time(WallTime time);
   // Replaces Options::seed_members.
   void set_seed_members(std::vector<MemberId> member_ids);
+  // Call both before the first input, and after each change.
+  void set_external_records(const ExternalRecords& records);
+  // The state machine can start a generation without a new range of terms. It orders histories.
+  void set_state_generation(std::uint32_t generation);
   // Ignores a message that is malformed or is for another group or member.
   void handle_message(BrainTime now, Message message);
   // The writes up to and including `write_id` are synced and visible to the LogReader.
@@ -90,7 +94,7 @@ class Node {
   [[nodiscard]] bool is_ready_leader() const;
   // True if a leader reported that this member is not in the group. The caller may stop the Node.
   [[nodiscard]] bool is_removed() const;
-  // From the log or, if is_removed(), from the leader. See Options::membership_records.
+  // From the log or, if is_removed(), from the leader. See ExternalRecords::memberships.
   [[nodiscard]] MembershipRecord get_committed_membership() const;
   // True if the group has continued in a history from which this log may have diverged. The Node
   // does nothing more: the caller sets the disk aside, and starts a Node with an empty log and with

@@ -26,7 +26,11 @@ void Node::Implementation::update_leader_presence(BrainTime now) {
 
 bool Node::Implementation::accept_history(BrainTime now, const Message& message) {
   update_leader_presence(now);
-  if (get_generation(message.term()) != get_generation(state.get_term())) {
+  // Restores of different backups can have chosen the same generation.
+  const bool has_other_backup =
+      state.is_unused_restore() && message.has_restored_position() &&
+      decode_position(message.restored_position()) != state.log.get_last_position();
+  if (get_generation(message.term()) != get_generation(state.get_term()) || has_other_backup) {
     return accept_other_generation(now, message);
   }
   const Configuration& configuration = state.log.get_configuration();
@@ -91,13 +95,18 @@ bool Node::Implementation::can_join_generation(const Message& message) const {
 }
 
 bool Node::Implementation::must_yield_to_generation(BrainTime now, const Message& message) const {
-  const QuorumClaim own_claim{get_generation(state.get_term()), state.quorum_start_time_s};
   const bool has_never_had_leader =
-      state.log.get_last_position().term <= get_first_term(own_claim.generation);
+      state.log.get_last_position().term <= get_first_term(get_generation(state.get_term()));
   if (!has_sender_a_leader(message)) {
     return recovery && recovery->has_majority_in_other_generations();
   }
-  const QuorumClaim sender_claim{get_generation(message.term()),
+  // The terms date the two histories, unless a reinstatement has reversed their order.
+  const HistoryRank own_rank = state.get_history_rank();
+  const HistoryRank sender_rank = get_history_rank(message);
+  const bool is_reversed = (sender_rank > own_rank) != (message.term() > state.get_term());
+  const QuorumClaim own_claim{is_reversed ? own_rank.generation : own_rank.term_generation,
+                              state.quorum_start_time_s};
+  const QuorumClaim sender_claim{is_reversed ? sender_rank.generation : sender_rank.term_generation,
                                  message.has_quorum_start_time_s()
                                      ? std::optional(message.quorum_start_time_s())
                                      : std::nullopt};
@@ -138,6 +147,9 @@ Result<> Node::Implementation::force_recovery(BrainTime now) {
   if (leader || election.has_live_leader(now)) {
     return Error{fmt::format("the group has a leader, member_id={}",
                              election.get_leader_id().value_or(state.get_id()).value)};
+  }
+  if (!state.records.read_error.empty()) {
+    return Error{state.records.read_error};
   }
   const Duration collection_time = state.options.max_election_timeout;
   std::uint32_t generation =

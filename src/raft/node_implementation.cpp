@@ -286,6 +286,10 @@ void Node::Implementation::drain_output(BrainTime now, Output& output) {
   if (is_stopped()) {
     return;
   }
+  if (!recovery && !state.has_leader && is_leader_overdue(now) &&
+      state.records.get_replacing_generation() != 0) {
+    start_recovery(now);  // A quorum can also end without a restart of its members.
+  }
   if (recovery && recovery->advance_recovery(now, election.has_live_leader(now))) {
     finish_recovery(now);
   }

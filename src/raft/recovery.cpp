@@ -19,6 +19,7 @@ void reply_to_recovery_request(MemberState& state, const Message& message, bool 
   reply.set_is_initialized(state.get_hard_state().is_initialized());
   reply.set_is_leader(is_leader);
   reply.set_is_forced(is_forced);
+  reply.set_replacing_generation(state.records.get_replacing_generation());
   state.send_message_after_sync(std::move(response));
 }
 
@@ -87,12 +88,13 @@ void Recovery::declare_lost_members(const std::vector<MemberId>& member_ids) {
 }
 
 void Recovery::record_other_generation(const Message& message) {
-  if (message.history_reply().is_from_leader() && message.term() > state_.get_term()) {
+  const bool is_later = get_history_rank(message) > state_.get_history_rank();
+  if (message.history_reply().is_from_leader() && is_later) {
     force_deadline_.reset();
   }
   if (!message.configuration().voters().empty()) {
-    other_generations_[MemberId{message.sender_id()}] = {get_generation(message.term()),
-                                                         message.has_restored_position()};
+    other_generations_[MemberId{message.sender_id()}] = {get_history_rank(message).generation,
+                                                         message.has_restored_position(), is_later};
   }
 }
 
@@ -102,8 +104,7 @@ bool Recovery::has_majority_in_other_generations() const {
   const auto is_in_other_generation = [&](MemberId member_id) {
     const auto other = other_generations_.find(member_id);
     return other != other_generations_.end() && !other->second.is_unused_restore &&
-           !replies_.contains(member_id) &&
-           (!has_had_leader || other->second.generation > generation);
+           !replies_.contains(member_id) && (!has_had_leader || other->second.is_later);
   };
   // The voters on an old disk can have been replaced since.
   return has_majority(state_.log.get_configuration(), is_in_other_generation) ||
@@ -114,8 +115,11 @@ bool Recovery::has_majority_in_other_generations() const {
 RecoveryScope Recovery::get_scope() const {
   RecoveryScope scope{.seed_members = state_.seed_members,
                       .awaits_all_seeds = seed_deadline_.has_value(),
-                      .lost_members = lost_members_};
-  for (const MembershipRecord& record : state_.options.membership_records) {
+                      .lost_members = lost_members_,
+                      .covered_generation = state_.records.covered_generation,
+                      .has_committed_work = state_.records.has_committed_work,
+                      .read_error = state_.records.read_error};
+  for (const MembershipRecord& record : state_.records.memberships) {
     if (record.generation == get_generation(state_.get_term())) {
       scope.min_voter_change_count =
           std::max(scope.min_voter_change_count, record.voter_change_count);
@@ -139,7 +143,8 @@ void Recovery::handle_recovery_reply(const Message& message) {
     replies_[sender_id] = {.last_position = decode_position(reply.last_position()),
                            .is_recovering = message.is_recovering(),
                            .is_initialized = reply.is_initialized(),
-                           .is_leader = reply.is_leader()};
+                           .is_leader = reply.is_leader(),
+                           .replacing_generation = reply.replacing_generation()};
     if (replies_[sender_id].last_position != LogPosition{}) {
       replies_[sender_id].configuration = reply.configuration();
     }
@@ -174,12 +179,13 @@ void Recovery::send_recovery_requests(bool is_retry_due) {
 void Recovery::evaluate_round(BrainTime now) {
   replies_[state_.get_id()] = {.last_position = state_.log.get_last_position(),
                                .configuration = state_.log.get_configuration(),
-                               .is_initialized = state_.get_hard_state().is_initialized()};
+                               .is_initialized = state_.get_hard_state().is_initialized(),
+                               .replacing_generation = state_.records.get_replacing_generation()};
   // A new member that is still in an earlier generation holds nothing of this one.
   for (const auto& [member_id, other] : other_generations_) {
     const Configuration& own_configuration = state_.log.get_configuration();
-    if (other.generation < get_generation(state_.get_term()) &&
-        is_target_voter(own_configuration, member_id) && !is_voter(own_configuration, member_id)) {
+    if (!other.is_later && is_target_voter(own_configuration, member_id) &&
+        !is_voter(own_configuration, member_id)) {
       replies_.try_emplace(member_id);
     }
   }

@@ -57,6 +57,7 @@ class Recovery {
   struct OtherGeneration {
     std::uint32_t generation = 0;
     bool is_unused_restore = false;
+    bool is_later = false;
   };
 
   [[nodiscard]] RecoveryScope get_scope() const;

@@ -77,6 +77,26 @@ bool lacks_recorded_membership(const RecoveryReplies& replies, const RecoverySco
   return get_newest_configuration(replies).voter_change_count() < scope.min_voter_change_count;
 }
 
+// Returns why the records do not allow these logs to serve, or an empty string.
+std::string describe_record_conflict(const RecoveryReplies& replies, const RecoveryScope& scope) {
+  if (scope.has_committed_work &&
+      find_most_advanced(replies).second.last_position.term <= get_first_term(0)) {
+    return "this ledger is new, but revoked_keys/ holds records of an earlier ledger with this "
+           "site's id; restore its backup, give a new site another id with `fleetbrain site add`, "
+           "or move that id's files out of every revoked_keys/";
+  }
+  for (const auto& [member_id, reply] : replies) {
+    if (reply.replacing_generation > scope.covered_generation) {
+      return fmt::format(
+          "the records of member {} show that the site continued in generation={}, which these "
+          "replicas lack; start a replica of that generation, or follow the recovery checklist "
+          "with `fleetbrain ledger force-recover`",
+          member_id.value, reply.replacing_generation);
+    }
+  }
+  return scope.read_error;
+}
+
 // Disks that were not rolled back need only Raft's own rule: a majority.
 bool has_declared_majority(const VoterSummary& summary, const RecoveryScope& scope) {
   return summary.initialized_count >= get_majority_count(summary.voter_count) &&
@@ -112,7 +132,8 @@ bool has_recovery_quorum(const RecoveryReplies& replies, const RecoveryScope& sc
   return has_recovered_majority ||
          ((has_all_voters || has_declared_majority(summary, scope)) &&
           !is_awaiting_seed(replies, scope) && !has_too_many_unknown_seeds(replies, scope) &&
-          !lacks_recorded_membership(replies, scope));
+          !lacks_recorded_membership(replies, scope) &&
+          describe_record_conflict(replies, scope).empty());
 }
 
 std::string describe_missing_quorum(const RecoveryReplies& replies, const RecoveryScope& scope) {
@@ -125,6 +146,9 @@ std::string describe_missing_quorum(const RecoveryReplies& replies, const Recove
         "voters {} of voter_count={} have empty disks, so committed entries may be lost; only a "
         "forced recovery or a restore can proceed",
         summary.empty_ids, summary.voter_count);
+  }
+  if (std::string conflict = describe_record_conflict(replies, scope); !conflict.empty()) {
+    return conflict;
   }
   if (lacks_recorded_membership(replies, scope)) {
     return fmt::format(

@@ -16,6 +16,7 @@ struct RecoveryReply {
   bool is_recovering = true;
   bool is_initialized = false;
   bool is_leader = false;
+  std::uint32_t replacing_generation = 0;
 };
 
 // Includes the recovering member's own reply.
@@ -27,7 +28,10 @@ struct RecoveryScope {
   // A seed member that has not answered may still do so, with another history.
   bool awaits_all_seeds = false;
   std::set<MemberId> lost_members;           // See Node::declare_lost_members.
-  std::uint64_t min_voter_change_count = 0;  // From Options::membership_records.
+  std::uint64_t min_voter_change_count = 0;  // From ExternalRecords, as the following are.
+  std::uint32_t covered_generation = 0;
+  bool has_committed_work = false;
+  std::string read_error;
 };
 
 // Erases each reply whose configuration another reply supersedes.
@@ -40,7 +44,8 @@ const RecoveryReplies::value_type& find_most_advanced(const RecoveryReplies& rep
 // come from a majority of voters that are not recovering, or from all voters, of which at most a
 // minority has lost its disk (spec/recovery.pml). In the second case the voters may all have been
 // replaced since their disks were written. So their configuration must be as new as any that was
-// recorded, and most seed members must have replied or be former voters of it.
+// recorded, and most seed members must have replied or be former voters of it. The records must
+// also be readable, and must not show that another history has served since.
 bool has_recovery_quorum(const RecoveryReplies& replies, const RecoveryScope& scope);
 
 // Says, for an operator, why has_recovery_quorum is false.

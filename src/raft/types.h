@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <compare>
 #include <cstddef>
 #include <cstdint>
@@ -33,6 +34,20 @@ constexpr Term get_first_term(std::uint32_t generation) {
   return kTermSeries.get_next_number(0, generation);
 }
 
+// Orders histories by the last generation that each has started.
+struct HistoryRank {
+  std::uint32_t generation = 0;
+  std::uint32_t term_generation = 0;
+  friend constexpr auto operator<=>(HistoryRank, HistoryRank) = default;
+};
+
+constexpr HistoryRank make_history_rank(Term term, std::uint32_t state_generation) {
+  return {std::max(get_generation(term), state_generation), get_generation(term)};
+}
+inline HistoryRank get_history_rank(const Message& message) {
+  return make_history_rank(message.term(), message.state_generation());
+}
+
 inline constexpr std::size_t kMaxVoterCount = 9;
 
 // Identifies an entry. Of two logs, the one with the greater last position is more advanced.
@@ -55,8 +70,6 @@ struct Options {
   MemberId member_id;
   // Asked for the current configuration during recovery, besides the members in the log.
   std::vector<MemberId> seed_members;
-  // The caller keeps them apart from the disk, so that they can show that the disk is old.
-  std::vector<MembershipRecord> membership_records;
 
   Duration heartbeat_interval = 30ms;
   // The election timeout adapts between these to measured round trips and scheduling stalls.
@@ -78,6 +91,22 @@ struct Options {
   std::size_t max_pending_read_count = 1 << 20;
   // The most entries that a leader keeps from compaction for a follower that is catching up.
   std::uint64_t max_retained_entry_count = 20'000'000;
+};
+
+// What the caller keeps apart from the disk, so that it can show that the disk is old. It can stop
+// a group that has lost its quorum from starting again, but never stops a running one.
+struct ExternalRecords {
+  std::string read_error;  // If not empty, the records are unknown.
+  std::vector<MembershipRecord> memberships;
+  std::uint32_t newest_generation = 0;  // Of any history.
+  // The generations up to this one are in this member's history, or do not replace it.
+  std::uint32_t covered_generation = 0;
+  bool has_committed_work = false;  // A group with this identity has served before.
+
+  // Returns 0 if no other history has replaced this member's.
+  [[nodiscard]] std::uint32_t get_replacing_generation() const {
+    return newest_generation > covered_generation ? newest_generation : 0;
+  }
 };
 
 // What a member's disk holds at start. The default value is an empty disk; pass it for a corrupt

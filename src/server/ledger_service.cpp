@@ -2,10 +2,12 @@
 
 #include <boost/asio/post.hpp>
 
+#include "server/generation_files.h"
 #include "server/membership_files.h"
 #include "server/recovery_record_files.h"
 #include "server/server_status.h"
 #include "storage/rocksdb_disk.h"
+#include "support/common/check.h"
 #include "support/logging/log.h"
 
 namespace fleetbrain {
@@ -29,8 +31,7 @@ LedgerService::LedgerService(EventLoop& loop, const std::shared_ptr<const Cluste
                   handle_peer_message(sender_id, bytes);
                 }),
       timer_(loop, [this](BrainTime) { schedule_timeout(); }),
-      data_directory_(data_directory),
-      secrets_directory_(std::filesystem::absolute(secrets_directory)),
+      records_(secrets_directory, data_directory),
       disk_(make_rocksdb_disk(
           data_directory,
           [this](SyncCompletion completion) { post_sync_completion(std::move(completion)); })),
@@ -66,48 +67,54 @@ void LedgerService::send_peer_message(BrainId receiver_id, proto::PeerMessage me
 
 WallTime LedgerService::get_wall_time() { return std::chrono::system_clock::now(); }
 
-void LedgerService::save_records(SiteId site_id, const auto& function) {
-  std::ignore = function(secrets_directory_);  // The secrets may be mounted read-only.
-  if (const Result<> result = function(data_directory_); !result) {
-    log_event(Severity::kError, site_id, result.error().message);
-  }
-}
-
 template <typename Record>
-std::vector<Record> LedgerService::load_records(SiteId site_id, const auto& function) {
+Result<std::vector<Record>> LedgerService::load_records(const auto& function) {
   std::vector<Record> all_records;
-  for (const std::filesystem::path& directory : {secrets_directory_, data_directory_}) {
-    if (const auto records = function(directory)) {
-      all_records.insert(all_records.end(), records->begin(), records->end());
-    } else {
-      log_event(Severity::kError, site_id, records.error().message);
-    }
-  }
+  const Result<> result =
+      records_.read_records([&](const std::filesystem::path& directory) -> Result<> {
+        const auto records = function(directory);
+        RETURN_IF_ERROR(records);
+        all_records.insert(all_records.end(), records->begin(), records->end());
+        return {};
+      });
+  RETURN_IF_ERROR(result);
   return all_records;
 }
 
 void LedgerService::save_revocations(SiteId site_id,
                                      const std::vector<KeyRevocation>& revocations) {
-  save_records(site_id, [&](const auto& directory) {
+  records_.write_records(get_site_label(*config_, site_id), [=](const auto& directory) {
     return save_key_revocations(directory, site_id, revocations);
   });
 }
 
-std::vector<KeyRevocation> LedgerService::load_revocations(SiteId site_id) {
+Result<std::vector<KeyRevocation>> LedgerService::load_revocations(SiteId site_id) {
   return load_records<KeyRevocation>(
-      site_id, [&](const auto& directory) { return load_key_revocations(directory, site_id); });
+      [&](const auto& directory) { return load_key_revocations(directory, site_id); });
 }
 
 void LedgerService::save_membership(SiteId site_id, MembershipRecord record) {
-  save_records(site_id, [&](const auto& directory) {
-    return save_membership_file(directory, config_->find_site(site_id)->group_id, record);
+  const SiteConfig& site = *config_->find_site(site_id);
+  records_.write_records(site.name, [group_id = site.group_id, record](const auto& directory) {
+    return save_membership_file(directory, group_id, record);
   });
 }
 
-std::vector<MembershipRecord> LedgerService::load_memberships(SiteId site_id) {
-  return load_records<MembershipRecord>(site_id, [&](const auto& directory) {
+void LedgerService::save_generation(SiteId site_id, GenerationRecord record) {
+  records_.write_records(get_site_label(*config_, site_id), [=](const auto& directory) {
+    return save_generation_file(directory, site_id, record);
+  });
+}
+
+Result<HistoryRecords> LedgerService::load_history_records(SiteId site_id) {
+  const auto memberships = load_records<MembershipRecord>([&](const auto& directory) {
     return load_membership_files(directory, config_->find_site(site_id)->group_id);
   });
+  RETURN_IF_ERROR(memberships);
+  const auto generations = load_records<GenerationRecord>(
+      [&](const auto& directory) { return load_generation_files(directory, site_id); });
+  RETURN_IF_ERROR(generations);
+  return HistoryRecords{*memberships, *generations};
 }
 
 void LedgerService::log_event(Severity severity, SiteId site_id, std::string_view message) {
@@ -120,24 +127,16 @@ void LedgerService::log_event(Severity severity, SiteId site_id, std::string_vie
 }
 
 void LedgerService::save_recovery_record(SiteId site_id, const proto::RecoveryRecord& record) {
-  boost::asio::post(record_writer_, [this, site_id, record,
-                                     site = get_site_label(*config_, site_id)] {
-    // The secrets may be mounted read-only.
-    std::ignore = save_recovery_files(secrets_directory_, site_id, record);
-    if (const Result<> result = save_recovery_files(data_directory_, site_id, record); !result) {
-      fleetbrain::log_event(LogLevel::kError, "ledger_failed",
-                            {{"site", site}, {"message", result.error().message}});
-    }
+  records_.post_write(get_site_label(*config_, site_id), [=](const auto& directory) {
+    return save_recovery_files(directory, site_id, record);
   });
 }
 
-proto::RecoveryRecord LedgerService::load_recovery_record(SiteId site_id) {
+Result<proto::RecoveryRecord> LedgerService::load_recovery_record(SiteId site_id) {
   proto::RecoveryRecord record;
-  for (const std::filesystem::path& directory : {secrets_directory_, data_directory_}) {
-    if (const Result<> result = load_recovery_files(directory, site_id, record); !result) {
-      log_event(Severity::kError, site_id, result.error().message);
-    }
-  }
+  const Result<> result = records_.read_records(
+      [&](const auto& directory) { return load_recovery_files(directory, site_id, record); });
+  RETURN_IF_ERROR(result);
   return record;
 }
 

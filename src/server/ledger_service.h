@@ -1,6 +1,5 @@
 #pragma once
 
-#include <boost/asio/thread_pool.hpp>
 #include <filesystem>
 #include <memory>
 #include <string>
@@ -9,6 +8,7 @@
 #include "ledger/replica/ledger_node.h"
 #include "server/peer/peer_receiver.h"
 #include "server/peer/peer_sender.h"
+#include "server/record_directories.h"
 
 namespace fleetbrain {
 
@@ -21,8 +21,6 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
                 Duration peer_timeout, BrainId brain_id, const ClusterSecrets& cluster_secrets,
                 const std::filesystem::path& data_directory,
                 const std::filesystem::path& secrets_directory);
-
-  ~LedgerService() override { record_writer_.join(); }
 
   Result<> start_listening(const Endpoint& endpoint) { return receiver_.start_listening(endpoint); }
   void submit_request(BrainTime now, proto::LedgerRequest request, Duration timeout,
@@ -40,17 +38,20 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
   void deliver_prompt(const proto::LedgerResponse& response) override { handle_prompt_(response); }
   WallTime get_wall_time() override;
   void save_recovery_record(SiteId site_id, const proto::RecoveryRecord& record) override;
-  proto::RecoveryRecord load_recovery_record(SiteId site_id) override;
+  Result<proto::RecoveryRecord> load_recovery_record(SiteId site_id) override;
   void log_event(Severity severity, SiteId site_id, std::string_view message) override;
   void save_revocations(SiteId site_id, const std::vector<KeyRevocation>& revocations) override;
-  std::vector<KeyRevocation> load_revocations(SiteId site_id) override;
+  Result<std::vector<KeyRevocation>> load_revocations(SiteId site_id) override;
   void save_membership(SiteId site_id, MembershipRecord record) override;
-  std::vector<MembershipRecord> load_memberships(SiteId site_id) override;
+  void save_generation(SiteId site_id, GenerationRecord record) override;
+  Result<HistoryRecords> load_history_records(SiteId site_id) override;
+  [[nodiscard]] std::uint64_t get_record_change_count() const override {
+    return records_.get_change_count();
+  }
 
-  // Both call `function` with the secrets directory and with the data directory.
-  void save_records(SiteId site_id, const auto& function);
+  // Concatenates the results of `function` for both directories.
   template <typename Record>
-  std::vector<Record> load_records(SiteId site_id, const auto& function);
+  Result<std::vector<Record>> load_records(const auto& function);
   void handle_peer_message(BrainId sender_id, std::string_view bytes);
   void post_sync_completion(SyncCompletion completion);
   // Call it after each input to the node.
@@ -65,10 +66,7 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
   PromptHandler handle_prompt_ = [](const proto::LedgerResponse&) {};
   bool is_timeout_posted_ = false;
   std::string message_buffer_;
-  std::filesystem::path data_directory_;
-  std::filesystem::path secrets_directory_;
-  // Keeps the syncs of recovery records off the ledger's thread.
-  boost::asio::thread_pool record_writer_{1};
+  RecordDirectories records_;
   std::unique_ptr<Disk> disk_;
   LedgerNode node_;
 };

@@ -109,6 +109,45 @@ TEST_F(HistoryTest, MembersWithDifferentBackupsWaitAndSayWhy) {
               HasSubstr("member 2 holds another backup"));
 }
 
+TEST_F(HistoryTest, MembersWithDifferentBackupsOfOneGenerationWaitAndSayWhy) {
+  start_group({});
+  const MachineState first_backup = get_leader().machine;
+  commit_commands(5);
+  const MachineState second_backup = get_leader().machine;
+  stop_all_members();
+  const std::uint32_t generation = get_next_generation(0, group->get_wall_time());
+  for (SimulatedMember& member : group->members) {
+    const MachineState& backup = member.id.value == 2 ? second_backup : first_backup;
+    DiskImage image(make_restored_state(make_ids({0, 1, 2}), backup.metadata, generation));
+    image.machine.hash = backup.hash;
+    restart_with_disk(member, image);
+  }
+  EXPECT_FALSE(wait_for_leader());
+  EXPECT_THAT(group->get_status(group->members[0]).waiting_reason,
+              HasSubstr("member 2 holds another backup"));
+  restore_member(group->members[2], first_backup, make_ids({0, 1, 2}));
+  EXPECT_TRUE(wait_for_convergence());
+}
+
+TEST_F(HistoryTest, AQuorumThatEndedWithoutARestartObeysALaterGenerationRecord) {
+  start_group({});
+  const auto set_records = [&](const ExternalRecords& records) {
+    for (SimulatedMember& member : group->members) {
+      member.node->set_external_records(records);
+    }
+  };
+  set_records({.newest_generation = 5000});
+  group->run_for(5s);
+  EXPECT_EQ(count_leaders(), 1);
+  group->message_filter = [](const Message&) { return false; };
+  group->run_for(5s);
+  group->message_filter = nullptr;
+  EXPECT_FALSE(wait_for_leader());
+  EXPECT_THAT(group->get_status(group->members[0]).waiting_reason, HasSubstr("generation=5000"));
+  set_records({.newest_generation = 5000, .covered_generation = 5000});
+  EXPECT_TRUE(wait_for_leader());
+}
+
 TEST_F(HistoryTest, ARestoredMinorityRejoinsTheGroup) {
   for (const bool has_leader : {true, false}) {
     SCOPED_TRACE(has_leader);

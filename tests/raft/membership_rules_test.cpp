@@ -100,11 +100,13 @@ TEST_F(MembershipRuleTest, ARecoveryDoesNotNeedSeedsThatAreFormerVoters) {
 }
 
 TEST_F(MembershipRuleTest, ARecordOfALaterMembershipInItsGenerationBlocksAnOldDisk) {
-  start_node({.membership_records = {{0, 2}, {0, 1}}}, make_bootstrap_state({MemberId{0}}));
+  records.memberships = {{0, 2}, {0, 1}};
+  start_node({}, make_bootstrap_state({MemberId{0}}));
   node->declare_lost_members(make_ids({1, 2}));
   advance_time(2s);
   EXPECT_THAT(get_status().waiting_reason, HasSubstr("this brain has recorded 2"));
-  restart_node({.membership_records = {{1, 2}}});
+  records.memberships = {{1, 2}};
+  restart_node({});
   advance_time(2s);
   EXPECT_EQ(node->get_role(), Role::kLeader);
 }

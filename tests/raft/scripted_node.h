@@ -29,6 +29,7 @@ class ScriptedNodeTest : public testing::Test {
 
   void restart_node(const Options& options) {
     node = std::make_unique<Node>(now, options, disk.get_stored_state(), disk, ++random_seed_);
+    node->set_external_records(records);
     process_output();
   }
 
@@ -239,6 +240,7 @@ class ScriptedNodeTest : public testing::Test {
 
   BrainTime now{1s};
   SimulatedDisk disk;
+  ExternalRecords records;  // For the next start.
   std::unique_ptr<Node> node;
   bool is_disk_stalled = false;
   std::function<bool(const Write&)> stalls_write;  // True sets is_disk_stalled.

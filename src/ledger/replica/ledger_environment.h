@@ -6,8 +6,9 @@
 
 #include "config/key_revocations.h"
 #include "fleetbrain/identifiers.h"
+#include "fleetbrain/result.h"
 #include "fleetbrain/time.h"
-#include "ledger/numbering/membership_record.h"
+#include "ledger/numbering/history_records.h"
 #include "proto/peer.pb.h"
 #include "proto/site_state.pb.h"
 
@@ -40,13 +41,22 @@ class LedgerEnvironment {
   // Adds to a record that outlives the site's stores. A new generation repeats its content.
   virtual void save_revocations(SiteId /*site_id*/,
                                 const std::vector<KeyRevocation>& /*revocations*/) {}
-  virtual std::vector<KeyRevocation> load_revocations(SiteId /*site_id*/) { return {}; }
-  // Durably adds to the records that are passed as raft::Options::membership_records.
+  virtual Result<std::vector<KeyRevocation>> load_revocations(SiteId /*site_id*/) {
+    return std::vector<KeyRevocation>{};
+  }
+  // Both durably add to the result of load_history_records.
   virtual void save_membership(SiteId /*site_id*/, MembershipRecord /*record*/) {}
-  virtual std::vector<MembershipRecord> load_memberships(SiteId /*site_id*/) { return {}; }
+  virtual void save_generation(SiteId /*site_id*/, GenerationRecord /*record*/) {}
+  virtual Result<HistoryRecords> load_history_records(SiteId /*site_id*/) {
+    return HistoryRecords{};
+  }
+  // Increases soon after any process adds or removes a GenerationRecord. Performs no I/O.
+  [[nodiscard]] virtual std::uint64_t get_record_change_count() const { return 0; }
   // As save_revocations. The loaded record has the highest of each saved number.
   virtual void save_recovery_record(SiteId /*site_id*/, const proto::RecoveryRecord& /*record*/) {}
-  virtual proto::RecoveryRecord load_recovery_record(SiteId /*site_id*/) { return {}; }
+  virtual Result<proto::RecoveryRecord> load_recovery_record(SiteId /*site_id*/) {
+    return proto::RecoveryRecord{};
+  }
   // Called before any client learns of the commit; see holds_log_entry in ledger/replica/offline.h.
   virtual void observe_commit(const CommitEvent& /*event*/) {}
 };

@@ -10,10 +10,7 @@ namespace {
 constexpr Duration kMaxBatchDelay = 2ms;
 
 raft::Options make_raft_options(const NodeContext& context, const SiteConfig& site) {
-  return {.group_id = site.group_id,
-          .member_id = context.brain_id,
-          .seed_members = site.replicas,
-          .membership_records = context.environment.load_memberships(site.id)};
+  return {.group_id = site.group_id, .member_id = context.brain_id, .seed_members = site.replicas};
 }
 
 raft::StoredState load_raft_state(ReplicaStore& store, const raft::HardState& replacement_state) {

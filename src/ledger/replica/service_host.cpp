@@ -22,7 +22,10 @@ ServiceHost::ServiceHost(NodeContext& context, SiteId site_id, ReplicaStore& sto
       site_id_(site_id),
       store_(require_supported_state(store)),
       raft_(raft),
-      service_(context.config, site_id, context.cluster_secret, context.random(), *this) {}
+      service_(context.config, site_id, context.cluster_secret, context.random(), *this),
+      history_monitor_(context.environment, site_id, raft) {
+  history_monitor_.update_node(service_.get_state().get_generation(), is_generation_due());
+}
 
 std::uint32_t ServiceHost::get_common_ledger_version(BrainTime now) const {
   std::uint32_t version = context_.options.max_ledger_version;
@@ -72,7 +75,9 @@ void ServiceHost::submit_work(BrainTime now) {
   end_lost_term(now);
   if (used_generation_ != 0 && std::exchange(is_serving_, false)) {
     service_.stop_leadership(now);
-    propose_generation();
+    propose_generation(now);
+  } else if (generation_retry_time_ && now >= *generation_retry_time_) {
+    propose_generation(now);
   }
   if (service_.get_next_deadline() <= now) {
     service_.handle_timeout(now);
@@ -101,8 +106,13 @@ void ServiceHost::apply_output(BrainTime now, const raft::Output& output) {
       apply_entry(now, entry);
     }
     store_.write_state_changes();
+  }
+  // A snapshot, a backup or a crash can have left state whose records this brain lacks.
+  if (!std::exchange(has_saved_records_, true) || !output.committed_entries.empty()) {
     save_external_records();
   }
+  history_monitor_.poll_records(now);
+  history_monitor_.update_node(service_.get_state().get_generation(), is_generation_due());
   for (const raft::ReadResult& result : output.read_results) {
     complete_reads(now, result);
   }
@@ -117,18 +127,32 @@ BrainTime ServiceHost::get_next_deadline() const {
 
 void ServiceHost::begin_term(BrainTime now) {
   leading_term_ = raft_.get_term();
-  if (store_.is_reinstated() ||
-      precedes_term_generation(service_.get_state(), raft::get_generation(*leading_term_))) {
-    propose_generation();
+  if (is_generation_due()) {
+    propose_generation(now);
   } else {
     start_service(now);
   }
 }
 
-void ServiceHost::propose_generation() {
+bool ServiceHost::is_generation_due() const {
+  return store_.is_reinstated() ||
+         precedes_term_generation(service_.get_state(), raft::get_generation(raft_.get_term()));
+}
+
+void ServiceHost::propose_generation(BrainTime now) {
+  Result<proto::RecoveryRecord> record = context_.environment.load_recovery_record(site_id_);
+  const auto revocations = context_.environment.load_revocations(site_id_);
+  if (!record || !revocations) {
+    context_.environment.log_event(
+        LedgerEnvironment::Severity::kError, site_id_,
+        "cannot start a generation: " + (record ? revocations.error() : record.error()).message);
+    generation_retry_time_ = now + 1s;  // The leader's heartbeats keep submit_work running.
+    return;
+  }
+  generation_retry_time_.reset();
   const SiteState& state = service_.get_state();
   proto::GenerationStart start;
-  *start.mutable_record() = context_.environment.load_recovery_record(site_id_);
+  *start.mutable_record() = std::move(*record);
   start.set_is_reinstated(store_.is_reinstated());
   start.set_term_generation(raft::get_generation(*leading_term_));
   // The history that a reinstatement replaces can have started at any time until now.
@@ -142,8 +166,7 @@ void ServiceHost::propose_generation() {
       LedgerEnvironment::Severity::kWarning, site_id_,
       fmt::format("starting generation {}; no task is assigned until `fleetbrain ledger resume`",
                   start.generation()));
-  propose_command(make_generation_command(state, std::move(start), get_wall_time(),
-                                          context_.environment.load_revocations(site_id_)),
+  propose_command(make_generation_command(state, std::move(start), get_wall_time(), *revocations),
                   [this](BrainTime time, const std::optional<CommandResult>& result) {
                     if (result) {
                       start_service(time);
@@ -183,6 +206,7 @@ void ServiceHost::end_lost_term(BrainTime now) {
   }
   leading_term_.reset();
   used_generation_ = 0;
+  generation_retry_time_.reset();
   if (std::exchange(is_serving_, false)) {
     service_.stop_leadership(now);
   }

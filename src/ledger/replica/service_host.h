@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "ledger/replica/history_monitor.h"
 #include "ledger/replica/node_context.h"
 #include "ledger/replica/replica_store.h"
 #include "ledger/site_service.h"
@@ -49,7 +50,8 @@ class ServiceHost : public SiteHost {
   };
 
   void begin_term(BrainTime now);
-  void propose_generation();
+  [[nodiscard]] bool is_generation_due() const;
+  void propose_generation(BrainTime now);
   void start_service(BrainTime now);
   void warn_of_limited_permits();
   void end_lost_term(BrainTime now);
@@ -65,6 +67,8 @@ class ServiceHost : public SiteHost {
   bool is_serving_ = false;
   bool has_new_work_ = false;
   std::uint32_t used_generation_ = 0;  // If not 0, the service has requested a higher one.
+  std::optional<BrainTime> generation_retry_time_;  // Set while the records are unreadable.
+  bool has_saved_records_ = false;
   std::uint64_t saved_revocation_change_count_ = 0;
   // Raft refuses commands during a leadership transfer, which can fail. They wait here in order.
   std::deque<Proposal> unsent_proposals_;
@@ -72,6 +76,7 @@ class ServiceHost : public SiteHost {
   std::vector<ReadCallback> unsent_reads_;
   std::deque<ReadGroup> sent_reads_;
   SiteService service_;
+  HistoryMonitor history_monitor_;
 };
 
 }  // namespace fleetbrain

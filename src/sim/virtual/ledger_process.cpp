@@ -100,7 +100,7 @@ void LedgerProcess::save_recovery_record(SiteId site_id, const proto::RecoveryRe
   merge_recovery_record(record, shard_.get_recovery_record(machine_, site_id));
 }
 
-proto::RecoveryRecord LedgerProcess::load_recovery_record(SiteId site_id) {
+Result<proto::RecoveryRecord> LedgerProcess::load_recovery_record(SiteId site_id) {
   return shard_.get_recovery_record(machine_, site_id);
 }
 
@@ -118,17 +118,21 @@ void LedgerProcess::save_revocations(SiteId site_id,
   shard_.get_revocations(machine_, site_id).insert(revocations.begin(), revocations.end());
 }
 
-std::vector<KeyRevocation> LedgerProcess::load_revocations(SiteId site_id) {
+Result<std::vector<KeyRevocation>> LedgerProcess::load_revocations(SiteId site_id) {
   const std::set<KeyRevocation>& revocations = shard_.get_revocations(machine_, site_id);
-  return {revocations.begin(), revocations.end()};
+  return std::vector(revocations.begin(), revocations.end());
 }
 
 void LedgerProcess::save_membership(SiteId site_id, MembershipRecord record) {
-  shard_.get_memberships(machine_, site_id).push_back(record);
+  shard_.get_history_records(machine_, site_id).memberships.push_back(record);
 }
 
-std::vector<MembershipRecord> LedgerProcess::load_memberships(SiteId site_id) {
-  return shard_.get_memberships(machine_, site_id);
+void LedgerProcess::save_generation(SiteId site_id, GenerationRecord record) {
+  shard_.get_history_records(machine_, site_id).generations.push_back(record);
+}
+
+Result<HistoryRecords> LedgerProcess::load_history_records(SiteId site_id) {
+  return shard_.get_history_records(machine_, site_id);
 }
 
 void LedgerProcess::observe_commit(const CommitEvent& event) {

@@ -36,12 +36,13 @@ class LedgerProcess final : private LedgerEnvironment {
   void post_response(std::uint64_t request_id, proto::LedgerResponse response);
   WallTime get_wall_time() override;
   void save_recovery_record(SiteId site_id, const proto::RecoveryRecord& record) override;
-  proto::RecoveryRecord load_recovery_record(SiteId site_id) override;
+  Result<proto::RecoveryRecord> load_recovery_record(SiteId site_id) override;
   void log_event(Severity severity, SiteId site_id, std::string_view message) override;
   void save_revocations(SiteId site_id, const std::vector<KeyRevocation>& revocations) override;
-  std::vector<KeyRevocation> load_revocations(SiteId site_id) override;
+  Result<std::vector<KeyRevocation>> load_revocations(SiteId site_id) override;
   void save_membership(SiteId site_id, MembershipRecord record) override;
-  std::vector<MembershipRecord> load_memberships(SiteId site_id) override;
+  void save_generation(SiteId site_id, GenerationRecord record) override;
+  Result<HistoryRecords> load_history_records(SiteId site_id) override;
   void observe_commit(const CommitEvent& event) override;
   void handle_timeout(Duration timeout_time);
 

@@ -68,8 +68,8 @@ class LedgerShard {
   std::set<KeyRevocation>& get_revocations(std::uint32_t machine, SiteId site_id) {
     return machines_[machine].revocations[site_id];
   }
-  std::vector<MembershipRecord>& get_memberships(std::uint32_t machine, SiteId site_id) {
-    return machines_[machine].memberships[site_id];
+  HistoryRecords& get_history_records(std::uint32_t machine, SiteId site_id) {
+    return machines_[machine].history_records[site_id];
   }
   proto::RecoveryRecord& get_recovery_record(std::uint32_t machine, SiteId site_id) {
     return machines_[machine].recovery_records[site_id];
@@ -95,7 +95,7 @@ class LedgerShard {
     std::vector<LedgerEvent> deferred_events;
     std::map<SiteId, proto::RecoveryRecord> recovery_records;
     std::map<SiteId, std::set<KeyRevocation>> revocations;
-    std::map<SiteId, std::vector<MembershipRecord>> memberships;
+    std::map<SiteId, HistoryRecords> history_records;
   };
 
   struct alignas(64) Lane {

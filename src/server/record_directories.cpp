@@ -1,0 +1,99 @@
+#include "server/record_directories.h"
+
+#include <sys/stat.h>
+
+#include <boost/asio/post.hpp>
+
+#include "config/marker_files.h"
+#include "fleetbrain/time.h"
+#include "server/generation_files.h"
+#include "support/common/check.h"
+#include "support/logging/log.h"
+
+namespace fleetbrain {
+namespace {
+
+constexpr Duration kRecordPollInterval = 250ms;
+
+}  // namespace
+
+RecordDirectories::RecordDirectories(const std::filesystem::path& secrets_directory,
+                                     std::filesystem::path data_directory)
+    : secrets_directory_(std::filesystem::absolute(secrets_directory)),
+      data_directory_(std::move(data_directory)) {
+  boost::asio::post(thread_, [this] { run_periodic_work(); });
+}
+
+RecordDirectories::~RecordDirectories() {
+  boost::asio::post(thread_, [this] {
+    is_stopping_ = true;
+    timer_.cancel();
+  });
+  thread_.join();
+}
+
+Result<> RecordDirectories::read_records(const Operation& read) const {
+  RETURN_IF_ERROR(read(secrets_directory_));
+  return read(data_directory_);
+}
+
+void RecordDirectories::write_records(const std::string& site_label, const Operation& write) {
+  if (const Result<> result = try_write(write); !result) {
+    log_event(LogLevel::kError, "ledger_failed",
+              {{"site", site_label}, {"message", result.error().message}});
+    boost::asio::post(thread_, [this, write] { failed_writes_.push_back(write); });
+  }
+}
+
+void RecordDirectories::post_write(std::string site_label, Operation write) {
+  boost::asio::post(thread_, [this, site_label = std::move(site_label), write = std::move(write)] {
+    write_records(site_label, write);
+  });
+}
+
+Result<> RecordDirectories::try_write(const Operation& write) const {
+  std::ignore = write(secrets_directory_);  // The secrets may be mounted read-only.
+  return write(data_directory_);
+}
+
+void RecordDirectories::run_periodic_work() {
+  while (!failed_writes_.empty() && try_write(failed_writes_.back())) {
+    failed_writes_.pop_back();
+  }
+  if (is_stopping_) {
+    return;
+  }
+  detect_changes();
+  timer_.expires_after(kRecordPollInterval);
+  timer_.async_wait([this](const boost::system::error_code&) { run_periodic_work(); });
+}
+
+void RecordDirectories::detect_changes() {
+  std::vector<std::int64_t> change_times;
+  for (const std::filesystem::path& directory : {secrets_directory_, data_directory_}) {
+    struct stat status {};
+    std::ignore = stat((directory / kMarkerDirectoryName).c_str(), &status);
+    change_times.insert(change_times.end(), {status.st_ctim.tv_sec, status.st_ctim.tv_nsec});
+  }
+  // Timestamps are coarse, so a second listing follows each change.
+  const bool has_changed = std::exchange(change_times_, change_times) != change_times;
+  if (!std::exchange(is_listing_due_, has_changed) && !has_changed) {
+    return;
+  }
+  std::set<std::string> paths;
+  const Result<> result = read_records([&](const std::filesystem::path& directory) -> Result<> {
+    const auto names = list_marker_files(directory);
+    RETURN_IF_ERROR(names);
+    for (const std::string& name : *names) {
+      if (name.ends_with(kGenerationFileSuffix)) {
+        paths.insert(directory / name);
+      }
+    }
+    return {};
+  });
+  if (std::exchange(generation_paths_, paths) != paths || !result) {
+    ++change_count_;
+  }
+}
+
+}  // namespace fleetbrain
