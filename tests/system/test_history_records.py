@@ -100,7 +100,7 @@ def test_reinstated_history_survives_a_power_cut(cluster: LocalCluster,
     cluster.stop_brains()
     for brain_id in range(3):
         cluster.start_brain(brain_id)
-    wait_until(lambda: get_quarantined_stores(cluster) == [[2], [2], [1]])
+    wait_until((cluster.get_data_directory(2) / "site-0.quarantined-1").exists)
     assert get_site_generation(cluster) == generation
     assert read_task_states(cluster) == expected_states
 

@@ -239,11 +239,13 @@ class LedgerNode::Implementation {
     if (supervisor != nullptr) {
       supervisor->access_replica(now, [&](Replica& replica) {
         // Without replies it gets no entry or snapshot, on which a version 1 build would abort.
-        if (const Result<> support = context_.peer_versions.check_support(
-                now, sender_id, replica.get_ledger_version())) {
-          replica.handle_item(now, sender_id, item);
-        } else {
+        const Result<> support =
+            context_.peer_versions.check_support(now, sender_id, replica.get_ledger_version());
+        if (!support) {
           report_version_mismatch(now, sender_id, site.id, support.error().message);
+        }
+        if (support || replica.is_from_other_history(item.raft_message())) {
+          replica.handle_item(now, sender_id, item);
         }
       });
     }

@@ -117,6 +117,11 @@ BrainTime Replica::get_batch_deadline() const {
   return sync_ ? sync_->start_time + kMaxBatchDelay : BrainTime::min();
 }
 
+bool Replica::is_from_other_history(const raft::Message& message) const {
+  return message.term() != 0 && has_data() && !message.has_restored_position() &&
+         raft::get_generation(message.term()) != raft::get_generation(raft_.get_term());
+}
+
 raft::Node& Replica::modify_raft() {
   has_output_ = true;
   return raft_;

@@ -41,6 +41,9 @@ class Replica {
   // What every member must support. A restore raises it before a leader raises the state's version,
   // so that no older build can lead the new generation.
   [[nodiscard]] std::uint32_t get_ledger_version() const { return store_.get_format_version(); }
+  // True if `message` is of a generation that this replica cannot join. Such a message only decides
+  // which of the two histories stays, so its sender's ledger version does not matter.
+  [[nodiscard]] bool is_from_other_history(const raft::Message& message) const;
   [[nodiscard]] ReplicaStatus get_status(BrainTime now) const;
 
  private:

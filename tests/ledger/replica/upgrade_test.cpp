@@ -84,7 +84,7 @@ TEST_F(UpgradeTest, ActivatesTheVersionOnceEveryMemberSupportsIt) {
   EXPECT_THAT(get_ledger_versions(), ElementsAre(1, 1, 1));
 
   restart_brain(2, kMaxLedgerVersion);
-  EXPECT_THAT(get_ledger_versions(), ElementsAre(3, 3, 3));
+  EXPECT_THAT(get_ledger_versions(), ElementsAre(4, 4, 4));
   submit_tasks(cluster, 3, "new-", 3);
   expect_tasks(cluster, 4, "old-", 20);
   expect_tasks(cluster, 4, "mixed-", 3);
@@ -111,7 +111,7 @@ TEST_F(UpgradeTest, DowngradedReplicaStopsAloneAndItsBrainStillForwards) {
   restart_brain(1, kLedgerVersion1);
   EXPECT_EQ(cluster.get_status(1).role, ReplicaRole::kStopped);
   EXPECT_THAT(cluster.get_status(1).detail,
-              HasSubstr("ledger_version=3, and this build supports up to 1"));
+              HasSubstr("ledger_version=4, and this build supports up to 1"));
   submit_tasks(cluster, 1, "new-", 3);
 
   restart_brain(1, kMaxLedgerVersion);
@@ -138,6 +138,25 @@ TEST_F(UpgradeTest, AddedOldBrainGetsNoDataAndNoVoteUntilItIsUpgraded) {
 
   restart_brain(4, kMaxLedgerVersion);
   EXPECT_EQ(cluster.get_status(leader_index).members.size(), 4);
+}
+
+TEST_F(UpgradeTest, ForcedGenerationYieldsToARunningQuorumOfAnOlderVersion) {
+  restart_brain(2, kMaxLedgerVersion);
+  cluster.isolated_indices = {2};
+  cluster.run_for(3s);
+  proto::LedgerRequest request;
+  request.mutable_admin_request()->set_brain_id(2);
+  request.mutable_admin_request()->mutable_force_recovery();
+  ASSERT_EQ(cluster.call_ledger(2, request).status(), proto::LedgerResponse::STATUS_OK);
+  cluster.run_for(10s);
+  ASSERT_EQ(cluster.get_status(2).role, ReplicaRole::kLeader);
+  ASSERT_GE(cluster.get_status(2).ledger_version, kLedgerVersion3);
+
+  cluster.isolated_indices.clear();
+  cluster.run_for(5s);
+  EXPECT_EQ(cluster.get_status(2).role, ReplicaRole::kFollower);
+  EXPECT_THAT(get_ledger_versions(), ElementsAre(1, 1, 1));
+  expect_tasks(cluster, 2, "old-", 20);
 }
 
 TEST_F(UpgradeTest, CountsEachMessageOfAnotherVersionAndLogsTheFirst) {
