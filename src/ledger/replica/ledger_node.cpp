@@ -5,6 +5,7 @@
 #include "ledger/replica/admin_requests.h"
 #include "ledger/replica/replica_supervisor.h"
 #include "ledger/replica/router.h"
+#include "ledger/replica/write_copies.h"
 #include "ledger/state/responses.h"
 
 namespace fleetbrain {
@@ -279,9 +280,21 @@ class LedgerNode::Implementation {
 
   void handle_forwarded_request(BrainTime now, BrainId sender_id, SiteId site_id,
                                 const proto::ForwardedRequest& forwarded) {
+    const std::uint64_t request_id = forwarded.request_id();
+    if (is_client_write(forwarded.request()) &&
+        !received_writes_.add_write({sender_id, request_id})) {
+      return;
+    }
     admit_request(now, sender_id, forwarded.request(),
-                  [this, sender_id, site_id, request_id = forwarded.request_id()](
+                  [this, sender_id, site_id, request_id,
+                   is_repeatable = is_repeatable_write(forwarded.request())](
                       BrainTime /*now*/, proto::LedgerResponse response) {
+                    const bool is_definite_refusal =
+                        has_refusal(response) &&
+                        response.status() != proto::LedgerResponse::STATUS_UNAVAILABLE;
+                    if (response.is_unexecuted() || (is_repeatable && !is_definite_refusal)) {
+                      received_writes_.remove_write({sender_id, request_id});
+                    }
                     proto::ForwardedResponse& reply =
                         *context_.outbox.add_item(sender_id, site_id).mutable_forwarded_response();
                     reply.set_request_id(request_id);
@@ -327,7 +340,9 @@ class LedgerNode::Implementation {
       if (client_id != context_.brain_id) {
         reply_to_leader_query(now, client_id, site_id);
       }
-      callback(now, make_not_leader_response());
+      proto::LedgerResponse response = make_not_leader_response();
+      response.set_is_unexecuted(true);
+      callback(now, std::move(response));
     } else if (!names_this_brain && request.admin_request().has_read_snapshot()) {
       supervisor->access_replica(now, [&](Replica& replica) {
         read_current_snapshot(replica, request, std::move(callback));
@@ -355,6 +370,7 @@ class LedgerNode::Implementation {
   Router router_;
   // For the requests of all brains to this brain's replicas.
   AdmissionQueue admission_{/*max_write_pause=*/20ms};
+  ReceivedWrites received_writes_;
   SupervisorMap supervisors_;
   BrainTime min_recovery_start_time_ = BrainTime::min();
   BrainTime now_;  // Of the last input.

@@ -6,6 +6,7 @@
 
 #include "ledger/placement/site_subset.h"
 #include "ledger/replica/sliced_submission.h"
+#include "ledger/replica/write_copies.h"
 #include "ledger/state/responses.h"
 
 namespace fleetbrain {
@@ -42,14 +43,6 @@ bool is_waiting_for_grant(const proto::LedgerRequest& request) {
   const proto::SyncRequest& sync = request.robot_call().sync_request();
   return request.robot_call().has_boot_request() || sync.owner_unusable() ||
          sync.standby_unusable() || (sync.active_epoch() != 0 && sync.standby_epoch() == 0);
-}
-
-bool is_client_write(const proto::LedgerRequest& request) {
-  return request.has_submit_tasks() || request.has_cancel_task() || request.has_resolve_task() ||
-         request.has_set_robot_access() || request.has_resume_site() ||
-         request.has_submit_extended_tasks() || request.has_retry_task() ||
-         request.has_set_task_priority() || request.has_cancel_group() ||
-         request.has_record_action() || request.has_purge_tasks();
 }
 
 Duration compute_backoff(Duration interval, int attempt_count) {
@@ -100,6 +93,10 @@ void Router::Route::set_brain_count(std::size_t brain_count) {
                         kMaxQueryTokenCount);
   early_retry_tokens.set_rate(scale_duration(kEarlyRetryTokenInterval, factor),
                               static_cast<int>(std::ceil(kMaxEarlyRetryTokenCount / factor)));
+}
+
+bool Router::PendingRequest::can_send_copy() const {
+  return copy_count == 0 || !is_client_write(*request) || is_repeatable_write(*request);
 }
 
 Router::Router(NodeContext& context, LocalHandler local_handler)
@@ -173,10 +170,16 @@ void Router::handle_response(BrainTime now, BrainId sender_id, std::uint64_t req
     if (sender_id != context_.brain_id) {
       route.forget_leader(now, sender_id);
     }
-    if (pending.receiver_id == sender_id) {
-      pending.receiver_id.reset();
+    if (pending.receiver_id != sender_id) {
+      return;
+    }
+    pending.receiver_id.reset();
+    pending.copy_count -= response.is_unexecuted() ? 1 : 0;
+    if (pending.can_send_copy()) {
       schedule_request(request_id, pending,
                        now + compute_backoff(kRefusalRetryInterval, pending.attempt_count - 1));
+    } else {
+      complete_request(now, request_id, std::move(response));
     }
     return;
   }
@@ -184,11 +187,15 @@ void Router::handle_response(BrainTime now, BrainId sender_id, std::uint64_t req
     route.confirm_leader(now);
   }
   // The leader keeps few calls of one robot waiting. It may still answer another copy of this one.
-  // To a client the status means that nothing has changed, but another copy may have been applied.
-  if (response.status() == Response::STATUS_OVERLOADED &&
-      (pending.early_retry_count > 1 ||
-       (pending.send_count > 1 && is_client_write(*pending.request)))) {
+  if (response.status() == Response::STATUS_OVERLOADED && pending.early_retry_count > 1) {
     return;
+  }
+  // To a client a refusal means that nothing has changed, but another copy may take effect.
+  if (pending.copy_count > 1 && is_client_write(*pending.request) && has_refusal(response) &&
+      (pending.has_changed_leader ||
+       context_.peer_versions.find_version(now, sender_id) < kLedgerVersion4)) {
+    response = make_error_response(Response::STATUS_UNAVAILABLE,
+                                   "an earlier copy of the request has an unknown outcome");
   }
   complete_request(now, request_id, std::move(response));
 }
@@ -296,7 +303,10 @@ void Router::send_request(BrainTime now, std::uint64_t request_id, PendingReques
     schedule_request(request_id, pending, pending.expiry_time);
     return;
   }
-  ++pending.send_count;
+  const std::pair leadership{*pending.receiver_id, routes_.at(site_id).term};
+  pending.has_changed_leader |=
+      std::exchange(pending.leadership, leadership) != leadership && pending.copy_count > 0;
+  ++pending.copy_count;
   if (pending.receiver_id == context_.brain_id) {
     ++pending.attempt_count;
     schedule_request(request_id, pending, pending.expiry_time);
@@ -305,7 +315,9 @@ void Router::send_request(BrainTime now, std::uint64_t request_id, PendingReques
     });
     return;
   }
-  schedule_request(request_id, pending, now + choose_retry_interval(now, pending));
+  schedule_request(
+      request_id, pending,
+      pending.can_send_copy() ? now + choose_retry_interval(now, pending) : pending.expiry_time);
   proto::ForwardedRequest& forwarded =
       *context_.outbox.add_item(*pending.receiver_id, site_id).mutable_forwarded_request();
   forwarded.set_request_id(request_id);
@@ -355,9 +367,16 @@ void Router::expire_request(BrainTime now, std::uint64_t request_id,
 void Router::resend_requests(BrainTime now, SiteId site_id) {
   // `timers_` orders the requests by id, so the order of this loop has no effect.
   for (auto& [request_id, pending] : requests_) {
-    if (pending.request->site_id() == site_id.value && !get_fixed_receiver(*pending.request)) {
+    if (pending.request->site_id() != site_id.value || get_fixed_receiver(*pending.request)) {
+      continue;
+    }
+    if (pending.can_send_copy()) {
       pending.attempt_count = pending.early_retry_count = 0;
       schedule_request(request_id, pending, now);
+    } else if (pending.leadership.second != routes_.at(site_id).term) {
+      // The former leader's answer can still be in flight.
+      pending.expiry_time = std::min(pending.expiry_time, now + kLossRetryInterval);
+      schedule_request(request_id, pending, pending.expiry_time);
     }
   }
 }

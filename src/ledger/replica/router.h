@@ -73,7 +73,11 @@ class Router {
     std::optional<BrainId> receiver_id;
     int attempt_count = 0;  // Without those that scheduled an early retry.
     int early_retry_count = 0;
-    int send_count = 0;  // To all receivers.
+    int copy_count = 0;  // Those sent to any receiver, and not reported as unexecuted.
+    std::pair<BrainId, std::uint64_t> leadership;  // The last copy's receiver and term.
+    bool has_changed_leader = false;               // Between two copies that can take effect.
+
+    [[nodiscard]] bool can_send_copy() const;
   };
 
   void start_request(BrainTime now, proto::LedgerRequest request, Duration timeout,

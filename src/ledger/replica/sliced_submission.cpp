@@ -59,6 +59,9 @@ class SlicedSubmission : public std::enable_shared_from_this<SlicedSubmission> {
         result.set_error_message(response.error_message());
       }
     } else {
+      if (!reply.results().empty()) {  // The earlier slices are saved.
+        response.set_status(proto::LedgerResponse::STATUS_UNAVAILABLE);
+      }
       return callback_(now, std::move(response));
     }
     callback_(now, std::move(merged_response_));

@@ -1,0 +1,165 @@
+// A write takes effect at most once, and never after a definite answer.
+
+#include <gtest/gtest.h>
+
+#include "ledger/replica/sliced_submission.h"
+#include "ledger/replica/test_cluster.h"
+#include "ledger/state/responses.h"
+
+namespace fleetbrain {
+namespace {
+
+using Response = proto::LedgerResponse;
+
+constexpr std::uint32_t kForwarder = 4;
+
+proto::LedgerRequest make_cancellation(const std::string& task_id) {
+  proto::LedgerRequest request;
+  request.set_site_id(TestCluster::kSiteId.value);
+  request.mutable_cancel_task()->set_id(task_id);
+  return request;
+}
+
+class WriteCopyTest : public testing::Test {
+ protected:
+  void start_site(std::uint32_t replica_version = kMaxLedgerVersion) {
+    cluster.get_config()->tasks.max_queued_tasks = 2;
+    cluster.bootstrap_disks();
+    for (std::uint32_t index = 0; index <= kForwarder; ++index) {
+      cluster.start_brain(index, index == kForwarder ? kMaxLedgerVersion : replica_version);
+    }
+    submit_tasks(cluster, kForwarder, "a", 1);
+    cluster.run_for(1s);
+    leader = *cluster.find_leader();
+    cluster.observe_message = [this](BrainId /*receiver_id*/, const proto::PeerMessage& message) {
+      if (std::ranges::any_of(message.items(), &proto::PeerItem::has_forwarded_request)) {
+        copies.push_back(message);
+      }
+    };
+  }
+
+  Response call_with_first_copy_held_back(const proto::LedgerRequest& request) {
+    std::optional<Response> result;
+    copies.clear();
+    cluster.isolated_indices = {kForwarder};
+    cluster.submit_request(kForwarder, request, 3s,
+                           [&](Response response) { result = std::move(response); });
+    cluster.run_for(10ms);
+    cluster.isolated_indices.clear();
+    EXPECT_TRUE(cluster.run_until([&] { return result.has_value(); }));
+    return result.value_or(Response());
+  }
+
+  void deliver_first_copy() {
+    cluster.get_node(leader).handle_peer_message(cluster.get_time(), BrainId{kForwarder},
+                                                 copies.at(0));
+    cluster.run_for(1s);
+  }
+
+  TestCluster cluster{{}};
+  std::uint32_t leader = 0;
+  std::vector<proto::PeerMessage> copies;
+};
+
+TEST_F(WriteCopyTest, LeaderIgnoresACopyOfARefusedCancellation) {
+  start_site();
+  EXPECT_EQ(cluster.call_ledger(kForwarder, make_cancellation("b0")).status(),
+            Response::STATUS_NOT_FOUND);
+  submit_tasks(cluster, leader, "b", 1);
+  deliver_first_copy();
+  EXPECT_EQ(cluster.call_ledger(leader, make_get_request("b0")).task().state(),
+            proto::TASK_STATE_QUEUED);
+}
+
+TEST_F(WriteCopyTest, LeaderIgnoresACopyOfARefusedSubmission) {
+  start_site();
+  submit_tasks(cluster, leader, "b", 1);
+  EXPECT_EQ(
+      cluster.call_ledger(kForwarder, make_submit_request("c")).submit_reply().results(0).kind(),
+      proto::SubmitResult::KIND_QUEUE_FULL);
+  EXPECT_TRUE(is_ok(cluster.call_ledger(leader, make_cancellation("b0"))));
+  deliver_first_copy();
+  EXPECT_EQ(cluster.call_ledger(leader, make_get_request("c")).status(),
+            Response::STATUS_NOT_FOUND);
+}
+
+TEST_F(WriteCopyTest, OnlyASubmissionIsSentTwice) {
+  start_site();
+  std::vector<proto::LedgerRequest> requests(11, make_cancellation("a0"));
+  requests[1].mutable_cancel_group();
+  requests[2].mutable_set_task_priority();
+  requests[3].mutable_retry_task();
+  requests[4].mutable_resolve_task();
+  requests[5].mutable_set_robot_access();
+  requests[6].mutable_resume_site();
+  requests[7].mutable_purge_tasks();
+  requests[8].mutable_release_robot();
+  requests[9].mutable_admin_request()->mutable_change_members();
+  requests[10].mutable_admin_request()->mutable_force_recovery();
+  for (const proto::LedgerRequest& request : requests) {
+    EXPECT_EQ(call_with_first_copy_held_back(request).status(), Response::STATUS_UNAVAILABLE)
+        << "body_case=" << request.body_case();
+  }
+  EXPECT_TRUE(is_ok(call_with_first_copy_held_back(make_submit_request("b"))));
+  EXPECT_TRUE(is_ok(cluster.call_ledger(kForwarder, make_cancellation("a0"))));
+}
+
+TEST_F(WriteCopyTest, RefusalOfASecondCopyIsDefiniteIfTheLeaderIgnoresTheFirst) {
+  start_site();
+  submit_tasks(cluster, leader, "b", 1);
+  const Response response = call_with_first_copy_held_back(make_submit_request("c"));
+  ASSERT_TRUE(is_ok(response));
+  EXPECT_EQ(response.submit_reply().results(0).kind(), proto::SubmitResult::KIND_QUEUE_FULL);
+}
+
+TEST_F(WriteCopyTest, RefusalOfASecondCopyByAnOlderLeaderIsUnknown) {
+  start_site(kLedgerVersion3);
+  submit_tasks(cluster, leader, "b", 1);
+  EXPECT_EQ(call_with_first_copy_held_back(make_submit_request("c")).status(),
+            Response::STATUS_UNAVAILABLE);
+}
+
+TEST_F(WriteCopyTest, RefusalAfterALeaderChangeIsUnknown) {
+  start_site();
+  submit_tasks(cluster, leader, "b", 1);
+  cluster.kill_brain(leader);
+  std::vector<Response::Status> statuses;
+  for (const proto::LedgerRequest& request : {make_submit_request("c"), make_cancellation("d")}) {
+    cluster.submit_request(kForwarder, request, 60s, [&](const Response& response) {
+      statuses.push_back(response.status());
+    });
+  }
+  cluster.run_for(2s);
+  EXPECT_EQ(statuses, std::vector(2, Response::STATUS_UNAVAILABLE));
+}
+
+TEST_F(WriteCopyTest, WriteThatAFormerLeaderDidNotExecuteGoesToTheNewOne) {
+  start_site();
+  cluster.isolated_indices = {kForwarder};
+  cluster.get_node(leader).begin_graceful_stop(cluster.get_time());
+  cluster.run_for(1s);
+  cluster.isolated_indices.clear();
+  EXPECT_TRUE(is_ok(cluster.call_ledger(kForwarder, make_cancellation("a0"))));
+  EXPECT_EQ(copies.size(), 2);
+}
+
+TEST(SlicedWriteTest, RefusalAfterASavedSliceIsUnknown) {
+  proto::LedgerRequest request;
+  for (int index = 0; index < 2000; ++index) {
+    request.mutable_submit_tasks()->add_tasks()->set_id(std::to_string(index));
+  }
+  Response result;
+  int slice_count = 0;
+  send_in_slices(
+      {}, request, [&](BrainTime /*now*/, Response response) { result = std::move(response); },
+      [&](BrainTime now, const proto::LedgerRequest& /*slice*/, const LedgerCallback& callback) {
+        Response saved;
+        saved.mutable_submit_reply()->add_results();
+        callback(now,
+                 slice_count++ == 0 ? saved : make_error_response(Response::STATUS_INVALID, "old"));
+      });
+  EXPECT_EQ(result.status(), Response::STATUS_UNAVAILABLE);
+}
+
+}  // namespace
+}  // namespace fleetbrain
