@@ -87,8 +87,6 @@ class ToyArm:
             self.runtime.settle_attempt(PickOutcome.UNKNOWN)
         elif is_closed and not was_closed:
             self.is_holding = item_distance < TOOL_TOLERANCE
-            if not self.is_holding:
-                self.runtime.report_outcome(PickOutcome.FAILED)
         elif state == PickState.PERMIT_SPENT:
             self.runtime.report_outcome(PickOutcome.FAILED)
         elif state == PickState.ASSIGNED and item_distance < PERMIT_DISTANCE and not is_closed:

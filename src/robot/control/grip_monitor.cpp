@@ -67,7 +67,10 @@ TICK_CODE bool GripMonitor::update_widths(double measured_width, double commande
   Grasp& grasp = *grasp_;
   grasp.is_reopened &= commanded_width >= grasp.min_command;
   update_min_command(grasp);
-  grasp.min_measurement = std::min(grasp.min_measurement, measured_width);
+  // A measurement that predates an opening can be narrower than the item.
+  grasp.min_measurement = detector_.is_opening() && !grasp.contact_width
+                              ? measured_width
+                              : std::min(grasp.min_measurement, measured_width);
   if (detector_.has_contact() && !grasp.contact_width) {
     grasp.contact_width = measured_width;
   }
@@ -163,7 +166,7 @@ TICK_CODE double GripMonitor::get_holding_limit() const noexcept {
     return kUnlimitedWidth;
   }
   const bool is_item_proven =
-      has_sensor() && detector_.has_contact() && !detector_.is_opening() &&
+      may_tighten_ && has_sensor() && detector_.has_contact() && !detector_.is_opening() &&
       (detector_.get_sensor_type() == GripSensorType::kHoldingSignal ||
        measured_width_ > commanded_width_ + detector_.get_resolution() + min_travel_);
   return is_item_proven ? -kUnlimitedWidth : grasp_->min_command;
@@ -180,6 +183,7 @@ void GripMonitor::start_permit() noexcept {
 void GripMonitor::allow_grasp() noexcept {
   mode_ = ClosingMode::kGrasp;
   remaining_grasp_time_ = kFingerResponseTime;
+  may_tighten_ = true;
   clearance_width_.reset();
 }
 
@@ -207,12 +211,17 @@ void GripMonitor::confirm_placement() noexcept {
 
 TICK_INLINE std::optional<Grip> GripMonitor::get_grip() const noexcept {
   if (grasp_ && !grasp_->is_reopened) {
-    return Grip{grasp_->min_measurement, grasp_->min_command};
+    // An item that shifts or expands spreads the fingers a little. More can be a forced opening.
+    const bool is_at_item =
+        detector_.has_contact() && measured_width_ < grasp_->min_measurement + max_deviation_;
+    return Grip{is_at_item ? measured_width_ : grasp_->min_measurement, grasp_->min_command};
   }
   // A release is presumed early, so fingers that press or have not opened keep their command.
   if (mode_ == ClosingMode::kGrasp && commanded_width_ < permit_open_command_ - min_travel_ &&
-      (detector_.is_pressing() || commanded_width_ <= permit_min_command_ + min_travel_)) {
-    return Grip{measured_width_, commanded_width_};
+      ((detector_.is_pressing() && remaining_grasp_time_ > 0ns) ||
+       commanded_width_ <= permit_min_command_ + min_travel_)) {
+    const bool is_unpermitted_contact = is_grasp_starting() && remaining_grasp_time_ <= 0ns;
+    return Grip{is_unpermitted_contact ? commanded_width_ : measured_width_, commanded_width_};
   }
   return std::nullopt;
 }
@@ -223,7 +232,8 @@ TICK_CODE bool GripMonitor::update_record() noexcept {
   if (grip && recorded_grip_) {
     has_changed = std::abs(grip->commanded_width - recorded_grip_->commanded_width) >
                       kCommandTolerance * min_travel_ ||
-                  std::abs(grip->item_width - recorded_grip_->item_width) >
+                  grip->item_width - recorded_grip_->item_width > detector_.get_resolution() ||
+                  recorded_grip_->item_width - grip->item_width >
                       min_travel_ + 2 * detector_.get_resolution();
   }
   if (has_changed) {
@@ -264,19 +274,23 @@ bool GripMonitor::restore_grasp(const GripSnapshot::Gripper& record, bool is_att
   has_width_changed_ =
       !is_placeholder(measured_width) && measured_width < record.open_width - min_travel_;
   if (record.grip ? was_forced_open(*record.grip, measured_width) : !has_width_changed_) {
-    return false;
+    return detector_.get_holding_signal() == true;
   }
   const Grip grip = record.grip.value_or(Grip{measured_width, measured_width});
+  const bool is_wider = measured_width > grip.item_width + 2 * detector_.get_resolution();
   // Only a false signal proves that wider fingers are empty. Without kInterrupted, however, nothing
   // would tell the integrator that the restart has closed them.
   if (can_width_show_release() && (!is_attempt_open || detector_.get_holding_signal() == false) &&
-      measured_width > grip.item_width + 2 * detector_.get_resolution()) {
+      is_wider) {
     return is_attempt_open;
   }
   if (!record.grip && has_sensor()) {
     return true;  // No contact of these fingers is known to be permitted.
   }
   allow_grasp();
+  // Something can have entered fingers that had closed on nothing.
+  may_tighten_ = is_attempt_open &&
+                 (!has_measured_width_ || (grip.item_width > grip.commanded_width && !is_wider));
   commanded_width_ = grip.commanded_width;
   if (has_width_changed_) {
     // The journal lags a closing command, but a sensor's offset must not close the fingers.
@@ -295,8 +309,7 @@ std::optional<double> GripMonitor::get_restart_command(
     return previous_command.value_or(commanded_width_);
   }
   if (!previous_command) {
-    const bool may_open = is_placeholder(measured_width) && detector_.get_holding_signal() != true;
-    return may_open ? std::optional(max_width_) : std::nullopt;
+    return is_placeholder(measured_width) ? std::optional(max_width_) : std::nullopt;
   }
   if (!has_measured_width_ && !has_width_changed(measured_width)) {
     return previous_command;

@@ -111,6 +111,7 @@ class GripMonitor {
   Duration remaining_grasp_time_{};
   std::optional<double> first_measurement_;
   bool has_width_changed_ = false;
+  bool may_tighten_ = false;  // A contact during the grasp is known to be permitted.
   bool has_used_permit_ = false;
   bool is_placement_confirmed_ = false;
   double measured_width_ = 0;

@@ -174,6 +174,36 @@ TEST_P(SensorEvidenceTest, RestartDoesNotCloseFingersThatAreOpenWithinTheResolut
   EXPECT_GE(run_tick(), *constant_width);
 }
 
+TEST_P(SensorEvidenceTest, ShutdownReportsADeferredFailureAsUnknown) {
+  start_closing(kItemWidth);
+  ASSERT_TRUE(cluster.get_core().report_outcome(PickOutcome::kFailed));
+  cluster.runs_ticks = false;
+  cluster.get_core().return_unused_permit();
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.saved_outcomes.at(0).kind(), proto::Outcome::KIND_UNKNOWN);
+}
+
+TEST_P(SensorEvidenceTest, AttemptStaysInTheJournalUntilItsContactIsKnown) {
+  start_closing(0.074);
+  ASSERT_TRUE(cluster.get_core().report_outcome(PickOutcome::kUnknown));
+  cluster.run_for(10ms);
+  model = {};
+  cluster.reboot_robot();
+  EXPECT_LT(run_tick(), kOpenWidth);
+  EXPECT_EQ(cluster.ticks.back().pick_state, PickState::kInterrupted);
+}
+
+TEST_P(SensorEvidenceTest, CommittedMotionHasNoClosingUnderASpentPermit) {
+  grasp_item(0);
+  cluster.arm_goal = 0.5;
+  cluster.run_for(1s);
+  const double open_width = move_gripper(0.06);
+  ASSERT_NEAR(move_gripper(0), open_width, 1e-6);
+  const MotionPlan plan =
+      decode_committed_motion(cluster.find_messages(kRequestCase).back().message.chunk_request());
+  EXPECT_NEAR(plan.get_knots().positions.back(), open_width, 1e-6);
+}
+
 INSTANTIATE_TEST_SUITE_P(WidthAndSignal, SensorEvidenceTest,
                          testing::Values(kWidthSensor, kSignalSensor));
 

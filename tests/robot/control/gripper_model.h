@@ -21,6 +21,11 @@ inline RobotOptions make_gripper_options(const GripSensor& sensor) {
   return options;
 }
 
+inline std::uint64_t get_last_permit_seed() {
+  const char* text = secure_getenv("PERMIT_LAST_SEED");
+  return text != nullptr ? std::stoull(text) : 100;
+}
+
 // Fingers, an item and a driver. Widths are in metres, and each gain applies once per tick.
 struct GripperModel {
   enum class Feedback : std::uint8_t { kFingers, kEcho, kConstant };

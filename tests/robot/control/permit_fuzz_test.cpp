@@ -266,25 +266,20 @@ class PermitFuzzRun {
   std::string stale_journal_;
 };
 
-std::uint64_t get_last_seed() {
-  const char* text = secure_getenv("PERMIT_LAST_SEED");
-  return text != nullptr ? std::stoull(text) : 100;
-}
-
 using PermitFuzzTest = testing::TestWithParam<SensorCase>;
 
 TEST_P(PermitFuzzTest, EachMovedItemHasAValidPermitOfItsOwn) {
   std::size_t moved_count = 0;
-  for (std::uint64_t seed = 1; seed <= get_last_seed() && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= get_last_permit_seed() && !HasFailure(); ++seed) {
     SCOPED_TRACE("seed=" + std::to_string(seed));
     moved_count += PermitFuzzRun(seed, GetParam()).run_steps(500);
   }
   RecordProperty("moved_count", std::to_string(moved_count));
-  EXPECT_GT(moved_count, get_last_seed());
+  EXPECT_GT(moved_count, get_last_permit_seed());
 }
 
 TEST_P(PermitFuzzTest, PermittedGraspCompletesAndSurvivesAResetAndARestart) {
-  for (std::uint64_t seed = 1; seed <= get_last_seed() && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= get_last_permit_seed() && !HasFailure(); ++seed) {
     SCOPED_TRACE("seed=" + std::to_string(seed));
     PermitFuzzRun(seed, GetParam()).run_scripted_pick();
   }
