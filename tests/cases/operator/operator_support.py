@@ -1,0 +1,56 @@
+"""Shared by the cases on a mistaken forced recovery: a cluster whose brain 2 can be cut off."""
+
+from access_support import TcpProxy
+from case_harness import reserve_ports
+from cluster_harness import SITE, SITE_PATH, Cluster
+
+ISOLATED_ID = 2
+
+
+class PartitionedCluster(Cluster):
+    """Three brains. The peer connections to and from ISOLATED_ID pass through proxies."""
+
+    def __init__(self):
+        super().__init__(3)
+        self.proxy_base_port = reserve_ports()
+        self.end_partition()
+
+    def get_peer_port(self, brain_id):
+        return self.get_api_port(brain_id) - 1
+
+    def start_partition(self):
+        for proxy in self.proxies:
+            proxy.close_proxy()
+
+    def end_partition(self):
+        self.proxies = [
+            TcpProxy(self.proxy_base_port + brain_id, self.get_peer_port(brain_id))
+            for brain_id in self.brain_ids
+        ]
+
+    def start_brain(self, brain_id, launcher=()):
+        text = self.config_path.read_text()
+        for peer_id in self.brain_ids:
+            if (peer_id == ISOLATED_ID) != (brain_id == ISOLATED_ID):
+                text = text.replace(
+                    f':{self.get_peer_port(peer_id)}"', f':{self.proxy_base_port + peer_id}"'
+                )
+        config_path = self.directory / f"brain-{brain_id}.toml"
+        config_path.write_text(text)
+        super().start_brain(brain_id, config_path, launcher)
+
+    def force_isolated_recovery(self):
+        """Returns the result of `ledger force-recover` through ISOLATED_ID."""
+        return self.run_command(
+            "ledger",
+            "force-recover",
+            SITE,
+            "--accept-data-loss",
+            "--api",
+            f"http://127.0.0.1:{self.get_api_port(ISOLATED_ID)}",
+            check=False,
+        )
+
+    def list_quarantining_brains(self):
+        replicas = self.call_api("GET", f"{SITE_PATH}/ledger")["replicas"]
+        return [replica["brain"] for replica in replicas if replica["quarantined_stores"]]
