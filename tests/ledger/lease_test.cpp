@@ -175,11 +175,21 @@ TEST_F(LeaseTest, LoadReportReplyCarriesNewRevocationsOnly) {
   ASSERT_EQ(reply.revocations_size(), 1);
   EXPECT_EQ(reply.revocations(0).robot_id(), 1);
   EXPECT_EQ(reply.revocations(0).min_key_generation(), 1);
-  for (const std::uint64_t version : {reply.revocation_version(), reply.revocation_version() + 1}) {
-    request.mutable_load_report()->set_revocation_version(version);
-    EXPECT_EQ(site.call_ledger(request).load_report_reply().revocation_version(), version);
-    EXPECT_EQ(site.call_ledger(request).load_report_reply().revocations_size(), 0);
-  }
+  const std::uint64_t version = reply.revocation_version();
+  request.mutable_load_report()->set_revocation_version(version);
+  EXPECT_EQ(site.call_ledger(request).load_report_reply().revocation_version(), version);
+  EXPECT_EQ(site.call_ledger(request).load_report_reply().revocations_size(), 0);
+}
+
+TEST_F(LeaseTest, DeposedLeaderDoesNotReplaceNewerRevocations) {
+  proto::LedgerRequest request;
+  request.mutable_load_report()->set_revocation_version(1);
+  site.is_log_stalled = true;
+  const auto response = start_request(request);
+  EXPECT_FALSE(response->has_value());
+  site.depose_leader();
+  EXPECT_EQ(response->value().status(), LedgerResponse::STATUS_UNAVAILABLE);
+  EXPECT_FALSE(response->value().has_load_report_reply());
 }
 
 TEST_F(LeaseTest, MalformedCallsAreRefused) {

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "ledger/state/responses.h"
+#include "support/common/check.h"
 
 namespace fleetbrain {
 namespace {
@@ -13,8 +14,7 @@ constexpr Duration kMaxWaitDuration = 60s;
 
 void FeedReader::read_picks(BrainTime now, proto::ReadPicksRequest request,
                             LedgerCallback callback) {
-  Result<proto::PickPage> page =
-      request.reads_events() ? events_.read_events(request) : history_.read_picks(request);
+  Result<proto::PickPage> page = read_page(request);
   if (!page) {
     return callback(
         now, make_error_response(proto::LedgerResponse::STATUS_INVALID, page.error().message));
@@ -68,6 +68,42 @@ void FeedReader::fail_requests(BrainTime now) {
   for (const auto& entry : std::exchange(waiting_requests_, {})) {
     entry.second.callback(now, make_not_leader_response());
   }
+}
+
+Result<proto::PickPage> FeedReader::read_page(const proto::ReadPicksRequest& request) const {
+  Result<proto::PickPage> page =
+      request.reads_events() ? events_.read_events(request) : history_.read_picks(request);
+  RETURN_IF_ERROR(page);
+  // The records of resolutions hold the positions of an operator's picks.
+  for (const proto::Pick& pick : page->picks()) {
+    if (!pick.is_resolved_by_operator()) {
+      RETURN_IF_ERROR(check_unread_pick(pick.cursor(), RobotId{pick.robot_id()}));
+    }
+  }
+  for (const proto::TaskEvent& event : page->events()) {
+    if (event.type() == proto::TaskEvent::TYPE_PICKED && !event.attempt().has_resolution()) {
+      RETURN_IF_ERROR(check_unread_pick(event.cursor(), RobotId{event.attempt().robot_id()}));
+    }
+  }
+  return page;
+}
+
+// Only the robot knows at which position a later, discarded generation saved its pick again.
+Result<> FeedReader::check_unread_pick(const proto::FeedCursor& cursor, RobotId robot_id) const {
+  for (const proto::FeedCursor& erased_cursor : cursor.erased_cursors()) {
+    const std::uint32_t generation = erased_cursor.generation();
+    const proto::RobotReport& report = robots_.get_robot(robot_id).report();
+    if (generation > cursor.generation() && !history_.has_generation(generation) &&
+        (report.generation() < generation ||
+         report.defect() == proto::UnreportedRobot::REASON_INCOMPLETE_JOURNAL)) {
+      return Error{fmt::format(
+          "after may have passed the pick with sequence={} in the discarded generation {}, and "
+          "robot={} has no complete report; start that robot, or read again from after=0, and skip "
+          "the picks whose task_id and attempt you have processed",
+          cursor.sequence(), generation, robot_id.value)};
+    }
+  }
+  return {};
 }
 
 }  // namespace fleetbrain

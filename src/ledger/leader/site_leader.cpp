@@ -50,7 +50,7 @@ void SiteLeader::handle_request(BrainTime now, const LedgerRequest& request,
   if (request.has_robot_call()) {
     robots_.handle_call(now, request.robot_call(), std::move(callback));
   } else if (request.has_load_report()) {
-    callback(now, handle_load_report(now, request.load_report()));
+    handle_load_report(now, request.load_report(), std::move(callback));
   } else if (context_.commands.is_full()) {
     callback(now, make_error_response(LedgerResponse::STATUS_OVERLOADED,
                                       "the site's leader has too many requests in progress"));
@@ -91,7 +91,8 @@ void SiteLeader::fail_requests(BrainTime now) {
   feed_reader_.fail_requests(now);
 }
 
-LedgerResponse SiteLeader::handle_load_report(BrainTime now, const proto::LoadReport& report) {
+void SiteLeader::handle_load_report(BrainTime now, const proto::LoadReport& report,
+                                    LedgerCallback callback) {
   LedgerResponse response;
   proto::LoadReportReply& reply = *response.mutable_load_report_reply();
   if (const BrainConfig* brain = context_.config->find_brain(BrainId{report.brain_id()});
@@ -103,9 +104,7 @@ LedgerResponse SiteLeader::handle_load_report(BrainTime now, const proto::LoadRe
     reply = context_.placement.handle_load_report(now, report);
   }
   quarantines_.exchange_quarantines(now, report, reply);
-  // A deposed leader must not replace the brain's list with an older one.
-  reply.set_revocation_version(std::max(
-      report.revocation_version(), context_.state.get_history().get_record().revocation_version()));
+  reply.set_revocation_version(context_.state.get_history().get_record().revocation_version());
   if (reply.revocation_version() != report.revocation_version()) {
     for (const auto& [robot_id, key_generation] : context_.state.get_robots().get_revocations()) {
       proto::Revocation& revocation = *reply.add_revocations();
@@ -113,7 +112,14 @@ LedgerResponse SiteLeader::handle_load_report(BrainTime now, const proto::LoadRe
       revocation.set_min_key_generation(key_generation);
     }
   }
-  return response;
+  if (reply.revocation_version() >= report.revocation_version()) {
+    return callback(now, std::move(response));
+  }
+  // The brain's list is from a discarded history, unless this leader has been deposed.
+  context_.commands.confirm_read([response = std::move(response), callback = std::move(callback)](
+                                     BrainTime time, const LedgerResponse& result) {
+    callback(time, is_ok(result) ? response : result);
+  });
 }
 
 void SiteLeader::handle_client_request(BrainTime now, const LedgerRequest& request,

@@ -24,7 +24,7 @@ class SiteLeader {
   void fail_requests(BrainTime now);
 
  private:
-  proto::LedgerResponse handle_load_report(BrainTime now, const proto::LoadReport& report);
+  void handle_load_report(BrainTime now, const proto::LoadReport& report, LedgerCallback callback);
   void handle_client_request(BrainTime now, const proto::LedgerRequest& request,
                              LedgerCallback callback);
   void submit_tasks(const proto::SubmitRequest& request, LedgerCallback callback);

@@ -1,6 +1,7 @@
 #include "ledger/state/recovery.h"
 
 #include "ledger/state/state_records.h"
+#include "ledger/state/unreported_attempts.h"
 
 namespace fleetbrain {
 
@@ -36,6 +37,11 @@ std::string make_generation_command(const SiteState& state, proto::GenerationSta
   auto& resolutions = *start.mutable_record()->mutable_resolutions();
   const auto is_retained = [&](const proto::RecoveryRecord::Resolution& resolution) {
     const std::optional<proto::Task> task = state.get_tasks().find_task(resolution.task_id());
+    // A client could retry a task that was resolved as failed before ledger version 3.
+    if (task && (is_open(task->state()) || is_retryable(*task)) &&
+        !resolution.has_feed_position() && resolution.attempt() <= task->retried_attempt()) {
+      return true;
+    }
     return task && task->has_recovery_record() &&
            state.get_history().has_generation(resolution.feed_position().generation());
   };

@@ -249,20 +249,24 @@ void SiteHistory::raise_generation(std::uint32_t generation) {
   record_.set_generation(generation);
 }
 
+void SiteHistory::merge_erased_cursors(std::uint64_t sequence, const proto::Outcome& report) {
+  const std::string key = make_key(KeyPrefix::kPick, sequence);
+  proto::Pick pick = read_record<proto::Pick>(store_, key).value_or(proto::Pick{});
+  add_erased_cursors(report, pick);
+  std::set<std::string> seen_cursors;
+  auto& cursors = *pick.mutable_erased_cursors();
+  const auto is_duplicate = [&](const proto::FeedCursor& cursor) {
+    return !seen_cursors.insert(cursor.SerializeAsString()).second;
+  };
+  cursors.erase(std::remove_if(cursors.begin(), cursors.end(), is_duplicate), cursors.end());
+  store_.put_value(key, pick.SerializeAsString());
+}
+
 void SiteHistory::reconcile_pick(std::uint64_t sequence, const proto::Outcome& report) {
   auto& starts = *modify_record().mutable_generation_starts();
   proto::FeedCursor& start = *starts.rbegin();
   if (sequence != 0 && sequence <= record_.hold().restored_pick_count()) {
-    const std::string key = make_key(KeyPrefix::kPick, sequence);
-    proto::Pick pick = read_record<proto::Pick>(store_, key).value_or(proto::Pick{});
-    add_erased_cursors(report, pick);
-    std::set<std::string> seen_cursors;
-    auto& cursors = *pick.mutable_erased_cursors();
-    const auto is_duplicate = [&](const proto::FeedCursor& cursor) {
-      return !seen_cursors.insert(cursor.SerializeAsString()).second;
-    };
-    cursors.erase(std::remove_if(cursors.begin(), cursors.end(), is_duplicate), cursors.end());
-    store_.put_value(key, pick.SerializeAsString());
+    merge_erased_cursors(sequence, report);
   }
   const std::uint32_t previous_generation =
       starts.size() > 1 ? starts[starts.size() - 2].generation() : 0;

@@ -58,6 +58,8 @@ class SiteHistory {
   // repeats.
   bool try_purge_pick(std::uint64_t sequence);
   void raise_generation(std::uint32_t generation);
+  // Adds the feed positions in `report` to the stored pick.
+  void merge_erased_cursors(std::uint64_t sequence, const proto::Outcome& report);
   // Requires is_reconciling_feed. Compares the feed positions in a robot's `report` of a pick
   // with its `sequence` here, which is 0 for none. The generation then starts where the histories
   // differ.

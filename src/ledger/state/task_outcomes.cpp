@@ -117,6 +117,9 @@ void record_late_outcome(TaskTransaction& transaction, proto::Task task, RobotId
     const std::optional<proto::TaskState> restored_resolution = take_restored_attempts(task);
     resolution = resolution == TASK_STATE_PICKED ? resolution : restored_resolution;
   }
+  if (transaction.has_version_4() && resolution && !is_open(*resolution)) {
+    task.set_has_recovery_record(true);  // A resolution before version 3 has a record, but no flag.
+  }
   if (!is_picked || state == TASK_STATE_PICKED) {
     // The report changes no state, but it can contradict the pick that the feed holds.
     if (is_picked != (resolution == TASK_STATE_PICKED)) {
@@ -180,12 +183,22 @@ bool is_purged_pick(const SiteHistory& history, const Outcome& outcome) {
   });
 }
 
+// Whether `outcome` has a position at which a discarded generation has published the task's pick.
+bool has_discarded_position(const SiteHistory& history, const std::optional<proto::Task>& task,
+                            const Outcome& outcome) {
+  return task && task->pick_sequence() != 0 &&
+         std::ranges::any_of(outcome.feed_positions(), [&](const proto::LedgerPosition& position) {
+           return !history.has_generation(position.generation());
+         });
+}
+
 }  // namespace
 
 bool is_new_outcome(const TaskTable& tasks, const SiteHistory& history, RobotId robot_id,
                     const Outcome& outcome) {
   const std::optional<proto::Task> task = tasks.find_task(outcome.key().task_id());
   return (task && is_reused_id(history, *task, outcome.key().attempt())) ||
+         has_discarded_position(history, task, outcome) ||
          classify_outcome(task, history.get_generation(), robot_id, outcome) !=
              OutcomeTarget::kNone;
 }
@@ -203,6 +216,9 @@ void record_outcome(TaskTransaction& transaction, RobotId robot_id, const Outcom
   }
   if (transaction.history.is_reconciling_feed() && !outcome.feed_positions().empty()) {
     transaction.history.reconcile_pick(task ? task->pick_sequence() : 0, outcome);
+  } else if (transaction.has_version_4() &&
+             has_discarded_position(transaction.history, task, outcome)) {
+    transaction.history.merge_erased_cursors(task->pick_sequence(), outcome);
   }
   const OutcomeTarget target =
       classify_outcome(task, transaction.history.get_generation(), robot_id, outcome);
