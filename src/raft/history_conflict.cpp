@@ -5,13 +5,25 @@
 namespace fleetbrain::raft {
 namespace {
 
-// Two quorums that start within this many seconds count as one power-up.
-constexpr std::uint64_t kStartToleranceSeconds = 10;
+// Two quorums that start within this time count as one power-up.
+constexpr Duration kStartTolerance = 10s;
+// Covers the rounding of two start times, and the delay of a message.
+constexpr Duration kMaxClockError = 2s;
 
 bool was_running_first(const QuorumClaim& earlier, const QuorumClaim& later) {
-  return earlier.start_time_s &&
-         (*earlier.start_time_s <= later.generation ||
-          *earlier.start_time_s + kStartToleranceSeconds < later.start_time_s.value_or(0));
+  if (!earlier.start_time_s || !later.start_time_s) {
+    return earlier.start_time_s && *earlier.start_time_s <= later.generation;
+  }
+  // Both sides compute the same value from the start times, so those are preferred.
+  const Duration lead = (std::int64_t{*later.start_time_s} - *earlier.start_time_s) * 1s;
+  if (earlier.age && later.age) {
+    const Duration measured_lead = *earlier.age - *later.age;
+    if (std::chrono::abs(measured_lead - lead) > kMaxClockError) {
+      const bool has_run_since_creation = *later.start_time_s == later.generation;
+      return measured_lead > (has_run_since_creation ? 0s : kStartTolerance);
+    }
+  }
+  return (*earlier.start_time_s <= later.generation && lead >= 0s) || lead > kStartTolerance;
 }
 
 }  // namespace

@@ -7,6 +7,13 @@
 
 namespace fleetbrain::raft {
 
+std::optional<Duration> decode_quorum_age(const Message& message) {
+  if (message.quorum_age_ms() == 0) {
+    return std::nullopt;
+  }
+  return static_cast<std::int64_t>(message.quorum_age_ms() - 1) * 1ms;
+}
+
 MemberState::MemberState(Options member_options, const StoredState& stored_state,
                          LogReader& log_reader, Random generator)
     : options(std::move(member_options)),
@@ -37,8 +44,20 @@ bool MemberState::is_unused_restore() const {
          get_term() == get_first_term(generation) && !get_hard_state().has_voted_for();
 }
 
-void MemberState::learn_quorum_start(std::uint32_t time_s) {
+void MemberState::learn_quorum_start(const Message& message, WallTime wall_time) {
+  const std::uint32_t time_s = message.quorum_start_time_s();
+  const std::optional<Duration> age = decode_quorum_age(message);
+  if (!quorum_start_time_s) {
+    quorum_start_time =
+        input_time - age.value_or(std::max<Duration>(wall_time - WallTime{time_s * 1s}, 0s));
+  } else if (age) {
+    quorum_start_time = std::min(quorum_start_time, input_time - *age);
+  }
   quorum_start_time_s = std::min(quorum_start_time_s.value_or(time_s), time_s);
+}
+
+std::optional<Duration> MemberState::get_quorum_age() const {
+  return quorum_start_time_s ? std::optional(input_time - quorum_start_time) : std::nullopt;
 }
 
 Message MemberState::make_message(MemberId receiver_id) const {
@@ -56,6 +75,8 @@ Message MemberState::make_message(MemberId receiver_id) const {
   message.set_has_leader(has_leader);
   if (quorum_start_time_s) {
     message.set_quorum_start_time_s(*quorum_start_time_s);
+    message.set_quorum_age_ms(std::max<std::int64_t>((input_time - quorum_start_time) / 1ms, 0) +
+                              1);
   }
   if (state_generation > get_generation(get_term())) {
     message.set_state_generation(state_generation);

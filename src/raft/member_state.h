@@ -11,6 +11,8 @@
 
 namespace fleetbrain::raft {
 
+std::optional<Duration> decode_quorum_age(const Message& message);
+
 // What all roles of one member share: the durable state, and the writes and messages that it has
 // produced. It holds back each message that promises something until the disk has it.
 class MemberState {
@@ -34,8 +36,9 @@ class MemberState {
   // True while the log holds a restored backup, and the members have not agreed on its generation.
   // After that, another member can hold committed entries of the generation.
   [[nodiscard]] bool is_unused_restore() const;
-  // Lowers quorum_start_time_s to at most `time_s`.
-  void learn_quorum_start(std::uint32_t time_s);
+  // Lowers the start of the quorum to at most that in `message`.
+  void learn_quorum_start(const Message& message, WallTime wall_time);
+  [[nodiscard]] std::optional<Duration> get_quorum_age() const;
 
   // Returns a message without a body that carries the current term and incarnation vector.
   [[nodiscard]] Message make_message(MemberId receiver_id) const;
@@ -56,6 +59,7 @@ class MemberState {
 
   const Options options;
   std::vector<MemberId> seed_members = options.seed_members;
+  std::vector<MemberId> possible_members;  // See Node::set_possible_members.
   ExternalRecords records;
   std::uint32_t state_generation = 0;  // See Node::set_state_generation.
   Log log;
@@ -65,6 +69,8 @@ class MemberState {
   bool is_recovering = true;
   bool has_leader = false;
   std::optional<std::uint32_t> quorum_start_time_s;
+  BrainTime quorum_start_time;  // Valid with quorum_start_time_s.
+  BrainTime input_time;         // Of the current input.
   std::optional<MemberId> snapshot_source;
 
  private:

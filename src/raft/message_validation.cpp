@@ -10,6 +10,7 @@ namespace {
 constexpr int kMaxIncarnationCount = 4096;
 // Counters stay below this, so that adding to them cannot overflow.
 constexpr std::uint64_t kMaxCounter = std::uint64_t{1} << 62;
+constexpr std::uint64_t kMaxQuorumAgeMilliseconds = std::uint64_t{1} << 41;  // 69 years.
 
 bool is_valid_segment(const LogSegment& segment, Term sender_term) {
   LogPosition position = decode_position(segment.previous());
@@ -38,7 +39,7 @@ bool is_valid_vector(const Message& message) {
 
 bool is_well_formed(const Message& message) {
   if (message.sender_id() == message.receiver_id() || message.term() >= kMaxCounter ||
-      !is_valid_vector(message)) {
+      message.quorum_age_ms() > kMaxQuorumAgeMilliseconds || !is_valid_vector(message)) {
     return false;
   }
   switch (message.body_case()) {

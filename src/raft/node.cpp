@@ -44,6 +44,15 @@ StoredState make_restored_state(const std::vector<MemberId>& voters, const Snaps
   return state;
 }
 
+Message make_absence_reply(const Message& request) {
+  Message reply;
+  reply.set_group_id(request.group_id());
+  reply.set_sender_id(request.receiver_id());
+  reply.set_receiver_id(request.sender_id());
+  reply.set_is_sender_absent(true);
+  return reply;
+}
+
 std::string_view get_role_name(Role role) {
   switch (role) {
     case Role::kRecovering:
@@ -80,6 +89,10 @@ void Node::set_wall_time(WallTime time) { implementation_->wall_time = time; }
 
 void Node::set_seed_members(std::vector<MemberId> member_ids) {
   implementation_->state.seed_members = std::move(member_ids);
+}
+
+void Node::set_possible_members(std::vector<MemberId> member_ids) {
+  implementation_->state.possible_members = std::move(member_ids);
 }
 
 void Node::set_external_records(const ExternalRecords& records) {

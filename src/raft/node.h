@@ -19,6 +19,9 @@ StoredState make_bootstrap_state(const std::vector<MemberId>& voters);
 StoredState make_restored_state(const std::vector<MemberId>& voters, const SnapshotMetadata& backup,
                                 std::uint32_t generation);
 
+// The reply of a process without a Node to a request with RaftRecoveryRequest.is_survey.
+Message make_absence_reply(const Message& request);
+
 std::string_view get_role_name(Role role);
 
 // One member of a Raft group. Performs no I/O and reads no clock; not thread-safe. Every Node
@@ -37,6 +40,9 @@ class Node {
   void set_wall_time(WallTime time);
   // Replaces Options::seed_members.
   void set_seed_members(std::vector<MemberId> member_ids);
+  // Every process that could hold a Node of this group. A group that has lost its quorum surveys
+  // them for a later history before it starts again.
+  void set_possible_members(std::vector<MemberId> member_ids);
   // Call both before the first input, and after each change.
   void set_external_records(const ExternalRecords& records);
   // The state machine can start a generation without a new range of terms. It orders histories.

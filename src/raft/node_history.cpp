@@ -105,11 +105,12 @@ bool Node::Implementation::must_yield_to_generation(BrainTime now, const Message
   const HistoryRank sender_rank = get_history_rank(message);
   const bool is_reversed = (sender_rank > own_rank) != (message.term() > state.get_term());
   const QuorumClaim own_claim{is_reversed ? own_rank.generation : own_rank.term_generation,
-                              state.quorum_start_time_s};
+                              state.quorum_start_time_s, state.get_quorum_age()};
   const QuorumClaim sender_claim{is_reversed ? sender_rank.generation : sender_rank.term_generation,
                                  message.has_quorum_start_time_s()
                                      ? std::optional(message.quorum_start_time_s())
-                                     : std::nullopt};
+                                     : std::nullopt,
+                                 decode_quorum_age(message)};
   if (has_precedence(sender_claim, own_claim)) {
     return true;
   }
@@ -178,6 +179,7 @@ void Node::Implementation::start_generation(BrainTime now, const std::vector<Mem
   step_down(now);
   state.edit_hard_state().set_term(get_first_term(forced_generation_));
   state.quorum_start_time_s = forced_generation_;
+  state.quorum_start_time = now;
   Entry entry;
   entry.set_term(state.get_term());
   *entry.mutable_configuration() =

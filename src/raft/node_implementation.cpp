@@ -15,18 +15,21 @@ Node::Implementation::Implementation(BrainTime now, Options options,
                                      std::uint64_t random_seed)
     : state(std::move(options), stored_state, log_reader, Random(random_seed, to_nanoseconds(now))),
       election(state),
-      last_input_time_(now),
       leader_presence_time_(now) {
+  state.input_time = now;
   start_recovery(now);
 }
 
 void Node::Implementation::handle_message(BrainTime now, Message& message) {
   const std::uint64_t group_id = state.options.group_id;  // See MemberState::make_message.
   if (is_stopped() || (message.group_id() != group_id && message.group_id() != ~group_id) ||
-      message.receiver_id() != state.get_id().value || !is_well_formed(message)) {
+      message.receiver_id() != state.get_id().value) {
     return;
   }
-  if (!accept_history(now, message)) {
+  if (message.is_sender_absent() && recovery) {
+    recovery->record_absence(MemberId{message.sender_id()});
+  }
+  if (!is_well_formed(message) || !accept_history(now, message)) {
     return;
   }
   if (!merge_incarnations(now, message)) {
@@ -37,7 +40,7 @@ void Node::Implementation::handle_message(BrainTime now, Message& message) {
     advance_term(now, message.term());
   }
   if (message.has_quorum_start_time_s() && is_for_this_incarnation(message)) {
-    state.learn_quorum_start(message.quorum_start_time_s());
+    state.learn_quorum_start(message, wall_time);
   }
   if (leader) {
     leader->notify_if_removed(MemberId{message.sender_id()});
@@ -176,7 +179,7 @@ void Node::Implementation::handle_disconnection(BrainTime now, MemberId member_i
 
 // An input that arrives well after the deadline shows that this process did not run.
 void Node::Implementation::detect_stall(BrainTime now) {
-  const Duration lateness = now - std::max(get_timer_deadline(), last_input_time_);
+  const Duration lateness = now - std::max(get_timer_deadline(), state.input_time);
   // Opening the store and catching up are not load, and must not slow the next failover.
   if (!recovery && !is_stopped() && lateness > state.options.heartbeat_interval / 4) {
     state.timing.record_silence(now, lateness);
@@ -189,7 +192,7 @@ void Node::Implementation::detect_stall(BrainTime now) {
   } else if (was_paused && leader) {
     leader->handle_pause();
   }
-  last_input_time_ = now;
+  state.input_time = now;
 }
 
 BrainTime Node::Implementation::get_timer_deadline() const {
@@ -201,14 +204,14 @@ BrainTime Node::Implementation::get_timer_deadline() const {
   }
   // The early wake-up lets detect_stall see a stall that ends near the election deadline.
   return std::min(election.get_next_deadline(),
-                  last_input_time_ + 2 * state.options.heartbeat_interval);
+                  state.input_time + 2 * state.options.heartbeat_interval);
 }
 
 BrainTime Node::Implementation::get_next_deadline() const {
   if (is_stopped()) {
     return BrainTime::max();
   }
-  return state.has_output() || reads.is_round_due() ? last_input_time_ : get_timer_deadline();
+  return state.has_output() || reads.is_round_due() ? state.input_time : get_timer_deadline();
 }
 
 bool Node::Implementation::install_snapshot(BrainTime now, const SnapshotMetadata& metadata) {
@@ -266,7 +269,10 @@ void Node::Implementation::finish_recovery(BrainTime now) {
   recovery.reset();
   state.is_recovering = false;
   // A time from a peer is kept, because this clock may be behind.
-  state.quorum_start_time_s = state.quorum_start_time_s.value_or(to_unix_seconds(wall_time));
+  if (!state.quorum_start_time_s) {
+    state.quorum_start_time_s = to_unix_seconds(wall_time);
+    state.quorum_start_time = now;
+  }
   if (!forced_members.empty()) {
     start_generation(now, forced_members);
   } else if (!election.has_live_leader(now)) {

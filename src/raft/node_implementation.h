@@ -65,7 +65,6 @@ class Node::Implementation {
   void finish_recovery(BrainTime now);
   void start_generation(BrainTime now, const std::vector<MemberId>& members);
 
-  BrainTime last_input_time_;
   BrainTime leader_presence_time_;  // The last time with state.has_leader, or the start.
   BrainTime announcement_time_;
   std::uint32_t forced_generation_ = 0;

@@ -112,9 +112,23 @@ bool Recovery::has_majority_in_other_generations() const {
              std::ssize(state_.seed_members);
 }
 
+std::vector<MemberId> Recovery::list_unsurveyed_members() const {
+  std::vector<MemberId> member_ids;
+  const bool has_replies = replies_.size() > 1 || state_.log.get_configuration().voters_size() == 1;
+  // A bootstrap has no earlier quorum to replace.
+  if (has_replies && state_.get_term() > get_first_term(0) &&
+      std::ranges::all_of(replies_, [](const auto& item) { return item.second.is_recovering; })) {
+    std::ranges::copy_if(state_.possible_members, std::back_inserter(member_ids), [&](MemberId id) {
+      return !replies_.contains(id) && !absent_members_.contains(id);
+    });
+  }
+  return member_ids;
+}
+
 RecoveryScope Recovery::get_scope() const {
   RecoveryScope scope{.seed_members = state_.seed_members,
                       .awaits_all_seeds = seed_deadline_.has_value(),
+                      .awaits_survey = seed_deadline_ && !list_unsurveyed_members().empty(),
                       .lost_members = lost_members_,
                       .covered_generation = state_.records.covered_generation,
                       .has_committed_work = state_.records.has_committed_work,
@@ -159,6 +173,8 @@ void Recovery::send_recovery_requests(bool is_retry_due) {
   std::vector<MemberId> members = get_members(configuration);
   members.insert(members.end(), contacts_.begin(), contacts_.end());
   members.insert(members.end(), state_.seed_members.begin(), state_.seed_members.end());
+  const std::vector<MemberId> unsurveyed_ids = list_unsurveyed_members();
+  members.insert(members.end(), unsurveyed_ids.begin(), unsurveyed_ids.end());
   // A member that has answered is asked again, because it may have recovered since.
   std::set<MemberId> receivers;
   for (const MemberId member_id : members) {
@@ -170,6 +186,8 @@ void Recovery::send_recovery_requests(bool is_retry_due) {
     Message message = state_.make_message(receiver_id);
     message.mutable_recovery_request()->set_nonce(*nonce_);
     message.mutable_recovery_request()->set_is_forced(is_forced());
+    message.mutable_recovery_request()->set_is_survey(
+        std::ranges::count(unsurveyed_ids, receiver_id) > 0);
     message.mutable_recovery_request()->set_is_receiver_member(
         is_voter(configuration, receiver_id) || is_target_voter(configuration, receiver_id));
     state_.send_message(std::move(message));

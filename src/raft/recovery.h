@@ -35,6 +35,7 @@ class Recovery {
   void force_completion(BrainTime now, BrainTime deadline);
   [[nodiscard]] bool is_forced() const { return force_deadline_.has_value(); }
   void declare_lost_members(const std::vector<MemberId>& member_ids);
+  void record_absence(MemberId member_id) { absent_members_.insert(member_id); }
   void record_other_generation(const Message& message);
   // True if a majority of the voters holds logs of other generations that are not just backups.
   [[nodiscard]] bool has_majority_in_other_generations() const;
@@ -61,6 +62,8 @@ class Recovery {
   };
 
   [[nodiscard]] RecoveryScope get_scope() const;
+  // The possible members that could still report a later history. Empty while a quorum runs.
+  [[nodiscard]] std::vector<MemberId> list_unsurveyed_members() const;
   void start_round(BrainTime now);
   void cancel_undecided_completion();
   void send_recovery_requests(bool is_retry_due);
@@ -70,8 +73,9 @@ class Recovery {
 
   MemberState& state_;
   std::set<MemberId> contacts_;
+  std::set<MemberId> absent_members_;
   BrainTime retry_deadline_;
-  std::optional<BrainTime> seed_deadline_;  // Set while silent seed members are waited for.
+  std::optional<BrainTime> seed_deadline_;  // Set while silent non-voters are waited for.
 
   std::optional<std::uint64_t> nonce_;  // Set during a round.
   std::set<MemberId> asked_members_;

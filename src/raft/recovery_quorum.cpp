@@ -50,9 +50,9 @@ bool has_too_many_empty_disks(const VoterSummary& summary) {
 }
 
 bool is_awaiting_seed(const RecoveryReplies& replies, const RecoveryScope& scope) {
-  return scope.awaits_all_seeds && !std::ranges::all_of(scope.seed_members, [&](MemberId id) {
-           return replies.contains(id);
-         });
+  const auto has_replied = [&](MemberId id) { return replies.contains(id); };
+  return scope.awaits_survey ||
+         (scope.awaits_all_seeds && !std::ranges::all_of(scope.seed_members, has_replied));
 }
 
 // An incarnation number does not make a seed member known: a delayed message can supply it.
@@ -158,7 +158,7 @@ std::string describe_missing_quorum(const RecoveryReplies& replies, const Recove
         get_newest_configuration(replies).voter_change_count(), scope.min_voter_change_count);
   }
   if (summary.silent_ids.empty() && is_awaiting_seed(replies, scope)) {
-    return "asking the configured replicas that are not voters";
+    return "asking the configured brains that are not voters";
   }
   if (summary.silent_ids.empty()) {
     return fmt::format(

@@ -27,6 +27,7 @@ struct RecoveryScope {
   std::vector<MemberId> seed_members;
   // A seed member that has not answered may still do so, with another history.
   bool awaits_all_seeds = false;
+  bool awaits_survey = false;                // So may one of Node::set_possible_members.
   std::set<MemberId> lost_members;           // See Node::declare_lost_members.
   std::uint64_t min_voter_change_count = 0;  // From ExternalRecords, as the following are.
   std::uint32_t covered_generation = 0;

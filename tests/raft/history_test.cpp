@@ -148,6 +148,52 @@ TEST_F(HistoryTest, AQuorumThatEndedWithoutARestartObeysALaterGenerationRecord) 
   EXPECT_TRUE(wait_for_leader());
 }
 
+TEST_F(HistoryTest, AForcedRecoveryWithASlowClockYieldsToTheRunningQuorum) {
+  start_group({});
+  SimulatedMember& leader = get_leader();
+  SimulatedMember& isolated = get_follower(1);
+  const Term term = leader.node->get_term();
+  isolated.wall_clock_offset = -600s;
+  group->isolate_member(isolated.id);
+  group->run_for(1s);
+  force_recovery(isolated);
+  ASSERT_TRUE(wait_for_leadership(isolated));
+  group->cut_links.clear();
+  group->run_for(2s);
+  EXPECT_TRUE(group->has_converged());
+  EXPECT_EQ(leader.node->get_term(), term);
+}
+
+TEST_F(HistoryTest, OldMembersThatRestartYieldToAGenerationOfAFastClock) {
+  for (const bool is_clock_corrected : {false, true}) {
+    SCOPED_TRACE(is_clock_corrected);
+    start_group({});
+    stop_all_members();
+    SimulatedMember& survivor = group->members[2];
+    survivor.wall_clock_offset = 600s;
+    group->isolate_member(survivor.id);
+    group->start_member(survivor);
+    group->run_for(1s);
+    force_recovery(survivor);
+    ASSERT_TRUE(wait_for_leadership(survivor));
+    if (is_clock_corrected) {
+      survivor.wall_clock_offset = {};
+      restart_with_disk(survivor, survivor.disk.get_synced_image());
+    }
+    group->run_for(5s);
+    const Term term = survivor.node->get_term();
+    group->start_stopped_members();
+    for (std::uint32_t id = 0; id < 2; ++id) {
+      group->members[id].node->declare_lost_members({survivor.id});
+    }
+    ASSERT_TRUE(group->run_until([&] { return count_leaders() == 2; }, 10s));
+    group->cut_links.clear();
+    group->run_for(2s);
+    EXPECT_EQ(count_leaders(), 1);
+    EXPECT_EQ(survivor.node->get_term(), term);
+  }
+}
+
 TEST_F(HistoryTest, ARestoredMinorityRejoinsTheGroup) {
   for (const bool has_leader : {true, false}) {
     SCOPED_TRACE(has_leader);

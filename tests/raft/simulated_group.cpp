@@ -110,7 +110,7 @@ void SimulatedGroup::process_output(SimulatedMember& member) {
     replace_obsolete_log(member);
     return;
   }
-  member.node->set_wall_time(get_wall_time());
+  member.node->set_wall_time(get_wall_time() + member.wall_clock_offset);
   Output output;
   member.node->drain_output(now, output);
   if (member.node->get_role() != Role::kRecovering) {

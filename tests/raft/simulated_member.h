@@ -22,6 +22,7 @@ struct SimulatedMember {
   BrainTime timer_time = BrainTime::max();
   BrainTime disk_idle_time;
   Duration extra_sync_delay{};
+  Duration wall_clock_offset{};
   bool is_receiving_snapshot = false;
   MachineState received_snapshot;
 

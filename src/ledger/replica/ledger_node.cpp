@@ -237,6 +237,10 @@ class LedgerNode::Implementation {
         (item.raft_message().has_append_request() || now >= min_recovery_start_time_)) {
       supervisor = &start_replica(now, site);
     }
+    if (supervisor == nullptr && item.raft_message().recovery_request().is_survey()) {
+      *context_.outbox.add_item(sender_id, site.id).mutable_raft_message() =
+          raft::make_absence_reply(item.raft_message());
+    }
     if (supervisor != nullptr) {
       supervisor->access_replica(now, [&](Replica& replica) {
         // Without replies it gets no entry or snapshot, on which a version 1 build would abort.

@@ -14,6 +14,12 @@ ReplicaStore& require_supported_state(ReplicaStore& store) {
   return store;
 }
 
+std::vector<BrainId> list_brain_ids(const ClusterConfig& config) {
+  std::vector<BrainId> brain_ids;
+  std::ranges::transform(config.brains, std::back_inserter(brain_ids), &BrainConfig::id);
+  return brain_ids;
+}
+
 }  // namespace
 
 ServiceHost::ServiceHost(NodeContext& context, SiteId site_id, ReplicaStore& store,
@@ -24,6 +30,8 @@ ServiceHost::ServiceHost(NodeContext& context, SiteId site_id, ReplicaStore& sto
       raft_(raft),
       service_(context.config, site_id, context.cluster_secret, context.random(), *this),
       history_monitor_(context.environment, site_id, raft) {
+  raft_.set_wall_time(context.environment.get_wall_time());
+  raft_.set_possible_members(list_brain_ids(*context.config));
   history_monitor_.update_node(service_.get_state().get_generation(), is_generation_due());
 }
 
@@ -184,6 +192,7 @@ void ServiceHost::start_service(BrainTime now) {
 }
 
 void ServiceHost::update_config(BrainTime now) {
+  raft_.set_possible_members(list_brain_ids(*context_.config));
   service_.update_config(now, context_.config);
   warn_of_limited_permits();
 }

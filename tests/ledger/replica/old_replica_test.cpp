@@ -1,0 +1,64 @@
+#include <gtest/gtest.h>
+
+#include "ledger/replica/offline.h"
+#include "ledger/replica/test_cluster.h"
+
+namespace fleetbrain {
+namespace {
+
+TEST(OldReplicaTest, ElectsNoLeaderWhileARestoredLedgerIsReachable) {
+  TestCluster cluster({.brain_count = 6, .ledger = {}});
+  cluster.bootstrap_disks();
+  cluster.start_brains();
+  submit_tasks(cluster, 5, "old-", 3);
+  proto::LedgerRequest request;
+  request.mutable_admin_request()->mutable_read_snapshot()->set_transfer_id(1);
+  const proto::SnapshotChunk backup =
+      cluster.call_ledger(5, request).admin_reply().snapshot_chunk();
+  for (const std::uint32_t index : {0, 1, 2, 3}) {
+    cluster.kill_brain(index);
+  }
+  std::vector<BrainId>& replicas = cluster.get_config()->sites.front().replicas;
+  const std::vector<BrainId> old_replicas = std::exchange(replicas, {BrainId{3}});
+  ASSERT_TRUE(restore_replica(cluster.get_disk(3), cluster.get_site(), /*generation=*/5000,
+                              [&]() -> Result<proto::SnapshotChunk> { return backup; }));
+  cluster.start_brain(3);
+  cluster.run_for(20'100ms);  // Between two announcements.
+  ASSERT_EQ(cluster.find_leader(), 3);
+
+  replicas = old_replicas;
+  for (const std::uint32_t index : {0, 1, 2}) {
+    cluster.start_brain(index);
+  }
+  EXPECT_FALSE(cluster.run_until(
+      [&] {
+        return std::ranges::any_of(old_replicas, [&](BrainId brain_id) {
+          return cluster.get_status(brain_id.value).role == ReplicaRole::kLeader;
+        });
+      },
+      5s));
+  expect_tasks(cluster, 3, "old-", 3);
+}
+
+TEST(OldReplicaTest, ARestartWaitsOnlyForSilentBrainsAndNotForLong) {
+  TestCluster cluster({});
+  cluster.bootstrap_disks();
+  cluster.start_brains();
+  submit_tasks(cluster, 3, "task-", 3);
+  for (const bool has_silent_brain : {false, true}) {
+    if (has_silent_brain) {
+      cluster.kill_brain(4);
+    }
+    for (const std::uint32_t index : {0, 1, 2}) {
+      cluster.kill_brain(index);
+      cluster.start_brain(index);
+    }
+    cluster.run_for(400ms);
+    EXPECT_EQ(cluster.find_leader().has_value(), !has_silent_brain);
+    cluster.run_for(400ms);
+    EXPECT_TRUE(cluster.find_leader());
+  }
+}
+
+}  // namespace
+}  // namespace fleetbrain
