@@ -60,5 +60,26 @@ TEST(OldReplicaTest, ARestartWaitsOnlyForSilentBrainsAndNotForLong) {
   }
 }
 
+TEST(OldReplicaTest, ALeaderStartsNoGenerationUntilItCanReadTheRecords) {
+  TestCluster cluster({});
+  cluster.bootstrap_disks();
+  cluster.start_brains();
+  submit_tasks(cluster, 3, "task-", 3);
+  cluster.run_for(1s);
+  cluster.kill_brain(0);
+  cluster.kill_brain(1);
+  cluster.run_for(3s);
+  cluster.has_unreadable_records = true;
+  proto::LedgerRequest request;
+  request.mutable_admin_request()->set_brain_id(2);
+  request.mutable_admin_request()->mutable_force_recovery();
+  ASSERT_EQ(cluster.call_ledger(2, request).status(), proto::LedgerResponse::STATUS_OK);
+  cluster.run_for(10s);
+  EXPECT_FALSE(cluster.find_leader());
+  EXPECT_EQ(cluster.warnings.back(), "cannot start a generation: cannot list the records");
+  cluster.has_unreadable_records = false;
+  expect_tasks(cluster, 2, "task-", 3);
+}
+
 }  // namespace
 }  // namespace fleetbrain

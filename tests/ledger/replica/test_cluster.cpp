@@ -99,6 +99,13 @@ class TestCluster::Brain : public LedgerEnvironment {
     }
   }
 
+  Result<proto::RecoveryRecord> load_recovery_record(SiteId /*site_id*/) override {
+    if (cluster_.has_unreadable_records) {
+      return Error{"cannot list the records"};
+    }
+    return proto::RecoveryRecord{};
+  }
+
   void observe_commit(const CommitEvent& event) override {
     if (cluster_.options_.disk_kind != DiskKind::kMemory) {
       return;

@@ -65,6 +65,7 @@ class TestCluster {
   // True if there is a leader, and every running replica is ready and has applied its whole log.
   [[nodiscard]] bool is_converged() const;
 
+  bool has_unreadable_records = false;
   double loss_probability = 0;
   std::set<std::uint32_t> isolated_indices;
   std::function<void(BrainId receiver_id, const proto::PeerMessage& message)> observe_message;
