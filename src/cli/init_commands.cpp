@@ -95,7 +95,7 @@ Result<std::vector<std::string>> bootstrap_brain(const std::vector<SiteConfig>& 
   RETURN_IF_ERROR(check_data_directory_owner(data_directory));
   const auto lock = lock_data_directory(data_directory, brain_id);
   RETURN_IF_ERROR(lock);
-  const std::unique_ptr<Disk> disk = make_rocksdb_disk(data_directory);
+  const std::unique_ptr<Disk> disk = make_rocksdb_disk(lock->get_pinned_path());
   std::vector<std::string> names;
   for (const SiteConfig& site : sites) {
     if (has_replica(site, brain_id)) {

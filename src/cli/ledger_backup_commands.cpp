@@ -182,7 +182,7 @@ Result<> restore_backup(const GlobalOptions& options, const LedgerArguments& arg
     Progress progress;
     std::uint64_t byte_count = 0;
     RETURN_IF_ERROR(
-        restore_replica(*make_rocksdb_disk(arguments.data_directory), site, *generation, [&] {
+        restore_replica(*make_rocksdb_disk(lock->get_pinned_path()), site, *generation, [&] {
           auto chunk = reader->read_chunk();
           byte_count += chunk ? chunk->records().size() : 0;
           progress.update_text(fmt::format("{} MiB restored", byte_count >> 20));

@@ -17,7 +17,7 @@ Result<> run_ledger_reinstate(const GlobalOptions& options, const LedgerArgument
   RETURN_IF_ERROR(check_data_directory_owner(arguments.data_directory));
   const auto lock = lock_data_directory(arguments.data_directory, arguments.brain_id);
   RETURN_IF_ERROR(lock);
-  RETURN_IF_ERROR(reinstate_store(arguments.data_directory, site->id, arguments.store_number,
+  RETURN_IF_ERROR(reinstate_store(lock->get_pinned_path(), site->id, arguments.store_number,
                                   [&](std::unique_ptr<KeyValueStore> store) {
                                     ReplicaStore(std::move(store), *site).set_reinstated(true);
                                   }));

@@ -28,17 +28,19 @@ namespace {
 
 constexpr Duration kMismatchLogPeriod = 2s;
 constexpr Duration kNamePollPeriod = 250ms;
+constexpr Duration kDirectoryPollPeriod = 250ms;
 
 // Connects the chunk service, the ledger and the API. All but `chunks_` and `api_threads_` run on
 // `loop_`.
 class BrainServer {
  public:
-  BrainServer(BrainOptions options, ServerConfig config)
+  BrainServer(BrainOptions options, ServerConfig config, const PinnedDirectory& data_directory)
       : options_(std::move(options)),
+        data_directory_(data_directory),
         config_(std::move(config)),
         cluster_(std::make_shared<const ClusterConfig>(config_.file.cluster)),
         ledger_(loop_, cluster_, config_.file.server.peer_timeout, options_.brain_id,
-                config_.cluster_secrets, options_.data_directory,
+                config_.cluster_secrets, data_directory.get_pinned_path(),
                 config_.file.get_secrets_directory()),
         api_(cluster_, config_.tokens, ledger_),
         http_(loop_, config_.file.server.api,
@@ -61,13 +63,14 @@ class BrainServer {
     wait_for_signal();
     log_version_mismatches(read_brain_clock());
     refresh_names(read_brain_clock());
+    watch_data_directory(read_brain_clock());
     log_event(LogLevel::kInfo, "started",
               {{"brain_id", options_.brain_id.value},
                {"version", FLEETBRAIN_VERSION},
                {"api_address", format_endpoint(api_endpoint_)}});
     loop_.run();
     log_event(LogLevel::kInfo, "stopped");
-    return {};
+    return exit_result_;
   }
 
  private:
@@ -185,6 +188,20 @@ class BrainServer {
     name_timer_.schedule_by(now + kNamePollPeriod);
   }
 
+  // The next start locks and opens the directory that the path names by then.
+  void watch_data_directory(BrainTime now) {
+    exit_result_ = data_directory_.check_original_path();
+    if (exit_result_) {
+      directory_timer_.schedule_by(now + kDirectoryPollPeriod);
+      return;
+    }
+    log_event(LogLevel::kError, "data_directory_replaced",
+              {{"error", exit_result_.error().message}});
+    if (!drain_->is_shutting_down()) {
+      drain_->start_shutdown(config_.file.server.drain_timeout);
+    }
+  }
+
   void wait_for_signal() {
     signals_.async_wait([this](ErrorCode, int signal_number) {
       if (signal_number == SIGHUP) {
@@ -223,6 +240,8 @@ class BrainServer {
   }
 
   BrainOptions options_;
+  const PinnedDirectory& data_directory_;
+  Result<> exit_result_;
   ServerConfig config_;
   std::shared_ptr<const ClusterConfig> cluster_;
   Endpoint api_endpoint_;
@@ -237,6 +256,7 @@ class BrainServer {
   boost::asio::signal_set signals_{loop_, SIGHUP, SIGTERM, SIGINT};
   LoopTimer mismatch_timer_{loop_, [this](BrainTime now) { log_version_mismatches(now); }};
   LoopTimer name_timer_{loop_, [this](BrainTime now) { refresh_names(now); }};
+  LoopTimer directory_timer_{loop_, [this](BrainTime now) { watch_data_directory(now); }};
   LedgerService ledger_;
   ApiHandler api_;
   HttpServer http_;
@@ -267,7 +287,7 @@ Result<> run_brain_server(const BrainOptions& options) {
   set_log_level(config->file.server.log_level);
   const auto lock = lock_data_directory(options.data_directory, options.brain_id);
   RETURN_IF_ERROR(lock);
-  return BrainServer(options, *std::move(config)).run_server();
+  return BrainServer(options, *std::move(config), *lock).run_server();
 }
 
 }  // namespace fleetbrain

@@ -1,6 +1,5 @@
 #include "server/data_directory.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -11,20 +10,26 @@
 
 namespace fleetbrain {
 
-Result<FileDescriptor> lock_data_directory(const std::filesystem::path& data_directory,
-                                           BrainId brain_id) {
+Result<PinnedDirectory> lock_data_directory(const std::filesystem::path& data_directory,
+                                            BrainId brain_id) {
   RETURN_IF_ERROR(create_durable_directory(data_directory));
-  FileDescriptor lock(open(data_directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock || flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+  Result<PinnedDirectory> lock = PinnedDirectory::open_directory(data_directory);
+  RETURN_IF_ERROR(lock);
+  if (flock(lock->get_descriptor(), LOCK_EX | LOCK_NB) != 0) {
     return errno == EWOULDBLOCK
                ? Error{"another process is using the data directory " + data_directory.string()}
                : make_system_error("cannot lock " + data_directory.string());
   }
-  const std::filesystem::path path = data_directory / kBrainIdFileName;
-  const Result<std::string> content = read_file(path, 64);
+  const std::filesystem::path path = lock->get_pinned_path() / kBrainIdFileName;
+  const Result<std::string> content = read_file(path);
+  if (std::error_code error; !content && (std::filesystem::exists(path, error) || error)) {
+    return Error{resolve_pinned_paths(content.error().message)};
+  }
   const auto owner_id = content ? parse_integer<std::uint32_t>(trim_text(*content)) : std::nullopt;
   if (!owner_id) {
-    RETURN_IF_ERROR(replace_file(path, std::to_string(brain_id.value)));
+    if (const Result<> result = replace_file(path, std::to_string(brain_id.value)); !result) {
+      return Error{resolve_pinned_paths(result.error().message)};
+    }
   } else if (*owner_id != brain_id.value) {
     return Error{fmt::format("the data directory {} belongs to brain {}, not to brain {}",
                              data_directory.string(), *owner_id, brain_id.value)};

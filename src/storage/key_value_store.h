@@ -69,6 +69,7 @@ struct SyncCompletion {
   SiteId site_id;
   SyncId sync_id;
   std::string error_message;  // Empty on success.
+  StorageFailure::Kind error_kind = StorageFailure::Kind::kInputOutput;
 };
 
 // An ordered map on a disk. A crash keeps a prefix of the batches that includes every synced one.

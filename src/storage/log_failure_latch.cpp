@@ -1,11 +1,8 @@
 #include "storage/log_failure_latch.h"
 
-#include <fcntl.h>
 #include <rocksdb/file_system.h>
 
 #include <mutex>
-
-#include "storage/log_file.h"
 
 namespace fleetbrain {
 
@@ -65,32 +62,28 @@ class LogFailureLatch::LatchedFile : public rocksdb::FSWritableFileOwnerWrapper 
 
 class LogFailureLatch::FileSystem : public rocksdb::FileSystemWrapper {
  public:
-  explicit FileSystem(State& state) : FileSystemWrapper(Default()), state_(state) {}
+  FileSystem(const std::shared_ptr<rocksdb::FileSystem>& file_system, State& state)
+      : FileSystemWrapper(file_system), state_(state) {}
 
   [[nodiscard]] const char* Name() const override { return "LogFailureLatch"; }
 
   IOStatus NewWritableFile(const std::string& name, const rocksdb::FileOptions& options,
                            std::unique_ptr<rocksdb::FSWritableFile>* file,
                            IODebugContext* context) override {
-    if (!name.ends_with(".log")) {
-      return target()->NewWritableFile(name, options, file, context);
+    IOStatus status = target()->NewWritableFile(name, options, file, context);
+    if (status.ok() && name.ends_with(".log")) {
+      *file = std::make_unique<LatchedFile>(std::move(*file), state_);
     }
-    FileDescriptor descriptor(open(name.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
-    if (!descriptor) {
-      return IOStatus::IOError(make_system_error("cannot create " + name).message);
-    }
-    *file = std::make_unique<LatchedFile>(std::make_unique<LogFile>(name, std::move(descriptor)),
-                                          state_);
-    return IOStatus::OK();
+    return status;
   }
 
  private:
   State& state_;
 };
 
-LogFailureLatch::LogFailureLatch()
+LogFailureLatch::LogFailureLatch(const std::shared_ptr<rocksdb::FileSystem>& file_system)
     : state_(std::make_unique<State>()),
-      env_(rocksdb::NewCompositeEnv(std::make_shared<FileSystem>(*state_))) {}
+      env_(rocksdb::NewCompositeEnv(std::make_shared<FileSystem>(file_system, *state_))) {}
 
 LogFailureLatch::~LogFailureLatch() = default;
 

@@ -12,7 +12,7 @@ namespace fleetbrain {
 // them aborts the process when a log file is written or closed after an error.
 class LogFailureLatch {
  public:
-  LogFailureLatch();
+  explicit LogFailureLatch(const std::shared_ptr<rocksdb::FileSystem>& file_system);
   ~LogFailureLatch();
 
   // Must outlive the database.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "storage/rocksdb_store.h"
+#include "storage/store_file_system.h"
 #include "support/common/file.h"
 #include "support/common/text.h"
 
@@ -16,32 +17,9 @@ constexpr std::string_view kStorePrefix = "site-";
 void check_error(const std::error_code& error, std::string_view operation,
                  const std::filesystem::path& path) {
   if (error) {
-    throw StorageFailure(
+    throw_storage_failure(
         StorageFailure::Kind::kInputOutput,
         fmt::format("cannot {} {}: {}", operation, path.string(), error.message()));
-  }
-}
-
-void check_result(const Result<>& result) {
-  if (!result) {
-    throw StorageFailure(StorageFailure::Kind::kInputOutput, result.error().message);
-  }
-}
-
-// Opening a store turns its write-ahead log into a table file. On a full disk, each retry would
-// block the ledger thread for the whole replay before it fails.
-void check_free_space(const std::filesystem::path& path) {
-  std::uintmax_t needed_bytes = 1 << 20;
-  std::error_code error;
-  for (const auto& entry : std::filesystem::directory_iterator(path, error)) {
-    const std::uintmax_t size = entry.file_size(error);
-    needed_bytes += !error && entry.path().extension() == ".log" ? size : 0;
-  }
-  const std::uintmax_t available_bytes = std::filesystem::space(path, error).available;
-  if (!error && available_bytes < needed_bytes) {
-    throw StorageFailure(StorageFailure::Kind::kInputOutput,
-                         fmt::format("opening {} needs {} bytes of disk space, and {} are free",
-                                     path.string(), needed_bytes, available_bytes));
   }
 }
 
@@ -84,11 +62,11 @@ class RocksdbDisk : public Disk {
     if (!cache_) {
       cache_ = make_block_cache();
     }
-    check_result(create_durable_directory(get_store_path(site_id)));
+    check_storage_result(create_durable_directory(get_store_path(site_id)));
     // An earlier call may have created the store's directory, and then failed or been killed.
-    check_result(sync_directory(data_directory_));
-    check_free_space(get_store_path(site_id));
-    return open_rocksdb_store(get_store_path(site_id), site_id, cache_, listener_);
+    check_storage_result(sync_directory(data_directory_));
+    return open_rocksdb_store(get_store_path(site_id), site_id, cache_, listener_,
+                              /*may_create=*/true);
   }
 
   void quarantine_store(SiteId site_id) override {
@@ -107,10 +85,11 @@ class RocksdbDisk : public Disk {
     const std::filesystem::path path = get_quarantine_path(site_id, store_number);
     const std::vector<std::uint32_t> numbers = list_quarantined_stores(site_id);
     if (!std::ranges::binary_search(numbers, store_number)) {
-      return Error{fmt::format("{} does not exist; the quarantined stores are [{}]", path.string(),
-                               fmt::join(numbers, ", "))};
+      return Error{fmt::format("{} does not exist; the quarantined stores are [{}]",
+                               resolve_pinned_paths(path), fmt::join(numbers, ", "))};
     }
-    prepare_store(open_rocksdb_store(path, site_id, make_block_cache(), listener_));
+    prepare_store(
+        open_rocksdb_store(path, site_id, make_block_cache(), listener_, /*may_create=*/false));
     if (std::ranges::binary_search(list_stores(), site_id)) {
       quarantine_store(site_id);
     }
@@ -132,7 +111,7 @@ class RocksdbDisk : public Disk {
     std::error_code error;
     std::filesystem::rename(path, destination, error);
     check_error(error, "rename", path);
-    check_result(sync_directory(data_directory_));
+    check_storage_result(sync_directory(data_directory_));
   }
 
   [[nodiscard]] std::filesystem::path get_store_path(SiteId site_id) const {

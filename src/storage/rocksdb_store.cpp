@@ -12,6 +12,7 @@
 #include "storage/absent_key_cache.h"
 #include "storage/log_failure_latch.h"
 #include "storage/log_gap_filter.h"
+#include "storage/store_check.h"
 #include "storage/worker_thread.h"
 #include "storage/write_buffer.h"
 
@@ -56,7 +57,6 @@ rocksdb::BlockBasedTableOptions make_table_options(const std::shared_ptr<rocksdb
 
 rocksdb::Options make_options(const std::shared_ptr<rocksdb::Cache>& cache) {
   rocksdb::Options options;
-  options.create_if_missing = true;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(make_table_options(cache)));
   options.compression = rocksdb::kLZ4Compression;
   options.level_compaction_dynamic_level_bytes = true;
@@ -98,26 +98,47 @@ rocksdb::Options make_options(const std::shared_ptr<rocksdb::Cache>& cache) {
   return options;
 }
 
-void check_status(const rocksdb::Status& status, std::string_view operation) {
-  if (status.ok()) {
-    return;
+// Opening a store turns its write-ahead log into a table file. On a full disk, each retry would
+// block the ledger thread for the whole replay before it fails.
+void check_free_space(const std::filesystem::path& path, const StoreSummary& summary) {
+  std::uintmax_t needed_bytes = 1 << 20;
+  std::error_code error;
+  for (const std::filesystem::path& log_path : summary.log_paths) {
+    const std::uintmax_t size = std::filesystem::file_size(log_path, error);
+    needed_bytes += error ? 0 : size;
   }
-  // A damaged or missing CURRENT, manifest or table file is reported under any of these codes.
-  const bool is_damaged = status.IsCorruption() || status.IsNotFound() || status.IsPathNotFound() ||
-                          status.IsInvalidArgument() || status.IsNotSupported();
-  throw StorageFailure(
-      is_damaged ? StorageFailure::Kind::kCorruption : StorageFailure::Kind::kInputOutput,
-      fmt::format("{} failed: {}", operation, status.ToString()));
+  const std::uintmax_t available_bytes = std::filesystem::space(path, error).available;
+  if (!error && available_bytes < needed_bytes) {
+    throw_storage_failure(StorageFailure::Kind::kInputOutput,
+                          fmt::format("opening {} needs {} bytes of disk space, and {} are free",
+                                      path.string(), needed_bytes, available_bytes));
+  }
 }
 
-std::optional<std::string> read_value(rocksdb::DB& database, const rocksdb::ReadOptions& options,
-                                      std::string_view key) {
+// Checks the store, and then deletes its obsolete table files. DB::Open would delete them only
+// after the replay, which may need their space, and would not sync the deletion.
+StoreSummary prepare_directory(const StoreFileSystem& file_system,
+                               const rocksdb::Options& options) {
+  const std::filesystem::path path = file_system.get_path();
+  StoreSummary summary = check_store(file_system, options);
+  for (const std::filesystem::path& table_path : summary.obsolete_table_paths) {
+    file_system.check_status(options.env->DeleteFile(table_path), "opening " + path.string());
+  }
+  if (!summary.obsolete_table_paths.empty()) {
+    check_storage_result(sync_directory(path));
+  }
+  check_free_space(path, summary);
+  return summary;
+}
+
+std::optional<std::string> read_value(const StoreFileSystem& file_system, rocksdb::DB& database,
+                                      const rocksdb::ReadOptions& options, std::string_view key) {
   std::string value;
   const rocksdb::Status status = database.Get(options, key, &value);
   if (status.IsNotFound()) {
     return std::nullopt;
   }
-  check_status(status, "read");
+  file_system.check_status(status, "read");
   return value;
 }
 
@@ -126,8 +147,9 @@ std::optional<std::string> read_value(rocksdb::DB& database, const rocksdb::Read
 // therefore follows an iterator that ignores them, and reports every error. A key that the other
 // iterator omits counts as erased only if a point read agrees. So each key of an erased range
 // costs one read until a compaction removes it.
-void read_range(rocksdb::DB& database, rocksdb::ReadOptions options, std::string_view begin_key,
-                std::string_view end_key, const KeyValueReader::Visitor& visitor) {
+void read_range(const StoreFileSystem& file_system, rocksdb::DB& database,
+                rocksdb::ReadOptions options, std::string_view begin_key, std::string_view end_key,
+                const KeyValueReader::Visitor& visitor) {
   const rocksdb::Slice upper_bound(end_key);
   options.iterate_upper_bound = &upper_bound;
   rocksdb::ReadOptions unfiltered_options = options;
@@ -139,19 +161,20 @@ void read_range(rocksdb::DB& database, rocksdb::ReadOptions options, std::string
     const std::string_view key = unfiltered->key().ToStringView();
     if (filtered->Valid() && filtered->key() == unfiltered->key()) {
       filtered->Next();
-    } else if (!read_value(database, options, key)) {
+    } else if (!read_value(file_system, database, options, key)) {
       continue;
     }
     if (!visitor(key, unfiltered->value().ToStringView())) {
       return;
     }
   }
-  check_status(unfiltered->status(), "scan");
+  file_system.check_status(unfiltered->status(), "scan");
 }
 
 class RocksdbSnapshot : public KeyValueReader {
  public:
-  explicit RocksdbSnapshot(rocksdb::DB& database) : database_(database) {
+  RocksdbSnapshot(const StoreFileSystem& file_system, rocksdb::DB& database)
+      : file_system_(file_system), database_(database) {
     options_.snapshot = database.GetSnapshot();
     // A transfer reads each block once, and must not evict the working set.
     options_.fill_cache = false;
@@ -161,14 +184,15 @@ class RocksdbSnapshot : public KeyValueReader {
   ~RocksdbSnapshot() override { database_.ReleaseSnapshot(options_.snapshot); }
 
   std::optional<std::string> get_value(std::string_view key) override {
-    return read_value(database_, options_, key);
+    return read_value(file_system_, database_, options_, key);
   }
   void scan_range(std::string_view begin_key, std::string_view end_key,
                   const Visitor& visitor) override {
-    read_range(database_, options_, begin_key, end_key, visitor);
+    read_range(file_system_, database_, options_, begin_key, end_key, visitor);
   }
 
  private:
+  const StoreFileSystem& file_system_;
   rocksdb::DB& database_;
   rocksdb::ReadOptions options_;
 };
@@ -176,13 +200,17 @@ class RocksdbSnapshot : public KeyValueReader {
 class RocksdbStore : public KeyValueStore {
  public:
   RocksdbStore(const std::filesystem::path& directory, rocksdb::Options options, SiteId site_id,
-               SyncListener listener)
-      : log_gap_filter_(directory), site_id_(site_id), listener_(std::move(listener)) {
+               SyncListener listener, bool may_create)
+      : file_system_(std::make_shared<StoreFileSystem>(directory)),
+        site_id_(site_id),
+        listener_(std::move(listener)) {
     options.env = log_latch_.get_env();
-    options.wal_filter = &log_gap_filter_;
+    const StoreSummary summary = prepare_directory(*file_system_, options);
+    options.create_if_missing = may_create && summary.is_new;
+    options.wal_filter = &log_gap_filter_.emplace(summary.last_sequence);
     rocksdb::DB* database = nullptr;
-    check_status(rocksdb::DB::Open(options, directory, &database),
-                 fmt::format("opening {}", directory.string()));
+    file_system_->check_status(rocksdb::DB::Open(options, file_system_->get_path(), &database),
+                               fmt::format("opening {}", directory.string()));
     database_.reset(database);
     write_buffer_.emplace(*database_);
   }
@@ -194,16 +222,16 @@ class RocksdbStore : public KeyValueStore {
     if (write_buffer_->may_change_key(key)) {
       write_buffered_batches();
     }
-    return read_value(*database_, {}, key);
+    return read_value(*file_system_, *database_, {}, key);
   }
   void scan_range(std::string_view begin_key, std::string_view end_key,
                   const Visitor& visitor) override {
     write_buffered_batches();
-    read_range(*database_, {}, begin_key, end_key, visitor);
+    read_range(*file_system_, *database_, {}, begin_key, end_key, visitor);
   }
 
   void write_batch(WriteBatch batch) override {
-    check_status(log_latch_.get_status(), "write");
+    file_system_->check_status(log_latch_.get_status(), "write");
     unsynced_bytes_ += write_buffer_->add_batch(batch);
     absent_keys_.invalidate_keys(batch);
     if (unsynced_bytes_ > kMaxUnsyncedBytes) {
@@ -229,6 +257,7 @@ class RocksdbStore : public KeyValueStore {
         sync_now();
       } catch (const StorageFailure& failure) {
         completion.error_message = failure.what();
+        completion.error_kind = failure.get_kind();
       }
       listener_(std::move(completion));
     });
@@ -237,13 +266,14 @@ class RocksdbStore : public KeyValueStore {
   void sync_now() override {
     unsynced_bytes_ = 0;
     write_buffered_batches();
-    check_status(database_->FlushWAL(/*sync=*/true), "sync");
-    check_status(log_latch_.get_status(), "sync");
+    file_system_->check_status(database_->FlushWAL(/*sync=*/true), "sync");
+    file_system_->check_status(log_latch_.get_status(), "sync");
+    file_system_->check_directory();  // The next open must find the synced batches.
   }
 
   std::unique_ptr<KeyValueReader> create_snapshot() override {
     write_buffered_batches();
-    return std::make_unique<RocksdbSnapshot>(*database_);
+    return std::make_unique<RocksdbSnapshot>(*file_system_, *database_);
   }
 
  private:
@@ -253,10 +283,13 @@ class RocksdbStore : public KeyValueStore {
     return !write_buffer_->may_change_key(key) && database_->Get({}, key, &value).IsNotFound();
   }
 
-  void write_buffered_batches() { check_status(write_buffer_->write_batches(), "write"); }
+  void write_buffered_batches() {
+    file_system_->check_status(write_buffer_->write_batches(), "write");
+  }
 
-  LogFailureLatch log_latch_;
-  LogGapFilter log_gap_filter_;
+  std::shared_ptr<StoreFileSystem> file_system_;
+  LogFailureLatch log_latch_{file_system_};
+  std::optional<LogGapFilter> log_gap_filter_;
   std::atomic<std::size_t> unsynced_bytes_ = 0;  // Written since the newest sync started.
   std::unique_ptr<rocksdb::DB> database_;
   std::optional<WriteBuffer> write_buffer_;
@@ -277,9 +310,9 @@ std::shared_ptr<rocksdb::Cache> make_block_cache() {
 std::unique_ptr<KeyValueStore> open_rocksdb_store(const std::filesystem::path& directory,
                                                   SiteId site_id,
                                                   const std::shared_ptr<rocksdb::Cache>& cache,
-                                                  SyncListener listener) {
+                                                  SyncListener listener, bool may_create) {
   return std::make_unique<RocksdbStore>(directory, make_options(cache), site_id,
-                                        std::move(listener));
+                                        std::move(listener), may_create);
 }
 
 }  // namespace fleetbrain

@@ -14,8 +14,12 @@ rocksdb::Status encode_operation(const WriteBatch::Operation& operation,
   if (operation.kind == kPut) {
     return output.Put(operation.key, operation.value);
   }
-  return operation.kind == kErase ? output.Delete(operation.key)
-                                  : output.DeleteRange(operation.key, operation.value);
+  if (operation.kind == kErase) {
+    return output.Delete(operation.key);
+  }
+  // An empty range would take a sequence number that no table file records, like a lost write.
+  return operation.key == operation.value ? rocksdb::Status::OK()
+                                          : output.DeleteRange(operation.key, operation.value);
 }
 
 }  // namespace

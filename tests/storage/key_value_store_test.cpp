@@ -19,16 +19,6 @@ namespace {
 
 using testing::ElementsAre;
 
-// Returns the kind of the StorageFailure that `function` throws.
-std::optional<StorageFailure::Kind> catch_failure(const std::function<void()>& function) {
-  try {
-    function();
-  } catch (const StorageFailure& failure) {
-    return failure.get_kind();
-  }
-  return std::nullopt;
-}
-
 class DiskContractTest : public testing::TestWithParam<std::string> {
  protected:
   TemporaryDirectory directory;
@@ -295,6 +285,13 @@ TEST(RocksdbDiskTest, RecoveryStopsAtAnOldestLogFileWithoutBatches) {
   const TemporaryDirectory directory;
   std::filesystem::resize_file(write_two_log_files(directory.get_path() / "site-7").first, 0);
   EXPECT_EQ(read_table(*make_rocksdb_disk(directory.get_path())->open_store(kSiteId)), Table{});
+}
+
+TEST(RocksdbDiskTest, MissingOlderLogFileIsReportedAsCorrupt) {
+  const TemporaryDirectory directory;
+  std::filesystem::remove(write_two_log_files(directory.get_path() / "site-7").first);
+  EXPECT_EQ(catch_failure([&] { make_rocksdb_disk(directory.get_path())->open_store(kSiteId); }),
+            StorageFailure::Kind::kCorruption);
 }
 
 TEST(RocksdbDiskTest, SyncsOverwriteZerosThatRecoveryIgnores) {

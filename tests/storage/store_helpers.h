@@ -29,6 +29,16 @@ inline void put_value(KeyValueStore& store, std::string key, std::string value) 
   store.write_batch(std::move(batch));
 }
 
+// Returns the kind of the StorageFailure that `function` throws.
+inline std::optional<StorageFailure::Kind> catch_failure(const std::function<void()>& function) {
+  try {
+    function();
+  } catch (const StorageFailure& failure) {
+    return failure.get_kind();
+  }
+  return std::nullopt;
+}
+
 // In ascending order of their numbers.
 inline std::vector<std::filesystem::path> list_files(const std::filesystem::path& directory,
                                                      std::string_view extension) {

@@ -81,7 +81,7 @@ void Replica::handle_sync_completion(BrainTime now, const SyncCompletion& comple
     return;
   }
   if (!completion.error_message.empty()) {
-    throw StorageFailure(StorageFailure::Kind::kInputOutput, completion.error_message);
+    throw StorageFailure(completion.error_kind, completion.error_message);
   }
   ++context_.counters.sync_count;
   context_.counters.sync_time_ns += (now - sync_->start_time).count();

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <rocksdb/file_system.h>
+
+#include <mutex>
+#include <set>
+
+#include "storage/key_value_store.h"
+#include "storage/pinned_directory.h"
+
+namespace fleetbrain {
+
+// Throws a StorageFailure whose message has real paths in place of pinned ones.
+[[noreturn]] void throw_storage_failure(StorageFailure::Kind kind, std::string message);
+
+// Throws kInputOutput if `result` is an error.
+template <typename Value>
+void check_storage_result(const Result<Value>& result) {
+  if (!result) {
+    throw_storage_failure(StorageFailure::Kind::kInputOutput, result.error().message);
+  }
+}
+
+// RocksDB's access to the directory of one open store. It deletes only files that were there at the
+// start or that it has created, and it decides the kind of each failure. Thread-safe.
+class StoreFileSystem : public rocksdb::FileSystemWrapper {
+ public:
+  using Status = rocksdb::IOStatus;
+  using Options = rocksdb::IOOptions;
+  using Context = rocksdb::IODebugContext;
+
+  // Locks `directory`, because the store is checked before RocksDB locks it. Throws StorageFailure.
+  explicit StoreFileSystem(const std::filesystem::path& directory);
+  ~StoreFileSystem() override;
+
+  [[nodiscard]] std::filesystem::path get_path() const { return directory_.get_pinned_path(); }
+  // The names that the directory had at construction.
+  [[nodiscard]] const std::vector<std::string>& get_initial_names() const { return initial_names_; }
+
+  // Throws kInputOutput if the store's path no longer names its directory.
+  void check_directory() const { check_storage_result(directory_.check_original_path()); }
+  // Throws StorageFailure unless `status` is OK. RocksDB reports some failed system calls with the
+  // codes of damage, so the kind is kCorruption only if none has failed, except with ENOENT.
+  void check_status(const rocksdb::Status& status, std::string_view operation) const;
+
+  [[nodiscard]] const char* Name() const override { return "StoreFileSystem"; }
+  Status NewSequentialFile(const std::string& path, const rocksdb::FileOptions& options,
+                           std::unique_ptr<rocksdb::FSSequentialFile>* file,
+                           Context* context) override;
+  Status NewRandomAccessFile(const std::string& path, const rocksdb::FileOptions& options,
+                             std::unique_ptr<rocksdb::FSRandomAccessFile>* file,
+                             Context* context) override;
+  Status NewWritableFile(const std::string& path, const rocksdb::FileOptions& options,
+                         std::unique_ptr<rocksdb::FSWritableFile>* file, Context* context) override;
+  Status GetFileSize(const std::string& path, const Options& options, std::uint64_t* size,
+                     Context* context) override;
+  Status FileExists(const std::string& path, const Options& options, Context* context) override;
+  Status GetChildren(const std::string& path, const Options& options,
+                     std::vector<std::string>* names, Context* context) override;
+  Status DeleteFile(const std::string& path, const Options& options, Context* context) override;
+
+ private:
+  Status record_failure(Status status);
+
+  PinnedDirectory directory_;
+  std::vector<std::string> initial_names_;
+  mutable std::mutex mutex_;  // Guards the members below.
+  std::set<std::string> owned_names_;
+  Status failed_call_status_;
+};
+
+}  // namespace fleetbrain
