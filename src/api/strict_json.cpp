@@ -25,6 +25,7 @@ struct ParserOptions {
   std::size_t max_value_count = std::numeric_limits<std::size_t>::max();
   JsonValueListener handle_value;
   JsonArrayConsumer consumer;
+  std::string_view unchecked_field;
 };
 
 // Builds the tree with the library's own builder, and stops at input that the tree would hide or
@@ -58,7 +59,7 @@ class CheckingParser : public nlohmann::detail::json_sax_dom_parser<json> {
   }
   // The library reads an integer beyond 64 bits as a double, which would change its last digits.
   bool number_float(double value, const std::string& text) {
-    if (text.find_first_of(".eE") == std::string::npos) {
+    if (text.find_first_of(".eE") == std::string::npos && !is_in_unchecked_field()) {
       error_ = fmt::format("the integer {:.{}} does not fit in 64 bits; send it as a string", text,
                            kMaxQuotedBytes);
     }
@@ -82,6 +83,13 @@ class CheckingParser : public nlohmann::detail::json_sax_dom_parser<json> {
   [[nodiscard]] const std::string& get_error() const { return error_; }
 
  private:
+  [[nodiscard]] bool is_in_unchecked_field() const {
+    return !options_.unchecked_field.empty() &&
+           std::ranges::any_of(first_key_indices_, [this](std::size_t index) {
+             return index > 0 && keys_[index - 1] == options_.unchecked_field;
+           });
+  }
+
   bool begin_value() {
     if (options_.handle_value) {
       options_.handle_value(first_key_indices_.size());
@@ -125,7 +133,8 @@ class CheckingParser : public nlohmann::detail::json_sax_dom_parser<json> {
     const auto first_key = keys_.begin() + static_cast<std::ptrdiff_t>(first_key_indices_.back());
     first_key_indices_.pop_back();
     std::sort(first_key, keys_.end());
-    if (const auto repeated = std::adjacent_find(first_key, keys_.end()); repeated != keys_.end()) {
+    if (const auto repeated = std::adjacent_find(first_key, keys_.end());
+        repeated != keys_.end() && !is_in_unchecked_field()) {
       error_ = fmt::format("field {} appears twice in one object", quote_value(*repeated));
     }
     keys_.erase(first_key, keys_.end());
@@ -175,8 +184,11 @@ Result<json> parse_json_body(std::string_view body, const JsonArrayConsumer& con
       {.input_name = "the body", .max_value_count = kMaxBodyValueCount, .consumer = consumer});
 }
 
-Result<json> parse_json_stream(std::istream& stream, const JsonValueListener& handle_value) {
-  return parse_input(stream, {.input_name = "the text", .handle_value = handle_value});
+Result<json> parse_json_stream(std::istream& stream, const JsonValueListener& handle_value,
+                               std::string_view unchecked_field) {
+  return parse_input(
+      stream,
+      {.input_name = "the text", .handle_value = handle_value, .unchecked_field = unchecked_field});
 }
 
 std::string quote_value(const json& value) {

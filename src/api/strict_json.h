@@ -29,8 +29,10 @@ Result<nlohmann::json> parse_json_body(std::string_view body,
                                        const JsonArrayConsumer& consumer = {});
 
 // For a user's own file or argument, of any size. After an Error, `stream` is at its cause.
+// Long integers and repeated keys are accepted inside `unchecked_field`, which the caller ignores.
 Result<nlohmann::json> parse_json_stream(std::istream& stream,
-                                         const JsonValueListener& handle_value = {});
+                                         const JsonValueListener& handle_value = {},
+                                         std::string_view unchecked_field = {});
 
 // A value's JSON text, shortened for an error message.
 std::string quote_value(const nlohmann::json& value);

@@ -6,6 +6,7 @@
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
 #include <random>
+#include <set>
 #include <thread>
 
 #include "api/api_handler.h"
@@ -13,6 +14,7 @@
 #include "support/common/check.h"
 #include "support/common/file.h"
 #include "support/common/text.h"
+#include "support/http/async_http_client.h"
 
 namespace fleetbrain {
 namespace {
@@ -47,11 +49,66 @@ Result<HttpResponse> require_success(Result<HttpResponse> response) {
 
 Result<Json> parse_body(const Result<HttpResponse>& response) {
   RETURN_IF_ERROR(response);
-  Json body = Json::parse(response->body, nullptr, /*allow_exceptions=*/false);
-  if (body.is_discarded()) {
-    return Error{"the response is not JSON: size=" + std::to_string(response->body.size())};
+  return parse_response_json(response->body);
+}
+
+bool is_refusal(const Error& error) { return error.code >= 300 && error.code < 500; }
+
+// True if the brain's release lacks the path, a parameter or a field. Every release has these
+// texts.
+bool is_unsupported_request(const Error& error) {
+  return (error.code == 404 && error.message.starts_with("path ")) ||
+         (error.code == 400 && (error.message.starts_with("unknown parameter ") ||
+                                error.message.starts_with("unknown field ")));
+}
+
+// An id with other content refuses every copy of a submission. Any other refusal applies to one.
+bool refuses_every_copy(const HttpRequest& request, int status) {
+  return status == 409 && request.target.ends_with("/tasks");
+}
+
+// Returns the result of a write of which an earlier copy may have taken effect, or still may.
+Result<HttpResponse> report_unknown_outcome(const HttpRequest& request,
+                                            Result<HttpResponse> response) {
+  const auto make_error = [](const std::string& detail, int status) {
+    return Error{"the outcome is unknown, because an attempt had no definite answer: " + detail,
+                 status};
+  };
+  if (!response) {
+    const Error& error = response.error();
+    return refuses_every_copy(request, error.code) ? error : make_error(error.message, error.code);
   }
-  return Result<Json>(std::move(body));
+  if (const Result<Json> body = parse_body(response); body && body->contains("results")) {
+    for (const Json& result : body->at("results")) {
+      if (const int status = result.at("status");
+          status >= 400 && !refuses_every_copy(request, status)) {
+        return make_error(fmt::format("id={} got {} (HTTP {})", format_cell(result.at("id")),
+                                      format_cell(result.at("detail")), status),
+                          status);
+      }
+    }
+  }
+  return response;
+}
+
+std::vector<Result<Json>> call_in_parallel(
+    const std::vector<BrainConfig>& brains,
+    const std::function<Result<HttpResponse>(const HttpOrigin& origin)>& call_brain) {
+  std::vector<Result<Json>> results(brains.size(), Error{});
+  boost::asio::thread_pool pool(
+      std::clamp<std::size_t>(brains.size(), 1, kMaxParallelRequestCount));
+  for (std::size_t index = 0; index < brains.size(); ++index) {
+    if (brains[index].api_endpoint == Endpoint{}) {
+      results[index] =
+          Error{fmt::format("api_address={} does not resolve", brains[index].api_name)};
+      continue;
+    }
+    boost::asio::post(pool, [&, index] {
+      results[index] = parse_body(call_brain(make_origin(brains[index].api_endpoint)));
+    });
+  }
+  pool.join();
+  return results;
 }
 
 }  // namespace
@@ -74,6 +131,7 @@ Result<ApiClient> ApiClient::configure_client(const GlobalOptions& options,
                                               const ConfigFile* config) {
   ApiClient client;
   client.timeout_ = from_seconds(options.timeout_s);
+  client.attempt_timeout_ = std::min(kAttemptTimeout, client.timeout_);
   client.ca_path_ = options.ca_path;
   client.reason_ = options.reason;
   std::filesystem::path directory;
@@ -116,26 +174,38 @@ Result<HttpResponse> ApiClient::send_request(HttpRequest request, Duration hold_
   request = add_credentials_and_reason(std::move(request));
   const BrainTime deadline = read_brain_clock() + timeout_ + hold_time;
   Progress progress;
-  std::optional<Error> problem;  // A brain's reply says more than another's connection error.
+  Error problem;  // A brain's reply says more than another's connection error.
+  std::set<std::size_t> outdated_indices;
+  bool is_outcome_unknown = false;
   for (std::size_t attempt_count = 1;; ++attempt_count) {
     if (!client_) {
       client_ = std::make_unique<HttpClient>(origins_[origin_index_], ca_path_);
     }
-    auto response = client_->send_request(request, std::min(kAttemptTimeout, timeout_) + hold_time);
-    if (response && response->status != 429 && response->status != 503) {
-      return require_success(std::move(response));
-    }
+    auto response = require_success(client_->send_request(request, attempt_timeout_ + hold_time));
     if (response) {
-      problem = require_success(response).error();
+      return is_outcome_unknown ? report_unknown_outcome(request, std::move(response))
+                                : std::move(response);
     }
-    const Error& error = problem ? *problem : response.error();
-    if (read_brain_clock() >= deadline) {
-      return error;
+    const Error& error = response.error();
+    const bool has_reply = error.code > 0;
+    const bool is_outdated = is_unsupported_request(error);
+    if (has_reply || problem.code <= 0) {
+      problem = error;
     }
-    progress.update_text("retrying: " + error.message);
+    if (is_outdated) {
+      outdated_indices.insert(origin_index_);
+    }
+    is_outcome_unknown |=
+        request.method != "GET" && !is_refusal(error) && error.code != kRequestNotSentCode;
+    const bool is_final = is_outdated ? outdated_indices.size() == origins_.size()
+                                      : is_refusal(error) && error.code != 429;
+    if (is_final || read_brain_clock() >= deadline) {
+      return is_outcome_unknown ? report_unknown_outcome(request, problem) : problem;
+    }
+    progress.update_text("retrying: " + problem.message);
     client_.reset();
     origin_index_ = (origin_index_ + 1) % origins_.size();
-    if (response || attempt_count % origins_.size() == 0) {
+    if ((has_reply && !is_outdated) || attempt_count % origins_.size() == 0) {
       std::this_thread::sleep_for(kRetryDelay);
     }
   }
@@ -153,23 +223,28 @@ Result<Json> ApiClient::post_json(const std::string& target, const Json& body) {
 std::vector<Result<Json>> ApiClient::call_brains(const std::vector<BrainConfig>& brains,
                                                  const std::string& method,
                                                  const std::string& target) const {
-  std::vector<Result<Json>> results(brains.size(), Error{});
-  boost::asio::thread_pool pool(
-      std::clamp<std::size_t>(brains.size(), 1, kMaxParallelRequestCount));
-  for (std::size_t index = 0; index < brains.size(); ++index) {
-    if (brains[index].api_endpoint == Endpoint{}) {
-      results[index] =
-          Error{fmt::format("api_address={} does not resolve", brains[index].api_name)};
-      continue;
-    }
-    boost::asio::post(pool, [&, index] {
-      HttpClient client(make_origin(brains[index].api_endpoint), ca_path_);
-      results[index] = parse_body(require_success(
-          client.send_request(add_credentials_and_reason({method, target}), kBrainTimeout)));
-    });
-  }
-  pool.join();
-  return results;
+  return call_in_parallel(brains, [&](const HttpOrigin& origin) {
+    return make_brain_client(origin).send_request({method, target});
+  });
+}
+
+std::vector<Result<Json>> ApiClient::probe_brains(const std::vector<BrainConfig>& brains) const {
+  return call_in_parallel(brains, [&](const HttpOrigin& origin) {
+    HttpClient client(origin, ca_path_);
+    return require_success(
+        client.send_request(add_credentials_and_reason({"GET", "/v1/brain"}), kBrainTimeout));
+  });
+}
+
+ApiClient ApiClient::make_brain_client(const HttpOrigin& origin) const {
+  ApiClient client;
+  client.origins_ = {origin};
+  client.ca_path_ = ca_path_;
+  client.authorization_ = authorization_;
+  client.reason_ = reason_;
+  client.timeout_ = timeout_;
+  client.attempt_timeout_ = timeout_;  // No other brain can answer, and a reload can be slow.
+  return client;
 }
 
 std::string get_site_path(std::string_view site_name) {

@@ -16,21 +16,26 @@ class ApiClient {
   static Result<ApiClient> create_client(const GlobalOptions& options);
   static Result<ApiClient> create_client(const GlobalOptions& options, const ConfigFile& config);
 
-  // Sends an idempotent request to any brain. After a connection error, 429 or 503 it tries the
-  // next brain, until --timeout. `hold_time` is how long the brain may wait before it answers. A
-  // status outside 200-299 becomes an Error with the problem's detail, and the status as its code.
+  // Sends an idempotent request to any brain. After a connection error, 429, a status from 500 or a
+  // refusal by an earlier release, it tries the next brain, until --timeout. `hold_time` is how
+  // long the brain may wait before it answers. A status outside 200-299 becomes an Error with the
+  // problem's detail, and the status as its code. The Error says if a write may have taken effect.
   Result<HttpResponse> send_request(HttpRequest request, Duration hold_time = {});
   // The same for JSON. A null `body` is not sent.
   Result<Json> get_json(const std::string& target, Duration hold_time = {});
   Result<Json> post_json(const std::string& target, const Json& body = {});
 
-  // Sends the request once to each of `brains`, in parallel. The results are in the same order.
+  // Retries the request on each of `brains`, in parallel. The results are in the same order.
   [[nodiscard]] std::vector<Result<Json>> call_brains(const std::vector<BrainConfig>& brains,
                                                       const std::string& method,
                                                       const std::string& target) const;
+  // The same for GET /v1/brain, with one short attempt, for callers that expect stopped brains.
+  [[nodiscard]] std::vector<Result<Json>> probe_brains(
+      const std::vector<BrainConfig>& brains) const;
 
  private:
   ApiClient() = default;
+  [[nodiscard]] ApiClient make_brain_client(const HttpOrigin& origin) const;
   // `config` may be nullptr if `options` has --api and a token.
   static Result<ApiClient> configure_client(const GlobalOptions& options, const ConfigFile* config);
   [[nodiscard]] HttpRequest add_credentials_and_reason(HttpRequest request) const;
@@ -42,6 +47,7 @@ class ApiClient {
   HttpHeader authorization_;
   std::string reason_;  // Sent with each POST.
   Duration timeout_{};
+  Duration attempt_timeout_{};
 };
 
 // Returns "/v1/sites/<site>".

@@ -34,7 +34,7 @@ Json make_row(const BrainConfig& brain, const Result<Json>& status) {
 Result<Json> query_brains(const GlobalOptions& options, const ConfigFile& config) {
   const auto client = ApiClient::create_client(options, config);
   RETURN_IF_ERROR(client);
-  const auto statuses = client->call_brains(config.cluster.brains, "GET", "/v1/brain");
+  const auto statuses = client->probe_brains(config.cluster.brains);
   const auto refusal = std::ranges::find_if(statuses, [](const Result<Json>& status) {
     return !status && (status.error().code == 401 || status.error().code == 403);
   });

@@ -16,7 +16,7 @@ void set_action(CLI::App& command, std::function<Result<>()> action) {
     const Result<> result = action();
     flush_output();
     if (!result) {
-      fmt::print(stderr, "error: {}\n", result.error().message);
+      print_diagnostic("error: {}\n", result.error().message);
       throw CLI::RuntimeError(1);
     }
   });

@@ -1,11 +1,9 @@
 #pragma once
 
-#include <CLI/App.hpp>
-#include <CLI/Config.hpp>
-#include <CLI/Formatter.hpp>
 #include <functional>
 
 #include "cli/global_options.h"
+#include "support/options/command_line.h"
 
 namespace fleetbrain {
 

@@ -47,20 +47,23 @@ std::optional<CsvCells> take_csv_row(std::string_view& text, char delimiter) {
 struct CsvHeader {
   CsvCells names;
   char delimiter = ',';
+  bool has_title = false;
 };
 
 // Removes the header and all that precedes it from `text`.
 std::optional<CsvHeader> take_csv_header(std::string_view& text, std::string_view key_column) {
   const auto is_key = [&](const std::string& name) { return boost::iequals(name, key_column); };
+  bool has_title = false;
   for (int line_count = 0; line_count <= kMaxTitleLineCount; ++line_count) {
     for (const char delimiter : {',', ';', '\t'}) {
       std::string_view rest = text;
       if (auto names = take_csv_row(rest, delimiter);
           names && std::ranges::any_of(*names, is_key)) {
         text = rest;
-        return CsvHeader{std::move(*names), delimiter};
+        return CsvHeader{std::move(*names), delimiter, has_title};
       }
     }
+    has_title = has_title || text.find_first_not_of(",;\t ") < text.find_first_of("\r\n");
     text.remove_prefix(
         std::min(text.find_first_not_of("\r\n", text.find_first_of("\r\n")), text.size()));
   }
@@ -68,13 +71,20 @@ std::optional<CsvHeader> take_csv_header(std::string_view& text, std::string_vie
 }
 
 Result<CsvRow> take_named_row(std::string_view& text, const CsvHeader& header) {
+  // Each part of a concatenated file can start with a byte order mark.
+  const char* row_start = text.begin();
+  text = remove_byte_order_mark(text);
   std::optional<CsvCells> cells = take_csv_row(text, header.delimiter);
   if (!cells) {
     return Error{"a quoted cell has no closing quote, or text after it"};
   }
   CsvRow row;
   if (*cells == header.names) {
-    return row;  // Of a concatenated file.
+    if (header.has_title) {
+      return Error{
+          "the header repeats, so the rows above it can be another title; remove the titles"};
+    }
+    return row;
   }
   for (std::size_t index = 0; index < std::max(cells->size(), header.names.size()); ++index) {
     const bool has_name = index < header.names.size() && !header.names[index].empty();
@@ -88,6 +98,9 @@ Result<CsvRow> take_named_row(std::string_view& text, const CsvHeader& header) {
       }
       row.emplace_back(header.names[index], std::move((*cells)[index]));
     }
+  }
+  if (!row.empty() && boost::contains(std::string_view(row_start, text.begin()), "\uFEFF")) {
+    return Error{"the row has a byte order mark, and is no copy of the header; use separate files"};
   }
   return row;
 }

@@ -13,8 +13,8 @@ namespace fleetbrain {
 using CsvRow = std::vector<std::pair<std::string_view, std::string>>;
 
 // Reads CSV whose delimiter is a comma, a semicolon or a tab. The header is the first row that has
-// the column `key_column`, in any letter case. Earlier rows and empty rows are skipped. The message
-// of an Error starts with the line number.
+// the column `key_column`, in any letter case. Earlier rows, empty rows and copies of the header
+// are skipped. The message of an Error starts with the line number.
 Result<> read_csv_rows(std::string_view text, std::string_view key_column,
                        const std::function<Result<>(const CsvRow& row)>& handle_row);
 

@@ -42,7 +42,9 @@ Result<> print_feed(const GlobalOptions& options, FeedArguments arguments) {
   const auto print_entry = arguments.feed == "picks" ? print_pick : print_event;
   auto client = ApiClient::create_client(options);
   RETURN_IF_ERROR(client);
-  const std::chrono::seconds wait_time = arguments.is_following ? kFollowWaitTime : 0s;
+  // The first request turns `end` into a cursor at once. Retrying a long poll for `end` would skip
+  // the entries saved in between.
+  std::chrono::seconds wait_time = 0s;
   for (bool needs_heading = !options.is_json; arguments.limit > 0;) {
     const auto page = client->get_json(
         make_target(get_site_path(arguments.site) + "/" + arguments.feed,
@@ -69,6 +71,7 @@ Result<> print_feed(const GlobalOptions& options, FeedArguments arguments) {
       break;
     }
     arguments.cursor = page->at("next");
+    wait_time = arguments.is_following ? kFollowWaitTime : 0s;
     arguments.limit -= entries.size();
   }
   return {};

@@ -1,8 +1,11 @@
-#include <fmt/format.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <system_error>
 
 #include "cli/command.h"
+#include "cli/output.h"
 #include "policy/python/worker_supervisor.h"
-#include "support/common/text.h"
 
 namespace fleetbrain {
 namespace {
@@ -22,28 +25,19 @@ void add_global_options(CLI::App& app, GlobalOptions& options) {
   app.add_option("--timeout", options.timeout_s, "Seconds to retry a request for")
       ->check(CLI::Range(0.1, 86'400.0))
       ->capture_default_str();
-  app.add_option("--reason", options.reason, "Why you act, for the audit log");
+  app.add_option("--reason", options.reason, "Why you act, for the audit log")
+      ->type_name(kOptionalTextType);
   app.add_flag("--json", options.is_json, "Print JSON in place of tables");
 }
 
-// CLI11 would read "010" as octal, and "" as 0, which selects another robot or brain.
-void require_decimal_integers(CLI::App& command) {
-  const auto normalize_integer = [](std::string& text) {
-    const auto value = parse_integer<std::int64_t>(text);
-    if (!value) {
-      return fmt::format("expected a decimal integer, found \"{}\"", text);
+// A file that took the number of a closed stream would receive that stream's text. A write to a
+// closed stdout still fails.
+void reserve_standard_descriptors() {
+  for (const int descriptor : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(descriptor, F_GETFD) < 0 &&
+        open("/dev/null", descriptor == STDERR_FILENO ? O_WRONLY : O_RDONLY) < 0) {
+      throw std::system_error(errno, std::generic_category(), "cannot open /dev/null");
     }
-    text = std::to_string(*value);
-    return std::string();
-  };
-  for (CLI::Option* option : command.get_options()) {
-    const std::string type_name = option->get_type_name();
-    if (type_name.starts_with("INT") || type_name.starts_with("UINT")) {
-      option->transform(CLI::Validator(normalize_integer, /*validator_desc=*/""));
-    }
-  }
-  for (CLI::App* subcommand : command.get_subcommands(/*filter=*/{})) {
-    require_decimal_integers(*subcommand);
   }
 }
 
@@ -61,9 +55,8 @@ int run_command_line(int argument_count, char** arguments) {
         add_secret_commands, add_audit_command}) {
     add_commands(app, options);
   }
-  require_decimal_integers(app);
   try {
-    app.parse(argument_count, arguments);
+    parse_command_line(app, argument_count, arguments);
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::RequiredError& error) {
@@ -83,9 +76,10 @@ int run_command_line(int argument_count, char** arguments) {
 int main(int argument_count, char** arguments) {
   try {
     fleetbrain::run_supervisor_if_requested(argument_count, arguments);
+    fleetbrain::reserve_standard_descriptors();
     return fleetbrain::run_command_line(argument_count, arguments);
   } catch (const std::exception& error) {
-    fmt::print(stderr, "error: {}\n", error.what());
+    fleetbrain::print_diagnostic("error: {}\n", error.what());
     return 1;
   }
 }

@@ -5,7 +5,11 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/case_conv.hpp>
+#include <csignal>
+#include <mutex>
 #include <system_error>
+
+#include "support/common/file.h"
 
 namespace fleetbrain {
 namespace {
@@ -29,10 +33,6 @@ void print_aligned_rows(const std::vector<Row>& rows) {
 
 }  // namespace
 
-std::string format_json(const Json& value) {
-  return value.dump(-1, ' ', false, Json::error_handler_t::replace);
-}
-
 std::string format_cell(const Json& value) {
   if (value.is_null() || (value.is_string() && value.get_ref<const std::string&>().empty())) {
     return "-";
@@ -52,6 +52,14 @@ void flush_output() {
   if (std::fflush(stdout) != 0) {
     throw std::system_error(errno, std::generic_category(), "cannot write to stdout");
   }
+}
+
+void write_diagnostic(std::string_view text) {
+  static std::mutex mutex;
+  const std::scoped_lock lock(mutex);
+  const auto previous_handler = std::signal(SIGPIPE, SIG_IGN);
+  std::ignore = write_all(STDERR_FILENO, text);
+  std::ignore = std::signal(SIGPIPE, previous_handler);
 }
 
 void print_json(const Json& value) {
@@ -96,7 +104,7 @@ void print_outcome(const GlobalOptions& options, const Json& object, std::string
 
 Progress::~Progress() {
   if (has_open_line_) {
-    fmt::print(stderr, "\r\033[K");
+    write_diagnostic("\r\033[K");
   }
 }
 
@@ -107,7 +115,7 @@ void Progress::update_text(std::string_view text) {
   }
   has_open_line_ = isatty(STDERR_FILENO) == 1;
   next_print_time_ = now + (has_open_line_ ? 100ms : 5000ms);
-  has_open_line_ ? fmt::print(stderr, "\r\033[K{}", text) : fmt::print(stderr, "{}\n", text);
+  has_open_line_ ? print_diagnostic("\r\033[K{}", text) : print_diagnostic("{}\n", text);
 }
 
 }  // namespace fleetbrain

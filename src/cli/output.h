@@ -1,23 +1,28 @@
 #pragma once
 
-#include <nlohmann/json.hpp>
+#include <fmt/core.h>
+
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "cli/global_options.h"
+#include "cli/response_json.h"
 
 namespace fleetbrain {
 
-using Json = nlohmann::ordered_json;
-
-// One line of JSON; invalid UTF-8 is replaced.
-std::string format_json(const Json& value);
 // A value as a table shows it: "-" for null, and control characters escaped.
 std::string format_cell(const Json& value);
 
 // Like the print functions, throws std::system_error if stdout cannot be written.
 void flush_output();
+
+// Writes to stderr. A failed write is ignored, so that it does not interrupt the command.
+void write_diagnostic(std::string_view text);
+template <typename... Arguments>
+void print_diagnostic(fmt::format_string<Arguments...> format, Arguments&&... arguments) {
+  write_diagnostic(fmt::format(format, std::forward<Arguments>(arguments)...));
+}
 
 void print_json(const Json& value);
 // Prints one row for each object in `rows`, with one column for each of `keys`. A heading is its

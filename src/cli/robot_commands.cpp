@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <future>
+#include <set>
 
 #include "cli/api_client.h"
 #include "cli/command.h"
@@ -61,9 +62,16 @@ Result<Json> enroll_robot(const Enrollment& enrollment, ApiClient& client, std::
                                          enrollment.keeps_disabled);
   RETURN_IF_ERROR(robot);
   if (robot->at("mode") == "disabled") {
-    fmt::print(stderr, "Robot {1} stays disabled. `robot enroll {0} {1}` issues it a new key.\n",
-               arguments.site, robot_id);
+    print_diagnostic("Robot {1} stays disabled. `robot enroll {0} {1}` issues it a new key.\n",
+                     arguments.site, robot_id);
     return Json({{"id", robot_id}, {"key_generation", nullptr}, {"credentials", nullptr}});
+  }
+  if (const Json number = robot->value("secret_number", Json());
+      number.is_number() && number > enrollment.cluster_secret.number) {
+    return Error{
+        fmt::format("robot {} has booted with secret_number={}, and this cluster.key has {}; copy "
+                    "the brains' cluster.key here",
+                    robot_id, format_cell(number), enrollment.cluster_secret.number)};
   }
   RobotIdentity identity{enrollment.site_id, RobotId{robot_id}, robot->at("key_generation")};
   if (identity.key_generation > 0) {
@@ -90,6 +98,36 @@ Result<Json> enroll_robot(const Enrollment& enrollment, ApiClient& client, std::
       {{"id", robot_id}, {"key_generation", identity.key_generation}, {"credentials", path}});
 }
 
+// Fails if the brains' digests of cluster.key do not show that they accept `secrets.active`.
+Result<> check_active_secret(ApiClient& client, const ConfigFile& config,
+                             const ClusterSecrets& secrets) {
+  // During a rotation, the brains can be at an adjacent step. An earlier release has no digest.
+  std::set<std::string> digests = {"", compute_secrets_digest(secrets)};
+  if (secrets.secondary) {
+    ClusterSecrets adjacent = secrets;
+    adjacent.secondary.reset();
+    digests.insert(compute_secrets_digest(adjacent));
+    adjacent.secondary = std::exchange(adjacent.active, *secrets.secondary);
+    digests.insert(compute_secrets_digest(adjacent));
+  }
+  const auto accepts_secret = [&](const Result<Json>& status) {
+    return status && digests.contains(status->value("digests", Json::object())
+                                          .value(std::string(kClusterSecretFileName), ""));
+  };
+  const Result<Json> status = client.get_json("/v1/brain");
+  if (!status) {
+    // A token that is limited to sites may enroll, but cannot read a brain's status.
+    return status.error().code == 403 ? Result<>() : status.error();
+  }
+  if (accepts_secret(status) ||
+      std::ranges::any_of(client.probe_brains(config.cluster.brains), accepts_secret)) {
+    return {};
+  }
+  return Error{fmt::format(
+      "the brains have not loaded {}; copy their cluster.key here, or restart them with this one",
+      (config.get_secrets_directory() / kClusterSecretFileName).string())};
+}
+
 Result<> run_enroll(const GlobalOptions& options, const RobotArguments& arguments) {
   const auto range = parse_robot_range(arguments.range);
   RETURN_IF_ERROR(range);
@@ -106,6 +144,7 @@ Result<> run_enroll(const GlobalOptions& options, const RobotArguments& argument
     RETURN_IF_ERROR(client);
     clients.push_back(*std::move(client));
   }
+  RETURN_IF_ERROR(check_active_secret(clients.front(), *config, *secrets));
   std::filesystem::create_directories(arguments.output_directory);
   const Enrollment enrollment{arguments,
                               config->cluster,
@@ -119,7 +158,7 @@ Result<> run_enroll(const GlobalOptions& options, const RobotArguments& argument
   }
   if (const Result<> result = save_recovery_files(enrollment.secrets_directory, site->id, record);
       !result) {
-    fmt::print(stderr, "Only the brains record the enrollment: {}\n", result.error().message);
+    print_diagnostic("Only the brains record the enrollment: {}\n", result.error().message);
   }
   Json rows = Json::array();
   for (Progress progress; rows.size() < robot_count;) {
@@ -215,8 +254,7 @@ Result<> run_disable(const GlobalOptions& options, const RobotArguments& argumen
   RETURN_IF_ERROR(robot);
   if (const Result<> result = record_revocation(options, arguments, robot->at("key_generation"));
       !result) {
-    fmt::print(stderr, "Only the brains have recorded the revocation: {}\n",
-               result.error().message);
+    print_diagnostic("Only the brains have recorded the revocation: {}\n", result.error().message);
   }
   print_outcome(options, *robot,
                 fmt::format("Robot {} is disabled, and its key is revoked. `robot enroll` issues a "

@@ -3,6 +3,7 @@
 #include "api/task_json.h"
 #include "cli/api_client.h"
 #include "cli/command.h"
+#include "cli/resolution_file.h"
 #include "cli/task_file.h"
 #include "support/common/check.h"
 
@@ -58,9 +59,9 @@ void warn_of_unassignable_tasks(const Json& results) {
   };
   if (const auto first = std::find_if(results.begin(), results.end(), is_unassignable);
       first != results.end()) {
-    fmt::print(stderr, "warning: no robot can take {} of the tasks now; the first is {}: {}\n",
-               std::count_if(first, results.end(), is_unassignable), format_cell(first->at("id")),
-               format_cell(first->at("unassignable_reason")));
+    print_diagnostic("warning: no robot can take {} of the tasks now; the first is {}: {}\n",
+                     std::count_if(first, results.end(), is_unassignable),
+                     format_cell(first->at("id")), format_cell(first->at("unassignable_reason")));
   }
 }
 
@@ -149,8 +150,10 @@ Result<Json> post_in_pages(const GlobalOptions& options, const TaskArguments& ar
 
 Result<> submit_task_file(const GlobalOptions& options, const TaskArguments& arguments) {
   const auto tasks = read_task_file(
-      arguments.file, [](const nlohmann::json& task) { return validate_task(task.dump()); },
-      arguments.time_format);
+      arguments.file,
+      {.validate_record = [](const nlohmann::json& task) { return validate_task(task.dump()); },
+       .time_format = arguments.time_format,
+       .unknown_column_hint = ", or a column payload.NAME"});
   RETURN_IF_ERROR(tasks);
   const Result<Json> results = post_in_pages(options, arguments, "tasks", *tasks);
   RETURN_IF_ERROR(results);
@@ -161,8 +164,12 @@ Result<> run_submit(const GlobalOptions& options, const TaskArguments& arguments
   if (arguments.id.empty() && arguments.file.empty()) {
     throw CLI::RequiredError("A task id or --file");
   }
-  return arguments.file.empty() ? submit_one_task(options, arguments)
-                                : submit_task_file(options, arguments);
+  GlobalOptions submit_options = options;
+  if (!std::exchange(submit_options.reason, "").empty()) {
+    print_diagnostic("warning: the audit log has no submissions, so --reason is not recorded\n");
+  }
+  return arguments.file.empty() ? submit_one_task(submit_options, arguments)
+                                : submit_task_file(submit_options, arguments);
 }
 
 Result<> run_list(const GlobalOptions& options, const TaskArguments& arguments) {
@@ -187,8 +194,8 @@ Result<> run_list(const GlobalOptions& options, const TaskArguments& arguments) 
               "failure_reason", "doubt_reason", "alarm", "unassignable_reason"});
   if (!next.is_null()) {
     flush_output();
-    fmt::print(stderr, "More tasks can follow: raise --limit, or pass --after {}\n",
-               format_cell(next));
+    print_diagnostic("More tasks can follow: raise --limit, or pass --after {}\n",
+                     format_cell(next));
   }
   return {};
 }
@@ -231,17 +238,7 @@ Result<> run_resolve(const GlobalOptions& options, const TaskArguments& argument
 }
 
 Result<> run_resolve_file(const GlobalOptions& options, const TaskArguments& arguments) {
-  // Other fields are dropped, so the output of `task list --json` is a valid file.
-  const auto resolutions = read_task_file(arguments.file, [&](nlohmann::json& record) -> Result<> {
-    if (record.is_object()) {
-      const nlohmann::json resolution =
-          record.value("resolution", nlohmann::json(arguments.resolution));
-      record = {{"id", record["id"]}, {"attempt", record["attempt"]}, {"resolution", resolution}};
-    }
-    const auto request = parse_resolution_entry(record, "");
-    RETURN_IF_ERROR(request);
-    return {};
-  });
+  const auto resolutions = read_resolution_file(arguments.file, arguments.resolution);
   RETURN_IF_ERROR(resolutions);
   const Result<Json> results = post_in_pages(options, arguments, "resolutions", *resolutions);
   RETURN_IF_ERROR(results);
@@ -252,12 +249,26 @@ Result<> run_resolve_file(const GlobalOptions& options, const TaskArguments& arg
   return report_refusals(options, refusals);
 }
 
-Result<> run_retry(const GlobalOptions& options, const TaskArguments& arguments) {
+// The attempt that `task retry` without --attempt refers to.
+Result<Json> find_failed_attempt(const GlobalOptions& options, const TaskArguments& arguments) {
   const auto task = get_json(options, arguments.get_task_path());
   RETURN_IF_ERROR(task);
   const auto attempt = std::max<std::uint64_t>(task->at("attempt").get<std::uint64_t>(), 1);
+  if (task->value("retries", 0) > 0 && task->at("state") != "queued") {
+    return Error{fmt::format(
+        "task id={0} has state={1} in attempt={2}, and this command may repeat the retry of an "
+        "earlier attempt; to retry a failure of attempt {2}, pass --attempt {2}",
+        arguments.id, format_cell(task->at("state")), attempt)};
+  }
+  return Json(attempt);
+}
+
+Result<> run_retry(const GlobalOptions& options, const TaskArguments& arguments) {
+  const Result<Json> attempt = arguments.attempt < 0 ? find_failed_attempt(options, arguments)
+                                                     : Result<Json>(Json(arguments.attempt));
+  RETURN_IF_ERROR(attempt);
   return print_task(
-      options, post_json(options, arguments.get_task_path() + "/retry", {{"attempt", attempt}}));
+      options, post_json(options, arguments.get_task_path() + "/retry", {{"attempt", *attempt}}));
 }
 
 Result<> run_set_priority(const GlobalOptions& options, const TaskArguments& arguments) {
@@ -278,8 +289,11 @@ void add_submit_options(CLI::App& command, TaskArguments& arguments) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->excludes(file);
-  command.add_option("--group", arguments.group, "Its order or wave")->excludes(file);
+  command.add_option("--group", arguments.group, "Its order or wave")
+      ->type_name(kOptionalTextType)
+      ->excludes(file);
   command.add_option("--due", arguments.due_time, "Within a priority, earlier runs first")
+      ->type_name(kOptionalTextType)
       ->excludes(file);
   command.add_option("--time-zone", arguments.time_format.time_zone,
                      "Of due times without a UTC offset, such as Europe/Berlin");
@@ -299,7 +313,7 @@ void add_task_commands(CLI::App& app, const GlobalOptions& options) {
   CLI::App& list = group.add_command("list", "List tasks in the order of their ids", run_list);
   list.add_option("--state", arguments.state, "Only tasks in this state, or with an alarm");
   list.add_option("--group", arguments.group, "Only tasks of this group");
-  list.add_option("--after", arguments.after, "Start after this id");
+  list.add_option("--after", arguments.after, "Start after this id")->type_name(kOptionalTextType);
   list.add_option("--limit", arguments.limit, "At most this many")
       ->check(CLI::Range(1, 10'000'000))
       ->capture_default_str();
@@ -315,6 +329,10 @@ void add_task_commands(CLI::App& app, const GlobalOptions& options) {
     command->add_option("id", arguments.id, "The task's id")->required();
   }
   set_priority.add_option("priority", arguments.priority, "Higher runs first")->required();
+  retry
+      .add_option("--attempt", arguments.attempt,
+                  "The attempt that failed; required for a second retry [the newest]")
+      ->check(CLI::Range(std::int64_t{0}, INT64_MAX));
   const CLI::IsMember is_resolution({"picked", "queued", "failed"}, CLI::ignore_case);
   CLI::App& resolve_file = group.add_command(
       "resolve-file", "Record what became of many tasks in doubt", run_resolve_file);

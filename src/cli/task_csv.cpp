@@ -1,6 +1,7 @@
 #include "cli/task_csv.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/core.h>
 
@@ -8,7 +9,6 @@
 #include <array>
 
 #include "api/strict_json.h"
-#include "api/time_zone.h"
 #include "cli/task_file.h"
 #include "support/common/check.h"
 #include "support/common/text.h"
@@ -21,7 +21,7 @@ constexpr std::string_view kDecimalDigits = "0123456789";
 
 // Excel saves a long number as 1.23457E+11, and its other digits are lost.
 bool is_scientific_notation(std::string_view text) {
-  const std::size_t exponent = text.find("E+");
+  const std::size_t exponent = std::min(text.find("E+"), text.find("e+"));
   return exponent != std::string_view::npos && exponent > 0 && exponent + 2 < text.size() &&
          text.find_first_not_of("0123456789.,") == exponent &&
          text.find_first_not_of(kDecimalDigits, exponent + 2) == std::string_view::npos;
@@ -64,10 +64,67 @@ Result<nlohmann::json> convert_cell(const std::string& name, const std::string& 
   return nlohmann::json(text);
 }
 
-bool is_total_label(const std::string& text) {
-  constexpr std::array<std::string_view, 7> kLabels = {"total", "totals", "grand total", "sum",
-                                                       "summe", "gesamt", "ergebnis"};
-  return std::ranges::count(kLabels, trim_text(absl::AsciiStrToLower(text), ": ")) > 0;
+std::string normalize_column_name(std::string_view column) {
+  std::string name = absl::AsciiStrToLower(std::string(column));
+  std::ranges::replace(name, ' ', '_');
+  return name;
+}
+
+// True for a label such as "Total:" or "wave-7 Total", but not for "total-7".
+bool has_total_word(const std::string& text) {
+  // Only ASCII letters are compared without regard to case.
+  constexpr std::string_view kWords =
+      " total totals subtotal subtotals sub-total grandtotal sum count average rows records"
+      " summe gesamt insgesamt ergebnis gesamtergebnis teilergebnis gesamtsumme zwischensumme"
+      " endsumme anzahl gesamtanzahl somme sous-total totaux totaal subtotaal eindtotaal totale"
+      " totali subtotale somma totales suma totais soma summa totalsumma delsumma totalt totalsum"
+      " hovedtotal yhteensä razem ogółem celkem celkom součet spolu összesen végösszeg toplam"
+      " ukupno skupaj jumlah tổng Итог Итого итог итого ИТОГО Всего всего ВСЕГО Разом Всього"
+      " Σύνολο 合計 総計 小計 集計 總計 合计 总计 小计 汇总 합계 총합계 소계 รวม المجموع الإجمالي ";
+  const std::vector<std::string> words =
+      absl::StrSplit(absl::StrReplaceAll(absl::AsciiStrToLower(text), {{"\u00A0", " "}}),
+                     absl::ByAnyChar(" ()"), absl::SkipEmpty());
+  return std::ranges::any_of(words, [&](const std::string& word) {
+    return kWords.find(fmt::format(" {} ", trim_text(word, ":.*=-"))) != std::string_view::npos;
+  });
+}
+
+// True for the header of a concatenated file with other columns or another delimiter.
+bool is_header_row(const CsvRow& row, const std::string& id) {
+  constexpr std::array<std::string_view, 8> kColumns = {
+      "robot", "priority", "labels", "group", "due_at", "payload", "attempt", "resolution"};
+  const auto is_id_column = [](const std::string& text) {
+    return normalize_column_name(trim_text(text, " \"")) == "id";
+  };
+  const std::string name = normalize_column_name(id);
+  if (name.starts_with(kPayloadColumnPrefix) || std::ranges::count(kColumns, name) > 0) {
+    return std::ranges::any_of(row, is_id_column, &CsvRow::value_type::second);
+  }
+  const std::vector<std::string> cells = absl::StrSplit(id, absl::ByAnyChar(",;\t"));
+  return std::ranges::any_of(cells, is_id_column);
+}
+
+// Fails for a row that belongs to the layout of the file.
+Result<> check_data_row(const CsvRow& row) {
+  const auto cell = std::ranges::find_if(
+      row, [](const auto& entry) { return normalize_column_name(entry.first) == "id"; });
+  if (cell == row.end()) {
+    return {};
+  }
+  const std::string& id = cell->second;
+  if (is_header_row(row, id)) {
+    return Error{"the row is a second header that differs from the first; use separate files"};
+  }
+  // A label in the first column can be followed by the number of ids.
+  const std::string& first_text = row.front().second;
+  const bool is_count =
+      parse_integer<std::uint32_t>(id) && first_text.find(' ') == std::string::npos;
+  if (const std::string& label = is_count ? first_text : id; has_total_word(label)) {
+    return Error{
+        fmt::format("{} marks a row of totals; remove that row, or use JSON for such a task",
+                    quote_value(label))};
+  }
+  return {};
 }
 
 bool is_utf8(const std::string& text) {
@@ -80,40 +137,12 @@ bool is_utf8(const std::string& text) {
 
 }  // namespace
 
-Result<std::string> convert_due_time(const std::string& text, const TimeFormat& format) {
-  const Result<absl::TimeZone> zone =
-      format.time_zone.empty() ? absl::UTCTimeZone() : load_time_zone(format.time_zone);
-  RETURN_IF_ERROR(zone);
-  const std::vector<std::string> iso_patterns = {
-      "%E4Y-%m-%d%ET%H:%M:%E*S%Ez", "%E4Y-%m-%d %H:%M:%E*S%Ez", "%E4Y-%m-%d%ET%H:%M%Ez",
-      "%E4Y-%m-%d %H:%M%Ez",        "%E4Y-%m-%d%ET%H:%M:%E*S",  "%E4Y-%m-%d %H:%M:%E*S",
-      "%E4Y-%m-%d%ET%H:%M",         "%E4Y-%m-%d %H:%M"};
-  for (const std::string& pattern :
-       format.pattern.empty() ? iso_patterns : std::vector{format.pattern}) {
-    absl::Time time;
-    if (!absl::ParseTime(pattern, text, *zone, &time, /*err=*/nullptr)) {
-      continue;
-    }
-    // A time with its own offset is the same in every zone.
-    absl::Time other_time;
-    absl::ParseTime(pattern, text, absl::FixedTimeZone(3600), &other_time, /*err=*/nullptr);
-    if (format.time_zone.empty() && time != other_time) {
-      return Error{
-          fmt::format("the due time {} has no UTC offset; pass --time-zone", quote_value(text))};
-    }
-    return absl::FormatTime(absl::RFC3339_full, time, absl::UTCTimeZone());
-  }
-  return Error{fmt::format(
-      "the due time {} does not match \"{}\"; pass a --date-format such as \"%d.%m.%Y %H:%M\"",
-      quote_value(text), format.pattern.empty() ? "%Y-%m-%d %H:%M" : format.pattern)};
-}
-
 Result<nlohmann::json> convert_csv_row(const CsvRow& row, const TimeFormat& time_format) {
+  RETURN_IF_ERROR(check_data_row(row));
   nlohmann::json object = nlohmann::json::object();
   nlohmann::json payload = nlohmann::json::object();
   for (const auto& [column, text] : row) {
-    std::string name = absl::AsciiStrToLower(std::string(column));
-    std::ranges::replace(name, ' ', '_');
+    const std::string name = normalize_column_name(column);
     if (!is_utf8(name) || !is_utf8(text)) {
       return Error{"the row or the header is not UTF-8; save the file as \"CSV UTF-8\""};
     }
@@ -121,9 +150,6 @@ Result<nlohmann::json> convert_csv_row(const CsvRow& row, const TimeFormat& time
       return Error{
           fmt::format("{} is {}, so the spreadsheet has dropped digits; format the column as text",
                       quote_value(column), text)};
-    }
-    if (name == "id" && is_total_label(text)) {
-      return Error{fmt::format("id {} marks a row of totals; remove that row", quote_value(text))};
     }
     const Result<nlohmann::json> value = convert_cell(name, text, time_format);
     RETURN_IF_ERROR(value);

@@ -7,6 +7,7 @@
 #include <sstream>
 
 #include "api/strict_json.h"
+#include "cli/task_csv.h"
 #include "support/common/check.h"
 #include "support/common/file.h"
 
@@ -18,7 +19,7 @@ constexpr std::size_t kMaxTaskFileBytes = 1 << 30;
 constexpr std::string_view kBlankBytes = " \t\r\n\xEF\xBB\xBF";
 
 Result<std::vector<Json>> parse_task_document(const std::string& path, const std::string& text,
-                                              const RecordValidator& validate_record) {
+                                              const RecordFormat& format) {
   std::istringstream stream(text);
   const auto get_offset = [&] {
     return stream.rdbuf()->pubseekoff(0, std::ios::cur, std::ios::in);
@@ -30,11 +31,14 @@ Result<std::vector<Json>> parse_task_document(const std::string& path, const std
         fmt::format("{}:{}: {}", path, 1 + std::count(text.begin(), end, '\n'), error.message)};
   };
   std::array<std::vector<std::streamoff>, 3> offsets;  // Of the values at each depth.
-  auto document = parse_json_stream(stream, [&](std::size_t depth) {
-    if (depth < offsets.size()) {
-      offsets.at(depth).push_back(get_offset());
-    }
-  });
+  auto document = parse_json_stream(
+      stream,
+      [&](std::size_t depth) {
+        if (depth < offsets.size()) {
+          offsets.at(depth).push_back(get_offset());
+        }
+      },
+      format.unchecked_field);
   if (!document) {
     return make_error(get_offset(), document.error());
   }
@@ -46,7 +50,7 @@ Result<std::vector<Json>> parse_task_document(const std::string& path, const std
   }
   std::vector<Json> tasks;
   for (nlohmann::json& task : content) {
-    if (const Result<> result = validate_record(task); !result) {
+    if (const Result<> result = format.validate_record(task); !result) {
       return make_error(offsets.at(depth).at(tasks.size()), result.error());
     }
     tasks.emplace_back(task);
@@ -55,7 +59,7 @@ Result<std::vector<Json>> parse_task_document(const std::string& path, const std
 }
 
 Result<std::vector<Json>> parse_task_lines(const std::string& path, const std::string& text,
-                                           const RecordValidator& validate_record) {
+                                           const RecordFormat& format) {
   std::vector<Json> tasks;
   std::istringstream stream(text);
   std::size_t line_number = 1;
@@ -63,8 +67,9 @@ Result<std::vector<Json>> parse_task_lines(const std::string& path, const std::s
     if (line.find_first_not_of(kBlankBytes) == std::string::npos) {
       continue;
     }
-    auto task = parse_json(line);
-    if (const Result<> result = task ? validate_record(*task) : Result<>(task.error()); !result) {
+    auto task = parse_json(line, format.unchecked_field);
+    if (const Result<> result = task ? format.validate_record(*task) : Result<>(task.error());
+        !result) {
       return Error{fmt::format("{}:{}: {}", path, line_number, result.error().message)};
     }
     tasks.emplace_back(*task);
@@ -73,13 +78,12 @@ Result<std::vector<Json>> parse_task_lines(const std::string& path, const std::s
 }
 
 Result<std::vector<Json>> parse_task_rows(const std::string& path, const std::string& text,
-                                          const RecordValidator& validate_record,
-                                          const TimeFormat& time_format) {
+                                          const RecordFormat& format) {
   std::vector<Json> tasks;
   const Result<> result = read_csv_rows(text, "id", [&](const CsvRow& row) -> Result<> {
-    Result<nlohmann::json> task = convert_csv_row(row, time_format);
+    Result<nlohmann::json> task = convert_csv_row(row, format.time_format);
     RETURN_IF_ERROR(task);
-    RETURN_IF_ERROR(validate_record(*task));
+    RETURN_IF_ERROR(format.validate_record(*task));
     tasks.emplace_back(*task);
     return {};
   });
@@ -87,14 +91,13 @@ Result<std::vector<Json>> parse_task_rows(const std::string& path, const std::st
     const std::string& message = result.error().message;
     const bool has_unknown_column = message.find("unknown field") != std::string::npos;
     return Error{fmt::format("{}:{}{}", path, message,
-                             has_unknown_column ? ", or a column payload.NAME" : "")};
+                             has_unknown_column ? format.unknown_column_hint : "")};
   }
   return tasks;
 }
 
 Result<std::vector<Json>> parse_tasks(const std::string& path, const std::string& text,
-                                      const RecordValidator& validate_record,
-                                      const TimeFormat& time_format) {
+                                      const RecordFormat& format) {
   // The JSON library takes a NUL byte for the end of its input, and would ignore the rest.
   if (const auto nul = std::ranges::find(text, '\0'); nul != text.end()) {
     return Error{
@@ -107,29 +110,28 @@ Result<std::vector<Json>> parse_tasks(const std::string& path, const std::string
     return std::vector<Json>();
   }
   if (text[start] != '[' && text[start] != '{') {
-    return parse_task_rows(path, text, validate_record, time_format);
+    return parse_task_rows(path, text, format);
   }
   // In JSON Lines the first line is a whole task; a document of several lines starts with a part.
-  const auto first_line = parse_json(text.substr(start, text.find('\n', start) - start));
+  const auto first_line =
+      parse_json(text.substr(start, text.find('\n', start) - start), format.unchecked_field);
   const bool is_json_lines =
       first_line && first_line->is_object() && !first_line->contains("tasks");
-  return is_json_lines ? parse_task_lines(path, text, validate_record)
-                       : parse_task_document(path, text, validate_record);
+  return is_json_lines ? parse_task_lines(path, text, format)
+                       : parse_task_document(path, text, format);
 }
 
 }  // namespace
 
-Result<nlohmann::json> parse_json(std::string_view text) {
+Result<nlohmann::json> parse_json(std::string_view text, std::string_view unchecked_field) {
   std::istringstream stream{std::string(text)};
-  return parse_json_stream(stream);
+  return parse_json_stream(stream, /*handle_value=*/{}, unchecked_field);
 }
 
-Result<std::vector<Json>> read_task_file(const std::string& path,
-                                         const RecordValidator& validate_record,
-                                         const TimeFormat& time_format) {
+Result<std::vector<Json>> read_task_file(const std::string& path, const RecordFormat& format) {
   const auto text = read_file(path == "-" ? "/dev/stdin" : path, kMaxTaskFileBytes);
   RETURN_IF_ERROR(text);
-  Result<std::vector<Json>> tasks = parse_tasks(path, *text, validate_record, time_format);
+  Result<std::vector<Json>> tasks = parse_tasks(path, *text, format);
   if (tasks && tasks->empty()) {
     return Error{fmt::format("{}: the file holds no task", path)};
   }

@@ -96,7 +96,7 @@ Result<> run_create(const GlobalOptions& options, const TokenArguments& argument
   row["token"] = token;
   print_outcome(options, row, token);
   flush_output();
-  fmt::print(stderr, "The token is shown only now. {}\n", kReloadHint);
+  print_diagnostic("The token is shown only now. {}\n", kReloadHint);
   return {};
 }
 

@@ -28,6 +28,7 @@ def test_every_spelling_submits_the_same_tasks(cluster: LocalCluster, tmp_path: 
         (GERMAN_CSV, ["--time-zone", "Europe/Berlin", "--date-format", "%d.%m.%Y %H:%M"]),
         (GERMAN_CSV.replace(";", "\t").replace("01.07.2027 14:00", "2027-07-01 14:00+02:00"), []),
         (CLEAN_CSV.replace("\n", "\r").strip(), []),
+        (CLEAN_CSV.replace("\nb,", f"\n\ufeff{CLEAN_CSV.splitlines()[0]}\nb,"), []),
     ]:
         path.write_bytes(text.encode())
         assert "2 already submitted" in cluster.run_command(*SUBMIT, path, *options).stdout
@@ -49,7 +50,43 @@ def test_ambiguous_file_names_its_cause(cluster: LocalCluster, tmp_path: Path) -
         (b"id,group\na,b\nc\n", ":3: the row has 1 cells"),
         (b"id,group\n", "no task"),
         (b"id,priority\na,1\nTotal,1\n", "row of totals"),
+        (b"id,priority\na,1\nwave-7 Total,1\n", "row of totals"),
+        (b"id\na\nGesamtergebnis\n", "row of totals"),
+        ("id\na\nTotal g\xe9n\xe9ral\n".encode(), "row of totals"),
+        (b"group,id\nw,a\nTotal,1\n", "row of totals"),
+        (b"id\n1.23457e+11\n", "dropped digits"),
+        (b"id,group\na,b\nID,Group\n", ":3: the row is a second header"),
+        (b"id,payload.to\na,b\npayload.to,id\n", "second header"),
+        (b"id\na\nid;group\n", "second header"),
+        (b"July\nid\na\nAugust\nid\nb\n", "another title"),
+        ("id\na\ufeffid\nb\n".encode(), "byte order mark"),
     ]:
         path.write_bytes(content)
         assert expected in cluster.run_command(*SUBMIT, path, expected_status=1).stderr
     assert cluster.run_json_command("task", "list", "north") == []
+    path.write_text("id,payload.country\ntotal-7,ID\nsummer,Total\n")
+    assert "2 new" in cluster.run_command(*SUBMIT, path).stdout
+
+
+def test_due_time_must_identify_one_instant(cluster: LocalCluster) -> None:
+    submit = ("task", "submit", "north", "a", "--time-zone", "Europe/Berlin")
+    for text, pattern, expected_error in [
+        ("14:00", "%H:%M", "must have the year"),
+        ("31-Jan", "%d-%b", "must have the year"),
+        ("2027-045", "%Y-%j", "must have the year"),
+        ("2027-01-31 02:00", "%F %I:%M", "%I with %p"),
+        ("2027-01-31 02:00 PM", "%F %H:%M %p", "needs the hour as %I"),
+        ("2027-01-31 14:05", "%Y-%m-%d %H:%m", "%m twice"),
+        ("2027-01-31 14:00 UTC", "%F %R %Z", "has %Z"),
+        ("2027-01-31 14:00Z", "%F %RZ", "is in UTC"),
+        ("2027-03-28 02:30", "%F %R", "clock change"),
+        ("2027-10-31 02:30", "%F %R", "clock change"),
+    ]:
+        assert expected_error in cluster.run_command(
+            *submit, "--due", text, "--date-format", pattern, expected_status=1).stderr
+    # Another instant would be a conflict.
+    for text, pattern in [("31-Jan-27", "%d-%b-%y"), ("1/31/2027 12:00 AM", "%m/%d/%Y %I:%M %p"),
+                          ("1801350000", "%s"), ("2027-01-30T23:00:00Z", "%FT%T%z")]:
+        cluster.run_command(*submit, "--due", text, "--date-format", pattern)
+    task = cluster.run_json_command("task", "show", "north", "a")
+    assert task["due_at"] == "2027-01-30T23:00:00.000Z"

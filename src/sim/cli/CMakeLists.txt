@@ -5,7 +5,7 @@ fleetbrain_add_executable(fleetsim
   fleetbrain::sim_report
   fleetbrain::sim_sizing
   fleetbrain::sim_virtual
-  CLI11::CLI11
+  fleetbrain::options
   nlohmann_json::nlohmann_json)
 # A run starts the program that lies beside this one.
 add_dependencies(fleetsim fleetbrain)

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "sim/cli/commands.h"
+#include "support/options/command_line.h"
 
 namespace fleetbrain::sim {
 namespace {
@@ -30,7 +31,7 @@ ExitStatus run_program(int argument_count, char** arguments) {
       ->group("");
   add_command("fuzz", "Check random fault schedules in virtual time", define_fuzz_command);
   try {
-    app.parse(argument_count, arguments);
+    parse_command_line(app, argument_count, arguments);
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? ExitStatus::kSuccess : ExitStatus::kError;
   }

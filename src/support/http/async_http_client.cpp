@@ -49,8 +49,8 @@ HttpResponse from_beast_response(http::response<http::string_body> message) {
   return response;
 }
 
-Error make_error(const HttpOrigin& origin, ErrorCode error) {
-  return Error{format_origin(origin) + ": " + error.message()};
+Error make_error(const HttpOrigin& origin, ErrorCode error, bool is_sent) {
+  return Error{format_origin(origin) + ": " + error.message(), is_sent ? 0 : kRequestNotSentCode};
 }
 
 }  // namespace
@@ -143,6 +143,7 @@ class AsyncHttpClient::Connection : public std::enable_shared_from_this<Connecti
   }
 
   void write_request() {
+    has_started_writing_ = true;
     set_deadline(deadline_);
     if (tls_stream_) {
       http::async_write(*tls_stream_, request_, continue_with(&Connection::read_response));
@@ -168,7 +169,8 @@ class AsyncHttpClient::Connection : public std::enable_shared_from_this<Connecti
   }
 
   void fail_request(ErrorCode error) {
-    finish_request(make_error(origin_, has_timed_out_ ? asio::error::timed_out : error));
+    finish_request(
+        make_error(origin_, has_timed_out_ ? asio::error::timed_out : error, has_started_writing_));
   }
 
   void finish_request(Result<HttpResponse> response) {
@@ -183,6 +185,7 @@ class AsyncHttpClient::Connection : public std::enable_shared_from_this<Connecti
   asio::steady_timer timer_;
   Clock::time_point deadline_;
   bool has_timed_out_ = false;
+  bool has_started_writing_ = false;
   boost::beast::flat_buffer buffer_;
   http::request<http::string_body> request_;
   std::optional<http::response_parser<http::string_body>> parser_;
@@ -205,7 +208,9 @@ void AsyncHttpClient::send_request(const HttpOrigin& origin, const HttpRequest& 
       idle.push_back(std::make_shared<Connection>(*pool_, origin));
     } catch (const boost::system::system_error& exception) {
       asio::post(pool_->loop, [callback = std::move(callback),
-                               error = make_error(origin, exception.code())] { callback(error); });
+                               error = make_error(origin, exception.code(), /*is_sent=*/false)] {
+        callback(error);
+      });
       return;
     }
   }

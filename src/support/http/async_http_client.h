@@ -11,11 +11,14 @@
 
 namespace fleetbrain {
 
+// The code of an Error that occurred before any byte of the request was sent.
+inline constexpr int kRequestNotSentCode = -1;
+
 // Sends concurrent HTTP/1.1 requests over persistent connections. It belongs to the thread of its
 // loop, and is destroyed only after the loop has stopped.
 class AsyncHttpClient {
  public:
-  // After an Error the request may or may not have arrived.
+  // After an Error without kRequestNotSentCode, the request may or may not have arrived.
   using Callback = std::function<void(Result<HttpResponse> response)>;
 
   // `ca_path` holds the trusted certificates, which may also name kCertificateHostName in place of

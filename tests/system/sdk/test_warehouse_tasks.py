@@ -46,7 +46,7 @@ def test_order_from_submission_to_events(cluster: LocalCluster) -> None:
             assert end_next_attempt(arm, PickOutcome.FAILED, reason="bin_empty") == "a"
             assert client.retry_task(client.get_task("a")).retries == 1
             end_next_attempt(arm, PickOutcome.FAILED)
-            cluster.run_command("task", "retry", "north", "a")
+            cluster.run_command("task", "retry", "north", "a", "--attempt", 2)
             end_next_attempt(arm, PickOutcome.PICKED, reason="short_pick", result={"quantity": 2})
 
         cluster.stop_brain(cluster.find_leader())

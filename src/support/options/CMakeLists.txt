@@ -1,0 +1,1 @@
+fleetbrain_add_library(options fleetbrain::common CLI11::CLI11)
