@@ -53,8 +53,9 @@ Result<> run_check(const GlobalOptions& options) {
   const ConfigFile& file = config->file;
   const std::filesystem::path directory = file.get_secrets_directory();
   EventLoop loop;
+  // With the configured max_connections, it would warn about this process's open file limit.
   RETURN_IF_ERROR(
-      HttpServer(loop, file.server.api, {})
+      HttpServer(loop, {.max_connections = 1}, {})
           .load_certificate(directory / kCertificateFileName, directory / kPrivateKeyFileName));
   const auto expiry_time = read_certificate_expiry(directory / kCertificateFileName);
   RETURN_IF_ERROR(expiry_time);

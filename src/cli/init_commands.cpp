@@ -45,30 +45,60 @@ Result<std::pair<std::string, std::uint32_t>> split_number(const std::string& te
   return std::pair{text.substr(0, position), *number};
 }
 
+struct HostEntry {
+  std::string name;
+  Endpoint endpoint;  // The port is 0.
+  std::uint32_t rack = 0;
+};
+
+// Returns one entry for each brain. Without "@RACK", hosts take the racks in turn, and the brains
+// of a host share its rack. In a cluster of one host, the brains take the racks in turn.
+Result<std::vector<HostEntry>> parse_hosts(const std::vector<std::string>& texts,
+                                           std::uint32_t rack_count) {
+  std::vector<HostEntry> entries;
+  for (const std::string& text : texts) {
+    const std::string name = text.substr(0, text.find('@'));
+    const auto endpoint = resolve_endpoint(name + ":0");
+    RETURN_IF_ERROR(endpoint);
+    entries.push_back({name, *endpoint});
+  }
+  const bool has_one_host = std::ranges::all_of(
+      entries, [&](const HostEntry& entry) { return entry.endpoint == entries.front().endpoint; });
+  std::map<Endpoint, std::uint32_t> host_racks;
+  std::uint32_t domain_count = 0;
+  for (std::size_t index = 0; index < entries.size(); ++index) {
+    const auto [host, is_new] = host_racks.try_emplace(entries[index].endpoint);
+    const auto parts = split_number(
+        texts[index], '@', is_new || has_one_host ? domain_count++ % rack_count : host->second);
+    RETURN_IF_ERROR(parts);
+    entries[index].rack = host->second = parts->second;
+  }
+  return entries;
+}
+
 // Also returns the host names, for the certificate.
 Result<std::vector<std::string>> add_brains(const InitArguments& arguments,
                                             ClusterConfig& cluster) {
-  const std::vector<std::string> entries =
+  const auto entries = parse_hosts(
       arguments.hosts.empty() ? std::vector<std::string>(arguments.brain_count, "127.0.0.1")
-                              : arguments.hosts;
+                              : arguments.hosts,
+      arguments.rack_count);
+  RETURN_IF_ERROR(entries);
   std::vector<std::string> hosts;
   std::map<Endpoint, std::uint32_t> brain_counts;
-  for (std::uint32_t index = 0; index < entries.size(); ++index) {
-    const auto entry = split_number(entries[index], '@', index % arguments.rack_count);
-    RETURN_IF_ERROR(entry);
-    const auto endpoint = resolve_endpoint(entry->first + ":0");
-    RETURN_IF_ERROR(endpoint);
-    std::uint32_t port = arguments.base_port + 3 * brain_counts[*endpoint]++;
+  for (std::uint32_t index = 0; index < entries->size(); ++index) {
+    const auto& [name, endpoint, rack] = (*entries)[index];
+    std::uint32_t port = arguments.base_port + 3 * brain_counts[endpoint]++;
     if (port + 2 > UINT16_MAX) {
       return Error{fmt::format("--base-port {} leaves too few ports", arguments.base_port)};
     }
-    BrainConfig& brain = cluster.brains.emplace_back(BrainConfig{BrainId{index}, entry->second});
+    BrainConfig& brain = cluster.brains.emplace_back(BrainConfig{BrainId{index}, rack});
     for (const BrainAddressField& field : kBrainAddressFields) {
-      const std::string address = fmt::format("{}:{}", entry->first, port);
+      const std::string address = fmt::format("{}:{}", name, port);
       brain.*field.name = has_host_name(address) ? address : "";
-      brain.*field.endpoint = {endpoint->address, static_cast<std::uint16_t>(port++)};
+      brain.*field.endpoint = {endpoint.address, static_cast<std::uint16_t>(port++)};
     }
-    hosts.push_back(entry->first);
+    hosts.push_back(name);
   }
   return hosts;
 }
@@ -184,7 +214,7 @@ void add_init_command(CLI::App& app, const GlobalOptions& options) {
   command
       .add_option("--replicas", arguments->replica_count, "Ledger replicas per site [5, 3 or 1]")
       ->check(CLI::Range(1, 9));
-  command.add_option("--racks", arguments->rack_count, "Racks that brains are assigned to in turn")
+  command.add_option("--racks", arguments->rack_count, "Racks that hosts are assigned to in turn")
       ->check(CLI::Range(1, 10'000))
       ->capture_default_str();
   command.add_option("--base-port", arguments->base_port, "Each brain takes 3 ports from here on")

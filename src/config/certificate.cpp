@@ -11,6 +11,7 @@
 
 #include "protocol/keys.h"
 #include "support/common/bytes.h"
+#include "support/common/text.h"
 
 namespace fleetbrain {
 namespace {
@@ -23,7 +24,8 @@ using OpenSslPointer = std::unique_ptr<T, void (*)(T*)>;
 std::string format_alternative_names(std::span<const std::string> hosts) {
   std::set<std::string> names = {fmt::format("DNS:{}", kCertificateHostName), "DNS:localhost",
                                  "IP:127.0.0.1"};
-  for (const std::string& host : hosts) {
+  for (const std::string& text : hosts) {
+    const std::string host(trim_text(text, "[]"));
     in6_addr address{};
     const bool is_address = inet_pton(AF_INET, host.c_str(), &address) == 1 ||
                             inet_pton(AF_INET6, host.c_str(), &address) == 1;
