@@ -16,12 +16,8 @@ def restore_replica(cluster: LocalCluster, path: Path, brain_id: int) -> None:
                         "--data-directory", cluster.get_data_directory(brain_id))
 
 
-@pytest.mark.parametrize("uses_released_cli", [False, True])
-@pytest.mark.parametrize("released_count", [1, 2])
-@pytest.mark.parametrize("release", RELEASES, ids=lambda release: release.version)
-def test_status_names_the_brains_to_upgrade(create_cluster: Callable[..., LocalCluster],
-                                            release: Release, released_count: int,
-                                            uses_released_cli: bool) -> None:
+def restore_mixed_site(create_cluster: Callable[..., LocalCluster], release: Release,
+                       released_count: int, uses_released_cli: bool) -> LocalCluster:
     cluster = create_cluster(binary_directory=release.binary_directory)
     cluster.bootstrap_brains()
     cluster.start_brains()
@@ -36,6 +32,16 @@ def test_status_names_the_brains_to_upgrade(create_cluster: Callable[..., LocalC
     for brain_id, build in enumerate(builds):
         cluster.binary_directory = build
         cluster.start_brain(brain_id)
+    return cluster
+
+
+@pytest.mark.parametrize("uses_released_cli", [False, True])
+@pytest.mark.parametrize("released_count", [1, 2])
+@pytest.mark.parametrize("release", RELEASES[:2], ids=lambda release: release.version)
+def test_status_names_the_brains_to_upgrade(create_cluster: Callable[..., LocalCluster],
+                                            release: Release, released_count: int,
+                                            uses_released_cli: bool) -> None:
+    cluster = restore_mixed_site(create_cluster, release, released_count, uses_released_cli)
     wait_until(lambda: f"brain 0 supports up to {release.ledger_version}; upgrade that brain" in
                cluster.run_command("ledger", "status", "north").stdout)
     if uses_released_cli:  # The old replicas run, and must get no vote: they would start no hold.
@@ -45,6 +51,19 @@ def test_status_names_the_brains_to_upgrade(create_cluster: Callable[..., LocalC
     # The steps of docs/upgrades.md.
     cluster.stop_brains()
     for brain_id in range(released_count if uses_released_cli else 0):
-        restore_replica(cluster, path, brain_id)
+        restore_replica(cluster, cluster.directory / "north.backup", brain_id)
     cluster.start_brains()
     assert cluster.send_request("GET", "/v1/sites/north/tasks/saved").status == 200
+
+
+@pytest.mark.parametrize("uses_released_cli", [False, True])
+@pytest.mark.parametrize("released_count", [1, 2])
+@pytest.mark.parametrize("release", RELEASES[2:], ids=lambda release: release.version)
+def test_site_holds_if_every_build_can(create_cluster: Callable[..., LocalCluster],
+                                       release: Release, released_count: int,
+                                       uses_released_cli: bool) -> None:
+    cluster = restore_mixed_site(create_cluster, release, released_count, uses_released_cli)
+    cluster.wait_until_ready()
+    wait_until(lambda: cluster.send_request("GET", "/v1/sites/north/status").parse_json()
+               .get("hold"))
+    assert cluster.run_json_command("task", "show", "north", "saved")["state"] == "queued"

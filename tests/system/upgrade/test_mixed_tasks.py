@@ -8,8 +8,7 @@ from local_cluster import BINARY_DIRECTORY, LocalCluster, wait_until
 from releases import RELEASES, Release
 
 
-@pytest.mark.parametrize("release", [release for release in RELEASES if release.ledger_version < 3],
-                         ids=lambda release: release.version)
+@pytest.mark.parametrize("release", RELEASES[:2], ids=lambda release: release.version)
 def test_old_leader_ignores_no_new_field(create_cluster: Callable[..., LocalCluster],
                                          release: Release) -> None:
     cluster = create_cluster(brain_count=2, replica_count=1,

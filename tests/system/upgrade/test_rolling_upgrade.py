@@ -17,16 +17,18 @@ from local_cluster import (
 from releases import RELEASES, Release, run_arm
 
 SITE = "/v1/sites/north"
-ROBOT_IDS = set(range(len(RELEASES)))
+ROBOT_IDS = {0, 1, 2}
 SUBMIT_INTERVAL_S = 0.01
 
 
 @contextmanager
-def run_arms(cluster: LocalCluster, source_directories: list[Path]) -> Iterator[None]:
-    """Runs robot N with the SDK of source_directories[N]. It keeps its credentials and journal."""
+def run_arms(cluster: LocalCluster, releases: list[Release],
+             sdk_directory: Path | None = None) -> Iterator[None]:
+    """Runs robot N with the program of releases[N], and by default with its SDK."""
     with ExitStack() as stack:
-        for robot_id, directory in enumerate(source_directories):
-            stack.enter_context(run_arm(cluster, robot_id, RELEASES[robot_id], directory))
+        for robot_id, release in enumerate(releases):
+            stack.enter_context(
+                run_arm(cluster, robot_id, release, sdk_directory or release.directory))
         yield
 
 
@@ -164,8 +166,8 @@ def test_rolling_upgrade_under_load(create_cluster: Callable[..., LocalCluster],
                         "--output-directory", cluster.directory)
     member_ids = get_replica_values(cluster, "brain")
     other_ids = sorted(set(range(cluster.brain_count)) - set(member_ids))
-    with (run_arms(cluster, [entry.directory for entry in RELEASES]),
-          ExitStack() as submission):
+    arm_releases = [*RELEASES[:2], release]  # The SDK of 0.3.0 needs brains of that release.
+    with run_arms(cluster, arm_releases), ExitStack() as submission:
         confirmed_ids = submission.enter_context(submit_continuously(cluster))
         wait_for_every_arm_to_pick(cluster, 0)
         cluster.binary_directory = BINARY_DIRECTORY
@@ -180,7 +182,7 @@ def test_rolling_upgrade_under_load(create_cluster: Callable[..., LocalCluster],
         submission.close()
         finish_open_tasks(cluster)
     # The releases' own programs, on the current SDK.
-    with run_arms(cluster, [SOURCE_DIRECTORY] * len(RELEASES)):
+    with run_arms(cluster, arm_releases, SOURCE_DIRECTORY):
         for robot_id in ROBOT_IDS:
             cluster.send_request("POST", f"{SITE}/tasks",
                                  {"id": f"last-{robot_id}", "robot": robot_id})
