@@ -129,7 +129,9 @@ Still open:
 
 ## Seeds from 400000001
 
-300,000 seeds ran at 42dc6bd; `docs/testing.md` has the counts. These findings are open, and no fix was tried:
+300,000 seeds ran at 42dc6bd; `docs/testing.md` has the counts. The table has what was known then. Those at the gripper are traced in
+[bug_fuzz_closing_without_permit.md](bug_fuzz_closing_without_permit.md), [bug_fuzz_item_never_placed.md](bug_fuzz_item_never_placed.md) and
+[bug_fuzz_restored_command_jumps.md](bug_fuzz_restored_command_jumps.md).
 
 | Seed | What is known |
 |---|---|

@@ -288,9 +288,9 @@ bool GripMonitor::restore_grasp(const GripSnapshot::Gripper& record, bool is_att
     return true;  // No contact of these fingers is known to be permitted.
   }
   allow_grasp();
-  // Something can have entered fingers that had closed on nothing.
-  may_tighten_ = is_attempt_open &&
-                 (!has_measured_width_ || (grip.item_width > grip.commanded_width && !is_wider));
+  // Something can have entered fingers that had closed on nothing. See get_grip for equal widths.
+  may_tighten_ = is_attempt_open && !is_wider && grip.item_width != grip.commanded_width &&
+                 detector_.get_holding_signal() != false;
   commanded_width_ = grip.commanded_width;
   if (has_width_changed_) {
     // The journal lags a closing command, but a sensor's offset must not close the fingers.
