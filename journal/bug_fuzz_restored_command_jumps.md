@@ -11,4 +11,4 @@
 - **Remains:** the restart still restores that command, now with `kInterrupted`: see [bug_restart_closes_empty_fingers.md](bug_restart_closes_empty_fingers.md).
   The three seeds pass, but their histories differ earlier, and 300 other seeds of each scenario passed before the fix too. Only the unit test shows it.
 - **Cost:** `kUnknown` can be later by the latency of the sensor and 100 ms.
-- **Tests:** `SensorEvidenceTest.AttemptStaysInTheJournalUntilItsContactIsKnown`.
+- **Tests:** `SensorEvidenceTest.AttemptStaysInTheJournalUntilItsContactIsKnown`, which failed before the fix.

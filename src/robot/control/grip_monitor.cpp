@@ -235,6 +235,7 @@ TICK_CODE bool GripMonitor::update_record() noexcept {
                   grip->item_width - recorded_grip_->item_width > detector_.get_resolution() ||
                   recorded_grip_->item_width - grip->item_width >
                       min_travel_ + 2 * detector_.get_resolution();
+    has_changed |= recorded_grip_->shows_item() && !grip->shows_item();
   }
   if (has_changed) {
     recorded_grip_ = grip;
@@ -288,9 +289,9 @@ bool GripMonitor::restore_grasp(const GripSnapshot::Gripper& record, bool is_att
     return true;  // No contact of these fingers is known to be permitted.
   }
   allow_grasp();
-  // Something can have entered fingers that had closed on nothing. See get_grip for equal widths.
-  may_tighten_ = is_attempt_open && !is_wider && grip.item_width != grip.commanded_width &&
-                 detector_.get_holding_signal() != false;
+  // Something can have entered fingers that had closed on nothing.
+  may_tighten_ =
+      is_attempt_open && !is_wider && grip.shows_item() && detector_.get_holding_signal() != false;
   commanded_width_ = grip.commanded_width;
   if (has_width_changed_) {
     // The journal lags a closing command, but a sensor's offset must not close the fingers.

@@ -11,6 +11,9 @@ namespace fleetbrain {
 // A closing that can hold an item. A position servo's force is proportional to the difference
 // between the two widths.
 struct Grip {
+  // The widths are equal for a contact that no permitted closing has made.
+  [[nodiscard]] bool shows_item() const noexcept { return item_width != commanded_width; }
+
   double item_width = 0;  // As measured.
   double commanded_width = 0;
 };
