@@ -14,7 +14,8 @@ struct RuntimeOptions {
   // The file that `fleetbrain robot enroll` wrote.
   std::filesystem::path credentials_path;
   // Keeps pick outcomes and grips across restarts. Created if absent, in an existing
-  // directory. Only one runtime can use it at a time.
+  // directory. May be a symbolic link, but not a mount point. Only one runtime can use it at a
+  // time.
   std::filesystem::path journal_path;
   // Optional. Called on the session thread for each request, to store the newest sensor data in
   // `tensors`, which keeps its content between calls. It should copy, not wait for a sensor. An
@@ -41,6 +42,9 @@ class RobotRuntime {
   static Result<std::unique_ptr<RobotRuntime>> start_runtime(RobotOptions robot_options,
                                                              RuntimeOptions runtime_options);
   // Returns an unused permit, and waits until every reported outcome is written to the journal.
+  // If that write fails, the Error names the tasks whose outcomes the ledger has not confirmed.
+  static Result<> stop_runtime(std::unique_ptr<RobotRuntime> runtime);
+  // The same, without the result.
   ~RobotRuntime();
 
   // The tick thread: one thread at a time. None of these locks, allocates or blocks.
@@ -65,7 +69,8 @@ class RobotRuntime {
   // true, which it does once per permit.
   bool use_permit(RobotTime now) noexcept;
   // Ends the attempt. Without a permit only kFailed is accepted, and gives the task back. Returns
-  // false if the outcome is not accepted, or `details` exceeds its limits.
+  // false if the outcome is not accepted, or `details` exceeds its limits. During a closing,
+  // kFailed and kUnknown wait for later ticks to show the contact; see docs/picks.md.
   bool report_outcome(PickOutcome outcome, const OutcomeDetails& details = {}) noexcept;
   // Ends an attempt in PickState::kInterrupted, where report_outcome refuses kFailed, and lets the
   // robot take tasks again. Returns false in any other state.

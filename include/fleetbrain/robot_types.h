@@ -164,8 +164,8 @@ struct RobotCounters {
 
 struct RobotStatus {
   SessionState state = SessionState::kBooting;
-  // Why the runtime has stopped the arm, why the newest request produced no chunk, or which rule
-  // refuses a gripper's closing. Empty once that cause has ended.
+  // Why the runtime has stopped the arm, why the newest request produced no chunk, why the journal
+  // has failed, or which rule refuses a gripper's closing. Empty once that cause has ended.
   std::string refusal;
   BootCount boot_count;
   Epoch epoch;  // Of the grant that requests are sent under.
@@ -182,7 +182,8 @@ struct RobotStatus {
   std::uint64_t tick_count = 0;
   std::uint64_t fallback_tick_count = 0;
   std::size_t unsaved_outcome_count = 0;
-  bool has_journal_failed = false;  // The robot accepts no task until a write succeeds.
+  // A write has failed, or has been blocked for 1 s. The robot accepts no task until one succeeds.
+  bool has_journal_failed = false;
   RobotCounters counters;
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "interpreter_exit.h"
+
 namespace fleetbrain {
 namespace {
 
@@ -20,7 +22,7 @@ py::handle get_numpy_function(const char* name, py::handle& function) {
 
 NumpyArray::NumpyArray(py::handle value, py::handle dtype) {
   static py::handle asarray;
-  array_ = get_numpy_function("asarray", asarray)(value, dtype, "C");
+  array_ = call_python_function(get_numpy_function("asarray", asarray), value, dtype, "C");
   if (PyObject_GetBuffer(array_.ptr(), &buffer_, PyBUF_ND) != 0) {
     throw py::error_already_set();
   }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "interpreter_exit.h"
 #include "protocol/numpy_types.h"
 #include "robot/observation/image_compressor.h"
 #include "robot/session/frame_tracker.h"
@@ -13,6 +14,9 @@ namespace {
 namespace py = pybind11;
 
 constexpr double kMaxSeconds = 4e9;  // Any difference of two such times fits a Duration.
+// Ends a deadlock in which the fallback function needs a lock of the thread that waits for it.
+constexpr Duration kFallbackTimeout = 1s;
+constexpr Duration kFallbackPollInterval = 100us;
 
 Duration convert_time(double seconds, const std::string& name) {
   if (!(std::abs(seconds) <= kMaxSeconds)) {
@@ -75,23 +79,50 @@ void PythonRuntime::check_process() const {
   }
 }
 
-RobotRuntime& PythonRuntime::get_runtime() {
+void PythonRuntime::wait_for_fallback() {
+  if (!fallback_thread_id_ && waiting_thread_count_ == 0) {
+    return;
+  }
+  // The waiting threads go first, so that a loop that never sleeps cannot starve them.
+  const int count_increment = fallback_thread_id_ ? 1 : 0;
+  const RobotTime deadline = read_robot_clock() + kFallbackTimeout;
+  waiting_thread_count_ += count_increment;
+  while ((fallback_thread_id_ || (count_increment == 0 && waiting_thread_count_ > 0)) &&
+         fallback_thread_id_ != std::this_thread::get_id() && read_robot_clock() < deadline) {
+    call_without_gil([] { std::this_thread::sleep_for(kFallbackPollInterval); });
+  }
+  waiting_thread_count_ -= count_increment;
+  if (fallback_thread_id_) {
+    throw std::runtime_error("the runtime is running its fallback function");
+  }
+}
+
+RobotRuntime& PythonRuntime::get_open_runtime() {
   check_process();
-  if (runtime_ == nullptr || is_in_fallback_) {
-    throw std::runtime_error(is_in_fallback_ ? "the runtime is running its fallback function"
-                                             : "the runtime is closed");
+  if (runtime_ == nullptr) {
+    throw std::runtime_error("the runtime is closed");
   }
   return *runtime_;
 }
 
+RobotRuntime& PythonRuntime::get_runtime() {
+  check_process();
+  wait_for_fallback();
+  return get_open_runtime();
+}
+
 void PythonRuntime::close_runtime() {
-  if (runtime_ != nullptr) {
-    if (is_in_fallback_) {
-      get_runtime();
-    }
-    std::unique_ptr<RobotRuntime> runtime = std::move(runtime_);
-    const py::gil_scoped_release release;  // The destructor waits for the disk.
-    runtime.reset();
+  // No other thread exists in a forked child.
+  if (runtime_ != nullptr &&
+      (!runtime_->is_inherited() || fallback_thread_id_ == std::this_thread::get_id())) {
+    wait_for_fallback();
+  }
+  std::unique_ptr<RobotRuntime> runtime = std::move(runtime_);
+  Result<> result;
+  call_without_gil([&] { result = RobotRuntime::stop_runtime(std::move(runtime)); });
+  if (!result) {
+    PyErr_Format(PyExc_OSError, "%s", result.error().message.c_str());
+    throw py::error_already_set();
   }
 }
 
@@ -109,11 +140,15 @@ PythonTickOutput PythonRuntime::compute_command(py::handle positions, py::handle
   const auto velocity_array = NumpyArray::convert_to_float64(velocities);
   const JointState state{get_values(position_array, "positions"),
                          get_values(velocity_array, "velocities")};
+  RobotRuntime& runtime = get_runtime();
   const RobotTime now = read_robot_clock();
-  const TickOutput output = get_runtime().compute_command(
+  const TickOutput output = runtime.compute_command(
       now, state, tick_time_s ? convert_time(*tick_time_s, "tick_time_s") : now.time_since_epoch());
+  if (exit_exception_) {
+    std::rethrow_exception(std::exchange(exit_exception_, nullptr));
+  }
   if (output.command.positions.empty()) {
-    throw py::value_error(get_runtime().get_status().refusal +
+    throw py::value_error(runtime.get_status().refusal +
                           ", and there is no earlier position to hold");
   }
   return {create_numpy_array(output.command.positions),
@@ -134,6 +169,9 @@ std::vector<Tensor> PythonRuntime::convert_observation(const py::dict& values,
   std::size_t image_bytes = 0;
   for (const auto& [name, value] : values) {
     Tensor& tensor = tensors.emplace_back(convert_tensor(py::str(name), value));
+    if (frames_.contains(tensor.name) && is_empty_frame(tensor)) {
+      throw py::value_error("observation \"" + tensor.name + "\" is empty, expected an image");
+    }
     if (const auto time = capture_times_s.find(tensor.name); time != capture_times_s.end()) {
       tensor.capture_time = convert_capture_time(time->second);
     } else {
@@ -177,15 +215,21 @@ void PythonRuntime::set_observation(const py::dict& values, const CaptureTimes& 
       throw;
     }
     observation = Error{error.what()};
+  } catch (const py::error_already_set& error) {
+    if (names != valid_tensor_names_ || !error.matches(PyExc_Exception)) {
+      throw;
+    }
+    observation = Error{error.what()};
   }
   const std::lock_guard lock(observation_mutex_);
   new_observation_ = std::move(observation);
 }
 
 void PythonRuntime::call_fallback(const JointState& measured_state, const JointTarget& target) {
-  const auto [positions, velocities] = fallback_(create_numpy_array(measured_state.positions),
-                                                 create_numpy_array(measured_state.velocities))
-                                           .cast<std::pair<py::object, py::object>>();
+  const auto [positions, velocities] =
+      call_python_function(fallback_, create_numpy_array(measured_state.positions),
+                           create_numpy_array(measured_state.velocities))
+          .cast<std::pair<py::object, py::object>>();
   const auto position_array = NumpyArray::convert_to_float64(positions);
   const auto velocity_array = NumpyArray::convert_to_float64(velocities);
   const JointState result{get_values(position_array, "the fallback's positions"),
@@ -197,12 +241,12 @@ void PythonRuntime::call_fallback(const JointState& measured_state, const JointT
 // After an exception, `target` still holds the braking motion.
 void PythonRuntime::compute_target(RobotTime /*now*/, const JointState& measured_state,
                                    const JointTarget& target) noexcept {
-  is_in_fallback_ = true;
+  fallback_thread_id_ = std::this_thread::get_id();
   try {
     call_fallback(measured_state, target);
   } catch (py::error_already_set& error) {
-    if (error.matches(PyExc_KeyboardInterrupt)) {
-      PyErr_SetInterrupt();  // Raises it again in the control loop.
+    if (!error.matches(PyExc_Exception)) {
+      exit_exception_ = std::current_exception();  // Such as SystemExit from a signal handler.
     } else {
       error.discard_as_unraisable(fallback_);
     }
@@ -210,7 +254,7 @@ void PythonRuntime::compute_target(RobotTime /*now*/, const JointState& measured
     PyErr_SetString(PyExc_ValueError, error.what());
     PyErr_WriteUnraisable(fallback_.ptr());
   }
-  is_in_fallback_ = false;
+  fallback_thread_id_.reset();
 }
 
 }  // namespace fleetbrain

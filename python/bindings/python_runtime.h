@@ -2,11 +2,13 @@
 
 #include <pybind11/pybind11.h>
 
+#include <exception>
 #include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
 #include <set>
+#include <thread>
 
 #include "fleetbrain/robot.h"
 #include "frame_repetition.h"
@@ -39,14 +41,20 @@ class PythonRuntime final : private Fallback {
   PythonTickOutput compute_command(pybind11::handle positions, pybind11::handle velocities,
                                    std::optional<double> tick_time_s);
   void set_observation(const pybind11::dict& values, const CaptureTimes& capture_times_s);
-  // Raises RuntimeError after close_runtime, in a forked child, and inside the fallback function.
+  // For the functions that any thread may call. Raises RuntimeError after close_runtime, and in a
+  // forked child.
+  RobotRuntime& get_open_runtime();
+  // For the tick thread's functions. Also raises RuntimeError inside the fallback function. Another
+  // thread waits until that function has returned.
   RobotRuntime& get_runtime();
+  // Raises OSError if an outcome is lost.
   void close_runtime();
 
  private:
   void compute_target(RobotTime now, const JointState& measured_state,
                       const JointTarget& target) noexcept override;
   void check_process() const;
+  void wait_for_fallback();
   std::vector<Tensor> convert_observation(const pybind11::dict& values,
                                           const CaptureTimes& capture_times_s);
   void call_fallback(const JointState& measured_state, const JointTarget& target);
@@ -55,9 +63,11 @@ class PythonRuntime final : private Fallback {
   std::size_t joint_count_;
   JpegOptions jpeg_options_;
   pybind11::object fallback_;
-  bool is_in_fallback_ = false;
-  std::map<std::string, FrameRepetition> frames_;  // Of the images without a capture time.
-  std::set<std::string> valid_tensor_names_;       // Of the newest valid observation.
+  std::optional<std::thread::id> fallback_thread_id_;  // While the fallback function runs.
+  int waiting_thread_count_ = 0;                       // Of those that found it running.
+  std::exception_ptr exit_exception_;                  // compute_command raises it after the tick.
+  std::map<std::string, FrameRepetition> frames_;      // Of the images without a capture time.
+  std::set<std::string> valid_tensor_names_;           // Of the newest valid observation.
   std::mutex observation_mutex_;
   std::optional<Result<std::vector<Tensor>>> new_observation_;
   std::unique_ptr<RobotRuntime> runtime_;  // Last, because its thread reads the members above.

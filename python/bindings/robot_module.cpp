@@ -2,6 +2,7 @@
 #include <pybind11/stl.h>
 #include <pybind11/stl/filesystem.h>
 
+#include "interpreter_exit.h"
 #include "motion/joint_limits.h"
 #include "python_runtime.h"
 
@@ -191,9 +192,10 @@ std::unique_ptr<PythonRuntime> create_runtime(
 
 // Makes a function of RobotRuntime a method of PythonRuntime.
 template <typename Value, typename... Arguments>
-auto forward_method(Value (RobotRuntime::*method)(Arguments...) noexcept) {
-  return [method](PythonRuntime& self, Arguments... arguments) {
-    return (self.get_runtime().*method)(arguments...);
+auto forward_method(Value (RobotRuntime::*method)(Arguments...) noexcept,
+                    RobotRuntime& (PythonRuntime::*get_runtime)() = &PythonRuntime::get_runtime) {
+  return [method, get_runtime](PythonRuntime& self, Arguments... arguments) {
+    return ((self.*get_runtime)().*method)(arguments...);
   };
 }
 
@@ -227,6 +229,7 @@ void set_holding_signal(PythonRuntime& runtime, std::size_t joint_index, bool is
 }
 
 void bind_runtime(py::module_& module) {
+  constexpr auto kAnyThread = &PythonRuntime::get_open_runtime;
   const RobotOptions defaults;
   py::class_<PythonRuntime>(module, "RobotRuntime")
       .def(py::init(&create_runtime), "joints"_a, "credentials_path"_a, "journal_path"_a,
@@ -250,11 +253,12 @@ void bind_runtime(py::module_& module) {
            py::kw_only(), "reason"_a = "", "result"_a = py::none())
       .def("settle_attempt", forward_outcome(&RobotRuntime::settle_attempt), "outcome"_a,
            py::kw_only(), "reason"_a = "", "result"_a = py::none())
-      .def("notify_scene_change", forward_method(&RobotRuntime::notify_scene_change))
-      .def("set_accepting_tasks", forward_method(&RobotRuntime::set_accepting_tasks),
+      .def("notify_scene_change", forward_method(&RobotRuntime::notify_scene_change, kAnyThread))
+      .def("set_accepting_tasks", forward_method(&RobotRuntime::set_accepting_tasks, kAnyThread),
            "is_accepting"_a)
-      .def("set_activity_mode", forward_method(&RobotRuntime::set_activity_mode), "mode"_a)
-      .def("get_status", [](PythonRuntime& self) { return self.get_runtime().get_status(); })
+      .def("set_activity_mode", forward_method(&RobotRuntime::set_activity_mode, kAnyThread),
+           "mode"_a)
+      .def("get_status", [](PythonRuntime& self) { return self.get_open_runtime().get_status(); })
       .def("close", &PythonRuntime::close_runtime)
       .def("__enter__", [](py::object self) { return self; })
       .def("__exit__", [](PythonRuntime& self, const py::args&) { self.close_runtime(); });
@@ -263,8 +267,8 @@ void bind_runtime(py::module_& module) {
              return TickTimer(std::max<Duration>(convert_seconds(period_s, "period_s"), 1ns));
            }),
            "period_s"_a)
-      .def("wait_for_next_tick", &TickTimer::wait_for_next_tick,
-           py::call_guard<py::gil_scoped_release>())
+      .def("wait_for_next_tick",
+           [](TickTimer& self) { call_without_gil([&] { self.wait_for_next_tick(); }); })
       .def_property_readonly("skipped_tick_count", &TickTimer::get_skipped_tick_count);
 }
 

@@ -153,7 +153,7 @@ class Counters:
 
 
 class Status:
-    """`refusal` says why the runtime has stopped the arm, or the newest request got no chunk."""
+    """`refusal` says why the arm has stopped, a request got no chunk, or the journal has failed."""
     state: Final[SessionState]
     refusal: Final[str]
     boot_count: Final[int]
@@ -194,7 +194,9 @@ class RobotRuntime:
         """Raises ValueError for an invalid option or file.
 
         `fallback` maps measured positions and velocities to target ones, on each tick without a
-        chunk. If it raises an exception, the arm brakes and sys.unraisablehook is called.
+        chunk. If it raises an Exception, the arm brakes and sys.unraisablehook is called; for
+        another BaseException, such as SystemExit, compute_command raises it. While it runs, other
+        threads wait in close and in the tick thread's methods, and raise RuntimeError after 1 s.
 
         The link sets Status.observation_budget_bytes between `min_observation_bytes` and
         `observation_bytes`. Fit the tensors to it, or let `jpeg` do so.
@@ -245,7 +247,10 @@ class RobotRuntime:
     def get_status(self) -> Status: ...
 
     def close(self) -> None:
-        """Waits until every reported outcome is in the journal, and stops the runtime."""
+        """Waits until every reported outcome is in the journal, and stops the runtime.
+
+        Raises OSError if an outcome that the ledger has not confirmed cannot be written.
+        """
 
     def __enter__(self) -> "RobotRuntime": ...
     def __exit__(self, *exception_info: object) -> None: ...

@@ -32,7 +32,7 @@ struct RobotCore::Implementation {
         executor(*options, shared, fallback),
         message_sender(*options, credentials, random, environment),
         leases(message_sender, random.draw_integer()),
-        journal(journal_content, environment),
+        journal(journal_content, credentials.identity, environment),
         attempts(shared, journal),
         grips(options->joints, shared, journal, attempts),
         chunks(get_context(environment)),
@@ -208,6 +208,15 @@ void RobotCore::replace_seed_endpoints(std::vector<Endpoint> endpoints, std::uin
 void RobotCore::handle_journal_completion(RobotTime now, bool is_synced) {
   implementation_->journal.handle_completion(now, is_synced);
   handle_timeout(now);
+}
+
+void RobotCore::retry_journal_write(RobotTime now) {
+  implementation_->journal.cancel_retry_delay();
+  handle_timeout(now);
+}
+
+std::string RobotCore::list_unwritten_task_ids() const {
+  return implementation_->journal.list_unwritten_task_ids();
 }
 
 bool RobotCore::has_permit() const {

@@ -58,6 +58,10 @@ class RobotCore {
   void handle_datagram(RobotTime now, const Endpoint& source, std::string_view packet);
   void handle_timeout(RobotTime now);
   void handle_journal_completion(RobotTime now, bool is_synced);
+  // For an orderly shutdown: repeats a failed write without waiting for the retry interval.
+  void retry_journal_write(RobotTime now);
+  // See OutcomeJournal.
+  [[nodiscard]] std::string list_unwritten_task_ids() const;
   // `endpoints` is not empty. The first call goes to `first_index` modulo their number.
   void replace_seed_endpoints(std::vector<Endpoint> endpoints, std::uint64_t first_index);
   // RobotTime::max() if there is none. Does not account for has_pending_events.

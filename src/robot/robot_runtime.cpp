@@ -12,6 +12,8 @@
 #include "robot/robot_core.h"
 #include "robot/seed_refresher.h"
 #include "support/common/check.h"
+#include "support/common/thread_start.h"
+#include "support/common/worker_thread.h"
 
 namespace fleetbrain {
 namespace {
@@ -49,14 +51,32 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
         seeds_(credentials),
         core_(std::make_shared<const RobotOptions>(std::move(robot_options)), credentials,
               journal_file_.get_initial_content(), random_, *this, options_.fallback),
-        status_(core_.get_session_status(read_robot_clock())),
-        session_thread_([this] { run_session(); }) {}
+        status_(core_.get_session_status(read_robot_clock())) {}
 
-  ~Implementation() override {
-    core_.return_unused_permit();
-    is_stopping_ = true;
-    socket_.interrupt_wait();
-    session_thread_.join();
+  ~Implementation() override { std::ignore = stop_session(); }
+
+  // Starts every thread that the control loop depends on, so that a later limit cannot affect it.
+  Result<> start_threads() {
+    RETURN_IF_ERROR(journal_thread_.start_thread());
+    RETURN_IF_ERROR(observations_.start_thread());
+    Result<std::thread> thread = create_thread([this] { run_session(); });
+    RETURN_IF_ERROR(thread);
+    session_thread_ = *std::move(thread);
+    return {};
+  }
+
+  Result<> stop_session() {
+    if (session_thread_.joinable()) {
+      core_.return_unused_permit();
+      is_stopping_ = true;
+      socket_.interrupt_wait();
+      session_thread_.join();
+    }
+    if (const std::string task_ids = core_.list_unwritten_task_ids(); !task_ids.empty()) {
+      return Error{"the journal lacks the outcomes of the tasks " + task_ids +
+                   ", which the ledger has not confirmed: " + journal_error_};
+    }
+    return {};
   }
 
   RobotCore& get_core() noexcept { return core_; }
@@ -87,7 +107,7 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
     pthread_setname_np(pthread_self(), "fleetbrain");
     while (!is_stopping_) {
       receive_datagrams();
-      if (is_journal_write_done_) {
+      if (is_future_ready(journal_write_)) {
         finish_journal_write();
       }
       core_.handle_timeout(read_robot_clock());
@@ -102,9 +122,17 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
                              now);
     }
     core_.handle_timeout(read_robot_clock());
-    while (journal_write_.valid() && finish_journal_write()) {
-    }
     socket_.flush_packets();
+    drain_journal_writes();
+    core_.retry_journal_write(read_robot_clock());
+    drain_journal_writes();
+    socket_.flush_packets();
+  }
+
+  void drain_journal_writes() {
+    while (journal_write_.valid()) {
+      finish_journal_write();
+    }
   }
 
   void receive_datagrams() {
@@ -120,6 +148,12 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
   void publish_status(RobotTime now) {
     RobotStatus status = core_.get_session_status(now);
     observations_.add_status(status);
+    if (status.has_journal_failed && status.refusal.empty()) {
+      status.refusal =
+          "journal_path: " + (journal_error_.empty()
+                                  ? "a write to " + options_.journal_path.string() + " is blocked"
+                                  : journal_error_);
+    }
     const std::lock_guard lock(status_mutex_);
     status_ = std::move(status);
   }
@@ -135,11 +169,10 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
   }
 
   // Waits for the write in progress. The core may start the next one.
-  bool finish_journal_write() {
-    const bool is_synced = journal_write_.get();
-    is_journal_write_done_ = false;
-    core_.handle_journal_completion(read_robot_clock(), is_synced);
-    return is_synced;
+  void finish_journal_write() {
+    const Result<> result = journal_write_.get();
+    journal_error_ = result ? "" : result.error().message;
+    core_.handle_journal_completion(read_robot_clock(), static_cast<bool>(result));
   }
 
   void send_datagram(const Endpoint& destination, std::string_view packet) override {
@@ -148,14 +181,12 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
 
   bool is_blocked() const override { return socket_.is_blocked(); }
 
-  // There is about one write per pick, so each gets a thread of its own.
   void write_journal(JournalWriteMode mode, std::string_view bytes) override {
-    journal_write_ = std::async(std::launch::async, [this, mode, content = std::string(bytes)] {
-      const bool is_synced = static_cast<bool>(journal_file_.write_bytes(mode, content));
-      is_journal_write_done_ = true;
-      socket_.interrupt_wait();
-      return is_synced;
-    });
+    journal_write_ = journal_thread_.post_task(
+        [this, mode, content = std::string(bytes)] {
+          return journal_file_.write_bytes(mode, content);
+        },
+        [this] { socket_.interrupt_wait(); });
   }
 
   bool prepare_observation(RobotTime now, const UpcomingRequest& request) override {
@@ -185,12 +216,13 @@ class RobotRuntime::Implementation final : private RobotEnvironment {
   SecureRandom random_{generate_secret_key()};
   RobotCore core_;
   ObservationPipeline observations_{options_, [this] { socket_.interrupt_wait(); }};
-  std::atomic<bool> is_journal_write_done_ = false;
-  std::future<bool> journal_write_;
+  std::future<Result<>> journal_write_;
+  std::string journal_error_;  // Of the newest completed write.
+  WorkerThread journal_thread_{"fleetbrain-disk"};
   mutable std::mutex status_mutex_;
   RobotStatus status_;
   std::atomic<bool> is_stopping_ = false;
-  std::thread session_thread_;  // Last, because it starts at once.
+  std::thread session_thread_;
 };
 
 Result<std::unique_ptr<RobotRuntime>> RobotRuntime::start_runtime(RobotOptions robot_options,
@@ -206,9 +238,16 @@ Result<std::unique_ptr<RobotRuntime>> RobotRuntime::start_runtime(RobotOptions r
   Result<RobotSocket> socket = RobotSocket::open_socket(runtime_options.dscp);
   RETURN_IF_ERROR(socket);
   RETURN_IF_ERROR(validate_dscp(runtime_options.dscp, robot_options.observation_bytes));
-  return std::unique_ptr<RobotRuntime>(new RobotRuntime(std::make_unique<Implementation>(
-      std::move(robot_options), std::move(runtime_options), *credentials, *std::move(journal_file),
-      *std::move(socket))));
+  auto implementation =
+      std::make_unique<Implementation>(std::move(robot_options), std::move(runtime_options),
+                                       *credentials, *std::move(journal_file), *std::move(socket));
+  RETURN_IF_ERROR(implementation->start_threads());
+  return std::unique_ptr<RobotRuntime>(new RobotRuntime(std::move(implementation)));
+}
+
+Result<> RobotRuntime::stop_runtime(std::unique_ptr<RobotRuntime> runtime) {
+  return runtime == nullptr || runtime->is_inherited() ? Result<>()
+                                                       : runtime->implementation_->stop_session();
 }
 
 RobotRuntime::RobotRuntime(std::unique_ptr<Implementation> implementation)

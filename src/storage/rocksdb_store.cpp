@@ -13,8 +13,8 @@
 #include "storage/log_failure_latch.h"
 #include "storage/log_gap_filter.h"
 #include "storage/store_check.h"
-#include "storage/worker_thread.h"
 #include "storage/write_buffer.h"
+#include "support/common/worker_thread.h"
 
 namespace fleetbrain {
 namespace {

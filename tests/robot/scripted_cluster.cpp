@@ -282,6 +282,7 @@ void ScriptedCluster::reply_to_boot(const proto::BootRequest& request, proto::Bo
   reply.set_accepted(request.expected_boot_count() == boot_count_);
   reply.set_boot_count(reply.accepted() ? ++boot_count_ : boot_count_);
   reply.set_last_permit_number(0);
+  reply.set_ledger_id(ledger_id);
   if (reply.accepted()) {
     *reply.mutable_active_grant() = issue_grant(0);
     *reply.mutable_standby_grant() = issue_grant(1);

@@ -89,6 +89,7 @@ class ScriptedCluster final : private RobotEnvironment {
   // The script.
   std::array<ScriptedBrain, 4> brains;
   bool runs_ticks = true;  // False pauses the tick thread, or leaves it to the test.
+  std::uint64_t ledger_id = 0;
   bool is_link_up = true;
   bool is_ledger_available = true;
   bool is_disk_working = true;

@@ -166,7 +166,9 @@ void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
   plan.set_robot_id(robot_id.value);
   plan.set_boot_count(get_sync_boot_count(sync));
   const bool is_current_boot = get_boot_status(call) == SyncReply::BOOT_STATUS_CURRENT;
-  plan_outcomes(sync, is_current_boot, plan);
+  if (accepts_outcomes(call)) {
+    plan_outcomes(sync, is_current_boot, plan);
+  }
   Advice advice;
   if (std::uint64_t& sync_id = sessions_[robot_id].sync_id;
       is_current_boot && sync.leader_term() == context_.term && sync.sync_id() > sync_id) {
@@ -321,6 +323,12 @@ SyncReply::BootStatus RobotCallHandler::get_boot_status(const proto::RobotCall& 
                                           : SyncReply::BOOT_STATUS_FENCED;
 }
 
+// A sync from before a restore can be a late copy, whose picks lack their feed positions.
+bool RobotCallHandler::accepts_outcomes(const proto::RobotCall& call) const {
+  return get_boot_status(call) != SyncReply::BOOT_STATUS_UNKNOWN ||
+         call.sync_request().leader_term() == context_.term;
+}
+
 LedgerResponse RobotCallHandler::make_boot_response(const proto::RobotCall& call) const {
   const RobotId robot_id{call.robot_id()};
   const proto::RobotRecord& robot = context_.state.get_robots().get_robot(robot_id);
@@ -330,9 +338,11 @@ LedgerResponse RobotCallHandler::make_boot_response(const proto::RobotCall& call
   reply.set_accepted(robot.boot_nonce() == call.boot_request().nonce());
   reply.set_boot_count(robot.boot_count());
   if (context_.commands.get_ledger_version() >= kLedgerVersion3) {
-    reply.set_last_permit_number(robot.last_permit_number());
+    reply.set_last_permit_number(
+        std::max(robot.last_permit_number(), robot.report().last_permit_number()));
   }
   reply.set_leader_term(context_.term);
+  add_ledger_id(context_.state, robot, reply);
   if (reply.accepted()) {
     add_grants(context_, robot_id, reply);
   }
@@ -348,12 +358,13 @@ LedgerResponse RobotCallHandler::make_sync_response(const proto::RobotCall& call
   reply.set_sync_id(sync.sync_id());
   reply.set_leader_term(context_.term);
   reply.set_boot_status(get_boot_status(call));
-  for (const proto::Outcome& outcome : sync.outcomes()) {
-    *reply.add_saved_outcomes() = outcome.key();
+  if (accepts_outcomes(call)) {
+    add_saved_outcomes(context_.state, call, reply);
   }
   add_membership(context_, sync, reply);
   add_report_progress(context_.state, call, reply);
   if (reply.boot_status() != SyncReply::BOOT_STATUS_CURRENT) {
+    reply.set_ledger_id(context_.state.get_ledger_id());
     return response;
   }
   add_grants(context_, robot_id, sync, reply);

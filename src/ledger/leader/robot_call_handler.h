@@ -44,6 +44,7 @@ class RobotCallHandler {
   void handle_sync(BrainTime now, const proto::RobotCall& call, LedgerCallback callback);
   void plan_attempt(BrainTime now, const proto::SyncRequest& sync,
                     proto::RobotOperation& operation);
+  [[nodiscard]] bool accepts_outcomes(const proto::RobotCall& call) const;
   void plan_outcomes(const proto::SyncRequest& sync, bool is_current_boot,
                      proto::RobotOperation& operation) const;
   // For a robot that reports `task`'s attempt as its current one.

@@ -17,13 +17,80 @@ bool has_stated_sdk_version(const proto::RobotRecord& robot) {
 // Whether the journal has recorded every permit that the ledger may lack.
 bool covers_erased_permits(const proto::SiteRecord& site, const proto::RobotRecord& robot,
                            const proto::JournalCoverage& coverage) {
-  return coverage.first_boot_count() != 0 &&
-         coverage.first_boot_count() <=
-             std::max(robot.restored_boot_count(),
-                      get_boot_count_base(site.hold().served_generation()) + 1);
+  const std::uint32_t boot_count = coverage.first_boot_count();
+  if (boot_count == 0) {
+    return false;
+  }
+  // A boot that the ledger does not know has no unknown predecessor only if it is a generation's
+  // first. Its count alone orders nothing, because an earlier generation can have continued.
+  const auto is_first_boot = [&](std::uint32_t generation) {
+    return generation <= site.hold().served_generation() &&
+           boot_count == get_boot_count_base(generation) + 1;
+  };
+  return boot_count <= robot.restored_boot_count() || is_first_boot(0) ||
+         std::ranges::any_of(site.generation_starts(), is_first_boot,
+                             &proto::FeedCursor::generation);
+}
+
+// Whether the journal began in a discarded generation, after the robot had reported to a later one.
+bool contradicts_report(const proto::SiteRecord& site, const proto::RobotReport& report,
+                        const proto::JournalCoverage& coverage) {
+  const std::uint32_t generation = std::min(report.generation(), site.hold().served_generation());
+  const bool is_accepted_defect = report.has_defect() && report.generation() == generation;
+  return report.first_boot_count() != 0 && !is_accepted_defect &&
+         coverage.first_boot_count() != report.first_boot_count() &&
+         coverage.first_boot_count() <= get_boot_count_base(generation);
+}
+
+// The pick count up to which the ledger holds the history of an earlier generation; 0 if the backup
+// predates it.
+std::uint64_t get_restored_pick_count(const proto::SiteRecord& site, std::uint32_t generation) {
+  std::uint64_t pick_count = 0;
+  std::uint32_t previous_generation = 0;
+  for (const proto::FeedCursor& start : site.generation_starts()) {
+    if (std::exchange(previous_generation, start.generation()) == generation) {
+      pick_count = get_confirmed_sequence(start);
+    }
+  }
+  return pick_count;
+}
+
+// The ledger ignores such an outcome, which a journal of an SDK before 0.4.0 holds after a change
+// of the credentials.
+bool is_open_attempt_of_another_robot(const proto::Task& task, const proto::AttemptKey& key,
+                                      RobotId robot_id) {
+  return is_open(task.state()) && task.attempt() == key.attempt() && task.has_robot_id() &&
+         task.robot_id() != robot_id.value;
 }
 
 }  // namespace
+
+void add_ledger_id(const SiteState& state, const proto::RobotRecord& robot,
+                   proto::BootReply& reply) {
+  const proto::SiteRecord& site = state.get_history().get_record();
+  reply.set_ledger_id(site.ledger_id());
+  // A robot that joins after the resume has not worked for the erased history.
+  reply.set_replaces_ledger_id(robot.report().generation() < site.ledger_id_generation() &&
+                               (site.has_hold() || robot.restored_boot_count() != 0));
+}
+
+void add_saved_outcomes(const SiteState& state, const proto::RobotCall& call,
+                        proto::SyncReply& reply) {
+  for (const proto::Outcome& outcome : call.sync_request().outcomes()) {
+    const auto task = outcome.kind() == proto::Outcome::KIND_PICKED
+                          ? state.get_tasks().find_task(outcome.key().task_id())
+                          : std::nullopt;
+    if (task && is_open_attempt_of_another_robot(*task, outcome.key(), RobotId{call.robot_id()})) {
+      continue;
+    }
+    *reply.add_saved_outcomes() = outcome.key();
+    proto::LedgerPosition& position = *reply.add_feed_positions();
+    if (task) {
+      position.set_generation(state.get_history().make_cursor(task->pick_sequence()).generation());
+      position.set_pick_count(task->pick_sequence());
+    }
+  }
+}
 
 void add_report_progress(const SiteState& state, const proto::RobotCall& call,
                          proto::SyncReply& reply) {
@@ -31,15 +98,6 @@ void add_report_progress(const SiteState& state, const proto::RobotCall& call,
   const proto::RobotRecord& robot = state.get_robots().get_robot(RobotId{call.robot_id()});
   reply.set_is_report_saved(sync.has_coverage() && has_stated_sdk_version(robot) &&
                             robot.report().generation() == state.get_generation());
-  for (const proto::Outcome& outcome : sync.outcomes()) {
-    proto::LedgerPosition& position = *reply.add_feed_positions();
-    if (const auto task = outcome.kind() == proto::Outcome::KIND_PICKED
-                              ? state.get_tasks().find_task(outcome.key().task_id())
-                              : std::nullopt) {
-      position.set_generation(state.get_history().make_cursor(task->pick_sequence()).generation());
-      position.set_pick_count(task->pick_sequence());
-    }
-  }
   const proto::SiteRecord& record = state.get_history().get_record();
   reply.mutable_position()->set_generation(record.generation());
   reply.mutable_position()->set_pick_count(record.pick_count());
@@ -52,12 +110,12 @@ void add_report_progress(const SiteState& state, const proto::RobotCall& call,
   if (record.hold().is_reinstated()) {
     return;
   }
-  // If the backup predates `generation`, the ledger holds none of it, and pick_count stays 0.
-  std::uint32_t previous_generation = 0;
-  for (const proto::FeedCursor& start : record.generation_starts()) {
-    if (std::exchange(previous_generation, start.generation()) == generation) {
-      position.set_pick_count(get_confirmed_sequence(start));
-    }
+  position.set_pick_count(get_restored_pick_count(record, generation));
+  if (const proto::LedgerPosition& dropped_position = sync.dropped_position();
+      sync.has_dropped_position() &&
+      dropped_position.pick_count() <
+          get_restored_pick_count(record, dropped_position.generation())) {
+    *reply.mutable_held_dropped_position() = dropped_position;
   }
 }
 
@@ -79,10 +137,21 @@ bool plan_report(const LeaderContext& context, const proto::SyncRequest& sync,
   if (robot.labels().empty() && !sync.labels().empty()) {
     operation.set_labels(sync.labels());
   }
-  const bool is_complete = covers_erased_permits(site, robot, sync.coverage());
+  const bool is_contradictory = contradicts_report(site, robot.report(), sync.coverage());
+  const bool is_complete = !is_contradictory && covers_erased_permits(site, robot, sync.coverage());
   if (has_reported && (robot.report().generation() != site.generation() ||
                        (is_complete && robot.report().has_defect()))) {
     operation.mutable_report()->set_generation(site.generation());
+    if (context.commands.get_ledger_version() >= kLedgerVersion4 &&
+        (is_complete || is_contradictory)) {
+      operation.mutable_report()->set_first_boot_count(
+          is_complete ? sync.coverage().first_boot_count() : robot.report().first_boot_count());
+    }
+    if (const std::uint64_t number = sync.coverage().last_permit_number();
+        context.commands.get_ledger_version() >= kLedgerVersion4 &&
+        number < get_next_permit_number(robot)) {
+      operation.mutable_report()->set_last_permit_number(number);
+    }
     if (!is_complete) {
       operation.mutable_report()->set_defect(sync.has_coverage()
                                                  ? proto::UnreportedRobot::REASON_INCOMPLETE_JOURNAL

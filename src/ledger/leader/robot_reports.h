@@ -5,6 +5,14 @@
 // The exchange in which a robot reports the attempts that a restore has erased from the ledger.
 namespace fleetbrain {
 
+// Sets the fields by which the robot decides whether its journal belongs to this ledger.
+void add_ledger_id(const SiteState& state, const proto::RobotRecord& robot,
+                   proto::BootReply& reply);
+
+// Acknowledges the sync's outcomes, which `state` has applied.
+void add_saved_outcomes(const SiteState& state, const proto::RobotCall& call,
+                        proto::SyncReply& reply);
+
 // Sets the fields of `reply` from which the robot learns what it has yet to report.
 void add_report_progress(const SiteState& state, const proto::RobotCall& call,
                          proto::SyncReply& reply);

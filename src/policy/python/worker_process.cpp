@@ -14,6 +14,7 @@
 
 #include "support/common/check.h"
 #include "support/common/process.h"
+#include "support/common/thread_start.h"
 #include "support/common/timespec.h"
 
 namespace fleetbrain {
@@ -128,8 +129,10 @@ Result<> WorkerProcess::start_process(WorkerCommand command, const OutputHandler
   const Result<pid_t> process_id = spawn_supervisor(command, sockets);
   RETURN_IF_ERROR(process_id);
   supervisor_id_ = *process_id;
-  output_thread_ =
-      std::thread(forward_output, output_pipe_.get(), control_socket_.get(), handle_output);
+  Result<std::thread> thread =
+      create_thread(forward_output, output_pipe_.get(), control_socket_.get(), handle_output);
+  RETURN_IF_ERROR(thread);
+  output_thread_ = *std::move(thread);
   return {};
 }
 
@@ -238,7 +241,9 @@ std::string WorkerProcess::stop_process() {
   int status = 0;
   while (waitpid(supervisor_id, &status, 0) < 0 && errno == EINTR) {
   }
-  output_thread_.join();
+  if (output_thread_.joinable()) {
+    output_thread_.join();
+  }
   return report.empty() ? "its supervisor ended with " + describe_wait_status(status)
                         : report.substr(0, report.find('\n'));
 }

@@ -13,16 +13,23 @@ constexpr int kLeadFactor = 2;
 // The inverse of the newest job's weight in that mean.
 constexpr int kLeadSmoothingCount = 8;
 constexpr Duration kMaxFirstLeadTime = 20ms;
+// A tick cannot wake the session thread.
+constexpr Duration kTickPollInterval = 1ms;
 
 }  // namespace
 
 bool ObservationPipeline::prepare_observation(RobotTime now, const UpcomingRequest& request) {
+  if (request.is_task_pending &&
+      (options_.capture_observation || options_.capture_sized_observation)) {
+    deadline_ = now + kTickPollInterval;
+    return false;
+  }
+  deadline_ = RobotTime::max();
   if (options_.jpeg.tensor_names.empty()) {
     return true;
   }
-  deadline_ = RobotTime::max();
   if (job_.valid()) {
-    if (!is_job_done_) {
+    if (!is_future_ready(job_)) {
       return false;
     }
     finish_job(now);
@@ -30,7 +37,8 @@ bool ObservationPipeline::prepare_observation(RobotTime now, const UpcomingReque
   // The request can have been postponed or skipped. No job starts before its lead time, so twice
   // that time tolerates a wake-up that is late by as much as a new job would take.
   const bool is_fresh = std::max(now, request.send_time) - finish_time_ <= 2 * lead_time_;
-  if (!is_fresh || request.scene_version != scene_version_) {
+  if (!is_fresh || request.scene_version != scene_version_ ||
+      request.attempt_number != attempt_number_) {
     prepared_observation_.reset();
   }
   if (!prepared_observation_ && request.send_time != RobotTime::max()) {
@@ -45,19 +53,16 @@ bool ObservationPipeline::prepare_observation(RobotTime now, const UpcomingReque
 
 void ObservationPipeline::start_job(RobotTime now, const UpcomingRequest& request) {
   scene_version_ = request.scene_version;
+  attempt_number_ = request.attempt_number;
   start_time_ = now;
   if (const Result<> result = call_integrator(request.byte_budget); !result) {
     prepared_observation_ = result.error();
     finish_time_ = now;
     return;
   }
-  is_job_done_ = false;
-  job_ = std::async(std::launch::async, [this, byte_budget = request.byte_budget] {
-    Result<Observation> observation = process_tensors(byte_budget);
-    is_job_done_ = true;
-    wake_session_();
-    return observation;
-  });
+  job_ = job_thread_.post_task(
+      [this, byte_budget = request.byte_budget] { return process_tensors(byte_budget); },
+      wake_session_);
 }
 
 void ObservationPipeline::finish_job(RobotTime now) {
@@ -79,6 +84,8 @@ Result<> ObservationPipeline::call_integrator(std::size_t byte_budget) {
     }
   } catch (const std::exception& exception) {
     return Error{std::string("capture_observation failed: ") + exception.what()};
+  } catch (...) {
+    return Error{"capture_observation failed: it threw an exception that is not a std::exception"};
   }
   return {};
 }

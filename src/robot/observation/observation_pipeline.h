@@ -1,11 +1,11 @@
 #pragma once
 
-#include <atomic>
 #include <future>
 
 #include "fleetbrain/robot.h"
 #include "robot/observation/image_compressor.h"
 #include "robot/session/frame_tracker.h"
+#include "support/common/worker_thread.h"
 
 namespace fleetbrain {
 
@@ -16,6 +16,10 @@ class ObservationPipeline {
   // `options` must outlive the pipeline. The other thread calls `wake_session` when it finishes.
   ObservationPipeline(const RuntimeOptions& options, std::function<void()> wake_session)
       : options_(options), wake_session_(std::move(wake_session)), compressor_(options.jpeg) {}
+
+  Result<> start_thread() {
+    return options_.jpeg.tensor_names.empty() ? Result<>() : job_thread_.start_thread();
+  }
 
   // See RobotEnvironment.
   bool prepare_observation(RobotTime now, const UpcomingRequest& request);
@@ -50,7 +54,9 @@ class ObservationPipeline {
   ImageCompressor compressor_;
 
   std::optional<Result<Observation>> prepared_observation_;
-  std::uint64_t scene_version_ = 0;  // At the start of the newest job.
+  // At the start of the newest job.
+  std::uint64_t scene_version_ = 0;
+  std::uint64_t attempt_number_ = 0;
   RobotTime start_time_;
   RobotTime finish_time_;
   Duration lead_time_{};
@@ -59,8 +65,8 @@ class ObservationPipeline {
   SensorFrame oldest_frame_;
   std::size_t observation_bytes_ = 0;
   int jpeg_quality_ = 0;
-  std::atomic<bool> is_job_done_ = false;
-  std::future<Result<Observation>> job_;  // Last, because its destructor waits for the thread.
+  std::future<Result<Observation>> job_;
+  WorkerThread job_thread_{"fleetbrain-jpeg"};  // Last, because its destructor waits for the job.
 };
 
 }  // namespace fleetbrain

@@ -31,13 +31,23 @@ void encode_attempt_key(const RobotTask& task, proto::AttemptKey& key) {
   key.set_attempt(task.attempt);
 }
 
-AttemptNumber AttemptTracker::restore_attempt(const proto::Assignment& assignment) {
-  accept_assignment(assignment);
+AttemptNumber AttemptTracker::restore_attempt(const proto::Assignment& assignment,
+                                              const proto::JournalOwner& owner) {
+  if (is_same_owner(owner, journal_.get_owner())) {
+    accept_assignment(assignment);
+  } else {
+    open_attempt(assignment, owner);
+  }
   if (has_attempt()) {
     is_restored_ = true;
     offer_.permit_expiry = RobotTime{};
   }
   return offer_.number;
+}
+
+void AttemptTracker::handle_owner_change() {
+  recent_outcomes_.clear();
+  ledger_position_.Clear();
 }
 
 void AttemptTracker::read_progress() {
@@ -89,6 +99,13 @@ void AttemptTracker::accept_assignment(const proto::Assignment& assignment) {
       find_outcome(journal_.get_unsaved_outcomes(), key) != journal_.get_unsaved_outcomes().end()) {
     return;
   }
+  open_attempt(assignment, journal_.get_owner());
+}
+
+void AttemptTracker::open_attempt(const proto::Assignment& assignment,
+                                  const proto::JournalOwner& owner) {
+  const proto::AttemptKey& key = assignment.key();
+  owner_ = owner;
   ++newest_number_.value;
   offer_ = {newest_number_, std::nullopt, {key.task_id(), key.attempt(), assignment.payload()}};
   ++revision_;
@@ -120,7 +137,12 @@ void AttemptTracker::finish_attempt(proto::Outcome::Kind kind) {
     outcome.mutable_details()->set_reason(details.reason.data(), details.reason_size);
     outcome.mutable_details()->set_result(details.result.data(), details.result_size);
   }
-  journal_.add_outcome(outcome);
+  if (has_foreign_owner()) {
+    journal_.add_foreign_outcome(owner_, outcome);
+    recent_outcomes_.pop_back();
+  } else {
+    journal_.add_outcome(outcome);
+  }
   clear_attempt();
 }
 
@@ -139,7 +161,7 @@ void AttemptTracker::publish_offer() {
 
 void AttemptTracker::fill_sync_request(RobotTime now, proto::SyncRequest& request) {
   *request.mutable_known_position() = ledger_position_;
-  if (!has_attempt() || is_restored_) {
+  if (!has_attempt() || is_restored_ || has_foreign_owner()) {
     return;
   }
   encode_attempt_key(offer_.task, *request.mutable_current_attempt());

@@ -18,7 +18,10 @@ class AttemptTracker {
 
   // Opens an attempt of an earlier boot, whose permit has been used. Returns 0 if the journal has
   // its outcome.
-  AttemptNumber restore_attempt(const proto::Assignment& assignment);
+  AttemptNumber restore_attempt(const proto::Assignment& assignment,
+                                const proto::JournalOwner& owner);
+  // Forgets what the previous ledger has said. An open attempt keeps its owner.
+  void handle_owner_change();
   // Takes over what the tick half has done with the attempt.
   void read_progress();
   void handle_sync_reply(const proto::SyncReply& reply, bool may_accept_assignment);
@@ -30,6 +33,8 @@ class AttemptTracker {
   void fill_chunk_request(proto::ChunkRequest& request) const;
 
   [[nodiscard]] AttemptNumber get_attempt() const { return offer_.number; }
+  // Of the open attempt. No other owner learns of the attempt or of its outcome.
+  [[nodiscard]] const proto::JournalOwner& get_owner() const { return owner_; }
   [[nodiscard]] bool has_attempt() const { return offer_.number != AttemptNumber{}; }
   // The newest SyncReply.has_waiting_task.
   [[nodiscard]] bool has_waiting_task() const { return has_waiting_task_; }
@@ -48,7 +53,11 @@ class AttemptTracker {
 
  private:
   [[nodiscard]] bool is_open_attempt(const proto::AttemptKey& key) const;
+  [[nodiscard]] bool has_foreign_owner() const {
+    return !is_same_owner(owner_, journal_.get_owner());
+  }
   void accept_assignment(const proto::Assignment& assignment);
+  void open_attempt(const proto::Assignment& assignment, const proto::JournalOwner& owner);
   void finish_attempt(proto::Outcome::Kind kind);
   void clear_attempt();
   void publish_offer();
@@ -56,6 +65,7 @@ class AttemptTracker {
   SharedState& shared_;
   OutcomeJournal& journal_;
   AttemptOffer offer_;
+  proto::JournalOwner owner_;
   AttemptNumber newest_number_;
   bool has_waiting_task_ = false;
   bool is_permit_requested_ = false;

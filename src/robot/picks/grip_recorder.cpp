@@ -10,7 +10,7 @@ GripRecorder::GripRecorder(std::span<const JointSpecification> joints, SharedSta
   const proto::GripRecord& record = journal.get_grip_record();
   GripSnapshot& snapshot = shared.restored_grips;
   if (record.has_attempt()) {
-    snapshot.attempt = attempts.restore_attempt(record.attempt());
+    snapshot.attempt = attempts.restore_attempt(record.attempt(), record.attempt_owner());
     snapshot.uses_tool = record.uses_tool();
   }
   for (const proto::GripRecord::Gripper& entry : record.grippers()) {
@@ -49,6 +49,7 @@ void GripRecorder::update_record() {
   if (task != nullptr) {
     encode_attempt_key(*task, *record.mutable_attempt()->mutable_key());
     record.mutable_attempt()->set_payload(task->payload);
+    *record.mutable_attempt_owner() = attempts_.get_owner();
     record.set_uses_tool(snapshot.uses_tool);
   }
   for (std::size_t joint = 0; joint < joints_.size(); ++joint) {

@@ -3,15 +3,82 @@
 #include <algorithm>
 
 namespace fleetbrain {
+namespace {
+
+using PermitRange = proto::JournalCoverage::PermitRange;
+
+constexpr int kMaxRangeCount = 16;
+
+bool contains_number(const PermitRange& range, std::uint64_t permit_number) {
+  return range.first_number() <= permit_number && permit_number <= range.last_number();
+}
+
+auto get_sort_key(const proto::LedgerPosition& position) {
+  return std::pair(position.generation(), position.pick_count());
+}
+
+}  // namespace
+
+PermitCoverage::PermitCoverage(proto::JournalCoverage record) : record_(std::move(record)) {
+  if (record_.permit_ranges().empty() && record_.last_permit_number() != 0) {
+    add_range(1, record_.last_permit_number());
+  }
+}
+
+PermitRange& PermitCoverage::add_range(std::uint64_t first_number, std::uint64_t last_number) {
+  if (record_.permit_ranges_size() >= kMaxRangeCount) {
+    record_.mutable_permit_ranges()->DeleteSubrange(0, 1);
+  }
+  PermitRange& range = *record_.add_permit_ranges();
+  range.set_first_number(first_number);
+  range.set_last_number(last_number);
+  return range;
+}
 
 void PermitCoverage::record_gap() { modify_record().clear_first_boot_count(); }
 
-void PermitCoverage::open_attempt(const proto::AttemptKey& key, std::uint64_t permit_number) {
+void PermitCoverage::add_dropped_position(const proto::LedgerPosition& position) {
+  if (get_sort_key(position) > get_sort_key(record_.dropped_position())) {
+    *record_.mutable_dropped_position() = position;
+  }
+}
+
+void PermitCoverage::check_dropped_records(const proto::SyncReply& reply) {
+  if (!reply.has_held_dropped_position() ||
+      get_sort_key(reply.held_dropped_position()) != get_sort_key(record_.dropped_position())) {
+    record_gap();
+    record_.clear_dropped_position();  // It belongs to a history that this one does not continue.
+  }
+}
+
+void PermitCoverage::open_attempt(const proto::AttemptKey& key, std::uint64_t permit_number,
+                                  std::uint32_t generation) {
   *modify_record().mutable_open_attempt() = key;
   record_.set_last_permit_number(std::max(record_.last_permit_number(), permit_number));
+  if (permit_number == 0) {
+    return;
+  }
+  bool has_range = false;
+  for (PermitRange& range : *record_.mutable_permit_ranges()) {
+    if (range.has_generation() && range.generation() == generation) {
+      range.set_last_number(std::max(range.last_number(), permit_number));
+      has_range = true;
+    } else if (contains_number(range, permit_number)) {
+      range.set_last_number(permit_number - 1);  // The range spans several generations.
+    }
+  }
+  if (!has_range) {
+    add_range(permit_number, permit_number).set_generation(generation);
+  }
 }
 
 void PermitCoverage::close_attempt() { modify_record().clear_open_attempt(); }
+
+void PermitCoverage::add_ledger_id(std::uint64_t ledger_id) {
+  if (ledger_id != 0 && std::ranges::count(record_.owner().ledger_ids(), ledger_id) == 0) {
+    modify_record().mutable_owner()->add_ledger_ids(ledger_id);
+  }
+}
 
 void PermitCoverage::fill_boot_request(proto::BootRequest& request) const {
   request.set_sdk_version(FLEETBRAIN_SDK_VERSION);
@@ -20,18 +87,35 @@ void PermitCoverage::fill_boot_request(proto::BootRequest& request) const {
 
 void PermitCoverage::handle_accepted_boot(const proto::BootReply& reply) {
   is_report_saved_ = false;
+  // Another robot or ledger has issued the journal's boot count, and so its permit numbers.
+  if (record_.is_owner_unconfirmed() && record_.last_boot_count() >= reply.boot_count()) {
+    record_.clear_last_permit_number();
+    record_.clear_permit_ranges();
+    record_gap();
+  }
+  record_.clear_is_owner_unconfirmed();
   modify_record().set_last_boot_count(reply.boot_count());
   record_.set_has_unnumbered_permits(!reply.has_last_permit_number());
   // The journal is an old copy, or another process has worked as this robot.
-  if (reply.last_permit_number() > record_.last_permit_number()) {
-    record_.set_last_permit_number(reply.last_permit_number());
+  const std::uint64_t number = reply.last_permit_number();
+  if (number != 0 && std::ranges::none_of(record_.permit_ranges(), [&](const PermitRange& range) {
+        return contains_number(range, number);
+      })) {
+    add_range(std::min(record_.last_permit_number() + 1, number), number);
+    record_.set_last_permit_number(std::max(record_.last_permit_number(), number));
     record_gap();
   }
 }
 
 void PermitCoverage::fill_sync_request(proto::SyncRequest& request) const {
+  if (record_.has_dropped_position()) {
+    *request.mutable_dropped_position() = record_.dropped_position();
+  }
   if (!is_report_saved_) {
     *request.mutable_coverage() = record_;
+    request.mutable_coverage()->clear_owner();
+    request.mutable_coverage()->clear_permit_ranges();
+    request.mutable_coverage()->clear_dropped_position();
   }
 }
 

@@ -10,7 +10,7 @@ namespace fleetbrain {
 // the ledger decides from that whether the robot's report is complete.
 class PermitCoverage {
  public:
-  explicit PermitCoverage(proto::JournalCoverage record = {}) : record_(std::move(record)) {}
+  explicit PermitCoverage(proto::JournalCoverage record = {});
 
   [[nodiscard]] const proto::JournalCoverage& get_record() const { return record_; }
   // True if the record has changed since the last call of mark_written.
@@ -19,8 +19,14 @@ class PermitCoverage {
 
   // The journal may lack a permit of this boot or an earlier one.
   void record_gap();
-  void open_attempt(const proto::AttemptKey& key, std::uint64_t permit_number);
+  // The journal has dropped a record that was saved at `position`. The next rewrite stores that.
+  void add_dropped_position(const proto::LedgerPosition& position);
+  // For a reply with a restored_position that precedes the journal's oldest record.
+  void check_dropped_records(const proto::SyncReply& reply);
+  void open_attempt(const proto::AttemptKey& key, std::uint64_t permit_number,
+                    std::uint32_t generation);
   void close_attempt();
+  void add_ledger_id(std::uint64_t ledger_id);
 
   void fill_boot_request(proto::BootRequest& request) const;
   void handle_accepted_boot(const proto::BootReply& reply);
@@ -28,6 +34,8 @@ class PermitCoverage {
   void handle_sync_reply(const proto::SyncReply& reply);
 
  private:
+  proto::JournalCoverage::PermitRange& add_range(std::uint64_t first_number,
+                                                 std::uint64_t last_number);
   proto::JournalCoverage& modify_record();
 
   proto::JournalCoverage record_;

@@ -23,6 +23,9 @@ struct UpcomingRequest {
   RobotTime send_time;  // In the past if the request is due; max() if it has no observation.
   std::size_t byte_budget = 0;
   std::uint64_t scene_version = 0;
+  std::uint64_t attempt_number = 0;
+  // The integrator may not have had the time to adapt its observation to that attempt's task.
+  bool is_task_pending = false;
 };
 
 // The outside world of one RobotCore. Only the session half calls it, and no function may call

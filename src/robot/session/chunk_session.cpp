@@ -49,6 +49,8 @@ void ChunkSession::handle_timeout(RobotTime now) {
   if (const AttemptNumber attempt = context_.attempts.get_attempt();
       std::exchange(attempt_, attempt) != attempt && attempt != AttemptNumber{}) {
     cycle_.suspend_until(now + context_.options.tick_period);
+    task_tick_count_ = context_.shared.tick_count + 2;
+    task_deadline_ = now + context_.options.horizon / 2;
     cycle_.schedule_extra_request();
   }
   if (const AttemptNumber attempt = context_.attempts.get_permitted_attempt();
@@ -77,7 +79,8 @@ void ChunkSession::handle_timeout(RobotTime now) {
 bool ChunkSession::prepare_observation(RobotTime now) {
   const UpcomingRequest request{
       omits_observation() ? RobotTime::max() : cycle_.get_next_request_time(),
-      get_link().get_observation_budget(activity_), scene_version_};
+      get_link().get_observation_budget(activity_), scene_version_, attempt_.value,
+      now < task_deadline_ && context_.shared.tick_count < task_tick_count_};
   is_observation_ready_ =
       context_.environment.prepare_observation(now, request) || omits_observation();
   return is_observation_ready_;

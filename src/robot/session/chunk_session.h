@@ -106,6 +106,9 @@ class ChunkSession {
   RobotTime probe_time_ = RobotTime::min();  // Of the newest probe with a reply.
   Activity activity_ = Activity::kIdle;      // As last seen.
   AttemptNumber attempt_;
+  // The start of this tick shows that the loop has completed the cycle that delivered the task.
+  std::uint64_t task_tick_count_ = 0;
+  RobotTime task_deadline_;  // Ends the wait for that tick.
   AttemptNumber permitted_attempt_;
   std::uint64_t scene_version_ = 0;
   bool is_held_ = false;  // The owner's newest reply was a held chunk.

@@ -29,6 +29,11 @@ bool is_image(const Tensor& tensor) {
          }) >= 2;
 }
 
+bool is_empty_frame(const Tensor& tensor) {
+  return tensor.data.empty() ? tensor.shape.size() < 2
+                             : tensor.shape.empty() && tensor.element_type != ElementType::kOpaque;
+}
+
 Result<SensorFrame> FrameTracker::find_oldest_frame(RobotTime now,
                                                     std::span<const Tensor> tensors) {
   const auto is_absent = [&](const auto& entry) {
@@ -47,6 +52,8 @@ Result<SensorFrame> FrameTracker::find_oldest_frame(RobotTime now,
         image = {data_hash, now};
       }
       capture_time = image.change_time;
+    } else if (!tensor.capture_time && images_.contains(tensor.name) && is_empty_frame(tensor)) {
+      result = Error{"tensor \"" + tensor.name + "\" is empty, expected an image"};
     }
     // A frame stays invalid when the clock reaches its time, because its age is unknown.
     FutureFrame& future_frame = future_frames_[tensor.name];

@@ -11,6 +11,8 @@ namespace fleetbrain {
 // True for opaque data other than text, for an array of uint8 or uint16 with two or more
 // dimensions, and for any array with two extents of at least 16.
 bool is_image(const Tensor& tensor);
+// True for no data or a scalar, which a camera's driver can return in place of an image.
+bool is_empty_frame(const Tensor& tensor);
 
 // Finds the oldest sensor data of successive observations.
 class FrameTracker {

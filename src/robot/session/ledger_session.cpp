@@ -141,6 +141,12 @@ void LedgerSession::handle_boot_reply(RobotTime now, const Endpoint& source,
   }
   router_.record_reply(now, source);
   const BootCount boot_count{reply.boot_count()};
+  if (reply.replaces_ledger_id()) {
+    journal_.get_coverage().add_ledger_id(reply.ledger_id());
+  }
+  if (journal_.set_ledger_id(reply.ledger_id())) {
+    context_.attempts.handle_owner_change();
+  }
   if (!reply.accepted() && boot_count == expected_boot_count_) {
     return;
   }
@@ -179,6 +185,14 @@ void LedgerSession::handle_sync_reply(RobotTime now, const Endpoint& source,
   }
   replied_sync_id_ = reply.sync_id();
   router_.record_reply(now, source);
+  // Another ledger has saved none of this journal's outcomes.
+  if (journal_.is_foreign_ledger(reply.ledger_id())) {
+    if (!is_fenced()) {
+      context_.attempts.withdraw_attempt();
+      start_boot(now, {});
+    }
+    return;
+  }
   // A new leader acts on the rest of a sync only once the sync echoes its term.
   const bool has_new_leader =
       std::exchange(leader_term_, reply.leader_term()) != reply.leader_term();

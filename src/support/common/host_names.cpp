@@ -3,9 +3,9 @@
 #include <algorithm>
 #include <cctype>
 #include <deque>
-#include <thread>
 
 #include "support/common/text.h"
+#include "support/common/thread_start.h"
 
 namespace fleetbrain {
 
@@ -27,7 +27,9 @@ ResolvedNames resolve_names(const std::vector<std::string>& addresses) {
   for (std::string_view address : addresses) {
     const std::string_view host = take_token(address, ':');
     if (Lookup& lookup = lookups[host]; !lookup.valid()) {
-      lookup = std::async(std::launch::async, resolve_endpoint, std::string(host) + ":0");
+      // The lookup is deferred only if no thread can start.
+      lookup = std::async(std::launch::async | std::launch::deferred,
+                          [host] { return resolve_endpoint(std::string(host) + ":0"); });
       recent_lookups.push_back(lookup);
     }
     if (recent_lookups.size() == kMaxThreadCount) {
@@ -59,7 +61,13 @@ std::optional<ResolvedNames> NameRefresher::poll_names(Duration now, bool is_urg
     std::packaged_task task(resolve_names);
     lookup_ = task.get_future();
     // getaddrinfo cannot be interrupted, so the thread owns all that it uses.
-    std::thread(std::move(task), addresses_).detach();
+    if (Result<std::thread> thread = create_thread(std::move(task), addresses_)) {
+      thread->detach();
+    } else {
+      lookup_ = {};
+      last_result_time_ = now;
+      is_urgent_ = true;
+    }
   }
   return std::nullopt;
 }

@@ -111,6 +111,25 @@ TEST_F(ObservationPipelineTest, DiscardsAnImageOfThePreviousScene) {
   EXPECT_EQ(budgets_.size(), 3);
 }
 
+TEST_F(ObservationPipelineTest, CapturesOnlyAfterTheLoopHasReceivedTheTask) {
+  start_early_job();
+  finish_job();
+  ++request_.attempt_number;
+  request_.is_task_pending = true;
+  EXPECT_FALSE(prepare_observation());
+  EXPECT_EQ(pipeline_.take_deadline(), now_ + 1ms);
+  EXPECT_EQ(budgets_.size(), 2);
+  request_.is_task_pending = false;
+  EXPECT_FALSE(prepare_observation());
+  EXPECT_EQ(budgets_.size(), 3);
+}
+
+TEST_F(ObservationPipelineTest, ExceptionOfAnyTypeSkipsTheRequest) {
+  struct CameraTimeout {};
+  options_.capture_sized_observation = [](auto&, std::size_t) { throw CameraTimeout(); };
+  EXPECT_THAT(take_observation().error().message, testing::HasSubstr("not a std::exception"));
+}
+
 TEST_F(ObservationPipelineTest, DiscardsTheImageOfASkippedRequest) {
   start_early_job();
   finish_job();

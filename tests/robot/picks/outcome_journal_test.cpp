@@ -25,7 +25,7 @@ proto::LedgerPosition make_position(std::uint32_t generation, std::uint64_t pick
 class OutcomeJournalTest : public testing::Test, private RobotEnvironment {
  protected:
   void restart_robot() {
-    journal.emplace(file, static_cast<RobotEnvironment&>(*this));
+    journal.emplace(file, identity, static_cast<RobotEnvironment&>(*this));
     flush_journal();
   }
   void flush_journal() {
@@ -79,6 +79,7 @@ class OutcomeJournalTest : public testing::Test, private RobotEnvironment {
   }
   void SetUp() override { restart_robot(); }
 
+  RobotIdentity identity;
   std::string file;
   std::size_t written_bytes = 0;
   std::optional<OutcomeJournal> journal;
@@ -157,6 +158,47 @@ TEST_F(OutcomeJournalTest, CoverageRestartsWithAnOldCorruptOrEmptyFile) {
   }
 }
 
+TEST_F(OutcomeJournalTest, PermitOfADiscardedGenerationDoesNotHideAnOldFile) {
+  boot_robot(1, 0);
+  request_permit("a", 1);
+  boot_robot(100, 1);
+  journal->add_permit_request(make_outcome("b").key(), 1000, make_position(100, 0));
+  flush_journal();
+  const std::string old_file = file;
+  boot_robot(2, 1);
+  request_permit("c", 2);
+  boot_robot(101, 1000);
+  boot_robot(3, 2);
+  EXPECT_EQ(get_reported_coverage().first_boot_count(), 1);
+  file = old_file;
+  boot_robot(4, 2);
+  boot_robot(5, 2);
+  EXPECT_EQ(get_reported_coverage().first_boot_count(), 4);
+}
+
+TEST_F(OutcomeJournalTest, StaysUnder10MiBWithTheLongestTaskIds) {
+  constexpr std::uint32_t kGeneration = 1'800'000'000;
+  journal->set_ledger_id(5);
+  std::size_t max_file_bytes = 0;
+  for (std::size_t index = 1; index < 3 * OutcomeJournal::kMaxSavedOutcomeCount / 2; ++index) {
+    Outcome outcome = make_outcome(std::to_string(index));
+    outcome.mutable_key()->mutable_task_id()->resize(128, 'x');
+    outcome.mutable_key()->set_attempt(std::uint64_t{kGeneration} << 20);
+    const proto::LedgerPosition position = make_position(kGeneration, index);
+    journal->add_permit_request(outcome.key(), (std::uint64_t{kGeneration} << 32) + index,
+                                position);
+    journal->add_outcome(outcome);
+    flush_journal();
+    proto::SyncReply reply;
+    *reply.add_saved_outcomes() = outcome.key();
+    *reply.mutable_position() = *reply.add_feed_positions() = position;
+    journal->handle_sync_reply(reply);
+    flush_journal();
+    max_file_bytes = std::max(max_file_bytes, file.size());
+  }
+  EXPECT_LT(max_file_bytes, 10 << 20);
+}
+
 TEST_F(OutcomeJournalTest, CoverageRestartsAfterABootWithoutPermitNumbers) {
   boot_robot(1, std::nullopt);
   EXPECT_EQ(get_reported_coverage().first_boot_count(), 1);
@@ -175,6 +217,79 @@ TEST_F(OutcomeJournalTest, CoverageRestartsIfTheBackupLacksADroppedPick) {
   EXPECT_EQ(get_reported_coverage().first_boot_count(), 1);
   restore_ledger(2, make_position(1, 0));
   EXPECT_EQ(get_reported_coverage().first_boot_count(), 2);
+}
+
+TEST_F(OutcomeJournalTest, CoverageContinuesIfAnEarlierGenerationHoldsTheDroppedPicks) {
+  boot_robot(1, 0);
+  for (std::size_t index = 0; index < OutcomeJournal::kMaxSavedOutcomeCount + 3; ++index) {
+    save_outcome(make_outcome(std::to_string(index)), make_position(0, index + 1));
+  }
+  restore_ledger(1, make_position(0, 10));
+  boot_robot(2, 0);
+  proto::SyncRequest request;
+  journal->get_coverage().fill_sync_request(request);
+  EXPECT_EQ(request.dropped_position().pick_count(), 3);
+  proto::SyncReply reply;
+  *reply.mutable_position() = make_position(2, 10);
+  *reply.mutable_restored_position() = make_position(1, 0);
+  *reply.mutable_held_dropped_position() = request.dropped_position();
+  journal->handle_sync_reply(reply);
+  EXPECT_EQ(get_reported_coverage().first_boot_count(), 1);
+}
+
+TEST_F(OutcomeJournalTest, SetsAsideRecordsUntilTheirOwnerReturns) {
+  const auto start_as = [&](std::uint16_t site_id, std::uint32_t robot_id,
+                            std::uint64_t ledger_id) {
+    identity = {SiteId{site_id}, RobotId{robot_id}};
+    restart_robot();
+    journal->set_ledger_id(ledger_id);
+    flush_journal();
+  };
+  start_as(0, 0, 5);
+  boot_robot(1, 0);
+  save_outcome(make_outcome("a"), make_position(0, 1));
+  journal->add_outcome(make_outcome("b"));
+  flush_journal();
+  for (const auto& [site_id, robot_id, ledger_id] :
+       {std::array<std::uint16_t, 3>{1, 0, 5}, {0, 1, 5}, {0, 0, 6}}) {
+    start_as(site_id, robot_id, ledger_id);
+    EXPECT_EQ(get_reported_coverage().first_boot_count(), 0);
+    restore_ledger(1, make_position(0, 0));
+    EXPECT_EQ(list_unsaved_ids(), "");
+    save_outcome(make_outcome("c"), make_position(1, 1));
+  }
+  start_as(0, 0, 5);
+  EXPECT_EQ(get_reported_coverage().first_boot_count(), 0);
+  EXPECT_EQ(list_unsaved_ids(), "b");
+  restore_ledger(1, make_position(0, 0));
+  EXPECT_EQ(list_unsaved_ids(), "ba");
+}
+
+TEST_F(OutcomeJournalTest, NewKeyAndLedgerWithoutAnIdKeepTheOwner) {
+  boot_robot(1, 0);
+  journal->add_outcome(make_outcome("a"));
+  EXPECT_FALSE(journal->set_ledger_id(5));
+  flush_journal();
+  ++identity.key_generation;
+  boot_robot(2, 0);
+  EXPECT_FALSE(journal->set_ledger_id(0));
+  EXPECT_TRUE(journal->is_foreign_ledger(6));
+  EXPECT_EQ(list_unsaved_ids(), "a");
+  EXPECT_EQ(get_reported_coverage().first_boot_count(), 1);
+}
+
+TEST_F(OutcomeJournalTest, BlockedWriteCountsAsFailedAndBlocksTheNext) {
+  journal->add_outcome(make_outcome("a"));
+  journal->flush_records({});
+  journal->add_outcome(make_outcome("b"));
+  journal->flush_records(RobotTime{999ms});
+  EXPECT_FALSE(journal->has_failed());
+  journal->flush_records(RobotTime{1s});
+  EXPECT_TRUE(journal->has_failed());
+  EXPECT_EQ(parse_journal(file).outcomes.size(), 1);
+  journal->handle_completion(RobotTime{2s}, true);
+  EXPECT_FALSE(journal->has_failed());
+  EXPECT_EQ(journal->list_unwritten_task_ids(), "\"b\"");
 }
 
 TEST_F(OutcomeJournalTest, RetainsTheNewestPicksInABoundedFile) {
