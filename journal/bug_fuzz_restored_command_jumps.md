@@ -8,7 +8,7 @@
 - **Fix:** `kUnknown` waits for the sensor [as `kFailed` does](bug_failed_while_tightening.md), so the attempt stays in the journal until its contact is known.
 - **Rejected:** excusing such commands in the simulator, as 1cf4112 did. Also, never restoring an unconfirmed contact after the outcome, which would drop the item of a
   program that reports and shuts down during a grasp.
-- **Remains:** the restart still restores that command, now with `kInterrupted`: see [bug_restart_closes_empty_fingers.md](bug_restart_closes_empty_fingers.md).
+- **Remains:** the restart still restores that command, now with `kInterrupted`: see [bug_failed_journal_repeats_closing.md](bug_failed_journal_repeats_closing.md).
   The three seeds pass, but their histories differ earlier, and 300 other seeds of each scenario passed before the fix too. Only the unit test shows it.
 - **Cost:** `kUnknown` can be later by the latency of the sensor and 100 ms.
 - **Tests:** `SensorEvidenceTest.AttemptStaysInTheJournalUntilItsContactIsKnown`, which failed before the fix.

@@ -211,9 +211,10 @@ void GripMonitor::confirm_placement() noexcept {
 
 TICK_INLINE std::optional<Grip> GripMonitor::get_grip() const noexcept {
   if (grasp_ && !grasp_->is_reopened) {
-    // An item that shifts or expands spreads the fingers a little. More can be a forced opening.
-    const bool is_at_item =
-        detector_.has_contact() && measured_width_ < grasp_->min_measurement + max_deviation_;
+    // An item that shifts or expands spreads the fingers, but not back to their open width.
+    const bool is_at_item = detector_.has_contact() &&
+                            measured_width_ < std::max(grasp_->min_measurement + max_deviation_,
+                                                       open_measurement_ - max_deviation_);
     return Grip{is_at_item ? measured_width_ : grasp_->min_measurement, grasp_->min_command};
   }
   // A release is presumed early, so fingers that press or have not opened keep their command.
@@ -278,11 +279,12 @@ bool GripMonitor::restore_grasp(const GripSnapshot::Gripper& record, bool is_att
     return detector_.get_holding_signal() == true;
   }
   const Grip grip = record.grip.value_or(Grip{measured_width, measured_width});
-  const bool is_wider = measured_width > grip.item_width + 2 * detector_.get_resolution();
-  // Only a false signal proves that wider fingers are empty. Without kInterrupted, however, nothing
-  // would tell the integrator that the restart has closed them.
-  if (can_width_show_release() && (!is_attempt_open || detector_.get_holding_signal() == false) &&
-      is_wider) {
+  // The drive has held its last command, so wider fingers show that the record predates a release.
+  // An open attempt has a margin for an item that expands, because kInterrupted reports the
+  // closing.
+  const double widening = measured_width - grip.item_width - 2 * detector_.get_resolution();
+  const bool may_hold_item = is_attempt_open && detector_.get_holding_signal() != false;
+  if (can_width_show_release() && widening > (may_hold_item ? min_travel_ : 0)) {
     return is_attempt_open;
   }
   if (!record.grip && has_sensor()) {
@@ -290,8 +292,7 @@ bool GripMonitor::restore_grasp(const GripSnapshot::Gripper& record, bool is_att
   }
   allow_grasp();
   // Something can have entered fingers that had closed on nothing.
-  may_tighten_ =
-      is_attempt_open && !is_wider && grip.shows_item() && detector_.get_holding_signal() != false;
+  may_tighten_ = may_hold_item && widening <= 0 && grip.shows_item();
   commanded_width_ = grip.commanded_width;
   if (has_width_changed_) {
     // The journal lags a closing command, but a sensor's offset must not close the fingers.

@@ -259,20 +259,34 @@ TEST_P(UnmeasuredWidthTest, RestartKeepsTheGripAlthoughTheDriverPassesTheOpenWid
 INSTANTIATE_TEST_SUITE_P(Declared, UnmeasuredWidthTest,
                          testing::Values(GripSensor{kNone}, kSignalWithoutWidth));
 
-using SignalEvidenceTest = GripEvidenceTest;
+using OldRecordTest = GripEvidenceTest;
 
-TEST_P(SignalEvidenceTest, OldJournalDoesNotCloseWiderFingersThatHoldNothing) {
+TEST_P(OldRecordTest, RestartDoesNotCloseFingersThatHaveReleasedTheItem) {
   grasp_item(0);
-  const std::string old_journal = cluster.journal;
-  const double open_width = move_gripper(0.06);
-  cluster.journal = old_journal;
+  cluster.is_disk_working = false;
+  const double open_width = move_gripper(kItemWidth + 0.006);
+  cluster.is_disk_working = true;
   cluster.reboot_robot();
   EXPECT_NEAR(move_gripper(0), open_width, 1e-4);
-  EXPECT_EQ(cluster.ticks.back().pick_state, PickState::kInterrupted);
+  EXPECT_THAT(cluster.get_status().refusal, testing::HasSubstr("rule interrupted"));
+  ASSERT_TRUE(cluster.get_core().settle_attempt(PickOutcome::kPicked));
+  cluster.assign_task("t2");
+  ASSERT_TRUE(cluster.run_until(PickState::kAssigned));
+  grasp_item(0);
 }
 
-INSTANTIATE_TEST_SUITE_P(WithWidth, SignalEvidenceTest, testing::Values(kSignalSensor));
-INSTANTIATE_TEST_SUITE_P(WithoutWidth, SignalEvidenceTest, testing::Values(kSignalWithoutWidth));
+TEST_P(OldRecordTest, RestartKeepsTheGripOnAnItemThatHasSpreadTheFingers) {
+  grasp_item(0);
+  cluster.run_for(1s);
+  model.item = {.width = kItemWidth + 0.02};
+  cluster.run_for(100ms);
+  cluster.reboot_robot();
+  EXPECT_NEAR(run_tick(), 0, 1e-4);
+}
+
+INSTANTIATE_TEST_SUITE_P(WidthOrSignal, OldRecordTest,
+                         testing::Values(GripSensor{}, kWidthSensor, kSignalSensor,
+                                         kSignalWithoutWidth));
 
 }  // namespace
 }  // namespace fleetbrain
