@@ -108,6 +108,7 @@ struct BackupSummary {
   proto::BackupHeader header;
   raft::LogPosition position;
   proto::SiteRecord site_record;
+  std::map<KeyPrefix, std::uint64_t> record_counts;
 };
 
 // Reads the whole file. Fails unless this build can restore it.
@@ -117,12 +118,13 @@ Result<BackupSummary> verify_backup(const std::string& path) {
   BackupSummary summary{.header = reader->get_header()};
   const std::string site_key = make_key(KeyPrefix::kSite);
   std::string site_record;
-  std::uint64_t pick_count = 0;
   for (bool is_complete = false; !is_complete;) {
     const Result<proto::SnapshotChunk> chunk = reader->read_chunk();
     RETURN_IF_ERROR(chunk);
     if (!visit_records(chunk->records(), [&](std::string_view key, std::string_view value) {
-          pick_count += key.starts_with(static_cast<char>(KeyPrefix::kPick)) ? 1 : 0;
+          if (!key.empty()) {
+            ++summary.record_counts[KeyPrefix{key.front()}];
+          }
           if (key == site_key) {
             site_record = value;
           }
@@ -137,12 +139,32 @@ Result<BackupSummary> verify_backup(const std::string& path) {
     return Error{fmt::format("{} has ledger_version={}; this build reads 1 to {}", path,
                              summary.site_record.format_version(), kMaxLedgerVersion)};
   }
+  const std::uint64_t pick_count = summary.record_counts[KeyPrefix::kPick];
   if (summary.site_record.pick_count() != pick_count + summary.site_record.purged_pick_count()) {
     return Error{fmt::format("{} holds {} picks, but has pick_count={} and purged_pick_count={}",
                              path, pick_count, summary.site_record.pick_count(),
                              summary.site_record.purged_pick_count())};
   }
   return summary;
+}
+
+// Each submitted task is open, picked, failed or cancelled, and a purge lowers none of these
+// counts. A task that a recovery has recreated can raise the sum. A restore does not require this
+// check, because the backup may be the only one.
+Result<> check_task_count(const std::string& path, BackupSummary backup) {
+  const proto::SiteRecord& record = backup.site_record;
+  auto& counts = backup.record_counts;
+  const std::uint64_t picked_count =
+      counts[KeyPrefix::kClosedTask] - counts[KeyPrefix::kFailedIndex] -
+      counts[KeyPrefix::kCancelledIndex] + record.purged_pick_count();
+  const std::uint64_t task_count = counts[KeyPrefix::kOpenTask] + picked_count +
+                                   record.failed_count() + record.cancelled_count();
+  if (task_count < record.submitted_count()) {
+    return Error{fmt::format(
+        "{} accounts for {} tasks, but has submitted_count={}: its replica has lost records", path,
+        task_count, record.submitted_count())};
+  }
+  return {};
 }
 
 // Returns once the clock can no longer yield the same generation.
@@ -236,6 +258,7 @@ Result<> run_ledger_backup(const GlobalOptions& options, const LedgerArguments& 
 Result<> run_ledger_backup_verify(const GlobalOptions& options, const LedgerArguments& arguments) {
   const Result<BackupSummary> backup = verify_backup(arguments.backup_path);
   RETURN_IF_ERROR(backup);
+  RETURN_IF_ERROR(check_task_count(arguments.backup_path, *backup));
   const proto::SiteRecord& record = backup->site_record;
   print_outcome(
       options,

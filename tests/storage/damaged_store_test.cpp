@@ -3,8 +3,10 @@
 #include <gtest/gtest.h>
 
 #include <fstream>
+#include <future>
 #include <thread>
 
+#include "fixtures/power_loss/sync_recorder.h"
 #include "fixtures/temporary_directory.h"
 #include "storage/store_helpers.h"
 #include "support/common/file.h"
@@ -234,6 +236,37 @@ TEST_F(StoreFilesTest, OpenStoreKeepsFilesThatAreCopiedIntoItsDirectory) {
   auto store = disk->open_store(kSiteId);
   write_files(store_path, files);
   store.reset();
+  EXPECT_EQ(read_table(*disk->open_store(kSiteId)), prefixes.back());
+}
+
+TEST_F(StoreFilesTest, SyncCompletionReportsTheCorruptionThatACompactionFinds) {
+  for (int count = 0; count < 4; ++count) {
+    reopen_and_append(3);
+  }
+  std::fstream(list_files(store_path, ".sst").front()) << "garbage";
+  std::promise<SyncCompletion> promise;
+  disk = make_rocksdb_disk(data_path, [&](SyncCompletion result) {
+    std::exchange(promise, {}).set_value(std::move(result));
+  });
+  const auto store = disk->open_store(kSiteId);  // Its fourth table file starts a compaction.
+  SyncCompletion completion;
+  for (const BrainTime deadline = read_brain_clock() + 120s; completion.error_message.empty();) {
+    ASSERT_LT(read_brain_clock(), deadline);
+    std::future<SyncCompletion> future = promise.get_future();
+    put_value(*store, "a", "1");
+    store->start_sync(SyncId{1});
+    completion = future.get();
+  }
+  EXPECT_EQ(completion.error_kind, kCorruption) << completion.error_message;
+}
+
+TEST_F(StoreFilesTest, PartialTableFileIsDeletedBeforeTheReplayNeedsItsSpace) {
+  reopen_and_append(3);
+  write_files(store_path, {{"000099.sst", "partial"}});
+  const SyncRecorder recorder(data_path, [&](SyncRecorder&) {
+    EXPECT_LE(list_files(store_path, ".sst").size(), 1);
+    return true;
+  });
   EXPECT_EQ(read_table(*disk->open_store(kSiteId)), prefixes.back());
 }
 
