@@ -45,6 +45,7 @@ def test_archive_holds_each_purged_task(create_cluster: Callable[..., LocalClust
     assert list(tmp_path.iterdir()) == [path]
 
     cluster.run_command("ledger", "backup", "north", tmp_path / "backup")
+    cluster.run_command("ledger", "backup", "verify", tmp_path / "backup")
     cluster.restore_site(tmp_path / "backup")
     assert [task["id"] for task in cluster.run_json_command("task", "list", "north")] == [
         "open", "recent"]

@@ -14,7 +14,8 @@ TASKS_PATH = "/v1/sites/north/tasks"
 def submit_tasks(cluster: LocalCluster, prefix: str, task_count: int = 1) -> None:
     tasks = [{"id": f"{prefix}-{index}", "payload": os.urandom(500).hex()}
              for index in range(task_count)]
-    wait_until(lambda: 200 <= cluster.send_request("POST", TASKS_PATH, {"tasks": tasks}).status < 300)
+    wait_until(lambda: cluster.send_request("POST", TASKS_PATH, {"tasks": tasks}).status
+               in range(200, 300))
 
 
 def assert_tasks_exist(cluster: LocalCluster) -> None:
@@ -88,7 +89,7 @@ def test_damaged_store_is_kept_unchanged_and_refused_until_it_is_repaired(
     assert_tasks_exist(cluster)
 
 
-def test_empty_log_file_accepts_the_loss_of_the_write_ahead_log(stopped_brain: LocalCluster) -> None:
+def test_empty_log_file_accepts_the_loss_of_a_deleted_log(stopped_brain: LocalCluster) -> None:
     cluster = stopped_brain
     data_directory = cluster.get_data_directory(0)
     max(data_directory.glob("site-0/*.log")).unlink()
