@@ -15,6 +15,12 @@ bool has_sender_a_leader(const Message& message) {
   return message.has_leader() || message.has_append_request();
 }
 
+// A restore replaces the backup's configuration, so equal positions do not imply equal voters.
+bool has_same_restore(const Log& log, const Message& message) {
+  return decode_position(message.restored_position()) == log.get_last_position() &&
+         get_voters(message.configuration()) == get_voters(log.get_configuration());
+}
+
 }  // namespace
 
 void Node::Implementation::update_leader_presence(BrainTime now) {
@@ -27,9 +33,8 @@ void Node::Implementation::update_leader_presence(BrainTime now) {
 bool Node::Implementation::accept_history(BrainTime now, const Message& message) {
   update_leader_presence(now);
   // Restores of different backups can have chosen the same generation.
-  const bool has_other_backup =
-      state.is_unused_restore() && message.has_restored_position() &&
-      decode_position(message.restored_position()) != state.log.get_last_position();
+  const bool has_other_backup = state.is_unused_restore() && message.has_restored_position() &&
+                                !has_same_restore(state.log, message);
   if (get_generation(message.term()) != get_generation(state.get_term()) || has_other_backup) {
     return accept_other_generation(now, message);
   }
@@ -90,8 +95,7 @@ bool Node::Implementation::can_join_generation(const Message& message) const {
     return !state.has_leader && (is_later || has_sender_a_leader(message));
   }
   // Each replica of a restore proposes a generation, and all take the highest.
-  return is_later && state.is_unused_restore() &&
-         decode_position(message.restored_position()) == state.log.get_last_position();
+  return is_later && state.is_unused_restore() && has_same_restore(state.log, message);
 }
 
 bool Node::Implementation::must_yield_to_generation(BrainTime now, const Message& message) const {

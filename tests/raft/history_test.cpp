@@ -194,6 +194,19 @@ TEST_F(HistoryTest, OldMembersThatRestartYieldToAGenerationOfAFastClock) {
   }
 }
 
+TEST_F(HistoryTest, AnAbandonedRestoreForOtherVotersDoesNotBlockTheNext) {
+  start_group({.spare_count = 2});
+  const MachineState backup = get_leader().machine;
+  stop_all_members();
+  restore_member(group->members[0], backup, make_ids({0, 1, 2}));
+  for (const std::uint32_t id : {2, 3, 4}) {
+    restore_member(group->members[id], backup, make_ids({2, 3, 4}));
+    group->members[id].node->set_possible_members(make_ids({0, 1, 2, 3, 4}));
+  }
+  ASSERT_TRUE(wait_for_leader());
+  EXPECT_EQ(get_voters(group->get_status(get_leader()).configuration), make_ids({2, 3, 4}));
+}
+
 TEST_F(HistoryTest, ARestoredMinorityRejoinsTheGroup) {
   for (const bool has_leader : {true, false}) {
     SCOPED_TRACE(has_leader);
