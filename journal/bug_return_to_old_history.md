@@ -8,7 +8,7 @@
   the leader refuses each robot whose journal names a later generation of its group that this quorum has not outlasted.
 - **A healthy site:** a quorum that keeps running beside such a record, as after a drill, records that it has outlasted it.
   The `.generation` files of earlier releases stop nothing: those releases never recorded that a generation was discarded.
-- **Tests:** `tests/cases/recovery/return_to_old_history.py`, `tests/system/test_history_records.py`, `HistoryTest`, `GenerationTest`.
+- **Tests:** `tests/cases/recovery/return_to_old_history.py`, `tests/system/test_history_records.py`, `HistoryTest`, `OldReplicaTest`.
 - **Cost:** a site that stops within about 2 s of a drill that shares its `secrets/`, or is down during it, needs `force-recover`.
   Each brain checks the change time of two directories four times a second, on its own thread.
 - **Not covered:** without a record, a robot that never synced with the later generation, or has an SDK before 0.3.0, gets work.

@@ -200,6 +200,12 @@ MembershipRecord Node::get_committed_membership() const {
   return {get_generation(get_term()), configuration.voter_change_count()};
 }
 
+bool Node::has_outlasted_generation(std::uint32_t generation) const {
+  const MemberState& state = implementation_->state;
+  return generation <= state.records.covered_generation ||
+         (state.quorum_start_time_s && *state.quorum_start_time_s <= generation);
+}
+
 bool Node::is_obsolete() const { return implementation_->replacement_state.has_value(); }
 
 HardState Node::get_replacement_state() const {

@@ -102,6 +102,8 @@ class Node {
   [[nodiscard]] bool is_removed() const;
   // From the log or, if is_removed(), from the leader. See ExternalRecords::memberships.
   [[nodiscard]] MembershipRecord get_committed_membership() const;
+  // True if this history had a quorum when another one started `generation`, or has covered it.
+  [[nodiscard]] bool has_outlasted_generation(std::uint32_t generation) const;
   // True if the group has continued in a history from which this log may have diverged. The Node
   // does nothing more: the caller sets the disk aside, and starts a Node with an empty log and with
   // get_replacement_state().

@@ -7,6 +7,7 @@
 #include "config/marker_files.h"
 #include "fleetbrain/time.h"
 #include "server/generation_files.h"
+#include "storage/pinned_directory.h"
 #include "support/common/check.h"
 #include "support/logging/log.h"
 
@@ -34,13 +35,14 @@ RecordDirectories::~RecordDirectories() {
 
 Result<> RecordDirectories::read_records(const Operation& read) const {
   RETURN_IF_ERROR(read(secrets_directory_));
-  return read(data_directory_);
+  const Result<> result = read(data_directory_);
+  return result ? result : Error{resolve_pinned_paths(result.error().message)};
 }
 
 void RecordDirectories::write_records(const std::string& site_label, const Operation& write) {
   if (const Result<> result = try_write(write); !result) {
     log_event(LogLevel::kError, "ledger_failed",
-              {{"site", site_label}, {"message", result.error().message}});
+              {{"site", site_label}, {"message", resolve_pinned_paths(result.error().message)}});
     boost::asio::post(thread_, [this, write] { failed_writes_.push_back(write); });
   }
 }

@@ -20,11 +20,18 @@ TEST_F(RobotKnowledgeTest, MembershipNamesItsGroupAndGeneration) {
   site.update_config(config);
   site.restore_backup(MemoryStateStore(site.store));
   robot.boot_robot();
-  EXPECT_FALSE(robot.send_sync().has_membership());
+  EXPECT_GT(robot.send_sync().membership().generation(), 0);
   site.voter_change_count = 1;
   const proto::SyncReply reply = robot.send_sync();
   EXPECT_EQ(reply.membership().group_id(), 5);
   EXPECT_EQ(reply.membership().generation(), reply.position().generation());
+}
+
+TEST_F(RobotKnowledgeTest, ReplyReplacesTheMembershipOfADiscardedGeneration) {
+  robot.state.mutable_known_membership()->set_generation(5000);
+  const proto::SyncReply reply = robot.send_sync();
+  EXPECT_TRUE(reply.has_membership());
+  EXPECT_EQ(reply.membership().generation(), 0);
 }
 
 TEST_F(RobotKnowledgeTest, LeaderOfAnOlderMembershipAssignsNothing) {

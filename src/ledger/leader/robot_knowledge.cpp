@@ -27,9 +27,19 @@ Result<> check_robot_knowledge(const LeaderContext& context, const proto::RobotC
   const proto::LedgerMembership& membership = call.has_boot_request()
                                                   ? call.boot_request().known_membership()
                                                   : call.sync_request().known_membership();
-  if (is_older_membership(make_membership(context), membership)) {
+  const proto::LedgerMembership own_membership = make_membership(context);
+  if (is_older_membership(own_membership, membership)) {
     return Error{fmt::format("robot={} has seen voter_change_count={}, and this leader has less",
                              call.robot_id(), membership.voter_change_count())};
+  }
+  // In a hold, such a robot makes the site start another generation.
+  if (membership.group_id() == own_membership.group_id() &&
+      membership.generation() > own_membership.generation() &&
+      !context.state.get_history().has_hold() &&
+      !context.host.has_outlasted_generation(membership.generation())) {
+    return Error{
+        fmt::format("robot={} has seen generation={}, which has replaced this ledger's history",
+                    call.robot_id(), membership.generation())};
   }
   return {};
 }
@@ -37,7 +47,9 @@ Result<> check_robot_knowledge(const LeaderContext& context, const proto::RobotC
 void add_membership(const LeaderContext& context, const proto::SyncRequest& sync,
                     proto::SyncReply& reply) {
   proto::LedgerMembership membership = make_membership(context);
-  if (membership.voter_change_count() > 0 &&
+  const bool is_informative = membership.voter_change_count() > 0 || membership.generation() > 0 ||
+                              sync.known_membership().generation() > 0;
+  if (is_informative &&
       membership.SerializeAsString() != sync.known_membership().SerializeAsString()) {
     *reply.mutable_membership() = std::move(membership);
   }

@@ -23,6 +23,9 @@ class ServiceHost : public SiteHost {
   [[nodiscard]] BrainTime get_next_send_time() const override { return raft_.get_next_deadline(); }
   [[nodiscard]] std::uint32_t get_common_ledger_version(BrainTime now) const override;
   [[nodiscard]] std::uint64_t get_voter_change_count() const override;
+  [[nodiscard]] bool has_outlasted_generation(std::uint32_t generation) const override {
+    return raft_.has_outlasted_generation(generation);
+  }
   void propose_command(std::string command, CommitCallback callback) override;
   void confirm_read(ReadCallback callback) override;
   void send_prompt(BrainId brain_id, const proto::RobotPrompt& prompt) override;

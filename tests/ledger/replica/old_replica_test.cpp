@@ -81,5 +81,27 @@ TEST(OldReplicaTest, ALeaderStartsNoGenerationUntilItCanReadTheRecords) {
   expect_tasks(cluster, 2, "task-", 3);
 }
 
+TEST(OldReplicaTest, RefusesARobotOfALaterGenerationUnlessItsQuorumHasOutlastedThat) {
+  TestCluster cluster({});
+  cluster.bootstrap_disks();
+  cluster.start_brains();
+  cluster.run_for(20s);
+  proto::LedgerRequest request;
+  proto::BootRequest& boot = *request.mutable_robot_call()->mutable_boot_request();
+  boot.set_nonce(std::string(16, 'n'));
+  boot.mutable_known_membership()->set_group_id(cluster.get_site().group_id);
+  boot.mutable_known_membership()->set_generation(10);
+  EXPECT_EQ(cluster.call_ledger(3, request).status(), proto::LedgerResponse::STATUS_OK);
+  for (const std::uint32_t index : {0, 1, 2}) {
+    cluster.kill_brain(index);
+    cluster.start_brain(index);
+  }
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.call_ledger(3, request).error_message(),
+            "robot=0 has seen generation=10, which has replaced this ledger's history");
+  boot.clear_known_membership();
+  EXPECT_EQ(cluster.call_ledger(3, request).status(), proto::LedgerResponse::STATUS_OK);
+}
+
 }  // namespace
 }  // namespace fleetbrain
