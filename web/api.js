@@ -28,12 +28,29 @@ export function setToken(token) {
 }
 
 /**
+ * Keeps the digits of an integer beyond 2^53, for JSON.stringify.
+ * @param {string} _key
+ * @param {unknown} value
+ * @param {{source: string}} [context] Absent in an old browser.
+ */
+function reviveValue(_key, value, context) {
+  if (typeof value !== "number" || Math.abs(value) <= Number.MAX_SAFE_INTEGER) {
+    return value;
+  }
+  return context
+    ? /** @type {any} */ (JSON).rawJSON(context.source) : "(a number too long for this browser)";
+}
+
+/**
  * @param {string} path Below /v1.
  * @param {Query} parameters Those that are null are omitted.
  * @param {object | null} requestBody With it, the method is POST.
  * @returns {Promise<any>} The response's body, or an ApiError.
  */
 export async function fetchJson(path, parameters, requestBody = null) {
+  if (path.split("/").some((segment) => [".", ".."].includes(segment))) {
+    return new ApiError(400, "A single or double dot is not a valid name."); // A URL drops it.
+  }
   const query = new URLSearchParams(Object.entries(parameters)
     .filter(([, value]) => value !== null).map(([name, value]) => [name, String(value)]));
   const token = encodeURIComponent(getToken() || "");
@@ -47,7 +64,10 @@ export async function fetchJson(path, parameters, requestBody = null) {
       cache: "no-store",
       signal: controller.signal,
     });
-    const body = await response.json();
+    if (!response.headers.get("Content-Type")?.includes("json")) {
+      return new ApiError(response.status, `Status ${response.status} ${response.statusText}.`);
+    }
+    const body = JSON.parse(await response.text(), reviveValue);
     return response.ok ? body : new ApiError(response.status,
       response.status === 503 ? "No leader of this site's ledger answers." : body.detail);
   } catch (error) {

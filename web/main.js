@@ -28,11 +28,12 @@ let signInError = "";
  * Content that is not current is dimmed, and says when it was read.
  * @template Value
  * @param {Resource<Value>} resource
- * @param {Record<string, (value: Value) => Node[]>} renderers By the selector of their panel.
+ * @param {Record<string, (value: Value, readTime: number) => Node[]>} renderers By their panel.
  */
 function showPanels({ value, error, isStale, updateTime }, renderers) {
   for (const [selector, render] of Object.entries(renderers)) {
-    const nodes = value === null ? [createNote(error?.message || "Loading…")] : render(value);
+    const nodes =
+      value === null ? [createNote(error?.message || "Loading…")] : render(value, updateTime);
     if (isStale && value !== null) {
       nodes.push(createElement("p", { class: "age", "data-key": "age" },
         `Not updated since ${formatClock(updateTime)}.`));
@@ -75,14 +76,17 @@ function showDetails(site, role) {
   const taskId = getSelected("task");
   const id = taskId || getSelected("robot");
   if (site === null || !id) {
+    updateTaskForm("", null, role);
     dialog.close();
     return;
   }
-  const resource =
-    readResource(makeSitePath(site, taskId ? "tasks" : "robots", id), {}, FOREGROUND);
+  const path = makeSitePath(site, taskId ? "tasks" : "robots", id);
+  const resource = readResource(path, {}, FOREGROUND);
   updateChildren(findElement("#details-title"), [new Text(`${taskId ? "Task" : "Arm"} ${id}`)]);
-  showPanels(resource, { "#details": (value) => taskId ? renderTask(value) : renderRobot(value) });
-  updateTaskForm(site, taskId ? resource.value : null, role);
+  showPanels(resource, {
+    "#details": (value, readTime) => taskId ? renderTask(value) : renderRobot(value, readTime),
+  });
+  updateTaskForm(path, taskId ? resource.value : null, role);
   if (!dialog.open) {
     dialog.showModal();
   }

@@ -8,6 +8,7 @@ import {
 
 // The most severe is first.
 export const TONES = ["bad", "warning", "unknown", "good"];
+const RUNNING_ROLES = ["leader", "follower", "candidate", "recovering"];
 const MAX_LISTED_NAME_COUNT = 8;
 const MAX_CONGESTION_PROBLEM_COUNT = 3;
 /** @type {[string, Problem["tone"], string][]} */
@@ -34,13 +35,32 @@ function formatNames(noun, names) {
  * @param {LedgerStatus} ledger
  * @returns {Problem[]}
  */
-function findLedgerProblems({ replicas }) {
-  const ids = replicas.filter((replica) => !isReplicaReady(replica)).map(({ brain }) => brain);
-  return ids.length === 0 ? [] : [{
+function findLedgerProblems({ leader, replicas }) {
+  const readyCount = replicas.filter(isReplicaReady).length;
+  // A replica that restarts has no vote until enough others answer, so a running one must stay up.
+  const [runningIds, downIds] = [true, false].map((isRunning) => replicas
+    .filter(({ role }) => RUNNING_ROLES.includes(role) === isRunning).map(({ brain }) => brain));
+  return readyCount === replicas.length ? [] : [{
     key: "replicas", tone: "warning", selection: { panel: "ledger" },
-    text: `The ledger has ${replicas.length - ids.length} of ${replicas.length} replicas ready.`,
-    advice: `Picking stops without a majority. Restart or replace ${formatNames("brain", ids)}.`,
+    text: leader === null
+      ? `The ledger has ${runningIds.length} of ${replicas.length} replicas running.`
+      : `The ledger has ${readyCount} of ${replicas.length} replicas ready.`,
+    advice: "Picking stops without a majority." +
+      (downIds.length > 0 ? ` Start or repair ${formatNames("brain", downIds)}.` : "") +
+      (runningIds.length > 0 ? ` Do not restart ${formatNames("brain", runningIds)}.` : ""),
   }];
+}
+
+/**
+ * @param {NonNullable<SiteStatus["hold"]>} hold
+ * @returns {Problem}
+ */
+function describeHold({ detail, robots }) {
+  const lists = [...new Set(robots.map(({ reason }) => reason))].map((reason) => {
+    const ids = robots.filter((robot) => robot.reason === reason).map(({ id }) => id);
+    return `${formatNames("Arm", ids)}: ${formatName(reason)}.`;
+  });
+  return { key: "hold", tone: "bad", text: "On hold:", advice: [`${detail}.`, ...lists].join(" ") };
 }
 
 /**
@@ -122,6 +142,10 @@ function findRobotProblems(status) {
       tone: "warning", text: "online without cloud control.",
       advice: "Open an arm to see why.", selection: { mode: "local", panel: "robots" },
     }),
+    ...describeCount(status.history.length < MIN_SAMPLE_COUNT ? 0 : status.robots.unknown, "arm", {
+      tone: "warning", text: "enrolled, and never online.", selection: { panel: "robots" },
+      advice: "Check the credentials and the network. Disable an arm that is not in use.",
+    }),
     ...describeCount(status.quarantined_robots, "arm", {
       tone: "bad", text: "quarantined.", selection: { mode: "quarantined", panel: "robots" },
       advice: "Repair the sensors or the policy, then run: fleetbrain robot release",
@@ -160,7 +184,7 @@ function findTaskProblems({ today, hasRecentAlarm }, status) {
     }),
     ...describeCount(Math.min(today?.failed || 0, status.tasks.failed), "task", {
       tone: "warning", text: "failed today.", selection: { state: "failed", panel: "tasks" },
-      advice: "Correct the bin or the payload, then retry.",
+      advice: "Correct the bin or the payload, then retry. One settled as failed needs a new id.",
     }),
     ...describeCount(status.unassignable_tasks, "task", {
       tone: "warning", text: "that no arm can take.",
@@ -192,7 +216,7 @@ function findStatusProblems(site) {
   const problems = [...findBrainProblems(status), ...findCongestionProblems(status),
     ...findRobotProblems(status), ...findTaskProblems(site, status)];
   if (status.hold) {
-    problems.unshift({ key: "hold", tone: "bad", text: "On hold:", advice: status.hold.detail });
+    problems.unshift(describeHold(status.hold));
   }
   if (status.history.length < MIN_SAMPLE_COUNT) {
     problems.push({

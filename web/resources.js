@@ -15,7 +15,7 @@ export const BACKGROUND = { intervalMs: 3000, maxAgeMs: 10000, maxRequestCount: 
 
 /**
  * @typedef {Resource<any> & {path: string, query: Query, schedule: Schedule, dueTime: number,
- *   isPending: boolean, isUsed: boolean}} Entry
+ *   monotonicUpdateTime: number, isPending: boolean, isUsed: boolean}} Entry
  * @type {Map<string, Entry>}
  */
 const entries = new Map();
@@ -31,7 +31,8 @@ let hasChanged = false;
  */
 export function readResource(path, query, schedule, key = path + JSON.stringify(query)) {
   const entry = entries.get(key) || {
-    value: null, error: null, updateTime: Date.now(), isStale: false,
+    value: null, error: null, isStale: false,
+    updateTime: Date.now(), monotonicUpdateTime: performance.now(),
     path, query, schedule, dueTime: 0, isPending: false, isUsed: true,
   };
   const dueTime = entry.schedule === schedule ? entry.dueTime : 0;
@@ -57,21 +58,23 @@ async function refreshEntry(entry) {
   entry.isPending = true;
   // Aligned requests return together, and share one rendering.
   const { intervalMs } = entry.schedule;
-  entry.dueTime = (Math.floor(Date.now() / intervalMs) + 1) * intervalMs;
+  entry.dueTime = (Math.floor(performance.now() / intervalMs) + 1) * intervalMs;
   ++requestCount;
   const result = await fetchValue(entry);
   --requestCount;
   hasChanged = hasChanged || result instanceof ApiError ||
     JSON.stringify(result) !== JSON.stringify(entry.value);
   Object.assign(entry, { isPending: false }, result instanceof ApiError
-    ? { error: result, dueTime: Date.now() + intervalMs }
-    : { error: null, value: result, updateTime: Date.now() });
+    ? { error: result, value: result.status === 404 ? null : entry.value,
+      dueTime: performance.now() + intervalMs }
+    : { error: null, value: result,
+      updateTime: Date.now(), monotonicUpdateTime: performance.now() });
   startDueRequests();
 }
 
 function startDueRequests() {
   for (const entry of [...entries.values()].sort((left, right) => left.dueTime - right.dueTime)) {
-    if (!document.hidden && !entry.isPending && entry.dueTime <= Date.now() &&
+    if (!document.hidden && !entry.isPending && entry.dueTime <= performance.now() &&
         requestCount < entry.schedule.maxRequestCount) {
       refreshEntry(entry);
     }
@@ -86,8 +89,10 @@ export function startPolling(render) {
   /** @param {boolean} isForced */
   const updatePage = (isForced) => {
     for (const entry of entries.values()) {
-      const isStale =
-        entry.error !== null || Date.now() - entry.updateTime > entry.schedule.maxAgeMs;
+      // The wall clock can step back, and the monotonic one can stop while the computer sleeps.
+      const ageMs =
+        Math.max(Date.now() - entry.updateTime, performance.now() - entry.monotonicUpdateTime);
+      const isStale = entry.error !== null || ageMs > entry.schedule.maxAgeMs;
       hasChanged = hasChanged || isStale !== entry.isStale;
       Object.assign(entry, { isStale, isUsed: false });
     }

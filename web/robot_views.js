@@ -34,28 +34,33 @@ function createStateLabel(robot) {
   return states.some(Boolean) ? createLabel("bad", text) : createModeLabel(robot.mode);
 }
 
-/** @param {number} delayMs */
-function formatDeadline(delayMs) {
+/**
+ * @param {number} delayMs
+ * @param {number} readTime When the brain answered.
+ */
+function formatDeadline(delayMs, readTime) {
   const delay = delayMs < 120000
     ? `${Math.ceil(delayMs / 1000)} s` : `${Math.ceil(delayMs / 60000)} min`;
-  return `${formatClock(Date.now() + delayMs)} (in ${delay})`;
+  return `${formatClock(readTime + delayMs)} (in ${delay})`;
 }
 
 /**
  * Returns one paragraph for a quarantine and one for a suspension, with its cause and its end.
  * @param {Robot} robot
+ * @param {number} readTime When the brain answered.
  */
-function createRestrictionNotes(robot) {
+function createRestrictionNotes(robot, readTime) {
   const texts = [];
   if (robot.quarantined) {
-    texts.push(`Quarantined until ${formatDeadline(robot.quarantine_ends_in_ms || 0)}, because ` +
+    const deadline = formatDeadline(robot.quarantine_ends_in_ms || 0, readTime);
+    texts.push(`Quarantined until ${deadline}, because ` +
       `its input makes the policy fail: ${robot.quarantine_cause}`);
   }
   if (robot.suspended) {
     const delayMs = robot.trial_task_in_ms;
     texts.push(`Suspended until it picks, after ${robot.failed_grasps} failed grasps in a row.` +
-      (delayMs === null
-        ? "" : ` It may try a task ${delayMs > 0 ? `at ${formatDeadline(delayMs)}` : "now"}.`));
+      (delayMs === null ? "" : " It may try a task " +
+        `${delayMs > 0 ? `at ${formatDeadline(delayMs, readTime)}` : "now"}.`));
   }
   return texts.map((text) => createElement("p", {}, text));
 }
@@ -89,12 +94,15 @@ export function renderRobotFilters() {
   return [createRow(filters)];
 }
 
-/** @param {RobotPage} page */
-export function renderRobots({ robots, next }) {
+/**
+ * @param {RobotPage} page
+ * @param {number} readTime When the brain answered.
+ */
+export function renderRobots({ robots, next }, readTime) {
   const rows = robots.map((robot) => [
     createRobotLink(robot.id),
     createElement("span", { title: robot.reason }, createStateLabel(robot),
-      ...createRestrictionNotes(robot)),
+      ...createRestrictionNotes(robot, readTime)),
     createRobotTasks(robot),
     robot.access_point || "unknown",
     robot.owner === null ? "none" : String(robot.owner.brain),
@@ -108,8 +116,11 @@ export function renderRobots({ robots, next }) {
   ];
 }
 
-/** @param {Robot} robot */
-export function renderRobot(robot) {
+/**
+ * @param {Robot} robot
+ * @param {number} readTime When the brain answered.
+ */
+export function renderRobot(robot, readTime) {
   const rows = [...robot.timeline].reverse().map((event) => [
     createElement("span", {}, event.start_unknown ? "unknown, before" : "", createTime(event.time)),
     event.mode === null
@@ -123,7 +134,7 @@ export function renderRobot(robot) {
   return [
     createElement("p", {}, createStateLabel(robot),
       robot.reason === null || robot.quarantined ? "" : `: ${robot.reason}`),
-    ...createRestrictionNotes(robot),
+    ...createRestrictionNotes(robot, readTime),
     createFieldList([
       ["Offline since", robot.mode === "offline" ? offlineTime : null],
       ["Task", createRobotTasks(robot)],

@@ -89,7 +89,7 @@ export function renderQueue({ history }) {
 }
 
 /** @param {SiteStatus} status */
-export function renderPicks({ history, hours }) {
+export function renderPicks({ history, hours, hold }) {
   if (hours.length === 0) {
     return [createNote("Unknown until the site has ledger version 3.")];
   }
@@ -98,7 +98,9 @@ export function renderPicks({ history, hours }) {
   const points = makePoints(history.slice(-PICK_RATE_SAMPLE_COUNT), (item) => item.picked_tasks);
   const first = points.shift();
   const last = points.pop();
-  if (!first || !last || first.value === null || last.value === null || last.time <= first.time) {
+  // A site on hold only saves earlier picks again.
+  if (hold || !first || !last || first.value === null || last.value === null ||
+      last.time <= first.time) {
     return [chart];
   }
   const rate = Math.round((last.value - first.value) * HOUR_MS / (last.time - first.time));

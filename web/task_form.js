@@ -1,28 +1,40 @@
 // The form that settles a task in doubt or retries a failed one.
 
-import { ApiError, fetchJson, makeSitePath } from "./api.js";
-import { findElement, findInput } from "./dom.js";
+import { ApiError, fetchJson } from "./api.js";
+import { findElement, findInput, updateChildren } from "./dom.js";
 
 const form = /** @type {HTMLFormElement} */ (findElement("#task-form"));
-/** @type {{path: string, attempt: number, action: string} | null} */
+/** @typedef {{path: string, attempt: number, action: string}} Target */
+/** @type {Target | null} */
 let target = null;
+let shownPath = "";
+/** @type {Map<string, string>} By the task's path. Each stays until its task has been left. */
+const messages = new Map();
+/** @type {Set<string>} The targets, as JSON, that have had a request with an unknown outcome. */
+const uncertainTargets = new Set();
+
+function showMessage() {
+  updateChildren(findElement("#task-result"), [new Text(messages.get(shownPath) || "")]);
+}
 
 /**
- * @param {string} site
+ * @param {string} path Of the task or the arm that the page shows.
  * @param {Task | null} task The one that the page shows.
  * @param {string} role The token's.
  */
-export function updateTaskForm(site, task, role) {
+export function updateTaskForm(path, task, role) {
+  if (path !== shownPath) {
+    messages.delete(shownPath);
+    shownPath = path;
+  }
+  showMessage();
   const isInDoubt = task?.state === "in_doubt";
-  const newTarget = task && (isInDoubt || task.retryable) ? {
-    path: makeSitePath(site, "tasks", task.id), attempt: task.attempt,
-    action: isInDoubt ? "resolve" : "retry",
-  } : null;
+  const newTarget = task && (isInDoubt || task.retryable)
+    ? { path, attempt: task.attempt, action: isInDoubt ? "resolve" : "retry" } : null;
   // A choice applies only to the attempt for which the user made it.
   if (JSON.stringify(newTarget) !== JSON.stringify(target)) {
     target = newTarget;
     form.reset();
-    findElement("#task-result").textContent = "";
   }
   const isAllowed = role === "admin" || (role === "submit" && !isInDoubt);
   form.hidden = target === null || !isAllowed;
@@ -34,6 +46,28 @@ export function updateTaskForm(site, task, role) {
   findInput("#task-submit").value = isInDoubt ? "Settle task" : "Retry task";
 }
 
+/**
+ * @param {Target} submittedTarget
+ * @param {Task | ApiError} result
+ */
+function describeResult(submittedTarget, result) {
+  const { action, attempt } = submittedTarget;
+  const key = JSON.stringify(submittedTarget);
+  let refusal = "the task has already been retried.";
+  if (result instanceof ApiError) {
+    if (result.status < 400 || result.status >= 500) {
+      uncertainTargets.add(key);
+      return `${result.message} The outcome is unknown, and it is safe to submit again.`;
+    }
+    refusal = result.message;
+  } else if (action === "resolve" || (result.state === "queued" && result.attempt === attempt)) {
+    return `Saved, for attempt ${attempt}.`;
+  }
+  return uncertainTargets.has(key)
+    ? `Refused, but your earlier request may have taken effect: ${refusal}`
+    : `Nothing changed: ${refusal}`;
+}
+
 /** @param {Event} event */
 async function submitTaskForm(event) {
   event.preventDefault();
@@ -42,21 +76,15 @@ async function submitTaskForm(event) {
     return;
   }
   const { path, action, attempt } = submittedTarget;
+  messages.delete(path);
+  showMessage();
   findInput("#task-submit").disabled = true;
   const result = await fetchJson(`${path}/${action}`,
     { reason: findInput("#task-reason").value || null },
     { attempt, resolution: new FormData(form).get("resolution") || undefined });
   findInput("#task-submit").disabled = false;
-  let message = "Saved.";
-  if (result instanceof ApiError) {
-    message = [0, 503].includes(result.status)
-      ? `${result.message} The outcome is unknown, and it is safe to submit again.`
-      : `Nothing changed: ${result.message}`;
-  }
-  if (target === submittedTarget || (target === null && result instanceof ApiError)) {
-    findElement("#task-result").textContent = message;
-  }
+  messages.set(path, describeResult(submittedTarget, result));
+  showMessage();
 }
 
 form.addEventListener("submit", submitTaskForm);
-window.addEventListener("hashchange", () => findElement("#task-result").replaceChildren());

@@ -55,7 +55,7 @@ interface SiteStatus {
   idle_rate_hz: number | null;
   tasks: Record<"queued" | "assigned" | "started" | "in_doubt" | "picked" | "failed", number>;
   alarms: number;
-  hold: { detail: string } | null;
+  hold: { detail: string; robots: { id: number; reason: string }[] } | null;
   quarantined_robots: number;
   suspended_robots: number;
   robots: ModeCounts;

@@ -1,11 +1,13 @@
-"""Fixtures that start real local clusters, and kill them after the test."""
+"""Fixtures that start real local clusters and a browser, and kill them after the test."""
 
+import shutil
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from typing import Any
 
 import pytest
 
+from browser import start_browser
 from local_cluster import LocalCluster
 
 
@@ -29,3 +31,12 @@ def cluster(create_cluster: Callable[..., LocalCluster]) -> LocalCluster:
     cluster.bootstrap_brains()
     cluster.start_brains()
     return cluster
+
+
+@pytest.fixture
+def browser() -> Iterator[Any]:
+    pytest.importorskip("selenium")
+    if shutil.which("chromedriver") is None:
+        pytest.skip("chromedriver is not installed")
+    with start_browser() as driver:
+        yield driver

@@ -2,20 +2,16 @@
 
 import os
 import re
-import shutil
 import signal
 import uuid
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import Any
 
-import pytest
-
-from browser import start_browser
+from browser import CSS, open_site, read_json, read_text, wait_for_pattern, wait_for_text
 from fleet_run import FleetRun
 from local_cluster import SOURCE_DIRECTORY, LocalCluster, wait_until
 
-CSS = "css selector"
 MARKUP = "<img src=x>"
 CONGESTION = """robots_per_access_point = 3
 
@@ -43,10 +39,6 @@ count = 1
 duration_s = 110
 effect = "crash"
 """
-READ_TEXT = """
-const element = document.querySelector(arguments[0]);
-return element?.checkVisibility() ? element.innerText : "";
-"""
 ACTIVATE_LINK = """
 const link = [...document.querySelectorAll(`${arguments[0]} a`)]
   .find((candidate) => candidate.checkVisibility() && candidate.text.includes(arguments[1]));
@@ -63,52 +55,14 @@ return box.top >= 0 && box.bottom <= innerHeight && box.right <= innerWidth;
 """
 
 
-@pytest.fixture
-def browser() -> Iterator[Any]:
-    pytest.importorskip("selenium")
-    if shutil.which("chromedriver") is None:
-        pytest.skip("chromedriver is not installed")
-    with start_browser() as driver:
-        yield driver
-
-
-def read_text(browser: Any, selector: str) -> str:
-    """Reads the visible text in one step, because a refresh can replace an element."""
-    text = browser.execute_script(READ_TEXT, selector)
-    return " ".join(text.split())
-
-
-def wait_for_pattern(browser: Any, selector: str, pattern: str) -> None:
-    try:
-        wait_until(lambda: re.search(pattern, read_text(browser, selector)))
-    except TimeoutError:
-        pytest.fail(f"{selector} lacks {pattern!r}: {read_text(browser, 'body')}")
-
-
-def wait_for_text(browser: Any, selector: str, text: str) -> None:
-    wait_for_pattern(browser, selector, re.escape(text))
-
-
 def activate_link(browser: Any, selector: str, text: str) -> None:
     """Uses no pointer, because a refresh can move the link between locating and clicking it."""
     wait_until(lambda: browser.execute_script(ACTIVATE_LINK, selector, text))
 
 
-def open_site(browser: Any, cluster: LocalCluster, brain_id: int = 0, token: str = "") -> None:
-    browser.get(f"{cluster.get_api_url(brain_id)}/#site=north&token={token or cluster.token}")
-
-
 def submit_tasks(cluster: LocalCluster, task_ids: Iterable[str], site: str = "north") -> None:
     body = {"tasks": [{"id": task_id, "payload": {"bin": MARKUP}} for task_id in task_ids]}
     wait_until(lambda: cluster.send_request("POST", f"/v1/sites/{site}/tasks", body).status == 200)
-
-
-def read_json(cluster: LocalCluster, path: str) -> Any:
-    def send_request() -> Any:
-        response = cluster.send_request("GET", f"/v1/sites/north/{path}")
-        return response.status == 200 and response.parse_json()
-
-    return wait_until(send_request)
 
 
 def signal_process_tree(process_id: int, signal_number: int) -> None:

@@ -1,0 +1,134 @@
+"""What the dashboard tells an operator in an outage, a race or a restore must be true."""
+
+import signal
+from collections.abc import Callable
+from typing import Any
+
+import pytest
+
+from browser import CSS, open_site, read_json, read_text, wait_for_pattern, wait_for_text
+from fleet_run import FleetRun
+from local_cluster import SOURCE_DIRECTORY, LocalCluster, wait_until
+
+TASKS = "/v1/sites/north/tasks"
+
+
+@pytest.fixture
+def restored_cluster(create_cluster: Callable[..., LocalCluster]) -> LocalCluster:
+    """A site on hold, with a task in doubt and arms that are off."""
+    cluster = create_cluster(brain_count=1)
+    cluster.run_command("ledger", "restore", "north",
+                        SOURCE_DIRECTORY / "tests/system/fixtures/format_3/north.backup",
+                        "--id", 0, "--data-directory", cluster.get_data_directory(0))
+    cluster.start_brains()
+    return cluster
+
+
+def set_polling(browser: Any, is_enabled: bool) -> None:
+    """A hidden page starts no request."""
+    browser.execute_script(
+        "Object.defineProperty(document, 'hidden', {value: arguments[0], configurable: true})",
+        not is_enabled)
+    wait_until(lambda: is_enabled or "Not updated since" in read_text(browser, "#details"))
+
+
+def open_task(browser: Any, task_id: str) -> None:
+    browser.execute_script(
+        "location.hash = new URLSearchParams({site: 'north', task: arguments[0]})", task_id)
+
+
+def open_doubt(browser: Any, cluster: LocalCluster) -> Any:
+    task = read_json(cluster, "tasks?state=in_doubt")["tasks"][0]
+    open_site(browser, cluster)
+    open_task(browser, task["id"])
+    wait_for_text(browser, "dialog", "What did you find?")
+    browser.find_element(CSS, "[value=picked]").send_keys(" ")
+    return task
+
+
+def submit_form(browser: Any) -> None:
+    browser.find_element(CSS, "#task-reason").send_keys("checked\n")
+
+
+def test_advises_no_restart_of_the_last_replica(browser: Any, cluster: LocalCluster) -> None:
+    cluster.stop_brain(2)
+    cluster.processes[1].send_signal(signal.SIGSTOP)
+    open_site(browser, cluster)
+    wait_for_pattern(browser, "#notices",
+                     r"1 of 3 replicas running.* Start or repair brains 1, 2\. "
+                     r"Do not restart brain 0\.")
+
+
+def test_keeps_a_refused_settlement(browser: Any, restored_cluster: LocalCluster) -> None:
+    task = open_doubt(browser, restored_cluster)
+    set_polling(browser, False)
+    restored_cluster.run_command("task", "resolve", "north", task["id"], "failed")
+    submit_form(browser)
+    wait_for_text(browser, "#task-result", "Nothing changed")
+    set_polling(browser, True)
+    wait_for_text(browser, "#details", "settled as failed")
+    assert "Nothing changed" in read_text(browser, "#task-result")
+
+
+def test_shows_an_outcome_only_under_its_task(browser: Any, restored_cluster: LocalCluster) -> None:
+    task = open_doubt(browser, restored_cluster)
+    restored_cluster.processes[0].send_signal(signal.SIGSTOP)
+    submit_form(browser)
+    open_task(browser, "cancelled")
+    wait_for_text(browser, "#details-title", "Task cancelled")
+    restored_cluster.stop_brain(0)
+    wait_until(browser.find_element(CSS, "#task-submit").is_enabled)
+    assert read_text(browser, "#task-result") == ""
+    open_task(browser, task["id"])
+    wait_for_text(browser, "#task-result", "The outcome is unknown")
+
+
+def test_says_that_a_stale_retry_changed_nothing(
+        browser: Any, create_cluster: Callable[..., LocalCluster]) -> None:
+    cluster = create_cluster(brain_count=1)
+    cluster.edit_config("max_attempts = 3", "max_attempts = 1")
+    cluster.bootstrap_brains()
+    cluster.start_brains()
+    with FleetRun(cluster, "north", robot_count=2, duration_s=600, tasks_per_robot_hour=0,
+                  failure_fraction=1) as run:
+        run.wait_for_phase("measuring")
+        cluster.run_command("task", "submit", "north", "fleetsim-a")
+        open_site(browser, cluster)
+        open_task(browser, "fleetsim-a")
+        wait_for_text(browser, "#task-form", "Reason")
+        set_polling(browser, False)
+        cluster.run_command("task", "retry", "north", "fleetsim-a")
+        wait_until(lambda: read_json(cluster, "tasks/fleetsim-a")["retryable"])
+    submit_form(browser)
+    wait_for_text(browser, "#task-result", "Nothing changed")
+
+
+def test_shows_ids_and_integers_exactly(browser: Any, restored_cluster: LocalCluster) -> None:
+    task = {"id": "a  b", "payload": {"sscc": 340123450000000018}}
+    wait_until(lambda: restored_cluster.send_request("POST", TASKS, task).status < 300)
+    open_site(browser, restored_cluster)
+    open_task(browser, "a  b")
+    wait_for_text(browser, "#details", '{"sscc":340123450000000018}')
+    assert browser.find_element(CSS, "#details-title").get_property("innerText") == "Task a  b"
+    for task_id, expected_text in [(".", "is not a valid"), ("x" * 20_000, "header")]:
+        open_task(browser, task_id)
+        wait_for_pattern(browser, "#details", f"(?i){expected_text}")
+
+
+def test_flags_arms_that_never_booted(browser: Any, cluster: LocalCluster) -> None:
+    cluster.run_command("robot", "enroll", "north", "0-19", "--output-directory", cluster.directory)
+    open_site(browser, cluster)
+    wait_for_text(browser, "#notices", "20 arms enrolled, and never online")
+
+
+def test_notices_silence_after_a_clock_step(browser: Any, restored_cluster: LocalCluster) -> None:
+    open_site(browser, restored_cluster)
+    wait_for_text(browser, "#brains", "1 serving")
+    browser.execute_script("const getTime = Date.now; Date.now = () => getTime() - 3600000")
+    restored_cluster.processes[0].send_signal(signal.SIGSTOP)
+    wait_for_text(browser, "#error", "This brain does not answer")
+
+
+def test_names_the_unreported_arms(browser: Any, restored_cluster: LocalCluster) -> None:
+    open_site(browser, restored_cluster)
+    wait_for_text(browser, "#notices", "Arms 0, 1, 2: no report")
