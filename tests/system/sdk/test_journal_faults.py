@@ -74,7 +74,7 @@ def test_status_names_the_journals_error(cluster: LocalCluster) -> None:
         volume_path.mkdir()
         submit_task(cluster, "t1")
         run_until_saved(arm, 1)
-        assert "journal_path" not in runtime.get_status().refusal
+        run_until(arm, lambda _: "journal_path" not in runtime.get_status().refusal)
 
 
 def test_outcome_outlives_a_start_as_another_robot(cluster: LocalCluster) -> None:
