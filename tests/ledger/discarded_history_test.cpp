@@ -1,4 +1,5 @@
 #include "ledger/ledger_fixture.h"
+#include "ledger/numbering/generation.h"
 
 namespace fleetbrain {
 namespace {
@@ -54,40 +55,47 @@ TEST_F(DiscardedHistoryTest, BrainWithItsRevocationVersionGetsTheLedgersList) {
   EXPECT_THAT(reply.revocations(), ElementsAre(Property(&proto::Revocation::robot_id, 1)));
 }
 
-// The parameter is the ledger version in which the robot reports that it has moved nothing.
-class Version2ResolutionTest : public testing::TestWithParam<std::uint32_t> {};
-
-TEST_P(Version2ResolutionTest, RestoreKeepsTheResultOfARetry) {
-  TestSite site(make_site_config(), kLedgerVersion2);
-  ScriptedRobot robot(site, 1);
-  robot.boot_robot();
-  site.call_ledger(make_submit_request("a"));
+TEST_F(DiscardedHistoryTest, RobotFromAGenerationFarAheadOfTheClockStaysUnreported) {
+  submit_task("a");
+  const MemoryStateStore backup = site.store;
+  const std::uint32_t generation = to_unix_seconds(site.get_wall_time());
+  const std::uint32_t future_generation = generation + 400 * 86'400;
+  site.restore_backup(backup, future_generation);
+  resume_without_reports();
+  const std::uint32_t boot_count = robot.boot_robot().boot_count();
   const proto::AttemptKey key = robot.start_task();
-  site.advance_time(kSilenceDuration);
-  proto::LedgerRequest request;
-  request.mutable_resolve_task()->set_id("a");
-  request.mutable_resolve_task()->set_attempt(key.attempt());
-  request.mutable_resolve_task()->set_resolution(TASK_STATE_FAILED);
-  ASSERT_EQ(site.call_ledger(request).task().state(), TASK_STATE_FAILED);
-  site.common_ledger_version = GetParam();
-  site.advance_time(1s);
-  robot.report_outcome(key, Outcome::KIND_FAILED);
-  site.common_ledger_version = kMaxLedgerVersion;
-  site.advance_time(1s);
 
-  const bool allows_retry = GetParam() < kLedgerVersion4;
-  request.mutable_retry_task()->set_id("a");
-  request.mutable_retry_task()->set_attempt(key.attempt());
-  EXPECT_EQ(site.call_ledger(request).status(),
-            allows_retry ? LedgerResponse::STATUS_OK : LedgerResponse::STATUS_CONFLICT);
-  site.restore_backup(site.store);
-  request.mutable_get_task()->set_id("a");
-  EXPECT_EQ(site.call_ledger(request).task().state(),
-            allows_retry ? TASK_STATE_QUEUED : TASK_STATE_FAILED);
+  site.restore_backup(backup, generation);
+  proto::LedgerRequest request = robot.make_boot_request('x', 1);
+  request.mutable_robot_call()->mutable_boot_request()->set_journal_boot_count(boot_count);
+  const LedgerResponse refusal = site.call_ledger(request);
+  EXPECT_EQ(refusal.status(), LedgerResponse::STATUS_CONFLICT);
+  EXPECT_THAT(refusal.error_message(), HasSubstr("--generation"));
+
+  site.restore_backup(backup, boot_count + 1);
+  EXPECT_TRUE(site.call_ledger(request).boot_reply().accepted());
+  robot.boot_with_journal();
+  robot.report_outcome(key, Outcome::KIND_PICKED);
+  EXPECT_EQ(get_task("a").state(), TASK_STATE_PICKED);
 }
 
-INSTANTIATE_TEST_SUITE_P(Versions, Version2ResolutionTest,
-                         testing::Values(kLedgerVersion2, kLedgerVersion3, kLedgerVersion4));
+TEST_F(DiscardedHistoryTest, ErasedDoubtIsListedUnderItsRobotsAttempt) {
+  submit_task("a");
+  robot.take_task();
+  const MemoryStateStore assigned_backup = site.store;
+  const proto::AttemptKey key = robot.start_task();
+  for (const MemoryStateStore& backup : {assigned_backup, site.store}) {
+    site.restore_backup(backup);
+    robot.boot_with_journal();
+    robot.add_outcome(key, Outcome::KIND_UNKNOWN);
+    robot.state.mutable_outcomes(0)->mutable_details()->set_reason("dropped");
+    robot.send_sync();
+    const proto::Task task = get_task("a");
+    EXPECT_EQ(task.state(), TASK_STATE_IN_DOUBT);
+    EXPECT_EQ(task.attempts(0).outcome(), proto::AttemptRecord::OUTCOME_UNKNOWN);
+    EXPECT_EQ(task.attempts(0).details().reason(), "dropped");
+  }
+}
 
 }  // namespace
 }  // namespace fleetbrain

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "ledger/leader/robot_reports.h"
 #include "protocol/ledger_membership.h"
 
 namespace fleetbrain {
@@ -40,6 +41,17 @@ Result<> check_robot_knowledge(const LeaderContext& context, const proto::RobotC
     return Error{
         fmt::format("robot={} has seen generation={}, which has replaced this ledger's history",
                     call.robot_id(), membership.generation())};
+  }
+  // Unless the site starts a generation above the journal's, it cannot save that one's outcomes.
+  const proto::RobotRecord& robot = context.state.get_robots().get_robot(RobotId{call.robot_id()});
+  if (const BootCount boot_count{call.boot_request().journal_boot_count()};
+      context.state.get_history().has_hold() &&
+      is_later_boot_count(robot, boot_count, context.state.get_generation()) &&
+      !find_later_generation(context, call)) {
+    return Error{fmt::format(
+        "robot={} has a journal from over a year ahead of the leader's clock; correct that clock, "
+        "or repeat `ledger restore` with --generation {}",
+        call.robot_id(), std::uint64_t{boot_count.value} + 1)};
   }
   return {};
 }

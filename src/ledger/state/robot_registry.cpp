@@ -80,12 +80,17 @@ std::uint64_t get_next_permit_number(const proto::RobotRecord& robot) {
   return std::max(robot.last_permit_number(), std::uint64_t{robot.boot_count()} << 32) + 1;
 }
 
+bool is_later_boot_count(const proto::RobotRecord& robot, BootCount boot_count,
+                         std::uint32_t generation) {
+  return boot_count.value > kMaxCountedGeneration &&
+         boot_count.value >= get_next_boot_count(robot, generation);
+}
+
 bool is_from_later_history(const proto::RobotRecord& robot, BootCount boot_count,
                            std::uint32_t generation, std::int64_t time_ms) {
   // The limit keeps the holder of a stolen key from using up the robot's boot counts.
   const WallTime latest_time{std::chrono::milliseconds(time_ms) + std::chrono::years(1)};
-  return boot_count.value > kMaxCountedGeneration &&
-         boot_count.value >= get_next_boot_count(robot, generation) &&
+  return is_later_boot_count(robot, boot_count, generation) &&
          boot_count.value < to_unix_seconds(latest_time);
 }
 

@@ -22,6 +22,9 @@ std::uint64_t get_next_permit_number(const proto::RobotRecord& robot);
 
 // True if another history has issued `boot_count`, and this one's next boot count and epochs for
 // the robot would be lower than that history's.
+bool is_later_boot_count(const proto::RobotRecord& robot, BootCount boot_count,
+                         std::uint32_t generation);
+// The same, unless `boot_count` is over a year ahead of `time_ms`.
 bool is_from_later_history(const proto::RobotRecord& robot, BootCount boot_count,
                            std::uint32_t generation, std::int64_t time_ms);
 

@@ -30,6 +30,20 @@ bool try_cancel_task(TaskTransaction& transaction, proto::Task task) {
   return true;
 }
 
+bool is_repeated_resolution(const TaskTransaction& transaction, const proto::Task& task,
+                            const proto::ResolveRequest& request) {
+  if (const auto unreported = find_unreported_attempt(task, request.attempt());
+      unreported != task.unreported_attempts().end()) {
+    return unreported->resolution() == request.resolution();
+  }
+  if (!transaction.has_version_4()) {
+    return task.attempt() == request.attempt() && task.state() == request.resolution();
+  }
+  const proto::AttemptRecord* record = find_attempt_record(task, request.attempt());
+  return record != nullptr && record->has_resolution() &&
+         record->resolution() == request.resolution();
+}
+
 // `erased_pick` holds the feed positions that the pick had before restores.
 void apply_resolution(TaskTransaction& transaction, proto::Task& task, proto::TaskState resolution,
                       const proto::Outcome& erased_pick) {
@@ -188,14 +202,10 @@ proto::LedgerResponse resolve_task(TaskTransaction& transaction,
     return make_task_not_found_response(request.id());
   }
   if (task->state() != TASK_STATE_IN_DOUBT || task->attempt() != request.attempt()) {
-    const auto unreported = find_unreported_attempt(*task, request.attempt());
-    const bool is_repeated =
-        unreported != task->unreported_attempts().end()
-            ? unreported->resolution() == request.resolution()
-            : task->attempt() == request.attempt() && task->state() == request.resolution();
-    return is_repeated ? make_task_response(std::move(*task))
-                       : make_state_conflict(
-                             *task, fmt::format("attempt={} is not in doubt", request.attempt()));
+    return is_repeated_resolution(transaction, *task, request)
+               ? make_task_response(std::move(*task))
+               : make_state_conflict(*task,
+                                     fmt::format("attempt={} is not in doubt", request.attempt()));
   }
   if (request.resolution() == TASK_STATE_QUEUED && !transaction.is_version_1()) {
     if (task->lacks_content()) {

@@ -192,6 +192,17 @@ bool has_discarded_position(const SiteHistory& history, const std::optional<prot
          });
 }
 
+// Whether a restore has put the task in doubt already, and its history lacks the doubt in
+// `outcome`.
+bool is_unlisted_doubt(const proto::Task& task, const Outcome& outcome) {
+  const proto::AttemptRecord* record = find_attempt_record(task, outcome.key().attempt());
+  return outcome.kind() == Outcome::KIND_UNKNOWN &&
+         precedes_restore(task, outcome.key().attempt()) &&
+         (record == nullptr || record->outcome() != proto::AttemptRecord::OUTCOME_UNKNOWN ||
+          (outcome.has_details() && !record->has_details())) &&
+         task.doubt_reason() == proto::DOUBT_REASON_LEDGER_RESTORED;
+}
+
 }  // namespace
 
 bool is_new_outcome(const TaskTable& tasks, const SiteHistory& history, RobotId robot_id,
@@ -199,6 +210,7 @@ bool is_new_outcome(const TaskTable& tasks, const SiteHistory& history, RobotId 
   const std::optional<proto::Task> task = tasks.find_task(outcome.key().task_id());
   return (task && is_reused_id(history, *task, outcome.key().attempt())) ||
          has_discarded_position(history, task, outcome) ||
+         (task && is_unlisted_doubt(*task, outcome)) ||
          classify_outcome(task, history.get_generation(), robot_id, outcome) !=
              OutcomeTarget::kNone;
 }
@@ -236,9 +248,12 @@ void record_outcome(TaskTransaction& transaction, RobotId robot_id, const Outcom
       if (task && !is_open(task->state()) && !transaction.has_version_3()) {
         return;
       }
+      task = find_or_recreate_task(transaction, key.task_id());
+      if (transaction.has_version_4()) {
+        add_reported_attempt(*task, robot_id, outcome, transaction.command.time_ms());
+      }
       // The doubt stops a resubmission of the task from running.
-      return doubt_restored_task(transaction,
-                                 find_or_recreate_task(transaction, outcome.key().task_id()));
+      return doubt_restored_task(transaction, std::move(*task));
     case OutcomeTarget::kErasedSecondPick:
       transaction.set_alarm(*task, proto::ALARM_PICKED_TWICE);
       add_reported_attempt(*task, robot_id, outcome, transaction.command.time_ms());
@@ -247,6 +262,10 @@ void record_outcome(TaskTransaction& transaction, RobotId robot_id, const Outcom
       }
       return transaction.update_task(std::move(*task));
     case OutcomeTarget::kNone:
+      if (transaction.has_version_4() && task && is_unlisted_doubt(*task, outcome)) {
+        add_reported_attempt(*task, robot_id, outcome, transaction.command.time_ms());
+        transaction.update_task(std::move(*task));
+      }
       return;
   }
 }
