@@ -8,6 +8,7 @@
 - **Wrong guess:** that no fix was possible, because a held item can become wider. That is ambiguous only if it happens while nothing is recorded.
 - **Cost:** an item that widens that much while the runtime or its journal is down loses its gripping force. `GripTest.RestartClosesWiderFingersOnlyDuringTheAttempt`
   required that closing, on the same inputs as this bug. Its replacement widens the item 30 ms before the restart.
+  `test_released_journal.py` passed 45 mm for a recorded item of 30 mm; it now passes 33 mm, and requires the exact command.
 - **Remains:** an old record still closes fingers that are no wider than its item, and any gripper declared as `kNone`. A held item gives the same record and
   measurement, so no rule on them is right in both cases. Only the ledger could tell that the journal is old, and the first command cannot wait for it. Likewise,
   without a journal a held item measures the same as half-open fingers.

@@ -211,6 +211,10 @@ void GripMonitor::confirm_placement() noexcept {
 
 TICK_INLINE std::optional<Grip> GripMonitor::get_grip() const noexcept {
   if (grasp_ && !grasp_->is_reopened) {
+    // The signal alone keeps this grip, and a second restart must not let it tighten either.
+    if (!may_tighten_ && detector_.get_holding_signal() == true) {
+      return Grip{grasp_->min_command, grasp_->min_command};
+    }
     // An item that shifts or expands spreads the fingers, but not back to their open width.
     const bool is_at_item = detector_.has_contact() &&
                             measured_width_ < std::max(grasp_->min_measurement + max_deviation_,

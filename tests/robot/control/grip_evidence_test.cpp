@@ -159,6 +159,19 @@ TEST_P(SensorEvidenceTest, ContactAfterTheReleaseOfARestoredGripAllowsNoClosing)
   EXPECT_THAT(cluster.get_status().refusal, testing::HasSubstr("rule interrupted"));
 }
 
+TEST_P(SensorEvidenceTest, RestartsDoNotPermitAContactAfterAnEmptyClosing) {
+  cluster.permit_duration = 1s;
+  obtain_permit();
+  const double command = move_gripper(kItemWidth - 0.01);
+  model.item = {.width = kItemWidth};
+  for (int restart = 0; restart < 2; ++restart) {
+    cluster.run_for(500ms);
+    cluster.reboot_robot();
+    EXPECT_GT(move_gripper(0), command - 1e-4);
+    EXPECT_EQ(cluster.ticks.back().pick_state, PickState::kInterrupted);
+  }
+}
+
 TEST_P(SensorEvidenceTest, FailureDuringAnEmptyClosingIsSaved) {
   start_closing(kItemWidth);
   EXPECT_EQ(report_failure(), proto::Outcome::KIND_FAILED);
