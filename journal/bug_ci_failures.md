@@ -8,6 +8,7 @@
 | `system.test_client` | [A bug of the Python client](bug_large_submission_never_finishes.md) | |
 | `test_finds_quarantined_and_suspended_arms` timed out once | Not reproduced. A suspension needs three picks by healthy arms, and 24 fuzzer jobs ran beside it, so starvation is likely | The same four jobs. Its timeouts start after the arms have booted, and a failure prints the page and the run's log |
 | A brain's state `stopping` could be missed | It lasted 1.5 s | The test gives the brain a robot that no other can take |
+| `test_quarantine_shows_its_cause_and_outlives_the_owner` timed out in 3 of 12 runs | If the leader's id was below the drained owner's, it waited for a drained brain to be ready | It restarts the drained brain first |
 | The HTTPS tests could lose their port | It was ephemeral, and free for a moment | They use the cluster's own |
 | Unit tests came near their timeout | `design_point` had a higher priority | No stage has one |
 | Downloads happened in the middle of a run | | They come first, with retries and pinned versions |

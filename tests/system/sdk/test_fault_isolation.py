@@ -76,7 +76,9 @@ def test_quarantine_shows_its_cause_and_outlives_the_owner(cluster: LocalCluster
                   "REASON_QUARANTINED" in runtime.get_status().refusal)
 
         # A new leader must learn of the quarantine from the new owner.
-        for brain_id in {owner_id, cluster.find_leader()} - {runtime.get_status().owner_id}:
+        restarted_ids = {owner_id, cluster.find_leader()} - {runtime.get_status().owner_id}
+        # The drained brain is first, because it is not ready before its restart.
+        for brain_id in sorted(restarted_ids, key=lambda brain_id: brain_id != owner_id):
             cluster.stop_brain(brain_id)
             cluster.start_brains()
         [robot] = wait_until(
