@@ -85,7 +85,7 @@ void record_backup(GlobalOptions options, const std::string& site_name) {
   options.timeout_s = std::min(options.timeout_s, 3.0);
   if (const auto result = post_json(options, get_site_path(site_name) + "/ledger/backups");
       !result) {
-    fmt::print(stderr, "The ledger has not recorded this backup: {}\n", result.error().message);
+    print_diagnostic("The ledger has not recorded this backup: {}\n", result.error().message);
   }
 }
 
