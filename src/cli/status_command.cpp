@@ -10,6 +10,9 @@
 namespace fleetbrain {
 namespace {
 
+// A leader with a shorter history has not heard from every running robot yet.
+constexpr std::size_t kMinHistorySampleCount = 4;
+
 Json list_policy_warnings(const Json& brains) {
   Json warnings = Json::array();
   for (const Json& brain : brains) {
@@ -87,7 +90,8 @@ Json query_site(GlobalOptions options, const ConfigFile& config, Json row, const
   options.timeout_s = std::min(options.timeout_s, 3.0);
   auto client = ApiClient::create_client(options, config);
   const auto status =
-      client ? client->get_json(get_site_path(row.at("site").get<std::string>()) + "/status")
+      client ? client->get_json(get_site_path(row.at("site").get<std::string>()) +
+                                fmt::format("/status?history={}", kMinHistorySampleCount))
              : client.error();
   if (!status) {
     row["detail"] = status.error().message;
@@ -98,6 +102,8 @@ Json query_site(GlobalOptions options, const ConfigFile& config, Json row, const
   row["local"] = robots.at("starting").get<int>() + robots.at("no_reply").get<int>() +
                  robots.at("refused").get<int>();
   row["offline"] = robots.at("offline");
+  row["never_booted"] =
+      status->at("history").size() < kMinHistorySampleCount ? Json() : robots.at("unknown");
   row.update(status->at("tasks"));
   row["alarms"] = status->at("alarms");
   row["retrying"] = status->value("retrying_tasks", 0);
@@ -150,6 +156,12 @@ Result<> run_status(const GlobalOptions& options) {
   Json& sites = status["sites"] = Json::array();
   for (std::future<Json>& query : queries) {
     sites.push_back(query.get());
+    if (const Json count = sites.back().value("never_booted", Json());
+        count.is_number() && count > 0) {
+      status["warnings"].push_back(
+          fmt::format("site {}: {} of its enrolled robots have never booted",
+                      format_cell(sites.back().at("site")), format_cell(count)));
+    }
   }
   std::vector<std::string> counts;
   for (const auto& [state, count] : status["brains"].items()) {

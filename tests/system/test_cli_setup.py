@@ -68,3 +68,11 @@ def test_enroll_refuses_a_retired_secret(create_cluster: Callable[..., LocalClus
     key_path.write_text(retired_key)
     assert "have not loaded" in cluster.run_command(*enroll, expected_status=1).stderr
     assert (cluster.directory / "north-0.toml").read_text() == credentials
+
+
+def test_status_warns_of_robots_that_have_never_booted(cluster: LocalCluster) -> None:
+    cluster.run_command("robot", "enroll", "north", "0-1", "--output-directory", cluster.directory)
+    expected_warning = "warning: site north: 2 of its enrolled robots have never booted"
+    wait_until(lambda: expected_warning in subprocess.run(
+        [BINARY_DIRECTORY / "fleetbrain", "status", "--config", cluster.config_path],
+        capture_output=True, text=True).stdout)
