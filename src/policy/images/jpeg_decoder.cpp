@@ -14,6 +14,25 @@
 namespace fleetbrain {
 namespace {
 
+// Returns whether runs of one value account for the `skipped_count` bytes that libjpeg has skipped
+// in `data`, which ends before a marker. The count includes bytes before earlier restart markers,
+// for which libjpeg gives no warning if its bit buffer has already reached the marker.
+bool is_constant_padding(std::string_view data, std::size_t skipped_count) {
+  std::array<std::size_t, 256> counts_by_value{};
+  for (std::size_t end = data.size(); end > 0; --end) {
+    const bool is_before_marker =
+        end == data.size() || (end + 1 < data.size() && data[end] == '\xFF' && data[end + 1] != 0);
+    if (const char value = data[end - 1]; is_before_marker && value != '\xFF') {
+      std::size_t& count = counts_by_value[static_cast<unsigned char>(value)];
+      count += end - (data.find_last_not_of(value, end - 1) + 1);
+      if (count >= skipped_count) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 // Decodes one file. A reused decoder would keep the tables of a file that another robot has sent.
 // TurboJPEG's interface reports only the first warning, and allows 500 scans.
 class JpegDecoder {
@@ -39,10 +58,12 @@ class JpegDecoder {
     if (setjmp(error_target_) != 0) {
       return Error{problem_};
     }
+    unchecked_data_ = file;
     jpeg_create_decompress(&state_);
     state_.progress = &progress_;
     jpeg_mem_src(&state_, reinterpret_cast<const unsigned char*>(file.data()), file.size());
     jpeg_read_header(&state_, TRUE);
+    consume_read_data();
     if (std::cmp_not_equal(state_.image_height, layout_.height) ||
         std::cmp_not_equal(state_.image_width, layout_.width)) {
       return Error{"is a JPEG file with height=" + std::to_string(state_.image_height) +
@@ -84,12 +105,23 @@ class JpegDecoder {
     }
   }
 
+  // Returns the bytes that libjpeg has read since the previous call.
+  std::string_view consume_read_data() {
+    const std::string_view data =
+        unchecked_data_.substr(0, unchecked_data_.size() - state_.src->bytes_in_buffer);
+    unchecked_data_.remove_prefix(data.size());
+    return data;
+  }
+
   // Accepts the deviations of cameras that change no pixel. Padding in place of the end marker is
-  // refused, because a truncated file in a buffer of fixed size has that form.
+  // refused, because a truncated file in a buffer of fixed size has that form. Skipped bytes other
+  // than padding are the only sign that corrupt data has filled the image early.
   void check_warning() {
     const int code = errors_.msg_code;
-    const bool is_harmless = code == JWRN_EXTRANEOUS_DATA || code == JWRN_JFIF_MAJOR ||
-                             code == JWRN_NOT_SEQUENTIAL ||
+    const bool is_padding =
+        code == JWRN_EXTRANEOUS_DATA &&
+        is_constant_padding(consume_read_data(), static_cast<std::size_t>(errors_.msg_parm.i[0]));
+    const bool is_harmless = is_padding || code == JWRN_JFIF_MAJOR || code == JWRN_NOT_SEQUENTIAL ||
                              (code == JWRN_JPEG_EOF && has_single_scan_);
     if (!is_harmless || has_reached_end_) {
       abort_with_library_error();
@@ -118,6 +150,7 @@ class JpegDecoder {
   jpeg_progress_mgr progress_{};
   std::jmp_buf error_target_{};
   std::string problem_;
+  std::string_view unchecked_data_;
   bool has_single_scan_ = false;
   bool has_reached_end_ = false;
 };

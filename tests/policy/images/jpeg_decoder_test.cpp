@@ -145,6 +145,56 @@ TEST(JpegDecoderTest, PaddingDoesNotHideMissingPixels) {
   }
 }
 
+TEST(JpegDecoderTest, RefusesSurplusScanData) {
+  Tensor jpeg;
+  Tensor decoded;
+  ASSERT_TRUE(JpegEncoder().compress_image(make_test_image("wrist", {32, 48, 3}), 80, jpeg));
+  const std::size_t end_offset = jpeg.data.rfind(kEndMarker);
+  for (const std::size_t padding_size : {0, 500}) {
+    Tensor corrupt = jpeg;
+    corrupt.data.insert(end_offset,
+                        jpeg.data.substr(end_offset - 40, 40) + std::string(padding_size, 0));
+    const Result<> result = decompress_image(corrupt, decoded);
+    ASSERT_FALSE(result) << padding_size;
+    EXPECT_THAT(result.error().message, HasSubstr("extraneous bytes"));
+  }
+  EXPECT_TRUE(decompress_image(jpeg, decoded));
+}
+
+// Returns a 256 x 16 image of 16 equal restart intervals, with `padding` before each restart
+// marker.
+Tensor make_jpeg_with_restarts(const std::string& padding) {
+  Tensor jpeg;
+  EXPECT_TRUE(JpegEncoder().compress_image(make_test_image("wrist", {16, 16}), 80, jpeg));
+  const std::size_t data_offset = jpeg.data.find(kScanMarker) + 10;
+  jpeg.data.resize(jpeg.data.size() - kEndMarker.size());
+  const std::string interval = jpeg.data.substr(data_offset);
+  for (int index = 0; index < 15; ++index) {
+    jpeg.data.append(padding)
+        .append({'\xFF', static_cast<char>(0xD0 + index % 8)})
+        .append(interval);
+  }
+  jpeg.data += kEndMarker;
+  jpeg.data.insert(jpeg.data.find(kScanMarker), std::string{'\xFF', '\xDD', 0, 4, 0, 4});
+  jpeg.data.replace(jpeg.data.find("\xFF\xC0") + 5, 2, std::string{1, 0});
+  jpeg.shape = {256, 16};
+  return jpeg;
+}
+
+TEST(JpegDecoderTest, AcceptsOnlyConstantPaddingBeforeRestartMarkers) {
+  Tensor expected;
+  Tensor decoded;
+  ASSERT_TRUE(decompress_image(make_jpeg_with_restarts(""), expected));
+  for (std::size_t size = 1; size < 20; ++size) {
+    for (const char value : {'\x00', '\x55', '\xFF'}) {
+      EXPECT_TRUE(decompress_image(make_jpeg_with_restarts(std::string(size, value)), decoded) &&
+                  decoded == expected)
+          << size << " bytes of " << static_cast<int>(value);
+    }
+  }
+  EXPECT_FALSE(decompress_image(make_jpeg_with_restarts("0123456789abcdef"), decoded));
+}
+
 TEST(JpegDecoderTest, ProgressiveFileNeedsAllItsScans) {
   Tensor jpeg = make_progressive_jpeg();
   Tensor decoded;
