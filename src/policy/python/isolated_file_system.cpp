@@ -81,6 +81,23 @@ fs::path find_data_directory(const fs::path& process) {
   return {};
 }
 
+// Returns the canonical parent of each directory and, if it is a symbolic link, that of the link.
+std::set<fs::path> list_parents(const std::vector<fs::path>& directories) {
+  std::set<fs::path> parents;
+  for (std::error_code error; const fs::path& directory : directories) {
+    fs::path path = fs::absolute(directory, error);
+    while (path.has_relative_path() && (!path.has_filename() || path.filename() == ".")) {
+      path = path.parent_path();
+    }
+    parents.insert(fs::weakly_canonical(path, error).parent_path());
+    if (fs::is_symlink(path, error)) {
+      parents.insert(fs::canonical(path.parent_path(), error));
+    }
+  }
+  parents.erase(fs::path());  // The result of a failed call.
+  return parents;
+}
+
 // Returns canonical paths. Those of `directories` need not exist.
 std::set<fs::path> list_hidden_paths(const std::vector<fs::path>& directories) {
   std::set<fs::path> paths;
@@ -94,7 +111,9 @@ std::set<fs::path> list_hidden_paths(const std::vector<fs::path>& directories) {
         paths.insert(fs::canonical(entry, error));
       }
     }
-    std::ranges::copy(list_entries(path.parent_path()), std::back_inserter(candidates));
+  }
+  for (const fs::path& parent : list_parents(directories)) {
+    std::ranges::copy(list_entries(parent), std::back_inserter(candidates));
   }
   std::ranges::transform(list_entries("/proc"), std::back_inserter(candidates),
                          find_data_directory);
@@ -136,7 +155,8 @@ IsolatedFileSystem::IsolatedFileSystem(std::vector<fs::path> directories)
     return;
   }
   const std::set<fs::path> hidden_paths = list_hidden_paths(directories_);
-  const std::set<fs::path> paths = add_ancestors(hidden_paths);
+  std::set<fs::path> paths = add_ancestors(hidden_paths);
+  paths.merge(add_ancestors(list_parents(directories_)));
   const std::set<FileId> excluded_ids = find_file_ids(paths);
   std::set<fs::path> ancestors{"/"};
   for (std::error_code error; const fs::path& path : paths) {

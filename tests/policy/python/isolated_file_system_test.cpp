@@ -89,6 +89,22 @@ TEST_F(IsolatedFileSystemTest, ReplacedFilesAndDirectoriesAreNeverVisible) {
   EXPECT_EQ(count_files(), kExpectedCounts);
 }
 
+TEST_F(IsolatedFileSystemTest, SiblingsOfLinkedDirectoriesAreHidden) {
+  fs::create_directory(root / "volume");
+  for (const fs::path& path : {root / "site/secrets", root / "site/data/0"}) {
+    fs::rename(path, root / "volume" / path.filename());
+    fs::create_directory_symlink(root / "volume" / path.filename(), path);
+  }
+  start_worker();
+  EXPECT_EQ(count_files(), kExpectedCounts);
+  fs::remove_all(root / "site/secrets.old");
+  fs::remove_all(root / "site/data/1");
+  start_worker();
+  EXPECT_EQ(count_files(), kExpectedCounts);
+  write_file("site/secrets.new/cluster.key", "hidden");
+  EXPECT_EQ(count_files(), kExpectedCounts);
+}
+
 TEST_F(IsolatedFileSystemTest, NewLinkIntoASharedDirectoryStopsTheWorker) {
   write_file("site/output/key", "hidden");
   fs::create_symlink("../output/key", root / "site/secrets/tls.key");
