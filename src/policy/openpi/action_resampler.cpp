@@ -67,17 +67,11 @@ Result<> validate_action(ActionKind kind, const JointSpecification& joint, doubl
   return {};
 }
 
-// Converts `actions` to the joints' units. If a row exceeds an arm joint's velocity limit, all its
-// arm velocities are scaled alike, which keeps the direction.
+// Converts `actions` to the joints' units, and unwraps the positions of continuous joints.
 Result<ActionMatrix> convert_actions(const OpenpiSettings& settings, const PolicyInput& input,
                                      ActionMatrix actions) {
-  const auto is_arm_velocity = [&](const OpenpiJoint& mapping) {
-    return mapping.action_kind == ActionKind::kVelocity &&
-           settings.joints[mapping.joint_index].type != JointType::kGripper;
-  };
   for (std::size_t row = 0; row < actions.row_count; ++row) {
     const auto values = std::span(actions.values).subspan(row * actions.column_count);
-    double speed_ratio = 1;
     for (std::size_t column = 0; column < settings.action_joints.size(); ++column) {
       const OpenpiJoint& mapping = settings.action_joints[column];
       const JointSpecification& joint = settings.joints[mapping.joint_index];
@@ -85,16 +79,17 @@ Result<ActionMatrix> convert_actions(const OpenpiSettings& settings, const Polic
         return Error{fmt::format("actions[{}, {}]={} for joint \"{}\", expected a finite value",
                                  row, column, values[column], joint.name)};
       }
-      const double value = values[column] = convert_action(mapping, joint, values[column]);
+      double value = convert_action(mapping, joint, values[column]);
+      if (mapping.action_kind == ActionKind::kPosition && joint.type == JointType::kContinuous) {
+        const double previous_position =
+            row == 0 ? input.joint_positions[mapping.joint_index]
+                     : actions.values[(row - 1) * actions.column_count + column];
+        value = unwrap_waypoint(joint, value, previous_position, settings.action_step);
+      }
+      values[column] = value;
       RETURN_IF_ERROR(validate_action(mapping.action_kind, joint, value,
                                       input.joint_positions[mapping.joint_index],
                                       settings.action_step * static_cast<std::int64_t>(row + 1)));
-      if (is_arm_velocity(mapping)) {
-        speed_ratio = std::max(speed_ratio, std::abs(value) / joint.max_velocity);
-      }
-    }
-    for (std::size_t column = 0; column < settings.action_joints.size(); ++column) {
-      values[column] /= is_arm_velocity(settings.action_joints[column]) ? speed_ratio : 1;
     }
   }
   return actions;
@@ -104,16 +99,12 @@ Result<ActionMatrix> convert_actions(const OpenpiSettings& settings, const Polic
 std::vector<double> compute_positions(const OpenpiSettings& settings, const PolicyInput& input,
                                       const ActionMatrix& actions, std::size_t column) {
   const OpenpiJoint& mapping = settings.action_joints[column];
-  const JointSpecification& joint = settings.joints[mapping.joint_index];
   std::vector<double> positions{input.joint_positions[mapping.joint_index]};
   for (std::size_t row = 0; row < actions.row_count; ++row) {
     const double value = actions.values[row * actions.column_count + column];
     switch (mapping.action_kind) {
       case ActionKind::kPosition:
-        positions.push_back(
-            joint.type == JointType::kContinuous
-                ? unwrap_waypoint(joint, value, positions.back(), settings.action_step)
-                : value);
+        positions.push_back(value);
         break;
       case ActionKind::kDelta:
         positions.push_back(positions.front() + value);
@@ -239,6 +230,28 @@ void compute_reference(const OpenpiSettings& settings, const PolicyInput& input,
   }
 }
 
+// Returns whether max_velocity lets each of `plans` reach its first row within one action step.
+bool can_reach_first_row(const OpenpiSettings& settings, std::span<const JointPlan> plans,
+                         Duration start_time) {
+  const double step_s = to_seconds(settings.action_step);
+  const double remaining_fraction = 1 - to_seconds(start_time) / step_s;
+  return std::ranges::all_of(plans, [&](const JointPlan& plan) {
+    return remaining_fraction * std::abs(plan.positions[1] - plan.positions[0]) <=
+           settings.joints[plan.joint_index].max_velocity * step_s;
+  });
+}
+
+// Keeps a gripper's `reference` from closing below `width` for `duration`.
+void delay_closing(double width, Duration duration, JointReference& reference) {
+  for (JointWaypoint& waypoint : reference.waypoints) {
+    // Includes the first waypoint after `duration`, because the tracker interpolates towards it.
+    if (duration > -reference.step && waypoint.position < width) {
+      waypoint = {width, 0};
+    }
+    duration -= reference.step;
+  }
+}
+
 // Returns a reference for each joint that allows no speed, and therefore stops the joint.
 std::vector<JointReference> make_empty_references(std::size_t joint_count, Duration span) {
   // The step is stretched so that the last waypoint is at the end of the span.
@@ -275,6 +288,12 @@ Result<Trajectory> resample_actions(const OpenpiSettings& settings, const Policy
     compute_reference(settings, input, plan,
                       find_nearest_time(settings, input, {&plan, 1}, arm_time, input.delay),
                       references[plan.joint_index]);
+    if (!can_reach_first_row(settings, arm_plans, arm_time)) {
+      const auto positions =
+          get_last_waypoint(input.committed_motion.positions, settings.joints.size());
+      delay_closing(positions[plan.joint_index], settings.action_step - arm_time,
+                    references[plan.joint_index]);
+    }
   }
   return track_references(settings.joints, input.committed_motion, references);
 }

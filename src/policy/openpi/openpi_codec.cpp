@@ -83,15 +83,22 @@ Result<> append_input(const OpenpiInput& mapping, const PolicyInput& input, std:
   return {};
 }
 
-std::string select_prompt(const OpenpiSettings& settings, const PolicyInput& input) {
+Result<std::string> select_prompt(const OpenpiSettings& settings, const PolicyInput& input) {
   if (!input.task) {
     return settings.default_prompt.empty() ? kIdlePrompt : settings.default_prompt;
   }
   const auto payload =
       nlohmann::json::parse(input.task->payload, nullptr, /*allow_exceptions=*/false);
   const auto prompt = payload.find("prompt");
-  return prompt != payload.end() && prompt->is_string() ? prompt->get<std::string>()
-                                                        : settings.default_prompt;
+  if (prompt == payload.end() || prompt->is_null()) {
+    return settings.default_prompt;
+  }
+  if (!prompt->is_string()) {
+    return Error{std::string("the task's payload has a \"prompt\" of type ") + prompt->type_name() +
+                 ", expected a string"};
+  }
+  const auto& text = prompt->get_ref<const std::string&>();
+  return text.empty() ? settings.default_prompt : text;
 }
 
 // Removes one encoded value from `input` and returns it; empty if it is truncated. Each value is
@@ -173,13 +180,14 @@ Result<> encode_openpi_observation(const OpenpiSettings& settings, const PolicyI
   }
   message.clear();
   // The server applies its default prompt only if the key is absent.
-  const std::string prompt = select_prompt(settings, input);
+  const Result<std::string> prompt = select_prompt(settings, input);
+  RETURN_IF_ERROR(prompt);
   const std::size_t nested_map_count = children.size() - 1;
-  append_token(mp_encode_map, children[""].size() + nested_map_count + (prompt.empty() ? 0 : 1),
+  append_token(mp_encode_map, children[""].size() + nested_map_count + (prompt->empty() ? 0 : 1),
                message);
-  if (!prompt.empty()) {
+  if (!prompt->empty()) {
     append_string("prompt", message);
-    append_string(prompt, message);
+    append_string(*prompt, message);
   }
   for (const auto& [parent_key, mappings] : children) {
     if (!parent_key.empty()) {

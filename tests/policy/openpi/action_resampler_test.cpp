@@ -225,6 +225,70 @@ TEST(ReferenceTrackerTest, AccelerationDelaysTheReferenceAndKeepsItsPath) {
   }
 }
 
+// The model moves two joints from 0 to (0.24, 0.12) in `move_row_count` rows, which exceeds the
+// first joint's max_velocity, and closes the gripper from `closing_row` on.
+Trajectory resample_fast_grasp(ActionKind kind, int move_row_count, int closing_row) {
+  ActionMatrix actions{15, 3, {}};
+  for (int row = 0; row < 15; ++row) {
+    const double distance = 0.24 / move_row_count;
+    const double velocity = row < move_row_count ? distance / to_seconds(kActionStep) : 0;
+    const double value =
+        kind == ActionKind::kVelocity ? velocity : distance * std::min(row + 1, move_row_count);
+    actions.values.insert(actions.values.end(), {value, value / 2, row < closing_row ? 0.08 : 0});
+  }
+  return *resample_actions(
+      {.action_step = kActionStep,
+       .action_joints = {{0, kind}, {1, kind}, {2}},
+       .joints = {{"shoulder", JointType::kRevolute, -3, 3, 0.5, 3.75}, kWrist, kGripper}},
+      {.joint_positions = {0, 0, 0.08F},
+       .joint_velocities = {0, 0, 0},
+       .delay = 30ms,
+       .horizon = 1s,
+       .committed_motion = {3, 30ms, {0, 0, 0.08F}, {0, 0, 0}}},
+      actions);
+}
+
+TEST(ActionResamplerTest, VelocityLimitDelaysTheGripperAndTheOtherJoints) {
+  for (const ActionKind kind : {ActionKind::kPosition, ActionKind::kDelta, ActionKind::kVelocity}) {
+    for (const auto& [move_row_count, closing_row] : {std::pair{3, 3}, {1, 1}, {1, 0}}) {
+      SCOPED_TRACE(testing::Message()
+                   << "kind=" << static_cast<int>(kind) << " closing_row=" << closing_row);
+      const Trajectory chunk = resample_fast_grasp(kind, move_row_count, closing_row);
+      double max_path_error = 0;
+      double max_grasp_distance = 0;
+      for (std::size_t index = 0; index < chunk.positions.size(); index += 3) {
+        const double position = chunk.positions[index];
+        max_path_error =
+            std::max(max_path_error, std::abs(chunk.positions[index + 1] - position / 2));
+        if (chunk.positions[index + 2] < 0.075) {
+          max_grasp_distance = std::max(max_grasp_distance, std::abs(0.24 - position));
+        }
+      }
+      EXPECT_LT(max_path_error, 0.01);
+      EXPECT_LT(max_grasp_distance, 0.005);
+      EXPECT_LT(chunk.positions.back(), 0.05);
+    }
+  }
+}
+
+TEST(ActionResamplerTest, WrappedPositionIsAcceptedAfterSeveralTurns) {
+  for (const float position : {-20.0F, 9.4F, 100.0F}) {
+    const double wrapped = std::remainder(position + 0.1, 2 * std::numbers::pi);
+    const Result<Trajectory> chunk =
+        resample_actions({.action_step = kActionStep,
+                          .action_joints = {{0}},
+                          .joints = {{"wrist", JointType::kContinuous, 0, 0, 2, 10}}},
+                         {.joint_positions = {position},
+                          .joint_velocities = {0},
+                          .delay = 100ms,
+                          .horizon = 1s,
+                          .committed_motion = {1, 100ms, {position}, {0}}},
+                         {15, 1, std::vector(15, wrapped)});
+    ASSERT_TRUE(chunk) << chunk.error().message;
+    EXPECT_NEAR(chunk->positions.back(), position + 0.1, 0.01);
+  }
+}
+
 TEST(ActionResamplerTest, ArmThatStartsFromRestKeepsItsGrip) {
   const Trajectory chunk = resample_grasp(0, 0);
   for (std::size_t index = 1; index < chunk.positions.size(); index += 2) {

@@ -57,6 +57,21 @@ TEST(OpenpiCodecTest, CorruptReplyIsRefusedOrConsistent) {
   }
 }
 
+TEST(OpenpiCodecTest, RefusesAPromptOfAnotherTypeAndReplacesAnEmptyOne) {
+  const OpenpiSettings settings{.default_prompt = "go"};
+  std::string message;
+  for (const char* payload : {R"({"prompt": 4711})", R"({"prompt": ["a"]})"}) {
+    const Result<> result =
+        encode_openpi_observation(settings, make_policy_input(0, "t1", payload), message);
+    ASSERT_FALSE(result) << payload;
+    EXPECT_THAT(result.error().message, testing::HasSubstr("\"prompt\" of type"));
+  }
+  for (const char* payload : {R"({"prompt": ""})", R"({"prompt": null})"}) {
+    ASSERT_TRUE(encode_openpi_observation(settings, make_policy_input(0, "t1", payload), message));
+    EXPECT_EQ(message, "\x81\xa6prompt\xa2go");
+  }
+}
+
 TEST(OpenpiCodecTest, OmitsAnUnsetPrompt) {
   PolicyInput input = make_policy_input(0, "t1", "{}");
   input.joint_positions = {1, 2};
