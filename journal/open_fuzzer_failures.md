@@ -1,19 +1,51 @@
 # Fuzzer failures that are not fixed
 
-`fleetsim fuzz --seeds 9500001-9600000` at commit 3e32292. A seed's history changes with the code, so replay them
-at that commit. Seeds 1 to 3,000 pass.
+## Seeds 1 to 3,000
 
-| Seeds | Failure | What is known |
+Four fail in release 0.4.0. A seed's history changes with the code, so each seed's scenario also ran with `--seed` 1 to 200 on
+releases 0.3.0 and 0.4.0. The rates are similar: 2554 and 2938 pass on 0.3.0 only by their timing.
+
+| Seed | Violation | Failed runs: 0.3.0, 0.4.0 | What the history shows |
+|---|---|---|---|
+| 1856 | P8: 5 failed batches, limit 4 | 48, 47 | A slow input fails twice on a brain that has just restarted, and once on its next owner. That brain restarts too, and runs it twice more |
+| 1986 | P4: 2,010 and 3,081 ms | 8, 6 | The first request after a forced recovery goes to a brain that is still down. The robot sends the next one 1.7 s later, 1.4 s after that brain's start. The second robot was not traced |
+| 2554 | P4: 2,008 ms | 0, 1 | The same, with 2.1 s between the requests. The forced ledger grants two brains that are down, although its own brain runs. With only the member change and the forced recovery, and no outdated brain, 3 and 1 of 400 runs fail |
+| 2938 | P4: 2,010 ms | 42, 40 | A robot boots with an empty journal, on a round trip of 320 ms, while two of three brains are partitioned. Its grants take 1.4 s, its first request 0.3 s more, and the chunk 0.4 s |
+
+Rules that should fix them; none was tried on this code:
+
+- **1856:** the robot counts its input's failures across owners and their restarts, and names the one process that may run a trial.
+- **1986, 2554:** a new generation grants only brains that have reported to it. The gap between requests has a bound well
+  below P4's 2 s. Link control allows an idle robot the horizon plus 1 s, which is the probable source of these gaps.
+- **2938:** a boot on a long route needs fewer round trips, and tries the next brain without waiting for a silent one.
+
+Seeds 245, 1249, 1454, 1873 and 2625 fail on 0.3.0 and pass now. No change was aimed at them, so their causes count as open.
+
+## Other bugs that commit 1cf4112 records
+
+That commit was never released. Its `journal/recovery_tail.md`, `fault_isolation.md` and `fuzzing.md` have the traces, the fixes
+and further causes, and its `tests/sim/virtual/regressions/` has these scenarios. Each violates the promise on both 0.3.0 and
+0.4.0. The causes are as recorded there.
+
+| Scenario | Violation on 0.4.0 | Cause |
 |---|---|---|
-| 9598492 | P3: an item is picked twice | A version 1 backup, a 30 s permit issued after it, a lowered duration, a restore, and a requeue while the robot is cut off |
-| 9509758, 9515057, 9515831, 9516400, 9520032, 9523957, 9542328, 9550825, 9553873, 9566646, 9588776 | P4: 2.0 to 3.7 s | Not traced. In 8009662, 8013176 and 8021856, of an earlier run, a hanging input met a slowed brain, or the robot moved between slowed brains |
-| 9553979, 9559064, 9563087 | A task is still open after the drain | Not traced. All three lower the permit duration to 1 s |
-| 9571859 | P8: 1,925 ms of fallback beside a bad input, limit 1,441 | Not traced |
-| 9573406 | P8: failing arms end a task that no healthy arm tried | [Retries ranked arms by their last grasp](task_retries.md#ranking-arms-for-a-retry) |
+| `zombie_reply_lowers_base_delay_500175205` | P4: 7.2 s | A former owner's chunk lowers the base delay, so every probe seems to meet a queue |
+| `loss_after_boot_on_long_route_500006952` | P4: 3.0 s | A boot, a probe and a lost chunk take 300 ms each |
+| `slow_first_batch_after_restart`, `stall_at_long_horizon` | P4: 2.6 s, 2.3 s | A stalled owner is detected late |
+| `standby_reply_discarded_500069396` | P4: 2.5 s | The owner's report that it cannot serve discards the standby's replies |
+| `hold_after_give_back_500001219` | P4: 2.5 s | The simulated arm stays active after it gives a task back; a bug of the simulator |
+| `pause_taken_for_round_trip_500000560`, `pause_before_first_probe_reply_500279106` | P4: 2.1 s, 2.01 s | A pause of the robot inflates or voids a measured round trip |
+| `start_delay_outlives_bad_wifi_500007499` | P4: 2.03 s | Round trips from bad Wi-Fi delay the first chunks after it |
+| `idle_rate_surge_711201` | P5: 62 of 721 chunks are late | One access point's outage raises the idle rate, which overloads the other |
+| `move_before_failure_is_known_609572`, `trial_on_two_owners_603163` | P8: one batch too many | The robot changes owner before its input's result is known |
+| `copy_ends_before_restart_600010053` | P8: one batch too many | The process that imposed a quarantine ends before it can extend it |
 
-## The double pick
+The fixes of these were not ported either, but one run of each passes on 0.4.0:
 
-A restore erases the only record of the permits that were issued after the backup, so no stored or configured duration
-bounds them. A sound rule needs the robots: requeue a restored task only once every enabled robot has synced in the new
-generation, or once the longest possible permit has expired. Its cost is that one switched-off robot delays requeues
-for 72 minutes. It has not been built.
+| Seed or scenario | Cause |
+|---|---|
+| 400146065, `zone_starved_of_capacity_500197901` | A pinned task, or a zone's task, starves while other robots take each free slot of the brain |
+| `one_task_at_a_time` | A brain that has run only batches of one admits one task at a time |
+| `clock_mapping_step` | Each expiry of the clock mapping's samples makes chunks late |
+| `pacing_outlives_bad_wifi_2625`, `scene_change_of_a_shed_robot`, `request_gap_delays_failover` | Link control's gaps outlast a fault, or delay a failover |
+| `replayed_replies_of_a_failed_owner`, `reference_probes_of_slow_rounds` | Replayed replies, or probes of dead brains, delay a failover |
