@@ -6,4 +6,4 @@
 
 **Fix.** `vars(task)`, which copies nothing. It has no cost.
 
-**Tests.** `test_payload_may_hold_a_subclass_of_dict`, `tests/cases/libraries/client_refuses_dict_subclass_payload.py`.
+**Tests.** `test_payload_may_hold_a_dataclass_or_a_subclass_of_dict`, `tests/cases/libraries/client_refuses_dict_subclass_payload.py`.

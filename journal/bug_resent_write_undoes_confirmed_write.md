@@ -17,7 +17,7 @@ The leader executed every copy.
 - The router sends a write once. It sends another copy only if the receiver reports the first as unexecuted.
 - Submissions and audit entries may be sent again, because the state machine ignores a copy after a success. A refusal of one copy
   says nothing about the others, so it becomes 503, unless all went to one leadership that executes only one.
-- A brain remembers the last 100,000 to 200,000 forwarded writes, apart from accepted submissions, and ignores their copies. That covers
+- A brain remembers the last 200,000 forwarded writes, and ignores each copy that could have an effect. That covers
   forwarders of older releases.
 - A refusal of a later slice of a submission becomes 503.
 

@@ -8,7 +8,7 @@ import random
 import ssl
 import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, fields, is_dataclass
 from datetime import date, datetime
 from typing import Any, Literal, TypeVar
 from urllib.parse import quote, urlencode
@@ -206,9 +206,16 @@ def _parse_record(record_type: type[_Record], values: Mapping[str, Any]) -> _Rec
     return record_type(**arguments)
 
 
+def _convert_dataclass(value: Any) -> dict[str, Any]:
+    if not is_dataclass(value):
+        raise TypeError(f"a value of type {type(value).__name__} has no JSON form")
+    return {field.name: getattr(value, field.name) for field in fields(value)}
+
+
 def _encode_json(value: Any) -> bytes:
     """Compact UTF-8, in which the server measures a payload. Escapes could triple its size."""
-    return json.dumps(value, allow_nan=False, ensure_ascii=False, separators=(",", ":")).encode()
+    return json.dumps(value, allow_nan=False, ensure_ascii=False, separators=(",", ":"),
+                      default=_convert_dataclass).encode()
 
 
 def _encode_task(task: NewTask) -> dict[str, Any]:
@@ -238,6 +245,14 @@ def _read_detail(body: bytes) -> str:
         return str(json.loads(body)["detail"])
     except (ValueError, KeyError, TypeError):  # A proxy's own error page.
         return body[:200].decode(errors="replace")
+
+
+def _require_definite_status(path: str, status: int, detail: str | None) -> None:
+    """Checks the status of a write, or of one of its entries, that has had an unknown outcome."""
+    # An id with other content refuses every copy of a submission.
+    if status >= 300 and (path, status) != ("/tasks", 409):
+        raise UnavailableError(f"POST {path}: an attempt with an unknown outcome was followed by "
+                               f"HTTP {status}: {detail}")
 
 
 class Client:
@@ -425,15 +440,15 @@ class Client:
                 is_sent = True
                 response, reply = self._send_request(method, target, content, wait_s)
                 if response.status < 300:
-                    return json.loads(reply)
+                    value = json.loads(reply)
+                    for result in value.get("results", ()) if is_outcome_unknown else ():
+                        _require_definite_status(path, result["status"], result.get("detail"))
+                    return value
                 failure = ApiError(response.status, _read_detail(reply))
                 if response.status < 500 and response.status != 429:
-                    # An id with other content refuses every copy of a submission.
-                    has_other_content = (path, response.status) == ("/tasks", 409)
-                    if method == "GET" or not is_outcome_unknown or has_other_content:
-                        raise failure
-                    raise UnavailableError(f"{method} {target}: an attempt with an unknown "
-                                           f"outcome was followed by {failure}") from failure
+                    if method != "GET" and is_outcome_unknown:
+                        _require_definite_status(path, response.status, _read_detail(reply))
+                    raise failure
                 retry_after = response.getheader("Retry-After", "")
                 is_outcome_unknown |= response.status != 429
             except ssl.SSLCertVerificationError as error:

@@ -8,6 +8,7 @@ import threading
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from dataclasses import make_dataclass
 from typing import Any
 
 import pytest
@@ -86,6 +87,16 @@ def test_refusal_is_definite_beside_a_stopped_brain(
                 client.cancel_task("a")
 
 
+def test_refused_entry_after_unknown_outcome_is_not_definite() -> None:
+    refusal = (200, {"results": [{"id": "a", "status": 429}]})
+    replies = iter([None, refusal, refusal])
+    with start_server(lambda _: next(replies)) as url:
+        with Client(url, "token", "north") as client, pytest.raises(UnavailableError, match="429"):
+            client.submit_tasks([NewTask("a")])
+        with Client(url, "token", "north") as client:
+            assert client.submit_tasks([NewTask("a")])[0].status == 429
+
+
 def accept_tasks(body: bytes) -> Reply:
     return 200, {"results": [{"id": task["id"], "status": 201}
                              for task in json.loads(body)["tasks"]]}
@@ -98,8 +109,9 @@ def test_large_submission_finishes_if_only_three_slices_fit_in_the_timeout() -> 
         assert [result.id for result in client.submit_tasks(tasks)] == [task.id for task in tasks]
 
 
-@pytest.mark.parametrize("quantities", [Counter("aa"), defaultdict(int, a=2)])
-def test_payload_may_hold_a_subclass_of_dict(quantities: dict[str, int]) -> None:
+@pytest.mark.parametrize("quantities", [
+    Counter("aa"), defaultdict(int, a=2), make_dataclass("Quantities", ["a"])(2)])
+def test_payload_may_hold_a_dataclass_or_a_subclass_of_dict(quantities: object) -> None:
     with (start_server(lambda body: (201, {"detail": body.decode()})) as url,
           Client(url, "token", "north") as client):
         assert '"payload":[{"a":2}]' in str(client.submit_task("a", payload=[quantities]).detail)

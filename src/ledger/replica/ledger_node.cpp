@@ -284,26 +284,19 @@ class LedgerNode::Implementation {
 
   void handle_forwarded_request(BrainTime now, BrainId sender_id, SiteId site_id,
                                 const proto::ForwardedRequest& forwarded) {
-    const std::uint64_t request_id = forwarded.request_id();
-    if (is_client_write(forwarded.request()) &&
-        !received_writes_.add_write({sender_id, request_id})) {
-      return;
+    const proto::LedgerRequest& request = forwarded.request();
+    LedgerCallback callback = [this, sender_id, site_id, request_id = forwarded.request_id()](
+                                  BrainTime /*now*/, proto::LedgerResponse response) {
+      proto::ForwardedResponse& reply =
+          *context_.outbox.add_item(sender_id, site_id).mutable_forwarded_response();
+      reply.set_request_id(request_id);
+      *reply.mutable_response() = std::move(response);
+    };
+    if (!is_client_write(request) ||
+        received_writes_.admit_write({sender_id, forwarded.request_id()},
+                                     is_repeatable_write(request), callback)) {
+      admit_request(now, sender_id, request, std::move(callback));
     }
-    admit_request(now, sender_id, forwarded.request(),
-                  [this, sender_id, site_id, request_id,
-                   is_repeatable = is_repeatable_write(forwarded.request())](
-                      BrainTime /*now*/, proto::LedgerResponse response) {
-                    const bool is_definite_refusal =
-                        has_refusal(response) &&
-                        response.status() != proto::LedgerResponse::STATUS_UNAVAILABLE;
-                    if (response.is_unexecuted() || (is_repeatable && !is_definite_refusal)) {
-                      received_writes_.remove_write({sender_id, request_id});
-                    }
-                    proto::ForwardedResponse& reply =
-                        *context_.outbox.add_item(sender_id, site_id).mutable_forwarded_response();
-                    reply.set_request_id(request_id);
-                    *reply.mutable_response() = std::move(response);
-                  });
   }
 
   void admit_request(BrainTime now, BrainId client_id, const proto::LedgerRequest& request,
@@ -354,6 +347,9 @@ class LedgerNode::Implementation {
     } else if (request.has_admin_request()) {
       callback(now, execute_admin_request(now, context_, *supervisor, request.admin_request()));
     } else {
+      if (request.has_purge_tasks()) {
+        received_writes_.record_purge();
+      }
       supervisor->access_replica(now, [&](Replica& replica) {
         replica.handle_request(now, request, std::move(callback));
       });
@@ -371,10 +367,10 @@ class LedgerNode::Implementation {
 
   NodeContext context_;
   Disk& disk_;
+  ReceivedWrites received_writes_;
   Router router_;
   // For the requests of all brains to this brain's replicas.
   AdmissionQueue admission_{/*max_write_pause=*/20ms};
-  ReceivedWrites received_writes_;
   SupervisorMap supervisors_;
   BrainTime min_recovery_start_time_ = BrainTime::min();
   BrainTime now_;  // Of the last input.

@@ -1,6 +1,7 @@
 #include "ledger/replica/write_copies.h"
 
 #include <algorithm>
+#include <memory>
 
 #include "ledger/state/responses.h"
 
@@ -26,17 +27,59 @@ bool has_refusal(const proto::LedgerResponse& response) {
                             &proto::SubmitResult::kind) > 0;
 }
 
-bool ReceivedWrites::add_write(const Key& key) {
-  constexpr std::size_t kMinKeptCount = 100'000;
-  if (newer_keys_.size() >= kMinKeptCount) {
-    older_keys_ = std::exchange(newer_keys_, {});
-  }
-  return !older_keys_.contains(key) && newer_keys_.insert(key).second;
-}
+// A replica that stops destroys its callbacks without calling them, so the destructor ends it too.
+class ReceivedWrites::Attempt {
+ public:
+  Attempt(ReceivedWrites& writes, Key key, bool is_repeatable)
+      : writes_(writes),
+        key_(std::move(key)),
+        is_repeatable_(is_repeatable),
+        purge_count_(writes.purge_count_) {}
+  Attempt(const Attempt&) = delete;
+  Attempt& operator=(const Attempt&) = delete;
+  ~Attempt() { end_attempt(is_repeatable_); }
 
-void ReceivedWrites::remove_write(const Key& key) {
-  newer_keys_.erase(key);
-  older_keys_.erase(key);
+  void record_response(const proto::LedgerResponse& response) {
+    const bool is_definite_refusal =
+        has_refusal(response) && response.status() != proto::LedgerResponse::STATUS_UNAVAILABLE;
+    end_attempt(response.is_unexecuted() || (is_repeatable_ && !is_definite_refusal));
+  }
+
+ private:
+  void end_attempt(bool allows_copy) {
+    if (std::exchange(has_ended_, true) || !allows_copy) {
+      return;
+    }
+    if (const auto entry = writes_.permissions_.find(key_); entry != writes_.permissions_.end()) {
+      entry->second = purge_count_;
+    }
+  }
+
+  ReceivedWrites& writes_;
+  Key key_;
+  bool is_repeatable_;
+  std::uint64_t purge_count_;
+  bool has_ended_ = false;
+};
+
+bool ReceivedWrites::admit_write(const Key& key, bool is_repeatable, LedgerCallback& callback) {
+  constexpr std::size_t kMaxKeyCount = 200'000;
+  const auto [entry, is_new] = permissions_.try_emplace(key);
+  if (is_new) {
+    keys_by_age_.push_back(key);
+  } else if (std::exchange(entry->second, std::nullopt) != purge_count_) {
+    return false;
+  }
+  if (keys_by_age_.size() > kMaxKeyCount) {
+    permissions_.erase(keys_by_age_.front());
+    keys_by_age_.pop_front();
+  }
+  callback = [attempt = std::make_shared<Attempt>(*this, key, is_repeatable),
+              reply = std::move(callback)](BrainTime now, proto::LedgerResponse response) {
+    attempt->record_response(response);
+    reply(now, std::move(response));
+  };
+  return true;
 }
 
 }  // namespace fleetbrain

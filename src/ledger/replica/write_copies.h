@@ -1,7 +1,9 @@
 #pragma once
 
 #include <cstdint>
-#include <set>
+#include <deque>
+#include <map>
+#include <optional>
 #include <utility>
 
 #include "ledger/ledger_client.h"
@@ -17,20 +19,27 @@ namespace fleetbrain {
 // True if the response refuses the write, or a part of it that another copy could still apply.
 [[nodiscard]] bool has_refusal(const proto::LedgerResponse& response);
 
-// The forwarded writes of which a further copy must not be executed.
+// The recently forwarded writes. It must outlive the callbacks that it has wrapped.
 class ReceivedWrites {
  public:
   // The sender and its request id.
   using Key = std::pair<BrainId, std::uint64_t>;
 
-  // Returns false if `key` is present.
-  [[nodiscard]] bool add_write(const Key& key);
-  void remove_write(const Key& key);
+  // Returns false for a copy that must not be executed. Otherwise it wraps `callback`.
+  [[nodiscard]] bool admit_write(const Key& key, bool is_repeatable, LedgerCallback& callback);
+  // After a purge, a copy of an accepted submission could create its task again.
+  void record_purge() { ++purge_count_; }
 
  private:
+  class Attempt;
+
+  // Absent unless a copy may be executed, which then holds while `purge_count_` has this value.
+  using CopyPermission = std::optional<std::uint64_t>;
+
+  std::map<Key, CopyPermission> permissions_;
   // The limit is a count and no time, because a pause of this process delays the copies too.
-  std::set<Key> newer_keys_;
-  std::set<Key> older_keys_;
+  std::deque<Key> keys_by_age_;
+  std::uint64_t purge_count_ = 0;
 };
 
 }  // namespace fleetbrain
