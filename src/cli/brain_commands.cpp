@@ -69,6 +69,11 @@ Result<> run_set_draining(const GlobalOptions& options, BrainId brain_id, bool i
     progress.update_text(text);
     std::this_thread::sleep_for(100ms);
     status = client->call_brains({*brain}, "GET", "/v1/brain")[0];
+    if (status && !status->at("draining").get<bool>()) {
+      return Error{fmt::format(
+          "brain {} was restarted or resumed during the drain, and takes robots; drain it again",
+          brain_id.value)};
+    }
   }
   RETURN_IF_ERROR(status);
   print_outcome(options, *status,

@@ -70,7 +70,14 @@ std::optional<CsvHeader> take_csv_header(std::string_view& text, std::string_vie
   return std::nullopt;
 }
 
-Result<CsvRow> take_named_row(std::string_view& text, const CsvHeader& header) {
+// True for a row of one cell, if `first_row` has more cells or lacks its spaces.
+bool is_possible_title(const CsvRow& row, const CsvRow& first_row) {
+  return row.size() == 1 && (first_row.size() > 1 || (boost::contains(row[0].second, " ") &&
+                                                      !boost::contains(first_row[0].second, " ")));
+}
+
+Result<CsvRow> take_named_row(std::string_view& text, const CsvHeader& header,
+                              bool follows_possible_title) {
   // Each part of a concatenated file can start with a byte order mark.
   const char* row_start = text.begin();
   text = remove_byte_order_mark(text);
@@ -80,9 +87,10 @@ Result<CsvRow> take_named_row(std::string_view& text, const CsvHeader& header) {
   }
   CsvRow row;
   if (*cells == header.names) {
-    if (header.has_title) {
+    if (header.has_title || follows_possible_title) {
       return Error{
-          "the header repeats, so the rows above it can be another title; remove the titles"};
+          "the header repeats, so the rows above it can be another title; remove the titles and "
+          "this header"};
     }
     return row;
   }
@@ -115,11 +123,19 @@ Result<> read_csv_rows(std::string_view text, std::string_view key_column,
     return Error{
         fmt::format("1: expected JSON, or CSV whose header row has the column \"{}\"", key_column)};
   }
+  CsvRow first_row;
+  bool follows_possible_title = false;
   while (!rest.empty()) {
     const char* row_start = rest.begin();
-    const Result<CsvRow> row = take_named_row(rest, *header);
+    const Result<CsvRow> row = take_named_row(rest, *header, follows_possible_title);
     if (row && row->empty()) {
       continue;
+    }
+    if (row) {
+      if (first_row.empty()) {
+        first_row = *row;
+      }
+      follows_possible_title = is_possible_title(*row, first_row);
     }
     if (const Result<> result = row ? handle_row(*row) : Result<>(row.error()); !result) {
       const char line_break = text.find('\n') != std::string_view::npos ? '\n' : '\r';

@@ -20,6 +20,21 @@ std::optional<absl::Time> parse_time_in_zone(const std::string& pattern, const s
                                                                       : std::nullopt;
 }
 
+// Counts the conversions in `pattern` that end in one of `letters`, after any flags and modifiers.
+int count_conversions(std::string_view pattern, std::string_view letters) {
+  int count = 0;
+  for (std::size_t index = 0;; ++index) {
+    index = pattern.find('%', index);
+    if (index != std::string_view::npos) {
+      index = pattern.find_first_not_of("EO*-_^#0123456789", index + 1);
+    }
+    if (index == std::string_view::npos) {
+      return count;
+    }
+    count += letters.find(pattern[index]) != std::string_view::npos ? 1 : 0;
+  }
+}
+
 // absl::ParseTime takes missing fields from 1970-01-01, and parses some fields without using them.
 Result<> check_date_pattern(const std::string& pattern) {
   const auto make_error = [&](std::string_view cause) {
@@ -32,8 +47,19 @@ Result<> check_date_pattern(const std::string& pattern) {
   if (has_field("%p") && !has_field("%I") && !has_field("%l")) {
     return make_error("has %p, which needs the hour as %I");
   }
-  if (pattern.find("%m") != pattern.rfind("%m")) {
-    return make_error("has the month %m twice; the minute is %M");
+  // Each field, with the conversions that set it. The last one would override the others.
+  for (const auto& [field, letters] : {std::pair{"month %m", "mbBhFDcxs"},
+                                       {"year %Y", "YyFDcxs"},
+                                       {"day %d", "deFDcxs"},
+                                       {"hour %H", "HIklRTrcXs"},
+                                       {"minute %M", "MRTrcXs"},
+                                       {"second %S", "STrcXs"}}) {
+    if (count_conversions(pattern, letters) > 1) {
+      return make_error(
+          has_field("%s")
+              ? "has %s, the seconds since 1970, with other fields; the second is %S"
+              : fmt::format("has the {} twice; the month is %m, and the minute is %M", field));
+    }
   }
   const absl::TimeZone utc = absl::UTCTimeZone();
   const absl::CivilSecond probe(2031, 11, 23, 14, 35, 46);

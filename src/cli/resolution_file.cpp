@@ -40,8 +40,10 @@ Result<> check_listed_doubt(nlohmann::json& task) {
     if (!attempt["resolution"].is_null()) {
       return make_error("the resolution in attempts", attempt["resolution"]);
     }
-    if (attempt["outcome"] == "picked") {
-      return make_error("the outcome in attempts", attempt["outcome"]);
+    const nlohmann::json& outcome = attempt["outcome"];
+    const bool matches_resolution = outcome == "not_picked" && task["resolution"] != "picked";
+    if (!outcome.is_null() && outcome != "unknown" && !matches_resolution) {
+      return make_error("the outcome in attempts", outcome);
     }
   }
   return {};

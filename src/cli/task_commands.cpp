@@ -10,8 +10,9 @@
 namespace fleetbrain {
 namespace {
 
-// 1,000 tasks with the largest payload fit the API's limit on a body.
 constexpr std::size_t kTaskPageSize = 1000;
+// A request must cross a slow link within the timeout of one attempt.
+constexpr std::size_t kMaxPageByteCount = std::size_t{512} * 1024;
 
 struct TaskArguments {
   std::string site;
@@ -126,6 +127,19 @@ Result<> print_results(const GlobalOptions& options, const Json& results) {
   return report_refusals(options, refusals);
 }
 
+// Returns the first records that fit one request, and at least one.
+std::span<const Json> select_page(std::span<const Json> records) {
+  std::size_t record_count = 0;
+  std::size_t byte_count = 0;
+  for (; record_count < std::min(kTaskPageSize, records.size()); ++record_count) {
+    byte_count += records[record_count].dump().size() + 1;
+    if (record_count > 0 && byte_count > kMaxPageByteCount) {
+      break;
+    }
+  }
+  return records.first(record_count);
+}
+
 // `collection` is both the last segment of the path and the field of the body. Returns the results.
 Result<Json> post_in_pages(const GlobalOptions& options, const TaskArguments& arguments,
                            const std::string& collection, std::span<const Json> records) {
@@ -135,7 +149,7 @@ Result<Json> post_in_pages(const GlobalOptions& options, const TaskArguments& ar
   for (Progress progress; results.size() < records.size();) {
     const std::size_t offset = results.size();
     progress.update_text(fmt::format("submitted {} of {} {}", offset, records.size(), collection));
-    const auto page = records.subspan(offset, std::min(kTaskPageSize, records.size() - offset));
+    const auto page = select_page(records.subspan(offset));
     const auto response =
         client->post_json(get_site_path(arguments.site) + "/" + collection,
                           {{collection, Json::array_t(page.begin(), page.end())}});

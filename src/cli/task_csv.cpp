@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 
 #include "api/strict_json.h"
 #include "cli/task_file.h"
@@ -78,11 +79,13 @@ bool has_total_word(const std::string& text) {
       " summe gesamt insgesamt ergebnis gesamtergebnis teilergebnis gesamtsumme zwischensumme"
       " endsumme anzahl gesamtanzahl somme sous-total totaux totaal subtotaal eindtotaal totale"
       " totali subtotale somma totales suma totais soma summa totalsumma delsumma totalt totalsum"
-      " hovedtotal yhteensä razem ogółem celkem celkom součet spolu összesen végösszeg toplam"
+      " hovedtotal yhteensä razem ogółem celkem celkom součet spolu összesen Összesen végösszeg "
+      "toplam"
       " ukupno skupaj jumlah tổng Итог Итого итог итого ИТОГО Всего всего ВСЕГО Разом Всього"
       " Σύνολο 合計 総計 小計 集計 總計 合计 总计 小计 汇总 합계 총합계 소계 รวม المجموع الإجمالي ";
   const std::vector<std::string> words =
-      absl::StrSplit(absl::StrReplaceAll(absl::AsciiStrToLower(text), {{"\u00A0", " "}}),
+      absl::StrSplit(absl::StrReplaceAll(absl::AsciiStrToLower(text),
+                                         {{"\u00A0", " "}, {"\u3000", " "}, {"：", ":"}}),
                      absl::ByAnyChar(" ()"), absl::SkipEmpty());
   return std::ranges::any_of(words, [&](const std::string& word) {
     return kWords.find(fmt::format(" {} ", trim_text(word, ":.*=-"))) != std::string_view::npos;
@@ -104,27 +107,20 @@ bool is_header_row(const CsvRow& row, const std::string& id) {
   return std::ranges::any_of(cells, is_id_column);
 }
 
-// Fails for a row that belongs to the layout of the file.
-Result<> check_data_row(const CsvRow& row) {
-  const auto cell = std::ranges::find_if(
-      row, [](const auto& entry) { return normalize_column_name(entry.first) == "id"; });
-  if (cell == row.end()) {
-    return {};
+// Returns the only cell of `row` that is not a number, if it has a word for a total or extends the
+// cell above it, as a spreadsheet's "wave-7 Count" does in any language.
+std::optional<std::string> find_count_label(const CsvRow& row, const CsvRow& previous_row) {
+  const auto is_text = [](const auto& cell) {
+    return cell.second.find_first_not_of("0123456789.,-") != std::string::npos;
+  };
+  if (std::ranges::count_if(row, is_text) != 1) {
+    return std::nullopt;
   }
-  const std::string& id = cell->second;
-  if (is_header_row(row, id)) {
-    return Error{"the row is a second header that differs from the first; use separate files"};
-  }
-  // A label in the first column can be followed by the number of ids.
-  const std::string& first_text = row.front().second;
-  const bool is_count =
-      parse_integer<std::uint32_t>(id) && first_text.find(' ') == std::string::npos;
-  if (const std::string& label = is_count ? first_text : id; has_total_word(label)) {
-    return Error{
-        fmt::format("{} marks a row of totals; remove that row, or use JSON for such a task",
-                    quote_value(label))};
-  }
-  return {};
+  const auto& [column, text] = *std::ranges::find_if(row, is_text);
+  const auto previous_cell = std::ranges::find(previous_row, column, &CsvRow::value_type::first);
+  const bool extends_previous_cell =
+      previous_cell != previous_row.end() && text.starts_with(previous_cell->second + " ");
+  return extends_previous_cell || has_total_word(text) ? std::optional(text) : std::nullopt;
 }
 
 bool is_utf8(const std::string& text) {
@@ -137,8 +133,31 @@ bool is_utf8(const std::string& text) {
 
 }  // namespace
 
+Result<> CsvLayoutChecker::check_data_row(const CsvRow& row) {
+  const auto cell = std::ranges::find_if(
+      row, [](const auto& entry) { return normalize_column_name(entry.first) == "id"; });
+  if (cell == row.end()) {
+    return {};
+  }
+  const std::string& id = cell->second;
+  if (is_header_row(row, id)) {
+    return Error{"the row is a second header that differs from the first; use separate files"};
+  }
+  // A count of ids cannot exceed the number of rows above it.
+  const std::uint32_t count = parse_integer<std::uint32_t>(id).value_or(0);
+  const std::optional<std::string> label =
+      count > 0 && count <= row_count_ ? find_count_label(row, previous_row_) : std::nullopt;
+  if (label || has_total_word(id)) {
+    return Error{
+        fmt::format("{} marks a row of totals; remove that row, or use JSON for such a task",
+                    quote_value(label.value_or(id)))};
+  }
+  previous_row_ = row;
+  ++row_count_;
+  return {};
+}
+
 Result<nlohmann::json> convert_csv_row(const CsvRow& row, const TimeFormat& time_format) {
-  RETURN_IF_ERROR(check_data_row(row));
   nlohmann::json object = nlohmann::json::object();
   nlohmann::json payload = nlohmann::json::object();
   for (const auto& [column, text] : row) {

@@ -80,7 +80,9 @@ Result<std::vector<Json>> parse_task_lines(const std::string& path, const std::s
 Result<std::vector<Json>> parse_task_rows(const std::string& path, const std::string& text,
                                           const RecordFormat& format) {
   std::vector<Json> tasks;
+  CsvLayoutChecker layout_checker;
   const Result<> result = read_csv_rows(text, "id", [&](const CsvRow& row) -> Result<> {
+    RETURN_IF_ERROR(layout_checker.check_data_row(row));
     Result<nlohmann::json> task = convert_csv_row(row, format.time_format);
     RETURN_IF_ERROR(task);
     RETURN_IF_ERROR(format.validate_record(*task));

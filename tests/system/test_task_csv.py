@@ -54,6 +54,10 @@ def test_ambiguous_file_names_its_cause(cluster: LocalCluster, tmp_path: Path) -
         (b"id\na\nGesamtergebnis\n", "row of totals"),
         ("id\na\nTotal g\xe9n\xe9ral\n".encode(), "row of totals"),
         (b"group,id\nw,a\nTotal,1\n", "row of totals"),
+        (b"group,id\nw,a\nw,b\nGrand Count,2\n", ":4: \"Grand Count\" marks a row of totals"),
+        (b"id,group\na,w\n1,w Aantal\n", "row of totals"),
+        ("id\na\n合计：\n".encode(), "row of totals"),
+        (b"id,group\na,w\nAugust,\nid,group\nb,w\n", "another title"),
         (b"id\n1.23457e+11\n", "dropped digits"),
         (b"id,group\na,b\nID,Group\n", ":3: the row is a second header"),
         (b"id,payload.to\na,b\npayload.to,id\n", "second header"),
@@ -66,6 +70,8 @@ def test_ambiguous_file_names_its_cause(cluster: LocalCluster, tmp_path: Path) -
     assert cluster.run_json_command("task", "list", "north") == []
     path.write_text("id,payload.country\ntotal-7,ID\nsummer,Total\n")
     assert "2 new" in cluster.run_command(*SUBMIT, path).stdout
+    path.write_text("payload.action,id\ncount,1\ncount,2\ncount,4500012\n")
+    assert "3 new" in cluster.run_command(*SUBMIT, path).stdout
 
 
 def test_due_time_must_identify_one_instant(cluster: LocalCluster) -> None:
@@ -77,6 +83,8 @@ def test_due_time_must_identify_one_instant(cluster: LocalCluster) -> None:
         ("2027-01-31 02:00", "%F %I:%M", "%I with %p"),
         ("2027-01-31 02:00 PM", "%F %H:%M %p", "needs the hour as %I"),
         ("2027-01-31 14:05", "%Y-%m-%d %H:%m", "%m twice"),
+        ("2027-01-31 14:05", "%F %H:%m", "%m twice"),
+        ("2027-01-31 14:05:30", "%F %H:%M:%s", "seconds since 1970"),
         ("2027-01-31 14:00 UTC", "%F %R %Z", "has %Z"),
         ("2027-01-31 14:00Z", "%F %RZ", "is in UTC"),
         ("2027-03-28 02:30", "%F %R", "clock change"),
