@@ -12,3 +12,6 @@ is an I/O error, and the replica retries. Likewise, an unreadable `brain_id` fil
 **Test.** `StoreFilesTest.FailedSystemCallIsNotCorruption`.
 
 **Cost.** A file that stays unreadable keeps its replica stopped, with the reason, until an operator moves the store aside.
+
+For a while the case injected nothing: its library did not match paths in `/proc/self/fd`. The
+independent tester noticed it. The library now resolves them, and the case requires an injected fault.

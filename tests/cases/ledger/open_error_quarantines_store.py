@@ -8,7 +8,7 @@ stat() of the table files instead. CASE_CONTROL=1 fails the opening of the MANIF
 import os
 import time
 
-from case_harness import IS_CONTROL, finish_case, wait_until
+from case_harness import IS_CONTROL, finish_case, require_condition, wait_until
 from ledger_support import OPEN, STAT, FaultCluster
 
 if IS_CONTROL:
@@ -27,6 +27,13 @@ for brain_id in (0, 1):
     cluster.set_disk_fault(brain_id, operation_mask=operation_mask, path_part=path_part)
 for brain_id in range(3):
     cluster.start_brain(brain_id)
+require_condition(
+    wait_until(
+        lambda: all("injected failure" in cluster.read_brain_log(brain_id) for brain_id in (0, 1)),
+        30,
+    ),
+    f"no fault was injected for path_part={path_part}",
+)
 time.sleep(1)
 for brain_id in (0, 1):
     cluster.set_disk_fault(brain_id)
