@@ -167,6 +167,25 @@ Result<> check_task_count(const std::string& path, BackupSummary backup) {
   return {};
 }
 
+// A lost cancellation or failure leaves its task open, which hides a lost task from
+// check_task_count. From ledger version 3 on each has an event; before, nothing was purged.
+Result<> check_transition_count(const std::string& path, BackupSummary backup) {
+  const proto::SiteRecord& record = backup.site_record;
+  auto& counts = backup.record_counts;
+  const bool has_events = record.format_version() >= kLedgerVersion3;
+  const std::uint64_t actual_count =
+      has_events ? counts[KeyPrefix::kEvent] + record.last_purged_event().sequence()
+                 : counts[KeyPrefix::kFailedIndex] + counts[KeyPrefix::kCancelledIndex];
+  const std::uint64_t expected_count =
+      has_events ? record.event_count() : record.failed_count() + record.cancelled_count();
+  if (actual_count < expected_count) {
+    return Error{fmt::format("{} accounts for {} of {} {}: its replica has lost records", path,
+                             actual_count, expected_count,
+                             has_events ? "task events" : "failed or cancelled tasks")};
+  }
+  return {};
+}
+
 // Returns once the clock can no longer yield the same generation.
 Result<std::uint32_t> choose_term_generation(const BackupSummary& backup,
                                              std::uint32_t recorded_generation,
@@ -259,6 +278,7 @@ Result<> run_ledger_backup_verify(const GlobalOptions& options, const LedgerArgu
   const Result<BackupSummary> backup = verify_backup(arguments.backup_path);
   RETURN_IF_ERROR(backup);
   RETURN_IF_ERROR(check_task_count(arguments.backup_path, *backup));
+  RETURN_IF_ERROR(check_transition_count(arguments.backup_path, *backup));
   const proto::SiteRecord& record = backup->site_record;
   print_outcome(
       options,
