@@ -29,6 +29,8 @@ namespace {
 constexpr Duration kMismatchLogPeriod = 2s;
 constexpr Duration kNamePollPeriod = 250ms;
 constexpr Duration kDirectoryPollPeriod = 250ms;
+// A replica that syncs within this time reopens its replaced store without a restart of the brain.
+constexpr Duration kStoreReopenTimeout = 2s;
 
 // Connects the chunk service, the ledger and the API. All but `chunks_` and `api_threads_` run on
 // `loop_`.
@@ -191,6 +193,11 @@ class BrainServer {
   // The next start locks and opens the directory that the path names by then.
   void watch_data_directory(BrainTime now) {
     exit_result_ = data_directory_.check_original_path();
+    if (const Result<> result = ledger_.get_disk().check_store_directories()) {
+      store_reopen_deadline_ = now + kStoreReopenTimeout;
+    } else if (exit_result_ && now >= store_reopen_deadline_) {
+      exit_result_ = Error{resolve_pinned_paths(result.error().message)};
+    }
     if (exit_result_) {
       directory_timer_.schedule_by(now + kDirectoryPollPeriod);
       return;
@@ -246,6 +253,7 @@ class BrainServer {
   std::shared_ptr<const ClusterConfig> cluster_;
   Endpoint api_endpoint_;
   BrainTime start_time_ = read_brain_clock();
+  BrainTime store_reopen_deadline_ = start_time_ + kStoreReopenTimeout;
   std::uint64_t logged_mismatch_count_ = 0;
   NameRefresher names_{list_brain_names(*cluster_)};
   std::uint64_t polled_failure_count_ = 0;

@@ -9,6 +9,7 @@
 #include "server/peer/peer_receiver.h"
 #include "server/peer/peer_sender.h"
 #include "server/record_directories.h"
+#include "storage/rocksdb_disk.h"
 
 namespace fleetbrain {
 
@@ -32,6 +33,7 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
   [[nodiscard]] const LedgerNode& get_node() const { return node_; }
   [[nodiscard]] const PeerSender& get_sender() const { return sender_; }
   [[nodiscard]] const PeerReceiver& get_receiver() const { return receiver_; }
+  [[nodiscard]] const DirectoryDisk& get_disk() const { return *disk_; }
 
  private:
   void send_peer_message(BrainId receiver_id, proto::PeerMessage message) override;
@@ -67,7 +69,7 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
   bool is_timeout_posted_ = false;
   std::string message_buffer_;
   RecordDirectories records_;
-  std::unique_ptr<Disk> disk_;
+  std::unique_ptr<DirectoryDisk> disk_;
   LedgerNode node_;
 };
 

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "storage/rocksdb_store.h"
 #include "storage/store_file_system.h"
+#include "support/common/check.h"
 #include "support/common/file.h"
 #include "support/common/text.h"
 
@@ -40,7 +42,7 @@ std::vector<std::uint32_t> list_numbered_entries(const std::filesystem::path& di
   return numbers;
 }
 
-class RocksdbDisk : public Disk {
+class RocksdbDisk : public DirectoryDisk {
  public:
   RocksdbDisk(const std::filesystem::path& data_directory, SyncListener listener)
       : data_directory_(std::filesystem::absolute(data_directory)),
@@ -65,8 +67,21 @@ class RocksdbDisk : public Disk {
     check_storage_result(create_durable_directory(get_store_path(site_id)));
     // An earlier call may have created the store's directory, and then failed or been killed.
     check_storage_result(sync_directory(data_directory_));
-    return open_rocksdb_store(get_store_path(site_id), site_id, cache_, listener_,
+    auto file_system = std::make_shared<StoreFileSystem>(get_store_path(site_id));
+    file_systems_[site_id] = file_system;
+    return open_rocksdb_store(std::move(file_system), site_id, cache_, listener_,
                               /*may_create=*/true);
+  }
+
+  [[nodiscard]] Result<> check_store_directories() const override {
+    for (const auto& [site_id, weak_file_system] : file_systems_) {
+      std::error_code error;
+      if (const auto file_system = weak_file_system.lock();
+          file_system && std::filesystem::is_directory(get_store_path(site_id), error)) {
+        RETURN_IF_ERROR(file_system->get_directory().check_original_path());
+      }
+    }
+    return {};
   }
 
   void quarantine_store(SiteId site_id) override {
@@ -88,8 +103,8 @@ class RocksdbDisk : public Disk {
       return Error{fmt::format("{} does not exist; the quarantined stores are [{}]",
                                resolve_pinned_paths(path), fmt::join(numbers, ", "))};
     }
-    prepare_store(
-        open_rocksdb_store(path, site_id, make_block_cache(), listener_, /*may_create=*/false));
+    prepare_store(open_rocksdb_store(std::make_shared<StoreFileSystem>(path), site_id,
+                                     make_block_cache(), listener_, /*may_create=*/false));
     if (std::ranges::binary_search(list_stores(), site_id)) {
       quarantine_store(site_id);
     }
@@ -121,12 +136,13 @@ class RocksdbDisk : public Disk {
   std::filesystem::path data_directory_;
   SyncListener listener_;
   std::shared_ptr<rocksdb::Cache> cache_;
+  std::map<SiteId, std::weak_ptr<const StoreFileSystem>> file_systems_;
 };
 
 }  // namespace
 
-std::unique_ptr<Disk> make_rocksdb_disk(const std::filesystem::path& data_directory,
-                                        SyncListener listener) {
+std::unique_ptr<DirectoryDisk> make_rocksdb_disk(const std::filesystem::path& data_directory,
+                                                 SyncListener listener) {
   return std::make_unique<RocksdbDisk>(data_directory, std::move(listener));
 }
 

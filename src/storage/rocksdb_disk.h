@@ -12,10 +12,17 @@ namespace fleetbrain {
 // Runs on a store's sync thread; it must hand the completion over to the ledger thread.
 using SyncListener = std::function<void(SyncCompletion completion)>;
 
+// A Disk whose stores are directories.
+class DirectoryDisk : public Disk {
+ public:
+  // Fails if another directory is now at the path of an open store.
+  [[nodiscard]] virtual Result<> check_store_directories() const = 0;
+};
+
 // Keeps the store of site N in the RocksDB database `data_directory`/site-N. Creates no file and no
 // thread until a store is opened. `listener` may be empty if start_sync is never called.
-std::unique_ptr<Disk> make_rocksdb_disk(const std::filesystem::path& data_directory,
-                                        SyncListener listener = {});
+std::unique_ptr<DirectoryDisk> make_rocksdb_disk(const std::filesystem::path& data_directory,
+                                                 SyncListener listener = {});
 
 // Gets a store while it is still quarantined. It may throw StorageFailure.
 using StorePreparer = std::function<void(std::unique_ptr<KeyValueStore> store)>;

@@ -7,6 +7,7 @@
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
 
+#include <algorithm>
 #include <atomic>
 
 #include "storage/absent_key_cache.h"
@@ -199,20 +200,32 @@ class RocksdbSnapshot : public KeyValueReader {
 
 class RocksdbStore : public KeyValueStore {
  public:
-  RocksdbStore(const std::filesystem::path& directory, rocksdb::Options options, SiteId site_id,
-               SyncListener listener, bool may_create)
-      : file_system_(std::make_shared<StoreFileSystem>(directory)),
-        site_id_(site_id),
-        listener_(std::move(listener)) {
+  RocksdbStore(std::shared_ptr<StoreFileSystem> file_system, rocksdb::Options options,
+               SiteId site_id, SyncListener listener, bool may_create)
+      : file_system_(std::move(file_system)), site_id_(site_id), listener_(std::move(listener)) {
     options.env = log_latch_.get_env();
     const StoreSummary summary = prepare_directory(*file_system_, options);
     options.create_if_missing = may_create && summary.is_new;
     options.wal_filter = &log_gap_filter_.emplace(summary.last_sequence);
     rocksdb::DB* database = nullptr;
     file_system_->check_status(rocksdb::DB::Open(options, file_system_->get_path(), &database),
-                               fmt::format("opening {}", directory.string()));
+                               "opening " + file_system_->get_path().string());
     database_.reset(database);
     write_buffer_.emplace(*database_);
+  }
+  RocksdbStore(const RocksdbStore&) = delete;
+  RocksdbStore& operator=(const RocksdbStore&) = delete;
+
+  // The memtables still hold the batches of a lost log, so a flush saves them. If the manifest is
+  // lost too, the directory may hold another store by now.
+  ~RocksdbStore() override {
+    const std::set<std::string> names = file_system_->find_lost_files();
+    if (!names.empty() &&
+        std::ranges::all_of(names, [](const auto& name) { return name.ends_with(".log"); })) {
+      rocksdb::FlushOptions options;
+      options.allow_write_stall = true;
+      database_->Flush(options).PermitUncheckedError();  // The next open checks the files.
+    }
   }
 
   std::optional<std::string> get_value(std::string_view key) override {
@@ -266,9 +279,11 @@ class RocksdbStore : public KeyValueStore {
   void sync_now() override {
     unsynced_bytes_ = 0;
     write_buffered_batches();
+    check_files();  // A write can restore the size of a truncated log.
     file_system_->check_status(database_->FlushWAL(/*sync=*/true), "sync");
     file_system_->check_status(log_latch_.get_status(), "sync");
     file_system_->check_directory();  // The next open must find the synced batches.
+    check_files();
   }
 
   std::unique_ptr<KeyValueReader> create_snapshot() override {
@@ -281,6 +296,15 @@ class RocksdbStore : public KeyValueStore {
   bool is_absent(std::string_view key) {
     std::string value;
     return !write_buffer_->may_change_key(key) && database_->Get({}, key, &value).IsNotFound();
+  }
+
+  void check_files() {
+    if (const std::set<std::string> names = file_system_->find_lost_files(); !names.empty()) {
+      file_system_->check_status(
+          rocksdb::Status::IOError((file_system_->get_path() / *names.begin()).string() +
+                                   " was deleted, replaced or truncated while in use"),
+          "sync");
+    }
   }
 
   void write_buffered_batches() {
@@ -307,11 +331,11 @@ std::shared_ptr<rocksdb::Cache> make_block_cache() {
   return rocksdb::NewLRUCache(kBlockCacheBytes, kBlockCacheShardBits);
 }
 
-std::unique_ptr<KeyValueStore> open_rocksdb_store(const std::filesystem::path& directory,
+std::unique_ptr<KeyValueStore> open_rocksdb_store(std::shared_ptr<StoreFileSystem> file_system,
                                                   SiteId site_id,
                                                   const std::shared_ptr<rocksdb::Cache>& cache,
                                                   SyncListener listener, bool may_create) {
-  return std::make_unique<RocksdbStore>(directory, make_options(cache), site_id,
+  return std::make_unique<RocksdbStore>(std::move(file_system), make_options(cache), site_id,
                                         std::move(listener), may_create);
 }
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include "storage/log_file.h"
 
@@ -45,6 +46,20 @@ StoreFileSystem::StoreFileSystem(const std::filesystem::path& directory)
 
 // A forked child's copy of the descriptor would keep the lock.
 StoreFileSystem::~StoreFileSystem() { flock(directory_.get_descriptor(), LOCK_UN); }
+
+std::set<std::string> StoreFileSystem::find_lost_files() {
+  const std::lock_guard lock(mutex_);
+  for (auto& [name, state] : watched_files_) {
+    struct stat status {};
+    if (fstatat(directory_.get_descriptor(), name.c_str(), &status, 0) == 0
+            ? status.st_ino != state.inode ||
+                  status.st_size < std::exchange(state.size, status.st_size)
+            : errno == ENOENT) {
+      lost_names_.insert(name);
+    }
+  }
+  return lost_names_;
+}
 
 void StoreFileSystem::check_status(const rocksdb::Status& status,
                                    std::string_view operation) const {
@@ -90,14 +105,15 @@ StoreFileSystem::Status StoreFileSystem::NewWritableFile(
     owned_names_.insert(name);
   }
   if (!path.ends_with(".log")) {
-    return target()->NewWritableFile(path, options, file, context);
+    const Status status = target()->NewWritableFile(path, options, file, context);
+    return status.ok() && name.starts_with("MANIFEST-") ? watch_file(path) : status;
   }
   FileDescriptor descriptor(open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644));
   if (!descriptor) {
     return Status::IOError(make_system_error("cannot create " + path).message);
   }
   *file = std::make_unique<LogFile>(path, std::move(descriptor));
-  return Status::OK();
+  return watch_file(path);
 }
 
 StoreFileSystem::Status StoreFileSystem::GetFileSize(const std::string& path,
@@ -124,8 +140,12 @@ StoreFileSystem::Status StoreFileSystem::GetChildren(const std::string& path,
 StoreFileSystem::Status StoreFileSystem::DeleteFile(const std::string& path, const Options& options,
                                                     Context* context) {
   const std::string name = std::filesystem::path(path).filename();
-  if (const std::lock_guard lock(mutex_); !owned_names_.contains(name)) {
-    return Status::IOError(path + " is not a file of this store");
+  {
+    const std::lock_guard lock(mutex_);
+    if (!owned_names_.contains(name)) {
+      return Status::IOError(path + " is not a file of this store");
+    }
+    watched_files_.erase(name);
   }
   Status status = target()->DeleteFile(path, options, context);
   if (status.ok()) {
@@ -133,6 +153,16 @@ StoreFileSystem::Status StoreFileSystem::DeleteFile(const std::string& path, con
     owned_names_.erase(name);
   }
   return status;
+}
+
+StoreFileSystem::Status StoreFileSystem::watch_file(const std::filesystem::path& path) {
+  struct stat status {};
+  if (stat(path.c_str(), &status) != 0) {
+    return Status::IOError(make_system_error("cannot stat " + path.string()).message);
+  }
+  const std::lock_guard lock(mutex_);
+  watched_files_[path.filename()] = {.inode = status.st_ino};
+  return Status::OK();
 }
 
 StoreFileSystem::Status StoreFileSystem::record_failure(Status status) {

@@ -2,6 +2,7 @@
 
 #include <rocksdb/file_system.h>
 
+#include <map>
 #include <mutex>
 #include <set>
 
@@ -34,11 +35,15 @@ class StoreFileSystem : public rocksdb::FileSystemWrapper {
   ~StoreFileSystem() override;
 
   [[nodiscard]] std::filesystem::path get_path() const { return directory_.get_pinned_path(); }
+  [[nodiscard]] const PinnedDirectory& get_directory() const { return directory_; }
   // The names that the directory had at construction.
   [[nodiscard]] const std::vector<std::string>& get_initial_names() const { return initial_names_; }
 
   // Throws kInputOutput if the store's path no longer names its directory.
   void check_directory() const { check_storage_result(directory_.check_original_path()); }
+  // Returns the names of the write-ahead logs and manifests in use that another process has
+  // deleted, moved, replaced or truncated.
+  std::set<std::string> find_lost_files();
   // Throws StorageFailure unless `status` is OK. RocksDB reports some failed system calls with the
   // codes of damage, so the kind is kCorruption only if none has failed, except with ENOENT.
   void check_status(const rocksdb::Status& status, std::string_view operation) const;
@@ -60,12 +65,20 @@ class StoreFileSystem : public rocksdb::FileSystemWrapper {
   Status DeleteFile(const std::string& path, const Options& options, Context* context) override;
 
  private:
+  struct FileState {
+    ino_t inode = 0;
+    off_t size = 0;
+  };
+
+  Status watch_file(const std::filesystem::path& path);
   Status record_failure(Status status);
 
   PinnedDirectory directory_;
   std::vector<std::string> initial_names_;
   mutable std::mutex mutex_;  // Guards the members below.
   std::set<std::string> owned_names_;
+  std::map<std::string, FileState> watched_files_;  // By name, as of the last check.
+  std::set<std::string> lost_names_;
   Status failed_call_status_;
 };
 

@@ -239,6 +239,36 @@ TEST_F(StoreFilesTest, OpenStoreKeepsFilesThatAreCopiedIntoItsDirectory) {
   EXPECT_EQ(read_table(*disk->open_store(kSiteId)), prefixes.back());
 }
 
+TEST_F(StoreFilesTest, LostLogFailsTheSyncAndKeepsTheSyncedBatches) {
+  const std::vector<std::function<void(const fs::path&)>> faults = {
+      [](const fs::path& path) { fs::remove(path); },
+      [](const fs::path& path) { fs::resize_file(path, 0); },
+      [&](const fs::path& path) { fs::rename(path, data_path / "rotated"); }};
+  for (const auto& inject_fault : faults) {
+    for (const bool has_later_sync : {true, false}) {
+      auto store = disk->open_store(kSiteId);
+      append_batches(*store, 3);
+      inject_fault(list_files(store_path, ".log").back());
+      if (has_later_sync) {
+        EXPECT_EQ(catch_failure([&] { store->sync_now(); }), kInputOutput);
+      }
+      store.reset();
+      EXPECT_EQ(read_table(*disk->open_store(kSiteId)), prefixes.back());
+    }
+  }
+}
+
+TEST_F(StoreFilesTest, DiskReportsOnlyAnOpenStoreWhoseDirectoryIsReplaced) {
+  const auto directory_disk = make_rocksdb_disk(data_path);
+  auto store = directory_disk->open_store(kSiteId);
+  EXPECT_TRUE(directory_disk->check_store_directories());
+  fs::rename(store_path, data_path / "hidden");
+  fs::create_directory(store_path);
+  EXPECT_FALSE(directory_disk->check_store_directories());
+  store.reset();
+  EXPECT_TRUE(directory_disk->check_store_directories());
+}
+
 TEST_F(StoreFilesTest, SyncCompletionReportsTheCorruptionThatACompactionFinds) {
   for (int count = 0; count < 4; ++count) {
     reopen_and_append(3);

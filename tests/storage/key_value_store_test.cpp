@@ -22,9 +22,10 @@ using testing::ElementsAre;
 class DiskContractTest : public testing::TestWithParam<std::string> {
  protected:
   TemporaryDirectory directory;
-  std::unique_ptr<Disk> disk = GetParam() == "rocksdb"
-                                   ? make_rocksdb_disk(directory.get_path() / "new" / "data")
-                                   : std::make_unique<sim::MemoryDisk>(1, nullptr);
+  std::unique_ptr<Disk> disk =
+      GetParam() == "rocksdb"
+          ? std::unique_ptr<Disk>(make_rocksdb_disk(directory.get_path() / "new" / "data"))
+          : std::make_unique<sim::MemoryDisk>(1, nullptr);
 };
 
 INSTANTIATE_TEST_SUITE_P(Disks, DiskContractTest, testing::Values("rocksdb", "memory"),
