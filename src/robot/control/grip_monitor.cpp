@@ -46,6 +46,11 @@ TICK_CODE bool GripMonitor::update_widths(double measured_width, double commande
   has_used_permit_ |=
       (has_sensor() && detector_.has_contact()) ||
       commanded_width < permit_open_command_ - (has_sensor() ? max_deviation_ : min_travel_);
+  if (has_measured_width_ && grasp_ && is_contact_permitted_ && detector_.has_contact()) {
+    held_item_width_ = measured_width;
+  } else if (detector_.is_opening()) {
+    held_item_width_.reset();
+  }
   const GripSensorType sensor_type = detector_.get_sensor_type();
   if (mode_ != ClosingMode::kGrasp || remaining_grasp_time_ <= 0ns) {
     open_command_ = commanded_width;
@@ -103,7 +108,8 @@ bool GripMonitor::is_contact_pending() const noexcept {
     return false;
   }
   return has_sensor() ? grasp_ || (detector_.is_opening() && detector_.is_closing())
-                      : is_holding() && has_width_changed_ && detector_.is_settling();
+                      : is_holding() && has_width_changed_ && detector_.is_settling() &&
+                            measured_width_ > commanded_width_ + max_deviation_;
 }
 
 // An item that creeps measures the same as one that slips out, so the grasp continues.
@@ -183,7 +189,7 @@ void GripMonitor::start_permit() noexcept {
 void GripMonitor::allow_grasp() noexcept {
   mode_ = ClosingMode::kGrasp;
   remaining_grasp_time_ = kFingerResponseTime;
-  may_tighten_ = true;
+  is_contact_permitted_ = may_tighten_ = true;
   clearance_width_.reset();
 }
 
@@ -212,7 +218,7 @@ void GripMonitor::confirm_placement() noexcept {
 TICK_INLINE std::optional<Grip> GripMonitor::get_grip() const noexcept {
   if (grasp_ && !grasp_->is_reopened) {
     // The signal alone keeps this grip, and a second restart must not let it tighten either.
-    if (!may_tighten_ && detector_.get_holding_signal() == true) {
+    if (!is_contact_permitted_ && detector_.get_holding_signal() == true) {
       return Grip{grasp_->min_command, grasp_->min_command};
     }
     // An item that shifts or expands spreads the fingers, but not back to their open width.
@@ -225,7 +231,11 @@ TICK_INLINE std::optional<Grip> GripMonitor::get_grip() const noexcept {
   if (mode_ == ClosingMode::kGrasp && commanded_width_ < permit_open_command_ - min_travel_ &&
       ((detector_.is_pressing() && remaining_grasp_time_ > 0ns) ||
        commanded_width_ <= permit_min_command_ + min_travel_)) {
-    const bool is_unpermitted_contact = is_grasp_starting() && remaining_grasp_time_ <= 0ns;
+    // A sensor's dropout ends the grasp, but the contact then returns at the item's width.
+    const bool is_same_item = held_item_width_ && std::abs(measured_width_ - *held_item_width_) <=
+                                                      2 * detector_.get_resolution();
+    const bool is_unpermitted_contact =
+        is_grasp_starting() && remaining_grasp_time_ <= 0ns && !is_same_item;
     return Grip{is_unpermitted_contact ? commanded_width_ : measured_width_, commanded_width_};
   }
   return std::nullopt;
@@ -259,16 +269,25 @@ bool GripMonitor::is_placeholder(double measured_width) const noexcept {
   return has_unmeasured_width_ && measured_width <= min_width_;
 }
 
+// A driver that passed an open width during the attempt passes the drive's command. Its 0 is then a
+// closing that the journal has missed.
+bool GripMonitor::is_unrecorded_closing(const GripSnapshot::Gripper& record,
+                                        double measured_width) const noexcept {
+  return !record.grip && is_placeholder(measured_width) &&
+         record.open_width > min_width_ + min_travel_ && detector_.get_holding_signal() != false;
+}
+
 // An unmeasured width shows a release only if the holding signal agrees.
 bool GripMonitor::can_width_show_release() const noexcept {
   return !detector_.get_holding_signal().value_or(has_unmeasured_width_);
 }
 
-// Fingers that had closed, and are back at the width from which they did, touch no item.
+// Fingers that had closed, and are at least at the width from which they did, touch no item.
 bool GripMonitor::was_forced_open(const Grip& grip, double measured_width) const noexcept {
   // Two measurements of one width differ by up to this.
   const double error = has_measured_width_ ? 2 * detector_.get_resolution() : 0;
-  return can_width_show_release() && grip.item_width < open_measurement_ - max_deviation_ &&
+  return can_width_show_release() &&
+         grip.item_width < std::max(open_measurement_, measured_width) - max_deviation_ &&
          measured_width > open_measurement_ - std::max(min_travel_ / 2, error) &&
          measured_width > grip.item_width + error;
 }
@@ -277,12 +296,15 @@ bool GripMonitor::restore_grasp(const GripSnapshot::Gripper& record, bool is_att
                                 double measured_width) noexcept {
   open_measurement_ = record.open_width;
   recorded_grip_ = record.grip;
+  if (is_attempt_open && is_unrecorded_closing(record, measured_width)) {
+    recorded_grip_ = Grip{min_width_, min_width_};
+  }
   has_width_changed_ =
       !is_placeholder(measured_width) && measured_width < record.open_width - min_travel_;
-  if (record.grip ? was_forced_open(*record.grip, measured_width) : !has_width_changed_) {
+  if (recorded_grip_ ? was_forced_open(*recorded_grip_, measured_width) : !has_width_changed_) {
     return detector_.get_holding_signal() == true;
   }
-  const Grip grip = record.grip.value_or(Grip{measured_width, measured_width});
+  const Grip grip = recorded_grip_.value_or(Grip{measured_width, measured_width});
   // The drive has held its last command, so wider fingers show that the record predates a release.
   // An open attempt has a margin for an item that expands, because kInterrupted reports the
   // closing.
@@ -291,12 +313,14 @@ bool GripMonitor::restore_grasp(const GripSnapshot::Gripper& record, bool is_att
   if (can_width_show_release() && widening > (may_hold_item ? min_travel_ : 0)) {
     return is_attempt_open;
   }
-  if (!record.grip && has_sensor()) {
+  if (!recorded_grip_ && has_sensor()) {
     return true;  // No contact of these fingers is known to be permitted.
   }
   allow_grasp();
   // Something can have entered fingers that had closed on nothing.
-  may_tighten_ = may_hold_item && widening <= 0 && grip.shows_item();
+  is_contact_permitted_ =
+      detector_.get_holding_signal() != false && widening <= 0 && grip.shows_item();
+  may_tighten_ = is_attempt_open && is_contact_permitted_;
   commanded_width_ = grip.commanded_width;
   if (has_width_changed_) {
     // The journal lags a closing command, but a sensor's offset must not close the fingers.
@@ -304,7 +328,7 @@ bool GripMonitor::restore_grasp(const GripSnapshot::Gripper& record, bool is_att
   }
   permit_min_command_ = commanded_width_;
   open_command_ = permit_open_command_ = std::min(record.open_width, max_width_);
-  grasp_ = Grasp{commanded_width_, grip.item_width, /*is_reopened=*/!record.grip};
+  grasp_ = Grasp{commanded_width_, grip.item_width, /*is_reopened=*/!recorded_grip_};
   return true;
 }
 

@@ -40,7 +40,10 @@ class GripMonitor {
   // Returns true if the result of get_record has changed.
   bool update_record() noexcept;
   [[nodiscard]] GripSnapshot::Gripper get_record() const noexcept {
-    return {open_measurement_, recorded_grip_};
+    // A driver that passes 0 for open fingers must not look like an echo to is_unrecorded_closing.
+    const bool has_placeholder = !recorded_grip_ && is_placeholder(measured_width_) &&
+                                 commanded_width_ > min_width_ + min_travel_;
+    return {has_placeholder ? measured_width_ : open_measurement_, recorded_grip_};
   }
 
   // The sensor is declared, and can prove that the fingers are empty.
@@ -94,6 +97,8 @@ class GripMonitor {
   [[nodiscard]] std::optional<Grip> get_grip() const noexcept;
   [[nodiscard]] bool has_width_changed(double measured_width) const noexcept;
   [[nodiscard]] bool is_placeholder(double measured_width) const noexcept;
+  [[nodiscard]] bool is_unrecorded_closing(const GripSnapshot::Gripper& record,
+                                           double measured_width) const noexcept;
   [[nodiscard]] bool can_width_show_release() const noexcept;
   [[nodiscard]] bool was_forced_open(const Grip& grip, double measured_width) const noexcept;
 
@@ -111,7 +116,8 @@ class GripMonitor {
   Duration remaining_grasp_time_{};
   std::optional<double> first_measurement_;
   bool has_width_changed_ = false;
-  bool may_tighten_ = false;  // A contact during the grasp is known to be permitted.
+  bool is_contact_permitted_ = false;  // A contact during the grasp is known to be permitted.
+  bool may_tighten_ = false;           // The same, unless a restart has found the attempt ended.
   bool has_used_permit_ = false;
   bool is_placement_confirmed_ = false;
   double measured_width_ = 0;
@@ -121,6 +127,8 @@ class GripMonitor {
   double permit_min_command_ = 0;   // The narrowest since then.
   double open_measurement_ = 0;     // The widest since the start_permit before the grasp.
   std::optional<Grasp> grasp_;
+  // Measured at a grasp's newest contact, unless the command has opened since.
+  std::optional<double> held_item_width_;
   std::optional<Grip> recorded_grip_;
   std::optional<double> clearance_width_;
 };

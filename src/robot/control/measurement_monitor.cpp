@@ -27,13 +27,17 @@ constexpr double kMinCommandedVelocityFraction = 0.02;
 constexpr double kVelocityNoiseFraction = 0.05;
 // In radians. A joint that rests at a limit can be measured this far beyond it.
 constexpr double kRangeTolerance = 0.01;
+// Replaces it in a range of a turn or more. Every angle has an equivalent in such a range, so only
+// a distance that exceeds any overtravel shows that the encoder has wrapped.
+constexpr double kMaxOvertravel = kFullTurn / 8;
 
 bool is_valid(double value) { return std::abs(value) < kMaxMagnitude; }
 
 // False for NaN.
 bool is_outside_range(const PositionRange& range, double angle) {
-  return angle < range.min_position - kRangeTolerance ||
-         angle > range.max_position + kRangeTolerance;
+  const double tolerance =
+      range.max_position - range.min_position < kFullTurn ? kRangeTolerance : kMaxOvertravel;
+  return angle < range.min_position - tolerance || angle > range.max_position + tolerance;
 }
 
 // Returns the position of a continuous joint that can have moved any distance since

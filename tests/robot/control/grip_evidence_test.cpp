@@ -22,7 +22,9 @@ class GripEvidenceTest : public RobotFixture, public testing::WithParamInterface
     cluster.arm_goal = 0;
     cluster.permit_duration = 60s;
     cluster.measure_joints = [this](const JointTarget& state) {
-      model.measure_joints(state, cluster.get_core());
+      if (is_driver_ready) {
+        model.measure_joints(state, cluster.get_core());
+      }
       state.positions[kGripperJoint] = constant_width.value_or(state.positions[kGripperJoint]);
       state.velocities[kGripperJoint] = measured_velocity;
       state.positions[kArmJoint] += is_arm_measurement_valid ? 0 : std::nan("");
@@ -66,6 +68,7 @@ class GripEvidenceTest : public RobotFixture, public testing::WithParamInterface
   std::optional<double> constant_width;
   double measured_velocity = 0;
   bool is_arm_measurement_valid = true;
+  bool is_driver_ready = true;
 };
 
 TEST_P(GripEvidenceTest, FailureDuringAClosingOntoAnItemIsUnknownAndKeepsTheGrip) {
@@ -81,6 +84,19 @@ TEST_P(GripEvidenceTest, FailureWithEmptyFingersAtRestIsSaved) {
   obtain_permit();
   move_gripper(0);
   EXPECT_EQ(report_failure(), proto::Outcome::KIND_FAILED);
+}
+
+TEST_P(GripEvidenceTest, RestartsKeepTheGripOfAnEndedAttemptBeforeTheFirstSignal) {
+  grasp_item(0.02);
+  ASSERT_TRUE(cluster.get_core().report_outcome(PickOutcome::kUnknown));
+  constant_width = kItemWidth;
+  for (int restart = 0; restart < 2; ++restart) {
+    cluster.run_for(1s);
+    is_driver_ready = false;
+    cluster.reboot_robot();
+    EXPECT_NEAR(run_tick(), 0.02, 1e-3);
+    is_driver_ready = true;
+  }
 }
 
 TEST_P(GripEvidenceTest, FailureAsThePermitIsSpentIsSaved) {
@@ -217,8 +233,45 @@ TEST_P(SensorEvidenceTest, CommittedMotionHasNoClosingUnderASpentPermit) {
   EXPECT_NEAR(plan.get_knots().positions.back(), open_width, 1e-6);
 }
 
+TEST_P(SensorEvidenceTest, RestartKeepsTheGripAfterASensorDropout) {
+  cluster.permit_duration = 1s;
+  grasp_item(0);
+  cluster.run_for(2s);
+  model.item.reset();
+  cluster.run_for(1s);
+  model.item = {.width = kItemWidth};
+  cluster.run_for(1s);
+  cluster.reboot_robot();
+  EXPECT_NEAR(run_tick(), 0, 1e-4);
+}
+
 INSTANTIATE_TEST_SUITE_P(WidthAndSignal, SensorEvidenceTest,
                          testing::Values(kWidthSensor, kSignalSensor));
+
+using NarrowApproachTest = GripEvidenceTest;
+
+TEST_P(NarrowApproachTest, ResetDoesNotCloseFingersThatAreWiderThanAtThePermit) {
+  ASSERT_LT(move_gripper(kItemWidth + 0.004), kOpenWidth);
+  ASSERT_TRUE(cluster.run_until([&] { return get_command() < kItemWidth + 0.005; }));
+  cluster.run_for(500ms);
+  grasp_item(0);
+  constant_width = kOpenWidth;
+  cluster.get_core().reset_motion();
+  EXPECT_NEAR(run_tick(), kOpenWidth, 1e-4);
+}
+
+INSTANTIATE_TEST_SUITE_P(Declared, NarrowApproachTest, testing::Values(kWidthSensor));
+
+using WidthOffsetTest = GripEvidenceTest;
+
+TEST_P(WidthOffsetTest, FailureWithEmptyFingersAndAWidthOffsetIsSaved) {
+  model.offset = 0.003;
+  start_closing(1e-5);
+  cluster.run_for(300ms);
+  EXPECT_EQ(report_failure(), proto::Outcome::KIND_FAILED);
+}
+
+INSTANTIATE_TEST_SUITE_P(Default, WidthOffsetTest, testing::Values(GripSensor{}));
 
 using ConstantWidthTest = GripEvidenceTest;
 
@@ -261,6 +314,22 @@ TEST_P(UnmeasuredWidthTest, RestartKeepsTheGripAlthoughTheDriverPassesTheOpenWid
   model.feedback = GripperModel::Feedback::kEcho;
   grasp_item(0);
   constant_width = kOpenWidth;
+  cluster.reboot_robot();
+  EXPECT_NEAR(run_tick(), 0, 1e-4);
+  ASSERT_TRUE(cluster.get_core().settle_attempt(PickOutcome::kUnknown));
+  cluster.run_for(1s);
+  cluster.reboot_robot();
+  EXPECT_NEAR(run_tick(), 0, 1e-4);
+}
+
+TEST_P(UnmeasuredWidthTest, RestartsKeepAFullClosingThatTheJournalHasMissed) {
+  model.feedback = GripperModel::Feedback::kEcho;
+  model.item = {.width = kItemWidth};
+  obtain_permit();
+  cluster.is_disk_working = false;
+  ASSERT_NEAR(move_gripper(0), 0, 1e-4);
+  constant_width = 0;
+  cluster.is_disk_working = true;
   cluster.reboot_robot();
   EXPECT_NEAR(run_tick(), 0, 1e-4);
   ASSERT_TRUE(cluster.get_core().settle_attempt(PickOutcome::kUnknown));

@@ -74,7 +74,7 @@ TEST(WrappedStartTest, FirstMeasurementIsInTheTurnOfTheRange) {
        {Case{-3, 3, kFullTurn - 0.5, -0.5}, Case{0, 5.5, 5 - kFullTurn, 5}, Case{-3, 3, 3.05, 3.05},
         Case{-3, 3, kFullTurn - 3.05, -3.05}, Case{-4, 4, kFullTurn - 1, -1}, Case{-7, 7, 6, 6},
         Case{7, 9, 8 - kFullTurn, 8}, Case{0, kFullTurn, -0.001, -0.001}, Case{-7, 7, 7.5, 7.5},
-        Case{0, 0, 6, 6}}) {
+        Case{0, 0, 6, 6}, Case{0, 7, -0.02, -0.02}, Case{-4, 4, 4.5, 4.5}}) {
     const std::vector<JointSpecification> joints{
         {"waist", JointType::kContinuous, min_position, max_position, 2, 4}};
     MeasurementMonitor monitor(joints);
