@@ -11,7 +11,8 @@ each boot reply. On a mismatch it wraps every record in one of version 7, unwrap
 gap. One file keeps this atomic, and it works on a read-only disk. The grip stays, because the arm may hold an item. An
 open attempt keeps its owner, and its outcome is stored for that owner.
 
-A backup from before ledger version 4 has no id, so its restore draws another. The boot reply then tells a robot that
+A backup from before ledger version 4 has no id, so its restore takes the
+[recorded one](bug_newer_backup_has_foreign_ledger_id.md), or draws another. The boot reply then tells a robot that
 can have worked for the erased history, and has not reported yet, that both ids name one ledger.
 
 **Rejected.** The group id and the key change in a restore onto a new cluster. A refused start would drop the grip.

@@ -39,11 +39,13 @@ proto::RecoveryRecord SiteService::take_recovery_record() {
   return implementation_->state.take_recovery_record();
 }
 
-void SiteService::start_leadership(BrainTime now, std::uint64_t term) {
+void SiteService::start_leadership(BrainTime now, std::uint64_t term,
+                                   std::uint64_t recorded_ledger_id) {
   stop_leadership(now);
   Implementation& site = *implementation_;
-  site.leader = std::make_unique<SiteLeader>(now, term, site.config, site.site_id, site.state,
-                                             site.host, site.grant_authority, site.random());
+  site.leader =
+      std::make_unique<SiteLeader>(now, term, site.config, site.site_id, site.state, site.host,
+                                   site.grant_authority, site.random(), recorded_ledger_id);
 }
 
 void SiteService::stop_leadership(BrainTime now) {

@@ -24,6 +24,8 @@ proto::RecoveryRecord parse_name_suffix(std::string_view suffix) {
     record.set_max_permit_duration_ns(parse_integer<std::int64_t>(value).value_or(0));
   } else if (suffix == "purged_before_ms") {
     record.set_purged_before_ms(parse_integer<std::int64_t>(value).value_or(0));
+  } else if (suffix == "ledger_id") {
+    record.set_ledger_id(parse_integer<std::uint64_t>(value).value_or(0));
   } else if (const auto robot_id = parse_integer<std::uint32_t>(value);
              robot_id && suffix == "robot") {
     record.add_robot_ids(*robot_id);
@@ -53,6 +55,9 @@ Result<> save_recovery_files(const std::filesystem::path& parent_directory, Site
   }
   if (record.purged_before_ms() != 0) {
     add_name(record.purged_before_ms(), "purged_before_ms");
+  }
+  if (record.ledger_id() != 0) {
+    add_name(record.ledger_id(), "ledger_id");
   }
   for (const std::uint32_t robot_id : record.robot_ids()) {
     add_name(robot_id, "robot");

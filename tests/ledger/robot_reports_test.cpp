@@ -81,6 +81,40 @@ TEST(LedgerIdReplacementTest, RestoredStateWithoutAnIdAcceptsTheErasedOneUntilTh
   EXPECT_FALSE(robot.boot_robot().replaces_ledger_id());
 }
 
+TEST(LedgerIdReplacementTest, OnlyAnUnreportedRobotReplacesItsIdAfterTheResume) {
+  TestSite site(make_site_config(), kLedgerVersion3);
+  const MemoryStateStore backup = site.store;
+  site.common_ledger_version = kLedgerVersion4;
+  site.advance_time(5s);
+  ScriptedRobot unreported_robot(site, 1);
+  unreported_robot.boot_robot();
+  site.restore_backup(backup);
+  site.advance_time(2h);  // Exceeds the longest permit that the restore can have erased.
+  ASSERT_EQ(site.resume_site({1, 2}).status(), LedgerResponse::STATUS_OK);
+  EXPECT_TRUE(unreported_robot.boot_robot().replaces_ledger_id());
+  EXPECT_FALSE(ScriptedRobot(site, 2).boot_robot().replaces_ledger_id());
+  unreported_robot.boot_with_journal();
+  unreported_robot.send_sync();
+  EXPECT_FALSE(unreported_robot.boot_robot().replaces_ledger_id());
+}
+
+TEST(LedgerIdReplacementTest, RestoredStateWithoutAnIdTakesTheRecordedOne) {
+  TestSite site(make_site_config(), kLedgerVersion3);
+  const MemoryStateStore backup = site.store;
+  site.common_ledger_version = kLedgerVersion4;
+  site.advance_time(5s);
+  const std::uint64_t ledger_id = ScriptedRobot(site, 1).boot_robot().ledger_id();
+  ASSERT_NE(ledger_id, 0);
+  site.restore_backup(backup);
+  EXPECT_EQ(ScriptedRobot(site, 2).boot_robot().ledger_id(), ledger_id);
+  site.recovery_record.Clear();
+  site.restore_backup(backup);
+  const proto::BootReply reply = ScriptedRobot(site, 3).boot_robot();
+  EXPECT_NE(reply.ledger_id(), 0);
+  EXPECT_NE(reply.ledger_id(), ledger_id);
+  EXPECT_TRUE(reply.replaces_ledger_id());
+}
+
 TEST_F(RobotReportsTest, ReportRestoresTheErasedPermitNumber) {
   constexpr std::uint64_t kErasedNumber = (1ULL << 32) + 9;
   restore_current_state();

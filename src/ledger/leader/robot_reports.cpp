@@ -70,8 +70,9 @@ void add_ledger_id(const SiteState& state, const proto::RobotRecord& robot,
   const proto::SiteRecord& site = state.get_history().get_record();
   reply.set_ledger_id(site.ledger_id());
   // A robot that joins after the resume has not worked for the erased history.
-  reply.set_replaces_ledger_id(robot.report().generation() < site.ledger_id_generation() &&
-                               (site.has_hold() || robot.restored_boot_count() != 0));
+  reply.set_replaces_ledger_id(
+      robot.report().generation() < site.ledger_id_generation() &&
+      (site.has_hold() || robot.restored_boot_count() != 0 || robot.may_have_erased_ledger_id()));
 }
 
 void add_saved_outcomes(const SiteState& state, const proto::RobotCall& call,

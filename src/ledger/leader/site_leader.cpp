@@ -26,7 +26,8 @@ LedgerResponse make_permit_refusal(std::string_view description, Duration remain
 SiteLeader::SiteLeader(BrainTime now, std::uint64_t term,
                        const std::shared_ptr<const ClusterConfig>& config, SiteId site_id,
                        const SiteState& state, SiteHost& host,
-                       const GrantAuthority& grant_authority, std::uint64_t random_seed)
+                       const GrantAuthority& grant_authority, std::uint64_t random_seed,
+                       std::uint64_t recorded_ledger_id)
     : context_{.config = config,
                .site_id = site_id,
                .term = term,
@@ -34,8 +35,9 @@ SiteLeader::SiteLeader(BrainTime now, std::uint64_t term,
                .state = state,
                .host = host,
                .grant_authority = grant_authority,
-               .commands = CommandQueue(host, state.get_history().get_record(),
-                                        /*new_ledger_id=*/random_seed | 1),
+               .commands =
+                   CommandQueue(host, state.get_history().get_record(),
+                                recorded_ledger_id != 0 ? recorded_ledger_id : random_seed | 1),
                .placement = Placement(now, config, site_id, random_seed)},
       timers_(context_),
       monitor_(context_, quarantines_, dispatcher_),

@@ -21,6 +21,7 @@ Result<bool> has_committed_work(LedgerEnvironment& environment, SiteId site_id) 
   RETURN_IF_ERROR(revocations);
   record->clear_robot_ids();  // These two only prolong a hold.
   record->clear_max_permit_duration_ns();
+  record->clear_ledger_id();  // Only a recovered ledger inherits it.
   return record->ByteSizeLong() > 0 || !revocations->empty();
 }
 

@@ -185,9 +185,23 @@ void ServiceHost::propose_generation(BrainTime now) {
 void ServiceHost::start_service(BrainTime now) {
   is_serving_ = true;
   ++context_.counters.won_election_count;
+  std::uint64_t recorded_ledger_id = 0;
+  if (const SiteState& state = service_.get_state();
+      state.get_ledger_id() == 0 && state.get_generation() != 0) {
+    // The recovery can have erased an id that later backups and robots' journals hold.
+    if (const auto record = context_.environment.load_recovery_record(site_id_)) {
+      recorded_ledger_id = record->ledger_id();
+    } else {
+      context_.environment.log_event(
+          LedgerEnvironment::Severity::kWarning, site_id_,
+          "cannot read the recorded ledger id: " + record.error().message);
+    }
+  }
   // Robots ignore a term below one that they have seen, in whichever history.
-  service_.start_leadership(now, kTermSeries.get_base(service_.get_state().get_generation()) +
-                                     kTermSeries.get_offset_in_generation(*leading_term_));
+  service_.start_leadership(now,
+                            kTermSeries.get_base(service_.get_state().get_generation()) +
+                                kTermSeries.get_offset_in_generation(*leading_term_),
+                            recorded_ledger_id);
   warn_of_limited_permits();
 }
 

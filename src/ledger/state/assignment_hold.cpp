@@ -123,7 +123,8 @@ proto::LedgerResponse resume_site(TaskTransaction& transaction,
   const std::set<std::uint32_t> accepted_ids(request.accepted_robot_ids().begin(),
                                              request.accepted_robot_ids().end());
   std::vector<std::uint32_t> missing_ids;
-  for (const proto::UnreportedRobot& robot : list_unreported_robots(history, transaction.robots)) {
+  const auto unreported_robots = list_unreported_robots(history, transaction.robots);
+  for (const proto::UnreportedRobot& robot : unreported_robots) {
     if (!accepted_ids.contains(robot.robot_id())) {
       missing_ids.push_back(robot.robot_id());
     }
@@ -134,6 +135,12 @@ proto::LedgerResponse resume_site(TaskTransaction& transaction,
         fmt::format("{} robots have no complete report and are not accepted as unreported, so "
                     "their picks could run again: {}",
                     missing_ids.size(), format_robot_ranges(missing_ids)));
+  }
+  if (const proto::SiteRecord& site = history.get_record();
+      transaction.has_version_4() && (site.ledger_id() == 0 || site.ledger_id_generation() != 0)) {
+    for (const proto::UnreportedRobot& robot : unreported_robots) {
+      transaction.robots.allow_erased_ledger_id(RobotId{robot.robot_id()});
+    }
   }
   history.modify_record().clear_hold();
   return {};

@@ -14,6 +14,7 @@ void merge_recovery_record(const proto::RecoveryRecord& source, proto::RecoveryR
   target.set_max_permit_duration_ns(
       std::max(target.max_permit_duration_ns(), source.max_permit_duration_ns()));
   target.set_purged_before_ms(std::max(target.purged_before_ms(), source.purged_before_ms()));
+  target.set_ledger_id(std::max(target.ledger_id(), source.ledger_id()));
   target.mutable_robot_ids()->MergeFrom(source.robot_ids());
   target.mutable_resolutions()->MergeFrom(source.resolutions());
 }

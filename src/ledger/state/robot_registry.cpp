@@ -236,6 +236,11 @@ void RobotRegistry::require_reports(const proto::SiteRecord& site, std::uint32_t
   }
 }
 
+void RobotRegistry::allow_erased_ledger_id(RobotId robot_id) {
+  modify_robot(robot_id).set_may_have_erased_ledger_id(true);
+  write_robot(robot_id);
+}
+
 void RobotRegistry::record_report(const proto::RobotOperation& operation) {
   const RobotId robot_id{operation.robot_id()};
   proto::RobotRecord& robot = modify_robot(robot_id);

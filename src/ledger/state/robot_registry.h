@@ -66,6 +66,7 @@ class RobotRegistry {
   void add_robot(RobotId robot_id);
   // Call it before `site` continues in `next_generation`.
   void require_reports(const proto::SiteRecord& site, std::uint32_t next_generation);
+  void allow_erased_ledger_id(RobotId robot_id);
   // Stores the report, the sdk_version and the labels of `operation`, where present.
   void record_report(const proto::RobotOperation& operation);
   void record_presence(const proto::PresenceOperation& operation);

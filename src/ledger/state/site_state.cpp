@@ -108,6 +108,9 @@ proto::RecoveryRecord SiteState::take_recovery_record() {
       std::exchange(recorded_purge_ms_, time_ms) != time_ms) {
     recovery_record_.set_purged_before_ms(time_ms);
   }
+  if (std::exchange(recorded_ledger_id_, get_ledger_id()) != get_ledger_id()) {
+    recovery_record_.set_ledger_id(get_ledger_id());
+  }
   if (!std::exchange(has_recorded_resolutions_, true)) {
     recovery_record_.MergeFrom(history_.read_resolutions());
   }
