@@ -1,8 +1,10 @@
 #include "policy/images/jpeg_decoder.h"
 
+#include <algorithm>
 #include <array>
 #include <csetjmp>
 #include <cstdio>
+#include <numeric>
 
 // These need <cstdio> first.
 #include <jerror.h>
@@ -31,6 +33,23 @@ bool is_constant_padding(std::string_view data, std::size_t skipped_count) {
     }
   }
   return false;
+}
+
+// Returns whether `data` has a marker that is not a restart marker.
+bool has_segment_marker(std::string_view data) {
+  return std::ranges::adjacent_find(data, [](unsigned char prefix, unsigned char code) {
+           return prefix == 0xFF && code != 0 && code != 0xFF && (code & 0xF8) != JPEG_RST0;
+         }) != data.end();
+}
+
+// Returns whether `ac_table` may encode a smooth area as a run of the byte `value`. Zero bits are
+// the table's first code, which must then end the block. Other values need an optimized table.
+bool can_encode_as_run(const JHUFF_TBL& ac_table, char value) {
+  constexpr int kEndOfBlockSymbol = 0;
+  constexpr int kStandardSymbolCount = 162;
+  return value == 0 ? ac_table.huffval[0] == kEndOfBlockSymbol
+                    : std::accumulate(std::begin(ac_table.bits) + 1, std::end(ac_table.bits), 0) !=
+                          kStandardSymbolCount;
 }
 
 // Decodes one file. A reused decoder would keep the tables of a file that another robot has sent.
@@ -113,14 +132,40 @@ class JpegDecoder {
     return data;
   }
 
+  // Aborts if libjpeg has decoded pixels from the run at the end of `data`, of which it has skipped
+  // `skipped_count` bytes. A truncated file with padding and an end marker has that form.
+  void check_decoded_padding(std::string_view data, std::size_t skipped_count) {
+    // libjpeg's bit buffer (8 bytes), and a block of 63 equal coefficients of 3 bits.
+    constexpr std::size_t kMaxDecodedRunSize = 8 + 24;
+    const std::size_t run_size = data.size() - (data.find_last_not_of(data.back()) + 1);
+    if (!has_single_scan_ || run_size <= skipped_count + kMaxDecodedRunSize ||
+        has_segment_marker(data)) {
+      return;
+    }
+    for (int index = 0; index < state_.comps_in_scan; ++index) {
+      const int table_index = state_.cur_comp_info[index]->ac_tbl_no;
+      if (!can_encode_as_run(*state_.ac_huff_tbl_ptrs[table_index], data.back())) {
+        problem_ = "is a truncated JPEG file with " + std::to_string(run_size) +
+                   " bytes of padding in place of pixel data";
+        std::longjmp(error_target_, 1);
+      }
+    }
+  }
+
   // Accepts the deviations of cameras that change no pixel. Padding in place of the end marker is
   // refused, because a truncated file in a buffer of fixed size has that form. Skipped bytes other
   // than padding are the only sign that corrupt data has filled the image early.
   void check_warning() {
     const int code = errors_.msg_code;
-    const bool is_padding =
-        code == JWRN_EXTRANEOUS_DATA &&
-        is_constant_padding(consume_read_data(), static_cast<std::size_t>(errors_.msg_parm.i[0]));
+    bool is_padding = false;
+    if (code == JWRN_EXTRANEOUS_DATA && !has_reached_end_) {
+      const std::string_view data = consume_read_data();
+      const auto skipped_count = static_cast<std::size_t>(errors_.msg_parm.i[0]);
+      is_padding = is_constant_padding(data, skipped_count);
+      if (is_padding) {
+        check_decoded_padding(data, skipped_count);
+      }
+    }
     const bool is_harmless = is_padding || code == JWRN_JFIF_MAJOR || code == JWRN_NOT_SEQUENTIAL ||
                              (code == JWRN_JPEG_EOF && has_single_scan_);
     if (!is_harmless || has_reached_end_) {

@@ -145,6 +145,44 @@ TEST(JpegDecoderTest, PaddingDoesNotHideMissingPixels) {
   }
 }
 
+TEST(JpegDecoderTest, RefusesPaddingThatIsDecodedAsPixels) {
+  Tensor jpeg;
+  Tensor decoded;
+  ASSERT_TRUE(JpegEncoder().compress_image(make_test_image("wrist", {96, 96, 3}), 80, jpeg));
+  for (const char value : {'\x00', '\x55', '\xAA'}) {
+    Tensor truncated = jpeg;
+    truncated.data.resize((jpeg.data.find(kScanMarker) + jpeg.data.size()) / 2);
+    truncated.data.append(1 << 16, value).append(kEndMarker);
+    const Result<> result = decompress_image(truncated, decoded);
+    ASSERT_FALSE(result) << static_cast<int>(value);
+    EXPECT_THAT(result.error().message, HasSubstr("padding in place of pixel data"));
+  }
+  EXPECT_TRUE(decompress_image(jpeg, decoded));
+}
+
+TEST(JpegDecoderTest, AcceptsUniformImageWithPadding) {
+  const Tensor image{"wrist", ElementType::kUint8, {256, 256}, std::string(1 << 16, '\x80')};
+  Tensor standard;
+  ASSERT_TRUE(JpegEncoder().compress_image(image, 80, standard));
+  // With optimized tables, each of the 1,024 blocks is two zero bits.
+  Tensor optimized = standard;
+  const std::size_t scan_offset = optimized.data.find(kScanMarker);
+  optimized.data.resize(scan_offset + 10);
+  optimized.data.append(256, 0).append(kEndMarker);
+  for (const char table_id : {'\x00', '\x10'}) {
+    optimized.data.insert(scan_offset,
+                          std::string{'\xFF', '\xC4', 0, 20, table_id, 1} + std::string(16, 0));
+  }
+  for (const Tensor& jpeg : {standard, optimized}) {
+    for (int value = 0; value < 256; ++value) {
+      Tensor padded = jpeg;
+      padded.data.insert(padded.data.rfind(kEndMarker), 500, static_cast<char>(value));
+      Tensor decoded;
+      EXPECT_TRUE(decompress_image(padded, decoded) && decoded == image) << value;
+    }
+  }
+}
+
 TEST(JpegDecoderTest, RefusesSurplusScanData) {
   Tensor jpeg;
   Tensor decoded;
