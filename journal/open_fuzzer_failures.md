@@ -49,3 +49,8 @@ The fixes of these were not ported either, but one run of each passes on 0.4.0:
 | `clock_mapping_step` | Each expiry of the clock mapping's samples makes chunks late |
 | `pacing_outlives_bad_wifi_2625`, `scene_change_of_a_shed_robot`, `request_gap_delays_failover` | Link control's gaps outlast a fault, or delay a failover |
 | `replayed_replies_of_a_failed_owner`, `reference_probes_of_slow_rounds` | Replayed replies, or probes of dead brains, delay a failover |
+
+## Scenarios
+
+After the fixes of release 0.4.0, `camera_300` also misses its limit on the plan age on seed 2, and `contended_wave` meets its limits on
+seed 1. The first is chance: on seeds 6 to 13, ca7e064 gives 318-376 ms with three misses, and the new code 309-368 ms with one.
