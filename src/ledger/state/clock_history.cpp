@@ -11,6 +11,14 @@ namespace {
 // Exceeds the ordinary difference between the clocks of two leaders.
 constexpr std::int64_t kResolutionMs = 60'000;
 
+// Returns 0 if the site has no pick, or its newest one is purged.
+std::int64_t read_newest_pick_time_ms(StateStore& store) {
+  const auto site = read_record<proto::SiteRecord>(store, make_key(KeyPrefix::kSite))
+                        .value_or(proto::SiteRecord{});
+  const auto pick = read_record<proto::Pick>(store, make_key(KeyPrefix::kPick, site.pick_count()));
+  return pick ? pick->save_time_ms() : 0;
+}
+
 }  // namespace
 
 ClockHistory::ClockHistory(StateStore& store)
@@ -33,7 +41,8 @@ std::int64_t ClockHistory::get_latest_time_ms(std::int64_t time_ms, std::int64_t
     }
     if (setback.has_end_time_ms()) {
       latest_time_ms = std::max(latest_time_ms, setback.end_time_ms());
-    } else if (now_ms >= setback.previous_time_ms()) {
+    } else if (setback.previous_time_ms() - now_ms <= now_ms - time_ms) {
+      // now_ms is nearer to previous_time_ms than to time_ms, so time_ms is the likelier error.
       latest_time_ms = std::max(latest_time_ms, now_ms);
     }
   }
@@ -41,6 +50,13 @@ std::int64_t ClockHistory::get_latest_time_ms(std::int64_t time_ms, std::int64_t
 }
 
 void ClockHistory::record_time(std::int64_t time_ms) {
+  if (record_.time_ms() == 0) {
+    // The first command of ledger version 4 can itself follow a backward step.
+    if (const std::int64_t pick_time_ms = read_newest_pick_time_ms(store_);
+        pick_time_ms - time_ms >= kResolutionMs) {
+      record_.set_time_ms(pick_time_ms);
+    }
+  }
   if (std::abs(time_ms - record_.time_ms()) < kResolutionMs) {
     return;
   }

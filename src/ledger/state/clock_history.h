@@ -9,7 +9,7 @@
 namespace fleetbrain {
 
 // The backward steps of Command.time_ms, from ledger version 4 on. A time after such a step is too
-// early if the clock was slow, which is possible once it has reached its previous value again.
+// early if the clock was slow, which is assumed once it is halfway back to its previous value.
 class ClockHistory {
  public:
   explicit ClockHistory(StateStore& store);

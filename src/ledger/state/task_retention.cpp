@@ -79,7 +79,9 @@ proto::LedgerResponse purge_tasks(TaskTransaction& transaction,
   std::uint32_t purged_count = 0;
   for (const std::string& task_id : request.ids()) {
     const std::optional<proto::Task> task = transaction.tasks.find_task(task_id);
-    if (task && is_expired_task(history, *task, request.closed_before_ms()) &&
+    if (task &&
+        is_expired_task(history, *task, request.closed_before_ms(),
+                        transaction.command.time_ms()) &&
         try_purge_task(transaction, *task)) {
       ++purged_count;
     }
@@ -92,7 +94,10 @@ proto::LedgerResponse purge_tasks(TaskTransaction& transaction,
 
 bool may_have_been_purged(const SiteHistory& history, const proto::Task& task) {
   const std::int64_t closed_before_ms = history.get_record().erased_purge_before_ms();
-  return closed_before_ms > 0 && is_expired_task(history, task, closed_before_ms);
+  // No erased history contains an attempt of the current generation.
+  return closed_before_ms > 0 &&
+         get_attempt_generation(task.attempt()) < history.get_generation() &&
+         is_expired_task(history, task, closed_before_ms);
 }
 
 bool is_reused_id(const SiteHistory& history, const proto::Task& task, std::uint64_t attempt) {
