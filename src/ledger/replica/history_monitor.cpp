@@ -30,6 +30,7 @@ Result<bool> has_committed_work(LedgerEnvironment& environment, SiteId site_id) 
 HistoryMonitor::HistoryMonitor(LedgerEnvironment& environment, SiteId site_id, raft::Node& raft)
     : environment_(environment), site_id_(site_id), raft_(raft) {
   load_records();
+  initial_newest_generation_ = records_.newest_generation;
 }
 
 void HistoryMonitor::poll_records(BrainTime now) {
@@ -54,6 +55,10 @@ void HistoryMonitor::update_node(std::uint32_t state_generation, bool is_generat
   if (has_quorum() && !is_generation_due) {
     cover_generation(
         std::max(state_generation, remaining_poll_count_ == 0 ? records_.newest_generation : 0));
+  } else if (raft_.is_removed() && !is_generation_due) {
+    // A removed member joins no quorum. The leader's removal notice names this incarnation, so that
+    // leader has outlasted the records that preceded the incarnation.
+    cover_generation(initial_newest_generation_);
   }
   records_.covered_generation =
       is_generation_due ? kMaxGeneration : std::max(state_generation, get_covered_generation());

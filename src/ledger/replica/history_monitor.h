@@ -28,6 +28,7 @@ class HistoryMonitor {
   raft::Node& raft_;
   raft::ExternalRecords records_;
   std::vector<GenerationRecord> generations_;
+  std::uint32_t initial_newest_generation_ = 0;  // records_.newest_generation at construction.
   std::uint64_t loaded_change_count_ = 0;
   BrainTime poll_time_ = BrainTime::min();
   // The polls with a quorum that must follow before records_.newest_generation is outlasted.
