@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "ledger/leader/robot_reports.h"
 #include "protocol/ledger_membership.h"
 
@@ -14,6 +16,25 @@ proto::LedgerMembership make_membership(const LeaderContext& context) {
   membership.set_generation(context.state.get_generation());
   membership.set_voter_change_count(context.host.get_voter_change_count());
   return membership;
+}
+
+// True if this history has served the robot since it saw `generation`. Release 0.3.0 did not
+// replace the journal's membership then, unless the voters had changed.
+bool has_returned_from_generation(const LeaderContext& context, const proto::RobotCall& call,
+                                  std::uint32_t generation) {
+  if (!call.has_boot_request()) {
+    // Each sync reply moves the journal's saved outcomes to the generation of its sender.
+    return call.sync_request().has_saved_generation() &&
+           call.sync_request().saved_generation() == context.state.get_generation();
+  }
+  // A boot request lacks saved_generation. It yields no task, and the syncs after it are checked.
+  const proto::RobotRecord& robot = context.state.get_robots().get_robot(RobotId{call.robot_id()});
+  const std::uint32_t boot_count = call.boot_request().journal_boot_count();
+  return boot_count != 0 && boot_count <= robot.boot_count() &&
+         std::ranges::any_of(robot.events(), [&](const proto::RobotEvent& event) {
+           return event.kind() == proto::RobotEvent::KIND_BOOTED &&
+                  event.time_ms() > std::int64_t{generation} * 1000;
+         });
 }
 
 }  // namespace
@@ -37,7 +58,8 @@ Result<> check_robot_knowledge(const LeaderContext& context, const proto::RobotC
   if (membership.group_id() == own_membership.group_id() &&
       membership.generation() > own_membership.generation() &&
       !context.state.get_history().has_hold() &&
-      !context.host.has_outlasted_generation(membership.generation())) {
+      !context.host.has_outlasted_generation(membership.generation()) &&
+      !has_returned_from_generation(context, call, membership.generation())) {
     return Error{
         fmt::format("robot={} has seen generation={}, which has replaced this ledger's history",
                     call.robot_id(), membership.generation())};

@@ -103,5 +103,42 @@ TEST(OldReplicaTest, RefusesARobotOfALaterGenerationUnlessItsQuorumHasOutlastedT
   EXPECT_EQ(cluster.call_ledger(3, request).status(), proto::LedgerResponse::STATUS_OK);
 }
 
+TEST(OldReplicaTest, AcceptsARobotThatItHasServedSinceALaterGeneration) {
+  TestCluster cluster({});
+  cluster.run_for(20s);
+  cluster.bootstrap_disks();
+  cluster.start_brains();
+  proto::LedgerRequest request;
+  const auto send_request = [&] { return cluster.call_ledger(3, request).status(); };
+  proto::BootRequest& boot = *request.mutable_robot_call()->mutable_boot_request();
+  boot.set_nonce(std::string(16, 'n'));
+  ASSERT_EQ(send_request(), proto::LedgerResponse::STATUS_OK);
+  boot.set_journal_boot_count(1);
+  cluster.run_for(20s);
+  for (const std::uint32_t index : {0, 1, 2}) {
+    cluster.kill_brain(index);
+    cluster.start_brain(index);
+  }
+  cluster.run_for(1s);
+
+  boot.mutable_known_membership()->set_group_id(cluster.get_site().group_id);
+  boot.mutable_known_membership()->set_generation(30);  // Later than the boot.
+  EXPECT_EQ(send_request(), proto::LedgerResponse::STATUS_CONFLICT);
+  boot.mutable_known_membership()->set_generation(10);
+  EXPECT_EQ(send_request(), proto::LedgerResponse::STATUS_OK);
+  boot.set_journal_boot_count(10);  // Issued by generation 10.
+  EXPECT_EQ(send_request(), proto::LedgerResponse::STATUS_CONFLICT);
+
+  const proto::LedgerMembership membership = boot.known_membership();
+  proto::SyncRequest& sync = *request.mutable_robot_call()->mutable_sync_request();
+  sync.set_sync_id((std::uint64_t{1} << 32) + 1);
+  *sync.mutable_known_membership() = membership;
+  EXPECT_EQ(send_request(), proto::LedgerResponse::STATUS_CONFLICT);
+  sync.set_saved_generation(10);
+  EXPECT_EQ(send_request(), proto::LedgerResponse::STATUS_CONFLICT);
+  sync.set_saved_generation(0);
+  EXPECT_EQ(send_request(), proto::LedgerResponse::STATUS_OK);
+}
+
 }  // namespace
 }  // namespace fleetbrain
