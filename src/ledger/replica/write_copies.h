@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "fleetbrain/identifiers.h"
 #include "ledger/ledger_client.h"
 
 // A write takes effect at most once, and never after a definite answer. A Router therefore sends a
