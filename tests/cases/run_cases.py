@@ -18,7 +18,7 @@ SOURCE_DIRECTORY = CASES_DIRECTORY.parents[1]
 MODULE_PATHS = sorted(CASES_DIRECTORY.glob("*/*.py"))
 CASE_PATHS = [path for path in MODULE_PATHS if not path.stem.endswith(("_support", "_harness"))]
 CASE_TIMEOUT_S = 400
-CORES_PER_CASE = 3
+CORES_PER_CASE = 2
 VERDICT_BY_EXIT_STATUS = {0: "PASS", 1: "FAIL"}
 
 
