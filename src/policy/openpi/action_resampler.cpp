@@ -95,11 +95,14 @@ Result<ActionMatrix> convert_actions(const OpenpiSettings& settings, const Polic
   return actions;
 }
 
-// Element i is the planned position i action steps after the observation.
+// Element i is the planned position i action steps after the observation. An arm joint's plan ends
+// at its range, so that no other joint waits for a motion that never runs.
 std::vector<double> compute_positions(const OpenpiSettings& settings, const PolicyInput& input,
                                       const ActionMatrix& actions, std::size_t column) {
   const OpenpiJoint& mapping = settings.action_joints[column];
   std::vector<double> positions{input.joint_positions[mapping.joint_index]};
+  const JointSpecification& joint = settings.joints[mapping.joint_index];
+  const PositionRange range = get_position_range(joint);
   for (std::size_t row = 0; row < actions.row_count; ++row) {
     const double value = actions.values[row * actions.column_count + column];
     switch (mapping.action_kind) {
@@ -112,6 +115,11 @@ std::vector<double> compute_positions(const OpenpiSettings& settings, const Poli
       case ActionKind::kVelocity:
         positions.push_back(positions.back() + value * to_seconds(settings.action_step));
         break;
+    }
+    if (joint.type != JointType::kGripper) {
+      positions.back() =
+          std::clamp(positions.back(), std::min(range.min_position, positions.front()),
+                     std::max(range.max_position, positions.front()));
     }
   }
   return positions;
@@ -230,22 +238,29 @@ void compute_reference(const OpenpiSettings& settings, const PolicyInput& input,
   }
 }
 
-// Returns whether max_velocity lets each of `plans` reach its first row within one action step.
+// Returns whether max_velocity lets each of `plans` get from `committed_positions` to its first row
+// within one action step. The distance that the second row adds in the same direction is exempt:
+// the first row of a steady motion moves on with each observation, so the arm never reaches it.
 bool can_reach_first_row(const OpenpiSettings& settings, std::span<const JointPlan> plans,
-                         Duration start_time) {
-  const double step_s = to_seconds(settings.action_step);
-  const double remaining_fraction = 1 - to_seconds(start_time) / step_s;
+                         std::span<const float> committed_positions) {
   return std::ranges::all_of(plans, [&](const JointPlan& plan) {
-    return remaining_fraction * std::abs(plan.positions[1] - plan.positions[0]) <=
-           settings.joints[plan.joint_index].max_velocity * step_s;
+    const std::vector<double>& positions = plan.positions;
+    const double direction = std::copysign(1.0, positions[1] - positions[0]);
+    const double distance =
+        std::min(std::abs(positions[1] - positions[0]),
+                 direction * (positions[1] - committed_positions[plan.joint_index]));
+    const double steady_distance =
+        positions.size() > 2 ? std::max(0.0, direction * (positions[2] - positions[1])) : 0;
+    return distance - steady_distance <=
+           settings.joints[plan.joint_index].max_velocity * to_seconds(settings.action_step);
   });
 }
 
-// Keeps a gripper's `reference` from closing below `width` for `duration`.
-void delay_closing(double width, Duration duration, JointReference& reference) {
+// Keeps a gripper's `reference` at `width` for `duration`.
+void hold_width(double width, Duration duration, JointReference& reference) {
   for (JointWaypoint& waypoint : reference.waypoints) {
     // Includes the first waypoint after `duration`, because the tracker interpolates towards it.
-    if (duration > -reference.step && waypoint.position < width) {
+    if (duration > -reference.step) {
       waypoint = {width, 0};
     }
     duration -= reference.step;
@@ -288,11 +303,11 @@ Result<Trajectory> resample_actions(const OpenpiSettings& settings, const Policy
     compute_reference(settings, input, plan,
                       find_nearest_time(settings, input, {&plan, 1}, arm_time, input.delay),
                       references[plan.joint_index]);
-    if (!can_reach_first_row(settings, arm_plans, arm_time)) {
-      const auto positions =
-          get_last_waypoint(input.committed_motion.positions, settings.joints.size());
-      delay_closing(positions[plan.joint_index], settings.action_step - arm_time,
-                    references[plan.joint_index]);
+    const auto positions =
+        get_last_waypoint(input.committed_motion.positions, settings.joints.size());
+    if (!can_reach_first_row(settings, arm_plans, positions)) {
+      hold_width(positions[plan.joint_index], settings.action_step - arm_time,
+                 references[plan.joint_index]);
     }
   }
   return track_references(settings.joints, input.committed_motion, references);

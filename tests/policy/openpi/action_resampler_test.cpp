@@ -306,5 +306,48 @@ TEST(ActionResamplerTest, RefusesActionsInOtherUnits) {
   }
 }
 
+// A slow shoulder rests at `position` under `command`, with a gripper at a width of 0.04. Row i has
+// the shoulder at `first_target` + i * `row_distance`, and the gripper at `width`.
+Trajectory resample_stroke(float position, float command, double first_target, double row_distance,
+                           double width) {
+  ActionMatrix actions{15, 2, {}};
+  for (int row = 0; row < 15; ++row) {
+    actions.values.insert(actions.values.end(), {first_target + row * row_distance, width});
+  }
+  return *resample_actions(
+      {.action_step = kActionStep,
+       .action_joints = {{0}, {1}},
+       .joints = {{"shoulder", JointType::kRevolute, -3, 3, 0.25, 15}, kGripper}},
+      {.joint_positions = {position, 0.04F},
+       .joint_velocities = {0, 0},
+       .delay = 20ms,
+       .horizon = 1s,
+       .committed_motion = {2, 20ms, {command, 0.04F}, {0, 0}}},
+      actions);
+}
+
+TEST(ActionResamplerTest, GripperNeitherOpensNorClosesBeforeASlowedArmArrives) {
+  for (const double width : {0.0, 0.08}) {
+    const Trajectory chunk = resample_stroke(0, 0, 0.1, 0, width);
+    for (std::size_t index = 0; chunk.positions.at(index) < 0.09; index += 2) {
+      EXPECT_NEAR(chunk.positions[index + 1], 0.04, 1e-3) << "width=" << width;
+    }
+    EXPECT_NEAR(chunk.positions.back(), width, 1e-3);
+  }
+}
+
+TEST(ActionResamplerTest, GripperDoesNotWaitForAFirstRowThatTheArmNeverReaches) {
+  for (const double width : {0.0, 0.08}) {
+    for (const auto& [name, chunk] :
+         {std::pair{"end of the range", resample_stroke(3, 3, 3.05, 0, width)},
+          std::pair{"contact", resample_stroke(0, 0.05F, 0.05, 0, width)},
+          std::pair{"steady motion", resample_stroke(0, 0, 0.08, 0.08, width)}}) {
+      JointSample sample(2);
+      sample_trajectory(chunk, 100ms, sample.get_target());
+      EXPECT_LT(std::abs(sample.positions[1] - width), 0.035) << name << ", width=" << width;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace fleetbrain

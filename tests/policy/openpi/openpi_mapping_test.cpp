@@ -146,5 +146,23 @@ TEST(AdapterSettingsTest, ErrorNamesLineAndKey) {
   }
 }
 
+TEST(AdapterSettingsTest, ThresholdWithoutAScaleClosesUnlessItMayBeAWidth) {
+  const auto get_direction = [](std::string_view keys) -> std::string {
+    constexpr std::string_view kOldKeys = R"(kind = "delta", scale = -10, offset = 1)";
+    std::string text(kConfig);
+    text.replace(text.find(kOldKeys), kOldKeys.size(), keys);
+    const auto config = parse_config_file(text, "c.toml");
+    if (!config) {
+      return config.error().message;
+    }
+    const OpenpiJoint& joint = config->adapter.openpi.action_joints[0];
+    return joint.action_scale.value_or(joint.scale) < 0 ? "closes" : "opens";
+  };
+  EXPECT_EQ(get_direction("threshold = 1.5"), "closes");
+  EXPECT_THAT(get_direction("threshold = 0.5"), HasSubstr("direction is ambiguous"));
+  EXPECT_EQ(get_direction("threshold = 0.5, action_scale = -1"), "closes");
+  EXPECT_EQ(get_direction("threshold = 0.5, scale = 1"), "opens");
+}
+
 }  // namespace
 }  // namespace fleetbrain
