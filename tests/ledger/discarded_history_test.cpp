@@ -97,5 +97,56 @@ TEST_F(DiscardedHistoryTest, ErasedDoubtIsListedUnderItsRobotsAttempt) {
   }
 }
 
+TEST_F(DiscardedHistoryTest, LongPollDoesNotWaitBeforeTheEndOfTheFeed) {
+  for (const char* id : {"a", "b", "c"}) {
+    submit_task(id);
+  }
+  const MemoryStateStore backup = site.store;
+  const proto::AttemptKey key = robot.start_task();
+  const proto::LedgerPosition position =
+      robot.report_outcome(key, Outcome::KIND_PICKED).feed_positions(0);
+  proto::LedgerRequest request;
+  *request.mutable_read_picks()->mutable_after() = read_picks(0, 0).pick_page().next();
+  request.mutable_read_picks()->set_limit(1);
+  request.mutable_read_picks()->set_wait_ns(Duration{30s}.count());
+  site.restore_backup(backup);
+  robot.boot_with_journal();
+  robot.add_outcome(key, Outcome::KIND_PICKED);
+  *robot.state.mutable_outcomes(0)->add_feed_positions() = position;
+  robot.send_sync();
+  resume_without_reports();
+  robot.pick_task();
+  const auto response = start_request(request);
+  site.advance_time(10ms);
+  ASSERT_TRUE(response->has_value());
+  EXPECT_THAT((*response)->pick_page().picks(), IsEmpty());
+  EXPECT_TRUE((*response)->pick_page().has_more());
+}
+
+TEST_F(DiscardedHistoryTest, WaitingCursorOfADiscardedGenerationDelaysNoLongPoll) {
+  for (const char* id : {"a", "b", "c"}) {
+    submit_task(id);
+  }
+  const MemoryStateStore backup = site.store;
+  site.restore_backup(backup);
+  resume_without_reports();
+  robot.boot_robot();
+  const proto::AttemptKey key = robot.start_task();
+  robot.report_outcome(key, Outcome::KIND_PICKED);
+  robot.pick_task();
+  proto::LedgerRequest request;
+  *request.mutable_read_picks()->mutable_after() = read_picks(0, 0).pick_page().next();
+  request.mutable_read_picks()->set_wait_ns(Duration{30s}.count());
+  site.restore_backup(backup);
+  start_request(request);
+  request.mutable_read_picks()->mutable_after()->Clear();
+  const auto response = start_request(request);
+  robot.boot_with_journal();
+  robot.report_outcome(key, Outcome::KIND_PICKED);
+  site.advance_time(10ms);
+  ASSERT_TRUE(response->has_value());
+  EXPECT_EQ((*response)->pick_page().picks_size(), 1);
+}
+
 }  // namespace
 }  // namespace fleetbrain

@@ -314,5 +314,24 @@ TEST(Version1RetryTest, StoresNoNewFieldAndRetriesAtOnce) {
             0);
 }
 
+TEST_F(RetryTest, OnlyTheLastAttemptWaitsForARobotWithAPinnedBacklog) {
+  for (int index = 0; index < 100; ++index) {
+    submit_task("pinned" + std::to_string(index), {.robot_id = 2});
+  }
+  for (const Outcome::Kind kind : {Outcome::KIND_PERMIT_UNUSED, Outcome::KIND_FAILED}) {
+    const std::string id = std::to_string(kind);
+    submit_task(id);
+    for (int second = 0; second < 45; ++second) {
+      other_robot.pick_task();
+      if (!robot.take_task().task_id().empty()) {
+        robot.report_outcome(robot.start_task(), kind);
+      }
+      site.advance_time(1s);
+    }
+    EXPECT_EQ(get_task(id).attempt(), kind == Outcome::KIND_FAILED ? 2 : 4);
+    EXPECT_EQ(get_task(id).state(), TASK_STATE_QUEUED);
+  }
+}
+
 }  // namespace
 }  // namespace fleetbrain

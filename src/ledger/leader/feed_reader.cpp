@@ -19,7 +19,9 @@ void FeedReader::read_picks(BrainTime now, proto::ReadPicksRequest request,
     return callback(
         now, make_error_response(proto::LedgerResponse::STATUS_INVALID, page.error().message));
   }
-  if (!page->picks().empty() || !page->events().empty() || request.wait_ns() <= 0) {
+  // An empty page has more entries if the consumer has read its picks before a restore.
+  if (!page->picks().empty() || !page->events().empty() || page->has_more() ||
+      request.wait_ns() <= 0) {
     proto::LedgerResponse response;
     *response.mutable_pick_page() = std::move(*page);
     return callback(now, std::move(response));
@@ -30,7 +32,8 @@ void FeedReader::read_picks(BrainTime now, proto::ReadPicksRequest request,
                                                          kMaxWaitingRequestCount)));
   }
   if (waiting_requests_.empty()) {
-    awaited_sequence_ = page->next().sequence() + 1;
+    awaited_sequence_ = history_.get_feed_end() + 1;
+    was_reconciling_feed_ = history_.is_reconciling_feed();
     awaited_event_count_ = UINT64_MAX;
   }
   if (request.reads_events()) {
@@ -45,6 +48,7 @@ void FeedReader::read_picks(BrainTime now, proto::ReadPicksRequest request,
 bool FeedReader::has_new_entries() const {
   return !waiting_requests_.empty() &&
          (history_.get_feed_end() >= awaited_sequence_ ||
+          history_.is_reconciling_feed() != was_reconciling_feed_ ||
           history_.get_record().event_count() >= awaited_event_count_);
 }
 

@@ -39,6 +39,7 @@ class FeedReader {
   std::multimap<BrainTime, WaitingRequest> waiting_requests_;  // By deadline.
   std::uint64_t awaited_sequence_ = 0;  // The lowest that a waiting request lacks.
   std::uint64_t awaited_event_count_ = UINT64_MAX;
+  bool was_reconciling_feed_ = false;  // A cursor of another history waits while this holds.
 };
 
 }  // namespace fleetbrain

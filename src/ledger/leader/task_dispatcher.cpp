@@ -14,7 +14,8 @@ namespace {
 constexpr Duration kCandidateSyncTimeout = 3 * kSyncInterval;
 // A retry does not wait for a robot that has spent longer than this on one attempt.
 constexpr Duration kCandidateBusyTimeout = 60s;
-// Nor longer than this for an idle robot to get a task that proves its gripper.
+// Nor longer than this for an idle robot to get a task that proves its gripper, or for a robot to
+// finish the tasks that precede the retry.
 constexpr Duration kCandidateIdleTimeout = 4s;
 // Bounds the work for one sync. Each skipped retry has a better candidate, which will take it.
 constexpr std::size_t kMaxSkippedRetryCount = 64;
@@ -336,6 +337,7 @@ void TaskDispatcher::release_due_retries(BrainTime now) {
     const BrainTime due_time = choose_due_time(now, task);
     retry.due_time = due_time;
     retry.is_last_grasp = task.failed_attempt_count() + 1 >= context_.config->tasks.max_attempts;
+    retry.is_last_return = task.returned_attempt_count() + 1 >= context_.config->tasks.max_returns;
     delayed_retries_.emplace(due_time, std::move(retry));
     next_retry_sequence_ = entry->first + 1;
   }
@@ -352,9 +354,16 @@ void TaskDispatcher::release_due_retries(BrainTime now) {
   }
 }
 
+bool TaskDispatcher::has_preceding_task(const Retry& retry, RobotId robot_id) const {
+  proto::RobotOperation claim;
+  claim.set_robot_id(robot_id.value);
+  const auto task = context_.state.get_tasks().find_next_task(claim, get_labels(robot_id));
+  return task && TaskTable::get_queue_key(*task) < retry.queue_key;
+}
+
 // A robot that has not tried the task is best. Among equals, the one with the fewest failed grasps
 // since its last pick is: a healthy arm also fails grasps, but a broken one fails all of them.
-bool TaskDispatcher::has_better_candidate(const Retry& retry, RobotId robot_id,
+bool TaskDispatcher::has_better_candidate(BrainTime now, const Retry& retry, RobotId robot_id,
                                           std::uint32_t failure_count) const {
   std::size_t healthier_count = 0;
   for (auto entry = candidate_counts_.begin();
@@ -372,14 +381,20 @@ bool TaskDispatcher::has_better_candidate(const Retry& retry, RobotId robot_id,
   const bool has_better_robot = std::ranges::count(retry.tried_robot_ids, robot_id.value) > 0
                                     ? candidates_.size() > tried_count || healthier_count > 0
                                     : healthier_count > healthier_tried_count;
-  if (has_better_robot && !retry.requirement.labels.empty()) {
+  // A backlog that only the better robot can take has no bound. Only an attempt that could end the
+  // task waits for it, so that a broken arm fails no shared task (P8).
+  const bool skips_backlogged_robots =
+      has_better_robot && now - retry.due_time >= kCandidateIdleTimeout && !retry.is_last_return &&
+      !(retry.is_last_grasp && failure_count > 0) && !has_preceding_task(retry, robot_id);
+  if (skips_backlogged_robots || (has_better_robot && !retry.requirement.labels.empty())) {
     const auto get_rank = [&](RobotId id, std::uint32_t count) {
       return std::pair(std::ranges::count(retry.tried_robot_ids, id.value), count);
     };
     return context_.availability.has_robot(retry.requirement.labels, [&](RobotId other_id) {
       const auto other = candidates_.find(other_id);
       return other != candidates_.end() &&
-             get_rank(other_id, other->second.failure_count) < get_rank(robot_id, failure_count);
+             get_rank(other_id, other->second.failure_count) < get_rank(robot_id, failure_count) &&
+             !(skips_backlogged_robots && has_preceding_task(retry, other_id));
     });
   }
   return has_better_robot;
@@ -423,7 +438,7 @@ const TaskDispatcher::Retry* TaskDispatcher::find_retry(BrainTime now, RobotId r
     if (!context_.state.get_tasks().get_retry_queue().contains(retry.sequence)) {
       entry = queue.erase(entry);
     } else if (!retry.requirement.pinned_robot_id &&
-               (has_better_candidate(retry, robot_id, sync.failure_count) ||
+               (has_better_candidate(now, retry, robot_id, sync.failure_count) ||
                 (sync.failure_count > 0 && awaits_other_grasp(now, retry, robot_id)))) {
       ++entry;
       ++skipped_count;

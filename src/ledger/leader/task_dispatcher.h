@@ -45,6 +45,7 @@ class TaskDispatcher {
     std::vector<std::uint32_t> tried_robot_ids;
     BrainTime due_time;
     bool is_last_grasp = false;  // One more failed grasp ends the task.
+    bool is_last_return = false;
   };
   struct Backoff {
     // The task's queue_order and its number of failed and returned attempts.
@@ -102,7 +103,9 @@ class TaskDispatcher {
   [[nodiscard]] bool has_due_retry(RobotId robot_id, bool is_pinned) const {
     return find_due_retry_labels(robot_id, is_pinned) != nullptr;
   }
-  [[nodiscard]] bool has_better_candidate(const Retry& retry, RobotId robot_id,
+  // Whether the robot would be assigned another queued task before `retry`.
+  [[nodiscard]] bool has_preceding_task(const Retry& retry, RobotId robot_id) const;
+  [[nodiscard]] bool has_better_candidate(BrainTime now, const Retry& retry, RobotId robot_id,
                                           std::uint32_t failure_count) const;
   [[nodiscard]] bool awaits_other_grasp(BrainTime now, const Retry& retry, RobotId robot_id) const;
   // Returns the first due retry that the robot may take, or nullptr.
