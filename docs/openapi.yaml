@@ -1254,10 +1254,11 @@ components:
           items:
             type: object
             required: [brain, role, term, last_index, commit_index, applied_index, detail,
-                       generation, ledger_version, max_ledger_version, quarantined_stores]
+                       generation, ledger_version, max_ledger_version, quarantined_stores, healthy]
             properties:
               brain: {type: integer}
               role: {enum: [stopped, recovering, follower, candidate, leader, absent, unreachable]}
+              healthy: {type: boolean, description: The replica can help to commit a write.}
               generation: {$ref: "#/components/schemas/OptionalCount"}
               term: {$ref: "#/components/schemas/OptionalCount"}
               last_index: {$ref: "#/components/schemas/OptionalCount"}
@@ -1307,10 +1308,11 @@ components:
           items:
             type: object
             required: [site, role, leader, members, generation, term, commit_index, applied_index,
-                       detail]
+                       detail, healthy]
             properties:
               site: {type: string}
               role: {enum: [stopped, recovering, follower, candidate, leader]}
+              healthy: {type: boolean, description: The replica can help to commit a write.}
               leader: {$ref: "#/components/schemas/OptionalCount"}
               members: {$ref: "#/components/schemas/BrainIds"}
               generation: {$ref: "#/components/schemas/Count"}

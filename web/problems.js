@@ -35,11 +35,23 @@ function formatNames(noun, names) {
  * @param {LedgerStatus} ledger
  * @returns {Problem[]}
  */
-function findLedgerProblems({ leader, replicas }) {
+function findLedgerProblems({ leader, members, replicas }) {
   const readyCount = replicas.filter(isReplicaReady).length;
   // A replica that restarts has no vote until enough others answer, so a running one must stay up.
   const [runningIds, downIds] = [true, false].map((isRunning) => replicas
     .filter(({ role }) => RUNNING_ROLES.includes(role) === isRunning).map(({ brain }) => brain));
+  const stalledIds = replicas
+    .filter(({ role, healthy }) => isReplicaReady({ role }) && healthy === false)
+    .map(({ brain }) => brain);
+  if (leader !== null && (stalledIds.includes(leader) ||
+      2 * members.filter((id) => stalledIds.includes(id)).length >= members.length)) {
+    return [{
+      key: "replicas", tone: "bad", selection: { panel: "ledger" },
+      text: "The ledger cannot commit.",
+      advice: "No pick can start. Check the disks and the network of " +
+        `${formatNames("brain", stalledIds)}.`,
+    }];
+  }
   return readyCount === replicas.length ? [] : [{
     key: "replicas", tone: "warning", selection: { panel: "ledger" },
     text: leader === null

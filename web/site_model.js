@@ -74,9 +74,9 @@ export function countRobots(counts, modes = MODES) {
   return modes.reduce((sum, mode) => sum + counts[mode], 0);
 }
 
-/** @param {{role: string}} replica */
-export function isReplicaReady({ role }) {
-  return role === "leader" || role === "follower";
+/** @param {{role: string, healthy?: boolean}} replica Before release 0.4.0 it has only the role. */
+export function isReplicaReady({ role, healthy }) {
+  return healthy !== false && (role === "leader" || role === "follower");
 }
 
 /** @param {Brain} brain */

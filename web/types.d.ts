@@ -71,7 +71,11 @@ interface LedgerStatus {
   leader: number | null;
   generation: number;
   changing_members: boolean;
-  replicas: { brain: number; role: string; applied_index: number | null; detail: string | null }[];
+  members: number[];
+  replicas: {
+    brain: number; role: string; healthy?: boolean; applied_index: number | null;
+    detail: string | null;
+  }[];
 }
 
 interface Attempt {

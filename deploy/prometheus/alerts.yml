@@ -24,9 +24,19 @@ groups:
           summary: "Site {{ $labels.site }} has no ledger leader, so no task can start."
           runbook: runbook.md#fleetbrainsitewithoutleader
 
+      - alert: FleetbrainLedgerStalled
+        expr: max by (site) (fleetbrain_replica_healthy and fleetbrain_replica_leader == 1) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The ledger of site {{ $labels.site }} has a leader, but its writes time out."
+          runbook: runbook.md#fleetbrainledgerstalled
+
       - alert: FleetbrainSiteReplicaMissing
+        # Before release 0.4.0, a brain exports only the role.
         expr: >-
-          count by (site) (fleetbrain_replica_recovering + fleetbrain_replica_stopped == 0)
+          sum by (site) (fleetbrain_replica_healthy
+                         or (fleetbrain_replica_recovering + fleetbrain_replica_stopped == bool 0))
           < max by (site) (fleetbrain_replica_members)
         for: 10m
         labels: {severity: warning}

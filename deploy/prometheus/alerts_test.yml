@@ -95,6 +95,27 @@ tests:
         eval_time: 12m
         exp_samples: [{labels: '{site="south"}', value: 1}]
 
+  # North's leader is healthy. South's has the role, but cannot commit.
+  - interval: 1m
+    input_series:
+      - {series: 'fleetbrain_replica_members{site="north",instance="a"}', values: 1x15}
+      - {series: 'fleetbrain_replica_members{site="south",instance="a"}', values: 1x15}
+      - {series: 'fleetbrain_replica_leader{site="north",instance="a"}', values: 1x15}
+      - {series: 'fleetbrain_replica_leader{site="south",instance="a"}', values: 1x15}
+      - {series: 'fleetbrain_replica_recovering{site="north",instance="a"}', values: 0x15}
+      - {series: 'fleetbrain_replica_recovering{site="south",instance="a"}', values: 0x15}
+      - {series: 'fleetbrain_replica_stopped{site="north",instance="a"}', values: 0x15}
+      - {series: 'fleetbrain_replica_stopped{site="south",instance="a"}', values: 0x15}
+      - {series: 'fleetbrain_replica_healthy{site="north",instance="a"}', values: 1x15}
+      - {series: 'fleetbrain_replica_healthy{site="south",instance="a"}', values: 0x15}
+    promql_expr_test:
+      - expr: count by (site) (ALERTS{alertname="FleetbrainLedgerStalled",alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{site="south"}', value: 1}]
+      - expr: count by (site) (ALERTS{alertname="FleetbrainSiteReplicaMissing",alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: '{site="south"}', value: 1}]
+
   # At south, tasks fail and a robot is suspended. North's failed tasks are old.
   - interval: 1m
     input_series:

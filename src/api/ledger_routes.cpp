@@ -52,9 +52,14 @@ void write_replica(JsonWriter& writer, BrainId brain_id, const proto::LedgerResp
   const bool has_report = is_ok(response);
   const bool is_absent = response.status() == proto::LedgerResponse::STATUS_NOT_FOUND;
   const std::string_view failure_role = is_absent ? "absent" : "unreachable";
+  const bool is_healthy =
+      report.has_is_healthy()
+          ? report.is_healthy()
+          : report.role() == "leader" || (report.role() == "follower" && report.has_leader_id());
   writer.begin_object()
       .add_number("brain", brain_id.value)
       .add_string("role", has_report ? report.role() : failure_role)
+      .add_boolean("healthy", has_report && is_healthy)
       .add_number_or_null("generation", has_report, kTermSeries.get_generation(report.term()))
       .add_number_or_null("term", has_report, kTermSeries.get_offset_in_generation(report.term()))
       .add_number_or_null("last_index", has_report, report.last_index())

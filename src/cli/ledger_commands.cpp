@@ -90,8 +90,9 @@ void print_status(const GlobalOptions& options, Json status) {
   status.erase("replicas");
   print_fields(status);
   fmt::print("\n");
-  print_table(replicas, {"brain", "role", "term", "last_index", "commit_index", "applied_index",
-                         "ledger_version", "max_ledger_version", "quarantined_stores", "detail"});
+  print_table(replicas,
+              {"brain", "role", "term", "last_index", "commit_index", "applied_index",
+               "ledger_version", "max_ledger_version", "quarantined_stores", "healthy", "detail"});
 }
 
 void print_new_members(const GlobalOptions& options, const Json& status) {

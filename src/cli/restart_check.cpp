@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <set>
 #include <thread>
 
 #include "cli/api_client.h"
@@ -35,11 +36,12 @@ bool has_vote(const Json& replica) {
 }
 
 // A brain that does not answer may still vote, so the others' member lists decide for it.
-bool may_vote(const SiteConfig& site, const SiteReplicas& replicas, BrainId brain_id) {
+// `site` is null if the caller's configuration lacks it.
+bool may_vote(const SiteConfig* site, const SiteReplicas& replicas, BrainId brain_id) {
   if (const auto entry = replicas.find(brain_id.value); entry != replicas.end()) {
     return has_vote(entry->second);
   }
-  return std::ranges::count(site.replicas, brain_id) > 0 ||
+  return (site != nullptr && std::ranges::count(site->replicas, brain_id) > 0) ||
          std::ranges::any_of(replicas, [&](const auto& entry) {
            const Json& members = entry.second.at("members");
            return std::count(members.begin(), members.end(), brain_id.value) > 0;
@@ -55,8 +57,10 @@ Result<> check_quorum(const RestartCheckArguments& arguments, const SiteReplicas
   }
   const std::size_t working_count = std::erase_if(member_ids, [&](std::uint32_t member_id) {
     const auto entry = replicas.find(member_id);
-    return entry != replicas.end() && has_vote(entry->second) &&
-           !entry->second.at("leader").is_null() && !entry->second.at("stopping");
+    // A leader that needs every member is stalled by the very replica that is to be repaired.
+    return entry != replicas.end() && !entry->second.at("stopping") &&
+           (is_healthy_replica(entry->second) ||
+            (quorum_count == member_count && entry->second.at("role") == "leader"));
   });
   if (working_count >= quorum_count || (member_ids.empty() && arguments.accepts_outage)) {
     return {};
@@ -69,22 +73,36 @@ Result<> check_quorum(const RestartCheckArguments& arguments, const SiteReplicas
           : fmt::format("first repair or replace brain {}", fmt::join(member_ids, ", ")))};
 }
 
+// The caller's configuration can be older than the brains'.
+std::set<std::string> collect_site_names(const ClusterConfig& cluster, const Json& brains) {
+  std::set<std::string> names;
+  for (const SiteConfig& site : cluster.sites) {
+    names.insert(site.name);
+  }
+  for (const Json& brain : brains) {
+    for (const Json& replica : brain.value("replicas", Json::array())) {
+      names.insert(replica.at("site").get<std::string>());
+    }
+  }
+  return names;
+}
+
 Result<> check_sites(ApiClient& client, const ClusterConfig& cluster, const Json& brains,
                      const RestartCheckArguments& arguments) {
-  for (const SiteConfig& site : cluster.sites) {
-    const SiteReplicas replicas = collect_replicas(brains, site.name);
-    if (!may_vote(site, replicas, arguments.brain_id)) {
+  for (const std::string& site_name : collect_site_names(cluster, brains)) {
+    const SiteReplicas replicas = collect_replicas(brains, site_name);
+    if (!may_vote(cluster.find_site(site_name), replicas, arguments.brain_id)) {
       continue;
     }
-    const Result<Json> ledger = client.get_json(get_site_path(site.name) + "/ledger");
+    const Result<Json> ledger = client.get_json(get_site_path(site_name) + "/ledger");
     RETURN_IF_ERROR(ledger);
     if (ledger->at("members").empty()) {
-      return Error{fmt::format("no replica of site {} reports its members", site.name)};
+      return Error{fmt::format("no replica of site {} reports its members", site_name)};
     }
     for (const char* key : {"members", "target_members"}) {
       if (const Result<> result = check_quorum(arguments, replicas, ledger->at(key)); !result) {
         return Error{fmt::format("stopping brain {} would cost site {} its quorum: {}",
-                                 arguments.brain_id.value, site.name, result.error().message)};
+                                 arguments.brain_id.value, site_name, result.error().message)};
       }
     }
   }

@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include <future>
+#include <map>
 
 #include "cli/api_client.h"
 #include "cli/brain_query.h"
@@ -55,33 +56,54 @@ Json summarize_pool(const Json& brains) {
           {"warnings", list_policy_warnings(brains)}};
 }
 
-// Finds the leader of the highest term, and counts the replicas that have caught up.
+// Finds the leader of the highest term, and counts its healthy members. The row has a `detail` if
+// the ledger cannot commit.
 Json summarize_ledger(const SiteConfig& site, const Json& brains) {
   Json leader_id;
   using GenerationAndTerm = std::pair<std::uint32_t, std::uint64_t>;
   GenerationAndTerm leader_term;
-  std::size_t working_count = 0;
-  std::size_t member_count = site.replicas.size();
+  std::map<BrainId, bool> health_by_brain;
+  std::vector<BrainId> member_ids = site.replicas;
+  std::string problem = "no leader answers";
   for (const Json& brain : brains) {
     for (const Json& replica : brain.value("replicas", Json::array())) {
-      const std::string role = replica.at("site") == site.name ? replica.at("role") : "";
-      working_count += role == "leader" || role == "follower" || role == "candidate" ? 1 : 0;
+      if (replica.at("site") != site.name) {
+        continue;
+      }
+      health_by_brain[BrainId{brain.at("id").get<std::uint32_t>()}] = is_healthy_replica(replica);
       const GenerationAndTerm term{replica.value("generation", 0U), replica.at("term")};
-      if (role == "leader" && term >= leader_term) {
+      if (replica.at("role") == "leader" && term >= leader_term) {
         leader_id = brain.at("id");
         leader_term = term;
-        member_count = replica.at("members").size();
+        member_ids.clear();
+        for (const Json& member_id : replica.at("members")) {
+          member_ids.push_back(BrainId{member_id.get<std::uint32_t>()});
+        }
+        problem = is_healthy_replica(replica) ? "" : format_cell(replica.at("detail"));
       }
     }
   }
-  return {{"site", site.name},
-          {"leader", leader_id},
-          {"replicas", fmt::format("{}/{}", working_count, member_count)}};
+  std::size_t healthy_count = 0;
+  std::size_t unhealthy_count = 0;  // A brain whose API does not answer may still vote.
+  for (const BrainId member_id : member_ids) {
+    if (const auto entry = health_by_brain.find(member_id); entry != health_by_brain.end()) {
+      ++(entry->second ? healthy_count : unhealthy_count);
+    }
+  }
+  if (problem.empty() && 2 * unhealthy_count >= member_ids.size()) {
+    problem = "no majority of the replicas is healthy";
+  }
+  Json row = {{"site", site.name},
+              {"leader", leader_id},
+              {"replicas", fmt::format("{}/{}", healthy_count, member_ids.size())}};
+  if (!problem.empty()) {
+    row["detail"] = problem + "; see `fleetbrain ledger status`";
+  }
+  return row;
 }
 
 Json query_site(GlobalOptions options, const ConfigFile& config, Json row, const Json& brains) {
   if (row.at("leader").is_null()) {
-    row["detail"] = "no leader answers; see `fleetbrain ledger status`";
     return row;
   }
   options.api_url = std::ranges::find_if(brains, [&](const Json& brain) {

@@ -14,6 +14,9 @@ class Follower {
   void handle_append_request(proto::RaftAppendRequest& request);
   // Sends one reply for all requests and syncs since the last call, if any is due.
   void flush_reply();
+  [[nodiscard]] ReplicationProgress get_progress() const {
+    return {state_.log.get_commit_index(), leader_commit_index_, reply_silence_};
+  }
 
  private:
   void send_rejection(const proto::RaftAppendRequest& request);
@@ -24,6 +27,8 @@ class Follower {
   // another term, so neither an acknowledgement nor the commit index may pass it.
   LogIndex checked_index_ = 0;
   LogIndex acknowledged_index_ = 0;
+  LogIndex leader_commit_index_ = 0;
+  Duration reply_silence_{};
   std::uint64_t accepted_sequence_ = 0;
   // Set while a heartbeat is unanswered.
   std::optional<std::int64_t> heartbeat_time_ns_;

@@ -212,6 +212,16 @@ HardState Node::get_replacement_state() const {
   return implementation_->replacement_state.value_or(HardState{});
 }
 
+ReplicationProgress Node::get_progress() const {
+  const Implementation& node = *implementation_;
+  const Log& log = node.state.log;
+  if (node.leader) {
+    return {log.get_commit_index(), log.get_last_index()};
+  }
+  return node.follower ? node.follower->get_progress()
+                       : ReplicationProgress{log.get_commit_index()};
+}
+
 Status Node::get_status(BrainTime now) const {
   const Implementation& node = *implementation_;
   const Log& log = node.state.log;

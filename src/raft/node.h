@@ -109,6 +109,7 @@ class Node {
   // get_replacement_state().
   [[nodiscard]] bool is_obsolete() const;
   [[nodiscard]] HardState get_replacement_state() const;
+  [[nodiscard]] ReplicationProgress get_progress() const;
   [[nodiscard]] Status get_status(BrainTime now) const;
 
  private:

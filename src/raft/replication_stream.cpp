@@ -94,6 +94,10 @@ void ReplicationStream::send_segment(BrainTime now, std::uint64_t sequence, LogS
   request.set_sequence(sequence);
   request.set_send_time_ns(to_nanoseconds(now));
   request.set_round_trip_ns(round_trip_.count());
+  if (has_timed_out(now)) {
+    request.set_reply_silence_ns(
+        (silent_interval_count_ * state_.options.heartbeat_interval).count());
+  }
   if (std::exchange(sent_sequence_, sequence) == 0) {
     retry_time_ = now + state_.options.heartbeat_interval / kRetryRateFactor;
   }

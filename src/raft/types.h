@@ -170,6 +170,13 @@ struct Output {
 
 enum class Role { kRecovering, kFollower, kPreCandidate, kCandidate, kLeader };
 
+struct ReplicationProgress {
+  LogIndex commit_index = 0;
+  // What commit_index is due to reach: a leader's last index, or the leader's commit index.
+  LogIndex target_index = 0;
+  Duration reply_silence{};  // See RaftAppendRequest.reply_silence_ns.
+};
+
 struct MemberStatus {
   MemberId id;
   bool is_voter = false;

@@ -36,7 +36,8 @@ LedgerService::LedgerService(EventLoop& loop, const std::shared_ptr<const Cluste
           data_directory,
           [this](SyncCompletion completion) { post_sync_completion(std::move(completion)); })),
       node_(read_brain_clock(), config, brain_id, cluster_secrets.active.key,
-            SecureRandom(generate_secret_key()).draw_integer(), *disk_, *this) {
+            SecureRandom(generate_secret_key()).draw_integer(), *disk_, *this,
+            {.idle_sync_interval = 1s}) {
   sender_.update_config(config, peer_timeout);
   schedule_timeout();
 }

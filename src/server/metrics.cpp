@@ -110,6 +110,8 @@ void add_brain_metrics(const BrainStatus& brain, MetricList& list) {
 void add_replica_metrics(const ReplicaStatus& replica, const Labels& labels, MetricList& list) {
   list.add_metric("fleetbrain_replica_leader", "1 if this replica leads its site.",
                   replica.role == ReplicaRole::kLeader, labels);
+  list.add_metric("fleetbrain_replica_healthy", "1 if the replica can help to commit a write.",
+                  replica.is_healthy, labels);
   list.add_metric("fleetbrain_replica_recovering", "1 until a restarted replica has caught up.",
                   replica.role == ReplicaRole::kRecovering, labels);
   list.add_metric("fleetbrain_replica_stopped", "1 if the replica has stopped.",

@@ -18,7 +18,9 @@ std::string_view get_unready_reason(const ServerStatus& status) {
     const std::string_view description = status.brain.slow_policy_description;
     return description.empty() ? "no policy worker is ready" : description;
   }
-  return status.ledger.is_ready ? "" : "a ledger replica has not caught up or has no leader";
+  return status.ledger.is_ready ? ""
+                                : "a ledger replica has not caught up, has no leader or is "
+                                  "stalled; see `fleetbrain ledger status`";
 }
 
 Json render_replica(const ReplicaStatus& replica, const ClusterConfig& config) {
@@ -28,6 +30,7 @@ Json render_replica(const ReplicaStatus& replica, const ClusterConfig& config) {
   }
   return {{"site", get_site_label(config, replica.site_id)},
           {"role", get_role_name(replica.role)},
+          {"healthy", replica.is_healthy},
           {"leader", replica.leader_id ? Json(replica.leader_id->value) : Json()},
           {"members", members},
           {"generation", kTermSeries.get_generation(replica.term)},

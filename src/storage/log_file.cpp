@@ -29,6 +29,9 @@ LogFile::Status LogFile::Sync(const Options& /*options*/, Context* /*context*/) 
   const bool is_small_write = data_size_ - old_data_size < kZeroExtentBytes / 4;
   if (status.ok() && has_synced_batch && is_small_write && data_size_ > zeros_end_offset_) {
     status = write_zeros();
+  } else if (status.ok() && data_size_ == old_data_size && data_size_ < zeros_end_offset_) {
+    // A sync without data tests the disk, which fdatasync need not access for a clean file.
+    status = write_at_offset(data_size_, std::string(1, '\0'));
   }
   return !status.ok() || fdatasync(descriptor_.get()) == 0 ? status : make_error("sync");
 }

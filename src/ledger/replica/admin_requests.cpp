@@ -15,6 +15,7 @@ void encode_report(const NodeContext& context, const ReplicaStatus& status,
   report.set_ledger_version(status.ledger_version);
   report.set_max_ledger_version(context.options.max_ledger_version);
   report.set_role(std::string(get_role_name(status.role)));
+  report.set_is_healthy(status.is_healthy);
   if (status.leader_id) {
     report.set_leader_id(status.leader_id->value);
   }

@@ -156,8 +156,7 @@ class LedgerNode::Implementation {
                         .pending_request_count = router_.get_pending_count()};
     for (const auto& [site_id, supervisor] : supervisors_) {
       const ReplicaStatus& replica = status.replicas.emplace_back(supervisor.get_status(now_));
-      status.is_ready &= replica.role == ReplicaRole::kLeader ||
-                         (replica.role == ReplicaRole::kFollower && replica.leader_id);
+      status.is_ready &= replica.is_healthy;
     }
     return status;
   }

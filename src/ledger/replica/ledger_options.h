@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 
 #include "fleetbrain/time.h"
 #include "ledger/state/ledger_version.h"
@@ -19,6 +20,10 @@ struct LedgerOptions {
   // After a storage failure a replica stays stopped for a tenth of this, and for up to all of it
   // while the failures continue.
   Duration max_reopen_delay = 1s;
+  // A leader or follower without writes syncs this often, so that a hung disk shows in its health.
+  // A brain sets it. Virtual runs do not read the health
+  // (journal/bug_hung_disk_replica_looks_healthy.md).
+  std::optional<Duration> idle_sync_interval;
   // Requests beyond either limit get STATUS_OVERLOADED.
   std::size_t max_pending_request_count = 1 << 16;
   std::size_t max_pending_request_bytes = 256 << 20;

@@ -18,6 +18,8 @@ std::string_view get_role_name(ReplicaRole role);
 struct ReplicaStatus {
   SiteId site_id;
   ReplicaRole role = ReplicaRole::kStopped;
+  // It leads or follows a leader, and can help to commit a write. Every health check uses this.
+  bool is_healthy = false;
   std::optional<BrainId> leader_id;
   std::vector<BrainId> members;         // The voters.
   std::vector<BrainId> target_members;  // The voters once a membership change has ended.
@@ -29,8 +31,7 @@ struct ReplicaStatus {
   std::uint64_t applied_index = 0;
   std::vector<std::uint32_t> quarantined_stores;  // Their numbers, oldest first.
   std::uint32_t ledger_version = 0;  // The site's active version; 0 while the replica is stopped.
-  std::string
-      detail;  // Why the replica is stopped or still recovering, or which member is too old.
+  std::string detail;                // Why the replica is not healthy, or which member is too old.
 };
 
 // Totals since the process started.
@@ -51,7 +52,7 @@ struct LedgerStatus {
   std::vector<ReplicaStatus> replicas;  // Sorted by site_id.
   LedgerCounters counters;
   std::uint64_t pending_request_count = 0;
-  // Every replica on this brain has caught up and knows its leader.
+  // Every replica on this brain is healthy.
   bool is_ready = true;
 };
 

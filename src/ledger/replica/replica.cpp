@@ -87,6 +87,8 @@ void Replica::handle_sync_completion(BrainTime now, const SyncCompletion& comple
   context_.counters.sync_time_ns += (now - sync_->start_time).count();
   modify_raft().handle_sync_completion(now, sync_->write_id);
   sync_.reset();
+  sync_end_time_ = now;
+  health_.record_sync_completion(now);
 }
 
 void Replica::update_config(BrainTime now) {
@@ -130,6 +132,7 @@ raft::Node& Replica::modify_raft() {
 ReplicaStatus Replica::get_status(BrainTime now) const {
   raft::Status status = raft_.get_status(now);
   std::string detail = snapshot_receiver_.describe_progress();
+  const bool is_copying_snapshot = !detail.empty();
   for (const raft::MemberStatus& member : status.members) {
     const Result<> support =
         context_.peer_versions.check_support(now, member.id, get_ledger_version());
@@ -137,8 +140,19 @@ ReplicaStatus Replica::get_status(BrainTime now) const {
       detail = support.error().message;
     }
   }
+  if (detail.empty()) {
+    detail = std::move(status.waiting_reason);
+  }
+  const std::string problem = health_.describe_problem(now, status.role == raft::Role::kLeader);
+  if (!problem.empty()) {
+    detail += (detail.empty() ? "" : "; ") + problem;
+  }
+  const ReplicaRole role = to_replica_role(status.role, is_serving());
+  const bool is_following =
+      role == ReplicaRole::kFollower && status.leader_id && !is_copying_snapshot;
   return {.site_id = site_id_,
-          .role = to_replica_role(status.role, is_serving()),
+          .role = role,
+          .is_healthy = (role == ReplicaRole::kLeader || is_following) && problem.empty(),
           .leader_id = status.leader_id,
           .members = to_brain_ids(status.configuration.voters()),
           .target_members = to_brain_ids(status.configuration.target_voters()),
@@ -149,13 +163,14 @@ ReplicaStatus Replica::get_status(BrainTime now) const {
           .commit_index = status.commit_index,
           .applied_index = status.applied_index,
           .ledger_version = get_ledger_version(),
-          .detail = detail.empty() ? std::move(status.waiting_reason) : std::move(detail)};
+          .detail = std::move(detail)};
 }
 
 void Replica::process_output(BrainTime now) {
   has_output_ = false;
   raft_.set_wall_time(context_.environment.get_wall_time());
   raft_.drain_output(now, output_);
+  health_.record_progress(now, raft_.get_progress());
   for (raft::Message& message : output_.messages) {
     const BrainId receiver_id{message.receiver_id()};
     proto::PeerItem& item = context_.outbox.add_item(receiver_id, site_id_);
@@ -196,9 +211,14 @@ void Replica::save_membership() {
 }
 
 void Replica::start_sync(BrainTime now) {
-  if (unsynced_write_id_ && !sync_) {
+  const std::optional<Duration> idle_interval = context_.options.idle_sync_interval;
+  const bool is_idle_sync_due =
+      idle_interval && raft_.get_leader_id() && now >= sync_end_time_ + *idle_interval;
+  if ((unsynced_write_id_ || is_idle_sync_due) && !sync_) {
     // Random, so that a completion for an earlier store of this site cannot match.
-    sync_ = Sync{SyncId{context_.random()}, *std::exchange(unsynced_write_id_, std::nullopt), now};
+    sync_ = Sync{SyncId{context_.random()},
+                 std::exchange(unsynced_write_id_, std::nullopt).value_or(0), now};
+    health_.record_sync_start(now);
     store_.start_sync(sync_->id);
   }
 }

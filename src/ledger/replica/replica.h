@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "ledger/replica/health_monitor.h"
 #include "ledger/replica/node_context.h"
 #include "ledger/replica/replica_store.h"
 #include "ledger/replica/service_host.h"
@@ -49,7 +50,7 @@ class Replica {
  private:
   struct Sync {
     SyncId id;
-    raft::WriteId write_id = 0;
+    raft::WriteId write_id = 0;  // 0 for an idle sync.
     BrainTime start_time;
   };
 
@@ -75,6 +76,8 @@ class Replica {
 
   std::optional<raft::WriteId> unsynced_write_id_;  // The last one that no sync covers.
   std::optional<Sync> sync_;
+  BrainTime sync_end_time_;
+  HealthMonitor health_;
   // Where the current compaction interval starts, and the bytes applied since.
   raft::LogIndex interval_start_index_;
   std::size_t interval_byte_count_ = 0;

@@ -79,7 +79,7 @@ class TestCluster::Brain : public LedgerEnvironment {
     if (cluster_.observe_message) {
       cluster_.observe_message(receiver_id, message);
     }
-    if (cluster_.isolated_indices.contains(index_) ||
+    if (cluster_.isolated_indices.contains(index_) || cluster_.muted_indices.contains(index_) ||
         cluster_.isolated_indices.contains(receiver_id.value) ||
         cluster_.random_.draw_bernoulli(cluster_.loss_probability)) {
       return;

@@ -68,6 +68,7 @@ class TestCluster {
   bool has_unreadable_records = false;
   double loss_probability = 0;
   std::set<std::uint32_t> isolated_indices;
+  std::set<std::uint32_t> muted_indices;  // Only the messages that they send are lost.
   std::function<void(BrainId receiver_id, const proto::PeerMessage& message)> observe_message;
   std::vector<std::string> warnings;  // The brains' log lines above Severity::kInfo.
   int sent_message_count = 0;         // Lost ones included.
