@@ -17,6 +17,20 @@ class AttemptTest : public LedgerFixture {
   }
 };
 
+TEST_F(AttemptTest, WaitForAStalledCommitIsNotSilenceOfTheRobot) {
+  robot.take_task();
+  robot.state.set_requests_permit(true);
+  site.is_log_stalled = true;
+  const auto response = start_request(robot.make_sync_request());
+  site.advance_time(2 * kSilenceDuration);
+  ASSERT_FALSE(response->has_value());
+  site.is_log_stalled = false;
+  site.advance_time(2s);
+  EXPECT_EQ(get_task("a").state(), TASK_STATE_STARTED);
+  site.advance_time(kSilenceDuration);
+  EXPECT_EQ(get_task("a").doubt_reason(), proto::DOUBT_REASON_ROBOT_SILENT);
+}
+
 TEST_F(AttemptTest, PermitFollowsTheCommitOfStarted) {
   robot.state.set_accepts_task(true);
   const proto::SyncReply assigned = robot.send_sync();

@@ -39,6 +39,21 @@ void AttemptTimers::record_local_control(RobotId robot_id) {
   }
 }
 
+void AttemptTimers::end_commit_wait(BrainTime now, RobotId robot_id) {
+  if (const auto entry = timers_.find(robot_id); entry != timers_.end()) {
+    BrainTime& refresh_time = entry->second.refresh_time;
+    refresh_time = std::min(now, refresh_time + get_stall_duration(now, robot_id));
+  }
+  wait_start_times_.erase(robot_id);
+}
+
+Duration AttemptTimers::get_stall_duration(BrainTime now, RobotId robot_id) const {
+  const auto entry = wait_start_times_.find(robot_id);
+  return entry != wait_start_times_.end() && now - entry->second >= kSweepInterval
+             ? now - entry->second
+             : 0ns;
+}
+
 void AttemptTimers::record_permit(BrainTime now, const std::string& task_id) {
   permit_request_times_[task_id] = now;
   max_granted_duration_ = std::max(max_granted_duration_, context_.config->tasks.permit_duration);
@@ -94,7 +109,9 @@ void AttemptTimers::expire_attempts(BrainTime now) {
                      now - entry.second >= get_permit_lifetime(*task));
   });
   for (auto entry = timers_.begin(); entry != timers_.end();) {
-    const Duration silence = now - std::max(entry->second.refresh_time, resume_time_);
+    const Duration silence =
+        now -
+        std::max(entry->second.refresh_time + get_stall_duration(now, entry->first), resume_time_);
     if (silence < kAssignmentTimeout) {
       ++entry;
       continue;

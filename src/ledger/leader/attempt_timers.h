@@ -21,6 +21,9 @@ class AttemptTimers {
   void refresh_attempt(BrainTime now, RobotId robot_id) { timers_[robot_id] = {now}; }
   // The robot reports, but cannot work on its attempt without cloud control.
   void record_local_control(RobotId robot_id);
+  // Between these two calls the robot's syncs wait for a commit. A long wait is not its silence.
+  void begin_commit_wait(BrainTime now, RobotId robot_id) { wait_start_times_[robot_id] = now; }
+  void end_commit_wait(BrainTime now, RobotId robot_id);
   // Call it on each request for a permit: the robot counts its permit from an earlier moment.
   void record_permit(BrainTime now, const std::string& task_id);
   // How long a permit for the task may still be valid; zero if it has certainly expired.
@@ -45,10 +48,13 @@ class AttemptTimers {
 
   // How long after its request the permit of the task's newest attempt has certainly expired.
   [[nodiscard]] Duration get_permit_lifetime(const proto::Task& task) const;
+  // The duration of the robot's current wait for a commit, or zero below kSweepInterval.
+  [[nodiscard]] Duration get_stall_duration(BrainTime now, RobotId robot_id) const;
   void release_attempt(RobotId robot_id, const proto::Task& task, proto::FailureReason reason);
 
   LeaderContext& context_;
   std::unordered_map<RobotId, Timer> timers_;
+  std::unordered_map<RobotId, BrainTime> wait_start_times_;
   std::map<std::string, BrainTime, std::less<>> permit_request_times_;  // By task id.
   Duration max_granted_duration_{};  // Of the permits requested in this term.
   BrainTime sweep_time_;

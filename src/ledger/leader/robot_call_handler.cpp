@@ -155,7 +155,8 @@ void RobotCallHandler::handle_boot(BrainTime now, const proto::RobotCall& call,
   }
   *boot.mutable_request() = call.boot_request();
   *boot.mutable_lease_change() = plan_boot_leases(now, context_, robot_id);
-  context_.commands.submit_operation(operation, defer_reply(call, {}, {}, std::move(callback)));
+  context_.commands.submit_operation(operation,
+                                     defer_reply(now, call, {}, {}, std::move(callback)));
 }
 
 void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
@@ -185,7 +186,7 @@ void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
                             BootCount{plan.boot_count()}, context_.state.get_generation(),
                             to_unix_milliseconds(context_.host.get_wall_time()));
   if (has_change(plan) || skips_boot) {
-    LedgerCallback reply = defer_reply(call, plan, advice, std::move(callback));
+    LedgerCallback reply = defer_reply(now, call, plan, advice, std::move(callback));
     const BrainTime deadline =
         plan.has_lease_change()
             ? now
@@ -195,7 +196,7 @@ void RobotCallHandler::handle_sync(BrainTime now, const proto::RobotCall& call,
     context_.commands.submit_operation(operation, std::move(reply), deadline);
   } else if (!sync.outcomes().empty() || !is_current_boot) {
     // A deposed leader may not know the attempt or the boot, and these replies are irrevocable.
-    context_.commands.confirm_read(defer_reply(call, plan, advice, std::move(callback)));
+    context_.commands.confirm_read(defer_reply(now, call, plan, advice, std::move(callback)));
   } else {
     callback(now, make_sync_response(call, advice));
   }
@@ -271,10 +272,11 @@ void RobotCallHandler::plan_progress(BrainTime now, const proto::SyncRequest& sy
   }
 }
 
-LedgerCallback RobotCallHandler::defer_reply(const proto::RobotCall& call,
+LedgerCallback RobotCallHandler::defer_reply(BrainTime start_time, const proto::RobotCall& call,
                                              const proto::RobotOperation& plan, Advice advice,
                                              LedgerCallback callback) {
   sessions_[RobotId{call.robot_id()}].is_busy = true;
+  timers_.begin_commit_wait(start_time, RobotId{call.robot_id()});
   return [this, call, advice, claims_task = plan.claims_task(),
           changes_lease = plan.has_lease_change() || call.has_boot_request(),
           callback = std::move(callback)](BrainTime now, const LedgerResponse& result) {
@@ -300,6 +302,7 @@ void RobotCallHandler::resume_session(BrainTime now, RobotId robot_id,
                                       const LedgerResponse& result) {
   Session& session = sessions_[robot_id];
   session.is_busy = false;
+  timers_.end_commit_wait(now, robot_id);
   for (WaitingCall& waiting : std::exchange(session.waiting_calls, {})) {
     if (is_ok(result)) {
       handle_call(now, waiting.call, std::move(waiting.callback));

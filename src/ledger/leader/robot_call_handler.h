@@ -51,8 +51,9 @@ class RobotCallHandler {
   void plan_progress(BrainTime now, const proto::SyncRequest& sync, const proto::Task& task,
                      proto::RobotOperation& operation);
   // Blocks the robot's session. The returned callback replies to `call`, and unblocks it.
-  LedgerCallback defer_reply(const proto::RobotCall& call, const proto::RobotOperation& plan,
-                             Advice advice, LedgerCallback callback);
+  LedgerCallback defer_reply(BrainTime start_time, const proto::RobotCall& call,
+                             const proto::RobotOperation& plan, Advice advice,
+                             LedgerCallback callback);
   void resume_session(BrainTime now, RobotId robot_id, const proto::LedgerResponse& result);
 
   [[nodiscard]] proto::SyncReply::BootStatus get_boot_status(const proto::RobotCall& call) const;
