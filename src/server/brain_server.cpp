@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <boost/asio/signal_set.hpp>
+#include <cstdlib>
 
 #include "api/api_handler.h"
 #include "api/routes.h"
@@ -156,7 +157,7 @@ class BrainServer {
             .peer_receiver = ledger_.get_receiver().get_counters()};
   }
 
-  // Polled, because the chunk thread must not block on stderr.
+  // Polled, because the chunk thread must not wait for the log.
   void log_version_mismatches(BrainTime now) {
     const VersionMismatches mismatches = chunks_->get_status().version_mismatches;
     if (const std::uint64_t new_count =
@@ -295,7 +296,11 @@ Result<> run_brain_server(const BrainOptions& options) {
   set_log_level(config->file.server.log_level);
   const auto lock = lock_data_directory(options.data_directory, options.brain_id);
   RETURN_IF_ERROR(lock);
-  return BrainServer(options, *std::move(config), *lock).run_server();
+  Result<> result = BrainServer(options, *std::move(config), *lock).run_server();
+  if (!flush_log() && !result) {
+    std::_Exit(EXIT_FAILURE);  // Printing the error would block.
+  }
+  return result;
 }
 
 }  // namespace fleetbrain

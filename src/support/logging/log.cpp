@@ -1,13 +1,17 @@
 #include "support/logging/log.h"
 
-#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/pattern_formatter.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <map>
 #include <mutex>
 #include <nlohmann/json.hpp>
+
+#include "support/logging/line_writer.h"
 
 namespace fleetbrain {
 namespace {
@@ -18,14 +22,22 @@ spdlog::level::level_enum to_spdlog_level(LogLevel level) {
   return kLevels.at(static_cast<std::size_t>(level));
 }
 
-spdlog::logger& get_logger() {
-  static spdlog::logger logger = [] {
-    spdlog::logger result("fleetbrain", std::make_shared<spdlog::sinks::stderr_sink_mt>());
-    result.set_pattern(R"({"time":"%Y-%m-%dT%H:%M:%S.%eZ","level":"%l",%v)",
-                       spdlog::pattern_time_type::utc);
-    return result;
-  }();
-  return logger;
+std::atomic<LogLevel> min_log_level = LogLevel::kInfo;
+std::atomic<std::int64_t> dropped_line_count = 0;  // Not yet reported in a line.
+
+// Never destroyed, because its thread may be blocked at exit.
+LineWriter& get_line_writer() {
+  static auto* const writer = new LineWriter(STDERR_FILENO);
+  return *writer;
+}
+
+// Adds the time and the level to the JSON object `text`.
+std::string format_line(LogLevel level, std::string_view text) {
+  spdlog::pattern_formatter formatter(R"({"time":"%Y-%m-%dT%H:%M:%S.%eZ","level":"%l",%v)",
+                                      spdlog::pattern_time_type::utc);
+  spdlog::memory_buf_t line;
+  formatter.format({"fleetbrain", to_spdlog_level(level), text.substr(1)}, line);
+  return {line.data(), line.size()};
 }
 
 std::optional<std::int64_t> admit_event(std::string_view event) {
@@ -48,7 +60,7 @@ std::optional<std::int64_t> LogRateLimiter::admit_line(BrainTime now) {
 }
 
 void log_event(LogLevel level, std::string_view event, std::initializer_list<LogField> fields) {
-  if (!get_logger().should_log(to_spdlog_level(level))) {
+  if (level < min_log_level) {
     return;
   }
   const auto suppressed_count = admit_event(event);
@@ -62,11 +74,18 @@ void log_event(LogLevel level, std::string_view event, std::initializer_list<Log
   if (*suppressed_count > 0) {
     line["suppressed_count"] = *suppressed_count;
   }
-  // The logger's pattern opens the object, so the first brace is removed.
+  const std::int64_t dropped_count = dropped_line_count.exchange(0);
+  if (dropped_count > 0) {
+    line["dropped_count"] = dropped_count;
+  }
   const std::string text = line.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
-  get_logger().log(to_spdlog_level(level), std::string_view(text).substr(1));
+  if (!get_line_writer().add_line(format_line(level, text))) {
+    dropped_line_count += dropped_count + 1;
+  }
 }
 
-void set_log_level(LogLevel level) { get_logger().set_level(to_spdlog_level(level)); }
+void set_log_level(LogLevel level) { min_log_level = level; }
+
+bool flush_log(Duration timeout) { return get_line_writer().wait_until_written(timeout); }
 
 }  // namespace fleetbrain

@@ -18,10 +18,14 @@ struct LogField {
 };
 
 // Writes one JSON line to stderr, unless `event` has exceeded its rate limit. `event` is a constant
-// in snake_case. Thread-safe, but it can block on stderr, so the chunk thread does not call it.
+// in snake_case. Thread-safe, but it can wait a few milliseconds, so the chunk thread does not call
+// it.
 void log_event(LogLevel level, std::string_view event, std::initializer_list<LogField> fields = {});
 
 void set_log_level(LogLevel level);
+
+// Call it before exiting. Returns false if stderr has not taken every line after `timeout`.
+bool flush_log(Duration timeout = 1s);
 
 // A token bucket for the lines of one event.
 class LogRateLimiter {
