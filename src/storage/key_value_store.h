@@ -78,8 +78,11 @@ class KeyValueStore : public KeyValueReader {
  public:
   using KeyLister = std::function<std::vector<std::string>()>;
 
-  // Later reads see the batch. Does not wait for the disk.
+  // Later reads see the batch. After megabytes without a sync, the store syncs by itself. Once
+  // start_sync has been called, this waits only briefly for that sync; see is_write_backlogged.
   virtual void write_batch(WriteBatch batch) = 0;
+  // True until such a sync has ended. Meanwhile the caller must bound what it writes.
+  [[nodiscard]] virtual bool is_write_backlogged() const { return false; }
   // A hint that get_value will soon be called with these keys, most of which are absent.
   // `list_keys` runs on another thread, or never.
   virtual void prefetch_keys(const KeyLister& /*list_keys*/) {}

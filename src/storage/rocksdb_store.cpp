@@ -26,8 +26,10 @@ constexpr double kBloomBitsPerKey = 10;
 constexpr std::size_t kMemtableBytes = 16 << 20;
 constexpr std::size_t kMaxConsecutiveDeletionCount = 16 << 10;
 // Bounds the memory of a LogFile, and makes the directory entry of each log file durable before the
-// next file is created. Only a snapshot transfer writes this much without a sync of its own.
+// next file is created. The margin covers the appends that a leader sends ahead to a stalled disk.
 constexpr std::size_t kMaxUnsyncedBytes = kMemtableBytes / 8;
+// Long enough for a working disk to sync that much, and far below the election timeout.
+constexpr std::chrono::milliseconds kMaxWriteDelay{50};
 // Bounds the insertions that delay one sync or read.
 constexpr std::size_t kMaxBufferedBytes = 128 << 10;
 // A batch with fewer operations costs the next sync less than waking the helper thread would.
@@ -247,14 +249,18 @@ class RocksdbStore : public KeyValueStore {
     file_system_->check_status(log_latch_.get_status(), "write");
     unsynced_bytes_ += write_buffer_->add_batch(batch);
     absent_keys_.invalidate_keys(batch);
-    if (unsynced_bytes_ > kMaxUnsyncedBytes) {
-      sync_now();
+    if (unsynced_bytes_ > kMaxUnsyncedBytes && !is_write_backlogged()) {
+      sync_backlog();
     } else if (write_buffer_->get_queued_bytes() > kMaxBufferedBytes) {
       write_buffered_batches();
     } else if (batch.operations.size() >= kMinHelperOperationCount) {
       // The next sync reports a failure.
       helper_thread_.post_job([this] { write_buffer_->write_batches().PermitUncheckedError(); });
     }
+  }
+
+  [[nodiscard]] bool is_write_backlogged() const override {
+    return backlog_sync_.valid() && !is_future_ready(backlog_sync_);
   }
 
   void prefetch_keys(const KeyLister& list_keys) override {
@@ -264,10 +270,11 @@ class RocksdbStore : public KeyValueStore {
   }
 
   void start_sync(SyncId sync_id) override {
+    has_background_syncs_ = true;
     sync_thread_.post_job([this, sync_id] {
       SyncCompletion completion{site_id_, sync_id, {}};
       try {
-        sync_now();
+        sync_in_background();
       } catch (const StorageFailure& failure) {
         completion.error_message = failure.what();
         completion.error_kind = failure.get_kind();
@@ -292,6 +299,32 @@ class RocksdbStore : public KeyValueStore {
   }
 
  private:
+  void sync_backlog() {
+    if (!has_background_syncs_) {
+      return sync_now();
+    }
+    if (backlog_sync_.valid()) {
+      backlog_sync_.get();
+    }
+    backlog_sync_ = sync_thread_.post_task([this] { sync_in_background(); }, [] {});
+    if (backlog_sync_.wait_for(kMaxWriteDelay) == std::future_status::ready) {
+      backlog_sync_.get();
+    }
+  }
+
+  // No sync may succeed after a failed one, which the caller may not have seen yet.
+  void sync_in_background() {
+    if (sync_failure_) {
+      throw StorageFailure(sync_failure_->get_kind(), sync_failure_->what());
+    }
+    try {
+      sync_now();
+    } catch (const StorageFailure& failure) {
+      sync_failure_.emplace(failure.get_kind(), failure.what());
+      throw;
+    }
+  }
+
   // A failed read is left for get_value to repeat and report.
   bool is_absent(std::string_view key) {
     std::string value;
@@ -320,6 +353,9 @@ class RocksdbStore : public KeyValueStore {
   AbsentKeyCache absent_keys_;
   SiteId site_id_;
   SyncListener listener_;
+  bool has_background_syncs_ = false;
+  std::future<void> backlog_sync_;
+  std::optional<StorageFailure> sync_failure_;  // Only `sync_thread_` uses it.
   // Last, so that they are joined before the database closes.
   WorkerThread sync_thread_{"ledger-sync"};
   WorkerThread helper_thread_{"ledger-helper"};  // Its jobs only save the other threads time.

@@ -74,13 +74,17 @@ def start_process(arguments: Sequence[object], log_path: Path,
             preexec_fn=lambda: prctl(PR_SET_PDEATHSIG, signal.SIGKILL))
 
 
+def make_preload_environment(library_path: Path) -> dict[str, str]:
+    return {"LD_PRELOAD": str(library_path),
+            # By default, AddressSanitizer refuses to load after a preloaded library.
+            "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
+
+
 def make_clock_environment(offset: str) -> dict[str, str]:
     """Returns the variables that shift a process's wall clock by `offset`, such as "-3d"."""
     library_path = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
-    return {"LD_PRELOAD": str(library_path), "FAKETIME": offset,
-            "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-            # By default, AddressSanitizer refuses to load after a preloaded library.
-            "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
+    return {**make_preload_environment(library_path), "FAKETIME": offset,
+            "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
 
 
 def read_peak_memory_mib(process_id: int) -> int:

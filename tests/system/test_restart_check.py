@@ -80,3 +80,9 @@ def test_a_site_without_a_spare_member_needs_accept_outage(start_cluster: StartC
     cluster = start_cluster(replica_count, replica_count)
     assert "--accept-outage" in get_refusal(cluster, 0)
     cluster.run_command("brain", "check-restart", 0, "--accept-outage")
+
+
+def test_checks_a_site_that_the_callers_configuration_lacks(start_cluster: StartCluster) -> None:
+    cluster = start_cluster(1, 1)
+    cluster.edit_config('name = "north"', 'name = "south"')
+    assert "would cost site north its quorum" in get_refusal(cluster, 0)

@@ -8,6 +8,7 @@ namespace {
 // A command could not be synced before the current sync ends, so until then requests collect in
 // one command. The limit keeps a slow disk from delaying reads.
 constexpr Duration kMaxBatchDelay = 2ms;
+constexpr Duration kMinStalledSyncDuration = 500ms;
 
 raft::Options make_raft_options(const NodeContext& context, const SiteConfig& site) {
   return {.group_id = site.group_id, .member_id = context.brain_id, .seed_members = site.replicas};
@@ -55,6 +56,11 @@ Replica::Replica(BrainTime now, NodeContext& context, const SiteConfig& site,
       interval_start_index_(store_.load_stored_state().compacted.index) {}
 
 void Replica::handle_item(BrainTime now, BrainId sender_id, proto::PeerItem& item) {
+  // Both are requested again. Appends need no limit here, because max_inflight_bytes is one.
+  if ((item.has_snapshot_chunk() || item.raft_message().has_fetch_reply()) &&
+      store_.is_write_backlogged()) {
+    return;
+  }
   if (item.has_raft_message() && item.raft_message().sender_id() == sender_id.value) {
     if (item.is_reinstated() && !raft_.get_leader_id() &&
         raft::get_generation(item.raft_message().term()) ==
@@ -116,6 +122,9 @@ BrainTime Replica::get_next_deadline() const {
 }
 
 BrainTime Replica::get_batch_deadline() const {
+  if (store_.is_write_backlogged()) {
+    return BrainTime::max();  // Raft's timers poll for the end of the backlog.
+  }
   return sync_ ? sync_->start_time + kMaxBatchDelay : BrainTime::min();
 }
 
@@ -197,7 +206,10 @@ void Replica::process_output(BrainTime now) {
     report_commit(now);
     context_.outbox.send_messages();  // The other members work while this one applies.
   }
-  save_membership();
+  has_stalled_sync_ = sync_ && now - sync_->start_time >= kMinStalledSyncDuration;
+  if (!has_stalled_sync_) {
+    save_membership();
+  }
   service_host_->apply_output(now, output_);
   compact_log(now);
 }

@@ -39,6 +39,8 @@ class Replica {
   SnapshotSender& get_snapshot_sender() { return snapshot_sender_; }
   [[nodiscard]] bool is_serving() const { return service_host_->is_serving(); }
   [[nodiscard]] bool has_data() const { return store_.has_data(); }
+  // True while closing the store, or any other sync, would block on a stalled disk.
+  [[nodiscard]] bool has_stalled_sync() const { return has_stalled_sync_; }
   // What every member must support. A restore raises it before a leader raises the state's version,
   // so that no older build can lead the new generation.
   [[nodiscard]] std::uint32_t get_ledger_version() const { return store_.get_format_version(); }
@@ -77,6 +79,7 @@ class Replica {
   std::optional<raft::WriteId> unsynced_write_id_;  // The last one that no sync covers.
   std::optional<Sync> sync_;
   BrainTime sync_end_time_;
+  bool has_stalled_sync_ = false;
   HealthMonitor health_;
   // Where the current compaction interval starts, and the bytes applied since.
   raft::LogIndex interval_start_index_;

@@ -47,6 +47,7 @@ class ReplicaStore : public raft::LogReader, public StateStore {
   // If write.snapshot is set, the staged records become the state.
   void store_write(const raft::Write& write);
   void start_sync(SyncId sync_id) { store_->start_sync(sync_id); }
+  [[nodiscard]] bool is_write_backlogged() const { return store_->is_write_backlogged(); }
   // Lets the store look up the keys that applying `entries` will read, while they are replicated.
   void prefetch_state(const std::vector<raft::Entry>& entries);
 

@@ -67,7 +67,7 @@ void ReplicaSupervisor::handle_timeout(BrainTime now) {
     }
   }
   access_replica(now, [&](Replica& replica) { replica.handle_timeout(now); });
-  if (replica_ && replica_->get_raft().is_obsolete()) {
+  if (can_close_replica() && replica_->get_raft().is_obsolete()) {
     replacement_state_ = replica_->get_raft().get_replacement_state();
     stop_replica(now, "the site's ledger has continued in another history",
                  /*quarantines_store=*/true);

@@ -48,7 +48,9 @@ class ReplicaSupervisor {
   // True while this replica leads and another member could.
   [[nodiscard]] bool needs_handover(BrainTime now) const;
   // True once the group's leader has reported that this brain is not a member.
-  [[nodiscard]] bool is_removed() const { return replica_ && replica_->get_raft().is_removed(); }
+  [[nodiscard]] bool is_removed() const {
+    return can_close_replica() && replica_->get_raft().is_removed();
+  }
   [[nodiscard]] ReplicaStatus get_status(BrainTime now) const;
 
  private:
@@ -60,6 +62,7 @@ class ReplicaSupervisor {
     friend bool operator==(const Announcement&, const Announcement&) = default;
   };
 
+  [[nodiscard]] bool can_close_replica() const { return replica_ && !replica_->has_stalled_sync(); }
   void open_replica(BrainTime now);
   void handle_failure(BrainTime now, const StorageFailure& failure);
   void stop_replica(BrainTime now, const std::string& reason, bool quarantines_store);
