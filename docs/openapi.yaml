@@ -1278,7 +1278,7 @@ components:
         id: {type: integer}
         version: {type: string}
         digests:
-          description: A digest of each loaded file, by name. `config reload` compares them.
+          description: A digest of each loaded file, by name, and of the token names. `config reload` compares them.
           type: object
           additionalProperties: {type: string}
         uptime_s: {$ref: "#/components/schemas/Count"}

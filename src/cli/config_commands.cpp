@@ -106,6 +106,9 @@ Result<> check_reload(const Result<Json>& status, FileDigests& expected_digests)
       file_names.push_back(file_name);
     }
   }
+  if (std::ranges::count(file_names, kTokensFileName) > 0) {
+    std::erase(file_names, kTokenNamesDigestKey);
+  }
   if (!file_names.empty()) {
     return Error{fmt::format("it has a different {}; distribute the files and reload again",
                              fmt::join(file_names, " and "))};

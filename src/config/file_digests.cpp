@@ -27,12 +27,15 @@ FileDigests compute_file_digests(const ConfigFile& config, const std::vector<Api
   }
   if (tokens != nullptr) {
     std::string text;
+    std::string names;
     for (const ApiToken& token : *tokens) {
       // Earlier releases, whose digests must match, number the roles from kRead.
       const int role = static_cast<int>(token.role) - static_cast<int>(ApiRole::kRead);
       text += format_key(token.hash) + std::to_string(role) + render_token_limits(token);
+      names += std::to_string(token.name.size()) + ':' + token.name + ';';
     }
     digests.emplace(kTokensFileName, compute_text_digest(text));
+    digests.emplace(kTokenNamesDigestKey, compute_text_digest(names));
   }
   return digests;
 }

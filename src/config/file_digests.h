@@ -12,6 +12,8 @@ namespace fleetbrain {
 // Hexadecimal digests of the files that a reload reads, by file name. They show whether two hosts
 // have the same content.
 using FileDigests = std::map<std::string, std::string>;
+// A separate entry, because the digest of tokens.toml must equal that of earlier releases.
+inline constexpr std::string_view kTokenNamesDigestKey = "tokens.toml (names)";
 
 // Ignores a byte order mark, line endings, indentation, blank lines and comment lines.
 std::string compute_text_digest(std::string_view text);

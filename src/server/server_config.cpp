@@ -85,6 +85,13 @@ Result<> check_reloadable(const ServerConfig& old_config, const ServerConfig& ne
           "the id and group_id of site {} identify its ledger and must not change", old_site.name)};
     }
   }
+  // The isolated workers' view and the ledger's records use the directory of the start.
+  const auto get_directory = [](const ServerConfig& config) {
+    return (config.file.get_secrets_directory() / "").lexically_normal();
+  };
+  if (get_directory(new_config) != get_directory(old_config)) {
+    return Error{"a change to secrets_directory needs a restart"};
+  }
   if (new_config.cluster_secrets != old_config.cluster_secrets) {
     return Error{"a change to the cluster secret needs a restart"};
   }

@@ -24,5 +24,23 @@ TEST(ServerConfigTest, AReloadCannotRaiseMaxBatchAboveTheWarmUpOfAPythonPolicy) 
   EXPECT_TRUE(can_reload(PolicyKind::kSimulated, 9));
 }
 
+TEST(ServerConfigTest, AReloadCannotMoveTheSecretsDirectory) {
+  const ServerConfig old_config = make_config(PolicyKind::kSimulated, 8);
+  ServerConfig new_config = old_config;
+  new_config.file.server.secrets_directory = "./secrets/";
+  EXPECT_TRUE(check_reloadable(old_config, new_config, BrainId{}));
+  new_config.file.server.secrets_directory = "volume/keys";
+  EXPECT_FALSE(check_reloadable(old_config, new_config, BrainId{}));
+}
+
+TEST(ServerConfigTest, TokenNameChangesOnlyADigestThatEarlierReleasesLack) {
+  std::vector<ApiToken> tokens = {{.name = "admin"}};
+  const FileDigests old_digests = compute_file_digests({}, &tokens);
+  tokens[0].name = "alice";
+  const FileDigests new_digests = compute_file_digests({}, &tokens);
+  EXPECT_NE(new_digests, old_digests);
+  EXPECT_EQ(new_digests.at("tokens.toml"), old_digests.at("tokens.toml"));
+}
+
 }  // namespace
 }  // namespace fleetbrain
