@@ -9,6 +9,8 @@
 
 #include "protocol/jpeg_codec.h"
 #include "protocol/numpy_types.h"
+#include "support/common/check.h"
+#include "support/common/host_names.h"
 #include "support/toml/toml_reader.h"
 
 namespace fleetbrain {
@@ -179,11 +181,10 @@ Result<OpenpiServer> parse_server(const std::string& url) {
   if (server.host.ends_with(']') || server.host.find(':') == std::string::npos) {
     server.host += uses_tls ? kDefaultTlsPort : kDefaultOpenpiPort;
   }
-  const Result<Endpoint> endpoint = resolve_endpoint(server.host);
-  if (!endpoint) {
-    return endpoint.error();
+  // Only the worker that uses a host name resolves it.
+  if (!has_host_name(server.host)) {
+    RETURN_IF_ERROR(resolve_endpoint(server.host));
   }
-  server.endpoint = *endpoint;
   return server;
 }
 
@@ -195,9 +196,8 @@ std::vector<OpenpiServer> read_servers(const TomlTable& table, const BrainConfig
                                    brain.worker_count, urls.size()));
   }
   std::vector<OpenpiServer> servers;
-  // The resolver can block for seconds on each name, so the first error ends the loop.
-  for (auto url = urls.begin(); url != urls.end() && !table.has_error(); ++url) {
-    if (const Result<OpenpiServer> server = parse_server(*url)) {
+  for (const std::string& url : urls) {
+    if (const Result<OpenpiServer> server = parse_server(url)) {
       servers.push_back(*server);
     } else {
       table.report_error("openpi_servers", server.error().message);

@@ -10,7 +10,6 @@
 
 #include "config/cluster_config.h"
 #include "fleetbrain/tensor.h"
-#include "support/common/endpoint.h"
 
 // Which policy a brain's workers run, and how they reach it. See docs/policies.md.
 namespace fleetbrain {
@@ -60,7 +59,6 @@ struct OpenpiInput {
 
 struct OpenpiServer {
   std::string url;
-  Endpoint endpoint;
   std::string host;  // With the port, as written in the URL.
   std::string target = "/";
   bool uses_tls = false;

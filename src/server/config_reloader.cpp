@@ -2,6 +2,7 @@
 
 #include <boost/asio/post.hpp>
 
+#include "support/common/thread_start.h"
 #include "support/logging/log.h"
 
 namespace fleetbrain {
@@ -9,6 +10,11 @@ namespace fleetbrain {
 ConfigReloader::ConfigReloader(EventLoop& loop, std::filesystem::path config_path,
                                std::function<Result<>(ServerConfig config)> apply_config)
     : loop_(loop), config_path_(std::move(config_path)), apply_config_(std::move(apply_config)) {}
+
+ConfigReloader::~ConfigReloader() {
+  const std::lock_guard lock(lifetime_->mutex);
+  lifetime_->has_ended = true;
+}
 
 void ConfigReloader::request_reload(Callback callback) {
   is_requested_ = true;
@@ -24,11 +30,24 @@ void ConfigReloader::start_reload() {
   is_reloading_ = true;
   is_requested_ = false;
   current_callbacks_ = std::exchange(next_callbacks_, {});
-  boost::asio::post(reader_, [this] {
-    boost::asio::post(loop_, [this, config = load_server_config(config_path_)]() mutable {
-      finish_reload(std::move(config));
-    });
-  });
+  const auto post_result = [this](Result<ServerConfig> result) {
+    boost::asio::post(
+        loop_, [this, config = std::move(result)]() mutable { finish_reload(std::move(config)); });
+  };
+  Result<std::thread> thread =
+      create_thread([post_result, lifetime = lifetime_, path = config_path_] {
+        Result<ConfigFile> file = load_config_file(path);
+        // The remaining steps use libraries that the exit of the process shuts down.
+        const std::lock_guard lock(lifetime->mutex);
+        if (!lifetime->has_ended) {
+          post_result(add_server_secrets(std::move(file)));
+        }
+      });
+  if (thread) {
+    thread->detach();
+  } else {
+    post_result(thread.error());
+  }
 }
 
 void ConfigReloader::finish_reload(Result<ServerConfig> config) {

@@ -1,8 +1,9 @@
 #pragma once
 
-#include <boost/asio/thread_pool.hpp>
 #include <filesystem>
 #include <functional>
+#include <memory>
+#include <mutex>
 #include <vector>
 
 #include "server/server_config.h"
@@ -12,13 +13,14 @@ namespace fleetbrain {
 
 // Reloads a brain's configuration. The files are read on a thread of its own, because resolving
 // their host names can block for longer than an election timeout. Call the methods on `loop`, which
-// also runs the callbacks. The destructor waits for a read that is in progress.
+// also runs the callbacks. The destructor abandons a read that is in progress.
 class ConfigReloader {
  public:
   using Callback = std::function<void(const Result<>& result)>;
 
   ConfigReloader(EventLoop& loop, std::filesystem::path config_path,
                  std::function<Result<>(ServerConfig config)> apply_config);
+  ~ConfigReloader();
 
   // `callback`, which may be empty, gets the result of a reload that starts after this call. The
   // requests that arrive during one reload share the next.
@@ -26,6 +28,12 @@ class ConfigReloader {
   [[nodiscard]] bool has_failed_reload() const { return has_failed_reload_; }
 
  private:
+  // Shared with the reading thread, which can outlive the reloader.
+  struct Lifetime {
+    std::mutex mutex;
+    bool has_ended = false;
+  };
+
   void start_reload();
   void finish_reload(Result<ServerConfig> config);
 
@@ -37,7 +45,7 @@ class ConfigReloader {
   bool has_failed_reload_ = false;
   std::vector<Callback> current_callbacks_;
   std::vector<Callback> next_callbacks_;
-  boost::asio::thread_pool reader_{1};  // Last, so that its thread stops first.
+  std::shared_ptr<Lifetime> lifetime_ = std::make_shared<Lifetime>();
 };
 
 }  // namespace fleetbrain

@@ -13,7 +13,10 @@
 namespace fleetbrain {
 
 Result<ServerConfig> load_server_config(const std::filesystem::path& config_path) {
-  auto file = load_config_file(config_path);
+  return add_server_secrets(load_config_file(config_path));
+}
+
+Result<ServerConfig> add_server_secrets(Result<ConfigFile> file) {
   RETURN_IF_ERROR(file);
   const auto cluster_secrets = load_cluster_secrets(file->get_secrets_directory());
   RETURN_IF_ERROR(cluster_secrets);

@@ -20,6 +20,8 @@ struct ServerConfig {
 };
 
 Result<ServerConfig> load_server_config(const std::filesystem::path& config_path);
+// The part of load_server_config that follows load_config_file. It does not use the resolver.
+Result<ServerConfig> add_server_secrets(Result<ConfigFile> file);
 
 // Fails unless each host name of `brain` has resolved to an address that other machines can use.
 Result<> check_own_names(const ClusterConfig& cluster, const BrainConfig& brain);

@@ -9,6 +9,7 @@
 #include <optional>
 #include <variant>
 
+#include "policy/openpi/server_resolver.h"
 #include "support/common/check.h"
 #include "support/tls/tls_client.h"
 
@@ -65,6 +66,25 @@ struct WebsocketClient::Implementation {
     return {};
   }
 
+  // Tries each address of `host`, with an equal share of the remaining time.
+  Result<> connect_host(const std::string& host, BrainTime deadline) {
+    if (!resolver) {
+      resolver.emplace([host] { return resolve_endpoints(host); });
+    }
+    const ServerResolver::Endpoints endpoints = resolver->get_endpoints(deadline, is_cancelled);
+    RETURN_IF_ERROR(endpoints);
+    Result<> result;
+    for (auto remaining_count = std::ssize(*endpoints); const Endpoint& endpoint : *endpoints) {
+      const BrainTime now = read_brain_clock();
+      result = connect_socket(endpoint, now + (deadline - now) / remaining_count--);
+      if (result) {
+        resolver->prefer_endpoint(endpoint);
+        break;
+      }
+    }
+    return result;
+  }
+
   Result<> start_tls(const std::string& host, const std::filesystem::path& ca_path,
                      BrainTime deadline) {
     try {
@@ -104,6 +124,7 @@ struct WebsocketClient::Implementation {
     return result;
   }
 
+  std::optional<ServerResolver> resolver;
   asio::io_context context{1};
   Tcp::socket socket{context};
   std::variant<PlainStream, TlsStream> stream{std::in_place_type<PlainStream>, socket};
@@ -118,7 +139,7 @@ Result<> WebsocketClient::open_connection(const OpenpiServer& server,
                                           const std::string& authorization,
                                           const std::filesystem::path& ca_path,
                                           BrainTime deadline) {
-  RETURN_IF_ERROR(implementation_->connect_socket(server.endpoint, deadline));
+  RETURN_IF_ERROR(implementation_->connect_host(server.host, deadline));
   if (server.uses_tls) {
     RETURN_IF_ERROR(implementation_->start_tls(get_host(server.host), ca_path, deadline));
   } else {

@@ -20,7 +20,7 @@ class WebsocketClient {
   ~WebsocketClient();
 
   // Replaces any previous connection. An empty `authorization` sends no such header, and an empty
-  // `ca_path` trusts the system's authorities.
+  // `ca_path` trusts the system's authorities. Each call must name the same `server`.
   Result<> open_connection(const OpenpiServer& server, const std::string& authorization,
                            const std::filesystem::path& ca_path, BrainTime deadline);
   void close_connection();

@@ -40,7 +40,7 @@ bool is_loopback(const Endpoint& endpoint) {
   return std::memcmp(endpoint.address.data(), &in6addr_loopback, endpoint.address.size()) == 0;
 }
 
-Result<Endpoint> resolve_endpoint(std::string_view text) {
+Result<std::vector<Endpoint>> resolve_endpoints(std::string_view text) {
   const std::size_t colon = text.rfind(':');
   const std::string_view port_text = colon == std::string_view::npos ? "" : text.substr(colon + 1);
   const auto port = parse_integer<std::uint16_t>(port_text);
@@ -57,14 +57,26 @@ Result<Endpoint> resolve_endpoint(std::string_view text) {
     return Error{"cannot resolve host \"" + host + "\": " + gai_strerror(error)};
   }
   const std::unique_ptr<addrinfo, decltype(&freeaddrinfo)> owner(addresses, freeaddrinfo);
+  std::vector<Endpoint> endpoints;
   for (const addrinfo* address = addresses; address != nullptr; address = address->ai_next) {
     if (const Endpoint endpoint = to_endpoint(*address->ai_addr); !is_link_local_ipv6(endpoint)) {
-      return Endpoint{endpoint.address, *port};
+      endpoints.push_back({endpoint.address, *port});
     }
+  }
+  if (!endpoints.empty()) {
+    return endpoints;
   }
   return Error{"host \"" + host +
                "\" is a link-local IPv6 address (fe80::/10), which is not supported; use a unique "
                "local (fd00::/8), global or IPv4 address"};
+}
+
+Result<Endpoint> resolve_endpoint(std::string_view text) {
+  const Result<std::vector<Endpoint>> endpoints = resolve_endpoints(text);
+  if (!endpoints) {
+    return endpoints.error();
+  }
+  return endpoints->front();
 }
 
 std::string format_endpoint(const Endpoint& endpoint) {

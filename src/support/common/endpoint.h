@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "fleetbrain/result.h"
 
@@ -27,6 +28,8 @@ bool is_loopback(const Endpoint& endpoint);
 
 // Parses "host:port" or "[ipv6]:port". Blocks on the resolver if the host is a name. Skips
 // link-local IPv6 addresses, and fails if the host has no other.
+Result<std::vector<Endpoint>> resolve_endpoints(std::string_view text);
+// The first of resolve_endpoints.
 Result<Endpoint> resolve_endpoint(std::string_view text);
 // The inverse of resolve_endpoint, with a numeric host.
 std::string format_endpoint(const Endpoint& endpoint);

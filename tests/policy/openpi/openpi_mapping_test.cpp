@@ -114,9 +114,9 @@ TEST(AdapterSettingsTest, ReadsTheOpenpiMapping) {
   EXPECT_EQ(settings.action_step, 20ms);
   EXPECT_THAT(settings.inputs[0].joints, ElementsAre(OpenpiJoint{0, ActionKind::kDelta, -10, 1}));
   EXPECT_EQ(settings.inputs[1].tensor, (Tensor{"camera", ElementType::kUint8, {3, 224, 224}}));
-  EXPECT_EQ(settings.servers.at(BrainId{4})[0].endpoint.port, 8000);
+  EXPECT_EQ(settings.servers.at(BrainId{4})[0].host, "127.0.0.1:8000");
   EXPECT_EQ(settings.servers.at(BrainId{4})[1].target, "/v1/x");
-  EXPECT_EQ(settings.servers.at(BrainId{4})[1].endpoint.port, 443);
+  EXPECT_EQ(settings.servers.at(BrainId{4})[1].host, "[::1]:443");
   EXPECT_TRUE(settings.servers.at(BrainId{4})[1].uses_tls);
   EXPECT_EQ(settings.api_key_path, "/etc/secrets/openpi.key");
   EXPECT_EQ(settings.ca_path, "");
@@ -127,6 +127,7 @@ TEST(AdapterSettingsTest, ErrorNamesLineAndKey) {
       {"workers = 2", "workers = 3", "c.toml:15: brains[0].openpi_servers: expected one URL"},
       {"ws://127", "http://127", "expected \"ws://HOST:PORT\""},
       {"joint = \"grip\"", "joint = \"hand\"", "no [[policy.joints]] table has name=\"hand\""},
+      {"ws://127.0.0.1", "ws://localhost:70000", "with a port in 0-65535"},
       {"scale = -10", "scale = 0", "c.toml:5: policy.openpi.actions[0].scale"},
       {"key = \"state\"", "key = \"images\"", "the observation already has this key"},
       {"[3, 224", "[300, 224", "a request at most 1048576"},
@@ -162,6 +163,16 @@ TEST(AdapterSettingsTest, ThresholdWithoutAScaleClosesUnlessItMayBeAWidth) {
   EXPECT_THAT(get_direction("threshold = 0.5"), HasSubstr("direction is ambiguous"));
   EXPECT_EQ(get_direction("threshold = 0.5, action_scale = -1"), "closes");
   EXPECT_EQ(get_direction("threshold = 0.5, scale = 1"), "opens");
+}
+
+TEST(AdapterSettingsTest, ServerNameIsNotResolved) {
+  // DNS allows 63 bytes in a label, so a lookup would fail without a query.
+  const std::string host = std::string(64, 'g') + ".invalid";
+  std::string text(kConfig);
+  text.replace(text.find("[::1]"), 5, host);
+  const auto config = parse_config_file(text, "c.toml");
+  ASSERT_TRUE(config) << config.error().message;
+  EXPECT_EQ(config->adapter.openpi.servers.at(BrainId{4})[1].host, host + ":443");
 }
 
 }  // namespace

@@ -171,19 +171,21 @@ TEST(OpenpiTlsTest, SendsTheApiKeyOnlyToAVerifiedServer) {
     const char* api_key;
     const char* expected_error;
   } cases[] = {
-      {"localhost:1", "server/tls.crt", "\xEF\xBB\xBFstand-in-key\r\n", nullptr},
-      {"localhost:1", "server/tls.crt", "other-key", "HTTP status 401"},
-      {"localhost:1", "server/tls.crt", "stand-in-key\nX: y", "expected an API key on one line"},
-      {"localhost:1", "other/tls.crt", "stand-in-key", "certificate verify failed"},
-      {"other.invalid:1", "server/tls.crt", "stand-in-key", "certificate verify failed"},
-      {"localhost:1", "absent.crt", "stand-in-key", "cannot load ca_file"},
+      {"localhost", "server/tls.crt", "\xEF\xBB\xBFstand-in-key\r\n", nullptr},
+      {"localhost", "server/tls.crt", "other-key", "HTTP status 401"},
+      {"localhost", "server/tls.crt", "stand-in-key\nX: y", "expected an API key on one line"},
+      {"localhost", "other/tls.crt", "stand-in-key", "certificate verify failed"},
+      // The resolver reads this as 127.0.0.1, and the certificate has no such name.
+      {"0x7f000001", "server/tls.crt", "stand-in-key", "certificate verify failed"},
+      {"localhost", "absent.crt", "stand-in-key", "cannot load ca_file"},
   };
   for (const auto& [host, ca_file, api_key, expected_error] : cases) {
     OpenpiSettings settings = make_stand_in_settings({224, 224, 3});
     settings.ca_path = path / ca_file;
     settings.api_key_path = path / "openpi.key";
     ASSERT_TRUE(replace_file(settings.api_key_path, api_key));
-    OpenpiPolicy policy(settings, {"url", server.address.endpoint, host, "/", /*uses_tls=*/true},
+    const std::string port = server.address.host.substr(server.address.host.find(':'));
+    OpenpiPolicy policy(settings, {"url", host + port, "/", /*uses_tls=*/true},
                         /*joint_count=*/2);
     // The second round replaces the connection.
     for (int round = 0; round < 2; ++round) {

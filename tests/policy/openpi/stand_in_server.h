@@ -25,7 +25,7 @@ struct StandInServer {
     std::string port(5, '0');
     CHECK(process->receive_bytes(port, read_brain_clock() + 60s));
     const std::string host = "127.0.0.1:" + std::to_string(std::stoi(port));
-    address = {"ws://" + host, *resolve_endpoint(host), host};
+    address = {"ws://" + host, host};
   }
 
   std::unique_ptr<WorkerProcess> process;
