@@ -23,6 +23,9 @@ SOCKET_DESCRIPTOR = 3
 MIN_LOG_INTERVAL_S = 5.0
 # After this share of the horizon without a valid chunk, the example tells who is at fault.
 MAX_FAILING_HORIZON_SHARE = 0.2
+# A further call for a batch starts only if it should end within this share of the batch timeout.
+MAX_RERUN_TIMEOUT_SHARE = 0.5
+MAX_EXAMPLE_TIMEOUT_SHARE = 0.8
 
 logger = logging.getLogger("fleetbrain.policy")
 
@@ -46,6 +49,11 @@ class Worker:
         self.last_log_time = -math.inf
         self.last_success_time = -math.inf
         self.has_example_chunk = False
+        self.batch_timeout_s: float = settings.get("batch_timeout_s", math.inf)
+        self.batch_start_time = -math.inf
+        self.success_duration_s = 0.0  # Of the last call that returned.
+        self.failure_duration_s = 0.0  # Of this batch's last call that raised.
+        self.has_run_example = False  # In this batch.
 
     def make_example(self) -> Observation:
         """Returns a robot at rest in the middle of each joint's range."""
@@ -60,7 +68,9 @@ class Worker:
                            Plan(positions.copy(), 3 * delay_s, velocities.copy()))
 
     def call_policy(self, observations: list[Observation]) -> list[Chunk | None]:
+        start_time = time.monotonic()
         chunks = self.compute_chunks(list(observations))
+        self.success_duration_s = time.monotonic() - start_time
         if not isinstance(chunks, Sized):
             raise TypeError(f"the policy returned {type(chunks).__name__}, "
                             "expected a list with one Chunk or None for each observation")
@@ -80,38 +90,62 @@ class Worker:
         self.has_example_chunk = chunks[0] is not None
         self.last_success_time = time.monotonic()
 
+    def has_time_for_call(self, timeout_share: float) -> bool:
+        end_time = time.monotonic() + max(self.success_duration_s, self.failure_duration_s)
+        return end_time - self.batch_start_time <= self.batch_timeout_s * timeout_share
+
+    def check_example(self) -> None:
+        """Runs the example at most once for each batch."""
+        if not self.has_run_example and self.has_time_for_call(MAX_EXAMPLE_TIMEOUT_SHARE):
+            self.has_run_example = True
+            self.run_example(1)
+
     def run_batch(self, requests: list[protocol.Request],
                   data: protocol.Buffer) -> list[protocol.EncodedChunk]:
         """Refuses only the robots whose inputs fail. Raises if the policy itself is broken."""
         if not requests:
             self.run_example(1)
             return []
+        self.batch_start_time = time.monotonic()
+        self.failure_duration_s = 0.0
+        self.has_run_example = False
         chunks = self.bisect_batch(requests, data)
         if any(chunk.description for chunk in chunks):
             self.last_success_time = time.monotonic()
         elif time.monotonic() - self.last_success_time > self.horizon_s * MAX_FAILING_HORIZON_SHARE:
-            self.run_example(1)
+            self.check_example()
         return chunks
 
     def bisect_batch(self, requests: list[protocol.Request],
                      data: protocol.Buffer) -> list[protocol.EncodedChunk]:
-        """Halves a batch that raises, until the robots that cause the exception are found."""
+        """Halves a batch that raises, until the robots that cause the exception are found.
+
+        A part for which no time remains is refused whole, and the brain's trials separate it.
+        """
         # The policy may modify its arrays, and a later call needs the original values.
         data_copy = data.copy()
         observations = [protocol.decode_observation(fields, data_copy, self.joints)
                         for fields in requests]
+        start_time = time.monotonic()
         try:
             return [protocol.encode_chunk(chunk, len(self.joints))
                     for chunk in self.call_policy(observations)]
         except Exception as error:
+            self.failure_duration_s = time.monotonic() - start_time
             self.log_failure(observations)
             refusal = protocol.encode_error(error, has_raised=True)
         if len(requests) == 1:
-            self.run_example(1)
+            self.check_example()
             return [refusal]
         middle = len(requests) // 2
-        return (self.bisect_batch(requests[:middle], data)
-                + self.bisect_batch(requests[middle:], data))
+        chunks = []
+        for part in (requests[:middle], requests[middle:]):
+            if self.has_time_for_call(MAX_RERUN_TIMEOUT_SHARE):
+                chunks += self.bisect_batch(part, data)
+            else:
+                self.check_example()
+                chunks += [refusal] * len(part)
+        return chunks
 
     def log_failure(self, observations: list[Observation]) -> None:
         if time.monotonic() - self.last_log_time >= MIN_LOG_INTERVAL_S:

@@ -1,6 +1,7 @@
 #include "policy/openpi/openpi_policy.h"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
 
 #include "config/secrets.h"
@@ -16,6 +17,18 @@ namespace {
 constexpr Duration kMaxIdleTime = 2s;
 // The end of a traceback names the exception.
 constexpr std::size_t kMaxTracebackBytes = 1000;
+// Finite actions show for this long that the server works, which bounds the rate of extra calls.
+constexpr Duration kFiniteReplyLifetime = 1s;
+
+bool has_finite_actions(const OpenpiSettings& settings, const ActionMatrix& actions) {
+  for (std::size_t index = 0; index < actions.values.size(); ++index) {
+    if (index % actions.column_count < settings.action_joints.size() &&
+        !std::isfinite(actions.values[index])) {
+      return false;
+    }
+  }
+  return true;
+}
 
 PolicyInput make_blank_input(const OpenpiSettings& settings, std::size_t joint_count) {
   PolicyInput input{.joint_positions = std::vector<float>(joint_count)};
@@ -76,6 +89,10 @@ Result<ActionMatrix> OpenpiPolicy::request_actions(BrainTime deadline) {
     return Error{"\"actions\" has " + std::to_string(actions->column_count) +
                  " columns, expected at least " + std::to_string(settings_.action_joints.size())};
   }
+  if (actions && has_finite_actions(settings_, *actions)) {
+    reference_request_ = request_;
+    last_finite_time_ = read_brain_clock();
+  }
   return actions;
 }
 
@@ -104,11 +121,31 @@ Result<> OpenpiPolicy::refresh_connection() {
 }
 
 Result<> OpenpiPolicy::run_blank_input(Duration timeout) {
-  RETURN_IF_ERROR(refresh_connection());
-  RETURN_IF_ERROR(
-      encode_openpi_observation(settings_, make_blank_input(settings_, joint_count_), request_));
-  RETURN_IF_ERROR(request_actions(read_brain_clock() + timeout));
-  return {};
+  for (const bool uses_reference : {prefers_reference_, !prefers_reference_}) {
+    RETURN_IF_ERROR(refresh_connection());
+    if (uses_reference) {
+      request_ = reference_request_;
+    } else {
+      RETURN_IF_ERROR(encode_openpi_observation(
+          settings_, make_blank_input(settings_, joint_count_), request_));
+    }
+    const Result<ActionMatrix> actions = request_actions(read_brain_clock() + timeout);
+    RETURN_IF_ERROR(actions);
+    if (reference_request_.empty() || has_finite_actions(settings_, *actions)) {
+      prefers_reference_ = uses_reference;
+      return {};
+    }
+  }
+  return Error{"the actions are not finite for a blank input, nor for one that succeeded before"};
+}
+
+Result<> OpenpiPolicy::check_divergence(const PolicyInput& input) {
+  if (reference_request_.empty()) {
+    return input.task ? Error{"the actions are not finite for any input so far"} : Result<>();
+  }
+  return read_brain_clock() - last_finite_time_ > kFiniteReplyLifetime
+             ? run_blank_input(settings_.request_timeout)
+             : Result<>();
 }
 
 Result<> OpenpiPolicy::compute_chunks(std::span<const PolicyInput> inputs,
@@ -136,6 +173,9 @@ Result<> OpenpiPolicy::compute_chunk(std::size_t input_index, const PolicyInput&
     return run_blank_input(settings_.request_timeout);
   }
   RETURN_IF_ERROR(actions);
+  if (!has_finite_actions(settings_, *actions)) {
+    RETURN_IF_ERROR(check_divergence(input));
+  }
   if (!input.task) {
     chunk = plan_hold(settings_, input);
     return {};

@@ -26,10 +26,13 @@ class OpenpiPolicy final : public Policy {
   Result<> connect_server(BrainTime deadline);
   // Replaces a connection that is closed or idle.
   Result<> refresh_connection();
+  // Fails if the server answers neither the blank input nor reference_request_ with finite actions.
   Result<> run_blank_input(Duration timeout);
   // Sends request_.
   Result<ActionMatrix> request_actions(BrainTime deadline);
   Result<> run_warm_up();
+  // Decides whether the server is at fault for actions that are not finite.
+  Result<> check_divergence(const PolicyInput& input);
   Result<> compute_chunk(std::size_t input_index, const PolicyInput& input, Trajectory& chunk);
   // Passes a success through. After an Error it closes the connection and adds the server's URL.
   Result<> finish_call(const Result<>& result);
@@ -42,6 +45,10 @@ class OpenpiPolicy final : public Policy {
   std::optional<BrainTime> last_reply_time_;  // Absent without a connection.
   bool has_reply_ = false;  // The server has answered the newest request, if only with an error.
   std::string request_;
+  // The newest request that got finite actions. A working model may give none for a blank input.
+  std::string reference_request_;
+  BrainTime last_finite_time_;
+  bool prefers_reference_ = false;  // It replaces the blank input.
 };
 
 }  // namespace fleetbrain

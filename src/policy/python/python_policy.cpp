@@ -21,7 +21,7 @@ PythonPolicy::PythonPolicy(const PythonSettings& settings, const ClusterConfig& 
       joint_count_(config.policy.joints.size()),
       cancel_event_(eventfd(0, EFD_CLOEXEC)) {
   CHECK(joint_count_ > 0);
-  python_protocol::encode_warm_up(config, warm_up_request_);
+  python_protocol::encode_warm_up(config, settings.batch_timeout, warm_up_request_);
 }
 
 Result<> PythonPolicy::warm_up() {

@@ -102,7 +102,7 @@ Result<> decode_chunk(const json& description, std::string_view& data, Trajector
 
 }  // namespace
 
-void encode_warm_up(const ClusterConfig& config, std::string& message) {
+void encode_warm_up(const ClusterConfig& config, Duration batch_timeout, std::string& message) {
   json joints = json::array();
   for (const JointSpecification& joint : config.policy.joints) {
     joints.push_back({{"name", joint.name},
@@ -116,6 +116,7 @@ void encode_warm_up(const ClusterConfig& config, std::string& message) {
   finish_message({{"type", "warm_up"},
                   {"joints", std::move(joints)},
                   {"accepts_progress", true},
+                  {"batch_timeout_s", to_seconds(batch_timeout)},
                   {"max_batch", config.policy.max_batch},
                   {"horizon_s", to_seconds(config.control.horizon)}},
                  message);

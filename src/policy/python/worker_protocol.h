@@ -24,7 +24,7 @@ struct MessageSizes {
 };
 
 // Each replaces the content of `message`, and reuses its memory.
-void encode_warm_up(const ClusterConfig& config, std::string& message);
+void encode_warm_up(const ClusterConfig& config, Duration batch_timeout, std::string& message);
 void encode_batch(std::span<const PolicyInput> inputs, std::string& message);
 
 Result<MessageSizes> decode_prefix(std::string_view prefix);

@@ -125,6 +125,28 @@ TEST_F(OpenpiPolicyTest, ServerErrorRefusesTheInputUnlessEveryInputFails) {
   EXPECT_THAT(run_input(make_input("break")), HasSubstr("out of accelerator memory"));
 }
 
+TEST_F(OpenpiPolicyTest, ServerWithoutFiniteActionsFailsTheWorker) {
+  start_policy();
+  ASSERT_EQ(run_input(make_input("nan")), "");
+  EXPECT_THAT(refusal, HasSubstr("expected a finite value"));
+  std::this_thread::sleep_for(1100ms);  // Beyond kFiniteReplyLifetime.
+  EXPECT_THAT(run_input(make_input("diverge")), HasSubstr("not finite for a blank input"));
+  EXPECT_THAT(get_error(policy->warm_up()), HasSubstr("not finite for a blank input"));
+  start_policy();  // As after a restart of the brain.
+  EXPECT_THAT(run_input(make_input("pick")), HasSubstr("not finite for any input"));
+}
+
+TEST_F(OpenpiPolicyTest, ModelNeedsNoFiniteActionsForTheBlankInput) {
+  start_policy();
+  ASSERT_EQ(run_input(make_input("need image")), "");
+  start_policy();
+  ASSERT_EQ(run_input(make_input("pick")), "");
+  std::this_thread::sleep_for(1100ms);  // Beyond kFiniteReplyLifetime.
+  EXPECT_EQ(run_input(make_input("nan")), "");
+  EXPECT_THAT(refusal, HasSubstr("expected a finite value"));
+  EXPECT_EQ(get_error(policy->warm_up()), "");
+}
+
 TEST_F(OpenpiPolicyTest, LateReplyIsNotTakenForTheNextRobots) {
   settings.request_timeout = 1s;  // Below the stand-in's SLOW_CALL_S.
   start_policy();

@@ -43,6 +43,8 @@ def infer_aloha(observation: dict[str, Any]) -> dict[str, Any]:
 
 class StandInModel:
     is_broken = False
+    has_diverged = False
+    needs_image = False
 
     def infer(self, observation: dict[str, Any]) -> dict[str, Any]:
         """Row i is the state plus (i + 1) times the last pixel / 100, and one extra column."""
@@ -61,6 +63,10 @@ class StandInModel:
             time.sleep(SLOW_CALL_S)
         ramp = np.arange(1, ROW_COUNT + 1)[:, None] * float(image[-1, -1, -1]) / 100
         actions = np.append(state, 99) + ramp
+        StandInModel.has_diverged |= prompt == "diverge"
+        StandInModel.needs_image |= prompt == "need image"
+        if prompt == "nan" or self.has_diverged or (self.needs_image and not image.any()):
+            actions[-1, 0] = np.nan
         variants = {"float32": actions.astype(np.float32), "narrow": actions[:, :1],
                     "short": actions[:1], "flat": actions[0], "integer": actions.astype(np.int32)}
         return {"state": state, "actions": variants.get(prompt, actions),

@@ -125,6 +125,16 @@ TEST_F(PythonPolicyTest, BadInputOrOutputRefusesOnlyThatRobot) {
                           FieldsAre(6, false, HasSubstr("shape (1, 1)"))));
 }
 
+TEST_F(PythonPolicyTest, RerunsEndBeforeTheBatchTimeout) {
+  create_policy(make_command("slow"), /*batch_timeout=*/6s);
+  ASSERT_EQ(get_error(policy->warm_up()), "");
+  // A complete bisection takes 127 calls of 0.1 s.
+  const std::vector<PolicyInput> inputs(64, make_policy_input(0, "raise"));
+  chunks.resize(inputs.size());
+  ASSERT_EQ(get_error(policy->compute_chunks(inputs, chunks)), "");
+  EXPECT_EQ(std::ranges::count_if(policy->get_input_faults(), &InputFault::has_raised), 64);
+}
+
 TEST_F(PythonPolicyTest, RepeatedCallGetsTheOriginalInput) {
   create_policy(make_command("in_place"));
   ASSERT_EQ(get_error(policy->warm_up()), "");

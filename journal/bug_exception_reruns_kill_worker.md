@@ -1,0 +1,11 @@
+# The reruns after an exception got the worker killed
+
+- **Found by:** independent tester (a model), policy.
+- **Symptom:** 16 of 20 arms had a task that raised. The worker exceeded its timeout, and the other arms spent
+  13-17 s in their fallback while the model loaded.
+- **Cause:** a batch of n took up to 2n - 1 calls and n calls of the example, under one timeout.
+- **Fix:** the example runs once for each batch. A rerun starts only if it should end within half of the timeout.
+  The robots that remain are refused, and the brain's trials separate them.
+- **Rejected:** restarting the timeout after each call, which keeps the worker from the other arms for seconds.
+- **Tests:** `PythonPolicyTest.RerunsEndBeforeTheBatchTimeout`, and the case `tests/cases/policy/exception_reruns_kill_worker.py`.
+- **Cost:** when the time runs out, a healthy robot of that batch loses one request and needs a trial.
