@@ -203,6 +203,11 @@ void BrainCore::set_draining(BrainTime now, bool is_draining) {
   implementation_->next_report_time = now;
 }
 
+void BrainCore::restore_revocation(SiteId site_id, RobotId robot_id,
+                                   std::uint32_t min_key_generation) {
+  implementation_->robots.add_revocation(make_robot_key(site_id, robot_id), min_key_generation);
+}
+
 void BrainCore::set_driver_limits(const DriverLimits& limits) {
   implementation_->packet_limit.set_driver_limits(limits);
   implementation_->scheduler.set_driver_limits(implementation_->packet_limit.get_limits());

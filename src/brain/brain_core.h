@@ -54,6 +54,8 @@ class BrainCore {
   // A draining brain hands its robots over and serves them until they have left: until
   // get_status().robot_count is 0.
   void set_draining(BrainTime now, bool is_draining);
+  // Applies a revocation from before the start, until the site's leader sends its list.
+  void restore_revocation(SiteId site_id, RobotId robot_id, std::uint32_t min_key_generation);
   void set_driver_limits(const DriverLimits& limits);
   [[nodiscard]] const BrainCounters& get_counters() const;
   [[nodiscard]] BrainStatus get_status(BrainTime now) const;

@@ -26,4 +26,18 @@ Result<> save_key_revocations(const std::filesystem::path& parent_directory, Sit
 Result<std::vector<KeyRevocation>> load_key_revocations(
     const std::filesystem::path& parent_directory, SiteId site_id);
 
+// What a brain needs to refuse a robot's packets.
+struct MinKeyGeneration {
+  SiteId site_id;
+  RobotId robot_id;
+  std::uint32_t value = 0;
+};
+
+// Durably adds what a brain has learned from a leader. The ledger ignores these records.
+Result<> save_min_key_generations(const std::filesystem::path& parent_directory,
+                                  const std::vector<MinKeyGeneration>& generations);
+// Returns the records of both save functions, for all sites; a robot can have several.
+Result<std::vector<MinKeyGeneration>> load_min_key_generations(
+    const std::filesystem::path& parent_directory);
+
 }  // namespace fleetbrain

@@ -100,6 +100,7 @@ class BrainServer {
     }
     options.submit_ledger_requests =
         std::bind_front(&RobotCallForwarder::post_requests, &robot_calls_);
+    options.min_key_generations = ledger_.load_recorded_key_generations();
     chunks_.emplace(std::move(options));
     ledger_.set_prompt_handler([this](const proto::LedgerResponse& response) {
       chunks_->post_ledger_response(/*request_id=*/0, response);

@@ -80,6 +80,9 @@ ChunkService::ChunkService(ChunkServiceOptions options)
       epoll_descriptor_(epoll_create1(EPOLL_CLOEXEC)) {
   // The threads wait for the end of the construction.
   const std::lock_guard lock(mutex_);
+  for (const MinKeyGeneration& generation : options_.min_key_generations) {
+    core_.restore_revocation(generation.site_id, generation.robot_id, generation.value);
+  }
   if (auto sockets = steer_packets(*options_.socket, choose_bulk_shard_count())) {
     deferrable_socket_ = std::move(sockets->deferrable_socket);
     set_polling(epoll_descriptor_, *deferrable_socket_, true);

@@ -12,6 +12,7 @@
 #include "brain/brain_core.h"
 #include "brain/transport/packet_capacity_meter.h"
 #include "brain/transport/read_pacer.h"
+#include "config/key_revocations.h"
 #include "server/bulk_service.h"
 #include "support/net/datagram_socket.h"
 #include "support/net/timer_descriptor.h"
@@ -29,6 +30,7 @@ struct ChunkServiceOptions {
   std::vector<std::unique_ptr<Policy>> policies;  // One per worker.
   // Called on any of the service's threads, with its lock held. It must not block.
   std::function<void(LedgerRequests requests)> submit_ledger_requests;
+  std::vector<MinKeyGeneration> min_key_generations;  // Apply until a site's leader answers.
 };
 
 // Drives a BrainCore with a chunk thread, which waits for packets and deadlines, and one thread per

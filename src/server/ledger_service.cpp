@@ -44,6 +44,13 @@ LedgerService::LedgerService(EventLoop& loop, const std::shared_ptr<const Cluste
 
 void LedgerService::submit_request(BrainTime now, proto::LedgerRequest request, Duration timeout,
                                    LedgerCallback callback) {
+  if (request.has_load_report()) {
+    callback = [this, site_id = SiteId{request.site_id()}, handle_response = std::move(callback)](
+                   BrainTime time, proto::LedgerResponse response) {
+      save_reported_revocations(site_id, response.load_report_reply());
+      handle_response(time, std::move(response));
+    };
+  }
   node_.submit_request(now, std::move(request), timeout, std::move(callback));
   schedule_timeout();
 }
@@ -92,6 +99,33 @@ void LedgerService::save_revocations(SiteId site_id,
 Result<std::vector<KeyRevocation>> LedgerService::load_revocations(SiteId site_id) {
   return load_records<KeyRevocation>(
       [&](const auto& directory) { return load_key_revocations(directory, site_id); });
+}
+
+void LedgerService::save_reported_revocations(SiteId site_id, const proto::LoadReportReply& reply) {
+  std::vector<MinKeyGeneration> generations;
+  for (const proto::Revocation& revocation : reply.revocations()) {
+    generations.push_back(
+        {site_id, RobotId{revocation.robot_id()}, revocation.min_key_generation()});
+  }
+  if (!generations.empty()) {
+    records_.post_write(get_site_label(*config_, site_id), [generations](const auto& directory) {
+      return save_min_key_generations(directory, generations);
+    });
+  }
+}
+
+std::vector<MinKeyGeneration> LedgerService::load_recorded_key_generations() const {
+  std::vector<MinKeyGeneration> generations;
+  std::ignore = records_.read_records([&](const std::filesystem::path& directory) {
+    if (const auto records = load_min_key_generations(directory)) {
+      generations.insert(generations.end(), records->begin(), records->end());
+    } else {
+      fleetbrain::log_event(LogLevel::kError, "ledger_failed",
+                            {{"message", resolve_pinned_paths(records.error().message)}});
+    }
+    return Result<>();
+  });
+  return generations;
 }
 
 void LedgerService::save_membership(SiteId site_id, MembershipRecord record) {

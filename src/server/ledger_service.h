@@ -28,6 +28,8 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
                       LedgerCallback callback) override;
   void update_config(const std::shared_ptr<const ClusterConfig>& config, Duration peer_timeout);
   void begin_graceful_stop();
+  // The revocations that this host has recorded. Logs and skips a directory that is unreadable.
+  [[nodiscard]] std::vector<MinKeyGeneration> load_recorded_key_generations() const;
   void set_prompt_handler(PromptHandler handler) { handle_prompt_ = std::move(handler); }
 
   [[nodiscard]] const LedgerNode& get_node() const { return node_; }
@@ -54,6 +56,7 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
   // Concatenates the results of `function` for both directories.
   template <typename Record>
   Result<std::vector<Record>> load_records(const auto& function);
+  void save_reported_revocations(SiteId site_id, const proto::LoadReportReply& reply);
   void handle_peer_message(BrainId sender_id, std::string_view bytes);
   void post_sync_completion(SyncCompletion completion);
   // Call it after each input to the node.

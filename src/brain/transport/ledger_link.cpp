@@ -235,7 +235,8 @@ void LedgerLink::handle_report_reply(BrainTime now, std::uint64_t request_id, Si
                  reply.has_placed_demand_hz() ? reply.placed_demand_hz() : site.present.demand_hz};
   site.placed_expiry = now + kRequestTimeout;
   isolation_.merge_quarantines(now, site_id, reply);
-  if (reply.revocation_version() != site.revocation_version) {
+  // Version 0 is the empty list, which replaces a restored one.
+  if (reply.revocation_version() != site.revocation_version || site.revocation_version == 0) {
     site.revocation_version = reply.revocation_version();
     robots_.set_revocations(site_id, reply);
   }

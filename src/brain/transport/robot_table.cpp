@@ -141,6 +141,11 @@ RobotEntry* RobotTable::find_robot(RobotKey key) {
   return entry != robots_.end() ? entry->second.get() : nullptr;
 }
 
+void RobotTable::add_revocation(RobotKey key, std::uint32_t min_key_generation) {
+  std::uint32_t& generation = min_key_generations_[key];
+  generation = std::max(generation, min_key_generation);
+}
+
 void RobotTable::set_revocations(SiteId site_id, const proto::LoadReportReply& reply) {
   min_key_generations_.erase(
       min_key_generations_.lower_bound(make_robot_key(site_id, RobotId{0})),

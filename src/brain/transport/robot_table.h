@@ -40,6 +40,7 @@ class RobotTable {
   RobotEntry* find_robot(RobotKey key);
   // Replaces the site's list of revoked keys.
   void set_revocations(SiteId site_id, const proto::LoadReportReply& reply);
+  void add_revocation(RobotKey key, std::uint32_t min_key_generation);
   void copy_revocations(const RobotTable& other) {
     min_key_generations_ = other.min_key_generations_;
   }

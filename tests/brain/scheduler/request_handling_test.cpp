@@ -312,6 +312,15 @@ TEST_P(RequestHandlingTest, StopsReplyingToRevokedKey) {
   EXPECT_TRUE(robot.replies.empty());
 }
 
+TEST_P(RequestHandlingTest, HighestRestoredRevocationAppliesWithoutALeader) {
+  core->restore_revocation(SiteId{}, RobotId{}, 1);
+  core->restore_revocation(SiteId{}, RobotId{}, 0);
+  reset_counts();
+  robot.is_running = true;
+  run_for(1s);
+  EXPECT_TRUE(robot.replies.empty());
+}
+
 TEST_P(RequestHandlingTest, RefusalsOnArrivalDoNotRaiseTheRequestRate) {
   send_message(robot, make_request(robot));
   run_for(100ms);
