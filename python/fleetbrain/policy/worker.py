@@ -26,6 +26,8 @@ MAX_FAILING_HORIZON_SHARE = 0.2
 # A further call for a batch starts only if it should end within this share of the batch timeout.
 MAX_RERUN_TIMEOUT_SHARE = 0.5
 MAX_EXAMPLE_TIMEOUT_SHARE = 0.8
+# After the example has succeeded, the same exception is blamed on inputs for this long.
+EXAMPLE_RESULT_LIFETIME_S = 2.0
 
 logger = logging.getLogger("fleetbrain.policy")
 
@@ -54,6 +56,9 @@ class Worker:
         self.success_duration_s = 0.0  # Of the last call that returned.
         self.failure_duration_s = 0.0  # Of this batch's last call that raised.
         self.has_run_example = False  # In this batch.
+        self.batch_error = ""  # This batch's last exception.
+        self.checked_error = ""  # The last exception after which the example succeeded.
+        self.checked_error_expiry_time = -math.inf
 
     def make_example(self) -> Observation:
         """Returns a robot at rest in the middle of each joint's range."""
@@ -96,9 +101,16 @@ class Worker:
 
     def check_example(self) -> None:
         """Runs the example at most once for each batch."""
-        if not self.has_run_example and self.has_time_for_call(MAX_EXAMPLE_TIMEOUT_SHARE):
+        is_checked = (self.batch_error == self.checked_error
+                      and time.monotonic() < self.checked_error_expiry_time)
+        if self.has_run_example or is_checked:
+            return
+        if self.has_time_for_call(MAX_EXAMPLE_TIMEOUT_SHARE):
             self.has_run_example = True
             self.run_example(1)
+            if self.batch_error:
+                self.checked_error = self.batch_error
+                self.checked_error_expiry_time = time.monotonic() + EXAMPLE_RESULT_LIFETIME_S
 
     def run_batch(self, requests: list[protocol.Request],
                   data: protocol.Buffer) -> list[protocol.EncodedChunk]:
@@ -109,6 +121,7 @@ class Worker:
         self.batch_start_time = time.monotonic()
         self.failure_duration_s = 0.0
         self.has_run_example = False
+        self.batch_error = ""
         chunks = self.bisect_batch(requests, data)
         if any(chunk.description for chunk in chunks):
             self.last_success_time = time.monotonic()
@@ -134,6 +147,7 @@ class Worker:
             self.failure_duration_s = time.monotonic() - start_time
             self.log_failure(observations)
             refusal = protocol.encode_error(error, has_raised=True)
+        self.batch_error = refusal.error
         if len(requests) == 1:
             self.check_example()
             return [refusal]

@@ -67,6 +67,7 @@ class StandInModel:
         StandInModel.needs_image |= prompt == "need image"
         if prompt == "nan" or self.has_diverged or (self.needs_image and not image.any()):
             actions[-1, 0] = np.nan
+            return {"actions": actions}
         variants = {"float32": actions.astype(np.float32), "narrow": actions[:, :1],
                     "short": actions[:1], "flat": actions[0], "integer": actions.astype(np.int32)}
         return {"state": state, "actions": variants.get(prompt, actions),
