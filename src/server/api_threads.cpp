@@ -7,6 +7,8 @@
 #include <deque>
 #include <thread>
 
+#include "server/required_thread.h"
+
 namespace fleetbrain {
 namespace {
 
@@ -38,7 +40,7 @@ class ApiThreads::Worker : public LedgerClient {
   void start_thread(HttpServer& server) {
     server.add_worker(loop_, std::bind_front(&Worker::handle_request, this),
                       std::bind_front(&ApiHandler::authenticate_request, &api_));
-    thread_ = std::thread([this] {
+    thread_ = start_required_thread([this] {
       pthread_setname_np(pthread_self(), "api");
       const auto guard = boost::asio::make_work_guard(loop_);
       loop_.run();

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "server/gcrypt_decryptor.h"
+#include "server/required_thread.h"
 #include "support/common/check.h"
 #include "support/common/timespec.h"
 
@@ -47,7 +48,8 @@ BulkService::BulkService(std::vector<std::unique_ptr<DatagramSocket>> sockets,
     shards_.emplace_back(shards_.size(), std::move(socket), cluster_secrets);
   }
   for (std::size_t index = 0; index < threads_.size(); ++index) {
-    threads_[index].thread = std::jthread([this, index] { run_thread(index); });
+    threads_[index].thread =
+        start_required_thread<std::jthread>([this, index] { run_thread(index); });
   }
 }
 

@@ -8,6 +8,7 @@
 
 #include "server/packet_steering.h"
 #include "server/policy_factory.h"
+#include "server/required_thread.h"
 #include "support/common/check.h"
 #include "support/logging/log.h"
 
@@ -100,9 +101,9 @@ ChunkService::ChunkService(ChunkServiceOptions options)
   }
   for (std::size_t index = 0; index < workers_.size(); ++index) {
     workers_[index].policy = std::move(options_.policies[index]);
-    workers_[index].thread = std::thread([this, index] { run_worker(index); });
+    workers_[index].thread = start_required_thread([this, index] { run_worker(index); });
   }
-  chunk_thread_ = std::thread([this] { run_chunk_thread(); });
+  chunk_thread_ = start_required_thread([this] { run_chunk_thread(); });
 }
 
 ChunkService::~ChunkService() {

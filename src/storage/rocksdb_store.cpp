@@ -93,7 +93,7 @@ rocksdb::Options make_options(const std::shared_ptr<rocksdb::Cache>& cache) {
 
   // One flush, and further compactions only while they are behind.
   options.max_background_jobs = 4;
-  options.max_file_opening_threads = 4;
+  options.max_file_opening_threads = 1;  // RocksDB aborts if only some of several can start.
   options.manifest_preallocation_size = 64 << 10;
   options.info_log = std::make_shared<DiscardingLogger>();
   options.stats_dump_period_sec = 0;

@@ -1,9 +1,12 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
+#include <csignal>
 #include <fstream>
 #include <future>
+#include <set>
 #include <thread>
 
 #include "fixtures/power_loss/sync_recorder.h"
@@ -227,6 +230,25 @@ TEST_F(StoreFilesTest, OpenStoreLeavesAnotherDirectoryAtItsPathUnchanged) {
     EXPECT_TRUE(read_files(store_path) == files);
     EXPECT_EQ(read_table(*disk->open_store(kSiteId)), prefixes.back());
   }
+}
+
+TEST_F(StoreFilesTest, FailedWriteOfANewManifestKeepsTheOldOne) {
+  reopen_and_append(3);
+  reopen_and_append(0);  // Later opens have no log to flush, so they reach the manifest.
+  std::set<std::optional<StorageFailure::Kind>> failure_kinds;
+  rlimit original_limit{};
+  ASSERT_EQ(getrlimit(RLIMIT_FSIZE, &original_limit), 0);
+  ASSERT_NE(std::signal(SIGXFSZ, SIG_IGN), SIG_ERR);
+  for (rlim_t max_file_bytes = 0; max_file_bytes < 400; max_file_bytes += 20) {
+    SCOPED_TRACE(fmt::format("max_file_bytes={}", max_file_bytes));
+    const rlimit limit{max_file_bytes, original_limit.rlim_max};
+    setrlimit(RLIMIT_FSIZE, &limit);
+    const auto failure_kind = catch_failure([&] { disk->open_store(kSiteId); });
+    setrlimit(RLIMIT_FSIZE, &original_limit);
+    failure_kinds.insert(failure_kind);
+    EXPECT_EQ(read_table(*disk->open_store(kSiteId)), prefixes.back());
+  }
+  EXPECT_THAT(failure_kinds, testing::ElementsAre(std::nullopt, kInputOutput));
 }
 
 TEST_F(StoreFilesTest, OpenStoreKeepsFilesThatAreCopiedIntoItsDirectory) {

@@ -1,12 +1,14 @@
-"""A stalled disk, a blocked reload or a thread limit does not hang a brain."""
+"""A stalled disk or a thread limit does not hang a brain."""
 
+import itertools
+import signal
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
-from local_cluster import LocalCluster, make_preload_environment, wait_until
+from local_cluster import LocalCluster, make_preload_environment, start_process, wait_until
 
 CreateCluster = Callable[..., LocalCluster]
 
@@ -51,3 +53,24 @@ def test_brain_with_a_stalled_disk_is_unhealthy_answers_and_can_be_replaced(
     assert [replica["healthy"] for replica in get_replicas()] == [False]
     (tmp_path / "stalled_sync").unlink()
     wait_until(lambda: not get_replicas())
+
+
+def test_brain_starts_or_exits_with_an_error_at_every_thread_limit(
+        create_cluster: CreateCluster, fault_environment: dict[str, str], tmp_path: Path) -> None:
+    cluster = create_cluster(brain_count=1)
+    cluster.bootstrap_brains()
+    for thread_count in itertools.count(1):
+        log_path = tmp_path / f"{thread_count}.log"
+        process = start_process(
+            [cluster.binary_directory / "fleetbrain", "brain", "--config", cluster.config_path,
+             "--id", 0, "--data-directory", cluster.get_data_directory(0)],
+            log_path, {**fault_environment, "MAX_THREAD_COUNT": str(thread_count)})
+        try:
+            wait_until(lambda: process.poll() is not None or '"started"' in log_path.read_text())
+        finally:
+            process.kill()
+        if process.wait() == -signal.SIGKILL:
+            break
+        assert process.returncode == 1, log_path.read_text()
+        assert "Resource temporarily unavailable" in log_path.read_text()
+    assert thread_count > 1
