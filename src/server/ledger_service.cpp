@@ -6,6 +6,7 @@
 #include "server/membership_files.h"
 #include "server/recovery_record_files.h"
 #include "server/server_status.h"
+#include "storage/pinned_directory.h"
 #include "storage/rocksdb_disk.h"
 #include "support/common/check.h"
 #include "support/logging/log.h"
