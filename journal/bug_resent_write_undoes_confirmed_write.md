@@ -29,4 +29,4 @@ group's cancellation would still take effect twice. Sending nothing twice: every
 **Cost.** A write other than a submission gets 503 if its message is lost, or if the leader changes while it is in progress. The
 command line and the Python client repeat it. One field is added to the responses between brains.
 
-**Left.** A brain of release 0.3.0 or earlier still sends its copy to the next leader, which cannot tell it from a first one.
+A brain of release 0.3.0 or earlier still sends its copy to the next leader, which [refuses it](bug_old_forwarder_repeats_write.md).

@@ -193,23 +193,25 @@ void submit_member_change(BrainTime start_time, ApiHandler& api, proto::LedgerRe
 }
 
 // Members that are down add no fault tolerance, so their removal is never refused.
-Result<> check_fault_tolerance(const ReplicaQueryResult& query_result, int new_member_count) {
+Result<> check_fault_tolerance(const ReplicaQueryResult& query_result,
+                               const IdList& new_member_ids) {
   const proto::ReplicaReport* newest = query_result.find_newest_report();
-  if (newest == nullptr || std::min(newest->members_size(), newest->target_members_size()) <
-                               kMinFaultTolerantMemberCount) {
+  if (std::min(newest->members_size(), newest->target_members_size()) <
+      kMinFaultTolerantMemberCount) {
     return {};
   }
-  const auto running_count =
-      std::ranges::count_if(query_result.get_reports(), [&](const proto::ReplicaReport* report) {
+  const bool removes_running_member =
+      std::ranges::any_of(query_result.get_reports(), [&](const proto::ReplicaReport* report) {
         return report->role() != "stopped" &&
-               std::ranges::count(newest->members(), report->brain_id()) > 0;
+               std::ranges::count(newest->members(), report->brain_id()) > 0 &&
+               std::ranges::count(new_member_ids, report->brain_id()) == 0;
       });
-  if (new_member_count < running_count) {
+  if (removes_running_member) {
     return Error{fmt::format(
         "the list replaces all {} members, and with only {} the failure of one brain stops the "
         "site. Name at least {} brains, use `ledger replace`, or set accept_no_fault_tolerance "
         "(--accept-no-fault-tolerance)",
-        newest->members_size(), new_member_count, kMinFaultTolerantMemberCount)};
+        newest->members_size(), new_member_ids.size(), kMinFaultTolerantMemberCount)};
   }
   return {};
 }
@@ -233,9 +235,14 @@ Result<> change_members(ApiHandler& api, const RouteRequest& request, HttpCallba
   }
   query_replicas(
       request.now, api.get_ledger(), *request.site, make_status_request(),
-      [&api, call, read, member_count = member_ids.size(), callback = std::move(callback)](
+      [&api, call, read, member_ids, callback = std::move(callback)](
           BrainTime now, const ReplicaQueryResult& query_result) {
-        if (const Result<> result = check_fault_tolerance(query_result, member_count); !result) {
+        if (query_result.find_newest_report() == nullptr) {
+          return callback(now, make_problem_response(
+                                   make_error_response(proto::LedgerResponse::STATUS_UNAVAILABLE,
+                                                       "no replica of the site answered in time")));
+        }
+        if (const Result<> result = check_fault_tolerance(query_result, member_ids); !result) {
           return callback(now, make_problem_response(409, result.error().message));
         }
         submit_member_change(now, api, call, read, callback);

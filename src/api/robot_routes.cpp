@@ -130,11 +130,17 @@ HttpResponse render_robot(const proto::LedgerResponse& response) {
   return make_json_response(200, writer.end_array().end_object().finish_text());
 }
 
-HttpResponse render_robot_page(const proto::LedgerResponse& response) {
+HttpResponse render_robot_page(const proto::ListRobotsRequest& list,
+                               const proto::LedgerResponse& response) {
   const proto::RobotPage& page = response.robot_page();
   JsonWriter writer;
   writer.begin_object().begin_array("robots");
   for (const proto::RobotStatus& robot : page.robots()) {
+    // A leader of release 0.2.0 or earlier ignores these filters.
+    if ((list.requires_quarantine() && !robot.has_quarantine()) ||
+        (list.requires_suspension() && !robot.is_suspended())) {
+      continue;
+    }
     write_robot_fields(writer.begin_object(), robot);
     writer.end_object();
   }
@@ -176,7 +182,7 @@ Result<> list_robots(ApiHandler& api, const RouteRequest& request, HttpCallback 
   if (const auto access_point = find_parameter(request, "access_point")) {
     list.set_access_point(std::string(*access_point));
   }
-  api.call_ledger(request.now, std::move(call), std::move(callback), render_robot_page);
+  api.call_ledger(request.now, call, std::move(callback), std::bind_front(render_robot_page, list));
   return {};
 }
 
@@ -203,7 +209,7 @@ Result<std::optional<std::int64_t>> read_expected_key_generation(const RouteRequ
 }
 
 // Reads the key generation, then writes with a compare-and-swap on it. The comparison fails only if
-// the robot has been disabled since the read, and the request then counts as ordered before that.
+// the robot has been disabled since the read, and the request then gets 409.
 template <bool IsDisabled>
 Result<> set_robot_access(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
   const auto robot_id = read_integer_parameter(request, "robot", 0, kMaxRobotId);

@@ -58,6 +58,21 @@ TEST_F(AuditRoutesTest, RetryWithinAMinuteAddsNoEntry) {
   EXPECT_EQ(get_entries().size(), 2);
 }
 
+TEST_F(AuditRoutesTest, AccessChangeThatLosesAgainstADisableAddsNoEntry) {
+  post_json(kSitePath + "/robots/1/disable", "");
+  proto::LedgerRequest request;
+  request.mutable_audit_entry()->set_actor("other");
+  request.mutable_set_robot_access()->set_robot_id(1);
+  request.mutable_set_robot_access()->set_expected_key_generation(0);
+  EXPECT_EQ(site.call_ledger(request).status(), proto::LedgerResponse::STATUS_CONFLICT);
+  request.mutable_set_robot_access()->set_is_disabled(true);
+  EXPECT_EQ(site.call_ledger(request).status(), proto::LedgerResponse::STATUS_OK);
+  EXPECT_EQ(get_entries().size(), 1);
+  post_json(kSitePath + "/robots/1/enroll", "");
+  EXPECT_EQ(site.call_ledger(request).status(), proto::LedgerResponse::STATUS_CONFLICT);
+  EXPECT_EQ(get_entries().size(), 2);
+}
+
 TEST(AuditVersionTest, SiteOfVersion2StoresNoEntry) {
   TestSite site(make_site_config(), kLedgerVersion2);
   proto::LedgerRequest request;

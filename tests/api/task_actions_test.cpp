@@ -119,6 +119,18 @@ TEST_F(TaskActionsTest, GroupCancellationSpansSlicesAndKeepsStartedTasks) {
   post_json(kSitePath + "/groups/wave/cancel", "", 404);
 }
 
+TEST_F(TaskActionsTest, RetryThatChangesNothingHasNoAuditEntry) {
+  submit_task("a");
+  for (int count = 0; count < 20 && get_task("a")["state"] != "failed"; ++count) {
+    site.advance_time(600s);
+    run_attempt(Outcome::KIND_NOT_PICKED);
+  }
+  const std::string body = json{{"attempt", get_task("a")["attempt"]}}.dump();
+  post_json(kTasksPath + "/a/retry?reason=first", body);
+  post_json(kTasksPath + "/a/retry?reason=second", body);
+  EXPECT_EQ(get_json(kSitePath + "/audit")["entries"].size(), 1);
+}
+
 TEST_F(TaskActionsTest, BulkResolutionHasTheChecksOfASingleOne) {
   json resolutions = json::array();
   for (int index = 0; index < 150; ++index) {

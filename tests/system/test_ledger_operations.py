@@ -122,6 +122,14 @@ def test_set_members_refuses_to_remove_all_fault_tolerance(cluster: LocalCluster
     assert get_status(cluster)["target_members"] == [0, 1, 2]
 
 
+def test_set_members_refuses_to_remove_a_running_member_of_two(cluster: LocalCluster) -> None:
+    cluster.stop_brain(2)
+    result = cluster.run_command("ledger", "set-members", "north", "0,2", expected_status=1)
+    assert "--accept-no-fault-tolerance" in result.stderr
+    assert get_status(cluster)["target_members"] == [0, 1, 2]
+    cluster.run_command("ledger", "set-members", "north", "0,1")
+
+
 def test_all_brains_restart_at_once(cluster: LocalCluster) -> None:
     with run_writers(cluster):
         cluster.stop_brains()

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "ledger/replica/admin_requests.h"
+#include "ledger/replica/old_forwarder.h"
 #include "ledger/replica/replica_supervisor.h"
 #include "ledger/replica/router.h"
 #include "ledger/replica/write_copies.h"
@@ -203,7 +204,7 @@ class LedgerNode::Implementation {
   void handle_item(BrainTime now, BrainId sender_id, const SiteConfig& site,
                    proto::PeerItem& item) {
     if (item.has_forwarded_request()) {
-      handle_forwarded_request(now, sender_id, site.id, item.forwarded_request());
+      handle_forwarded_request(now, sender_id, site.id, *item.mutable_forwarded_request());
     } else if (item.forwarded_response().response().has_robot_prompt()) {
       context_.environment.deliver_prompt(item.forwarded_response().response());
     } else if (item.has_forwarded_response()) {
@@ -282,18 +283,27 @@ class LedgerNode::Implementation {
   }
 
   void handle_forwarded_request(BrainTime now, BrainId sender_id, SiteId site_id,
-                                const proto::ForwardedRequest& forwarded) {
-    const proto::LedgerRequest& request = forwarded.request();
-    LedgerCallback callback = [this, sender_id, site_id, request_id = forwarded.request_id()](
+                                proto::ForwardedRequest& forwarded) {
+    proto::LedgerRequest& request = *forwarded.mutable_request();
+    set_action_id(request, forwarded.request_id());
+    const std::uint32_t version =
+        context_.peer_versions.find_version(now, sender_id).value_or(kLedgerVersion1);
+    LedgerCallback callback = [this, sender_id, site_id, request_id = forwarded.request_id(),
+                               version, is_repeatable = is_repeatable_write(request)](
                                   BrainTime /*now*/, proto::LedgerResponse response) {
-      proto::ForwardedResponse& reply =
-          *context_.outbox.add_item(sender_id, site_id).mutable_forwarded_response();
-      reply.set_request_id(request_id);
-      *reply.mutable_response() = std::move(response);
+      if (auto adapted =
+              adapt_forwarded_response(sender_id, version, is_repeatable, std::move(response))) {
+        proto::ForwardedResponse& reply =
+            *context_.outbox.add_item(sender_id, site_id).mutable_forwarded_response();
+        reply.set_request_id(request_id);
+        *reply.mutable_response() = std::move(*adapted);
+      }
     };
-    if (!is_client_write(request) ||
-        received_writes_.admit_write({sender_id, forwarded.request_id()},
-                                     is_repeatable_write(request), callback)) {
+    if (auto refusal = check_forwarded_write(sender_id, version, request)) {
+      callback(now, std::move(*refusal));
+    } else if (!is_client_write(request) ||
+               received_writes_.admit_write({sender_id, forwarded.request_id()},
+                                            is_repeatable_write(request), callback)) {
       admit_request(now, sender_id, request, std::move(callback));
     }
   }

@@ -148,6 +148,7 @@ void Router::add_pending_request(BrainTime now, proto::LedgerRequest request, Du
   }
   pending_byte_count_ += byte_count;
   const std::uint64_t request_id = next_request_id_++;
+  set_action_id(request, request_id);
   requests_.emplace(
       request_id,
       PendingRequest{.request = std::make_shared<const proto::LedgerRequest>(std::move(request)),

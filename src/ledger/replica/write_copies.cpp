@@ -21,10 +21,20 @@ bool is_repeatable_write(const proto::LedgerRequest& request) {
          request.has_record_action();
 }
 
+void set_action_id(proto::LedgerRequest& request, std::uint64_t request_id) {
+  if (request.has_record_action()) {
+    request.mutable_record_action()->set_action_id(request_id);
+  }
+}
+
 bool has_refusal(const proto::LedgerResponse& response) {
   return !is_ok(response) ||
          std::ranges::count(response.submit_reply().results(), proto::SubmitResult::KIND_QUEUE_FULL,
                             &proto::SubmitResult::kind) > 0;
+}
+
+bool has_definite_refusal(const proto::LedgerResponse& response) {
+  return has_refusal(response) && response.status() != proto::LedgerResponse::STATUS_UNAVAILABLE;
 }
 
 // A replica that stops destroys its callbacks without calling them, so the destructor ends it too.
@@ -40,9 +50,7 @@ class ReceivedWrites::Attempt {
   ~Attempt() { end_attempt(is_repeatable_); }
 
   void record_response(const proto::LedgerResponse& response) {
-    const bool is_definite_refusal =
-        has_refusal(response) && response.status() != proto::LedgerResponse::STATUS_UNAVAILABLE;
-    end_attempt(response.is_unexecuted() || (is_repeatable_ && !is_definite_refusal));
+    end_attempt(response.is_unexecuted() || (is_repeatable_ && !has_definite_refusal(response)));
   }
 
  private:

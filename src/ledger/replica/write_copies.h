@@ -17,8 +17,12 @@ namespace fleetbrain {
 [[nodiscard]] bool is_client_write(const proto::LedgerRequest& request);
 // True if the state machine ignores a copy of the write once another copy has succeeded.
 [[nodiscard]] bool is_repeatable_write(const proto::LedgerRequest& request);
+// Makes the copies of an audit record recognizable. No-op for any other request.
+void set_action_id(proto::LedgerRequest& request, std::uint64_t request_id);
 // True if the response refuses the write, or a part of it that another copy could still apply.
 [[nodiscard]] bool has_refusal(const proto::LedgerResponse& response);
+// The same, except for STATUS_UNAVAILABLE, which leaves the outcome unknown.
+[[nodiscard]] bool has_definite_refusal(const proto::LedgerResponse& response);
 
 // The recently forwarded writes. It must outlive the callbacks that it has wrapped.
 class ReceivedWrites {

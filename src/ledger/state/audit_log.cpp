@@ -37,4 +37,13 @@ void AuditLog::append_entry(proto::AuditEntry entry, std::int64_t time_ms) {
   store_.put_value(make_key(KeyPrefix::kAuditEntry, entry_count + 1), entry.SerializeAsString());
 }
 
+bool AuditLog::store_action_id(std::uint64_t action_id) {
+  const std::string key = make_key(KeyPrefix::kActionId, action_id);
+  if (store_.get_value(key)) {
+    return false;
+  }
+  store_.put_value(key, {});
+  return true;
+}
+
 }  // namespace fleetbrain

@@ -17,6 +17,8 @@ class AuditLog {
   // Only while a command is applied. Skips a retry: an entry that equals the newest one, and
   // follows it within a minute.
   void append_entry(proto::AuditEntry entry, std::int64_t time_ms);
+  // Only while a command is applied. Returns false if `action_id` has been stored before.
+  [[nodiscard]] bool store_action_id(std::uint64_t action_id);
 
  private:
   StateStore& store_;

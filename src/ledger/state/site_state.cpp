@@ -33,6 +33,38 @@ void parse_command(std::string_view bytes, proto::Command& command) {
   }
 }
 
+// A request for an attempt or a key generation that has passed can succeed without an effect. For
+// such types of request, returns the record of the task or robot.
+std::optional<std::string> serialize_action_target(const TaskTransaction& transaction,
+                                                   const proto::Operation& operation) {
+  if (const auto& access = operation.set_robot_access(); access.is_disabled()) {
+    return transaction.robots.get_robot(RobotId{access.robot_id()}).SerializeAsString();
+  }
+  for (const std::string* task_id :
+       {&operation.retry_task().id(), &operation.resolve_task().id()}) {
+    if (!task_id->empty()) {
+      return transaction.tasks.find_task(*task_id).value_or(proto::Task()).SerializeAsString();
+    }
+  }
+  return std::nullopt;
+}
+
+// A request to disable a disabled robot succeeds at any key generation.
+std::optional<proto::LedgerResponse> check_key_generation(
+    const RobotRegistry& robots, const proto::RobotAccessRequest& request) {
+  const proto::RobotRecord& robot = robots.get_robot(RobotId{request.robot_id()});
+  if (!request.has_expected_key_generation() ||
+      request.expected_key_generation() == robot.min_key_generation() ||
+      (request.is_disabled() && robot.is_disabled())) {
+    return std::nullopt;
+  }
+  return make_error_response(
+      proto::LedgerResponse::STATUS_CONFLICT,
+      fmt::format("robot={} was disabled during the request: its key_generation is {}, not {}",
+                  request.robot_id(), robot.min_key_generation(),
+                  request.expected_key_generation()));
+}
+
 }  // namespace
 
 std::vector<std::string> list_submission_keys(std::string_view command_bytes) {
@@ -81,10 +113,9 @@ CommandResult SiteState::apply_command(std::string_view bytes) {
   CommandResult result;
   result.reserve(command.operations_size());
   for (proto::Operation& operation : *command.mutable_operations()) {
-    result.push_back(apply_operation(transaction, operation, command.time_ms()));
-    if (operation.has_audit_entry() && is_ok(result.back())) {
-      audit_log_.append_entry(operation.audit_entry(), command.time_ms());
-    }
+    result.push_back(operation.has_audit_entry()
+                         ? apply_audited_operation(transaction, operation, command.time_ms())
+                         : apply_operation(transaction, operation, command.time_ms()));
   }
   if (command.max_permit_duration_ns() != 0 &&
       history_.get_record().max_permit_duration_ns() == 0) {
@@ -118,6 +149,25 @@ proto::RecoveryRecord SiteState::take_recovery_record() {
     recovery_record_.add_robot_ids(robot_id.value);
   }
   return std::exchange(recovery_record_, {});
+}
+
+proto::LedgerResponse SiteState::apply_audited_operation(TaskTransaction& transaction,
+                                                         proto::Operation& operation,
+                                                         std::int64_t time_ms) {
+  std::optional<std::string> previous_target;
+  if (transaction.has_version_4()) {
+    if (const std::uint64_t action_id = operation.record_action().action_id();
+        action_id != 0 && !audit_log_.store_action_id(action_id)) {
+      return {};
+    }
+    previous_target = serialize_action_target(transaction, operation);
+  }
+  proto::LedgerResponse response = apply_operation(transaction, operation, time_ms);
+  if (is_ok(response) &&
+      (!previous_target || previous_target != serialize_action_target(transaction, operation))) {
+    audit_log_.append_entry(operation.audit_entry(), time_ms);
+  }
+  return response;
 }
 
 proto::LedgerResponse SiteState::apply_operation(TaskTransaction& transaction,
@@ -154,6 +204,10 @@ proto::LedgerResponse SiteState::apply_operation(TaskTransaction& transaction,
       update_robot(transaction, operation.update_robot(), time_ms);
       break;
     case proto::Operation::kSetRobotAccess:
+      if (auto conflict = check_key_generation(robots_, operation.set_robot_access());
+          conflict && transaction.has_version_4()) {
+        return std::move(*conflict);
+      }
       if (robots_.set_robot_access(operation.set_robot_access())) {
         withdraw_assignment(transaction, RobotId{operation.set_robot_access().robot_id()},
                             proto::FAILURE_REASON_NONE);

@@ -43,6 +43,9 @@ class SiteState {
   [[nodiscard]] std::uint64_t get_ledger_id() const { return history_.get_record().ledger_id(); }
 
  private:
+  // Also appends the audit entry, unless the operation is refused or changes nothing.
+  proto::LedgerResponse apply_audited_operation(TaskTransaction& transaction,
+                                                proto::Operation& operation, std::int64_t time_ms);
   proto::LedgerResponse apply_operation(TaskTransaction& transaction, proto::Operation& operation,
                                         std::int64_t time_ms);
   void update_robot(TaskTransaction& transaction, const proto::RobotOperation& operation,

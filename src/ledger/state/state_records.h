@@ -22,6 +22,7 @@ enum class KeyPrefix : char {
   kEvent = 'e',           // Generation and sequence -> TaskEvent.
   kFailedIndex = 'f',     // Task id -> nothing.
   kGroup = 'g',           // Group -> Group.
+  kActionId = 'h',        // RecordActionRequest.action_id -> nothing.
   kClock = 'j',           // ClockRecord.
   kClockSetback = 'k',    // Index -> ClockSetback.
   kGroupIndex = 'm',      // Group, a zero byte and task id -> nothing.

@@ -94,6 +94,19 @@ TEST_F(WriteCopyTest, LeaderIgnoresACopyOfAnAcceptedSubmissionAfterAPurge) {
   EXPECT_EQ(cluster.get_status(leader).last_index, last_index);
 }
 
+TEST_F(WriteCopyTest, CopyOfAnAuditRecordAddsNoEntry) {
+  start_site();
+  proto::LedgerRequest request;
+  request.mutable_record_action();
+  for (const char* action : {"ledger.backup", "brain.drain"}) {
+    request.mutable_audit_entry()->set_action(action);
+    EXPECT_TRUE(is_ok(cluster.call_ledger(kForwarder, request)));
+  }
+  deliver_first_copy();
+  request.mutable_read_audit()->set_limit(10);
+  EXPECT_EQ(cluster.call_ledger(leader, request).audit_page().entries_size(), 2);
+}
+
 TEST_F(WriteCopyTest, OnlyASubmissionIsSentTwice) {
   start_site();
   std::vector<proto::LedgerRequest> requests(11, make_cancellation("a0"));

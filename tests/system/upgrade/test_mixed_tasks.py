@@ -29,3 +29,7 @@ def test_old_leader_ignores_no_new_field(create_cluster: Callable[..., LocalClus
     assert get_status("tasks/labelled") == 404
     assert get_status("tasks?group=wave") == 400
     assert get_status("events") == get_status("counts?time_zone=Europe/Berlin") == 409
+    assert get_status("robots/7/enroll", {"key_generation": 0}) == 200
+    for query, robot_count in (("", 1), ("?mode=suspended", 0), ("?mode=quarantined", 0)):
+        page = cluster.send_request("GET", f"/v1/sites/north/robots{query}", brain_id=brain_id)
+        assert len(page.parse_json()["robots"]) == robot_count
