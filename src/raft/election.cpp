@@ -1,6 +1,7 @@
 #include "raft/election.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "raft/configuration.h"
 
@@ -42,6 +43,11 @@ void Election::record_stall(Duration duration) {
   }
 }
 
+void Election::suspend_timeout(BrainTime now, Duration duration) {
+  const BrainTime previous_end_time = std::exchange(suspension_end_time_, now + duration);
+  record_stall(suspension_end_time_ - std::max(now, previous_end_time));
+}
+
 void Election::reset_timeout(BrainTime now) {
   const Duration timeout = state_.timing.get_election_timeout(now);
   // The spread exceeds a round trip, so that the first pre-vote usually arrives before a second
@@ -51,6 +57,7 @@ void Election::reset_timeout(BrainTime now) {
   role_ = Role::kFollower;
   leader_id_.reset();
   leader_expiry_time_ = {};
+  suspension_end_time_ = {};
   deadline_ = now + state_.random.draw_duration(timeout, timeout + spread);
   has_yielded_ = false;
 }

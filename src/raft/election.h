@@ -18,6 +18,8 @@ class Election {
   void record_deposed_leader_contact(BrainTime now, Term term);
   // Time during which this process did not run is no evidence against the leader.
   void record_stall(Duration duration);
+  // Stops the timeout for `duration`, or until the next call or contact with the leader.
+  void suspend_timeout(BrainTime now, Duration duration);
   // Called when this member wins.
   void conclude_campaign(BrainTime now);
   // Ends any campaign, forgets the leader and restarts the timeout.
@@ -58,6 +60,7 @@ class Election {
   BrainTime deadline_;
   BrainTime retry_deadline_;
   BrainTime leader_expiry_time_;  // Pre-votes are refused until then.
+  BrainTime suspension_end_time_;
 
   // The last message of the current and of the previous leader, to measure their silence.
   std::optional<Contact> contact_;

@@ -51,6 +51,12 @@ void Leader::handle_restart(MemberId member_id) {
   }
 }
 
+void Leader::suspend_timeout(MemberId member_id, BrainTime end_time) {
+  if (const auto stream = streams_.find(member_id); stream != streams_.end()) {
+    stream->second.suspend_timeout(end_time);
+  }
+}
+
 void Leader::handle_pause() { sequence_after_pause_ = request_round(); }
 
 bool Leader::confirm_quorum(std::uint32_t other_generation) {
@@ -89,13 +95,13 @@ bool Leader::handle_timeout(BrainTime now) {
   heartbeat_deadline_ = now + state_.options.heartbeat_interval;
   is_heartbeat_due_ = true;
   for (auto& [member_id, stream] : streams_) {
-    stream.start_heartbeat_interval();
+    stream.start_heartbeat_interval(now);
   }
   if (transfer_) {
     transfer_->is_order_due = true;
   }
   advance_membership(now);
-  catch_up_index_ = std::max(no_op_index_, state_.log.get_commit_index());
+  update_catch_up_round(now);
   check_own_disk(now);
   return has_quorum(now);
 }

@@ -28,6 +28,7 @@ class Leader {
   // True if a majority has answered since the first call with `other_generation`, which proves that
   // this quorum ran after that generation had begun.
   bool confirm_quorum(std::uint32_t other_generation);
+  void suspend_timeout(MemberId member_id, BrainTime end_time);
   // Tells the sender of a message if it is no longer a member.
   void notify_if_removed(MemberId member_id);
   // Returns false if no majority answers, in which case the leadership must end.
@@ -69,6 +70,7 @@ class Leader {
   void update_streams(LogIndex next_index);
   void append_configuration(Configuration configuration);
   void advance_membership(BrainTime now);
+  void update_catch_up_round(BrainTime now);
   bool promote_member(BrainTime now);
   void remove_voter(BrainTime now);
   [[nodiscard]] std::optional<MemberId> choose_successor(BrainTime now) const;
@@ -86,8 +88,9 @@ class Leader {
   BrainTime heartbeat_deadline_;
   bool is_heartbeat_due_ = false;
 
-  // A new member has caught up once it holds this index, the commit index of the last heartbeat.
+  // A new member has caught up once it holds this index, the commit index at the start of a round.
   LogIndex catch_up_index_;
+  BrainTime catch_up_deadline_;  // Ends the round.
   std::optional<Transfer> transfer_;
   BrainTime next_automatic_transfer_time_;
   // The last heartbeat at which the own disk had advanced or held every committed entry.

@@ -70,6 +70,17 @@ std::vector<std::uint32_t> Leader::list_lagging_targets() const {
   return member_ids;
 }
 
+// A member that keeps up at a constant delay never holds the newest commit index of a busy group.
+void Leader::update_catch_up_round(BrainTime now) {
+  const bool has_new_member = std::ranges::any_of(streams_, [this](const auto& entry) {
+    return !is_voter(state_.log.get_configuration(), entry.first);
+  });
+  if (!has_new_member || now >= catch_up_deadline_) {
+    catch_up_index_ = std::max(no_op_index_, state_.log.get_commit_index());
+    catch_up_deadline_ = now + state_.options.max_election_timeout;
+  }
+}
+
 // Returns false if every target voter is a voter already.
 bool Leader::promote_member(BrainTime now) {
   const Configuration& configuration = state_.log.get_configuration();

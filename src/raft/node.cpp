@@ -117,6 +117,15 @@ void Node::handle_disconnection(BrainTime now, MemberId member_id) {
   begin_input(now).handle_disconnection(now, member_id);
 }
 
+void Node::suspend_timeout(BrainTime now, MemberId member_id, Duration duration) {
+  Implementation& implementation = begin_input(now);
+  if (implementation.leader) {
+    implementation.leader->suspend_timeout(member_id, now + duration);
+  } else if (implementation.election.get_leader_id() == member_id) {
+    implementation.election.suspend_timeout(now, duration);
+  }
+}
+
 void Node::drain_output(BrainTime now, Output& output) {
   begin_input(now).drain_output(now, output);
 }

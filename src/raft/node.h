@@ -56,6 +56,9 @@ class Node {
   // Optional hint that the connection from `member_id` was closed. If that is the leader, the
   // election starts without the timeout. A wrong hint is harmless.
   void handle_disconnection(BrainTime now, MemberId member_id);
+  // Optional hint that a large message occupies a connection with `member_id`, whose silence then
+  // does not count for `duration`. It replaces the previous hint. A wrong one delays a failover.
+  void suspend_timeout(BrainTime now, MemberId member_id, Duration duration);
 
   // Replaces the contents of `output`.
   void drain_output(BrainTime now, Output& output);

@@ -22,8 +22,8 @@ std::size_t count_entry_bytes(const LogSegment& segment) {
 ReplicationStream::ReplicationStream(MemberState& state, MemberId follower_id, LogIndex next_index)
     : state_(state), follower_id_(follower_id), next_index_(next_index) {}
 
-void ReplicationStream::start_heartbeat_interval() {
-  ++silent_interval_count_;
+void ReplicationStream::start_heartbeat_interval(BrainTime now) {
+  silent_interval_count_ += now >= suspension_end_time_ ? 1 : 0;
   is_probe_due_ = true;
 }
 

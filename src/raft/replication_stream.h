@@ -19,7 +19,9 @@ class ReplicationStream {
   void send_entries(BrainTime now, std::uint64_t sequence);
   void handle_reply(BrainTime now, const Message& message);
   // Makes a heartbeat due in the next send_entries.
-  void start_heartbeat_interval();
+  void start_heartbeat_interval(BrainTime now);
+  // Silence before `end_time` does not count.
+  void suspend_timeout(BrainTime end_time) { suspension_end_time_ = end_time; }
   // Makes an extra heartbeat due if `now` has reached get_retry_time().
   void handle_timeout(BrainTime now);
   [[nodiscard]] BrainTime get_retry_time() const { return retry_time_; }
@@ -71,6 +73,7 @@ class ReplicationStream {
   bool has_replied_ = false;
   bool has_recovered_ = false;
   std::int64_t silent_interval_count_ = 0;
+  BrainTime suspension_end_time_ = BrainTime::min();
   Duration round_trip_{};
   BrainTime next_sample_time_ = BrainTime::min();
 };

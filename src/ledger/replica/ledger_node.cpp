@@ -6,6 +6,7 @@
 #include "ledger/replica/old_forwarder.h"
 #include "ledger/replica/replica_supervisor.h"
 #include "ledger/replica/router.h"
+#include "ledger/replica/transit_monitor.h"
 #include "ledger/replica/write_copies.h"
 #include "ledger/state/responses.h"
 
@@ -47,7 +48,7 @@ class LedgerNode::Implementation {
                  Random(random_seed, /*stream=*/1)(),
                  Random(random_seed),
                  environment,
-                 Outbox(environment, options.max_ledger_version)},
+                 Outbox(environment, options)},
         disk_(disk),
         router_(
             context_,
@@ -76,6 +77,14 @@ class LedgerNode::Implementation {
                       kPeerFormatVersion));
     }
     context_.peer_versions.record_version(now, sender_id, message.max_ledger_version());
+    if (const std::optional<Duration> silence =
+            transit_monitor_.handle_message(now, sender_id, message, context_.outbox)) {
+      for (auto& [site_id, supervisor] : supervisors_) {
+        supervisor.access_replica(now, [&](Replica& replica) {
+          replica.modify_raft().suspend_timeout(now, sender_id, *silence);
+        });
+      }
+    }
     for (proto::PeerItem& item : *message.mutable_items()) {
       if (const SiteConfig* site = context_.config->find_site(SiteId{item.site_id()})) {
         handle_item(now, sender_id, *site, item);
@@ -377,6 +386,7 @@ class LedgerNode::Implementation {
   NodeContext context_;
   Disk& disk_;
   ReceivedWrites received_writes_;
+  TransitMonitor transit_monitor_;
   Router router_;
   // For the requests of all brains to this brain's replicas.
   AdmissionQueue admission_{/*max_write_pause=*/20ms};

@@ -27,6 +27,8 @@ struct LedgerOptions {
   // Requests beyond either limit get STATUS_OVERLOADED.
   std::size_t max_pending_request_count = 1 << 16;
   std::size_t max_pending_request_bytes = 256 << 20;
+  // A larger message is announced; see TransitMonitor.
+  std::size_t max_unannounced_message_bytes = 16 << 10;
   // A lower value makes the node advertise and apply only what an older build does.
   std::uint32_t max_ledger_version = kMaxLedgerVersion;
 };

@@ -10,9 +10,11 @@ constexpr Duration kIdleTransferTimeout = 60s;
 // Kept after the last chunk, in case that is lost.
 constexpr Duration kFinishedTransferTimeout = 5s;
 // A request is first repeated after the time that a link of about 10 Mbit/s takes for the previous
-// chunk. The interval then grows with the silence.
+// chunk, or after twice the measured time between chunks. The interval then grows with the silence.
 constexpr Duration kMinRetryInterval = 20ms;
 constexpr Duration kPageRetryDelayPerByte = 700ns;
+// A longer wait, as on a link below 0.5 Mbit/s, is attributed to a loss.
+constexpr Duration kMaxRetryDelayPerByte = 16us;
 // A request asks for several chunks if the last one waited this long, because the round trip then
 // limits the transfer. Otherwise one chunk at a time interrupts the source's other work less.
 constexpr Duration kSlowReplyTime = 10ms;
@@ -83,8 +85,16 @@ void SnapshotReceiver::start_transfer(BrainTime now, BrainId source_id) {
 
 std::optional<raft::SnapshotMetadata> SnapshotReceiver::handle_chunk(
     BrainTime now, const proto::SnapshotChunk& chunk) {
-  if (!transfer_ || chunk.transfer_id() != transfer_->id ||
-      chunk.begin_key() != transfer_->next_key) {
+  if (!transfer_ || chunk.transfer_id() != transfer_->id) {
+    return std::nullopt;
+  }
+  // A duplicate counts too: the awaited chunk is queued behind it, and a request would add more.
+  const Duration wait_time = now - std::exchange(transfer_->progress_time, now);
+  transfer_->retry_interval = std::max<Duration>(
+      kMinRetryInterval + kPageRetryDelayPerByte * std::ssize(chunk.records()),
+      std::min(2 * wait_time, kMaxRetryDelayPerByte * std::ssize(chunk.records())));
+  schedule_retry(now);
+  if (chunk.begin_key() != transfer_->next_key) {
     return std::nullopt;
   }
   const raft::LogPosition position = raft::decode_position(chunk.metadata().position());
@@ -98,12 +108,8 @@ std::optional<raft::SnapshotMetadata> SnapshotReceiver::handle_chunk(
   }
   transfer_->next_key = chunk.next_key();
   transfer_->byte_count += chunk.records().size();
-  transfer_->max_wait_time =
-      std::max(transfer_->max_wait_time, now - std::exchange(transfer_->progress_time, now));
-  transfer_->retry_interval =
-      kMinRetryInterval + kPageRetryDelayPerByte * std::ssize(chunk.records());
+  transfer_->max_wait_time = std::max(transfer_->max_wait_time, wait_time);
   const bool is_last = chunk.next_key().empty();
-  schedule_retry(now);
   if (!is_last && --transfer_->awaited_chunk_count == 0) {
     const bool is_slow = std::exchange(transfer_->max_wait_time, {}) >= kSlowReplyTime;
     transfer_->chunks_per_request = is_slow ? kMaxChunksPerRequest : 1;
@@ -127,6 +133,7 @@ void SnapshotReceiver::handle_timeout(BrainTime now) {
     return;
   }
   if (now - transfer_->progress_time < kAbandonTimeout) {
+    transfer_->chunks_per_request = 1;
     request_chunk(now);
   } else {
     abandon_transfer();

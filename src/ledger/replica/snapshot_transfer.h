@@ -55,7 +55,7 @@ class SnapshotReceiver {
     std::string next_key;
     raft::LogPosition position;  // Of the first chunk.
     std::uint64_t byte_count = 0;
-    BrainTime progress_time;  // When the current chunk was first requested.
+    BrainTime progress_time;  // Of the last chunk, or of the start.
     std::uint32_t chunks_per_request = 1;
     std::uint32_t awaited_chunk_count = 0;
     Duration max_wait_time{};  // For a chunk, since the last request that followed progress.

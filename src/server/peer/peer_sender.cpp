@@ -14,7 +14,9 @@ namespace {
 
 namespace asio = boost::asio;
 
-constexpr std::size_t kTargetPayloadBytes = 256 << 10;
+// A frame is delivered whole, so on a slow link a large one would delay its first message.
+constexpr std::size_t kTargetPayloadBytes = 16 << 10;
+constexpr std::size_t kTargetWriteBytes = 256 << 10;
 constexpr Duration kMinConnectInterval = 50ms;
 
 }  // namespace
@@ -160,7 +162,7 @@ void PeerSender::finish_handshake(Peer& peer, const ConnectionPointer& connectio
 
 void PeerSender::write_queue(Peer& peer, const ConnectionPointer& connection) {
   std::string& output = connection->output;
-  if (output.capacity() > kTargetPayloadBytes && peer.queue.empty()) {
+  if (output.capacity() > kTargetWriteBytes && peer.queue.empty()) {
     output = std::string();
     output.shrink_to_fit();
   }
@@ -169,7 +171,7 @@ void PeerSender::write_queue(Peer& peer, const ConnectionPointer& connection) {
   if (!connection->is_writing) {
     return;
   }
-  for (; !peer.queue.empty() && output.size() < kTargetPayloadBytes; peer.queue.pop_front()) {
+  for (; !peer.queue.empty() && output.size() < kTargetWriteBytes; peer.queue.pop_front()) {
     connection->cipher->seal_frame(peer.queue.front().bytes, output);
     peer.queued_bytes -= peer.queue.front().bytes.size();
   }

@@ -13,7 +13,8 @@ constexpr Duration kBrainRequestTimeout = 1s;
 
 LedgerOptions make_options(const VirtualContext& context, std::uint32_t brain) {
   const VirtualSettings& settings = context.scenario.virtual_time;
-  LedgerOptions options;
+  // Simulated links between brains have no rate limit, and do not keep the order of messages.
+  LedgerOptions options{.max_unannounced_message_bytes = SIZE_MAX};
   if (brain < settings.outdated_brain_count && !context.upgraded_brains.contains(brain)) {
     options.max_ledger_version = kLedgerVersion1;
   }

@@ -84,7 +84,11 @@ class TestCluster::Brain : public LedgerEnvironment {
         cluster_.random_.draw_bernoulli(cluster_.loss_probability)) {
       return;
     }
-    cluster_.schedule_event(cluster_.random_.draw_duration(200us, 400us), [=, this] {
+    const Duration delay =
+        cluster_.compute_delay
+            ? cluster_.compute_delay(BrainId{index_}, receiver_id, message.ByteSizeLong())
+            : cluster_.random_.draw_duration(200us, 400us);
+    cluster_.schedule_event(delay, [=, this] {
       if (cluster_.is_running(receiver_id.value)) {
         cluster_.get_node(receiver_id.value)
             .handle_peer_message(cluster_.now_, BrainId{index_}, message);

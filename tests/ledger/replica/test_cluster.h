@@ -70,6 +70,9 @@ class TestCluster {
   std::set<std::uint32_t> isolated_indices;
   std::set<std::uint32_t> muted_indices;  // Only the messages that they send are lost.
   std::function<void(BrainId receiver_id, const proto::PeerMessage& message)> observe_message;
+  // If set, it replaces the random delay of each message.
+  std::function<Duration(BrainId sender_id, BrainId receiver_id, std::size_t byte_count)>
+      compute_delay;
   std::vector<std::string> warnings;  // The brains' log lines above Severity::kInfo.
   int sent_message_count = 0;         // Lost ones included.
 
