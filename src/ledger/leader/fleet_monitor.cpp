@@ -206,7 +206,7 @@ proto::SiteStatus FleetMonitor::get_site_status(BrainTime now, std::size_t sampl
   status.set_retrying_task_count(context_.state.get_tasks().get_retry_queue().size());
   status.set_quarantined_robot_count(quarantined_robot_count_);
   status.set_suspended_robot_count(suspended_robot_count_);
-  context_.availability.annotate_status(status);
+  context_.availability.annotate_status(now, status);
   describe_hold(context_.state.get_history(), context_.state.get_robots(), status);
   status.mutable_robot_counts()->Add(site_counts_.begin(), site_counts_.end());
   for (const auto& [name, view] : access_points_) {

@@ -1,6 +1,8 @@
 #include "ledger/leader/robot_availability.h"
 
 #include <algorithm>
+#include <set>
+#include <tuple>
 
 #include "ledger/state/retry_policy.h"
 #include "support/common/labels.h"
@@ -8,6 +10,7 @@
 namespace fleetbrain {
 
 void RobotAvailability::update_robot(RobotId robot_id, proto::RobotMode mode) {
+  summary_.reset();
   const proto::RobotRecord& robot = state_.get_robots().get_robot(robot_id);
   const std::size_t index = find_or_add_robot(robot_id);
   online_robots_[index] = mode != proto::ROBOT_MODE_OFFLINE;
@@ -55,28 +58,43 @@ void RobotAvailability::annotate_task(proto::Task& task) const {
   }
 }
 
-void RobotAvailability::annotate_status(proto::SiteStatus& status) const {
-  constexpr int kMaxListedRequirementCount = 100;
-  auto& entries = *status.mutable_unassignable_tasks();
-  for (const auto& [requirement, task_count] : state_.get_tasks().count_queued_tasks()) {
-    const proto::UnassignableReason reason = find_unassignable_reason(requirement);
-    if (reason == proto::UNASSIGNABLE_REASON_NONE) {
-      continue;
-    }
-    status.set_unassignable_task_count(status.unassignable_task_count() + task_count);
-    proto::UnassignableTasks& entry = *entries.Add();
+void RobotAvailability::annotate_status(BrainTime now, proto::SiteStatus& status) const {
+  const std::uint64_t change_count = state_.get_tasks().get_change_count();
+  if (!summary_ || summary_->time != now || summary_->task_change_count != change_count) {
+    summary_ = Summary{now, change_count, summarize_unassignable_tasks()};
+  }
+  status.MergeFrom(summary_->status);
+}
+
+proto::SiteStatus RobotAvailability::summarize_unassignable_tasks() const {
+  constexpr std::size_t kMaxListedRequirementCount = 100;
+  proto::SiteStatus status;
+  std::set<std::tuple<std::int64_t, TaskRequirement>> largest_queues;  // By negated task count.
+  state_.get_tasks().visit_queued_requirements(
+      [&](const TaskRequirement& requirement, std::size_t task_count) {
+        if (find_unassignable_reason(requirement) == proto::UNASSIGNABLE_REASON_NONE) {
+          return;
+        }
+        status.set_unassignable_task_count(status.unassignable_task_count() + task_count);
+        const std::int64_t rank = -static_cast<std::int64_t>(task_count);
+        if (largest_queues.size() == kMaxListedRequirementCount) {
+          if (*largest_queues.rbegin() < std::tie(rank, requirement)) {
+            return;
+          }
+          largest_queues.erase(std::prev(largest_queues.end()));
+        }
+        largest_queues.emplace(rank, requirement);
+      });
+  for (const auto& [rank, requirement] : largest_queues) {
+    proto::UnassignableTasks& entry = *status.add_unassignable_tasks();
     if (const std::optional<RobotId> robot_id = requirement.pinned_robot_id) {
       entry.set_pinned_robot_id(robot_id->value);
     }
     entry.set_labels(requirement.labels);
-    entry.set_reason(reason);
-    entry.set_task_count(task_count);
+    entry.set_reason(find_unassignable_reason(requirement));
+    entry.set_task_count(-rank);
   }
-  std::stable_sort(
-      entries.pointer_begin(), entries.pointer_end(),
-      [](const auto* left, const auto* right) { return left->task_count() > right->task_count(); });
-  entries.erase(entries.begin() + std::min(entries.size(), kMaxListedRequirementCount),
-                entries.end());
+  return status;
 }
 
 std::size_t RobotAvailability::find_or_add_robot(RobotId robot_id) {

@@ -3,6 +3,7 @@
 #include <boost/dynamic_bitset/dynamic_bitset.hpp>
 #include <boost/unordered/unordered_flat_map.hpp>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -32,7 +33,7 @@ class RobotAvailability {
       const TaskRequirement& requirement) const;
   // These set the fields that say why no robot can take a queued task.
   void annotate_task(proto::Task& task) const;
-  void annotate_status(proto::SiteStatus& status) const;
+  void annotate_status(BrainTime now, proto::SiteStatus& status) const;
 
  private:
   using RobotSet = boost::dynamic_bitset<>;  // Of indices into robots_.
@@ -41,6 +42,13 @@ class RobotAvailability {
     std::string labels;  // Empty while it is disabled.
   };
 
+  struct Summary {
+    BrainTime time;
+    std::uint64_t task_change_count = 0;
+    proto::SiteStatus status;
+  };
+
+  [[nodiscard]] proto::SiteStatus summarize_unassignable_tasks() const;
   std::size_t find_or_add_robot(RobotId robot_id);
   void set_labels(std::size_t index, std::string_view labels);
   [[nodiscard]] RobotSet find_robots(std::string_view labels) const;
@@ -52,6 +60,8 @@ class RobotAvailability {
   std::map<std::string, RobotSet, std::less<>> label_robots_;
   RobotSet online_robots_;
   RobotSet working_robots_;  // Online and not suspended.
+  // It takes time for each queue, so the reads that are confirmed together share it.
+  mutable std::optional<Summary> summary_;
 };
 
 }  // namespace fleetbrain

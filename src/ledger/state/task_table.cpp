@@ -240,18 +240,26 @@ bool TaskTable::has_queue(const TaskRequirement& requirement) const {
   return queues != pinned_queues_.end() && queues->second.by_labels.contains(requirement.labels);
 }
 
-std::map<TaskRequirement, std::size_t> TaskTable::count_queued_tasks() const {
-  std::map<TaskRequirement, std::size_t> counts = retry_counts_;
-  const auto add_queues = [&](std::optional<RobotId> robot_id, const Queues& queues) {
+void TaskTable::visit_queued_requirements(
+    const std::function<void(const TaskRequirement&, std::size_t task_count)>& visitor) const {
+  TaskRequirement requirement;
+  const auto visit_queues = [&](std::optional<RobotId> robot_id, const Queues& queues) {
+    requirement.pinned_robot_id = robot_id;
     for (const auto& [labels, queue] : queues.by_labels) {
-      counts[{robot_id, labels}] += queue.size();
+      requirement.labels = labels;
+      const auto retries = retry_counts_.find(requirement);
+      visitor(requirement, queue.size() + (retries == retry_counts_.end() ? 0 : retries->second));
     }
   };
-  add_queues(std::nullopt, shared_queues_);
+  visit_queues(std::nullopt, shared_queues_);
   for (const auto& [robot_id, queues] : pinned_queues_) {
-    add_queues(robot_id, queues);
+    visit_queues(robot_id, queues);
   }
-  return counts;
+  for (const auto& [retry_requirement, task_count] : retry_counts_) {
+    if (!has_queue(retry_requirement)) {
+      visitor(retry_requirement, task_count);
+    }
+  }
 }
 
 std::size_t TaskTable::count_queued_tasks(std::int32_t min_priority) const {
@@ -264,6 +272,7 @@ std::size_t TaskTable::count_queued_tasks(std::int32_t min_priority) const {
 }
 
 void TaskTable::store_task(proto::Task&& task, std::optional<proto::TaskState> previous_state) {
+  ++change_count_;
   groups_.record_transition(task, previous_state, task.state());
   std::optional<std::uint64_t> slot;
   if (previous_state && is_open(*previous_state)) {

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <memory>
 #include <optional>
@@ -91,8 +92,11 @@ class TaskTable {
   // One for each requirement of a queued task outside the retry queue.
   [[nodiscard]] std::size_t get_queue_count() const { return queue_count_; }
   [[nodiscard]] bool has_queue(const TaskRequirement& requirement) const;
-  // Includes the retry queue.
-  [[nodiscard]] std::map<TaskRequirement, std::size_t> count_queued_tasks() const;
+  // Visits each requirement once, in no fixed order. Includes the retry queue.
+  void visit_queued_requirements(
+      const std::function<void(const TaskRequirement&, std::size_t task_count)>& visitor) const;
+  // The number of store_task calls on this object.
+  [[nodiscard]] std::uint64_t get_change_count() const { return change_count_; }
   [[nodiscard]] std::size_t count_queued_tasks(std::int32_t min_priority) const;
   // The get_content_bytes of all open tasks.
   [[nodiscard]] std::size_t get_payload_bytes() const { return payload_bytes_; }
@@ -172,6 +176,7 @@ class TaskTable {
   std::priority_queue<std::uint64_t, std::vector<std::uint64_t>, std::greater<>> free_slots_;
   std::uint64_t slot_count_ = 0;
   std::size_t payload_bytes_ = 0;
+  std::uint64_t change_count_ = 0;
 };
 
 }  // namespace fleetbrain
