@@ -203,12 +203,16 @@ Result<HttpResponse> ApiClient::send_request(HttpRequest request, Duration hold_
       return is_outcome_unknown ? report_unknown_outcome(request, problem) : problem;
     }
     progress.update_text("retrying: " + problem.message);
-    client_.reset();
-    origin_index_ = (origin_index_ + 1) % origins_.size();
+    select_next_brain();
     if ((has_reply && !is_outdated) || attempt_count % origins_.size() == 0) {
       std::this_thread::sleep_for(kRetryDelay);
     }
   }
+}
+
+void ApiClient::select_next_brain() {
+  client_.reset();
+  origin_index_ = (origin_index_ + 1) % origins_.size();
 }
 
 Result<Json> ApiClient::get_json(const std::string& target, Duration hold_time) {

@@ -24,6 +24,7 @@ class ApiClient {
   // The same for JSON. A null `body` is not sent.
   Result<Json> get_json(const std::string& target, Duration hold_time = {});
   Result<Json> post_json(const std::string& target, const Json& body = {});
+  void select_next_brain();
 
   // Retries the request on each of `brains`, in parallel. The results are in the same order.
   [[nodiscard]] std::vector<Result<Json>> call_brains(const std::vector<BrainConfig>& brains,

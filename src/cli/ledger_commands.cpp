@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <set>
 #include <thread>
 
 #include "api/ledger_status_order.h"
@@ -50,7 +51,7 @@ struct LedgerSession {
   // Polls until there is a leader and `is_done` holds. Fails after `timeout` without progress.
   Result<> wait_for_leader(const std::function<bool()>& is_done) {
     Progress progress;
-    std::string last_text;
+    std::set<std::string> earlier_texts;
     BrainTime deadline;
     while (true) {
       RETURN_IF_ERROR(read_status());
@@ -58,13 +59,16 @@ struct LedgerSession {
         return {};
       }
       const std::string text = describe_progress();
-      if (std::exchange(last_text, text) != text) {
+      if (earlier_texts.insert(text).second) {
         deadline = read_brain_clock() + timeout;
       } else if (read_brain_clock() >= deadline) {
         return Error{fmt::format("no progress for {} s; the change stays requested: {}",
                                  to_seconds(timeout), text)};
       }
       progress.update_text(text);
+      if (status.at("leader").is_null()) {
+        client.select_next_brain();  // This one may be partitioned from the leader.
+      }
       std::this_thread::sleep_for(kPollInterval);
     }
   }

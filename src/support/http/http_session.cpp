@@ -125,6 +125,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
     parser_->header_limit(kMaxHeaderBytes);
     parser_->body_limit(kMaxHttpBodyBytes);
     is_idle_ = true;
+    header_bytes_ = 0;
     parse_input();
   }
 
@@ -149,8 +150,13 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
       // Beast does not limit the size of a chunk's header or of the trailer, and it throws if a
       // trailer field exceeds 64 KiB. So it gets at most kMaxHeaderBytes at a time.
       const bool gets_all_input = input_.size() <= kMaxHeaderBytes;
-      input_.consume(parser_->put(asio::buffer(input_.data(), kMaxHeaderBytes), error));
-      if (error == http::error::need_more) {
+      const std::size_t size = parser_->put(asio::buffer(input_.data(), kMaxHeaderBytes), error);
+      input_.consume(size);
+      // Beast's header_limit does not count the fields that it has already consumed.
+      header_bytes_ += had_header ? 0 : size;
+      if (header_bytes_ > kMaxHeaderBytes) {
+        error = http::error::header_limit;
+      } else if (error == http::error::need_more) {
         if (gets_all_input) {
           break;
         }
@@ -328,6 +334,7 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   std::size_t reserved_response_bytes_ = 0;
   std::string client_key_;  // The Authorization header if it is valid, and otherwise empty.
   bool is_authenticated_ = false;
+  std::size_t header_bytes_ = 0;
   bool is_idle_ = true;  // No byte of the next request has arrived.
   bool is_active_ = false;
 };

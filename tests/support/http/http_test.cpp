@@ -118,6 +118,19 @@ TEST_F(HttpTest, RepliesToPipelinedAndChunkedRequestsInOrder) {
   EXPECT_THAT(text, EndsWith("/lastabc"));
 }
 
+TEST_F(HttpTest, HeaderLimitAppliesToTheSumOfAllFields) {
+  start_server();
+  for (const std::size_t header_bytes : {16'384, 16'385, 18'000, 60'000}) {
+    std::string request = "GET / HTTP/1.1\r\nConnection: close\r\nName: ";
+    while (request.size() + 1000 < header_bytes) {
+      request += std::string(500, 'x') + "\r\nName: ";
+    }
+    request.resize(header_bytes - 4, 'x');
+    EXPECT_THAT(read_until_closed(send_bytes(request + "\r\n\r\n")),
+                StartsWith(header_bytes <= 16'384 ? "HTTP/1.1 200" : "HTTP/1.1 431"));
+  }
+}
+
 TEST_F(HttpTest, RefusesMalformedAndOversizedRequests) {
   start_server();
   const std::string chunked = "POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
