@@ -42,6 +42,13 @@ TEST_F(FailedTaskTest, RetryQueuesTheTaskLastAndOnlyOnce) {
   EXPECT_EQ(robot.pick_task(), "t");
 }
 
+TEST_F(FailedTaskTest, RetryThatChangesNothingHasNoAuditEntry) {
+  retry_task();
+  run_attempt(Outcome::KIND_FAILED);
+  EXPECT_EQ(post_json(kTasksPath + "/t/retry?reason=late", R"({"attempt":1})")["state"], "failed");
+  EXPECT_EQ(get_json(kSitePath + "/audit")["entries"].size(), 1);
+}
+
 TEST_F(FailedTaskTest, RetryObeysTheQueueLimit) {
   set_task_config({.max_queued_tasks = 1});
   submit_task("other");
@@ -117,18 +124,6 @@ TEST_F(TaskActionsTest, GroupCancellationSpansSlicesAndKeepsStartedTasks) {
   EXPECT_EQ(get_json(kTasksPath + "?group=wave+1&state=started")["tasks"].size(), 1);
   EXPECT_EQ(get_json(kTasksPath + "?group=wave+1&after=999")["tasks"].size(), 0);
   post_json(kSitePath + "/groups/wave/cancel", "", 404);
-}
-
-TEST_F(TaskActionsTest, RetryThatChangesNothingHasNoAuditEntry) {
-  submit_task("a");
-  for (int count = 0; count < 20 && get_task("a")["state"] != "failed"; ++count) {
-    site.advance_time(600s);
-    run_attempt(Outcome::KIND_NOT_PICKED);
-  }
-  const std::string body = json{{"attempt", get_task("a")["attempt"]}}.dump();
-  post_json(kTasksPath + "/a/retry?reason=first", body);
-  post_json(kTasksPath + "/a/retry?reason=second", body);
-  EXPECT_EQ(get_json(kSitePath + "/audit")["entries"].size(), 1);
 }
 
 TEST_F(TaskActionsTest, BulkResolutionHasTheChecksOfASingleOne) {

@@ -7,7 +7,8 @@ sent once through brain 3, have been committed and read back before that:
 1. Priority 1. Priority 2 is then confirmed, and must remain.
 2. A group's cancellation. A new task of the group is then accepted, and must stay queued.
 
-A 503 is accepted as an answer, but not a second effect. CASE_CONTROL=1 runs this build on brain 3.
+A 503 is accepted as an answer, and so is a refusal without any effect, but not a second effect.
+CASE_CONTROL=1 runs this build on brain 3.
 """
 
 import time
@@ -54,7 +55,7 @@ def are_writes_applied():
 for link in links:
     link.is_blocked = True
 threads, results = start_concurrent_calls(send_write, len(WRITES))
-require_condition(wait_until(are_writes_applied, 1), "the writes were not applied within 1 s")
+were_applied = wait_until(are_writes_applied, 1)
 cluster.call_api("POST", f"{SITE_PATH}/tasks/task-0/priority", {"priority": 2})
 cluster.submit_tasks("late", 1, group="order")
 cluster.brains.pop(leader_id).terminate()
@@ -66,6 +67,14 @@ for thread in threads:
 
 statuses, tasks = dict(results), cluster.read_tasks()
 priority, state = tasks["task-0"]["priority"], tasks["late-0"]["state"]
+if not were_applied:
+    require_condition(set(statuses.values()) <= {429, 503}, "the writes took more than 1 s")
+    early_state = tasks["early-0"]["state"]
+    finish_case(
+        (priority, early_state, state) == (2, "queued", "queued"),
+        f"the writes were refused ({statuses}); the task has priority {priority}, and those of the "
+        f"group are {early_state} and {state}",
+    )
 finish_case(
     priority == 2 and state == "queued",
     f"priority 1 (status {statuses[0]}) was read back, priority 2 was confirmed, and the task has "

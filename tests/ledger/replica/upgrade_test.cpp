@@ -45,7 +45,7 @@ class UpgradeTest : public testing::Test {
     for (const std::uint32_t member : {0U, 1U, 2U, index}) {
       request.mutable_admin_request()->mutable_change_members()->add_members(member);
     }
-    return cluster.call_ledger(3, request);
+    return cluster.call_ledger(0, request);
   }
 
   // Delivers `command` as a committed entry to one follower, and returns that follower's index.
@@ -120,6 +120,7 @@ TEST_F(UpgradeTest, DowngradedReplicaStopsAloneAndItsBrainStillForwards) {
 
 TEST_F(UpgradeTest, RefusesToAddABrainThatIsKnownToBeTooOld) {
   upgrade_replicas();
+  submit_tasks(cluster, 3, "new-", 1);  // Advertises its version to the leader.
   const proto::LedgerResponse response = add_member(3);
   EXPECT_EQ(response.status(), proto::LedgerResponse::STATUS_CONFLICT);
   EXPECT_THAT(response.error_message(), HasSubstr("brain 3 supports up to 1"));
