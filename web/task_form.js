@@ -29,8 +29,8 @@ export function updateTaskForm(path, task, role) {
   }
   showMessage();
   const isInDoubt = task?.state === "in_doubt";
-  const newTarget = task && (isInDoubt || task.retryable)
-    ? { path, attempt: task.attempt, action: isInDoubt ? "resolve" : "retry" } : null;
+  const action = task && getAction(task);
+  const newTarget = task && action ? { path, attempt: task.attempt, action } : null;
   // A choice applies only to the attempt for which the user made it.
   if (JSON.stringify(newTarget) !== JSON.stringify(target)) {
     target = newTarget;
@@ -46,11 +46,20 @@ export function updateTaskForm(path, task, role) {
   findInput("#task-submit").value = isInDoubt ? "Settle task" : "Retry task";
 }
 
+/** @param {Task} task */
+function getAction(task) {
+  if (task.state === "in_doubt") {
+    return "resolve";
+  }
+  return task.retryable ? "retry" : null;
+}
+
 /**
  * @param {Target} submittedTarget
+ * @param {Task | ApiError} previousTask As read just before the request.
  * @param {Task | ApiError} result
  */
-function describeResult(submittedTarget, result) {
+function describeResult(submittedTarget, previousTask, result) {
   const { action, attempt } = submittedTarget;
   const key = JSON.stringify(submittedTarget);
   let refusal = "the task has already been retried.";
@@ -63,9 +72,16 @@ function describeResult(submittedTarget, result) {
   } else if (action === "resolve" || (result.state === "queued" && result.attempt === attempt)) {
     return `Saved, for attempt ${attempt}.`;
   }
-  return uncertainTargets.has(key)
-    ? `Refused, but your earlier request may have taken effect: ${refusal}`
-    : `Nothing changed: ${refusal}`;
+  if (uncertainTargets.has(key)) {
+    return `Refused, but your earlier request may have taken effect: ${refusal}`;
+  }
+  // A browser repeats a request whose connection has closed, and reports only the second response.
+  const wasOutdated = !(previousTask instanceof ApiError) &&
+    (previousTask.attempt !== attempt || getAction(previousTask) !== action);
+  const isInvalid = result instanceof ApiError && result.status <= 403;
+  return wasOutdated || isInvalid
+    ? `Nothing changed: ${refusal}`
+    : `Refused, unless the browser sent the request twice, so check the task: ${refusal}`;
 }
 
 /** @param {Event} event */
@@ -79,11 +95,12 @@ async function submitTaskForm(event) {
   messages.delete(path);
   showMessage();
   findInput("#task-submit").disabled = true;
+  const previousTask = await fetchJson(path, {});
   const result = await fetchJson(`${path}/${action}`,
     { reason: findInput("#task-reason").value || null },
     { attempt, resolution: new FormData(form).get("resolution") || undefined });
   findInput("#task-submit").disabled = false;
-  messages.set(path, describeResult(submittedTarget, result));
+  messages.set(path, describeResult(submittedTarget, previousTask, result));
   showMessage();
 }
 

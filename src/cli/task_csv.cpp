@@ -107,20 +107,11 @@ bool is_header_row(const CsvRow& row, const std::string& id) {
   return std::ranges::any_of(cells, is_id_column);
 }
 
-// Returns the only cell of `row` that is not a number, if it has a word for a total or extends the
-// cell above it, as a spreadsheet's "wave-7 Count" does in any language.
-std::optional<std::string> find_count_label(const CsvRow& row, const CsvRow& previous_row) {
-  const auto is_text = [](const auto& cell) {
-    return cell.second.find_first_not_of("0123456789.,-") != std::string::npos;
-  };
-  if (std::ranges::count_if(row, is_text) != 1) {
-    return std::nullopt;
-  }
-  const auto& [column, text] = *std::ranges::find_if(row, is_text);
-  const auto previous_cell = std::ranges::find(previous_row, column, &CsvRow::value_type::first);
-  const bool extends_previous_cell =
-      previous_cell != previous_row.end() && text.starts_with(previous_cell->second + " ");
-  return extends_previous_cell || has_total_word(text) ? std::optional(text) : std::nullopt;
+// True for "$12.50", "USD 5" and "3 kg", but not for "A-12".
+bool is_formatted_number(const std::string& text) {
+  const std::string prefix = text.substr(0, text.find_first_of(kDecimalDigits));
+  return prefix != text && (prefix.ends_with(' ') || prefix.ends_with('$') ||
+                            std::ranges::none_of(prefix, absl::ascii_isalpha));
 }
 
 bool is_utf8(const std::string& text) {
@@ -133,6 +124,30 @@ bool is_utf8(const std::string& text) {
 
 }  // namespace
 
+std::optional<std::string> CsvLayoutChecker::find_total_label(const CsvRow& row, std::uint64_t id) {
+  const auto label = std::ranges::find_if(row, [&](const auto& cell) {
+    return id != 0 && (has_total_word(cell.second) ||
+                       cell.second.starts_with(groups_[std::string(cell.first)].text + " "));
+  });
+  const auto are_other_cells = [&](const auto& predicate) {
+    return std::ranges::all_of(
+        row, [&](const auto& cell) { return &cell == &*label || predicate(cell.second); });
+  };
+  if (label == row.end() || !are_other_cells(is_formatted_number)) {
+    return std::nullopt;
+  }
+  const RowGroup& group = groups_[std::string(label->first)];
+  // In any language, a spreadsheet's subtotal extends the group's text, as in "wave-7 Count", and
+  // applies one function to all of its columns.
+  const bool is_total =
+      id == group.id_sum ||
+      (has_total_word(label->second) ? id <= row_count_ || id == id_sum_
+                                     : are_other_cells([&](const std::string& text) {
+                                         return text == std::to_string(group.row_count);
+                                       }));
+  return is_total ? std::optional(label->second) : std::nullopt;
+}
+
 Result<> CsvLayoutChecker::check_data_row(const CsvRow& row) {
   const auto cell = std::ranges::find_if(
       row, [](const auto& entry) { return normalize_column_name(entry.first) == "id"; });
@@ -143,16 +158,22 @@ Result<> CsvLayoutChecker::check_data_row(const CsvRow& row) {
   if (is_header_row(row, id)) {
     return Error{"the row is a second header that differs from the first; use separate files"};
   }
-  // A count of ids cannot exceed the number of rows above it.
-  const std::uint32_t count = parse_integer<std::uint32_t>(id).value_or(0);
-  const std::optional<std::string> label =
-      count > 0 && count <= row_count_ ? find_count_label(row, previous_row_) : std::nullopt;
+  const std::uint64_t number = parse_integer<std::uint64_t>(id).value_or(0);
+  const std::optional<std::string> label = find_total_label(row, number);
   if (label || has_total_word(id)) {
     return Error{
         fmt::format("{} marks a row of totals; remove that row, or use JSON for such a task",
                     quote_value(label.value_or(id)))};
   }
-  previous_row_ = row;
+  for (const auto& [column, text] : row) {
+    RowGroup& group = groups_[std::string(column)];
+    if (group.text != text) {
+      group = {.text = text};
+    }
+    ++group.row_count;
+    group.id_sum += number;
+  }
+  id_sum_ += number;
   ++row_count_;
   return {};
 }

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <cstdint>
+#include <map>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
 
 #include "cli/csv_reader.h"
@@ -15,7 +18,18 @@ class CsvLayoutChecker {
   Result<> check_data_row(const CsvRow& row);
 
  private:
-  CsvRow previous_row_;
+  // The newest consecutive rows with the same text in one column.
+  struct RowGroup {
+    std::string text;
+    std::size_t row_count = 0;
+    std::uint64_t id_sum = 0;
+  };
+
+  // Returns the only text of `row` if it labels `id` as a count or a sum of the ids above it.
+  std::optional<std::string> find_total_label(const CsvRow& row, std::uint64_t id);
+
+  std::map<std::string, RowGroup> groups_;  // By column.
+  std::uint64_t id_sum_ = 0;
   std::size_t row_count_ = 0;
 };
 

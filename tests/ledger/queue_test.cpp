@@ -22,6 +22,17 @@ TEST_F(QueueTest, RepeatedIdIsADuplicateOnlyWithEqualContent) {
   EXPECT_THAT(get_picked_ids(), ElementsAre("a"));
 }
 
+TEST_F(QueueTest, PayloadNumbersAreComparedExactly) {
+  submit_task("a", {.payload = R"({"n":[2,-1,340123450000000018]})"});
+  EXPECT_EQ(submit_task("a", {.payload = R"({"n":[2.0,-1.0,340123450000000018]})"}).kind(),
+            SubmitResult::KIND_DUPLICATE);
+  for (const char* payload :
+       {R"({"n":[2,-1,3.4012345e17]})", R"({"n":[2,18446744073709551615,340123450000000018]})"}) {
+    EXPECT_EQ(submit_task("a", {.payload = payload}).kind(), SubmitResult::KIND_CONFLICT)
+        << payload;
+  }
+}
+
 TEST_F(QueueTest, OrdersByPriorityThenSubmissionAcrossARestart) {
   submit_task("z");
   submit_task("pinned", {.robot_id = 1});

@@ -55,6 +55,8 @@ def test_ambiguous_file_names_its_cause(cluster: LocalCluster, tmp_path: Path) -
         ("id\na\nTotal g\xe9n\xe9ral\n".encode(), "row of totals"),
         (b"group,id\nw,a\nTotal,1\n", "row of totals"),
         (b"group,id\nw,a\nw,b\nGrand Count,2\n", ":4: \"Grand Count\" marks a row of totals"),
+        (b"group,id\nv,4501\nw,4502\nTotal,9003\n", "row of totals"),
+        (b"group,id\nv,7\nw,4501\nw,4502\nw Som,9003\n", "row of totals"),
         (b"id,group\na,w\n1,w Aantal\n", "row of totals"),
         ("id\na\n合计：\n".encode(), "row of totals"),
         (b"id,group\na,w\nAugust,\nid,group\nb,w\n", "another title"),
@@ -72,6 +74,9 @@ def test_ambiguous_file_names_its_cause(cluster: LocalCluster, tmp_path: Path) -
     assert "2 new" in cluster.run_command(*SUBMIT, path).stdout
     path.write_text("payload.action,id\ncount,1\ncount,2\ncount,4500012\n")
     assert "3 new" in cluster.run_command(*SUBMIT, path).stdout
+    path.write_text("id,payload.item,payload.quantity\n"
+                    "8,Tea,1\n7,Milk,1\n6,Juice,1\n5,Cola,2\n4,Cola Zero,2\n")
+    assert "5 new" in cluster.run_command(*SUBMIT, path).stdout
 
 
 def test_due_time_must_identify_one_instant(cluster: LocalCluster) -> None:

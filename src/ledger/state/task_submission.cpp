@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <limits>
 #include <nlohmann/json.hpp>
 
 #include "ledger/numbering/generation.h"
@@ -21,12 +22,22 @@ constexpr std::size_t kUrgentQueueDivisor = 10;
 // Bounds the time of one assignment, and of one status.
 constexpr std::size_t kMaxQueueCount = 20'000;
 
+// nlohmann::json's own comparison converts an integer to a double, or to the other signedness.
+bool is_same_value(const nlohmann::json& left, const nlohmann::json& right) {
+  static_assert(std::numeric_limits<long double>::digits >= 64);
+  if (left.is_number() && right.is_number()) {
+    return left.get<long double>() == right.get<long double>();
+  }
+  return left == right && (left.is_primitive() ||
+                           std::equal(left.begin(), left.end(), right.begin(), is_same_value));
+}
+
 // The texts are canonical except for numbers: 2 and 2.0 reach the policy as they were written.
 bool is_same_payload(const std::string& left, const std::string& right) {
   const auto parse_payload = [](const std::string& text) {
     return nlohmann::json::parse(text, nullptr, /*allow_exceptions=*/false);
   };
-  return left == right || parse_payload(left) == parse_payload(right);
+  return left == right || is_same_value(parse_payload(left), parse_payload(right));
 }
 
 std::int32_t get_submitted_priority(const proto::Task& task) {
