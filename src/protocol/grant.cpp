@@ -49,6 +49,14 @@ bool GrantAuthority::verify_grant(SiteId site_id, RobotId robot_id,
          (has_mac_of(key_) || (secondary_key_ && has_mac_of(*secondary_key_)));
 }
 
+std::uint32_t GrantAuthority::compute_fingerprint(const Endpoint& brain_endpoint) const {
+  std::string content(brain_endpoint.address.begin(), brain_endpoint.address.end());
+  append_fields(content, brain_endpoint.port);
+  std::uint32_t fingerprint = 0;
+  std::memcpy(&fingerprint, derive_key(key_, "lease", content).data(), sizeof(fingerprint));
+  return fingerprint;
+}
+
 std::optional<Endpoint> get_brain_endpoint(const proto::Grant& grant) {
   Endpoint endpoint{.port = static_cast<std::uint16_t>(grant.brain_port())};
   if (grant.brain_address().size() != endpoint.address.size() || grant.brain_port() == 0 ||

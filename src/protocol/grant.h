@@ -18,6 +18,8 @@ class GrantAuthority {
                                          const Endpoint& brain_endpoint) const;
   [[nodiscard]] bool verify_grant(SiteId site_id, RobotId robot_id,
                                   const proto::Grant& grant) const;
+  // Identifies the inputs of a grant that can change during its lease: the address and the secret.
+  [[nodiscard]] std::uint32_t compute_fingerprint(const Endpoint& brain_endpoint) const;
 
  private:
   SecretKey key_;

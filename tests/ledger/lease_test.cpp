@@ -13,6 +13,12 @@ class LeaseTest : public LedgerFixture {
     request.mutable_set_robot_access()->set_is_disabled(is_disabled);
     ASSERT_TRUE(site.call_ledger(request).has_robot());
   }
+  void set_robot_ports(ClusterConfig config, std::uint16_t port) {
+    for (BrainConfig& brain : config.brains) {
+      brain.robot_endpoint.port = port;
+    }
+    site.update_config(std::move(config));
+  }
   void adopt_standby() {
     robot.state.set_active_epoch(robot.state.standby_epoch());
     robot.state.set_adopted_epoch(robot.state.standby_epoch());
@@ -105,6 +111,41 @@ TEST_F(LeaseTest, RobotWhoseBrainsWereRemovedGetsNewOnes) {
   const proto::SyncReply reply = robot.send_sync();
   EXPECT_GT(reply.active_grant().epoch(), before.standby().epoch());
   EXPECT_NE(config.find_brain(BrainId{reply.active_grant().brain_id()}), nullptr);
+}
+
+TEST_F(LeaseTest, StandbyIsRenewedOnceAfterItsAddressHasChanged) {
+  const proto::Lease standby = get_robot(1).standby();
+  set_robot_ports(*site.config, 999);
+  site.crash_leader();
+  const proto::SyncReply reply = robot.send_sync();
+  EXPECT_FALSE(reply.has_active_grant());
+  EXPECT_GT(reply.standby_grant().epoch(), standby.epoch());
+  EXPECT_EQ(reply.standby_grant().brain_id(), standby.brain_id());
+  EXPECT_EQ(reply.standby_grant().brain_port(), 999);
+  EXPECT_FALSE(robot.send_sync().has_standby_grant());
+}
+
+TEST_F(LeaseTest, OnlyBrainIsGrantedAgainOnceAfterItsAddressHasChanged) {
+  const proto::Lease owner = get_robot(1).owner();
+  ClusterConfig config = *site.config;
+  config.brains = {*site.config->find_brain(BrainId{owner.brain_id()})};
+  set_robot_ports(config, 999);
+  robot.state.set_control_state(proto::SyncRequest::CONTROL_STATE_NO_REPLY);
+  robot.state.set_standby_unusable(true);
+  const proto::Grant grant = robot.send_sync().active_grant();
+  EXPECT_GT(grant.epoch(), owner.epoch());
+  EXPECT_EQ(grant.brain_port(), 999);
+  EXPECT_FALSE(robot.send_sync().has_active_grant());
+}
+
+TEST(GrantFingerprintTest, DependsOnTheActiveSecretOnly) {
+  const Endpoint endpoint = make_ipv4_endpoint(1, 1);
+  ClusterSecrets secrets(TestSite::kClusterSecret);
+  const std::uint32_t fingerprint = GrantAuthority(secrets).compute_fingerprint(endpoint);
+  secrets.secondary = {1, {2}};
+  EXPECT_EQ(GrantAuthority(secrets).compute_fingerprint(endpoint), fingerprint);
+  std::swap(secrets.active, *secrets.secondary);
+  EXPECT_NE(GrantAuthority(secrets).compute_fingerprint(endpoint), fingerprint);
 }
 
 TEST_F(LeaseTest, UnchangedSyncDoesNotReachTheLog) {

@@ -3,6 +3,7 @@
 #include "brain/scheduler/rate_plan.h"
 #include "ledger/placement/site_subset.h"
 #include "protocol/cluster_secrets.h"
+#include "protocol/conversion.h"
 #include "protocol/sync_delays.h"
 
 namespace fleetbrain {
@@ -22,6 +23,7 @@ bool is_urgent_reply(const proto::SyncReply& reply, bool has_attempt) {
 void LedgerLink::update_config(const ClusterConfig& config) {
   nominal_rate_hz_ = config.control.rate_hz;
   std::erase_if(sites_, [&](const auto& site) { return config.find_site(site.first) == nullptr; });
+  joint_fingerprint_ = compute_joint_fingerprint(config.policy.joints);
   for (const SiteConfig& site : config.sites) {
     const std::vector<SubsetMember> subset = compute_site_subset(config, site.id);
     sites_[site.id].uses_brain =
@@ -130,6 +132,7 @@ proto::LoadReport LedgerLink::count_robots(BrainTime now, const BrainStatus& sta
   proto::LoadReport report;
   report.set_brain_id(brain_id_.value);
   report.set_send_time_ns(to_nanoseconds(now));
+  report.set_joint_fingerprint(joint_fingerprint_);
   report.set_can_serve(status.can_serve);
   report.set_is_draining(status.is_draining);
   report.set_capacity_hz(static_cast<float>(status.capacity_hz));

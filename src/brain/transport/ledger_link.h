@@ -74,6 +74,7 @@ class LedgerLink {
                            const proto::LoadReportReply& reply);
 
   BrainId brain_id_;
+  std::uint64_t joint_fingerprint_ = 0;
   double nominal_rate_hz_ = 0;
   RobotTable& robots_;
   FaultIsolation& isolation_;

@@ -13,22 +13,68 @@ std::uint64_t get_active_epoch(const proto::SyncRequest& sync) {
   return std::max(sync.active_epoch(), sync.adopted_epoch());
 }
 
-// The lease's brain if the robot needs a grant for it. A brain that has left the configuration has
-// no address, and so no grant.
-const BrainConfig* find_missing_brain(const LeaderContext& context, const proto::Lease& lease,
-                                      std::uint64_t reported_epoch) {
-  const BrainConfig* brain = lease.epoch() > reported_epoch
-                                 ? context.config->find_brain(BrainId{lease.brain_id()})
-                                 : nullptr;
+bool is_unanswered(const proto::SyncRequest& sync) {
+  return sync.control_state() == proto::SyncRequest::CONTROL_STATE_NO_REPLY ||
+         sync.control_state() == proto::SyncRequest::CONTROL_STATE_STARTING;
+}
+
+// A brain that has left the configuration, or whose name has not resolved, can have no grant.
+const BrainConfig* find_addressable_brain(const LeaderContext& context, BrainId brain_id) {
+  const BrainConfig* brain = context.config->find_brain(brain_id);
   return brain != nullptr && !brain->lacks_robot_endpoint() ? brain : nullptr;
 }
 
-void copy_decision(const PlacementDecision& decision, proto::LeaseChange& change) {
+// The lease's brain if the robot needs a grant for it.
+const BrainConfig* find_missing_brain(const LeaderContext& context, const proto::Lease& lease,
+                                      std::uint64_t reported_epoch) {
+  return lease.epoch() > reported_epoch ? find_addressable_brain(context, BrainId{lease.brain_id()})
+                                        : nullptr;
+}
+
+// 0 if the brain can have no grant, or if the ledger stores no fingerprints yet.
+std::uint32_t compute_grant_fingerprint(const LeaderContext& context, BrainId brain_id) {
+  const BrainConfig* brain = find_addressable_brain(context, brain_id);
+  return brain != nullptr && context.commands.get_ledger_version() >= kLedgerVersion4
+             ? context.grant_authority.compute_fingerprint(brain->robot_endpoint)
+             : 0;
+}
+
+bool has_stale_grant(const LeaderContext& context, const proto::Lease& lease) {
+  const std::uint32_t fingerprint = compute_grant_fingerprint(context, BrainId{lease.brain_id()});
+  return lease.epoch() != 0 && fingerprint != 0 && fingerprint != lease.grant_fingerprint();
+}
+
+bool lacks_usable_grant(const proto::SyncRequest& sync) {
+  return (sync.standby_epoch() == 0 || sync.standby_unusable()) &&
+         (sync.owner_unusable() || is_unanswered(sync) ||
+          sync.go_local_reason() == proto::GoLocal::REASON_INVALID_GRANT);
+}
+
+// A robot accepts only a higher epoch, so a stale grant needs a new lease on the same brain. A new
+// owner counts as a failover, so the owner's is renewed only when the robot has no alternative.
+void renew_stale_leases(const LeaderContext& context, const proto::SyncRequest& sync,
+                        const proto::Lease& owner, const proto::Lease& standby,
+                        PlacementDecision& decision) {
+  if (decision.new_owner) {
+    return;
+  }
+  if (lacks_usable_grant(sync) && has_stale_grant(context, owner)) {
+    decision.new_owner = get_brain_id(owner);
+  }
+  if (!decision.new_standby && (decision.new_owner || has_stale_grant(context, standby))) {
+    decision.new_standby = get_brain_id(standby);
+  }
+}
+
+void copy_decision(const LeaderContext& context, const PlacementDecision& decision,
+                   proto::LeaseChange& change) {
   if (decision.new_owner) {
     change.set_new_owner_id(decision.new_owner->value);
+    change.set_owner_fingerprint(compute_grant_fingerprint(context, *decision.new_owner));
   }
   if (decision.new_standby) {
     change.set_new_standby_id(decision.new_standby->value);
+    change.set_standby_fingerprint(compute_grant_fingerprint(context, *decision.new_standby));
   }
 }
 
@@ -61,7 +107,7 @@ void mirror_leases(BrainTime now, LeaderContext& context, RobotId robot_id) {
 proto::LeaseChange plan_boot_leases(BrainTime now, LeaderContext& context, RobotId robot_id) {
   context.placement.set_robot_brains(now, robot_id, {});
   proto::LeaseChange change;
-  copy_decision(context.placement.decide_placement(now, robot_id, {}), change);
+  copy_decision(context, context.placement.decide_placement(now, robot_id, {}), change);
   return change;
 }
 
@@ -87,18 +133,21 @@ bool plan_sync_leases(BrainTime now, LeaderContext& context, const proto::RobotC
     return false;
   }
   const bool has_input_fault = is_input_fault(sync.go_local_reason());
-  const PlacementDecision decision = context.placement.decide_placement(
+  PlacementDecision decision = context.placement.decide_placement(
       now, robot_id,
       {.owner_unusable = sync.owner_unusable(),
        .standby_unusable = sync.standby_unusable(),
-       .is_unanswered = sync.control_state() == proto::SyncRequest::CONTROL_STATE_NO_REPLY ||
-                        sync.control_state() == proto::SyncRequest::CONTROL_STATE_STARTING,
+       .is_unanswered = is_unanswered(sync),
        .is_refused =
            sync.control_state() == proto::SyncRequest::CONTROL_STATE_REFUSED && !has_input_fault,
+       .has_joint_mismatch = sync.go_local_reason() == proto::GoLocal::REASON_JOINT_MISMATCH,
+       .is_served = sync.control_state() == proto::SyncRequest::CONTROL_STATE_CLOUD &&
+                    sync.adopted_epoch() == owner->epoch(),
        .forwarding_brain =
            call.has_brain_id() ? std::optional(BrainId{call.brain_id()}) : std::nullopt});
+  renew_stale_leases(context, sync, *owner, *standby, decision);
   if (decision.new_owner || decision.new_standby) {
-    copy_decision(decision, *operation.mutable_lease_change());
+    copy_decision(context, decision, *operation.mutable_lease_change());
   }
   return decision.move_to_standby && !has_input_fault;
 }

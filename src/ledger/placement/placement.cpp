@@ -4,6 +4,7 @@
 #include <tuple>
 #include <unordered_map>
 
+#include "ledger/placement/joint_compatibility.h"
 #include "ledger/placement/site_subset.h"
 #include "support/common/random.h"
 
@@ -27,6 +28,7 @@ struct RobotRecord {
   RobotBrains brains;
   std::uint32_t owner_rack = 0;  // As counted in the standby's standby_counts_by_rack.
   BrainTime next_move_time;
+  JointCompatibility joints;
 };
 
 // How likely one failure takes both of a robot's brains; 0 is best. The site's replicas are the
@@ -93,12 +95,30 @@ class Placement::Implementation {
                                      const FailureReport& failure_report) {
     pool_.refresh_loads(now);
     const RobotBrains brains = robots_[robot_id].brains;
-    const bool needs_standby = is_unusable(now, brains.standby, failure_report.standby_unusable);
+    JointCompatibility& joints = robots_[robot_id].joints;
+    if (!brains.owner) {
+      joints = {};
+    } else if (failure_report.has_joint_mismatch) {
+      joints.record_mismatch(pool_.get_brain(now, *brains.owner));
+    } else if (failure_report.is_served) {
+      joints.record_match(pool_.get_brain(now, *brains.owner));
+    }
+    const bool needs_standby = is_unusable(now, brains.standby, failure_report.standby_unusable) ||
+                               !joints.is_compatible(pool_.get_brain(now, *brains.standby));
     const bool has_failed_owner =
         (failure_report.owner_unusable || failure_report.is_unanswered || !brains.owner) &&
         is_unusable(now, brains.owner, failure_report.owner_unusable);
     if (!brains.owner || (has_failed_owner && needs_standby)) {
+      // Without a matching brain, another one at least tells the robot which joint differs.
+      if (!has_compatible_brain(now, joints)) {
+        joints = {};
+      }
       return replace_owner(now, robot_id, brains, failure_report);
+    }
+    if (failure_report.has_joint_mismatch) {
+      return joints.is_compatible(pool_.get_brain(now, *brains.owner))
+                 ? PlacementDecision{}
+                 : replace_owner(now, robot_id, {.owner = brains.owner}, failure_report);
     }
     if (failure_report.is_refused &&
         compute_move_cost(pool_.get_brain(now, *brains.owner), /*is_urgent=*/true) > 1) {
@@ -111,7 +131,7 @@ class Placement::Implementation {
     if (needs_standby ||
         (failure_report.is_empty() && has_better_standby(now, robots_[robot_id]))) {
       const std::optional<BrainId> standby =
-          choose_standby(now, *brains.owner, brains.standby, failure_report);
+          choose_standby(now, joints, *brains.owner, brains.standby, failure_report);
       if (standby) {
         set_robot_brains(now, robot_id, {brains.owner, standby});
       }
@@ -147,6 +167,13 @@ class Placement::Implementation {
     return has_failure_report || PoolView::get_health(now, brain) == BrainHealth::kUnusable;
   }
 
+  [[nodiscard]] bool has_compatible_brain(BrainTime now, const JointCompatibility& joints) const {
+    return std::ranges::any_of(pool_.get_subset(), [&](std::size_t index) {
+      const BrainView& brain = pool_.get_brains()[index];
+      return !PoolView::is_lost(now, brain) && joints.is_compatible(brain);
+    });
+  }
+
   void count_robot(BrainTime now, const RobotRecord& robot, int change) {
     if (!robot.brains.owner) {
       return;
@@ -164,7 +191,8 @@ class Placement::Implementation {
 
   // Returns the index of the usable brain with the lowest score, breaking ties at random.
   template <typename ComputeScore>
-  std::optional<std::size_t> choose_brain(BrainTime now, const RobotBrains& excluded,
+  std::optional<std::size_t> choose_brain(BrainTime now, const JointCompatibility& joints,
+                                          const RobotBrains& excluded,
                                           const ComputeScore& compute_score) {
     const std::vector<std::size_t>& subset = pool_.get_subset();
     std::optional<std::size_t> best_index;
@@ -174,7 +202,7 @@ class Placement::Implementation {
       const BrainView& brain = pool_.get_brains()[subset[(offset + position) % subset.size()]];
       const BrainHealth health = PoolView::get_health(now, brain);
       if (health == BrainHealth::kUnusable || brain.id == excluded.owner ||
-          brain.id == excluded.standby) {
+          brain.id == excluded.standby || !joints.is_compatible(brain)) {
         continue;
       }
       if (const auto score = compute_score(brain, health); !best_index || score < best_score) {
@@ -185,9 +213,11 @@ class Placement::Implementation {
     return best_index;
   }
 
-  std::optional<std::size_t> find_least_loaded_brain(BrainTime now, const RobotBrains& excluded,
+  std::optional<std::size_t> find_least_loaded_brain(BrainTime now,
+                                                     const JointCompatibility& joints,
+                                                     const RobotBrains& excluded,
                                                      const FailureReport& failure_report) {
-    return choose_brain(now, excluded, [&](const BrainView& brain, BrainHealth health) {
+    return choose_brain(now, joints, excluded, [&](const BrainView& brain, BrainHealth health) {
       return std::tuple(health, is_untested(brain, failure_report),
                         brain.get_mean_load() + brain.load_per_robot);
     });
@@ -214,20 +244,22 @@ class Placement::Implementation {
   // While a site starts, the reports lack the robots that other sites are placing at the same time,
   // so the subset's weights decide. A brain that has not reported yet keeps its share.
   std::optional<std::size_t> find_starting_brain(BrainTime now, const RobotBrains& excluded) {
-    return choose_brain(now, excluded, [&](const BrainView& brain, BrainHealth health) {
-      const bool is_doubtful = health != BrainHealth::kHealthy && brain.report;
-      const double fraction = (brain.placed_count + 0.5) / std::max(brain.weight, 1e-6);
-      return std::tuple(is_doubtful, fraction * brain.load_per_robot, brain.get_mean_load());
-    });
+    return choose_brain(
+        now, /*joints=*/{}, excluded, [&](const BrainView& brain, BrainHealth health) {
+          const bool is_doubtful = health != BrainHealth::kHealthy && brain.report;
+          const double fraction = (brain.placed_count + 0.5) / std::max(brain.weight, 1e-6);
+          return std::tuple(is_doubtful, fraction * brain.load_per_robot, brain.get_mean_load());
+        });
   }
 
   PlacementDecision replace_owner(BrainTime now, RobotId robot_id, const RobotBrains& failed,
                                   const FailureReport& failure_report) {
     const std::optional<BrainId> reachable = failure_report.forwarding_brain;
+    const JointCompatibility& joints = robots_[robot_id].joints;
     const bool is_site_starting = !failed.owner && placed_robot_count_ < expected_robot_count_;
     const std::optional<std::size_t> index =
         is_site_starting ? find_starting_brain(now, failed)
-                         : find_least_loaded_brain(now, failed, failure_report);
+                         : find_least_loaded_brain(now, joints, failed, failure_report);
     if (!index) {
       return failure_report.owner_unusable && (failure_report.standby_unusable || !failed.standby)
                  ? offer_lost_brain(now, robot_id, failed)
@@ -238,6 +270,7 @@ class Placement::Implementation {
     const bool is_reachable_usable = failed.owner && reachable != failed.owner &&
                                      reachable != failed.standby &&
                                      !is_unusable(now, reachable, false) &&
+                                     joints.is_compatible(pool_.get_brain(now, *reachable)) &&
                                      !is_untested(pool_.get_brain(now, *reachable), failure_report);
     const BrainId owner =
         is_reachable_usable && pool_.get_brain(now, *reachable).get_mean_load() <
@@ -246,7 +279,8 @@ class Placement::Implementation {
             : pool_.get_brains()[*index].id;
     const bool uses_reachable = is_reachable_usable && reachable != owner;
     const std::optional<BrainId> standby =
-        uses_reachable ? reachable : choose_standby(now, owner, failed.owner, failure_report);
+        uses_reachable ? reachable
+                       : choose_standby(now, joints, owner, failed.owner, failure_report);
     set_robot_brains(now, robot_id, {owner, standby});
     return {.new_owner = owner, .new_standby = standby};
   }
@@ -263,12 +297,13 @@ class Placement::Implementation {
     }
     const BrainView& sample = pool_.get_brains()[subset[random_.draw_index(subset.size())]];
     return PoolView::get_health(now, sample) == BrainHealth::kHealthy &&
+           robot.joints.is_compatible(sample) &&
            rank_shared_domains(pool_.get_brain(now, *robot.brains.owner), sample) < rank;
   }
 
   // Spreads the orphans of the owner, and of its whole rack, evenly over the other racks.
-  std::optional<BrainId> choose_standby(BrainTime now, BrainId owner_id,
-                                        std::optional<BrainId> excluded,
+  std::optional<BrainId> choose_standby(BrainTime now, const JointCompatibility& joints,
+                                        BrainId owner_id, std::optional<BrainId> excluded,
                                         const FailureReport& failure_report) {
     const BrainView& owner = pool_.get_brain(now, owner_id);
     const auto compute_score = [&](const BrainView& brain, BrainHealth health) {
@@ -285,12 +320,14 @@ class Placement::Implementation {
                         rank_shared_domains(owner, brain),
                         (fraction + 2 * owner_failover_count) * brain.load_per_robot);
     };
-    const std::optional<std::size_t> index = choose_brain(now, {owner_id, excluded}, compute_score);
+    const std::optional<std::size_t> index =
+        choose_brain(now, joints, {owner_id, excluded}, compute_score);
     return index ? std::optional(pool_.get_brains()[*index].id) : std::nullopt;
   }
 
   // Draws a brain in proportion to the demand that it lacks to reach `level`.
-  const BrainView* draw_target(BrainTime now, const BrainView& source, double level, bool is_urgent,
+  const BrainView* draw_target(BrainTime now, const JointCompatibility& joints,
+                               const BrainView& source, double level, bool is_urgent,
                                std::optional<BrainId> excluded) {
     const BrainHealth worst_health = is_urgent ? BrainHealth::kSuspect : BrainHealth::kHealthy;
     const BrainView* target = nullptr;
@@ -300,7 +337,7 @@ class Placement::Implementation {
       const double cost = compute_move_cost(brain, is_urgent);
       const BrainHealth health = PoolView::get_health(now, brain);
       if (cost < level && health <= worst_health && brain.id != excluded &&
-          exceeds_hysteresis(source, brain, is_urgent)) {
+          joints.is_compatible(brain) && exceeds_hysteresis(source, brain, is_urgent)) {
         const bool is_risky =
             health != BrainHealth::kHealthy || rank_shared_domains(source, brain) > 0;
         const double weight =
@@ -336,7 +373,7 @@ class Placement::Implementation {
     const bool is_due = is_urgent || (now >= robot.next_move_time &&
                                       random_.draw_bernoulli(kRebalancingGain * excess_fraction));
     const BrainView* target =
-        is_due ? draw_target(now, source, level, is_urgent, excluded) : nullptr;
+        is_due ? draw_target(now, robot.joints, source, level, is_urgent, excluded) : nullptr;
     if (target == nullptr) {
       return {};
     }

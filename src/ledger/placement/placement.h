@@ -21,8 +21,10 @@ struct RobotBrains {
 struct FailureReport {
   bool owner_unusable = false;
   bool standby_unusable = false;
-  bool is_unanswered = false;  // The robot gets no reply, and its own link may be the cause.
-  bool is_refused = false;     // The owner answers with go_local.
+  bool is_unanswered = false;       // The robot gets no reply, and its own link may be the cause.
+  bool is_refused = false;          // The owner answers with go_local.
+  bool has_joint_mismatch = false;  // That refusal's reason.
+  bool is_served = false;           // The robot runs the owner's chunks.
   std::optional<BrainId> forwarding_brain;  // The brain through which the report came.
 
   [[nodiscard]] bool is_empty() const {

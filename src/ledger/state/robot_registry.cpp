@@ -26,20 +26,22 @@ void clear_leases(proto::RobotRecord& robot) {
 // The standby's epoch is allocated last, so that it is the higher.
 void allocate_epochs(proto::RobotRecord& robot, const proto::LeaseChange& change,
                      std::uint32_t generation) {
-  const auto allocate_epoch = [&](proto::Lease& lease, std::uint32_t brain_id) {
+  const auto allocate_epoch = [&](proto::Lease& lease, std::uint32_t brain_id,
+                                  std::uint32_t fingerprint) {
     robot.set_last_epoch(kEpochSeries.get_next_number(robot.last_epoch(), generation));
     lease.set_epoch(robot.last_epoch());
     lease.set_brain_id(brain_id);
+    lease.set_grant_fingerprint(fingerprint);
   };
   if (change.has_new_owner_id()) {
     clear_leases(robot);
-    allocate_epoch(*robot.mutable_owner(), change.new_owner_id());
+    allocate_epoch(*robot.mutable_owner(), change.new_owner_id(), change.owner_fingerprint());
   }
   if (change.has_new_standby_id()) {
     if (robot.has_standby()) {
       *robot.mutable_replaced_standby() = robot.standby();
     }
-    allocate_epoch(*robot.mutable_standby(), change.new_standby_id());
+    allocate_epoch(*robot.mutable_standby(), change.new_standby_id(), change.standby_fingerprint());
   }
 }
 

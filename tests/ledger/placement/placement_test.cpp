@@ -62,6 +62,7 @@ class PlacementTest : public testing::Test {
       report.set_capacity_hz(capacity_hz);
       report.set_can_serve(true);
       report.set_min_rate_hz(5);
+      report.set_joint_fingerprint(brain_id.value < mismatched_brain_count ? 2 : 1);
       report.set_site_robot_count(count_robots(brain_id));
       report.set_site_demand_hz(robot_demand_hz * static_cast<float>(count_robots(brain_id)) +
                                 extra_demands_hz[brain_id]);
@@ -115,6 +116,7 @@ class PlacementTest : public testing::Test {
     }
     return result;
   }();
+  std::uint32_t mismatched_brain_count = 0;  // The first brains have other joints.
   float robot_demand_hz = 10;
   std::map<BrainId, float> extra_demands_hz;  // Of this site's robots.
   std::map<BrainId, float> other_site_demands_hz;
@@ -125,6 +127,30 @@ class PlacementTest : public testing::Test {
   int move_count = 0;
   bool accepts_moves = true;
 };
+
+TEST_F(PlacementTest, RobotsLeaveAndAvoidBrainsWithOtherJoints) {
+  mismatched_brain_count = 5;
+  send_reports();
+  for (std::uint32_t index = 0; index < robots.size(); ++index) {
+    const bool is_refused = robots[index].owner->value < mismatched_brain_count;
+    sync_robot(
+        index,
+        {.is_refused = is_refused, .has_joint_mismatch = is_refused, .is_served = !is_refused});
+  }
+  run_for(10s);
+  for (const RobotBrains& brains : robots) {
+    ASSERT_GE(brains.owner->value, mismatched_brain_count);
+    ASSERT_GE(brains.standby->value, mismatched_brain_count);
+  }
+}
+
+TEST_F(PlacementTest, RobotThatMatchesNoBrainMovesOnlyWhenItsBrainsFail) {
+  const RobotBrains brains = robots[0];
+  sync_robot(0, {.is_refused = true, .has_joint_mismatch = true});
+  EXPECT_EQ(robots[0], brains);
+  sync_robot(0, {.owner_unusable = true, .standby_unusable = true});
+  EXPECT_NE(robots[0].owner, brains.owner);
+}
 
 TEST_F(PlacementTest, PlacesEvenlyAndStaysStill) {
   run_for(10s);

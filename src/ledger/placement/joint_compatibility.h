@@ -1,0 +1,44 @@
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "ledger/placement/pool_view.h"
+
+namespace fleetbrain {
+
+// Which policy.joints match one boot of a robot, as inferred from the brains that have served or
+// refused it. Brains before release 0.4.0 all report the fingerprint 0.
+class JointCompatibility {
+ public:
+  void record_match(const BrainView& brain) {
+    if (brain.report) {
+      matching_fingerprint_ = brain.report->joint_fingerprint();
+      std::erase(refused_fingerprints_, matching_fingerprint_);
+    }
+  }
+
+  void record_mismatch(const BrainView& brain) {
+    if (brain.report && is_compatible(brain)) {
+      matching_fingerprint_ = 0;
+      refused_fingerprints_.push_back(brain.report->joint_fingerprint());
+    }
+  }
+
+  // True unless the brain is known to refuse the robot.
+  [[nodiscard]] bool is_compatible(const BrainView& brain) const {
+    if (!brain.report) {
+      return true;
+    }
+    const std::uint64_t fingerprint = brain.report->joint_fingerprint();
+    return matching_fingerprint_ != 0 && fingerprint != 0
+               ? fingerprint == matching_fingerprint_
+               : std::ranges::count(refused_fingerprints_, fingerprint) == 0;
+  }
+
+ private:
+  std::uint64_t matching_fingerprint_ = 0;  // 0 if unknown.
+  std::vector<std::uint64_t> refused_fingerprints_;
+};
+
+}  // namespace fleetbrain
