@@ -23,7 +23,7 @@ constexpr std::uint32_t kMaxRobotId = std::numeric_limits<std::uint32_t>::max();
 constexpr std::array<std::string_view, proto::RobotEvent::Kind_ARRAYSIZE> kEventNames = {
     "booted", "owner_granted", "standby_adopted", "mode_changed"};
 constexpr std::array<std::string_view, proto::GoLocal::Reason_ARRAYSIZE> kRefusalReasons = {
-    "its latest request produced no usable chunk",
+    "it has no valid input for a request, or its latest chunk was unusable",
     "its brain cannot deliver chunks by their start time",
     "its brain is overloaded and has sent it local",
     "its brain's policy has failed",

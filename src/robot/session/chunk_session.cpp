@@ -96,6 +96,7 @@ RobotTime ChunkSession::get_next_deadline() const {
 Result<> ChunkSession::send_request(RobotTime now) {
   const RobotOptions& options = context_.options;
   cycle_.start_period(now);
+  is_link_stalled_ = false;
   // scene_version_ was read before the snapshot and the sensors are, so neither is older than it.
   context_.shared.snapshots.fetch_value();
   const MotionSnapshot& snapshot = context_.shared.snapshots.get_read_buffer();
@@ -114,6 +115,7 @@ Result<> ChunkSession::send_request(RobotTime now) {
     return {};
   }
   if (get_link().is_stalled(now)) {
+    is_link_stalled_ = true;
     update_detector().suspect_owner(now);
     return Error{"the access point has no airtime for this robot's requests"};
   }

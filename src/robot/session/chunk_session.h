@@ -33,6 +33,8 @@ class ChunkSession {
   [[nodiscard]] std::string get_refusal(SessionState state) const {
     return refusal_.get_description(state);
   }
+  // The robot's own input, and not its link, keeps it from sending requests.
+  [[nodiscard]] bool lacks_input() const { return refusal_.has_send_error() && !is_link_stalled_; }
   // High quantiles; 0 if unknown.
   [[nodiscard]] Duration get_round_trip() const { return path_.get_safe_round_trip(); }
   [[nodiscard]] Duration get_turnaround() const {
@@ -115,6 +117,7 @@ class ChunkSession {
   bool is_failover_ = false;
   bool is_request_fragmented_ = false;
   bool is_observation_ready_ = true;
+  bool is_link_stalled_ = false;  // That stopped the newest request.
   bool is_waiting_for_tick_ = false;
 };
 

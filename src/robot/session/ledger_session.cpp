@@ -345,7 +345,7 @@ void LedgerSession::encode_sync_request(RobotTime now, proto::SyncRequest& reque
                                     !context_.message_sender.get_link().has_spare_airtime());
   request.set_activity(chunks_.get_demand().encode_activity());
   request.set_access_point(context_.options.access_point);
-  context_.message_sender.fill_link_report(now, *request.mutable_link());
+  context_.message_sender.fill_link_report(now, !chunks_.lacks_input(), *request.mutable_link());
   context_.attempts.fill_sync_request(now, request);
   if (request.has_current_attempt()) {
     attempt_sync_id_ = newest_sync_id_;

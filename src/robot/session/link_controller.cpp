@@ -110,6 +110,7 @@ void LinkController::record_request(RobotTime now, const Endpoint& destination,
   if (monitor_.get_consecutive_loss_count() > 1 && monitor_.is_request_large()) {
     change_level(kLevelStep);
     recovery_progress_ = kStoppedRecovery;
+    has_collapsed_ = true;
   }
   if (monitor_.get_consecutive_loss_count() > 0) {
     window_level_ = level_;
@@ -135,8 +136,26 @@ void LinkController::record_downlink(RobotTime now, const Endpoint& source,
     record_reply(message.go_local());
   } else if (const auto delay = monitor_.record_probe_reply(now, source, message.probe_reply())) {
     // A probe's round trip includes any pause of the brain, so it does not move the level.
-    record_delay(now, *delay);
+    record_delay(now, detect_longer_path(now) ? 0ns : *delay);
   }
+}
+
+// A queue drains while its senders are stalled, so a round trip that stays the same is the path's.
+bool LinkController::detect_longer_path(RobotTime now) {
+  const Duration round_trip = monitor_.get_round_trip();
+  if (!has_limits_ || !is_stalled(now) || round_trip >= horizon_ / 2) {
+    steady_probe_.reset();
+    return false;
+  }
+  if (!steady_probe_ || steady_probe_->time < *stall_time_ ||
+      std::chrono::abs(round_trip - steady_probe_->round_trip) > steady_probe_->round_trip / 4) {
+    steady_probe_ = {now, round_trip};
+  }
+  if (now - steady_probe_->time < kOutageTime) {
+    return false;
+  }
+  monitor_.set_base_delay(std::min(round_trip, steady_probe_->round_trip));
+  return true;
 }
 
 void LinkController::record_delay(RobotTime now, Duration delay) {
@@ -144,6 +163,7 @@ void LinkController::record_delay(RobotTime now, Duration delay) {
     stall_time_.reset();
   } else if (delay >= horizon_ / 2 || !has_limits_) {
     stall_time_ = stall_time_.value_or(now);
+    has_collapsed_ = has_limits_;
   }
   standing_delay_ = std::min(std::exchange(newest_delay_, delay), delay);
 }
@@ -165,6 +185,12 @@ void LinkController::handle_sample(RobotTime now, Duration queueing_delay) {
   idle_fraction_ = activity_ == Activity::kIdle ? 1 : idle_fraction_ * (1 - weight);
 
   const Duration target = compute_target_delay();
+  // A collapse raises the level without measuring the capacity, so it justifies no lasting
+  // shedding.
+  if (delay < target && std::exchange(has_collapsed_, false) &&
+      level_ > demand_.get_shedding_level()) {
+    level_ = demand_.get_shedding_level() - kLevelStep;
+  }
   const double recovery_speed = update_recovery(elapsed, target);
   const Duration lasting_delay = delay - std::clamp(delay, 0ns, 2 * surge_delay_);
   const double error = divide_durations(lasting_delay, target) - 1;

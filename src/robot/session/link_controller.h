@@ -49,8 +49,15 @@ class LinkController {
   void fill_report(proto::LinkReport& report) const;
 
  private:
+  struct ProbeSample {
+    RobotTime time;
+    Duration round_trip;
+  };
+
   void record_request(RobotTime now, const Endpoint& destination,
                       const proto::ChunkRequest& request);
+  // Call it after each probe reply. Returns true if it has renewed the base delay.
+  bool detect_longer_path(RobotTime now);
   void record_delay(RobotTime now, Duration delay);
   void handle_sample(RobotTime now, Duration queueing_delay);
   // Returns the speed at which the level falls, in units per second.
@@ -81,8 +88,10 @@ class LinkController {
   std::optional<RobotTime> start_time_;
   std::optional<RobotTime> sample_time_;  // Of the newest reply to a request.
   std::optional<RobotTime> stall_time_;
-  RobotTime window_time_;  // The start of the monitor's current window.
-  double window_level_;    // The lowest level_ since then, or since a loss.
+  std::optional<ProbeSample> steady_probe_;  // The first of a stall's newest similar round trips.
+  bool has_collapsed_ = false;  // Consecutive losses or a stall since the newest prompt reply.
+  RobotTime window_time_;       // The start of the monitor's current window.
+  double window_level_;         // The lowest level_ since then, or since a loss.
   std::optional<RobotTime>
       probe_time_;          // Of the first probe or boot call since any brain's newest message.
   Duration silent_time_{};  // From then to the newest probe.

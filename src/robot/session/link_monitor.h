@@ -27,6 +27,7 @@ class LinkMonitor {
                                              const proto::ProbeReply& reply);
   // The base delay is the minimum round trip in the current window and the previous one.
   void start_window();
+  void set_base_delay(Duration round_trip) { min_round_trips_.fill(round_trip); }
 
   // 0 while it is unknown.
   [[nodiscard]] Duration get_base_delay() const {

@@ -43,14 +43,16 @@ void MessageSender::send_datagram(const Endpoint& destination, std::string_view 
   environment_.send_datagram(destination, packet);
 }
 
-void MessageSender::fill_link_report(RobotTime now, proto::LinkReport& report) {
+void MessageSender::fill_link_report(RobotTime now, bool has_demand, proto::LinkReport& report) {
   if (const Duration interval = now - interval_start_time_; interval >= 1s) {
     bytes_per_s_ = static_cast<std::uint32_t>(static_cast<double>(interval_byte_count_) /
                                               to_seconds(interval));
     interval_start_time_ = now;
     interval_byte_count_ = 0;
   }
-  link_.fill_report(report);
+  if (has_demand) {
+    link_.fill_report(report);
+  }
   report.set_bytes_per_s(bytes_per_s_);
 }
 

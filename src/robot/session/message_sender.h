@@ -33,7 +33,8 @@ class MessageSender final : private DatagramSink {
   [[nodiscard]] RobotTime get_send_time() const { return send_time_; }
   [[nodiscard]] const LinkController& get_link() const { return link_; }
   // bytes_per_s covers the time between calls that are at least a second apart.
-  void fill_link_report(RobotTime now, proto::LinkReport& report);
+  // Without `has_demand` no request updates the congestion level, so the report omits it.
+  void fill_link_report(RobotTime now, bool has_demand, proto::LinkReport& report);
 
  private:
   void send_datagram(const Endpoint& destination, std::string_view packet) override;

@@ -25,6 +25,7 @@ class RefusalState {
   bool clear_reply();
 
   [[nodiscard]] bool is_refused() const { return send_error_ || reply_; }
+  [[nodiscard]] bool has_send_error() const { return send_error_.has_value(); }
   [[nodiscard]] proto::GoLocal::Reason get_reason() const;
   // Empty unless the cause applies in `state`.
   [[nodiscard]] std::string get_description(SessionState state) const;

@@ -336,5 +336,27 @@ TEST(LinkControllerTest, TheBudgetAndThePacingFitASlowLink) {
   EXPECT_NEAR(to_milliseconds(link.controller.get_pacing_time(65'000)), 80, 1);
 }
 
+TEST(LinkRecoveryTest, SteadyProbesOnALongerPathEndAStall) {
+  for (const Duration drained_delay : {0ms, 100ms}) {
+    ScriptedLink link(kNominalBytes, kMinBytes, /*exchange_count=*/10);
+    for (int index = 0; index < 10; ++index) {
+      link.send_probe();
+    }
+    link.exchange_probe(200ms);
+    ASSERT_TRUE(link.controller.is_stalled(link.now));
+    link.now += 300ms;
+    link.exchange_probe(200ms - drained_delay);
+    EXPECT_EQ(link.controller.is_stalled(link.now), drained_delay > 0ms);
+  }
+}
+
+TEST(LinkRecoveryTest, PromptReplyAfterACollapseEndsShedding) {
+  ScriptedLink link;
+  link.lose_requests(40);
+  ASSERT_EQ(link.get_degradation(), proto::LINK_DEGRADATION_SHEDDING);
+  link.run_exchanges(1);
+  EXPECT_EQ(link.get_degradation(), proto::LINK_DEGRADATION_ACTIVE_RATE);
+}
+
 }  // namespace
 }  // namespace fleetbrain

@@ -34,5 +34,19 @@ TEST_F(SyncTimingTest, SyncAfterAChangeIsNotPeriodic) {
   EXPECT_FALSE(syncs[0].message.sync_request().is_periodic());
 }
 
+TEST(LinkReportTest, ArmWithoutAControlLoopReportsNoCongestion) {
+  RobotOptions options = make_test_options();
+  options.observation_bytes = 30'000;
+  ScriptedCluster cluster(options);
+  cluster.observation_bytes = options.observation_bytes;
+  for (const bool runs_ticks : {false, true, false}) {
+    cluster.runs_ticks = runs_ticks;
+    cluster.run_for(4s);
+    EXPECT_EQ(cluster.find_messages(kSyncCase).back().message.sync_request().link().degradation() !=
+                  proto::LINK_DEGRADATION_NONE,
+              runs_ticks);
+  }
+}
+
 }  // namespace
 }  // namespace fleetbrain
