@@ -69,12 +69,14 @@ Result<> get_task(ApiHandler& api, const RouteRequest& request, HttpCallback cal
 
 Result<> list_tasks(ApiHandler& api, const RouteRequest& request, HttpCallback callback) {
   proto::LedgerRequest call = make_site_request(request);
-  const std::optional<std::string_view> group = find_parameter(request, "group");
+  // An empty name is an error, and not the absence of a filter.
+  const auto entry = request.parameters.find("group");
+  const std::string* group = entry != request.parameters.end() ? &entry->second : nullptr;
   proto::ListTasksRequest& list =
       *(group ? call.mutable_list_group_tasks() : call.mutable_list_tasks());
   if (group) {
     RETURN_IF_ERROR(validate_identifier("group", *group));
-    list.set_group(std::string(*group));
+    list.set_group(*group);
   }
   if (const std::optional<std::string_view> state = find_parameter(request, "state")) {
     std::vector<std::string_view> filters(kTaskStateNames.begin(), kTaskStateNames.end());

@@ -114,6 +114,14 @@ bool is_formatted_number(const std::string& text) {
                             std::ranges::none_of(prefix, absl::ascii_isalpha));
 }
 
+// True for a spreadsheet's error value, such as #N/A or #REF!, and for a cell that looks empty.
+bool is_missing_value(const std::string& text) {
+  const bool is_error =
+      text.ends_with('!') || text.ends_with('?') || text.starts_with("#N/") || text == "#NV";
+  return (text.starts_with('#') && is_error) ||
+         absl::StrReplaceAll(text, {{"\u00A0", ""}, {"\u3000", ""}, {" ", ""}, {"#", ""}}).empty();
+}
+
 bool is_utf8(const std::string& text) {
   try {
     return !nlohmann::json(text).dump().empty();
@@ -158,9 +166,12 @@ Result<> CsvLayoutChecker::check_data_row(const CsvRow& row) {
   if (is_header_row(row, id)) {
     return Error{"the row is a second header that differs from the first; use separate files"};
   }
+  if (is_missing_value(id)) {
+    return Error{fmt::format("id={} is blank or a spreadsheet's error value", quote_value(id))};
+  }
   const std::uint64_t number = parse_integer<std::uint64_t>(id).value_or(0);
   const std::optional<std::string> label = find_total_label(row, number);
-  if (label || has_total_word(id)) {
+  if (label || has_total_word(id) || id == "(1 row)") {
     return Error{
         fmt::format("{} marks a row of totals; remove that row, or use JSON for such a task",
                     quote_value(label.value_or(id)))};

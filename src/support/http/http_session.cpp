@@ -189,8 +189,9 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   }
 
   std::optional<HttpResponse> authenticate_client() {
-    const std::string_view credentials =
-        find_header(request_.headers, "Authorization").value_or("");
+    const std::string_view header = find_header(request_.headers, "Authorization").value_or("");
+    // Without the scheme, whose spellings would otherwise count as different clients.
+    const std::string_view credentials = header.substr(header.rfind(' ') + 1);
     if (is_authenticated_ && credentials == client_key_) {
       return std::nullopt;
     }
