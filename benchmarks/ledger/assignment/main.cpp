@@ -87,7 +87,7 @@ void measure_assignments(const char* name, LabelSource make_task_labels,
     CHECK(task != nullptr && task->id() == std::to_string(index));
   }
   proto::SiteStatus status;
-  const double status_us = measure_cpu_us([&] { availability.annotate_status(status); });
+  const double status_us = measure_cpu_us([&] { availability.annotate_status({}, status); });
   CHECK(status.unassignable_task_count() == 0);
   fmt::print("{:<44} {:6.1f} us an assignment, {:5.0f} us a status\n", name, total_us / kRobotCount,
              status_us);

@@ -37,8 +37,9 @@ TEST_F(SyncTimingTest, SyncAfterAChangeIsNotPeriodic) {
 TEST(LinkReportTest, ArmWithoutAControlLoopReportsNoCongestion) {
   RobotOptions options = make_test_options();
   options.observation_bytes = 30'000;
+  options.min_observation_bytes = 5'000;
   ScriptedCluster cluster(options);
-  cluster.observation_bytes = options.observation_bytes;
+  cluster.observation_bytes = 5'000;
   for (const bool runs_ticks : {false, true, false}) {
     cluster.runs_ticks = runs_ticks;
     cluster.run_for(4s);
