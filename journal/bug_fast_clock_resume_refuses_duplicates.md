@@ -5,5 +5,5 @@
 - **Cause:** `may_have_been_purged` applied `erased_purge_before_ms` also to tasks that ran after the recovery.
 - **Fix:** it excludes a task whose `attempt` is of the current generation.
 - **Cost:** none.
-- **What remains:** the fast value still applies to tasks without such an attempt, such as those of the backup.
+- **Later:** tasks without such an attempt needed [another fix](bug_fast_clock_resume_refuses_cancelled_duplicate.md).
 - **Tests:** `tests/cases/recovery/fast_clock_resume_refuses_duplicates.py`.

@@ -40,12 +40,12 @@ proto::RecoveryRecord SiteService::take_recovery_record() {
 }
 
 void SiteService::start_leadership(BrainTime now, std::uint64_t term,
-                                   std::uint64_t recorded_ledger_id) {
+                                   const proto::RecoveryRecord& record) {
   stop_leadership(now);
   Implementation& site = *implementation_;
   site.leader =
       std::make_unique<SiteLeader>(now, term, site.config, site.site_id, site.state, site.host,
-                                   site.grant_authority, site.random(), recorded_ledger_id);
+                                   site.grant_authority, site.random(), record);
 }
 
 void SiteService::stop_leadership(BrainTime now) {

@@ -30,9 +30,9 @@ class SiteService {
   [[nodiscard]] const SiteState& get_state() const;
   proto::RecoveryRecord take_recovery_record();
 
-  // Called once every entry of earlier terms has been applied. A site without a ledger id takes
-  // `recorded_ledger_id`, or a random one if that is 0.
-  void start_leadership(BrainTime now, std::uint64_t term, std::uint64_t recorded_ledger_id);
+  // Called once every entry of earlier terms has been applied. `record` supplies the ledger id
+  // and the purges that a recovery has erased.
+  void start_leadership(BrainTime now, std::uint64_t term, const proto::RecoveryRecord& record);
   void stop_leadership(BrainTime now);
   // Leader only. `callback` runs at most once, possibly inside this call. After STATUS_UNAVAILABLE
   // the router sends the request to the next leader.

@@ -142,6 +142,7 @@ void MemberState::drain_output(BrainTime now, Output& output) {
   output.messages.swap(messages_);
   output.committed_entries = log.take_committed_entries();
   output.snapshot_source = std::exchange(snapshot_source, std::nullopt);
+  output.outlasted_generation = outlasted_generation;
 }
 
 }  // namespace fleetbrain::raft

@@ -72,6 +72,7 @@ class MemberState {
   BrainTime quorum_start_time;  // Valid with quorum_start_time_s.
   BrainTime input_time;         // Of the current input.
   std::optional<MemberId> snapshot_source;
+  std::uint32_t outlasted_generation = 0;  // See Output.
 
  private:
   struct DeferredMessage {

@@ -21,6 +21,15 @@ bool has_same_restore(const Log& log, const Message& message) {
          get_voters(message.configuration()) == get_voters(log.get_configuration());
 }
 
+// True if the sender's quorum has run since it created a later generation, and the receiver's
+// quorum has run for longer. The ages come from monotonic clocks.
+bool has_outlasted_sender(const MemberState& state, const Message& message) {
+  const std::optional<Duration> sender_age = decode_quorum_age(message);
+  return state.has_leader && message.term() > state.get_term() && sender_age &&
+         message.quorum_start_time_s() == get_generation(message.term()) &&
+         state.get_quorum_age() > sender_age;
+}
+
 }  // namespace
 
 void Node::Implementation::update_leader_presence(BrainTime now) {
@@ -67,6 +76,10 @@ bool Node::Implementation::accept_other_generation(BrainTime now, const Message&
     recovery->record_other_generation(message);
   }
   const bool must_yield = !can_join && must_yield_to_generation(now, message);
+  if (!must_yield && has_outlasted_sender(state, message)) {
+    state.outlasted_generation =
+        std::max(state.outlasted_generation, get_history_rank(message).generation);
+  }
   if (must_yield && (is_leader_confirmed || !has_sender_a_leader(message))) {
     replacement_state.emplace();
     step_down(now);

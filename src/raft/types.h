@@ -166,6 +166,8 @@ struct Output {
   // from any member that is as advanced) and call install_snapshot. Repeated while the need lasts:
   // ignore it during a transfer that makes progress.
   std::optional<MemberId> snapshot_source;
+  // The newest generation that another history has started beside this member's quorum, or 0.
+  std::uint32_t outlasted_generation = 0;
 };
 
 enum class Role { kRecovering, kFollower, kPreCandidate, kCandidate, kLeader };

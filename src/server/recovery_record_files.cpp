@@ -11,7 +11,7 @@
 namespace fleetbrain {
 namespace {
 
-// A name continues with VALUE.KIND. That of a resolution with the longest task id has 247 bytes.
+// A name continues with VALUE.KIND. That of a resolution with the longest task id has 254 bytes.
 std::string make_name_prefix(SiteId site_id) { return fmt::format("v1-site-{}-", site_id.value); }
 
 // Ignores the names of other marker files.
@@ -24,6 +24,14 @@ proto::RecoveryRecord parse_name_suffix(std::string_view suffix) {
     record.set_max_permit_duration_ns(parse_integer<std::int64_t>(value).value_or(0));
   } else if (suffix == "purged_before_ms") {
     record.set_purged_before_ms(parse_integer<std::int64_t>(value).value_or(0));
+  } else if (suffix == "purged_pick") {
+    std::string_view sequence = value;
+    const auto generation = parse_integer<std::uint32_t>(take_token(sequence, '-'));
+    if (const auto pick_count = parse_integer<std::uint64_t>(sequence); generation && pick_count) {
+      proto::LedgerPosition& position = *record.add_purged_positions();
+      position.set_generation(*generation);
+      position.set_pick_count(*pick_count);
+    }
   } else if (suffix == "ledger_id") {
     record.set_ledger_id(parse_integer<std::uint64_t>(value).value_or(0));
   } else if (const auto robot_id = parse_integer<std::uint32_t>(value);
@@ -37,6 +45,28 @@ proto::RecoveryRecord parse_name_suffix(std::string_view suffix) {
     }
   }
   return record;
+}
+
+// One archive can raise the position thousands of times.
+Result<> remove_superseded_positions(const std::filesystem::path& parent_directory, SiteId site_id,
+                                     const proto::LedgerPosition& position) {
+  const auto names = list_marker_files(parent_directory);
+  RETURN_IF_ERROR(names);
+  const std::string prefix = make_name_prefix(site_id);
+  for (const std::string_view name : *names) {
+    if (!name.starts_with(prefix)) {
+      continue;
+    }
+    const proto::RecoveryRecord record = parse_name_suffix(name.substr(prefix.size()));
+    for (const proto::LedgerPosition& other : record.purged_positions()) {
+      if (other.generation() == position.generation() &&
+          other.pick_count() < position.pick_count()) {
+        std::error_code error;  // A remaining file changes no result.
+        std::filesystem::remove(parent_directory / kMarkerDirectoryName / name, error);
+      }
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -65,7 +95,14 @@ Result<> save_recovery_files(const std::filesystem::path& parent_directory, Site
   for (const proto::RecoveryRecord::Resolution& resolution : record.resolutions()) {
     add_name(absl::WebSafeBase64Escape(resolution.SerializeAsString()), "resolved");
   }
-  return create_marker_files(parent_directory, names);
+  for (const proto::LedgerPosition& position : record.purged_positions()) {
+    add_name(fmt::format("{}-{}", position.generation(), position.pick_count()), "purged_pick");
+  }
+  RETURN_IF_ERROR(create_marker_files(parent_directory, names));
+  for (const proto::LedgerPosition& position : record.purged_positions()) {
+    RETURN_IF_ERROR(remove_superseded_positions(parent_directory, site_id, position));
+  }
+  return {};
 }
 
 Result<> load_recovery_files(const std::filesystem::path& parent_directory, SiteId site_id,

@@ -1,5 +1,6 @@
 #include "ledger/ledger_fixture.h"
 #include "ledger/state/site_state.h"
+#include "ledger/state/state_records.h"
 
 namespace fleetbrain {
 namespace {
@@ -296,6 +297,125 @@ TEST_F(RetentionTest, RecreatedTaskListsEachReportedPick) {
   repeat_report(outcome);
   EXPECT_EQ(get_task("a").attempt(), 2);
   EXPECT_EQ(get_task("a").picked_attempt(), 1);
+}
+
+TEST_F(RetentionTest, RequeuedTaskIsNeverPurged) {
+  submit_task("a");
+  const proto::AttemptKey key = robot.start_task();
+  site.advance_time(kMaxPermitLifetime);
+  ASSERT_EQ(resolve_task("a", key.attempt(), TASK_STATE_QUEUED), LedgerResponse::STATUS_OK);
+  robot.report_outcome(key, Outcome::KIND_PERMIT_UNUSED);
+  ASSERT_EQ(robot.pick_task(), "a");
+  site.wall_start += days(31);
+  EXPECT_EQ(purge_task("a"), 0);
+}
+
+TEST_F(RetentionTest, ResumeUnderAFastClockRefusesNoLaterDuplicate) {
+  pick_task("expired");
+  site.wall_start += days(31);
+  pick_task("restored");
+  site.wall_start += days(400);
+  restore_backup(site.store);
+  resume_without_reports();
+  site.wall_start -= days(400);
+  submit_task("cancelled");
+  cancel_task("cancelled");
+  EXPECT_EQ(submit_task("cancelled").kind(), SubmitResult::KIND_DUPLICATE);
+  EXPECT_EQ(submit_task("restored").kind(), SubmitResult::KIND_DUPLICATE);
+  EXPECT_EQ(submit_task("expired").kind(), SubmitResult::KIND_CONFLICT);
+  site.wall_start += days(31);
+  EXPECT_EQ(submit_task("cancelled").kind(), SubmitResult::KIND_DUPLICATE);
+}
+
+TEST_F(RetentionTest, RecordedPurgeAppliesToABackupOfVersion3) {
+  pick_task("a");
+  MemoryStateStore backup = expire_and_purge_task("a");
+  proto::SiteRecord record = read_site_record(backup);
+  record.set_format_version(kLedgerVersion3);
+  backup.put_value(make_key(KeyPrefix::kSite), record.SerializeAsString());
+  set_task_config({});
+  restore_backup(backup);
+  EXPECT_EQ(submit_task("a").kind(), SubmitResult::KIND_CONFLICT);
+}
+
+TEST_F(RetentionTest, SlowClockAfterAMuchFasterOneShortensNoWindow) {
+  pick_task("first");
+  site.wall_start += days(400);
+  pick_task("fast");
+  site.wall_start -= days(500);
+  pick_task("a");
+  site.wall_start += days(100);
+  EXPECT_EQ(purge_task("a"), 0);
+  site.wall_start += days(31);
+  EXPECT_EQ(purge_task("a"), 1);
+}
+
+TEST_F(RetentionTest, SlowClockOnAnIdleSiteShortensNoWindow) {
+  site.wall_start += days(40);
+  site.advance_time(1s);
+  site.wall_start -= days(35);
+  pick_task("a");
+  site.wall_start += days(35);
+  EXPECT_EQ(purge_task("a"), 0);
+  site.wall_start += days(31);
+  EXPECT_EQ(purge_task("a"), 1);
+}
+
+TEST_F(RetentionTest, TasksThatWerePurgedAfterTheBackupAreNotTakenForLaterOnes) {
+  submit_task("queued");
+  const MemoryStateStore backup = site.store;
+  std::vector<Outcome> outcomes;
+  for (const char* id : {"queued", "erased", "ordered", "reversed"}) {
+    submit_task(id);
+    Outcome& outcome = outcomes.emplace_back();
+    *outcome.mutable_key() = robot.start_task();
+    outcome.set_kind(Outcome::KIND_PICKED);
+    *outcome.add_feed_positions() =
+        robot.report_outcome(outcome.key(), outcome.kind()).feed_positions(0);
+    expire_and_purge_task(id);
+  }
+  outcomes.push_back(pick_task("ordered"));
+  outcomes.insert(outcomes.begin(), pick_task("reversed"));
+  restore_backup(backup);
+  for (int report_count = 0; report_count < 2; ++report_count) {
+    for (const Outcome& outcome : outcomes) {
+      repeat_report(outcome);
+    }
+    EXPECT_EQ(get_pick_count(), 6);
+  }
+  resume_without_reports();
+  for (const char* id : {"ordered", "reversed"}) {
+    EXPECT_EQ(submit_task(id).kind(), SubmitResult::KIND_DUPLICATE);
+    EXPECT_EQ(purge_task(id), 0);
+  }
+  for (const char* id : {"queued", "erased"}) {
+    EXPECT_EQ(submit_task(id).kind(), SubmitResult::KIND_CONFLICT);
+    EXPECT_EQ(purge_task(id), 1);
+    EXPECT_EQ(submit_task(id).kind(), SubmitResult::KIND_CREATED);
+  }
+}
+
+TEST_F(RetentionTest, DiscardedResolutionOfAPurgedTaskIsNotRepeated) {
+  for (const bool is_reused : {false, true}) {
+    const std::string id = is_reused ? "reused" : "unused";
+    submit_task(id);
+    const proto::AttemptKey key = robot.start_task();
+    const MemoryStateStore isolated_store = site.store;
+    robot.report_outcome(key, Outcome::KIND_PICKED);
+    expire_and_purge_task(id);
+    if (is_reused) {
+      submit_task(id);
+    }
+    const MemoryStateStore backup = site.store;
+    restore_backup(isolated_store);
+    ASSERT_EQ(resolve_task(id, get_task(id).attempt(), TASK_STATE_PICKED),
+              LedgerResponse::STATUS_OK);
+    restore_backup(backup);
+    resume_without_reports();
+  }
+  EXPECT_EQ(get_pick_count(), 2);
+  EXPECT_FALSE(has_task("unused"));
+  EXPECT_EQ(get_task("reused").state(), TASK_STATE_QUEUED);
 }
 
 }  // namespace

@@ -16,17 +16,23 @@ namespace fleetbrain {
 // one command. Each callback runs once, with STATUS_UNAVAILABLE if the term ends first.
 class CommandQueue {
  public:
-  // `new_ledger_id` becomes the site's ledger id unless it has one.
-  CommandQueue(SiteHost& host, const proto::SiteRecord& site, std::uint64_t new_ledger_id)
+  // A site without a ledger id takes that of `record`, or else one from `random_seed`.
+  CommandQueue(SiteHost& host, const proto::SiteRecord& site, const proto::RecoveryRecord& record,
+               std::uint64_t random_seed)
       : host_(host),
         site_(site),
-        new_ledger_id_(new_ledger_id),
-        ledger_version_(site.format_version()) {}
+        new_ledger_id_(record.ledger_id() != 0 ? record.ledger_id() : random_seed | 1),
+        ledger_version_(site.format_version()) {
+    purge_record_.set_purged_before_ms(record.purged_before_ms());
+    *purge_record_.mutable_purged_positions() = record.purged_positions();
+  }
 
   // The Command.format_version that an operation submitted now will be applied with.
   [[nodiscard]] std::uint32_t get_ledger_version() const { return ledger_version_; }
   // Commits a higher version if every member supports one. Queued operations keep their version.
   void raise_ledger_version(BrainTime now, const TaskConfig& config);
+  // Commits a command without operations, unless a request is in progress.
+  void commit_wall_time(const TaskConfig& config);
 
   // `callback` gets the operation's response after it has been applied. The operation can wait for
   // others until `flush_deadline`.
@@ -56,6 +62,7 @@ class CommandQueue {
   SiteHost& host_;
   const proto::SiteRecord& site_;  // Of the applied state.
   std::uint64_t new_ledger_id_;
+  proto::RecoveryRecord purge_record_;
   std::uint32_t ledger_version_;
   std::vector<Batch> batches_;
   std::vector<LedgerCallback> reads_;

@@ -58,7 +58,7 @@ Result<> check_robot_knowledge(const LeaderContext& context, const proto::RobotC
   if (membership.group_id() == own_membership.group_id() &&
       membership.generation() > own_membership.generation() &&
       !context.state.get_history().has_hold() &&
-      !context.host.has_outlasted_generation(membership.generation()) &&
+      !context.host.has_outlasted_generation(membership.generation(), RobotId{call.robot_id()}) &&
       !has_returned_from_generation(context, call, membership.generation())) {
     return Error{
         fmt::format("robot={} has seen generation={}, which has replaced this ledger's history",

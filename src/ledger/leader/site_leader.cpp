@@ -27,7 +27,7 @@ SiteLeader::SiteLeader(BrainTime now, std::uint64_t term,
                        const std::shared_ptr<const ClusterConfig>& config, SiteId site_id,
                        const SiteState& state, SiteHost& host,
                        const GrantAuthority& grant_authority, std::uint64_t random_seed,
-                       std::uint64_t recorded_ledger_id)
+                       const proto::RecoveryRecord& record)
     : context_{.config = config,
                .site_id = site_id,
                .term = term,
@@ -36,8 +36,7 @@ SiteLeader::SiteLeader(BrainTime now, std::uint64_t term,
                .host = host,
                .grant_authority = grant_authority,
                .commands =
-                   CommandQueue(host, state.get_history().get_record(),
-                                recorded_ledger_id != 0 ? recorded_ledger_id : random_seed | 1),
+                   CommandQueue(host, state.get_history().get_record(), record, random_seed),
                .placement = Placement(now, config, site_id, random_seed)},
       timers_(context_),
       monitor_(context_, quarantines_, dispatcher_),
@@ -65,6 +64,12 @@ void SiteLeader::handle_timeout(BrainTime now) {
   if (now >= sweep_time_) {
     sweep_time_ = now + AttemptTimers::kSweepInterval;
     context_.commands.raise_ledger_version(now, context_.config->tasks);
+    // Otherwise a slow clock that is ahead of an idle site's newest command would go unnoticed.
+    if (context_.config->tasks.retention &&
+        context_.state.get_history().get_clock().is_command_due(
+            to_unix_milliseconds(context_.host.get_wall_time()))) {
+      context_.commands.commit_wall_time(context_.config->tasks);
+    }
     timers_.expire_attempts(now);
     monitor_.sample_fleet(now);
   }

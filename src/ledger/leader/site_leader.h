@@ -15,7 +15,7 @@ class SiteLeader {
   SiteLeader(BrainTime now, std::uint64_t term, const std::shared_ptr<const ClusterConfig>& config,
              SiteId site_id, const SiteState& state, SiteHost& host,
              const GrantAuthority& grant_authority, std::uint64_t random_seed,
-             std::uint64_t recorded_ledger_id);
+             const proto::RecoveryRecord& record);
 
   void handle_request(BrainTime now, const proto::LedgerRequest& request, LedgerCallback callback);
   void handle_timeout(BrainTime now);

@@ -16,12 +16,16 @@ class HistoryMonitor {
   // Call it before the node's first input, and after poll_records. If `is_generation_due`, the next
   // leader starts a generation with a hold, so no recorded generation needs to stop the election.
   void update_node(std::uint32_t state_generation, bool is_generation_due);
+  // Records that no generation up to `generation` replaces this history.
+  void cover_generation(std::uint32_t generation);
+  [[nodiscard]] bool is_covered(std::uint32_t generation) const {
+    return generation <= records_.covered_generation;
+  }
 
  private:
   void load_records();
   [[nodiscard]] bool has_quorum() const;
   [[nodiscard]] std::uint32_t get_covered_generation() const;
-  void cover_generation(std::uint32_t generation);
 
   LedgerEnvironment& environment_;
   SiteId site_id_;

@@ -64,6 +64,21 @@ std::uint64_t ServiceHost::get_voter_change_count() const {
              : 0;
 }
 
+// The generation is a time of another brain's clock, which may have been fast. The quorum's start
+// time therefore counts only for a robot that the quorum has served before.
+bool ServiceHost::has_outlasted_generation(std::uint32_t generation, RobotId robot_id) const {
+  if (history_monitor_.is_covered(generation)) {
+    return true;
+  }
+  if (!initial_permit_numbers_ || !raft_.has_outlasted_generation(generation)) {
+    return false;
+  }
+  const proto::RobotRecord& robot = service_.get_state().get_robots().get_robot(robot_id);
+  const auto entry = initial_permit_numbers_->find(robot_id);
+  return entry == initial_permit_numbers_->end() ? robot.boot_count() != 0
+                                                 : entry->second != get_next_permit_number(robot);
+}
+
 void ServiceHost::propose_command(std::string command, CommitCallback callback) {
   unsent_proposals_.push_back({.command = std::move(command), .callback = std::move(callback)});
   has_new_work_ = true;
@@ -109,6 +124,9 @@ void ServiceHost::submit_work(BrainTime now) {
 
 void ServiceHost::apply_output(BrainTime now, const raft::Output& output) {
   end_lost_term(now);
+  if (raft_.get_role() == raft::Role::kRecovering) {
+    initial_permit_numbers_.reset();
+  }
   if (!output.committed_entries.empty()) {
     for (const raft::Entry& entry : output.committed_entries) {
       apply_entry(now, entry);
@@ -120,6 +138,7 @@ void ServiceHost::apply_output(BrainTime now, const raft::Output& output) {
     save_external_records();
   }
   history_monitor_.poll_records(now);
+  history_monitor_.cover_generation(output.outlasted_generation);
   history_monitor_.update_node(service_.get_state().get_generation(), is_generation_due());
   for (const raft::ReadResult& result : output.read_results) {
     complete_reads(now, result);
@@ -185,23 +204,24 @@ void ServiceHost::propose_generation(BrainTime now) {
 void ServiceHost::start_service(BrainTime now) {
   is_serving_ = true;
   ++context_.counters.won_election_count;
-  std::uint64_t recorded_ledger_id = 0;
+  proto::RecoveryRecord recovery_record;
   if (const SiteState& state = service_.get_state();
-      state.get_ledger_id() == 0 && state.get_generation() != 0) {
-    // The recovery can have erased an id that later backups and robots' journals hold.
+      state.get_history().has_hold() ||
+      (state.get_ledger_id() == 0 && state.get_generation() != 0)) {
+    // The recovery can have erased purges, and an id that later backups and robots' journals hold.
     if (const auto record = context_.environment.load_recovery_record(site_id_)) {
-      recorded_ledger_id = record->ledger_id();
+      recovery_record = *record;
     } else {
       context_.environment.log_event(
           LedgerEnvironment::Severity::kWarning, site_id_,
-          "cannot read the recorded ledger id: " + record.error().message);
+          "cannot read the recorded ledger id and purges: " + record.error().message);
     }
   }
   // Robots ignore a term below one that they have seen, in whichever history.
   service_.start_leadership(now,
                             kTermSeries.get_base(service_.get_state().get_generation()) +
                                 kTermSeries.get_offset_in_generation(*leading_term_),
-                            recorded_ledger_id);
+                            recovery_record);
   warn_of_limited_permits();
 }
 
@@ -246,6 +266,13 @@ void ServiceHost::end_lost_term(BrainTime now) {
 
 void ServiceHost::apply_entry(BrainTime now, const raft::Entry& entry) {
   store_.mark_applied(entry);
+  if (!initial_permit_numbers_ && entry.term() == raft_.get_term() && raft_.get_leader_id() &&
+      raft_.get_role() != raft::Role::kRecovering) {
+    initial_permit_numbers_.emplace();
+    for (const auto& [robot_id, robot] : service_.get_state().get_robots().get_robots()) {
+      initial_permit_numbers_->emplace(robot_id, get_next_permit_number(robot));
+    }
+  }
   if (!entry.has_command()) {
     return;
   }

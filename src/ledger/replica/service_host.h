@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <vector>
 
@@ -23,9 +24,8 @@ class ServiceHost : public SiteHost {
   [[nodiscard]] BrainTime get_next_send_time() const override { return raft_.get_next_deadline(); }
   [[nodiscard]] std::uint32_t get_common_ledger_version(BrainTime now) const override;
   [[nodiscard]] std::uint64_t get_voter_change_count() const override;
-  [[nodiscard]] bool has_outlasted_generation(std::uint32_t generation) const override {
-    return raft_.has_outlasted_generation(generation);
-  }
+  [[nodiscard]] bool has_outlasted_generation(std::uint32_t generation,
+                                              RobotId robot_id) const override;
   void propose_command(std::string command, CommitCallback callback) override;
   void confirm_read(ReadCallback callback) override;
   void send_prompt(BrainId brain_id, const proto::RobotPrompt& prompt) override;
@@ -71,6 +71,9 @@ class ServiceHost : public SiteHost {
   bool has_new_work_ = false;
   std::uint32_t used_generation_ = 0;  // If not 0, the service has requested a higher one.
   std::optional<BrainTime> generation_retry_time_;  // Set while the records are unreadable.
+  // Each robot's get_next_permit_number when this replica joined its current quorum. A boot and a
+  // permit raise that number.
+  std::optional<std::map<RobotId, std::uint64_t>> initial_permit_numbers_;
   bool has_saved_records_ = false;
   std::uint64_t saved_revocation_change_count_ = 0;
   // Raft refuses commands during a leadership transfer, which can fail. They wait here in order.

@@ -7,6 +7,7 @@
 #include "ledger/state/responses.h"
 #include "ledger/state/task_attempts.h"
 #include "ledger/state/task_operator_actions.h"
+#include "ledger/state/task_retention.h"
 #include "ledger/state/unreported_attempts.h"
 
 namespace fleetbrain {
@@ -78,9 +79,7 @@ void begin_hold(TaskTransaction& transaction, const proto::GenerationStart& star
         std::min<std::uint64_t>(site.pick_count(), transaction.robots.get_robots().size()));
   }
   if (transaction.has_version_4()) {
-    site.set_erased_purge_before_ms(
-        std::max(site.erased_purge_before_ms(), start.record().purged_before_ms()));
-    site.mutable_hold()->set_min_erased_purge_before_ms(site.erased_purge_before_ms());
+    merge_purge_record(start.record(), transaction.history);
   }
   site.set_term_generation(start.term_generation());
   transaction.history.raise_generation(start.generation());

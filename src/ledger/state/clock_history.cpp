@@ -10,6 +10,7 @@ namespace {
 
 // Exceeds the ordinary difference between the clocks of two leaders.
 constexpr std::int64_t kResolutionMs = 60'000;
+constexpr int kMaxForwardStepCount = 16;
 
 // Returns 0 if the site has no pick, or its newest one is purged.
 std::int64_t read_newest_pick_time_ms(StateStore& store) {
@@ -61,10 +62,13 @@ void ClockHistory::record_time(std::int64_t time_ms) {
     return;
   }
   if (time_ms < record_.time_ms()) {
-    proto::ClockSetback& setback = setbacks_.emplace_back();
-    setback.set_previous_time_ms(record_.time_ms());
-    setback.set_min_time_ms(time_ms);
-    setback.set_max_time_ms(time_ms);
+    add_setbacks(time_ms);
+  } else if (record_.time_ms() != 0 && time_ms - record_.time_ms() > 2 * kMaxCommandIntervalMs) {
+    auto& start_times_ms = *record_.mutable_step_start_times_ms();
+    if (start_times_ms.size() == kMaxForwardStepCount) {
+      start_times_ms.erase(start_times_ms.begin());
+    }
+    start_times_ms.Add(record_.time_ms());
   }
   for (std::size_t index = 0; index < setbacks_.size(); ++index) {
     proto::ClockSetback& setback = setbacks_[index];
@@ -81,6 +85,19 @@ void ClockHistory::record_time(std::int64_t time_ms) {
   }
   record_.set_time_ms(time_ms);
   store_.put_value(make_key(KeyPrefix::kClock), record_.SerializeAsString());
+}
+
+// A forward step can have been an error, so a correction may only reach the time before it.
+void ClockHistory::add_setbacks(std::int64_t time_ms) {
+  auto& times_ms = *record_.mutable_step_start_times_ms();
+  times_ms.Add(record_.time_ms());
+  for (; !times_ms.empty() && *times_ms.rbegin() - time_ms >= kResolutionMs;
+       times_ms.RemoveLast()) {
+    proto::ClockSetback& setback = setbacks_.emplace_back();
+    setback.set_previous_time_ms(*times_ms.rbegin());
+    setback.set_min_time_ms(time_ms);
+    setback.set_max_time_ms(time_ms);
+  }
 }
 
 void ClockHistory::store_setback(std::size_t index) {

@@ -1,6 +1,7 @@
 #include "ledger/state/recovery.h"
 
 #include "ledger/state/state_records.h"
+#include "ledger/state/task_retention.h"
 #include "ledger/state/unreported_attempts.h"
 
 namespace fleetbrain {
@@ -17,6 +18,9 @@ void merge_recovery_record(const proto::RecoveryRecord& source, proto::RecoveryR
   target.set_ledger_id(std::max(target.ledger_id(), source.ledger_id()));
   target.mutable_robot_ids()->MergeFrom(source.robot_ids());
   target.mutable_resolutions()->MergeFrom(source.resolutions());
+  for (const proto::LedgerPosition& position : source.purged_positions()) {
+    merge_purged_position(position, *target.mutable_purged_positions());
+  }
 }
 
 bool precedes_term_generation(const SiteState& state, std::uint32_t term_generation) {

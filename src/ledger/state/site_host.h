@@ -50,8 +50,10 @@ class SiteHost {
   [[nodiscard]] virtual std::uint32_t get_common_ledger_version(BrainTime now) const = 0;
   // Of the group's committed configuration. It never decreases within a generation.
   [[nodiscard]] virtual std::uint64_t get_voter_change_count() const = 0;
-  // False if `generation`, which another history has started, may have replaced this history.
-  [[nodiscard]] virtual bool has_outlasted_generation(std::uint32_t /*generation*/) const {
+  // False if `generation`, which another history has started and the robot has seen, may have
+  // replaced this history.
+  [[nodiscard]] virtual bool has_outlasted_generation(std::uint32_t /*generation*/,
+                                                      RobotId /*robot_id*/) const {
     return true;
   }
   virtual void propose_command(std::string command, CommitCallback callback) = 0;

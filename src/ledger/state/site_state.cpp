@@ -105,10 +105,12 @@ CommandResult SiteState::apply_command(std::string_view bytes) {
   if (transaction.has_version_4()) {
     history_.record_time(command.time_ms());
   }
+  if (command.has_purge_record()) {
+    merge_purge_record(command.purge_record(), history_);
+  }
   // The record of a purge can be lost, and ledger version 3 wrote none.
   if (command.expired_before_ms() > 0 && history_.has_hold()) {
-    history_.modify_record().set_erased_purge_before_ms(std::max(
-        command.expired_before_ms(), history_.get_record().hold().min_erased_purge_before_ms()));
+    history_.modify_record().set_resume_expired_before_ms(command.expired_before_ms());
   }
   CommandResult result;
   result.reserve(command.operations_size());
@@ -138,6 +140,10 @@ proto::RecoveryRecord SiteState::take_recovery_record() {
   if (const std::int64_t time_ms = history_.get_record().purged_before_ms();
       std::exchange(recorded_purge_ms_, time_ms) != time_ms) {
     recovery_record_.set_purged_before_ms(time_ms);
+  }
+  if (const std::uint64_t count = history_.get_record().purged_pick_count();
+      std::exchange(recorded_purged_pick_count_, count) != count) {
+    *recovery_record_.mutable_purged_positions() = history_.get_record().purged_positions();
   }
   if (std::exchange(recorded_ledger_id_, get_ledger_id()) != get_ledger_id()) {
     recovery_record_.set_ledger_id(get_ledger_id());

@@ -61,6 +61,7 @@ class SiteState {
   // The generation and max_permit_duration_ns that take_recovery_record has returned.
   std::pair<std::uint32_t, std::int64_t> recorded_limits_;
   std::int64_t recorded_purge_ms_ = 0;
+  std::uint64_t recorded_purged_pick_count_ = 0;
   std::uint64_t recorded_ledger_id_ = 0;
   bool has_recorded_resolutions_ = false;  // Those that the store held at first.
 };

@@ -66,6 +66,7 @@ void apply_resolution(TaskTransaction& transaction, proto::Task& task, proto::Ta
     record.mutable_feed_position()->set_pick_count(task.pick_sequence());
   }
   if (transaction.has_version_4()) {
+    record.set_submit_time_s(to_unix_seconds(WallTime{task.submit_time_ms() * 1ms}));
     transaction.history.store_resolution(record);
   }
 }
@@ -222,7 +223,9 @@ proto::LedgerResponse resolve_task(TaskTransaction& transaction,
 void repeat_resolutions(TaskTransaction& transaction, const proto::RecoveryRecord& record) {
   std::map<std::string_view, std::vector<proto::RecoveryRecord::Resolution>> task_records;
   for (const proto::RecoveryRecord::Resolution& resolution : record.resolutions()) {
-    task_records[resolution.task_id()].push_back(resolution);
+    if (!is_resolution_of_purged_task(transaction, resolution)) {
+      task_records[resolution.task_id()].push_back(resolution);
+    }
   }
   for (const auto& entry : task_records) {
     repeat_resolution(transaction, entry.second);

@@ -141,6 +141,14 @@ void record_late_outcome(TaskTransaction& transaction, proto::Task task, RobotId
     task.set_picked_attempt(outcome.key().attempt());
   }
   task.set_robot_id(robot_id.value);
+  if (precedes_recorded_purge(transaction.history, outcome)) {
+    if (task.submit_generation() <= get_attempt_generation(outcome.key().attempt())) {
+      task.set_precedes_erased_purge(true);
+    } else if (task.alarm() == proto::ALARM_NONE) {
+      // The submission has repeated the purged task, or has reused its id.
+      transaction.set_alarm(task, proto::ALARM_PICKED_AFTER_CLOSE);
+    }
+  }
   transaction.append_pick(task, outcome);
   transaction.change_state(std::move(task), TASK_STATE_PICKED);
 }
@@ -158,7 +166,11 @@ void record_unknown_pick(TaskTransaction& transaction, RobotId robot_id, const O
   if (transaction.has_version_4()) {
     add_reported_attempt(task, robot_id, outcome, transaction.command.time_ms());
   }
-  transaction.set_alarm(task, proto::ALARM_UNKNOWN_TASK);
+  if (precedes_recorded_purge(transaction.history, outcome)) {
+    task.set_precedes_erased_purge(true);
+  } else {
+    transaction.set_alarm(task, proto::ALARM_UNKNOWN_TASK);
+  }
   transaction.append_pick(task, outcome);
   transaction.tasks.store_task(std::move(task), std::nullopt);
 }
@@ -181,6 +193,29 @@ bool is_purged_pick(const SiteHistory& history, const Outcome& outcome) {
            position.pick_count() <= history.get_record().last_purged_sequence() &&
            history.make_cursor(position.pick_count()).generation() == position.generation();
   });
+}
+
+// Whether `outcome` is the pick of a purged task, and `task` has reused its id in an erased
+// history.
+bool is_pick_of_earlier_task(const SiteHistory& history, const proto::Task& task,
+                             const Outcome& outcome) {
+  const std::uint64_t attempt = outcome.key().attempt();
+  return outcome.kind() == Outcome::KIND_PICKED && precedes_recorded_purge(history, outcome) &&
+         find_attempt_record(task, attempt) == nullptr &&
+         std::ranges::any_of(task.attempts(), [&](const proto::AttemptRecord& record) {
+           return record.attempt() > attempt &&
+                  get_attempt_generation(record.attempt()) == get_attempt_generation(attempt);
+         });
+}
+
+void count_pick_of_earlier_task(TaskTransaction& transaction, RobotId robot_id,
+                                const Outcome& outcome) {
+  proto::Task task;
+  task.set_id(outcome.key().task_id());
+  task.set_attempt(outcome.key().attempt());
+  task.set_robot_id(robot_id.value);
+  transaction.append_pick(task, outcome);
+  transaction.tasks.store_tombstone(task);
 }
 
 // Whether `outcome` has a position at which a discarded generation has published the task's pick.
@@ -223,6 +258,9 @@ void record_outcome(TaskTransaction& transaction, RobotId robot_id, const Outcom
     return;
   }
   std::optional<proto::Task> task = transaction.tasks.find_task(key.task_id());
+  if (task && is_pick_of_earlier_task(transaction.history, *task, outcome)) {
+    return count_pick_of_earlier_task(transaction, robot_id, outcome);
+  }
   if (task && repeat_erased_purge(transaction, *task, key.attempt())) {
     task.reset();
   }

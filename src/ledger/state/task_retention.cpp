@@ -16,7 +16,9 @@ bool is_expired_task(const SiteHistory& history, const proto::Task& task,
                      std::int64_t closed_before_ms, std::int64_t now_ms = 0) {
   return !is_open(task.state()) && task.alarm() == proto::ALARM_NONE &&
          task.unreported_attempts().empty() && !task.has_recovery_record() &&
-         history.get_clock().get_latest_time_ms(get_close_time_ms(task), now_ms) < closed_before_ms;
+         (task.requeue_count() == 0 || history.get_record().format_version() < kLedgerVersion4) &&
+         (task.precedes_erased_purge() || history.get_clock().get_latest_time_ms(
+                                              get_close_time_ms(task), now_ms) < closed_before_ms);
 }
 
 // Whether a journal can hold an outcome of the task that has no feed position: that of an
@@ -43,6 +45,12 @@ bool try_purge_task(TaskTransaction& transaction, const proto::Task& task) {
     // Rounded up, because each value becomes a file.
     const auto hour = std::chrono::floor<std::chrono::hours>(get_close_time_ms(task) * 1ms) + 1h;
     site.set_purged_before_ms(std::max(site.purged_before_ms(), hour / 1ms));
+    if (task.pick_sequence() != 0 && !task.precedes_erased_purge()) {
+      proto::LedgerPosition position;
+      position.set_generation(transaction.history.make_cursor(task.pick_sequence()).generation());
+      position.set_pick_count(task.pick_sequence());
+      merge_purged_position(position, *site.mutable_purged_positions());
+    }
     if (needs_tombstone(transaction.robots, task)) {
       transaction.tasks.store_tombstone(task);
     }
@@ -92,17 +100,64 @@ proto::LedgerResponse purge_tasks(TaskTransaction& transaction,
   return response;
 }
 
-bool may_have_been_purged(const SiteHistory& history, const proto::Task& task) {
-  const std::int64_t closed_before_ms = history.get_record().erased_purge_before_ms();
-  // No erased history contains an attempt of the current generation.
-  return closed_before_ms > 0 &&
-         get_attempt_generation(task.attempt()) < history.get_generation() &&
+void merge_purged_position(const proto::LedgerPosition& position,
+                           google::protobuf::RepeatedPtrField<proto::LedgerPosition>& target) {
+  for (proto::LedgerPosition& existing : target) {
+    if (existing.generation() == position.generation()) {
+      existing.set_pick_count(std::max(existing.pick_count(), position.pick_count()));
+      return;
+    }
+  }
+  *target.Add() = position;
+}
+
+void merge_purge_record(const proto::RecoveryRecord& record, SiteHistory& history) {
+  proto::SiteRecord& site = history.modify_record();
+  site.set_erased_purge_before_ms(
+      std::max(site.erased_purge_before_ms(), record.purged_before_ms()));
+  for (const proto::LedgerPosition& position : record.purged_positions()) {
+    merge_purged_position(position, *site.mutable_purged_positions());
+  }
+}
+
+bool precedes_recorded_purge(const SiteHistory& history, const proto::Outcome& outcome) {
+  return std::ranges::any_of(history.get_record().purged_positions(), [&](const auto& purged) {
+    return std::ranges::any_of(outcome.feed_positions(), [&](const auto& position) {
+      return position.generation() == purged.generation() && position.pick_count() != 0 &&
+             position.pick_count() <= purged.pick_count();
+    });
+  });
+}
+
+bool may_have_been_purged(const SiteHistory& history, const proto::Task& task,
+                          std::int64_t expired_before_ms) {
+  const proto::SiteRecord& site = history.get_record();
+  // The clock of the resume may have been fast.
+  const std::int64_t estimate_ms = std::min(site.resume_expired_before_ms(),
+                                            expired_before_ms > 0 ? expired_before_ms : INT64_MAX);
+  const std::int64_t closed_before_ms = std::max(site.erased_purge_before_ms(), estimate_ms);
+  const bool was_closed_before_recovery =
+      std::max<std::uint64_t>(get_attempt_generation(task.attempt()), task.close_generation()) <
+      history.get_generation();
+  return (task.precedes_erased_purge() || (closed_before_ms > 0 && was_closed_before_recovery)) &&
          is_expired_task(history, task, closed_before_ms);
 }
 
 bool is_reused_id(const SiteHistory& history, const proto::Task& task, std::uint64_t attempt) {
   return attempt > task.attempt() && get_attempt_generation(attempt) < history.get_generation() &&
          !is_retryable(task) && may_have_been_purged(history, task);
+}
+
+bool is_resolution_of_purged_task(const TaskTransaction& transaction,
+                                  const proto::RecoveryRecord::Resolution& resolution) {
+  const std::int64_t submit_time_s = resolution.submit_time_s();
+  if (submit_time_s == 0 ||
+      submit_time_s * 1000 >= transaction.history.get_record().purged_before_ms() ||
+      transaction.history.has_generation(kAttemptSeries.get_generation(resolution.attempt()))) {
+    return false;
+  }
+  const std::optional<proto::Task> task = transaction.tasks.find_task(resolution.task_id());
+  return !task || (!task->has_recovery_record() && task->submit_time_ms() / 1000 > submit_time_s);
 }
 
 bool repeat_erased_purge(TaskTransaction& transaction, const proto::Task& task,

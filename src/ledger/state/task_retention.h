@@ -16,10 +16,23 @@ proto::TaskPage list_expired_tasks(const TaskTable& tasks, const SiteHistory& hi
 // Erases those of the request's tasks that have expired, and their picks.
 proto::LedgerResponse purge_tasks(TaskTransaction& transaction, const proto::PurgeRequest& request);
 
+// Keeps the highest position of each generation in `target`.
+void merge_purged_position(const proto::LedgerPosition& position,
+                           google::protobuf::RepeatedPtrField<proto::LedgerPosition>& target);
+// Stores what `record` says about the purges of any history.
+void merge_purge_record(const proto::RecoveryRecord& record, SiteHistory& history);
+// Whether any history has purged the pick in `outcome`, or a later one.
+bool precedes_recorded_purge(const SiteHistory& history, const proto::Outcome& outcome);
+
 // Whether a history that a recovery has erased can have purged `task`, and so released its id.
-bool may_have_been_purged(const SiteHistory& history, const proto::Task& task);
+// `expired_before_ms` is that of the current command, or 0.
+bool may_have_been_purged(const SiteHistory& history, const proto::Task& task,
+                          std::int64_t expired_before_ms = 0);
 // Whether `attempt` belongs to a later task with the id of `task`, which was therefore purged.
 bool is_reused_id(const SiteHistory& history, const proto::Task& task, std::uint64_t attempt);
+// Whether another history made `resolution`, for a task that this one has closed and purged.
+bool is_resolution_of_purged_task(const TaskTransaction& transaction,
+                                  const proto::RecoveryRecord::Resolution& resolution);
 // Purges `task` and returns true if is_reused_id.
 bool repeat_erased_purge(TaskTransaction& transaction, const proto::Task& task,
                          std::uint64_t attempt);

@@ -121,10 +121,8 @@ std::optional<std::string> find_queue_limit(const TaskTransaction& transaction,
 proto::SubmitResult submit_task(TaskTransaction& transaction, proto::Task&& task) {
   proto::SubmitResult result;
   if (const std::optional<proto::Task> existing = transaction.tasks.find_task(task.id())) {
-    if (existing->lacks_content()) {
-      restore_content(transaction, *existing, task);
-    }
-    if (!existing->lacks_content() && may_have_been_purged(transaction.history, *existing)) {
+    if (may_have_been_purged(transaction.history, *existing,
+                             transaction.command.expired_before_ms())) {
       result.set_kind(proto::SubmitResult::KIND_CONFLICT);
       result.set_error_message(fmt::format(
           "task id={} has expired, and a recovery may have erased its purge; to reuse the id, run "
@@ -132,6 +130,9 @@ proto::SubmitResult submit_task(TaskTransaction& transaction, proto::Task&& task
           task.id()));
     } else if (existing->lacks_content() || has_same_content(*existing, task) ||
                accepts_any_content(transaction, *existing)) {
+      if (existing->lacks_content()) {
+        restore_content(transaction, *existing, task);
+      }
       result.set_kind(proto::SubmitResult::KIND_DUPLICATE);
       result.set_state(existing->state());
     } else {
@@ -147,6 +148,9 @@ proto::SubmitResult submit_task(TaskTransaction& transaction, proto::Task&& task
   }
   task.set_queue_order(transaction.history.count_submission(transaction.command.time_ms()));
   task.set_submit_time_ms(transaction.command.time_ms());
+  if (transaction.has_version_4()) {
+    task.set_submit_generation(transaction.history.get_generation());
+  }
   transaction.tasks.store_task(std::move(task), std::nullopt);
   return result;
 }

@@ -108,6 +108,10 @@ void TaskTransaction::change_state(proto::Task task, proto::TaskState state) con
   }
   if (!is_open(state)) {
     task.clear_tried_robot_ids();
+    if (has_version_4() &&
+        kAttemptSeries.get_generation(task.attempt()) < history.get_generation()) {
+      task.set_close_generation(history.get_generation());
+    }
   } else if (!is_open(previous_state)) {
     task.set_queue_order(history.count_reopening());
   }

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "ledger/numbering/generation.h"
 #include "ledger/replica/offline.h"
 #include "ledger/replica/test_cluster.h"
 
@@ -89,6 +90,7 @@ TEST(OldReplicaTest, RefusesARobotOfALaterGenerationUnlessItsQuorumHasOutlastedT
   proto::LedgerRequest request;
   proto::BootRequest& boot = *request.mutable_robot_call()->mutable_boot_request();
   boot.set_nonce(std::string(16, 'n'));
+  ASSERT_TRUE(cluster.call_ledger(3, request).boot_reply().accepted());
   boot.mutable_known_membership()->set_group_id(cluster.get_site().group_id);
   boot.mutable_known_membership()->set_generation(10);
   EXPECT_EQ(cluster.call_ledger(3, request).status(), proto::LedgerResponse::STATUS_OK);
@@ -138,6 +140,49 @@ TEST(OldReplicaTest, AcceptsARobotThatItHasServedSinceALaterGeneration) {
   EXPECT_EQ(send_request(), proto::LedgerResponse::STATUS_CONFLICT);
   sync.set_saved_generation(0);
   EXPECT_EQ(send_request(), proto::LedgerResponse::STATUS_OK);
+}
+
+proto::LedgerResponse boot_from_generation(TestCluster& cluster, std::uint32_t generation) {
+  proto::LedgerRequest request;
+  proto::BootRequest& boot = *request.mutable_robot_call()->mutable_boot_request();
+  boot.set_nonce(std::string(16, 'n'));
+  boot.mutable_known_membership()->set_group_id(cluster.get_site().group_id);
+  boot.mutable_known_membership()->set_generation(generation);
+  return cluster.call_ledger(3, request);
+}
+
+TEST(OldReplicaTest, RefusesARobotOfAGenerationFromAFastClock) {
+  TestCluster cluster({});
+  cluster.bootstrap_disks();
+  cluster.start_brains();
+  ASSERT_TRUE(boot_from_generation(cluster, 0).boot_reply().accepted());
+  for (const std::uint32_t index : {0, 1, 2}) {
+    cluster.kill_brain(index);
+    cluster.start_brain(index);
+  }
+  for (const Duration delay : {1s, 60s}) {  // The second passes the generation's time.
+    cluster.run_for(delay);
+    EXPECT_EQ(boot_from_generation(cluster, 30).status(), proto::LedgerResponse::STATUS_CONFLICT);
+  }
+}
+
+TEST(OldReplicaTest, AcceptsARobotOfAGenerationThatWasForcedBesideItsQuorum) {
+  TestCluster cluster({});
+  cluster.bootstrap_disks();
+  cluster.start_brains();
+  submit_tasks(cluster, 3, "task-", 3);
+  cluster.isolated_indices = {2};
+  cluster.run_for(3s);
+  proto::LedgerRequest request;
+  request.mutable_admin_request()->set_brain_id(2);
+  request.mutable_admin_request()->mutable_force_recovery();
+  ASSERT_EQ(cluster.call_ledger(2, request).status(), proto::LedgerResponse::STATUS_OK);
+  cluster.run_for(10s);
+  const std::uint32_t generation = kTermSeries.get_generation(cluster.get_status(2).term);
+  ASSERT_GT(generation, 0);
+  cluster.isolated_indices.clear();
+  cluster.run_for(10s);
+  EXPECT_TRUE(boot_from_generation(cluster, generation).boot_reply().accepted());
 }
 
 }  // namespace
