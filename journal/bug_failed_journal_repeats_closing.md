@@ -14,3 +14,4 @@
   without a journal a held item measures the same as half-open fingers.
 - **Tests:** `OldRecordTest.RestartDoesNotClose*`, which failed before the fix.
 - **Case:** `tests/cases/record/failed_journal_repeats_closing.py`.
+- **Later:** the rule now applies only to a [stale record](grip_across_restarts.md), which ends this cost and restores both tests.

@@ -72,6 +72,9 @@ ScriptedCluster::ScriptedCluster(RobotOptions options, Fallback* fallback)
 }
 
 void ScriptedCluster::reboot_robot() {
+  if (has_write_failed_) {
+    mark_grip_record_stale(journal);  // As JournalFile does.
+  }
   core_.emplace(options_, RobotCredentials{{}, kRobotKey, {get_endpoint(2), get_endpoint(3)}},
                 journal, random_, static_cast<RobotEnvironment&>(*this), fallback_);
 }
@@ -145,6 +148,7 @@ std::vector<SentMessage> ScriptedCluster::find_messages(MessageFilter has_body,
 }
 
 void ScriptedCluster::write_journal(JournalWriteMode mode, std::string_view bytes) {
+  has_write_failed_ = !is_disk_working;
   if (is_disk_working) {
     journal = (mode == JournalWriteMode::kAppend ? journal : "") + std::string(bytes);
   }

@@ -145,6 +145,7 @@ class ScriptedCluster final : private RobotEnvironment {
   SecureRandom random_{SecretKey{1}};
   Downlink downlink_{*this};
   Channel brain_channel_;
+  bool has_write_failed_ = false;
   std::optional<RobotCore> core_;
   RobotTime now_{1h};
   RobotTime next_tick_time_ = now_;

@@ -17,6 +17,7 @@ constexpr double kCommandTolerance = 0.05;
 
 GripMonitor::GripMonitor(const JointSpecification& joint, Duration tick_period)
     : detector_(joint, tick_period),
+      history_(joint, tick_period),
       min_width_(joint.min_position),
       max_width_(joint.max_position),
       min_travel_(kMinGripTravel * (joint.max_position - joint.min_position)),
@@ -29,7 +30,9 @@ GripMonitor::GripMonitor(const JointSpecification& joint, Duration tick_period)
 
 TICK_CODE bool GripMonitor::update_widths(double measured_width, double commanded_width,
                                           bool is_permit_valid) noexcept {
+  had_grip_ = has_grip();
   detector_.update_widths(measured_width, commanded_width);
+  history_.update_widths(measured_width, commanded_width, had_grip_, detector_);
   first_measurement_ = first_measurement_.value_or(measured_width);
   has_width_changed_ = has_width_changed(measured_width);
   if (remaining_grasp_time_ > 0ns) {
@@ -46,11 +49,6 @@ TICK_CODE bool GripMonitor::update_widths(double measured_width, double commande
   has_used_permit_ |=
       (has_sensor() && detector_.has_contact()) ||
       commanded_width < permit_open_command_ - (has_sensor() ? max_deviation_ : min_travel_);
-  if (has_measured_width_ && grasp_ && is_contact_permitted_ && detector_.has_contact()) {
-    held_item_width_ = measured_width;
-  } else if (detector_.is_opening()) {
-    held_item_width_.reset();
-  }
   const GripSensorType sensor_type = detector_.get_sensor_type();
   if (mode_ != ClosingMode::kGrasp || remaining_grasp_time_ <= 0ns) {
     open_command_ = commanded_width;
@@ -204,6 +202,7 @@ double GripMonitor::allow_narrowing() noexcept {
 
 void GripMonitor::cancel_grasp() noexcept {
   mode_ = mode_ == ClosingMode::kApproach ? mode_ : ClosingMode::kNone;
+  had_grip_ = false;
   grasp_.reset();
 }
 
@@ -215,45 +214,44 @@ void GripMonitor::confirm_placement() noexcept {
   }
 }
 
+// A release is presumed early, and a sensor's fault ends a grasp too. So a grip outlasts its grasp,
+// until the command has opened to the item.
+TICK_INLINE bool GripMonitor::has_grip() const noexcept {
+  const bool is_closed =
+      mode_ == ClosingMode::kGrasp && commanded_width_ < permit_open_command_ - min_travel_;
+  const bool can_press = detector_.is_pressing() || detector_.has_contact() ||
+                         commanded_width_ < history_.get_item_width() - detector_.get_resolution();
+  return is_holding() || ((is_closed || had_grip_) && can_press) ||
+         (is_closed && commanded_width_ <= permit_min_command_ + min_travel_);
+}
+
 TICK_INLINE std::optional<Grip> GripMonitor::get_grip() const noexcept {
-  if (grasp_ && !grasp_->is_reopened) {
-    // The signal alone keeps this grip, and a second restart must not let it tighten either.
-    if (!is_contact_permitted_ && detector_.get_holding_signal() == true) {
-      return Grip{grasp_->min_command, grasp_->min_command};
-    }
-    // An item that shifts or expands spreads the fingers, but not back to their open width.
-    const bool is_at_item = detector_.has_contact() &&
-                            measured_width_ < std::max(grasp_->min_measurement + max_deviation_,
-                                                       open_measurement_ - max_deviation_);
-    return Grip{is_at_item ? measured_width_ : grasp_->min_measurement, grasp_->min_command};
+  if (!has_grip()) {
+    return std::nullopt;
   }
-  // A release is presumed early, so fingers that press or have not opened keep their command.
-  if (mode_ == ClosingMode::kGrasp && commanded_width_ < permit_open_command_ - min_travel_ &&
-      ((detector_.is_pressing() && remaining_grasp_time_ > 0ns) ||
-       commanded_width_ <= permit_min_command_ + min_travel_)) {
-    // A sensor's dropout ends the grasp, but the contact then returns at the item's width.
-    const bool is_same_item = held_item_width_ && std::abs(measured_width_ - *held_item_width_) <=
-                                                      2 * detector_.get_resolution();
-    const bool is_unpermitted_contact =
-        is_grasp_starting() && remaining_grasp_time_ <= 0ns && !is_same_item;
-    return Grip{is_unpermitted_contact ? commanded_width_ : measured_width_, commanded_width_};
-  }
-  return std::nullopt;
+  return Grip{.min_command = is_holding() ? grasp_->min_command : commanded_width_,
+              .start_width = history_.get_start_width(open_measurement_),
+              .closed_width = history_.get_closed_width(),
+              .item_width = std::max(history_.get_item_width(), measured_width_),
+              .is_contact_permitted = is_holding() && is_contact_permitted_};
 }
 
 TICK_CODE bool GripMonitor::update_record() noexcept {
   const std::optional<Grip> grip = get_grip();
-  bool has_changed = grip.has_value() != recorded_grip_.has_value();
+  bool has_changed =
+      grip.has_value() != recorded_grip_.has_value() || !recorded_command_ ||
+      std::abs(commanded_width_ - *recorded_command_) > kCommandTolerance * min_travel_;
   if (grip && recorded_grip_) {
-    has_changed = std::abs(grip->commanded_width - recorded_grip_->commanded_width) >
-                      kCommandTolerance * min_travel_ ||
-                  grip->item_width - recorded_grip_->item_width > detector_.get_resolution() ||
-                  recorded_grip_->item_width - grip->item_width >
-                      min_travel_ + 2 * detector_.get_resolution();
-    has_changed |= recorded_grip_->shows_item() && !grip->shows_item();
+    const double tolerance = min_travel_ + 2 * detector_.get_resolution();
+    has_changed |= grip->item_width - recorded_grip_->item_width > detector_.get_resolution() ||
+                   recorded_grip_->item_width - grip->item_width > tolerance ||
+                   std::abs(grip->closed_width - recorded_grip_->closed_width) > tolerance ||
+                   std::abs(grip->start_width - recorded_grip_->start_width) > tolerance ||
+                   grip->is_contact_permitted != recorded_grip_->is_contact_permitted;
   }
   if (has_changed) {
     recorded_grip_ = grip;
+    recorded_command_ = commanded_width_;
   }
   return has_changed;
 }
@@ -266,14 +264,14 @@ TICK_INLINE bool GripMonitor::has_width_changed(double measured_width) const noe
 
 // A driver without a width passes 0, which as a boot's first command would close the fingers.
 bool GripMonitor::is_placeholder(double measured_width) const noexcept {
-  return has_unmeasured_width_ && measured_width <= min_width_;
+  return (has_measured_width_ || has_unmeasured_width_) && measured_width <= min_width_;
 }
 
 // A driver that passed an open width during the attempt passes the drive's command. Its 0 is then a
 // closing that the journal has missed.
 bool GripMonitor::is_unrecorded_closing(const GripSnapshot::Gripper& record,
                                         double measured_width) const noexcept {
-  return !record.grip && is_placeholder(measured_width) &&
+  return !record.grip && has_unmeasured_width_ && is_placeholder(measured_width) &&
          record.open_width > min_width_ + min_travel_ && detector_.get_holding_signal() != false;
 }
 
@@ -287,30 +285,35 @@ bool GripMonitor::was_forced_open(const Grip& grip, double measured_width) const
   // Two measurements of one width differ by up to this.
   const double error = has_measured_width_ ? 2 * detector_.get_resolution() : 0;
   return can_width_show_release() &&
-         grip.item_width < std::max(open_measurement_, measured_width) - max_deviation_ &&
-         measured_width > open_measurement_ - std::max(min_travel_ / 2, error) &&
-         measured_width > grip.item_width + error;
+         grip.closed_width < std::max(grip.start_width, measured_width) - max_deviation_ &&
+         measured_width > grip.start_width - std::max(min_travel_ / 2, error) &&
+         measured_width > grip.closed_width + error;
 }
 
 bool GripMonitor::restore_grasp(const GripSnapshot::Gripper& record, bool is_attempt_open,
-                                double measured_width) noexcept {
+                                bool is_stale, double measured_width) noexcept {
+  measured_width_ = measured_width;
   open_measurement_ = record.open_width;
   recorded_grip_ = record.grip;
-  if (is_attempt_open && is_unrecorded_closing(record, measured_width)) {
-    recorded_grip_ = Grip{min_width_, min_width_};
+  if (!is_stale) {
+    recorded_command_ = record.command;
+  }
+  if (is_attempt_open && is_stale && is_unrecorded_closing(record, measured_width)) {
+    recorded_grip_ = Grip{min_width_, record.open_width, min_width_, min_width_};
   }
   has_width_changed_ =
       !is_placeholder(measured_width) && measured_width < record.open_width - min_travel_;
   if (recorded_grip_ ? was_forced_open(*recorded_grip_, measured_width) : !has_width_changed_) {
     return detector_.get_holding_signal() == true;
   }
-  const Grip grip = recorded_grip_.value_or(Grip{measured_width, measured_width});
-  // The drive has held its last command, so wider fingers show that the record predates a release.
-  // An open attempt has a margin for an item that expands, because kInterrupted reports the
-  // closing.
+  const Grip grip = recorded_grip_.value_or(
+      Grip{measured_width, record.open_width, measured_width, measured_width});
+  // Wider fingers show an item that has expanded, or a release that the journal lacks. The first is
+  // assumed only if the journal is current, and kInterrupted reports the closing.
   const double widening = measured_width - grip.item_width - 2 * detector_.get_resolution();
   const bool may_hold_item = is_attempt_open && detector_.get_holding_signal() != false;
-  if (can_width_show_release() && widening > (may_hold_item ? min_travel_ : 0)) {
+  if (can_width_show_release() &&
+      (may_hold_item ? is_stale && widening > min_travel_ : widening > 0)) {
     return is_attempt_open;
   }
   if (!recorded_grip_ && has_sensor()) {
@@ -319,16 +322,18 @@ bool GripMonitor::restore_grasp(const GripSnapshot::Gripper& record, bool is_att
   allow_grasp();
   // Something can have entered fingers that had closed on nothing.
   is_contact_permitted_ =
-      detector_.get_holding_signal() != false && widening <= 0 && grip.shows_item();
+      detector_.get_holding_signal() != false && widening <= 0 && grip.is_contact_permitted;
   may_tighten_ = is_attempt_open && is_contact_permitted_;
-  commanded_width_ = grip.commanded_width;
+  history_.restore_widths(grip);
+  commanded_width_ = record.grip ? record.command.value_or(grip.min_command) : grip.min_command;
   if (has_width_changed_) {
     // The journal lags a closing command, but a sensor's offset must not close the fingers.
     commanded_width_ = std::min(commanded_width_, measured_width + detector_.get_resolution());
   }
   permit_min_command_ = commanded_width_;
   open_command_ = permit_open_command_ = std::min(record.open_width, max_width_);
-  grasp_ = Grasp{commanded_width_, grip.item_width, /*is_reopened=*/!recorded_grip_};
+  grasp_ = Grasp{std::min(commanded_width_, grip.min_command), grip.closed_width,
+                 /*is_reopened=*/!recorded_grip_};
   return true;
 }
 
@@ -339,7 +344,13 @@ std::optional<double> GripMonitor::get_restart_command(
     return previous_command.value_or(commanded_width_);
   }
   if (!previous_command) {
-    return is_placeholder(measured_width) ? std::optional(max_width_) : std::nullopt;
+    if (is_placeholder(measured_width) && has_unmeasured_width_) {
+      return recorded_command_.value_or(max_width_);
+    }
+    const bool confirms_record = recorded_command_ && (measured_width >= *recorded_command_
+                                                           ? detector_.get_holding_signal() == true
+                                                           : is_placeholder(measured_width));
+    return confirms_record ? recorded_command_ : std::nullopt;
   }
   if (!has_measured_width_ && !has_width_changed(measured_width)) {
     return previous_command;
@@ -347,8 +358,9 @@ std::optional<double> GripMonitor::get_restart_command(
   if (measured_width >= *previous_command) {
     return detector_.get_holding_signal() == true ? previous_command : std::nullopt;
   }
-  // A sensor's latency or offset must not close the fingers.
-  const bool is_sensor_error = has_unmeasured_width_ || detector_.is_opening() ||
+  // A sensor's dropout, latency or offset must not close the fingers.
+  const bool is_sensor_error = has_unmeasured_width_ || is_placeholder(measured_width) ||
+                               detector_.is_opening() ||
                                measured_width > *previous_command - max_deviation_;
   return is_sensor_error ? previous_command : std::nullopt;
 }

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "robot/control/contact_detector.h"
+#include "robot/control/grip_history.h"
 #include "robot/control/grip_snapshot.h"
 
 namespace fleetbrain {
@@ -31,7 +32,7 @@ class GripMonitor {
   void confirm_placement() noexcept;
 
   // Takes over the state of an earlier boot. Returns true if the fingers can hold an item.
-  bool restore_grasp(const GripSnapshot::Gripper& record, bool is_attempt_open,
+  bool restore_grasp(const GripSnapshot::Gripper& record, bool is_attempt_open, bool is_stale,
                      double measured_width) noexcept;
   // Returns the command from which motion restarts, or std::nullopt for the measured state.
   // `previous_command` is std::nullopt in a boot's first tick.
@@ -39,11 +40,15 @@ class GripMonitor {
       double measured_width, std::optional<double> previous_command) const noexcept;
   // Returns true if the result of get_record has changed.
   bool update_record() noexcept;
+  // Takes the command from which motion has restarted.
+  void set_command(double commanded_width) noexcept { commanded_width_ = commanded_width; }
   [[nodiscard]] GripSnapshot::Gripper get_record() const noexcept {
     // A driver that passes 0 for open fingers must not look like an echo to is_unrecorded_closing.
-    const bool has_placeholder = !recorded_grip_ && is_placeholder(measured_width_) &&
+    const bool has_placeholder = !recorded_grip_ && has_unmeasured_width_ &&
+                                 is_placeholder(measured_width_) &&
                                  commanded_width_ > min_width_ + min_travel_;
-    return {has_placeholder ? measured_width_ : open_measurement_, recorded_grip_};
+    return {has_placeholder ? measured_width_ : open_measurement_, recorded_grip_,
+            recorded_command_};
   }
 
   // The sensor is declared, and can prove that the fingers are empty.
@@ -94,6 +99,7 @@ class GripMonitor {
   bool detect_release_by_command(Grasp& grasp) noexcept;
   bool detect_release_by_width(Grasp& grasp) noexcept;
   bool detect_release_by_signal(const Grasp& grasp) noexcept;
+  [[nodiscard]] bool has_grip() const noexcept;
   [[nodiscard]] std::optional<Grip> get_grip() const noexcept;
   [[nodiscard]] bool has_width_changed(double measured_width) const noexcept;
   [[nodiscard]] bool is_placeholder(double measured_width) const noexcept;
@@ -103,6 +109,7 @@ class GripMonitor {
   [[nodiscard]] bool was_forced_open(const Grip& grip, double measured_width) const noexcept;
 
   ContactDetector detector_;
+  GripHistory history_;
   double min_width_;
   double max_width_;
   double min_travel_;
@@ -127,8 +134,8 @@ class GripMonitor {
   double permit_min_command_ = 0;   // The narrowest since then.
   double open_measurement_ = 0;     // The widest since the start_permit before the grasp.
   std::optional<Grasp> grasp_;
-  // Measured at a grasp's newest contact, unless the command has opened since.
-  std::optional<double> held_item_width_;
+  bool had_grip_ = false;  // The result of has_grip in the previous tick.
+  std::optional<double> recorded_command_;
   std::optional<Grip> recorded_grip_;
   std::optional<double> clearance_width_;
 };

@@ -8,14 +8,14 @@
 
 namespace fleetbrain {
 
-// A closing that can hold an item. A position servo's force is proportional to the difference
-// between the two widths.
+// A closing that can hold an item.
 struct Grip {
-  // The widths are equal for a contact that no permitted closing has made.
-  [[nodiscard]] bool shows_item() const noexcept { return item_width != commanded_width; }
-
-  double item_width = 0;  // As measured.
-  double commanded_width = 0;
+  double min_command = 0;   // To which the fingers may return without a permit.
+  double start_width = 0;   // Measured before the closing.
+  double closed_width = 0;  // Measured at its end.
+  double item_width = 0;    // Measured since then; an item can spread the fingers.
+  // A permitted closing has made the contact, and no sensor has shown its end.
+  bool is_contact_permitted = false;
 };
 
 // What a restarted runtime needs in order to keep a grip and to settle its attempt.
@@ -24,11 +24,13 @@ struct GripSnapshot {
     // The measured width from which the grasp started. No measurement is below the default.
     double open_width = std::numeric_limits<double>::lowest();
     std::optional<Grip> grip;
+    std::optional<double> command;  // The newest one. Present if `grip` is.
   };
 
   AttemptNumber attempt;          // The newest one that has received its permit.
   bool uses_tool = false;         // It can have called use_permit.
   std::vector<Gripper> grippers;  // Indexed by joint.
+  bool is_stale = false;          // The journal can lack newer commands.
 };
 
 }  // namespace fleetbrain

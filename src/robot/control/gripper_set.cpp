@@ -193,8 +193,8 @@ void GripperSet::supervise_grip(const Gripper& gripper, MotionLimiter& limiter) 
 }
 
 void GripperSet::restart_motion(const JointState& measured_state, bool has_command,
-                                MotionLimiter& limiter) const noexcept {
-  for (const Gripper& gripper : grippers_) {
+                                MotionLimiter& limiter) noexcept {
+  for (Gripper& gripper : grippers_) {
     const std::size_t joint = gripper.joint;
     const double measured_width = measured_state.positions[joint];
     if (const std::optional<double> width = gripper.monitor.get_restart_command(
@@ -205,6 +205,7 @@ void GripperSet::restart_motion(const JointState& measured_state, bool has_comma
       // Braking from a closing velocity would be a closing without a permit.
       limiter.reset_joint(joint, measured_width, std::max(measured_state.velocities[joint], 0.0));
     }
+    gripper.monitor.set_command(limiter.get_command().positions[joint]);
   }
 }
 
@@ -244,9 +245,9 @@ bool GripperSet::restore_grips(const GripSnapshot& snapshot,
                                const JointState& measured_state) noexcept {
   bool can_hold_item = false;
   for (Gripper& gripper : grippers_) {
-    can_hold_item |= gripper.monitor.restore_grasp(snapshot.grippers[gripper.joint],
-                                                   snapshot.attempt != AttemptNumber{},
-                                                   measured_state.positions[gripper.joint]);
+    can_hold_item |= gripper.monitor.restore_grasp(
+        snapshot.grippers[gripper.joint], snapshot.attempt != AttemptNumber{}, snapshot.is_stale,
+        measured_state.positions[gripper.joint]);
   }
   return can_hold_item;
 }

@@ -28,7 +28,7 @@ class GripperSet {
   // Resets each gripper of `limiter` to the measured state, unless that could weaken a grip or the
   // width is no evidence. `has_command` is false in a boot's first tick.
   void restart_motion(const JointState& measured_state, bool has_command,
-                      MotionLimiter& limiter) const noexcept;
+                      MotionLimiter& limiter) noexcept;
 
   void start_permit() noexcept;
   // Each calls its namesake in GripMonitor.

@@ -33,15 +33,12 @@ PermitGate::PermitGate(const RobotOptions& options, SharedState& shared)
 void PermitGate::restart_grippers(const JointState& measured_state,
                                   MotionLimiter& limiter) noexcept {
   const bool has_command = std::exchange(has_restored_grips_, true);
-  if (!has_command) {
-    restore_attempt(measured_state);
-  }
-  grippers_.restart_motion(measured_state, has_command, limiter);
-}
-
-void PermitGate::restore_attempt(const JointState& measured_state) noexcept {
   const GripSnapshot& snapshot = shared_.restored_grips;
-  const bool can_hold_item = grippers_.restore_grips(snapshot, measured_state);
+  const bool can_hold_item = !has_command && grippers_.restore_grips(snapshot, measured_state);
+  grippers_.restart_motion(measured_state, has_command, limiter);
+  if (has_command) {
+    return;
+  }
   number_ = snapshot.attempt;
   if (number_ != AttemptNumber{} && (can_hold_item || snapshot.uses_tool)) {
     record_attempt(PickState::kInterrupted, snapshot.uses_tool);

@@ -51,7 +51,6 @@ class PermitGate {
     return state_ == PickState::kPermitted || state_ == PickState::kGrasping;
   }
   [[nodiscard]] bool is_braking() const noexcept { return has_permit() && !is_permit_valid(); }
-  void restore_attempt(const JointState& measured_state) noexcept;
   void fetch_offer() noexcept;
   void activate_permit(RobotTime now) noexcept;
   void apply_expiry(RobotTime now) noexcept;

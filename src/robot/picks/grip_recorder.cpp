@@ -3,12 +3,33 @@
 #include <algorithm>
 
 namespace fleetbrain {
+namespace {
+
+GripSnapshot::Gripper decode_gripper(const proto::GripRecord::Gripper& entry) {
+  GripSnapshot::Gripper gripper;
+  gripper.open_width = entry.open_width();
+  if (entry.has_last_command()) {
+    gripper.command = entry.last_command();
+    if (entry.has_item_width()) {
+      gripper.grip = Grip{entry.commanded_width(), entry.start_width(), entry.closed_width(),
+                          entry.item_width(), entry.is_contact_permitted()};
+    }
+  } else if (entry.has_item_width()) {  // Of a release before 0.4.0.
+    gripper.command = entry.commanded_width();
+    gripper.grip = Grip{entry.commanded_width(), entry.open_width(), entry.item_width(),
+                        entry.item_width(), /*is_contact_permitted=*/true};
+  }
+  return gripper;
+}
+
+}  // namespace
 
 GripRecorder::GripRecorder(std::span<const JointSpecification> joints, SharedState& shared,
                            OutcomeJournal& journal, AttemptTracker& attempts)
     : joints_(joints), shared_(shared), journal_(journal), attempts_(attempts) {
   const proto::GripRecord& record = journal.get_grip_record();
   GripSnapshot& snapshot = shared.restored_grips;
+  snapshot.is_stale = record.is_stale();
   if (record.has_attempt()) {
     snapshot.attempt = attempts.restore_attempt(record.attempt(), record.attempt_owner());
     snapshot.uses_tool = record.uses_tool();
@@ -18,11 +39,7 @@ GripRecorder::GripRecorder(std::span<const JointSpecification> joints, SharedSta
     if (joint == joints.end()) {
       continue;
     }
-    GripSnapshot::Gripper& gripper = snapshot.grippers[joint - joints.begin()];
-    gripper.open_width = entry.open_width();
-    if (entry.has_item_width()) {
-      gripper.grip = Grip{entry.item_width(), entry.commanded_width()};
-    }
+    snapshot.grippers[joint - joints.begin()] = decode_gripper(entry);
   }
 }
 
@@ -53,16 +70,22 @@ void GripRecorder::update_record() {
     record.set_uses_tool(snapshot.uses_tool);
   }
   for (std::size_t joint = 0; joint < joints_.size(); ++joint) {
-    const auto& [open_width, grip] = snapshot.grippers[joint];
-    if (joints_[joint].type != JointType::kGripper || (task == nullptr && !grip)) {
+    const auto& [open_width, grip, command] = snapshot.grippers[joint];
+    if (joints_[joint].type != JointType::kGripper) {
       continue;
     }
     proto::GripRecord::Gripper& entry = *record.add_grippers();
     entry.set_joint_name(joints_[joint].name);
-    entry.set_open_width(open_width);
+    entry.set_open_width(task != nullptr || grip ? open_width : GripSnapshot::Gripper{}.open_width);
+    if (command) {
+      entry.set_last_command(*command);
+    }
     if (grip) {
       entry.set_item_width(grip->item_width);
-      entry.set_commanded_width(grip->commanded_width);
+      entry.set_commanded_width(grip->min_command);
+      entry.set_start_width(grip->start_width);
+      entry.set_closed_width(grip->closed_width);
+      entry.set_is_contact_permitted(grip->is_contact_permitted);
     }
   }
   journal_.set_grip_record(record);

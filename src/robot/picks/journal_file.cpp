@@ -36,6 +36,12 @@ std::string get_temporary_name(const fs::path& path) {
   return path.filename().string() + ".rewrite.tmp";
 }
 
+// This empty file exists from the start of a write until one succeeds. It is in memory, because a
+// failed disk cannot record its own failure.
+fs::path get_write_marker_path(const fs::path& path) {
+  return "/dev/shm/fleetbrain-write-" + std::to_string(fs::hash_value(path.lexically_normal()));
+}
+
 Result<> acquire_lock(const ProcessDescriptor& lock, const fs::path& path) {
   if (flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
     return make_system_error(path.string() + " is in use by another runtime");
@@ -96,6 +102,9 @@ Result<JournalFile> JournalFile::open_journal(const fs::path& path) {
   if (journal.is_mount_point()) {
     return Error{path.string() +
                  " is a mount point, which cannot be replaced atomically; mount its directory"};
+  }
+  if (fs::exists(get_write_marker_path(journal.path_), error)) {
+    mark_grip_record_stale(journal.initial_content_);
   }
   return journal;
 }
@@ -171,6 +180,15 @@ Result<> JournalFile::update_location() {
 }
 
 Result<> JournalFile::write_bytes(JournalWriteMode mode, std::string_view bytes) {
+  // The journal must also work without /dev/shm, so the marker's errors are ignored.
+  const fs::path marker_path = get_write_marker_path(path_);
+  mknod(marker_path.c_str(), S_IFREG | kFileMode, 0);
+  RETURN_IF_ERROR(write_and_verify(mode, bytes));
+  unlink(marker_path.c_str());
+  return {};
+}
+
+Result<> JournalFile::write_and_verify(JournalWriteMode mode, std::string_view bytes) {
   if (mode == JournalWriteMode::kAppend) {
     RETURN_IF_ERROR(append_bytes(bytes));
   } else {

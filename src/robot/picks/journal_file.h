@@ -20,7 +20,7 @@ class JournalFile {
   // point or a text file, or has records of a newer version. The file system may be read-only.
   static Result<JournalFile> open_journal(const std::filesystem::path& path);
 
-  // As read by open_journal.
+  // As read by open_journal. Its grip record is stale if the last write_bytes did not succeed.
   [[nodiscard]] const std::string& get_initial_content() const { return initial_content_; }
   // Returns once the bytes are synced to the file that the path names. Fails while the path names
   // another file with content, as after a late mount. After a failure, `mode` must be kReplace.
@@ -45,6 +45,7 @@ class JournalFile {
   [[nodiscard]] Result<bool> identify_file(int directory, const std::filesystem::path& path) const;
   // Moves location_ to the directory that path_ names now.
   Result<> update_location();
+  Result<> write_and_verify(JournalWriteMode mode, std::string_view bytes);
   Result<> append_bytes(std::string_view bytes);
   Result<> replace_content(std::string_view bytes);
 

@@ -117,6 +117,13 @@ JournalContents parse_journal(std::string_view journal) {
   return contents;
 }
 
+void mark_grip_record_stale(std::string& journal) {
+  if (proto::GripRecord record = parse_journal(journal).grip_record; !record.grippers().empty()) {
+    record.set_is_stale(true);
+    append_record(kGripRecordVersion, record, journal);
+  }
+}
+
 bool is_text_file(std::string_view content) {
   return content.size() >= kMagic.size() + sizeof(kOutcomeVersion) &&
          content.find('\0') == std::string_view::npos &&
@@ -133,6 +140,9 @@ OutcomeJournal::OutcomeJournal(std::string_view journal, const RobotIdentity& id
   owner.set_robot_id(identity.robot_id.value);
   // The grip belongs to the arm, whatever its credentials are.
   grip_record_ = contents.grip_record;
+  if (contents.is_damaged && !grip_record_.grippers().empty()) {
+    grip_record_.set_is_stale(true);
+  }
   for (const proto::ForeignRecord& record : contents.foreign_records) {
     add_foreign_record(record.owner(), record.version(), record.body());
   }

@@ -48,6 +48,9 @@ struct JournalContents {
 // Skips torn and corrupt records, and keeps the intact ones on either side of them.
 JournalContents parse_journal(std::string_view journal);
 
+// Appends a copy of the grip record that has is_stale set, if the journal has one.
+void mark_grip_record_stale(std::string& journal);
+
 // True for content that no journal has, even a torn or corrupt one: every record's header holds a
 // zero byte, and erased flash memory reads as 0xFF.
 bool is_text_file(std::string_view content);

@@ -60,3 +60,32 @@ class GripperArm(Arm):
 def follow_goal(cluster, arm, angle, width, duration_s):
     arm.set_goal(angle, width)
     cluster.run_ticks(duration_s)
+
+
+def carry_item(cluster, arm, item_width, closed_width=0):
+    """Returns after the permit has expired, with the attempt still open."""
+    cluster.wait_for_chunks()
+    cluster.assign_task()
+    cluster.obtain_permit()
+    arm.item_width = item_width
+    follow_goal(cluster, arm, 0, closed_width, 1.5)
+    follow_goal(cluster, arm, 0.5, closed_width, 4)
+    assert arm.is_holding(), "the permitted grasp did not reach the item"
+
+
+def run_width_dropout(cluster, arm, duration_s):
+    """The driver passes a width of 0 for `duration_s`, or for one tick if that is 0."""
+    item_width, arm.item_width = arm.item_width, 0
+    cluster.run_ticks(1, lambda: True)
+    cluster.run_ticks(duration_s)
+    arm.item_width = item_width
+    cluster.run_ticks(1)
+
+
+def restart_runtime(cluster, arm, grip_sensor, goal_width):
+    """Returns the gripper's commands of the first second."""
+    arm.runtime.close()
+    arm.history.clear()
+    arm.runtime = start_gripper_runtime(cluster, arm.number, grip_sensor)
+    follow_goal(cluster, arm, arm.positions[0], goal_width, 1)
+    return arm.get_commands(1)

@@ -260,6 +260,14 @@ TEST_P(NarrowApproachTest, ResetDoesNotCloseFingersThatAreWiderThanAtThePermit) 
   EXPECT_NEAR(run_tick(), kOpenWidth, 1e-4);
 }
 
+TEST_P(NarrowApproachTest, ResetDoesNotCloseFingersThatAreWiderThanAtTheirLastRest) {
+  grasp_item(0.062);
+  move_gripper(0);
+  constant_width = 0.07;
+  cluster.get_core().reset_motion();
+  EXPECT_NEAR(run_tick(), 0.07, 1e-4);
+}
+
 INSTANTIATE_TEST_SUITE_P(Declared, NarrowApproachTest, testing::Values(kWidthSensor));
 
 using WidthOffsetTest = GripEvidenceTest;

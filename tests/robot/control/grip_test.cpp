@@ -132,10 +132,9 @@ TEST_F(GripTest, RestartKeepsTheGripOfAReportedAttempt) {
   EXPECT_EQ(get_state(), PickState::kIdle);
 }
 
-TEST_F(GripTest, RestartKeepsTheGripOfWiderFingersOnlyIfTheJournalHasTheirWidth) {
+TEST_F(GripTest, RestartClosesWiderFingersOnlyDuringTheAttempt) {
   lift_item();
   item_width = 0.06;
-  cluster.run_for(30ms);
   cluster.reboot_robot();
   expect_constant_grip(1s);
   cluster.get_core().settle_attempt(PickOutcome::kUnknown);

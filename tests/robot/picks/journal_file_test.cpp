@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "fixtures/temporary_directory.h"
+#include "robot/picks/outcome_journal.h"
 
 namespace fleetbrain {
 namespace {
@@ -34,6 +35,23 @@ class JournalFileTest : public testing::Test {
   fs::path root = directory.get_path();
   fs::path path = root / "volume/journal";
 };
+
+TEST_F(JournalFileTest, GripRecordIsStaleFromAFailedWriteUntilOneSucceeds) {
+  const std::string content =
+      *read_file(FLEETBRAIN_SOURCE_DIRECTORY "/tests/system/fixtures/files_3/journal_with_grip");
+  const auto is_record_stale = [&] {
+    return parse_journal(JournalFile::open_journal(path)->get_initial_content())
+        .grip_record.is_stale();
+  };
+  {
+    Result<JournalFile> journal = JournalFile::open_journal(path);
+    ASSERT_TRUE(replace_file(path, content));
+    ASSERT_FALSE(journal->write_bytes(JournalWriteMode::kAppend, content));
+  }
+  EXPECT_TRUE(is_record_stale());
+  ASSERT_TRUE(JournalFile::open_journal(path)->write_bytes(JournalWriteMode::kReplace, content));
+  EXPECT_FALSE(is_record_stale());
+}
 
 TEST_F(JournalFileTest, WritesAndLocksTheTargetOfADanglingLink) {
   fs::create_symlink("volume/journal", root / "link");

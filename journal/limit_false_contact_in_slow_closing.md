@@ -1,0 +1,6 @@
+# Limit: a slow closing with a sensor offset can count as a contact
+
+- **Found by:** `PermitFuzzTest.PermittedGraspCompletes*`, seed 116 (`PERMIT_LAST_SEED=116`).
+- **Symptom:** lagging fingers that start slowly look stalled. Their further closing then counts as a slip, which spends the permit. No item is lost.
+- **Failed attempt:** subtracting the resolution from the error that sets the required progress. Seed 116 passed, but seed 182 of
+  `EachMovedItemHasAValidPermitOfItsOwn` then moved two items under one permit, which is worse.

@@ -1,0 +1,15 @@
+# Limit: a restart with an old or a lost journal
+
+**Fixed part.** A failed or incomplete write, and a damaged journal, [mark the record as stale](grip_across_restarts.md).
+
+**Why the rest cannot be fixed.** The first command depends only on the journal and the first measurement. It cannot wait for the
+ledger, which may be unreachable. Each row has equal inputs and needs opposite commands.
+
+| Inputs | The fingers must close | They must not |
+|---|---|---|
+| No journal, 40 mm | They hold a 40 mm item | They are half open |
+| An open attempt with a grip at 40 mm, measured at 40 mm | The journal is current | It is an old copy, and they are half open |
+| The same, measured at 60 of 80 mm | The item has expanded | They were opened by hand, or the disk failed before a reboot |
+
+The runtime follows the journal. A holding signal tells the third pair apart. Likewise, a wrong width in the very first
+measurement, other than a declared sensor's 0, equals that of fingers that were moved by hand.
