@@ -45,7 +45,9 @@ void consume_record(std::string_view& journal, JournalContents& contents) {
     return;
   }
   journal = input.substr(size);
-  if (version == kCoverageVersion) {
+  if (version == kCoverageVersion && size == 0) {
+    contents.has_writer_marker = true;
+  } else if (version == kCoverageVersion) {
     contents.is_damaged |= !contents.coverage.ParseFromArray(input.data(), size);
   } else if (version == kSavedRecordVersion) {
     if (proto::JournalRecord record; record.ParseFromArray(input.data(), size)) {
@@ -68,6 +70,16 @@ void consume_record(std::string_view& journal, JournalContents& contents) {
   } else if (proto::Outcome outcome; outcome.ParseFromArray(input.data(), size)) {
     contents.outcomes.push_back(std::move(outcome));
   }
+}
+
+bool starts_with_intact_record(std::string_view journal) {
+  if (!journal.starts_with(kMagic)) {
+    return false;
+  }
+  journal.remove_prefix(kMagic.size());
+  JournalContents contents;
+  consume_record(journal, contents);
+  return !contents.is_damaged;
 }
 
 void append_record(std::uint16_t version, std::string_view body, std::string& journal) {
@@ -133,8 +145,13 @@ bool is_text_file(std::string_view content) {
 
 OutcomeJournal::OutcomeJournal(std::string_view journal, const RobotIdentity& identity,
                                RobotEnvironment& environment)
-    : environment_(environment), needs_rewrite_(!journal.empty()) {
-  const JournalContents contents = parse_journal(journal);
+    : environment_(environment), needs_rewrite_(!journal.empty()), is_file_empty_(journal.empty()) {
+  JournalContents contents = parse_journal(journal);
+  if (!contents.has_writer_marker && starts_with_intact_record(journal)) {
+    contents.coverage.clear_owner();
+    contents.coverage.clear_permit_ranges();
+    contents.coverage.clear_dropped_position();
+  }
   proto::JournalOwner owner;
   owner.set_site_id(identity.site_id.value);
   owner.set_robot_id(identity.robot_id.value);
@@ -430,6 +447,11 @@ void OutcomeJournal::flush_records(RobotTime now) {
   }
   if (needs_rewrite_ || coverage_.is_modified()) {
     append_coverage();
+  }
+  if (std::exchange(is_file_empty_, false) || needs_rewrite_) {
+    std::string writer_marker;
+    append_record(kCoverageVersion, "", writer_marker);
+    unwritten_records_.insert(0, writer_marker);
   }
   is_writing_ = true;
   write_start_time_ = now;

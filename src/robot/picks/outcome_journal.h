@@ -42,6 +42,9 @@ struct JournalContents {
   std::optional<std::uint16_t> unsupported_version;  // Of an intact record that was skipped.
   proto::JournalCoverage coverage;
   std::vector<proto::ForeignRecord> foreign_records;
+  // Every write that starts a file begins with an empty coverage record. The rewrite of release
+  // 0.3.0 drops it, but copies the newer fields of the last one without updating them.
+  bool has_writer_marker = false;
   bool is_damaged = false;  // Some bytes belong to no intact record.
 };
 
@@ -140,6 +143,7 @@ class OutcomeJournal {
   std::size_t grip_record_bytes_ = 0;              // In the file.
   // The file may end in a torn record, or hold many obsolete ones.
   bool needs_rewrite_;
+  bool is_file_empty_;
   bool is_writing_ = false;
   bool has_failed_ = false;
   RobotTime write_start_time_;

@@ -1,3 +1,4 @@
+#include "robot/picks/outcome_journal.h"
 #include "robot/robot_fixture.h"
 
 namespace fleetbrain {
@@ -33,6 +34,18 @@ TEST_F(JournalOwnerTest, InterruptedAttemptIsSettledOnlyForItsLedger) {
   ASSERT_FALSE(cluster.saved_outcomes.empty());
   EXPECT_EQ(cluster.saved_outcomes[0].kind(), proto::Outcome::KIND_PICKED);
   EXPECT_EQ(cluster.ticks.back().pick_state, PickState::kIdle);
+}
+
+TEST_F(JournalOwnerTest, JournalThatAnOlderSdkHasRewrittenIsAdopted) {
+  cluster.is_ledger_available = false;
+  ASSERT_TRUE(cluster.get_core().report_outcome(PickOutcome::kPicked));
+  cluster.run_for(100ms);
+  // Release 0.3.0 drops the first coverage record, and keeps the unknown fields of the last one.
+  cluster.journal.erase(0, cluster.journal.find("FBOJ", 1));
+  cluster.is_ledger_available = true;
+  restart_with_ledger(2);
+  EXPECT_EQ(cluster.get_status().counters.saved_outcome_count, 1);
+  EXPECT_TRUE(parse_journal(cluster.journal).foreign_records.empty());
 }
 
 TEST_F(JournalOwnerTest, AcknowledgementOfAnotherLedgerSavesNothing) {
