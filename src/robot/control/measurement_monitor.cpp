@@ -25,6 +25,8 @@ constexpr double kBlockedVelocityFraction = 0.25;
 // Fractions of max_velocity: of a command at rest, and of a measured velocity's noise.
 constexpr double kMinCommandedVelocityFraction = 0.02;
 constexpr double kVelocityNoiseFraction = 0.05;
+// Two following errors that differ by less than this fraction count as the same offset.
+constexpr double kOffsetTolerance = 0.5;
 // In radians. A joint that rests at a limit can be measured this far beyond it.
 constexpr double kRangeTolerance = 0.01;
 // Replaces it in a range of a turn or more. Every angle has an equivalent in such a range, so only
@@ -63,7 +65,8 @@ MeasurementMonitor::MeasurementMonitor(std::span<const JointSpecification> joint
     : joints_(joints),
       values_(3 * joints.size()),
       blocked_positions_(joints.size()),
-      blockages_(joints.size()) {
+      blockages_(joints.size()),
+      restarts_(joints.size()) {
   std::fill_n(values_.begin(), joints.size(), std::numeric_limits<double>::quiet_NaN());
 }
 
@@ -103,6 +106,27 @@ void MeasurementMonitor::start_probing() noexcept {
   for (BlockageRecord& record : blockages_) {
     record = {.is_retry = record.blocked_seconds > 0 || record.is_retry};
   }
+}
+
+double MeasurementMonitor::choose_restart_position(std::size_t index,
+                                                   double commanded_position) noexcept {
+  RestartRecord& record = restarts_[index];
+  const double measured_position = values_[index];
+  const auto has_same_error = [&](double position) {
+    return std::abs(measured_position - position - record.error) <
+           kOffsetTolerance * std::abs(record.error);
+  };
+  // A sensor's offset and a load's sag move with the command, so each restart would add them again.
+  const bool is_offset = has_same_error(record.position) && has_same_error(commanded_position);
+  const PositionRange range = get_position_range(joints_[index]);
+  if (is_offset) {
+    record.position = commanded_position;
+  } else {
+    record = {std::clamp(measured_position, std::min(range.min_position, commanded_position),
+                         std::max(range.max_position, commanded_position)),
+              measured_position - commanded_position};
+  }
+  return record.position;
 }
 
 TICK_INLINE bool MeasurementMonitor::detect_release(std::size_t index, double commanded_velocity,

@@ -41,6 +41,9 @@ class MeasurementMonitor {
   // it moves, so that a retry against an obstacle stores no error for the servo to make up at
   // speed.
   void start_probing() noexcept;
+  // Returns the position from which the joint's command restarts after a following error: the
+  // measured one, unless that leaves the range or the error has followed the previous restart.
+  double choose_restart_position(std::size_t index, double commanded_position) noexcept;
 
   [[gnu::always_inline]] void prefetch_buffers() const noexcept {
     prefetch_elements(values_);
@@ -56,6 +59,11 @@ class MeasurementMonitor {
     float remaining_release_seconds = 0;
   };
 
+  struct RestartRecord {
+    double position = 0;  // Of the restarted command.
+    double error = 0;     // The measured position less the command, before the restart.
+  };
+
   // `excess_error` is the following error less the distance by which a lagging servo trails.
   bool detect_release(std::size_t index, double commanded_velocity, double excess_error,
                       double step) noexcept;
@@ -66,6 +74,7 @@ class MeasurementMonitor {
   Duration remaining_probe_time_{};
   std::vector<double> blocked_positions_;  // At start_probing; NaN once the joint has moved.
   std::vector<BlockageRecord> blockages_;
+  std::vector<RestartRecord> restarts_;
 };
 
 }  // namespace fleetbrain

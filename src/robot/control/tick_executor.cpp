@@ -170,7 +170,11 @@ void TickExecutor::restart_motion(StopCause cause) noexcept {
         velocity =
             std::clamp(velocity, std::min(planned_velocity, 0.0), std::max(planned_velocity, 0.0));
       }
-      limiter_.reset_joint(index, positions[index], velocity);
+      const double position =
+          cause == StopCause::kFollowingError
+              ? monitor_.choose_restart_position(index, limiter_.get_command().positions[index])
+              : positions[index];
+      limiter_.reset_joint(index, position, velocity);
     }
   }
   if (cause == StopCause::kNone) {

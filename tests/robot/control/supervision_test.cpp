@@ -95,6 +95,44 @@ TEST_F(SupervisionTest, OneBadSampleVoidsNoChunk) {
   EXPECT_EQ(cluster.count_fallback_ticks(start_time), 1);
 }
 
+TEST(MeasurementOffsetTest, FollowingErrorsDoNotAccumulateTheOffset) {
+  for (const double offset : {0.05, -0.05}) {
+    RobotOptions options = make_test_options();
+    options.joints[kArmJoint].max_following_error = 0.03;
+    ScriptedCluster cluster(options);
+    cluster.arm_goal = 0;
+    cluster.run_for(1500ms);
+    cluster.measure_joints = [offset](const JointTarget& state) {
+      state.positions[kArmJoint] += offset;
+    };
+    cluster.run_for(30s);
+    EXPECT_NEAR(cluster.ticks.back().arm_position, 0, 0.11);
+    cluster.measure_joints = nullptr;
+    cluster.run_for(3s);
+    EXPECT_NEAR(cluster.ticks.back().arm_position, 0, 1e-3);
+  }
+}
+
+TEST_F(RestartTest, FollowingErrorDoesNotMoveTheCommandOutOfTheRange) {
+  const double max_position = make_test_options().joints[kArmJoint].max_position;
+  hold_arm(cluster, max_position + 0.5);
+  cluster.run_for(2s);
+  EXPECT_EQ(std::ranges::max(cluster.ticks, {}, &TickRecord::arm_position).arm_position,
+            max_position);
+}
+
+TEST_F(RestartTest, SaggingArmDoesNotSinkWithEachRetry) {
+  cluster.arm_goal = 0;
+  cluster.run_for(3s);
+  cluster.measure_joints = [position = 0.0](const JointTarget& state) mutable {
+    const double change = 0.15 * (state.positions[kArmJoint] - 0.15 - position);
+    state.positions[kArmJoint] = position += change;
+    state.velocities[kArmJoint] = change / kStep;
+  };
+  cluster.run_for(60s);
+  EXPECT_NEAR(cluster.ticks.back().arm_position, 0, 0.45);
+}
+
 TEST_F(RestartTest, ResetWithAnInvalidMeasurementHoldsTheLastValidPosition) {
   cluster.assign_task("task");
   ASSERT_TRUE(cluster.run_until(PickState::kAssigned));
