@@ -28,12 +28,16 @@ TICK_CODE void GripHistory::update_widths(double measured_width, double commande
   }
   const bool is_wider = measured_width > item_width_ + detector.get_resolution();
   widening_duration_ = is_wider ? widening_duration_ + tick_period_ : 0ns;
-  if (!has_grip || widening_duration_ >= kFingerResponseTime) {
+  if (!has_grip) {
+    // Outside a closing, fingers that are wider than their command were opened by something else.
+    closed_width_ = item_width_ =
+        detector.is_closing() ? measured_width : std::min(measured_width, commanded_width);
+  } else if (widening_duration_ >= kFingerResponseTime) {
     item_width_ = measured_width;
   }
   // A measurement that predates an opening can be narrower than the item.
-  if (!has_grip || (detector.is_opening() && !detector.has_contact())) {
-    closed_width_ = measured_width;
+  if (detector.is_opening()) {
+    closed_width_ = std::max(closed_width_, std::min(measured_width, commanded_width));
   }
   if (detector.is_closing()) {
     closed_width_ = std::min(closed_width_, measured_width);

@@ -232,7 +232,8 @@ TICK_INLINE std::optional<Grip> GripMonitor::get_grip() const noexcept {
   return Grip{.min_command = is_holding() ? grasp_->min_command : commanded_width_,
               .start_width = history_.get_start_width(open_measurement_),
               .closed_width = history_.get_closed_width(),
-              .item_width = std::max(history_.get_item_width(), measured_width_),
+              .item_width = std::max(history_.get_item_width(),
+                                     detector_.has_contact() ? measured_width_ : min_width_),
               .is_contact_permitted = is_holding() && is_contact_permitted_};
 }
 
