@@ -21,7 +21,8 @@ give the same record and width. 0.3.0 assumed the first, and the previous fix th
 | A marker in `/dev/shm`, from the start of a write until one succeeds | Chosen. A reboot or a new container loses it; see [the limit](limit_old_or_lost_journal.md) |
 
 **Failed attempts.** Restoring the command of free fingers within 10% made it jump in the first tick: 147 of 3,000 fuzzer seeds failed.
-Recording every wider measurement closed fingers that an operator had just opened (seeds 553 and 2769).
+Recording every wider measurement closed fingers that an operator had just opened (seed 2769).
+So did keeping the widths of a record that lagged its closing (seed 553).
 
 **Cost.** One journal write at each boot, and up to 50 a second while a gripper moves outside a grip too. Two system calls a write.
 Fingers with a declared sensor that something else has closed fully reopen to the last command in a reset or a restart.

@@ -307,7 +307,7 @@ bool GripMonitor::restore_grasp(const GripSnapshot::Gripper& record, bool is_att
   if (recorded_grip_ ? was_forced_open(*recorded_grip_, measured_width) : !has_width_changed_) {
     return detector_.get_holding_signal() == true;
   }
-  const Grip grip = recorded_grip_.value_or(
+  Grip grip = recorded_grip_.value_or(
       Grip{measured_width, record.open_width, measured_width, measured_width});
   // Wider fingers show an item that has expanded, or a release that the journal lacks. The first is
   // assumed only if the journal is current, and kInterrupted reports the closing.
@@ -325,12 +325,13 @@ bool GripMonitor::restore_grasp(const GripSnapshot::Gripper& record, bool is_att
   is_contact_permitted_ =
       detector_.get_holding_signal() != false && widening <= 0 && grip.is_contact_permitted;
   may_tighten_ = is_attempt_open && is_contact_permitted_;
-  history_.restore_widths(grip);
   commanded_width_ = record.grip ? record.command.value_or(grip.min_command) : grip.min_command;
-  if (has_width_changed_) {
-    // The journal lags a closing command, but a sensor's offset must not close the fingers.
-    commanded_width_ = std::min(commanded_width_, measured_width + detector_.get_resolution());
+  // The journal lags a closing, but a sensor's offset must not close the fingers.
+  if (has_width_changed_ && measured_width + detector_.get_resolution() < commanded_width_) {
+    commanded_width_ = measured_width + detector_.get_resolution();
+    grip.closed_width = grip.item_width = measured_width;
   }
+  history_.restore_widths(grip);
   permit_min_command_ = commanded_width_;
   open_command_ = permit_open_command_ = std::min(record.open_width, max_width_);
   grasp_ = Grasp{std::min(commanded_width_, grip.min_command), grip.closed_width,
