@@ -141,7 +141,8 @@ std::optional<std::string> CsvLayoutChecker::find_total_label(const CsvRow& row,
     return std::ranges::all_of(
         row, [&](const auto& cell) { return &cell == &*label || predicate(cell.second); });
   };
-  if (label == row.end() || !are_other_cells(is_formatted_number)) {
+  if (label == row.end() || (previous_id_ != 0 && id == previous_id_ + 1) ||
+      !are_other_cells(is_formatted_number)) {
     return std::nullopt;
   }
   const RowGroup& group = groups_[std::string(label->first)];
@@ -151,7 +152,7 @@ std::optional<std::string> CsvLayoutChecker::find_total_label(const CsvRow& row,
       id == group.id_sum ||
       (has_total_word(label->second) ? id <= row_count_ || id == id_sum_
                                      : are_other_cells([&](const std::string& text) {
-                                         return text == std::to_string(group.row_count);
+                                         return convert_integer_cell(text) == group.row_count;
                                        }));
   return is_total ? std::optional(label->second) : std::nullopt;
 }
@@ -185,6 +186,7 @@ Result<> CsvLayoutChecker::check_data_row(const CsvRow& row) {
     group.id_sum += number;
   }
   id_sum_ += number;
+  previous_id_ = number;
   ++row_count_;
   return {};
 }

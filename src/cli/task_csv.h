@@ -30,6 +30,7 @@ class CsvLayoutChecker {
 
   std::map<std::string, RowGroup> groups_;  // By column.
   std::uint64_t id_sum_ = 0;
+  std::uint64_t previous_id_ = 0;  // A row that continues the numbering is no total.
   std::size_t row_count_ = 0;
 };
 
