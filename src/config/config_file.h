@@ -45,6 +45,9 @@ struct ConfigFile {
 // name that does not resolve is no error.
 Result<ConfigFile> load_config_file(const std::filesystem::path& path);
 Result<ConfigFile> parse_config_file(std::string_view text, const std::filesystem::path& path);
+// Leaves the brains' host names unresolved, and so does not block.
+Result<ConfigFile> parse_unresolved_config_file(std::string_view text,
+                                                const std::filesystem::path& path);
 
 // Checks the name of a site or a token. A valid name needs no escaping in a URL or a metric label.
 Result<> validate_name(std::string_view name);

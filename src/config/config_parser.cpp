@@ -233,10 +233,17 @@ Result<ConfigFile> load_config_file(const std::filesystem::path& path) {
 }
 
 Result<ConfigFile> parse_config_file(std::string_view text, const std::filesystem::path& path) {
+  Result<ConfigFile> config = parse_unresolved_config_file(text, path);
+  RETURN_IF_ERROR(config);
+  apply_resolved_names(resolve_names(list_brain_names(config->cluster)), config->cluster);
+  return config;
+}
+
+Result<ConfigFile> parse_unresolved_config_file(std::string_view text,
+                                                const std::filesystem::path& path) {
   ConfigFile config{.path = path, .digest = compute_text_digest(text)};
   RETURN_IF_ERROR(
       parse_toml(text, path.string(), [&](const TomlTable& root) { read_config(root, config); }));
-  apply_resolved_names(resolve_names(list_brain_names(config.cluster)), config.cluster);
   return config;
 }
 

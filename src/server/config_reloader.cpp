@@ -2,8 +2,11 @@
 
 #include <boost/asio/post.hpp>
 
+#include "config/brain_addresses.h"
+#include "support/common/file.h"
 #include "support/common/thread_start.h"
 #include "support/logging/log.h"
+#include "support/toml/toml_reader.h"
 
 namespace fleetbrain {
 
@@ -36,9 +39,20 @@ void ConfigReloader::start_reload() {
   };
   Result<std::thread> thread =
       create_thread([post_result, lifetime = lifetime_, path = config_path_] {
-        Result<ConfigFile> file = load_config_file(path);
-        // The remaining steps use libraries that the exit of the process shuts down.
-        const std::lock_guard lock(lifetime->mutex);
+        // The exit of the process destroys static tables and shuts down libraries, so only the two
+        // calls that can block run without the lock.
+        const auto text = read_file(path, kMaxTomlFileBytes);
+        std::unique_lock lock(lifetime->mutex);
+        if (lifetime->has_ended) {
+          return;
+        }
+        Result<ConfigFile> file = text ? parse_unresolved_config_file(*text, path) : text.error();
+        if (file) {
+          lock.unlock();
+          const ResolvedNames names = resolve_names(list_brain_names(file->cluster));
+          lock.lock();
+          apply_resolved_names(names, file->cluster);
+        }
         if (!lifetime->has_ended) {
           post_result(add_server_secrets(std::move(file)));
         }
