@@ -71,6 +71,12 @@ std::string normalize_column_name(std::string_view column) {
   return name;
 }
 
+std::vector<std::string> split_words(const std::string& text) {
+  return absl::StrSplit(absl::StrReplaceAll(absl::AsciiStrToLower(text),
+                                            {{"\u00A0", " "}, {"\u3000", " "}, {"：", ":"}}),
+                        absl::ByAnyChar(" ()"), absl::SkipEmpty());
+}
+
 // True for a label such as "Total:" or "wave-7 Total", but not for "total-7".
 bool has_total_word(const std::string& text) {
   // Only ASCII letters are compared without regard to case.
@@ -83,11 +89,7 @@ bool has_total_word(const std::string& text) {
       "toplam"
       " ukupno skupaj jumlah tổng Итог Итого итог итого ИТОГО Всего всего ВСЕГО Разом Всього"
       " Σύνολο 合計 総計 小計 集計 總計 合计 总计 小计 汇总 합계 총합계 소계 รวม المجموع الإجمالي ";
-  const std::vector<std::string> words =
-      absl::StrSplit(absl::StrReplaceAll(absl::AsciiStrToLower(text),
-                                         {{"\u00A0", " "}, {"\u3000", " "}, {"：", ":"}}),
-                     absl::ByAnyChar(" ()"), absl::SkipEmpty());
-  return std::ranges::any_of(words, [&](const std::string& word) {
+  return std::ranges::any_of(split_words(text), [&](const std::string& word) {
     return kWords.find(fmt::format(" {} ", trim_text(word, ":.*=-"))) != std::string_view::npos;
   });
 }
@@ -141,19 +143,25 @@ std::optional<std::string> CsvLayoutChecker::find_total_label(const CsvRow& row,
     return std::ranges::all_of(
         row, [&](const auto& cell) { return &cell == &*label || predicate(cell.second); });
   };
-  if (label == row.end() || (previous_id_ != 0 && id == previous_id_ + 1) ||
-      !are_other_cells(is_formatted_number)) {
+  if (label == row.end() || !are_other_cells(is_formatted_number)) {
+    return std::nullopt;
+  }
+  // 3 both follows 1 and 2, and is their sum. "Total" is then a label, and "Total Care" a name.
+  const std::vector<std::string> words = split_words(label->second);
+  if (previous_id_ != 0 && id == previous_id_ + 1 && !std::ranges::all_of(words, has_total_word)) {
     return std::nullopt;
   }
   const RowGroup& group = groups_[std::string(label->first)];
   // In any language, a spreadsheet's subtotal extends the group's text, as in "wave-7 Count", and
-  // applies one function to all of its columns.
+  // applies one function to all of its columns. A count skips empty cells.
+  const auto is_count = [&](const std::string& text) {
+    const nlohmann::json count = convert_integer_cell(text);
+    return count.is_number() && count <= group.row_count;
+  };
   const bool is_total =
       id == group.id_sum ||
       (has_total_word(label->second) ? id <= row_count_ || id == id_sum_
-                                     : are_other_cells([&](const std::string& text) {
-                                         return convert_integer_cell(text) == group.row_count;
-                                       }));
+                                     : id == group.row_count && are_other_cells(is_count));
   return is_total ? std::optional(label->second) : std::nullopt;
 }
 

@@ -66,17 +66,9 @@ OpenpiJoint read_action_joint(const TomlTable& table, const PolicyConfig& policy
     table.report_error("threshold", R"(requires kind = "position" and a joint of type "gripper")");
   }
   if (joint.threshold && !table.has_error() && !table.has_key("scale") && !joint.action_scale) {
-    // The sign of the scale is the direction of a threshold, which closes by default.
-    joint.action_scale = -1;
-    const JointSpecification& gripper = policy.joints[joint.joint_index];
-    if (const double width = *joint.threshold - joint.offset;
-        width > gripper.min_position && width < gripper.max_position) {
-      table.report_error(
-          "threshold",
-          fmt::format("{} may be a width, so its direction is ambiguous; add action_scale = -1 to "
-                      "close the gripper above it, or action_scale = 1 to open it",
-                      *joint.threshold));
-    }
+    table.report_error("threshold",
+                       "without a scale its direction is ambiguous; add action_scale = -1 to close "
+                       "the gripper above it, or action_scale = 1 to open it, as 0.3.0 did");
   }
   joint.action_positions = table.get_numbers("action_positions");
   if (table.has_key("action_positions")) {

@@ -147,7 +147,7 @@ TEST(AdapterSettingsTest, ErrorNamesLineAndKey) {
   }
 }
 
-TEST(AdapterSettingsTest, ThresholdWithoutAScaleClosesUnlessItMayBeAWidth) {
+TEST(AdapterSettingsTest, ThresholdNeedsAScaleForItsDirection) {
   const auto get_direction = [](std::string_view keys) -> std::string {
     constexpr std::string_view kOldKeys = R"(kind = "delta", scale = -10, offset = 1)";
     std::string text(kConfig);
@@ -159,7 +159,7 @@ TEST(AdapterSettingsTest, ThresholdWithoutAScaleClosesUnlessItMayBeAWidth) {
     const OpenpiJoint& joint = config->adapter.openpi.action_joints[0];
     return joint.action_scale.value_or(joint.scale) < 0 ? "closes" : "opens";
   };
-  EXPECT_EQ(get_direction("threshold = 1.5"), "closes");
+  EXPECT_THAT(get_direction("threshold = 1.5"), HasSubstr("direction is ambiguous"));
   EXPECT_THAT(get_direction("threshold = 0.5"), HasSubstr("direction is ambiguous"));
   EXPECT_EQ(get_direction("threshold = 0.5, action_scale = -1"), "closes");
   EXPECT_EQ(get_direction("threshold = 0.5, scale = 1"), "opens");
