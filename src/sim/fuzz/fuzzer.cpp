@@ -1,6 +1,7 @@
 #include "sim/fuzz/fuzzer.h"
 
-#include <fmt/core.h>
+#include <absl/strings/ascii.h>
+#include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/time.h>
@@ -11,6 +12,7 @@
 #include <csignal>
 #include <map>
 #include <memory>
+#include <set>
 
 #include "sim/checker/checker.h"
 #include "sim/report/report_output.h"
@@ -83,18 +85,26 @@ std::string describe_failure(const Result<Report>& report) {
   if (!report) {
     return report.error().message;
   }
-  if (!report->violations.empty()) {
-    // The first violation of the most severe kind, which an earlier one must not hide.
-    return format_violation(
-        std::ranges::min(report->violations, {}, [](const Violation& violation) {
-          return std::string_view("P3 P1 P6 P7 P5 P2 P8 P4").find(violation.promise);
-        }));
+  std::vector<Violation> violations = report->violations;
+  std::ranges::stable_sort(violations, {}, [](const Violation& violation) {
+    return std::string_view("P3 P1 P6 P7 P5 P2 P8 P4").find(violation.promise);
+  });
+  std::vector<std::string> findings;
+  std::set<std::pair<std::string, std::string>> kinds;
+  for (const Violation& violation : violations) {
+    std::string kind = violation.message;
+    std::erase_if(kind, absl::ascii_isdigit);
+    if (kinds.emplace(violation.promise, std::move(kind)).second) {
+      findings.push_back(format_violation(violation));
+    }
   }
-  if (!report->errors.empty()) {
-    return report->errors.front();
+  findings.insert(findings.end(), report->errors.begin(), report->errors.end());
+  for (const ExpectationResult& expectation : report->expectations) {
+    if (!expectation.is_met) {
+      findings.push_back(format_expectation(expectation));
+    }
   }
-  const auto missed = std::ranges::find(report->expectations, false, &ExpectationResult::is_met);
-  return missed != report->expectations.end() ? format_expectation(*missed) : "";
+  return fmt::format("{}", fmt::join(findings, " | "));
 }
 
 Result<FuzzSummary> fuzz_seeds(const FuzzOptions& options, const SeedTest& test,

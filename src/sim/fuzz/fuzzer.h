@@ -22,7 +22,8 @@ Result<SeedRange> parse_seed_range(std::string_view text);
 // Runs the scenario in virtual time on this thread, with its history in memory, and checks it.
 Result<Report> simulate_and_check(const Scenario& scenario, unsigned thread_count = 1);
 
-// Returns the first reason why the run has failed, or an empty string.
+// Returns every reason why the run has failed, worst first, or an empty string. Of violations that
+// differ only in their numbers, it names the first.
 std::string describe_failure(const Result<Report>& report);
 
 // Returns a description of the failure, or an empty string.

@@ -19,6 +19,19 @@ TEST(FuzzerTest, ParsesSeedRanges) {
   }
 }
 
+TEST(FuzzerTest, NoFindingHidesAnotherKind) {
+  Report report;
+  report.violations = {{.promise = "P4", .message = "fallback for 2100 ms"},
+                       {.promise = "P4", .message = "fallback for 2200 ms"},
+                       {.promise = "P4", .message = "task is unfinished"},
+                       {.promise = "P3", .message = "item moved twice"}};
+  report.errors = {"history is cut"};
+  report.expectations = {{{"position_jump_ratio", true, 1.01}, 2.0, false}};
+  EXPECT_THAT(describe_failure(report),
+              testing::MatchesRegex("P3[^|]*twice \\| P4[^|]*2100 ms \\| P4[^|]*unfinished \\| "
+                                    "history is cut \\| position_jump_ratio[^|]*"));
+}
+
 TEST(FuzzerTest, ACrashOrAnEndlessLoopFailsOnlyItsOwnSeed) {
   const auto test_seed = [](std::uint64_t seed) -> std::string {
     if (seed == 3) {
