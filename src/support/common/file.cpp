@@ -117,12 +117,16 @@ Result<> sync_directory(const std::filesystem::path& path) {
 
 Result<> create_durable_directory(const std::filesystem::path& path) {
   std::filesystem::path parent = path.is_absolute() ? path.root_path() : ".";
+  const std::filesystem::path target = parent / path.relative_path() / "";
   for (const std::filesystem::path& name : path.relative_path()) {
     const std::filesystem::path directory = parent / name;
-    if (std::error_code error; std::filesystem::create_directory(directory, error)) {
+    if (mkdir(directory.c_str(), directory / "" == target ? 0700 : 0777) == 0) {
       RETURN_IF_ERROR(sync_directory(parent));
-    } else if (error) {
-      return Error{"cannot create " + path.string() + ": " + error.message()};
+    } else {
+      const Error failure = make_system_error("cannot create " + path.string());
+      if (std::error_code error; !std::filesystem::is_directory(directory, error)) {
+        return failure;
+      }
     }
     parent = directory;
   }

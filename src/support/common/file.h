@@ -46,7 +46,7 @@ Result<> write_all(int descriptor, std::string_view bytes);
 // Makes the creations, renames and removals in the directory `path` durable.
 Result<> sync_directory(const std::filesystem::path& path);
 
-// Creates the directory `path` and its missing parents, and syncs each new directory entry.
+// Creates the directory `path` with mode 0700, and its missing parents. Syncs each new entry.
 Result<> create_durable_directory(const std::filesystem::path& path);
 
 // Replaces `path` atomically and durably: after a crash it holds the old or the new content.

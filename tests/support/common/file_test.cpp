@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 
 #include <thread>
@@ -44,6 +45,19 @@ TEST(FileTest, ForkDuringAReplacementInheritsNoDescriptor) {
     ASSERT_EQ(waitpid(child_id, &status, 0), child_id);
     ASSERT_EQ(status, 0);
   }
+}
+
+TEST(FileTest, OnlyTheOwnerCanEnterANewDurableDirectory) {
+  const TemporaryDirectory directory;
+  const mode_t old_mask = umask(022);
+  for (const char* name : {"data/0", "data/1/"}) {
+    const auto path = directory.get_path() / name;
+    EXPECT_TRUE(create_durable_directory(path));
+    EXPECT_EQ(std::filesystem::status(path).permissions(), std::filesystem::perms::owner_all);
+  }
+  umask(old_mask);
+  EXPECT_EQ(std::filesystem::status(directory.get_path() / "data").permissions(),
+            std::filesystem::perms{0755});
 }
 
 TEST(FileTest, EnforcesSizeLimit) {
