@@ -36,6 +36,9 @@ struct RobotOptions {
   // Such as "zone=cold". The robot gets a task only if it has all of the task's labels. At most 16,
   // with 256 bytes in total, and without spaces, commas and semicolons.
   std::vector<std::string> labels{};
+  // States that all grippers that close under one permit take the same item, as in a handover.
+  // No sensor shows that, so by default a permit lets only one gripper hold an item.
+  bool grippers_share_item = false;
 };
 
 Result<> validate_robot_options(const RobotOptions& options);

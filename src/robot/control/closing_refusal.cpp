@@ -28,6 +28,8 @@ std::string_view describe_closing_rule(ClosingRule rule) {
       return "tool_used: use_permit has spent the permit";
     case ClosingRule::kInterrupted:
       return "interrupted: the attempt of an earlier boot awaits settle_attempt";
+    case ClosingRule::kOtherGripper:
+      return "other_gripper: another gripper uses the permit, and grippers_share_item is false";
   }
   return {};
 }

@@ -17,6 +17,7 @@ enum class ClosingRule : std::uint16_t {
   kPresumedItemReleased,
   kToolUsed,
   kInterrupted,
+  kOtherGripper,
   kOutcomeDeferred,  // The only one that forbids tightening on a held item too.
 };
 

@@ -31,6 +31,7 @@ GripperSet::GripperSet(const RobotOptions& options) : joints_(options.joints) {
                            std::vector<double>(joints_.size())});
     }
   }
+  is_permit_exclusive_ = grippers_.size() > 1 && !options.grippers_share_item;
 }
 
 bool GripperSet::set_holding_signal(std::size_t joint_index, bool is_holding) noexcept {
@@ -95,12 +96,23 @@ TICK_CODE ClosingRefusal GripperSet::limit_closing(ClosingRule rule, const Chunk
                                                    MotionLimiter& limiter) noexcept {
   const JointTarget target = limiter.get_target();
   may_close_ = is_command_closing_ = is_command_tightening_ = is_holding_ = false;
+  if (chunk != nullptr) {
+    for (Gripper& gripper : grippers_) {
+      scan_chunk(gripper, *chunk);
+    }
+    if (is_permit_exclusive_) {
+      select_gripper(limiter.get_command());
+    }
+  }
   ClosingRefusal refusal;
   for (Gripper& gripper : grippers_) {
     const double commanded_width = limiter.get_command().positions[gripper.joint];
     ClosingLimit limit{kInfinity};
     if (chunk != nullptr) {
-      limit = apply_rule(gripper, rule, *chunk, commanded_width);
+      const bool is_other_gripper =
+          rule == ClosingRule::kNone && is_permit_exclusive_ && is_excluded(gripper);
+      limit = apply_rule(gripper, is_other_gripper ? ClosingRule::kOtherGripper : rule,
+                         commanded_width);
     }
     if (gripper.monitor.is_holding()) {
       is_holding_ = true;
@@ -113,6 +125,13 @@ TICK_CODE ClosingRefusal GripperSet::limit_closing(ClosingRule rule, const Chunk
         limit.width = std::min(limit.width, width);
       }
       supervise_grip(gripper, limiter);
+      if (is_permit_exclusive_ &&
+          (rule == ClosingRule::kNone || rule == ClosingRule::kPermitExpired) &&
+          target.positions[gripper.joint] > commanded_width &&
+          is_handover_refused(gripper, limiter)) {
+        target.positions[gripper.joint] = commanded_width;
+        target.velocities[gripper.joint] = 0;
+      }
     } else if (const std::optional<double> width = gripper.monitor.get_clearance_width()) {
       limit = {std::max(limit.width, *width), ClosingRule::kApproachContact};
       if (target.positions[gripper.joint] < *width) {
@@ -134,9 +153,7 @@ TICK_CODE ClosingRefusal GripperSet::limit_closing(ClosingRule rule, const Chunk
   return refusal;
 }
 
-TICK_INLINE GripperSet::ClosingLimit GripperSet::apply_rule(Gripper& gripper, ClosingRule rule,
-                                                            const Chunk& chunk,
-                                                            double commanded_width) noexcept {
+TICK_INLINE void GripperSet::scan_chunk(Gripper& gripper, const Chunk& chunk) noexcept {
   if (gripper.scanned_sequence != chunk.header.sequence) {
     gripper.scanned_sequence = chunk.header.sequence;
     gripper.planned_width = kInfinity;
@@ -146,6 +163,37 @@ TICK_INLINE GripperSet::ClosingLimit GripperSet::apply_rule(Gripper& gripper, Cl
       gripper.planned_width = std::min<double>(gripper.planned_width, trajectory.positions[index]);
     }
   }
+}
+
+// Selects the longest planned closing, so that an unused gripper's jitter blocks no grasp.
+void GripperSet::select_gripper(const JointState& command) noexcept {
+  const auto get_travel = [&](const Gripper& gripper) {
+    return (command.positions[gripper.joint] - gripper.planned_width) / gripper.range;
+  };
+  if (get_travel(grippers_[selected_index_]) <= kMinGripTravel) {
+    selected_index_ = std::ranges::max_element(grippers_, {}, get_travel) - grippers_.begin();
+  }
+}
+
+bool GripperSet::is_excluded(const Gripper& gripper) const noexcept {
+  return (&gripper != &grippers_[selected_index_] && !gripper.monitor.is_using_permit()) ||
+         std::ranges::any_of(grippers_, [&](const Gripper& other) {
+           return &other != &gripper && other.monitor.is_using_permit();
+         });
+}
+
+// The chunk's release of a moved item can rely on another gripper, whose closing was refused.
+bool GripperSet::is_handover_refused(const Gripper& gripper,
+                                     MotionLimiter& limiter) const noexcept {
+  return gripper.has_moved && std::ranges::any_of(grippers_, [&](const Gripper& other) {
+           return &other != &gripper && limiter.get_target().positions[other.joint] <
+                                            limiter.get_command().positions[other.joint] -
+                                                kMaxWidthDeviation * other.range;
+         });
+}
+
+TICK_INLINE GripperSet::ClosingLimit GripperSet::apply_rule(Gripper& gripper, ClosingRule rule,
+                                                            double commanded_width) noexcept {
   if (gripper.planned_width > commanded_width - kRoundingError * gripper.range) {
     return {kInfinity};
   }

@@ -80,7 +80,12 @@ class GripperSet {
     ClosingRule rule = ClosingRule::kNone;  // Which forbids a narrower command.
   };
 
-  static ClosingLimit apply_rule(Gripper& gripper, ClosingRule rule, const Chunk& chunk,
+  static void scan_chunk(Gripper& gripper, const Chunk& chunk) noexcept;
+  void select_gripper(const JointState& command) noexcept;
+  [[nodiscard]] bool is_excluded(const Gripper& gripper) const noexcept;
+  [[nodiscard]] bool is_handover_refused(const Gripper& gripper,
+                                         MotionLimiter& limiter) const noexcept;
+  static ClosingLimit apply_rule(Gripper& gripper, ClosingRule rule,
                                  double commanded_width) noexcept;
   bool is_next_command_narrower(const Gripper& gripper, double limit,
                                 MotionLimiter& limiter) const noexcept;
@@ -89,6 +94,8 @@ class GripperSet {
 
   std::span<const JointSpecification> joints_;
   std::vector<Gripper> grippers_;
+  bool is_permit_exclusive_ = false;  // Only one of several grippers may use a permit at a time.
+  std::size_t selected_index_ = 0;    // In grippers_, of the one that may start to use it.
   RobotTime next_record_time_;
   ClosingRule release_rule_ = ClosingRule::kNone;
   bool has_started_grasp_ = false;

@@ -14,6 +14,14 @@ using Positions = std::array<double, 3>;
 // An arm joint and two grippers, each of which stalls on a 40 mm item.
 class TwoGripperTest : public testing::Test {
  protected:
+  explicit TwoGripperTest(bool grippers_share_item = false)
+      : options{.joints = {{"arm", JointType::kRevolute, -3, 3, 2, 10},
+                           make_gripper("left"),
+                           make_gripper("right")},
+                .grippers_share_item = grippers_share_item} {}
+
+  double get_command(std::size_t joint) { return limiter.get_command().positions[joint]; }
+
   void move_joints(const Positions& goal, ClosingRule rule) {
     start_chunk({goal, goal});
     follow_chunk(2s, rule);
@@ -38,7 +46,7 @@ class TwoGripperTest : public testing::Test {
       grippers.observe_state(now += options.tick_period, {measured, command.velocities}, command,
                              /*is_permit_valid=*/rule == ClosingRule::kNone);
       sample_trajectory(chunk.trajectory, chunk_offset, limiter.get_target());
-      grippers.limit_closing(rule, &chunk, chunk_offset, limiter);
+      refusal = grippers.limit_closing(rule, &chunk, chunk_offset, limiter);
       limiter.advance_command(options.tick_period);
     }
   }
@@ -47,17 +55,57 @@ class TwoGripperTest : public testing::Test {
     return {name, JointType::kGripper, 0, 0.08, 0.2, 4, {}, {}, {GripSensorType::kWidth}};
   }
 
-  RobotOptions options{.joints = {{"arm", JointType::kRevolute, -3, 3, 2, 10},
-                                  make_gripper("left"),
-                                  make_gripper("right")}};
+  RobotOptions options;
   MotionLimiter limiter{options.joints};
   GripperSet grippers{options};
   Chunk chunk;
   Duration chunk_offset{};
   RobotTime now;
+  ClosingRefusal refusal;
 };
 
-TEST_F(TwoGripperTest, HandoverLeavesOnlyTheReceivingGripperFreeToClose) {
+class SharedItemTest : public TwoGripperTest {
+ protected:
+  SharedItemTest() : TwoGripperTest(/*grippers_share_item=*/true) {}
+};
+
+TEST_F(TwoGripperTest, SecondGripperIsRefusedAndTheFirstKeepsItsItem) {
+  move_joints({0, 0.07, 0.07}, ClosingRule::kNoTask);
+  grippers.start_permit();
+  move_joints({0, 0.02, 0.07}, ClosingRule::kNone);
+  move_joints({1, 0.02, 0.07}, ClosingRule::kNone);
+  move_joints({1, 0.02, 0.03}, ClosingRule::kNone);
+  EXPECT_EQ(refusal.rule, ClosingRule::kOtherGripper);
+  for (const ClosingRule rule : {ClosingRule::kNone, ClosingRule::kPermitExpired}) {
+    move_joints({1, 0.07, 0.03}, rule);
+    EXPECT_NEAR(get_command(1), 0.02, 1e-4);
+    EXPECT_NEAR(get_command(2), 0.07, 1e-4);
+  }
+  move_joints({1, 0.07, 0.07}, ClosingRule::kPermitExpired);
+  EXPECT_NEAR(get_command(1), 0.07, 1e-4);
+}
+
+TEST_F(TwoGripperTest, OneOfTwoSimultaneousClosingsRunsAndTheOtherAfterItsRelease) {
+  move_joints({0, 0.07, 0.07}, ClosingRule::kNoTask);
+  grippers.start_permit();
+  move_joints({0, 0.02, 0.02}, ClosingRule::kNone);
+  EXPECT_NEAR(get_command(1), 0.02, 1e-4);
+  EXPECT_NEAR(get_command(2), 0.07, 1e-4);
+  move_joints({0, 0.07, 0.02}, ClosingRule::kNone);
+  EXPECT_NEAR(get_command(1), 0.07, 1e-4);
+  EXPECT_NEAR(get_command(2), 0.02, 1e-4);
+}
+
+TEST_F(TwoGripperTest, JitterOrAnEmptyClosingOfOneGripperDoesNotBlockTheOther) {
+  for (const double left_width : {0.069, 0.05}) {
+    move_joints({0, 0.07, 0.07}, ClosingRule::kNoTask);
+    grippers.start_permit();
+    move_joints({0, left_width, 0.02}, ClosingRule::kNone);
+    EXPECT_NEAR(get_command(2), 0.02, 1e-4) << left_width;
+  }
+}
+
+TEST_F(SharedItemTest, HandoverLeavesOnlyTheReceivingGripperFreeToClose) {
   move_joints({0, 0.07, 0.07}, ClosingRule::kNoTask);
   grippers.start_permit();
   move_joints({0, 0.02, 0.07}, ClosingRule::kNone);

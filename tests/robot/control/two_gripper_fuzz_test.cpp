@@ -44,7 +44,9 @@ struct CheckCounts {
 
 class TwoGripperRun {
  public:
-  TwoGripperRun(std::uint64_t seed, CheckCounts& counts) : random_(seed), counts_(counts) {
+  TwoGripperRun(std::uint64_t seed, bool grippers_share_item, CheckCounts& counts)
+      : random_(seed), counts_(counts) {
+    options_.grippers_share_item = grippers_share_item;
     options_.joints = {{"arm", JointType::kRevolute, -3, 3, 2, 10}};
     for (Gripper& gripper : grippers_) {
       gripper.joint = options_.joints.size();
@@ -290,17 +292,22 @@ class TwoGripperRun {
   bool has_restarted_ = false;  // Or was reset, since the newest tick.
 };
 
-TEST(TwoGripperFuzzTest, NoItemIsTakenWithoutAPermitOrAfterAFailureAndNoGripIsLost) {
+// The parameter is RobotOptions::grippers_share_item.
+using TwoGripperFuzzTest = testing::TestWithParam<bool>;
+
+TEST_P(TwoGripperFuzzTest, NoItemIsTakenWithoutAPermitOrAfterAFailureAndNoGripIsLost) {
   CheckCounts counts;
   const std::uint64_t last_seed = get_last_permit_seed();
   for (std::uint64_t seed = 1; seed <= last_seed && !HasFailure(); ++seed) {
     SCOPED_TRACE("seed=" + std::to_string(seed));
-    TwoGripperRun(seed, counts).run_for(600s);
+    TwoGripperRun(seed, GetParam(), counts).run_for(600s);
   }
   EXPECT_GT(counts.refused_tick_count, last_seed);
   EXPECT_GT(counts.closing_failure_count, last_seed);
   EXPECT_GT(counts.kept_grip_count, last_seed);
 }
+
+INSTANTIATE_TEST_SUITE_P(ItemSharing, TwoGripperFuzzTest, testing::Bool());
 
 }  // namespace
 }  // namespace fleetbrain

@@ -44,7 +44,8 @@ def test_example_moves_the_arm_and_closes_the_grippers(
         cluster.bootstrap_brains()
         cluster.start_brains()
         submit_task(cluster, "t1")
-        with start_runtime(cluster, joints, rate_hz=5, horizon_s=1) as runtime:
+        with start_runtime(cluster, joints, rate_hz=5, horizon_s=1,
+                           grippers_share_item=True) as runtime:
             timer = TickTimer(0.005)
             output = runtime.compute_command(positions, np.zeros(len(joints)))
             for _ in range(int(TIMEOUT_S / 0.005)):
