@@ -33,6 +33,7 @@ int main(int argc, char** argv) {
   std::vector<double> positions = {0, 0, 0, 1, -2, 0.08};  // Read these from your arm.
   std::vector<double> velocities(positions.size());
   TickTimer timer(options.tick_period);
+  std::uint64_t earlier_count = 0;  // Of the outcomes that were saved before the pick.
   for (bool is_picked = false; !is_picked; timer.wait_for_next_tick()) {
     const TickOutput output = runtime.compute_command(read_robot_clock(), {positions, velocities});
     positions.assign(output.command.positions.begin(), output.command.positions.end());
@@ -42,6 +43,7 @@ int main(int argc, char** argv) {
       runtime.request_permit();  // After a long approach, call this near the item.
     } else if (was_holding && !is_holding) {
       runtime.set_accepting_tasks(false);
+      earlier_count = runtime.get_status().counters.saved_outcome_count;
       is_picked = runtime.report_outcome(PickOutcome::kPicked);
     } else if (output.pick_state == PickState::kPermitSpent && !is_holding) {
       runtime.report_outcome(PickOutcome::kFailed);
@@ -49,7 +51,9 @@ int main(int argc, char** argv) {
       runtime.settle_attempt(PickOutcome::kUnknown);
     }
   }
-  while (runtime.get_status().counters.saved_outcome_count == 0) {
+  for (RobotStatus status = runtime.get_status();
+       status.counters.saved_outcome_count == earlier_count || status.unsaved_outcome_count > 0;
+       status = runtime.get_status()) {
     timer.wait_for_next_tick();
   }
   std::cout << "pick saved\n";

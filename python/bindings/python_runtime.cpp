@@ -18,6 +18,12 @@ constexpr double kMaxSeconds = 4e9;  // Any difference of two such times fits a 
 constexpr Duration kFallbackTimeout = 1s;
 constexpr Duration kFallbackPollInterval = 100us;
 
+// Guarded by the GIL. It is never destroyed, because a static object can finalize the interpreter.
+std::set<PythonRuntime*>& get_instances() {
+  static auto* instances = new std::set<PythonRuntime*>;
+  return *instances;
+}
+
 Duration convert_time(double seconds, const std::string& name) {
   if (!(std::abs(seconds) <= kMaxSeconds)) {
     throw py::value_error(name + "=" + std::to_string(seconds) + ", expected a time in seconds");
@@ -71,6 +77,15 @@ PythonRuntime::PythonRuntime(RobotOptions robot_options, RuntimeOptions runtime_
     throw py::value_error(runtime.error().message);
   }
   runtime_ = *std::move(runtime);
+  get_instances().insert(this);
+}
+
+PythonRuntime::~PythonRuntime() { get_instances().erase(this); }
+
+void PythonRuntime::stop_remaining_runtimes() {
+  for (PythonRuntime* instance : get_instances()) {
+    instance->runtime_.reset();
+  }
 }
 
 void PythonRuntime::check_process() const {
@@ -169,10 +184,15 @@ std::vector<Tensor> PythonRuntime::convert_observation(const py::dict& values,
   std::size_t image_bytes = 0;
   for (const auto& [name, value] : values) {
     Tensor& tensor = tensors.emplace_back(convert_tensor(py::str(name), value));
-    if (frames_.contains(tensor.name) && is_empty_frame(tensor)) {
+    const auto time = capture_times_s.find(tensor.name);
+    const bool is_constant = time != capture_times_s.end() && !time->second;
+    if (is_image(tensor)) {
+      frames_.try_emplace(tensor.name);
+    }
+    if (!is_constant && frames_.contains(tensor.name) && is_empty_frame(tensor)) {
       throw py::value_error("observation \"" + tensor.name + "\" is empty, expected an image");
     }
-    if (const auto time = capture_times_s.find(tensor.name); time != capture_times_s.end()) {
+    if (time != capture_times_s.end()) {
       tensor.capture_time = convert_capture_time(time->second);
     } else {
       tensor.capture_time =
@@ -186,7 +206,9 @@ std::vector<Tensor> PythonRuntime::convert_observation(const py::dict& values,
       throw py::value_error(result.error().message);
     }
   }
-  std::erase_if(frames_, [&](const auto& entry) { return !values.contains(entry.first); });
+  if (frames_.size() > kMaxTrackedNameCount) {
+    std::erase_if(frames_, [&](const auto& entry) { return !values.contains(entry.first); });
+  }
   if (total_bytes > kMaxObservationBytes) {
     throw py::value_error("the observation has " + std::to_string(total_bytes) +
                           " bytes, expected at most " + std::to_string(kMaxObservationBytes));
@@ -208,15 +230,18 @@ void PythonRuntime::set_observation(const py::dict& values, const CaptureTimes& 
   std::optional<Result<std::vector<Tensor>>> observation;
   try {
     observation = convert_observation(values, capture_times_s);
-    valid_tensor_names_ = names;
+    if (valid_tensor_names_.size() > kMaxTrackedNameCount) {
+      valid_tensor_names_.clear();
+    }
+    valid_tensor_names_.merge(names);
   } catch (const py::builtin_exception& error) {
     // Tensors that were valid before show a sensor's fault, which must not end the control loop.
-    if (names != valid_tensor_names_) {
+    if (!std::ranges::includes(valid_tensor_names_, names)) {
       throw;
     }
     observation = Error{error.what()};
   } catch (const py::error_already_set& error) {
-    if (names != valid_tensor_names_ || !error.matches(PyExc_Exception)) {
+    if (!std::ranges::includes(valid_tensor_names_, names) || !error.matches(PyExc_Exception)) {
       throw;
     }
     observation = Error{error.what()};

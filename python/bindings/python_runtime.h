@@ -37,6 +37,13 @@ class PythonRuntime final : private Fallback {
  public:
   PythonRuntime(RobotOptions robot_options, RuntimeOptions runtime_options,
                 pybind11::object fallback);
+  ~PythonRuntime() override;
+
+  // For Py_AtExit: stops the runtimes that the interpreter has not destroyed, such as those of
+  // daemon threads. It needs no GIL, because no other thread can take the GIL any more.
+  static void stop_remaining_runtimes();
+  // For the garbage collector.
+  pybind11::object& get_fallback() { return fallback_; }
 
   PythonTickOutput compute_command(pybind11::handle positions, pybind11::handle velocities,
                                    std::optional<double> tick_time_s);
@@ -66,8 +73,8 @@ class PythonRuntime final : private Fallback {
   std::optional<std::thread::id> fallback_thread_id_;  // While the fallback function runs.
   int waiting_thread_count_ = 0;                       // Of those that found it running.
   std::exception_ptr exit_exception_;                  // compute_command raises it after the tick.
-  std::map<std::string, FrameRepetition> frames_;      // Of the images without a capture time.
-  std::set<std::string> valid_tensor_names_;           // Of the newest valid observation.
+  std::map<std::string, FrameRepetition> frames_;      // Of every tensor that has been an image.
+  std::set<std::string> valid_tensor_names_;           // Of the valid observations.
   std::mutex observation_mutex_;
   std::optional<Result<std::vector<Tensor>>> new_observation_;
   std::unique_ptr<RobotRuntime> runtime_;  // Last, because its thread reads the members above.

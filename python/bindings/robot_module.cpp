@@ -177,12 +177,12 @@ std::unique_ptr<PythonRuntime> create_runtime(
     std::filesystem::path journal_path, double tick_period_s, double rate_hz, double horizon_s,
     std::string access_point, py::object fallback, double min_approach_opening, int dscp,
     std::size_t observation_bytes, std::optional<std::size_t> min_observation_bytes,
-    std::optional<JpegOptions> jpeg, std::vector<std::string> labels) {
+    std::optional<JpegOptions> jpeg, std::vector<std::string> labels, bool grippers_share_item) {
   return std::make_unique<PythonRuntime>(
       RobotOptions{std::move(joints), convert_seconds(tick_period_s, "tick_period_s"), rate_hz,
                    convert_seconds(horizon_s, "horizon_s"), std::move(access_point),
                    min_approach_opening, /*is_simulated=*/false, observation_bytes,
-                   min_observation_bytes, std::move(labels)},
+                   min_observation_bytes, std::move(labels), grippers_share_item},
       RuntimeOptions{.credentials_path = std::move(credentials_path),
                      .journal_path = std::move(journal_path),
                      .dscp = dscp,
@@ -228,17 +228,56 @@ void set_holding_signal(PythonRuntime& runtime, std::size_t joint_index, bool is
   }
 }
 
+// Returns nullptr until __init__ has succeeded.
+PythonRuntime* find_runtime(PyObject* self) {
+  auto* instance = reinterpret_cast<py::detail::instance*>(self);
+  if (!instance->simple_layout && instance->nonsimple.status == nullptr) {
+    return nullptr;
+  }
+  const auto value =
+      instance->get_value_and_holder(py::detail::get_type_info(typeid(PythonRuntime)));
+  return value.holder_constructed() ? value.value_ptr<PythonRuntime>() : nullptr;
+}
+
+// A fallback that is a method of the runtime's owner forms a reference cycle.
+void enable_garbage_collection(PyHeapTypeObject* heap_type) {
+  PyTypeObject& type = heap_type->ht_type;
+  type.tp_flags |= Py_TPFLAGS_HAVE_GC;
+  type.tp_traverse = [](PyObject* self, visitproc visit, void* arg) {
+    Py_VISIT(Py_TYPE(self));
+    if (PythonRuntime* runtime = find_runtime(self)) {
+      Py_VISIT(runtime->get_fallback().ptr());
+    }
+    return 0;
+  };
+  type.tp_clear = [](PyObject* self) {
+    if (PythonRuntime* runtime = find_runtime(self)) {
+      runtime->get_fallback() = py::none();
+    }
+    return 0;
+  };
+  // pybind11 2.10 leaves the object tracked while its destructor runs Python code.
+  type.tp_dealloc = [](PyObject* self) {
+    PyObject_GC_UnTrack(self);
+    py::detail::pybind11_object_dealloc(self);
+  };
+}
+
 void bind_runtime(py::module_& module) {
   constexpr auto kAnyThread = &PythonRuntime::get_open_runtime;
   const RobotOptions defaults;
-  py::class_<PythonRuntime>(module, "RobotRuntime")
+  if (Py_AtExit(&PythonRuntime::stop_remaining_runtimes) != 0) {
+    throw py::import_error("Py_AtExit failed: the interpreter has too many exit functions");
+  }
+  py::class_<PythonRuntime>(module, "RobotRuntime",
+                            py::custom_type_setup(enable_garbage_collection))
       .def(py::init(&create_runtime), "joints"_a, "credentials_path"_a, "journal_path"_a,
            py::kw_only(), "tick_period_s"_a = to_seconds(defaults.tick_period),
            "rate_hz"_a = defaults.rate_hz, "horizon_s"_a = to_seconds(defaults.horizon),
            "access_point"_a = "", "fallback"_a = py::none(),
            "min_approach_opening"_a = defaults.min_approach_opening, "dscp"_a = 0,
            "observation_bytes"_a = 0, "min_observation_bytes"_a = py::none(), "jpeg"_a = py::none(),
-           "labels"_a = std::vector<std::string>())
+           "labels"_a = std::vector<std::string>(), "grippers_share_item"_a = false)
       .def("compute_command", &PythonRuntime::compute_command, "positions"_a, "velocities"_a,
            "tick_time_s"_a = py::none())
       .def("set_observation", &PythonRuntime::set_observation, "tensors"_a,

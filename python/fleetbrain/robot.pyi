@@ -190,7 +190,7 @@ class RobotRuntime:
                  fallback: _Fallback | None = None, min_approach_opening: float = 0.5,
                  dscp: int = 0, observation_bytes: int = 0,
                  min_observation_bytes: int | None = None, jpeg: JpegOptions | None = None,
-                 labels: Sequence[str] = ()) -> None:
+                 labels: Sequence[str] = (), grippers_share_item: bool = False) -> None:
         """Raises ValueError for an invalid option or file.
 
         `fallback` maps measured positions and velocities to target ones, on each tick without a
@@ -218,7 +218,7 @@ class RobotRuntime:
         Images age from this call, and other tensors stay valid. `capture_times_s` overrides that
         by name: with a time of read_clock(), or with None for a tensor that stays valid.
 
-        An invalid tensor raises an exception, unless the last valid observation had the same
+        An invalid tensor raises an exception, unless valid observations have had all of these
         names. Then, as for an invalid capture time, the arm brakes and `refusal` gives the cause.
         """
 

@@ -1,6 +1,7 @@
 #include "robot/session/frame_tracker.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "support/common/check.h"
 
@@ -8,6 +9,7 @@ namespace fleetbrain {
 namespace {
 
 constexpr std::uint32_t kMinImageExtent = 16;
+constexpr std::uint32_t kMaxChannelCount = 4;
 // For a capture time that was converted from a camera's own clock.
 constexpr Duration kMaxClockError = 50ms;
 
@@ -30,8 +32,12 @@ bool is_image(const Tensor& tensor) {
 }
 
 bool is_empty_frame(const Tensor& tensor) {
-  return tensor.data.empty() ? tensor.shape.size() < 2
-                             : tensor.shape.empty() && tensor.element_type != ElementType::kOpaque;
+  const auto& shape = tensor.shape;
+  if (!tensor.data.empty()) {
+    return shape.empty() && tensor.element_type != ElementType::kOpaque;
+  }
+  return shape.size() < 2 || std::find(shape.begin() + 1, shape.end(), 0) != shape.end() ||
+         (shape.size() == 3 && shape[2] <= kMaxChannelCount);
 }
 
 Result<SensorFrame> FrameTracker::find_oldest_frame(RobotTime now,
@@ -39,21 +45,34 @@ Result<SensorFrame> FrameTracker::find_oldest_frame(RobotTime now,
   const auto is_absent = [&](const auto& entry) {
     return std::ranges::find(tensors, entry.first, &Tensor::name) == tensors.end();
   };
-  std::erase_if(images_, is_absent);
+  if (images_.size() > kMaxTrackedNameCount) {
+    std::erase_if(images_, is_absent);
+  }
+  for (auto& entry : images_) {
+    // A constant can return with other data, such as the goal of the next task.
+    if (entry.second.change_time == RobotTime::max() && is_absent(entry)) {
+      entry.second.data_hash.reset();
+    }
+  }
   std::erase_if(future_frames_, is_absent);
   Result<> result;
   SensorFrame oldest_frame;
   for (const Tensor& tensor : tensors) {
     RobotTime capture_time = tensor.capture_time.value_or(RobotTime::max());
-    if (!tensor.capture_time && is_image(tensor)) {
+    const bool has_image = is_image(tensor);
+    if (has_image) {
+      images_.try_emplace(tensor.name);
+    }
+    if (tensor.capture_time != RobotTime::max() && images_.contains(tensor.name) &&
+        is_empty_frame(tensor)) {
+      result = Error{"tensor \"" + tensor.name + "\" is empty, expected an image"};
+    } else if (!tensor.capture_time && has_image) {
       const std::size_t data_hash = std::hash<std::string>{}(tensor.data);
-      ImageRecord& image = images_.try_emplace(tensor.name, ImageRecord{data_hash}).first->second;
-      if (image.data_hash != data_hash) {
-        image = {data_hash, now};
+      ImageRecord& image = images_[tensor.name];
+      if (std::exchange(image.data_hash, data_hash).value_or(data_hash) != data_hash) {
+        image.change_time = now;
       }
       capture_time = image.change_time;
-    } else if (!tensor.capture_time && images_.contains(tensor.name) && is_empty_frame(tensor)) {
-      result = Error{"tensor \"" + tensor.name + "\" is empty, expected an image"};
     }
     // A frame stays invalid when the clock reaches its time, because its age is unknown.
     FutureFrame& future_frame = future_frames_[tensor.name];

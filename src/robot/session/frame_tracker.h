@@ -8,10 +8,14 @@
 
 namespace fleetbrain {
 
+// The records of absent tensors are kept until there are more than this.
+inline constexpr std::size_t kMaxTrackedNameCount = 256;
+
 // True for opaque data other than text, for an array of uint8 or uint16 with two or more
 // dimensions, and for any array with two extents of at least 16.
 bool is_image(const Tensor& tensor);
-// True for no data or a scalar, which a camera's driver can return in place of an image.
+// True for no data or a scalar, which a camera's driver can return in place of an image. False for
+// a list without entries, such as 0 masks of shape (0, H, W).
 bool is_empty_frame(const Tensor& tensor);
 
 // Finds the oldest sensor data of successive observations.
@@ -21,9 +25,9 @@ class FrameTracker {
   Result<SensorFrame> find_oldest_frame(RobotTime now, std::span<const Tensor> tensors);
 
  private:
-  // An image without a capture time. One that has never changed is a constant, such as a goal.
+  // A tensor that has been an image. One that has never changed is a constant, such as a goal.
   struct ImageRecord {
-    std::size_t data_hash = 0;
+    std::optional<std::size_t> data_hash;  // Of the newest frame without a capture time.
     RobotTime change_time = RobotTime::max();
   };
 

@@ -33,6 +33,42 @@ TEST(FrameTrackerTest, ImageWithoutACaptureTimeAgesFromItsLastChange) {
   EXPECT_EQ(tracker.find_oldest_frame(RobotTime{5s}, tensors)->tensor_name, "goal");
 }
 
+TEST(FrameTrackerTest, RefusesAnEmptyFrameWithACaptureTimeOrAfterAnAbsence) {
+  for (const std::optional<RobotTime> time : {std::optional(RobotTime{1s}), {}}) {
+    for (Tensor frame : {Tensor{"wrist", kOpaque}, Tensor{"wrist", kUint8, {0, 0, 3}},
+                         Tensor{"wrist", kUint8, {0, 640, 3}}, Tensor{"wrist", kFloat32, {0, 0}}}) {
+      FrameTracker tracker;
+      const std::vector<Tensor> tensors{{"wrist", kUint8, {1, 1}, "a", time}};
+      ASSERT_TRUE(tracker.find_oldest_frame(RobotTime{1s}, tensors));
+      ASSERT_TRUE(tracker.find_oldest_frame(RobotTime{1s}, {}));
+      frame.capture_time = time;
+      const auto result = tracker.find_oldest_frame(RobotTime{1s}, {&frame, 1});
+      ASSERT_FALSE(result);
+      EXPECT_EQ(result.error().message, "tensor \"wrist\" is empty, expected an image");
+      frame.capture_time = RobotTime::max();
+      EXPECT_TRUE(tracker.find_oldest_frame(RobotTime{1s}, {&frame, 1}));
+    }
+  }
+}
+
+TEST(FrameTrackerTest, AcceptsListsWithoutEntries) {
+  const std::vector<Tensor> tensors{{"masks", kUint8, {0, 48, 64}}, {"boxes", kUint16, {0, 4}}};
+  EXPECT_TRUE(FrameTracker().find_oldest_frame(RobotTime{1s}, tensors));
+}
+
+TEST(FrameTrackerTest, AbsenceRenewsAConstantButNoFrozenFrame) {
+  FrameTracker tracker;
+  std::vector<Tensor> tensors{{"goal", kUint8, {1, 1}, "a"}, {"wrist", kUint8, {1, 1}, "a"}};
+  ASSERT_TRUE(tracker.find_oldest_frame(RobotTime{1s}, tensors));
+  tensors[1].data = "b";
+  ASSERT_TRUE(tracker.find_oldest_frame(RobotTime{2s}, tensors));
+  ASSERT_TRUE(tracker.find_oldest_frame(RobotTime{3s}, {}));
+  tensors[0].data = "b";
+  EXPECT_EQ(tracker.find_oldest_frame(RobotTime{4s}, tensors)->capture_time, RobotTime{2s});
+  tensors[1].data = "c";
+  EXPECT_EQ(tracker.find_oldest_frame(RobotTime{5s}, tensors)->capture_time, RobotTime{5s});
+}
+
 TEST(FrameTrackerTest, RefusesACaptureTimeOfAnotherClock) {
   const std::vector<Tensor> tensors{{.name = "wrist", .capture_time = RobotTime{2s}}};
   EXPECT_THAT(FrameTracker().find_oldest_frame(RobotTime{1s}, tensors).error().message,

@@ -1,5 +1,6 @@
 """Threads, exceptions and exits of the process that runs the control loop."""
 
+import gc
 import subprocess
 import sys
 import textwrap
@@ -89,6 +90,42 @@ def test_program_exits_while_a_daemon_thread_runs_the_loop(runtime_paths: tuple[
         threading.Thread(target=run_loop, daemon=True).start()
         has_ticked.wait()
     """, *runtime_paths)
+
+
+@pytest.mark.parametrize("is_subclass", [False, True])
+def test_garbage_collector_closes_a_runtime_whose_fallback_refers_to_it(
+        runtime_paths: tuple[Path, Path], is_subclass: bool) -> None:
+    class Owner:
+        def __init__(self) -> None:
+            self.runtime = RobotRuntime(JOINTS, *runtime_paths, fallback=self.hold_position)
+
+        def hold_position(self, positions: Any, velocities: Any) -> tuple[Any, Any]:
+            return positions, velocities
+
+    class Subclass(RobotRuntime):
+        def __init__(self) -> None:
+            gc.collect()  # Traverses the object before its construction.
+            super().__init__(JOINTS, *runtime_paths, fallback=self.hold_position)
+
+        hold_position = Owner.hold_position
+
+    (Subclass if is_subclass else Owner)()
+    gc.collect()
+    RobotRuntime(JOINTS, *runtime_paths).close()  # Needs the journal's lock.
+
+
+def test_exit_stops_a_runtime_that_is_never_destroyed(runtime_paths: tuple[Path, Path]) -> None:
+    # The C library's exit function runs after the interpreter's, and lists the threads.
+    run_program("""
+        import ctypes
+        ctypes.pythonapi.Py_IncRef(ctypes.py_object(RobotRuntime(JOINTS, *sys.argv[1:])))
+        libc = ctypes.CDLL(None)
+        libc.strdup.restype = ctypes.c_void_p
+        command = f"cat /proc/{os.getpid()}/task/*/comm > {sys.argv[2]}.threads"
+        libc.__cxa_atexit(libc.system, ctypes.c_void_p(libc.strdup(command.encode())), None)
+    """, *runtime_paths)
+    thread_names = Path(f"{runtime_paths[1]}.threads").read_text().split()
+    assert thread_names and "fleetbrain" not in thread_names
 
 
 @pytest.mark.parametrize("exception_type", [SystemExit, KeyboardInterrupt])
