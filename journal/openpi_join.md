@@ -47,7 +47,7 @@ without an action column does, and brakes at 80% of its acceleration limit.
 
 No checkpoint was run: the tests use a stand-in that checks keys, shapes and the prompt. openpi was read at
 215abfb (`examples/droid/main.py`, `examples/aloha_real`, `droid_policy.py`, `aloha_policy.py`). Interbotix's
-`vx300s.urdf.xacro` gives the ViperX ranges. The Panda's limits and link lengths and the 85 mm of the 2F-85
+`vx300s.urdf.xacro` gives the ViperX ranges. The Panda's limits were [checked later](limit_openpi_units.md); its link lengths and the 85 mm of the 2F-85
 were not checked against a source.
 
 **Prompt.** The first examples omitted it, on the wrong guess that the servers have a default. Only some

@@ -1,6 +1,8 @@
 // A random policy tries to take items from an endless supply, through resets, restarts, pauses and
 // link losses, while the integrator is slow to report. The oracle sees only items and permits.
 // Each seed draws its own fingers and sensor, and each item its width, compliance and creep.
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "robot/control/gripper_model.h"
@@ -283,6 +285,13 @@ TEST_P(PermitFuzzTest, PermittedGraspCompletesAndSurvivesAResetAndARestart) {
     SCOPED_TRACE("seed=" + std::to_string(seed));
     PermitFuzzRun(seed, GetParam()).run_scripted_pick();
   }
+}
+
+// Expected to fail: see journal/limit_false_contact_in_slow_closing.md.
+TEST(PermitKnownIssueTest, SlowClosingWithASensorOffsetSpendsThePermit) {
+  EXPECT_FATAL_FAILURE(
+      PermitFuzzRun(116, {GripSensorType::kWidth, Feedback::kFingers}).run_scripted_pick(),
+      "a permitted grasp was refused");
 }
 
 INSTANTIATE_TEST_SUITE_P(
