@@ -27,6 +27,8 @@ constexpr double kMinCommandedVelocityFraction = 0.02;
 constexpr double kVelocityNoiseFraction = 0.05;
 // Two following errors that differ by less than this fraction count as the same offset.
 constexpr double kOffsetTolerance = 0.5;
+// An offset or a sag returns within this time of a restart.
+constexpr double kOffsetReturnSeconds = 2;
 // In radians. A joint that rests at a limit can be measured this far beyond it.
 constexpr double kRangeTolerance = 0.01;
 // Replaces it in a range of a turn or more. Every angle has an equivalent in such a range, so only
@@ -129,6 +131,22 @@ double MeasurementMonitor::choose_restart_position(std::size_t index,
   return record.position;
 }
 
+// The error was no offset if the joint follows its command to another position, or for some time.
+TICK_INLINE void MeasurementMonitor::expire_restart_record(std::size_t index,
+                                                           double commanded_position,
+                                                           double step) noexcept {
+  RestartRecord& record = restarts_[index];
+  const double position = values_[index];
+  if (record.error == 0 || (position - commanded_position) / record.error >= kOffsetTolerance) {
+    return;
+  }
+  record.following_seconds += step;
+  if (record.following_seconds > kOffsetReturnSeconds ||
+      std::abs(position - record.position) > kOffsetTolerance * std::abs(record.error)) {
+    record = {};
+  }
+}
+
 TICK_INLINE bool MeasurementMonitor::detect_release(std::size_t index, double commanded_velocity,
                                                     double excess_error, double step) noexcept {
   const double max_velocity = joints_[index].max_velocity;
@@ -169,6 +187,7 @@ TICK_CODE std::optional<std::size_t> MeasurementMonitor::find_following_error(
     if (joint.type == JointType::kGripper) {  // It applies its force through this very error.
       continue;
     }
+    expire_restart_record(index, command.positions[index], step);
     double& lag_distance = values_[2 * joint_count + index];
     // The lower bound keeps the decay out of the subnormal numbers, which are slow.
     lag_distance =

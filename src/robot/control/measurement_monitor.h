@@ -48,6 +48,7 @@ class MeasurementMonitor {
   [[gnu::always_inline]] void prefetch_buffers() const noexcept {
     prefetch_elements(values_);
     prefetch_elements(blockages_);
+    prefetch_elements(restarts_);
   }
 
  private:
@@ -60,10 +61,12 @@ class MeasurementMonitor {
   };
 
   struct RestartRecord {
-    double position = 0;  // Of the restarted command.
-    double error = 0;     // The measured position less the command, before the restart.
+    double position = 0;           // Of the restarted command.
+    double error = 0;              // The measured position less the command, before the restart.
+    double following_seconds = 0;  // Without that error, since the restart.
   };
 
+  void expire_restart_record(std::size_t index, double commanded_position, double step) noexcept;
   // `excess_error` is the following error less the distance by which a lagging servo trails.
   bool detect_release(std::size_t index, double commanded_velocity, double excess_error,
                       double step) noexcept;

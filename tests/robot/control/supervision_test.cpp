@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "motion/joint_limits.h"
+#include "robot/control/measurement_monitor.h"
 #include "robot/robot_fixture.h"
 
 namespace fleetbrain {
@@ -111,6 +112,46 @@ TEST(MeasurementOffsetTest, FollowingErrorsDoNotAccumulateTheOffset) {
     cluster.run_for(3s);
     EXPECT_NEAR(cluster.ticks.back().arm_position, 0, 1e-3);
   }
+}
+
+class SecondErrorTest : public testing::Test {
+ protected:
+  // The joint meets an obstacle at 1, and the command yields to it.
+  void SetUp() override { ASSERT_EQ(restart_command(/*measured_position=*/1, 1.2), 1); }
+
+  void run_tick(double measured_position, double commanded_position) {
+    const std::array<double, 1> velocity{};
+    monitor.add_measurement({{&measured_position, 1}, velocity}, /*is_restart=*/false);
+    monitor.find_following_error({{&commanded_position, 1}, velocity}, 5ms);
+  }
+
+  double restart_command(double measured_position, double commanded_position) {
+    run_tick(measured_position, commanded_position);
+    return monitor.choose_restart_position(0, commanded_position);
+  }
+
+  const std::vector<JointSpecification> joints{{"arm", JointType::kRevolute, -3, 3, 2, 10}};
+  MeasurementMonitor monitor{joints};
+};
+
+TEST_F(SecondErrorTest, CommandYieldsAfterTheJointHasFollowedItElsewhere) {
+  run_tick(0.8, 0.8);
+  EXPECT_EQ(restart_command(0.8, 1), 0.8);
+}
+
+TEST_F(SecondErrorTest, CommandYieldsAfterTheJointHasRestedAtIt) {
+  for (Duration time{}; time < 3s; time += 5ms) {
+    run_tick(1, 1);
+  }
+  EXPECT_EQ(restart_command(0.8, 1), 0.8);
+}
+
+TEST_F(SecondErrorTest, CommandDoesNotYieldToAnErrorThatReturnsAndPersists) {
+  run_tick(1, 1);
+  for (Duration time{}; time < 3s; time += 5ms) {
+    run_tick(0.8, 1);
+  }
+  EXPECT_EQ(restart_command(0.8, 1), 1);
 }
 
 TEST_F(RestartTest, FollowingErrorDoesNotMoveTheCommandOutOfTheRange) {
