@@ -100,7 +100,7 @@ struct RobotService {
 };
 
 // Whether the policy accepts the layout of a robot's observations.
-enum class InputCheck : std::uint8_t { kUnchecked, kPending, kPassed };
+enum class InputCheck : std::uint8_t { kUnchecked, kPending, kPassed, kRefused };
 
 // What a brain keeps about a robot. All of it can be rebuilt from the next request.
 struct RobotEntry {

@@ -8,7 +8,6 @@ namespace {
 
 constexpr SecretKey kClusterSecret{1};
 constexpr BrainId kBrainId{7};
-constexpr BootCount kBootCount{3};
 // The robots' clock is unrelated to the brain's.
 constexpr Duration kRobotClockOffset = -777s;
 constexpr Duration kRetryGap = 15ms;
@@ -66,9 +65,10 @@ proto::UplinkMessage BrainHarness::make_request(Robot& robot) {
   proto::ChunkRequest& request = *message.mutable_chunk_request();
   *request.mutable_grant() = GrantAuthority(kClusterSecret)
                                  .issue_grant(robot.identity.site_id, robot.identity.robot_id,
-                                              kBootCount, Epoch{5}, kBrainId, {});
+                                              robot.boot_count, Epoch{5}, kBrainId, {});
   request.set_sequence(
-      make_plan_sequence(kBootCount, static_cast<std::uint32_t>(robot.request_times.size())).value);
+      make_plan_sequence(robot.boot_count, static_cast<std::uint32_t>(robot.request_times.size()))
+          .value);
   robot.request_times.push_back(now);
   request.set_observation_time_ns(to_nanoseconds(now + kRobotClockOffset));
   request.set_activity(robot.activity);
@@ -95,7 +95,7 @@ proto::UplinkMessage BrainHarness::make_request(Robot& robot) {
   request.set_joint_fingerprint(compute_joint_fingerprint(config_->policy.joints));
   request.set_coverage_ns(std::max(robot.coverage_end - now, 0ns).count());
   if (robot.has_task) {
-    request.mutable_task()->set_task_id("task");
+    request.mutable_task()->set_task_id(robot.task_id);
   }
   return message;
 }
@@ -124,7 +124,7 @@ void BrainHarness::send_message(Robot& robot, const proto::UplinkMessage& messag
 proto::ProbeReply BrainHarness::send_probe(Robot& robot, const proto::Probe& probe) {
   proto::UplinkMessage message;
   *message.mutable_probe() = probe;
-  message.mutable_probe()->set_probe_id(make_plan_sequence(kBootCount, 1).value);
+  message.mutable_probe()->set_probe_id(make_plan_sequence(robot.boot_count, 1).value);
   if (!robot.has_fixed_start) {
     message.mutable_probe()->set_send_time_ns(to_nanoseconds(now + kRobotClockOffset));
   }

@@ -23,7 +23,9 @@ class BrainHarness : public BrainEnvironment {
     bool has_fixed_start = true;
     bool receives_invitations = true;
     bool is_running = false;
+    BootCount boot_count{3};
     bool has_task = false;
+    std::string task_id = "task";
     bool omits_observation = false;
     proto::Activity activity = proto::ACTIVITY_UNSPECIFIED;
     Duration min_period{};

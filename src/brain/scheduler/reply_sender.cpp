@@ -200,6 +200,11 @@ void ReplySender::send_go_local(BrainTime now, const RequestContext& request_con
       state_.find_timed_trial(request_context.robot_key) != nullptr) {
     reason = proto::GoLocal::REASON_QUARANTINED;
   }
+  if (reason == proto::GoLocal::REASON_INPUT_REFUSED) {
+    if (RobotEntry* robot = state_.robots.find_robot(request_context.robot_key)) {
+      robot->input_check = InputCheck::kRefused;
+    }
+  }
   proto::DownlinkMessage message;
   proto::GoLocal& go_local = *message.mutable_go_local();
   go_local.set_sequence(request_context.sequence.value);

@@ -110,6 +110,11 @@ std::optional<RequestContext> RequestIntake::authorize_request(BrainTime now,
                            kErrorRetryTime);
     return std::nullopt;
   }
+  // A restarted program can send other tensors.
+  if (get_boot_count(request_context.sequence) != get_boot_count(robot.last_sequence) &&
+      robot.input_check == InputCheck::kPassed) {
+    robot.input_check = InputCheck::kUnchecked;
+  }
   robot.last_sequence = request_context.sequence;
   return request_context;
 }
@@ -123,15 +128,13 @@ void RequestIntake::refuse_dropped_request(BrainTime now, BrainTime arrival_time
   if (!request_context || replies_.refuse_if_quarantined(now, *request_context)) {
     return;
   }
+  // The first fragment can end before the task, so only a whole request lowers the demand.
   RobotDemand demand = robot.service.demand;
   if (request.has_task()) {
     demand.is_active = true;
     demand.is_held = false;
     demand.shed_rank = ShedRank::kTask;
-  } else if (demand.shed_rank == ShedRank::kTask) {
-    demand.shed_rank = ShedRank::kIdle;
   }
-
   state_.admission.record_request(now, demand, robot.service);
   replies_.send_go_local(
       now, *request_context, proto::GoLocal::REASON_SHED, "the brain is at its packet limit",
@@ -210,9 +213,12 @@ void RequestIntake::admit_request(BrainTime now, const RequestContext& request_c
 
 // True if the policy must run although the arm could be held. A missing or misshapen tensor is then
 // refused before the arm gets a task. A check starts only if it delays no queued request,
-// and a stall ends it.
+// and a stall ends it. After a refusal, only a chunk of the policy ends it.
 bool RequestIntake::request_input_check(const proto::ChunkRequest& request,
                                         RobotEntry& robot) const {
+  if (robot.input_check == InputCheck::kRefused) {
+    return true;
+  }
   if (robot.input_check != InputCheck::kPassed) {
     const WorkerBatch* batch = state_.workers.find_batch(robot.service.key);
     const bool is_stalled = state_.workers.is_stalled() || (batch != nullptr && batch->is_overdue);

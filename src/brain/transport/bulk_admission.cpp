@@ -11,6 +11,9 @@ namespace {
 constexpr Duration kBulkWindow = 100ms;
 // The bucket's size, as receive time: the robots of one batch send together.
 constexpr Duration kBucketDuration = kBulkWindow / 2;
+constexpr Duration kShedAdmissionInterval = 1s;
+// Of the limit. It fits between kTargetBusyFraction and kMaxBusyFraction.
+constexpr double kMaxShedByteFraction = 0.1;
 
 }  // namespace
 
@@ -33,16 +36,23 @@ void BulkAdmission::record_busy_time(Duration duration) {
 }
 
 bool BulkAdmission::admit_message(BrainTime now, std::size_t byte_count, int drop_count,
-                                  bool is_shed) {
+                                  std::optional<BrainTime> shed_admission_time) {
   if (is_near_limit_) {
-    if (is_shed || bucket_empty_time_ > now + (drop_count + 1) * kBucketDuration) {
+    const BrainTime max_empty_time = now + (drop_count + 1) * kBucketDuration;
+    if (bucket_empty_time_ > max_empty_time ||
+        (shed_admission_time && (now < *shed_admission_time + kShedAdmissionInterval ||
+                                 shed_bucket_empty_time_ > max_empty_time))) {
       ++load_.dropped_message_count;
       return false;
     }
     const double max_bytes_per_s =
         load_.bytes_per_s * BulkLoad::kMaxBusyFraction / load_.busy_fraction;
-    bucket_empty_time_ = std::max(bucket_empty_time_, now) +
-                         from_seconds(static_cast<double>(byte_count) / max_bytes_per_s);
+    const double receive_time_s = static_cast<double>(byte_count) / max_bytes_per_s;
+    bucket_empty_time_ = std::max(bucket_empty_time_, now) + from_seconds(receive_time_s);
+    if (shed_admission_time) {
+      shed_bucket_empty_time_ = std::max(shed_bucket_empty_time_, now) +
+                                from_seconds(receive_time_s / kMaxShedByteFraction);
+    }
   } else {
     bucket_empty_time_ = now;
   }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstddef>
+#include <optional>
 
 #include "brain/transport/bulk_load.h"
 #include "fleetbrain/time.h"
@@ -21,8 +22,11 @@ class BulkAdmission {
   // The time that it took to read and handle one batch of packets.
   void record_busy_time(Duration duration);
   // `drop_count` is the number of the robot's messages dropped in a row. Each enlarges the bucket,
-  // so robots take turns. Near the limit, no message of a robot that `is_shed` is admitted.
-  bool admit_message(BrainTime now, std::size_t byte_count, int drop_count, bool is_shed);
+  // so robots take turns. `shed_admission_time` is set for a shed robot: the time of its newest
+  // admitted message. Only a whole request states a robot's activity, so near the limit a shed
+  // robot gets one a second, from a small share of the limit.
+  bool admit_message(BrainTime now, std::size_t byte_count, int drop_count,
+                     std::optional<BrainTime> shed_admission_time);
 
   // Call it at get_window_end_time(), which is BrainTime::max() without recent packets.
   void finish_window(BrainTime now);
@@ -44,6 +48,7 @@ class BulkAdmission {
   BulkLoad load_;
   bool is_near_limit_ = false;
   BrainTime bucket_empty_time_ = BrainTime::min();
+  BrainTime shed_bucket_empty_time_ = BrainTime::min();
 };
 
 }  // namespace fleetbrain

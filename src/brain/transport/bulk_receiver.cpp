@@ -57,7 +57,9 @@ bool BulkReceiver::admit_fragment(Duration now, const Fragment& fragment) {
   auto* decision = std::ranges::find(sender.decisions, fragment.message_id, &Decision::message_id);
   if (decision == sender.decisions.end()) {
     const bool is_admitted = admission_.admit_message(
-        BrainTime{now}, fragment.layout.get_sealed_bytes(), sender.drop_count, sender.is_shed);
+        BrainTime{now}, fragment.layout.get_sealed_bytes(), sender.drop_count,
+        sender.is_shed ? std::optional(sender.last_admission_time) : std::nullopt);
+    sender.last_admission_time = is_admitted ? BrainTime{now} : sender.last_admission_time;
     sender.drop_count = is_admitted ? 0 : sender.drop_count + 1;
     sender.last_decision_time = BrainTime{now};
     std::shift_right(sender.decisions.begin(), sender.decisions.end(), 1);

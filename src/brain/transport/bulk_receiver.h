@@ -62,6 +62,7 @@ class BulkReceiver final : private FragmentFilter {
     std::array<Decision, 4> decisions;  // Newest first. A sender has at most 4 transfers.
     int drop_count = 0;                 // In a row.
     BrainTime last_decision_time;
+    BrainTime last_admission_time = BrainTime::min();
     bool is_shed = false;
     std::unique_ptr<PacketCipher> cipher;  // For is_skippable; exists if drop_count > 0.
   };

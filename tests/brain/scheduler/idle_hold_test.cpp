@@ -52,6 +52,37 @@ TEST_F(IdleHoldTest, HoldsARobotOnlyAfterThePolicyAcceptsItsObservation) {
   EXPECT_TRUE(robot.replies.back().chunk().is_hold());
 }
 
+TEST_F(IdleHoldTest, ChecksTheObservationAgainAfterARestart) {
+  start_fleet(1, proto::ACTIVITY_IDLE);
+  Robot& robot = robots.back();
+  run_for(3s);
+  ++robot.boot_count.value;
+  robot.effect = InputEffect::kRefuse;
+  reset_counts();
+  run_for(3s);
+  EXPECT_EQ(robot.chunk_count, 0);
+  EXPECT_EQ(robot.replies.back().go_local().detail(), "no camera");
+}
+
+TEST_F(IdleHoldTest, HoldsNoRobotWhoseNewestInputWasRefused) {
+  start_fleet(1, proto::ACTIVITY_IDLE);
+  Robot& robot = robots.back();
+  run_for(3s);
+  robot.has_task = true;
+  robot.effect = InputEffect::kRefuse;
+  run_for(1s);
+  robot.has_task = false;
+  reset_counts();
+  for (const bool omits_observation : {true, false}) {
+    robot.omits_observation = omits_observation;
+    run_for(3s);
+    EXPECT_EQ(robot.chunk_count, 0);
+  }
+  robot.effect.reset();
+  run_for(3s);
+  EXPECT_TRUE(robot.replies.back().chunk().is_hold());
+}
+
 TEST_F(IdleHoldTest, CalibrationTakesATenthOfOneWorker) {
   batch_base = 100ms;
   run_for(11s);

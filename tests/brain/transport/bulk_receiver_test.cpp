@@ -105,6 +105,29 @@ TEST_F(BulkReceiverTest, DropsTheRequestsOfAShedRobotOnlyNearTheLimit) {
   EXPECT_EQ(complete_counts[4], 10);
 }
 
+TEST_F(BulkReceiverTest, AdmitsOneRequestASecondOfEachShedRobot) {
+  run_for(2s, 0.7);
+  for (std::uint32_t index = 0; index < 4; ++index) {
+    receiver.set_shed(make_robot_key(SiteId{0}, RobotId{index}), true);
+  }
+  run_for(10s, 0.7);
+  for (std::uint32_t index = 0; index < kRobotCount; ++index) {
+    EXPECT_NEAR(complete_counts[index], index < 4 ? 10 : 100, 1);
+  }
+}
+
+TEST_F(BulkReceiverTest, ShedRobotsTakeTurnsInATenthOfTheLimit) {
+  // The limit is 24 requests a second, of which two served robots send 20.
+  for (std::uint32_t index = 2; index < kRobotCount; ++index) {
+    receiver.set_shed(make_robot_key(SiteId{0}, RobotId{index}), true);
+  }
+  run_for(10s, 7);
+  run_for(30s, 7);
+  for (std::uint32_t index = 0; index < kRobotCount; ++index) {
+    EXPECT_NEAR(complete_counts[index], index < 2 ? 300 : 4, 2);
+  }
+}
+
 TEST_F(BulkReceiverTest, ForgedPacketsSetNoLimit) {
   is_forged = true;
   run_for(1s, 1);
