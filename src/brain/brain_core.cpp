@@ -176,6 +176,9 @@ void BrainCore::handle_timeout(BrainTime now) {
   core.ledger_link.handle_timeout(now);
   if (now >= core.next_report_time) {
     core.next_report_time = now + kLoadReportInterval;
+    core.packet_limit.update_shed_count(
+        now, std::ranges::count(core.scheduler.get_admission().get_robots(), ServiceState::kShed,
+                                &RobotService::state));
     core.update_packet_limit(now);
     core.ledger_link.send_load_reports(now, get_status(now),
                                        core.scheduler.get_admission().get_robots());

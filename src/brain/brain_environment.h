@@ -18,6 +18,9 @@ struct DriverLimits {
   // The part of capacity_hz that probes take. It lowers rates, but starts no shedding, because a
   // shed robot probes its standby.
   double probe_rate_hz = 0;
+  // The retry_after of a shed robot, which bounds the time from its readmission to its next
+  // request. PacketLimit raises it.
+  Duration shed_retry_time = 400ms;
 
   [[nodiscard]] double get_request_capacity_hz() const {
     return std::max(capacity_hz - probe_rate_hz, capacity_hz / 2);

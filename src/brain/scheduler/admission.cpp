@@ -72,7 +72,7 @@ void Admission::update_plan(BrainTime now, const WorkerPool& workers, Duration h
   }
   scene_change_count_ *= std::exp(-to_seconds(std::max(now - std::exchange(plan_time_, now), 0ns)) /
                                   kSceneChangeWindowSeconds);
-  remove_absent_robots(now);
+  remove_absent_robots(now, workers.get_driver_limits().shed_retry_time);
   update_min_rates(workers, hold_time);
   update_shedding(now);
   served_robots_.clear();
@@ -88,7 +88,7 @@ void Admission::update_plan(BrainTime now, const WorkerPool& workers, Duration h
 }
 
 // A robot is absent once its next request is overdue by two active periods.
-void Admission::remove_absent_robots(BrainTime now) {
+void Admission::remove_absent_robots(BrainTime now, Duration shed_retry_time) {
   const Duration active_period = from_seconds(1 / rates_.active_hz);
   std::erase_if(robots_, [&](RobotService* robot) {
     // A readmitted robot sends nothing until its retry_after has elapsed.
@@ -98,7 +98,7 @@ void Admission::remove_absent_robots(BrainTime now) {
     const BrainTime request_time =
         std::max(robot->timing.due_time,
                  robot->last_request_time +
-                     std::max(from_seconds(1 / rate_hz), is_suspended ? kShedRetryTime : 0ns));
+                     std::max(from_seconds(1 / rate_hz), is_suspended ? shed_retry_time : 0ns));
     if (now <= request_time + 2 * active_period) {
       return false;
     }

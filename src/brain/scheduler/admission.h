@@ -13,10 +13,6 @@ namespace fleetbrain {
 // the active rate, and then sheds a stable subset.
 class Admission {
  public:
-  // The retry_after of a shed robot, which bounds the time from its readmission to its next
-  // request.
-  static constexpr Duration kShedRetryTime = 400ms;
-
   explicit Admission(const ControlConfig& control)
       : control_(control), min_rates_(get_nominal_rates(control)), rates_(min_rates_) {}
   void update_config(const ControlConfig& control) { control_ = control; }
@@ -56,7 +52,7 @@ class Admission {
   // The value of served_min_demand_hz_ above which the brain sheds.
   [[nodiscard]] double compute_shed_limit_hz(BrainTime now) const;
   [[nodiscard]] proto::Degradation classify_degradation() const;
-  void remove_absent_robots(BrainTime now);
+  void remove_absent_robots(BrainTime now, Duration shed_retry_time);
   void update_min_rates(const WorkerPool& workers, Duration hold_time);
   void update_shedding(BrainTime now);
 

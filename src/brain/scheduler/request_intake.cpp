@@ -136,9 +136,11 @@ void RequestIntake::refuse_dropped_request(BrainTime now, BrainTime arrival_time
     demand.shed_rank = ShedRank::kTask;
   }
   state_.admission.record_request(now, demand, robot.service);
-  replies_.send_go_local(
-      now, *request_context, proto::GoLocal::REASON_SHED, "the brain is at its packet limit",
-      robot.service.state == ServiceState::kShed ? Admission::kShedRetryTime : 0ns);
+  replies_.send_go_local(now, *request_context, proto::GoLocal::REASON_SHED,
+                         "the brain is at its packet limit",
+                         robot.service.state == ServiceState::kShed
+                             ? state_.workers.get_driver_limits().shed_retry_time
+                             : 0ns);
 }
 
 void RequestIntake::handle_request(BrainTime now, BrainTime arrival_time, const Endpoint& source,
@@ -197,7 +199,8 @@ void RequestIntake::admit_request(BrainTime now, const RequestContext& request_c
                            state_.describe_slow_policy());
   } else if (robot.service.state == ServiceState::kShed) {
     replies_.send_go_local(now, request_context, proto::GoLocal::REASON_SHED,
-                           state_.describe_slow_policy(), Admission::kShedRetryTime);
+                           state_.describe_slow_policy(),
+                           state_.workers.get_driver_limits().shed_retry_time);
   } else if (demand.is_held) {
     hold_position(now, queued, robot);
   } else if (request.omits_observation()) {

@@ -11,13 +11,21 @@ namespace {
 
 // An extrapolation from a lower utilization is too noisy to place robots by.
 constexpr double kMinMeasuredUtilization = 0.25;
-// Of a limit, however much of it held robots use.
+// Of a limit, however much of it held and shed robots use.
 constexpr double kMinPolicyFraction = 0.1;
 // It spans several periods of held robots, whose requests can arrive together.
 constexpr double kHeldRateWindowSeconds = 4;
+// Of the driver's limit, for shed robots' requests. Each is followed by a probe to a standby, so at
+// a fixed retry time a shed robot would cost almost as much as a served one.
+constexpr double kShedFraction = 0.05;
+// Half of P4's limit.
+constexpr Duration kMaxShedRetryTime = 1s;
+// The retry time falls by at most this fraction of the elapsed time. A faster decrease would make
+// the robots that got the old value count as absent.
+constexpr double kMaxRetryTimeSlope = 0.05;
 
-double subtract_held_rate(double limit_hz, double held_rate_hz) {
-  return std::max(limit_hz - held_rate_hz, kMinPolicyFraction * limit_hz);
+double subtract_rate(double limit_hz, double rate_hz) {
+  return std::max(limit_hz - rate_hz, kMinPolicyFraction * limit_hz);
 }
 
 }  // namespace
@@ -47,17 +55,28 @@ void PacketLimit::update_rates(BrainTime now, std::uint64_t held_chunk_count) {
   }
 }
 
+void PacketLimit::update_shed_count(BrainTime now, std::size_t shed_robot_count) {
+  const auto count = static_cast<double>(shed_robot_count);
+  const Duration elapsed_time = now - std::exchange(shed_update_time_, now);
+  shed_retry_time_ =
+      std::clamp(std::max(from_seconds(count / (kShedFraction * driver_limits_.capacity_hz)),
+                          shed_retry_time_ - scale_duration(elapsed_time, kMaxRetryTimeSlope)),
+                 driver_limits_.shed_retry_time, kMaxShedRetryTime);
+  shed_rate_hz_ = count / to_seconds(shed_retry_time_);
+}
+
 DriverLimits PacketLimit::get_limits() const {
   DriverLimits limits = driver_limits_;
-  limits.capacity_hz = subtract_held_rate(limits.capacity_hz, mean_held_rate_hz_);
+  limits.capacity_hz = subtract_rate(limits.capacity_hz, mean_held_rate_hz_ + shed_rate_hz_);
+  limits.shed_retry_time = shed_retry_time_;
   if (total_load_.get_utilization() >= kMinMeasuredUtilization) {
     // Only a held robot of an SDK before 0.3.0 sends large requests.
     const double small_held_hz = std::min(held_rate_hz_, small_request_rate_hz_);
     const double rate_hz =
         std::max(total_load_.messages_per_s + small_request_rate_hz_ - small_held_hz, 1.0);
-    limits.capacity_hz = std::min(
-        limits.capacity_hz,
-        subtract_held_rate(total_load_.compute_limit(rate_hz), held_rate_hz_ - small_held_hz));
+    limits.capacity_hz =
+        std::min(limits.capacity_hz,
+                 subtract_rate(total_load_.compute_limit(rate_hz), held_rate_hz_ - small_held_hz));
   }
   return limits;
 }

@@ -9,7 +9,7 @@ namespace fleetbrain {
 
 // Converts the loads of a brain's BulkReceivers into a limit on its request rate, for the current
 // mix of request sizes, and combines it with the driver's limit for small packets. The result is
-// what held robots leave for the requests that need the policy.
+// what held and shed robots leave for the requests that need the policy.
 class PacketLimit {
  public:
   void set_driver_limits(const DriverLimits& limits) { driver_limits_ = limits; }
@@ -17,6 +17,8 @@ class PacketLimit {
   void count_small_request() { ++small_request_count_; }
   // `held_chunk_count` is the total since the start of the process.
   void update_rates(BrainTime now, std::uint64_t held_chunk_count);
+  // Call it periodically. Adapts the shed robots' retry time to the driver's limit.
+  void update_shed_count(BrainTime now, std::size_t shed_robot_count);
   void set_bulk_load(std::size_t receiver_index, const BulkLoad& load);
 
   [[nodiscard]] DriverLimits get_limits() const;
@@ -32,6 +34,9 @@ class PacketLimit {
   std::uint64_t held_chunk_count_ = 0;  // At window_start_time_.
   double held_rate_hz_ = 0;
   double mean_held_rate_hz_ = 0;
+  BrainTime shed_update_time_;
+  Duration shed_retry_time_ = DriverLimits{}.shed_retry_time;
+  double shed_rate_hz_ = 0;
 };
 
 }  // namespace fleetbrain

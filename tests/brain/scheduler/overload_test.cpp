@@ -61,11 +61,35 @@ TEST_P(OverloadTest, LowersRateButShedsNoRobotForProbes) {
   EXPECT_EQ(core->get_status(now).shed_robot_count, 0);
 }
 
-TEST_P(OverloadTest, LeavesCapacityForProbesWhileItSheds) {
+TEST_P(OverloadTest, LeavesCapacityForProbesAndRefusalsWhileItSheds) {
   core->set_driver_limits({.capacity_hz = 100, .probe_rate_hz = 30});
   start_robots(25);
   measure_steady_state(1s);
-  EXPECT_EQ(core->get_status(now).shed_robot_count, 12);
+  EXPECT_EQ(core->get_status(now).shed_robot_count, 14);
+}
+
+TEST_P(OverloadTest, ShedRobotsRetryLessOftenAtTheDriverLimitAndReturnAfterIt) {
+  core->set_driver_limits({.capacity_hz = 200});
+  start_robots(100);
+  measure_steady_state(4s);
+  int reply_count = 0;
+  int chunk_count = 0;
+  for (const Robot& robot : robots) {
+    EXPECT_LE(robot.go_local_count, 5);
+    reply_count += robot.chunk_count + robot.go_local_count;
+    chunk_count += robot.chunk_count;
+  }
+  EXPECT_LE(reply_count, 4 * 200);
+  EXPECT_GE(chunk_count, 4 * 100);
+  EXPECT_EQ(core->get_status(now).robot_count, 100);
+
+  for (std::size_t index = 50; index < robots.size(); ++index) {
+    robots[index].is_running = false;
+  }
+  core->set_driver_limits({});
+  reset_counts();
+  run_for(2s);
+  EXPECT_EQ(count_served_robots(SiteId{0}), 50);
 }
 
 TEST_P(OverloadTest, LowersRateEvenlyAndRestoresIt) {

@@ -117,14 +117,15 @@ TEST_F(BulkReceiverTest, AdmitsOneRequestASecondOfEachShedRobot) {
 }
 
 TEST_F(BulkReceiverTest, ShedRobotsTakeTurnsInATenthOfTheLimit) {
-  // The limit is 24 requests a second, of which two served robots send 20.
+  // The limit is about 30 requests a second, of which two served robots send 20.
+  run_for(1s, 4);
   for (std::uint32_t index = 2; index < kRobotCount; ++index) {
     receiver.set_shed(make_robot_key(SiteId{0}, RobotId{index}), true);
   }
-  run_for(10s, 7);
-  run_for(30s, 7);
+  run_for(10s, 4);
+  run_for(30s, 4);
   for (std::uint32_t index = 0; index < kRobotCount; ++index) {
-    EXPECT_NEAR(complete_counts[index], index < 2 ? 300 : 4, 2);
+    EXPECT_NEAR(complete_counts[index], index < 2 ? 300 : 5, index < 2 ? 10 : 2);
   }
 }
 
