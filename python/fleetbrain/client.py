@@ -7,6 +7,7 @@ import json
 import random
 import ssl
 import time
+import uuid
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, fields, is_dataclass
 from datetime import date, datetime
@@ -247,6 +248,12 @@ def _read_detail(body: bytes) -> str:
         return body[:200].decode(errors="replace")
 
 
+def _is_unsupported_request(status: int, detail: str) -> bool:
+    """True if the brain's release lacks the path, a parameter or a field."""
+    return (status == 404 and detail.startswith("path ")) or \
+        (status == 400 and detail.startswith(("unknown parameter ", "unknown field ")))
+
+
 def _require_definite_status(path: str, status: int, detail: str | None) -> None:
     """Checks the status of a write, or of one of its entries, that has had an unknown outcome."""
     # An id with other content refuses every copy of a submission.
@@ -259,7 +266,7 @@ class Client:
     """Calls one site through any of `urls`. Not thread-safe.
 
     After a timeout, a broken connection, 429 or 5xx, a call repeats the same request on the next
-    brain, for up to `retry_timeout_s`. Every request is idempotent, so no task is created twice.
+    brain, for up to `retry_timeout_s`. However many attempts arrive, a call takes effect once.
     """
 
     def __init__(self, urls: str | Sequence[str], token: str, site: str, *,
@@ -425,10 +432,12 @@ class Client:
         parameters = {name: value for name, value in (query or {}).items() if value is not None}
         target = self._site_path + path + ("?" + urlencode(parameters) if parameters else "")
         content = None if body is None else _encode_json(body)
+        headers = self._headers | ({} if method == "GET" else {"Idempotency-Key": uuid.uuid4().hex})
         deadline = time.monotonic() + self._retry_timeout_s + wait_s
         backoff_s = _FIRST_BACKOFF_S
         is_outcome_unknown = has_connection_failed = False
         unverified_indexes = set()
+        outdated_indexes = set()
         while True:
             failure: Exception
             retry_after = ""
@@ -438,19 +447,23 @@ class Client:
             try:
                 open_connection(connection)
                 is_sent = True
-                response, reply = self._send_request(method, target, content, wait_s)
+                response, reply = self._send_request(method, target, content, headers, wait_s)
                 if response.status < 300:
                     value = json.loads(reply)
                     for result in value.get("results", ()) if is_outcome_unknown else ():
                         _require_definite_status(path, result["status"], result.get("detail"))
                     return value
                 failure = ApiError(response.status, _read_detail(reply))
-                if response.status < 500 and response.status != 429:
+                is_final = response.status < 500 and response.status != 429
+                if _is_unsupported_request(response.status, _read_detail(reply)):
+                    outdated_indexes.add(self._connection_index)
+                    is_final = len(outdated_indexes) == len(self._connections)
+                if is_final:
                     if method != "GET" and is_outcome_unknown:
                         _require_definite_status(path, response.status, _read_detail(reply))
                     raise failure
                 retry_after = response.getheader("Retry-After", "")
-                is_outcome_unknown |= response.status != 429
+                is_outcome_unknown |= response.status >= 500
             except ssl.SSLCertVerificationError as error:
                 failure = error
                 unverified_indexes.add(self._connection_index)
@@ -472,10 +485,11 @@ class Client:
             backoff_s = min(2 * backoff_s, _MAX_BACKOFF_S)
 
     def _send_request(self, method: str, target: str, content: bytes | None,
+                      headers: Mapping[str, str],
                       wait_s: float) -> tuple[http.client.HTTPResponse, bytes]:
         connection = self._connections[self._connection_index]
         try:
-            connection.request(method, target, content, self._headers)
+            connection.request(method, target, content, headers)
             if connection.sock is not None:
                 connection.sock.settimeout(_RESPONSE_TIMEOUT_S + wait_s)
             response = connection.getresponse()

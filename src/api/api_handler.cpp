@@ -1,8 +1,10 @@
 #include "api/api_handler.h"
 
 #include <fmt/format.h>
+#include <openssl/sha.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/beast/core/string.hpp>
 
 #include "api/request_input.h"
@@ -158,9 +160,26 @@ Result<> add_audit_entry(const Route& route, RouteRequest& request) {
   return {};
 }
 
+// The id covers the whole request, so a key that is reused for another request suppresses nothing.
+std::string compute_write_id(const RouteRequest& request) {
+  constexpr std::size_t kWriteIdBytes = 16;
+  const HttpRequest& http = request.http;
+  const std::string_view key = find_header(http.headers, kIdempotencyKeyHeader).value_or("");
+  if (key.empty()) {
+    return {};
+  }
+  const std::string text =
+      fmt::format("{}\n{}\n{}\n{}", key, request.token != nullptr ? request.token->name : "",
+                  http.target, http.body);
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(text.data()), text.size(), digest.data());
+  return {digest.begin(), digest.begin() + kWriteIdBytes};
+}
+
 Result<> run_route(const Route& route, RouteRequest& request, const HttpCallback& callback) {
   if (!route.action.empty()) {
     RETURN_IF_ERROR(add_audit_entry(route, request));
+    request.write_id = compute_write_id(request);
   }
   return route.handler(request, callback);
 }

@@ -24,6 +24,7 @@ struct RouteRequest {
   const SiteConfig* site = nullptr;
   const ApiToken* token = nullptr;               // Set if the route has a role.
   std::optional<proto::AuditEntry> audit_entry;  // Set if the route has an action.
+  std::string write_id;  // Set if the route has an action, and the request an Idempotency-Key.
 };
 
 // Either returns an Error, which becomes a 400 response, or arranges for `callback` to run once.
@@ -79,6 +80,9 @@ class ApiHandler {
 
 // How long a request waits for a leader before it gets 503.
 inline constexpr Duration kLedgerTimeout = 3s;
+
+// A client repeats its value in each attempt of one write.
+inline constexpr const char* kIdempotencyKeyHeader = "Idempotency-Key";
 
 // The problem response for a LedgerResponse whose status is not STATUS_OK.
 HttpResponse make_problem_response(const proto::LedgerResponse& response);

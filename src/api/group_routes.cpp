@@ -34,23 +34,25 @@ Result<> get_group(ApiHandler& api, const RouteRequest& request, HttpCallback ca
   return {};
 }
 
+HttpResponse make_partial_cancellation_problem(std::string_view cause) {
+  return make_problem_response(
+      503, fmt::format("only a part of the group is cancelled; send the same request again ({})",
+                       cause));
+}
+
 void cancel_group_slices(LedgerClient& ledger, BrainTime now, const proto::LedgerRequest& call,
                          HttpCallback callback) {
-  auto handle_response = [&ledger, next_call = call, callback = std::move(callback)](
+  auto handle_response = [&ledger, now, next_call = call, callback = std::move(callback)](
                              BrainTime time, const proto::LedgerResponse& response) mutable {
     if (!is_ok(response)) {
       const bool is_partial = !next_call.cancel_group().after_id().empty();
-      callback(
-          time,
-          is_partial
-              ? make_problem_response(
-                    503,
-                    fmt::format(
-                        "only a part of the group is cancelled; send the same request again ({})",
-                        response.error_message()))
-              : make_problem_response(response));
+      callback(time, is_partial ? make_partial_cancellation_problem(response.error_message())
+                                : make_problem_response(response));
     } else if (response.group().next_id().empty()) {
       callback(time, render_group(next_call.cancel_group().group(), response));
+    } else if (time - now > kLedgerTimeout) {
+      // This brain was paused, and the client may have completed the cancellation on another.
+      callback(time, make_partial_cancellation_problem("this brain was delayed"));
     } else {
       next_call.mutable_cancel_group()->set_after_id(response.group().next_id());
       cancel_group_slices(ledger, time, next_call, std::move(callback));

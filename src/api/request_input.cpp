@@ -108,6 +108,7 @@ proto::LedgerRequest make_site_request(const RouteRequest& request) {
   if (request.audit_entry) {
     *ledger_request.mutable_audit_entry() = *request.audit_entry;
   }
+  ledger_request.set_write_id(request.write_id);
   return ledger_request;
 }
 

@@ -26,6 +26,9 @@ class BulkResolution : public std::enable_shared_from_this<BulkResolution> {
       const proto::ResolveRequest& request = requests_[index];
       proto::LedgerRequest call = empty_call_;
       *call.mutable_resolve_task() = request;
+      if (!call.write_id().empty()) {
+        call.mutable_write_id()->append(std::to_string(index));
+      }
       call.mutable_audit_entry()->set_target(request.id());
       call.mutable_audit_entry()->set_request(fmt::format(R"({{"resolution":"{}","attempt":{}}})",
                                                           get_task_state_name(request.resolution()),

@@ -230,7 +230,9 @@ Result<> set_robot_access(ApiHandler& api, const RouteRequest& request, HttpCall
           return callback(now, make_problem_response(current));
         }
         // Enrolling keeps the generation, so a duplicate of this write would still match after it.
-        if (IsDisabled && current.robot().mode() == ROBOT_MODE_DISABLED) {
+        // Without `expected_generation`, only a recorded write_id suppresses another attempt.
+        if (IsDisabled && current.robot().mode() == ROBOT_MODE_DISABLED &&
+            (expected_generation || write.write_id().empty())) {
           return callback(now, render_robot(current));
         }
         const std::uint32_t generation = current.robot().key_generation();

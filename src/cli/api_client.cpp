@@ -35,6 +35,11 @@ Result<std::string> read_token(const GlobalOptions& options,
                           : read_secret_file(secrets_directory / kAdminTokenFileName);
 }
 
+std::string generate_idempotency_key() {
+  std::random_device device;
+  return fmt::format("{:08x}{:08x}{:08x}{:08x}", device(), device(), device(), device());
+}
+
 Result<HttpResponse> require_success(Result<HttpResponse> response) {
   if (!response || response->status / 100 == 2) {
     return response;
@@ -150,6 +155,7 @@ Result<ApiClient> ApiClient::configure_client(const GlobalOptions& options,
     RETURN_IF_ERROR(origin);
     client.origins_ = {*origin};
   }
+  client.can_fail_over_ = client.origins_.size() > 1;
   if (client.origins_.empty()) {
     return Error{"the host name of no brain's api_address resolves"};
   }
@@ -172,7 +178,11 @@ HttpRequest ApiClient::add_credentials_and_reason(HttpRequest request) const {
 
 Result<HttpResponse> ApiClient::send_request(HttpRequest request, Duration hold_time) {
   request = add_credentials_and_reason(std::move(request));
-  const BrainTime deadline = read_brain_clock() + timeout_ + hold_time;
+  if (request.method == "POST") {
+    request.headers.push_back({kIdempotencyKeyHeader, generate_idempotency_key()});
+  }
+  const BrainTime start_time = read_brain_clock();
+  const BrainTime deadline = start_time + timeout_ + hold_time;
   Progress progress;
   Error problem;  // A brain's reply says more than another's connection error.
   std::set<std::size_t> outdated_indices;
@@ -181,7 +191,10 @@ Result<HttpResponse> ApiClient::send_request(HttpRequest request, Duration hold_
     if (!client_) {
       client_ = std::make_unique<HttpClient>(origins_[origin_index_], ca_path_);
     }
-    auto response = require_success(client_->send_request(request, attempt_timeout_ + hold_time));
+    // An early attempt leaves time for another brain, and a later one waits for a slow site.
+    const bool is_early = can_fail_over_ && read_brain_clock() - start_time < timeout_ / 2;
+    const Duration timeout = is_early ? std::min(attempt_timeout_, timeout_ / 2) : attempt_timeout_;
+    auto response = require_success(client_->send_request(request, timeout + hold_time));
     if (response) {
       return is_outcome_unknown ? report_unknown_outcome(request, std::move(response))
                                 : std::move(response);

@@ -49,6 +49,7 @@ class ApiClient {
   std::string reason_;  // Sent with each POST.
   Duration timeout_{};
   Duration attempt_timeout_{};
+  bool can_fail_over_ = false;
 };
 
 // Returns "/v1/sites/<site>".

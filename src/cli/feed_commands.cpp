@@ -7,7 +7,7 @@
 namespace fleetbrain {
 namespace {
 
-constexpr std::size_t kPickPageSize = 10'000;
+constexpr std::size_t kPickPageSize = 1000;
 constexpr std::chrono::seconds kFollowWaitTime = 30s;
 
 struct FeedArguments {

@@ -61,13 +61,17 @@ class ApiThreads::Worker : public LedgerClient {
     });
   }
 
-  void submit_request(BrainTime /*now*/, proto::LedgerRequest request, Duration timeout,
+  void submit_request(BrainTime now, proto::LedgerRequest request, Duration timeout,
                       LedgerCallback callback) override {
-    boost::asio::post(ledger_loop_, [this, request = std::move(request), timeout,
-                                     callback = LedgerCallback(
-                                         bind_to_loop(loop_, std::move(callback)))]() mutable {
-      ledger_.submit_request(read_brain_clock(), std::move(request), timeout, std::move(callback));
-    });
+    boost::asio::post(
+        ledger_loop_,
+        [this, now, request = std::move(request), timeout,
+         callback = LedgerCallback(bind_to_loop(loop_, std::move(callback)))]() mutable {
+          // A request that has expired while the ledger thread was stalled must not be sent.
+          const BrainTime time = read_brain_clock();
+          ledger_.submit_request(time, std::move(request), time - now < timeout ? timeout : 0s,
+                                 std::move(callback));
+        });
   }
 
  private:

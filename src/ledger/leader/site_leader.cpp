@@ -131,6 +131,12 @@ void SiteLeader::handle_load_report(BrainTime now, const proto::LoadReport& repo
 
 void SiteLeader::handle_client_request(BrainTime now, const LedgerRequest& request,
                                        LedgerCallback callback) {
+  if (records_write_id(request)) {
+    callback = [reply = std::move(callback)](BrainTime time, LedgerResponse response) {
+      response.set_records_write_id(response.status() == LedgerResponse::STATUS_UNAVAILABLE);
+      reply(time, std::move(response));
+    };
+  }
   switch (request.body_case()) {
     case LedgerRequest::kSubmitTasks:
       return submit_tasks(request.submit_tasks(), std::move(callback));
@@ -354,14 +360,23 @@ proto::Operation SiteLeader::make_operation(const LedgerRequest& call) const {
   if (call.has_audit_entry() && context_.commands.get_ledger_version() >= kLedgerVersion3) {
     *operation.mutable_audit_entry() = call.audit_entry();
   }
+  if (records_write_id(call)) {
+    operation.set_write_id(call.write_id());
+  }
   return operation;
+}
+
+bool SiteLeader::records_write_id(const LedgerRequest& call) const {
+  return !call.write_id().empty() && context_.commands.get_ledger_version() >= kLedgerVersion4;
 }
 
 void SiteLeader::handle_read(const LedgerRequest& request, LedgerCallback callback) {
   context_.commands.confirm_read(
       [this, request, callback = std::move(callback)](BrainTime now, const LedgerResponse& result) {
         if (!is_ok(result)) {
-          callback(now, result);
+          LedgerResponse failure = result;
+          failure.set_is_unexecuted(request.has_release_robot());
+          callback(now, std::move(failure));
         } else if (request.has_read_picks()) {
           feed_reader_.read_picks(now, request.read_picks(), callback);
         } else if (request.has_release_robot()) {

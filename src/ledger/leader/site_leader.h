@@ -40,6 +40,7 @@ class SiteLeader {
                                 LedgerCallback callback);
   // Returns an operation without a body, which has the audit entry of `call`.
   [[nodiscard]] proto::Operation make_operation(const proto::LedgerRequest& call) const;
+  [[nodiscard]] bool records_write_id(const proto::LedgerRequest& call) const;
   void handle_read(const proto::LedgerRequest& request, LedgerCallback callback);
   [[nodiscard]] proto::LedgerResponse read_state(BrainTime now,
                                                  const proto::LedgerRequest& request) const;

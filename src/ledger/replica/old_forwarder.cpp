@@ -9,10 +9,11 @@
 namespace fleetbrain {
 namespace {
 
-// After STATUS_OVERLOADED, which is HTTP 429, clients repeat a request on another brain.
-proto::LedgerResponse make_forwarder_refusal(BrainId forwarder_id) {
+// `status` must become HTTP 429 or 503, after which clients repeat a request on another brain.
+proto::LedgerResponse make_forwarder_refusal(proto::LedgerResponse::Status status,
+                                             BrainId forwarder_id) {
   return make_error_response(
-      proto::LedgerResponse::STATUS_OVERLOADED,
+      status,
       fmt::format("brain {} runs an earlier release, which cannot forward this request safely; "
                   "send it to an upgraded brain",
                   forwarder_id.value));
@@ -25,7 +26,7 @@ std::optional<proto::LedgerResponse> check_forwarded_write(BrainId forwarder_id,
                                                            const proto::LedgerRequest& request) {
   if (ledger_version < kLedgerVersion4 && is_client_write(request) &&
       !is_repeatable_write(request)) {
-    return make_forwarder_refusal(forwarder_id);
+    return make_forwarder_refusal(proto::LedgerResponse::STATUS_OUTDATED_FORWARDER, forwarder_id);
   }
   return std::nullopt;
 }
@@ -39,7 +40,7 @@ std::optional<proto::LedgerResponse> adapt_forwarded_response(BrainId forwarder_
     return std::nullopt;
   }
   if (ledger_version < kLedgerVersion2 && !response.pick_page().next().erased_cursors().empty()) {
-    return make_forwarder_refusal(forwarder_id);
+    return make_forwarder_refusal(proto::LedgerResponse::STATUS_OVERLOADED, forwarder_id);
   }
   return response;
 }

@@ -96,7 +96,8 @@ void Router::Route::set_brain_count(std::size_t brain_count) {
 }
 
 bool Router::PendingRequest::can_send_copy() const {
-  return copy_count == 0 || !is_client_write(*request) || is_repeatable_write(*request);
+  return copy_count == 0 || allows_copy || !is_client_write(*request) ||
+         is_repeatable_write(*request);
 }
 
 Router::Router(NodeContext& context, LocalHandler local_handler)
@@ -149,6 +150,7 @@ void Router::add_pending_request(BrainTime now, proto::LedgerRequest request, Du
   pending_byte_count_ += byte_count;
   const std::uint64_t request_id = next_request_id_++;
   set_action_id(request, request_id);
+  set_write_id(request, context_.brain_id, request_id);
   requests_.emplace(
       request_id,
       PendingRequest{.request = std::make_shared<const proto::LedgerRequest>(std::move(request)),
@@ -176,6 +178,7 @@ void Router::handle_response(BrainTime now, BrainId sender_id, std::uint64_t req
     }
     pending.receiver_id.reset();
     pending.copy_count -= response.is_unexecuted() ? 1 : 0;
+    pending.allows_copy = response.is_unexecuted() || response.records_write_id();
     if (pending.can_send_copy()) {
       schedule_request(request_id, pending,
                        now + compute_backoff(kRefusalRetryInterval, pending.attempt_count - 1));
@@ -255,7 +258,7 @@ void Router::handle_timeout(BrainTime now) {
       break;
     }
     PendingRequest& pending = requests_.at(request_id);
-    if (pending.expiry_time <= now) {
+    if (pending.expiry_time <= now || !pending.can_send_copy()) {
       expire_request(now, request_id, pending);
     } else {
       send_request(now, request_id, pending);
@@ -308,6 +311,7 @@ void Router::send_request(BrainTime now, std::uint64_t request_id, PendingReques
   pending.has_changed_leader |=
       std::exchange(pending.leadership, leadership) != leadership && pending.copy_count > 0;
   ++pending.copy_count;
+  pending.allows_copy = false;
   if (pending.receiver_id == context_.brain_id) {
     ++pending.attempt_count;
     schedule_request(request_id, pending, pending.expiry_time);
@@ -376,8 +380,7 @@ void Router::resend_requests(BrainTime now, SiteId site_id) {
       schedule_request(request_id, pending, now);
     } else if (pending.leadership.second != routes_.at(site_id).term) {
       // The former leader's answer can still be in flight.
-      pending.expiry_time = std::min(pending.expiry_time, now + kLossRetryInterval);
-      schedule_request(request_id, pending, pending.expiry_time);
+      schedule_request(request_id, pending, std::min(pending.wake_time, now + kLossRetryInterval));
     }
   }
 }

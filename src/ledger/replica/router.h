@@ -76,6 +76,7 @@ class Router {
     int copy_count = 0;  // Those sent to any receiver, and not reported as unexecuted.
     std::pair<BrainId, std::uint64_t> leadership;  // The last copy's receiver and term.
     bool has_changed_leader = false;               // Between two copies that can take effect.
+    bool allows_copy = false;                      // From the response to the last copy.
 
     [[nodiscard]] bool can_send_copy() const;
   };

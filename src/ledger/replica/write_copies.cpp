@@ -4,16 +4,24 @@
 #include <memory>
 
 #include "ledger/state/responses.h"
+#include "support/common/bytes.h"
 
 namespace fleetbrain {
+namespace {
+
+bool needs_write_id(const proto::LedgerRequest& request) {
+  return request.has_cancel_task() || request.has_resolve_task() ||
+         request.has_set_robot_access() || request.has_resume_site() || request.has_retry_task() ||
+         request.has_set_task_priority() || request.has_cancel_group() || request.has_purge_tasks();
+}
+
+}  // namespace
 
 bool is_client_write(const proto::LedgerRequest& request) {
   const proto::AdminRequest& admin = request.admin_request();
-  return is_repeatable_write(request) || request.has_cancel_task() || request.has_resolve_task() ||
-         request.has_set_robot_access() || request.has_resume_site() || request.has_retry_task() ||
-         request.has_set_task_priority() || request.has_cancel_group() ||
-         request.has_purge_tasks() || request.has_release_robot() || admin.has_change_members() ||
-         admin.has_declare_lost() || admin.has_force_recovery() || admin.has_bootstrap();
+  return is_repeatable_write(request) || needs_write_id(request) || request.has_release_robot() ||
+         admin.has_change_members() || admin.has_declare_lost() || admin.has_force_recovery() ||
+         admin.has_bootstrap();
 }
 
 bool is_repeatable_write(const proto::LedgerRequest& request) {
@@ -24,6 +32,14 @@ bool is_repeatable_write(const proto::LedgerRequest& request) {
 void set_action_id(proto::LedgerRequest& request, std::uint64_t request_id) {
   if (request.has_record_action()) {
     request.mutable_record_action()->set_action_id(request_id);
+  }
+}
+
+void set_write_id(proto::LedgerRequest& request, BrainId brain_id, std::uint64_t request_id) {
+  if (!needs_write_id(request)) {
+    request.clear_write_id();
+  } else if (request.write_id().empty()) {
+    append_fields(*request.mutable_write_id(), brain_id.value, request_id);
   }
 }
 
@@ -50,7 +66,8 @@ class ReceivedWrites::Attempt {
   ~Attempt() { end_attempt(is_repeatable_); }
 
   void record_response(const proto::LedgerResponse& response) {
-    end_attempt(response.is_unexecuted() || (is_repeatable_ && !has_definite_refusal(response)));
+    end_attempt(response.is_unexecuted() || response.records_write_id() ||
+                (is_repeatable_ && !has_definite_refusal(response)));
   }
 
  private:

@@ -10,7 +10,8 @@
 #include "ledger/ledger_client.h"
 
 // A write takes effect at most once, and never after a definite answer. A Router therefore sends a
-// second copy only of a repeatable write, and a receiver executes only one copy of any write.
+// second copy only of a repeatable write, or if the response to the first has is_unexecuted or
+// records_write_id. A receiver executes no other copy.
 namespace fleetbrain {
 
 // True for the requests of clients and operators that change something.
@@ -19,6 +20,8 @@ namespace fleetbrain {
 [[nodiscard]] bool is_repeatable_write(const proto::LedgerRequest& request);
 // Makes the copies of an audit record recognizable. No-op for any other request.
 void set_action_id(proto::LedgerRequest& request, std::uint64_t request_id);
+// Gives an id to a write that needs one and has none, and removes that of any other request.
+void set_write_id(proto::LedgerRequest& request, BrainId brain_id, std::uint64_t request_id);
 // True if the response refuses the write, or a part of it that another copy could still apply.
 [[nodiscard]] bool has_refusal(const proto::LedgerResponse& response);
 // The same, except for STATUS_UNAVAILABLE, which leaves the outcome unknown.

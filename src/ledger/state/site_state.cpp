@@ -65,6 +65,27 @@ std::optional<proto::LedgerResponse> check_key_generation(
                   request.expected_key_generation()));
 }
 
+// Returns the current state of the target of a write that has succeeded before.
+proto::LedgerResponse make_copy_response(const TaskTable& tasks, const proto::Operation& operation,
+                                         const proto::WriteRecord& record) {
+  for (const std::string* task_id :
+       {&operation.cancel_task().id(), &operation.set_task_priority().id(),
+        &operation.retry_task().id(), &operation.resolve_task().id()}) {
+    if (!task_id->empty()) {
+      std::optional<proto::Task> task = tasks.find_task(*task_id);
+      return task ? make_task_response(std::move(*task)) : make_task_not_found_response(*task_id);
+    }
+  }
+  if (operation.has_cancel_group()) {
+    return tasks.get_groups().read_group(operation.cancel_group().group());
+  }
+  proto::LedgerResponse response;
+  if (operation.has_purge_tasks()) {
+    response.set_purged_task_count(record.purged_task_count());
+  }
+  return response;
+}
+
 }  // namespace
 
 std::vector<std::string> list_submission_keys(std::string_view command_bytes) {
@@ -115,9 +136,9 @@ CommandResult SiteState::apply_command(std::string_view bytes) {
   CommandResult result;
   result.reserve(command.operations_size());
   for (proto::Operation& operation : *command.mutable_operations()) {
-    result.push_back(operation.has_audit_entry()
+    result.push_back(operation.write_id().empty()
                          ? apply_audited_operation(transaction, operation, command.time_ms())
-                         : apply_operation(transaction, operation, command.time_ms()));
+                         : apply_write_once(transaction, operation, command.time_ms()));
   }
   if (command.max_permit_duration_ns() != 0 &&
       history_.get_record().max_permit_duration_ns() == 0) {
@@ -157,9 +178,32 @@ proto::RecoveryRecord SiteState::take_recovery_record() {
   return std::exchange(recovery_record_, {});
 }
 
+proto::LedgerResponse SiteState::apply_write_once(TaskTransaction& transaction,
+                                                  proto::Operation& operation,
+                                                  std::int64_t time_ms) {
+  const std::optional<proto::WriteRecord> previous = writes_.find_write(operation.write_id());
+  if (previous && previous->next_id().empty()) {
+    return make_copy_response(tasks_, operation, *previous);
+  }
+  if (previous && operation.has_cancel_group()) {
+    operation.mutable_cancel_group()->set_after_id(previous->next_id());
+  }
+  proto::LedgerResponse response = apply_audited_operation(transaction, operation, time_ms);
+  if (is_ok(response)) {
+    proto::WriteRecord record;
+    record.set_next_id(response.group().next_id());
+    record.set_purged_task_count(response.purged_task_count());
+    writes_.store_write(operation.write_id(), record);
+  }
+  return response;
+}
+
 proto::LedgerResponse SiteState::apply_audited_operation(TaskTransaction& transaction,
                                                          proto::Operation& operation,
                                                          std::int64_t time_ms) {
+  if (!operation.has_audit_entry()) {
+    return apply_operation(transaction, operation, time_ms);
+  }
   std::optional<std::string> previous_target;
   if (transaction.has_version_4()) {
     if (const std::uint64_t action_id = operation.record_action().action_id();

@@ -10,6 +10,7 @@
 #include "ledger/state/site_history.h"
 #include "ledger/state/task_table.h"
 #include "ledger/state/task_transaction.h"
+#include "ledger/state/write_table.h"
 
 namespace fleetbrain {
 
@@ -22,7 +23,8 @@ class SiteState {
         events_(store, history_),
         tasks_(store),
         robots_(store),
-        audit_log_(store, history_) {}
+        audit_log_(store, history_),
+        writes_(store, history_) {}
 
   // Takes a serialized proto::Command and returns one response for each operation.
   CommandResult apply_command(std::string_view bytes);
@@ -43,6 +45,9 @@ class SiteState {
   [[nodiscard]] std::uint64_t get_ledger_id() const { return history_.get_record().ledger_id(); }
 
  private:
+  // For an operation with a write_id. A copy of a write that has succeeded changes nothing.
+  proto::LedgerResponse apply_write_once(TaskTransaction& transaction, proto::Operation& operation,
+                                         std::int64_t time_ms);
   // Also appends the audit entry, unless the operation is refused or changes nothing.
   proto::LedgerResponse apply_audited_operation(TaskTransaction& transaction,
                                                 proto::Operation& operation, std::int64_t time_ms);
@@ -57,6 +62,7 @@ class SiteState {
   TaskTable tasks_;
   RobotRegistry robots_;
   AuditLog audit_log_;
+  WriteTable writes_;
   proto::RecoveryRecord recovery_record_;
   // The generation and max_permit_duration_ns that take_recovery_record has returned.
   std::pair<std::uint32_t, std::int64_t> recorded_limits_;

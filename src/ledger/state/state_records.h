@@ -36,7 +36,9 @@ enum class KeyPrefix : char {
   kClosedTask = 't',   // Task id -> Task.
   kAuditEntry = 'u',   // Sequence -> AuditEntry.
   kResolution = 'v',   // RecoveryRecord.Resolution -> nothing.
+  kWrite = 'w',        // Operation.write_id -> WriteRecord.
   kTombstone = 'x',    // Task id -> TaskTombstone.
+  kWriteSlot = 'z',    // Index in the ring buffer of the newest writes -> Operation.write_id.
 };
 
 std::string make_key(KeyPrefix prefix, std::string_view suffix = {});

@@ -143,7 +143,9 @@ proto::LedgerResponse cancel_group(TaskTransaction& transaction,
     }
   }
   proto::LedgerResponse response = groups.read_group(request.group());
-  if (task_ids.size() == kGroupSliceSize) {
+  const auto& counts = response.group().task_counts();
+  if (task_ids.size() == kGroupSliceSize &&
+      counts[TASK_STATE_QUEUED] + counts[TASK_STATE_ASSIGNED] > 0) {
     response.mutable_group()->set_next_id(task_ids.back());
   }
   return response;

@@ -76,7 +76,10 @@ class AsyncHttpClient::Connection : public std::enable_shared_from_this<Connecti
   void send_request(const HttpRequest& request, Duration timeout, Callback callback) {
     request_ = to_beast_request(origin_, request);
     callback_ = std::move(callback);
+    timeout_ = timeout;
     deadline_ = Clock::now() + timeout;
+    parser_.reset();
+    received_body_bytes_ = 0;
     if (socket_.is_open()) {
       write_request();
     } else {
@@ -124,7 +127,13 @@ class AsyncHttpClient::Connection : public std::enable_shared_from_this<Connecti
     timer_.expires_at(deadline);
     timer_.async_wait([this, self = shared_from_this()](ErrorCode error) {
       // A wait that had already completed is not cancelled by the next deadline.
-      if (!error && callback_ && timer_.expiry() <= Clock::now()) {
+      if (error || !callback_ || timer_.expiry() > Clock::now()) {
+        return;
+      }
+      const std::size_t body_bytes = parser_ ? parser_->get().body().size() : 0;
+      if (std::exchange(received_body_bytes_, body_bytes) < body_bytes) {
+        set_deadline(Clock::now() + timeout_);
+      } else {
         has_timed_out_ = true;
         close_socket(socket_);
       }
@@ -183,7 +192,9 @@ class AsyncHttpClient::Connection : public std::enable_shared_from_this<Connecti
   TcpSocket socket_;
   std::optional<asio::ssl::stream<TcpSocket&>> tls_stream_;
   asio::steady_timer timer_;
+  Duration timeout_{};
   Clock::time_point deadline_;
+  std::size_t received_body_bytes_ = 0;  // At the last expiry of `timer_`.
   bool has_timed_out_ = false;
   bool has_started_writing_ = false;
   boost::beast::flat_buffer buffer_;

@@ -27,7 +27,8 @@ class AsyncHttpClient {
   ~AsyncHttpClient();
 
   // Calls `callback` exactly once, and not before returning. `timeout` includes the time to
-  // connect, which is also limited to 2 s.
+  // connect, which is also limited to 2 s. It restarts if a part of the response's body has
+  // arrived within it.
   void send_request(const HttpOrigin& origin, const HttpRequest& request, Duration timeout,
                     Callback callback);
 

@@ -11,6 +11,10 @@ struct HttpServerSettings {
   // For the TLS handshake, for a request from its first byte, and for writing a response.
   Duration request_timeout = 10s;
   Duration idle_timeout = 120s;
+  // A POST that has waited longer in its socket gets 429. The second limit applies if its client
+  // has closed the connection.
+  Duration max_write_age = 3s;
+  Duration max_closed_write_age = 200ms;
 };
 
 }  // namespace fleetbrain

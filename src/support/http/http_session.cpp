@@ -1,6 +1,7 @@
 #include "support/http/http_session.h"
 
 #include <fmt/format.h>
+#include <netinet/tcp.h>
 
 #include <boost/asio/ssl/stream.hpp>
 #include <boost/asio/write.hpp>
@@ -62,6 +63,19 @@ HttpResponse make_budget_problem(const HttpRequest& request, std::size_t byte_co
   return request.method == "GET" || request.method == "HEAD"
              ? make_problem_response(429, cause)
              : make_problem_response(503, cause + "; send the same request again");
+}
+
+// True if the request has waited in the socket for so long that its client may have repeated it on
+// another server. A client may close its direction of the connection right after the request.
+bool is_stale_request(TcpSocket& socket, const HttpServerSettings& settings) {
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  if (getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
+    return false;
+  }
+  return info.tcpi_last_data_recv * 1ms > (info.tcpi_state == TCP_ESTABLISHED
+                                               ? settings.max_write_age
+                                               : settings.max_closed_write_age);
 }
 
 void format_response_header(const HttpResponse& response, bool keeps_alive, std::string& output) {
@@ -242,6 +256,11 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
   }
 
   void dispatch_request() {
+    if (request_.method == "POST" && is_stale_request(get_socket(), state_->settings)) {
+      send_response(make_problem_response(429, "this server read the request too late"),
+                    /*keeps_alive=*/false);
+      return;
+    }
     request_.body = std::move(parser_->get().body());
     deadline_ = BrainTime::max();
     is_active_ = true;

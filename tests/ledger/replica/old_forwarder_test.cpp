@@ -34,7 +34,7 @@ TEST_P(OldForwarderTest, LeaderRefusesEveryWriteThatIsNotRepeatable) {
   requests[4].mutable_admin_request()->mutable_change_members()->add_members(0);
   for (const proto::LedgerRequest& request : requests) {
     const Response response = cluster.call_ledger(kOldBrain, request);
-    EXPECT_EQ(response.status(), Response::STATUS_OVERLOADED);
+    EXPECT_EQ(response.status(), Response::STATUS_OUTDATED_FORWARDER);
     EXPECT_THAT(response.error_message(), testing::HasSubstr("brain 4 runs an earlier release"));
   }
   const Response response = cluster.call_ledger(kOldBrain, make_get_request("a0"));

@@ -167,6 +167,54 @@ TEST_F(WriteCopyTest, WriteThatAFormerLeaderDidNotExecuteGoesToTheNewOne) {
   EXPECT_EQ(copies.size(), 2);
 }
 
+TEST_F(WriteCopyTest, WritesDuringALeadershipTransferSucceed) {
+  start_site();
+  proto::LedgerRequest request = make_cancellation("a0");
+  request.mutable_set_task_priority()->set_id("a0");
+  constexpr int kWriteCount = 400;
+  std::vector<Response::Status> statuses;
+  for (int index = 0; index < kWriteCount; ++index) {
+    if (index == kWriteCount / 4) {
+      cluster.get_node(leader).begin_graceful_stop(cluster.get_time());
+    }
+    cluster.submit_request(
+        index % 2 == 0 ? kForwarder : leader, request, 3s,
+        [&](const Response& response) { statuses.push_back(response.status()); });
+    cluster.run_for(200us);
+  }
+  cluster.run_for(4s);
+  EXPECT_NE(cluster.find_leader(), leader);
+  EXPECT_EQ(std::ranges::count(statuses, Response::STATUS_OK), kWriteCount);
+}
+
+TEST_F(WriteCopyTest, WriteThatADeposedLeaderHasReplicatedTakesEffectOnce) {
+  start_site();
+  proto::LedgerRequest request = make_cancellation("a0");
+  request.mutable_set_task_priority()->set_id("a0");
+  request.mutable_set_task_priority()->set_priority(1);
+  std::optional<Response> result;
+  cluster.observe_message = [&](BrainId /*receiver_id*/, const proto::PeerMessage& message) {
+    for (const proto::PeerItem& item : message.items()) {
+      if (!result && !item.raft_message().append_request().entries().empty()) {
+        cluster.muted_indices = {(leader + 1) % 3, (leader + 2) % 3};  // No entry commits.
+      }
+    }
+  };
+  cluster.submit_request(leader, request, 60s, [&](Response response) { result = response; });
+  cluster.run_for(20ms);
+  cluster.observe_message = nullptr;
+  cluster.muted_indices.clear();
+  cluster.isolated_indices = {leader};
+  cluster.run_for(3s);
+  ASSERT_EQ(cluster.call_ledger(kForwarder, make_get_request("a0")).task().priority(), 1);
+  request.mutable_set_task_priority()->set_priority(2);
+  ASSERT_TRUE(is_ok(cluster.call_ledger(kForwarder, request)));
+  cluster.isolated_indices.clear();
+  ASSERT_TRUE(cluster.run_until([&] { return result.has_value(); }));
+  EXPECT_TRUE(is_ok(*result));
+  EXPECT_EQ(cluster.call_ledger(kForwarder, make_get_request("a0")).task().priority(), 2);
+}
+
 TEST(SlicedWriteTest, RefusalAfterASavedSliceIsUnknown) {
   proto::LedgerRequest request;
   for (int index = 0; index < 2000; ++index) {

@@ -95,6 +95,55 @@ class HttpTest : public testing::Test {
   std::jthread thread;
 };
 
+// The server's thread starts after the requests have waited, as in a process that was paused.
+TEST_F(HttpTest, RefusesAWriteThatHasWaitedSinceItsClientClosed) {
+  server.update_settings({.max_write_age = kTimeout});
+  ASSERT_TRUE(server.start_listening(make_ipv4_endpoint(INADDR_LOOPBACK, 0)));
+  endpoint = server.get_endpoint();
+  TcpSocket closed_write = send_bytes("POST /a HTTP/1.0\r\n\r\n");
+  TcpSocket closed_read = send_bytes("GET /a HTTP/1.0\r\n\r\n");
+  TcpSocket open_write = send_bytes("POST /a HTTP/1.0\r\n\r\n");
+  closed_write.shutdown(TcpSocket::shutdown_send);
+  closed_read.shutdown(TcpSocket::shutdown_send);
+  std::this_thread::sleep_for(2 * HttpServerSettings().max_closed_write_age);
+  thread = std::jthread([this] { loop.run(); });
+  EXPECT_THAT(read_until_closed(std::move(closed_write)), StartsWith("HTTP/1.1 429"));
+  EXPECT_THAT(read_until_closed(std::move(closed_read)), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(read_until_closed(std::move(open_write)), StartsWith("HTTP/1.1 200"));
+}
+
+TEST_F(HttpTest, RefusesAWriteThatHasWaitedOnAnOpenConnection) {
+  server.update_settings({.max_write_age = 20ms, .max_closed_write_age = kTimeout});
+  ASSERT_TRUE(server.start_listening(make_ipv4_endpoint(INADDR_LOOPBACK, 0)));
+  endpoint = server.get_endpoint();
+  TcpSocket socket = send_bytes("POST /a HTTP/1.0\r\n\r\n");
+  std::this_thread::sleep_for(100ms);
+  thread = std::jthread([this] { loop.run(); });
+  EXPECT_THAT(read_until_closed(std::move(socket)), StartsWith("HTTP/1.1 429"));
+}
+
+TEST_F(HttpTest, ClientWaitsForABodyThatKeepsArriving) {
+  constexpr std::size_t kBodyBytes = 30;
+  asio::ip::tcp::acceptor acceptor(loop, to_tcp_endpoint(make_ipv4_endpoint(INADDR_LOOPBACK, 0)));
+  const std::jthread sender([&] {
+    auto socket = acceptor.accept();
+    std::string text;
+    ErrorCode error;
+    asio::read_until(socket, asio::dynamic_buffer(text), "\r\n\r\n", error);
+    text = "HTTP/1.1 200 OK\r\nContent-Length: " + std::to_string(kBodyBytes) + "\r\n\r\nx";
+    for (std::size_t index = 0; index < kBodyBytes; ++index) {
+      asio::write(socket, asio::buffer(text), error);
+      text = "x";
+      std::this_thread::sleep_for(100ms);
+    }
+  });
+  HttpClient client(
+      make_origin(make_ipv4_endpoint(INADDR_LOOPBACK, acceptor.local_endpoint().port())), {});
+  const auto response = client.send_request({"GET", "/"}, 2s);
+  ASSERT_TRUE(response) << response.error().message;
+  EXPECT_EQ(response->body.size(), kBodyBytes);
+}
+
 TEST_F(HttpTest, ServesBodiesUpToTheLimitOnOneConnection) {
   start_server({.max_connections = 1});
   HttpClient client(make_origin(endpoint), {});
