@@ -96,9 +96,19 @@ Result<HttpResponse> report_unknown_outcome(const HttpRequest& request,
   return response;
 }
 
+// Empty if the brain's name does not resolve.
+std::vector<HttpOrigin> list_origins(const BrainConfig& brain) {
+  if (brain.api_name.empty()) {
+    return {make_origin(brain.api_endpoint)};
+  }
+  std::vector<HttpOrigin> origins;
+  std::ranges::transform(brain.api_candidates, std::back_inserter(origins), make_origin);
+  return origins;
+}
+
 std::vector<Result<Json>> call_in_parallel(
     const std::vector<BrainConfig>& brains,
-    const std::function<Result<HttpResponse>(const HttpOrigin& origin)>& call_brain) {
+    const std::function<Result<HttpResponse>(const BrainConfig& brain)>& call_brain) {
   std::vector<Result<Json>> results(brains.size(), Error{});
   boost::asio::thread_pool pool(
       std::clamp<std::size_t>(brains.size(), 1, kMaxParallelRequestCount));
@@ -108,9 +118,7 @@ std::vector<Result<Json>> call_in_parallel(
           Error{fmt::format("api_address={} does not resolve", brains[index].api_name)};
       continue;
     }
-    boost::asio::post(pool, [&, index] {
-      results[index] = parse_body(call_brain(make_origin(brains[index].api_endpoint)));
-    });
+    boost::asio::post(pool, [&, index] { results[index] = parse_body(call_brain(brains[index])); });
   }
   pool.join();
   return results;
@@ -142,18 +150,16 @@ Result<ApiClient> ApiClient::configure_client(const GlobalOptions& options,
   std::filesystem::path directory;
   if (config != nullptr) {
     for (const BrainConfig& brain : config->cluster.brains) {
-      if (brain.api_endpoint != Endpoint{}) {
-        client.origins_.push_back(make_origin(brain.api_endpoint));
-      }
+      std::ranges::copy(list_origins(brain), std::back_inserter(client.origins_));
     }
     std::ranges::shuffle(client.origins_, std::random_device());
     directory = config->get_secrets_directory();
     client.ca_path_ = options.ca_path.empty() ? directory / kCertificateFileName : client.ca_path_;
   }
   if (!options.api_url.empty()) {
-    const auto origin = parse_origin(options.api_url);
-    RETURN_IF_ERROR(origin);
-    client.origins_ = {*origin};
+    auto origins = parse_origins(options.api_url);
+    RETURN_IF_ERROR(origins);
+    client.origins_ = *std::move(origins);
   }
   client.can_fail_over_ = client.origins_.size() > 1;
   if (client.origins_.empty()) {
@@ -240,22 +246,28 @@ Result<Json> ApiClient::post_json(const std::string& target, const Json& body) {
 std::vector<Result<Json>> ApiClient::call_brains(const std::vector<BrainConfig>& brains,
                                                  const std::string& method,
                                                  const std::string& target) const {
-  return call_in_parallel(brains, [&](const HttpOrigin& origin) {
-    return make_brain_client(origin).send_request({method, target});
+  return call_in_parallel(brains, [&](const BrainConfig& brain) {
+    return make_brain_client(brain).send_request({method, target});
   });
 }
 
 std::vector<Result<Json>> ApiClient::probe_brains(const std::vector<BrainConfig>& brains) const {
-  return call_in_parallel(brains, [&](const HttpOrigin& origin) {
-    HttpClient client(origin, ca_path_);
-    return require_success(
-        client.send_request(add_credentials_and_reason({"GET", "/v1/brain"}), kBrainTimeout));
+  return call_in_parallel(brains, [&](const BrainConfig& brain) {
+    Result<HttpResponse> response = Error{};
+    for (const HttpOrigin& origin : list_origins(brain)) {
+      if (!response) {
+        response =
+            HttpClient(origin, ca_path_)
+                .send_request(add_credentials_and_reason({"GET", "/v1/brain"}), kBrainTimeout);
+      }
+    }
+    return require_success(std::move(response));
   });
 }
 
-ApiClient ApiClient::make_brain_client(const HttpOrigin& origin) const {
+ApiClient ApiClient::make_brain_client(const BrainConfig& brain) const {
   ApiClient client;
-  client.origins_ = {origin};
+  client.origins_ = list_origins(brain);
   client.ca_path_ = ca_path_;
   client.authorization_ = authorization_;
   client.reason_ = reason_;

@@ -36,7 +36,7 @@ class ApiClient {
 
  private:
   ApiClient() = default;
-  [[nodiscard]] ApiClient make_brain_client(const HttpOrigin& origin) const;
+  [[nodiscard]] ApiClient make_brain_client(const BrainConfig& brain) const;
   // `config` may be nullptr if `options` has --api and a token.
   static Result<ApiClient> configure_client(const GlobalOptions& options, const ConfigFile* config);
   [[nodiscard]] HttpRequest add_credentials_and_reason(HttpRequest request) const;

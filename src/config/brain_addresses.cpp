@@ -1,16 +1,18 @@
 #include "config/brain_addresses.h"
 
+#include <algorithm>
+#include <tuple>
 #include <utility>
 
 namespace fleetbrain {
 namespace {
 
-// Calls visit(name, endpoint) for each address that has a host name.
+// Calls visit(name, endpoint, candidates) for each address that has a host name.
 void visit_named_addresses(auto& cluster, const auto& visit) {
   for (auto& brain : cluster.brains) {
     for (const BrainAddressField& field : kBrainAddressFields) {
       if (!(brain.*field.name).empty()) {
-        visit(brain.*field.name, brain.*field.endpoint);
+        visit(brain.*field.name, brain.*field.endpoint, brain.*field.candidates);
       }
     }
   }
@@ -24,16 +26,17 @@ std::string format_brain_address(const BrainConfig& brain, const BrainAddressFie
 
 std::vector<std::string> list_brain_names(const ClusterConfig& cluster) {
   std::vector<std::string> names;
-  visit_named_addresses(cluster,
-                        [&](const std::string& name, const Endpoint&) { names.push_back(name); });
+  visit_named_addresses(cluster, [&](const std::string& name, const Endpoint&,
+                                     const std::vector<Endpoint>&) { names.push_back(name); });
   return names;
 }
 
 ResolvedNames get_resolved_names(const ClusterConfig& cluster) {
   ResolvedNames names;
-  visit_named_addresses(cluster, [&](const std::string& name, const Endpoint& endpoint) {
-    if (endpoint != Endpoint{}) {
-      names.emplace(name, endpoint);
+  visit_named_addresses(cluster, [&](const std::string& name, const Endpoint&,
+                                     const std::vector<Endpoint>& candidates) {
+    if (!candidates.empty()) {
+      names.emplace(name, candidates);
     }
   });
   return names;
@@ -41,14 +44,44 @@ ResolvedNames get_resolved_names(const ClusterConfig& cluster) {
 
 bool apply_resolved_names(const ResolvedNames& names, ClusterConfig& cluster) {
   bool has_changed = false;
-  visit_named_addresses(cluster, [&](const std::string& name, Endpoint& endpoint) {
-    if (const auto entry = names.find(name);
-        entry != names.end() && entry->second && *entry->second != endpoint) {
-      endpoint = *entry->second;
-      has_changed = true;
-    }
-  });
+  visit_named_addresses(
+      cluster, [&](const std::string& name, Endpoint& endpoint, std::vector<Endpoint>& candidates) {
+        if (const auto entry = names.find(name);
+            entry != names.end() && entry->second && *entry->second != candidates) {
+          candidates = *entry->second;
+          endpoint = std::ranges::count(candidates, endpoint) > 0 ? endpoint : candidates.front();
+          has_changed = true;
+        }
+      });
   return has_changed;
+}
+
+void inherit_endpoints(const ClusterConfig& previous, ClusterConfig& cluster) {
+  const ResolvedNames names = get_resolved_names(cluster);
+  std::map<std::string, std::pair<Endpoint, std::vector<Endpoint>>> previous_addresses;
+  visit_named_addresses(previous, [&](const std::string& name, const Endpoint& endpoint,
+                                      const std::vector<Endpoint>& candidates) {
+    previous_addresses[name] = {endpoint, candidates};
+  });
+  visit_named_addresses(
+      cluster, [&](const std::string& name, Endpoint& endpoint, std::vector<Endpoint>& candidates) {
+        std::tie(endpoint, candidates) = previous_addresses[name];
+      });
+  apply_resolved_names(names, cluster);
+}
+
+bool select_reachable_address(const Endpoint& peer_endpoint, BrainConfig& brain) {
+  if (peer_endpoint == brain.peer_endpoint) {
+    return false;
+  }
+  for (const BrainAddressField& field : kBrainAddressFields) {
+    for (const Endpoint& candidate : brain.*field.candidates) {
+      if (candidate.address == peer_endpoint.address) {
+        brain.*field.endpoint = candidate;
+      }
+    }
+  }
+  return peer_endpoint == brain.peer_endpoint;
 }
 
 }  // namespace fleetbrain

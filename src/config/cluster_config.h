@@ -28,6 +28,10 @@ struct BrainConfig {
   std::string robot_name;
   std::string peer_name;
   std::string api_name;
+  // All endpoints of each name. The brain listens on one of them.
+  std::vector<Endpoint> robot_candidates;
+  std::vector<Endpoint> peer_candidates;
+  std::vector<Endpoint> api_candidates;
 
   [[nodiscard]] bool lacks_robot_endpoint() const {
     return !robot_name.empty() && robot_endpoint == Endpoint{};

@@ -9,15 +9,17 @@ std::optional<std::vector<Endpoint>> SeedRefresher::poll_endpoints(RobotTime now
   if (!names) {
     return std::nullopt;
   }
-  for (const auto& [name, endpoint] : *names) {
-    if (endpoint) {
-      named_endpoints_[name] = *endpoint;
+  for (const auto& [name, result] : *names) {
+    if (result) {
+      named_endpoints_[name] = *result;
     }
   }
   std::vector<Endpoint> endpoints = initial_endpoints_;
   for (const auto& entry : named_endpoints_) {
-    if (std::ranges::count(endpoints, entry.second) == 0) {
-      endpoints.push_back(entry.second);
+    for (const Endpoint& endpoint : entry.second) {
+      if (std::ranges::count(endpoints, endpoint) == 0) {
+        endpoints.push_back(endpoint);
+      }
     }
   }
   if (endpoints == endpoints_) {

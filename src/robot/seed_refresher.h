@@ -19,7 +19,7 @@ class SeedRefresher {
  private:
   NameRefresher names_;
   std::vector<Endpoint> initial_endpoints_;
-  std::map<std::string, Endpoint> named_endpoints_;
+  std::map<std::string, std::vector<Endpoint>> named_endpoints_;
   std::vector<Endpoint> endpoints_;
 };
 

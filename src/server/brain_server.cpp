@@ -176,6 +176,12 @@ class BrainServer {
     const std::uint64_t failure_count =
         ledger_.get_sender().get_counters().connection_failure_count;
     const bool is_urgent = std::exchange(polled_failure_count_, failure_count) != failure_count;
+    bool has_changed = false;
+    for (BrainConfig& brain : config_.file.cluster.brains) {
+      if (const auto endpoint = ledger_.get_sender().find_connected_endpoint(brain.id)) {
+        has_changed |= select_reachable_address(*endpoint, brain);
+      }
+    }
     if (const std::optional<ResolvedNames> names =
             names_.poll_names(now.time_since_epoch(), is_urgent)) {
       for (const auto& [name, endpoint] : *names) {
@@ -184,10 +190,11 @@ class BrainServer {
                     {{"address", name}, {"error", endpoint.error().message}});
         }
       }
-      if (apply_resolved_names(*names, config_.file.cluster)) {
-        log_event(LogLevel::kInfo, "addresses_changed");
-        publish_config();
-      }
+      has_changed |= apply_resolved_names(*names, config_.file.cluster);
+    }
+    if (has_changed) {
+      log_event(LogLevel::kInfo, "addresses_changed");
+      publish_config();
     }
     name_timer_.schedule_by(now + kNamePollPeriod);
   }
@@ -227,10 +234,7 @@ class BrainServer {
   Result<> apply_config(ServerConfig config) {
     RETURN_IF_ERROR(check_reloadable(config_, config, options_.brain_id));
     RETURN_IF_ERROR(load_certificate(config.file));
-    // A name that does not resolve at present keeps its last endpoint.
-    ResolvedNames names = get_resolved_names(config.file.cluster);
-    names.merge(get_resolved_names(*cluster_));
-    apply_resolved_names(names, config.file.cluster);
+    inherit_endpoints(*cluster_, config.file.cluster);
     config_ = std::move(config);
     names_ = NameRefresher(list_brain_names(config_.file.cluster));
     publish_config();

@@ -52,11 +52,12 @@ Result<> parse_seeds(std::string_view value, RobotCredentials& credentials) {
   std::string_view items = trim_text(value.substr(1, value.size() - 2));
   // One name that does not resolve must not keep the robot from using the others.
   Error last_error{"the list is empty"};
-  const auto add_endpoint = [&](const Result<Endpoint>& endpoint) {
-    if (endpoint) {
-      credentials.seed_endpoints.push_back(*endpoint);
+  const auto add_endpoints = [&](const Result<std::vector<Endpoint>>& endpoints) {
+    if (endpoints) {
+      credentials.seed_endpoints.insert(credentials.seed_endpoints.end(), endpoints->begin(),
+                                        endpoints->end());
     } else {
-      last_error = endpoint.error();
+      last_error = endpoints.error();
     }
   };
   while (!items.empty()) {
@@ -67,12 +68,12 @@ Result<> parse_seeds(std::string_view value, RobotCredentials& credentials) {
     if (has_host_name(address)) {
       credentials.seed_names.emplace_back(address);
     } else {
-      add_endpoint(resolve_endpoint(address));
+      add_endpoints(resolve_endpoints(address));
     }
   }
   if (credentials.seed_endpoints.empty()) {
     for (const auto& entry : resolve_names(credentials.seed_names)) {
-      add_endpoint(entry.second);
+      add_endpoints(entry.second);
     }
   }
   return credentials.seed_endpoints.empty() ? last_error : Result<>{};

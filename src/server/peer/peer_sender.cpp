@@ -2,6 +2,7 @@
 
 #include <netinet/tcp.h>
 
+#include <algorithm>
 #include <boost/asio/post.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
@@ -18,6 +19,16 @@ namespace asio = boost::asio;
 constexpr std::size_t kTargetPayloadBytes = 16 << 10;
 constexpr std::size_t kTargetWriteBytes = 256 << 10;
 constexpr Duration kMinConnectInterval = 50ms;
+constexpr int kMaxChallengeTimeoutCount = 3;
+
+Endpoint choose_endpoint(const BrainConfig& brain, std::size_t attempt_count) {
+  const std::vector<Endpoint>& candidates = brain.peer_candidates;
+  if (candidates.empty()) {
+    return brain.peer_endpoint;
+  }
+  const std::size_t index = std::ranges::find(candidates, brain.peer_endpoint) - candidates.begin();
+  return candidates[(index + attempt_count) % candidates.size()];
+}
 
 }  // namespace
 
@@ -28,7 +39,8 @@ struct PeerSender::Connection {
   std::array<char, kPeerHeaderBytes + kPeerChallengeBytes> input{};
   std::optional<PeerCipher> cipher;  // Present after the handshake.
   std::string output;
-  bool is_writing = false;  // A write is in progress or posted.
+  bool is_accepted = false;  // The TCP handshake is complete.
+  bool is_writing = false;   // A write is in progress or posted.
 };
 
 PeerSender::PeerSender(EventLoop& loop, BrainId brain_id, const SecretKey& cluster_secret,
@@ -49,7 +61,9 @@ void PeerSender::update_config(std::shared_ptr<const ClusterConfig> config, Dura
   for (auto& [id, peer] : peers_) {
     const BrainConfig* brain = config_->find_brain(id);
     if (peer.connection &&
-        (brain == nullptr || brain->peer_endpoint != peer.connection->endpoint)) {
+        (brain == nullptr ||
+         (brain->peer_endpoint != peer.connection->endpoint &&
+          std::ranges::count(brain->peer_candidates, peer.connection->endpoint) == 0))) {
       fail_connection(peer, peer.connection, "peer_address has changed");
     }
   }
@@ -79,9 +93,20 @@ void PeerSender::send_message(BrainId receiver_id, std::string_view message) {
   }
 }
 
+std::optional<Endpoint> PeerSender::find_connected_endpoint(BrainId peer_id) const {
+  const auto entry = peers_.find(peer_id);
+  const Connection* connection = entry == peers_.end() ? nullptr : entry->second.connection.get();
+  return connection != nullptr && connection->cipher ? std::optional(connection->endpoint)
+                                                     : std::nullopt;
+}
+
 void PeerSender::check_deadline(BrainTime now, Peer& peer) {
   if (peer.connection && !peer.connection->cipher) {
     if (now >= peer.connection->handshake_deadline) {
+      if (peer.connection->is_accepted &&
+          peer.challenge_timeout_count < kMaxChallengeTimeoutCount) {
+        ++peer.challenge_timeout_count;
+      }
       fail_connection(peer, peer.connection, "the handshake has exceeded peer_timeout_ms");
     } else {
       timer_.schedule_by(peer.connection->handshake_deadline);
@@ -107,7 +132,7 @@ void PeerSender::start_connection(BrainTime now, Peer& peer) {
                                      : "peer_address=" + brain->peer_name + " does not resolve");
     return;
   }
-  connection->endpoint = brain->peer_endpoint;
+  connection->endpoint = choose_endpoint(*brain, peer.attempt_count++);
   timer_.schedule_by(connection->handshake_deadline);
   connection->socket.async_connect(to_tcp_endpoint(connection->endpoint),
                                    [this, &peer, connection](ErrorCode error) {
@@ -120,6 +145,9 @@ void PeerSender::start_connection(BrainTime now, Peer& peer) {
 }
 
 void PeerSender::read_challenge(Peer& peer, const ConnectionPointer& connection) {
+  // The host is reachable, so a late challenge means overload, to which a new connection would add.
+  connection->is_accepted = true;
+  connection->handshake_deadline += peer.challenge_timeout_count * timeout_;
   // After a partition, TCP's exponential backoff would delay the next retransmission for as long
   // as the partition has lasted. TCP_USER_TIMEOUT ends such a connection instead.
   const auto timeout_ms = static_cast<unsigned>(timeout_ / 1ms);
@@ -149,6 +177,8 @@ void PeerSender::finish_handshake(Peer& peer, const ConnectionPointer& connectio
   if (std::exchange(peer.is_unreachable, false)) {
     log_event(LogLevel::kInfo, "peer_connected", {{"peer_id", peer.id.value}});
   }
+  peer.attempt_count = 0;
+  peer.challenge_timeout_count = 0;
   connection->cipher.emplace(cluster_secret_, brain_id_, peer.id, input.substr(kPeerHeaderBytes));
   // The receiver sends nothing more, so this read completes only when the connection ends.
   connection->socket.async_read_some(asio::buffer(connection->input),

@@ -4,6 +4,7 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 
@@ -36,6 +37,8 @@ class PeerSender {
   // Messages that queue behind a write share a frame and a system call.
   void send_message(BrainId receiver_id, std::string_view message);
   [[nodiscard]] const PeerSenderCounters& get_counters() const { return counters_; }
+  // If a name has several addresses, each is tried in turn. Returns the one that has answered.
+  [[nodiscard]] std::optional<Endpoint> find_connected_endpoint(BrainId peer_id) const;
 
  private:
   struct Connection;
@@ -52,6 +55,9 @@ class PeerSender {
     std::deque<Payload> queue;
     std::size_t queued_bytes = 0;
     BrainTime next_connect_time;
+    // Both since the last complete handshake.
+    std::size_t attempt_count = 0;
+    int challenge_timeout_count = 0;
     bool is_unreachable = false;
   };
 

@@ -21,7 +21,7 @@ bool has_host_name(std::string_view address) {
 
 ResolvedNames resolve_names(const std::vector<std::string>& addresses) {
   constexpr std::size_t kMaxThreadCount = 32;
-  using Lookup = std::shared_future<Result<Endpoint>>;
+  using Lookup = std::shared_future<Result<std::vector<Endpoint>>>;
   std::map<std::string_view, Lookup> lookups;
   std::deque<Lookup> recent_lookups;
   for (std::string_view address : addresses) {
@@ -29,7 +29,7 @@ ResolvedNames resolve_names(const std::vector<std::string>& addresses) {
     if (Lookup& lookup = lookups[host]; !lookup.valid()) {
       // The lookup is deferred only if no thread can start.
       lookup = std::async(std::launch::async | std::launch::deferred,
-                          [host] { return resolve_endpoint(std::string(host) + ":0"); });
+                          [host] { return resolve_endpoints(std::string(host) + ":0"); });
       recent_lookups.push_back(lookup);
     }
     if (recent_lookups.size() == kMaxThreadCount) {
@@ -40,11 +40,17 @@ ResolvedNames resolve_names(const std::vector<std::string>& addresses) {
   ResolvedNames names;
   for (const std::string& address : addresses) {
     std::string_view port = address;
-    Result<Endpoint> endpoint = lookups[take_token(port, ':')].get();
-    if (endpoint) {
-      endpoint->port = parse_integer<std::uint16_t>(port).value_or(0);
+    Result<std::vector<Endpoint>> endpoints = lookups[take_token(port, ':')].get();
+    if (endpoints) {
+      std::ranges::sort(*endpoints, {},
+                        [prefers_ipv4 = is_ipv4(endpoints->front())](const Endpoint& endpoint) {
+                          return std::pair(is_ipv4(endpoint) != prefers_ipv4, endpoint);
+                        });
+      for (Endpoint& endpoint : *endpoints) {
+        endpoint.port = parse_integer<std::uint16_t>(port).value_or(0);
+      }
     }
-    names.emplace(address, std::move(endpoint));
+    names.emplace(address, std::move(endpoints));
   }
   return names;
 }

@@ -11,8 +11,9 @@
 
 namespace fleetbrain {
 
-// By "HOST:PORT".
-using ResolvedNames = std::map<std::string, Result<Endpoint>>;
+// By "HOST:PORT". The preferred address family is first. Within a family the order is numeric, so
+// that it does not depend on a DNS server's rotation.
+using ResolvedNames = std::map<std::string, Result<std::vector<Endpoint>>>;
 
 // True for "HOST:PORT" whose port is not 0, and whose host is a name and not an IP address.
 bool has_host_name(std::string_view address);

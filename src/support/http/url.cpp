@@ -9,19 +9,25 @@
 
 namespace fleetbrain {
 
-Result<HttpOrigin> parse_origin(std::string_view url) {
+Result<std::vector<HttpOrigin>> parse_origins(std::string_view url) {
   const bool uses_tls = boost::istarts_with(url, "https://");
   if (!uses_tls && !boost::istarts_with(url, "http://")) {
     return Error{fmt::format("URL \"{}\" does not start with http:// or https://", url)};
   }
   std::string_view address = url.substr(url.find("//") + 2);
   address.remove_suffix(address.ends_with('/') ? 1 : 0);
-  const auto endpoint = resolve_endpoint(address);
-  RETURN_IF_ERROR(endpoint);
-  if (!uses_tls && !is_loopback(*endpoint)) {
+  const auto endpoints = resolve_endpoints(address);
+  RETURN_IF_ERROR(endpoints);
+  std::vector<HttpOrigin> origins;
+  for (const Endpoint& endpoint : *endpoints) {
+    if (uses_tls || is_loopback(endpoint)) {
+      origins.push_back({endpoint, get_host(address), uses_tls});
+    }
+  }
+  if (origins.empty()) {
     return Error{fmt::format("URL \"{}\" is not a loopback address, so it needs https://", url)};
   }
-  return HttpOrigin{*endpoint, get_host(address), uses_tls};
+  return origins;
 }
 
 HttpOrigin make_origin(const Endpoint& endpoint) {

@@ -2,6 +2,7 @@
 
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "fleetbrain/result.h"
 #include "support/common/endpoint.h"
@@ -17,8 +18,8 @@ struct HttpOrigin {
 };
 
 // Parses "http://host:port" or "https://host:port". Refuses plain HTTP off loopback, which would
-// expose the token.
-Result<HttpOrigin> parse_origin(std::string_view url);
+// expose the token. Returns one origin for each address of the host.
+Result<std::vector<HttpOrigin>> parse_origins(std::string_view url);
 // Plain HTTP for a loopback address, and HTTPS for any other.
 HttpOrigin make_origin(const Endpoint& endpoint);
 std::string format_origin(const HttpOrigin& origin);

@@ -110,6 +110,38 @@ TEST_F(PeerTransportTest, BoundsTheQueueOfASilentPeerThenReconnects) {
   EXPECT_THAT(messages, testing::ElementsAre("message"));
 }
 
+TEST_F(PeerTransportTest, TriesEachAddressOfAName) {
+  const Endpoint unused_endpoint =
+      make_ipv4_endpoint(INADDR_LOOPBACK + 1, receiver.get_endpoint().port);
+  sender.update_config(
+      std::make_shared<ClusterConfig>(ClusterConfig{
+          .brains = {{.id = kReceiverId,
+                      .peer_endpoint = unused_endpoint,
+                      .peer_candidates = {receiver.get_endpoint(), unused_endpoint}}}}),
+      30s);
+  sender.send_message(kReceiverId, "dropped");
+  ASSERT_TRUE(wait_until([&] { return disconnect_count == 1; }));
+  EXPECT_EQ(sender.find_connected_endpoint(kReceiverId), std::nullopt);
+  sender.send_message(kReceiverId, "message");
+  ASSERT_TRUE(wait_until([&] { return !messages.empty() || disconnect_count > 1; }));
+  EXPECT_EQ(sender.find_connected_endpoint(kReceiverId), receiver.get_endpoint());
+}
+
+TEST_F(PeerTransportTest, WaitsLongerForEachChallengeOfAnOverloadedPeer) {
+  std::vector<TcpSocket> sockets;
+  TcpListener silent_peer(loop, [&](TcpSocket socket) { sockets.push_back(std::move(socket)); });
+  ASSERT_TRUE(silent_peer.start_listening(loopback));
+  set_receiver_endpoint(sender, silent_peer.get_endpoint(), 50ms);
+  Duration wait_time{};
+  for (int count = 1; count <= 20 && wait_time < 200ms; ++count) {
+    const BrainTime start_time = read_brain_clock();
+    sender.send_message(kReceiverId, "message");
+    ASSERT_TRUE(wait_until([&] { return disconnect_count == count; }));
+    wait_time = read_brain_clock() - start_time;
+  }
+  EXPECT_GE(wait_time, 200ms);
+}
+
 TEST_F(PeerTransportTest, DropsMessagesToAnUnknownBrain) {
   sender.send_message(BrainId{99}, "message");
   EXPECT_EQ(sender.get_counters().dropped_message_count, 1);

@@ -310,7 +310,7 @@ TEST_F(HttpTest, ClosesSilentAndUnfinishedConnections) {
 TEST_F(HttpTest, RequiresTlsOffLoopback) {
   EXPECT_THAT(server.start_listening(make_ipv4_endpoint(INADDR_ANY, 0)).error().message,
               HasSubstr("needs a TLS certificate"));
-  EXPECT_THAT(parse_origin("http://192.0.2.1:7402").error().message, HasSubstr("needs https"));
+  EXPECT_THAT(parse_origins("http://192.0.2.1:7402").error().message, HasSubstr("needs https"));
 }
 
 TEST_F(HttpTest, ClientVerifiesTheCertificate) {
