@@ -108,7 +108,7 @@ std::vector<HttpOrigin> list_origins(const BrainConfig& brain) {
 
 std::vector<Result<Json>> call_in_parallel(
     const std::vector<BrainConfig>& brains,
-    const std::function<Result<HttpResponse>(const BrainConfig& brain)>& call_brain) {
+    const std::function<Result<Json>(const BrainConfig& brain)>& call_brain) {
   std::vector<Result<Json>> results(brains.size(), Error{});
   boost::asio::thread_pool pool(
       std::clamp<std::size_t>(brains.size(), 1, kMaxParallelRequestCount));
@@ -118,7 +118,7 @@ std::vector<Result<Json>> call_in_parallel(
           Error{fmt::format("api_address={} does not resolve", brains[index].api_name)};
       continue;
     }
-    boost::asio::post(pool, [&, index] { results[index] = parse_body(call_brain(brains[index])); });
+    boost::asio::post(pool, [&, index] { results[index] = call_brain(brains[index]); });
   }
   pool.join();
   return results;
@@ -247,21 +247,25 @@ std::vector<Result<Json>> ApiClient::call_brains(const std::vector<BrainConfig>&
                                                  const std::string& method,
                                                  const std::string& target) const {
   return call_in_parallel(brains, [&](const BrainConfig& brain) {
-    return make_brain_client(brain).send_request({method, target});
+    return parse_body(make_brain_client(brain).send_request({method, target}));
   });
 }
 
 std::vector<Result<Json>> ApiClient::probe_brains(const std::vector<BrainConfig>& brains) const {
   return call_in_parallel(brains, [&](const BrainConfig& brain) {
-    Result<HttpResponse> response = Error{};
+    Result<Json> status = Error{};
     for (const HttpOrigin& origin : list_origins(brain)) {
-      if (!response) {
-        response =
-            HttpClient(origin, ca_path_)
-                .send_request(add_credentials_and_reason({"GET", "/v1/brain"}), kBrainTimeout);
+      HttpClient client(origin, ca_path_);
+      status = parse_body(require_success(
+          client.send_request(add_credentials_and_reason({"GET", "/v1/brain"}), kBrainTimeout)));
+      if (status) {
+        (*status)["api"] = format_origin(origin);
+      }
+      if (status || status.error().code > 0) {
+        break;
       }
     }
-    return require_success(std::move(response));
+    return status;
   });
 }
 

@@ -31,6 +31,7 @@ class ApiClient {
                                                       const std::string& method,
                                                       const std::string& target) const;
   // The same for GET /v1/brain, with one short attempt, for callers that expect stopped brains.
+  // It adds the field "api", with the URL of the address that has answered.
   [[nodiscard]] std::vector<Result<Json>> probe_brains(
       const std::vector<BrainConfig>& brains) const;
 

@@ -24,13 +24,16 @@ Reply = tuple[int, Any] | None
 
 @contextmanager
 def start_server(handle_request: Callable[[bytes], Reply],
-                 closed_connections: "queue.Queue[None] | None" = None) -> Iterator[str]:
+                 closed_connections: "queue.Queue[None] | None" = None,
+                 keys: list[str] | None = None) -> Iterator[str]:
     """Closes each connection after one request without notice, as after an idle timeout."""
     class Handler(http.server.BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
 
         def do_POST(self) -> None:
             self.close_connection = True
+            if keys is not None:
+                keys.append(self.headers["Idempotency-Key"])
             if reply := handle_request(self.rfile.read(int(self.headers["Content-Length"]))):
                 body = json.dumps(reply[1]).encode()
                 self.send_response(reply[0])
@@ -59,6 +62,29 @@ def test_refusal_after_unknown_outcome_is_not_definite(first_reply: Reply, statu
     with start_server(lambda _: next(replies)) as url, Client(url, "token", "north") as client:
         with pytest.raises(UnavailableError, match=f"HTTP {status}: refused"):
             client.cancel_task("a")
+
+
+def test_all_attempts_of_a_call_share_one_idempotency_key() -> None:
+    replies = iter([None, (503, {}), (200, {}), (200, {})])
+    keys: list[str] = []
+    with start_server(lambda _: next(replies), keys=keys) as url:
+        with Client(url, "token", "north") as client:
+            client.cancel_group("wave")
+            client.cancel_group("wave")
+    assert keys[0] == keys[1] == keys[2] != keys[3]
+
+
+@pytest.mark.parametrize("refusal", [
+    (404, {"detail": 'path "/v1/sites/north/groups/wave/cancel" does not exist'}),
+    (400, {"detail": 'unknown parameter "reason"; expected none'})])
+def test_request_that_an_earlier_release_lacks_goes_to_another_brain(refusal: Reply) -> None:
+    with (start_server(lambda _: refusal) as old_url,
+          start_server(lambda _: (200, {"group": "wave"})) as new_url):
+        for _ in range(20):
+            with Client([old_url, new_url], "token", "north") as client:
+                assert client.cancel_group("wave").group == "wave"
+        with Client([old_url, old_url], "token", "north") as client, pytest.raises(ApiError):
+            client.cancel_group("wave")
 
 
 def test_other_content_is_definite_after_unknown_outcome() -> None:
