@@ -156,7 +156,7 @@ HttpResponse render_counts(bool has_time_zone, const proto::LedgerResponse& resp
 }
 
 void poll_picks(LedgerClient& ledger, BrainTime now, BrainTime deadline, proto::LedgerRequest call,
-                HttpCallback callback) {
+                const std::function<bool()>& is_client_closed, HttpCallback callback) {
   // `end` must be fixed first: a repeated request would skip the picks saved in between.
   const Duration wait =
       call.read_picks().has_after() ? std::clamp<Duration>(deadline - now, 0s, kMaxLeaderWait) : 0s;
@@ -167,23 +167,27 @@ void poll_picks(LedgerClient& ledger, BrainTime now, BrainTime deadline, proto::
     read.set_limit(std::min(read.limit(), kMaxWaitingPageSize));
   }
   auto handle_response = [&ledger, deadline, call = std::move(call), limit = read.limit(),
-                          callback = std::move(callback)](
+                          is_client_closed, callback = std::move(callback)](
                              BrainTime response_time,
                              const proto::LedgerResponse& response) mutable {
     const auto pick_count = static_cast<std::uint32_t>(response.pick_page().picks_size() +
                                                        response.pick_page().events_size());
+    if (is_client_closed && is_client_closed()) {
+      deadline = response_time;  // An abandoned poll must release its slots.
+    }
     if (!is_ok(response)) {
       callback(response_time, make_problem_response(response));
     } else if (pick_count == limit && limit < call.read_picks().limit()) {
       poll_picks(ledger, response_time, /*deadline=*/response_time, std::move(call),
-                 std::move(callback));
+                 is_client_closed, std::move(callback));
     } else if (pick_count > 0 || (response_time >= deadline && !response.pick_page().has_more())) {
       callback(response_time, call.read_picks().reads_events()
                                   ? render_event_page(response.pick_page())
                                   : render_pick_page(response.pick_page()));
     } else {
       *call.mutable_read_picks()->mutable_after() = response.pick_page().next();
-      poll_picks(ledger, response_time, deadline, std::move(call), std::move(callback));
+      poll_picks(ledger, response_time, deadline, std::move(call), is_client_closed,
+                 std::move(callback));
     }
   };
   ledger.submit_request(now, std::move(attempt), wait + kLedgerTimeout, std::move(handle_response));
@@ -201,7 +205,7 @@ Result<> read_feed(ApiHandler& api, bool reads_events, const RouteRequest& reque
   const auto wait = read_number_parameter(request, "wait", 0, kMaxWaitSeconds);
   RETURN_IF_ERROR(wait);
   poll_picks(api.get_ledger(), request.now, request.now + from_seconds(wait->value_or(0)),
-             std::move(call), std::move(callback));
+             std::move(call), request.http.is_client_closed, std::move(callback));
   return {};
 }
 

@@ -32,6 +32,7 @@ LedgerService::LedgerService(EventLoop& loop, const std::shared_ptr<const Cluste
                   handle_peer_message(sender_id, bytes);
                 }),
       timer_(loop, [this](BrainTime) { schedule_timeout(); }),
+      silence_timer_(loop, [this](BrainTime now) { report_silent_peers(now); }),
       records_(secrets_directory, data_directory),
       disk_(make_rocksdb_disk(
           data_directory,
@@ -184,7 +185,27 @@ void LedgerService::handle_peer_message(BrainId sender_id, std::string_view byte
         {{"peer_id", sender_id.value}, {"error", "a message is not a PeerMessage"}});
     return;
   }
-  node_.handle_peer_message(read_brain_clock(), sender_id, std::move(message));
+  const BrainTime now = read_brain_clock();
+  if (message.next_message_bytes() > 0 || message.awaited_message_bytes() > 0) {
+    transit_peer_ids_.insert(sender_id);
+    silence_timer_.schedule_by(now + sender_.get_timeout(sender_id));
+  }
+  node_.handle_peer_message(now, sender_id, std::move(message));
+  schedule_timeout();
+}
+
+// A connection without progress for its timeout is replaced, so its message will not arrive.
+void LedgerService::report_silent_peers(BrainTime now) {
+  std::erase_if(transit_peer_ids_, [&](BrainId peer_id) {
+    const BrainTime deadline =
+        receiver_.get_last_input_time(peer_id) + sender_.get_timeout(peer_id);
+    if (now < deadline) {
+      silence_timer_.schedule_by(deadline);
+      return false;
+    }
+    node_.handle_peer_silence(now, peer_id);
+    return true;
+  });
   schedule_timeout();
 }
 

@@ -2,6 +2,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "config/config_file.h"
@@ -58,6 +59,7 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
   Result<std::vector<Record>> load_records(const auto& function);
   void save_reported_revocations(SiteId site_id, const proto::LoadReportReply& reply);
   void handle_peer_message(BrainId sender_id, std::string_view bytes);
+  void report_silent_peers(BrainTime now);
   void post_sync_completion(SyncCompletion completion);
   // Call it after each input to the node.
   void schedule_timeout();
@@ -68,6 +70,8 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
   PeerSender sender_;
   PeerReceiver receiver_;
   LoopTimer timer_;
+  LoopTimer silence_timer_;
+  std::set<BrainId> transit_peer_ids_;  // Those with a large message since they were last silent.
   PromptHandler handle_prompt_ = [](const proto::LedgerResponse&) {};
   bool is_timeout_posted_ = false;
   std::string message_buffer_;

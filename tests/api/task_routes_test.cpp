@@ -115,6 +115,18 @@ TEST_F(TaskRoutesTest, FeedPagesWithoutAGap) {
   EXPECT_EQ(get_json(kSitePath + "/picks?after=end")["next"], "0-5");
 }
 
+TEST_F(TaskRoutesTest, LongPollEndsAfterItsClientHasClosed) {
+  bool is_closed = false;
+  HttpRequest request = make_request("GET", kSitePath + "/picks?wait=60");
+  request.is_client_closed = [&] { return is_closed; };
+  const auto poll = start_request(request);
+  site.advance_time(2s);
+  EXPECT_FALSE(poll->has_value());
+  is_closed = true;
+  site.advance_time(500ms);
+  EXPECT_TRUE(poll->has_value());
+}
+
 TEST_F(TaskRoutesTest, LongPollEndsWithThePickOrTheWait) {
   submit_task("old");
   submit_task("new");

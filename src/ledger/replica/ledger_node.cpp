@@ -101,6 +101,18 @@ class LedgerNode::Implementation {
     }
   }
 
+  void handle_peer_silence(BrainTime now, BrainId peer_id) {
+    now_ = now;
+    for (auto& [site_id, supervisor] : supervisors_) {
+      supervisor.access_replica(now, [&](Replica& replica) {
+        // A leader sends heartbeats on its own, but a follower that awaits a message is silent.
+        if (replica.get_raft().get_leader_id() == peer_id) {
+          replica.modify_raft().suspend_timeout(now, peer_id, 0s);
+        }
+      });
+    }
+  }
+
   void handle_sync_completion(BrainTime now, const SyncCompletion& completion) {
     now_ = now;
     if (ReplicaSupervisor* supervisor = find_supervisor(completion.site_id)) {
@@ -416,6 +428,10 @@ void LedgerNode::handle_peer_message(BrainTime now, BrainId sender_id, proto::Pe
 
 void LedgerNode::handle_peer_disconnect(BrainTime now, BrainId peer_id) {
   implementation_->handle_peer_disconnect(now, peer_id);
+}
+
+void LedgerNode::handle_peer_silence(BrainTime now, BrainId peer_id) {
+  implementation_->handle_peer_silence(now, peer_id);
 }
 
 void LedgerNode::handle_sync_completion(BrainTime now, const SyncCompletion& completion) {

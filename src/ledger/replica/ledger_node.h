@@ -36,6 +36,9 @@ class LedgerNode : public LedgerClient {
   void handle_peer_message(BrainTime now, BrainId sender_id, proto::PeerMessage message);
   // An optional hint that the connection to `peer_id` was closed or refused; it speeds up retries.
   void handle_peer_disconnect(BrainTime now, BrainId peer_id);
+  // An optional hint that no byte has arrived from `peer_id` for longer than a slow link explains.
+  // A follower then stops waiting for a large message from or to that brain.
+  void handle_peer_silence(BrainTime now, BrainId peer_id);
   void handle_sync_completion(BrainTime now, const SyncCompletion& completion);
   void handle_timeout(BrainTime now);
   // BrainTime::max() if there is nothing to wait for.

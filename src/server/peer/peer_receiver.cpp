@@ -53,6 +53,11 @@ PeerReceiver::PeerReceiver(EventLoop& loop, BrainId brain_id, const ClusterSecre
       timer_(loop, [this](BrainTime now) { close_expired_connections(now); }),
       listener_(loop, [this](TcpSocket socket) { accept_connection(std::move(socket)); }) {}
 
+BrainTime PeerReceiver::get_last_input_time(BrainId sender_id) const {
+  const auto entry = last_input_times_.find(sender_id);
+  return entry == last_input_times_.end() ? BrainTime() : entry->second;
+}
+
 void PeerReceiver::accept_connection(TcpSocket socket) {
   // Silent connections may neither exhaust the descriptors nor lock out a brain.
   if (unauthenticated_connections_.size() >=
@@ -93,6 +98,9 @@ void PeerReceiver::read_input(const ConnectionPointer& connection) {
           ++counters_.rejected_frame_count;
           log_event(LogLevel::kWarning, "peer_frame_rejected", {{"error", result.error().message}});
         } else if (!error) {
+          if (connection->cipher) {
+            last_input_times_[connection->sender_id] = read_brain_clock();
+          }
           read_input(connection);
           return;
         }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <memory>
 #include <set>
 #include <string>
@@ -31,6 +32,8 @@ class PeerReceiver {
   Result<> start_listening(const Endpoint& endpoint) { return listener_.start_listening(endpoint); }
   [[nodiscard]] Endpoint get_endpoint() const { return listener_.get_endpoint(); }
   [[nodiscard]] const PeerReceiverCounters& get_counters() const { return counters_; }
+  // When bytes last arrived on an authenticated connection, also those of an incomplete frame.
+  [[nodiscard]] BrainTime get_last_input_time(BrainId sender_id) const;
 
  private:
   struct Connection;
@@ -47,6 +50,7 @@ class PeerReceiver {
   ClusterSecrets cluster_secrets_;
   MessageHandler handle_message_;
   std::set<ConnectionPointer> unauthenticated_connections_;
+  std::map<BrainId, BrainTime> last_input_times_;
   std::string payload_;
   LoopTimer timer_;
   TcpListener listener_;

@@ -39,6 +39,8 @@ class PeerSender {
   [[nodiscard]] const PeerSenderCounters& get_counters() const { return counters_; }
   // If a name has several addresses, each is tried in turn. Returns the one that has answered.
   [[nodiscard]] std::optional<Endpoint> find_connected_endpoint(BrainId peer_id) const;
+  // The configured timeout, or more if the peer's measured round trip needs it.
+  [[nodiscard]] Duration get_timeout(BrainId peer_id) const;
 
  private:
   struct Connection;
@@ -58,6 +60,9 @@ class PeerSender {
     // Both since the last complete handshake.
     std::size_t attempt_count = 0;
     int challenge_timeout_count = 0;
+    // Its TCP handshake has timed out, and continues only to measure the round trip.
+    ConnectionPointer probe;
+    Duration round_trip{};  // Of the last TCP handshake.
     bool is_unreachable = false;
   };
 

@@ -24,6 +24,8 @@ struct HttpRequest {
   std::string target;  // The path and the query, percent-encoded.
   std::vector<HttpHeader> headers;
   std::string body;
+  // Set by a server. Call it only on the handler's thread, before the response.
+  std::function<bool()> is_client_closed;
 };
 
 // The transport adds Content-Length and the connection headers.

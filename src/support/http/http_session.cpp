@@ -65,14 +65,18 @@ HttpResponse make_budget_problem(const HttpRequest& request, std::size_t byte_co
              : make_problem_response(503, cause + "; send the same request again");
 }
 
+// Reports an open connection with recent input if the call fails.
+tcp_info read_tcp_info(TcpSocket& socket) {
+  tcp_info info{.tcpi_state = TCP_ESTABLISHED};
+  socklen_t size = sizeof(info);
+  getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info;
+}
+
 // True if the request has waited in the socket for so long that its client may have repeated it on
 // another server. A client may close its direction of the connection right after the request.
 bool is_stale_request(TcpSocket& socket, const HttpServerSettings& settings) {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  if (getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
-    return false;
-  }
+  const tcp_info info = read_tcp_info(socket);
   return info.tcpi_last_data_recv * 1ms > (info.tcpi_state == TCP_ESTABLISHED
                                                ? settings.max_write_age
                                                : settings.max_closed_write_age);
@@ -96,6 +100,9 @@ class Session final : public HttpSession, public std::enable_shared_from_this<Se
           std::unique_ptr<ConnectionTable::Entry> entry)
       : state_(std::move(state)), stream_(std::move(stream)), entry_(std::move(entry)) {
     state_->sessions.insert(this);
+    request_.is_client_closed = [this] {
+      return read_tcp_info(get_socket()).tcpi_state != TCP_ESTABLISHED;
+    };
   }
 
   ~Session() override {

@@ -107,6 +107,24 @@ TEST_F(SlowLinkTest, MessageThatNeverArrivesDelaysAFailoverByItsTimeout) {
   EXPECT_LT(measure_failover(/*completes_messages=*/false), 1400ms);
 }
 
+TEST_F(SlowLinkTest, SilenceOfTheLeaderEndsTheWaitForItsMessage) {
+  cluster.kill_brain(leader);
+  proto::PeerMessage announcement;
+  announcement.set_format_version(1);
+  announcement.set_next_message_bytes(1 << 20);
+  for (const std::uint32_t offset : {1, 2}) {
+    cluster.get_node((leader + offset) % 3)
+        .handle_peer_message(cluster.get_time(), BrainId{leader}, announcement);
+  }
+  cluster.run_for(750ms);
+  ASSERT_FALSE(cluster.find_leader());
+  for (const std::uint32_t offset : {1, 2}) {
+    cluster.get_node((leader + offset) % 3)
+        .handle_peer_silence(cluster.get_time(), BrainId{leader});
+  }
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.find_leader().has_value(); }, 350ms));
+}
+
 TEST_F(SlowLinkTest, MessagesOfOtherSitesDelayAFailoverOnlyByTheirTransit) {
   EXPECT_LT(measure_failover(/*completes_messages=*/true), 350ms);
 }

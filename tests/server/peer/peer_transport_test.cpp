@@ -82,6 +82,15 @@ TEST_F(PeerTransportTest, DeliversMessagesOfAllSizesInOrder) {
   EXPECT_TRUE(messages == expected_messages);
 }
 
+TEST_F(PeerTransportTest, RecordsTheInputOfAnIncompleteMessage) {
+  sender.send_message(kReceiverId, "first");
+  ASSERT_TRUE(wait_until([&] { return messages.size() == 1; }));
+  const BrainTime first_time = receiver.get_last_input_time(kSenderId);
+  sender.send_message(kReceiverId, std::string(16 << 20, 'x'));
+  ASSERT_TRUE(wait_until([&] { return receiver.get_last_input_time(kSenderId) > first_time; }));
+  EXPECT_EQ(messages.size(), 1);
+}
+
 TEST_F(PeerTransportTest, RefusesASenderWithAnotherSecret) {
   PeerSender unauthorized_sender(loop, kSenderId, generate_secret_key(),
                                  [&](BrainId) { ++disconnect_count; });

@@ -33,10 +33,12 @@ bool write_ed25519_key(const std::filesystem::path& path, const EVP_CIPHER* ciph
                                   passphrase.data()) == 1;
 }
 
-// Echoes the request's target and body, except for the targets "/host" and "/large".
+// Echoes the request's target and body, except for the targets "/host", "/closed" and "/large".
 void echo_request(BrainTime now, const HttpRequest& request, const HttpCallback& reply) {
   if (request.target == "/host") {
     reply(now, {.body = std::string(find_header(request.headers, "Host").value_or(""))});
+  } else if (request.target == "/closed") {
+    reply(now, {.body = request.is_client_closed() ? "closed" : "open"});
   } else if (request.target == "/large") {
     reply(now, {.body = std::string(4 * kMaxHttpBodyBytes, 'x')});
   } else {
@@ -101,15 +103,15 @@ TEST_F(HttpTest, RefusesAWriteThatHasWaitedSinceItsClientClosed) {
   ASSERT_TRUE(server.start_listening(make_ipv4_endpoint(INADDR_LOOPBACK, 0)));
   endpoint = server.get_endpoint();
   TcpSocket closed_write = send_bytes("POST /a HTTP/1.0\r\n\r\n");
-  TcpSocket closed_read = send_bytes("GET /a HTTP/1.0\r\n\r\n");
-  TcpSocket open_write = send_bytes("POST /a HTTP/1.0\r\n\r\n");
+  TcpSocket closed_read = send_bytes("GET /closed HTTP/1.0\r\n\r\n");
+  TcpSocket open_write = send_bytes("POST /closed HTTP/1.0\r\n\r\n");
   closed_write.shutdown(TcpSocket::shutdown_send);
   closed_read.shutdown(TcpSocket::shutdown_send);
   std::this_thread::sleep_for(2 * HttpServerSettings().max_closed_write_age);
   thread = std::jthread([this] { loop.run(); });
   EXPECT_THAT(read_until_closed(std::move(closed_write)), StartsWith("HTTP/1.1 429"));
-  EXPECT_THAT(read_until_closed(std::move(closed_read)), StartsWith("HTTP/1.1 200"));
-  EXPECT_THAT(read_until_closed(std::move(open_write)), StartsWith("HTTP/1.1 200"));
+  EXPECT_THAT(read_until_closed(std::move(closed_read)), EndsWith("closed"));
+  EXPECT_THAT(read_until_closed(std::move(open_write)), EndsWith("open"));
 }
 
 TEST_F(HttpTest, RefusesAWriteThatHasWaitedOnAnOpenConnection) {
