@@ -193,16 +193,9 @@ TEST_F(WriteCopyTest, WriteThatADeposedLeaderHasReplicatedTakesEffectOnce) {
   request.mutable_set_task_priority()->set_id("a0");
   request.mutable_set_task_priority()->set_priority(1);
   std::optional<Response> result;
-  cluster.observe_message = [&](BrainId /*receiver_id*/, const proto::PeerMessage& message) {
-    for (const proto::PeerItem& item : message.items()) {
-      if (!result && !item.raft_message().append_request().entries().empty()) {
-        cluster.muted_indices = {(leader + 1) % 3, (leader + 2) % 3};  // No entry commits.
-      }
-    }
-  };
+  cluster.muted_indices = {(leader + 1) % 3, (leader + 2) % 3};  // No entry commits.
   cluster.submit_request(leader, request, 60s, [&](Response response) { result = response; });
   cluster.run_for(20ms);
-  cluster.observe_message = nullptr;
   cluster.muted_indices.clear();
   cluster.isolated_indices = {leader};
   cluster.run_for(3s);
