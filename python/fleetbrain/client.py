@@ -15,6 +15,7 @@ from typing import Any, Literal, TypeVar
 from urllib.parse import quote, urlencode
 
 from fleetbrain._connection import create_connection, open_connection
+from fleetbrain._responses import is_unsupported_request, read_status
 
 TaskState = Literal["queued", "assigned", "started", "in_doubt", "picked", "failed", "cancelled"]
 Resolution = Literal["picked", "queued", "failed"]
@@ -241,19 +242,6 @@ def _split_pages(values: Sequence[Any]) -> list[list[Any]]:
     return pages
 
 
-def _read_detail(body: bytes) -> str:
-    try:
-        return str(json.loads(body)["detail"])
-    except (ValueError, KeyError, TypeError):  # A proxy's own error page.
-        return body[:200].decode(errors="replace")
-
-
-def _is_unsupported_request(status: int, detail: str) -> bool:
-    """True if the brain's release lacks the path, a parameter or a field."""
-    return (status == 404 and detail.startswith("path ")) or \
-        (status == 400 and detail.startswith(("unknown parameter ", "unknown field ")))
-
-
 def _require_definite_status(path: str, status: int, detail: str | None) -> None:
     """Checks the status of a write, or of one of its entries, that has had an unknown outcome."""
     # An id with other content refuses every copy of a submission.
@@ -448,22 +436,23 @@ class Client:
                 open_connection(connection)
                 is_sent = True
                 response, reply = self._send_request(method, target, content, headers, wait_s)
-                if response.status < 300:
+                status, detail = read_status(response.status, reply)
+                if status < 300:
                     value = json.loads(reply)
                     for result in value.get("results", ()) if is_outcome_unknown else ():
                         _require_definite_status(path, result["status"], result.get("detail"))
                     return value
-                failure = ApiError(response.status, _read_detail(reply))
-                is_final = response.status < 500 and response.status != 429
-                if _is_unsupported_request(response.status, _read_detail(reply)):
+                failure = ApiError(status, detail)
+                is_final = status < 500 and status != 429
+                if is_unsupported_request(status, detail):
                     outdated_indexes.add(self._connection_index)
                     is_final = len(outdated_indexes) == len(self._connections)
                 if is_final:
                     if method != "GET" and is_outcome_unknown:
-                        _require_definite_status(path, response.status, _read_detail(reply))
+                        _require_definite_status(path, status, detail)
                     raise failure
                 retry_after = response.getheader("Retry-After", "")
-                is_outcome_unknown |= response.status >= 500
+                is_outcome_unknown |= status >= 500
             except ssl.SSLCertVerificationError as error:
                 failure = error
                 unverified_indexes.add(self._connection_index)

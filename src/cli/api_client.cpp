@@ -57,6 +57,26 @@ Result<Json> parse_body(const Result<HttpResponse>& response) {
   return parse_response_json(response->body);
 }
 
+// The response to a bulk resolution, a bootstrap or a declaration has a status of 2xx even if an
+// entry must be sent again, or to another brain. That is equivalent to 503.
+Result<HttpResponse> require_complete_write(const HttpRequest& request,
+                                            Result<HttpResponse> response) {
+  if (!response || request.method != "POST" || request.target.ends_with("/tasks")) {
+    return response;
+  }
+  const Json body = Json::parse(response->body, nullptr, /*allow_exceptions=*/false);
+  for (const std::string_view key : {"results", "replicas"}) {
+    for (const Json& entry : body.contains(key) ? body.at(key) : Json::array()) {
+      const std::string detail = format_cell(entry.value("detail", Json()));
+      if (key == "results" ? entry.at("status") == 503
+                           : detail.find("; send it ") != std::string::npos) {
+        return Error{detail, 503};
+      }
+    }
+  }
+  return response;
+}
+
 bool is_refusal(const Error& error) { return error.code >= 300 && error.code < 500; }
 
 // True if the brain's release lacks the path, a parameter or a field. Every release has these
@@ -200,7 +220,8 @@ Result<HttpResponse> ApiClient::send_request(HttpRequest request, Duration hold_
     // An early attempt leaves time for another brain, and a later one waits for a slow site.
     const bool is_early = can_fail_over_ && read_brain_clock() - start_time < timeout_ / 2;
     const Duration timeout = is_early ? std::min(attempt_timeout_, timeout_ / 2) : attempt_timeout_;
-    auto response = require_success(client_->send_request(request, timeout + hold_time));
+    auto response = require_complete_write(
+        request, require_success(client_->send_request(request, timeout + hold_time)));
     if (response) {
       return is_outcome_unknown ? report_unknown_outcome(request, std::move(response))
                                 : std::move(response);

@@ -188,7 +188,7 @@ void LedgerService::handle_peer_message(BrainId sender_id, std::string_view byte
   const BrainTime now = read_brain_clock();
   if (message.next_message_bytes() > 0 || message.awaited_message_bytes() > 0) {
     transit_peer_ids_.insert(sender_id);
-    silence_timer_.schedule_by(now + sender_.get_timeout(sender_id));
+    silence_timer_.schedule_by(now + sender_.get_timeout());
   }
   node_.handle_peer_message(now, sender_id, std::move(message));
   schedule_timeout();
@@ -197,8 +197,7 @@ void LedgerService::handle_peer_message(BrainId sender_id, std::string_view byte
 // A connection without progress for its timeout is replaced, so its message will not arrive.
 void LedgerService::report_silent_peers(BrainTime now) {
   std::erase_if(transit_peer_ids_, [&](BrainId peer_id) {
-    const BrainTime deadline =
-        receiver_.get_last_input_time(peer_id) + sender_.get_timeout(peer_id);
+    const BrainTime deadline = receiver_.get_last_input_time(peer_id) + sender_.get_timeout();
     if (now < deadline) {
       silence_timer_.schedule_by(deadline);
       return false;

@@ -20,14 +20,6 @@ constexpr std::size_t kTargetPayloadBytes = 16 << 10;
 constexpr std::size_t kTargetWriteBytes = 256 << 10;
 constexpr Duration kMinConnectInterval = 50ms;
 constexpr int kMaxChallengeTimeoutCount = 3;
-constexpr Duration kProbeTimeout = 3s;
-
-Duration read_round_trip(TcpSocket& socket) {
-  tcp_info info{};
-  socklen_t size = sizeof(info);
-  getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
-  return info.tcpi_rtt * 1us;
-}
 
 Endpoint choose_endpoint(const BrainConfig& brain, std::size_t attempt_count) {
   const std::vector<Endpoint>& candidates = brain.peer_candidates;
@@ -108,25 +100,12 @@ std::optional<Endpoint> PeerSender::find_connected_endpoint(BrainId peer_id) con
                                                      : std::nullopt;
 }
 
-Duration PeerSender::get_timeout(BrainId peer_id) const {
-  constexpr int kRoundTripCount = 3;  // The handshake takes two.
-  const auto entry = peers_.find(peer_id);
-  return entry == peers_.end() ? timeout_
-                               : std::max(timeout_, kRoundTripCount * entry->second.round_trip);
-}
-
 void PeerSender::check_deadline(BrainTime now, Peer& peer) {
   if (peer.connection && !peer.connection->cipher) {
     if (now >= peer.connection->handshake_deadline) {
       if (peer.connection->is_accepted &&
           peer.challenge_timeout_count < kMaxChallengeTimeoutCount) {
         ++peer.challenge_timeout_count;
-      }
-      if (!peer.connection->is_accepted &&
-          (!peer.probe || now >= peer.probe->handshake_deadline + kProbeTimeout)) {
-        if (const ConnectionPointer old_probe = std::exchange(peer.probe, peer.connection)) {
-          close_socket(old_probe->socket);
-        }
       }
       fail_connection(peer, peer.connection, "the handshake has exceeded peer_timeout_ms");
     } else {
@@ -143,7 +122,7 @@ void PeerSender::check_deadline(BrainTime now, Peer& peer) {
 
 void PeerSender::start_connection(BrainTime now, Peer& peer) {
   const auto connection = std::make_shared<Connection>(
-      Connection{.socket = TcpSocket(loop_), .handshake_deadline = now + get_timeout(peer.id)});
+      Connection{.socket = TcpSocket(loop_), .handshake_deadline = now + timeout_});
   peer.connection = connection;
   peer.next_connect_time = now + kMinConnectInterval;
   const BrainConfig* brain = config_->find_brain(peer.id);
@@ -157,12 +136,7 @@ void PeerSender::start_connection(BrainTime now, Peer& peer) {
   timer_.schedule_by(connection->handshake_deadline);
   connection->socket.async_connect(to_tcp_endpoint(connection->endpoint),
                                    [this, &peer, connection](ErrorCode error) {
-                                     if (!error && connection->socket.is_open()) {
-                                       peer.round_trip = read_round_trip(connection->socket);
-                                     }
-                                     if (peer.probe == connection) {
-                                       peer.probe.reset();
-                                     } else if (error) {
+                                     if (error) {
                                        fail_connection(peer, connection, error.message());
                                      } else {
                                        read_challenge(peer, connection);
@@ -176,7 +150,7 @@ void PeerSender::read_challenge(Peer& peer, const ConnectionPointer& connection)
   connection->handshake_deadline += peer.challenge_timeout_count * timeout_;
   // After a partition, TCP's exponential backoff would delay the next retransmission for as long
   // as the partition has lasted. TCP_USER_TIMEOUT ends such a connection instead.
-  const auto timeout_ms = static_cast<unsigned>(get_timeout(peer.id) / 1ms);
+  const auto timeout_ms = static_cast<unsigned>(timeout_ / 1ms);
   setsockopt(connection->socket.native_handle(), IPPROTO_TCP, TCP_USER_TIMEOUT, &timeout_ms,
              sizeof(timeout_ms));
   ErrorCode ignored_error;
@@ -250,9 +224,7 @@ void PeerSender::fail_connection(Peer& peer, const ConnectionPointer& connection
   // A reset discards unsent data, which the kernel would otherwise keep retransmitting.
   ErrorCode ignored_error;
   connection->socket.set_option(asio::socket_base::linger(true, 0), ignored_error);
-  if (peer.probe != connection) {
-    close_socket(connection->socket);
-  }
+  close_socket(connection->socket);
   peer.connection.reset();
   ++counters_.connection_failure_count;
   for (const Payload& payload : std::exchange(peer.queue, {})) {

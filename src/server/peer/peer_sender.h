@@ -39,8 +39,7 @@ class PeerSender {
   [[nodiscard]] const PeerSenderCounters& get_counters() const { return counters_; }
   // If a name has several addresses, each is tried in turn. Returns the one that has answered.
   [[nodiscard]] std::optional<Endpoint> find_connected_endpoint(BrainId peer_id) const;
-  // The configured timeout, or more if the peer's measured round trip needs it.
-  [[nodiscard]] Duration get_timeout(BrainId peer_id) const;
+  [[nodiscard]] Duration get_timeout() const { return timeout_; }
 
  private:
   struct Connection;
@@ -60,9 +59,6 @@ class PeerSender {
     // Both since the last complete handshake.
     std::size_t attempt_count = 0;
     int challenge_timeout_count = 0;
-    // Its TCP handshake has timed out, and continues only to measure the round trip.
-    ConnectionPointer probe;
-    Duration round_trip{};  // Of the last TCP handshake.
     bool is_unreachable = false;
   };
 
