@@ -6,7 +6,8 @@ info:
     The API of every brain; api.md explains it. Every request is idempotent. `x-role` is the lowest
     role that may call an operation: metrics, read, submit or admin. The operations tagged
     `cluster` are explained in ledger_operations.md and monitoring.md. Each GET also answers HEAD.
-    The dashboard's files are not listed.
+    The dashboard's files are not listed. Send one unique value of the header `Idempotency-Key` in
+    all attempts of a write, which then takes effect once.
   license: {name: Apache-2.0, identifier: Apache-2.0}
 servers:
   - url: https://{host}:{port}
@@ -109,7 +110,7 @@ paths:
       operationId: cancelTask
       summary: Cancel a task that has not started
       x-role: submit
-      parameters: [{$ref: "#/components/parameters/reason"}, {$ref: "#/components/parameters/key"}]
+      parameters: [{$ref: "#/components/parameters/reason"}]
       responses:
         "200": {$ref: "#/components/responses/Task"}
         "409": {$ref: "#/components/responses/Conflict"}
@@ -124,7 +125,7 @@ paths:
       summary: Resolve a task that is in doubt
       description: The resolution `queued` gets 429 until the attempt's permit has expired.
       x-role: admin
-      parameters: [{$ref: "#/components/parameters/reason"}, {$ref: "#/components/parameters/key"}]
+      parameters: [{$ref: "#/components/parameters/reason"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Resolution"}}}
@@ -141,7 +142,7 @@ paths:
       operationId: retryTask
       summary: Queue a task again that is `retryable`
       x-role: submit
-      parameters: [{$ref: "#/components/parameters/reason"}, {$ref: "#/components/parameters/key"}]
+      parameters: [{$ref: "#/components/parameters/reason"}]
       requestBody:
         required: true
         content:
@@ -165,7 +166,7 @@ paths:
       operationId: setTaskPriority
       summary: Change the priority of a task that can still run
       x-role: submit
-      parameters: [{$ref: "#/components/parameters/reason"}, {$ref: "#/components/parameters/key"}]
+      parameters: [{$ref: "#/components/parameters/reason"}]
       requestBody:
         required: true
         content:
@@ -189,7 +190,7 @@ paths:
       operationId: resolveTasks
       summary: Resolve many tasks that are in doubt, each like resolveTask
       x-role: admin
-      parameters: [{$ref: "#/components/parameters/reason"}, {$ref: "#/components/parameters/key"}]
+      parameters: [{$ref: "#/components/parameters/reason"}]
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Resolutions"}}}
@@ -221,7 +222,7 @@ paths:
       operationId: cancelGroup
       summary: Cancel the group's tasks that have not started
       x-role: submit
-      parameters: [{$ref: "#/components/parameters/reason"}, {$ref: "#/components/parameters/key"}]
+      parameters: [{$ref: "#/components/parameters/reason"}]
       responses: *group_responses
 
   /v1/sites/{site}/expired-tasks:
@@ -251,7 +252,7 @@ paths:
       operationId: purgeTasks
       summary: Delete those of these tasks that have expired, with their picks
       x-role: admin
-      parameters: [{$ref: "#/components/parameters/reason"}, {$ref: "#/components/parameters/key"}]
+      parameters: [{$ref: "#/components/parameters/reason"}]
       requestBody:
         required: true
         content:
@@ -430,7 +431,7 @@ paths:
       operationId: enrollRobot
       summary: Record a robot, or allow a disabled one again
       x-role: admin
-      parameters: [{$ref: "#/components/parameters/reason"}, {$ref: "#/components/parameters/key"}]
+      parameters: [{$ref: "#/components/parameters/reason"}]
       requestBody: &access_body
         content:
           application/json:
@@ -451,7 +452,7 @@ paths:
       operationId: disableRobot
       summary: Revoke a robot's key, its grants and its unstarted task
       x-role: admin
-      parameters: [{$ref: "#/components/parameters/reason"}, {$ref: "#/components/parameters/key"}]
+      parameters: [{$ref: "#/components/parameters/reason"}]
       requestBody: *access_body
       responses: *access_responses
 
@@ -570,7 +571,7 @@ paths:
       tags: [cluster]
       summary: Assign tasks again after a restore, a forced recovery or a reinstatement
       x-role: admin
-      parameters: [{$ref: "#/components/parameters/reason"}, {$ref: "#/components/parameters/key"}]
+      parameters: [{$ref: "#/components/parameters/reason"}]
       requestBody:
         required: true
         content:
@@ -728,11 +729,6 @@ components:
     group: {name: group, in: path, required: true, schema: {$ref: "#/components/schemas/TaskId"}}
     robot:
       {name: robot, in: path, required: true, schema: {$ref: "#/components/schemas/RobotNumber"}}
-    key:
-      name: Idempotency-Key
-      in: header
-      description: One unique value for all attempts of a write, which then takes effect once
-      schema: {type: string}
     reason:
       name: reason
       in: query
