@@ -129,6 +129,23 @@ TEST_F(RetryTest, RetryWaitsForAnotherRobotWhileThatOneReports) {
   EXPECT_EQ(robot.take_task().task_id(), "t1");
 }
 
+TEST_F(RetryTest, RetryWaitsForAWorkingRobotThatReportsAgainAfterAnOutage) {
+  submit_tasks(1);
+  other_robot.start_task();
+  for (int second = 0; second < 4; ++second) {
+    site.advance_time(1s);
+    robot.take_task();
+  }
+  other_robot.send_sync();
+  submit_tasks(1);
+  fail_grasp(robot);
+  for (int second = 0; second < 5; ++second) {
+    site.advance_time(1s);
+    other_robot.send_sync();
+    EXPECT_EQ(robot.take_task().task_id(), "") << second;
+  }
+}
+
 TEST_F(RetryTest, RetryDoesNotWaitForAStalledRobot) {
   submit_tasks(2);
   other_robot.take_task();

@@ -58,9 +58,12 @@ void TaskDispatcher::record_sync(const proto::RobotCall& call) {
 void TaskDispatcher::refresh_candidate(BrainTime now, RobotId robot_id) {
   if (const auto entry = candidates_.find(robot_id); entry != candidates_.end()) {
     entry->second.sync_time = now;
-  } else if (now - context_.start_time < kCandidateSyncTimeout) {
-    // The previous leader assigned its task.
-    const proto::RobotRecord& robot = context_.state.get_robots().get_robot(robot_id);
+    return;
+  }
+  // The robot has been silent, or the previous leader assigned its task.
+  const BrainTime idle_time = idle_times_.try_emplace(robot_id, now).first->second;
+  if (const proto::RobotRecord& robot = context_.state.get_robots().get_robot(robot_id);
+      now - idle_time < kCandidateBusyTimeout && !is_suspended(robot)) {
     add_candidate(now, robot_id, robot.consecutive_failure_count());
   }
 }
@@ -70,6 +73,7 @@ void TaskDispatcher::plan_claim(BrainTime now, double link_pressure,
   const RobotId robot_id{operation.robot_id()};
   const proto::RobotRecord& robot = context_.state.get_robots().get_robot(robot_id);
   const std::uint32_t failure_count = count_failed_grasps(robot, operation);
+  idle_times_[robot_id] = now;
   if (failure_count > 0 && is_suspended(robot)) {
     remove_candidate(robot_id);
     operation.set_excludes_shared_queue(!is_trial_due(now, operation));
@@ -258,7 +262,7 @@ void TaskDispatcher::finish_claim(BrainTime now, RobotId robot_id) {
 void TaskDispatcher::add_candidate(BrainTime now, RobotId robot_id, std::uint32_t failure_count) {
   ++candidate_counts_[failure_count];
   remove_candidate(robot_id);
-  candidates_[robot_id] = {now, now, failure_count};
+  candidates_[robot_id] = {idle_times_.at(robot_id), now, failure_count};
 }
 
 void TaskDispatcher::remove_candidate(RobotId robot_id) {

@@ -129,6 +129,8 @@ class TaskDispatcher {
   std::unordered_map<RobotId, std::string> claimed_labels_;
   std::unordered_map<RobotId, Candidate> candidates_;
   std::map<std::uint32_t, std::size_t> candidate_counts_;  // By failure_count; none is 0.
+  // When each robot was last idle, or was first seen at work. It outlives the robot's candidacy.
+  std::unordered_map<RobotId, BrainTime> idle_times_;
   BrainTime next_expiry_time_;
   std::unordered_map<RobotId, Trials> trials_;
   std::unordered_map<RobotId, LastSync> last_syncs_;
