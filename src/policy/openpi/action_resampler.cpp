@@ -238,11 +238,20 @@ void compute_reference(const OpenpiSettings& settings, const PolicyInput& input,
   }
 }
 
-// Returns whether max_velocity lets each of `plans` get from `committed_positions` to its first row
+// Returns the distance that `joint` can cover in `duration_s`, from `velocity` in that direction.
+// Its lower bound keeps a model's noise from holding the gripper in every chunk.
+double estimate_reach(const JointSpecification& joint, double velocity, double duration_s) {
+  const double mean_velocity = velocity + joint.max_acceleration * duration_s / 2;
+  return std::clamp(mean_velocity, joint.max_velocity / 5, joint.max_velocity) * duration_s;
+}
+
+// Returns whether its limits let each of `plans` get from the end of `committed` to its first row
 // within one action step. The distance that the second row adds in the same direction is exempt:
 // the first row of a steady motion moves on with each observation, so the arm never reaches it.
 bool can_reach_first_row(const OpenpiSettings& settings, std::span<const JointPlan> plans,
-                         std::span<const float> committed_positions) {
+                         const Trajectory& committed) {
+  const auto committed_positions = get_last_waypoint(committed.positions, settings.joints.size());
+  const auto velocities = get_last_waypoint(committed.velocities, settings.joints.size());
   return std::ranges::all_of(plans, [&](const JointPlan& plan) {
     const std::vector<double>& positions = plan.positions;
     const double direction = std::copysign(1.0, positions[1] - positions[0]);
@@ -251,8 +260,9 @@ bool can_reach_first_row(const OpenpiSettings& settings, std::span<const JointPl
                  direction * (positions[1] - committed_positions[plan.joint_index]));
     const double steady_distance =
         positions.size() > 2 ? std::max(0.0, direction * (positions[2] - positions[1])) : 0;
-    return distance - steady_distance <=
-           settings.joints[plan.joint_index].max_velocity * to_seconds(settings.action_step);
+    return distance - steady_distance <= estimate_reach(settings.joints[plan.joint_index],
+                                                        direction * velocities[plan.joint_index],
+                                                        to_seconds(settings.action_step));
   });
 }
 
@@ -305,7 +315,7 @@ Result<Trajectory> resample_actions(const OpenpiSettings& settings, const Policy
                       references[plan.joint_index]);
     const auto positions =
         get_last_waypoint(input.committed_motion.positions, settings.joints.size());
-    if (!can_reach_first_row(settings, arm_plans, positions)) {
+    if (!can_reach_first_row(settings, arm_plans, input.committed_motion)) {
       hold_width(positions[plan.joint_index], settings.action_step - arm_time,
                  references[plan.joint_index]);
     }

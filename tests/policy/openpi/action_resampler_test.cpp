@@ -309,7 +309,7 @@ TEST(ActionResamplerTest, RefusesActionsInOtherUnits) {
 // A slow shoulder rests at `position` under `command`, with a gripper at a width of 0.04. Row i has
 // the shoulder at `first_target` + i * `row_distance`, and the gripper at `width`.
 Trajectory resample_stroke(float position, float command, double first_target, double row_distance,
-                           double width) {
+                           double width, double max_velocity = 0.25) {
   ActionMatrix actions{15, 2, {}};
   for (int row = 0; row < 15; ++row) {
     actions.values.insert(actions.values.end(), {first_target + row * row_distance, width});
@@ -317,7 +317,7 @@ Trajectory resample_stroke(float position, float command, double first_target, d
   return *resample_actions(
       {.action_step = kActionStep,
        .action_joints = {{0}, {1}},
-       .joints = {{"shoulder", JointType::kRevolute, -3, 3, 0.25, 15}, kGripper}},
+       .joints = {{"shoulder", JointType::kRevolute, -3, 3, max_velocity, 15}, kGripper}},
       {.joint_positions = {position, 0.04F},
        .joint_velocities = {0, 0},
        .delay = 20ms,
@@ -330,6 +330,16 @@ TEST(ActionResamplerTest, GripperNeitherOpensNorClosesBeforeASlowedArmArrives) {
   for (const double width : {0.0, 0.08}) {
     const Trajectory chunk = resample_stroke(0, 0, 0.1, 0, width);
     for (std::size_t index = 0; chunk.positions.at(index) < 0.09; index += 2) {
+      EXPECT_NEAR(chunk.positions[index + 1], 0.04, 1e-3) << "width=" << width;
+    }
+    EXPECT_NEAR(chunk.positions.back(), width, 1e-3);
+  }
+}
+
+TEST(ActionResamplerTest, GripperWaitsForAnArmThatOnlyItsAccelerationLimitSlows) {
+  for (const double width : {0.0, 0.08}) {
+    const Trajectory chunk = resample_stroke(0, 0, 0.14, 0, width, /*max_velocity=*/2.5);
+    for (std::size_t index = 0; chunk.positions.at(index) < 0.1; index += 2) {
       EXPECT_NEAR(chunk.positions[index + 1], 0.04, 1e-3) << "width=" << width;
     }
     EXPECT_NEAR(chunk.positions.back(), width, 1e-3);
