@@ -73,7 +73,9 @@ std::size_t compute_task_cost(const proto::Task& task) {
 }
 
 std::optional<RequestCost> estimate_request_cost(const LedgerRequest& request) {
-  if (request.has_robot_call() || request.has_load_report() || request.has_admin_request()) {
+  // A recorded action has already happened, so no client would repeat its refused audit entry.
+  if (request.has_robot_call() || request.has_load_report() || request.has_admin_request() ||
+      request.has_record_action()) {
     return std::nullopt;
   }
   if (request.read_picks().wait_ns() > 0) {

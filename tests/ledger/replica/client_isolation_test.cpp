@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "ledger/replica/admission_queue.h"
+#include "ledger/replica/request_cost.h"
 #include "ledger/replica/sliced_submission.h"
 #include "ledger/replica/test_cluster.h"
 #include "ledger/state/task_table.h"
@@ -75,6 +76,13 @@ TEST_F(AdmissionQueueTest, CompletionStartsTheQueuedRequestBeforeANewOne) {
   queue.handle_timeout({});
   EXPECT_EQ(status, Response::STATUS_OK);
   EXPECT_EQ(queue.get_next_deadline(), BrainTime::max());
+}
+
+TEST(RequestCostTest, AuditEntryOfAFinishedActionIsExemptFromAdmission) {
+  Request audit_request = make_get_request("t");
+  audit_request.mutable_record_action();
+  EXPECT_TRUE(estimate_request_cost(make_get_request("t")));
+  EXPECT_FALSE(estimate_request_cost(audit_request));
 }
 
 TEST_F(AdmissionQueueTest, DestroyedCallbackReleasesItsCost) {
