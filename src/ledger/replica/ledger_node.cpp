@@ -77,6 +77,7 @@ class LedgerNode::Implementation {
                       kPeerFormatVersion));
     }
     context_.peer_versions.record_version(now, sender_id, message.max_ledger_version());
+    router_.record_message(sender_id, message.next_message_bytes() > 0);
     if (const std::optional<Duration> silence =
             transit_monitor_.handle_message(now, sender_id, message, context_.outbox)) {
       for (auto& [site_id, supervisor] : supervisors_) {

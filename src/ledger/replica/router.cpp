@@ -24,6 +24,7 @@ constexpr Duration kSlowQueryInterval = 100ms;
 constexpr Duration kRefusalRetryInterval = 20ms;
 // Repairs a lost message. A change of leader resends at once.
 constexpr Duration kLossRetryInterval = 500ms;
+constexpr Duration kTransitPollInterval = 100ms;
 constexpr Duration kRetryDelayPerByte = 200ns;
 // A robot that waits for a grant has no time for kLossRetryInterval, so its call is first repeated
 // at a short interval. A token bucket per site keeps that from adding to a leader's overload.
@@ -194,9 +195,10 @@ void Router::handle_response(BrainTime now, BrainId sender_id, std::uint64_t req
   if (response.status() == Response::STATUS_OVERLOADED && pending.early_retry_count > 1) {
     return;
   }
-  // To a client a refusal means that nothing has changed, but another copy may take effect.
+  // To a client a refusal means that nothing has changed, but another copy may take effect. Only
+  // a refusal in the log, which has STATUS_OK, shows that no earlier copy has.
   if (pending.copy_count > 1 && is_client_write(*pending.request) && has_refusal(response) &&
-      (pending.has_changed_leader ||
+      (!is_ok(response) || pending.has_changed_leader ||
        context_.peer_versions.find_version(now, sender_id) < kLedgerVersion4)) {
     response = make_error_response(Response::STATUS_UNAVAILABLE,
                                    "an earlier copy of the request has an unknown outcome");
@@ -240,6 +242,14 @@ void Router::handle_leader_info(BrainTime now, BrainId sender_id, SiteId site_id
 void Router::handle_disconnect(BrainTime now, BrainId peer_id) {
   for (auto& [site_id, route] : routes_) {
     route.forget_leader(now, peer_id);
+  }
+}
+
+void Router::record_message(BrainId sender_id, bool announces_message) {
+  if (announces_message) {
+    announcing_peer_ids_.insert(sender_id);
+  } else {
+    announcing_peer_ids_.erase(sender_id);
   }
 }
 
@@ -302,12 +312,19 @@ void Router::send_request(BrainTime now, std::uint64_t request_id, PendingReques
   const std::shared_ptr<const proto::LedgerRequest> request = pending.request;
   const SiteId site_id{request->site_id()};
   const std::optional<BrainId> fixed_receiver_id = get_fixed_receiver(*request);
+  const bool is_unanswered = pending.receiver_id.has_value();
   pending.receiver_id = fixed_receiver_id ? fixed_receiver_id : routes_.at(site_id).leader_id;
   if (!pending.receiver_id) {
     schedule_request(request_id, pending, pending.expiry_time);
     return;
   }
   const std::pair leadership{*pending.receiver_id, routes_.at(site_id).term};
+  // The response can be the large message in transit, or behind it. A copy would add another.
+  if (is_unanswered && pending.leadership == leadership && !request->has_robot_call() &&
+      !request->has_load_report() && announcing_peer_ids_.contains(leadership.first)) {
+    schedule_request(request_id, pending, now + kTransitPollInterval);
+    return;
+  }
   pending.has_changed_leader |=
       std::exchange(pending.leadership, leadership) != leadership && pending.copy_count > 0;
   ++pending.copy_count;

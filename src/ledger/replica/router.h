@@ -36,6 +36,8 @@ class Router {
   void handle_leader_info(BrainTime now, BrainId sender_id, SiteId site_id,
                           const proto::LeaderInfo& info);
   void handle_disconnect(BrainTime now, BrainId peer_id);
+  // Call it for every message. `announces_message` means that a large one follows.
+  void record_message(BrainId sender_id, bool announces_message);
   // Call it after the configuration of the context has changed.
   void update_config();
   void handle_timeout(BrainTime now);
@@ -104,6 +106,7 @@ class Router {
   boost::container::flat_map<SiteId, Route*> busy_routes_;
   std::unordered_map<std::uint64_t, PendingRequest> requests_;
   std::set<std::pair<BrainTime, std::uint64_t>> timers_;
+  std::set<BrainId> announcing_peer_ids_;  // A large message from each is in transit.
   // Starts at a random value, so that a response to an earlier process matches no request.
   std::uint64_t next_request_id_;
   std::size_t pending_byte_count_ = 0;

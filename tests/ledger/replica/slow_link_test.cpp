@@ -87,6 +87,23 @@ TEST_P(SlowLinkTest, BulkSubmissionsAndLargeReadsCauseNoElection) {
   }
 }
 
+TEST_P(SlowLinkTest, ForwardedPageCrossesTheLinkOnce) {
+  constexpr std::uint32_t kForwarder = 4;
+  constexpr int kReadCount = 4;
+  ASSERT_TRUE(is_ok(cluster.call_ledger(leader, make_bulk_request("a", 200))));
+  rate_mbit_s = GetParam();
+  received_bytes.clear();
+  proto::LedgerRequest list;
+  list.mutable_list_tasks()->set_limit(1000);
+  std::size_t page_bytes = 0;
+  for (int index = 0; index < kReadCount; ++index) {
+    const proto::LedgerResponse response = cluster.call_ledger(kForwarder, list, 3s);
+    ASSERT_TRUE(is_ok(response)) << "index=" << index;
+    page_bytes = response.ByteSizeLong();
+  }
+  EXPECT_LT(received_bytes[kForwarder], (kReadCount + 1) * page_bytes);
+}
+
 TEST_P(SlowLinkTest, SnapshotTransferSendsFewDuplicates) {
   constexpr int kTaskCount = 4000;
   ASSERT_TRUE(is_ok(cluster.call_ledger(leader, make_bulk_request("a", kTaskCount))));

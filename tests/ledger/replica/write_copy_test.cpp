@@ -143,6 +143,27 @@ TEST_F(WriteCopyTest, RefusalOfASecondCopyByAnOlderLeaderIsUnknown) {
             Response::STATUS_UNAVAILABLE);
 }
 
+TEST_F(WriteCopyTest, OverloadAfterALostResponseIsUnknown) {
+  start_site();
+  std::optional<Response> result;
+  cluster.compute_delay = [](BrainId /*sender_id*/, BrainId receiver_id, std::size_t) {
+    return receiver_id.value == kForwarder ? Duration{60s} : 1ms;
+  };
+  cluster.submit_request(kForwarder, make_submit_request("b"), 3s,
+                         [&](Response response) { result = std::move(response); });
+  ASSERT_TRUE(cluster.run_until([&] { return copies.size() == 2; }));
+  ASSERT_TRUE(is_ok(cluster.call_ledger(leader, make_get_request("b"))));
+  proto::PeerMessage message = copies.back();
+  for (proto::PeerItem& item : *message.mutable_items()) {
+    const std::uint64_t request_id = item.forwarded_request().request_id();
+    item.mutable_forwarded_response()->set_request_id(request_id);
+    item.mutable_forwarded_response()->mutable_response()->set_status(Response::STATUS_OVERLOADED);
+  }
+  cluster.get_node(kForwarder).handle_peer_message(cluster.get_time(), BrainId{leader}, message);
+  ASSERT_TRUE(result);
+  EXPECT_EQ(result->status(), Response::STATUS_UNAVAILABLE);
+}
+
 TEST_F(WriteCopyTest, RefusalAfterALeaderChangeIsUnknown) {
   start_site();
   submit_tasks(cluster, leader, "b", 1);
