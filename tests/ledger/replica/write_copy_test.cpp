@@ -215,7 +215,8 @@ TEST_F(WriteCopyTest, WriteThatADeposedLeaderHasReplicatedTakesEffectOnce) {
   request.mutable_set_task_priority()->set_priority(1);
   std::optional<Response> result;
   cluster.muted_indices = {(leader + 1) % 3, (leader + 2) % 3};  // No entry commits.
-  cluster.submit_request(leader, request, 60s, [&](Response response) { result = response; });
+  cluster.submit_request(leader, request, 60s,
+                         [&](Response response) { result = std::move(response); });
   cluster.run_for(20ms);
   cluster.muted_indices.clear();
   cluster.isolated_indices = {leader};
