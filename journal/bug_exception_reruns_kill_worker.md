@@ -12,3 +12,11 @@
 - **Tests:** `PythonPolicyTest.RerunsEndBeforeTheBatchTimeout`, and the case `tests/cases/policy/exception_reruns_kill_worker.py`.
 - **Cost:** when the time runs out, a healthy robot of that batch loses one request and needs a trial. A policy that
   breaks with the exception that an input has just caused is replaced up to 2 s later.
+
+## The trials that followed
+
+The 16 trials then ran in a row, twice, and cost the other arms 4.3-5.3 s. After a suspect's trial, robots that are no suspects now
+go first. Test: `OneWorkerBlameTest.RunOfFailingTrialsDoesNotStarveTheOthers`. Cost: such a run takes up to twice as long.
+
+- **Failed attempt:** deferring every trial left 3.5-4.9 s, because the bystanders of the first batch need trials too.
+- **Failed attempt:** taking suspects from the count of failures, which the first quarantine resets for the whole batch.

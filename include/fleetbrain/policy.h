@@ -71,6 +71,9 @@ class Policy {
 
   // Makes a blocked call return soon. Called from another thread, once, at shutdown.
   virtual void cancel_calls() {}
+
+  // Whether the newest Error was a request from outside to terminate, which no input has caused.
+  [[nodiscard]] virtual bool was_terminated() const { return false; }
 };
 
 }  // namespace fleetbrain

@@ -13,6 +13,10 @@ inline constexpr Duration kMaxQuarantineDuration = 1h;
 // An ended quarantine is relayed for this long, so that the pool learns of an early end.
 inline constexpr Duration kEndedQuarantineLifetime = 2s;
 
+inline std::uint64_t compute_task_hash(const std::string& task_id) {
+  return std::hash<std::string>{}(task_id);
+}
+
 // A message holds the remaining time, because brains share no clock.
 inline BrainTime get_end_time(BrainTime now, const proto::Quarantine& message) {
   return now + std::min<Duration>(message.remaining_ms() * 1ms, kMaxQuarantineDuration);

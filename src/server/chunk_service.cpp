@@ -286,6 +286,9 @@ Result<> ChunkService::compute_batches(std::size_t worker_index, Duration warm_u
     }
     worker.is_busy = false;
     const BrainTime now = read_brain_clock();
+    if (!chunks && worker.policy->was_terminated()) {
+      core_.handle_worker_failure(now, worker_index);
+    }
     core_.handle_batch_completion(now, worker_index, chunks, now - finish_time, faults);
     finish_events(start_time);
     if (const auto quarantines = std::exchange(quarantines_, {}); !quarantines.empty()) {

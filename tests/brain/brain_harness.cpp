@@ -261,7 +261,10 @@ void BrainHarness::start_batch(std::size_t worker_index, std::vector<PolicyInput
   for (std::size_t index = 0; index < inputs.size() && worker.chunks; ++index) {
     newest_input = inputs[index];
     computed_robot_ids.push_back(newest_input.robot_id.value);
-    const std::optional<InputEffect> effect = robots.at(newest_input.robot_id.value).effect;
+    const bool is_harmless =
+        skips_idle_inputs && (!newest_input.task || newest_input.task->id == "good");
+    const std::optional<InputEffect> effect =
+        is_harmless ? std::nullopt : robots.at(newest_input.robot_id.value).effect;
     effect_count += effect ? 1 : 0;
     if (effect == InputEffect::kCrash || effect == InputEffect::kHang) {
       worker.chunks = Error{"signal 11"};
@@ -273,8 +276,11 @@ void BrainHarness::start_batch(std::size_t worker_index, std::vector<PolicyInput
     } else if (effect) {
       (*worker.chunks)[index] = {};
       worker.faults.push_back({index, effect == InputEffect::kRaise, "no camera"});
-      worker.batch_end_time = inputs.size() == 1 ? now + 100us : worker.batch_end_time;
+      worker.batch_end_time = inputs.size() == 1 ? now + raise_time : worker.batch_end_time;
     }
+  }
+  if (std::exchange(crashes_next_batch, false)) {
+    worker.chunks = Error{"signal 9"};
   }
 }
 

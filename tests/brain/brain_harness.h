@@ -77,6 +77,9 @@ class BrainHarness : public BrainEnvironment {
   std::int64_t padding_size = 1;  // A batch costs as much as the next multiple of this size.
   bool has_fixed_start = true;    // Of the robots that are added next.
   Duration slow_input_delay = 800ms;
+  Duration raise_time = 100us;     // Of a batch of one input that raises.
+  bool skips_idle_inputs = false;  // Only a task other than "good" has its robot's effect.
+  bool crashes_next_batch = false;
   std::deque<Robot> robots;
   std::vector<std::size_t> batch_sizes;
   std::vector<std::uint32_t> computed_robot_ids;

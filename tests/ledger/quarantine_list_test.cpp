@@ -4,6 +4,8 @@
 
 #include <set>
 
+#include "protocol/quarantine.h"
+
 namespace fleetbrain {
 namespace {
 
@@ -39,6 +41,22 @@ TEST_F(QuarantineListTest, RelaysTheNewestQuarantineWithoutFurtherReports) {
   EXPECT_EQ(send_report().quarantines().at(0).remaining_ms(), 0);
   now += 5s;
   EXPECT_EQ(send_report().quarantines_size(), 0);
+}
+
+TEST_F(QuarantineListTest, RelaysAClearanceAndAReleaseEndsTheDelays) {
+  proto::LoadReport report;
+  proto::Quarantine& quarantine = *report.add_quarantines();
+  quarantine.set_sequence(20);
+  quarantine.set_task_hash(compute_task_hash("a"));
+  quarantine.set_recovery_ms(60'000);
+  quarantine.add_failed_task_hashes(1);
+  quarantine.add_failed_task_hashes(2);
+  EXPECT_FALSE(send_report(report).quarantines().at(0).is_cleared());
+  EXPECT_TRUE(list.is_task_delayed(now, "a") && list.is_robot_delayed(now, RobotId{0}));
+  list.end_quarantine(now, RobotId{0});
+  quarantine.set_is_cleared(true);
+  EXPECT_TRUE(send_report(report).quarantines().at(0).is_cleared());
+  EXPECT_FALSE(list.is_task_delayed(now, "a") || list.is_robot_delayed(now, RobotId{0}));
 }
 
 TEST_F(QuarantineListTest, EndReachesABrainThatWasCutOffAndSparesALaterQuarantine) {

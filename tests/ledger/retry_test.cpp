@@ -1,4 +1,5 @@
 #include "ledger/ledger_fixture.h"
+#include "protocol/quarantine.h"
 
 namespace fleetbrain {
 namespace {
@@ -100,6 +101,52 @@ TEST_F(RetryTest, BackoffDoublesAndIgnoresTheWallClock) {
     site.advance_time(1ms);
     EXPECT_EQ(robot.take_task().task_id(), "a");
   }
+}
+
+// Reports that a trial of robot 1 with `task_id` has stopped a worker, which recovers in 30 s.
+proto::LedgerRequest make_failed_trial_report(std::uint64_t sequence, const std::string& task_id) {
+  proto::LedgerRequest request;
+  proto::Quarantine& quarantine = *request.mutable_load_report()->add_quarantines();
+  quarantine.set_robot_id(1);
+  quarantine.set_sequence(sequence);
+  quarantine.set_task_hash(task_id.empty() ? 0 : compute_task_hash(task_id));
+  quarantine.set_recovery_ms(30'000);
+  for (std::uint64_t count = 1; count <= sequence; ++count) {
+    quarantine.add_failed_task_hashes(count);
+  }
+  return request;
+}
+
+TEST_F(RetryTest, TaskThatHasStoppedAWorkerWaitsForItsRecovery) {
+  submit_task("a");
+  robot.take_task();
+  site.call_ledger(make_failed_trial_report(1, "a"));
+  end_attempt(FAILURE_REASON_POLICY_REFUSED);
+  site.advance_time(25s);
+  EXPECT_EQ(other_robot.take_task().task_id(), "");
+  submit_task("b");
+  EXPECT_EQ(robot.take_task().task_id(), "b");
+  site.advance_time(6s);
+  EXPECT_EQ(other_robot.take_task().task_id(), "a");
+}
+
+TEST_F(RetryTest, TaskDoesNotWaitOnceItsRobotIsBlamed) {
+  submit_task("a");
+  robot.take_task();
+  site.call_ledger(make_failed_trial_report(1, "a"));
+  end_attempt(FAILURE_REASON_POLICY_REFUSED);
+  site.call_ledger(make_failed_trial_report(2, ""));
+  site.advance_time(2s);
+  EXPECT_EQ(other_robot.take_task().task_id(), "a");
+}
+
+TEST_F(RetryTest, RobotWhoseSecondTaskHasStoppedAWorkerWaitsForItsRecovery) {
+  site.call_ledger(make_failed_trial_report(2, "b"));
+  submit_task("a");
+  site.advance_time(29s);
+  EXPECT_EQ(robot.take_task().task_id(), "");
+  site.advance_time(1s);
+  EXPECT_EQ(robot.take_task().task_id(), "a");
 }
 
 TEST_F(RetryTest, RetryBlocksNoTaskAndThenKeepsItsQueuePosition) {

@@ -72,8 +72,14 @@ void BatchDispatcher::handle_batch_completion(BrainTime now, std::size_t worker_
   }
   const WorkerBatch batch =
       state_.workers.finish_batch(now - delivery_delay, worker_index, outcome);
+  defers_suspects_ |=
+      batch.is_trial && (std::ranges::any_of(faults, &InputFault::has_raised) ||
+                         state_.isolation.awaits_clearance(batch.request_contexts[0].robot_key));
   state_.isolation.handle_finished_batch(now, batch, chunks ? Result<>() : chunks.error(), faults);
-  calibration_.handle_finished_batch(now, batch, batch.size > 0 && has_valid_chunk_.front());
+  calibration_.handle_finished_batch(now, batch, has_valid_chunk_);
+  if (batch.has_task) {
+    task_calibration_.handle_finished_batch(now, batch, has_valid_chunk_);
+  }
   if (batch.size == 0) {
     state_.example_time = chunks && !batch.was_paused ? batch.duration : 0ns;
   }
@@ -142,7 +148,8 @@ bool BatchDispatcher::select_batch(BrainTime now) {
       break;
     }
     if (finish_time > request.context.get_deadline() ||
-        state_.workers.blocks_request(request.context)) {
+        state_.workers.blocks_request(request.context) ||
+        (defers_suspects_ && state_.isolation.is_suspect(request.context))) {
       continue;
     }
     const bool needs_trial = state_.isolation.get_trial_count(request.context.robot_key) > 0 ||
@@ -176,13 +183,17 @@ void BatchDispatcher::start_batches(BrainTime now) {
       return;
     }
     const bool is_trial = select_batch(now);
+    if (std::exchange(defers_suspects_, false) && batch_robots_.empty()) {
+      continue;
+    }
     if (batch_robots_.empty()) {
       refuse_expired_requests(now);
       return;
     }
+    const bool has_task = state_.queue.find_request(batch_robots_.front())->task_hash != 0;
     if (state_.isolation.get_trial_count(batch_robots_.front()) > 0 &&
-        state_.workers.needs_calibration(now, *worker_index)) {
-      start_calibration_batch(now, *worker_index);
+        state_.workers.needs_calibration(now, *worker_index, has_task)) {
+      start_calibration_batch(now, *worker_index, has_task);
     } else {
       start_batch(now, *worker_index, is_trial);
     }
@@ -218,7 +229,8 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
   if (inputs.empty()) {
     return;
   }
-  calibration_.handle_batch_start(now, worker_index, inputs.front());
+  calibration_.handle_batch_start(now, worker_index, inputs);
+  task_calibration_.handle_batch_start(now, worker_index, inputs);
   state_.planner.record_batch_start(now);
   ++state_.counters.batch_count;
   last_batch_time_ = now;
@@ -250,16 +262,17 @@ void BatchDispatcher::start_calibration(BrainTime now) {
   }
 }
 
-void BatchDispatcher::start_calibration_batch(BrainTime now, std::size_t worker_index) {
+void BatchDispatcher::start_calibration_batch(BrainTime now, std::size_t worker_index,
+                                              bool has_task) {
   std::vector<PolicyInput> inputs;
   // The calibration input may be what is slow, so every second attempt uses the policy's example.
   should_use_example_ = state_.workers.is_policy_too_slow() && !should_use_example_;
-  if (const PolicyInput* input = calibration_.get_input();
+  if (const PolicyInput* input = (has_task ? task_calibration_ : calibration_).get_input();
       input != nullptr && !should_use_example_) {
     inputs.push_back(*input);
   }
   last_batch_time_ = now;
-  state_.workers.start_batch(now, worker_index, inputs.size(), {});
+  state_.workers.start_batch(now, worker_index, inputs.size(), {}, /*is_trial=*/false, has_task);
   environment_.start_batch(worker_index, std::move(inputs));
 }
 

@@ -29,14 +29,17 @@ class BatchDispatcher {
                       std::span<const InputFault> faults);
   void start_calibration(BrainTime now);
   // Without a calibration input, the batch is empty.
-  void start_calibration_batch(BrainTime now, std::size_t worker_index);
+  void start_calibration_batch(BrainTime now, std::size_t worker_index, bool has_task = false);
 
   SchedulerState& state_;
   ReplySender& replies_;
   BrainEnvironment& environment_;
   // Of the newest start or completion, so that calibration cannot keep a slow worker busy.
   BrainTime last_batch_time_;
-  CalibrationInput calibration_;
+  CalibrationInput calibration_{/*requires_task=*/false};
+  CalibrationInput task_calibration_{/*requires_task=*/true};
+  // After a suspect's trial the others go first, so that a run of trials cannot starve them.
+  bool defers_suspects_ = false;
   bool should_use_example_ = false;
   std::vector<RobotKey> batch_robots_;
   // For each input of the newest finished batch.

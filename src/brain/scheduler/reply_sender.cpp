@@ -40,7 +40,8 @@ IsolationState ReplySender::get_handover_state(BrainTime now, RobotKey robot_key
   if (batch != nullptr && batch->is_overdue && batch->is_timed_trial()) {
     // The next owner must wait for the result, which the leader relays.
     state.remaining_time = FaultIsolation::kFirstBackoffFactor * (now - batch->start_time);
-    state.quarantine_duration = std::max(state.quarantine_duration, state.remaining_time);
+    // The doubled duration tells this quarantine from the previous one, which has ended.
+    state.quarantine_duration = std::max(2 * state.quarantine_duration, state.remaining_time);
   } else if (batch != nullptr && now > batch->late_time) {
     state.trial_count = std::max(state.trial_count, 1U);
   }

@@ -2,6 +2,7 @@
 
 #include "brain/scheduler/request_decoder.h"
 #include "protocol/conversion.h"
+#include "protocol/quarantine.h"
 
 namespace fleetbrain {
 namespace {
@@ -33,7 +34,7 @@ RequestContext make_request_context(BrainTime arrival_time, const Endpoint& sour
           .sequence = sequence,
           .epoch = Epoch{request.grant().epoch()},
           .scene_version = request.scene_version(),
-          .task_hash = request.has_task() ? std::hash<std::string>{}(request.task().task_id()) : 0,
+          .task_hash = request.has_task() ? compute_task_hash(request.task().task_id()) : 0,
           .plan_sequence = PlanSequence{request.sequence() - request.chunk_gap()},
           .has_dropped_chunk = request.has_dropped_chunk(),
           .motion_lag_us = static_cast<std::uint32_t>(request.motion_lag_us()),
@@ -216,10 +217,11 @@ void RequestIntake::admit_request(BrainTime now, const RequestContext& request_c
 
 // True if the policy must run although the arm could be held. A missing or misshapen tensor is then
 // refused before the arm gets a task. A check starts only if it delays no queued request,
-// and a stall ends it. After a refusal, only a chunk of the policy ends it.
+// and a stall ends it. After a refusal or a quarantine, only a chunk of the policy ends it.
 bool RequestIntake::request_input_check(const proto::ChunkRequest& request,
                                         RobotEntry& robot) const {
-  if (robot.input_check == InputCheck::kRefused) {
+  if (robot.input_check == InputCheck::kRefused ||
+      state_.isolation.awaits_clearance(robot.service.key)) {
     return true;
   }
   if (robot.input_check != InputCheck::kPassed) {

@@ -37,20 +37,24 @@ void WorkerPool::update_config(const ClusterConfig& config) {
 
 void WorkerPool::mark_ready(BrainTime now, std::size_t worker_index, Duration warm_up_time) {
   // A warm-up is not timed, so it shows nothing about the speed of a brain that has run no batch.
+  const FinishedRun warm_up{.finish_time = now, .was_timely = cost_model_.has_samples()};
   workers_.at(worker_index) = {.is_ready = true,
                                .warm_up_time = warm_up_time,
-                               .finish_time = now,
-                               .was_timely = cost_model_.has_samples()};
+                               .newest = warm_up,
+                               .newest_with_task = warm_up};
 }
 
 // The limit is below every hang_timeout, so finish_time is after the start of any detected hang.
-bool WorkerPool::has_finished_recently(BrainTime now, const Worker& worker) const {
-  return now - worker.finish_time < scale_duration(horizon_, kHangFractionOfHorizon);
+bool WorkerPool::has_finished_recently(BrainTime now, const FinishedRun& run) const {
+  return now - run.finish_time < scale_duration(horizon_, kHangFractionOfHorizon);
 }
 
-bool WorkerPool::needs_calibration(BrainTime now, std::size_t worker_index) const {
+bool WorkerPool::needs_calibration(BrainTime now, std::size_t worker_index, bool has_task) const {
   const Worker& worker = workers_[worker_index];
-  return !has_finished_recently(now, worker) || (!worker.was_timely && !worker.was_calibration);
+  const FinishedRun& run = has_task ? worker.newest_with_task : worker.newest;
+  // Whatever has ended another worker may have ended this one too.
+  return !has_finished_recently(now, run) || run.finish_time < failure_time_ ||
+         (!run.was_timely && !run.was_calibration);
 }
 
 std::optional<std::size_t> WorkerPool::find_idle_worker() const {
@@ -61,34 +65,38 @@ std::optional<std::size_t> WorkerPool::find_idle_worker() const {
 
 std::optional<std::size_t> WorkerPool::find_longest_idle_worker() const {
   const auto worker = std::ranges::min_element(workers_, {}, [](const Worker& candidate) {
-    return candidate.is_ready && !candidate.batch ? candidate.finish_time : BrainTime::max();
+    return candidate.is_ready && !candidate.batch ? candidate.newest.finish_time : BrainTime::max();
   });
   return find_idle_worker() ? std::optional(worker - workers_.begin()) : std::nullopt;
 }
 
 void WorkerPool::start_batch(BrainTime now, std::size_t worker_index, std::size_t batch_size,
-                             std::vector<RequestContext> request_contexts, bool is_trial) {
+                             std::vector<RequestContext> request_contexts, bool is_trial,
+                             bool has_task) {
   // The first batch counts as hung once it has taken longer than any usable batch may.
   const Duration expected_time =
       cost_model_.has_samples()
           ? cost_model_.predict_upper_time(std::max<std::size_t>(batch_size, 1), 3)
           : max_batch_time_ - scale_duration(horizon_, kHangFractionOfHorizon);
   Worker& worker = workers_[worker_index];
+  has_task |= std::ranges::any_of(request_contexts, &RequestContext::task_hash);
+  const FinishedRun& reference = has_task ? worker.newest_with_task : worker.newest;
   // Until the superseded batch is overdue, the worker's newest batch can precede a slowdown.
   const WorkerBatch* superseded = is_trial ? find_batch(request_contexts[0].robot_key) : nullptr;
-  worker.batch =
-      WorkerBatch{.worker_index = worker_index,
-                  .size = batch_size,
-                  .start_time = now,
-                  .hang_timeout = expected_time + scale_duration(horizon_, kHangFractionOfHorizon),
-                  .late_time = now + (cost_model_.has_samples()
-                                          ? expected_time
-                                          : scale_duration(horizon_, kHangFractionOfHorizon)),
-                  .restart_time = worker.warm_up_time,
-                  .is_trial = is_trial,
-                  .has_timely_reference = worker.was_timely && has_finished_recently(now, worker) &&
-                                          (superseded == nullptr || superseded->is_overdue),
-                  .request_contexts = std::move(request_contexts)};
+  worker.batch = WorkerBatch{
+      .worker_index = worker_index,
+      .size = batch_size,
+      .start_time = now,
+      .hang_timeout = expected_time + scale_duration(horizon_, kHangFractionOfHorizon),
+      .late_time =
+          now + (cost_model_.has_samples() ? expected_time
+                                           : scale_duration(horizon_, kHangFractionOfHorizon)),
+      .restart_time = worker.warm_up_time,
+      .is_trial = is_trial,
+      .has_timely_reference = reference.was_timely && has_finished_recently(now, reference) &&
+                              (superseded == nullptr || superseded->is_overdue),
+      .has_task = has_task,
+      .request_contexts = std::move(request_contexts)};
 }
 
 const WorkerBatch* WorkerPool::find_batch(RobotKey robot_key) const {
@@ -138,17 +146,22 @@ WorkerBatch WorkerPool::finish_batch(BrainTime now, std::size_t worker_index,
   batch.is_too_slow =
       has_overrun && !batch.was_paused && (batch.exceeds_limit || is_outlier(now, batch));
   worker.is_ready = outcome != BatchOutcome::kFailed;
-  worker.finish_time = now;
+  failure_time_ = worker.is_ready ? failure_time_ : now;
   // Without a fit, an example input that takes most of hang_timeout suggests a slow worker.
   const bool is_inconclusive =
       batch.size == 0 && !cost_model_.has_samples() && 2 * batch.duration > batch.hang_timeout;
-  worker.was_timely = !has_overrun && !is_inconclusive;
+  worker.newest = {.finish_time = now,
+                   .was_timely = !has_overrun && !is_inconclusive,
+                   .was_calibration = batch.request_contexts.empty()};
+  if (batch.has_task) {
+    worker.newest_with_task = worker.newest;
+  }
   for (Worker& other : workers_) {
-    if (worker.was_timely && other.batch && other.batch->start_time <= batch.start_time) {
+    if (worker.newest.was_timely && other.batch && other.batch->start_time <= batch.start_time &&
+        (batch.has_task || !other.batch->has_task)) {
       other.batch->has_timely_reference = true;
     }
   }
-  worker.was_calibration = batch.request_contexts.empty();
   if (outcome == BatchOutcome::kComputed && !batch.was_paused &&
       !(batch.is_too_slow && batch.is_timed_trial())) {
     batch.has_changed_speed =

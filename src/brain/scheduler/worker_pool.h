@@ -26,6 +26,9 @@ struct WorkerBatch {
   bool is_trial = false;    // Of one robot, whose input may be what made an earlier batch fail.
   // A batch just before it, or one that started later, has run at the normal speed.
   bool has_timely_reference = false;
+  // It has a task, or is the calibration for a trial with one. A policy may skip its model for idle
+  // robots, so only such a batch is a reference for another.
+  bool has_task = false;
   bool was_paused = false;
   bool is_overdue = false;
   std::vector<RequestContext> request_contexts;
@@ -57,12 +60,14 @@ class WorkerPool {
   [[nodiscard]] std::optional<std::size_t> find_idle_worker() const;
   // The idle worker whose newest batch is the oldest.
   [[nodiscard]] std::optional<std::size_t> find_longest_idle_worker() const;
-  // Whether a calibration must first show that the worker is healthy, if the time of a trial on it
-  // is to say anything about the input.
-  [[nodiscard]] bool needs_calibration(BrainTime now, std::size_t worker_index) const;
+  // Whether a calibration must first show that the worker is healthy, if the result of a trial on
+  // it is to say anything about the input.
+  [[nodiscard]] bool needs_calibration(BrainTime now, std::size_t worker_index,
+                                       bool has_task) const;
   // `request_contexts` is empty for a calibration, which only measures the policy.
   void start_batch(BrainTime now, std::size_t worker_index, std::size_t batch_size,
-                   std::vector<RequestContext> request_contexts, bool is_trial = false);
+                   std::vector<RequestContext> request_contexts, bool is_trial = false,
+                   bool has_task = false);
   // The newest running batch that holds one of the robot's requests, or nullptr.
   [[nodiscard]] const WorkerBatch* find_batch(RobotKey robot_key) const;
   // A robot has one computation at a time. A request supersedes one for another scene, or an
@@ -101,7 +106,8 @@ class WorkerPool {
   [[nodiscard]] BrainTime predict_free_time(BrainTime now, double deviation_count) const;
   // Of the newest batch or warm-up.
   [[nodiscard]] BrainTime get_finish_time() const {
-    return std::ranges::max_element(workers_, {}, &Worker::finish_time)->finish_time;
+    const auto get_time = [](const Worker& worker) { return worker.newest.finish_time; };
+    return get_time(*std::ranges::max_element(workers_, {}, get_time));
   }
   [[nodiscard]] const DriverLimits& get_driver_limits() const { return driver_limits_; }
   [[nodiscard]] const CostModel& get_cost_model() const { return cost_model_; }
@@ -111,17 +117,20 @@ class WorkerPool {
     RobotKey robot_key = 0;
     BrainTime finish_time = BrainTime::min();
   };
-  struct Worker {
-    bool is_ready = false;
-    std::optional<WorkerBatch> batch;
-    Duration warm_up_time{};
-    // Of the newest warm-up or batch.
+  struct FinishedRun {
     BrainTime finish_time;
     bool was_timely = false;
     bool was_calibration = false;
   };
+  struct Worker {
+    bool is_ready = false;
+    std::optional<WorkerBatch> batch;
+    Duration warm_up_time{};
+    FinishedRun newest;            // A warm-up or batch.
+    FinishedRun newest_with_task;  // A warm-up, or a batch with has_task.
+  };
 
-  [[nodiscard]] bool has_finished_recently(BrainTime now, const Worker& worker) const;
+  [[nodiscard]] bool has_finished_recently(BrainTime now, const FinishedRun& run) const;
   [[nodiscard]] bool is_outlier(BrainTime now, const WorkerBatch& batch) const;
 
   [[nodiscard]] bool is_shift_urgent(const WorkerBatch& batch) const;
@@ -131,6 +140,7 @@ class WorkerPool {
   void update_max_batch_size();
 
   std::vector<Worker> workers_;
+  BrainTime failure_time_ = BrainTime::min();  // Of the newest failed batch.
   // The newest request that was computed without an overrun: without a task, and with one.
   std::array<TimelyRequest, 2> timely_requests_;
   CostModel cost_model_;

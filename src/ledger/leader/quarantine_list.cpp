@@ -4,23 +4,52 @@
 
 namespace fleetbrain {
 
+void QuarantineList::merge_report(BrainTime now, const proto::Quarantine& message) {
+  Entry& entry = entries_[message.robot_id()];
+  if (message.sequence() < entry.message.sequence()) {
+    return;
+  }
+  if (message.sequence() > entry.message.sequence()) {
+    const BrainTime end_time = get_end_time(now, message);
+    entry = {message, end_time, end_time};
+    // The robot is at fault, and its tasks are not.
+    if (message.task_hash() == 0 && !message.is_cleared()) {
+      end_task_delays(message.robot_id());
+    }
+  } else if (now < entry.end_time) {
+    const std::uint32_t duration_ms = entry.message.duration_ms();
+    entry.end_time = entry.reported_end_time =
+        merge_end_time(now, entry.end_time, duration_ms, message);
+    entry.message.set_duration_ms(std::max(duration_ms, message.duration_ms()));
+  }
+  if (message.is_cleared()) {
+    entry.message.set_is_cleared(true);
+    entry.reported_end_time = std::max(entry.reported_end_time, now);
+    if (message.failed_task_hashes().empty()) {
+      entry.message.clear_failed_task_hashes();
+    }
+  }
+  if (message.recovery_ms() > 0 && message.task_hash() != 0 && !entry.is_released) {
+    entry.recovery_time =
+        now + std::min<Duration>(message.recovery_ms() * 1ms, kMaxQuarantineDuration);
+    task_delays_[message.task_hash()] = {message.robot_id(), entry.recovery_time};
+  }
+}
+
+void QuarantineList::end_task_delays(std::uint32_t robot_id) {
+  std::erase_if(task_delays_, [&](const auto& delay) { return delay.second.robot_id == robot_id; });
+}
+
 void QuarantineList::exchange_quarantines(BrainTime now, const proto::LoadReport& report,
                                           proto::LoadReportReply& reply) {
   for (const proto::Quarantine& message : report.quarantines()) {
-    Entry& entry = entries_[message.robot_id()];
-    const BrainTime end_time = get_end_time(now, message);
-    if (message.sequence() > entry.message.sequence()) {
-      entry = {message, end_time, end_time};
-    } else if (message.sequence() == entry.message.sequence() && now < entry.end_time) {
-      const std::uint32_t duration_ms = entry.message.duration_ms();
-      entry.end_time = entry.reported_end_time =
-          merge_end_time(now, entry.end_time, duration_ms, message);
-      entry.message.set_duration_ms(std::max(duration_ms, message.duration_ms()));
-    }
+    merge_report(now, message);
   }
   std::erase_if(entries_, [&](const auto& entry) {
-    return now >= entry.second.reported_end_time + kEndedQuarantineLifetime;
+    return now >= std::max(entry.second.reported_end_time, entry.second.recovery_time) +
+                      kEndedQuarantineLifetime;
   });
+  std::erase_if(task_delays_, [&](const auto& delay) { return now >= delay.second.end_time; });
   for (std::size_t count = std::min(entries_.size(), kMaxReplyCount); count > 0; --count) {
     std::uint32_t& robot_id = last_sent_robot_ids_[report.brain_id()];
     auto entry = entries_.upper_bound(robot_id);
@@ -32,9 +61,22 @@ void QuarantineList::exchange_quarantines(BrainTime now, const proto::LoadReport
 }
 
 void QuarantineList::end_quarantine(BrainTime now, RobotId robot_id) {
-  if (is_quarantined(now, robot_id)) {
-    entries_.at(robot_id.value).end_time = now;
+  if (const auto entry = entries_.find(robot_id.value); entry != entries_.end()) {
+    entry->second.end_time = std::min(entry->second.end_time, now);
+    entry->second.is_released = true;
   }
+  end_task_delays(robot_id.value);
+}
+
+bool QuarantineList::is_task_delayed(BrainTime now, const std::string& task_id) const {
+  const auto delay = task_delays_.find(compute_task_hash(task_id));
+  return delay != task_delays_.end() && now < delay->second.end_time;
+}
+
+bool QuarantineList::is_robot_delayed(BrainTime now, RobotId robot_id) const {
+  const auto entry = entries_.find(robot_id.value);
+  return entry != entries_.end() && entry->second.message.failed_task_hashes_size() > 1 &&
+         !entry->second.is_released && now < entry->second.recovery_time;
 }
 
 bool QuarantineList::is_quarantined(BrainTime now, RobotId robot_id) const {

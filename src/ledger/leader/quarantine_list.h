@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <string>
 
 #include "fleetbrain/identifiers.h"
 #include "fleetbrain/time.h"
@@ -20,6 +21,10 @@ class QuarantineList {
   // Ends the robot's quarantine, if it has one, on every brain.
   void end_quarantine(BrainTime now, RobotId robot_id);
   [[nodiscard]] bool is_quarantined(BrainTime now, RobotId robot_id) const;
+  // These are true while a worker recovers from the failed trial of that task, or from the second
+  // in a row of that robot's tasks. Another attempt could stop the remaining workers.
+  [[nodiscard]] bool is_task_delayed(BrainTime now, const std::string& task_id) const;
+  [[nodiscard]] bool is_robot_delayed(BrainTime now, RobotId robot_id) const;
   // Sets robot.quarantine if one is in force.
   void describe_quarantine(BrainTime now, proto::RobotStatus& robot) const;
 
@@ -29,10 +34,20 @@ class QuarantineList {
     BrainTime end_time;
     // Later than end_time if an operator has ended it: a brain that was cut off must learn of that.
     BrainTime reported_end_time;
+    BrainTime recovery_time = BrainTime::min();
+    bool is_released = false;
   };
+  struct TaskDelay {
+    std::uint32_t robot_id = 0;
+    BrainTime end_time;
+  };
+
+  void merge_report(BrainTime now, const proto::Quarantine& message);
+  void end_task_delays(std::uint32_t robot_id);
 
   std::map<std::uint32_t, Entry> entries_;                      // By robot id.
   std::map<std::uint32_t, std::uint32_t> last_sent_robot_ids_;  // By brain id.
+  std::map<std::uint64_t, TaskDelay> task_delays_;              // By task hash.
 };
 
 }  // namespace fleetbrain

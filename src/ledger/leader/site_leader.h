@@ -48,7 +48,7 @@ class SiteLeader {
   LeaderContext context_;
   AttemptTimers timers_;
   QuarantineList quarantines_;
-  TaskDispatcher dispatcher_{context_};
+  TaskDispatcher dispatcher_{context_, quarantines_};
   FleetMonitor monitor_;
   RobotCallHandler robots_;
   FeedReader feed_reader_;

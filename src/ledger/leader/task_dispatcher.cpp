@@ -71,6 +71,10 @@ void TaskDispatcher::refresh_candidate(BrainTime now, RobotId robot_id) {
 void TaskDispatcher::plan_claim(BrainTime now, double link_pressure,
                                 proto::RobotOperation& operation) {
   const RobotId robot_id{operation.robot_id()};
+  if (quarantines_.is_robot_delayed(now, robot_id)) {
+    remove_candidate(robot_id);
+    return;
+  }
   const proto::RobotRecord& robot = context_.state.get_robots().get_robot(robot_id);
   const std::uint32_t failure_count = count_failed_grasps(robot, operation);
   idle_times_[robot_id] = now;
@@ -351,6 +355,11 @@ void TaskDispatcher::release_due_retries(BrainTime now) {
   }
   while (!delayed_retries_.empty() && delayed_retries_.begin()->first <= now) {
     Retry retry = std::move(delayed_retries_.extract(delayed_retries_.begin()).mapped());
+    if (quarantines_.is_task_delayed(now, retry.task_id)) {
+      retry.due_time = now + kSyncInterval;
+      delayed_retries_.emplace(now + kSyncInterval, std::move(retry));
+      continue;
+    }
     Retry& entry = get_due_retries(retry.requirement)[retry.queue_key];
     if (retry.sequence >= entry.sequence) {
       entry = std::move(retry);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "ledger/leader/leader_context.h"
+#include "ledger/leader/quarantine_list.h"
 #include "ledger/placement/task_leveler.h"
 
 namespace fleetbrain {
@@ -15,7 +16,8 @@ namespace fleetbrain {
 // take. A new leader starts every backoff again, so one can be late but never early.
 class TaskDispatcher {
  public:
-  explicit TaskDispatcher(LeaderContext& context) : context_(context) {}
+  TaskDispatcher(LeaderContext& context, const QuarantineList& quarantines)
+      : context_(context), quarantines_(quarantines) {}
 
   // Call it first for each sync that takes effect.
   void record_sync(const proto::RobotCall& call);
@@ -115,6 +117,7 @@ class TaskDispatcher {
   std::vector<Claimant> list_claimants(BrainTime now, bool includes_shared_tasks);
 
   LeaderContext& context_;
+  const QuarantineList& quarantines_;
   TaskLeveler leveler_;
   std::uint64_t next_retry_sequence_ = 0;
   std::multimap<BrainTime, Retry> delayed_retries_;            // By the end of the backoff.

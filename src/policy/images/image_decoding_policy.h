@@ -25,6 +25,7 @@ class ImageDecodingPolicy final : public Policy {
   }
   Result<> check_health() override { return policy_->check_health(); }
   void cancel_calls() override { policy_->cancel_calls(); }
+  [[nodiscard]] bool was_terminated() const override { return policy_->was_terminated(); }
 
  private:
   // The inputs of one call of the policy.

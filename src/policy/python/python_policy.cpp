@@ -1,9 +1,13 @@
 #include "policy/python/python_policy.h"
 
 #include <sys/eventfd.h>
+#include <sys/wait.h>
+
+#include <csignal>
 
 #include "policy/python/worker_protocol.h"
 #include "support/common/check.h"
+#include "support/common/process.h"
 
 namespace fleetbrain {
 
@@ -75,6 +79,9 @@ Result<> PythonPolicy::finish_call(const Result<>& result, BrainTime start_time,
                                      ? "timeout " + std::to_string(timeout / 1ms) + " ms; "
                                      : "";
   const std::string ending = std::exchange(process_, nullptr)->stop_process();
+  // A shell reports its command's signal as an exit status.
+  was_terminated_ = ending.ends_with(describe_wait_status(W_EXITCODE(0, SIGTERM))) ||
+                    ending.ends_with(describe_wait_status(W_EXITCODE(128 + SIGTERM, 0)));
   return Error{"the policy process " + result.error().message + " (" + time_limit + ending + ")"};
 }
 

@@ -26,6 +26,7 @@ class PythonPolicy final : public Policy {
   [[nodiscard]] std::span<const InputFault> get_input_faults() const override { return faults_; }
   Result<> check_health() override;
   void cancel_calls() override;
+  [[nodiscard]] bool was_terminated() const override { return was_terminated_; }
 
  private:
   // Passes a success through. After an Error it stops the process, and adds how that ended.
@@ -42,6 +43,7 @@ class PythonPolicy final : public Policy {
   std::vector<InputFault> faults_;
   FileDescriptor cancel_event_;
   std::unique_ptr<WorkerProcess> process_;
+  bool was_terminated_ = false;
 };
 
 }  // namespace fleetbrain

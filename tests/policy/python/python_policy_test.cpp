@@ -125,6 +125,16 @@ TEST_F(PythonPolicyTest, BadInputOrOutputRefusesOnlyThatRobot) {
                           FieldsAre(6, false, HasSubstr("shape (1, 1)"))));
 }
 
+TEST_F(PythonPolicyTest, TellsATerminationFromACrash) {
+  for (const auto& [script, expected] :
+       {std::pair{"kill -TERM $$", true}, std::pair{"exit 143", true},
+        std::pair{"kill -KILL $$", false}, std::pair{"exit 1", false}}) {
+    create_policy({"sh", "-c", script});
+    ASSERT_FALSE(policy->warm_up());
+    EXPECT_EQ(policy->was_terminated(), expected) << script;
+  }
+}
+
 TEST_F(PythonPolicyTest, RerunsEndBeforeTheBatchTimeout) {
   create_policy(make_command("slow"), /*batch_timeout=*/6s);
   ASSERT_EQ(get_error(policy->warm_up()), "");
