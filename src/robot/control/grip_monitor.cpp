@@ -268,12 +268,19 @@ bool GripMonitor::is_placeholder(double measured_width) const noexcept {
   return (has_measured_width_ || has_unmeasured_width_) && measured_width <= min_width_;
 }
 
-// A driver that passed an open width during the attempt passes the drive's command. Its 0 is then a
-// closing that the journal has missed.
+bool GripMonitor::is_open_placeholder(double measured_width,
+                                      double commanded_width) const noexcept {
+  return !recorded_grip_ && has_unmeasured_width_ && is_placeholder(measured_width) &&
+         commanded_width > min_width_ + min_travel_;
+}
+
+// A driver that passed an open width during the attempt, and no placeholder at its boot, passes the
+// drive's command. Its 0 is then a closing that the journal has missed.
 bool GripMonitor::is_unrecorded_closing(const GripSnapshot::Gripper& record,
                                         double measured_width) const noexcept {
-  return !record.grip && has_unmeasured_width_ && is_placeholder(measured_width) &&
-         record.open_width > min_width_ + min_travel_ && detector_.get_holding_signal() != false;
+  return !record.grip && !record.has_placeholder && has_unmeasured_width_ &&
+         is_placeholder(measured_width) && record.open_width > min_width_ + min_travel_ &&
+         detector_.get_holding_signal() != false;
 }
 
 // An unmeasured width shows a release only if the holding signal agrees.
@@ -302,6 +309,9 @@ bool GripMonitor::restore_grasp(const GripSnapshot::Gripper& record, bool is_att
   if (is_attempt_open && is_stale && is_unrecorded_closing(record, measured_width)) {
     recorded_grip_ = Grip{min_width_, record.open_width, min_width_, min_width_};
   }
+  has_initial_placeholder_ =
+      (record.has_placeholder && is_placeholder(measured_width)) ||
+      is_open_placeholder(measured_width, record.command.value_or(max_width_));
   has_width_changed_ =
       !is_placeholder(measured_width) && measured_width < record.open_width - min_travel_;
   if (recorded_grip_ ? was_forced_open(*recorded_grip_, measured_width) : !has_width_changed_) {

@@ -44,11 +44,8 @@ class GripMonitor {
   void set_command(double commanded_width) noexcept { commanded_width_ = commanded_width; }
   [[nodiscard]] GripSnapshot::Gripper get_record() const noexcept {
     // A driver that passes 0 for open fingers must not look like an echo to is_unrecorded_closing.
-    const bool has_placeholder = !recorded_grip_ && has_unmeasured_width_ &&
-                                 is_placeholder(measured_width_) &&
-                                 commanded_width_ > min_width_ + min_travel_;
-    return {has_placeholder ? measured_width_ : open_measurement_, recorded_grip_,
-            recorded_command_};
+    return {open_measurement_, recorded_grip_, recorded_command_,
+            has_initial_placeholder_ || is_open_placeholder(measured_width_, commanded_width_)};
   }
 
   // The sensor is declared, and can prove that the fingers are empty.
@@ -107,6 +104,8 @@ class GripMonitor {
   [[nodiscard]] std::optional<Grip> get_grip() const noexcept;
   [[nodiscard]] bool has_width_changed(double measured_width) const noexcept;
   [[nodiscard]] bool is_placeholder(double measured_width) const noexcept;
+  [[nodiscard]] bool is_open_placeholder(double measured_width,
+                                         double commanded_width) const noexcept;
   [[nodiscard]] bool is_unrecorded_closing(const GripSnapshot::Gripper& record,
                                            double measured_width) const noexcept;
   [[nodiscard]] bool can_width_show_release() const noexcept;
@@ -126,6 +125,7 @@ class GripMonitor {
   // Positive while a contact can result from a permitted closing, and so starts a grasp.
   Duration remaining_grasp_time_{};
   std::optional<double> first_measurement_;
+  bool has_initial_placeholder_ = false;  // This boot's first width was 0, and was no command.
   bool has_width_changed_ = false;
   bool is_contact_permitted_ = false;  // A contact during the grasp is known to be permitted.
   bool may_tighten_ = false;           // The same, unless a restart has found the attempt ended.

@@ -25,6 +25,7 @@ struct GripSnapshot {
     double open_width = std::numeric_limits<double>::lowest();
     std::optional<Grip> grip;
     std::optional<double> command;  // The newest one. Present if `grip` is.
+    bool has_placeholder = false;   // The driver's width of 0 is not the drive's command.
   };
 
   AttemptNumber attempt;          // The newest one that has received its permit.

@@ -67,6 +67,7 @@ MeasurementMonitor::MeasurementMonitor(std::span<const JointSpecification> joint
     : joints_(joints),
       values_(3 * joints.size()),
       blocked_positions_(joints.size()),
+      probe_offsets_(joints.size()),
       blockages_(joints.size()),
       restarts_(joints.size()) {
   std::fill_n(values_.begin(), joints.size(), std::numeric_limits<double>::quiet_NaN());
@@ -128,6 +129,7 @@ double MeasurementMonitor::choose_restart_position(std::size_t index,
                          std::max(range.max_position, commanded_position)),
               measured_position - commanded_position};
   }
+  probe_offsets_[index] = std::abs(measured_position - record.position);
   return record.position;
 }
 
@@ -196,7 +198,7 @@ TICK_CODE std::optional<std::size_t> MeasurementMonitor::find_following_error(
     if (remaining_probe_time_ > 0ns) [[unlikely]] {
       const double probe_error = kProbeErrorSeconds * joint.max_velocity;
       if (std::abs(values_[index] - blocked_positions_[index]) <= probe_error) {
-        steady_error = probe_error;
+        steady_error = std::min(steady_error, probe_error + probe_offsets_[index]);
       } else {
         blocked_positions_[index] = std::numeric_limits<double>::quiet_NaN();
       }

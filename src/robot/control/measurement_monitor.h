@@ -37,8 +37,8 @@ class MeasurementMonitor {
   [[nodiscard]] bool was_blocked(std::size_t index) const noexcept {
     return blockages_[index].remaining_release_seconds > 0;
   }
-  // Call it after a following error. For some seconds, each joint has a small default limit until
-  // it moves, so that a retry against an obstacle stores no error for the servo to make up at
+  // Call it after choose_restart_position. For some seconds, each joint has a small default limit
+  // until it moves, so that a retry against an obstacle stores no error for the servo to make up at
   // speed.
   void start_probing() noexcept;
   // Returns the position from which the joint's command restarts after a following error: the
@@ -76,6 +76,7 @@ class MeasurementMonitor {
   std::vector<double> values_;
   Duration remaining_probe_time_{};
   std::vector<double> blocked_positions_;  // At start_probing; NaN once the joint has moved.
+  std::vector<double> probe_offsets_;  // The errors that the restart before start_probing has kept.
   std::vector<BlockageRecord> blockages_;
   std::vector<RestartRecord> restarts_;
 };

@@ -8,6 +8,7 @@ namespace {
 GripSnapshot::Gripper decode_gripper(const proto::GripRecord::Gripper& entry) {
   GripSnapshot::Gripper gripper;
   gripper.open_width = entry.open_width();
+  gripper.has_placeholder = entry.has_placeholder();
   if (entry.has_last_command()) {
     gripper.command = entry.last_command();
     if (entry.has_item_width()) {
@@ -70,13 +71,14 @@ void GripRecorder::update_record() {
     record.set_uses_tool(snapshot.uses_tool);
   }
   for (std::size_t joint = 0; joint < joints_.size(); ++joint) {
-    const auto& [open_width, grip, command] = snapshot.grippers[joint];
+    const auto& [open_width, grip, command, has_placeholder] = snapshot.grippers[joint];
     if (joints_[joint].type != JointType::kGripper) {
       continue;
     }
     proto::GripRecord::Gripper& entry = *record.add_grippers();
     entry.set_joint_name(joints_[joint].name);
     entry.set_open_width(task != nullptr || grip ? open_width : GripSnapshot::Gripper{}.open_width);
+    entry.set_has_placeholder(has_placeholder);
     if (command) {
       entry.set_last_command(*command);
     }

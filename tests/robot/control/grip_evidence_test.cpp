@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "robot/control/gripper_model.h"
+#include "robot/picks/outcome_journal.h"
 #include "robot/robot_fixture.h"
 
 namespace fleetbrain {
@@ -328,6 +329,26 @@ TEST_P(UnmeasuredWidthTest, RestartKeepsTheGripAlthoughTheDriverPassesTheOpenWid
   cluster.run_for(1s);
   cluster.reboot_robot();
   EXPECT_NEAR(run_tick(), 0, 1e-4);
+}
+
+TEST_P(UnmeasuredWidthTest, StaleRecordClosesNoFingersWhoseDriverPassesZeroAtEachBoot) {
+  const auto restart_robot = [&] {
+    is_driver_ready = false;
+    constant_width = 0;
+    cluster.reboot_robot();
+    const double command = run_tick();
+    constant_width.reset();
+    is_driver_ready = true;
+    return command;
+  };
+  model.feedback = GripperModel::Feedback::kEcho;
+  restart_robot();
+  cluster.assign_task("t2");
+  ASSERT_TRUE(cluster.run_until(PickState::kAssigned));
+  grasp_item(0);
+  move_gripper(0.06);
+  mark_grip_record_stale(cluster.journal);
+  EXPECT_GE(restart_robot(), 0.06 - 1e-4);
 }
 
 TEST_P(UnmeasuredWidthTest, RestartsKeepAFullClosingThatTheJournalHasMissed) {

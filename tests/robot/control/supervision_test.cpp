@@ -119,10 +119,11 @@ class SecondErrorTest : public testing::Test {
   // The joint meets an obstacle at 1, and the command yields to it.
   void SetUp() override { ASSERT_EQ(restart_command(/*measured_position=*/1, 1.2), 1); }
 
-  void run_tick(double measured_position, double commanded_position) {
+  // Returns true for a following error.
+  bool run_tick(double measured_position, double commanded_position) {
     const std::array<double, 1> velocity{};
     monitor.add_measurement({{&measured_position, 1}, velocity}, /*is_restart=*/false);
-    monitor.find_following_error({{&commanded_position, 1}, velocity}, 5ms);
+    return monitor.find_following_error({{&commanded_position, 1}, velocity}, 5ms).has_value();
   }
 
   double restart_command(double measured_position, double commanded_position) {
@@ -152,6 +153,15 @@ TEST_F(SecondErrorTest, CommandDoesNotYieldToAnErrorThatReturnsAndPersists) {
     run_tick(0.8, 1);
   }
   EXPECT_EQ(restart_command(0.8, 1), 1);
+}
+
+TEST_F(SecondErrorTest, ProbingAllowsForAnAcceptedOffset) {
+  ASSERT_EQ(restart_command(0.98, 0.98), 0.98);
+  ASSERT_EQ(restart_command(0.96, 0.98), 0.96);
+  ASSERT_EQ(restart_command(0.94, 0.96), 0.96);
+  monitor.start_probing();
+  EXPECT_FALSE(run_tick(0.94, 0.96));
+  EXPECT_TRUE(run_tick(0.94, 0.98));
 }
 
 TEST_F(RestartTest, FollowingErrorDoesNotMoveTheCommandOutOfTheRange) {
