@@ -15,4 +15,4 @@
 
 ## What remains
 
-Tasks that 0.3.0 purged have no tombstone. Nor has an ordinary pick that is reported without its position by a journal from an old disk image.
+Tasks that 0.3.0 purged have no tombstone. A journal from an old disk image needed [another fix](bug_old_journal_recounts_purged_pick.md).

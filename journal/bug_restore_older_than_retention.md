@@ -7,4 +7,4 @@
   counts separately, and a submission gets 409 until the next archive.
 - **Tests:** the case of this name; `RetentionTest.TasksThatWerePurgedAfterTheBackupAreNotTakenForLaterOnes`, which failed without the fix.
 - **Cost:** one record file for each generation. The repeated purge moves the start of the feed, so a stored cursor can get 400.
-- **What remains:** it needs the records. Three picks of one id that are reported newest first count as two.
+- **What remains:** it needs the records.

@@ -6,6 +6,5 @@
   answers within 0.5 s supersedes them. Unreadable records [no longer count as none](bug_recovery_unreadable_records.md).
 - **No fix is possible** if they reach no brain that knows of the change. Their disks, records, configuration and messages then equal those
   of a power cut before the change while the other brains are down, after which the site must restart by itself (LED-1).
-- **Not tried:** a reachable brain without a replica can remember the new members. Its hint has no count of voter changes and can be of a
-  discarded history, so using it as it is could stop a healthy site.
+- **A brain without a replica** [blocks them](limit_old_disks.md) if it has known a leader in a later term.
 - **Tests:** `OldReplicaTest`; `test_replaced_members_on_old_disks_leave_one_ledger[none]` shows the second leader.

@@ -9,3 +9,5 @@
   when the file is reverted, and the operator's machine need not have the records.
 - **Tests:** `tests/cases/access/site_add_reuses_id.py`, `tests/system/test_history_records.py`.
 - **Cost:** ids are not consecutive, so a restore must copy the id. A new id equals a given removed one with a probability of 10^-6.
+- **A lead that is no bug, from reading:** `.minimum` files of the removed site can remain on a brain without a replica. They refuse only keys that
+  were revoked, which a site with the same id derives again, and only until a leader sends its list.

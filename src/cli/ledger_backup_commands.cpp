@@ -154,9 +154,10 @@ Result<BackupSummary> verify_backup(const std::string& path) {
 Result<> check_task_count(const std::string& path, BackupSummary backup) {
   const proto::SiteRecord& record = backup.site_record;
   auto& counts = backup.record_counts;
-  const std::uint64_t picked_count =
-      counts[KeyPrefix::kClosedTask] - counts[KeyPrefix::kFailedIndex] -
-      counts[KeyPrefix::kCancelledIndex] + record.purged_pick_count();
+  const std::uint64_t picked_count = counts[KeyPrefix::kClosedTask] -
+                                     counts[KeyPrefix::kFailedIndex] -
+                                     counts[KeyPrefix::kCancelledIndex] +
+                                     record.purged_pick_count() + record.retained_pick_count();
   const std::uint64_t task_count = counts[KeyPrefix::kOpenTask] + picked_count +
                                    record.failed_count() + record.cancelled_count();
   if (task_count < record.submitted_count()) {

@@ -27,7 +27,7 @@ void Node::Implementation::handle_message(BrainTime now, Message& message) {
     return;
   }
   if (message.is_sender_absent() && recovery) {
-    recovery->record_absence(MemberId{message.sender_id()});
+    recovery->record_absence(message);
   }
   if (!is_well_formed(message) || !accept_history(now, message)) {
     return;

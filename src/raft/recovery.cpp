@@ -87,6 +87,10 @@ void Recovery::declare_lost_members(const std::vector<MemberId>& member_ids) {
   lost_members_ = {member_ids.begin(), member_ids.end()};
 }
 
+void Recovery::record_absence(const Message& message) {
+  absent_members_[MemberId{message.sender_id()}] = message.known_leader_term();
+}
+
 void Recovery::record_other_generation(const Message& message) {
   const bool is_later = get_history_rank(message) > state_.get_history_rank();
   if (message.history_reply().is_from_leader() && is_later) {
@@ -137,6 +141,13 @@ RecoveryScope Recovery::get_scope() const {
     if (record.generation == get_generation(state_.get_term())) {
       scope.min_voter_change_count =
           std::max(scope.min_voter_change_count, record.voter_change_count);
+    }
+  }
+  // This member's term is at least that of every reply.
+  for (const auto& [member_id, leader_term] : absent_members_) {
+    if (leader_term > state_.get_term() &&
+        get_generation(leader_term) == get_generation(state_.get_term())) {
+      scope.later_leader_witness = member_id;
     }
   }
   return scope;

@@ -35,7 +35,7 @@ class Recovery {
   void force_completion(BrainTime now, BrainTime deadline);
   [[nodiscard]] bool is_forced() const { return force_deadline_.has_value(); }
   void declare_lost_members(const std::vector<MemberId>& member_ids);
-  void record_absence(MemberId member_id) { absent_members_.insert(member_id); }
+  void record_absence(const Message& message);
   void record_other_generation(const Message& message);
   // True if a majority of the voters holds logs of other generations that are not just backups.
   [[nodiscard]] bool has_majority_in_other_generations() const;
@@ -73,7 +73,7 @@ class Recovery {
 
   MemberState& state_;
   std::set<MemberId> contacts_;
-  std::set<MemberId> absent_members_;
+  std::map<MemberId, Term> absent_members_;  // With RaftMessage.known_leader_term.
   BrainTime retry_deadline_;
   std::optional<BrainTime> seed_deadline_;  // Set while silent non-voters are waited for.
 

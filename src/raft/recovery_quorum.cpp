@@ -94,6 +94,14 @@ std::string describe_record_conflict(const RecoveryReplies& replies, const Recov
           member_id.value, reply.replacing_generation);
     }
   }
+  // A majority has voted in that term, so intact disks of a majority would show it.
+  if (scope.later_leader_witness) {
+    return fmt::format(
+        "brain {} has known a leader in a later term than these replicas, so their disks are old "
+        "or they have been replaced; start the current replicas, or follow the recovery checklist "
+        "with `fleetbrain ledger force-recover`",
+        scope.later_leader_witness->value);
+  }
   return scope.read_error;
 }
 

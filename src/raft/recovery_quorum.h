@@ -33,6 +33,8 @@ struct RecoveryScope {
   std::uint32_t covered_generation = 0;
   bool has_committed_work = false;
   std::string read_error;
+  // A brain without a replica that has known a leader in a later term than that of any reply.
+  std::optional<MemberId> later_leader_witness;
 };
 
 // Erases each reply whose configuration another reply supersedes.

@@ -154,6 +154,27 @@ TEST_F(AssignmentHoldTest, AttemptWithoutAnOutcomePutsItsTaskInDoubt) {
   EXPECT_EQ(get_task("a").state(), TASK_STATE_IN_DOUBT);
 }
 
+TEST_F(AssignmentHoldTest, PositionOfAnotherRobotsPickRevealsAnIncompleteReport) {
+  robot.pick_task();
+  const proto::AttemptKey key = other_robot.start_task();
+  const proto::LedgerPosition position =
+      other_robot.report_outcome(key, Outcome::KIND_PICKED).feed_positions(0);
+  site.restore_backup(backup);
+  robot.boot_with_journal();  // An old copy, which lacks the pick.
+  robot.send_sync();
+  other_robot.boot_with_journal();
+  Outcome& outcome = *other_robot.state.add_outcomes();
+  *outcome.mutable_key() = key;
+  outcome.set_kind(Outcome::KIND_PICKED);
+  *outcome.add_feed_positions() = position;
+  other_robot.send_sync();
+  ASSERT_THAT(list_unreported_robots(), IsEmpty());
+  const LedgerResponse refusal = site.resume_site();
+  EXPECT_EQ(refusal.status(), LedgerResponse::STATUS_CONFLICT);
+  EXPECT_THAT(refusal.error_message(), testing::HasSubstr("no robot has reported 1 of them"));
+  EXPECT_EQ(site.resume_site({1}).status(), LedgerResponse::STATUS_OK);
+}
+
 TEST_F(AssignmentHoldTest, StartedTaskCannotBeRequeuedAndAssignedOneIsQueued) {
   robot.start_task();
   other_robot.take_task();

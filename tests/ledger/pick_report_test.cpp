@@ -173,5 +173,28 @@ TEST_F(PickReportTest, TwoErasedPicksOfOneTaskRaiseAnAlarm) {
   EXPECT_THAT(get_picked_ids(), ElementsAre("saved", "lost"));
 }
 
+class LateDetailsTest : public LedgerFixture, public testing::WithParamInterface<Outcome::Kind> {};
+
+TEST_P(LateDetailsTest, AreStoredAfterARestartHasEndedTheAttempt) {
+  const bool is_started = GetParam() == Outcome::KIND_UNKNOWN;
+  submit_task("a");
+  const proto::AttemptKey key = is_started ? robot.start_task() : robot.take_task();
+  robot.boot_robot();
+  robot.send_sync();
+  const proto::TaskState state = get_task("a").state();
+  for (ScriptedRobot* reporter : {&other_robot, &robot}) {
+    Outcome& outcome = *reporter->state.add_outcomes();
+    *outcome.mutable_key() = key;
+    outcome.set_kind(GetParam());
+    outcome.mutable_details()->set_reason(reporter == &robot ? "bin_empty" : "foreign");
+    reporter->send_sync();
+  }
+  EXPECT_EQ(get_task("a").state(), state);
+  EXPECT_EQ(get_task("a").attempts(0).details().reason(), "bin_empty");
+}
+
+INSTANTIATE_TEST_SUITE_P(Kinds, LateDetailsTest,
+                         testing::Values(Outcome::KIND_UNKNOWN, Outcome::KIND_PERMIT_UNUSED));
+
 }  // namespace
 }  // namespace fleetbrain

@@ -61,6 +61,21 @@ TEST_F(RecoveryRuleTest, DoesNotNeedSeedsThatAreDeclaredLost) {
   EXPECT_EQ(node->get_role(), Role::kLeader);
 }
 
+TEST_F(RecoveryRuleTest, ABrainThatHasKnownALaterLeaderBlocksOldDisks) {
+  for (const Term leader_term : {Term{3}, Term{4}, get_first_term(5000)}) {
+    StoredState state = make_bootstrap_state(make_ids({0}));
+    state.hard_state.set_term(3);
+    start_node({.seed_members = make_ids({0, 1})}, state);
+    node->declare_lost_members(make_ids({1}));
+    Message survey;
+    survey.set_receiver_id(7);
+    deliver_message(make_absence_reply(survey, leader_term));
+    advance_time(2s);
+    EXPECT_EQ(node->get_role(), leader_term == 4 ? Role::kRecovering : Role::kLeader);
+    EXPECT_EQ(get_status().waiting_reason.starts_with("brain 7 has known"), leader_term == 4);
+  }
+}
+
 TEST_F(RecoveryRuleTest, IgnoresALongerLogOfReplacedVoters) {
   start_node({.seed_members = make_ids({1, 2, 3, 4})}, StoredState{});
   introduce_peers(/*term=*/3);

@@ -217,7 +217,8 @@ def test_revocation_outlives_a_restore(cluster: LocalCluster, backup_path: Path,
         for arguments in (("disable", "north", 5), ("disable", "north", 6),
                           ("enroll", "north", 6, "--output-directory", tmp_path)):
             run_fleetbrain("--config", config_path, "robot", *arguments)
-        wait_until(lambda: len(list(cluster.directory.glob("data/*/*/*-key-*"))) == 9)
+        # Matches .disabled and .enrolled. The .minimum files appear at other times.
+        wait_until(lambda: len(list(cluster.directory.glob("data/*/*/*-key-*led"))) == 9)
         shutil.rmtree(cluster.directory / records)
         shutil.copytree(operator_directory / records, cluster.directory / records)
     restore_brains(cluster, backup_path, range(3))

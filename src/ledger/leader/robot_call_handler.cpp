@@ -220,6 +220,9 @@ void RobotCallHandler::plan_outcomes(const proto::SyncRequest& sync, bool is_cur
       proto::Outcome outcome;
       *outcome.mutable_key() = *key;
       outcome.set_kind(proto::Outcome::KIND_UNKNOWN);
+      if (sync.coverage().has_request_position()) {
+        *outcome.mutable_assignment_position() = sync.coverage().request_position();
+      }
       add_outcome(outcome);
     }
   }

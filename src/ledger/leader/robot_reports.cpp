@@ -1,5 +1,6 @@
 #include "ledger/leader/robot_reports.h"
 
+#include "ledger/state/purged_outcomes.h"
 #include "ledger/state/state_records.h"
 
 namespace fleetbrain {
@@ -63,6 +64,16 @@ bool is_open_attempt_of_another_robot(const proto::Task& task, const proto::Atte
          task.robot_id() != robot_id.value;
 }
 
+std::optional<std::uint64_t> find_pick_sequence(const SiteState& state,
+                                                const std::optional<proto::Task>& task,
+                                                const proto::Outcome& outcome) {
+  if (outcome.kind() == proto::Outcome::KIND_PICKED &&
+      is_outcome_of_purged_task(state.get_tasks(), state.get_history(), task, outcome)) {
+    return find_purged_pick_sequence(state.get_tasks(), outcome.key());
+  }
+  return task ? std::optional(task->pick_sequence()) : std::nullopt;
+}
+
 }  // namespace
 
 void add_ledger_id(const SiteState& state, const proto::RobotRecord& robot,
@@ -86,9 +97,9 @@ void add_saved_outcomes(const SiteState& state, const proto::RobotCall& call,
     }
     *reply.add_saved_outcomes() = outcome.key();
     proto::LedgerPosition& position = *reply.add_feed_positions();
-    if (task) {
-      position.set_generation(state.get_history().make_cursor(task->pick_sequence()).generation());
-      position.set_pick_count(task->pick_sequence());
+    if (const auto sequence = find_pick_sequence(state, task, outcome)) {
+      position.set_generation(state.get_history().make_cursor(*sequence).generation());
+      position.set_pick_count(*sequence);
     }
   }
 }

@@ -261,7 +261,7 @@ class LedgerNode::Implementation {
     }
     if (supervisor == nullptr && item.raft_message().recovery_request().is_survey()) {
       *context_.outbox.add_item(sender_id, site.id).mutable_raft_message() =
-          raft::make_absence_reply(item.raft_message());
+          raft::make_absence_reply(item.raft_message(), router_.get_member_hint(site.id).term());
     }
     if (supervisor != nullptr) {
       supervisor->access_replica(now, [&](Replica& replica) {

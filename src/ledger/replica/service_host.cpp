@@ -285,8 +285,9 @@ void ServiceHost::apply_entry(BrainTime now, const raft::Entry& entry) {
                                      entry.index(), error.what()));
   }
   store_.require_version(service_.get_ledger_version());
-  if (entry.term() == raft_.get_term()) {
+  if (entry.term() == raft_.get_term() && raft_.get_leader_id()) {
     // This term's leader has started a generation, or was elected without a reinstated store.
+    // Without a leader, a recovery is copying the entries of the store's last term.
     store_.set_reinstated(false);
   }
   ++context_.counters.applied_command_count;

@@ -105,6 +105,20 @@ bool start_generation(TaskTransaction& transaction, const proto::GenerationStart
   return true;
 }
 
+void record_reported_positions(TaskTransaction& transaction, const proto::Outcome& outcome) {
+  SiteHistory& history = transaction.history;
+  if (!transaction.has_version_4() || !history.has_hold()) {
+    return;
+  }
+  for (const proto::LedgerPosition& position : outcome.feed_positions()) {
+    if (const proto::AssignmentHold& hold = history.get_record().hold();
+        position.generation() >= hold.served_generation() &&
+        position.pick_count() > hold.reported_pick_count()) {
+      history.modify_record().mutable_hold()->set_reported_pick_count(position.pick_count());
+    }
+  }
+}
+
 proto::LedgerResponse resume_site(TaskTransaction& transaction,
                                   const proto::ResumeRequest& request) {
   SiteHistory& history = transaction.history;
@@ -134,6 +148,19 @@ proto::LedgerResponse resume_site(TaskTransaction& transaction,
         fmt::format("{} robots have no complete report and are not accepted as unreported, so "
                     "their picks could run again: {}",
                     missing_ids.size(), format_robot_ranges(missing_ids)));
+  }
+  // An operator can have resolved a task as picked that is in doubt again.
+  const std::uint64_t known_count = history.get_record().pick_count() +
+                                    transaction.tasks.get_task_count(proto::TASK_STATE_IN_DOUBT);
+  if (const std::uint64_t reported_count = history.get_record().hold().reported_pick_count();
+      reported_count > known_count && accepted_ids.empty()) {
+    return make_error_response(
+        proto::LedgerResponse::STATUS_CONFLICT,
+        fmt::format(
+            "the lost ledger had at least {} picks, and no robot has reported {} of them, so "
+            "they could run again; start or accept as unreported each robot whose journal "
+            "is an old copy, that was cloned, or that this ledger does not know",
+            reported_count, reported_count - known_count));
   }
   if (const proto::SiteRecord& site = history.get_record();
       transaction.has_version_4() && (site.ledger_id() == 0 || site.ledger_id_generation() != 0)) {

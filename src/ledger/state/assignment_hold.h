@@ -8,6 +8,8 @@ namespace fleetbrain {
 
 // Returns false, and changes nothing, unless start.generation() exceeds the site's.
 bool start_generation(TaskTransaction& transaction, const proto::GenerationStart& start);
+// The positions show how many picks the lost ledger had, including those of other robots.
+void record_reported_positions(TaskTransaction& transaction, const proto::Outcome& outcome);
 proto::LedgerResponse resume_site(TaskTransaction& transaction,
                                   const proto::ResumeRequest& request);
 

@@ -70,6 +70,15 @@ const AttemptRecord* find_attempt_record(const proto::Task& task, std::uint64_t 
   return record != task.attempts().end() ? &*record : nullptr;
 }
 
+bool may_have_attempt(const proto::Task& task, std::uint64_t attempt) {
+  // A full list has dropped its oldest records, and ledger version 2 kept none.
+  const bool may_lack_records = task.attempts_size() == kMaxAttemptRecordCount ||
+                                (task.attempts().empty() && !task.has_assign_delay_ms());
+  return attempt == task.attempt() || attempt == task.picked_attempt() ||
+         find_attempt_record(task, attempt) != nullptr ||
+         (may_lack_records && attempt < task.attempt());
+}
+
 AttemptRecord& end_attempt_record(proto::Task& task, AttemptRecord::Outcome outcome,
                                   std::int64_t time_ms) {
   AttemptRecord& record = modify_attempt_record(task, task.attempt());
@@ -98,6 +107,10 @@ void add_reported_attempt(proto::Task& task, RobotId robot_id, const proto::Outc
   if (report.has_details()) {
     *record.mutable_details() = report.details();
   }
+}
+
+void add_attempt_details(proto::Task& task, const proto::Outcome& report) {
+  *modify_attempt_record(task, report.key().attempt()).mutable_details() = report.details();
 }
 
 }  // namespace fleetbrain

@@ -298,6 +298,7 @@ void SiteState::update_robot(TaskTransaction& transaction, const proto::RobotOpe
                              std::int64_t time_ms) {
   const RobotId robot_id{operation.robot_id()};
   for (const proto::Outcome& outcome : operation.outcomes()) {
+    record_reported_positions(transaction, outcome);
     record_outcome(transaction, robot_id, outcome);
   }
   const BootCount boot_count{operation.boot_count()};

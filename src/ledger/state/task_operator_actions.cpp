@@ -67,6 +67,10 @@ void apply_resolution(TaskTransaction& transaction, proto::Task& task, proto::Ta
   }
   if (transaction.has_version_4()) {
     record.set_submit_time_s(to_unix_seconds(WallTime{task.submit_time_ms() * 1ms}));
+    if (!task.has_robot_id()) {
+      record.set_purged_before_hour(static_cast<std::uint32_t>(
+          transaction.history.get_record().purged_before_ms() * 1ms / 1h));
+    }
     transaction.history.store_resolution(record);
   }
 }
@@ -89,7 +93,7 @@ void repeat_resolution(TaskTransaction& transaction,
   proto::Outcome erased_pick;
   for (const proto::RecoveryRecord::Resolution& record : records) {
     if (const auto task = transaction.tasks.find_task(record.task_id());
-        task && record.has_robot_id()) {
+        task && (record.has_robot_id() || is_resolution_of_later_task(*task, record))) {
       repeat_erased_purge(transaction, *task, record.attempt());
     }
     if (record.has_feed_position()) {

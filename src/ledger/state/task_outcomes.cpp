@@ -1,6 +1,7 @@
 #include "ledger/state/task_outcomes.h"
 
 #include "ledger/state/attempt_history.h"
+#include "ledger/state/purged_outcomes.h"
 #include "ledger/state/retry_policy.h"
 #include "ledger/state/task_attempts.h"
 #include "ledger/state/task_retention.h"
@@ -21,10 +22,6 @@ enum class OutcomeTarget : std::uint8_t {
   kErasedSecondPick,  // A restore has erased a pick of a task that has another one.
 };
 
-std::uint64_t get_picked_attempt(const proto::Task& task) {
-  return task.picked_attempt() != 0 ? task.picked_attempt() : task.attempt();
-}
-
 // Whether the pick of `attempt` was made before a restore, and the task's record does not show it.
 // That includes a task that the restore erased, and that was then submitted again.
 bool is_unrecorded_pick(const proto::Task& task, std::uint64_t attempt, std::uint32_t generation) {
@@ -41,9 +38,12 @@ bool is_unrecorded_pick(const proto::Task& task, std::uint64_t attempt, std::uin
 // For an outcome of an earlier generation, of an attempt that `task` has no record of.
 OutcomeTarget classify_erased_outcome(const proto::Task& task, const Outcome& outcome) {
   const std::uint64_t attempt = outcome.key().attempt();
+  // A cancellation after the restore did not know of the attempt.
+  const bool is_cancelled_later = task.state() == TASK_STATE_CANCELLED &&
+                                  get_attempt_generation(attempt) < task.close_generation();
   // The restore may have erased the retry of a failed task too.
   if (outcome.kind() == Outcome::KIND_UNKNOWN &&
-      (task.state() <= TASK_STATE_ASSIGNED || is_retryable(task)) &&
+      (task.state() <= TASK_STATE_ASSIGNED || is_retryable(task) || is_cancelled_later) &&
       !precedes_restore(task, attempt)) {
     return OutcomeTarget::kErasedDoubt;
   }
@@ -185,45 +185,12 @@ void raise_newest_attempt(proto::Task& task, std::uint64_t attempt) {
   task.set_attempt(attempt);
 }
 
-// After a reinstatement, robots report every retained pick, however old. Its id may name a new
-// task by then.
-bool is_purged_pick(const SiteHistory& history, const Outcome& outcome) {
-  return std::ranges::any_of(outcome.feed_positions(), [&](const proto::LedgerPosition& position) {
-    return position.pick_count() != 0 &&
-           position.pick_count() <= history.get_record().last_purged_sequence() &&
-           history.make_cursor(position.pick_count()).generation() == position.generation();
-  });
-}
-
-// Whether `outcome` is the pick of a purged task, and `task` has reused its id in an erased
-// history.
-bool is_pick_of_earlier_task(const SiteHistory& history, const proto::Task& task,
-                             const Outcome& outcome) {
-  const std::uint64_t attempt = outcome.key().attempt();
-  return outcome.kind() == Outcome::KIND_PICKED && precedes_recorded_purge(history, outcome) &&
-         find_attempt_record(task, attempt) == nullptr &&
-         std::ranges::any_of(task.attempts(), [&](const proto::AttemptRecord& record) {
-           return record.attempt() > attempt &&
-                  get_attempt_generation(record.attempt()) == get_attempt_generation(attempt);
-         });
-}
-
-void count_pick_of_earlier_task(TaskTransaction& transaction, RobotId robot_id,
-                                const Outcome& outcome) {
-  proto::Task task;
-  task.set_id(outcome.key().task_id());
-  task.set_attempt(outcome.key().attempt());
-  task.set_robot_id(robot_id.value);
-  transaction.append_pick(task, outcome);
-  transaction.tasks.store_tombstone(task);
-}
-
-// Whether `outcome` has a position at which a discarded generation has published the task's pick.
+// Whether `outcome` has a position at which an erased history has published the task's pick.
 bool has_discarded_position(const SiteHistory& history, const std::optional<proto::Task>& task,
                             const Outcome& outcome) {
   return task && task->pick_sequence() != 0 &&
          std::ranges::any_of(outcome.feed_positions(), [&](const proto::LedgerPosition& position) {
-           return !history.has_generation(position.generation());
+           return history.make_cursor(position.pick_count()).generation() != position.generation();
          });
 }
 
@@ -238,12 +205,23 @@ bool is_unlisted_doubt(const proto::Task& task, const Outcome& outcome) {
          task.doubt_reason() == proto::DOUBT_REASON_LEDGER_RESTORED;
 }
 
+// Whether the ledger has ended the robot's attempt before `outcome` brought its details.
+bool has_unlisted_details(const proto::Task& task, RobotId robot_id, const Outcome& outcome) {
+  const proto::AttemptRecord* record = find_attempt_record(task, outcome.key().attempt());
+  return outcome.has_details() && record != nullptr && !record->has_details() &&
+         record->has_robot_id() && record->robot_id() == robot_id.value;
+}
+
 }  // namespace
 
 bool is_new_outcome(const TaskTable& tasks, const SiteHistory& history, RobotId robot_id,
                     const Outcome& outcome) {
   const std::optional<proto::Task> task = tasks.find_task(outcome.key().task_id());
+  if (is_outcome_of_purged_task(tasks, history, task, outcome)) {
+    return is_new_outcome_of_purged_task(tasks, history, outcome);
+  }
   return (task && is_reused_id(history, *task, outcome.key().attempt())) ||
+         (task && has_unlisted_details(*task, robot_id, outcome)) ||
          has_discarded_position(history, task, outcome) ||
          (task && is_unlisted_doubt(*task, outcome)) ||
          classify_outcome(task, history.get_generation(), robot_id, outcome) !=
@@ -252,14 +230,9 @@ bool is_new_outcome(const TaskTable& tasks, const SiteHistory& history, RobotId 
 
 void record_outcome(TaskTransaction& transaction, RobotId robot_id, const Outcome& outcome) {
   const proto::AttemptKey& key = outcome.key();
-  if (is_purged_pick(transaction.history, outcome) ||
-      (get_attempt_generation(key.attempt()) < transaction.history.get_generation() &&
-       transaction.tasks.is_purged_attempt(key))) {
-    return;
-  }
   std::optional<proto::Task> task = transaction.tasks.find_task(key.task_id());
-  if (task && is_pick_of_earlier_task(transaction.history, *task, outcome)) {
-    return count_pick_of_earlier_task(transaction, robot_id, outcome);
+  if (is_outcome_of_purged_task(transaction.tasks, transaction.history, task, outcome)) {
+    return record_outcome_of_purged_task(transaction, robot_id, outcome);
   }
   if (task && repeat_erased_purge(transaction, *task, key.attempt())) {
     task.reset();
@@ -302,6 +275,10 @@ void record_outcome(TaskTransaction& transaction, RobotId robot_id, const Outcom
     case OutcomeTarget::kNone:
       if (transaction.has_version_4() && task && is_unlisted_doubt(*task, outcome)) {
         add_reported_attempt(*task, robot_id, outcome, transaction.command.time_ms());
+        transaction.update_task(std::move(*task));
+      } else if (transaction.has_version_4() && task &&
+                 has_unlisted_details(*task, robot_id, outcome)) {
+        add_attempt_details(*task, outcome);
         transaction.update_task(std::move(*task));
       }
       return;

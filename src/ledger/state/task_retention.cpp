@@ -1,6 +1,8 @@
 #include "ledger/state/task_retention.h"
 
+#include "ledger/state/attempt_history.h"
 #include "ledger/state/responses.h"
+#include "ledger/state/task_attempts.h"
 #include "ledger/state/unreported_attempts.h"
 
 namespace fleetbrain {
@@ -22,23 +24,35 @@ bool is_expired_task(const SiteHistory& history, const proto::Task& task,
 }
 
 // Whether a journal can hold an outcome of the task that has no feed position: that of an
-// interrupted attempt, or a pick whose acknowledgement has not arrived.
-bool needs_tombstone(const RobotRegistry& robots, const proto::Task& task) {
+// interrupted attempt, or a pick whose acknowledgement has not arrived. After a recovery, the
+// positions of an earlier generation's attempts can be those of an erased history.
+bool needs_tombstone(const TaskTransaction& transaction, const proto::Task& task) {
+  // Release 0.1.0 sent no feed positions, and a task without a history can be that old.
+  if (task.pick_sequence() != 0 && list_attempts(task).empty()) {
+    return true;
+  }
   const auto is_ordinary = [](const proto::AttemptRecord& record) {
     return record.has_assign_delay_ms() && record.doubt_reason() == proto::DOUBT_REASON_NONE &&
            (record.outcome() == proto::AttemptRecord::OUTCOME_PICKED ||
             record.failure_reason() == proto::FAILURE_REASON_GRASP_FAILED);
   };
-  return task.pick_sequence() >
-             robots.get_robot(RobotId{task.robot_id()}).acknowledged_pick_count() ||
+  return task.precedes_erased_purge() ||
+         (task.attempt() != 0 &&
+          get_attempt_generation(task.attempt()) < transaction.history.get_generation()) ||
+         task.pick_sequence() >
+             transaction.robots.get_robot(RobotId{task.robot_id()}).acknowledged_pick_count() ||
          task.returned_attempt_count() > 0 || !std::ranges::all_of(task.attempts(), is_ordinary);
 }
 
 bool try_purge_task(TaskTransaction& transaction, const proto::Task& task) {
-  if (task.pick_sequence() != 0 && !transaction.history.try_purge_pick(task.pick_sequence())) {
+  // Robots report in turn, so unexpired picks can precede such a task's in the feed.
+  const bool retains_pick = task.precedes_erased_purge();
+  if (task.pick_sequence() != 0 && !retains_pick &&
+      !transaction.history.try_purge_pick(task.pick_sequence())) {
     return false;
   }
   proto::SiteRecord& site = transaction.history.modify_record();
+  site.set_retained_pick_count(site.retained_pick_count() + (retains_pick ? 1 : 0));
   site.set_max_purged_attempt(std::max(site.max_purged_attempt(), task.attempt()));
   transaction.tasks.erase_closed_task(task);
   if (transaction.has_version_4()) {
@@ -51,8 +65,16 @@ bool try_purge_task(TaskTransaction& transaction, const proto::Task& task) {
       position.set_pick_count(task.pick_sequence());
       merge_purged_position(position, *site.mutable_purged_positions());
     }
-    if (needs_tombstone(transaction.robots, task)) {
-      transaction.tasks.store_tombstone(task);
+    if (!task.precedes_erased_purge()) {
+      site.set_purged_generation(std::max(site.purged_generation(), get_close_generation(task)));
+    }
+    if (needs_tombstone(transaction, task)) {
+      proto::TaskTombstone::CountedPick pick;
+      if (task.pick_sequence() != 0) {
+        pick.set_attempt(get_picked_attempt(task));
+        pick.set_sequence(task.pick_sequence());
+      }
+      transaction.tasks.store_tombstone(get_attempt_key(task), pick);
     }
   }
   return true;
@@ -136,9 +158,7 @@ bool may_have_been_purged(const SiteHistory& history, const proto::Task& task,
   const std::int64_t estimate_ms = std::min(site.resume_expired_before_ms(),
                                             expired_before_ms > 0 ? expired_before_ms : INT64_MAX);
   const std::int64_t closed_before_ms = std::max(site.erased_purge_before_ms(), estimate_ms);
-  const bool was_closed_before_recovery =
-      std::max<std::uint64_t>(get_attempt_generation(task.attempt()), task.close_generation()) <
-      history.get_generation();
+  const bool was_closed_before_recovery = get_close_generation(task) < history.get_generation();
   return (task.precedes_erased_purge() || (closed_before_ms > 0 && was_closed_before_recovery)) &&
          is_expired_task(history, task, closed_before_ms);
 }
@@ -158,6 +178,13 @@ bool is_resolution_of_purged_task(const TaskTransaction& transaction,
   }
   const std::optional<proto::Task> task = transaction.tasks.find_task(resolution.task_id());
   return !task || (!task->has_recovery_record() && task->submit_time_ms() / 1000 > submit_time_s);
+}
+
+bool is_resolution_of_later_task(const proto::Task& task,
+                                 const proto::RecoveryRecord::Resolution& resolution) {
+  return get_close_time_ms(task) * 1ms <
+         std::min<std::chrono::seconds>(resolution.purged_before_hour() * 1h,
+                                        resolution.submit_time_s() * 1s);
 }
 
 bool repeat_erased_purge(TaskTransaction& transaction, const proto::Task& task,

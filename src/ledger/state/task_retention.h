@@ -33,6 +33,9 @@ bool is_reused_id(const SiteHistory& history, const proto::Task& task, std::uint
 // Whether another history made `resolution`, for a task that this one has closed and purged.
 bool is_resolution_of_purged_task(const TaskTransaction& transaction,
                                   const proto::RecoveryRecord::Resolution& resolution);
+// Whether the history that made `resolution` had purged the closed `task` by then.
+bool is_resolution_of_later_task(const proto::Task& task,
+                                 const proto::RecoveryRecord::Resolution& resolution);
 // Purges `task` and returns true if is_reused_id.
 bool repeat_erased_purge(TaskTransaction& transaction, const proto::Task& task,
                          std::uint64_t attempt);

@@ -150,6 +150,7 @@ proto::SubmitResult submit_task(TaskTransaction& transaction, proto::Task&& task
   task.set_submit_time_ms(transaction.command.time_ms());
   if (transaction.has_version_4()) {
     task.set_submit_generation(transaction.history.get_generation());
+    task.set_min_attempt_generation(transaction.history.get_record().purged_generation());
   }
   transaction.tasks.store_task(std::move(task), std::nullopt);
   return result;

@@ -129,10 +129,9 @@ std::optional<proto::Task> TaskTable::find_task(std::string_view task_id) const 
   return value ? std::optional(parse_closed_task(task_id, *value)) : std::nullopt;
 }
 
-bool TaskTable::is_purged_attempt(const proto::AttemptKey& key) const {
-  const auto tombstone =
-      read_record<proto::TaskTombstone>(store_, make_key(KeyPrefix::kTombstone, key.task_id()));
-  return tombstone && key.attempt() <= tombstone->attempt();
+proto::TaskTombstone TaskTable::read_tombstone(std::string_view task_id) const {
+  return read_record<proto::TaskTombstone>(store_, make_key(KeyPrefix::kTombstone, task_id))
+      .value_or(proto::TaskTombstone{});
 }
 
 const proto::Task* TaskTable::find_robot_task(RobotId robot_id) const {
@@ -279,7 +278,7 @@ void TaskTable::store_task(proto::Task&& task, std::optional<proto::TaskState> p
     slot = remove_open_task(*previous_state, task.id());
   } else if (previous_state) {
     if (is_open(task.state())) {
-      CHECK(previous_state == proto::TASK_STATE_FAILED);
+      CHECK(previous_state != proto::TASK_STATE_PICKED);
       store_.erase_value(make_key(KeyPrefix::kClosedTask, task.id()));
     }
     if (const auto prefix = get_index_prefix(*previous_state)) {
@@ -308,10 +307,14 @@ void TaskTable::erase_closed_task(const proto::Task& task) {
   store_.erase_value(make_key(KeyPrefix::kClosedTask, task.id()));
 }
 
-void TaskTable::store_tombstone(const proto::Task& task) {
-  proto::TaskTombstone tombstone;
-  tombstone.set_attempt(task.attempt());
-  store_.put_value(make_key(KeyPrefix::kTombstone, task.id()), tombstone.SerializeAsString());
+void TaskTable::store_tombstone(const proto::AttemptKey& key,
+                                const proto::TaskTombstone::CountedPick& pick) {
+  proto::TaskTombstone tombstone = read_tombstone(key.task_id());
+  tombstone.set_attempt(std::max(tombstone.attempt(), key.attempt()));
+  if (pick.attempt() != 0) {
+    *tombstone.add_picks() = pick;
+  }
+  store_.put_value(make_key(KeyPrefix::kTombstone, key.task_id()), tombstone.SerializeAsString());
 }
 
 std::uint64_t TaskTable::allocate_slot() {

@@ -63,8 +63,8 @@ class TaskTable {
 
   [[nodiscard]] std::optional<proto::Task> find_task(std::string_view task_id) const;
   [[nodiscard]] std::optional<proto::Task> find_open_task(std::string_view task_id) const;
-  // Whether a tombstone shows that `key` is an attempt of a purged task.
-  [[nodiscard]] bool is_purged_attempt(const proto::AttemptKey& key) const;
+  // Empty if the id has none.
+  [[nodiscard]] proto::TaskTombstone read_tombstone(std::string_view task_id) const;
   // The task that is assigned to the robot, or started by it and not in doubt.
   [[nodiscard]] const proto::Task* find_robot_task(RobotId robot_id) const;
   // The lowest id of the robot's tasks in doubt; empty without any.
@@ -107,7 +107,8 @@ class TaskTable {
   void store_task(proto::Task&& task, std::optional<proto::TaskState> previous_state);
   // Requires that `task` has no alarm.
   void erase_closed_task(const proto::Task& task);
-  void store_tombstone(const proto::Task& task);
+  // Adds to the id's tombstone. `pick` is empty if no pick of the task was counted.
+  void store_tombstone(const proto::AttemptKey& key, const proto::TaskTombstone::CountedPick& pick);
 
  private:
   // Serialized, because a parsed task takes five allocations and over twice the memory.

@@ -16,6 +16,15 @@ constexpr std::uint64_t get_attempt_generation(std::uint64_t attempt) {
   return kAttemptSeries.get_generation(attempt);
 }
 
+inline std::uint64_t get_picked_attempt(const proto::Task& task) {
+  return task.picked_attempt() != 0 ? task.picked_attempt() : task.attempt();
+}
+
+// Requires a closed task.
+inline std::uint32_t get_close_generation(const proto::Task& task) {
+  return std::max(kAttemptSeries.get_generation(task.attempt()), task.close_generation());
+}
+
 inline auto find_unreported_attempt(const proto::Task& task, std::uint64_t attempt) {
   return std::ranges::find(task.unreported_attempts(), attempt, &proto::UnreportedAttempt::attempt);
 }
@@ -39,8 +48,8 @@ bool is_retryable(const proto::Task& task);
 
 // Creates a queued task without content if a restore has erased it.
 proto::Task find_or_recreate_task(TaskTransaction& transaction, const std::string& task_id);
-// Puts an open or retryable task in doubt, under a new attempt that stands for those that a restore
-// has erased.
+// Puts an open, retryable or cancelled task in doubt, under a new attempt that stands for those
+// that a restore has erased.
 void doubt_restored_task(TaskTransaction& transaction, proto::Task task);
 
 }  // namespace fleetbrain

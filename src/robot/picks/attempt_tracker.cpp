@@ -47,7 +47,7 @@ AttemptNumber AttemptTracker::restore_attempt(const proto::Assignment& assignmen
 
 void AttemptTracker::handle_owner_change() {
   recent_outcomes_.clear();
-  ledger_position_.Clear();
+  ledger_position_ = journal_.get_known_position();
 }
 
 void AttemptTracker::read_progress() {

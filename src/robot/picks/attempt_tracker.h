@@ -14,7 +14,7 @@ void encode_attempt_key(const RobotTask& task, proto::AttemptKey& key);
 class AttemptTracker {
  public:
   AttemptTracker(SharedState& shared, OutcomeJournal& journal)
-      : shared_(shared), journal_(journal) {}
+      : shared_(shared), journal_(journal), ledger_position_(journal.get_known_position()) {}
 
   // Opens an attempt of an earlier boot, whose permit has been used. Returns 0 if the journal has
   // its outcome.
@@ -74,7 +74,7 @@ class AttemptTracker {
   std::optional<RobotTime> permit_request_time_;
   std::uint64_t permit_number_ = 0;  // SyncReply.permit_number of the open attempt.
   std::uint32_t revision_ = 0;
-  proto::LedgerPosition ledger_position_;  // Of the newest reply.
+  proto::LedgerPosition ledger_position_;  // Of the newest reply, or else from the journal.
   // Oldest first. A deposed or restored ledger can offer one of these attempts again.
   std::vector<proto::Outcome> recent_outcomes_;
 };

@@ -95,11 +95,6 @@ void append_record(std::uint16_t version, const google::protobuf::MessageLite& m
   append_record(version, message.SerializeAsString(), journal);
 }
 
-bool may_have_moved_item(const proto::Outcome& outcome) {
-  return outcome.kind() != proto::Outcome::KIND_FAILED &&
-         outcome.kind() != proto::Outcome::KIND_PERMIT_UNUSED;
-}
-
 }  // namespace
 
 bool is_same_attempt(const proto::AttemptKey& left, const proto::AttemptKey& right) {
@@ -151,6 +146,10 @@ OutcomeJournal::OutcomeJournal(std::string_view journal, const RobotIdentity& id
     contents.coverage.clear_owner();
     contents.coverage.clear_permit_ranges();
     contents.coverage.clear_dropped_position();
+    contents.coverage.clear_request_position();
+  }
+  if (contents.is_damaged) {
+    contents.coverage.clear_request_position();  // The journal can have lost a later request.
   }
   proto::JournalOwner owner;
   owner.set_site_id(identity.site_id.value);
@@ -194,6 +193,10 @@ void OutcomeJournal::load_contents(const JournalContents& contents,
     }
   }
   std::ranges::copy_if(contents.outcomes, std::back_inserter(outcomes_), insert_key);
+  for (proto::Outcome& outcome : outcomes_) {
+    coverage_.add_assignment_position(outcome);
+  }
+  interrupted_attempt_ = contents.coverage.open_attempt();
   // Without permit numbers, nothing reveals an old copy of the journal or the work of a clone.
   if (contents.is_damaged || contents.coverage.has_unnumbered_permits()) {
     coverage_.record_gap();
@@ -288,6 +291,13 @@ std::optional<std::uint32_t> OutcomeJournal::get_saved_generation() const {
   return saved_records_.empty() ? std::nullopt : std::optional(saved_generation_);
 }
 
+proto::LedgerPosition OutcomeJournal::get_known_position() const {
+  proto::JournalRecord record;
+  CHECK(saved_records_.empty() ||
+        record.ParseFromString(saved_records_.back().substr(kHeaderBytes)));
+  return coverage_.get_known_position(record.saved_position());
+}
+
 void OutcomeJournal::add_permit_request(const proto::AttemptKey& key, std::uint64_t permit_number,
                                         const proto::LedgerPosition& position) {
   if (coverage_.get_record().has_open_attempt()) {
@@ -295,11 +305,12 @@ void OutcomeJournal::add_permit_request(const proto::AttemptKey& key, std::uint6
     proto::JournalRecord record;
     *record.mutable_outcome()->mutable_key() = coverage_.get_record().open_attempt();
     record.mutable_outcome()->set_kind(proto::Outcome::KIND_UNKNOWN);
+    coverage_.add_assignment_position(*record.mutable_outcome());
     *record.mutable_saved_position() = position;
     retain_record(record);
     unwritten_records_ += saved_records_.back();
   }
-  coverage_.open_attempt(key, permit_number, position.generation());
+  coverage_.open_attempt(key, permit_number, position);
   append_coverage();
 }
 
@@ -315,8 +326,11 @@ bool OutcomeJournal::add_outcome(const proto::Outcome& outcome) {
     return false;
   }
   outcomes_.push_back(outcome);
+  if (is_same_attempt(interrupted_attempt_, outcome.key())) {
+    coverage_.add_assignment_position(outcomes_.back());
+  }
   unwritten_outcomes_.push_back(outcome);
-  append_journal_record(outcome, unwritten_records_);
+  append_journal_record(outcomes_.back(), unwritten_records_);
   if (is_same_attempt(coverage_.get_record().open_attempt(), outcome.key())) {
     coverage_.close_attempt();
   }

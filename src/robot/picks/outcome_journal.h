@@ -80,6 +80,8 @@ class OutcomeJournal {
   [[nodiscard]] const std::deque<proto::Outcome>& get_unsaved_outcomes() const { return outcomes_; }
   // The generation of the ledger that holds the saved outcomes; std::nullopt if there are none.
   [[nodiscard]] std::optional<std::uint32_t> get_saved_generation() const;
+  // The newest position that the owner's ledger is known to have reached; empty for none.
+  [[nodiscard]] proto::LedgerPosition get_known_position() const;
   [[nodiscard]] const proto::GripRecord& get_grip_record() const { return grip_record_; }
   // The newest write has failed, or is overdue.
   [[nodiscard]] bool has_failed() const { return has_failed_; }
@@ -133,7 +135,8 @@ class OutcomeJournal {
   std::deque<std::string> saved_records_;
   std::uint32_t saved_generation_ = 0;  // The lowest in saved_records_.
   PermitCoverage coverage_;
-  std::string foreign_records_;  // Encoded, oldest first.
+  proto::AttemptKey interrupted_attempt_;  // The open attempt of the journal as it was loaded.
+  std::string foreign_records_;            // Encoded, oldest first.
   std::size_t foreign_record_count_ = 0;
   std::string unwritten_records_;
   // The outcomes that no write has synced, without those that are saved.

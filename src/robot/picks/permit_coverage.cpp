@@ -19,6 +19,11 @@ auto get_sort_key(const proto::LedgerPosition& position) {
 
 }  // namespace
 
+bool may_have_moved_item(const proto::Outcome& outcome) {
+  return outcome.kind() != proto::Outcome::KIND_FAILED &&
+         outcome.kind() != proto::Outcome::KIND_PERMIT_UNUSED;
+}
+
 PermitCoverage::PermitCoverage(proto::JournalCoverage record) : record_(std::move(record)) {
   if (record_.permit_ranges().empty() && record_.last_permit_number() != 0) {
     add_range(1, record_.last_permit_number());
@@ -52,8 +57,10 @@ void PermitCoverage::check_dropped_records(const proto::SyncReply& reply) {
 }
 
 void PermitCoverage::open_attempt(const proto::AttemptKey& key, std::uint64_t permit_number,
-                                  std::uint32_t generation) {
+                                  const proto::LedgerPosition& position) {
+  const std::uint32_t generation = position.generation();
   *modify_record().mutable_open_attempt() = key;
+  *record_.mutable_request_position() = position;
   record_.set_last_permit_number(std::max(record_.last_permit_number(), permit_number));
   if (permit_number == 0) {
     return;
@@ -78,6 +85,26 @@ void PermitCoverage::add_ledger_id(std::uint64_t ledger_id) {
   if (ledger_id != 0 && std::ranges::count(record_.owner().ledger_ids(), ledger_id) == 0) {
     modify_record().mutable_owner()->add_ledger_ids(ledger_id);
   }
+}
+
+void PermitCoverage::add_assignment_position(proto::Outcome& outcome) const {
+  if (record_.has_request_position() && may_have_moved_item(outcome) &&
+      !outcome.has_assignment_position() && outcome.feed_positions().empty()) {
+    *outcome.mutable_assignment_position() = record_.request_position();
+  }
+}
+
+proto::LedgerPosition PermitCoverage::get_known_position(
+    const proto::LedgerPosition& saved_position) const {
+  // The saved records can then be those of another ledger.
+  if (record_.owner().ledger_ids().empty() || !record_.has_request_position()) {
+    return {};
+  }
+  proto::LedgerPosition position = record_.request_position();
+  if (saved_position.generation() == position.generation()) {
+    position.set_pick_count(std::max(position.pick_count(), saved_position.pick_count()));
+  }
+  return position;
 }
 
 void PermitCoverage::fill_boot_request(proto::BootRequest& request) const {
@@ -116,6 +143,9 @@ void PermitCoverage::fill_sync_request(proto::SyncRequest& request) const {
     request.mutable_coverage()->clear_owner();
     request.mutable_coverage()->clear_permit_ranges();
     request.mutable_coverage()->clear_dropped_position();
+    if (!record_.has_open_attempt()) {
+      request.mutable_coverage()->clear_request_position();
+    }
   }
 }
 

@@ -6,6 +6,8 @@
 
 namespace fleetbrain {
 
+bool may_have_moved_item(const proto::Outcome& outcome);
+
 // Tracks from which boot on the journal accounts for every permit of the robot. After a restore,
 // the ledger decides from that whether the robot's report is complete.
 class PermitCoverage {
@@ -24,10 +26,16 @@ class PermitCoverage {
   // For a reply with a restored_position that precedes the journal's oldest record.
   void check_dropped_records(const proto::SyncReply& reply);
   void open_attempt(const proto::AttemptKey& key, std::uint64_t permit_number,
-                    std::uint32_t generation);
+                    const proto::LedgerPosition& position);
   void close_attempt();
   void add_ledger_id(std::uint64_t ledger_id);
 
+  // For an outcome from before the restart. The journal may be an old copy, and the position lets
+  // the ledger tell a purged attempt from an erased one.
+  void add_assignment_position(proto::Outcome& outcome) const;
+  // `saved_position` is that of the journal's newest saved record.
+  [[nodiscard]] proto::LedgerPosition get_known_position(
+      const proto::LedgerPosition& saved_position) const;
   void fill_boot_request(proto::BootRequest& request) const;
   void handle_accepted_boot(const proto::BootReply& reply);
   void fill_sync_request(proto::SyncRequest& request) const;

@@ -97,6 +97,48 @@ class OutcomeJournalTest : public testing::Test, private RobotEnvironment {
   }
 };
 
+TEST_F(OutcomeJournalTest, OutcomeCarriesItsAssignmentPositionOnlyAfterARestart) {
+  const auto get_position = [&] {
+    return journal->get_unsaved_outcomes().front().assignment_position().pick_count();
+  };
+  journal->add_permit_request(make_outcome("a").key(), 1, make_position(0, 7));
+  flush_journal();
+  const std::string file_with_open_attempt = file;
+  journal->add_outcome(make_outcome("a"));
+  flush_journal();
+  const std::string damaged_file = file + "x";
+  EXPECT_EQ(get_position(), 0);
+  restart_robot();
+  EXPECT_EQ(get_position(), 7);
+  file = damaged_file;
+  restart_robot();
+  EXPECT_EQ(get_position(), 0);
+
+  file = file_with_open_attempt;
+  restart_robot();
+  EXPECT_EQ(get_reported_coverage().request_position().pick_count(), 7);
+  journal->add_outcome(make_outcome("a"));
+  EXPECT_EQ(get_position(), 7);
+
+  file = file_with_open_attempt;
+  restart_robot();
+  journal->add_permit_request(make_outcome("b").key(), 2, make_position(0, 9));
+  restore_ledger(5, make_position(0, 0));
+  EXPECT_EQ(get_position(), 7);
+}
+
+TEST_F(OutcomeJournalTest, KnowsThePositionOfItsOwnLedgerAfterARestart) {
+  journal->add_permit_request(make_outcome("a").key(), 1, make_position(0, 7));
+  save_outcome(make_outcome("a"), make_position(0, 9));
+  EXPECT_EQ(journal->get_known_position().pick_count(), 0);
+  journal->set_ledger_id(1);
+  flush_journal();
+  restart_robot();
+  EXPECT_EQ(journal->get_known_position().pick_count(), 9);
+  journal->set_ledger_id(2);
+  EXPECT_EQ(journal->get_known_position().pick_count(), 0);
+}
+
 TEST_F(OutcomeJournalTest, ReportsWhatMayHaveMovedAnItemSinceTheBackup) {
   save_outcome(make_outcome("a"), make_position(0, 1));
   save_outcome(make_outcome("b", Outcome::KIND_UNKNOWN), make_position(0, 2));
