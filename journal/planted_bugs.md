@@ -74,6 +74,19 @@ Four more tests followed the last Raft run. By reading, the other Raft survivors
 text, or remove one of two redundant guards. The ledger's are mostly timestamps, status fields, size limits, alarms and
 the exact bytes of older ledger versions.
 
+The run was repeated for 0.4.0, and its survivors were read for those that can lose or repeat a pick. It used one test
+program each, so a survivor can still fail a test of replicas, of the API, or a case.
+
+| Files | Mutants | Survived | After new tests |
+|---|---|---|---|
+| `src/raft` without `timing.cpp`, under `raft_test` without its simulation | 980 | 229 | 210 |
+| 11 files of `src/ledger/state`, under `ledger_test` with 13 new tests of transitions | 642 | 188 | 159 |
+
+The new tests in `history_rules_test.cpp` cover joining a restore, the survey, competing forced recoveries and the
+records in a recovery reply. `purge_rules_test.cpp` covers what a purge keeps, reused ids and repeated resolutions. Each
+new test failed on at least one mutant. Survivors that can matter and have no unit test: the feed's cursors across several
+restores (`reconcile_pick`, `find_position`, `has_read_purged_picks`), and `Node::has_outlasted_generation`.
+
 ## Spin with five members
 
 | Bounds, with 2 terms and 1 restart | States | Time |

@@ -16,7 +16,7 @@ IDENTIFIER = re.compile(r"\b[A-Za-z_]\w*")
 # An edit that removes a rule often leaves a name unused.
 WARNING_PRAGMAS = "".join(f'#pragma GCC diagnostic ignored "-W{name}"\n' for name in (
     "unused-parameter", "unused-variable", "unused-function", "unused-but-set-variable",
-    "parentheses"))
+    "parentheses", "implicit-fallthrough"))
 
 # Has the keys `file`, `find` and `replace`. `find` must occur once; white space is ignored.
 Edit = dict[str, str]

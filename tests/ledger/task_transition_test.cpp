@@ -1,91 +1,9 @@
-#include "ledger/state/assignment_hold.h"
-#include "ledger/state/task_attempts.h"
-#include "ledger/state/task_operator_actions.h"
-#include "ledger/state/task_outcomes.h"
-#include "ledger/state/task_submission.h"
+#include "ledger/state/state_records.h"
 #include "ledger/state/unreported_attempts.h"
-#include "ledger_fixture.h"
+#include "task_transition_fixture.h"
 
 namespace fleetbrain {
 namespace {
-
-constexpr std::uint32_t kGeneration = kMaxCountedGeneration + 10;
-constexpr RobotId kRobotId{1};
-constexpr std::int64_t kMaxPermitDurationNs = 1000;
-
-// Calls the transitions of task "a" directly, because a leader's own checks hide their guards.
-class TaskTransitionTest : public testing::Test {
- protected:
-  TaskTransitionTest() {
-    command.set_format_version(kMaxLedgerVersion);
-    command.set_max_queued_tasks(10);
-    command.set_max_returns(10);
-    command.set_permit_duration_ns(kMaxPermitDurationNs / 2);
-    history.modify_record().set_max_permit_duration_ns(kMaxPermitDurationNs);
-    robots.add_robot(kRobotId);
-    submit_content("a");
-  }
-
-  SubmitResult::Kind submit_content(const std::string& task_id, const TaskOptions& options = {}) {
-    proto::Task task = make_submit_request(task_id, options).submit_tasks().tasks(0);
-    return submit_task(transaction, std::move(task)).kind();
-  }
-
-  proto::Task read_task() { return tasks.find_task("a").value_or(proto::Task()); }
-
-  proto::AttemptKey assign_task() {
-    proto::RobotOperation claim;
-    claim.set_robot_id(kRobotId.value);
-    claim.set_boot_count(1);
-    assign_next_task(transaction, claim);
-    return get_attempt_key(read_task());
-  }
-
-  proto::AttemptKey start_task() {
-    proto::AttemptKey key = assign_task();
-    start_attempt(transaction, kRobotId, BootCount{1}, key);
-    return key;
-  }
-
-  void report_outcome(std::uint64_t attempt, Outcome::Kind kind, RobotId robot_id = kRobotId) {
-    Outcome outcome;
-    outcome.mutable_key()->set_task_id("a");
-    outcome.mutable_key()->set_attempt(attempt);
-    outcome.set_kind(kind);
-    record_outcome(transaction, robot_id, outcome);
-  }
-
-  LedgerResponse::Status resolve_attempt(proto::TaskState resolution, const char* task_id = "a") {
-    proto::ResolveRequest request;
-    request.set_id(task_id);
-    request.set_attempt(read_task().attempt());
-    request.set_resolution(resolution);
-    return resolve_task(transaction, request).status();
-  }
-
-  bool restore_ledger(const proto::RecoveryRecord& record = {}) {
-    proto::GenerationStart start;
-    start.set_generation(kGeneration);
-    *start.mutable_record() = record;
-    return start_generation(transaction, start);
-  }
-
-  proto::Pick read_first_pick() {
-    proto::ReadPicksRequest request;
-    request.mutable_after();
-    request.set_limit(1);
-    return history.read_picks(request)->picks(0);
-  }
-
-  MemoryStateStore store;
-  SiteHistory history{store};
-  TaskTable tasks{store};
-  RobotRegistry robots{store};
-  proto::Command command;
-  proto::RecoveryRecord recovery_record;
-  EventLog events{store, history};
-  TaskTransaction transaction{tasks, history, robots, command, recovery_record, events};
-};
 
 TEST_F(TaskTransitionTest, OnlyTheFirstStartOfTheAssignedBootSetsThePermit) {
   const proto::AttemptKey key = assign_task();
@@ -220,6 +138,150 @@ TEST_F(TaskTransitionTest, ALatePickLeavesTheCountOfItsEarlierState) {
   report_outcome(attempt, Outcome::KIND_PICKED);
   EXPECT_EQ(history.get_record().failed_count(), 0);
   EXPECT_EQ(history.modify_day_counts(command.time_ms()).failed_count(), 1);
+}
+
+TEST_F(TaskTransitionTest, ARetryAppliesOnceToTheFailedAttemptThatItNames) {
+  EXPECT_EQ(retry_attempt(0), LedgerResponse::STATUS_CONFLICT);
+  fail_task();
+  EXPECT_EQ(retry_attempt(2), LedgerResponse::STATUS_CONFLICT);
+  EXPECT_EQ(retry_attempt(1), LedgerResponse::STATUS_OK);
+  fail_task();
+  EXPECT_EQ(retry_attempt(1), LedgerResponse::STATUS_OK);
+  EXPECT_EQ(read_task().state(), TASK_STATE_FAILED);
+  EXPECT_EQ(retry_attempt(2), LedgerResponse::STATUS_OK);
+  EXPECT_EQ(read_task().state(), TASK_STATE_QUEUED);
+}
+
+TEST_F(TaskTransitionTest, ATaskResolvedAsFailedIsNotRetriedEvenAfterItsReport) {
+  report_outcome(start_task().attempt(), Outcome::KIND_UNKNOWN);
+  resolve_attempt(TASK_STATE_FAILED);
+  report_outcome(/*attempt=*/1, Outcome::KIND_FAILED);
+  EXPECT_EQ(retry_attempt(1), LedgerResponse::STATUS_CONFLICT);
+}
+
+TEST_F(TaskTransitionTest, ATaskResolvedAsFailedUnderVersion2IsNotRetried) {
+  command.set_format_version(kLedgerVersion2);
+  report_outcome(start_task().attempt(), Outcome::KIND_UNKNOWN);
+  resolve_attempt(TASK_STATE_FAILED);
+  command.set_format_version(kLedgerVersion3);
+  EXPECT_EQ(retry_attempt(1), LedgerResponse::STATUS_CONFLICT);
+}
+
+TEST_F(TaskTransitionTest, ARecordedResolutionOverridesTheFailureInTheBackup) {
+  fail_task();
+  proto::RecoveryRecord record;
+  record.add_resolutions()->set_task_id("a");
+  restore_ledger(record);
+  EXPECT_EQ(retry_attempt(1), LedgerResponse::STATUS_CONFLICT);
+  EXPECT_FALSE(read_task().has_robot_id());
+}
+
+// A replica of an earlier release must store the same bytes for a command of its version.
+TEST_F(TaskTransitionTest, EachVersionKeepsItsRuleForARestoredPermitOfUnknownDuration) {
+  const struct {
+    proto::DoubtReason reason;  // NONE for a started task.
+    std::uint32_t first_version;
+  } cases[] = {{proto::DOUBT_REASON_NONE, kLedgerVersion2},
+               {proto::DOUBT_REASON_ROBOT_SILENT, kLedgerVersion2},
+               {proto::DOUBT_REASON_ROBOT_UNSURE, kLedgerVersion3}};
+  for (const auto& [reason, first_version] : cases) {
+    for (const std::uint32_t version : {kLedgerVersion1, kLedgerVersion2, kLedgerVersion3}) {
+      command.set_format_version(version);
+      proto::Task task = read_task();
+      task.clear_permit_duration_ns();
+      task.set_doubt_reason(reason);
+      transaction.change_state(
+          task, reason == proto::DOUBT_REASON_NONE ? TASK_STATE_STARTED : TASK_STATE_IN_DOUBT);
+      doubt_restored_task(transaction, read_task());
+      EXPECT_EQ(read_task().permit_duration_ns() == kMaxLegacyPermitDuration.count(),
+                version >= first_version)
+          << "reason=" << reason << " version=" << version;
+    }
+  }
+}
+
+TEST_F(TaskTransitionTest, AnErasedUnknownOutcomeReopensAFailedTaskFromVersion3On) {
+  fail_task();
+  restore_ledger();
+  for (const std::uint32_t version : {kLedgerVersion2, kLedgerVersion3}) {
+    command.set_format_version(version);
+    report_outcome(/*attempt=*/2, Outcome::KIND_UNKNOWN);
+    EXPECT_EQ(read_task().state() == TASK_STATE_IN_DOUBT, version == kLedgerVersion3);
+  }
+}
+
+TEST_F(TaskTransitionTest, AnErasedUnknownOutcomeDoubtsAQueuedTaskUnderVersion2) {
+  restore_ledger();
+  command.set_format_version(kLedgerVersion2);
+  report_outcome(/*attempt=*/1, Outcome::KIND_UNKNOWN);
+  EXPECT_EQ(read_task().state(), TASK_STATE_IN_DOUBT);
+}
+
+TEST_F(TaskTransitionTest, ARequeueDoesNotAccountForTheAttemptsThatFollowIt) {
+  start_task();
+  restore_ledger();
+  ASSERT_EQ(resolve_attempt(TASK_STATE_QUEUED), LedgerResponse::STATUS_OK);
+  restore_ledger({}, kGeneration + 1);
+  report_outcome(read_task().attempt() + 1, Outcome::KIND_UNKNOWN);
+  EXPECT_EQ(read_task().state(), TASK_STATE_IN_DOUBT);
+}
+
+TEST_F(TaskTransitionTest, OnlyAPositionOfThePurgedRangeMarksAPickAsPurged) {
+  history.modify_record().set_pick_count(5);
+  history.modify_record().set_last_purged_sequence(5);
+  restore_ledger();
+  Outcome outcome;
+  outcome.mutable_key()->set_task_id("a");
+  outcome.mutable_key()->set_attempt(1);
+  outcome.set_kind(Outcome::KIND_PICKED);
+  outcome.add_feed_positions();
+  proto::LedgerPosition& other_position = *outcome.add_feed_positions();
+  other_position.set_generation(kGeneration - 1);
+  other_position.set_pick_count(3);
+  record_outcome(transaction, kRobotId, outcome);
+  EXPECT_EQ(read_task().state(), TASK_STATE_PICKED);
+}
+
+TEST_F(TaskTransitionTest, EachRobotsLastPickUnderAnOlderLeaderIsUnconfirmed) {
+  history.modify_record().set_pick_count(5);
+  restore_ledger();
+  EXPECT_EQ(get_confirmed_sequence(history.get_record().generation_starts(0)), 4);
+}
+
+TEST_F(TaskTransitionTest, AnotherGroupOrDueTimeIsAnotherContent) {
+  std::vector submissions(2, make_submit_request("a").submit_tasks().tasks(0));
+  submissions[0].set_group("order");
+  submissions[1].set_due_time_ms(1);
+  for (proto::Task& task : submissions) {
+    EXPECT_EQ(submit_task(transaction, std::move(task)).kind(), SubmitResult::KIND_CONFLICT);
+  }
+}
+
+TEST_F(TaskTransitionTest, ARetriedTaskHasItsFullLimitsAgain) {
+  report_outcome(start_task().attempt(), Outcome::KIND_PERMIT_UNUSED);
+  proto::Task task = read_task();
+  task.set_failed_attempt_count(3);
+  transaction.change_state(task, TASK_STATE_FAILED);
+  ASSERT_EQ(retry_attempt(1), LedgerResponse::STATUS_OK);
+  EXPECT_EQ(read_task().failed_attempt_count() + read_task().returned_attempt_count(), 0);
+}
+
+TEST_F(TaskTransitionTest, ACommandOfVersion1StoresNoLaterField) {
+  command.set_format_version(kLedgerVersion1);
+  report_outcome(start_task().attempt(), Outcome::KIND_UNKNOWN);
+  resolve_attempt(TASK_STATE_QUEUED);
+  assign_task();
+  EXPECT_FALSE(read_task().has_assign_delay_ms());
+  Outcome outcome;
+  outcome.mutable_key()->set_task_id("a");
+  outcome.mutable_key()->set_attempt(1);
+  outcome.set_kind(Outcome::KIND_PICKED);
+  outcome.mutable_details()->set_reason("placed");
+  record_outcome(transaction, kRobotId, outcome);
+  EXPECT_EQ(read_task().attempt(), 1);
+  EXPECT_EQ(read_task().requeue_count(), 0);
+  EXPECT_THAT(read_task().attempts(), IsEmpty());
+  EXPECT_FALSE(read_first_pick().has_details());
 }
 
 }  // namespace

@@ -285,5 +285,84 @@ TEST_F(HistoryRuleTest, TheLeaderOfALaterGenerationCancelsAForcedRecovery) {
   EXPECT_EQ(node->get_term(), 1U);
 }
 
+TEST_F(HistoryRuleTest, OnlyAnUnusedRestoreOfTheSameBackupJoinsALaterOne) {
+  SnapshotMetadata backup;
+  encode_position({2, 9}, *backup.mutable_position());
+  const auto joins_restore = [&](LogPosition position, bool has_voted) {
+    StoredState state = make_restored_state(make_ids({0, 1, 2}), backup, kGeneration);
+    if (has_voted) {
+      state.hard_state.set_voted_for(0);
+    }
+    start_node({}, state);
+    Message reply = make_history_reply(1, kGeneration + 1);
+    *reply.mutable_configuration() = get_status().configuration;
+    encode_position(position, *reply.mutable_restored_position());
+    deliver_message(reply);
+    return node->get_term() == reply.term();
+  };
+  EXPECT_TRUE(joins_restore({2, 9}, /*has_voted=*/false));
+  EXPECT_FALSE(joins_restore({2, 9}, /*has_voted=*/true));
+  EXPECT_FALSE(joins_restore({2, 8}, /*has_voted=*/false));
+}
+
+TEST_F(HistoryRuleTest, ARecoveryReplyReportsAReplacingGenerationAndAForcedRecovery) {
+  records.newest_generation = kGeneration;
+  restart_node({});
+  ASSERT_TRUE(node->force_recovery(now));
+  process_output();
+  Message request = make_message(1);
+  request.mutable_recovery_request();
+  deliver_message(request);
+  ASSERT_EQ(list_sent(Message::kRecoveryReply).size(), 1U);
+  const proto::RaftRecoveryReply reply = list_sent(Message::kRecoveryReply)[0].recovery_reply();
+  EXPECT_EQ(reply.replacing_generation(), kGeneration);
+  EXPECT_TRUE(reply.is_forced());
+}
+
+TEST_F(HistoryRuleTest, AnotherMembersForcedRecoveryCancelsItsOwn) {
+  introduce_peers(/*term=*/1);
+  ASSERT_TRUE(node->force_recovery(now));
+  process_output();
+  Message reply = make_recovery_reply(1);
+  reply.mutable_recovery_reply()->set_is_forced(true);
+  deliver_message(reply);
+  advance_time(10s);
+  EXPECT_EQ(node->get_term(), 1U);
+}
+
+TEST_F(HistoryRuleTest, RefusesToForceARecoveryWithUnreadableRecords) {
+  records.read_error = "cannot list the records";
+  restart_node({});
+  const Result<> result = node->force_recovery(now);
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().message, records.read_error);
+}
+
+TEST_F(HistoryRuleTest, ARestartedQuorumSurveysTheOtherProcessesFirst) {
+  for (const bool has_absence_reply : {false, true}) {
+    start_in_generation(three_voters);
+    node->set_possible_members(make_ids({0, 1, 2, 7}));
+    introduce_peers(node->get_term());
+    for (const std::uint32_t sender_id : {1, 2}) {
+      Message reply = make_recovery_reply(sender_id);
+      reply.set_is_recovering(true);
+      deliver_message(reply);
+    }
+    const Message survey = list_sent(Message::kRecoveryRequest).back();
+    ASSERT_EQ(survey.receiver_id(), 7U);
+    EXPECT_TRUE(survey.recovery_request().is_survey());
+    if (has_absence_reply) {
+      deliver_message(make_absence_reply(survey));
+    }
+    EXPECT_EQ(node->get_role(), has_absence_reply ? Role::kFollower : Role::kRecovering);
+  }
+}
+
+TEST_F(HistoryRuleTest, ItsMessagesCarryALaterGenerationOfTheStateMachine) {
+  node->set_state_generation(kGeneration);
+  advance_time(1s);
+  EXPECT_EQ(sent_messages.back().state_generation(), kGeneration);
+}
+
 }  // namespace
 }  // namespace fleetbrain::raft
