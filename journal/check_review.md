@@ -38,3 +38,52 @@ Those histories get that release's rule again.
 | 14 regression scenarios deleted | Their author found no seed on which they fail without their fix. The review did not repeat that search |
 
 The other changes are stricter or neutral. The sweep's generator and the event feed's check are new, and were not read.
+
+## Second review: the older allowances
+
+A model that wrote none of the checks read each remaining allowance against the promise that it checks.
+
+| Allowance | Verdict |
+|---|---|
+| A grasp after a confirmed cancellation, if a reset can have erased the task | **Undone,** except for histories of 0.2.0. The hold makes a cancellation wait for erased permits. `AnErasedPermitDoesNotExcuseAGraspAfterACancellation` |
+| 96b5f5b: a deposed leader repeats an inherited commit | Accepted. The entry needs a majority of disks, an earlier commit, and every voter of the new generation. A test refuses it without either of the last two |
+| The permit test offers no item within `latency` + 100 ms of the last | **Narrowed** to declared sensors, for which `docs/picks.md` states it. The others had 100 ms that no promise gives |
+| 7ffd5ad: that test exempts the item under an old journal's first command | Kept, as a documented limit. Without it, 4 of the 7 sensor types grasp without a permit, on seeds 24, 48, 76 and 98 |
+| A second ledger from old disks is "beyond the assumptions" | No check allows it. The limit is real, and has [its own entry](bug_second_ledger_from_old_disks.md) |
+| A second grasp around a requeue, or after a reset | Accepted. The first needs an item that moved after the operator's request and before its confirmation. The second needs an erased permit and a robot accepted by name. Both are stated assumptions of P3 |
+| ab91375: a resolution whose request spans a reset | Accepted. It excuses only the refusal of the retry; a second feed entry is still reported |
+| 0fb8269: a chunk during a quarantine | Accepted. The excuse ends at the last refusal, and at the quarantine's longest length |
+| A repeated acknowledgement | Accepted. It needs an earlier acknowledgement and a restart or reset, and the task must still end `in_doubt` or be in progress |
+| A second reset rewinds the feed | Accepted. Only for the first entry of a page, and a task that the consumer has not received |
+| A driver's read delay of 300 ms instead of 1 s | Already restored |
+| Late chunks during the start are not counted | The checker counts them: its windows begin with the warm-up. The unit test that the earlier review meant was not identified |
+| 44e9073, 71020ed: a paused arm's contact and grasp are dated 150 ms after its last command | Accepted. They correct the simulated fingers, which follow their last command, and change no check |
+| Failing seeds and scenarios listed as expected | They remain open bugs. An entry now matches a whole line, and a seed prints every kind of finding, so it hides no other failure |
+| A missed limit was a warning on a busy host | Already undone: the script is deleted, and CI's `audit` stage checks the timing |
+| The `stalled` audit drops "never placed" | Accepted. The audit's own `P3.item_not_placed` remains, without the stalls' time |
+| 8aed8a5: `go_local` is expected at the brain | Accepted. The robot must still fail over and move, and must receive it if the server is dead |
+| 1417101, d074612: two scenarios became harder | Accepted. They had stopped reaching the refusal and the planted bug |
+| f3120f6: `overload_300` needs no `go_local` | Accepted. Its limit on fallback fell from 430,000 to 20,000 ppm, and three other scenarios require refusals |
+| TSan ignores LZ4; sanitizers run fewer seeds | Accepted. Only RocksDB calls LZ4, and the `test` stage runs every seed |
+| 14 regression scenarios deleted | As above: the search was not repeated |
+
+## Second review: changes to tests since 0.3.0
+
+The cases that had an original outside the repository were compared with it by their syntax trees. Apart from the rows
+below, they differ only in layout and in added helpers. The later cases were compared only with their first commit.
+
+| Change | Verdict |
+|---|---|
+| `old_forwarder_repeats_write` accepts a refusal without effect | Accepted: the promise is "at most once", and the case checks the state after a refusal. **Narrowed:** the control, an upgraded forwarder, could pass by refusing too |
+| `UpgradeTest` changes members through an upgraded brain | Accepted. The old forwarder is now refused, which `OldForwarderTest` asserts. The assertions are the same |
+| `OldReplicaTest` | New since 0.3.0, and no line of it was ever removed |
+| `openpi_threshold_inverted` accepts a refusal | Accepted. Either direction is wrong for some users. It needs the specific message, and the control must close the gripper. Such a configuration needs an upgrade step |
+| The openpi tests name the server by its host | As strict. A certificate for another name is still refused |
+| `RestartClosesWiderFingersOnlyDuringTheAttempt` widens the fingers before its last restart | The old form was wrong: it required the release of an item that the previous restart had kept. **Added:** with an unchanged width, the grip stays |
+| The handover test and the openpi examples set `grippers_share_item` | Accepted. The old default let one permit move two items. It has new tests and an upgrade step |
+| `LeaseTest`: a brain with a later revocation version no longer keeps it | The old rule blocked revocations after a discarded history. The deposed leader that it guarded against has its own test |
+| `OverloadTest` sheds 14 robots instead of 12 | As exact. Refusals now count against the packet limit, which costs those two |
+| `RobotKnowledgeTest`: the first reply after a restore has a membership | As strict, with the new rule's value |
+| The upgrade tests add 0.3.0, and keep two tests to the earlier releases | Accepted. Both are about what 0.3.0 already has |
+| `open_error_quarantines_store`, the CSV cases, the released journals, `test_restart_check.py`, `.ci/run`, `scripts/test.sh` | Stricter |
+| `packet_limit_starves_active_arm` may end with `ERROR` in CI | **Weaker than a fixed bug's case should be.** Its precondition, 4 to 62 shed arms, depends on the host's speed, and the entry also accepts any other error. A `FAIL` still fails CI, and two tests of `BulkReceiverTest` hold the rule |

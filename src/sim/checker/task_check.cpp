@@ -281,7 +281,7 @@ class TaskCheck {
     if (std::ranges::any_of(task_.resolves, [&](const ResolveEvent& resolve) {
           return resolve.resolution == TaskState::kCancelled && resolve.status == 200 &&
                  must_observe({get_interval(resolve)}, {event.time, event.time}) &&
-                 !may_be_erased();
+                 !(context_.history_version < 3 && may_be_erased());
         })) {
       report_step(event, "grasped for a cancelled task");
     }

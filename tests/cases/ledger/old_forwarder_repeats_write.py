@@ -68,6 +68,7 @@ for thread in threads:
 statuses, tasks = dict(results), cluster.read_tasks()
 priority, state = tasks["task-0"]["priority"], tasks["late-0"]["state"]
 if not were_applied:
+    require_condition(not IS_CONTROL, f"an upgraded brain applied no write in 1 s: {statuses}")
     require_condition(set(statuses.values()) <= {429, 503}, "the writes took more than 1 s")
     early_state = tasks["early-0"]["state"]
     finish_case(

@@ -139,6 +139,8 @@ TEST_F(GripTest, RestartClosesWiderFingersOnlyDuringTheAttempt) {
   expect_constant_grip(1s);
   cluster.get_core().settle_attempt(PickOutcome::kUnknown);
   cluster.run_for(1s);
+  cluster.reboot_robot();
+  expect_constant_grip(1s);
   item_width = 0.061;
   cluster.reboot_robot();
   EXPECT_NEAR(move_gripper(kClosedWidth), item_width, kTolerance);

@@ -140,7 +140,8 @@ class PermitFuzzRun {
     const double distance = std::abs(state.positions[kArmJoint]);
     const bool is_at_supply = distance < kSupplyRadius;
     // A swap of items that is faster than the sensor is not detectable.
-    if (!model_.item && is_at_supply && now - item_.gripped_time > sensor_.latency + 100ms) {
+    const Duration min_swap_time = has_declared_sensor() ? sensor_.latency + 100ms : 0ms;
+    if (!model_.item && is_at_supply && now - item_.gripped_time > min_swap_time) {
       offer_item(std::min(model_.width, command));
     }
     // The first tick restores an old journal's command, on whatever is between the fingers.

@@ -213,6 +213,14 @@ TEST_F(TaskTest, DetectsAGraspAfterAConfirmedCancellation) {
   expect_violation("P3: .* grasped for a cancelled task");
 }
 
+TEST_F(TaskTest, AnErasedPermitDoesNotExcuseAGraspAfterACancellation) {
+  add_steps(2s, {kPermit});
+  add_event(LedgerResetEvent{3s, 0, /*retained_time=*/0s});
+  add_event(ResolveEvent{4s, 0, 10ms, "t", 0, TaskState::kCancelled, 200});
+  add_steps(5s, {kGrasp});
+  expect_violation("P3: .* grasped for a cancelled task");
+}
+
 TEST_F(TaskTest, DetectsGraspWithoutPermit) {
   add_steps(2s, {kPermit}, 1);
   add_steps(3s, {kGrasp}, 2);
