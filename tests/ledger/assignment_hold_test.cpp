@@ -92,6 +92,32 @@ TEST_F(AssignmentHoldTest, SilentRobotIsAcceptedOnlyAfterItsPermitHasExpired) {
   EXPECT_EQ(other_robot.take_task().task_id(), "b");
 }
 
+TEST_F(AssignmentHoldTest, RobotThatOnlyTheOperatorKnowsMayHoldAPermitToo) {
+  restore_backup();
+  robot.boot_with_journal();
+  robot.send_sync();
+  proto::LedgerRequest request;
+  request.mutable_resume_site()->set_generation(1);
+  request.mutable_resume_site()->add_enrolled_robot_ids(7);
+  request.mutable_resume_site()->add_accepted_robot_ids(7);
+  EXPECT_EQ(site.call_ledger(request).status(), LedgerResponse::STATUS_OVERLOADED);
+}
+
+TEST_F(AssignmentHoldTest, AcceptedRobotGetsNoTaskBeforeItsReportIsComplete) {
+  restore_backup();
+  site.advance_time(kMaxPermitLifetime);
+  ASSERT_EQ(site.resume_site({1}).status(), LedgerResponse::STATUS_OK);
+  robot.boot_with_journal();
+  for (const std::uint32_t saved_generation : {0, 2}) {
+    robot.state.set_saved_generation(saved_generation);
+    const proto::SyncReply reply = robot.send_sync();
+    EXPECT_EQ(reply.restored_position().generation(), saved_generation);
+    EXPECT_EQ(robot.take_task().task_id(), "");
+  }
+  robot.state.set_saved_generation(1);
+  EXPECT_EQ(robot.take_task().task_id(), "a");
+}
+
 TEST_F(AssignmentHoldTest, OlderSdkCannotReport) {
   restore_backup();
   robot.sdk_version.clear();
