@@ -43,9 +43,11 @@ struct BrainStatus {
   std::size_t held_robot_count = 0;         // Of idle_robot_count.
   std::size_t quarantined_robot_count = 0;  // By this brain. They are not in robot_count.
   double capacity_hz = 0;
-  double capacity_error = 0;  // Relative standard error of capacity_hz.
-  double demand_hz = 0;       // See LoadReport.
-  double load = 0;            // demand_hz over capacity_hz.
+  double capacity_error = 0;      // Relative standard error of capacity_hz.
+  double proven_capacity_hz = 0;  // See LoadReport.
+  bool is_batch_size_growing = false;
+  double demand_hz = 0;  // See LoadReport.
+  double load = 0;       // demand_hz over capacity_hz.
   proto::Degradation degradation = proto::DEGRADATION_NONE;
   // The announced request rates of active and of idle robots, and their lower bounds.
   double rate_hz = 0;

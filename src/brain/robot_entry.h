@@ -63,6 +63,7 @@ struct RobotDemand {
   bool is_held = false;          // It needs no worker.
   bool accepts_invitations = false;
   ShedRank shed_rank = ShedRank::kIdle;
+  std::size_t layout_hash = 0;                                   // See QueuedRequest.
   double max_rate_hz = std::numeric_limits<double>::infinity();  // What its link allows.
   // RequestContext::min_margin and margin.
   Duration round_trip{};
@@ -96,7 +97,12 @@ struct RobotService {
   RobotTiming timing;
   // From the observation of its newest chunk to the expiry, which a short trajectory advances.
   Duration chunk_horizon = Duration::max();
-  std::uint32_t chunk_count = 0;  // Since the newest sample of ChunkRateMeter.
+  // The length of that chunk if it ends before the horizon, and the rate that then covers the
+  // robot.
+  Duration short_chunk_duration = Duration::max();
+  double covering_hz = 0;
+  bool is_layout_excluded = false;  // It is shed because its layout's batches do not fit.
+  std::uint32_t chunk_count = 0;    // Since the newest sample of ChunkRateMeter.
 };
 
 // Whether the policy accepts the layout of a robot's observations.

@@ -14,6 +14,15 @@ constexpr Duration kRetryGap = 15ms;
 
 Trajectory make_trajectory(float position) { return {1, 100ms, {position, position}, {0, 0}}; }
 
+// It continues the committed motion, and ends at a velocity of 0.05.
+Trajectory make_short_trajectory(const PolicyInput& input, Duration duration) {
+  const float position = input.committed_motion.positions.back();
+  return {1,
+          duration / 3,
+          {position, position, position, position},
+          {input.committed_motion.velocities.back(), 0, 0, 0.05F}};
+}
+
 }  // namespace
 
 BrainHarness::BrainHarness(std::uint32_t worker_count)
@@ -96,6 +105,13 @@ proto::UplinkMessage BrainHarness::make_request(Robot& robot) {
   request.set_coverage_ns(std::max(robot.coverage_end - now, 0ns).count());
   if (robot.has_task) {
     request.mutable_task()->set_task_id(robot.task_id);
+  }
+  if (robot.tensor_size > 0) {
+    proto::Tensor& tensor = *request.add_tensors();
+    tensor.set_name("camera");
+    tensor.set_element_type(static_cast<std::uint32_t>(ElementType::kUint8));
+    tensor.add_shape(robot.tensor_size);
+    tensor.set_data(std::string(robot.tensor_size, 'x'));
   }
   return message;
 }
@@ -224,7 +240,9 @@ void BrainHarness::accept_chunk(Robot& robot, const proto::Chunk& chunk) {
   robot.accepted_sequence = chunk.sequence();
   robot.late_chunk_count += now > start_time ? 1 : 0;
   robot.uncovered_time += std::max(start_time - robot.coverage_end, 0ns);
-  robot.coverage_end = request_time + config_->control.horizon;
+  robot.coverage_end = short_chunk_duration > 0ns && !chunk.is_hold()
+                           ? start_time - Duration{chunk.trimmed_ns()} + short_chunk_duration
+                           : request_time + config_->control.horizon;
   robot.max_hold_time = std::max(robot.max_hold_time, now - request_time);
 }
 
@@ -258,6 +276,9 @@ void BrainHarness::start_batch(std::size_t worker_index, std::vector<PolicyInput
       now + batch_base +
       per_robot * ((std::ssize(inputs) + padding_size - 1) / padding_size * padding_size);
   worker.chunks = std::vector(inputs.size(), make_trajectory(kPlannedPosition));
+  for (std::size_t index = 0; index < inputs.size() && short_chunk_duration > 0ns; ++index) {
+    (*worker.chunks)[index] = make_short_trajectory(inputs[index], short_chunk_duration);
+  }
   for (std::size_t index = 0; index < inputs.size() && worker.chunks; ++index) {
     newest_input = inputs[index];
     computed_robot_ids.push_back(newest_input.robot_id.value);

@@ -28,6 +28,7 @@ class BrainHarness : public BrainEnvironment {
     std::string task_id = "task";
     bool omits_observation = false;
     proto::Activity activity = proto::ACTIVITY_UNSPECIFIED;
+    std::uint32_t tensor_size = 0;  // Unless 0, requests have a tensor of this shape.
     Duration min_period{};
     Duration period = 100ms;
     Duration expected_hold_time{};
@@ -76,6 +77,8 @@ class BrainHarness : public BrainEnvironment {
   Duration per_robot = 2ms;
   std::int64_t padding_size = 1;  // A batch costs as much as the next multiple of this size.
   bool has_fixed_start = true;    // Of the robots that are added next.
+  // Unless 0, a chunk ends in motion after this time, and expires then.
+  Duration short_chunk_duration{};
   Duration slow_input_delay = 800ms;
   Duration raise_time = 100us;     // Of a batch of one input that raises.
   bool skips_idle_inputs = false;  // Only a task other than "good" has its robot's effect.

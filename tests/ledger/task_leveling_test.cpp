@@ -118,6 +118,31 @@ TEST(TaskLevelerTest, TakesOnlyTheSitesFractionOfTheFreeCapacityPerReport) {
   EXPECT_EQ(wake_up_count, 4);
 }
 
+TEST(TaskLevelerTest, GivesFreeCapacityToThePinnedTaskThatHasWaitedLongest) {
+  BrainTime now{1s};
+  BrainView owner{.report = proto::LoadReport(), .report_time = now};
+  owner.report->set_capacity_hz(9);
+  owner.report->set_min_rate_hz(5);
+  owner.report->set_task_robot_count(1);  // Of at most 1.
+  owner.report->set_robot_count(3);
+  owner.report->set_site_robot_count(3);
+  const TaskCandidate first{.robot_id = RobotId{2}, .has_pinned_task = true};
+  const TaskCandidate second{.robot_id = RobotId{1}, .has_pinned_task = true};
+  const TaskCandidate shared{.robot_id = RobotId{0}, .shared_task_count = 1};
+  TaskLeveler leveler;
+  for (const TaskCandidate& candidate : {shared, first, second, first}) {
+    EXPECT_FALSE(leveler.has_task_capacity(now, owner, candidate));
+  }
+  owner.report->set_task_robot_count(0);
+  EXPECT_FALSE(leveler.has_task_capacity(now, owner, shared));
+  EXPECT_FALSE(leveler.has_task_capacity(now, owner, second));
+  EXPECT_TRUE(leveler.has_task_capacity(now, owner, first));
+
+  // The reservation of a robot that has stopped syncing expires.
+  owner.report_time = now += 2 * kSyncInterval;
+  EXPECT_TRUE(leveler.has_task_capacity(now, owner, shared));
+}
+
 TEST(TaskLevelerTest, LimitsAWaveOfHeldRobotsToTheCapacityThatIsKnown) {
   const BrainTime now{1s};
   const struct {
@@ -142,6 +167,34 @@ TEST(TaskLevelerTest, LimitsAWaveOfHeldRobotsToTheCapacityThatIsKnown) {
       leveler.record_claim(now, owner, RobotId{claim_count++});
     }
     EXPECT_EQ(claim_count, test_case.claim_count);
+  }
+}
+
+TEST(TaskLevelerTest, HeldRobotsExceedTheProvenCapacityByOneTaskForEachReport) {
+  const BrainTime now{1s};
+  const struct {
+    float capacity_hz;
+    std::uint32_t task_count;
+    std::uint32_t claim_count;
+    bool is_batch_size_growing = false;
+  } cases[] = {{180, 0, 9}, {180, 9, 0, true}, {180, 9, 1}, {180, 14, 1}, {50, 9, 0}};
+  for (const auto& test_case : cases) {
+    BrainView owner{.report = proto::LoadReport(), .report_time = now};
+    proto::LoadReport& report = *owner.report;
+    report.set_capacity_hz(test_case.capacity_hz);
+    report.set_proven_capacity_hz(50);
+    report.set_is_batch_size_growing(test_case.is_batch_size_growing);
+    report.set_min_rate_hz(5);
+    report.set_robot_count(24);
+    report.set_site_robot_count(24);
+    report.set_task_robot_count(test_case.task_count);
+    report.set_held_robot_count(24 - test_case.task_count);
+    TaskLeveler leveler;
+    std::uint32_t claim_count = 0;
+    while (claim_count < 24 && leveler.has_task_capacity(now, owner, {})) {
+      leveler.record_claim(now, owner, RobotId{claim_count++});
+    }
+    EXPECT_EQ(claim_count, test_case.claim_count) << test_case.task_count;
   }
 }
 

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 
+#include "brain/scheduler/layout_selection.h"
 #include "brain/scheduler/shedding.h"
 
 namespace fleetbrain {
@@ -43,6 +44,7 @@ void Admission::record_request(BrainTime now, const RobotDemand& demand, RobotSe
     robot.state = ServiceState::kShed;
     robot.state_time = now;
     robot.timing = {};
+    robot.is_layout_excluded = false;
     reservation_end_times_.erase(robot.key);
   }
   if (is_served(&robot)) {
@@ -50,7 +52,7 @@ void Admission::record_request(BrainTime now, const RobotDemand& demand, RobotSe
   }
   const double min_demand_hz = served_min_demand_hz_ + min_rates_.get_demand_hz(robot);
   // A robot that becomes active is served above the limit; update_plan sheds idle ones for it.
-  if (demand.is_held || demand.shed_rank > previous_rank ||
+  if (demand.is_held || (demand.shed_rank > previous_rank && !robot.is_layout_excluded) ||
       (is_new && degradation_ < proto::DEGRADATION_SHEDDING &&
        min_demand_hz <= compute_shed_limit_hz(now))) {
     robot.state = ServiceState::kServed;
@@ -74,6 +76,9 @@ void Admission::update_plan(BrainTime now, const WorkerPool& workers, Duration h
                                   kSceneChangeWindowSeconds);
   remove_absent_robots(now, workers.get_driver_limits().shed_retry_time);
   update_min_rates(workers, hold_time);
+  // A request can wait for one cycle of the layouts, and its successor ends one cycle after it.
+  select_layouts(robots_, workers, std::max<std::size_t>(workers.count_usable_workers(now), 1),
+                 (control_.horizon - mean_round_trip_) / 2);
   update_shedding(now);
   served_robots_.clear();
   std::ranges::copy_if(robots_, std::back_inserter(served_robots_), is_served);
@@ -127,18 +132,51 @@ void Admission::update_min_rates(const WorkerPool& workers, Duration hold_time) 
                 workers.get_cost_model().predict_time(workers.get_max_batch_size());
   min_rates_ = limit_rates(compute_min_rates(control_, mean), workers.get_max_batch_size());
   max_rates_ = limit_rates(get_nominal_rates(control_), 1);
+  update_covering_rates(workers,
+                        limit_rates(get_nominal_rates(control_), workers.get_max_batch_size()));
+}
+
+// In overload a request can take one batch later than its due time, so the period of a short chunk
+// leaves one batch interval. The mean of the working robots applies to the next robot that works.
+void Admission::update_covering_rates(const WorkerPool& workers, const RequestRates& limits) {
+  const Duration batch_interval =
+      workers.get_cost_model().predict_likely_time(workers.get_max_batch_size()) /
+      static_cast<std::int64_t>(workers.get_worker_count());
+  double excess_hz = 0;
+  int working_count = 0;
+  for (RobotService* robot : robots_) {
+    robot->covering_hz =
+        robot->short_chunk_duration == Duration::max()
+            ? 0
+            : std::min(1 / to_seconds(std::max(robot->short_chunk_duration - batch_interval, 1ns)),
+                       limits.get_offered_hz(robot->demand));
+    if (robot->demand.is_working() && robot->chunk_horizon != Duration::max()) {
+      excess_hz += std::max(robot->covering_hz - min_rates_.active_hz, 0.0);
+      ++working_count;
+    }
+  }
+  task_min_rate_hz_ = min_rates_.active_hz + excess_hz / std::max(working_count, 1);
 }
 
 void Admission::update_shedding(BrainTime now) {
-  const double min_demand_hz = compute_demand_hz(robots_, min_rates_);
+  std::vector<RobotService*> candidates;
+  candidates.reserve(robots_.size());
+  for (RobotService* robot : robots_) {
+    if (robot->demand.is_held || !robot->is_layout_excluded) {
+      candidates.push_back(robot);
+    } else if (std::exchange(robot->state, ServiceState::kShed) != ServiceState::kShed) {
+      robot->state_time = now;
+    }
+  }
+  const double min_demand_hz = compute_demand_hz(candidates, min_rates_);
   const bool is_overloaded = min_demand_hz > compute_budget_hz(kMaxUtilization);
   overload_time_ = is_overloaded ? std::optional(overload_time_.value_or(now)) : std::nullopt;
   const double shed_limit_hz = compute_shed_limit_hz(now);
-  if (min_demand_hz <= shed_limit_hz && std::ranges::all_of(robots_, is_served)) {
+  if (min_demand_hz <= shed_limit_hz && std::ranges::all_of(candidates, is_served)) {
     return;
   }
   const bool can_readmit_all = min_demand_hz <= compute_budget_hz(kTargetUtilization);
-  SheddingPlan plan(now, robots_, min_rates_);
+  SheddingPlan plan(now, candidates, min_rates_);
   plan.readmit_robots(can_readmit_all ? shed_limit_hz : compute_budget_hz(kReadmitUtilization));
   plan.exchange_robots();
   plan.shed_robots(shed_limit_hz);
@@ -164,7 +202,7 @@ bool Admission::reserve_capacity(BrainTime now, const RobotService& robot) {
   });
   const auto robot_count = static_cast<double>(reservation_end_times_.size() + 1);
   const bool has_capacity = degradation_ < proto::DEGRADATION_SHEDDING &&
-                            served_min_demand_hz_ + robot_count * min_rates_.active_hz <=
+                            served_min_demand_hz_ + robot_count * task_min_rate_hz_ <=
                                 compute_budget_hz(kTargetUtilization);
   if (has_capacity) {
     reservation_end_times_[robot.key] = now + control_.horizon;

@@ -39,6 +39,8 @@ class Admission {
   [[nodiscard]] proto::Degradation get_degradation() const { return degradation_; }
   [[nodiscard]] const RequestRates& get_rates() const { return rates_; }
   [[nodiscard]] const RequestRates& get_min_rates() const { return min_rates_; }
+  // The mean over the working robots, of which those with short chunks exceed get_min_rates().
+  [[nodiscard]] double get_task_min_rate_hz() const { return task_min_rate_hz_; }
   // The served and the shed robots.
   [[nodiscard]] const std::vector<RobotService*>& get_robots() const { return robots_; }
   // As of the newest update_plan.
@@ -54,10 +56,12 @@ class Admission {
   [[nodiscard]] proto::Degradation classify_degradation() const;
   void remove_absent_robots(BrainTime now, Duration shed_retry_time);
   void update_min_rates(const WorkerPool& workers, Duration hold_time);
+  void update_covering_rates(const WorkerPool& workers, const RequestRates& limits);
   void update_shedding(BrainTime now);
 
   ControlConfig control_;
   RequestRates min_rates_;
+  double task_min_rate_hz_ = min_rates_.active_hz;
 
   RequestRates rates_;
   proto::Degradation degradation_ = proto::DEGRADATION_NONE;

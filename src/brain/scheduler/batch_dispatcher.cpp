@@ -15,15 +15,6 @@ constexpr Duration kMaxCalibrationInterval = 1s;
 // Standard deviations of the batch time that a splice time allows for, if the coverage permits.
 constexpr double kSpliceDeviationCount = 2;
 
-// A model stacks its inputs, so it would run once for each layout.
-bool has_equal_layout(const PolicyInput& first, const PolicyInput& second) {
-  return std::ranges::equal(
-      first.tensors, second.tensors, [](const Tensor& left, const Tensor& right) {
-        return left.name == right.name && left.element_type == right.element_type &&
-               left.shape == right.shape;
-      });
-}
-
 bool is_valid_chunk(const Trajectory& chunk) {
   return !chunk.positions.empty() && has_finite_values(chunk.positions) &&
          has_finite_values(chunk.velocities);
@@ -138,7 +129,7 @@ void BatchDispatcher::refuse_expired_requests(BrainTime now) {
 bool BatchDispatcher::select_batch(BrainTime now) {
   const CostModel& cost_model = state_.workers.get_cost_model();
   const std::size_t max_size = state_.workers.get_max_batch_size();
-  const PolicyInput* first_input = nullptr;
+  std::size_t layout_hash = 0;
   BrainTime deadline = BrainTime::max();
   batch_robots_.clear();
   for (const auto& [order_time, request] : state_.queue.get_entries()) {
@@ -154,9 +145,9 @@ bool BatchDispatcher::select_batch(BrainTime now) {
     }
     const bool needs_trial = state_.isolation.get_trial_count(request.context.robot_key) > 0 ||
                              state_.workers.find_batch(request.context.robot_key) != nullptr;
-    if (first_input == nullptr || (!needs_trial && has_equal_layout(*first_input, request.input))) {
+    if (batch_robots_.empty() || (!needs_trial && request.layout_hash == layout_hash)) {
       batch_robots_.push_back(request.context.robot_key);
-      first_input = &request.input;
+      layout_hash = request.layout_hash;
       deadline = std::min(deadline, request.context.get_deadline());
       if (needs_trial) {
         return true;
@@ -204,13 +195,16 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
   const CostModel& cost_model = state_.workers.get_cost_model();
   const std::size_t size = batch_robots_.size();
   const BrainTime likely_time = now + cost_model.predict_likely_time(size);
-  const BrainTime safe_time = now + cost_model.predict_upper_time(size, kSpliceDeviationCount);
+  // An unmeasured policy may take half of the horizon.
+  const BrainTime safe_time =
+      now + (cost_model.has_samples() ? cost_model.predict_upper_time(size, kSpliceDeviationCount)
+                                      : state_.admission.get_control().horizon / 2);
   std::vector<RequestContext> contexts;
   std::vector<PolicyInput> inputs;
   contexts.reserve(size);
   inputs.reserve(size);
   for (const RobotKey key : batch_robots_) {
-    auto& [context, input, committed_motion] = state_.queue.take_request(key);
+    auto& [context, input, committed_motion, layout_hash] = state_.queue.take_request(key);
     RobotEntry* robot = state_.robots.find_robot(key);
     // The request may have waited since before its robot's quarantine.
     if (robot == nullptr || (is_trial && replies_.refuse_if_quarantined(now, context))) {

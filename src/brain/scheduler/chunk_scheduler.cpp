@@ -86,12 +86,13 @@ BrainStatus ChunkScheduler::get_status(BrainTime now) const {
       .capacity_hz = state_.workers.compute_nominal_capacity_hz(now),
       .capacity_error = state_.workers.get_cost_model().compute_relative_error(
           state_.workers.get_max_batch_size()),
+      .proven_capacity_hz = state_.workers.compute_proven_capacity_hz(now),
       .demand_hz = compute_demand_hz(admission.get_robots(),
                                      {max_hz, std::min(max_hz, admission.get_min_rates().idle_hz)}),
       .degradation = admission.get_degradation(),
       .rate_hz = admission.get_rates().active_hz,
       .idle_rate_hz = admission.get_rates().idle_hz,
-      .min_rate_hz = admission.get_min_rates().active_hz,
+      .min_rate_hz = admission.get_task_min_rate_hz(),
       .min_idle_rate_hz = admission.get_min_rates().idle_hz,
       .measured_rate_hz = rate_meter_.compute_rate_hz(/*is_working=*/true),
       .measured_idle_rate_hz = rate_meter_.compute_rate_hz(/*is_working=*/false),
@@ -108,6 +109,10 @@ BrainStatus ChunkScheduler::get_status(BrainTime now) const {
     }
     status.held_robot_count += robot->demand.is_held ? 1 : 0;
   }
+  status.is_batch_size_growing =
+      status.demand_hz > status.proven_capacity_hz &&
+      status.active_robot_count > state_.workers.get_worker_count() *
+                                      state_.workers.get_cost_model().get_largest_measured_size();
   status.load = status.capacity_hz > 0 ? status.demand_hz / status.capacity_hz : 0;
   status.counters.rejected_packet_count = state_.robots.get_rejected_packet_count();
   status.version_mismatches = state_.robots.get_version_mismatches();

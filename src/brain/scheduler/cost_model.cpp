@@ -10,7 +10,6 @@ namespace {
 constexpr double kMaxWeight = 600;
 constexpr double kWeightAfterShift = 6;
 constexpr double kMaxDeviationWeight = 200;
-constexpr double kStallWeight = 1000;
 
 constexpr double kMinDeviation = 0.05;
 constexpr double kMaxDeviation = 0.6;
@@ -25,8 +24,6 @@ constexpr double kScoreDrift = 0.7;
 constexpr double kScoreThreshold = 8;
 // A batch that takes less than this share of its prediction suggests that the policy has sped up.
 constexpr double kOverestimateRatio = 0.7;
-// One stall counts as at most this many batches, so that a single hang is soon forgotten.
-constexpr double kMaxStallRatio = 8;
 // Differences below the scheduling noise of a host say nothing about the policy.
 constexpr double kNoiseSeconds = 0.0005;
 
@@ -76,7 +73,18 @@ std::size_t CostModel::find_efficient_size(std::size_t max_size) const {
 }
 
 Duration CostModel::predict_mean_time(std::size_t batch_size) const {
-  return scale_duration(predict_time(batch_size), 1 + stall_fraction_);
+  return scale_duration(predict_time(batch_size), 1 + stall_meter_.get_stall_fraction());
+}
+
+double CostModel::compute_proven_throughput_hz() const {
+  double throughput_hz = 1 / to_seconds(predict_mean_time(1) + 1ns);
+  for (std::size_t size = 2; size <= largest_measured_size_; ++size) {
+    if (is_measured(size)) {
+      throughput_hz =
+          std::max(throughput_hz, static_cast<double>(size) / size_means_[size].total_seconds);
+    }
+  }
+  return throughput_hz;
 }
 
 double CostModel::compute_relative_error(std::size_t batch_size) const {
@@ -111,12 +119,11 @@ bool CostModel::record_batch(std::size_t batch_size, Duration batch_time, bool i
     }
     update_deviation(recent_batches_.back(), limit);
     const double max_seconds = predicted * std::exp(outlier_limit);
-    const double stall_ratio = std::clamp((seconds - max_seconds) / predicted, 0.0, kMaxStallRatio);
-    stall_fraction_ += (stall_ratio - stall_fraction_) / kStallWeight;
+    stall_meter_.record_batch((seconds - max_seconds) / predicted);
     seconds = std::min(seconds, max_seconds);
   }
   update_fit(static_cast<double>(batch_size), seconds);
-  update_size_means(batch_size, seconds);
+  update_size_means(recent_batches_.back(), seconds);
   update_predictions();
   return false;
 }
@@ -137,13 +144,14 @@ void CostModel::update_deviation(const Batch& batch, double max_log_ratio) {
       (log_ratio * log_ratio * mean.weight / (mean.weight + 1) - log_variance_) / deviation_weight_;
 }
 
-void CostModel::update_size_means(std::size_t batch_size, double seconds) {
-  size_means_.resize(std::max(size_means_.size(), batch_size + 1));
+void CostModel::update_size_means(const Batch& batch, double seconds) {
+  size_means_.resize(std::max(size_means_.size(), batch.size + 1));
   for (SizeMean& mean : size_means_) {
     mean.weight *= 1 - 1 / kMaxWeight;
   }
-  SizeMean& mean = size_means_[batch_size];
+  SizeMean& mean = size_means_[batch.size];
   mean.weight += 1;
+  mean.total_seconds += (batch.seconds - mean.total_seconds) / mean.weight;
   mean.seconds += (seconds - mean.seconds) / mean.weight;
 }
 
@@ -203,6 +211,7 @@ void CostModel::rescale_fit(double factor) {
   weight_ = std::min(weight_, kWeightAfterShift);
   for (SizeMean& mean : size_means_) {
     mean.seconds *= factor;
+    mean.total_seconds *= factor;
     mean.weight = std::min(mean.weight, kWeightAfterShift);
   }
   update_predictions();

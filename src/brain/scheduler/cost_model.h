@@ -4,6 +4,7 @@
 #include <cstddef>
 #include <vector>
 
+#include "brain/scheduler/stall_meter.h"
 #include "fleetbrain/time.h"
 
 namespace fleetbrain {
@@ -37,6 +38,9 @@ class CostModel {
   [[nodiscard]] bool is_measured(std::size_t batch_size) const {
     return batch_size < size_means_.size() && size_means_[batch_size].weight > 1;
   }
+  [[nodiscard]] std::size_t get_largest_measured_size() const { return largest_measured_size_; }
+  // Robots per second at the best size that has run, without any extrapolation.
+  [[nodiscard]] double compute_proven_throughput_hz() const;
   // The newest batch was much faster than predicted.
   [[nodiscard]] bool is_overestimating() const;
 
@@ -51,13 +55,14 @@ class CostModel {
     double weight = 0;
     double seconds = 0;
     double predicted_seconds = 0;
+    double total_seconds = 0;  // As `seconds`, including stalls.
   };
 
   [[nodiscard]] double predict_linear_seconds(std::size_t batch_size) const;
   [[nodiscard]] double predict_unmeasured_seconds(std::size_t batch_size,
                                                   std::size_t measured_size) const;
   void update_deviation(const Batch& batch, double max_log_ratio);
-  void update_size_means(std::size_t batch_size, double seconds);
+  void update_size_means(const Batch& batch, double seconds);
   void update_predictions();
   // Of the measured over the predicted time.
   [[nodiscard]] double compute_log_ratio(const Batch& batch) const;
@@ -75,7 +80,7 @@ class CostModel {
   double seconds_per_robot_ = 0;
   std::vector<SizeMean> size_means_;  // By size, up to the largest that has run.
   std::size_t largest_measured_size_ = 0;
-  double stall_fraction_ = 0;  // Time in stalls, over the rest of the batch time.
+  StallMeter stall_meter_;
 
   // Of the logarithm of measured over predicted time.
   double log_variance_ = 0.15 * 0.15;

@@ -28,10 +28,12 @@ struct RequestRates {
   [[nodiscard]] bool is_link_limited(const RobotService& robot) const {
     return robot.demand.max_rate_hz < get_offered_hz(robot.demand);
   }
+  [[nodiscard]] double get_offered_hz(const RobotService& robot) const {
+    return std::max(get_offered_hz(robot.demand), robot.covering_hz);
+  }
   // The rate at which `robot` needs the policy when it is offered these rates.
   [[nodiscard]] double get_demand_hz(const RobotService& robot) const {
-    return robot.demand.is_held ? 0
-                                : std::min(get_offered_hz(robot.demand), robot.demand.max_rate_hz);
+    return robot.demand.is_held ? 0 : std::min(get_offered_hz(robot), robot.demand.max_rate_hz);
   }
 };
 

@@ -101,6 +101,8 @@ void ReplySender::send_invitations(BrainTime now) {
     message.mutable_invitation()->set_epoch(robot.verified_epoch.value);
     message.mutable_invitation()->set_observation_time_ns(
         to_nanoseconds(robot.clock.to_robot_time(origin_time)));
+    message.mutable_invitation()->set_request_counter(
+        static_cast<std::uint32_t>(robot.last_sequence.value));
     const RobotTiming& timing = robot.service.timing;
     for (std::uint32_t index = 0; index <= timing.extra_reply_count; ++index) {
       state_.robots.send_message(now, key, timing.source, message, kShortReplyLifetime);
@@ -127,6 +129,9 @@ void ReplySender::fill_schedule(BrainTime now, const RequestContext& request_con
     return;
   }
   const RobotService& service = robot->service;
+  if (service.demand.is_working() && service.covering_hz > min_rates.active_hz) {
+    schedule.set_max_active_period_ms(static_cast<std::uint32_t>(1000 / service.covering_hz));
+  }
   schedule.set_load(static_cast<float>(state_.admission.get_load()));
   state_.planner.fill_schedule(request_context, service, schedule);
   if (!state_.can_serve(now)) {
@@ -152,6 +157,10 @@ std::optional<ChunkStamp> ReplySender::stamp_chunk(BrainTime now,
     ++service.chunk_count;
     robot->input_check = stamp->is_hold ? robot->input_check : InputCheck::kPassed;
     service.chunk_horizon = stamp->expiry_delay;
+    service.short_chunk_duration =
+        stamp->expiry_delay < request_context.horizon
+            ? stamp->expiry_delay - stamp->start_delay + stamp->trimmed_time
+            : Duration::max();
     service.timing.coverage_deadline += stamp->expiry_delay - request_context.coverage;
   }
   return stamp;

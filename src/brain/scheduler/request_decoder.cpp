@@ -1,5 +1,8 @@
 #include "brain/scheduler/request_decoder.h"
 
+#include <boost/container_hash/hash.hpp>
+#include <tuple>
+
 #include <algorithm>
 #include <cmath>
 
@@ -85,8 +88,12 @@ Result<> decode_request(proto::ChunkRequest& request, std::size_t joint_count,
                  " tensors; the limit is " + std::to_string(kMaxTensorCount)};
   }
   input.tensors.resize(request.tensors_size());
+  output.layout_hash = 0;
   for (int index = 0; index < request.tensors_size(); ++index) {
-    RETURN_IF_ERROR(decode_tensor(*request.mutable_tensors(index), input.tensors[index]));
+    Tensor& tensor = input.tensors[index];
+    RETURN_IF_ERROR(decode_tensor(*request.mutable_tensors(index), tensor));
+    boost::hash_combine(output.layout_hash,
+                        std::tie(tensor.name, tensor.element_type, tensor.shape));
   }
   if (!request.has_task()) {
     input.task.reset();

@@ -189,6 +189,8 @@ void RequestIntake::admit_request(BrainTime now, const RequestContext& request_c
 
   const bool has_worker = state_.workers.count_usable_workers(now) > 0;
   RobotDemand demand = decode_demand(request_context, request);
+  demand.layout_hash =
+      request.omits_observation() ? robot.service.demand.layout_hash : queued.layout_hash;
   demand.is_held = state_.policy.idle_mode == IdleMode::kHold &&
                    demand.shed_rank == ShedRank::kIdle &&
                    robot.plan.is_at_rest(joints, queued.context, queued.committed_motion) &&

@@ -18,6 +18,9 @@ constexpr double kHoldDeviationCount = 3;
 constexpr double kEarlyDeviationCount = -1;
 // Of the batch interval. Workers that start small batches together leave a long gap after them.
 constexpr double kStaggerFraction = 0.8;
+// Of the coverage that two turnarounds leave. Two consecutive batches can wait, and both can
+// overrun.
+constexpr double kLateRequestFraction = 1.0 / 3;
 
 }  // namespace
 
@@ -43,6 +46,11 @@ void RequestPlanner::update_plan(BrainTime now) {
   wait_time_ = is_shared ? batch_interval_ : 0ns;
   likely_batch_time_ = cost_model.predict_likely_time(batch_size_ + 1) + kTimerSlack;
   late_batch_time_ = cost_model.predict_upper_time(batch_size_, kHoldDeviationCount);
+  const Duration spare_coverage =
+      admission_.get_control().horizon - 2 * batch_time_ - admission_.get_mean_round_trip();
+  late_request_timeout_ = spare_coverage < batch_interval_
+                              ? scale_duration(std::max(spare_coverage, 0ns), kLateRequestFraction)
+                              : 0ns;
 
   Duration total_wait{};
   is_inviting_ = false;
@@ -63,7 +71,7 @@ Duration RequestPlanner::get_nominal_period(const RobotService& robot) const {
 // The rates suit the mean robot. One with a longer delay or shorter chunks needs a shorter period.
 Duration RequestPlanner::get_period(const RobotService& robot) const {
   const ControlConfig& control = admission_.get_control();
-  const double rate_hz = admission_.get_rates().get_offered_hz(robot.demand);
+  const double rate_hz = admission_.get_rates().get_offered_hz(robot);
   const Duration horizon = std::min(robot.chunk_horizon, control.horizon);
   const Duration max_period =
       rate_hz >= admission_.get_rates().held_hz && !control.min_idle_rate_hz
@@ -186,7 +194,9 @@ void RequestPlanner::fill_schedule(const RequestContext& request, const RobotSer
       // These times apply only if the invitation is lost.
       const Duration spare_time =
           robot.timing.coverage_deadline - robot.timing.due_time - planned_hold_time_;
-      gap += std::clamp(spare_time, batch_interval_ / 2, batch_interval_);
+      if (late_request_timeout_ == 0ns) {
+        gap += std::clamp(spare_time, batch_interval_ / 2, batch_interval_);
+      }
       gap = std::max(gap, backlog_end_time_ - request.origin_time);
       period += batch_interval_;
     }
@@ -285,7 +295,7 @@ BrainTime RequestPlanner::get_batch_start_time() const {
                            entries.size() < workers_.get_max_batch_size() &&
                            std::ranges::all_of(entries, can_wait);
   if (should_wait) {
-    return invited_batch_time_;
+    return invited_batch_time_ + late_request_timeout_;
   }
   return entries.size() < batch_size_ && !is_inviting_ ? staggered_start_time_ : BrainTime::min();
 }

@@ -66,6 +66,8 @@ class RequestPlanner {
   Duration batch_interval_{};  // Between the starts of batches on any worker.
   Duration wait_time_{};       // Of a request that has just missed the start of a batch.
   Duration planned_hold_time_{};
+  // How long a worker waits for a late invited request; 0 unless a missed batch causes fallback.
+  Duration late_request_timeout_{};
 
   std::vector<RobotService*> candidates_;
   std::vector<Invitation> invitations_;

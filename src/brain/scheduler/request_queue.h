@@ -14,6 +14,8 @@ struct QueuedRequest {
   RequestContext context;
   PolicyInput input;
   MotionPlan committed_motion;
+  // Of the tensors' names, types and shapes. A model stacks its inputs, so a batch has one layout.
+  std::size_t layout_hash = 0;
 };
 
 // At most one waiting request of each robot, ordered by a time.

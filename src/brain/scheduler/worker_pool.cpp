@@ -266,6 +266,11 @@ double WorkerPool::compute_nominal_capacity_hz(BrainTime now) const {
                                                              2 * cost_model_.predict_time(0))));
 }
 
+double WorkerPool::compute_proven_capacity_hz(BrainTime now) const {
+  return std::min(compute_nominal_capacity_hz(now), static_cast<double>(count_usable_workers(now)) *
+                                                        cost_model_.compute_proven_throughput_hz());
+}
+
 BrainTime WorkerPool::predict_free_time(BrainTime now, double deviation_count) const {
   BrainTime free_time = BrainTime::max();
   for (const Worker& worker : workers_) {

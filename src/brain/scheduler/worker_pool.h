@@ -100,6 +100,8 @@ class WorkerPool {
   // For placement: without the batch sizes that only a rate below control.rate_hz allows, except
   // those whose time is mostly the policy's fixed cost.
   [[nodiscard]] double compute_nominal_capacity_hz(BrainTime now) const;
+  // The part of the nominal capacity that needs no batch larger than those that have run.
+  [[nodiscard]] double compute_proven_capacity_hz(BrainTime now) const;
   // The batch size, up to policy.max_batch, at which the most robots keep their coverage.
   [[nodiscard]] std::size_t get_max_batch_size() const { return max_batch_size_; }
   // When the next worker is idle, at the earliest `now`. BrainTime::max() if is_stalled().

@@ -136,6 +136,8 @@ proto::LoadReport LedgerLink::count_robots(BrainTime now, const BrainStatus& sta
   report.set_can_serve(status.can_serve);
   report.set_is_draining(status.is_draining);
   report.set_capacity_hz(static_cast<float>(status.capacity_hz));
+  report.set_proven_capacity_hz(static_cast<float>(status.proven_capacity_hz));
+  report.set_is_batch_size_growing(status.is_batch_size_growing);
   report.set_capacity_error(static_cast<float>(status.capacity_error));
   report.set_demand_hz(static_cast<float>(status.demand_hz));
   report.set_degradation(status.degradation);

@@ -16,6 +16,28 @@ constexpr double kMaxPinnedTaskLoad = (1 + kMaxTaskLoad) / 2;
 static_assert(kAmpleCapacityLoad < kMaxTaskLoad && kMaxPinnedTaskLoad < 1);
 // The standard errors by which an extrapolated capacity is lowered.
 constexpr double kCapacityErrorCount = 2;
+// The slots beyond the running tasks that a report offers, so that larger batches get measured.
+// At kMaxTaskLoad, that is at least one more task.
+constexpr double kExplorationSlotCount = 1.5;
+
+// The number of working robots that fit at the minimum rate. Held robots form no batches, so the
+// capacity for them is an extrapolation from small batches, which tasks then confirm in steps.
+double count_task_slots(const proto::LoadReport& report) {
+  const double slot_count = report.capacity_hz() / report.min_rate_hz();
+  if (report.held_robot_count() == 0) {
+    return slot_count;
+  }
+  const double likely_count = std::exp(-kCapacityErrorCount * report.capacity_error()) * slot_count;
+  if (report.proven_capacity_hz() <= 0) {
+    return likely_count;
+  }
+  const double explored_count =
+      report.is_batch_size_growing()
+          ? 0
+          : (report.task_robot_count() + kExplorationSlotCount) / kMaxTaskLoad;
+  return std::min(likely_count, std::max<double>(report.proven_capacity_hz() / report.min_rate_hz(),
+                                                 explored_count));
+}
 
 }  // namespace
 
@@ -31,16 +53,32 @@ double compute_link_pressure(const proto::LinkReport& link) {
 }
 
 bool TaskLeveler::has_task_capacity(BrainTime now, const BrainView& owner,
-                                    const TaskCandidate& candidate) const {
+                                    const TaskCandidate& candidate) {
+  std::vector<Reservation>& queue = reservations_[owner.id];
+  std::erase_if(queue, [&](const Reservation& entry) { return entry.expiry_time <= now; });
+  const auto entry = std::ranges::find(queue, candidate.robot_id, &Reservation::robot_id);
+  const bool has_capacity = has_free_slot(now, owner, candidate, entry - queue.begin());
+  if (!has_capacity && candidate.has_pinned_task) {
+    const BrainTime expiry_time = now + 2 * kSyncInterval;
+    if (entry == queue.end()) {
+      queue.push_back({candidate.robot_id, expiry_time});
+    } else {
+      entry->expiry_time = expiry_time;
+    }
+  }
+  return has_capacity;
+}
+
+bool TaskLeveler::has_free_slot(BrainTime now, const BrainView& owner,
+                                const TaskCandidate& candidate,
+                                std::ptrdiff_t reserved_count) const {
   if (!owner.report || PoolView::is_lost(now, owner) || owner.report->min_rate_hz() <= 0 ||
       wake_ups_.contains(candidate.robot_id)) {
     return true;
   }
   const proto::LoadReport& report = *owner.report;
-  // Held robots form no batches, so the capacity for them is an extrapolation from small batches.
   const bool has_held_robots = report.held_robot_count() > 0;
-  const double error = has_held_robots ? kCapacityErrorCount * report.capacity_error() : 0;
-  const double slot_count = std::exp(-error) * report.capacity_hz() / report.min_rate_hz();
+  const double slot_count = count_task_slots(report);
   if (report.shed_robot_count() == 0 && report.robot_count() <= slot_count) {
     return true;
   }
@@ -58,7 +96,7 @@ bool TaskLeveler::has_task_capacity(BrainTime now, const BrainView& owner,
       std::max(std::floor(max_load * slot_count), 1.0) - report.task_robot_count();
   // Every site acts on the same report, so each takes only its fraction of free_count.
   const double site_fraction = (report.site_robot_count() + 1.0) / (report.robot_count() + 1.0);
-  return pending_count < free_count * site_fraction;
+  return pending_count + static_cast<double>(reserved_count) < free_count * site_fraction;
 }
 
 // A candidate is selected unless kSelectionWindow has had a cheaper one for every waiting task.
@@ -112,6 +150,8 @@ bool TaskLeveler::select_shed_candidate(BrainTime now, const BrainView& owner,
 
 void TaskLeveler::record_claim(BrainTime now, BrainView& owner, RobotId robot_id) {
   wake_ups_.erase(robot_id);
+  std::erase_if(reservations_[owner.id],
+                [&](const Reservation& entry) { return entry.robot_id == robot_id; });
   owner.activation_times.push_back(now);
 }
 

@@ -4,6 +4,7 @@
 #include <map>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "ledger/placement/pool_view.h"
 #include "proto/robot_control.pb.h"
@@ -34,9 +35,10 @@ class TaskLeveler {
   // The mean time that a shared task waits for a better candidate.
   static constexpr Duration kSelectionWindow = 50ms;
 
-  // False if one more task could make `owner` shed a robot that holds a task.
+  // False if one more task could make `owner` shed a robot that holds a task. A refused pinned task
+  // reserves the next free slot, because the robot that frees a slot would take it again.
   [[nodiscard]] bool has_task_capacity(BrainTime now, const BrainView& owner,
-                                       const TaskCandidate& candidate) const;
+                                       const TaskCandidate& candidate);
   // For a candidate under cloud control: true if it should claim a task now.
   bool select_candidate(BrainTime now, const BrainView& owner, const TaskCandidate& candidate);
   // For a candidate that `owner` has shed: true if it should regain cloud control for a task.
@@ -54,7 +56,15 @@ class TaskLeveler {
     BrainId owner_id;
     std::string labels;
   };
+  struct Reservation {
+    RobotId robot_id;
+    BrainTime expiry_time;
+  };
 
+  // `reserved_count` slots belong to other robots.
+  [[nodiscard]] bool has_free_slot(BrainTime now, const BrainView& owner,
+                                   const TaskCandidate& candidate,
+                                   std::ptrdiff_t reserved_count) const;
   void expire_wake_ups(BrainTime now);
 
   // Of the newest select_candidate call, by its task_labels.
@@ -62,6 +72,7 @@ class TaskLeveler {
   BrainTime next_cleanup_time_ = BrainTime::min();
   std::deque<Rejection> rejections_;    // Candidates that got no task, oldest first.
   std::map<RobotId, WakeUp> wake_ups_;  // Of selected shed robots, until their claims.
+  std::map<BrainId, std::vector<Reservation>> reservations_;  // Oldest first.
 };
 
 }  // namespace fleetbrain

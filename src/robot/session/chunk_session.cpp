@@ -329,8 +329,9 @@ void ChunkSession::add_round_trip(RobotTime now, Duration round_trip) {
 
 void ChunkSession::handle_invitation(RobotTime now, const proto::Invitation& message) {
   if (Epoch{message.epoch()} == context_.leases.get_active_epoch()) {
-    cycle_.accept_invitation(RobotTime{Duration{message.observation_time_ns()}},
-                             now - path_.get_min_round_trip());
+    cycle_.accept_invitation(
+        RobotTime{Duration{message.observation_time_ns()}}, now - path_.get_min_round_trip(),
+        message.has_request_counter() ? std::optional(message.request_counter()) : std::nullopt);
   }
 }
 

@@ -81,6 +81,7 @@ void FailoverDetector::handle_reply(RobotTime now, bool has_failed,
     loss_rate_ += kLossRateWeight * (1 - loss_rate_);
   }
   loss_rate_ = std::min(loss_rate_ * (1 - kLossRateWeight), kMaxLossRate);
+  const bool was_move_deferred = service_.is_move_deferred;
   service_ = {
       .reply_time = now,
       .refusal_count =
@@ -95,6 +96,22 @@ void FailoverDetector::handle_reply(RobotTime now, bool has_failed,
     enter_state(now, kServed);
   }
   request_handover(now, schedule.handover());
+  if (was_move_deferred && trial_count_ == 0) {
+    request_handover(now, proto::RequestSchedule::HANDOVER_IF_CAPACITY);
+  }
+}
+
+bool FailoverDetector::would_move_cause_fallback(RobotTime now) const {
+  return now < timing_.coverage_end &&
+         now + service_.hold_time + 2 * timing_.round_trip > timing_.coverage_end;
+}
+
+void FailoverDetector::request_move(RobotTime now) {
+  if (would_move_cause_fallback(now)) {
+    service_.is_move_deferred = true;
+  } else {
+    request_handover(now, proto::RequestSchedule::HANDOVER_IF_CAPACITY);
+  }
 }
 
 void FailoverDetector::request_handover(RobotTime now, Handover handover) {
@@ -181,9 +198,13 @@ FailoverDetector::Decision FailoverDetector::handle_owner_reply(RobotTime now, s
   service_.hold_time = 1ms * reply.planned_hold_time_ms();
   // An owner that has restarted knows nothing of the robot until its next request.
   trial_count_ = reply.trial_count() != 0 ? reply.trial_count() : trial_count_;
-  request_handover(now, reply.can_serve() ? proto::RequestSchedule::HANDOVER_NONE
-                                          : proto::RequestSchedule::HANDOVER_REQUIRED);
-  return reply.can_serve() ? Decision::kOwnerReplied : Decision::kStay;
+  // A draining owner's pending chunk renews the coverage, and requires the handover too.
+  const bool can_serve =
+      reply.can_serve() || (state_ != kLeaving && reply.pending_sequence() != 0 &&
+                            !reply.is_stalled() && would_move_cause_fallback(now));
+  request_handover(now, can_serve ? proto::RequestSchedule::HANDOVER_NONE
+                                  : proto::RequestSchedule::HANDOVER_REQUIRED);
+  return can_serve ? Decision::kOwnerReplied : Decision::kStay;
 }
 
 FailoverDetector::Decision FailoverDetector::handle_standby_reply(RobotTime now,

@@ -58,8 +58,10 @@ class FailoverDetector {
   // The owner has replied to a request. `has_failed` means that it could not serve it, for a reason
   // that another brain may not have.
   void handle_reply(RobotTime now, bool has_failed, const proto::RequestSchedule& schedule);
-  // The owner or the ledger requests a move.
+  // The owner requests a move.
   void request_handover(RobotTime now, Handover handover);
+  // The ledger requests a move. It waits for the owner's next reply if it would cause fallback now.
+  void request_move(RobotTime now);
 
   // The owner's newest RequestSchedule.trial_count. It outlives the owner, to reach the next one.
   [[nodiscard]] std::uint32_t get_trial_count() const { return trial_count_; }
@@ -108,6 +110,7 @@ class FailoverDetector {
     int refusal_count = 0;  // Consecutive, by the owner's fault, and the gaps between them.
     bool is_loss_suspected = false;  // A timely probe reply increments lost_request_count.
     bool is_move_requested = false;  // Valid until the owner's next reply to a request.
+    bool is_move_deferred = false;   // That reply starts the move.
     float load = 0;
     Duration hold_time{};  // The planned one, which a single stall does not raise.
   };
@@ -125,6 +128,8 @@ class FailoverDetector {
   [[nodiscard]] static bool is_silent(const Peer& peer);
   [[nodiscard]] bool has_failed(const Peer& peer) const;
   [[nodiscard]] bool is_owner_failing() const;
+  // The robot is covered, but not until a new owner's first chunk.
+  [[nodiscard]] bool would_move_cause_fallback(RobotTime now) const;
   [[nodiscard]] Duration get_round_interval() const;
 
   State state_ = State::kServed;

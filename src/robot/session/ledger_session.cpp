@@ -209,8 +209,7 @@ void LedgerSession::handle_sync_reply(RobotTime now, const Endpoint& source,
   } else if (!is_fenced()) {
     // A trial that is running would run again on the standby.
     if (reply.move_to_standby() && context_.leases.get_detector().get_trial_count() == 0) {
-      context_.leases.get_detector().request_handover(now,
-                                                      proto::RequestSchedule::HANDOVER_IF_CAPACITY);
+      context_.leases.get_detector().request_move(now);
     }
     // The reply to a sync that reported an attempt omits its payload.
     context_.attempts.handle_sync_reply(reply, reply.sync_id() > attempt_sync_id_);

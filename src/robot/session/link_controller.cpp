@@ -97,7 +97,10 @@ void LinkController::record_uplink(RobotTime now, const Endpoint& destination,
       silent_time_ >= kOutageTime) {
     surge_delay_ = is_busy() ? kSurgeDelay : kSurgeDelay / 3;
     stall_time_ = is_busy() ? std::optional(now) : std::nullopt;
-    change_level(kLevelStep);
+    // Only large requests can collapse a cell, so without them a silence is no reason to shed.
+    const bool can_shed = has_limits_ && monitor_.is_request_large();
+    change_level(can_shed ? kLevelStep
+                          : std::clamp(demand_.get_min_rate_level() - level_, 0.0, kLevelStep));
   }
 }
 

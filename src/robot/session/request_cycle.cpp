@@ -37,8 +37,11 @@ void RequestCycle::set_schedule(PlanSequence sequence, Duration period,
   }
 }
 
-void RequestCycle::accept_invitation(RobotTime time, RobotTime min_time) {
-  if (previous_time_ < time && previous_time_ <= min_time) {
+void RequestCycle::accept_invitation(RobotTime time, RobotTime min_time,
+                                     std::optional<std::uint32_t> request_counter) {
+  const bool follows_newest_request =
+      request_counter == static_cast<std::uint32_t>(newest_sequence_.value);
+  if (previous_time_ < time && (follows_newest_request || previous_time_ <= min_time)) {
     invited_time_ = time;
   }
 }

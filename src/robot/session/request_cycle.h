@@ -38,8 +38,10 @@ class RequestCycle {
     min_period_ = min_period;
     earliest_time_ = earliest_time;
   }
-  // Ignores an invitation that a request since `min_time` has already met.
-  void accept_invitation(RobotTime time, RobotTime min_time);
+  // Ignores an invitation that a request since `min_time` has already met, unless `request_counter`
+  // shows that the owner had received that request.
+  void accept_invitation(RobotTime time, RobotTime min_time,
+                         std::optional<std::uint32_t> request_counter);
   // A request as soon as possible. Retries back off until reset_backoff.
   void schedule_extra_request();
   void schedule_retry();

@@ -29,6 +29,35 @@ TEST(CostModelTest, IgnoresOneStall) {
   EXPECT_NEAR(to_milliseconds(model.predict_time(4)), 75, 4);
 }
 
+TEST(CostModelTest, ForgetsStallsOnlyAfterSeveralOfTheirGaps) {
+  CostModel model;
+  for (int index = 1; index <= 3000; ++index) {
+    model.record_batch(1, index > 500 && index % 20 == 0 ? 112ms : 12ms);
+  }
+  for (int index = 1; index <= 65; ++index) {
+    // The host's noise is no stall.
+    model.record_batch(1, index == 30 ? 20ms : 12ms);
+    if (index == 50) {
+      EXPECT_GT(model.predict_mean_time(1), 15ms);
+    }
+  }
+  EXPECT_LT(model.predict_mean_time(1), 13ms);
+  model.record_batch(1, 112ms);
+  EXPECT_GT(model.predict_mean_time(1), 15ms);
+}
+
+TEST(CostModelTest, ProvenThroughputIncludesTimeThatTheFitTakesForAStall) {
+  CostModel model;
+  for (int index = 0; index < 300; ++index) {
+    model.record_batch(1, 20ms);
+  }
+  for (int index = 0; index < 30; ++index) {
+    const std::size_t size = index % 5 == 0 ? 2 + index % 2 : 1;
+    model.record_batch(size, 20ms * size);
+    EXPECT_LT(model.compute_proven_throughput_hz(), 52) << index;
+  }
+}
+
 TEST(CostModelTest, DoesNotOvershootAShiftAfterFewSamples) {
   CostModel model;
   for (int index = 0; index < 8; ++index) {

@@ -44,6 +44,42 @@ class FailoverDetectorTest : public testing::Test {
   RobotTime now{1s};
 };
 
+TEST_F(FailoverDetectorTest, PlannedMoveWaitsForAReplyIfTheCoverageIsTooShort) {
+  Schedule schedule;
+  schedule.set_planned_hold_time_ms(300);
+  for (const Duration coverage : {250ms, 450ms}) {
+    detector.reset_owner();
+    detector.set_timing({.round_trip = 5ms, .coverage_end = now + coverage});
+    detector.handle_reply(now, /*has_failed=*/false, schedule);
+    detector.request_move(now);
+    EXPECT_EQ(detector.get_state(), coverage < 300ms ? State::kServed : State::kOffering);
+    detector.handle_reply(now, /*has_failed=*/false, schedule);
+    EXPECT_EQ(detector.get_state(), State::kOffering);
+  }
+}
+
+TEST_F(FailoverDetectorTest, AwaitsADrainingOwnersChunkOnlyIfTheCoverageIsTooShort) {
+  const struct {
+    Duration coverage;
+    bool is_stalled;
+    State state;
+  } cases[] = {{250ms, false, State::kServed},
+               {250ms, true, State::kLeaving},
+               {450ms, false, State::kLeaving},
+               {0ms, false, State::kLeaving}};
+  reply.set_can_serve(false);
+  reply.set_pending_sequence(1);
+  reply.set_planned_hold_time_ms(300);
+  for (const auto& test_case : cases) {
+    detector.reset_owner();
+    detector.set_timing({.round_trip = 5ms, .coverage_end = now + test_case.coverage});
+    reply.set_is_stalled(test_case.is_stalled);
+    detector.suspect_owner(now);
+    detector.handle_owner_reply(now, detector.start_round(now), reply);
+    EXPECT_EQ(detector.get_state(), test_case.state);
+  }
+}
+
 TEST_F(FailoverDetectorTest, RefusalsMoveTheRobotOnlyOnCriticalCoverage) {
   for (const bool is_coverage_critical : {false, true}) {
     detector.reset_owner();

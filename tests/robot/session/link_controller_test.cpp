@@ -266,6 +266,21 @@ TEST(LinkControllerTest, AnOutageSlowsProbesAndCountsAsOneLoss) {
   EXPECT_TRUE(link.has_nominal_demand());
 }
 
+TEST(LinkControllerTest, RepeatedSilencesShedNoRobotWithSmallRequests) {
+  for (const int exchange_count : {0, 300}) {
+    ScriptedLink link(256, 256, exchange_count);
+    for (int index = 0; index < 100; ++index) {
+      link.send_probe();
+      if (index % 5 == 4) {
+        link.exchange_probe();
+      }
+    }
+    link.send_request();
+    EXPECT_LE(link.controller.get_min_period(kIdle), 500ms);
+    EXPECT_LE(link.controller.get_earliest_request_time(kIdle), link.now + 500ms);
+  }
+}
+
 TEST(LinkControllerTest, LostLargeRequestsShedAnIdleRobotAndSpreadTheFragments) {
   ScriptedLink link(kNominalBytes, kNominalBytes);
   link.lose_requests(13);

@@ -104,6 +104,21 @@ TEST_F(StampTest, FollowsEachInvitationOfItsOwnerOnce) {
   }
 }
 
+TEST_F(StampTest, FollowsAnEarlyInvitationOnlyIfTheOwnerHadItsNewestRequest) {
+  for (const std::uint64_t missed_count : {0U, 1U}) {
+    const RobotTime request_time = run_until_request();
+    proto::DownlinkMessage message;
+    proto::Invitation& invitation = *message.mutable_invitation();
+    invitation.set_epoch(1);
+    invitation.set_observation_time_ns(to_nanoseconds(request_time + 60ms));
+    invitation.set_request_counter(static_cast<std::uint32_t>(
+        get_newest_request().message.chunk_request().sequence() - missed_count));
+    cluster.send_to_robot(0, message, 1us);
+    EXPECT_EQ(run_until_request() - request_time, missed_count == 0 ? 60ms : 100ms);
+    run_until_request();
+  }
+}
+
 TEST_F(StampTest, HeldArmWithAStaleCameraLeavesCloudControl) {
   hold_arm();
   const auto get_control_state = [&] {
