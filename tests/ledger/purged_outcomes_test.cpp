@@ -170,6 +170,18 @@ TEST_F(PurgedOutcomeTest, RepeatedPurgeKeepsTheUnexpiredPicksThatWereReportedEar
               ElementsAre(testing::Property(&proto::Pick::task_id, "recent")));
 }
 
+TEST_F(PurgedOutcomeTest, ResolutionOfAReopenedTaskSurvivesARestoreOfItsCancellation) {
+  const Outcome outcome = erase_pick();
+  cancel_task("a");
+  const MemoryStateStore backup = site.store;
+  robot.report_outcome(outcome.key(), Outcome::KIND_UNKNOWN);
+  resolve_task("a", get_task("a").attempt(), TASK_STATE_PICKED);
+  restore_backup(backup);
+  robot.report_outcome(outcome.key(), Outcome::KIND_UNKNOWN);
+  EXPECT_EQ(get_task("a").state(), TASK_STATE_PICKED);
+  EXPECT_EQ(get_pick_count(), 1);
+}
+
 TEST_F(PurgedOutcomeTest, ThreePicksOfOneIdAreCountedInAnyOrder) {
   const MemoryStateStore backup = site.store;
   std::vector<Outcome> outcomes;

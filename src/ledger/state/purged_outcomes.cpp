@@ -43,8 +43,8 @@ bool is_pick_of_earlier_task(const SiteHistory& history, const proto::Task& task
   return outcome.kind() == proto::Outcome::KIND_PICKED &&
          precedes_recorded_purge(history, outcome) &&
          std::ranges::any_of(task.attempts(), [&](const proto::AttemptRecord& record) {
-           return record.attempt() > attempt &&
-                  get_attempt_generation(record.attempt()) == get_attempt_generation(attempt);
+           return record.attempt() > attempt && record.has_robot_id() &&
+                  get_attempt_generation(record.attempt()) < history.get_generation();
          });
 }
 

@@ -102,7 +102,11 @@ void repeat_resolution(TaskTransaction& transaction,
     }
   }
   proto::Task task = find_or_recreate_task(transaction, chosen->task_id());
-  if (!is_open(task.state()) && !is_retryable(task)) {
+  // The erased history can have reopened the task for a robot's late report.
+  const bool is_picked_after_cancellation =
+      transaction.has_version_4() && task.state() == TASK_STATE_CANCELLED &&
+      chosen->has_feed_position() && !is_reused_id(transaction.history, task, chosen->attempt());
+  if (!is_open(task.state()) && !is_retryable(task) && !is_picked_after_cancellation) {
     transaction.history.reconcile_pick(task.pick_sequence(), erased_pick);
     if (transaction.has_version_4()) {
       retain_resolved_task(transaction, std::move(task), *chosen);

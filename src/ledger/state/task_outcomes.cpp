@@ -40,6 +40,7 @@ OutcomeTarget classify_erased_outcome(const proto::Task& task, const Outcome& ou
   const std::uint64_t attempt = outcome.key().attempt();
   // A cancellation after the restore did not know of the attempt.
   const bool is_cancelled_later = task.state() == TASK_STATE_CANCELLED &&
+                                  !task.has_recovery_record() &&
                                   get_attempt_generation(attempt) < task.close_generation();
   // The restore may have erased the retry of a failed task too.
   if (outcome.kind() == Outcome::KIND_UNKNOWN &&

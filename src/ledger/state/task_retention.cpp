@@ -44,6 +44,20 @@ bool needs_tombstone(const TaskTransaction& transaction, const proto::Task& task
          task.returned_attempt_count() > 0 || !std::ranges::all_of(task.attempts(), is_ordinary);
 }
 
+void record_purge_for_age(SiteHistory& history, const proto::Task& task) {
+  proto::SiteRecord& site = history.modify_record();
+  // Rounded up, because each value becomes a file.
+  const auto hour = std::chrono::floor<std::chrono::hours>(get_close_time_ms(task) * 1ms) + 1h;
+  site.set_purged_before_ms(std::max(site.purged_before_ms(), hour / 1ms));
+  site.set_purged_generation(std::max(site.purged_generation(), get_close_generation(task)));
+  if (task.pick_sequence() != 0) {
+    proto::LedgerPosition position;
+    position.set_generation(history.make_cursor(task.pick_sequence()).generation());
+    position.set_pick_count(task.pick_sequence());
+    merge_purged_position(position, *site.mutable_purged_positions());
+  }
+}
+
 bool try_purge_task(TaskTransaction& transaction, const proto::Task& task) {
   // Robots report in turn, so unexpired picks can precede such a task's in the feed.
   const bool retains_pick = task.precedes_erased_purge();
@@ -56,17 +70,8 @@ bool try_purge_task(TaskTransaction& transaction, const proto::Task& task) {
   site.set_max_purged_attempt(std::max(site.max_purged_attempt(), task.attempt()));
   transaction.tasks.erase_closed_task(task);
   if (transaction.has_version_4()) {
-    // Rounded up, because each value becomes a file.
-    const auto hour = std::chrono::floor<std::chrono::hours>(get_close_time_ms(task) * 1ms) + 1h;
-    site.set_purged_before_ms(std::max(site.purged_before_ms(), hour / 1ms));
-    if (task.pick_sequence() != 0 && !task.precedes_erased_purge()) {
-      proto::LedgerPosition position;
-      position.set_generation(transaction.history.make_cursor(task.pick_sequence()).generation());
-      position.set_pick_count(task.pick_sequence());
-      merge_purged_position(position, *site.mutable_purged_positions());
-    }
     if (!task.precedes_erased_purge()) {
-      site.set_purged_generation(std::max(site.purged_generation(), get_close_generation(task)));
+      record_purge_for_age(transaction.history, task);
     }
     if (needs_tombstone(transaction, task)) {
       proto::TaskTombstone::CountedPick pick;

@@ -67,9 +67,9 @@ std::optional<proto::TaskEvent> describe_transition(const proto::Task& task,
     return make_task_event(proto::TaskEvent::TYPE_RETRIED, task);
   }
   // A resolution that a restore repeats can be that of an earlier attempt.
+  const bool is_resolved = task.has_recovery_record() && !task.unreported_attempts().empty();
   const proto::AttemptRecord* record = find_attempt_record(
-      task,
-      task.has_recovery_record() ? task.unreported_attempts().rbegin()->attempt() : task.attempt());
+      task, is_resolved ? task.unreported_attempts().rbegin()->attempt() : task.attempt());
   const proto::AttemptRecord& attempt =
       record != nullptr ? *record : proto::AttemptRecord::default_instance();
   const std::optional<proto::TaskEvent::Type> type = find_event_type(attempt, state);
