@@ -330,6 +330,42 @@ TEST_F(RetryTest, PicksOfRetriedTasksSuspendTheRobotThatFailedThem) {
   EXPECT_TRUE(get_robot(1).is_suspended());
 }
 
+TEST_F(RetryTest, PicksOfReturnedTasksSuspendNoRobot) {
+  fail_other_tasks({&robot, &robot, &robot, &robot, &robot});
+  for (int count = 0; count < 3; ++count) {
+    submit_tasks(1);
+    robot.take_task();
+    end_attempt(FAILURE_REASON_GIVEN_BACK);
+    other_robot.wait_for_task();
+    fail_grasp(other_robot);
+    site.advance_time(kSilenceDuration);
+    other_robot.pick_task();
+  }
+  EXPECT_EQ(get_robot(1).consecutive_failure_count(), 5);
+  EXPECT_FALSE(get_robot(1).is_suspended());
+}
+
+TEST_F(RetryTest, FailedGraspsBeforeTheLastPickSuspendNoRobot) {
+  submit_tasks(3);
+  for (int count = 0; count < 9; ++count) {
+    site.advance_time(4s);  // The other robot stays silent, so it gets no attempt.
+    fail_grasp(robot);
+  }
+  site.advance_time(1s);
+  submit_tasks(1);
+  robot.pick_task();
+  fail_other_tasks({&robot, &robot, &robot, &robot, &robot});
+  for (const char* task_id : {"t0", "t1", "t2"}) {
+    proto::LedgerRequest request;
+    request.mutable_retry_task()->set_id(task_id);
+    request.mutable_retry_task()->set_attempt(get_task(task_id).attempt());
+    site.call_ledger(request);
+    other_robot.pick_task();
+  }
+  EXPECT_EQ(get_robot(1).consecutive_failure_count(), 5);
+  EXPECT_FALSE(get_robot(1).is_suspended());
+}
+
 TEST_F(RetryTest, ADeclinedAssignmentDoesNotRestartTheBackoff) {
   submit_task("a");
   fail_grasp(robot);

@@ -63,7 +63,9 @@ void retry_or_fail_task(TaskTransaction& transaction, proto::Task task,
     task.set_failure_reason(reason);
     add_tried_robot(task);
     if (is_failed_grasp) {
-      transaction.robots.count_failed_grasp(RobotId{task.robot_id()});
+      transaction.robots.count_failed_grasp(
+          RobotId{task.robot_id()},
+          transaction.has_version_4() ? transaction.command.time_ms() : 0);
     }
   }
   const bool has_failed = has_reached_limit(task, reason, transaction.command);
@@ -73,15 +75,16 @@ void retry_or_fail_task(TaskTransaction& transaction, proto::Task task,
 void count_successful_grasp(TaskTransaction& transaction, const proto::Task& task) {
   transaction.robots.clear_failed_grasps(RobotId{task.robot_id()});
   std::set<std::uint32_t> robot_ids;
-  if (task.failed_attempt_count() > 0) {
-    robot_ids.insert(task.tried_robot_ids().begin(), task.tried_robot_ids().end());
-  }
-  // Both of those fields cover only the attempts after a client's last retry.
-  for (const proto::AttemptRecord& record : task.attempts()) {
-    if (transaction.has_version_4() && record.attempt() <= task.retried_attempt() &&
-        record.failure_reason() == proto::FAILURE_REASON_GRASP_FAILED) {
-      robot_ids.insert(record.robot_id());
+  if (transaction.has_version_4()) {
+    for (const proto::AttemptRecord& record : task.attempts()) {
+      if (record.failure_reason() == proto::FAILURE_REASON_GRASP_FAILED &&
+          task.submit_time_ms() + record.end_delay_ms() >=
+              transaction.robots.get_robot(RobotId{record.robot_id()}).first_failure_time_ms()) {
+        robot_ids.insert(record.robot_id());
+      }
     }
+  } else if (task.failed_attempt_count() > 0) {
+    robot_ids.insert(task.tried_robot_ids().begin(), task.tried_robot_ids().end());
   }
   for (const std::uint32_t robot_id : robot_ids) {
     transaction.robots.attribute_failed_grasp(RobotId{robot_id});

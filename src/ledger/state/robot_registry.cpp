@@ -271,8 +271,11 @@ void RobotRegistry::count_permit(RobotId robot_id, std::uint64_t acknowledged_pi
   write_robot(robot_id);
 }
 
-void RobotRegistry::count_failed_grasp(RobotId robot_id) {
+void RobotRegistry::count_failed_grasp(RobotId robot_id, std::int64_t time_ms) {
   proto::RobotRecord& robot = modify_robot(robot_id);
+  if (robot.consecutive_failure_count() == 0 || time_ms < robot.first_failure_time_ms()) {
+    robot.set_first_failure_time_ms(time_ms);
+  }
   robot.set_consecutive_failure_count(robot.consecutive_failure_count() + 1);
   write_robot(robot_id);
 }
@@ -290,6 +293,7 @@ void RobotRegistry::clear_failed_grasps(RobotId robot_id) {
     proto::RobotRecord& robot = modify_robot(robot_id);
     robot.clear_consecutive_failure_count();
     robot.clear_attributed_failure_count();
+    robot.clear_first_failure_time_ms();
     write_robot(robot_id);
   }
 }

@@ -71,8 +71,9 @@ class RobotRegistry {
   void record_report(const proto::RobotOperation& operation);
   void record_presence(const proto::PresenceOperation& operation);
   void count_permit(RobotId robot_id, std::uint64_t acknowledged_pick_count);
-  void count_failed_grasp(RobotId robot_id);
-  // Another robot has picked a task that this one had tried.
+  // `time_ms` is 0 before version 4.
+  void count_failed_grasp(RobotId robot_id, std::int64_t time_ms);
+  // Another robot has picked a task that this one had failed to grasp.
   void attribute_failed_grasp(RobotId robot_id);
   void clear_failed_grasps(RobotId robot_id);
 
