@@ -9,6 +9,7 @@
 #include "api/strict_json.h"
 #include "api/time_zone.h"
 #include "support/common/check.h"
+#include "support/common/text.h"
 
 namespace fleetbrain {
 namespace {
@@ -95,6 +96,20 @@ Result<> check_local_time(const std::string& text, const TimeFormat& format, abs
   return {};
 }
 
+// True for 14:00-16:00, whose end reads as a UTC offset. With seconds or a T, the text is ISO 8601,
+// and counts as a range only if no time zone has that offset.
+bool may_be_time_range(std::string_view text) {
+  constexpr int kMaxNegativeOffsetHours = 12;
+  const std::size_t colon = text.find(':');
+  const std::size_t dash = text.find('-', colon);
+  if (dash == std::string_view::npos) {
+    return false;
+  }
+  const bool has_seconds = text.find(':', colon + 1) < dash;
+  return (!has_seconds && text.find_first_of("Tt") == std::string_view::npos) ||
+         parse_integer<int>(text.substr(dash + 1, 2)).value_or(0) > kMaxNegativeOffsetHours;
+}
+
 }  // namespace
 
 Result<std::string> convert_due_time(const std::string& text, const TimeFormat& format) {
@@ -115,6 +130,12 @@ Result<std::string> convert_due_time(const std::string& text, const TimeFormat& 
     const auto utc_time = parse_time_in_zone(pattern, text, utc);
     if (!time || !utc_time) {
       continue;
+    }
+    if (format.pattern.empty() && may_be_time_range(text)) {
+      return Error{
+          fmt::format("the due time {} can be a time range; give one time, and a negative UTC "
+                      "offset as in 2027-01-31T14:00-05:00",
+                      quote_value(text))};
     }
     // A time with its own offset is the same in every zone.
     if (utc_time != parse_time_in_zone(pattern, text, absl::FixedTimeZone(3600))) {

@@ -22,6 +22,7 @@ constexpr std::string_view kDecimalDigits = "0123456789";
 
 // Excel saves a long number as 1.23457E+11, and its other digits are lost.
 bool is_scientific_notation(std::string_view text) {
+  text.remove_prefix(text.starts_with('-') || text.starts_with('+') ? 1 : 0);
   const std::size_t exponent = std::min(text.find("E+"), text.find("e+"));
   return exponent != std::string_view::npos && exponent > 0 && exponent + 2 < text.size() &&
          text.find_first_not_of("0123456789.,") == exponent &&

@@ -61,6 +61,10 @@ def test_ambiguous_file_names_its_cause(cluster: LocalCluster, tmp_path: Path) -
         ("id\na\n合计：\n".encode(), "row of totals"),
         (b"id,group\na,w\nAugust,\nid,group\nb,w\n", "another title"),
         (b"id\n1.23457e+11\n", "dropped digits"),
+        (b"id,payload.code\na,-1.2E+11\n", "dropped digits"),
+        (b"id,payload.code\na,+1.2E+11\n", "dropped digits"),
+        (b"id,due_at\na,2027-01-02 14:00-16:00\n", "time range"),
+        (b"id,due_at\na,2027-01-02 08:00-10:00\n", "time range"),
         (b"id,group\na,b\nID,Group\n", ":3: the row is a second header"),
         (b"id,payload.to\na,b\npayload.to,id\n", "second header"),
         (b"id\na\nid;group\n", "second header"),
@@ -101,5 +105,7 @@ def test_due_time_must_identify_one_instant(cluster: LocalCluster) -> None:
     for text, pattern in [("31-Jan-27", "%d-%b-%y"), ("1/31/2027 12:00 AM", "%m/%d/%Y %I:%M %p"),
                           ("1801350000", "%s"), ("2027-01-30T23:00:00Z", "%FT%T%z")]:
         cluster.run_command(*submit, "--due", text, "--date-format", pattern)
+    for text in ("2027-01-30T18:00-05:00", "2027-01-30 18:00:00-05:00"):
+        cluster.run_command(*submit, "--due", text)
     task = cluster.run_json_command("task", "show", "north", "a")
     assert task["due_at"] == "2027-01-30T23:00:00.000Z"
