@@ -36,6 +36,12 @@ struct LedgerSession {
     return {};
   }
 
+  [[nodiscard]] bool is_lagging_new_member(const Json& replica) const {
+    const Json& members = status.at("members");
+    return replica.at("role") == "follower" && !replica.value("healthy", true) &&
+           std::count(members.begin(), members.end(), replica.at("brain")) == 0;
+  }
+
   // Describes the replicas that are catching up or waiting.
   [[nodiscard]] std::string describe_progress() const {
     std::string text;
@@ -43,6 +49,10 @@ struct LedgerSession {
       if (!replica.at("detail").is_null()) {
         text += fmt::format("{}brain {}: {}", text.empty() ? "" : "; ",
                             format_cell(replica.at("brain")), format_cell(replica.at("detail")));
+        // Its `detail` is constant while a new member catches up through the log.
+        if (is_lagging_new_member(replica)) {
+          text += fmt::format(", at index {}", format_cell(replica.at("applied_index")));
+        }
       }
     }
     return text.empty() ? "waiting for the ledger" : text;

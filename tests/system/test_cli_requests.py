@@ -197,3 +197,19 @@ def test_unwritable_stderr_does_not_affect_an_archive(
                    stderr=write_descriptor, check=True, timeout=TIMEOUT_S)
     os.close(write_descriptor)
     assert subprocess.check_output(["zstd", "-dc", tmp_path / "archive"]).endswith(b'{"id":"a"}\n')
+
+
+@pytest.mark.parametrize("index_step", [0, 1])
+def test_catching_up_through_the_log_is_progress(brain: ScriptedBrain, index_step: int) -> None:
+    def make_status(applied_index: int, members: list[int]) -> Reply:
+        return 200, {
+            "leader": 0, "generation": 0, "term": 1, "members": members,
+            "target_members": [0, 1, 3], "changing_members": 3 not in members,
+            "replicas": [{"brain": 3, "role": "follower", "healthy": False,
+                          "applied_index": applied_index, "detail": "the log is behind"}]}
+
+    brain.replies = [make_status(index * index_step, [0, 1, 2]) for index in range(30)]
+    brain.replies.append(make_status(30, [0, 1, 3]))
+    result = brain.run_command("ledger", "replace", "north", 2, 3, "--timeout", 2,
+                               expected_status=1 - index_step)
+    assert ("no progress" in result.stderr) == (index_step == 0)
