@@ -1274,7 +1274,7 @@ components:
       required: [id, version, digests, uptime_s, ready, draining, stopping, detail, robots,
                  shed_robots, active_robots, demand_hz, capacity_hz, load, rate_hz, idle_rate_hz,
                  hold_time_p99_ms, chunks, replicas, idle_robots, held_robots, max_rate_hz,
-                 required_horizon_ms, held_chunks]
+                 required_horizon_ms, held_chunks, connected_members]
       properties:
         id: {type: integer}
         version: {type: string}
@@ -1304,6 +1304,10 @@ components:
         hold_time_p99_ms: {type: number}
         chunks: {$ref: "#/components/schemas/Count"}
         held_chunks: {$ref: "#/components/schemas/Count"}
+        connected_members:
+          description: The other members of this brain's replicas from which it has received data within 3 s.
+          type: array
+          items: {type: integer}
         replicas:
           type: array
           items:

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <iterator>
 #include <map>
 #include <set>
 #include <thread>
@@ -15,7 +17,8 @@ namespace {
 
 constexpr Duration kRestartCheckInterval = 200ms;
 
-// The entries of `replicas` in GET /v1/brain for one site, with the brain's `stopping`, by id.
+// The entries of `replicas` in GET /v1/brain for one site, by id, with the brain's `stopping` and
+// `connected_members`.
 using SiteReplicas = std::map<std::uint32_t, Json>;
 
 SiteReplicas collect_replicas(const Json& brains, const std::string& site_name) {
@@ -25,6 +28,7 @@ SiteReplicas collect_replicas(const Json& brains, const std::string& site_name) 
       if (replica.at("site") == site_name) {
         Json& entry = replicas[brain.at("id")] = replica;
         entry["stopping"] = brain.value("stopping", false);
+        entry["connected_members"] = brain.value("connected_members", Json());
       }
     }
   }
@@ -48,6 +52,30 @@ bool may_vote(const SiteConfig* site, const SiteReplicas& replicas, BrainId brai
          });
 }
 
+// A brain before release 0.4.0 neither probes nor reports its links, so they are assumed to work.
+bool has_link(const SiteReplicas& replicas, std::uint32_t first_id, std::uint32_t second_id) {
+  const Json& first_ids = replicas.at(first_id).at("connected_members");
+  const Json& second_ids = replicas.at(second_id).at("connected_members");
+  return first_id == second_id || first_ids.is_null() || second_ids.is_null() ||
+         (std::count(first_ids.begin(), first_ids.end(), second_id) > 0 &&
+          std::count(second_ids.begin(), second_ids.end(), first_id) > 0);
+}
+
+// A leader needs a link to each member of a quorum.
+Result<> check_links(const SiteReplicas& replicas, const std::vector<std::uint32_t>& member_ids,
+                     std::size_t quorum_count) {
+  for (const std::uint32_t leader_id : member_ids) {
+    const auto linked_count = std::ranges::count_if(member_ids, [&](std::uint32_t member_id) {
+      return has_link(replicas, leader_id, member_id);
+    });
+    if (static_cast<std::size_t>(linked_count) >= quorum_count) {
+      return {};
+    }
+  }
+  return Error{fmt::format("brains {} would remain, but do not reach each other's peer_address",
+                           fmt::join(member_ids, ", "))};
+}
+
 Result<> check_quorum(const RestartCheckArguments& arguments, const SiteReplicas& replicas,
                       std::vector<std::uint32_t> member_ids) {
   const std::size_t member_count = member_ids.size();
@@ -55,14 +83,20 @@ Result<> check_quorum(const RestartCheckArguments& arguments, const SiteReplicas
   if (std::erase(member_ids, arguments.brain_id.value) == 0) {
     return {};
   }
-  const std::size_t working_count = std::erase_if(member_ids, [&](std::uint32_t member_id) {
+  const auto is_working = [&](std::uint32_t member_id) {
     const auto entry = replicas.find(member_id);
     // A leader that needs every member is stalled by the very replica that is to be repaired.
     return entry != replicas.end() && !entry->second.at("stopping") &&
            (is_healthy_replica(entry->second) ||
             (quorum_count == member_count && entry->second.at("role") == "leader"));
-  });
-  if (working_count >= quorum_count || (member_ids.empty() && arguments.accepts_outage)) {
+  };
+  std::vector<std::uint32_t> working_ids;
+  std::ranges::copy_if(member_ids, std::back_inserter(working_ids), is_working);
+  const std::size_t working_count = std::erase_if(member_ids, is_working);
+  if (working_count >= quorum_count) {
+    return check_links(replicas, working_ids, quorum_count);
+  }
+  if (member_ids.empty() && arguments.accepts_outage) {
     return {};
   }
   return Error{fmt::format(

@@ -7,6 +7,7 @@ namespace fleetbrain::raft {
 void Follower::handle_append_request(proto::RaftAppendRequest& request) {
   leader_commit_index_ = std::max(leader_commit_index_, request.commit_index());
   reply_silence_ = Duration{request.reply_silence_ns()};
+  long_round_trip_ = Duration{request.long_round_trip_ns()};
   LogSegment& segment = *request.mutable_segment();
   const std::optional<LogIndex> merged_index = state_.log.merge_segment(segment);
   if (!merged_index) {

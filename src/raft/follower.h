@@ -15,7 +15,7 @@ class Follower {
   // Sends one reply for all requests and syncs since the last call, if any is due.
   void flush_reply();
   [[nodiscard]] ReplicationProgress get_progress() const {
-    return {state_.log.get_commit_index(), leader_commit_index_, reply_silence_};
+    return {state_.log.get_commit_index(), leader_commit_index_, reply_silence_, long_round_trip_};
   }
 
  private:
@@ -29,6 +29,7 @@ class Follower {
   LogIndex acknowledged_index_ = 0;
   LogIndex leader_commit_index_ = 0;
   Duration reply_silence_{};
+  Duration long_round_trip_{};
   std::uint64_t accepted_sequence_ = 0;
   // Set while a heartbeat is unanswered.
   std::optional<std::int64_t> heartbeat_time_ns_;

@@ -94,6 +94,7 @@ void ReplicationStream::send_segment(BrainTime now, std::uint64_t sequence, LogS
   request.set_sequence(sequence);
   request.set_send_time_ns(to_nanoseconds(now));
   request.set_round_trip_ns(round_trip_.count());
+  request.set_long_round_trip_ns(long_round_trip_.count());
   if (has_timed_out(now)) {
     request.set_reply_silence_ns(
         (silent_interval_count_ * state_.options.heartbeat_interval).count());
@@ -108,8 +109,9 @@ void ReplicationStream::send_segment(BrainTime now, std::uint64_t sequence, LogS
 // of samples and their effect are therefore limited.
 void ReplicationStream::record_round_trip(BrainTime now, Duration sample) {
   const Duration interval = state_.options.heartbeat_interval;
-  if (sample < Duration{} || sample > state_.options.max_election_timeout ||
-      now < next_sample_time_) {
+  const bool is_long = sample > state_.options.max_election_timeout;
+  long_round_trip_ = is_long ? sample : Duration{};
+  if (sample < Duration{} || is_long || now < next_sample_time_) {
     return;
   }
   next_sample_time_ = now + interval / 2;

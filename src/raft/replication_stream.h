@@ -75,6 +75,7 @@ class ReplicationStream {
   std::int64_t silent_interval_count_ = 0;
   BrainTime suspension_end_time_ = BrainTime::min();
   Duration round_trip_{};
+  Duration long_round_trip_{};
   BrainTime next_sample_time_ = BrainTime::min();
 };
 

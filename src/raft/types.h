@@ -176,7 +176,8 @@ struct ReplicationProgress {
   LogIndex commit_index = 0;
   // What commit_index is due to reach: a leader's last index, or the leader's commit index.
   LogIndex target_index = 0;
-  Duration reply_silence{};  // See RaftAppendRequest.reply_silence_ns.
+  Duration reply_silence{};    // See RaftAppendRequest.reply_silence_ns.
+  Duration long_round_trip{};  // See RaftAppendRequest.long_round_trip_ns.
 };
 
 struct MemberStatus {

@@ -14,6 +14,7 @@
 #include "server/config_reloader.h"
 #include "server/data_directory.h"
 #include "server/drain_controller.h"
+#include "server/exit_watchdog.h"
 #include "server/ledger_service.h"
 #include "server/monitoring_routes.h"
 #include "server/policy_factory.h"
@@ -73,6 +74,7 @@ class BrainServer {
                {"api_address", format_endpoint(api_endpoint_)}});
     loop_.run();
     log_event(LogLevel::kInfo, "stopped");
+    watchdog_.record_stop(exit_result_ ? EXIT_SUCCESS : EXIT_FAILURE);
     return exit_result_;
   }
 
@@ -155,7 +157,8 @@ class BrainServer {
             .ledger = ledger_.get_node().get_status(),
             .http = http_.get_counters(),
             .peer_sender = ledger_.get_sender().get_counters(),
-            .peer_receiver = ledger_.get_receiver().get_counters()};
+            .peer_receiver = ledger_.get_receiver().get_counters(),
+            .connected_member_ids = ledger_.list_connected_members(read_brain_clock())};
   }
 
   // Polled, because the chunk thread must not wait for the log.
@@ -250,6 +253,7 @@ class BrainServer {
     api_.update_tokens(config_.tokens);
     api_threads_.update_config(cluster_, config_.tokens);
     http_.update_settings(config_.file.server.api);
+    watchdog_.set_drain_timeout(config_.file.server.drain_timeout);
   }
 
   BrainOptions options_;
@@ -268,6 +272,7 @@ class BrainServer {
   EventLoop loop_{/*concurrency_hint=*/1};
   // Installed before the stores are opened, so that an early SIGHUP does not end the process.
   boost::asio::signal_set signals_{loop_, SIGHUP, SIGTERM, SIGINT};
+  ExitWatchdog watchdog_{config_.file.server.drain_timeout};  // It outlives the services below.
   LoopTimer mismatch_timer_{loop_, [this](BrainTime now) { log_version_mismatches(now); }};
   LoopTimer name_timer_{loop_, [this](BrainTime now) { refresh_names(now); }};
   LoopTimer directory_timer_{loop_, [this](BrainTime now) { watch_data_directory(now); }};

@@ -2,6 +2,8 @@
 
 #include <boost/asio/post.hpp>
 
+#include "ledger/replica/health_monitor.h"
+#include "ledger/replica/outbox.h"
 #include "server/generation_files.h"
 #include "server/membership_files.h"
 #include "server/recovery_record_files.h"
@@ -12,6 +14,11 @@
 #include "support/logging/log.h"
 
 namespace fleetbrain {
+namespace {
+
+constexpr Duration kMemberProbeInterval = 1s;
+
+}  // namespace
 
 static_assert(kMaxPeerMessageBytes < kMaxPeerQueueBytes);
 
@@ -21,6 +28,7 @@ LedgerService::LedgerService(EventLoop& loop, const std::shared_ptr<const Cluste
                              const std::filesystem::path& data_directory,
                              const std::filesystem::path& secrets_directory)
     : loop_(loop),
+      brain_id_(brain_id),
       config_(config),
       sender_(loop, brain_id, cluster_secrets.active.key,
               [this](BrainId peer_id) {
@@ -33,6 +41,7 @@ LedgerService::LedgerService(EventLoop& loop, const std::shared_ptr<const Cluste
                 }),
       timer_(loop, [this](BrainTime) { schedule_timeout(); }),
       silence_timer_(loop, [this](BrainTime now) { report_silent_peers(now); }),
+      probe_timer_(loop, [this](BrainTime now) { probe_members(now); }),
       records_(secrets_directory, data_directory),
       disk_(make_rocksdb_disk(
           data_directory,
@@ -41,6 +50,7 @@ LedgerService::LedgerService(EventLoop& loop, const std::shared_ptr<const Cluste
             SecureRandom(generate_secret_key()).draw_integer(), *disk_, *this,
             {.idle_sync_interval = 1s}) {
   sender_.update_config(config, peer_timeout);
+  probe_timer_.schedule_by(read_brain_clock() + kMemberProbeInterval);
   schedule_timeout();
 }
 
@@ -206,6 +216,35 @@ void LedgerService::report_silent_peers(BrainTime now) {
     return true;
   });
   schedule_timeout();
+}
+
+std::set<BrainId> LedgerService::list_other_members() const {
+  std::set<BrainId> member_ids;
+  for (const ReplicaStatus& replica : node_.get_status().replicas) {
+    member_ids.insert(replica.members.begin(), replica.members.end());
+    member_ids.insert(replica.target_members.begin(), replica.target_members.end());
+  }
+  member_ids.erase(brain_id_);
+  return member_ids;
+}
+
+std::set<BrainId> LedgerService::list_connected_members(BrainTime now) const {
+  std::set<BrainId> member_ids = list_other_members();
+  std::erase_if(member_ids, [&](BrainId member_id) {
+    return now - receiver_.get_last_input_time(member_id) > HealthMonitor::kMaxDelay;
+  });
+  return member_ids;
+}
+
+// Followers exchange nothing else before an election, which would be the first test of their link.
+void LedgerService::probe_members(BrainTime now) {
+  proto::PeerMessage probe;
+  probe.set_format_version(kPeerFormatVersion);
+  probe.set_max_ledger_version(kMaxLedgerVersion);
+  for (const BrainId member_id : list_other_members()) {
+    send_peer_message(member_id, probe);
+  }
+  probe_timer_.schedule_by(now + kMemberProbeInterval);
 }
 
 void LedgerService::post_sync_completion(SyncCompletion completion) {

@@ -31,6 +31,8 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
   void begin_graceful_stop();
   // The revocations that this host has recorded. Logs and skips a directory that is unreadable.
   [[nodiscard]] std::vector<MinKeyGeneration> load_recorded_key_generations() const;
+  // The other members of this brain's replicas whose messages arrive here.
+  [[nodiscard]] std::set<BrainId> list_connected_members(BrainTime now) const;
   void set_prompt_handler(PromptHandler handler) { handle_prompt_ = std::move(handler); }
 
   [[nodiscard]] const LedgerNode& get_node() const { return node_; }
@@ -60,17 +62,21 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
   void save_reported_revocations(SiteId site_id, const proto::LoadReportReply& reply);
   void handle_peer_message(BrainId sender_id, std::string_view bytes);
   void report_silent_peers(BrainTime now);
+  [[nodiscard]] std::set<BrainId> list_other_members() const;
+  void probe_members(BrainTime now);
   void post_sync_completion(SyncCompletion completion);
   // Call it after each input to the node.
   void schedule_timeout();
   void run_timeout();
 
   EventLoop& loop_;
+  BrainId brain_id_;
   std::shared_ptr<const ClusterConfig> config_;
   PeerSender sender_;
   PeerReceiver receiver_;
   LoopTimer timer_;
   LoopTimer silence_timer_;
+  LoopTimer probe_timer_;
   std::set<BrainId> transit_peer_ids_;  // Those with a large message since they were last silent.
   PromptHandler handle_prompt_ = [](const proto::LedgerResponse&) {};
   bool is_timeout_posted_ = false;

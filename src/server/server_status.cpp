@@ -23,16 +23,20 @@ std::string_view get_unready_reason(const ServerStatus& status) {
                                   "stalled; see `fleetbrain ledger status`";
 }
 
-Json render_replica(const ReplicaStatus& replica, const ClusterConfig& config) {
-  Json members = Json::array();
-  for (const BrainId member : replica.members) {
-    members.push_back(member.value);
+Json render_brain_ids(const auto& brain_ids) {
+  Json values = Json::array();
+  for (const BrainId brain_id : brain_ids) {
+    values.push_back(brain_id.value);
   }
+  return values;
+}
+
+Json render_replica(const ReplicaStatus& replica, const ClusterConfig& config) {
   return {{"site", get_site_label(config, replica.site_id)},
           {"role", get_role_name(replica.role)},
           {"healthy", replica.is_healthy},
           {"leader", replica.leader_id ? Json(replica.leader_id->value) : Json()},
-          {"members", members},
+          {"members", render_brain_ids(replica.members)},
           {"generation", kTermSeries.get_generation(replica.term)},
           {"term", kTermSeries.get_offset_in_generation(replica.term)},
           {"commit_index", replica.commit_index},
@@ -85,6 +89,7 @@ HttpResponse render_server_status(const ServerStatus& status, const ClusterConfi
       {"hold_time_p99_ms", to_milliseconds(brain.hold_time_p99)},
       {"chunks", brain.counters.chunk_count},
       {"held_chunks", brain.counters.held_chunk_count},
+      {"connected_members", render_brain_ids(status.connected_member_ids)},
       {"replicas", replicas}};
   return make_json_response(200, body.dump(-1, ' ', false, Json::error_handler_t::replace));
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "brain/brain_status.h"
@@ -28,6 +29,7 @@ struct ServerStatus {
   HttpCounters http;
   PeerSenderCounters peer_sender;
   PeerReceiverCounters peer_receiver;
+  std::set<BrainId> connected_member_ids;
   std::map<SiteId, proto::SiteStatus> led_sites;  // Only for render_metrics.
 };
 

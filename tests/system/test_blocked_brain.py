@@ -74,3 +74,25 @@ def test_brain_starts_or_exits_with_an_error_at_every_thread_limit(
         assert process.returncode == 1, log_path.read_text()
         assert "Resource temporarily unavailable" in log_path.read_text()
     assert thread_count > 1
+
+
+@pytest.mark.parametrize(("drain_timeout_s", "signal_count"), [(2, 1), (3600, 2)])
+def test_brain_with_a_stalled_disk_exits(
+        create_cluster: CreateCluster, fault_environment: dict[str, str], tmp_path: Path,
+        drain_timeout_s: int, signal_count: int) -> None:
+    cluster = create_cluster(brain_count=1)
+    cluster.edit_config("drain_timeout_s = 20", f"drain_timeout_s = {drain_timeout_s}")
+    cluster.bootstrap_brains()
+    cluster.start_brain(0, fault_environment)
+    cluster.wait_until_ready()
+    (tmp_path / "stalled_sync").touch()
+    try:
+        wait_until(lambda: "a sync of the disk" in str(
+            cluster.send_request("GET", "/v1/brain").parse_json()["replicas"]))
+        process = cluster.processes[0]
+        for signal_number in (signal.SIGTERM, signal.SIGINT)[:signal_count]:
+            process.send_signal(signal_number)
+        wait_until(lambda: process.poll() is not None)
+        assert cluster.processes.pop(0).returncode == 0
+    finally:
+        (tmp_path / "stalled_sync").unlink()

@@ -1,6 +1,8 @@
 """`brain check-restart` refuses a restart that would cost a site its quorum."""
 
+import re
 import signal
+import socket
 from collections.abc import Callable
 
 import pytest
@@ -86,3 +88,23 @@ def test_checks_a_site_that_the_callers_configuration_lacks(start_cluster: Start
     cluster = start_cluster(1, 1)
     cluster.edit_config('name = "north"', 'name = "south"')
     assert "would cost site north its quorum" in get_refusal(cluster, 0)
+
+
+def test_refuses_the_only_member_that_the_others_reach(cluster: LocalCluster) -> None:
+    leader_id = cluster.run_json_command("ledger", "status", "north")["leader"]
+    cluster.run_command("brain", "check-restart", leader_id)
+    sender_id, receiver_id = sorted({0, 1, 2} - {leader_id})
+    original_text = cluster.config_path.read_text()
+    address = re.findall(r'^peer_address = "(.*)"', original_text, re.MULTILINE)[receiver_id]
+    with socket.socket() as closed_socket:
+        closed_socket.bind(("127.0.0.1", 0))
+        cluster.edit_config(address, f"127.0.0.1:{closed_socket.getsockname()[1]}")
+        assert cluster.send_request("POST", "/v1/brain/reload", brain_id=sender_id).status == 200
+        cluster.config_path.write_text(original_text)
+        wait_until(lambda: sender_id not in cluster.send_request(
+            "GET", "/v1/brain", brain_id=receiver_id).parse_json()["connected_members"])
+        assert (f"brains {sender_id}, {receiver_id} would remain, but do not reach each other"
+                in get_refusal(cluster, leader_id))
+        cluster.run_command("brain", "check-restart", sender_id)
+    cluster.run_command("config", "reload")
+    cluster.run_command("brain", "check-restart", leader_id)

@@ -18,6 +18,7 @@ void HealthMonitor::record_sync_completion(BrainTime now) {
 
 void HealthMonitor::record_progress(BrainTime now, const raft::ReplicationProgress& progress) {
   reply_silence_ = progress.reply_silence;
+  long_round_trip_ = progress.long_round_trip;
   // target_index decreases only at a change of leader.
   std::erase_if(targets_, [&](const Target& target) {
     return target.index <= progress.commit_index || target.index > progress.target_index;
@@ -34,10 +35,13 @@ void HealthMonitor::record_progress(BrainTime now, const raft::ReplicationProgre
 std::string HealthMonitor::describe_problem(BrainTime now, bool is_leader) const {
   const auto delay_s = kMaxDelay / 1s;
   if (is_sync_late(now) || now < slow_disk_expiry_time_) {
-    return fmt::format("a sync of the disk has taken over {} s", delay_s);
+    return fmt::format("a sync of the disk has taken over {} s", to_seconds(kMaxSyncDuration));
   }
   if (reply_silence_ > kMaxDelay) {
     return fmt::format("no reply has reached the leader for over {} s", delay_s);
+  }
+  if (long_round_trip_ > kMaxDelay) {
+    return fmt::format("the round trip to the leader is over {} s", delay_s);
   }
   if (targets_.empty() || now - targets_.front().time <= kMaxDelay) {
     return {};
@@ -47,7 +51,7 @@ std::string HealthMonitor::describe_problem(BrainTime now, bool is_leader) const
 }
 
 bool HealthMonitor::is_sync_late(BrainTime now) const {
-  return sync_start_time_ && now - *sync_start_time_ > kMaxDelay;
+  return sync_start_time_ && now - *sync_start_time_ > kMaxSyncDuration;
 }
 
 }  // namespace fleetbrain

@@ -14,11 +14,13 @@ class HealthMonitor {
  public:
   // The API's timeout: a write that waits for longer has failed.
   static constexpr Duration kMaxDelay = 3s;
+  // A write waits for the sync in progress, and then for its own.
+  static constexpr Duration kMaxSyncDuration = kMaxDelay / 2;
 
   void record_sync_start(BrainTime now) { sync_start_time_ = now; }
   void record_sync_completion(BrainTime now);
   void record_progress(BrainTime now, const raft::ReplicationProgress& progress);
-  // Returns an empty string if nothing is delayed by kMaxDelay.
+  // Returns an empty string if nothing exceeds these limits.
   [[nodiscard]] std::string describe_problem(BrainTime now, bool is_leader) const;
 
  private:
@@ -33,6 +35,7 @@ class HealthMonitor {
   BrainTime slow_disk_expiry_time_ = BrainTime::min();
   std::deque<Target> targets_;  // Samples of target_index above the commit index, oldest first.
   Duration reply_silence_{};
+  Duration long_round_trip_{};
 };
 
 }  // namespace fleetbrain

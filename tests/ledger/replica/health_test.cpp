@@ -49,6 +49,14 @@ TEST_F(ReplicaHealthTest, IdleFollowerIsUnhealthyWhileItsSyncsAreLate) {
   expect_constant_health(follower, true);
 }
 
+TEST_F(ReplicaHealthTest, FollowerIsUnhealthyIfTwoSyncsExceedTheTimeoutOfAWrite) {
+  set_sync_latency(follower, 1400ms);
+  expect_constant_health(follower, true);
+  set_sync_latency(follower, 1600ms);
+  cluster.run_for(5s);
+  expect_constant_health(follower, false);
+}
+
 TEST_F(ReplicaHealthTest, LeaderIsUnhealthyWhileNoMajoritySyncs) {
   set_sync_latency(follower, 60s);
   set_sync_latency((leader + 2) % 3, 60s);
@@ -64,6 +72,18 @@ TEST_F(ReplicaHealthTest, FollowerIsUnhealthyWhileItsRepliesAreLost) {
   EXPECT_THAT(cluster.get_status(follower).detail, testing::HasSubstr("no reply has reached"));
   cluster.muted_indices.clear();
   cluster.run_for(1s);
+  expect_constant_health(follower, true);
+}
+
+TEST_F(ReplicaHealthTest, FollowerIsUnhealthyWhileItsRoundTripExceedsTheTimeoutOfAWrite) {
+  cluster.compute_delay = [this](BrainId sender_id, BrainId /*receiver_id*/, std::size_t) {
+    return sender_id.value == follower ? Duration{4s} : 1ms;
+  };
+  cluster.run_for(6s);
+  expect_constant_health(follower, false);
+  EXPECT_THAT(cluster.get_status(follower).detail, testing::HasSubstr("the round trip"));
+  cluster.compute_delay = nullptr;
+  cluster.run_for(6s);
   expect_constant_health(follower, true);
 }
 
