@@ -84,8 +84,8 @@ program each, so a survivor can still fail a test of replicas, of the API, or a 
 
 The new tests in `history_rules_test.cpp` cover joining a restore, the survey, competing forced recoveries and the
 records in a recovery reply. `purge_rules_test.cpp` covers what a purge keeps, reused ids and repeated resolutions. Each
-new test failed on at least one mutant. Survivors that can matter and have no unit test: the feed's cursors across several
-restores (`reconcile_pick`, `find_position`, `has_read_purged_picks`), and `Node::has_outlasted_generation`.
+new test failed on at least one mutant. `feed_cursor_test.cpp` then killed 7 of the 26 survivors in
+`site_history.cpp`. `Node::has_outlasted_generation` has no test in `raft_test`; `OldReplicaTest` exercises it.
 
 ## Spin with five members
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "ledger/numbering/generation.h"
 #include "ledger/state/assignment_hold.h"
 #include "ledger/state/task_attempts.h"
 #include "ledger/state/task_operator_actions.h"
