@@ -38,7 +38,6 @@ and further causes, and its `tests/sim/virtual/regressions/` has these scenarios
 | `start_delay_outlives_bad_wifi_500007499` | P4: 2.03 s | Round trips from bad Wi-Fi delay the first chunks after it |
 | `idle_rate_surge_711201` | P5: 62 of 721 chunks are late | One access point's outage raises the idle rate, which overloads the other |
 | `move_before_failure_is_known_609572`, `trial_on_two_owners_603163` | P8: one batch too many | The robot changes owner before its input's result is known |
-| `copy_ends_before_restart_600010053` | P8: one batch too many | The process that imposed a quarantine ends before it can extend it |
 
 The fixes of these were not ported either, but one run of each passes on 0.4.0:
 

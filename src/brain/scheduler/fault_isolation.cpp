@@ -15,8 +15,9 @@ constexpr std::uint32_t kMaxBackoffFactor = 128;
 constexpr Duration kRecordLifetime = 300s;
 // Bounds retry_after, and with it the time until a changed task_hash is seen.
 constexpr Duration kMaxRetryTime = 400ms;
-// The quarantine must last until load reports have relayed its extension.
-constexpr Duration kMinRestartTime = 250ms;
+// A process that ends before its worker has restarted cannot extend the quarantine, so the first
+// estimate of a restart errs on the long side.
+constexpr Duration kMinRestartTime = 1s;
 // The weight of one input in stall_rate_.
 constexpr double kStallRateWeight = 1.0 / 256;
 // The accepted probability that the policy's own stalls give a robot's input a trial.
