@@ -158,6 +158,7 @@ void LedgerSession::handle_boot_reply(RobotTime now, const Endpoint& source,
   boot_nonce_.clear();
   journal_.get_coverage().handle_accepted_boot(reply);
   newest_sync_id_ = replied_sync_id_ = make_plan_sequence(boot_count, 0).value;
+  attempt_sync_id_ = declining_sync_id_ = 0;
   leader_term_ = reply.leader_term();
   context_.leases.start_boot(boot_count);
   chunks_.handle_lease_change(
@@ -211,8 +212,10 @@ void LedgerSession::handle_sync_reply(RobotTime now, const Endpoint& source,
     if (reply.move_to_standby() && context_.leases.get_detector().get_trial_count() == 0) {
       context_.leases.get_detector().request_move(now);
     }
-    // The reply to a sync that reported an attempt omits its payload.
-    context_.attempts.handle_sync_reply(reply, reply.sync_id() > attempt_sync_id_);
+    // The reply to a sync that reported an attempt omits its payload. A later sync that accepts no
+    // task returns the assignment of an earlier one.
+    context_.attempts.handle_sync_reply(
+        reply, reply.sync_id() > attempt_sync_id_ && reply.sync_id() >= declining_sync_id_);
   }
   is_next_call_periodic_ = false;
   if (has_new_leader || (saved_count > 0 && !journal_.get_unsaved_outcomes().empty())) {
@@ -348,6 +351,8 @@ void LedgerSession::encode_sync_request(RobotTime now, proto::SyncRequest& reque
   context_.attempts.fill_sync_request(now, request);
   if (request.has_current_attempt()) {
     attempt_sync_id_ = newest_sync_id_;
+  } else if (!request.accepts_task()) {
+    declining_sync_id_ = newest_sync_id_;
   }
   journal_.fill_known_membership(request);
   journal_.get_coverage().fill_sync_request(request);

@@ -64,7 +64,8 @@ class LedgerSession {
   BootCount expected_boot_count_;
   std::uint64_t newest_sync_id_ = 0;
   std::uint64_t replied_sync_id_ = 0;
-  std::uint64_t attempt_sync_id_ = 0;  // Of the newest sync that reported an open attempt.
+  std::uint64_t attempt_sync_id_ = 0;    // Of the newest sync that reported an open attempt.
+  std::uint64_t declining_sync_id_ = 0;  // Of the newest other sync that accepted no task.
   std::uint64_t leader_term_ = 0;
   ReportedState reported_state_;
 

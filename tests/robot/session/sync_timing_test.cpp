@@ -34,6 +34,22 @@ TEST_F(SyncTimingTest, SyncAfterAChangeIsNotPeriodic) {
   EXPECT_FALSE(syncs[0].message.sync_request().is_periodic());
 }
 
+TEST_F(SyncTimingTest, IgnoresAnAssignmentThatALaterSyncHasDeclined) {
+  cluster.link_delay = 20ms;
+  bool has_assigned = false;
+  cluster.modify_sync_reply = [&](const proto::SyncRequest& request, proto::SyncReply& reply) {
+    if (request.accepts_task()) {
+      reply.mutable_assignment()->mutable_key()->set_task_id("a");
+      reply.mutable_assignment()->mutable_key()->set_attempt(1);
+      has_assigned = true;
+      cluster.get_core().set_accepting_tasks(false);
+    }
+  };
+  cluster.run_for(2s);
+  ASSERT_TRUE(has_assigned);
+  EXPECT_EQ(std::ranges::count(cluster.ticks, PickState::kAssigned, &TickRecord::pick_state), 0);
+}
+
 TEST(LinkReportTest, ArmWithoutAControlLoopReportsNoCongestion) {
   RobotOptions options = make_test_options();
   options.observation_bytes = 30'000;
