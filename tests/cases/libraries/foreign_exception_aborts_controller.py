@@ -57,8 +57,10 @@ int main(int, char** arguments) {
 
 cluster = Cluster(1)
 library_directory = Path(os.environ.get("CMAKE_PREFIX_PATH", PROJECT.directory / "build/release"))
+# Deeper copies in a build directory are installations, which can be of earlier code.
 libraries = [
-    next(library_directory.rglob(f"libfleetbrain_{name}.a"), None)
+    min(library_directory.rglob(f"libfleetbrain_{name}.a"), key=lambda path: len(path.parts),
+        default=None)
     for name in ("robot", "protocol", "robot_proto", "motion", "common")
 ]
 require_condition(all(libraries), f"{library_directory} lacks a static library of the SDK")
