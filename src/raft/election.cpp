@@ -18,6 +18,7 @@ void Election::record_leader_contact(BrainTime now, MemberId leader_id) {
   leader_id_ = leader_id;
   leader_expiry_time_ = now + state_.timing.get_election_timeout(now) * 3 / 4;
   failed_election_count_ = 0;
+  granted_vote_count_ = 0;
 }
 
 void Election::record_deposed_leader_contact(BrainTime now, Term term) {
@@ -32,6 +33,7 @@ void Election::record_deposed_leader_contact(BrainTime now, Term term) {
 void Election::conclude_campaign(BrainTime now) {
   reset_timeout(now);
   failed_election_count_ = 0;
+  granted_vote_count_ = 0;
 }
 
 void Election::record_stall(Duration duration) {
@@ -111,7 +113,9 @@ void Election::handle_vote_request(BrainTime now, const Message& message) {
   if (!hard_state.has_voted_for()) {
     state_.edit_hard_state().set_voted_for(candidate_id.value);
     reset_timeout(now);
-    deadline_ += state_.timing.get_synced_round_trip(now);
+    // A voter that gives up sooner than its candidate would end each slow election.
+    deadline_ = std::max(deadline_ + state_.timing.get_synced_round_trip(now),
+                         now + get_doubled_timeout(granted_vote_count_++));
   }
   state_.send_message_after_sync(std::move(reply));
 }
@@ -229,10 +233,13 @@ void Election::start_election(BrainTime now) {
 
 // Doubles with each failure, so that an election also ends on a network or disk that is slower
 // than any measurement so far.
-Duration Election::draw_campaign_timeout(BrainTime now) {
+Duration Election::get_doubled_timeout(int failure_count) const {
   constexpr int kMaxDoublingCount = 4;
-  const Duration timeout = state_.options.min_election_timeout *
-                           (1 << std::min(failed_election_count_, kMaxDoublingCount));
+  return state_.options.min_election_timeout * (1 << std::min(failure_count, kMaxDoublingCount));
+}
+
+Duration Election::draw_campaign_timeout(BrainTime now) {
+  const Duration timeout = get_doubled_timeout(failed_election_count_);
   return state_.random.draw_duration(timeout / 2, timeout) +
          2 * state_.timing.get_synced_round_trip(now);
 }

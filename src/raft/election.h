@@ -52,6 +52,7 @@ class Election {
   void send_vote_requests(BrainTime now);
   void overtake_candidate(BrainTime now);
   void yield_to_candidate(BrainTime now, MemberId candidate_id, LogPosition candidate_position);
+  [[nodiscard]] Duration get_doubled_timeout(int failure_count) const;
   Duration draw_campaign_timeout(BrainTime now);
 
   MemberState& state_;
@@ -71,6 +72,7 @@ class Election {
   BrainTime election_start_time_;
   bool has_yielded_ = false;
   int failed_election_count_ = 0;
+  int granted_vote_count_ = 0;  // Since this member last had a leader.
 };
 
 }  // namespace fleetbrain::raft

@@ -62,6 +62,22 @@ TEST_F(ElectionTest, ElectsOverLinksAndDisksSlowerThanTheElectionTimeout) {
   EXPECT_EQ(get_leader().node->get_term(), term);
 }
 
+TEST_F(ElectionTest, ReplacesALeaderAfterTheFollowersDisksHaveBecomeSlow) {
+  for (const Duration sync_delay : {450ms, 900ms}) {
+    for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+      start_group({.seed = seed, .voter_count = 3});
+      group->run_for(2s);
+      get_follower(0).extra_sync_delay = sync_delay;
+      get_follower(1).extra_sync_delay = seed % 2 == 0 ? sync_delay : 0ms;
+      const Term term = get_leader().node->get_term();
+      group->stop_member(get_leader(), /*closes_connections=*/true);
+      group->run_for(15s);
+      ASSERT_TRUE(wait_for_leader()) << "seed=" << seed;
+      EXPECT_LE(get_leader().node->get_term(), term + 10) << "seed=" << seed;
+    }
+  }
+}
+
 TEST_F(ElectionTest, KeepsTheLeaderWhenTheWholeHostStalls) {
   start_group({.voter_count = 5});
   const Term term = get_leader().node->get_term();
