@@ -19,6 +19,7 @@ constexpr Duration kMaxIdleTime = 2s;
 constexpr std::size_t kMaxTracebackBytes = 1000;
 // Finite actions show for this long that the server works, which bounds the rate of extra calls.
 constexpr Duration kFiniteReplyLifetime = 1s;
+constexpr const char* kNeverFiniteMessage = "the actions are not finite for any input so far";
 
 bool has_finite_actions(const OpenpiSettings& settings, const ActionMatrix& actions) {
   for (std::size_t index = 0; index < actions.values.size(); ++index) {
@@ -111,7 +112,13 @@ Result<> OpenpiPolicy::warm_up() { return finish_call(run_warm_up()); }
 Result<> OpenpiPolicy::run_warm_up() {
   RETURN_IF_ERROR(connect_server(read_brain_clock() + settings_.request_timeout));
   RETURN_IF_ERROR(run_blank_input(settings_.warm_up_timeout));
-  return run_blank_input(settings_.request_timeout);
+  RETURN_IF_ERROR(run_blank_input(settings_.request_timeout));
+  // A warm-up that passes would blame the robot whose task got no finite actions.
+  if (reference_request_.empty() && refused_warm_up_count_ > 0) {
+    --refused_warm_up_count_;
+    return Error{kNeverFiniteMessage};
+  }
+  return {};
 }
 
 Result<> OpenpiPolicy::refresh_connection() {
@@ -141,7 +148,11 @@ Result<> OpenpiPolicy::run_blank_input(Duration timeout) {
 
 Result<> OpenpiPolicy::check_divergence(const PolicyInput& input) {
   if (reference_request_.empty()) {
-    return input.task ? Error{"the actions are not finite for any input so far"} : Result<>();
+    if (!input.task) {
+      return {};
+    }
+    refused_warm_up_count_ = ++failed_task_count_;
+    return Error{kNeverFiniteMessage};
   }
   return read_brain_clock() - last_finite_time_ > kFiniteReplyLifetime
              ? run_blank_input(settings_.request_timeout)

@@ -48,6 +48,10 @@ class OpenpiPolicy final : public Policy {
   // The newest request that got finite actions. A working model may give none for a blank input.
   std::string reference_request_;
   BrainTime last_finite_time_;
+  // Without reference_request_, only a task can show that the model works. Each one that fails
+  // delays the next by one more failed warm-up.
+  int failed_task_count_ = 0;
+  int refused_warm_up_count_ = 0;
   bool prefers_reference_ = false;  // It replaces the blank input.
 };
 

@@ -134,6 +134,8 @@ TEST_F(OpenpiPolicyTest, ServerWithoutFiniteActionsFailsTheWorker) {
   EXPECT_THAT(get_error(policy->warm_up()), HasSubstr("not finite for a blank input"));
   start_policy();  // As after a restart of the brain.
   EXPECT_THAT(run_input(make_input("pick")), HasSubstr("not finite for any input"));
+  EXPECT_THAT(get_error(policy->warm_up()), HasSubstr("not finite for any input"));
+  EXPECT_EQ(get_error(policy->warm_up()), "");  // The next task tests the server again.
 }
 
 TEST_F(OpenpiPolicyTest, ModelNeedsNoFiniteActionsForTheBlankInput) {
