@@ -1,4 +1,4 @@
-"""An openpi server that returns only NaN must not get healthy arms quarantined (POL-6, POL-9).
+"""An openpi server that returns only NaN must not keep healthy arms in fallback (POL-9, P4).
 
 One of three servers returns NaN for every input, the blank one included, from before its brain
 starts: a bad checkpoint, or a brain that was restarted beside a diverged server. All arms send
