@@ -352,7 +352,7 @@ TEST_F(HistoryRuleTest, ARestartedQuorumSurveysTheOtherProcessesFirst) {
     ASSERT_EQ(survey.receiver_id(), 7U);
     EXPECT_TRUE(survey.recovery_request().is_survey());
     if (has_absence_reply) {
-      deliver_message(make_absence_reply(survey));
+      deliver_message(make_absence_reply(survey, Term{}));
     }
     EXPECT_EQ(node->get_role(), has_absence_reply ? Role::kFollower : Role::kRecovering);
   }
