@@ -24,6 +24,10 @@ constexpr double kMaxServoLagSeconds = 0.1;
 constexpr double kMaxVelocityRatio = 10;
 // Resolves a delay of 300 ms to about one tick.
 constexpr int kSearchStepCount = 64;
+// A short distance counts as planned motion, and not as a model's noise, if this many rows have it.
+constexpr std::size_t kAgreeingRowCount = 3;
+// A gripper's stroke has begun at this fraction of its max_velocity.
+constexpr double kStrokeVelocityFraction = 0.25;
 
 std::span<const float> get_last_waypoint(const std::vector<float>& values,
                                          std::size_t joint_count) {
@@ -248,21 +252,30 @@ double estimate_reach(const JointSpecification& joint, double velocity, double d
 // Returns whether its limits let each of `plans` get from the end of `committed` to its first row
 // within one action step. The distance that the second row adds in the same direction is exempt:
 // the first row of a steady motion moves on with each observation, so the arm never reaches it.
+// A distance that only max_acceleration prevents can be noise, so it counts only as far as the next
+// rows agree, and not if `has_stroke_begun`.
 bool can_reach_first_row(const OpenpiSettings& settings, std::span<const JointPlan> plans,
-                         const Trajectory& committed) {
+                         const Trajectory& committed, bool has_stroke_begun) {
   const auto committed_positions = get_last_waypoint(committed.positions, settings.joints.size());
   const auto velocities = get_last_waypoint(committed.velocities, settings.joints.size());
+  const double step_s = to_seconds(settings.action_step);
   return std::ranges::all_of(plans, [&](const JointPlan& plan) {
+    const JointSpecification& joint = settings.joints[plan.joint_index];
     const std::vector<double>& positions = plan.positions;
     const double direction = std::copysign(1.0, positions[1] - positions[0]);
-    const double distance =
-        std::min(std::abs(positions[1] - positions[0]),
-                 direction * (positions[1] - committed_positions[plan.joint_index]));
     const double steady_distance =
         positions.size() > 2 ? std::max(0.0, direction * (positions[2] - positions[1])) : 0;
-    return distance - steady_distance <= estimate_reach(settings.joints[plan.joint_index],
-                                                        direction * velocities[plan.joint_index],
-                                                        to_seconds(settings.action_step));
+    const double distance =
+        std::min(std::abs(positions[1] - positions[0]),
+                 direction * (positions[1] - committed_positions[plan.joint_index])) -
+        steady_distance;
+    double reversal = 0;
+    for (std::size_t row = 2; row < positions.size() && row <= kAgreeingRowCount; ++row) {
+      reversal = std::max(reversal, direction * (positions[1] - positions[row]));
+    }
+    const double reach = estimate_reach(joint, direction * velocities[plan.joint_index], step_s);
+    return distance <= joint.max_velocity * step_s &&
+           (has_stroke_begun || distance - reversal <= reach);
   });
 }
 
@@ -315,7 +328,13 @@ Result<Trajectory> resample_actions(const OpenpiSettings& settings, const Policy
                       references[plan.joint_index]);
     const auto positions =
         get_last_waypoint(input.committed_motion.positions, settings.joints.size());
-    if (!can_reach_first_row(settings, arm_plans, input.committed_motion)) {
+    const auto velocities =
+        get_last_waypoint(input.committed_motion.velocities, settings.joints.size());
+    const double direction = std::copysign(1.0, plan.positions[1] - positions[plan.joint_index]);
+    const bool has_stroke_begun =
+        direction * velocities[plan.joint_index] >
+        kStrokeVelocityFraction * settings.joints[plan.joint_index].max_velocity;
+    if (!can_reach_first_row(settings, arm_plans, input.committed_motion, has_stroke_begun)) {
       hold_width(positions[plan.joint_index], settings.action_step - arm_time,
                  references[plan.joint_index]);
     }

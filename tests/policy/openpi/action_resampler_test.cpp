@@ -346,6 +346,39 @@ TEST(ActionResamplerTest, GripperWaitsForAnArmThatOnlyItsAccelerationLimitSlows)
   }
 }
 
+// A fast shoulder rests at 0, and row i has it at `positions[i]`, cyclically, with an open gripper.
+// Returns the width after 75 ms of a gripper that starts at 0.04 with `gripper_velocity`.
+double compute_opening(const std::vector<double>& positions, float gripper_velocity) {
+  ActionMatrix actions{15, 2, {}};
+  for (std::size_t row = 0; row < 15; ++row) {
+    actions.values.insert(actions.values.end(), {positions[row % positions.size()], 0.08});
+  }
+  const Result<Trajectory> chunk = resample_actions(
+      {.action_step = kActionStep,
+       .action_joints = {{0}, {1}},
+       .joints = {{"shoulder", JointType::kRevolute, -3, 3, 2.5, 15}, kGripper}},
+      {.joint_positions = {0, 0.04F},
+       .joint_velocities = {0, gripper_velocity},
+       .delay = 20ms,
+       .horizon = 1s,
+       .committed_motion = {2, 20ms, {0, 0.04F}, {0, gripper_velocity}}},
+      actions);
+  JointSample sample(2);
+  sample_trajectory(*chunk, 75ms, sample.get_target());
+  return sample.positions[1];
+}
+
+TEST(ActionResamplerTest, NoiseOfSingleRowsDoesNotHoldTheGripper) {
+  EXPECT_NEAR(compute_opening({0.06, -0.02, 0.01}, 0), compute_opening({0}, 0), 1e-4);
+  EXPECT_NEAR(compute_opening({0.06, 0.06, -0.01}, 0), compute_opening({0}, 0), 1e-4);
+}
+
+TEST(ActionResamplerTest, SmallOffsetOfAChunkDoesNotInterruptAStroke) {
+  const auto velocity = static_cast<float>(kGripper.max_velocity / 2);
+  EXPECT_NEAR(compute_opening({0.06}, velocity), compute_opening({0}, velocity), 1e-4);
+  EXPECT_LT(compute_opening({0.5}, velocity), compute_opening({0}, velocity) - 1e-3);
+}
+
 TEST(ActionResamplerTest, GripperDoesNotWaitForAFirstRowThatTheArmNeverReaches) {
   for (const double width : {0.0, 0.08}) {
     for (const auto& [name, chunk] :
