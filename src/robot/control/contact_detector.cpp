@@ -27,6 +27,7 @@ ContactDetector::ContactDetector(const JointSpecification& joint, Duration tick_
   resolution_ = has_latency ? std::max(joint.grip_sensor.resolution, kMinResolution * range)
                             : kMinGripTravel * range;
   rounding_error_ = kRestTolerance * range;
+  min_stroke_ = kMinGripTravel * range;
   response_time_ =
       kFingerResponseTime + (has_latency ? joint.grip_sensor.latency : kUndeclaredLatency);
 }
@@ -37,18 +38,24 @@ TICK_CODE void ContactDetector::update_widths(double measured_width,
   commanded_width_ = commanded_width;
   remaining_opening_time_ =
       change > rounding_error_ ? response_time_ : remaining_opening_time_ - tick_period_;
-  remaining_closing_time_ -= tick_period_;
-  if (change < -rounding_error_ ||
-      (remaining_closing_time_ > 0ns && measured_width < settling_width_ - rounding_error_)) {
-    settling_width_ = measured_width;
-    remaining_closing_time_ = response_time_;
-  }
+  update_timer(closing_, change < -rounding_error_, measured_width);
+  const bool is_stroke = commanded_width < stroke_start_ - min_stroke_;
+  update_timer(stroke_, is_stroke, measured_width);
+  stroke_start_ = is_stroke ? commanded_width : std::max(stroke_start_, commanded_width);
   const double error = type_ == GripSensorType::kNone ? 0 : measured_width - commanded_width;
   const bool is_stalled = detect_stall(measured_width, error);
   const bool has_signal = get_sensor_type() == GripSensorType::kHoldingSignal;
   has_contact_ = has_signal ? holding_signal_ == true : is_stalled;
-  is_settling_ =
-      remaining_closing_time_ > 0ns && !has_contact_ && (has_signal || error > rounding_error_);
+  is_settling_ = is_closing() && !has_contact_ && (has_signal || error > rounding_error_);
+}
+
+TICK_INLINE void ContactDetector::update_timer(ClosingTimer& timer, bool has_closed,
+                                               double measured_width) const noexcept {
+  timer.remaining_time -= tick_period_;
+  if (has_closed ||
+      (timer.remaining_time > 0ns && measured_width < timer.min_measurement - rounding_error_)) {
+    timer = {response_time_, measured_width};
+  }
 }
 
 // The required progress is relative to the error, so an item that creeps is a stall too.

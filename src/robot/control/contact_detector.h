@@ -41,9 +41,24 @@ class ContactDetector {
   // The measurement can predate the newest opening.
   [[nodiscard]] bool is_opening() const noexcept { return remaining_opening_time_ > 0ns; }
   // The measurement can predate the end of the newest closing.
-  [[nodiscard]] bool is_closing() const noexcept { return remaining_closing_time_ > 0ns; }
+  [[nodiscard]] bool is_closing() const noexcept { return closing_.remaining_time > 0ns; }
+  // The same for a stroke: a closing by over kMinGripTravel, which a policy's noise does not reach.
+  [[nodiscard]] bool is_stroke_pending() const noexcept { return stroke_.remaining_time > 0ns; }
+  // The command from which the next stroke is measured.
+  [[nodiscard]] double get_stroke_start() const noexcept { return stroke_start_; }
+  void reset_stroke(double commanded_width) noexcept {
+    stroke_ = {};
+    stroke_start_ = commanded_width;
+  }
 
  private:
+  struct ClosingTimer {
+    Duration remaining_time{};
+    double min_measurement = 0;  // Since the newest closing.
+  };
+
+  // Restarts `timer` if `has_closed`, or while the measurement still follows that closing.
+  void update_timer(ClosingTimer& timer, bool has_closed, double measured_width) const noexcept;
   bool detect_stall(double measured_width, double error) noexcept;
 
   GripSensorType type_;
@@ -52,14 +67,16 @@ class ContactDetector {
   bool is_settling_ = false;
   double resolution_;
   double rounding_error_;
+  double min_stroke_;
   double response_travel_;  // At max_velocity, in kFingerResponseTime.
   Duration tick_period_;
   Duration response_time_;  // Of the fingers and the sensor.
   std::optional<double> commanded_width_;
   std::optional<double> progress_width_;  // Which free fingers pass within response_time_.
-  double settling_width_ = 0;             // The narrowest measurement since the newest closing.
+  double stroke_start_ = 0;
   Duration stall_duration_{};
-  Duration remaining_closing_time_{};
+  ClosingTimer closing_;
+  ClosingTimer stroke_;
   Duration remaining_opening_time_{};
 };
 

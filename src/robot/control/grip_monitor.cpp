@@ -101,6 +101,14 @@ TICK_INLINE void GripMonitor::update_min_command(Grasp& grasp) const noexcept {
   }
 }
 
+bool GripMonitor::is_using_permit() const noexcept {
+  // With a holding signal, any noise of the command continues a grasp without a contact.
+  const bool can_hold_item = detector_.get_sensor_type() == GripSensorType::kHoldingSignal
+                                 ? has_touched_item()
+                                 : has_grasp();
+  return (has_used_permit_ && can_hold_item) || detector_.is_stroke_pending();
+}
+
 bool GripMonitor::is_contact_pending() const noexcept {
   if (has_touched_item()) {
     return false;
@@ -179,6 +187,7 @@ TICK_CODE double GripMonitor::get_holding_limit() const noexcept {
 void GripMonitor::start_permit() noexcept {
   has_used_permit_ = is_placement_confirmed_ = false;
   permit_open_command_ = permit_min_command_ = commanded_width_;
+  detector_.reset_stroke(commanded_width_);
   if (!grasp_) {
     open_measurement_ = measured_width_;
   }

@@ -61,10 +61,9 @@ class GripMonitor {
   [[nodiscard]] bool has_touched_item() const noexcept { return grasp_ && grasp_->contact_width; }
   // Since start_permit, the fingers can have taken an item.
   [[nodiscard]] bool has_used_permit() const noexcept { return has_used_permit_; }
-  // The same, unless they are known to be empty now.
-  [[nodiscard]] bool is_using_permit() const noexcept {
-    return has_used_permit_ && (grasp_ || is_settling());
-  }
+  // They can hold an item of this permit now, or a stroke under it is not yet known to be empty.
+  [[nodiscard]] bool is_using_permit() const noexcept;
+  [[nodiscard]] double get_stroke_start() const noexcept { return detector_.get_stroke_start(); }
   [[nodiscard]] bool is_settling() const noexcept { return detector_.is_settling(); }
   // The fingers can have reached an item that the measurement does not show yet.
   [[nodiscard]] bool is_contact_pending() const noexcept;

@@ -101,7 +101,7 @@ TICK_CODE ClosingRefusal GripperSet::limit_closing(ClosingRule rule, const Chunk
       scan_chunk(gripper, *chunk);
     }
     if (is_permit_exclusive_) {
-      select_gripper(limiter.get_command());
+      select_gripper(rule, limiter.get_command());
     }
   }
   ClosingRefusal refusal;
@@ -165,12 +165,18 @@ TICK_INLINE void GripperSet::scan_chunk(Gripper& gripper, const Chunk& chunk) no
   }
 }
 
-// Selects the longest planned closing, so that an unused gripper's jitter blocks no grasp.
-void GripperSet::select_gripper(const JointState& command) noexcept {
-  const auto get_travel = [&](const Gripper& gripper) {
-    return (command.positions[gripper.joint] - gripper.planned_width) / gripper.range;
+// Selects the gripper that uses the permit, or else the longest planned stroke. The length includes
+// the part that has run, so that two equal strokes do not alternate.
+void GripperSet::select_gripper(ClosingRule rule, const JointState& command) noexcept {
+  const auto get_travel = [](const Gripper& gripper) {
+    return gripper.monitor.is_using_permit()
+               ? kInfinity
+               : (gripper.monitor.get_stroke_start() - gripper.planned_width) / gripper.range;
   };
-  if (get_travel(grippers_[selected_index_]) <= kMinGripTravel) {
+  // A stroke that has begun could grip an item within its braking distance.
+  const Gripper& selected = grippers_[selected_index_];
+  if (rule != ClosingRule::kNone || get_travel(selected) <= kMinGripTravel ||
+      command.velocities[selected.joint] >= 0) {
     selected_index_ = std::ranges::max_element(grippers_, {}, get_travel) - grippers_.begin();
   }
 }

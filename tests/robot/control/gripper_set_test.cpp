@@ -14,10 +14,11 @@ using Positions = std::array<double, 3>;
 // An arm joint and two grippers, each of which stalls on a 40 mm item.
 class TwoGripperTest : public testing::Test {
  protected:
-  explicit TwoGripperTest(bool grippers_share_item = false)
+  explicit TwoGripperTest(bool grippers_share_item = false,
+                          GripSensorType sensor_type = GripSensorType::kWidth)
       : options{.joints = {{"arm", JointType::kRevolute, -3, 3, 2, 10},
-                           make_gripper("left"),
-                           make_gripper("right")},
+                           make_gripper("left", sensor_type),
+                           make_gripper("right", sensor_type)},
                 .grippers_share_item = grippers_share_item} {}
 
   double get_command(std::size_t joint) { return limiter.get_command().positions[joint]; }
@@ -43,6 +44,9 @@ class TwoGripperTest : public testing::Test {
       const JointState command = limiter.get_command();
       const Positions measured{command.positions[0], std::max(command.positions[1], 0.04),
                                std::max(command.positions[2], 0.04)};
+      for (const std::size_t joint : {1, 2}) {
+        grippers.set_holding_signal(joint, command.positions[joint] < 0.04);
+      }
       grippers.observe_state(now += options.tick_period, {measured, command.velocities}, command,
                              /*is_permit_valid=*/rule == ClosingRule::kNone);
       sample_trajectory(chunk.trajectory, chunk_offset, limiter.get_target());
@@ -51,8 +55,8 @@ class TwoGripperTest : public testing::Test {
     }
   }
 
-  static JointSpecification make_gripper(const char* name) {
-    return {name, JointType::kGripper, 0, 0.08, 0.2, 4, {}, {}, {GripSensorType::kWidth}};
+  static JointSpecification make_gripper(const char* name, GripSensorType sensor_type) {
+    return {name, JointType::kGripper, 0, 0.08, 0.2, 4, {}, {}, {sensor_type}};
   }
 
   RobotOptions options;
@@ -103,6 +107,58 @@ TEST_F(TwoGripperTest, JitterOrAnEmptyClosingOfOneGripperDoesNotBlockTheOther) {
     move_joints({0, left_width, 0.02}, ClosingRule::kNone);
     EXPECT_NEAR(get_command(2), 0.02, 1e-4) << left_width;
   }
+}
+
+class GripperSelectionTest : public TwoGripperTest,
+                             public testing::WithParamInterface<GripSensorType> {
+ protected:
+  GripperSelectionTest() : TwoGripperTest(/*grippers_share_item=*/false, GetParam()) {}
+};
+
+TEST_P(GripperSelectionTest, OnlyOneOfTwoShortStrokesRuns) {
+  for (const double travel : {0.002, 0.003, 0.005, 0.007}) {
+    const Positions start{0, 0.0402, 0.0402};
+    const Positions goal{0, start[1] - travel, start[2] - travel};
+    move_joints({0, 0.07, 0.07}, ClosingRule::kNoTask);
+    limiter.reset_joint(1, start[1], 0);
+    limiter.reset_joint(2, start[2], 0);
+    move_joints(start, ClosingRule::kNoTask);
+    grippers.cancel_grasps();
+    grippers.start_permit();
+    start_chunk({start, goal});
+    follow_chunk(2s, ClosingRule::kNone);
+    EXPECT_NEAR(std::min(get_command(1), get_command(2)), goal[1], 1e-4) << travel;
+    EXPECT_NEAR(std::max(get_command(1), get_command(2)), start[1], 1e-4) << travel;
+  }
+}
+
+TEST_P(GripperSelectionTest, LongestClosingGetsThePermitInEitherJointOrder) {
+  for (const Positions& goal : {Positions{0, 0.064, 0}, Positions{0, 0, 0.064}}) {
+    move_joints({0, 0.07, 0.07}, ClosingRule::kNoTask);
+    grippers.start_permit();
+    move_joints(goal, ClosingRule::kNone);
+    EXPECT_NEAR(get_command(goal[1] == 0 ? 1 : 2), 0, 1e-4);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Sensors, GripperSelectionTest,
+                         testing::Values(GripSensorType::kUndeclared, GripSensorType::kWidth,
+                                         GripSensorType::kHoldingSignal));
+
+class TwoSignalTest : public TwoGripperTest {
+ protected:
+  TwoSignalTest() : TwoGripperTest(/*grippers_share_item=*/false, GripSensorType::kHoldingSignal) {}
+};
+
+TEST_F(TwoSignalTest, NoiseOfAnEmptyGripperDoesNotBlockTheOther) {
+  move_joints({0, 0.07, 0.07}, ClosingRule::kNoTask);
+  grippers.start_permit();
+  for (int index = 0; index < 100; ++index) {
+    const Positions goal{0, 0.05 + 0.0002 * (index % 2), index < 50 ? 0.07 : 0.02};
+    start_chunk({goal, goal});
+    follow_chunk(40ms, ClosingRule::kNone);
+  }
+  EXPECT_NEAR(get_command(2), 0.02, 1e-4);
 }
 
 TEST_F(SharedItemTest, HandoverLeavesOnlyTheReceivingGripperFreeToClose) {
