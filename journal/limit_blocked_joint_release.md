@@ -10,3 +10,5 @@ The attempts are in that record: detecting the release cut the speed over 20 ms 
 
 Retries do not end because only a command shows that an obstacle has gone: a blocked and a free joint at rest measure the same. They use a tenth of the steady
 error, except once in 5 s, and `following_error_count` lets the integrator stop them.
+
+`MotionKnownIssueTest.ReleasedJointExceedsThePlannedSpeed` shows the peak.

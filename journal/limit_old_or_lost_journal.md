@@ -13,3 +13,8 @@ ledger, which may be unreachable. Each row has equal inputs and needs opposite c
 
 The runtime follows the journal. A holding signal tells the third pair apart. Likewise, a wrong width in the very first
 measurement, other than a declared sensor's 0, equals that of fingers that were moved by hand.
+
+**A restart within the sensor's latency of an opening** measures a width below the journal's command, as after a closing that the journal has missed.
+The runtime follows the measurement, because the wider command would drop that closing's item. The fingers return to a width that they have passed while opening.
+Journaling the command's direction would separate most such restarts; it was not tried.
+`LatencyKnownIssueTest.RestartDuringAnOpeningNarrowsTheCommandButGripsNothing` shows it.

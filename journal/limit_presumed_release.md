@@ -9,3 +9,5 @@ Commands and measurements are equal in both, so any rule gives both one answer. 
 no item. Jitter above 2% is the same sequence with a smaller amplitude, and such a compression can carry an item; [the gate's record](permit_gate.md) derives
 the threshold. A measured width does not settle it unless its error is known, because an item that is thinner than that error, or as wide
 as the command, looks like free fingers. `grip_sensor` declares that error, and then allows the second closing.
+
+`GripKnownIssueTest.WideningOfEmptyFingersSpendsThePermit` shows it.

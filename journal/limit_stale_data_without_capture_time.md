@@ -11,3 +11,5 @@ calls as from a program that follows the documents of 0.3.0 and must keep runnin
 
 A stop is no safe answer here: the data on the right changes only once the arm moves, or never, so the arm would stop for good.
 Requiring capture times would refuse every program that omits them. With a capture time, all three forms stop the arm within one horizon.
+
+`FrameKnownIssueTest.CameraThatIsFrozenFromItsFirstFrameNeverAges` shows the first form.

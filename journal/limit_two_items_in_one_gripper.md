@@ -12,3 +12,5 @@ so no rule of the runtime can separate them.
 
 Even a rule that forbids all further closing does not help: an item can be pushed out of resting fingers by another.
 A declared sensor with a short latency narrows the first three forms.
+
+`GripKnownIssueTest.EchoedWidthHidesTheExchangeOfAnItem` shows the first form.

@@ -1,0 +1,112 @@
+// Each test shows a known issue of the README, and fails once that issue is fixed.
+#include <gtest/gtest-spi.h>
+
+#include <algorithm>
+
+#include "robot/control/gripper_model.h"
+#include "robot/robot_fixture.h"
+#include "robot/session/frame_tracker.h"
+
+namespace fleetbrain {
+namespace {
+
+class GripKnownIssueTest : public RobotFixture {
+ protected:
+  explicit GripKnownIssueTest(const GripSensor& sensor = {})
+      : RobotFixture(make_gripper_options(sensor)) {}
+
+  void SetUp() override {
+    cluster.arm_goal = 0;
+    cluster.permit_duration = 60s;
+    cluster.measure_joints = [this](const JointTarget& state) {
+      model.measure_joints(state, cluster.get_core());
+    };
+    RobotFixture::SetUp();
+    cluster.assign_task("task");
+    ASSERT_TRUE(cluster.run_until(PickState::kAssigned));
+    obtain_permit();
+  }
+
+  void move_arm() {
+    cluster.arm_goal += 0.5;
+    cluster.run_for(1s);
+  }
+
+  GripperModel model;
+};
+
+// See journal/limit_two_items_in_one_gripper.md.
+TEST_F(GripKnownIssueTest, EchoedWidthHidesTheExchangeOfAnItem) {
+  model.feedback = GripperModel::Feedback::kEcho;
+  model.item = {.width = 0.06};
+  ASSERT_NEAR(move_gripper(0.05), 0.05, 1e-4);
+  move_arm();
+  model.item = {.width = 0.02};
+  move_gripper(0.01);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(model.sample.is_holding) << "second item", "second item");
+}
+
+// See journal/limit_presumed_release.md.
+TEST_F(GripKnownIssueTest, WideningOfEmptyFingersSpendsThePermit) {
+  ASSERT_NEAR(move_gripper(0.056), 0.056, 1e-4);
+  move_arm();
+  move_gripper(kOpenWidth);
+  const double width = move_gripper(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(width, 0, 1e-4) << "refused grasp", "refused grasp");
+}
+
+class LatencyKnownIssueTest : public GripKnownIssueTest {
+ protected:
+  LatencyKnownIssueTest() : GripKnownIssueTest({GripSensorType::kWidth, 2e-4, 170ms}) {
+    model.delay_tick_count = 170ms / make_test_options().tick_period;
+  }
+};
+
+// See journal/limit_old_or_lost_journal.md.
+TEST_F(LatencyKnownIssueTest, RestartDuringAnOpeningNarrowsTheCommandButGripsNothing) {
+  model.item = {.width = 0.03};
+  move_gripper(0.02);
+  cluster.gripper_goal = kOpenWidth;
+  ASSERT_TRUE(cluster.run_until([&] { return cluster.ticks.back().gripper_width > 0.055; }));
+  cluster.reboot_robot();
+  cluster.ticks.clear();
+  cluster.run_for(1s);
+  const double width =
+      std::ranges::min(cluster.ticks, {}, &TickRecord::gripper_width).gripper_width;
+  EXPECT_GE(width, model.item->width);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(width, 0.05) << "narrower command", "narrower command");
+}
+
+// See journal/limit_blocked_joint_release.md.
+TEST(MotionKnownIssueTest, ReleasedJointExceedsThePlannedSpeed) {
+  ScriptedCluster cluster;
+  const RobotTime block_time = cluster.get_time() + 2s;
+  const double step_s = to_seconds(make_test_options().tick_period);
+  double position = 0;
+  double max_velocity = 0;
+  cluster.measure_joints = [&](const JointTarget& state) {
+    const Duration offset = cluster.get_time() - block_time;
+    const double velocity =
+        offset >= 0s && offset < 60ms ? 0 : (state.positions[kArmJoint] - position) / 0.04;
+    state.positions[kArmJoint] = position += velocity * step_s;
+    state.velocities[kArmJoint] = velocity;
+    max_velocity = std::max(max_velocity, velocity);
+  };
+  cluster.run_for(3s);
+  const double planned_velocity =
+      std::ranges::max(cluster.ticks, {}, &TickRecord::arm_velocity).arm_velocity;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(max_velocity, 1.25 * planned_velocity) << "excess speed",
+                          "excess speed");
+}
+
+// See journal/limit_stale_data_without_capture_time.md.
+TEST(FrameKnownIssueTest, CameraThatIsFrozenFromItsFirstFrameNeverAges) {
+  FrameTracker tracker;
+  const std::vector<Tensor> tensors{{"wrist", ElementType::kUint8, {1, 1}, "a"}};
+  ASSERT_TRUE(tracker.find_oldest_frame(RobotTime{1s}, tensors));
+  const RobotTime capture_time = tracker.find_oldest_frame(RobotTime{60s}, tensors)->capture_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(capture_time, RobotTime{60s}) << "stale frame", "stale frame");
+}
+
+}  // namespace
+}  // namespace fleetbrain
