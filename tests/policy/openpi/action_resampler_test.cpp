@@ -353,16 +353,16 @@ double compute_opening(const std::vector<double>& positions, float gripper_veloc
   for (std::size_t row = 0; row < 15; ++row) {
     actions.values.insert(actions.values.end(), {positions[row % positions.size()], 0.08});
   }
-  const Result<Trajectory> chunk = resample_actions(
-      {.action_step = kActionStep,
-       .action_joints = {{0}, {1}},
-       .joints = {{"shoulder", JointType::kRevolute, -3, 3, 2.5, 15}, kGripper}},
-      {.joint_positions = {0, 0.04F},
-       .joint_velocities = {0, gripper_velocity},
-       .delay = 20ms,
-       .horizon = 1s,
-       .committed_motion = {2, 20ms, {0, 0.04F}, {0, gripper_velocity}}},
-      actions);
+  const Result<Trajectory> chunk =
+      resample_actions({.action_step = kActionStep,
+                        .action_joints = {{0}, {1}},
+                        .joints = {{"shoulder", JointType::kRevolute, -3, 3, 2.5, 15}, kGripper}},
+                       {.joint_positions = {0, 0.04F},
+                        .joint_velocities = {0, gripper_velocity},
+                        .delay = 20ms,
+                        .horizon = 1s,
+                        .committed_motion = {2, 20ms, {0, 0.04F}, {0, gripper_velocity}}},
+                       actions);
   JointSample sample(2);
   sample_trajectory(*chunk, 75ms, sample.get_target());
   return sample.positions[1];
