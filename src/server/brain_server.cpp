@@ -1,4 +1,5 @@
 #include "server/brain_server.h"
+#include "server/required_thread.h"
 
 #include <fmt/format.h>
 
@@ -306,7 +307,13 @@ Result<> run_brain_server(const BrainOptions& options) {
   set_log_level(config->file.server.log_level);
   const auto lock = lock_data_directory(options.data_directory, options.brain_id);
   RETURN_IF_ERROR(lock);
-  Result<> result = BrainServer(options, *std::move(config), *lock).run_server();
+  Result<> result;
+  try {
+    result = BrainServer(options, *std::move(config), *lock).run_server();
+  } catch (const std::system_error& error) {
+    // RocksDB throws if it cannot start a thread, and its state is then unfit for a normal exit.
+    exit_after_failed_start(error.what());
+  }
   if (!flush_log() && !result) {
     std::_Exit(EXIT_FAILURE);  // Printing the error would block.
   }
