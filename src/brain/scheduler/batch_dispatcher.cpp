@@ -195,10 +195,12 @@ void BatchDispatcher::start_batch(BrainTime now, std::size_t worker_index, bool 
   const CostModel& cost_model = state_.workers.get_cost_model();
   const std::size_t size = batch_robots_.size();
   const BrainTime likely_time = now + cost_model.predict_likely_time(size);
-  // An unmeasured policy may take half of the horizon.
+  // An unmeasured policy may take half of the horizon. If a missed batch causes fallback, so does a
+  // chunk that is discarded after an overrun, and the splice time allows for a longer one.
   const BrainTime safe_time =
-      now + (cost_model.has_samples() ? cost_model.predict_upper_time(size, kSpliceDeviationCount)
-                                      : state_.admission.get_control().horizon / 2);
+      now + 2 * state_.planner.get_late_request_timeout() +
+      (cost_model.has_samples() ? cost_model.predict_upper_time(size, kSpliceDeviationCount)
+                                : state_.admission.get_control().horizon / 2);
   std::vector<RequestContext> contexts;
   std::vector<PolicyInput> inputs;
   contexts.reserve(size);

@@ -40,6 +40,8 @@ class RequestPlanner {
 
   // The brain's part of a periodic request's start delay, without jitter or a backlog.
   [[nodiscard]] Duration get_planned_hold_time() const { return planned_hold_time_; }
+  // How long a worker waits for a late invited request; 0 unless a missed batch causes fallback.
+  [[nodiscard]] Duration get_late_request_timeout() const { return late_request_timeout_; }
   // A high quantile of the time from a request's origin_time to its reply.
   [[nodiscard]] Duration predict_hold_time(const RobotService& robot) const;
 
@@ -66,7 +68,6 @@ class RequestPlanner {
   Duration batch_interval_{};  // Between the starts of batches on any worker.
   Duration wait_time_{};       // Of a request that has just missed the start of a batch.
   Duration planned_hold_time_{};
-  // How long a worker waits for a late invited request; 0 unless a missed batch causes fallback.
   Duration late_request_timeout_{};
 
   std::vector<RobotService*> candidates_;

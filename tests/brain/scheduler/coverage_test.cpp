@@ -76,6 +76,15 @@ TEST_F(CoverageTest, SlowWorkerWaitsForARobotThatLosesItsInvitations) {
   EXPECT_EQ(expect_covered_or_shed(), 4);
 }
 
+TEST_F(CoverageTest, SlowWorkersSpliceTimeAllowsForAnOverrun) {
+  batch_base = 300ms;
+  per_robot = 0ms;
+  start_robots(4);
+  run_for(10s);
+  EXPECT_GT(newest_input.delay, 400ms);
+  EXPECT_LT(newest_input.delay, 500ms);
+}
+
 TEST_F(CoverageTest, UnmeasuredPolicyGetsTheRobotsWholeCoverage) {
   batch_base = 300ms;
   Robot& robot = add_robot();
