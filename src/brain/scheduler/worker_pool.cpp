@@ -18,6 +18,8 @@ constexpr double kExplorationErrorCount = 2;
 constexpr double kHangFractionOfHorizon = 0.2;
 // At any horizon, a longer stall is a hang, so that P4's limit leaves time for a new owner.
 constexpr Duration kMaxStallTime = 1s;
+// A trial's next request starts within this many horizons of its calibration.
+constexpr int kCalibrationHorizonCount = 3;
 // How long one robot's timely batch shows what the other robots' inputs should cost.
 constexpr Duration kComparisonLifetime = 10s;
 
@@ -45,15 +47,20 @@ void WorkerPool::mark_ready(BrainTime now, std::size_t worker_index, Duration wa
 }
 
 // The limit is below every hang_timeout, so finish_time is after the start of any detected hang.
-bool WorkerPool::has_finished_recently(BrainTime now, const FinishedRun& run) const {
-  return now - run.finish_time < scale_duration(horizon_, kHangFractionOfHorizon);
+// A slow calibration outlasts its trial's request, so it stays valid while other batches run.
+bool WorkerPool::has_finished_recently(BrainTime now, const Worker& worker,
+                                       const FinishedRun& run) const {
+  const bool is_bridged = run.was_calibration && worker.newest.was_timely &&
+                          now - run.finish_time < kCalibrationHorizonCount * horizon_;
+  return now - (is_bridged ? worker.newest : run).finish_time <
+         scale_duration(horizon_, kHangFractionOfHorizon);
 }
 
 bool WorkerPool::needs_calibration(BrainTime now, std::size_t worker_index, bool has_task) const {
   const Worker& worker = workers_[worker_index];
   const FinishedRun& run = has_task ? worker.newest_with_task : worker.newest;
   // Whatever has ended another worker may have ended this one too.
-  return !has_finished_recently(now, run) || run.finish_time < failure_time_ ||
+  return !has_finished_recently(now, worker, run) || run.finish_time < failure_time_ ||
          (!run.was_timely && !run.was_calibration);
 }
 
@@ -83,20 +90,21 @@ void WorkerPool::start_batch(BrainTime now, std::size_t worker_index, std::size_
   const FinishedRun& reference = has_task ? worker.newest_with_task : worker.newest;
   // Until the superseded batch is overdue, the worker's newest batch can precede a slowdown.
   const WorkerBatch* superseded = is_trial ? find_batch(request_contexts[0].robot_key) : nullptr;
-  worker.batch = WorkerBatch{
-      .worker_index = worker_index,
-      .size = batch_size,
-      .start_time = now,
-      .hang_timeout = expected_time + scale_duration(horizon_, kHangFractionOfHorizon),
-      .late_time =
-          now + (cost_model_.has_samples() ? expected_time
-                                           : scale_duration(horizon_, kHangFractionOfHorizon)),
-      .restart_time = worker.warm_up_time,
-      .is_trial = is_trial,
-      .has_timely_reference = reference.was_timely && has_finished_recently(now, reference) &&
-                              (superseded == nullptr || superseded->is_overdue),
-      .has_task = has_task,
-      .request_contexts = std::move(request_contexts)};
+  worker.batch =
+      WorkerBatch{.worker_index = worker_index,
+                  .size = batch_size,
+                  .start_time = now,
+                  .hang_timeout = expected_time + scale_duration(horizon_, kHangFractionOfHorizon),
+                  .late_time = now + (cost_model_.has_samples()
+                                          ? expected_time
+                                          : scale_duration(horizon_, kHangFractionOfHorizon)),
+                  .restart_time = worker.warm_up_time,
+                  .is_trial = is_trial,
+                  .has_timely_reference = reference.was_timely &&
+                                          has_finished_recently(now, worker, reference) &&
+                                          (superseded == nullptr || superseded->is_overdue),
+                  .has_task = has_task,
+                  .request_contexts = std::move(request_contexts)};
 }
 
 const WorkerBatch* WorkerPool::find_batch(RobotKey robot_key) const {

@@ -132,7 +132,8 @@ class WorkerPool {
     FinishedRun newest_with_task;  // A warm-up, or a batch with has_task.
   };
 
-  [[nodiscard]] bool has_finished_recently(BrainTime now, const FinishedRun& run) const;
+  [[nodiscard]] bool has_finished_recently(BrainTime now, const Worker& worker,
+                                           const FinishedRun& run) const;
   [[nodiscard]] bool is_outlier(BrainTime now, const WorkerBatch& batch) const;
 
   [[nodiscard]] bool is_shift_urgent(const WorkerBatch& batch) const;

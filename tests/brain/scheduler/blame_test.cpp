@@ -190,6 +190,19 @@ TEST(CalibrationTest, TrialNeedsABatchOfItsKindSinceTheNewestFailure) {
   EXPECT_FALSE(workers.needs_calibration(now + 30ms, 1, /*has_task=*/true));
 }
 
+TEST(CalibrationTest, CalibrationWithATaskStaysValidAcrossAnIdleBatch) {
+  const BrainTime now{100s};
+  WorkerPool workers(1);
+  workers.update_config({});
+  workers.mark_ready(now - 1s, 0);
+  workers.start_batch(now, 0, 1, {}, /*is_trial=*/false, /*has_task=*/true);
+  workers.finish_batch(now + 250ms, 0, BatchOutcome::kComputed);
+  workers.start_batch(now + 250ms, 0, 1, {RequestContext{}});
+  workers.finish_batch(now + 500ms, 0, BatchOutcome::kComputed);
+  EXPECT_FALSE(workers.needs_calibration(now + 500ms, 0, /*has_task=*/true));
+  EXPECT_TRUE(workers.needs_calibration(now + 1s, 0, /*has_task=*/true));
+}
+
 class OneWorkerBlameTest : public BlameTest {
  protected:
   OneWorkerBlameTest() : BlameTest(/*worker_count=*/1) {}
