@@ -6,7 +6,7 @@
 
 **Cause.** Only the resolver's first result was kept, and it replaced a working address on which the brain still listened.
 
-**Fix.** Every address of a name is kept, in an order that a DNS rotation does not change. The selected one stays while the name
+**Fix.** Every address of a name is kept, and a DNS rotation changes nothing. The selected one stays while the name
 has it, also across a reload. A peer connection tries the next after a failed handshake, and only a complete handshake changes the
 selection, for the robot address too. A robot's seeds and the command line use all addresses.
 
@@ -17,5 +17,5 @@ the selection after each failure: a partition would put unused addresses into gr
 
 **Cost.** An unused address that drops packets adds one `peer_timeout_ms` to a reconnection.
 
-**Left.** If `robot_address` has a name of its own that gains an address, a restarted brain can listen on the new one while grants
+**Left.** If `robot_address` has a name of its own with several addresses, a restarted brain can listen on the new one while grants
 carry the other.

@@ -47,7 +47,8 @@ bool apply_resolved_names(const ResolvedNames& names, ClusterConfig& cluster) {
   visit_named_addresses(
       cluster, [&](const std::string& name, Endpoint& endpoint, std::vector<Endpoint>& candidates) {
         if (const auto entry = names.find(name);
-            entry != names.end() && entry->second && *entry->second != candidates) {
+            entry != names.end() && entry->second &&
+            !std::ranges::is_permutation(*entry->second, candidates)) {
           candidates = *entry->second;
           endpoint = std::ranges::count(candidates, endpoint) > 0 ? endpoint : candidates.front();
           has_changed = true;

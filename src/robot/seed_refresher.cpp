@@ -22,7 +22,7 @@ std::optional<std::vector<Endpoint>> SeedRefresher::poll_endpoints(RobotTime now
       }
     }
   }
-  if (endpoints == endpoints_) {
+  if (std::ranges::is_permutation(endpoints, endpoints_)) {
     return std::nullopt;
   }
   endpoints_ = std::move(endpoints);

@@ -35,6 +35,12 @@ TEST(BrainAddressesTest, EndpointStaysWhileItsNameHasIt) {
   EXPECT_EQ(cluster.brains[0].peer_endpoint, make_endpoint(1, 2));
 }
 
+TEST(BrainAddressesTest, FirstResultIsSelectedAndARotationChangesNothing) {
+  ClusterConfig cluster = make_named_cluster(make_names({2, 1}));
+  EXPECT_FALSE(apply_resolved_names(make_names({1, 2}), cluster));
+  EXPECT_EQ(cluster.brains[0].peer_endpoint, make_endpoint(2, 2));
+}
+
 TEST(BrainAddressesTest, ReloadKeepsAnEndpointUnlessItsNameHasLostIt) {
   for (const auto& [names, expected_number] :
        {std::pair(make_names({1, 2}), 2), {ResolvedNames(), 2}, {make_names({1}), 1}}) {

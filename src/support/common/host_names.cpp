@@ -42,10 +42,6 @@ ResolvedNames resolve_names(const std::vector<std::string>& addresses) {
     std::string_view port = address;
     Result<std::vector<Endpoint>> endpoints = lookups[take_token(port, ':')].get();
     if (endpoints) {
-      std::ranges::sort(*endpoints, {},
-                        [prefers_ipv4 = is_ipv4(endpoints->front())](const Endpoint& endpoint) {
-                          return std::pair(is_ipv4(endpoint) != prefers_ipv4, endpoint);
-                        });
       for (Endpoint& endpoint : *endpoints) {
         endpoint.port = parse_integer<std::uint16_t>(port).value_or(0);
       }

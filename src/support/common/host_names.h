@@ -11,8 +11,8 @@
 
 namespace fleetbrain {
 
-// By "HOST:PORT". The preferred address family is first. Within a family the order is numeric, so
-// that it does not depend on a DNS server's rotation.
+// By "HOST:PORT". The order is the resolver's, because releases 0.1.0 to 0.3.0 use only its first
+// result. A DNS server may rotate it, so compare two results as sets.
 using ResolvedNames = std::map<std::string, Result<std::vector<Endpoint>>>;
 
 // True for "HOST:PORT" whose port is not 0, and whose host is a name and not an IP address.
