@@ -68,6 +68,23 @@ TEST_F(PurgedOutcomeTest, ErasedDoubtReopensATaskThatWasCancelledAfterTheRestore
   EXPECT_EQ(get_task("a").state(), TASK_STATE_CANCELLED);
 }
 
+TEST_F(PurgedOutcomeTest, RestoreRepeatsTheResolutionOfAReopenedTaskAsFailed) {
+  const Outcome outcome = erase_pick();
+  cancel_task("a");
+  const MemoryStateStore backup = site.store;
+  robot.report_outcome(outcome.key(), Outcome::KIND_UNKNOWN);
+  site.advance_time(kMaxPermitLifetime);
+  ASSERT_EQ(resolve_task("a", get_task("a").attempt(), TASK_STATE_FAILED),
+            LedgerResponse::STATUS_OK);
+  for (int restore_count = 0; restore_count < 2; ++restore_count) {
+    restore_backup(backup);
+    robot.report_outcome(outcome.key(), Outcome::KIND_UNKNOWN);
+    EXPECT_EQ(get_task("a").state(), TASK_STATE_FAILED);
+  }
+  robot.report_outcome(outcome.key(), Outcome::KIND_PICKED);
+  EXPECT_EQ(get_pick_count(), 1);
+}
+
 TEST_F(PurgedOutcomeTest, OldJournalIsIgnoredForATaskThatWasPurgedAfterARestore) {
   const proto::AttemptKey key = pick_task("a").key();
   pick_task("b");

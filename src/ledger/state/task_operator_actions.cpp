@@ -102,11 +102,14 @@ void repeat_resolution(TaskTransaction& transaction,
     }
   }
   proto::Task task = find_or_recreate_task(transaction, chosen->task_id());
-  // The erased history can have reopened the task for a robot's late report.
-  const bool is_picked_after_cancellation =
+  // The erased history can have reopened the task for a robot's late report. A resolution as
+  // failed without submit_time_s is older than version 4, and can precede the cancellation.
+  const bool is_resolved_after_cancellation =
       transaction.has_version_4() && task.state() == TASK_STATE_CANCELLED &&
-      chosen->has_feed_position() && !is_reused_id(transaction.history, task, chosen->attempt());
-  if (!is_open(task.state()) && !is_retryable(task) && !is_picked_after_cancellation) {
+      (chosen->has_feed_position() ||
+       (chosen->submit_time_s() != 0 && chosen->attempt() > task.attempt())) &&
+      !is_reused_id(transaction.history, task, chosen->attempt());
+  if (!is_open(task.state()) && !is_retryable(task) && !is_resolved_after_cancellation) {
     transaction.history.reconcile_pick(task.pick_sequence(), erased_pick);
     if (transaction.has_version_4()) {
       retain_resolved_task(transaction, std::move(task), *chosen);
