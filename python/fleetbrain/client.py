@@ -425,7 +425,7 @@ class Client:
         backoff_s = _FIRST_BACKOFF_S
         is_outcome_unknown = has_connection_failed = False
         unverified_indexes = set()
-        outdated_indexes = set()
+        unsupported_errors: dict[int, ApiError] = {}
         while True:
             failure: Exception
             retry_after = ""
@@ -445,8 +445,8 @@ class Client:
                 failure = ApiError(status, detail)
                 is_final = status < 500 and status != 429
                 if is_unsupported_request(status, detail):
-                    outdated_indexes.add(self._connection_index)
-                    is_final = len(outdated_indexes) == len(self._connections)
+                    unsupported_errors[self._connection_index] = failure
+                    is_final = len(unsupported_errors) == len(self._connections)
                 if is_final:
                     if method != "GET" and is_outcome_unknown:
                         _require_definite_status(path, status, detail)
@@ -467,6 +467,8 @@ class Client:
             delay_s = (int(retry_after) if retry_after.isdecimal() else 0) + \
                 random.uniform(0, backoff_s)
             if time.monotonic() + delay_s > deadline:
+                if unsupported_errors and has_connection_failed and not is_outcome_unknown:
+                    raise unsupported_errors.popitem()[1]
                 if is_outcome_unknown or has_connection_failed:
                     raise UnavailableError(f"{method} {target}: {failure}") from failure
                 raise failure

@@ -113,6 +113,15 @@ def test_refusal_is_definite_beside_a_stopped_brain(
                 client.cancel_task("a")
 
 
+def test_unsupported_request_is_definite_beside_a_stopped_brain(
+        create_cluster: Callable[..., LocalCluster]) -> None:
+    with start_server(lambda _: (400, {"detail": 'unknown parameter "reason"'})) as url:
+        urls = [create_cluster(brain_count=1).get_api_url(), url]
+        with (Client(urls, "token", "north", retry_timeout_s=3) as client,
+              pytest.raises(ApiError, match="HTTP 400")):
+            client.cancel_task("a", reason="recall")
+
+
 def test_refused_entry_after_unknown_outcome_is_not_definite() -> None:
     refusal = (200, {"results": [{"id": "a", "status": 429}]})
     replies = iter([None, refusal, refusal])
