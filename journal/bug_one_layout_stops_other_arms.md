@@ -7,10 +7,14 @@
 **Cause.** A batch holds one layout, but admission assumed that all robots share batches. A request could wait for a cycle of the
 layouts, and its successor ended another cycle later, after the horizon.
 
-**Fix.** `select_layouts` admits layouts, those with the most robots first, while one batch of each fits half of the horizon less a
+**Fix.** `select_layouts` admits layouts, by their robots' highest rank and then by number, while one batch of each fits half of the horizon less a
 round trip. The robots of the others are shed, and so move to a standby that has capacity. Two margins keep the selection stable.
+
+**What failed.** The first version ranked layouts only by their number of robots. An independent tester (a model) showed that idle arms, or one
+arm whose input the policy refuses, then shed an arm with a task: `idle_layout_sheds_working_arm` and `refused_layout_sheds_working_arm`.
+Refused robots now take no part in the selection.
 
 **Tests.** `CoverageTest.*Layout*`.
 
 **Cost.** Invitations by layout would cover some of the shed robots, and are not implemented. The reported capacity still assumes
-full batches, so an arm of an excluded layout can get a task while it is held, and then loses it.
+full batches, so arms of two layouts that do not fit together can both get a task, and one then loses it.

@@ -52,7 +52,7 @@ void Admission::record_request(BrainTime now, const RobotDemand& demand, RobotSe
   }
   const double min_demand_hz = served_min_demand_hz_ + min_rates_.get_demand_hz(robot);
   // A robot that becomes active is served above the limit; update_plan sheds idle ones for it.
-  if (demand.is_held || (demand.shed_rank > previous_rank && !robot.is_layout_excluded) ||
+  if (demand.is_held || demand.shed_rank > previous_rank ||
       (is_new && degradation_ < proto::DEGRADATION_SHEDDING &&
        min_demand_hz <= compute_shed_limit_hz(now))) {
     robot.state = ServiceState::kServed;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
+#include <utility>
 
 namespace fleetbrain {
 namespace {
@@ -16,17 +17,23 @@ struct Layout {
   std::size_t served_count = 0;
   bool was_selected = false;
 
-  [[nodiscard]] double get_priority() const {
-    return static_cast<double>(robots.size()) * (was_selected ? kDisplacementRatio : 1);
+  // The highest ShedRank, and the weighted number of the robots that have it.
+  [[nodiscard]] std::pair<ShedRank, double> get_priority() const {
+    const auto get_rank = [](const RobotService* robot) { return robot->demand.shed_rank; };
+    const ShedRank rank = get_rank(std::ranges::max(robots, {}, get_rank));
+    return {rank, static_cast<double>(std::ranges::count(robots, rank, get_rank)) *
+                      (was_selected ? kDisplacementRatio : 1)};
   }
 };
 
-// In the order of their first robots. Held robots need no batch.
+// In the order of their first robots. Held robots need no batch, and refused ones must not displace
+// others.
 std::vector<Layout> group_by_layout(const std::vector<RobotService*>& robots) {
   std::vector<Layout> layouts;
   boost::unordered_flat_map<std::size_t, std::size_t> indices;
   for (RobotService* robot : robots) {
-    if (robot->demand.is_held) {
+    if (robot->demand.is_held || robot->demand.is_refused) {
+      robot->is_layout_excluded = false;
       continue;
     }
     const auto [entry, is_new] = indices.try_emplace(robot->demand.layout_hash, layouts.size());

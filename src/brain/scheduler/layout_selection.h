@@ -7,9 +7,9 @@
 
 namespace fleetbrain {
 
-// A batch holds one layout, so layouts take turns. Sets is_layout_excluded for the robots of the
-// smallest layouts, until one batch of each other layout takes at most `max_cycle_time` in total.
-// The largest layout is never excluded.
+// A batch holds one layout, so layouts take turns. Selects them by ShedRank and then by size, while
+// one batch of each takes at most `max_cycle_time` in total, and sets is_layout_excluded for the
+// robots of the others. One layout for each worker is always selected.
 void select_layouts(const std::vector<RobotService*>& robots, const WorkerPool& workers,
                     std::size_t worker_count, Duration max_cycle_time);
 

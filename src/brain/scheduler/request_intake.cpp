@@ -191,6 +191,7 @@ void RequestIntake::admit_request(BrainTime now, const RequestContext& request_c
   RobotDemand demand = decode_demand(request_context, request);
   demand.layout_hash =
       request.omits_observation() ? robot.service.demand.layout_hash : queued.layout_hash;
+  demand.is_refused = is_input_refused(robot);
   demand.is_held = state_.policy.idle_mode == IdleMode::kHold &&
                    demand.shed_rank == ShedRank::kIdle &&
                    robot.plan.is_at_rest(joints, queued.context, queued.committed_motion) &&
@@ -217,13 +218,17 @@ void RequestIntake::admit_request(BrainTime now, const RequestContext& request_c
   }
 }
 
+bool RequestIntake::is_input_refused(const RobotEntry& robot) const {
+  return robot.input_check == InputCheck::kRefused ||
+         state_.isolation.awaits_clearance(robot.service.key);
+}
+
 // True if the policy must run although the arm could be held. A missing or misshapen tensor is then
 // refused before the arm gets a task. A check starts only if it delays no queued request,
 // and a stall ends it. After a refusal or a quarantine, only a chunk of the policy ends it.
 bool RequestIntake::request_input_check(const proto::ChunkRequest& request,
                                         RobotEntry& robot) const {
-  if (robot.input_check == InputCheck::kRefused ||
-      state_.isolation.awaits_clearance(robot.service.key)) {
+  if (is_input_refused(robot)) {
     return true;
   }
   if (robot.input_check != InputCheck::kPassed) {

@@ -30,6 +30,7 @@ class RequestIntake {
                      proto::ChunkRequest& request);
   // Answers an idle arm at rest without the policy.
   bool request_input_check(const proto::ChunkRequest& request, RobotEntry& robot) const;
+  [[nodiscard]] bool is_input_refused(const RobotEntry& robot) const;
   void hold_position(BrainTime now, QueuedRequest& request, RobotEntry& robot);
 
   GrantAuthority grant_authority_;

@@ -43,6 +43,31 @@ TEST_F(CoverageTest, ShedsTheSmallestLayoutUntilItsBatchFits) {
   EXPECT_EQ(expect_covered_or_shed(), 6);
 }
 
+TEST_F(CoverageTest, LayoutOfARobotWithATaskPrecedesALargerIdleOne) {
+  batch_base = 220ms;
+  start_fleet(4, proto::ACTIVITY_IDLE);
+  run_for(3s);
+  robots[3].activity = proto::ACTIVITY_ACTIVE;
+  robots[3].has_task = true;
+  robots[3].tensor_size = 2;
+  EXPECT_EQ(expect_covered_or_shed(), 1);
+  EXPECT_GT(robots[3].chunk_count, 0);
+}
+
+TEST_F(CoverageTest, LayoutOfARefusedRobotExcludesNoOther) {
+  batch_base = 220ms;
+  start_robots(1);
+  robots[0].tensor_size = 2;
+  robots[0].effect = InputEffect::kRefuse;
+  run_for(3s);
+  start_robots(1);
+  run_for(10s);
+  reset_counts();
+  run_for(5s);
+  EXPECT_GT(robots[1].chunk_count, 10);
+  EXPECT_EQ(robots[1].go_local_count, 0);
+}
+
 TEST_F(CoverageTest, ServesAsManyLayoutsAsFitHalfOfTheHorizon) {
   batch_base = 100ms;
   start_layouts(8, 1);
