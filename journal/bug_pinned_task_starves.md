@@ -4,7 +4,7 @@
 
 **Cause.** A robot claims its next task in the sync that frees its slot, so on a full brain no other robot found a free one.
 
-**Fix.** A refused pinned task reserves the next free slot, in the order of the refusals, until its claim or for two sync intervals.
+**Fix.** A refused pinned task, or its due retry (seed 1297 again), reserves the next free slot, in the order of the refusals, until its claim or for two sync intervals.
 Commit 1cf4112 also queues tasks with labels; that part is not ported.
 
 **What failed.** The first version assigned a braced list to a conditional expression that called `emplace_back`. In the release build

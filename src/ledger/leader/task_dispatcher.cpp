@@ -92,6 +92,7 @@ void TaskDispatcher::plan_claim(BrainTime now, double link_pressure,
           link_pressure, failure_count, operation.excludes_shared_queue()};
   TaskCandidate candidate = describe_candidate(robot_id, operation.excludes_shared_queue());
   candidate.link_pressure = link_pressure;
+  candidate.has_pinned_task |= has_due_retry(robot_id, /*is_pinned=*/true);
   BrainView* owner = context_.placement.find_owner(now, robot_id);
   if (owner == nullptr || !leveler_.has_task_capacity(now, *owner, candidate)) {
     return;
