@@ -87,3 +87,7 @@ below, they differ only in layout and in added helpers. The later cases were com
 | The upgrade tests add 0.3.0, and keep two tests to the earlier releases | Accepted. Both are about what 0.3.0 already has |
 | `open_error_quarantines_store`, the CSV cases, the released journals, `test_restart_check.py`, `.ci/run`, `scripts/test.sh` | Stricter |
 | `packet_limit_starves_active_arm` may end with `ERROR` in CI | **Weaker than a fixed bug's case should be.** Its precondition, 4 to 62 shed arms, depends on the host's speed, and the entry also accepts any other error. A `FAIL` still fails CI, and two tests of `BulkReceiverTest` hold the rule |
+| `openpi_nan_from_start_quarantines_arms` allows 2 s of fallback instead of no quarantine | Accepted. The manual of 0.3.0 already has a quarantine last until the next warm-up fails, so the first form required more than the promise. The bug's 7.5 s fail the new form too. A healthy arm can still be quarantined briefly |
+| `test_revocation_outlives_a_restore` waits for two kinds of file | As strict. Only its wait changed, to exclude the `.minimum` files |
+| `foreign_exception_aborts_controller` links the least nested library | Stricter. It could link an installed copy of earlier code |
+| `OldForwarderTest` expects `STATUS_OUTDATED_FORWARDER` instead of `STATUS_OVERLOADED` | Stricter: the status has no other cause. It still checks that nothing was applied |
