@@ -230,13 +230,14 @@ Result<> set_robot_access(ApiHandler& api, const RouteRequest& request, HttpCall
           return callback(now, make_problem_response(current));
         }
         // Enrolling keeps the generation, so a duplicate of this write would still match after it.
-        // Without `expected_generation`, only a recorded write_id suppresses another attempt.
-        if (IsDisabled && current.robot().mode() == ROBOT_MODE_DISABLED &&
-            (expected_generation || write.write_id().empty())) {
+        // Only an outdated `expected_generation` or a recorded write_id suppresses another attempt.
+        const std::uint32_t generation = current.robot().key_generation();
+        const bool is_redundant = IsDisabled && current.robot().mode() == ROBOT_MODE_DISABLED;
+        if (is_redundant &&
+            (write.write_id().empty() || expected_generation.value_or(generation) < generation)) {
           return callback(now, render_robot(current));
         }
-        const std::uint32_t generation = current.robot().key_generation();
-        if (expected_generation && *expected_generation != generation) {
+        if (!is_redundant && expected_generation && *expected_generation != generation) {
           const std::string detail =
               fmt::format("key_generation={} differs from the robot's key_generation={}",
                           *expected_generation, generation);

@@ -79,6 +79,16 @@ TEST_F(IdempotencyKeyTest, LateCopyKeepsANewerAccessOfARobot) {
   EXPECT_NE(post_with_key("3", kRobotPath + "/disable")["mode"], "disabled");
 }
 
+TEST_F(IdempotencyKeyTest, LateDisableWithAKeyGenerationKeepsANewerEnrollment) {
+  const std::string body = R"({"key_generation":1})";
+  ASSERT_EQ(post_with_key("1", kRobotPath + "/disable")["key_generation"], 1);
+  EXPECT_EQ(post_with_key("2", kRobotPath + "/disable", body)["key_generation"], 1);
+  post_with_key("3", kRobotPath + "/enroll");
+  EXPECT_NE(post_with_key("2", kRobotPath + "/disable", body)["mode"], "disabled");
+  post_with_key("4", kRobotPath + "/disable", R"({"key_generation":0})", 409);
+  EXPECT_EQ(post_with_key("5", kRobotPath + "/disable", body)["key_generation"], 2);
+}
+
 TEST_F(IdempotencyKeyTest, EachResolutionOfABulkRequestIsAWriteOfItsOwn) {
   submit_task("a");
   submit_task("b");
