@@ -219,6 +219,73 @@ TEST_F(PurgedOutcomeTest, ThreePicksOfOneIdAreCountedInAnyOrder) {
   } while (std::ranges::next_permutation(order).found);
 }
 
+class StartedTaskInBackupTest : public RetentionTest {
+ protected:
+  // Takes `backup` while task "a" is started, and then picks and purges it.
+  Outcome pick_and_purge_task() {
+    submit_task("a");
+    Outcome outcome;
+    *outcome.mutable_key() = robot.start_task();
+    backup = site.store;
+    outcome.set_kind(Outcome::KIND_PICKED);
+    *outcome.add_feed_positions() =
+        robot.report_outcome(outcome.key(), outcome.kind()).feed_positions(0);
+    expire_and_purge_task("a");
+    return outcome;
+  }
+
+  MemoryStateStore backup;
+};
+
+TEST_F(StartedTaskInBackupTest, ReusedIdIsRefusedBeforeTheReport) {
+  const Outcome outcome = pick_and_purge_task();
+  restore_backup(backup);
+  EXPECT_EQ(submit_task("a").kind(), SubmitResult::KIND_CONFLICT);
+  repeat_report(outcome);
+  resume_without_reports();
+  EXPECT_EQ(purge_task("a"), 1);
+  EXPECT_EQ(submit_task("a").kind(), SubmitResult::KIND_CREATED);
+}
+
+TEST_F(StartedTaskInBackupTest, ReusedIdIsRefusedAfterAResolution) {
+  pick_and_purge_task();
+  restore_backup(backup);
+  ASSERT_EQ(resolve_task("a", get_task("a").attempt(), TASK_STATE_PICKED),
+            LedgerResponse::STATUS_OK);
+  for (int restore_count = 0; restore_count < 2; ++restore_count) {
+    EXPECT_EQ(submit_task("a").kind(), SubmitResult::KIND_CONFLICT);
+    restore_backup(site.store);
+  }
+}
+
+TEST_F(StartedTaskInBackupTest, PicksOfAReusedIdAreCountedInEitherOrder) {
+  std::array outcomes{pick_and_purge_task(), pick_task("a")};
+  for (int restore_count = 0; restore_count < 2; ++restore_count) {
+    restore_backup(backup);
+    for (const Outcome& outcome : {outcomes[0], outcomes[1], outcomes[0], outcomes[1]}) {
+      repeat_report(outcome);
+    }
+    EXPECT_EQ(get_pick_count(), 2);
+    EXPECT_NE(get_task("a").alarm(), proto::ALARM_PICKED_TWICE);
+    std::ranges::reverse(outcomes);
+  }
+}
+
+TEST_F(StartedTaskInBackupTest, RetriedPickOfAReusedIdStopsItsResubmission) {
+  const Outcome first_pick = pick_and_purge_task();
+  submit_task("a");
+  const proto::AttemptKey failed_key = robot.start_task();
+  robot.report_outcome(failed_key, Outcome::KIND_FAILED);
+  site.advance_time(2s);
+  const proto::AttemptKey picked_key = robot.start_task();
+  restore_backup(backup);
+  repeat_report(first_pick);
+  robot.report_outcome(failed_key, Outcome::KIND_FAILED);
+  robot.report_outcome(picked_key, Outcome::KIND_PICKED);
+  EXPECT_EQ(get_pick_count(), 2);
+  EXPECT_EQ(submit_task("a").kind(), SubmitResult::KIND_DUPLICATE);
+}
+
 TEST_F(PurgedOutcomeTest, ResolvedDoubtOfAReusedIdSurvivesASecondRestore) {
   pick_task("a");
   const MemoryStateStore backup = expire_and_purge_task("a");

@@ -40,10 +40,18 @@ bool has_tombstone(const TaskTable& tasks, const proto::AttemptKey& key) {
 bool is_pick_of_earlier_task(const SiteHistory& history, const proto::Task& task,
                              const proto::Outcome& outcome) {
   const std::uint64_t attempt = outcome.key().attempt();
+  // The surviving state can hold the purged task's start, but not its end.
+  const proto::AttemptRecord* own_record = find_attempt_record(task, attempt);
+  const bool is_interrupted =
+      own_record != nullptr && own_record->outcome() == proto::AttemptRecord::OUTCOME_UNKNOWN &&
+      find_unreported_attempt(task, attempt) == task.unreported_attempts().end() &&
+      !task.has_recovery_record();
   return outcome.kind() == proto::Outcome::KIND_PICKED &&
          precedes_recorded_purge(history, outcome) &&
+         (is_interrupted || !may_have_attempt(task, attempt)) &&
          std::ranges::any_of(task.attempts(), [&](const proto::AttemptRecord& record) {
            return record.attempt() > attempt && record.has_robot_id() &&
+                  !(is_interrupted && record.has_assign_delay_ms()) &&
                   get_attempt_generation(record.attempt()) < history.get_generation();
          });
 }
@@ -75,15 +83,20 @@ bool is_outcome_of_purged_task(const TaskTable& tasks, const SiteHistory& histor
   if (is_purged_pick(history, outcome)) {
     return true;
   }
-  if (generation >= history.get_generation() || (task && may_have_attempt(*task, attempt))) {
+  if (generation >= history.get_generation()) {
+    return false;
+  }
+  if (task && is_pick_of_earlier_task(history, *task, outcome)) {
+    return true;
+  }
+  if (task && may_have_attempt(*task, attempt)) {
     return false;
   }
   if (has_tombstone(tasks, outcome.key()) || has_held_assignment(history, outcome)) {
     return true;
   }
   if (task) {
-    return generation < task->min_attempt_generation() ||
-           is_pick_of_earlier_task(history, *task, outcome);
+    return generation < task->min_attempt_generation();
   }
   // No client resubmits the task any more, and a recreated one would absorb a reuse of its id.
   return outcome.kind() == proto::Outcome::KIND_PICKED && !outcome.key().task_id().empty() &&

@@ -58,7 +58,9 @@ void record_purge_for_age(SiteHistory& history, const proto::Task& task) {
   }
 }
 
-bool try_purge_task(TaskTransaction& transaction, const proto::Task& task) {
+// Later reports of the attempts up to `last_attempt` belong to the purged task.
+bool try_purge_task(TaskTransaction& transaction, const proto::Task& task,
+                    std::uint64_t last_attempt) {
   // Robots report in turn, so unexpired picks can precede such a task's in the feed.
   const bool retains_pick = task.precedes_erased_purge();
   if (task.pick_sequence() != 0 && !retains_pick &&
@@ -79,10 +81,21 @@ bool try_purge_task(TaskTransaction& transaction, const proto::Task& task) {
         pick.set_attempt(get_picked_attempt(task));
         pick.set_sequence(task.pick_sequence());
       }
-      transaction.tasks.store_tombstone(get_attempt_key(task), pick);
+      proto::AttemptKey key = get_attempt_key(task);
+      key.set_attempt(last_attempt);
+      transaction.tasks.store_tombstone(key, pick);
     }
   }
   return true;
+}
+
+// An erased history can have purged a task that closed before the result; 0 if it cannot have.
+std::int64_t get_erased_purge_bound_ms(const proto::SiteRecord& site,
+                                       std::int64_t expired_before_ms) {
+  // The clock of the resume may have been fast.
+  const std::int64_t estimate_ms = std::min(site.resume_expired_before_ms(),
+                                            expired_before_ms > 0 ? expired_before_ms : INT64_MAX);
+  return std::max(site.erased_purge_before_ms(), estimate_ms);
 }
 
 }  // namespace
@@ -117,7 +130,7 @@ proto::LedgerResponse purge_tasks(TaskTransaction& transaction,
     if (task &&
         is_expired_task(history, *task, request.closed_before_ms(),
                         transaction.command.time_ms()) &&
-        try_purge_task(transaction, *task)) {
+        try_purge_task(transaction, *task, task->attempt())) {
       ++purged_count;
     }
   }
@@ -158,18 +171,32 @@ bool precedes_recorded_purge(const SiteHistory& history, const proto::Outcome& o
 
 bool may_have_been_purged(const SiteHistory& history, const proto::Task& task,
                           std::int64_t expired_before_ms) {
-  const proto::SiteRecord& site = history.get_record();
-  // The clock of the resume may have been fast.
-  const std::int64_t estimate_ms = std::min(site.resume_expired_before_ms(),
-                                            expired_before_ms > 0 ? expired_before_ms : INT64_MAX);
-  const std::int64_t closed_before_ms = std::max(site.erased_purge_before_ms(), estimate_ms);
+  const std::int64_t closed_before_ms =
+      get_erased_purge_bound_ms(history.get_record(), expired_before_ms);
   const bool was_closed_before_recovery = get_close_generation(task) < history.get_generation();
   return (task.precedes_erased_purge() || (closed_before_ms > 0 && was_closed_before_recovery)) &&
          is_expired_task(history, task, closed_before_ms);
 }
 
+bool may_have_closed_and_been_purged(const SiteHistory& history, const proto::Task& task,
+                                     std::int64_t expired_before_ms) {
+  const std::uint32_t generation =
+      is_open(task.state()) ? history.get_generation() : get_close_generation(task);
+  const auto is_since_recovery = [&](const proto::AttemptRecord& record) {
+    return record.has_robot_id() && get_attempt_generation(record.attempt()) == generation;
+  };
+  return !task.lacks_content() && task.submit_generation() < generation &&
+         task.submit_time_ms() <
+             get_erased_purge_bound_ms(history.get_record(), expired_before_ms) &&
+         std::ranges::none_of(list_attempts(task), is_since_recovery);
+}
+
 bool is_reused_id(const SiteHistory& history, const proto::Task& task, std::uint64_t attempt) {
-  return attempt > task.attempt() && get_attempt_generation(attempt) < history.get_generation() &&
+  // A recovery raises the attempt of a started task above those of every erased history.
+  const bool is_later = attempt > task.attempt() ||
+                        (task.precedes_erased_purge() && attempt > get_picked_attempt(task) &&
+                         !may_have_attempt(task, attempt));
+  return is_later && get_attempt_generation(attempt) < history.get_generation() &&
          !is_retryable(task) && may_have_been_purged(history, task);
 }
 
@@ -194,7 +221,9 @@ bool is_resolution_of_later_task(const proto::Task& task,
 
 bool repeat_erased_purge(TaskTransaction& transaction, const proto::Task& task,
                          std::uint64_t attempt) {
-  return is_reused_id(transaction.history, task, attempt) && try_purge_task(transaction, task);
+  return is_reused_id(transaction.history, task, attempt) &&
+         try_purge_task(transaction, task,
+                        attempt > task.attempt() ? task.attempt() : get_picked_attempt(task));
 }
 
 }  // namespace fleetbrain

@@ -128,6 +128,13 @@ proto::SubmitResult submit_task(TaskTransaction& transaction, proto::Task&& task
           "task id={} has expired, and a recovery may have erased its purge; to reuse the id, run "
           "`ledger archive` after `ledger resume`, and submit it again",
           task.id()));
+    } else if (may_have_closed_and_been_purged(transaction.history, *existing,
+                                               transaction.command.expired_before_ms())) {
+      result.set_kind(proto::SubmitResult::KIND_CONFLICT);
+      result.set_error_message(
+          fmt::format("task id={} is older than the retention period, and a recovery may have "
+                      "erased its end and its purge; submit a new task with another id",
+                      task.id()));
     } else if (existing->lacks_content() || has_same_content(*existing, task) ||
                accepts_any_content(transaction, *existing)) {
       if (existing->lacks_content()) {
