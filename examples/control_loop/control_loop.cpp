@@ -29,7 +29,6 @@ int main(int argc, char** argv) {
     return 1;
   }
   RobotRuntime& runtime = **result;
-
   std::vector<double> positions = {0, 0, 0, 1, -2, 0.08};  // Read these from your arm.
   std::vector<double> velocities(positions.size());
   TickTimer timer(options.tick_period);
