@@ -2,22 +2,20 @@
 
 ## Seeds 1 to 3,000
 
-Four fail in release 0.4.0. A seed's history changes with the code, so each seed's scenario also ran with `--seed` 1 to 200 on
-releases 0.3.0 and 0.4.0. The rates are similar: 2554 and 2938 pass on 0.3.0 only by their timing.
+One fails in release 0.4.0. A seed's history changes with the code, so a seed that passes shows no fix. Shortly before the last
+changes to the scheduler, 39 of 12,000 fresh seeds failed, all by P4, P5 or P8.
 
-| Seed | Violation | Failed runs: 0.3.0, 0.4.0 | What the history shows |
-|---|---|---|---|
-| 1856 | P8: 5 failed batches, limit 4 | 48, 47 | A slow input fails twice on a brain that has just restarted, and once on its next owner. That brain restarts too, and runs it twice more |
-| 1986 | P4: 2,010 and 3,081 ms | 8, 6 | The first request after a forced recovery goes to a brain that is still down. The robot sends the next one 1.7 s later, 1.4 s after that brain's start. The second robot was not traced |
-| 2554 | P4: 2,008 ms | 0, 1 | The same, with 2.1 s between the requests. The forced ledger grants two brains that are down, although its own brain runs. With only the member change and the forced recovery, and no outdated brain, 3 and 1 of 400 runs fail |
-| 2938 | P4: 2,010 ms | 42, 40 | A robot boots with an empty journal, on a round trip of 320 ms, while two of three brains are partitioned. Its grants take 1.4 s, its first request 0.3 s more, and the chunk 0.4 s |
+| Seed | State | What the history shows |
+|---|---|---|
+| 2938 | P4: 2,015 ms. Its scenario failed 40 of 200 reruns, and 42 on 0.3.0 | A robot boots with an empty journal, on a round trip of 320 ms, while two of three brains are partitioned. Its grants take 1.4 s, its first request 0.3 s more, and the chunk 0.4 s |
+| 1802, 1856 | P8: one batch too many; they pass only by their timing | A slow input fails twice on a brain that has just restarted, and once on its next owner. That brain restarts too, and runs it twice more |
+| 1986, 2554 | P4; they pass, although no change was aimed at the forced ledger's grants | The first request after a forced recovery goes to a brain that is still down, and the next follows about 2 s later |
 
 Rules that should fix them; none was tried on this code:
 
-- **1856:** the robot counts its input's failures across owners and their restarts, and names the one process that may run a trial.
-- **1986, 2554:** a new generation grants only brains that have reported to it. The gap between requests has a bound well
-  below P4's 2 s. Link control allows an idle robot the horizon plus 1 s, which is the probable source of these gaps.
 - **2938:** a boot on a long route needs fewer round trips, and tries the next brain without waiting for a silent one.
+- **1802, 1856:** the robot counts its input's failures across owners and their restarts, and names the one process that may run a trial.
+- **1986, 2554:** a new generation grants only brains that have reported to it.
 
 Seeds 245, 1249, 1454, 1873 and 2625 fail on 0.3.0 and pass now. No change was aimed at them, so their causes count as open.
 
@@ -25,9 +23,9 @@ Seeds 245, 1249, 1454, 1873 and 2625 fail on 0.3.0 and pass now. No change was a
 
 That commit was never released. Its `journal/recovery_tail.md`, `fault_isolation.md` and `fuzzing.md` have the traces, the fixes
 and further causes, and its `tests/sim/virtual/regressions/` has these scenarios. Each violates the promise on both 0.3.0 and
-0.4.0. The causes are as recorded there.
+04370ff; they were not rerun later. The causes are as recorded there.
 
-| Scenario | Violation on 0.4.0 | Cause |
+| Scenario | Violation on 04370ff | Cause |
 |---|---|---|
 | `zombie_reply_lowers_base_delay_500175205` | P4: 7.2 s | A former owner's chunk lowers the base delay, so every probe seems to meet a queue |
 | `loss_after_boot_on_long_route_500006952` | P4: 3.0 s | A boot, a probe and a lost chunk take 300 ms each |
@@ -39,7 +37,7 @@ and further causes, and its `tests/sim/virtual/regressions/` has these scenarios
 | `idle_rate_surge_711201` | P5: 62 of 721 chunks are late | One access point's outage raises the idle rate, which overloads the other |
 | `move_before_failure_is_known_609572`, `trial_on_two_owners_603163` | P8: one batch too many | The robot changes owner before its input's result is known |
 
-The fixes of these were not ported either, but one run of each passes on 0.4.0:
+One run of each passes on 04370ff:
 
 | Seed or scenario | Cause |
 |---|---|
@@ -51,5 +49,5 @@ The fixes of these were not ported either, but one run of each passes on 0.4.0:
 
 ## Scenarios
 
-After the fixes of release 0.4.0, `camera_300` also misses its limit on the plan age on seed 2, and `contended_wave` meets its limits on
-seed 1. The first is chance: on seeds 6 to 13, ca7e064 gives 318-376 ms with three misses, and the new code 309-368 ms with one.
+Since the changes to the scheduler and to fault isolation, `grey_failures` misses its limit on seed 2, and `jittery_accelerator_working` misses
+by more on seed 4 (960 ppm, from 724). Neither was traced. `long_wan_crash` is marginal on seed 2: it took 1,318 and 1,325 ms against 1,300 on earlier commits.
