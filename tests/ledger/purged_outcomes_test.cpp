@@ -219,6 +219,21 @@ TEST_F(PurgedOutcomeTest, ThreePicksOfOneIdAreCountedInAnyOrder) {
   } while (std::ranges::next_permutation(order).found);
 }
 
+TEST_F(PurgedOutcomeTest, IdThatAnotherHistoryHasPurgedIsRefusedDespiteAnAlarm) {
+  const MemoryStateStore empty_backup = site.store;
+  const Outcome outcome = pick_task("a");
+  const MemoryStateStore original_store = site.store;
+  restore_backup(empty_backup);
+  repeat_report(outcome);
+  ASSERT_EQ(get_task("a").alarm(), proto::ALARM_UNKNOWN_TASK);
+  const MemoryStateStore store_with_alarm = site.store;
+  restore_backup(original_store);
+  resume_without_reports();
+  expire_and_purge_task("a");
+  restore_backup(store_with_alarm);
+  EXPECT_EQ(submit_task("a").kind(), SubmitResult::KIND_CONFLICT);
+}
+
 class StartedTaskInBackupTest : public RetentionTest {
  protected:
   // Takes `backup` while task "a" is started, and then picks and purges it.
@@ -269,6 +284,35 @@ TEST_F(StartedTaskInBackupTest, PicksOfAReusedIdAreCountedInEitherOrder) {
     EXPECT_NE(get_task("a").alarm(), proto::ALARM_PICKED_TWICE);
     std::ranges::reverse(outcomes);
   }
+}
+
+TEST_F(StartedTaskInBackupTest, ResolutionCountsOnlyOnePickOfAReusedId) {
+  std::array outcomes{pick_and_purge_task(), pick_task("a")};
+  const proto::RecoveryRecord purge_record = site.recovery_record;
+  for (int restore_count = 0; restore_count < 2; ++restore_count) {
+    site.recovery_record = purge_record;
+    restore_backup(backup);
+    ASSERT_EQ(resolve_task("a", get_task("a").attempt(), TASK_STATE_PICKED),
+              LedgerResponse::STATUS_OK);
+    for (const Outcome& outcome : {outcomes[0], outcomes[1], outcomes[0], outcomes[1]}) {
+      repeat_report(outcome);
+    }
+    EXPECT_EQ(get_pick_count(), 2);
+    std::ranges::reverse(outcomes);
+  }
+}
+
+TEST_F(StartedTaskInBackupTest, SecondPickOfAResolvedTaskRaisesAnAlarm) {
+  const std::array outcomes{pick_and_purge_task(), pick_task("a")};
+  site.recovery_record.Clear();
+  restore_backup(backup);
+  ASSERT_EQ(resolve_task("a", get_task("a").attempt(), TASK_STATE_PICKED),
+            LedgerResponse::STATUS_OK);
+  repeat_report(outcomes[0]);
+  repeat_report(outcomes[0]);
+  EXPECT_EQ(get_task("a").alarm(), proto::ALARM_NONE);
+  repeat_report(outcomes[1]);
+  EXPECT_EQ(get_task("a").alarm(), proto::ALARM_PICKED_TWICE);
 }
 
 TEST_F(StartedTaskInBackupTest, RetriedPickOfAReusedIdStopsItsResubmission) {

@@ -56,6 +56,14 @@ bool is_pick_of_earlier_task(const SiteHistory& history, const proto::Task& task
          });
 }
 
+// Whether `outcome` and the pick that a resolution has counted are of two tasks with one id.
+bool is_other_pick_of_resolved_id(const SiteHistory& history, const proto::Task& task,
+                                  const proto::Outcome& outcome) {
+  return outcome.kind() == proto::Outcome::KIND_PICKED &&
+         is_resolution_confirmed_by_other_attempt(task, outcome.key().attempt()) &&
+         (task.precedes_erased_purge() || precedes_recorded_purge(history, outcome));
+}
+
 bool is_uncounted_pick(const TaskTable& tasks, const SiteHistory& history,
                        const proto::Outcome& outcome) {
   const proto::AttemptKey& key = outcome.key();
@@ -86,7 +94,8 @@ bool is_outcome_of_purged_task(const TaskTable& tasks, const SiteHistory& histor
   if (generation >= history.get_generation()) {
     return false;
   }
-  if (task && is_pick_of_earlier_task(history, *task, outcome)) {
+  if (task && (is_pick_of_earlier_task(history, *task, outcome) ||
+               is_other_pick_of_resolved_id(history, *task, outcome))) {
     return true;
   }
   if (task && may_have_attempt(*task, attempt)) {

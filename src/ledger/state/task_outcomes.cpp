@@ -48,8 +48,10 @@ OutcomeTarget classify_erased_outcome(const proto::Task& task, const Outcome& ou
       !precedes_restore(task, attempt)) {
     return OutcomeTarget::kErasedDoubt;
   }
-  const bool is_second_pick = outcome.kind() == Outcome::KIND_PICKED && task.has_robot_id() &&
-                              attempt != get_picked_attempt(task) &&
+  const bool has_other_pick = task.has_robot_id()
+                                  ? attempt != get_picked_attempt(task)
+                                  : is_resolution_confirmed_by_other_attempt(task, attempt);
+  const bool is_second_pick = outcome.kind() == Outcome::KIND_PICKED && has_other_pick &&
                               task.alarm() != proto::ALARM_PICKED_TWICE;
   // A failure from before a restore settles nothing, because a further attempt may have followed.
   return is_second_pick ? OutcomeTarget::kErasedSecondPick : OutcomeTarget::kNone;
@@ -125,6 +127,8 @@ void record_late_outcome(TaskTransaction& transaction, proto::Task task, RobotId
     // The report changes no state, but it can contradict the pick that the feed holds.
     if (is_picked != (resolution == TASK_STATE_PICKED)) {
       transaction.set_alarm(task, is_picked ? proto::ALARM_PICKED_TWICE : proto::ALARM_NOT_PICKED);
+    } else if (is_picked && precedes_recorded_purge(transaction.history, outcome)) {
+      task.set_precedes_erased_purge(true);
     }
     transaction.update_task(std::move(task));
     return;
@@ -267,6 +271,9 @@ void record_outcome(TaskTransaction& transaction, RobotId robot_id, const Outcom
       // The doubt stops a resubmission of the task from running.
       return doubt_restored_task(transaction, std::move(*task));
     case OutcomeTarget::kErasedSecondPick:
+      if (!task->has_robot_id() && !transaction.has_version_4()) {
+        return;
+      }
       transaction.set_alarm(*task, proto::ALARM_PICKED_TWICE);
       add_reported_attempt(*task, robot_id, outcome, transaction.command.time_ms());
       if (transaction.has_version_4() && key.attempt() > task->attempt()) {

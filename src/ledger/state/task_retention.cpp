@@ -182,12 +182,17 @@ bool may_have_closed_and_been_purged(const SiteHistory& history, const proto::Ta
                                      std::int64_t expired_before_ms) {
   const std::uint32_t generation =
       is_open(task.state()) ? history.get_generation() : get_close_generation(task);
+  const std::int64_t bound_ms = get_erased_purge_bound_ms(history.get_record(), expired_before_ms);
+  // An alarm keeps the task in this history only.
+  if (task.alarm() != proto::ALARM_NONE && generation < history.get_generation() &&
+      get_close_time_ms(task) < bound_ms) {
+    return true;
+  }
   const auto is_since_recovery = [&](const proto::AttemptRecord& record) {
     return record.has_robot_id() && get_attempt_generation(record.attempt()) == generation;
   };
   return !task.lacks_content() && task.submit_generation() < generation &&
-         task.submit_time_ms() <
-             get_erased_purge_bound_ms(history.get_record(), expired_before_ms) &&
+         task.submit_time_ms() < bound_ms &&
          std::ranges::none_of(list_attempts(task), is_since_recovery);
 }
 

@@ -63,6 +63,15 @@ bool is_retryable(const proto::Task& task) {
                             &proto::UnreportedAttempt::resolution) == 0;
 }
 
+bool is_resolution_confirmed_by_other_attempt(const proto::Task& task, std::uint64_t attempt) {
+  const auto is_pick = [](const proto::AttemptRecord& record) {
+    return record.outcome() == proto::AttemptRecord::OUTCOME_PICKED;
+  };
+  const proto::AttemptRecord* record = find_attempt_record(task, attempt);
+  return task.state() == TASK_STATE_PICKED && !task.has_robot_id() &&
+         (record == nullptr || !is_pick(*record)) && std::ranges::any_of(task.attempts(), is_pick);
+}
+
 proto::Task find_or_recreate_task(TaskTransaction& transaction, const std::string& task_id) {
   std::optional<proto::Task> task = transaction.tasks.find_task(task_id);
   if (!task) {

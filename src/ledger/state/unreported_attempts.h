@@ -46,6 +46,10 @@ bool has_unknown_permit(const proto::Task& task);
 // An operator's resolution as failed does not say that.
 bool is_retryable(const proto::Task& task);
 
+// Whether an operator has resolved the task's `ledger_restored` doubt as picked, and a robot's
+// report of another attempt than `attempt` has confirmed that.
+bool is_resolution_confirmed_by_other_attempt(const proto::Task& task, std::uint64_t attempt);
+
 // Creates a queued task without content if a restore has erased it.
 proto::Task find_or_recreate_task(TaskTransaction& transaction, const std::string& task_id);
 // Puts an open, retryable or cancelled task in doubt, under a new attempt that stands for those
