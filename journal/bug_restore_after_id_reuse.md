@@ -21,4 +21,4 @@
 ## What remains
 
 A backup that is itself older than the retention period can lack two tasks of one id. That needed
-[another fix](bug_restore_older_than_retention.md). If the old task is `retryable`, the new pick is counted under it, with `picked_after_close`. The fuzzer does not purge.
+[another fix](bug_restore_older_than_retention.md). If the old task is `retryable`, the new pick is counted under it, with `picked_after_close`.

@@ -6,6 +6,8 @@
 #include <future>
 #include <map>
 
+#include "sim/checker/purge_check.h"
+#include "sim/checker/refusal_check.h"
 #include "sim/checker/report_builder.h"
 #include "sim/checker/retry_check.h"
 #include "sim/checker/robot_checks.h"
@@ -88,6 +90,12 @@ class ShardChecker {
         sites[step->site].tasks[step->task_id].steps.push_back(*step);
       } else if (const auto* resolve = std::get_if<ResolveEvent>(&event)) {
         sites[resolve->site].tasks[resolve->task_id].resolves.push_back(*resolve);
+      } else if (const auto* purge = std::get_if<PurgeEvent>(&event)) {
+        sites[purge->site].tasks[purge->task_id].purges.push_back(*purge);
+      } else if (const auto* alarm = std::get_if<AlarmEvent>(&event)) {
+        sites[alarm->site].tasks[alarm->task_id].alarm = alarm->alarm;
+      } else if (const auto* reuse = std::get_if<IdReuseEvent>(&event)) {
+        sites[reuse->site].reuses.push_back(*reuse);
       } else if (const auto* reset = std::get_if<LedgerResetEvent>(&event)) {
         sites[reset->site].resets.push_back(*reset);
       } else if (const auto* resume = std::get_if<ResumeEvent>(&event)) {
@@ -100,7 +108,10 @@ class ShardChecker {
     });
     RETURN_IF_ERROR(hash);
     for (auto& [site, events] : sites) {
+      check_refused_writes(context_, site, events, totals);
+      resolve_purged_tasks(events);
       check_site(context_, site, events, totals);
+      check_purges(context_, site, events, totals);
       check_event_feed(context_, site, events, totals);
       check_retries(context_, site, events, totals);
       check_task_progress(context_, site, events, totals);

@@ -7,19 +7,16 @@
 namespace fleetbrain::sim {
 namespace {
 
-std::uint64_t get_sequence(std::uint64_t position) {
-  return position % (std::uint64_t{1} << kFeedSequenceBits);
-}
-
 class FeedCheck {
  public:
-  FeedCheck(const RunContext& context, std::uint32_t site,
-            const std::vector<LedgerResetEvent>& resets, Totals& totals)
+  FeedCheck(const RunContext& context, std::uint32_t site, const SiteEvents& events, Totals& totals)
       : context_(context),
         site_(site),
-        resets_(resets),
+        resets_(events.resets),
         totals_(totals),
-        final_position_(context.scenario->tasks.preloaded_picks) {}
+        final_position_(context.scenario->virtual_time.retention_days > 0
+                            ? find_final_feed_start(events)
+                            : context.scenario->tasks.preloaded_picks) {}
 
   // Requires pages in the order of their requests.
   void add_page(const FeedPageEvent& page) {
@@ -29,17 +26,19 @@ class FeedCheck {
     for (const FeedEntry& entry : page.entries) {
       // A cursor that a reset has erased continues with the first pick of a later generation.
       const bool is_rewound = position == page.after_position && !resets_.empty() &&
-                              get_sequence(entry.position) <= get_sequence(position);
+                              get_feed_sequence(entry.position) <= get_feed_sequence(position);
       // The consumer is not sent a pick that it read before a reset. check_consumer judges the gap.
-      const bool may_skip = !page.is_final && entry.position != get_sequence(entry.position);
+      const bool may_skip =
+          !page.is_final &&
+          (entry.position != get_feed_sequence(entry.position) || reinstates_picks(page));
       // A second reset can bring back the picks of an earlier generation.
       const bool is_reinstated =
           position == page.after_position && reset_count > 1 && !page.is_final &&
           entry.position >> kFeedSequenceBits < position >> kFeedSequenceBits &&
           !consumed_task_ids_.contains(entry.task_id);
-      if (!is_reinstated && (entry.position <= position ||
-                             (get_sequence(entry.position) != get_sequence(position) + 1 &&
-                              !is_rewound && !may_skip))) {
+      if (!is_reinstated && (entry.position <= position || (get_feed_sequence(entry.position) !=
+                                                                get_feed_sequence(position) + 1 &&
+                                                            !is_rewound && !may_skip))) {
         report_violation(page.time, entry,
                          fmt::format("feed position {} follows {}", entry.position, position));
       }
@@ -50,7 +49,11 @@ class FeedCheck {
       check_end_of_feed(page);
     }
     if (!page.is_final) {
-      consumer_position_ = position;
+      // The purged picks of a later history can refuse the consumer's cursor for good.
+      const bool may_be_refused =
+          context_.scenario->virtual_time.retention_days > 0 &&
+          std::ranges::any_of(resets_, [&](const auto& reset) { return reset.time > page.time; });
+      consumer_position_ = may_be_refused ? 0 : position;
     } else if (page.after_position <= final_position_) {
       final_position_ = std::max(final_position_, position);
       is_complete_ |= page.entries.empty();
@@ -60,7 +63,7 @@ class FeedCheck {
   // The consumer keeps its cursor across generations.
   void check_consumer() {
     for (const auto& [position, record] : records_) {
-      if (record.is_final && (position != get_sequence(position) || !resets_.empty()) &&
+      if (record.is_final && (position != get_feed_sequence(position) || !resets_.empty()) &&
           position <= consumer_position_ && !consumed_task_ids_.contains(record.entry.task_id)) {
         report_violation(record.first_read.start, record.entry,
                          fmt::format("the consumer's cursor skipped feed position {}", position));
@@ -70,7 +73,7 @@ class FeedCheck {
 
   void attach_records(std::map<std::string, TaskEvents>& tasks) const {
     for (const auto& [position, record] : records_) {
-      if (get_sequence(position) > context_.scenario->tasks.preloaded_picks) {
+      if (get_feed_sequence(position) > context_.scenario->tasks.preloaded_picks) {
         TaskEvents& task = tasks[record.entry.task_id];
         task.feed_records.push_back(record);
         task.is_in_final_feed |= record.is_final;
@@ -81,6 +84,14 @@ class FeedCheck {
   [[nodiscard]] bool is_complete() const { return is_complete_; }
 
  private:
+  // Whether a reinstatement can have brought back picks that the consumer has read.
+  [[nodiscard]] bool reinstates_picks(const FeedPageEvent& page) const {
+    return std::ranges::any_of(context_.faults, [&](const AppliedFault& applied) {
+      return applied.fault->kind == FaultKind::kLedgerReinstate && applied.fault->site == site_ &&
+             applied.interval.start <= get_interval(page).end;
+    });
+  }
+
   void add_entry(const FeedPageEvent& page, const FeedEntry& entry) {
     FeedRecord& record =
         records_.try_emplace(entry.position, FeedRecord{entry, get_interval(page)}).first->second;
@@ -100,7 +111,7 @@ class FeedCheck {
     const auto missing = std::find_if(
         records_.upper_bound(page.after_position), records_.end(), [&](const auto& item) {
           const Interval& first_read = item.second.first_read;
-          const bool may_skip = !page.is_final && item.first != get_sequence(item.first) &&
+          const bool may_skip = !page.is_final && item.first != get_feed_sequence(item.first) &&
                                 consumed_task_ids_.contains(item.second.entry.task_id);
           return !may_skip && first_read.end < page.time &&
                  is_retained(resets_, first_read, get_interval(page).end);
@@ -132,9 +143,18 @@ class FeedCheck {
 
 }  // namespace
 
+std::uint64_t get_feed_sequence(std::uint64_t position) {
+  return position % (std::uint64_t{1} << kFeedSequenceBits);
+}
+
+std::uint64_t find_final_feed_start(const SiteEvents& events) {
+  const auto page = std::ranges::find_if(events.feed_pages, &FeedPageEvent::is_final);
+  return page == events.feed_pages.end() ? 0 : page->after_position;
+}
+
 bool check_feed(const RunContext& context, std::uint32_t site, SiteEvents& events, Totals& totals) {
   std::ranges::stable_sort(events.feed_pages, {}, &FeedPageEvent::time);
-  FeedCheck check(context, site, events.resets, totals);
+  FeedCheck check(context, site, events, totals);
   for (const FeedPageEvent& page : events.feed_pages) {
     check.add_page(page);
   }

@@ -13,7 +13,8 @@ bool has_dropped_grants(const RobotHistory& robot, const Boot& boot, const Reque
   return boot.interval.contains_time(next_request.time) &&
          get_boot_count(request) != get_boot_count(next_request) &&
          std::ranges::any_of(robot.context.faults, [&](const AppliedFault& applied) {
-           return is_kind(*applied.fault, kLedgerRestore, kReplicaRestore, kForcedRecovery) &&
+           return is_kind(*applied.fault, kLedgerRestore, kReplicaRestore, kForcedRecovery,
+                          kLedgerReinstate) &&
                   applied.fault->site == robot.identity.site &&
                   applied.interval.start < next_request.time;
          });

@@ -27,6 +27,15 @@ struct TaskEvents {
   std::vector<PickEvent> steps;
   std::vector<FeedRecord> feed_records;  // In the order of their positions.
   bool is_in_final_feed = false;
+  std::vector<PurgeEvent> purges;
+  std::string alarm;
+  // The remaining fields are set by resolve_purged_tasks.
+  std::optional<IdReuseEvent> reuse;  // Set if an earlier task had this id.
+  bool shares_id = false;             // With an earlier or a later task.
+  bool may_precede_feed = false;      // Its pick can be one of those before the final feed's start.
+  // The ledger can have taken a reuse of the id for a resubmission, and has raised an alarm.
+  bool may_be_merged = false;
+  bool is_state_inferred = false;  // The final read did not show this task.
 };
 
 // The recorded events of one site.
@@ -36,6 +45,7 @@ struct SiteEvents {
   std::vector<LedgerResetEvent> resets;
   std::vector<ResumeEvent> resumes;
   std::vector<EventPageEvent> event_pages;
+  std::vector<IdReuseEvent> reuses;
 };
 
 // From the request to the reply.
@@ -46,6 +56,15 @@ Interval get_interval(const auto& http_event) {
 // Whether the ledger must still hold, at `time`, what it confirmed within `confirmation`.
 bool is_retained(const std::vector<LedgerResetEvent>& resets, const Interval& confirmation,
                  Duration time);
+
+// Whether a fault can have restarted the robot, or started a copy of it, within `interval`.
+bool has_restarted(const RunContext& context, std::uint32_t site, std::uint32_t robot_id,
+                   const Interval& interval);
+
+std::uint64_t get_feed_sequence(std::uint64_t position);
+
+// The position after which the final read of the feed began.
+std::uint64_t find_final_feed_start(const SiteEvents& events);
 
 // Checks that the feed is gapless and stable and that a consumer skips no pick, and
 // fills in the tasks' feed fields. Returns whether the final read is complete.

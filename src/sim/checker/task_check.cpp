@@ -1,6 +1,7 @@
 #include <fmt/format.h>
 
 #include "ledger/numbering/generation.h"
+#include "sim/checker/purge_check.h"
 #include "sim/checker/site_check.h"
 #include "sim/scenario/scenario_keys.h"
 #include "sim/scenario/task_zones.h"
@@ -65,7 +66,8 @@ class TaskCheck {
     for (const SubmitEvent& submit : task_.submits) {
       if (submit.result == SubmitResult::kCreated || submit.result == SubmitResult::kDuplicate) {
         acceptances_.push_back(get_interval(submit));
-      } else if (submit.result == SubmitResult::kRejected) {
+      } else if (submit.result == SubmitResult::kRejected &&
+                 !is_explained_conflict(context_, resets_, task_, submit)) {
         report_violation(submit.time, "P5", "a valid submission was rejected");
       }
       if (submit.result != SubmitResult::kCreated) {
@@ -80,7 +82,8 @@ class TaskCheck {
       }
       creations.push_back(creation);
     }
-    if (!task_.submits.empty()) {
+    if (!task_.submits.empty() &&
+        (is_accepted() || !is_explained_conflict(context_, resets_, task_, task_.submits.back()))) {
       ++(is_accepted() ? totals_.fleet.tasks_accepted : totals_.fleet.tasks_refused);
       totals_.fleet.unpinned_tasks += is_unpinned() ? 1 : 0;
     }
@@ -130,9 +133,10 @@ class TaskCheck {
       const FeedEntry& entry = record.entry;
       const FeedRecord* earlier = std::find_if(
           std::as_const(task_.feed_records).data(), &record, [&](const FeedRecord& other) {
-            return (other.is_final && record.is_final) ||
-                   (is_retained(resets_, other.first_read, record.first_read.end) &&
-                    !is_brought_back(other, record));
+            return !is_second_pick_of_purged_task(other, record) &&
+                   ((other.is_final && record.is_final) ||
+                    (is_retained(resets_, other.first_read, record.first_read.end) &&
+                     !is_brought_back(other, record)));
           });
       if (earlier != &record) {
         report_violation(get_last_time(), "P3",
@@ -161,7 +165,7 @@ class TaskCheck {
                        "the task was accepted and is not in the final read");
     }
     const bool is_known = !task_.submits.empty() || !task_.steps.empty();  // Not preloaded.
-    if (state == kPicked && is_known && !task_.is_in_final_feed) {
+    if (state == kPicked && is_known && !task_.is_in_final_feed && !task_.may_precede_feed) {
       report_violation(get_last_time(), "P3", "the task is Picked, and the final feed lacks it");
     }
     if (state != kPicked && grasp_ != nullptr) {
@@ -244,6 +248,18 @@ class TaskCheck {
            !is_retained(resets_, erased.first_read, original.first_read.end);
   }
 
+  // An erased pick that is reported after the purge of the task's second run counts separately.
+  [[nodiscard]] bool is_second_pick_of_purged_task(const FeedRecord& first,
+                                                   const FeedRecord& second) const {
+    const auto has_grasp = [&](const FeedRecord& record) {
+      return std::ranges::any_of(task_.steps, [&](const PickEvent& step) {
+        return step.step == PickStep::kGrasp && is_same_attempt(step, record.entry);
+      });
+    };
+    return !task_.purges.empty() && first.entry.attempt != second.entry.attempt &&
+           has_grasp(first) && has_grasp(second);
+  }
+
   [[nodiscard]] bool was_picked(const FeedEntry& entry) const {
     return std::ranges::any_of(task_.steps,
                                [&](const PickEvent& event) {
@@ -251,12 +267,8 @@ class TaskCheck {
                                         is_same_attempt(event, entry);
                                }) ||
            std::ranges::any_of(task_.resolves, [&](const ResolveEvent& resolve) {
-             // A request can commit before a reset, and its retry be refused after it.
-             const bool spans_reset = std::ranges::any_of(resets_, [&](const auto& reset) {
-               return get_interval(resolve).contains_time(reset.time);
-             });
              return resolve.resolution == TaskState::kPicked && resolve.attempt == entry.attempt &&
-                    (resolve.status / 100 != 4 || spans_reset);
+                    resolve.status / 100 != 4;
            });
   }
 
@@ -322,7 +334,8 @@ class TaskCheck {
   // place. Only a new boot reports that outcome, after a restart, a clone or a ledger reset.
   [[nodiscard]] bool may_repeat_acknowledgement() const {
     return has_earlier_step(*place_, PickStep::kSaved) &&
-           (has_restarted(place_->robot_id, {find_first_step(*place_).time, place_->time}) ||
+           (has_restarted(context_, site_, place_->robot_id,
+                          {find_first_step(*place_).time, place_->time}) ||
             std::ranges::any_of(resets_,
                                 [&](const auto& reset) { return reset.time < place_->time; }));
   }
@@ -332,14 +345,14 @@ class TaskCheck {
     const Duration read_time = final_read_ != nullptr ? final_read_->time : kEndOfTime;
     if (grasp_->time >= read_time || is_unreported_in_old_release(*grasp_, read_time) ||
         (is_accepted_risk(*grasp_, kMaxGeneration) &&
-         has_restarted(grasp_->robot_id, {grasp_->time, read_time}))) {
+         has_restarted(context_, site_, grasp_->robot_id, {grasp_->time, read_time}))) {
       return;
     }
     // After a restart, the outcome that was acknowledged may be "unknown" instead of "picked".
     if (saved_ != nullptr && saved_->time < read_time &&
         is_retained(resets_, {place_->time, saved_->time}, read_time) &&
         !may_repeat_acknowledgement() &&
-        !has_restarted(place_->robot_id, {place_->time, saved_->time})) {
+        !has_restarted(context_, site_, place_->robot_id, {place_->time, saved_->time})) {
       report_step(*saved_, fmt::format("was told that its pick is saved, but the final state is {}",
                                        get_state_name(state)));
       return;
@@ -356,16 +369,6 @@ class TaskCheck {
     return std::ranges::any_of(resets_, [&](const LedgerResetEvent& reset) {
       return !task_.submits.empty() && task_.submits.front().time <= reset.time &&
              !must_observe(acceptances_, {reset.time, reset.time});
-    });
-  }
-
-  [[nodiscard]] bool has_restarted(std::uint32_t robot_id, const Interval& interval) const {
-    return std::ranges::any_of(context_.faults, [&](const AppliedFault& applied) {
-      const FaultKind kind = applied.fault->kind;
-      return (kind == FaultKind::kRobotRestart || kind == FaultKind::kRobotClone ||
-              kind == FaultKind::kRobotRevoke) &&
-             applied.interval.start <= interval.end && interval.start <= applied.interval.end &&
-             includes_robot_id(context_, applied, site_, robot_id);
     });
   }
 
@@ -403,6 +406,17 @@ bool is_retained(const std::vector<LedgerResetEvent>& resets, const Interval& co
   return std::ranges::none_of(resets, [&](const LedgerResetEvent& reset) {
     return confirmation.end >= reset.retained_time && confirmation.start <= reset.time &&
            reset.time <= time;
+  });
+}
+
+bool has_restarted(const RunContext& context, std::uint32_t site, std::uint32_t robot_id,
+                   const Interval& interval) {
+  return std::ranges::any_of(context.faults, [&](const AppliedFault& applied) {
+    const FaultKind kind = applied.fault->kind;
+    return (kind == FaultKind::kRobotRestart || kind == FaultKind::kRobotClone ||
+            kind == FaultKind::kRobotRevoke) &&
+           applied.interval.start <= interval.end && interval.start <= applied.interval.end &&
+           includes_robot_id(context, applied, site, robot_id);
   });
 }
 

@@ -219,6 +219,10 @@ void MemoryDisk::corrupt_stores() {
 
 void MemoryDisk::erase_store(SiteId site_id) { stores_.erase(site_id); }
 
+void MemoryDisk::replace_store(SiteId site_id, DiskImage::Table table) {
+  stores_[site_id] = std::make_unique<StoreState>(StoreState{std::move(table)});
+}
+
 DiskImage MemoryDisk::copy_durable_image() const {
   DiskImage image;
   for (const auto& [site_id, state] : stores_) {
@@ -237,7 +241,7 @@ void MemoryDisk::restore_image(DiskImage image) {
   }
   stores_.clear();
   for (auto& entry : image.tables) {
-    stores_[entry.first] = std::make_unique<StoreState>(StoreState{std::move(entry.second)});
+    replace_store(entry.first, std::move(entry.second));
   }
 }
 

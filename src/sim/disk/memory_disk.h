@@ -52,6 +52,8 @@ class MemoryDisk : public Disk {
   void corrupt_stores();
   // Deletes the site's files. Requires that its store is closed.
   void erase_store(SiteId site_id);
+  // Requires that the site's store is closed.
+  void replace_store(SiteId site_id, DiskImage::Table table);
 
   [[nodiscard]] DiskImage copy_durable_image() const;
   // Requires that every store is closed.

@@ -7,6 +7,7 @@
 #include "sim/fuzz/contention_stage.h"
 #include "sim/fuzz/idle_stage.h"
 #include "sim/fuzz/operator_faults.h"
+#include "sim/fuzz/retention_stage.h"
 #include "sim/fuzz/scenario_draft.h"
 #include "sim/fuzz/task_faults.h"
 #include "sim/fuzz/timing_stage.h"
@@ -184,9 +185,9 @@ void draw_base_scenario(ScenarioDraft& draft) { BaseGenerator(draft).draw_scenar
 
 // Each stage has its own random stream, so a stage that is appended changes no earlier draw.
 constexpr std::array kStages = {
-    &draw_base_scenario, &draw_upgrades,    &draw_operator_faults,
-    &draw_bad_inputs,    &draw_task_faults, &draw_timing,
-    &draw_idle_mode,     &draw_contention,  &draw_task_features,
+    &draw_base_scenario, &draw_upgrades,  &draw_operator_faults, &draw_bad_inputs,
+    &draw_task_faults,   &draw_timing,    &draw_idle_mode,       &draw_contention,
+    &draw_task_features, &draw_retention,
 };
 
 }  // namespace

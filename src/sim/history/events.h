@@ -295,7 +295,38 @@ struct ResolveEvent {
 };
 BOOST_DESCRIBE_STRUCT(ResolveEvent, (), (time, site, latency, task_id, attempt, resolution, status))
 
-// The ledger stopped for a restore or a forced recovery.
+// One task of one POST that purges tasks, unless it was refused.
+struct PurgeEvent {
+  Duration time{};  // Of the request.
+  std::uint32_t site = 0;
+  Duration latency{};
+  std::string task_id;
+  std::uint64_t attempt = 0;  // That of the pick, if the archived `state` is kPicked.
+  TaskState state = TaskState::kPicked;
+  Duration expiry_time{};  // Only a task that closed before this is older than the retention.
+};
+BOOST_DESCRIBE_STRUCT(PurgeEvent, (), (time, site, latency, task_id, attempt, state, expiry_time))
+
+// The final read showed the task with an alarm. Only runs with a retention period record it.
+struct AlarmEvent {
+  Duration time{};
+  std::uint32_t site = 0;
+  std::string task_id;
+  std::string alarm;
+};
+BOOST_DESCRIBE_STRUCT(AlarmEvent, (), (time, site, task_id, alarm))
+
+// From `time` on, the client uses the id of a picked task for a new one, with another item.
+struct IdReuseEvent {
+  Duration time{};
+  std::uint32_t site = 0;
+  std::string task_id;
+  Duration release_time{};        // Of the request that showed the id to be free.
+  std::uint64_t max_attempt = 0;  // Of the earlier tasks with the id.
+};
+BOOST_DESCRIBE_STRUCT(IdReuseEvent, (), (time, site, task_id, release_time, max_attempt))
+
+// The ledger stopped for a restore, a forced recovery or a reinstatement.
 struct LedgerResetEvent {
   Duration time{};
   std::uint32_t site = 0;
@@ -403,12 +434,13 @@ concept SiteEvent = requires(T event) {
 &&!std::is_same_v<T, ReplicasEvent> && !std::is_same_v<T, ReplicaOutdatedEvent>;
 
 // An alternative's index is its type code in the file, so new ones go last.
-using Event = std::variant<PowerOnEvent, PowerOffEvent, TickRunEvent, RequestEvent, ReplyEvent,
-                           GrantEvent, SceneChangeEvent, RoamingGapEvent, TrafficEvent, MotionEvent,
-                           PickEvent, SubmitEvent, TaskReadEvent, FeedPageEvent, PhaseEvent,
-                           ReplicasEvent, FaultStartEvent, FaultEndEvent, BrainUsageEvent,
-                           ViolationEvent, RunErrorEvent, ResolveEvent, LedgerResetEvent,
-                           ActivityEvent, RealTimeEvent, ChunkReplayEvent, WorkerFailureEvent,
-                           TrackingEvent, ReplicaOutdatedEvent, ResumeEvent, EventPageEvent>;
+using Event =
+    std::variant<PowerOnEvent, PowerOffEvent, TickRunEvent, RequestEvent, ReplyEvent, GrantEvent,
+                 SceneChangeEvent, RoamingGapEvent, TrafficEvent, MotionEvent, PickEvent,
+                 SubmitEvent, TaskReadEvent, FeedPageEvent, PhaseEvent, ReplicasEvent,
+                 FaultStartEvent, FaultEndEvent, BrainUsageEvent, ViolationEvent, RunErrorEvent,
+                 ResolveEvent, LedgerResetEvent, ActivityEvent, RealTimeEvent, ChunkReplayEvent,
+                 WorkerFailureEvent, TrackingEvent, ReplicaOutdatedEvent, ResumeEvent,
+                 EventPageEvent, PurgeEvent, IdReuseEvent, AlarmEvent>;
 
 }  // namespace fleetbrain::sim

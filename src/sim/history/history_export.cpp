@@ -11,14 +11,40 @@ namespace fleetbrain::sim {
 namespace {
 
 // In the order of Event's alternatives.
-constexpr auto kTypeNames = std::to_array<std::string_view>(
-    {"power_on",     "power_off",      "tick_run",     "request",          "reply",
-     "grant",        "scene_change",   "roaming_gap",  "traffic",          "motion",
-     "pick",         "submit",         "task_read",    "feed_page",        "phase",
-     "replicas",     "fault_start",    "fault_end",    "brain_usage",      "violation",
-     "run_error",    "resolve",        "ledger_reset", "activity",         "real_time",
-     "chunk_replay", "worker_failure", "tracking",     "replica_outdated", "resume",
-     "event_page"});
+constexpr auto kTypeNames = std::to_array<std::string_view>({"power_on",
+                                                             "power_off",
+                                                             "tick_run",
+                                                             "request",
+                                                             "reply",
+                                                             "grant",
+                                                             "scene_change",
+                                                             "roaming_gap",
+                                                             "traffic",
+                                                             "motion",
+                                                             "pick",
+                                                             "submit",
+                                                             "task_read",
+                                                             "feed_page",
+                                                             "phase",
+                                                             "replicas",
+                                                             "fault_start",
+                                                             "fault_end",
+                                                             "brain_usage",
+                                                             "violation",
+                                                             "run_error",
+                                                             "resolve",
+                                                             "ledger_reset",
+                                                             "activity",
+                                                             "real_time",
+                                                             "chunk_replay",
+                                                             "worker_failure",
+                                                             "tracking",
+                                                             "replica_outdated",
+                                                             "resume",
+                                                             "event_page",
+                                                             "purge",
+                                                             "id_reuse",
+                                                             "alarm"});
 static_assert(kTypeNames.size() == std::variant_size_v<Event>);
 
 // Writes kFailedGrasp as "failed_grasp".

@@ -66,7 +66,12 @@ std::string get_task_id_prefix(const TaskSettings& tasks) {
 bool requires_virtual_time(const Fault& fault) { return fault.kind >= FaultKind::kDiskSlow; }
 
 bool is_ledger_procedure(const Fault& fault) {
-  return fault.kind >= FaultKind::kMemberChange && fault.kind <= FaultKind::kForcedRecovery;
+  return fault.kind >= FaultKind::kMemberChange && fault.kind <= FaultKind::kIdReuse;
+}
+
+bool is_ledger_reset(const Fault& fault) {
+  return fault.kind == FaultKind::kLedgerRestore || fault.kind == FaultKind::kForcedRecovery ||
+         fault.kind == FaultKind::kLedgerReinstate;
 }
 
 }  // namespace fleetbrain::sim

@@ -106,6 +106,7 @@ struct VirtualSettings {
   // An operator resolves each task in doubt according to where its item is.
   bool resolves_doubts = false;
   bool retries_failed_tasks = false;
+  std::uint32_t retention_days = 0;  // 0 keeps every task.
 };
 
 struct SiteSettings {
@@ -132,20 +133,23 @@ enum class FaultKind : std::uint8_t {
   kBadTasks,
   kGripperFailure,
   // The remaining kinds need virtual time.
-  kDiskSlow,        // target, factor, duration: multiplies the sync time.
-  kDiskFull,        // target, duration: writes fail.
-  kBrainClone,      // target, duration: a second copy runs from a copy of the disk.
-  kRobotClone,      // site, count, duration: second copies boot with the same keys.
-  kConfigChange,    // target, tasks: the configuration file changes and is reloaded.
-  kMemberChange,    // site, count: the ledger moves to that many random brains.
-  kLedgerBackup,    // site.
-  kLedgerRestore,   // site, duration: all replicas stop, and restart from the newest backup.
-  kReplicaRestore,  // site, duration: by mistake, only one replica does so.
-  kMemberLoss,      // site, count, duration: all replicas stop, and `count` are declared lost.
-  kForcedRecovery,  // site, count, duration: all but `count` replicas stop until it has ended.
-  kRobotRevoke,     // site, duration: one robot is disabled, and then enrolled with a new key.
-  kTaskCancel,      // site, count: a client tries to cancel that many open tasks in turn.
-  kRobotPause,      // site, count, duration: the robots' processes are suspended.
+  kDiskSlow,         // target, factor, duration: multiplies the sync time.
+  kDiskFull,         // target, duration: writes fail.
+  kBrainClone,       // target, duration: a second copy runs from a copy of the disk.
+  kRobotClone,       // site, count, duration: second copies boot with the same keys.
+  kConfigChange,     // target, tasks: the configuration file changes and is reloaded.
+  kMemberChange,     // site, count: the ledger moves to that many random brains.
+  kLedgerBackup,     // site.
+  kLedgerRestore,    // site, duration: all replicas stop, and restart from the newest backup.
+  kReplicaRestore,   // site, duration: by mistake, only one replica does so.
+  kMemberLoss,       // site, count, duration: all replicas stop, and `count` are declared lost.
+  kForcedRecovery,   // site, count, duration: all but `count` replicas stop until it has ended.
+  kLedgerReinstate,  // site, duration: the site returns to the history that it last discarded.
+  kLedgerArchive,    // site, offset: all wall clocks advance, and the expired tasks are purged.
+  kIdReuse,          // site, count: the client submits new tasks with the ids of purged ones.
+  kRobotRevoke,      // site, duration: one robot is disabled, and then enrolled with a new key.
+  kTaskCancel,       // site, count: a client tries to cancel that many open tasks in turn.
+  kRobotPause,       // site, count, duration: the robots' processes are suspended.
 };
 
 enum class TargetKind : std::uint8_t {
@@ -253,7 +257,10 @@ inline bool is_arm_fault(const Fault& fault) {
   return fault.kind == FaultKind::kBadInput || fault.kind == FaultKind::kGripperFailure;
 }
 
-// A membership change, a backup, a restore or a forced recovery. Each ends when it is complete.
+// The kinds from kMemberChange to kIdReuse. Each ends when it is complete.
 bool is_ledger_procedure(const Fault& fault);
+
+// Whether the site continues in a new generation, which may lack committed entries.
+bool is_ledger_reset(const Fault& fault);
 
 }  // namespace fleetbrain::sim

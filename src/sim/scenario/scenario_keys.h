@@ -16,12 +16,13 @@ inline constexpr std::uint32_t kMaxBrainCount = 10'000;
 
 // In the order of the enumerators.
 inline const std::vector<std::string_view> kFaultNames = {
-    "ap_outage",       "wifi_degrade",  "brain_pause",    "brain_kill",      "brain_slow",
-    "brain_zombie",    "brain_drain",   "partition",      "clock_jump",      "robot_restart",
-    "robot_join",      "task_burst",    "bad_input",      "bad_tasks",       "gripper_failure",
-    "disk_slow",       "disk_full",     "brain_clone",    "robot_clone",     "config_change",
-    "member_change",   "ledger_backup", "ledger_restore", "replica_restore", "member_loss",
-    "forced_recovery", "robot_revoke",  "task_cancel",    "robot_pause"};
+    "ap_outage",       "wifi_degrade",     "brain_pause",    "brain_kill",      "brain_slow",
+    "brain_zombie",    "brain_drain",      "partition",      "clock_jump",      "robot_restart",
+    "robot_join",      "task_burst",       "bad_input",      "bad_tasks",       "gripper_failure",
+    "disk_slow",       "disk_full",        "brain_clone",    "robot_clone",     "config_change",
+    "member_change",   "ledger_backup",    "ledger_restore", "replica_restore", "member_loss",
+    "forced_recovery", "ledger_reinstate", "ledger_archive", "id_reuse",        "robot_revoke",
+    "task_cancel",     "robot_pause"};
 inline const std::vector<std::string_view> kDiskNames = {"keep", "empty", "stale", "corrupt"};
 inline const std::vector<std::string_view> kEffectNames = {"refuse", "nan",   "raise",
                                                            "slow",   "crash", "hang"};
@@ -124,6 +125,7 @@ void visit_keys(Keys& keys, VirtualSettings& settings) {
   keys.visit_boolean("requires_full_recovery", settings.requires_full_recovery);
   keys.visit_boolean("resolves_doubts", settings.resolves_doubts);
   keys.visit_boolean("retries_failed_tasks", settings.retries_failed_tasks);
+  keys.visit_number("retention_days", settings.retention_days, 0, 36'500);
 }
 
 // Calls `visit(table_name, settings)` for each table that occurs once.
@@ -160,8 +162,9 @@ inline bool has_site_key(const Fault& fault) {
 
 inline bool has_count_key(const Fault& fault) {
   using enum FaultKind;
-  return has_site_key(fault) && !is_kind(fault, kApOutage, kWifiDegrade, kLedgerBackup,
-                                         kLedgerRestore, kReplicaRestore, kRobotRevoke);
+  return has_site_key(fault) &&
+         !is_kind(fault, kApOutage, kWifiDegrade, kLedgerBackup, kLedgerRestore, kReplicaRestore,
+                  kLedgerReinstate, kLedgerArchive, kRobotRevoke);
 }
 
 template <typename Keys>
@@ -186,7 +189,7 @@ void visit_keys(Keys& keys, Fault& fault) {
     keys.visit_number("restart_after_s", fault.restart_after, 0, kMaxSeconds);
     keys.visit_boolean("upgrade", fault.is_upgrade);
   } else if (!is_kind(fault, kBadTasks, kClockJump, kConfigChange, kMemberChange, kLedgerBackup,
-                      kRobotJoin, kTaskBurst, kTaskCancel)) {
+                      kLedgerArchive, kIdReuse, kRobotJoin, kTaskBurst, kTaskCancel)) {
     keys.require_key("duration_s").visit_number("duration_s", fault.duration, 0, kMaxSeconds);
   }
   if (is_kind(fault, kBrainKill, kPartition)) {
@@ -205,6 +208,8 @@ void visit_keys(Keys& keys, Fault& fault) {
     keys.require_key("defect").visit_keyword("defect", fault.defect, kDefectNames);
   } else if (fault.kind == kClockJump) {
     keys.require_key("offset_ms").visit_number("offset_ms", fault.offset, -1e12, 1e12);
+  } else if (fault.kind == kLedgerArchive) {
+    keys.visit_number("offset_ms", fault.offset, 0, 1e10);
   } else if (fault.kind == kConfigChange) {
     keys.visit_number("permit_duration_s", fault.tasks.permit_duration, 0.1, 3600);
     keys.visit_number("max_attempts", fault.tasks.max_attempts, 1, 100);

@@ -68,6 +68,12 @@ Result<> CommitAuditor::check_commit(const CommitEvent& event) {
   return {};
 }
 
+void CommitAuditor::forget_later_generations(SiteId site_id, std::uint32_t generation) {
+  auto& ranges = committed_ranges_[site_id];
+  ranges.erase(ranges.upper_bound(generation), ranges.end());
+  inherited_commits_.erase(site_id);
+}
+
 raft::LogPosition CommitAuditor::get_commit_position(SiteId site_id) const {
   const auto ranges = committed_ranges_.find(site_id);
   if (ranges == committed_ranges_.end()) {

@@ -28,6 +28,8 @@ class CommitAuditor {
   // of all earlier commits. No generation may commit after a later one has. A deposed leader
   // may only repeat a commit that preceded the later generation, and that this one has inherited.
   Result<> check_commit(const CommitEvent& event);
+  // For a reinstatement, after which `generation` commits again.
+  void forget_later_generations(SiteId site_id, std::uint32_t generation);
   // The highest position that any leader of the site has committed.
   [[nodiscard]] raft::LogPosition get_commit_position(SiteId site_id) const;
   [[nodiscard]] std::uint32_t get_generation(SiteId site_id) const {

@@ -7,6 +7,7 @@
 
 #include "api/ledger_status_order.h"
 #include "ledger/replica/offline.h"
+#include "ledger/replica/replica_store.h"
 #include "proto/admin.pb.h"
 #include "sim/virtual/key_revocation.h"
 #include "support/http/url.h"
@@ -21,6 +22,13 @@ OperatorRequest make_status_request() { return {"/ledger"}; }
 
 raft::LogPosition get_position(const proto::SnapshotChunk& chunk) {
   return raft::decode_position(chunk.metadata().position());
+}
+
+// Both lists are in ascending order.
+BrainList unite_brains(const BrainList& left, const BrainList& right) {
+  BrainList brains;
+  std::ranges::set_union(left, right, std::back_inserter(brains));
+  return brains;
 }
 
 ProcedureStep release_brains(OperatorContext& context, const BrainList& brains) {
@@ -43,8 +51,13 @@ Result<BrainList> LedgerProcedures::choose_stopped_brains(const Fault& fault) {
   if (fault.kind == FaultKind::kMemberChange) {
     return BrainList{};
   }
-  if (fault.kind != FaultKind::kForcedRecovery && fault.kind != FaultKind::kMemberLoss &&
-      !backup_) {
+  if (fault.kind == FaultKind::kLedgerReinstate) {
+    if (!discarded_) {
+      return Error{"the site has discarded no history"};
+    }
+    members = unite_brains(members, discarded_->members);
+  } else if (fault.kind != FaultKind::kForcedRecovery && fault.kind != FaultKind::kMemberLoss &&
+             !backup_) {
     return Error{"no ledger_backup of the site is complete"};
   }
   if (fault.kind == FaultKind::kReplicaRestore) {
@@ -82,9 +95,8 @@ Procedure LedgerProcedures::plan_member_change(std::size_t member_count) {
   BrainList brains(context_.scenario.brains.count);
   std::iota(brains.begin(), brains.end(), 0);
   const BrainList target_members = draw_brains(std::move(brains), member_count);
-  BrainList possible_voters;
-  std::ranges::set_union(get_members(), target_members, std::back_inserter(possible_voters));
-  context_.ledger.set_members(site_, possible_voters, std::min(get_members().size(), member_count));
+  context_.ledger.set_members(site_, unite_brains(get_members(), target_members),
+                              std::min(get_members().size(), member_count));
   return {request_members(target_members), publish_members()};
 }
 
@@ -144,6 +156,7 @@ Procedure LedgerProcedures::plan_restore(const BrainList& brains, Duration outag
   procedure.push_back(context_.wait_for(1s));  // The command returns when its generation begins.
   procedure.push_back(release_brains(context_, brains));
   if (brains == get_members()) {
+    save_discarded_history(brains);
     context_.history.record_event(
         LedgerResetEvent{context_.get_time(), site_, backup_->start_time});
     context_.fleet.record_ledger_reset(context_.get_time(), site_);
@@ -158,6 +171,7 @@ Procedure LedgerProcedures::plan_forced_recovery(const BrainList& lost_brains, D
   BrainList survivors;
   std::ranges::set_difference(get_members(), lost_brains, std::back_inserter(survivors));
   context_.brains.hold_stopped(lost_brains);
+  save_discarded_history(lost_brains);
   const Duration now = context_.get_time();
   const CommitAuditor& auditor = context_.ledger.get_auditor();
   context_.history.record_event(LedgerResetEvent{
@@ -165,6 +179,84 @@ Procedure LedgerProcedures::plan_forced_recovery(const BrainList& lost_brains, D
   context_.fleet.record_ledger_reset(now, site_);
   context_.ledger.set_members(site_, get_members(), /*min_voter_count=*/1);
   const auto generation = auditor.get_generation(SiteId{site_});
+  const auto has_recovered = [=, this, &auditor] {
+    return auditor.get_generation(SiteId{site_}) > generation;
+  };
+  return {context_.wait_for(outage), force_recovery(generation, 0s, has_recovered),
+          publish_members(), repeat_enrollments(context_, site_),
+          release_brains(context_, lost_brains)};
+}
+
+Procedure LedgerProcedures::plan_reinstatement(const BrainList& brains, Duration outage) {
+  constexpr Duration kElectionWait = 5s;
+  context_.brains.hold_stopped(brains);
+  const DiscardedHistory history = *discarded_;
+  const BrainList members = get_members();
+  save_discarded_history(members);
+  accepted_change_ = json::object();
+  const Duration now = context_.get_time();
+  context_.history.record_event(LedgerResetEvent{now, site_, history.retained_time});
+  context_.fleet.record_ledger_reset(now, site_);
+  context_.ledger.set_members(site_, brains, /*min_voter_count=*/1);
+  context_.ledger.reinstate_generation(site_, history.generation);
+  configure_replicas(history.members);
+  Procedure procedure{context_.wait_for(outage)};
+  BrainList reinstated_brains;
+  for (const auto& entry : history.stores) {
+    reinstated_brains.push_back(entry.first);
+    procedure.emplace_back([this, entry] { return reinstate_store(entry.first, entry.second); });
+  }
+  BrainList other_brains;
+  std::ranges::set_difference(brains, reinstated_brains, std::back_inserter(other_brains));
+  // The checklist stops the replaced replicas for good. A minority may return with its stores.
+  const auto is_returning = [&](std::uint32_t brain) { return !history.stores.contains(brain); };
+  if (2 * std::ranges::count_if(members, is_returning) > std::ssize(members)) {
+    for (const std::uint32_t brain : other_brains) {
+      context_.ledger.get_disk(brain).erase_store(SiteId{site_});
+    }
+  }
+  const auto get_commit_position = [this] {
+    return context_.ledger.get_auditor().get_commit_position(SiteId{site_});
+  };
+  const auto has_committed = [=, position = get_commit_position()] {
+    return get_commit_position() > position;
+  };
+  procedure.insert(
+      procedure.end(),
+      {release_brains(context_, reinstated_brains),
+       force_recovery(history.generation, kElectionWait, has_committed), publish_members(),
+       repeat_enrollments(context_, site_), release_brains(context_, other_brains)});
+  return procedure;
+}
+
+void LedgerProcedures::save_discarded_history(const BrainList& brains) {
+  const SiteId site_id{site_};
+  const CommitAuditor& auditor = context_.ledger.get_auditor();
+  discarded_ = {
+      .members = get_members(),
+      .generation = auditor.get_generation(site_id),
+      .retained_time =
+          auditor.find_first_missing_commit(site_id, brains).value_or(context_.get_time())};
+  for (const std::uint32_t brain : brains) {
+    discarded_->stores[brain] =
+        context_.ledger.get_disk(brain).copy_durable_image().tables[site_id];
+  }
+}
+
+bool LedgerProcedures::reinstate_store(std::uint32_t brain, const DiskImage::Table& store) {
+  MemoryDisk& disk = context_.ledger.get_disk(brain);
+  disk.replace_store(SiteId{site_}, store);
+  try {
+    ReplicaStore(disk.open_store(SiteId{site_}), context_.ledger.get_config(brain)->sites[site_])
+        .set_reinstated(true);
+  } catch (const StorageFailure&) {
+    return false;
+  }
+  return true;
+}
+
+ProcedureStep LedgerProcedures::force_recovery(std::uint32_t generation, Duration delay,
+                                               std::function<bool()> is_complete) {
   // A survivor that restarts forgets the request, so the operator repeats it.
   const ProcedureStep request_recovery = context_.repeat_request(
       site_,
@@ -185,15 +277,14 @@ Procedure LedgerProcedures::plan_forced_recovery(const BrainList& lost_brains, D
         context_.ledger.set_members(site_, possible_voters, /*min_voter_count=*/1);
         return true;
       });
-  auto recover = [=, this, &auditor, retry_time = Duration{}]() mutable {
+  return [=, this, is_complete = std::move(is_complete), has_waited = context_.wait_for(delay),
+          retry_time = Duration{}]() mutable {
     constexpr Duration kRecoveryTimeout = 15s;
-    if (context_.get_time() >= retry_time && request_recovery()) {
+    if (has_waited() && context_.get_time() >= retry_time && request_recovery()) {
       retry_time = context_.get_time() + kRecoveryTimeout;
     }
-    return auditor.get_generation(SiteId{site_}) > generation;
+    return is_complete();
   };
-  return {context_.wait_for(outage), std::move(recover), publish_members(),
-          repeat_enrollments(context_, site_), release_brains(context_, lost_brains)};
 }
 
 BrainList LedgerProcedures::get_members() const {
@@ -270,16 +361,20 @@ ProcedureStep LedgerProcedures::publish_members() {
     }
     const BrainList members = status.at("members");
     context_.ledger.set_members(site_, members, members.size());
-    for (std::uint32_t brain = 0; brain < context_.scenario.brains.count; ++brain) {
-      context_.ledger.edit_config(brain, [&](ClusterConfig& config) {
-        config.sites[site_].replicas.clear();
-        for (const std::uint32_t member : members) {
-          config.sites[site_].replicas.push_back(BrainId{member});
-        }
-      });
-    }
+    configure_replicas(members);
     return true;
   });
+}
+
+void LedgerProcedures::configure_replicas(const BrainList& members) {
+  for (std::uint32_t brain = 0; brain < context_.scenario.brains.count; ++brain) {
+    context_.ledger.edit_config(brain, [&](ClusterConfig& config) {
+      config.sites[site_].replicas.clear();
+      for (const std::uint32_t member : members) {
+        config.sites[site_].replicas.push_back(BrainId{member});
+      }
+    });
+  }
 }
 
 }  // namespace fleetbrain::sim

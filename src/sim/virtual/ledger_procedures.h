@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -24,8 +25,17 @@ class LedgerProcedures {
   Procedure plan_restore(const std::vector<std::uint32_t>& brains, Duration outage);
   Procedure plan_member_loss(std::size_t lost_count, Duration outage);
   Procedure plan_forced_recovery(const std::vector<std::uint32_t>& lost_brains, Duration outage);
+  // `brains` is the result of choose_stopped_brains.
+  Procedure plan_reinstatement(const std::vector<std::uint32_t>& brains, Duration outage);
 
  private:
+  // The stores that a restore, a forced recovery or a reinstatement has moved aside.
+  struct DiscardedHistory {
+    std::vector<std::uint32_t> members;
+    std::map<std::uint32_t, DiskImage::Table> stores;  // By brain.
+    std::uint32_t generation = 0;
+    Duration retained_time{};  // Each store holds all that was committed before this.
+  };
   struct Backup {
     Duration start_time{};
     std::vector<proto::SnapshotChunk> chunks;
@@ -41,6 +51,15 @@ class LedgerProcedures {
   [[nodiscard]] std::vector<std::uint32_t> get_members() const;
   std::vector<std::uint32_t> draw_brains(std::vector<std::uint32_t> candidates, std::size_t count);
   ProcedureStep request_members(const std::vector<std::uint32_t>& members);
+  // Returns a step that repeats the request, from `delay` after its first call, until
+  // `is_complete`.
+  ProcedureStep force_recovery(std::uint32_t generation, Duration delay,
+                               std::function<bool()> is_complete);
+  // Requires that `brains` are stopped.
+  void save_discarded_history(const std::vector<std::uint32_t>& brains);
+  // Returns false while the disk refuses writes.
+  bool reinstate_store(std::uint32_t brain, const DiskImage::Table& store);
+  void configure_replicas(const std::vector<std::uint32_t>& members);
   OperatorRequest make_chunk_request();
   // Returns true once the backup is complete.
   bool handle_chunk_response(const HttpResponse& response);
@@ -54,7 +73,8 @@ class LedgerProcedures {
   std::uint32_t site_;
   nlohmann::json accepted_change_ = nlohmann::json::object();
   Download download_;
-  std::optional<Backup> backup_;  // The newest complete one.
+  std::optional<Backup> backup_;               // The newest complete one.
+  std::optional<DiscardedHistory> discarded_;  // The newest one.
 };
 
 }  // namespace fleetbrain::sim

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "ledger/state/recovery.h"
 #include "sim/world/layout.h"
 #include "sim/world/random_streams.h"
 
@@ -24,8 +25,7 @@ LedgerShard::LedgerShard(VirtualContext& context, HistoryWriter& history)
       leader_terms_(context.scenario.sites.size()),
       min_voter_counts_(context.scenario.sites.size()),
       configs_(context.scenario.brains.count, context.config),
-      records_commit_times_(std::ranges::count(context.scenario.faults, FaultKind::kForcedRecovery,
-                                               &Fault::kind) > 0) {
+      records_commit_times_(std::ranges::any_of(context.scenario.faults, is_ledger_reset)) {
   for (std::size_t lane = 0; lane < context.network.ledger_queues.size(); ++lane) {
     lanes_.push_back({make_random(context.scenario.seed, RandomStream::kPeerNetwork, 2 * lane)});
   }
@@ -126,8 +126,22 @@ void LedgerShard::set_members(std::uint32_t site, std::vector<std::uint32_t> mem
   min_voter_counts_[site] = min_voter_count;
 }
 
+void LedgerShard::share_records(SiteId site_id) {
+  proto::RecoveryRecord record;
+  for (Machine& machine : machines_) {
+    merge_recovery_record(machine.recovery_records[site_id], record);
+  }
+  for (Machine& machine : machines_) {
+    machine.recovery_records[site_id] = record;
+  }
+}
+
+void LedgerShard::reinstate_generation(std::uint32_t site, std::uint32_t generation) {
+  auditor_.forget_later_generations(SiteId{site}, generation);
+  leader_terms_[site] = 0;
+}
+
 WallTime LedgerShard::get_wall_time(std::uint32_t machine) const {
-  constexpr WallTime kStartOfRun = std::chrono::sys_days{std::chrono::January / 1 / 2030};
   return kStartOfRun + get_time(machine) + machines_[machine].wall_clock_offset;
 }
 

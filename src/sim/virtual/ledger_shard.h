@@ -45,6 +45,8 @@ class LedgerShard {
   [[nodiscard]] std::size_t get_min_voter_count(std::uint32_t site) const {
     return min_voter_counts_[site];
   }
+  // The site's replicas are stopped, and will continue with terms of `generation`.
+  void reinstate_generation(std::uint32_t site, std::uint32_t generation);
   PartitionSet& get_partitions() { return partitions_; }
   CommitAuditor& get_auditor() { return auditor_; }
   // nullptr if the machine runs none.
@@ -74,6 +76,8 @@ class LedgerShard {
   proto::RecoveryRecord& get_recovery_record(std::uint32_t machine, SiteId site_id) {
     return machines_[machine].recovery_records[site_id];
   }
+  // Copies the recovery records of every machine to all others.
+  void share_records(SiteId site_id);
   MemoryDisk& get_disk(std::uint32_t machine) { return *machines_[machine].disk; }
   // An event for another machine needs a delay of at least kLocalNetworkDelay.
   void schedule_event(std::uint32_t machine, Duration delay, LedgerEvent event);
@@ -133,5 +137,7 @@ class LedgerShard {
 
 // The one-way delay of a TCP connection within a data centre.
 inline constexpr Duration kLocalNetworkDelay = 100us;
+// What a correct wall clock shows at time 0.
+inline constexpr WallTime kStartOfRun = std::chrono::sys_days{std::chrono::January / 1 / 2030};
 
 }  // namespace fleetbrain::sim

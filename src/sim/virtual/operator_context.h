@@ -2,12 +2,14 @@
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <nlohmann/json.hpp>
 #include <set>
 #include <string>
 
 #include "sim/virtual/brain_pool.h"
 #include "sim/virtual/fleet.h"
+#include "sim/world/warehouse.h"
 
 namespace fleetbrain::sim {
 
@@ -49,9 +51,11 @@ struct OperatorContext {
   LedgerShard& ledger;
   BrainPool& brains;
   Fleet& fleet;
+  Warehouse& warehouse;
   HistoryWriter& history;
   Random random;
-  std::set<std::uint32_t> reenrolled_robots;  // Their last revocation has ended.
+  std::set<std::uint32_t> reenrolled_robots;    // Their last revocation has ended.
+  std::map<Duration, Duration> clock_advances;  // Of all wall clocks at once, by time.
   // Each step that awaits the response to a POST holds a copy, until it is destroyed at the latest.
   std::shared_ptr<bool> pending_write_token = std::make_shared<bool>();
 };

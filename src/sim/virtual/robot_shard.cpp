@@ -52,8 +52,9 @@ struct RobotShard::Arm final : ArmEnvironment {
     shard.write_journal(*this, mode, bytes);
   }
   void observe_grasp(const RobotTask& task) override {
-    if (shard.context_.scenario.virtual_time.resolves_doubts) {
-      shard.moved_items_.emplace(identity.location.site, task.id);
+    if (const VirtualSettings& settings = shard.context_.scenario.virtual_time;
+        settings.resolves_doubts || settings.retention_days > 0) {
+      shard.moved_items_.push_back({identity.location.site, task.id, task.attempt});
     }
   }
 

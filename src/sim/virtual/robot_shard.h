@@ -16,6 +16,12 @@
 
 namespace fleetbrain::sim {
 
+struct MovedItem {
+  std::uint32_t site = 0;
+  std::string task_id;
+  std::uint64_t attempt = 0;
+};
+
 struct ShardRobot {
   std::uint32_t robot = 0;  // The index in the history.
   RobotLocation location;
@@ -41,10 +47,8 @@ class RobotShard {
   void set_paused(Duration now, std::uint32_t arm_index, bool is_paused);
   JournalDisk& get_disk(std::uint32_t arm_index);
   const SimulatedArm& get_arm(Duration now, std::uint32_t arm_index);
-  // Covers the ticks that have run, in a scenario with resolves_doubts.
-  [[nodiscard]] bool has_moved_item(std::uint32_t site, const std::string& task_id) const {
-    return moved_items_.contains({site, task_id});
-  }
+  // Covers the ticks that have run, in a scenario with resolves_doubts or retention_days.
+  [[nodiscard]] const std::vector<MovedItem>& get_moved_items() const { return moved_items_; }
 
   // Both accept every fault, and act on those of links and on brain_zombie.
   void start_fault(Duration now, std::uint32_t fault_index,
@@ -81,7 +85,7 @@ class RobotShard {
   void inject_packet(const Arm& arm, LinkDirection direction, std::uint32_t brain,
                      TamperedPacket packet, Random& random);
 
-  std::set<std::pair<std::uint32_t, std::string>> moved_items_;  // Site and task id.
+  std::vector<MovedItem> moved_items_;
   VirtualContext& context_;
   EventQueue<RobotEvent>& queue_;
   EventOrigin origin_;

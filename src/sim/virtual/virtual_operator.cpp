@@ -15,15 +15,17 @@
 namespace fleetbrain::sim {
 
 VirtualOperator::VirtualOperator(LedgerShard& ledger, BrainPool& brains, Fleet& fleet,
-                                 HistoryWriter& history)
+                                 Warehouse& warehouse, HistoryWriter& history)
     : context_{ledger.get_context().scenario,
                ledger,
                brains,
                fleet,
+               warehouse,
                history,
                make_random(ledger.get_context().scenario.seed, RandomStream::kOperator, 0)} {
   for (std::uint32_t site = 0; site < context_.scenario.sites.size(); ++site) {
     ledgers_.emplace_back(context_, site);
+    retentions_.emplace_back(context_, site);
     task_retries_.emplace_back();
   }
   if (context_.scenario.virtual_time.resolves_doubts) {
@@ -38,8 +40,12 @@ Result<std::vector<std::uint32_t>> VirtualOperator::start_fault(std::uint32_t fa
         context_, context_.fleet.get_fault_robots(fault_index).front(), fault.duration);
   } else if (fault.kind == FaultKind::kTaskCancel) {
     procedures_[fault_index] = plan_cancellations(context_, fault.site, fault.count);
+  } else if (fault.kind == FaultKind::kLedgerArchive) {
+    procedures_[fault_index] = retentions_[fault.site].plan_archive(fault.offset);
+  } else if (fault.kind == FaultKind::kIdReuse) {
+    procedures_[fault_index] = retentions_[fault.site].plan_id_reuse(fault.count);
   }
-  if (!is_ledger_procedure(fault)) {
+  if (!is_ledger_procedure(fault) || procedures_.contains(fault_index)) {
     return std::vector<std::uint32_t>{};
   }
   LedgerProcedures& ledger = ledgers_[fault.site];
@@ -48,6 +54,13 @@ Result<std::vector<std::uint32_t>> VirtualOperator::start_fault(std::uint32_t fa
     return Error{fmt::format("faults[{}] ({}) could not be applied: {}", fault_index,
                              describe_fault(context_.scenario, fault), brains.error().message)};
   }
+  if (is_ledger_reset(fault)) {
+    retentions_[fault.site].forget_erased_ids();
+    // Step 2 of the recovery checklist. Without a purge, each replica's own records suffice.
+    if (context_.scenario.virtual_time.retention_days > 0) {
+      context_.ledger.share_records(SiteId{fault.site});
+    }
+  }
   Procedure& procedure = procedures_[fault_index];
   if (fault.kind == FaultKind::kMemberChange) {
     procedure = ledger.plan_member_change(fault.count);
@@ -55,6 +68,8 @@ Result<std::vector<std::uint32_t>> VirtualOperator::start_fault(std::uint32_t fa
     procedure = ledger.plan_backup();
   } else if (fault.kind == FaultKind::kMemberLoss) {
     procedure = ledger.plan_member_loss(fault.count, fault.duration);
+  } else if (fault.kind == FaultKind::kLedgerReinstate) {
+    procedure = ledger.plan_reinstatement(*brains, fault.duration);
   } else if (fault.kind != FaultKind::kForcedRecovery) {
     procedure = ledger.plan_restore(*brains, fault.duration);
   } else {
@@ -78,8 +93,7 @@ std::vector<std::uint32_t> VirtualOperator::advance_procedures() {
   for (auto& [fault_index, procedure] : procedures_) {
     if (advance_procedure(procedure)) {
       ended_faults.push_back(fault_index);
-      if (const Fault& fault = context_.scenario.faults[fault_index];
-          fault.kind == FaultKind::kLedgerRestore || fault.kind == FaultKind::kForcedRecovery) {
+      if (const Fault& fault = context_.scenario.faults[fault_index]; is_ledger_reset(fault)) {
         // An earlier resumption may still await the response to its request.
         std::ranges::move(plan_resumption(context_, fault.site),
                           std::back_inserter(resumptions_[fault.site]));

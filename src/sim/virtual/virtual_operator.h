@@ -5,6 +5,7 @@
 #include <map>
 
 #include "sim/virtual/ledger_procedures.h"
+#include "sim/virtual/retention_procedures.h"
 
 namespace fleetbrain::sim {
 
@@ -12,7 +13,8 @@ namespace fleetbrain::sim {
 // Called between windows.
 class VirtualOperator {
  public:
-  VirtualOperator(LedgerShard& ledger, BrainPool& brains, Fleet& fleet, HistoryWriter& history);
+  VirtualOperator(LedgerShard& ledger, BrainPool& brains, Fleet& fleet, Warehouse& warehouse,
+                  HistoryWriter& history);
 
   // Accepts every fault. Returns the brains that the procedure has stopped, or an Error if it is
   // infeasible.
@@ -35,9 +37,10 @@ class VirtualOperator {
 
  private:
   OperatorContext context_;
-  std::deque<LedgerProcedures> ledgers_;     // Per site.
-  std::deque<Procedure> doubt_resolutions_;  // Per site.
-  std::deque<Procedure> task_retries_;       // Per site.
+  std::deque<LedgerProcedures> ledgers_;        // Per site.
+  std::deque<RetentionProcedures> retentions_;  // Per site.
+  std::deque<Procedure> doubt_resolutions_;     // Per site.
+  std::deque<Procedure> task_retries_;          // Per site.
   bool is_retrying_tasks_ = context_.scenario.virtual_time.retries_failed_tasks;
   std::map<std::uint32_t, Procedure> procedures_;  // By fault.
   // By site. They follow their faults, because robots need no resume to regain cloud control.

@@ -46,6 +46,9 @@ void create_cluster(VirtualContext& context) {
     config.tasks.max_permit_duration =
         std::max(*config.tasks.max_permit_duration, fault.tasks.permit_duration);
   }
+  if (scenario.virtual_time.retention_days > 0) {
+    config.tasks.retention = std::chrono::days(scenario.virtual_time.retention_days);
+  }
   context.config = std::make_shared<const ClusterConfig>(std::move(config));
   context.cluster_secret = derive_key({}, "virtual cluster", std::to_string(scenario.seed));
   context.exceeds_cache = list_robots(scenario).size() > kMaxCachedRobotCount;
@@ -69,7 +72,7 @@ class Simulation {
         ledger_(context, history),
         brains_(context, ledger_),
         warehouse_(ledger_, history),
-        operator_(ledger_, brains_, fleet, history),
+        operator_(ledger_, brains_, fleet, warehouse_, history),
         threads_(thread_count),
         window_(std::clamp(get_min_link_delay(scenario_), kMinWindow, kMaxWindow)) {}
 
@@ -229,7 +232,8 @@ class Simulation {
   }
 
   static bool loses_members(const Fault& fault) {
-    return fault.kind == FaultKind::kForcedRecovery || fault.kind == FaultKind::kMemberLoss;
+    return fault.kind == FaultKind::kForcedRecovery || fault.kind == FaultKind::kMemberLoss ||
+           fault.kind == FaultKind::kLedgerReinstate;
   }
 
   // A procedure has no fixed duration, so a later fault can find its ledger or its robot in use.

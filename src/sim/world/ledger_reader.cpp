@@ -14,15 +14,8 @@ namespace {
 
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kFinalReadTimeout = 20s;
-
-TaskState parse_task_state(const nlohmann::json& task) {
-  static const std::map<std::string, TaskState> states = {
-      {"queued", TaskState::kQueued},      {"assigned", TaskState::kAssigned},
-      {"started", TaskState::kStarted},    {"picked", TaskState::kPicked},
-      {"failed", TaskState::kFailed},      {"in_doubt", TaskState::kInDoubt},
-      {"cancelled", TaskState::kCancelled}};
-  return states.at(task.at("state").get<std::string>());
-}
+// The only cursor that continues after the purged picks.
+constexpr const char* kFeedStart = "0";
 
 // Converts a cursor of the API to a FeedEntry::position.
 std::uint64_t parse_position(std::string_view cursor) {
@@ -32,6 +25,15 @@ std::uint64_t parse_position(std::string_view cursor) {
 }
 
 }  // namespace
+
+TaskState parse_task_state(const nlohmann::json& task) {
+  static const std::map<std::string, TaskState> states = {
+      {"queued", TaskState::kQueued},      {"assigned", TaskState::kAssigned},
+      {"started", TaskState::kStarted},    {"picked", TaskState::kPicked},
+      {"failed", TaskState::kFailed},      {"in_doubt", TaskState::kInDoubt},
+      {"cancelled", TaskState::kCancelled}};
+  return states.at(task.at("state").get<std::string>());
+}
 
 LedgerReader::LedgerReader(const Scenario& scenario, std::uint32_t site, Random random,
                            ApiCaller& caller, HistoryWriter& history)
@@ -43,9 +45,10 @@ LedgerReader::LedgerReader(const Scenario& scenario, std::uint32_t site, Random 
       history_(history),
       polled_feed_{fmt::format("0-{}", scenario.tasks.preloaded_picks),
                    scenario.tasks.preloaded_picks},
-      final_feed_(polled_feed_),
+      final_feed_(scenario.virtual_time.retention_days > 0 ? FeedCursor{kFeedStart} : polled_feed_),
       last_listed_task_id_(id_prefix_),
-      follows_events_(scenario.tasks.follows_events) {}
+      follows_events_(scenario.tasks.follows_events),
+      records_alarms_(scenario.virtual_time.retention_days > 0) {}
 
 void LedgerReader::start_polling(Duration now) {
   next_poll_time_ = now;
@@ -143,6 +146,9 @@ void LedgerReader::handle_final_page(const ApiReply& reply) {
     } else if (record_feed_page(reply, final_feed_, /*is_final=*/true) == 0) {
       stage_ = follows_events_ ? Stage::kListingEvents : Stage::kFinished;
     }
+  } else if (stage_ == Stage::kListingEvents && reply.status == 400 &&
+             reply.body.value("detail", "").find("purged") != std::string::npos) {
+    stage_ = Stage::kFinished;  // A purge has overtaken the consumer.
   } else if (now - last_progress_time_ > kFinalReadTimeout) {
     history_.record_event(RunErrorEvent{
         now, fmt::format("the final read of site={} failed for {} s; last HTTP status={}",
@@ -160,6 +166,9 @@ void LedgerReader::record_task_page(const ApiReply& reply) {
     if (task_id.starts_with(id_prefix_)) {
       listed_task_ids_.insert(task_id);
       record_task(reply, task_id, parse_task_state(task), /*is_final=*/true);
+      if (records_alarms_ && !task.at("alarm").is_null()) {
+        history_.record_event(AlarmEvent{reply.request_time, site_, task_id, task.at("alarm")});
+      }
     }
   }
   const nlohmann::json& next = reply.body.at("next");
@@ -186,8 +195,12 @@ std::size_t LedgerReader::record_feed_page(const ApiReply& reply, FeedCursor& cu
                             pick.at("attempt").get<std::uint64_t>(),
                             robot.is_null() ? UINT32_MAX : robot.get<std::uint32_t>()});
   }
+  const bool is_start = cursor.text == kFeedStart;
   cursor.text = reply.body.at("next").get<std::string>();
   cursor.position = parse_position(cursor.text);
+  if (is_start) {
+    page.after_position = page.entries.empty() ? cursor.position : page.entries[0].position - 1;
+  }
   history_.record_event(page);
   return page.entries.size();
 }

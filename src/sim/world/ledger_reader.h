@@ -10,6 +10,9 @@
 
 namespace fleetbrain::sim {
 
+// `task` is as the API returns it.
+TaskState parse_task_state(const nlohmann::json& task);
+
 // Reads one site's ledger, and records each TaskReadEvent and FeedPageEvent. During the run it
 // follows the feeds and samples tasks; at the end it lists all tasks and then all picks.
 class LedgerReader {
@@ -64,6 +67,7 @@ class LedgerReader {
   FeedCursor final_feed_;
   std::string last_listed_task_id_;
   bool follows_events_;
+  bool records_alarms_;
   std::string event_cursor_ = polled_feed_.text;
   Duration next_event_poll_time_ = Duration::max();
   std::unordered_set<std::string> listed_task_ids_;

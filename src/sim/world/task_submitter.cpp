@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "sim/scenario/task_zones.h"
+#include "support/common/text.h"
 
 namespace fleetbrain::sim {
 namespace {
@@ -42,6 +43,13 @@ void TaskSubmitter::add_task(Duration now, const FeedTask& task) {
   due_tasks_.emplace(now, tasks_.size());
   unaccepted_tasks_.insert(tasks_.size());
   tasks_.push_back(task);
+}
+
+void TaskSubmitter::reuse_task_id(Duration now, const std::string& task_id) {
+  if (const auto task_index = parse_integer<std::size_t>(task_id.substr(id_prefix_.size()))) {
+    due_tasks_.emplace(now, *task_index);
+    unaccepted_tasks_.insert(*task_index);
+  }
 }
 
 void TaskSubmitter::stop_submitting() {
@@ -98,6 +106,7 @@ void TaskSubmitter::handle_result(const ApiReply& reply, std::size_t task_index,
   std::optional<Duration> delay;
   if (result == SubmitResult::kUnknown) {
     delay = kUnknownRetryDelay;
+    settle_time_ = reply.get_time() + kHttpTimeout;
   } else if (result == SubmitResult::kRefused) {
     delay = kRefusedRetryDelay;
   } else {

@@ -27,6 +27,22 @@ bool Warehouse::is_drained(Duration min_time) const {
                              [&](const auto& client) { return client.is_drained(min_time); });
 }
 
+bool Warehouse::try_end_resubmissions(Duration now) {
+  if (!std::ranges::all_of(clients_,
+                           [&](auto& client) { return client.get_submitter().is_settled(now); })) {
+    return false;
+  }
+  for (WarehouseClient& client : clients_) {
+    client.get_submitter().cancel_resubmissions();
+  }
+  return true;
+}
+
+void Warehouse::reuse_task_id(Duration now, std::uint32_t site, const std::string& task_id) {
+  clients_[site].get_submitter().reuse_task_id(now, task_id);
+  schedule_timeout(site);
+}
+
 bool Warehouse::is_finished() const {
   return std::ranges::all_of(clients_, &WarehouseClient::is_finished);
 }

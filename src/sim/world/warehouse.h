@@ -16,6 +16,10 @@ class Warehouse : protected HttpTransport {
   void start_fault(Duration now, const Fault& fault);
   [[nodiscard]] bool is_drained(Duration min_time = {}) const;
   [[nodiscard]] bool is_finished() const;
+  // Ends the resubmission of all existing tasks. Returns false, and does nothing, while the outcome
+  // of a submission is unknown.
+  [[nodiscard]] bool try_end_resubmissions(Duration now);
+  void reuse_task_id(Duration now, std::uint32_t site, const std::string& task_id);
 
  protected:
   // `scenario` and `history` must outlive the warehouse.

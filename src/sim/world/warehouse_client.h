@@ -39,6 +39,7 @@ class WarehouseClient {
   [[nodiscard]] bool is_drained(Duration min_time = {}) const {
     return is_drained_ && status_request_time_ >= min_time;
   }
+  TaskSubmitter& get_submitter() { return submitter_; }
   // True once the final read has ended, or a malformed response has made it impossible.
   [[nodiscard]] bool is_finished() const { return has_failed_ || reader_.is_finished(); }
 

@@ -63,6 +63,24 @@ TEST_F(TaskTest, CountsTasksAndPicks) {
   EXPECT_EQ(metrics.pick_save_p99_ms, 100);
 }
 
+TEST_F(TaskTest, RefusedSubmissionCreatesATask) {
+  add_submit(2s, "refused", SubmitResult::kRefused);
+  add_submit(3s, "refused", SubmitResult::kCreated);
+  add_event(TaskReadEvent{20s, 0, 10ms, "refused", TaskState::kQueued, true});
+  add_final_read(TaskState::kQueued);
+  expect_no_violation();
+  add_event(TaskReadEvent{2500ms, 0, 10ms, "refused", TaskState::kQueued});
+  expect_violation("P5: the task exists, although each submission had been refused");
+}
+
+TEST_F(TaskTest, RefusedCancellationTakesEffect) {
+  add_event(ResolveEvent{2s, 0, 10ms, "t", 0, TaskState::kCancelled, 409});
+  add_final_read(TaskState::kCancelled);
+  expect_violation("P5: the task is Cancelled, although each cancellation had been refused");
+  add_event(ResolveEvent{3s, 0, 10ms, "t", 0, TaskState::kCancelled, 503});
+  expect_no_violation();
+}
+
 TEST_F(CheckerTest, ChecksOnlyTheRunsOwnTasksInASharedSite) {
   add_boot_until(10s);
   const std::vector<FeedEntry> feed = {{1, "task-0", 1, 5}, {2, "fleetsim-7-0", 1, 0}};
@@ -280,13 +298,15 @@ TEST_F(TaskTest, AcceptsAnAcknowledgementBeforeThePlaceOnlyAfterANewBoot) {
   expect_no_violation();
 }
 
-TEST_F(TaskTest, ARefusedResolutionExplainsAPickOnlyIfItSpansAReset) {
+TEST_F(TaskTest, ARefusedResolutionExplainsNoPick) {
   add_steps(2s, {kPermit, kGrasp});
   add_event(LedgerResetEvent{5s, 0, /*retained_time=*/5s});
   add_event(ResolveEvent{3s, 0, 1s, "t", 1, TaskState::kPicked, 409});
   add_final_read(TaskState::kPicked, {first_entry});
   expect_violation("P3: robot=0 did not physically pick");
   add_event(ResolveEvent{4s, 0, 2s, "t", 1, TaskState::kPicked, 409});
+  expect_violation("P3: robot=0 did not physically pick");
+  add_event(ResolveEvent{4s, 0, 2s, "t", 1, TaskState::kPicked, 503});
   expect_no_violation();
 }
 
