@@ -91,3 +91,15 @@ below, they differ only in layout and in added helpers. The later cases were com
 | `test_revocation_outlives_a_restore` waits for two kinds of file | As strict. Only its wait changed, to exclude the `.minimum` files |
 | `foreign_exception_aborts_controller` links the least nested library | Stricter. It could link an installed copy of earlier code |
 | `OldForwarderTest` expects `STATUS_OUTDATED_FORWARDER` instead of `STATUS_OVERLOADED` | Stricter: the status has no other cause. It still checks that nothing was applied |
+
+## Third review: purges in the checker, and the promises' text
+
+The reviewer (a model) wrote neither change.
+
+| Change | Verdict |
+|---|---|
+| d0973d4 excuses reads of purged tasks, gaps in the feed after a reinstatement, and a 409 for an id whose purge a reset has erased | Accepted. Each needs a purge or a reinstatement, which no earlier seed or scenario had. The purged picks are checked by their number, and each gap by what the consumer has read |
+| d0973d4 accepts two feed entries of one purged task | Accepted. Each needs its own physical grasp, and the second grasp is judged separately |
+| d0973d4 does not check for skipped picks if a reset follows the consumer's last page | **Weak,** in runs with purges only: that consumer may have been refused with 400, and nothing checks the refusal |
+| d0973d4: a refused resolution no longer explains a pick | Stricter |
+| `guarantees.md` since 0.3.0 | No promise is narrower. It drops the two faults of P3, names more evidence against old disks, and names the two uses of the wall clock that it had omitted |
