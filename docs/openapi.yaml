@@ -1305,7 +1305,7 @@ components:
         chunks: {$ref: "#/components/schemas/Count"}
         held_chunks: {$ref: "#/components/schemas/Count"}
         connected_members:
-          description: The other members of this brain's replicas from which it has received data within 3 s.
+          description: The other members of this brain's replicas that have answered a probe within 400 ms, at most 3 s ago. A brain before release 0.4.0 answers none.
           type: array
           items: {type: integer}
         replicas:

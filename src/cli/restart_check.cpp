@@ -61,19 +61,39 @@ bool has_link(const SiteReplicas& replicas, std::uint32_t first_id, std::uint32_
           std::count(second_ids.begin(), second_ids.end(), first_id) > 0);
 }
 
-// A leader needs a link to each member of a quorum.
+// Whether `count` of `member_ids` all have links to each other.
+bool has_clique(const SiteReplicas& replicas, std::vector<std::uint32_t> member_ids,
+                std::size_t count) {
+  while (count > 0 && member_ids.size() >= count) {
+    const std::uint32_t last_id = member_ids.back();
+    member_ids.pop_back();
+    std::vector<std::uint32_t> linked_ids = member_ids;
+    std::erase_if(linked_ids, [&](std::uint32_t id) { return !has_link(replicas, last_id, id); });
+    if (has_clique(replicas, std::move(linked_ids), count - 1)) {
+      return true;
+    }
+  }
+  return count == 0;
+}
+
+// A leader that remains needs a link to each member of a quorum. An election needs all links within
+// a quorum, because any of its members can have the longest log, and only that one can win.
 Result<> check_links(const SiteReplicas& replicas, const std::vector<std::uint32_t>& member_ids,
                      std::size_t quorum_count) {
-  for (const std::uint32_t leader_id : member_ids) {
+  const bool keeps_leader = std::ranges::any_of(member_ids, [&](std::uint32_t leader_id) {
     const auto linked_count = std::ranges::count_if(member_ids, [&](std::uint32_t member_id) {
       return has_link(replicas, leader_id, member_id);
     });
-    if (static_cast<std::size_t>(linked_count) >= quorum_count) {
-      return {};
-    }
+    return replicas.at(leader_id).at("role") == "leader" &&
+           static_cast<std::size_t>(linked_count) >= quorum_count;
+  });
+  if (keeps_leader || has_clique(replicas, member_ids, quorum_count)) {
+    return {};
   }
-  return Error{fmt::format("brains {} would remain, but do not reach each other's peer_address",
-                           fmt::join(member_ids, ", "))};
+  return Error{fmt::format(
+      "brains {} would remain, but do not reach each other's peer_address, or too slowly for an "
+      "election; see connected_members in `fleetbrain brain list --json`",
+      fmt::join(member_ids, ", "))};
 }
 
 Result<> check_quorum(const RestartCheckArguments& arguments, const SiteReplicas& replicas,

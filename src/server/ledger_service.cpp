@@ -2,7 +2,6 @@
 
 #include <boost/asio/post.hpp>
 
-#include "ledger/replica/health_monitor.h"
 #include "ledger/replica/outbox.h"
 #include "server/generation_files.h"
 #include "server/membership_files.h"
@@ -16,7 +15,12 @@
 namespace fleetbrain {
 namespace {
 
-constexpr Duration kMemberProbeInterval = 1s;
+proto::PeerMessage make_empty_peer_message() {
+  proto::PeerMessage message;
+  message.set_format_version(kPeerFormatVersion);
+  message.set_max_ledger_version(kMaxLedgerVersion);
+  return message;
+}
 
 }  // namespace
 
@@ -50,7 +54,7 @@ LedgerService::LedgerService(EventLoop& loop, const std::shared_ptr<const Cluste
             SecureRandom(generate_secret_key()).draw_integer(), *disk_, *this,
             {.idle_sync_interval = 1s}) {
   sender_.update_config(config, peer_timeout);
-  probe_timer_.schedule_by(read_brain_clock() + kMemberProbeInterval);
+  probe_timer_.schedule_by(read_brain_clock() + PeerLinkMonitor::kProbeInterval);
   schedule_timeout();
 }
 
@@ -200,6 +204,14 @@ void LedgerService::handle_peer_message(BrainId sender_id, std::string_view byte
     transit_peer_ids_.insert(sender_id);
     silence_timer_.schedule_by(now + sender_.get_timeout());
   }
+  if (message.has_probe_time_ns()) {
+    proto::PeerMessage echo = make_empty_peer_message();
+    echo.set_echoed_probe_time_ns(message.probe_time_ns());
+    send_peer_message(sender_id, std::move(echo));
+  }
+  if (message.has_echoed_probe_time_ns()) {
+    links_.record_echo(now, sender_id, BrainTime{Duration{message.echoed_probe_time_ns()}});
+  }
   node_.handle_peer_message(now, sender_id, std::move(message));
   schedule_timeout();
 }
@@ -230,21 +242,19 @@ std::set<BrainId> LedgerService::list_other_members() const {
 
 std::set<BrainId> LedgerService::list_connected_members(BrainTime now) const {
   std::set<BrainId> member_ids = list_other_members();
-  std::erase_if(member_ids, [&](BrainId member_id) {
-    return now - receiver_.get_last_input_time(member_id) > HealthMonitor::kMaxDelay;
-  });
+  std::erase_if(member_ids,
+                [&](BrainId member_id) { return !links_.has_usable_link(now, member_id); });
   return member_ids;
 }
 
 // Followers exchange nothing else before an election, which would be the first test of their link.
 void LedgerService::probe_members(BrainTime now) {
-  proto::PeerMessage probe;
-  probe.set_format_version(kPeerFormatVersion);
-  probe.set_max_ledger_version(kMaxLedgerVersion);
+  proto::PeerMessage probe = make_empty_peer_message();
+  probe.set_probe_time_ns(to_nanoseconds(now));
   for (const BrainId member_id : list_other_members()) {
     send_peer_message(member_id, probe);
   }
-  probe_timer_.schedule_by(now + kMemberProbeInterval);
+  probe_timer_.schedule_by(now + PeerLinkMonitor::kProbeInterval);
 }
 
 void LedgerService::post_sync_completion(SyncCompletion completion) {

@@ -7,6 +7,7 @@
 
 #include "config/config_file.h"
 #include "ledger/replica/ledger_node.h"
+#include "server/peer/peer_link_monitor.h"
 #include "server/peer/peer_receiver.h"
 #include "server/peer/peer_sender.h"
 #include "server/record_directories.h"
@@ -31,7 +32,7 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
   void begin_graceful_stop();
   // The revocations that this host has recorded. Logs and skips a directory that is unreadable.
   [[nodiscard]] std::vector<MinKeyGeneration> load_recorded_key_generations() const;
-  // The other members of this brain's replicas whose messages arrive here.
+  // The other members of this brain's replicas to which PeerLinkMonitor finds a usable link.
   [[nodiscard]] std::set<BrainId> list_connected_members(BrainTime now) const;
   void set_prompt_handler(PromptHandler handler) { handle_prompt_ = std::move(handler); }
 
@@ -77,6 +78,7 @@ class LedgerService final : public LedgerClient, private LedgerEnvironment {
   LoopTimer timer_;
   LoopTimer silence_timer_;
   LoopTimer probe_timer_;
+  PeerLinkMonitor links_;
   std::set<BrainId> transit_peer_ids_;  // Those with a large message since they were last silent.
   PromptHandler handle_prompt_ = [](const proto::LedgerResponse&) {};
   bool is_timeout_posted_ = false;
