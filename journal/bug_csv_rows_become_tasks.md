@@ -13,3 +13,5 @@ with a cell `id` was rejected, because `ID` is also a country and a state.
 **Tests.** `tests/system/test_task_csv.py`, `tests/cases/api/csv_rows_become_tasks.py`.
 
 **Cost.** An id such as `Total 7` needs JSON. A label outside the word list still cannot be told from an id.
+Its row has the form of an order whose quantity is the sum of those above it, and a rule on sums alone
+[refused valid files](bug_csv_third_row_refused_as_total.md). `csv_unknown_total_label_becomes_task` is the expected failure.
