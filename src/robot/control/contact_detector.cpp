@@ -47,6 +47,8 @@ TICK_CODE void ContactDetector::update_widths(double measured_width,
   const bool has_signal = get_sensor_type() == GripSensorType::kHoldingSignal;
   has_contact_ = has_signal ? holding_signal_ == true : is_stalled;
   is_settling_ = is_closing() && !has_contact_ && (has_signal || error > rounding_error_);
+  // A soft item expands during an opening, which a lagging width does not show yet.
+  may_press_ = type_ == GripSensorType::kWidth && (is_pressing() || (may_press_ && is_opening()));
 }
 
 TICK_INLINE void ContactDetector::update_timer(ClosingTimer& timer, bool has_closed,

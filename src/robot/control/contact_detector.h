@@ -34,6 +34,10 @@ class ContactDetector {
   // The measured width exceeds the command, because of an item or of lag.
   [[nodiscard]] bool is_pressing() const noexcept { return progress_width_.has_value(); }
   [[nodiscard]] bool has_contact() const noexcept { return has_contact_; }
+  // A declared sensor shows no contact, and no change of the command can still make it show one.
+  [[nodiscard]] bool is_known_empty() const noexcept {
+    return !has_contact_ && !is_closing() && !may_press_;
+  }
   // std::nullopt until the first set_holding_signal.
   [[nodiscard]] std::optional<bool> get_holding_signal() const noexcept { return holding_signal_; }
   // The newest closing can still produce a contact.
@@ -65,6 +69,7 @@ class ContactDetector {
   std::optional<bool> holding_signal_;
   bool has_contact_ = false;
   bool is_settling_ = false;
+  bool may_press_ = false;  // Only for kWidth.
   double resolution_;
   double rounding_error_;
   double min_stroke_;

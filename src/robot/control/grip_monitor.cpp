@@ -49,6 +49,7 @@ TICK_CODE bool GripMonitor::update_widths(double measured_width, double commande
   has_used_permit_ |=
       (has_sensor() && detector_.has_contact()) ||
       commanded_width < permit_open_command_ - (has_sensor() ? max_deviation_ : min_travel_);
+  update_contact_command();
   const GripSensorType sensor_type = detector_.get_sensor_type();
   if (mode_ != ClosingMode::kGrasp || remaining_grasp_time_ <= 0ns) {
     open_command_ = commanded_width;
@@ -91,6 +92,19 @@ TICK_INLINE bool GripMonitor::is_grasp_starting() const noexcept {
                       : commanded_width_ < open_command_ - min_travel_;
 }
 
+// A contact that ends without an opening can be a sensor's dropout.
+TICK_INLINE void GripMonitor::update_contact_command() noexcept {
+  if (!contact_command_) {
+    if (detector_.has_contact() && commanded_width_ < permit_open_command_ - min_travel_) {
+      contact_command_ = commanded_width_;
+    }
+  } else if (!detector_.has_contact() && commanded_width_ > *contact_command_ + min_travel_) {
+    contact_command_.reset();
+  } else {
+    contact_command_ = std::min(*contact_command_, commanded_width_);
+  }
+}
+
 TICK_INLINE void GripMonitor::update_min_command(Grasp& grasp) const noexcept {
   grasp.tightening_travel += std::max(grasp.min_command - commanded_width_, 0.0);
   grasp.min_command = std::min(grasp.min_command, commanded_width_);
@@ -106,7 +120,10 @@ bool GripMonitor::is_using_permit() const noexcept {
   const bool can_hold_item = detector_.get_sensor_type() == GripSensorType::kHoldingSignal
                                  ? has_touched_item()
                                  : has_grasp();
-  return (has_used_permit_ && can_hold_item) || detector_.is_stroke_pending();
+  // A restored grasp can end at a partial opening, because its start is known only as a
+  // measurement.
+  const bool is_closed = !has_sensor() && commanded_width_ < permit_open_command_ - min_travel_;
+  return (has_used_permit_ && (can_hold_item || is_closed)) || detector_.is_stroke_pending();
 }
 
 bool GripMonitor::is_contact_pending() const noexcept {
@@ -188,6 +205,7 @@ void GripMonitor::start_permit() noexcept {
   has_used_permit_ = is_placement_confirmed_ = false;
   permit_open_command_ = permit_min_command_ = commanded_width_;
   detector_.reset_stroke(commanded_width_);
+  contact_command_.reset();
   if (!grasp_) {
     open_measurement_ = measured_width_;
   }
@@ -198,6 +216,12 @@ void GripMonitor::allow_grasp() noexcept {
   remaining_grasp_time_ = kFingerResponseTime;
   is_contact_permitted_ = may_tighten_ = true;
   clearance_width_.reset();
+}
+
+void GripMonitor::revoke_grasp() noexcept {
+  if (mode_ == ClosingMode::kGrasp && has_sensor() && !grasp_ && !may_hold_item()) {
+    mode_ = ClosingMode::kNone;
+  }
 }
 
 double GripMonitor::allow_narrowing() noexcept {

@@ -21,8 +21,11 @@ class GripMonitor {
   void start_permit() noexcept;
   // Marks the current closing motion as permitted, so that it starts a grasp.
   void allow_grasp() noexcept;
-  // Marks it as part of the approach, so that a contact sets the clearance width. Returns the
-  // narrowest command that applies no gripping force. Requires !has_grasp().
+  // Undoes allow_grasp if a sensor shows the fingers empty, so that a later contact starts no
+  // grasp.
+  void revoke_grasp() noexcept;
+  // Marks the closing as part of the approach, so that a contact sets the clearance width. Returns
+  // the narrowest command that applies no gripping force. Requires !has_grasp().
   double allow_narrowing() noexcept;
   // The closing mode stays, because lagging fingers can still touch something.
   void end_approach() noexcept { clearance_width_.reset(); }
@@ -63,6 +66,10 @@ class GripMonitor {
   [[nodiscard]] bool has_used_permit() const noexcept { return has_used_permit_; }
   // They can hold an item of this permit now, or a stroke under it is not yet known to be empty.
   [[nodiscard]] bool is_using_permit() const noexcept;
+  // The same, or a declared sensor has not shown them empty since their last closing of any length.
+  [[nodiscard]] bool may_hold_item() const noexcept {
+    return is_using_permit() || (has_sensor() && (contact_command_ || !detector_.is_known_empty()));
+  }
   [[nodiscard]] double get_stroke_start() const noexcept { return detector_.get_stroke_start(); }
   [[nodiscard]] bool is_settling() const noexcept { return detector_.is_settling(); }
   // The fingers can have reached an item that the measurement does not show yet.
@@ -93,6 +100,7 @@ class GripMonitor {
   };
 
   [[nodiscard]] bool is_grasp_starting() const noexcept;
+  void update_contact_command() noexcept;
   void update_min_command(Grasp& grasp) const noexcept;
   bool detect_slip(Grasp& grasp, double tolerance) const noexcept;
   // One for each kind of sensor. Each returns the result of update_widths, and can end `grasp`.
@@ -136,6 +144,8 @@ class GripMonitor {
   double permit_open_command_ = 0;  // The widest since start_permit.
   double permit_min_command_ = 0;   // The narrowest since then.
   double open_measurement_ = 0;     // The widest since the start_permit before the grasp.
+  // The narrowest since a contact under this permit, until the fingers have opened and show none.
+  std::optional<double> contact_command_;
   std::optional<Grasp> grasp_;
   bool had_grip_ = false;  // The result of has_grip in the previous tick.
   std::optional<double> recorded_command_;

@@ -109,8 +109,11 @@ TICK_CODE ClosingRefusal GripperSet::limit_closing(ClosingRule rule, const Chunk
     const double commanded_width = limiter.get_command().positions[gripper.joint];
     ClosingLimit limit{kInfinity};
     if (chunk != nullptr) {
-      const bool is_other_gripper =
-          rule == ClosingRule::kNone && is_permit_exclusive_ && is_excluded(gripper);
+      const bool is_other_gripper = rule == ClosingRule::kNone && is_permit_exclusive_ &&
+                                    is_excluded(gripper, limiter.get_command());
+      if (is_other_gripper) {
+        gripper.monitor.revoke_grasp();
+      }
       limit = apply_rule(gripper, is_other_gripper ? ClosingRule::kOtherGripper : rule,
                          commanded_width);
     }
@@ -181,10 +184,13 @@ void GripperSet::select_gripper(ClosingRule rule, const JointState& command) noe
   }
 }
 
-bool GripperSet::is_excluded(const Gripper& gripper) const noexcept {
+// A gripper that loses the selection stops closing, so that its sensor can show it empty despite a
+// policy's noise. The selected one waits for that.
+bool GripperSet::is_excluded(const Gripper& gripper, const JointState& command) const noexcept {
   return (&gripper != &grippers_[selected_index_] && !gripper.monitor.is_using_permit()) ||
          std::ranges::any_of(grippers_, [&](const Gripper& other) {
-           return &other != &gripper && other.monitor.is_using_permit();
+           return &other != &gripper &&
+                  (other.monitor.may_hold_item() || command.velocities[other.joint] < 0);
          });
 }
 

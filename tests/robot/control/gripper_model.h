@@ -49,7 +49,8 @@ struct GripperModel {
       const double steady_compression = item->compliance * std::max(item->width - command, 0.0);
       item->compression += item->creep_gain * (steady_compression - item->compression);
       const double item_width = item->width - item->compression;
-      is_holding = command < item_width && width < item_width + kContactTolerance;
+      is_holding =
+          command < item_width - min_holding_error && width < item_width + kContactTolerance;
       width = std::max(width, item_width);
     }
     delayed_samples.push_back({feedback == Feedback::kEcho ? command : width, is_holding});
@@ -77,6 +78,7 @@ struct GripperModel {
   double servo_gain = 0.2;
   double offset = 0;
   double step = 0;
+  double min_holding_error = 0;  // Of the command below the item's width, for the holding signal.
   std::size_t delay_tick_count = 0;
   std::size_t poll_tick_count = 1;
 

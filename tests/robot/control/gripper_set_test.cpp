@@ -45,7 +45,7 @@ class TwoGripperTest : public testing::Test {
       const Positions measured{command.positions[0], std::max(command.positions[1], 0.04),
                                std::max(command.positions[2], 0.04)};
       for (const std::size_t joint : {1, 2}) {
-        grippers.set_holding_signal(joint, command.positions[joint] < 0.04);
+        grippers.set_holding_signal(joint, command.positions[joint] < 0.04 && !has_signal_dropout);
       }
       grippers.observe_state(now += options.tick_period, {measured, command.velocities}, command,
                              /*is_permit_valid=*/rule == ClosingRule::kNone);
@@ -66,6 +66,7 @@ class TwoGripperTest : public testing::Test {
   Duration chunk_offset{};
   RobotTime now;
   ClosingRefusal refusal;
+  bool has_signal_dropout = false;
 };
 
 class SharedItemTest : public TwoGripperTest {
@@ -158,6 +159,17 @@ TEST_F(TwoSignalTest, NoiseOfAnEmptyGripperDoesNotBlockTheOther) {
     start_chunk({goal, goal});
     follow_chunk(40ms, ClosingRule::kNone);
   }
+  EXPECT_NEAR(get_command(2), 0.02, 1e-4);
+}
+
+TEST_F(TwoSignalTest, SignalDropoutDoesNotPassThePermitOn) {
+  move_joints({0, 0.07, 0.07}, ClosingRule::kNoTask);
+  grippers.start_permit();
+  move_joints({0, 0.02, 0.07}, ClosingRule::kNone);
+  has_signal_dropout = true;
+  move_joints({0, 0.02, 0.02}, ClosingRule::kNone);
+  EXPECT_NEAR(get_command(2), 0.07, 1e-4);
+  move_joints({0, 0.07, 0.02}, ClosingRule::kNone);
   EXPECT_NEAR(get_command(2), 0.02, 1e-4);
 }
 

@@ -40,12 +40,18 @@ struct CheckCounts {
   int refused_tick_count = 0;
   int closing_failure_count = 0;
   int kept_grip_count = 0;
+  int excluded_tick_count = 0;
 };
+
+// kStep plans random widths at full speed. kGradual plans widths near the items, at random speeds
+// and with noise, and its holding signals need a compression of 2 to 4%.
+enum class PolicyType : std::uint8_t { kStep, kGradual };
 
 class TwoGripperRun {
  public:
-  TwoGripperRun(std::uint64_t seed, bool grippers_share_item, CheckCounts& counts)
-      : random_(seed), counts_(counts) {
+  TwoGripperRun(std::uint64_t seed, bool grippers_share_item, CheckCounts& counts,
+                PolicyType policy_type = PolicyType::kStep)
+      : random_(seed), counts_(counts), policy_type_(policy_type) {
     options_.grippers_share_item = grippers_share_item;
     options_.joints = {{"arm", JointType::kRevolute, -3, 3, 2, 10}};
     for (Gripper& gripper : grippers_) {
@@ -53,6 +59,10 @@ class TwoGripperRun {
       gripper.driver = kDriverCases[random_() % kDriverCases.size()];
       gripper.model = {.servo_gain = random_.draw_uniform(0.3, 1),
                        .delay_tick_count = random_() % (kMaxLatency / kTickPeriod)};
+      if (policy_type_ == PolicyType::kGradual) {
+        gripper.model.min_holding_error = random_.draw_uniform(0.0201, 0.04) * kOpenWidth;
+        gripper.noise = random_.draw_bernoulli(0.3) ? 1e-4 : 0;
+      }
       GripSensor sensor{gripper.driver.type};
       if (sensor.type == kWidth || sensor.type == kHoldingSignal) {
         sensor = {sensor.type, gripper.driver.constant_width ? 0 : kResolution, kMaxLatency};
@@ -83,6 +93,8 @@ class TwoGripperRun {
     bool is_grasped = false;  // A permitted command has closed onto it, and has not opened since.
     double min_command = kOpenWidth;  // That is allowed without a permit.
     bool was_free_at_failure = false;
+    AttemptNumber free_attempt{};  // The newest in which the command was wider than the item.
+    AttemptNumber grip_attempt{};  // In which the command has closed onto it, while it is held.
   };
 
   struct Gripper {
@@ -90,8 +102,10 @@ class TwoGripperRun {
     DriverCase driver{};
     GripperModel model;
     ItemRecord item;
-    RobotTime item_time;    // The newest with an item.
-    RobotTime motion_time;  // The newest at which the command has changed.
+    RobotTime item_time;         // The newest with an item.
+    RobotTime motion_time;       // The newest at which the command has changed.
+    double time_constant_s = 1;  // Of a gradual approach to the goal.
+    double noise = 0;            // Of a gradual chunk's goal.
   };
 
   void restart_robot() {
@@ -113,16 +127,45 @@ class TwoGripperRun {
                     .expiry_time = now_ + 500ms,
                     .scene_version = shared_->scene_version,
                     .permitted_attempt = offer_.permit_expiry ? offer_.number : AttemptNumber{}};
+    chunk.trajectory = policy_type_ == PolicyType::kStep ? plan_step() : plan_gradual_motion();
+    shared_->chunks.publish_chunk(chunk);
+  }
+
+  Trajectory plan_step() {
     if (random_.draw_bernoulli(0.4)) {
       goals_[random_() % goals_.size()] =
           static_cast<float>(std::clamp(random_.draw_uniform(-0.04, 0.12), 0.0, kOpenWidth));
     }
-    chunk.trajectory = {.joint_count = goals_.size(), .step = 500ms};
+    Trajectory trajectory{.joint_count = goals_.size(), .step = 500ms};
     for (int waypoint = 0; waypoint < 2; ++waypoint) {
-      std::ranges::copy(goals_, std::back_inserter(chunk.trajectory.positions));
+      std::ranges::copy(goals_, std::back_inserter(trajectory.positions));
     }
-    chunk.trajectory.velocities.resize(chunk.trajectory.positions.size());
-    shared_->chunks.publish_chunk(chunk);
+    trajectory.velocities.resize(trajectory.positions.size());
+    return trajectory;
+  }
+
+  Trajectory plan_gradual_motion() {
+    constexpr std::size_t kWaypointCount = 26;
+    Trajectory trajectory{.joint_count = goals_.size(), .step = 20ms};
+    trajectory.positions.resize(kWaypointCount * goals_.size());
+    trajectory.velocities.resize(trajectory.positions.size());
+    for (Gripper& gripper : grippers_) {
+      if (random_.draw_bernoulli(0.08)) {
+        const double width = gripper.model.item ? gripper.model.item->width : kOpenWidth / 2;
+        goals_[gripper.joint] = static_cast<float>(width + random_.draw_uniform(-0.005, 0.005));
+        gripper.time_constant_s = std::exp(random_.draw_uniform(-4, 0));
+      }
+      const double goal = goals_[gripper.joint] + gripper.noise * random_.draw_uniform(-1, 1);
+      for (std::size_t waypoint = 0; waypoint < kWaypointCount; ++waypoint) {
+        const double time_s = static_cast<double>(waypoint) * to_seconds(trajectory.step);
+        const double error =
+            (commands_[gripper.joint] - goal) * std::exp(-time_s / gripper.time_constant_s);
+        const std::size_t index = waypoint * goals_.size() + gripper.joint;
+        trajectory.positions[index] = static_cast<float>(goal + error);
+        trajectory.velocities[index] = static_cast<float>(-error / gripper.time_constant_s);
+      }
+    }
+    return trajectory;
   }
 
   void run_tick() {
@@ -146,6 +189,10 @@ class TwoGripperRun {
     }
     for (Gripper& gripper : grippers_) {
       check_command(gripper, output.command.positions[gripper.joint]);
+      update_grip_attempt(gripper, output.command.positions[gripper.joint]);
+    }
+    if (!options_.grippers_share_item) {
+      check_exclusion();
     }
     has_restarted_ = false;
     std::ranges::copy(output.command.positions, commands_.begin());
@@ -197,6 +244,44 @@ class TwoGripperRun {
         << "the fingers took an item after kFailed" << describe_state(gripper);
   }
 
+  void update_grip_attempt(Gripper& gripper, double command) const {
+    ItemRecord& item = gripper.item;
+    const GripperModel& model = gripper.model;
+    if (!model.item) {
+      item.grip_attempt = {};
+      return;
+    }
+    if (command >= model.item->width) {
+      item.free_attempt = offer_.number;
+    }
+    const double gripping_command =
+        model.item->width - (model.min_holding_error > 0 ? model.min_holding_error : kMinGripError);
+    // Without a sensor, only a closing by over 2% under one permit counts as a grasp.
+    const bool is_observable = gripper.driver.type == kWidth ||
+                               gripper.driver.type == kHoldingSignal ||
+                               item.free_attempt == offer_.number;
+    if (command >= gripping_command) {
+      item.grip_attempt = {};
+    } else if (commands_[gripper.joint] >= gripping_command && is_observable) {
+      item.grip_attempt = offer_.number;
+    }
+  }
+
+  void check_exclusion() {
+    for (std::size_t index = 0; index < grippers_.size(); ++index) {
+      const Gripper& other = grippers_[1 - index];
+      const AttemptNumber attempt = grippers_[index].item.grip_attempt;
+      if (attempt != AttemptNumber{} && attempt == offer_.number) {
+        ASSERT_NE(other.item.grip_attempt, attempt)
+            << "two grippers hold items under one permit" << describe_state(grippers_[index])
+            << describe_state(other);
+        const bool is_refused = now_ == permit_end_time_ && other.model.item &&
+                                goals_[other.joint] < other.model.item->width - kMinGripError;
+        counts_.excluded_tick_count += is_refused ? 1 : 0;
+      }
+    }
+  }
+
   [[nodiscard]] std::string describe_state(const Gripper& gripper) const {
     return (testing::Message() << ": time_ms=" << now_.time_since_epoch() / 1ms
                                << " joint=" << gripper.joint << " sensor="
@@ -209,8 +294,11 @@ class TwoGripperRun {
 
   void advance_attempt() {
     PermitGate& gate = executor_->get_permit_gate();
-    if (state_ == PickState::kAssigned && random_.draw_bernoulli(0.002)) {
+    const bool is_gradual = policy_type_ == PolicyType::kGradual;
+    if (state_ == PickState::kAssigned && random_.draw_bernoulli(is_gradual ? 0.02 : 0.002)) {
       gate.request_permit();
+    } else if (is_gradual && now_ == permit_end_time_ && random_.draw_bernoulli(0.9)) {
+      return;  // A slow grasp needs most of its permit.
     } else if (state_ >= PickState::kPermitted && random_.draw_bernoulli(0.003)) {
       gate.report_outcome(random_.draw_bernoulli(0.5) ? PickOutcome::kPicked
                                                       : PickOutcome::kUnknown);
@@ -273,6 +361,7 @@ class TwoGripperRun {
 
   Random random_;
   CheckCounts& counts_;
+  PolicyType policy_type_;
   RobotOptions options_;
   std::array<Gripper, 2> grippers_;
   std::optional<SharedState> shared_;
@@ -308,6 +397,16 @@ TEST_P(TwoGripperFuzzTest, NoItemIsTakenWithoutAPermitOrAfterAFailureAndNoGripIs
 }
 
 INSTANTIATE_TEST_SUITE_P(ItemSharing, TwoGripperFuzzTest, testing::Bool());
+
+TEST(GradualTwoGripperFuzzTest, OnlyOneGripperHoldsAnItemOfAPermit) {
+  CheckCounts counts;
+  const std::uint64_t last_seed = get_last_permit_seed();
+  for (std::uint64_t seed = 1; seed <= last_seed && !HasFailure(); ++seed) {
+    SCOPED_TRACE("seed=" + std::to_string(seed));
+    TwoGripperRun(seed, /*grippers_share_item=*/false, counts, PolicyType::kGradual).run_for(600s);
+  }
+  EXPECT_GT(counts.excluded_tick_count, last_seed);
+}
 
 }  // namespace
 }  // namespace fleetbrain
