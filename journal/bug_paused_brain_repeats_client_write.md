@@ -27,5 +27,5 @@ Expiring ids by time: a wrong clock would shorten the protection. Recording refu
 **Cost.** Two records for each write other than a submission, about 6 MB of keys and values in all. A write that an overloaded brain reads 3 s late gets 429.
 
 **Left.** Without a key, a copy that the network delays can still undo a later write: no brain can tell it from a new request. The
-same holds before a site has version 4. `robot release`, `brain drain`, `brain resume` and member changes are no ledger commands, so
-only the second rule covers them.
+same holds before a site has version 4. `robot release`, `brain drain`, `brain resume` and member changes are no ledger commands, and
+have [a rule of their own](bug_late_copy_undoes_admin_action.md).

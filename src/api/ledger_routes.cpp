@@ -174,15 +174,23 @@ Result<> read_members(const ApiHandler& api, const nlohmann::json& body, IdList&
   return {};
 }
 
-void submit_member_change(BrainTime start_time, ApiHandler& api, proto::LedgerRequest call,
-                          proto::LedgerRequest read, HttpCallback callback) {
+// The members that are read after `deadline` can be the result of a change that the client sent
+// after it had given up on this one.
+void submit_member_change(BrainTime start_time, BrainTime deadline, ApiHandler& api,
+                          proto::LedgerRequest call, proto::LedgerRequest read,
+                          HttpCallback callback) {
   *read.mutable_admin_request() = make_status_request();
   api.get_ledger().submit_request(
       start_time, std::move(read), kLedgerTimeout,
-      [&api, call = std::move(call), callback = std::move(callback)](
+      [&api, deadline, call = std::move(call), callback = std::move(callback)](
           BrainTime now, const proto::LedgerResponse& current) mutable {
         if (!is_ok(current)) {
           return callback(now, make_problem_response(current));
+        }
+        if (now > deadline) {
+          return callback(now, make_problem_response(make_error_response(
+                                   proto::LedgerResponse::STATUS_UNAVAILABLE,
+                                   "the current members were not read in time")));
         }
         const proto::ReplicaReport& report = current.admin_reply().report();
         auto& change = *call.mutable_admin_request()->mutable_change_members();
@@ -229,13 +237,14 @@ Result<> change_members(ApiHandler& api, const RouteRequest& request, HttpCallba
   proto::LedgerRequest call = read;
   IdList& member_ids = *call.mutable_admin_request()->mutable_change_members()->mutable_members();
   RETURN_IF_ERROR(read_members(api, *body, member_ids));
+  const BrainTime deadline = request.now + kLedgerTimeout;
   if (acceptance == true || member_ids.size() >= kMinFaultTolerantMemberCount) {
-    submit_member_change(request.now, api, call, read, std::move(callback));
+    submit_member_change(request.now, deadline, api, call, read, std::move(callback));
     return {};
   }
   query_replicas(
       request.now, api.get_ledger(), *request.site, make_status_request(),
-      [&api, call, read, member_ids, callback = std::move(callback)](
+      [&api, deadline, call, read, member_ids, callback = std::move(callback)](
           BrainTime now, const ReplicaQueryResult& query_result) {
         if (query_result.find_newest_report() == nullptr) {
           return callback(now, make_problem_response(
@@ -245,7 +254,7 @@ Result<> change_members(ApiHandler& api, const RouteRequest& request, HttpCallba
         if (const Result<> result = check_fault_tolerance(query_result, member_ids); !result) {
           return callback(now, make_problem_response(409, result.error().message));
         }
-        submit_member_change(now, api, call, read, callback);
+        submit_member_change(now, deadline, api, call, read, callback);
       });
   return {};
 }

@@ -1,5 +1,7 @@
 #include "server/drain_controller.h"
 
+#include <algorithm>
+
 #include "support/common/check.h"
 #include "support/logging/log.h"
 
@@ -7,6 +9,7 @@ namespace fleetbrain {
 namespace {
 
 constexpr Duration kShutdownPollPeriod = 20ms;
+constexpr std::size_t kMaxDrainWriteIdCount = 1000;
 
 }  // namespace
 
@@ -18,9 +21,18 @@ DrainController::DrainController(EventLoop& loop, ChunkService& chunks, LedgerSe
       http_(http),
       timer_(loop, [this](BrainTime now) { continue_shutdown(now); }) {}
 
-Result<> DrainController::set_draining(bool is_draining) {
+Result<> DrainController::set_draining(bool is_draining, const std::string& write_id) {
+  if (std::ranges::count(write_ids_, write_id) > 0) {
+    return {};
+  }
   if (!is_draining && is_shutting_down()) {
     return Error{"the brain has received SIGTERM and is stopping"};
+  }
+  if (!write_id.empty()) {
+    write_ids_.push_back(write_id);
+  }
+  if (write_ids_.size() > kMaxDrainWriteIdCount) {
+    write_ids_.pop_front();
   }
   chunks_.set_draining(is_draining);
   drain_start_time_ =

@@ -9,6 +9,7 @@
 #include "ledger/replica/transit_monitor.h"
 #include "ledger/replica/write_copies.h"
 #include "ledger/state/responses.h"
+#include "ledger/state/site_state.h"
 
 namespace fleetbrain {
 namespace {
@@ -32,6 +33,17 @@ bool addresses_member(const raft::Message& message, const SiteConfig& site) {
   return message.has_recovery_request() &&
          (message.group_id() == site.group_id || message.group_id() == ~site.group_id) &&
          message.recovery_request().is_receiver_member();
+}
+
+bool is_recorded_copy(BrainTime now, ReplicaSupervisor& supervisor,
+                      const proto::LedgerRequest& request) {
+  bool is_recorded = false;
+  if (is_recorded_after_success(request) && !request.write_id().empty()) {
+    supervisor.access_replica(now, [&](Replica& replica) {
+      is_recorded = replica.get_state().get_writes().find_write(request.write_id()).has_value();
+    });
+  }
+  return is_recorded;
 }
 
 }  // namespace
@@ -361,6 +373,9 @@ class LedgerNode::Implementation {
                      LedgerCallback callback) {
     const SiteId site_id{request.site_id()};
     ReplicaSupervisor* supervisor = find_supervisor(site_id);
+    if (supervisor != nullptr && is_recorded_copy(now, *supervisor, request)) {
+      return serve_request(now, client_id, make_read_for_copy(request), std::move(callback));
+    }
     const bool names_this_brain = request.admin_request().has_brain_id();
     if (names_this_brain && supervisor == nullptr) {
       callback(now, make_absence_response(site_id));

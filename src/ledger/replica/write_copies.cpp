@@ -35,7 +35,25 @@ void set_action_id(proto::LedgerRequest& request, std::uint64_t request_id) {
   }
 }
 
+bool is_recorded_after_success(const proto::LedgerRequest& request) {
+  return request.has_release_robot() || request.admin_request().has_change_members();
+}
+
+proto::LedgerRequest make_read_for_copy(const proto::LedgerRequest& request) {
+  proto::LedgerRequest read;
+  read.set_site_id(request.site_id());
+  if (request.has_release_robot()) {
+    *read.mutable_get_robot() = request.release_robot();
+  } else {
+    read.mutable_admin_request()->mutable_get_status();
+  }
+  return read;
+}
+
 void set_write_id(proto::LedgerRequest& request, BrainId brain_id, std::uint64_t request_id) {
+  if (request.has_record_action() || is_recorded_after_success(request)) {
+    return;
+  }
   if (!needs_write_id(request)) {
     request.clear_write_id();
   } else if (request.write_id().empty()) {

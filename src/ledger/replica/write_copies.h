@@ -20,7 +20,11 @@ namespace fleetbrain {
 [[nodiscard]] bool is_repeatable_write(const proto::LedgerRequest& request);
 // Makes the copies of an audit record recognizable. No-op for any other request.
 void set_action_id(proto::LedgerRequest& request, std::uint64_t request_id);
-// Gives an id to a write that needs one and has none, and removes that of any other request.
+// True for a write that is no ledger command. The write_id is recorded with its audit entry.
+[[nodiscard]] bool is_recorded_after_success(const proto::LedgerRequest& request);
+// Returns the read that answers a copy of such a write. Requires is_recorded_after_success.
+[[nodiscard]] proto::LedgerRequest make_read_for_copy(const proto::LedgerRequest& request);
+// Gives an id to a write that needs one and has none, and removes one that nothing records.
 void set_write_id(proto::LedgerRequest& request, BrainId brain_id, std::uint64_t request_id);
 // True if the response refuses the write, or a part of it that another copy could still apply.
 [[nodiscard]] bool has_refusal(const proto::LedgerResponse& response);

@@ -36,6 +36,7 @@ class SiteState {
   [[nodiscard]] const TaskTable& get_tasks() const { return tasks_; }
   [[nodiscard]] const RobotRegistry& get_robots() const { return robots_; }
   [[nodiscard]] const AuditLog& get_audit_log() const { return audit_log_; }
+  [[nodiscard]] const WriteTable& get_writes() const { return writes_; }
   [[nodiscard]] std::uint32_t get_generation() const { return history_.get_generation(); }
   // The site's active version: the highest Command.format_version applied so far.
   [[nodiscard]] std::uint32_t get_ledger_version() const {

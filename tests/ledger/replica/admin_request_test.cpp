@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "ledger/replica/test_cluster.h"
+#include "ledger/state/responses.h"
 
 namespace fleetbrain {
 namespace {
@@ -33,6 +34,39 @@ TEST(AdminRequestTest, ADeclarationDoesNotApplyToALaterStart) {
     EXPECT_EQ(declare_lost(index, false), "");
   }
   EXPECT_TRUE(cluster.run_until(has_leader, 3s));
+}
+
+TEST(AdminRequestTest, CopyOfARecordedReleaseKeepsALaterQuarantine) {
+  constexpr std::uint32_t kForwarder = 4;
+  TestCluster cluster({});
+  cluster.bootstrap_disks();
+  cluster.start_brains();
+  submit_tasks(cluster, kForwarder, "a", 1);
+  cluster.run_for(3s);  // The site reaches the newest ledger version.
+  proto::LedgerRequest enrollment;
+  enrollment.mutable_set_robot_access()->set_robot_id(1);
+  ASSERT_TRUE(is_ok(cluster.call_ledger(kForwarder, enrollment)));
+  proto::LedgerRequest record;
+  record.mutable_record_action();
+  record.mutable_audit_entry()->set_action("robot.release");
+  record.set_write_id("first");
+  ASSERT_TRUE(is_ok(cluster.call_ledger(kForwarder, record)));
+
+  proto::LedgerRequest report;
+  proto::Quarantine& quarantine = *report.mutable_load_report()->add_quarantines();
+  quarantine.set_robot_id(1);
+  quarantine.set_sequence(1);
+  quarantine.set_remaining_ms(10'000);
+  quarantine.set_duration_ms(10'000);
+  ASSERT_TRUE(is_ok(cluster.call_ledger(kForwarder, report)));
+  proto::LedgerRequest release;
+  release.mutable_release_robot()->set_robot_id(1);
+  for (const std::string write_id : {"first", "second"}) {
+    release.set_write_id(write_id);
+    const proto::LedgerResponse response = cluster.call_ledger(kForwarder, release);
+    ASSERT_TRUE(response.has_robot());
+    EXPECT_EQ(response.robot().has_quarantine(), write_id == "first");
+  }
 }
 
 }  // namespace
