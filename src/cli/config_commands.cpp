@@ -65,6 +65,16 @@ Result<> run_check(const GlobalOptions& options) {
                              format_utc_time(*expiry_time))};
   }
   std::vector<std::string> warnings = collect_warnings(file.cluster);
+  const auto tokens = load_api_tokens(directory);
+  RETURN_IF_ERROR(tokens);
+  for (const ApiToken& token : *tokens) {
+    for (const std::string& site_name : token.sites) {
+      if (file.cluster.find_site(site_name) == nullptr) {
+        warnings.push_back(fmt::format("the token {} is for site {}, which does not exist",
+                                       token.name, site_name));
+      }
+    }
+  }
   if (*expiry_time < read_utc_clock() + std::chrono::days(30)) {
     warnings.push_back(
         fmt::format("{} expires at {}", kCertificateFileName, format_utc_time(*expiry_time)));

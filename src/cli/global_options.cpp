@@ -8,8 +8,10 @@ std::filesystem::path get_config_path(const GlobalOptions& options) {
   if (!options.config_path.empty()) {
     return options.config_path;
   }
-  return std::filesystem::exists("fleetbrain.toml") ? "fleetbrain.toml"
-                                                    : "/etc/fleetbrain/fleetbrain.toml";
+  // `sudo -u` can keep a working directory that the user cannot search.
+  std::error_code error;
+  return std::filesystem::exists("fleetbrain.toml", error) ? "fleetbrain.toml"
+                                                           : "/etc/fleetbrain/fleetbrain.toml";
 }
 
 Result<ConfigFile> load_config(const GlobalOptions& options) {

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <set>
+
 #include "cli/command.h"
 #include "cli/robot_query.h"
 #include "config/cluster_secret_file.h"
@@ -67,9 +69,25 @@ Result<std::string> activate_secret(Rotation& rotation) {
   return std::string("enroll and restart each robot, and run `fleetbrain secret retire`");
 }
 
-Result<> check_robot_secrets(const Rotation& rotation, const SiteConfig& site) {
+// The caller's configuration can lack a site that the brains have.
+Result<std::set<std::string>> query_site_names(const Rotation& rotation) {
+  std::set<std::string> names;
+  for (const SiteConfig& site : rotation.cluster.sites) {
+    names.insert(site.name);
+  }
+  for (const auto& body :
+       rotation.client.call_brains(rotation.cluster.brains, "GET", "/v1/sites")) {
+    RETURN_IF_ERROR(body);
+    for (const Json& site : body->at("sites")) {
+      names.insert(site.at("name").get<std::string>());
+    }
+  }
+  return names;
+}
+
+Result<> check_robot_secrets(const Rotation& rotation, const std::string& site_name) {
   constexpr std::size_t kMaxListedCount = 20;
-  const auto robots = query_robots(rotation.client, site.name);
+  const auto robots = query_robots(rotation.client, site_name);
   RETURN_IF_ERROR(robots);
   std::vector<std::uint32_t> ids;
   for (const Json& robot : *robots) {
@@ -84,7 +102,7 @@ Result<> check_robot_secrets(const Rotation& rotation, const SiteConfig& site) {
   return Error{fmt::format(
       "{} robots of site {} have not booted with the new secret, including {}; enroll and "
       "restart them, or pass --accept-lockout",
-      ids.size(), site.name,
+      ids.size(), site_name,
       fmt::join(std::span(ids).first(std::min(ids.size(), kMaxListedCount)), ", "))};
 }
 
@@ -95,8 +113,10 @@ Result<std::string> retire_secret(Rotation& rotation) {
   }
   RETURN_IF_ERROR(check_loaded_secrets(rotation));
   if (!rotation.accepts_lockout) {
-    for (const SiteConfig& site : rotation.cluster.sites) {
-      RETURN_IF_ERROR(check_robot_secrets(rotation, site));
+    const auto site_names = query_site_names(rotation);
+    RETURN_IF_ERROR(site_names);
+    for (const std::string& site_name : *site_names) {
+      RETURN_IF_ERROR(check_robot_secrets(rotation, site_name));
     }
   }
   secrets.secondary.reset();

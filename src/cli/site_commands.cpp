@@ -3,6 +3,7 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "config/new_site.h"
+#include "config/secrets.h"
 #include "support/common/check.h"
 #include "support/common/file.h"
 
@@ -24,6 +25,25 @@ Result<> append_site(const std::filesystem::path& path, const SiteConfig& site) 
   return update_file(path, *text);
 }
 
+// A token names its sites, so one of a removed site would apply to a new site with that name.
+Result<> check_site_has_no_token(const ConfigFile& config, const std::string& site_name) {
+  const std::filesystem::path directory = config.get_secrets_directory();
+  if (std::error_code error; !std::filesystem::exists(directory / kTokensFileName, error)) {
+    return {};
+  }
+  const auto tokens = load_api_tokens(directory);
+  RETURN_IF_ERROR(tokens);
+  for (const ApiToken& token : *tokens) {
+    if (std::ranges::count(token.sites, site_name) > 0) {
+      return Error{fmt::format(
+          "the token {0} is for a removed site named {1}; run `fleetbrain token revoke {0}`, or "
+          "choose another name",
+          token.name, site_name)};
+    }
+  }
+  return {};
+}
+
 Result<> run_add(const GlobalOptions& options, const SiteArguments& arguments) {
   const auto lock = lock_file(get_config_path(options));
   RETURN_IF_ERROR(lock);
@@ -32,6 +52,7 @@ Result<> run_add(const GlobalOptions& options, const SiteArguments& arguments) {
   auto site = make_new_site(config->cluster, arguments.site, arguments.expected_robot_count,
                             arguments.replica_count);
   RETURN_IF_ERROR(site);
+  RETURN_IF_ERROR(check_site_has_no_token(*config, site->name));
   site->id = draw_site_id(config->cluster);
   RETURN_IF_ERROR(append_site(config->path, *site));
   Json replicas = Json::array();
