@@ -128,10 +128,8 @@ TICK_CODE ClosingRefusal GripperSet::limit_closing(ClosingRule rule, const Chunk
         limit.width = std::min(limit.width, width);
       }
       supervise_grip(gripper, limiter);
-      if (is_permit_exclusive_ &&
-          (rule == ClosingRule::kNone || rule == ClosingRule::kPermitExpired) &&
-          target.positions[gripper.joint] > commanded_width &&
-          is_handover_refused(gripper, limiter)) {
+      if (chunk != nullptr && target.positions[gripper.joint] > commanded_width &&
+          is_handover_refused(gripper, rule, limiter.get_command())) {
         target.positions[gripper.joint] = commanded_width;
         target.velocities[gripper.joint] = 0;
       }
@@ -195,13 +193,21 @@ bool GripperSet::is_excluded(const Gripper& gripper, const JointState& command) 
 }
 
 // The chunk's release of a moved item can rely on another gripper, whose closing was refused.
-bool GripperSet::is_handover_refused(const Gripper& gripper,
-                                     MotionLimiter& limiter) const noexcept {
-  return gripper.has_moved && std::ranges::any_of(grippers_, [&](const Gripper& other) {
-           return &other != &gripper && limiter.get_target().positions[other.joint] <
-                                            limiter.get_command().positions[other.joint] -
-                                                kMaxWidthDeviation * other.range;
-         });
+// Each chunk starts at that gripper's command, so only the whole chunk shows the closing.
+bool GripperSet::is_handover_refused(const Gripper& gripper, ClosingRule rule,
+                                     const JointState& command) const noexcept {
+  const bool is_attempt_open = rule != ClosingRule::kNoTask && rule != ClosingRule::kNoPermit &&
+                               rule != ClosingRule::kOutcomeDeferred;
+  // The item can have moved before a restart.
+  const bool has_moved = gripper.has_moved || rule == ClosingRule::kInterrupted;
+  if (!is_attempt_open || !has_moved || (rule == ClosingRule::kNone && !is_permit_exclusive_)) {
+    return false;
+  }
+  return std::ranges::any_of(grippers_, [&](const Gripper& other) {
+    const double min_width =
+        std::min(command.positions[other.joint], other.monitor.get_holding_limit());
+    return &other != &gripper && other.planned_width < min_width - kMaxWidthDeviation * other.range;
+  });
 }
 
 TICK_INLINE GripperSet::ClosingLimit GripperSet::apply_rule(Gripper& gripper, ClosingRule rule,

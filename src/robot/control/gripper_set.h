@@ -83,8 +83,8 @@ class GripperSet {
   static void scan_chunk(Gripper& gripper, const Chunk& chunk) noexcept;
   void select_gripper(ClosingRule rule, const JointState& command) noexcept;
   [[nodiscard]] bool is_excluded(const Gripper& gripper, const JointState& command) const noexcept;
-  [[nodiscard]] bool is_handover_refused(const Gripper& gripper,
-                                         MotionLimiter& limiter) const noexcept;
+  [[nodiscard]] bool is_handover_refused(const Gripper& gripper, ClosingRule rule,
+                                         const JointState& command) const noexcept;
   static ClosingLimit apply_rule(Gripper& gripper, ClosingRule rule,
                                  double commanded_width) noexcept;
   bool is_next_command_narrower(const Gripper& gripper, double limit,

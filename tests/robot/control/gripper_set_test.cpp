@@ -90,6 +90,41 @@ TEST_F(TwoGripperTest, SecondGripperIsRefusedAndTheFirstKeepsItsItem) {
   EXPECT_NEAR(get_command(1), 0.07, 1e-4);
 }
 
+// A policy continues the committed motion, so each chunk starts at the refused gripper's command.
+TEST_F(TwoGripperTest, RefusedHandoverKeepsTheItemBeforeTheClosingIsDue) {
+  move_joints({0, 0.07, 0.07}, ClosingRule::kNoTask);
+  grippers.start_permit();
+  move_joints({0, 0.02, 0.07}, ClosingRule::kNone);
+  move_joints({1, 0.02, 0.07}, ClosingRule::kNone);
+  for (const ClosingRule rule :
+       {ClosingRule::kNone, ClosingRule::kPermitExpired, ClosingRule::kInterrupted}) {
+    start_chunk({{1, 0.07, 0.07}, {1, 0.07, 0.07}, {1, 0.07, 0.03}});
+    follow_chunk(200ms, rule);
+    EXPECT_NEAR(get_command(1), 0.02, 1e-4) << static_cast<int>(rule);
+  }
+}
+
+TEST_F(SharedItemTest, HandoverWithoutAValidPermitKeepsTheItemUntilTheOutcome) {
+  move_joints({0, 0.07, 0.07}, ClosingRule::kNoTask);
+  grippers.start_permit();
+  move_joints({0, 0.02, 0.07}, ClosingRule::kNone);
+  for (const ClosingRule rule : {ClosingRule::kInterrupted, ClosingRule::kPermitExpired}) {
+    move_joints({1, 0.07, 0.03}, rule);
+    EXPECT_NEAR(get_command(1), 0.02, 1e-4) << static_cast<int>(rule);
+  }
+  move_joints({1, 0.07, 0.03}, ClosingRule::kNoTask);
+  EXPECT_NEAR(get_command(1), 0.07, 1e-4);
+}
+
+TEST_F(SharedItemTest, HandoverCompletesAfterThePermitIfTheReceivingGripperHoldsTheItem) {
+  move_joints({0, 0.07, 0.07}, ClosingRule::kNoTask);
+  grippers.start_permit();
+  move_joints({0, 0.02, 0.07}, ClosingRule::kNone);
+  move_joints({1, 0.02, 0.03}, ClosingRule::kNone);
+  move_joints({1, 0.07, 0}, ClosingRule::kPermitExpired);
+  EXPECT_NEAR(get_command(1), 0.07, 1e-4);
+}
+
 TEST_F(TwoGripperTest, OneOfTwoSimultaneousClosingsRunsAndTheOtherAfterItsRelease) {
   move_joints({0, 0.07, 0.07}, ClosingRule::kNoTask);
   grippers.start_permit();

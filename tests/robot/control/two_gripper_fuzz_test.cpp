@@ -260,9 +260,11 @@ class TwoGripperRun {
     const bool is_observable = gripper.driver.type == kWidth ||
                                gripper.driver.type == kHoldingSignal ||
                                item.free_attempt == offer_.number;
+    // The journal rounds a command to 0.08 mm.
+    const double rounding_error = has_restarted_ ? 8e-5 : 0;
     if (command >= gripping_command) {
       item.grip_attempt = {};
-    } else if (commands_[gripper.joint] >= gripping_command && is_observable) {
+    } else if (commands_[gripper.joint] >= gripping_command + rounding_error && is_observable) {
       item.grip_attempt = offer_.number;
     }
   }
