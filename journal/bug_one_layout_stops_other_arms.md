@@ -16,5 +16,5 @@ Refused robots now take no part in the selection.
 
 **Tests.** `CoverageTest.*Layout*`.
 
-**Cost.** Invitations by layout would cover some of the shed robots, and are not implemented. The reported capacity still assumes
-full batches, so arms of two layouts that do not fit together can both get a task, and one then loses it.
+**Cost.** Invitations by layout would cover some of the shed robots, and are not implemented. The selection caused
+[a starved task](bug_excluded_layout_starves_pinned_task.md) and [a layout that stayed shed](bug_layout_stays_shed_after_slowdown.md).

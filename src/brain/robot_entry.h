@@ -87,6 +87,22 @@ struct RobotTiming {
   Duration reassembly_time{};
 };
 
+// A robot's part in select_layouts.
+struct LayoutState {
+  bool is_excluded = false;              // It is shed because its layout's batches do not fit.
+  std::optional<std::size_t> task_hash;  // The layout_hash of its newest request with a task.
+  std::optional<BrainTime> fit_time;     // Since when its excluded layout would fit.
+  // The interval in which its ledger lists it in waiting_robot_ids.
+  BrainTime wait_start_time;
+  BrainTime wait_end_time = BrainTime::min();
+  BrainTime turn_end_time = BrainTime::min();  // Of the turn that ended its newest wait.
+
+  void record_waiting_task(BrainTime now, Duration lifetime) {
+    wait_start_time = now < wait_end_time ? wait_start_time : now;
+    wait_end_time = now + lifetime;
+  }
+};
+
 // A robot's allocation of a brain's capacity, which Admission decides.
 struct RobotService {
   RobotKey key = 0;
@@ -102,8 +118,8 @@ struct RobotService {
   // robot.
   Duration short_chunk_duration = Duration::max();
   double covering_hz = 0;
-  bool is_layout_excluded = false;  // It is shed because its layout's batches do not fit.
-  std::uint32_t chunk_count = 0;    // Since the newest sample of ChunkRateMeter.
+  LayoutState layout;
+  std::uint32_t chunk_count = 0;  // Since the newest sample of ChunkRateMeter.
 };
 
 // Whether the policy accepts the layout of a robot's observations.

@@ -4,7 +4,6 @@
 #include <cmath>
 #include <limits>
 
-#include "brain/scheduler/layout_selection.h"
 #include "brain/scheduler/shedding.h"
 
 namespace fleetbrain {
@@ -39,12 +38,15 @@ void Admission::record_request(BrainTime now, const RobotDemand& demand, RobotSe
   const ShedRank previous_rank = is_new ? ShedRank::kIdle : robot.demand.shed_rank;
   robot.last_request_time = now;
   robot.demand = demand;
+  if (demand.shed_rank == ShedRank::kTask) {
+    robot.layout.task_hash = demand.layout_hash;
+  }
   if (is_new) {
     robots_.push_back(&robot);
     robot.state = ServiceState::kShed;
     robot.state_time = now;
     robot.timing = {};
-    robot.is_layout_excluded = false;
+    robot.layout.is_excluded = false;
     reservation_end_times_.erase(robot.key);
   }
   if (is_served(&robot)) {
@@ -77,8 +79,9 @@ void Admission::update_plan(BrainTime now, const WorkerPool& workers, Duration h
   remove_absent_robots(now, workers.get_driver_limits().shed_retry_time);
   update_min_rates(workers, hold_time);
   // A request can wait for one cycle of the layouts, and its successor ends one cycle after it.
-  select_layouts(robots_, workers, std::max<std::size_t>(workers.count_usable_workers(now), 1),
-                 (control_.horizon - mean_round_trip_) / 2);
+  layouts_ = select_layouts(now, robots_, workers,
+                            std::max<std::size_t>(workers.count_usable_workers(now), 1),
+                            (control_.horizon - mean_round_trip_) / 2);
   update_shedding(now);
   served_robots_.clear();
   std::ranges::copy_if(robots_, std::back_inserter(served_robots_), is_served);
@@ -162,7 +165,7 @@ void Admission::update_shedding(BrainTime now) {
   std::vector<RobotService*> candidates;
   candidates.reserve(robots_.size());
   for (RobotService* robot : robots_) {
-    if (robot->demand.is_held || !robot->is_layout_excluded) {
+    if (robot->demand.is_held || !robot->layout.is_excluded) {
       candidates.push_back(robot);
     } else if (std::exchange(robot->state, ServiceState::kShed) != ServiceState::kShed) {
       robot->state_time = now;
@@ -202,6 +205,7 @@ bool Admission::reserve_capacity(BrainTime now, const RobotService& robot) {
   });
   const auto robot_count = static_cast<double>(reservation_end_times_.size() + 1);
   const bool has_capacity = degradation_ < proto::DEGRADATION_SHEDDING &&
+                            !layouts_.would_exclude(robot) &&
                             served_min_demand_hz_ + robot_count * task_min_rate_hz_ <=
                                 compute_budget_hz(kTargetUtilization);
   if (has_capacity) {

@@ -3,6 +3,7 @@
 #include <optional>
 #include <vector>
 
+#include "brain/scheduler/layout_selection.h"
 #include "brain/scheduler/rate_plan.h"
 #include "brain/scheduler/worker_pool.h"
 #include "proto/load.pb.h"
@@ -37,6 +38,8 @@ class Admission {
   // Of active robots at the nominal rate and idle ones at their minimum, shed ones included.
   [[nodiscard]] double get_load() const { return capacity_hz_ > 0 ? demand_hz_ / capacity_hz_ : 0; }
   [[nodiscard]] proto::Degradation get_degradation() const { return degradation_; }
+  [[nodiscard]] std::size_t get_layout_count() const { return layouts_.selected_hashes.size(); }
+  [[nodiscard]] bool is_changing_layouts() const { return layouts_.is_changing; }
   [[nodiscard]] const RequestRates& get_rates() const { return rates_; }
   [[nodiscard]] const RequestRates& get_min_rates() const { return min_rates_; }
   // The mean over the working robots, of which those with short chunks exceed get_min_rates().
@@ -66,6 +69,7 @@ class Admission {
   RequestRates rates_;
   proto::Degradation degradation_ = proto::DEGRADATION_NONE;
   RequestRates max_rates_;  // The nominal ones, or what the policy's speed allows one robot.
+  LayoutSelection layouts_;
   double capacity_hz_ = 0;
   double demand_hz_ = 0;
   double scene_change_count_ = 0;  // It decays exponentially.

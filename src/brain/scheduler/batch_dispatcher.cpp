@@ -126,9 +126,41 @@ void BatchDispatcher::refuse_expired_requests(BrainTime now) {
   }
 }
 
+bool BatchDispatcher::can_run_request(const RequestContext& request, BrainTime finish_time) const {
+  return finish_time <= request.get_deadline() && !state_.workers.blocks_request(request) &&
+         !(defers_suspects_ && state_.isolation.is_suspect(request));
+}
+
+// A request that was sent during its predecessor's batch states the coverage without that chunk. It
+// would precede the other layouts again, whose cycle select_layouts has counted as one batch each.
+std::optional<std::size_t> BatchDispatcher::find_overtaken_layout(BrainTime now) const {
+  if (state_.admission.get_layout_count() < 2) {
+    return std::nullopt;
+  }
+  const BrainTime finish_time = now + state_.workers.get_cost_model().predict_likely_time(1);
+  const QueuedRequest* first = nullptr;
+  const QueuedRequest* oldest = nullptr;  // Of the layouts other than that of `first`.
+  for (const auto& [order_time, request] : state_.queue.get_entries()) {
+    if (!can_run_request(request.context, finish_time)) {
+      continue;
+    }
+    first = first != nullptr ? first : &request;
+    if (request.layout_hash != first->layout_hash &&
+        (oldest == nullptr || request.context.arrival_time < oldest->context.arrival_time)) {
+      oldest = &request;
+    }
+  }
+  const RobotEntry* robot =
+      oldest != nullptr ? state_.robots.find_robot(first->context.robot_key) : nullptr;
+  return robot != nullptr && oldest->context.arrival_time < robot->service.timing.finish_time
+             ? std::optional(oldest->layout_hash)
+             : std::nullopt;
+}
+
 bool BatchDispatcher::select_batch(BrainTime now) {
   const CostModel& cost_model = state_.workers.get_cost_model();
   const std::size_t max_size = state_.workers.get_max_batch_size();
+  const std::optional<std::size_t> overtaken_layout = find_overtaken_layout(now);
   std::size_t layout_hash = 0;
   BrainTime deadline = BrainTime::max();
   batch_robots_.clear();
@@ -138,9 +170,8 @@ bool BatchDispatcher::select_batch(BrainTime now) {
         (finish_time > deadline && state_.queue.get_entries().size() <= max_size)) {
       break;
     }
-    if (finish_time > request.context.get_deadline() ||
-        state_.workers.blocks_request(request.context) ||
-        (defers_suspects_ && state_.isolation.is_suspect(request.context))) {
+    if (!can_run_request(request.context, finish_time) ||
+        (overtaken_layout && request.layout_hash != *overtaken_layout)) {
       continue;
     }
     const bool needs_trial = state_.isolation.get_trial_count(request.context.robot_key) > 0 ||

@@ -23,6 +23,9 @@ class BatchDispatcher {
  private:
   // Chooses batch_robots_ from the queue. Returns true if the batch is a trial.
   bool select_batch(BrainTime now);
+  [[nodiscard]] bool can_run_request(const RequestContext& request, BrainTime finish_time) const;
+  // The layout of a request that has already waited for a batch of the queue's first robot.
+  [[nodiscard]] std::optional<std::size_t> find_overtaken_layout(BrainTime now) const;
   void start_batch(BrainTime now, std::size_t worker_index, bool is_trial);
   void reply_to_batch(BrainTime now, const WorkerBatch& batch,
                       const Result<std::vector<Trajectory>>& chunks,

@@ -2,74 +2,146 @@
 
 #include <algorithm>
 #include <boost/unordered/unordered_flat_map.hpp>
-#include <utility>
+#include <tuple>
 
 namespace fleetbrain {
 namespace {
 
-// An excluded layout returns only below this fraction of max_cycle_time, and displaces another one
-// only with this many times its robots, so that the selection rarely changes.
+// An excluded layout returns at once below this fraction of max_cycle_time, and otherwise after it
+// has fitted for kReadmitDelay. It displaces another one only with kDisplacementRatio times its
+// robots. The selection therefore rarely changes.
 constexpr double kReadmitFraction = 0.9;
+constexpr Duration kReadmitDelay = 1s;
 constexpr double kDisplacementRatio = 1.5;
+// A layout that was selected for a waiting task gets tasks for kTurnDuration before the next
+// change. For the first kClaimTimeout of that, only a layout with a task displaces it.
+constexpr Duration kTurnDuration = 5s;
+constexpr Duration kClaimTimeout = 2s;
+// From is_changing until every task that a ledger had assigned before shows in a request.
+constexpr Duration kChangeDelay = 1s;
 
 struct Layout {
+  std::size_t hash = 0;
   std::vector<RobotService*> robots;
-  std::size_t served_count = 0;
+  std::size_t unheld_count = 0;
+  std::size_t served_count = 0;  // Of unheld_count.
+  ShedRank rank = ShedRank::kIdle;
+  std::size_t rank_count = 0;  // The robots that have `rank`, which is the highest.
   bool was_selected = false;
+  BrainTime fit_time = BrainTime::max();
+  BrainTime wait_start_time = BrainTime::max();  // The earliest of its excluded robots.
+  BrainTime turn_end_time = BrainTime::min();
+  bool has_turn = false;
 
-  // The highest ShedRank, and the weighted number of the robots that have it.
-  [[nodiscard]] std::pair<ShedRank, double> get_priority() const {
-    const auto get_rank = [](const RobotService* robot) { return robot->demand.shed_rank; };
-    const ShedRank rank = get_rank(std::ranges::max(robots, {}, get_rank));
-    return {rank, static_cast<double>(std::ranges::count(robots, rank, get_rank)) *
-                      (was_selected ? kDisplacementRatio : 1)};
+  void add_robot(BrainTime now, RobotService* robot) {
+    robots.push_back(robot);
+    if (!robot->demand.is_held) {
+      ++unheld_count;
+      served_count += robot->state == ServiceState::kServed ? 1 : 0;
+    }
+    if (robot->demand.shed_rank > rank) {
+      rank = robot->demand.shed_rank;
+      rank_count = 0;
+    }
+    rank_count += robot->demand.shed_rank == rank ? 1 : 0;
+    const LayoutState& state = robot->layout;
+    was_selected |= !state.is_excluded;
+    fit_time = std::min(fit_time, state.fit_time.value_or(now));
+    turn_end_time = std::max(turn_end_time, state.turn_end_time);
+    if (state.is_excluded && now < state.wait_end_time) {
+      wait_start_time = std::min(wait_start_time, state.wait_start_time);
+    }
+  }
+
+  [[nodiscard]] bool is_waiting() const { return wait_start_time != BrainTime::max(); }
+
+  [[nodiscard]] auto get_priority(BrainTime now) const {
+    const bool has_task = rank == ShedRank::kTask;
+    const bool uses_turn = has_turn && !has_task;
+    return std::tuple(has_task, uses_turn, uses_turn && is_waiting() ? now - wait_start_time : 0ns,
+                      unheld_count > 0, rank,
+                      static_cast<double>(rank_count) * (was_selected ? kDisplacementRatio : 1));
+  }
+
+  void store_selection(BrainTime now, bool is_selected, bool fits) const {
+    for (RobotService* robot : robots) {
+      LayoutState& state = robot->layout;
+      state.is_excluded = !is_selected;
+      state.fit_time = fits && !is_selected ? std::optional(fit_time) : std::nullopt;
+      if (is_selected && is_waiting()) {
+        state.turn_end_time = now + kTurnDuration;
+      }
+    }
   }
 };
 
-// In the order of their first robots. Held robots need no batch, and refused ones must not displace
-// others.
-std::vector<Layout> group_by_layout(const std::vector<RobotService*>& robots) {
+// In the order of their first robots. Refused robots must not displace others. A held robot sends
+// no observation, so it counts for the layout of its newest task, which the next one will need.
+std::vector<Layout> group_by_layout(BrainTime now, const std::vector<RobotService*>& robots) {
   std::vector<Layout> layouts;
   boost::unordered_flat_map<std::size_t, std::size_t> indices;
   for (RobotService* robot : robots) {
-    if (robot->demand.is_held || robot->demand.is_refused) {
-      robot->is_layout_excluded = false;
+    const std::optional<std::size_t> hash =
+        robot->demand.is_held ? robot->layout.task_hash : robot->demand.layout_hash;
+    if (!hash || robot->demand.is_refused) {
+      robot->layout.is_excluded = false;
       continue;
     }
-    const auto [entry, is_new] = indices.try_emplace(robot->demand.layout_hash, layouts.size());
-    Layout& layout = is_new ? layouts.emplace_back() : layouts[entry->second];
-    layout.robots.push_back(robot);
-    layout.served_count += robot->state == ServiceState::kServed ? 1 : 0;
-    layout.was_selected |= !robot->is_layout_excluded;
+    const auto [entry, is_new] = indices.try_emplace(*hash, layouts.size());
+    (is_new ? layouts.emplace_back(*hash) : layouts[entry->second]).add_robot(now, robot);
   }
   return layouts;
 }
 
 }  // namespace
 
-void select_layouts(const std::vector<RobotService*>& robots, const WorkerPool& workers,
-                    std::size_t worker_count, Duration max_cycle_time) {
-  std::vector<Layout> layouts = group_by_layout(robots);
-  std::ranges::stable_sort(layouts, std::greater{}, &Layout::get_priority);
-  Duration total_time{};
-  std::size_t selected_count = 0;
+bool LayoutSelection::would_exclude(const RobotService& robot) const {
+  return robot.layout.is_excluded && is_full &&
+         std::ranges::count(selected_hashes, robot.demand.layout_hash) == 0;
+}
+
+LayoutSelection select_layouts(BrainTime now, const std::vector<RobotService*>& robots,
+                               const WorkerPool& workers, std::size_t worker_count,
+                               Duration max_cycle_time) {
+  std::vector<Layout> layouts = group_by_layout(now, robots);
+  BrainTime turn_end_time = BrainTime::min();
   for (const Layout& layout : layouts) {
-    const Duration batch_time = workers.get_cost_model().predict_likely_time(
-        std::min(layout.served_count > 0 ? layout.served_count : layout.robots.size(),
-                 workers.get_max_batch_size()));
-    const Duration max_total_time =
-        scale_duration(max_cycle_time, static_cast<double>(worker_count) *
-                                           (layout.was_selected ? 1 : kReadmitFraction));
+    turn_end_time = std::max(turn_end_time, layout.turn_end_time);
+  }
+  for (Layout& layout : layouts) {
+    layout.has_turn = now + kTurnDuration - kClaimTimeout < layout.turn_end_time ||
+                      std::max(layout.wait_start_time, turn_end_time) <= now - kChangeDelay;
+  }
+  std::ranges::stable_sort(layouts, std::greater{},
+                           [&](const Layout& layout) { return layout.get_priority(now); });
+  const CostModel& cost_model = workers.get_cost_model();
+  const Duration max_total_time = scale_duration(max_cycle_time, static_cast<double>(worker_count));
+  LayoutSelection selection;
+  Duration total_time{};
+  bool has_waiting_layout = false;
+  for (const Layout& layout : layouts) {
+    const Duration batch_time = cost_model.predict_likely_time(
+        std::clamp<std::size_t>(layout.served_count > 0 ? layout.served_count : layout.unheld_count,
+                                1, workers.get_max_batch_size()));
+    const bool fits = total_time + batch_time <= max_total_time;
     const bool is_selected =
-        selected_count < worker_count || total_time + batch_time <= max_total_time;
+        selection.selected_hashes.size() < worker_count ||
+        total_time + batch_time <= scale_duration(max_total_time, kReadmitFraction) ||
+        (fits && (layout.was_selected || now - layout.fit_time >= kReadmitDelay));
     if (is_selected) {
       total_time += batch_time;
-      ++selected_count;
+      selection.selected_hashes.push_back(layout.hash);
     }
-    for (RobotService* robot : layout.robots) {
-      robot->is_layout_excluded = !is_selected;
+    if (layout.is_waiting() && is_selected) {
+      turn_end_time = now + kTurnDuration;
     }
+    has_waiting_layout |= layout.is_waiting();
+    layout.store_selection(now, is_selected, fits);
   }
+  selection.is_changing = has_waiting_layout && now >= turn_end_time;
+  selection.is_full = selection.selected_hashes.size() >= worker_count &&
+                      total_time + cost_model.predict_likely_time(1) > max_total_time;
+  return selection;
 }
 
 }  // namespace fleetbrain

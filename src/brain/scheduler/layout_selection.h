@@ -7,10 +7,21 @@
 
 namespace fleetbrain {
 
-// A batch holds one layout, so layouts take turns. Selects them by ShedRank and then by size, while
-// one batch of each takes at most `max_cycle_time` in total, and sets is_layout_excluded for the
-// robots of the others. One layout for each worker is always selected.
-void select_layouts(const std::vector<RobotService*>& robots, const WorkerPool& workers,
-                    std::size_t worker_count, Duration max_cycle_time);
+struct LayoutSelection {
+  std::vector<std::size_t> selected_hashes;
+  bool is_full = false;      // One more layout would not fit, even with a batch of one robot.
+  bool is_changing = false;  // See LoadReport.is_changing_layouts.
+
+  // Whether a robot that left this brain with an excluded layout would be excluded again.
+  [[nodiscard]] bool would_exclude(const RobotService& robot) const;
+};
+
+// A batch holds one layout. Selects layouts while one batch of each takes at most `max_cycle_time`
+// in total, and sets LayoutState::is_excluded for the robots of the others. One layout for each
+// worker is always selected. Layouts with a task come first, then those whose turn it is because a
+// task waits for them, and then the others by ShedRank and by size.
+LayoutSelection select_layouts(BrainTime now, const std::vector<RobotService*>& robots,
+                               const WorkerPool& workers, std::size_t worker_count,
+                               Duration max_cycle_time);
 
 }  // namespace fleetbrain

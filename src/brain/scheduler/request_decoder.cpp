@@ -92,8 +92,9 @@ Result<> decode_request(proto::ChunkRequest& request, std::size_t joint_count,
   for (int index = 0; index < request.tensors_size(); ++index) {
     Tensor& tensor = input.tensors[index];
     RETURN_IF_ERROR(decode_tensor(*request.mutable_tensors(index), tensor));
-    boost::hash_combine(output.layout_hash,
-                        std::tie(tensor.name, tensor.element_type, tensor.shape));
+    // A policy gets tensors by name, so the hash must not depend on their order.
+    output.layout_hash +=
+        boost::hash_value(std::tie(tensor.name, tensor.element_type, tensor.shape));
   }
   if (!request.has_task()) {
     input.task.reset();

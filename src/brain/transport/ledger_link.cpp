@@ -11,6 +11,8 @@ namespace {
 
 constexpr Duration kRequestTimeout = 2s;
 constexpr std::size_t kMaxDelayedCallCount = 64;  // Of one site.
+// Of an entry of waiting_robot_ids. It outlasts one lost reply.
+constexpr Duration kWaitingTaskLifetime = 3 * kLoadReportInterval;
 
 bool is_urgent_reply(const proto::SyncReply& reply, bool has_attempt) {
   return reply.boot_status() != proto::SyncReply::BOOT_STATUS_CURRENT || reply.has_active_grant() ||
@@ -138,6 +140,7 @@ proto::LoadReport LedgerLink::count_robots(BrainTime now, const BrainStatus& sta
   report.set_capacity_hz(static_cast<float>(status.capacity_hz));
   report.set_proven_capacity_hz(static_cast<float>(status.proven_capacity_hz));
   report.set_is_batch_size_growing(status.is_batch_size_growing);
+  report.set_is_changing_layouts(status.is_changing_layouts);
   report.set_capacity_error(static_cast<float>(status.capacity_error));
   report.set_demand_hz(static_cast<float>(status.demand_hz));
   report.set_degradation(status.degradation);
@@ -178,6 +181,11 @@ void LedgerLink::send_load_reports(BrainTime now, const BrainStatus& status,
     report.set_other_site_demand_hz(
         static_cast<float>(totals.demand_hz - site.get_totals(now).demand_hz));
     report.set_revocation_version(site.revocation_version);
+    for (const RobotService* robot : robots) {
+      if (robot->layout.is_excluded && robot->site_id == site_id) {
+        report.add_excluded_robot_ids(robots_.find_robot(robot->key)->identity.robot_id.value);
+      }
+    }
     isolation_.report_quarantines(now, site_id, report);
     submit_request(now, {.site_id = site_id}, std::move(request));
   }
@@ -240,6 +248,11 @@ void LedgerLink::handle_report_reply(BrainTime now, std::uint64_t request_id, Si
                  reply.has_placed_demand_hz() ? reply.placed_demand_hz() : site.present.demand_hz};
   site.placed_expiry = now + kRequestTimeout;
   isolation_.merge_quarantines(now, site_id, reply);
+  for (const std::uint32_t robot_id : reply.waiting_robot_ids()) {
+    if (RobotEntry* robot = robots_.find_robot(make_robot_key(site_id, RobotId{robot_id}))) {
+      robot->service.layout.record_waiting_task(now, kWaitingTaskLifetime);
+    }
+  }
   // Version 0 is the empty list, which replaces a restored one.
   if (reply.revocation_version() != site.revocation_version || site.revocation_version == 0) {
     site.revocation_version = reply.revocation_version();

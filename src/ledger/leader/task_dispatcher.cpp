@@ -94,7 +94,15 @@ void TaskDispatcher::plan_claim(BrainTime now, double link_pressure,
   candidate.link_pressure = link_pressure;
   candidate.has_pinned_task |= has_due_retry(robot_id, /*is_pinned=*/true);
   BrainView* owner = context_.placement.find_owner(now, robot_id);
-  if (owner == nullptr || !leveler_.has_task_capacity(now, *owner, candidate)) {
+  if (owner == nullptr) {
+    return;
+  }
+  if (is_layout_excluded(now, *owner, robot_id)) {
+    remove_candidate(robot_id);  // No retry may wait for it.
+  }
+  const TaskCandidate retry_candidate =
+      describe_retry_candidate(robot_id, operation.excludes_shared_queue());
+  if (!leveler_.has_task_capacity(now, *owner, retry_candidate)) {
     return;
   }
   if (const Retry* retry = find_retry(now, robot_id, sync)) {
@@ -114,14 +122,20 @@ void TaskDispatcher::plan_claim(BrainTime now, double link_pressure,
 bool TaskDispatcher::plan_wake_up(BrainTime now, RobotId robot_id) {
   release_due_retries(now);
   const bool excludes_shared_queue = is_suspended(context_.state.get_robots().get_robot(robot_id));
+  const TaskCandidate candidate = describe_retry_candidate(robot_id, excludes_shared_queue);
+  BrainView* owner = context_.placement.find_owner(now, robot_id);
+  return owner != nullptr && leveler_.select_shed_candidate(now, *owner, candidate);
+}
+
+TaskCandidate TaskDispatcher::describe_retry_candidate(RobotId robot_id,
+                                                       bool excludes_shared_queue) const {
   TaskCandidate candidate = describe_candidate(robot_id, excludes_shared_queue);
   candidate.has_pinned_task |= has_due_retry(robot_id, /*is_pinned=*/true);
   if (const std::string* labels = find_due_retry_labels(robot_id, /*is_pinned=*/false);
       labels != nullptr && !excludes_shared_queue && candidate.shared_task_count++ == 0) {
     candidate.task_labels = *labels;
   }
-  BrainView* owner = context_.placement.find_owner(now, robot_id);
-  return owner != nullptr && leveler_.select_shed_candidate(now, *owner, candidate);
+  return candidate;
 }
 
 BrainTime TaskDispatcher::get_next_deadline() const {
@@ -220,6 +234,13 @@ TaskCandidate TaskDispatcher::describe_candidate(RobotId robot_id,
   };
   if (!excludes_shared_queue) {
     visit_label_subsets(tasks.get_shared_queues(), candidate.labels, add_queue);
+  }
+  if (candidate.has_pinned_task && first_key) {
+    candidate.is_shared_task_first = true;
+    visit_label_subsets(tasks.get_pinned_queues().at(robot_id).by_labels, candidate.labels,
+                        [&](const std::string&, const auto& queue) {
+                          candidate.is_shared_task_first &= *first_key < queue.begin()->first;
+                        });
   }
   return candidate;
 }

@@ -30,6 +30,11 @@ class TaskDispatcher {
   // Call it once an operation with claims_task has been applied, or has failed.
   void finish_claim(BrainTime now, RobotId robot_id);
 
+  void list_waiting_robots(BrainTime now, const proto::LoadReport& report,
+                           proto::LoadReportReply& reply) const {
+    leveler_.list_waiting_robots(now, report, reply);
+  }
+
   // Makes idle robots sync at once for the tasks that would otherwise wait for a periodic sync.
   void prompt_idle_robots(BrainTime now);
   [[nodiscard]] BrainTime get_next_deadline() const;
@@ -91,6 +96,9 @@ class TaskDispatcher {
 
   [[nodiscard]] TaskCandidate describe_candidate(RobotId robot_id,
                                                  bool excludes_shared_queue) const;
+  // As describe_candidate, but due retries count as tasks too.
+  [[nodiscard]] TaskCandidate describe_retry_candidate(RobotId robot_id,
+                                                       bool excludes_shared_queue) const;
   void add_candidate(BrainTime now, RobotId robot_id, std::uint32_t failure_count);
   void remove_candidate(RobotId robot_id);
   void expire_candidates(BrainTime now);

@@ -41,6 +41,11 @@ double count_task_slots(const proto::LoadReport& report) {
 
 }  // namespace
 
+bool is_layout_excluded(BrainTime now, const BrainView& owner, RobotId robot_id) {
+  return owner.report && !PoolView::is_lost(now, owner) &&
+         std::ranges::count(owner.report->excluded_robot_ids(), robot_id.value) > 0;
+}
+
 double compute_activation_cost(const BrainView& owner, double link_pressure) {
   return std::max(owner.get_current_load(), std::lerp(kAmpleCapacityLoad, 1.0, link_pressure));
 }
@@ -54,6 +59,48 @@ double compute_link_pressure(const proto::LinkReport& link) {
 
 bool TaskLeveler::has_task_capacity(BrainTime now, const BrainView& owner,
                                     const TaskCandidate& candidate) {
+  if (is_layout_excluded(now, owner, candidate.robot_id)) {
+    request_layout_change(now, owner, candidate);
+    return false;
+  }
+  const bool is_changing_layouts =
+      owner.report && !PoolView::is_lost(now, owner) && owner.report->is_changing_layouts();
+  return !is_changing_layouts && request_slot(now, owner, candidate);
+}
+
+bool TaskLeveler::has_served_candidate(BrainTime now, const TaskCandidate& candidate) const {
+  const auto served = served_candidate_times_.find(candidate.task_labels);
+  return served != served_candidate_times_.end() && now < served->second + kSyncInterval;
+}
+
+// A change leaves robots idle until the running tasks have ended. For a task that any robot can
+// take, it is therefore requested only if most of the site's robots on `owner` are excluded.
+bool TaskLeveler::request_layout_change(BrainTime now, const BrainView& owner,
+                                        const TaskCandidate& candidate) {
+  const proto::LoadReport& report = *owner.report;
+  const bool is_needed =
+      (candidate.has_pinned_task && !candidate.is_shared_task_first) ||
+      (candidate.shared_task_count > 0 && !has_served_candidate(now, candidate) &&
+       (!candidate.task_labels.empty() || report.task_robot_count() == 0 ||
+        std::cmp_greater(2 * report.excluded_robot_ids_size(), report.site_robot_count())));
+  if (is_needed) {
+    layout_request_expiry_times_[candidate.robot_id] = now + 2 * kSyncInterval;
+  }
+  return is_needed;
+}
+
+void TaskLeveler::list_waiting_robots(BrainTime now, const proto::LoadReport& report,
+                                      proto::LoadReportReply& reply) const {
+  for (const std::uint32_t robot_id : report.excluded_robot_ids()) {
+    if (const auto entry = layout_request_expiry_times_.find(RobotId{robot_id});
+        entry != layout_request_expiry_times_.end() && now < entry->second) {
+      reply.add_waiting_robot_ids(robot_id);
+    }
+  }
+}
+
+bool TaskLeveler::request_slot(BrainTime now, const BrainView& owner,
+                               const TaskCandidate& candidate) {
   std::vector<Reservation>& queue = reservations_[owner.id];
   std::erase_if(queue, [&](const Reservation& entry) { return entry.expiry_time <= now; });
   const auto entry = std::ranges::find(queue, candidate.robot_id, &Reservation::robot_id);
@@ -128,20 +175,22 @@ bool TaskLeveler::select_candidate(BrainTime now, const BrainView& owner,
 bool TaskLeveler::select_shed_candidate(BrainTime now, const BrainView& owner,
                                         const TaskCandidate& candidate) {
   expire_wake_ups(now);
+  const bool is_excluded = is_layout_excluded(now, owner, candidate.robot_id);
+  if (is_excluded && !request_layout_change(now, owner, candidate)) {
+    return false;
+  }
   if (wake_ups_.contains(candidate.robot_id)) {
     return true;
   }
-  const auto served = served_candidate_times_.find(candidate.task_labels);
-  const bool has_served_candidate =
-      served != served_candidate_times_.end() && now < served->second + kSyncInterval;
   const auto is_competitor = [&](const auto& entry) {
     return includes_labels(entry.second.labels, candidate.task_labels);
   };
-  const bool is_needed = candidate.has_pinned_task ||
-                         (!has_served_candidate && candidate.shared_task_count > 0 &&
-                          std::cmp_greater(candidate.shared_task_count,
-                                           std::ranges::count_if(wake_ups_, is_competitor)));
-  if (!is_needed || !has_task_capacity(now, owner, candidate)) {
+  const bool is_needed =
+      candidate.has_pinned_task ||
+      (!has_served_candidate(now, candidate) && candidate.shared_task_count > 0 &&
+       std::cmp_greater(candidate.shared_task_count,
+                        std::ranges::count_if(wake_ups_, is_competitor)));
+  if (!is_needed || !request_slot(now, owner, candidate)) {
     return false;
   }
   wake_ups_.emplace(candidate.robot_id, WakeUp{now, owner.id, std::string(candidate.labels)});
@@ -150,6 +199,7 @@ bool TaskLeveler::select_shed_candidate(BrainTime now, const BrainView& owner,
 
 void TaskLeveler::record_claim(BrainTime now, BrainView& owner, RobotId robot_id) {
   wake_ups_.erase(robot_id);
+  layout_request_expiry_times_.erase(robot_id);
   std::erase_if(reservations_[owner.id],
                 [&](const Reservation& entry) { return entry.robot_id == robot_id; });
   owner.activation_times.push_back(now);

@@ -17,11 +17,15 @@ double compute_link_pressure(const proto::LinkReport& link);
 // All candidates with ample capacity have the same cost, so that no task waits for one of them.
 double compute_activation_cost(const BrainView& owner, double link_pressure);
 
+// See LoadReport.excluded_robot_ids.
+bool is_layout_excluded(BrainTime now, const BrainView& owner, RobotId robot_id);
+
 // A robot without a task, at one of its syncs.
 struct TaskCandidate {
   RobotId robot_id;
   double link_pressure = 0;  // See compute_link_pressure.
   bool has_pinned_task = false;
+  bool is_shared_task_first = false;  // Set if its pinned tasks are queued behind a shared one.
   std::size_t shared_task_count = 0;  // Unclaimed tasks without a pin, whose labels the robot has.
   std::string_view labels;
   // Those of the first such task. Only robots that have them compete with this candidate.
@@ -35,8 +39,8 @@ class TaskLeveler {
   // The mean time that a shared task waits for a better candidate.
   static constexpr Duration kSelectionWindow = 50ms;
 
-  // False if one more task could make `owner` shed a robot that holds a task. A refused pinned task
-  // reserves the next free slot, because the robot that frees a slot would take it again.
+  // False if one more task could make `owner` shed a robot that holds a task, for lack of capacity
+  // or because of its tensor layout.
   [[nodiscard]] bool has_task_capacity(BrainTime now, const BrainView& owner,
                                        const TaskCandidate& candidate);
   // For a candidate under cloud control: true if it should claim a task now.
@@ -44,6 +48,9 @@ class TaskLeveler {
   // For a candidate that `owner` has shed: true if it should regain cloud control for a task.
   bool select_shed_candidate(BrainTime now, const BrainView& owner, const TaskCandidate& candidate);
   void record_claim(BrainTime now, BrainView& owner, RobotId robot_id);
+  // Sets reply.waiting_robot_ids.
+  void list_waiting_robots(BrainTime now, const proto::LoadReport& report,
+                           proto::LoadReportReply& reply) const;
 
  private:
   struct Rejection {
@@ -61,6 +68,12 @@ class TaskLeveler {
     BrainTime expiry_time;
   };
 
+  [[nodiscard]] bool has_served_candidate(BrainTime now, const TaskCandidate& candidate) const;
+  // For a candidate whose layout `owner` has excluded: true if a task needs a change of layouts.
+  bool request_layout_change(BrainTime now, const BrainView& owner, const TaskCandidate& candidate);
+  // A refused pinned task reserves the next free slot, because the robot that frees a slot would
+  // take it again.
+  bool request_slot(BrainTime now, const BrainView& owner, const TaskCandidate& candidate);
   // `reserved_count` slots belong to other robots.
   [[nodiscard]] bool has_free_slot(BrainTime now, const BrainView& owner,
                                    const TaskCandidate& candidate,
@@ -73,6 +86,7 @@ class TaskLeveler {
   std::deque<Rejection> rejections_;    // Candidates that got no task, oldest first.
   std::map<RobotId, WakeUp> wake_ups_;  // Of selected shed robots, until their claims.
   std::map<BrainId, std::vector<Reservation>> reservations_;  // Oldest first.
+  std::map<RobotId, BrainTime> layout_request_expiry_times_;
 };
 
 }  // namespace fleetbrain

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "brain/brain_harness.h"
 
 namespace fleetbrain {
@@ -31,6 +33,32 @@ class CoverageTest : public testing::Test, public BrainHarness {
       robots.back().tensor_size = 1 + index % layout_count;
     }
   }
+  // Lists `robot_id` in waiting_robot_ids for `duration`, and returns the newest load report.
+  proto::LoadReport report_waiting_task(std::uint32_t robot_id, Duration duration) {
+    proto::LedgerResponse response;
+    response.set_status(proto::LedgerResponse::STATUS_OK);
+    response.mutable_load_report_reply()->add_waiting_robot_ids(robot_id);
+    for (const BrainTime end_time = now + duration; now < end_time; run_for(250ms)) {
+      for (const auto& [request_id, request] : std::exchange(ledger_requests, {})) {
+        core->handle_ledger_response(now, request_id, response);
+      }
+    }
+    return get_load_report();
+  }
+  [[nodiscard]] proto::LoadReport get_load_report() const {
+    for (const auto& [request_id, request] : std::views::reverse(ledger_requests)) {
+      if (request.site_id() == 0) {
+        return request.load_report();
+      }
+    }
+    return {};
+  }
+  // Robot 3 has a layout of its own, which does not fit beside that of the others.
+  void start_conflicting_layouts() {
+    batch_base = 220ms;
+    start_fleet(4, proto::ACTIVITY_ACTIVE);
+    robots[3].tensor_size = 2;
+  }
 };
 
 TEST_F(CoverageTest, ShedsTheSmallestLayoutUntilItsBatchFits) {
@@ -52,6 +80,81 @@ TEST_F(CoverageTest, LayoutOfARobotWithATaskPrecedesALargerIdleOne) {
   robots[3].tensor_size = 2;
   EXPECT_EQ(expect_covered_or_shed(), 1);
   EXPECT_GT(robots[3].chunk_count, 0);
+}
+
+TEST_F(CoverageTest, LayoutWithAWaitingTaskIsSelectedOnceTheRunningTasksHaveEnded) {
+  start_conflicting_layouts();
+  robots[0].has_task = true;
+  run_for(5s);
+  const std::uint32_t robot_id = robots[3].identity.robot_id.value;
+  ASSERT_EQ(get_load_report().excluded_robot_ids_size(), 1);
+  EXPECT_EQ(get_load_report().excluded_robot_ids(0), robot_id);
+  EXPECT_FALSE(get_load_report().is_changing_layouts());
+
+  reset_counts();
+  EXPECT_TRUE(report_waiting_task(robot_id, 5s).is_changing_layouts());
+  EXPECT_EQ(robots[0].go_local_count, 0);
+  EXPECT_EQ(robots[3].chunk_count, 0);
+
+  robots[0].has_task = false;
+  const proto::LoadReport report = report_waiting_task(robot_id, 1750ms);
+  EXPECT_FALSE(report.is_changing_layouts());
+  EXPECT_EQ(report.excluded_robot_ids_size(), 3);
+  EXPECT_GT(robots[3].chunk_count, 0);
+}
+
+TEST_F(CoverageTest, LayoutChangeEndsWhenNoTaskWaits) {
+  start_conflicting_layouts();
+  robots[0].has_task = true;
+  run_for(5s);
+  ASSERT_TRUE(report_waiting_task(robots[3].identity.robot_id.value, 1s).is_changing_layouts());
+  run_for(1s);
+  EXPECT_FALSE(get_load_report().is_changing_layouts());
+}
+
+TEST_F(CoverageTest, HeldRobotIsReportedWithTheLayoutOfItsNewestTask) {
+  update_config({}, /*max_batch=*/8, IdleMode::kHold);
+  start_conflicting_layouts();
+  robots[3].has_task = true;
+  run_for(5s);
+  robots[0].has_task = true;
+  robots[3].has_task = false;
+  robots[3].activity = proto::ACTIVITY_IDLE;
+  run_for(5s);
+  ASSERT_EQ(core->get_status(now).held_robot_count, 1);
+  EXPECT_EQ(core->get_status(now).shed_robot_count, 0);
+  EXPECT_EQ(get_load_report().excluded_robot_ids_size(), 1);
+}
+
+TEST_F(CoverageTest, OffersNoCapacityToARobotWhoseLayoutItWouldExcludeAgain) {
+  start_conflicting_layouts();
+  run_for(5s);
+  robots[3].is_running = false;
+  run_for(5s);
+  ASSERT_EQ(core->get_status(now).shed_robot_count, 0);
+  proto::Probe probe;
+  probe.set_owner_load(2);
+  EXPECT_FALSE(send_probe(robots[3], probe).has_capacity());
+  batch_base = 50ms;
+  run_for(5s);
+  EXPECT_TRUE(send_probe(robots[3], probe).has_capacity());
+}
+
+TEST_F(CoverageTest, LayoutThatBarelyFitsReturnsAfterASlowdown) {
+  batch_base = 186ms;
+  per_robot = 0ms;
+  start_robots(4);
+  run_for(20s);
+  robots[2].tensor_size = robots[3].tensor_size = 2;
+  run_for(10s);
+  ASSERT_EQ(core->get_status(now).shed_robot_count, 0);
+  batch_base = 270ms;
+  run_for(3s);
+  ASSERT_EQ(core->get_status(now).shed_robot_count, 2);
+  batch_base = 186ms;
+  run_for(2s);
+  EXPECT_EQ(core->get_status(now).shed_robot_count, 0);
+  EXPECT_EQ(expect_covered_or_shed(), 4);
 }
 
 TEST_F(CoverageTest, LayoutOfARefusedRobotExcludesNoOther) {

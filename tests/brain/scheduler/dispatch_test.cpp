@@ -70,6 +70,25 @@ TEST_F(DispatchTest, BatchHasOneTensorLayout) {
   EXPECT_THAT(batch_sizes, ElementsAre(1, 2, 1));
 }
 
+TEST_F(DispatchTest, LayoutIgnoresTheOrderOfTensors) {
+  send_request(0);
+  for (const std::uint32_t index : {1U, 2U, 3U}) {
+    // Robot 2 reverses the order, and robot 3 exchanges the shapes.
+    proto::ChunkRequest fields;
+    for (const bool is_left : {index != 2, index == 2}) {
+      const std::uint32_t size = is_left == (index != 3) ? 2 : 3;
+      proto::Tensor& tensor = *fields.add_tensors();
+      tensor.set_name(is_left ? "left" : "right");
+      tensor.set_element_type(static_cast<std::uint32_t>(ElementType::kUint8));
+      tensor.add_shape(size);
+      tensor.set_data(std::string(size, 'x'));
+    }
+    send_request(index, fields);
+  }
+  run_for(50ms);
+  EXPECT_THAT(batch_sizes, ElementsAre(1, 2, 1));
+}
+
 TEST_F(DispatchTest, StampsEachChunkWithItsOwnRobotsMargin) {
   for (const std::uint32_t index : {1U, 2U}) {
     proto::ChunkRequest fields;
