@@ -11,7 +11,9 @@ def read_detail(body: bytes) -> str:
 
 
 def is_unsupported_request(status: int, detail: str) -> bool:
-    """True if the brain's release lacks the path, a parameter or a field."""
+    """True if the brain's release lacks the path, a parameter, a field or a cursor's suffix."""
+    if status == 400 and detail.startswith("after must be 0, end or a cursor"):
+        return "." in detail
     return (status == 404 and detail.startswith("path ")) or \
         (status == 400 and detail.startswith(("unknown parameter ", "unknown field ")))
 

@@ -154,7 +154,8 @@ Result<> bootstrap_ledger(ApiHandler& api, const RouteRequest& request, HttpCall
   return {};
 }
 
-Result<> read_members(const ApiHandler& api, const nlohmann::json& body, IdList& member_ids) {
+// Each member must be a brain of `config`, unless that is null.
+Result<> read_members(const ClusterConfig* config, const nlohmann::json& body, IdList& member_ids) {
   const nlohmann::json members = body.value("members", nlohmann::json());
   if (!members.is_array() || members.empty()) {
     return Error{
@@ -165,7 +166,8 @@ Result<> read_members(const ApiHandler& api, const nlohmann::json& body, IdList&
         read_integer_field({{"members", member}}, {}, "members", 0, kMaxIdentifier);
     RETURN_IF_ERROR(brain_id);
     if (!*brain_id || std::ranges::count(member_ids, **brain_id) > 0 ||
-        api.get_config().find_brain(BrainId{static_cast<std::uint32_t>(**brain_id)}) == nullptr) {
+        (config != nullptr &&
+         config->find_brain(BrainId{static_cast<std::uint32_t>(**brain_id)}) == nullptr)) {
       return Error{
           fmt::format("members must be distinct configured brains, got {}", quote_value(member))};
     }
@@ -236,7 +238,7 @@ Result<> change_members(ApiHandler& api, const RouteRequest& request, HttpCallba
   const proto::LedgerRequest read = make_site_request(request);
   proto::LedgerRequest call = read;
   IdList& member_ids = *call.mutable_admin_request()->mutable_change_members()->mutable_members();
-  RETURN_IF_ERROR(read_members(api, *body, member_ids));
+  RETURN_IF_ERROR(read_members(&api.get_config(), *body, member_ids));
   const BrainTime deadline = request.now + kLedgerTimeout;
   if (acceptance == true || member_ids.size() >= kMinFaultTolerantMemberCount) {
     submit_member_change(request.now, deadline, api, call, read, std::move(callback));
@@ -271,11 +273,18 @@ Result<> check_replica_versions(const ReplicaQueryResult& query_result,
   return {};
 }
 
-Result<> check_lost_members(const ReplicaQueryResult& query_result, const IdList& lost_ids) {
+Result<> check_lost_members(const ClusterConfig& config, const ReplicaQueryResult& query_result,
+                            const IdList& lost_ids) {
   RETURN_IF_ERROR(check_replica_versions(query_result, kLedgerVersion2));
   const proto::ReplicaReport* newest = query_result.find_newest_report();
   if (newest == nullptr || newest->last_index() == 0) {
     return Error{"no reachable replica holds data; restore a backup"};
+  }
+  for (const std::uint32_t id : lost_ids) {
+    if (config.find_brain(BrainId{id}) == nullptr &&
+        std::ranges::count(newest->members(), id) == 0) {
+      return Error{fmt::format("brain {} is neither configured nor a member", id)};
+    }
   }
   int holder_count = 0;
   for (const auto& [brain_id, response] : query_result.responses) {
@@ -308,12 +317,14 @@ Result<> declare_lost(ApiHandler& api, const RouteRequest& request, HttpCallback
   RETURN_IF_ERROR(body);
   RETURN_IF_ERROR(check_fields(*body, {}, {"members"}));
   proto::AdminRequest declaration;
-  RETURN_IF_ERROR(read_members(api, *body, *declaration.mutable_declare_lost()->mutable_members()));
+  // A lost member's [[brains]] table can have been deleted.
+  RETURN_IF_ERROR(read_members(/*config=*/nullptr, *body,
+                               *declaration.mutable_declare_lost()->mutable_members()));
   query_replicas(request.now, api.get_ledger(), *request.site, make_status_request(),
                  [&api, site = *request.site, declaration, callback = std::move(callback)](
                      BrainTime now, const ReplicaQueryResult& query_result) {
-                   if (const Result<> result =
-                           check_lost_members(query_result, declaration.declare_lost().members());
+                   if (const Result<> result = check_lost_members(
+                           api.get_config(), query_result, declaration.declare_lost().members());
                        !result) {
                      return callback(now, make_problem_response(409, result.error().message));
                    }

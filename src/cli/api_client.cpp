@@ -79,9 +79,12 @@ Result<HttpResponse> require_complete_write(const HttpRequest& request,
 
 bool is_refusal(const Error& error) { return error.code >= 300 && error.code < 500; }
 
-// True if the brain's release lacks the path, a parameter or a field. Every release has these
-// texts.
+// True if the brain's release lacks the path, a parameter, a field or a cursor's suffix. Every
+// release has these texts.
 bool is_unsupported_request(const Error& error) {
+  if (error.code == 400 && error.message.starts_with("after must be 0, end or a cursor")) {
+    return error.message.find('.') != std::string::npos;
+  }
   return (error.code == 404 && error.message.starts_with("path ")) ||
          (error.code == 400 && (error.message.starts_with("unknown parameter ") ||
                                 error.message.starts_with("unknown field ")));

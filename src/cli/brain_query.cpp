@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "cli/api_client.h"
 #include "support/common/check.h"
 
@@ -29,6 +31,20 @@ Json make_row(const BrainConfig& brain, const Result<Json>& status) {
   return row;
 }
 
+// Returns the `ledgers` of a brain that is down, from the other replicas' lists of members.
+std::string format_down_ledgers(const Json& rows, const Json& brain_id) {
+  std::set<std::string> ledgers;
+  for (const Json& row : rows) {
+    for (const Json& replica : row.value("replicas", Json::array())) {
+      const Json members = replica.value("members", Json::array());
+      if (std::count(members.begin(), members.end(), brain_id) > 0) {
+        ledgers.insert(format_cell(replica.at("site")) + ":down");
+      }
+    }
+  }
+  return fmt::format("{}", fmt::join(ledgers, ","));
+}
+
 }  // namespace
 
 bool is_healthy_replica(const Json& replica) {
@@ -52,6 +68,11 @@ Result<Json> query_brains(const GlobalOptions& options, const ConfigFile& config
   Json rows = Json::array();
   for (std::size_t index = 0; index < statuses.size(); ++index) {
     rows.push_back(make_row(config.cluster.brains[index], statuses[index]));
+  }
+  for (Json& row : rows) {
+    if (row.at("state") == "down") {
+      row["ledgers"] = format_down_ledgers(rows, row.at("id"));
+    }
   }
   return Result<Json>(std::move(rows));
 }

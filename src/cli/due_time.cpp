@@ -1,8 +1,10 @@
 #include "cli/due_time.h"
 
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <optional>
 #include <vector>
 
@@ -16,9 +18,11 @@ namespace {
 
 std::optional<absl::Time> parse_time_in_zone(const std::string& pattern, const std::string& text,
                                              absl::TimeZone zone) {
+  // absl's %Y consumes every digit, so it needs a width before another number.
+  const std::string bounded_pattern = absl::StrReplaceAll(pattern, {{"%Y%", "%E4Y%"}});
   absl::Time time;
-  return absl::ParseTime(pattern, text, zone, &time, /*err=*/nullptr) ? std::optional(time)
-                                                                      : std::nullopt;
+  return absl::ParseTime(bounded_pattern, text, zone, &time, /*err=*/nullptr) ? std::optional(time)
+                                                                              : std::nullopt;
 }
 
 // Counts the conversions in `pattern` that end in one of `letters`, after any flags and modifiers.
@@ -97,7 +101,7 @@ Result<> check_local_time(const std::string& text, const TimeFormat& format, abs
 }
 
 // True for 14:00-16:00, whose end reads as a UTC offset. With seconds or a T, the text is ISO 8601,
-// and counts as a range only if no time zone has that offset.
+// and counts as a range only if no time zone has that offset. No offset has seconds.
 bool may_be_time_range(std::string_view text) {
   constexpr int kMaxNegativeOffsetHours = 12;
   const std::size_t colon = text.find(':');
@@ -107,6 +111,7 @@ bool may_be_time_range(std::string_view text) {
   }
   const bool has_seconds = text.find(':', colon + 1) < dash;
   return (!has_seconds && text.find_first_of("Tt") == std::string_view::npos) ||
+         std::ranges::count(text.substr(dash), ':') > 1 ||
          parse_integer<int>(text.substr(dash + 1, 2)).value_or(0) > kMaxNegativeOffsetHours;
 }
 

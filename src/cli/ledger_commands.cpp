@@ -177,6 +177,12 @@ Result<> run_replace(const GlobalOptions& options, const LedgerArguments& argume
                              arguments.old_brain_id, arguments.new_brain_id,
                              fmt::join(member_ids, ", "))};
   }
+  if (has_new && session->status.at("changing_members") == false) {
+    print_diagnostic(
+        "warning: nothing was replaced, because brain {} is already a member and brain {} is not; "
+        "the first id is the member that leaves\n",
+        arguments.new_brain_id, arguments.old_brain_id);
+  }
   std::ranges::replace(member_ids, arguments.old_brain_id, arguments.new_brain_id);
   return change_members(options, *session, std::move(member_ids));
 }
