@@ -17,7 +17,7 @@ can have worked for the erased history, and has not reported yet, that both ids 
 
 **Rejected.** The group id and the key change in a restore onto a new cluster. A refused start would drop the grip.
 **Limit.** A journal of an earlier SDK is adopted by its first user, because nothing in it names the owner. Two ledgers
-with one site id are not told apart before ledger version 4, nor in the exception above.
+with one site id are not told apart before ledger version 4, nor in the exception above. `JournalKnownIssueTest` shows the adoption.
 
 **Tests.** `OutcomeJournalTest`, `JournalOwnerTest`, `LedgerIdReplacementTest`,
 `tests/system/sdk/test_journal_faults.py`, `tests/cases/recovery/journal_of_another_site.py`.

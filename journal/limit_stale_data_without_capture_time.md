@@ -12,4 +12,7 @@ calls as from a program that follows the documents of 0.3.0 and must keep runnin
 A stop is no safe answer here: the data on the right changes only once the arm moves, or never, so the arm would stop for good.
 Requiring capture times would refuse every program that omits them. With a capture time, all three forms stop the arm within one horizon.
 
+In C++ the opposite error remains too: a goal image that changes once, without being absent in between, looks like a camera that has frozen. It stops the arm, as
+documented, unless it has `capture_time = RobotTime::max()`. `FrameTrackerTest.ImageWithoutACaptureTimeAgesFromItsLastChange` requires that stop.
+
 `FrameKnownIssueTest.CameraThatIsFrozenFromItsFirstFrameNeverAges` shows the first form.

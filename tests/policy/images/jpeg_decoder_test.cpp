@@ -1,6 +1,7 @@
 #include "policy/images/jpeg_decoder.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <turbojpeg.h>
 
 #include "fixtures/test_image.h"
@@ -272,6 +273,19 @@ TEST(JpegDecoderTest, CorruptByteGivesAnErrorOrAnArrayOfTheDeclaredShape) {
                   (decoded.shape == jpeg.shape && validate_tensor(decoded)));
     }
   }
+}
+
+// Expected to fail: a changed quantization step gives a valid file of another image.
+TEST(JpegKnownIssueTest, DamageThatLeavesAValidFileIsAccepted) {
+  const Tensor image = make_test_image("wrist", {32, 48, 3});
+  Tensor jpeg;
+  ASSERT_TRUE(JpegEncoder().compress_image(image, 80, jpeg));
+  // The first step follows the marker, the segment's length and the table's number.
+  jpeg.data.at(jpeg.data.find("\xFF\xDB") + 5) ^= 0x40;
+  Tensor decoded;
+  const bool is_damaged =
+      decompress_image(jpeg, decoded) && compute_mean_error(image, decoded) > 20;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_damaged) << "damaged frame", "damaged frame");
 }
 
 }  // namespace

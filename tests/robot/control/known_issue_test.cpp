@@ -55,6 +55,54 @@ TEST_F(GripKnownIssueTest, WideningOfEmptyFingersSpendsThePermit) {
   EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(width, 0, 1e-4) << "refused grasp", "refused grasp");
 }
 
+// See journal/limit_old_or_lost_journal.md.
+class RestartKnownIssueTest : public GripKnownIssueTest {
+ protected:
+  // Returns the command after a restart, before which the fingers were moved to `width`.
+  double restart_at_width(double width) {
+    model.width = model.sample.width = width;
+    model.servo_gain = 0;
+    cluster.is_link_up = false;
+    cluster.reboot_robot();
+    cluster.run_for(100ms);
+    return cluster.ticks.back().gripper_width;
+  }
+};
+
+TEST_F(RestartKnownIssueTest, FingersThatWerePartlyOpenedByHandClose) {
+  model.item = {.width = 0.04};
+  ASSERT_NEAR(move_gripper(0.02), 0.02, 1e-4);
+  model.item.reset();
+  const double width = restart_at_width(0.06);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(width, 0.06, 1e-4) << "closed fingers", "closed fingers");
+}
+
+TEST_F(RestartKnownIssueTest, FingersThatWereFullyOpenedByHandRepeatAShortClosing) {
+  ASSERT_NEAR(move_gripper(0.076), 0.076, 1e-4);
+  const double width = restart_at_width(kOpenWidth);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(width, kOpenWidth, 1e-4) << "closed fingers",
+                          "closed fingers");
+}
+
+// A disk that fails before a reboot leaves the same file.
+TEST_F(RestartKnownIssueTest, OldJournalClosesTheFingers) {
+  model.item = {.width = 0.04};
+  ASSERT_NEAR(move_gripper(0.02), 0.02, 1e-4);
+  const std::string old_journal = cluster.journal;
+  ASSERT_NEAR(move_gripper(0.06), 0.06, 1e-4);
+  cluster.journal = old_journal;
+  const double width = restart_at_width(0.06);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(width, 0.06, 1e-4) << "closed fingers", "closed fingers");
+}
+
+TEST_F(RestartKnownIssueTest, LostJournalLosesTheGrip) {
+  model.item = {.width = 0.04};
+  ASSERT_NEAR(move_gripper(0.02), 0.02, 1e-4);
+  cluster.journal.clear();
+  const double width = restart_at_width(0.04);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NEAR(width, 0.02, 1e-4) << "lost grip", "lost grip");
+}
+
 class LatencyKnownIssueTest : public GripKnownIssueTest {
  protected:
   LatencyKnownIssueTest() : GripKnownIssueTest({GripSensorType::kWidth, 2e-4, 170ms}) {

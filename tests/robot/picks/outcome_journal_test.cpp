@@ -1,6 +1,8 @@
 #include "robot/picks/outcome_journal.h"
 
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
+
+#include "support/common/file.h"
 
 namespace fleetbrain {
 namespace {
@@ -305,6 +307,21 @@ TEST_F(OutcomeJournalTest, SetsAsideRecordsUntilTheirOwnerReturns) {
   EXPECT_EQ(list_unsaved_ids(), "b");
   restore_ledger(1, make_position(0, 0));
   EXPECT_EQ(list_unsaved_ids(), "ba");
+}
+
+using JournalKnownIssueTest = OutcomeJournalTest;
+
+// Expected to fail: see journal/bug_journal_of_another_site.md.
+TEST_F(JournalKnownIssueTest, JournalOfAnEarlierSdkBelongsToItsFirstUser) {
+  // Robot 7 of site 0 wrote this file.
+  const auto content =
+      read_file(FLEETBRAIN_SOURCE_DIRECTORY "/tests/system/fixtures/files_3/journal");
+  ASSERT_TRUE(content);
+  file = *content;
+  identity = {SiteId{1}, RobotId{8}};
+  restart_robot();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(list_unsaved_ids(), "") << "foreign outcome",
+                          "foreign outcome");
 }
 
 TEST_F(OutcomeJournalTest, NewKeyAndLedgerWithoutAnIdKeepTheOwner) {
