@@ -66,10 +66,20 @@ void split_task(SiteEvents& events, const IdReuseEvent& reuse, const std::string
   const auto is_later_request = [&](const auto& event) {
     return get_interval(event).end >= reuse.time;
   };
+  later.final_attempt = std::exchange(earlier.final_attempt, {});
+  const bool shows_earlier_task = later.final_attempt && *later.final_attempt <= reuse.max_attempt;
+  const auto is_confirmed_by_earlier_task = [&](const ResolveEvent& resolve) {
+    return shows_earlier_task && std::ranges::any_of(events.feed_pages, [&](const auto& page) {
+             return page.is_final && std::ranges::any_of(page.entries, [&](const auto& entry) {
+                      return entry.task_id == name && entry.attempt == resolve.attempt &&
+                             entry.robot_id == UINT32_MAX;
+                    });
+           });
+  };
   // A reset gives the earlier task's doubt an attempt above max_attempt.
   std::set<std::uint64_t> resolved_attempts;
   for (const ResolveEvent& resolve : earlier.resolves) {
-    if (resolve.time < reuse.time ||
+    if (resolve.time < reuse.time || is_confirmed_by_earlier_task(resolve) ||
         precedes_reported_pick(events, name, resolve, reuse.max_attempt)) {
       resolved_attempts.insert(resolve.attempt);
     }
@@ -79,6 +89,12 @@ void split_task(SiteEvents& events, const IdReuseEvent& reuse, const std::string
   };
   move_events(earlier.submits, later.submits, is_later_request);
   move_events(earlier.reads, later.reads, is_later_request);
+  // A final read that shows an earlier task with the id shows that the ledger lacks this one.
+  if (shows_earlier_task && !later.may_be_merged) {
+    for (TaskReadEvent& read : later.reads) {
+      read.state = read.is_final ? TaskState::kMissing : read.state;
+    }
+  }
   move_events(earlier.steps, later.steps, is_later_attempt);
   move_events(earlier.resolves, later.resolves, [&](const ResolveEvent& resolve) {
     return resolve.resolution == TaskState::kCancelled ? is_later_request(resolve)

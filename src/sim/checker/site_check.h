@@ -29,6 +29,7 @@ struct TaskEvents {
   bool is_in_final_feed = false;
   std::vector<PurgeEvent> purges;
   std::string alarm;
+  std::optional<std::uint64_t> final_attempt;  // Of a FinalPickEvent.
   // The remaining fields are set by resolve_purged_tasks.
   std::optional<IdReuseEvent> reuse;  // Set if an earlier task had this id.
   bool shares_id = false;             // With an earlier or a later task.

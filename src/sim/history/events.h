@@ -316,6 +316,16 @@ struct AlarmEvent {
 };
 BOOST_DESCRIBE_STRUCT(AlarmEvent, (), (time, site, task_id, alarm))
 
+// The final read showed the task as picked by `attempt`, which separates the tasks of a reused id.
+// Only runs with a retention period record it.
+struct FinalPickEvent {
+  Duration time{};
+  std::uint32_t site = 0;
+  std::string task_id;
+  std::uint64_t attempt = 0;
+};
+BOOST_DESCRIBE_STRUCT(FinalPickEvent, (), (time, site, task_id, attempt))
+
 // From `time` on, the client uses the id of a picked task for a new one, with another item.
 struct IdReuseEvent {
   Duration time{};
@@ -441,6 +451,6 @@ using Event =
                  FaultStartEvent, FaultEndEvent, BrainUsageEvent, ViolationEvent, RunErrorEvent,
                  ResolveEvent, LedgerResetEvent, ActivityEvent, RealTimeEvent, ChunkReplayEvent,
                  WorkerFailureEvent, TrackingEvent, ReplicaOutdatedEvent, ResumeEvent,
-                 EventPageEvent, PurgeEvent, IdReuseEvent, AlarmEvent>;
+                 EventPageEvent, PurgeEvent, IdReuseEvent, AlarmEvent, FinalPickEvent>;
 
 }  // namespace fleetbrain::sim

@@ -44,7 +44,8 @@ constexpr auto kTypeNames = std::to_array<std::string_view>({"power_on",
                                                              "event_page",
                                                              "purge",
                                                              "id_reuse",
-                                                             "alarm"});
+                                                             "alarm",
+                                                             "final_pick"});
 static_assert(kTypeNames.size() == std::variant_size_v<Event>);
 
 // Writes kFailedGrasp as "failed_grasp".

@@ -7,22 +7,10 @@
 
 #include "ledger/numbering/generation.h"
 #include "ledger/state/task_retention.h"
+#include "sim/world/ledger_reader.h"
 #include "support/http/url.h"
 
 namespace fleetbrain::sim {
-namespace {
-
-// A recovery raises a task's `attempt`, so only its history has that of the pick.
-std::uint64_t get_closing_attempt(const nlohmann::json& task) {
-  for (const nlohmann::json& record : task.at("attempts")) {
-    if (record.at("outcome") == "picked") {
-      return record.at("attempt");
-    }
-  }
-  return task.at("attempt");
-}
-
-}  // namespace
 
 Procedure RetentionProcedures::plan_archive(Duration offset) {
   // Lets the consumers of the feeds read what closed just before the clocks advanced.

@@ -24,6 +24,12 @@ std::uint64_t parse_position(std::string_view cursor) {
          parse_integer<std::uint64_t>(take_token(cursor, '.')).value_or(0);
 }
 
+// Whether the ledger cannot tell which picks a cursor of a discarded generation has passed.
+bool requires_rereading(const ApiReply& reply) {
+  return reply.status == 400 &&
+         reply.body.value("detail", "").find("read again from after=0") != std::string::npos;
+}
+
 }  // namespace
 
 TaskState parse_task_state(const nlohmann::json& task) {
@@ -33,6 +39,15 @@ TaskState parse_task_state(const nlohmann::json& task) {
       {"failed", TaskState::kFailed},      {"in_doubt", TaskState::kInDoubt},
       {"cancelled", TaskState::kCancelled}};
   return states.at(task.at("state").get<std::string>());
+}
+
+std::uint64_t get_closing_attempt(const nlohmann::json& task) {
+  for (const nlohmann::json& record : task.at("attempts")) {
+    if (record.at("outcome") == "picked") {
+      return record.at("attempt");
+    }
+  }
+  return task.at("attempt");
 }
 
 LedgerReader::LedgerReader(const Scenario& scenario, std::uint32_t site, Random random,
@@ -48,7 +63,10 @@ LedgerReader::LedgerReader(const Scenario& scenario, std::uint32_t site, Random 
       final_feed_(scenario.virtual_time.retention_days > 0 ? FeedCursor{kFeedStart} : polled_feed_),
       last_listed_task_id_(id_prefix_),
       follows_events_(scenario.tasks.follows_events),
-      records_alarms_(scenario.virtual_time.retention_days > 0) {}
+      records_alarms_(scenario.virtual_time.retention_days > 0),
+      has_resets_(std::ranges::any_of(scenario.faults, [](const Fault& fault) {
+        return fault.kind == FaultKind::kLedgerRestore || fault.kind == FaultKind::kForcedRecovery;
+      })) {}
 
 void LedgerReader::start_polling(Duration now) {
   next_poll_time_ = now;
@@ -89,6 +107,9 @@ void LedgerReader::poll_feed(Duration now) {
   caller_.call_api(now, path, {}, [this](const ApiReply& reply) {
     if (reply.status == 200) {
       record_feed_page(reply, polled_feed_, /*is_final=*/false);
+    } else if (requires_rereading(reply)) {
+      polled_feed_ = {kFeedStart};
+      skipped_picks_ = processed_picks_;
     }
     next_poll_time_ = reply.request_time + kPollInterval;
   });
@@ -102,6 +123,8 @@ void LedgerReader::poll_events(Duration now) {
   caller_.call_api(now, path, {}, [this](const ApiReply& reply) {
     if (reply.status == 200 && stage_ == Stage::kPolling) {
       record_event_page(reply);
+    } else if (requires_rereading(reply) && stage_ == Stage::kPolling) {
+      event_cursor_ = kFeedStart;
     }
     next_event_poll_time_ = reply.request_time + kPollInterval;
   });
@@ -149,6 +172,9 @@ void LedgerReader::handle_final_page(const ApiReply& reply) {
   } else if (stage_ == Stage::kListingEvents && reply.status == 400 &&
              reply.body.value("detail", "").find("purged") != std::string::npos) {
     stage_ = Stage::kFinished;  // A purge has overtaken the consumer.
+  } else if (stage_ == Stage::kListingEvents && requires_rereading(reply) &&
+             event_cursor_ != kFeedStart) {
+    event_cursor_ = kFeedStart;
   } else if (now - last_progress_time_ > kFinalReadTimeout) {
     history_.record_event(RunErrorEvent{
         now, fmt::format("the final read of site={} failed for {} s; last HTTP status={}",
@@ -168,6 +194,10 @@ void LedgerReader::record_task_page(const ApiReply& reply) {
       record_task(reply, task_id, parse_task_state(task), /*is_final=*/true);
       if (records_alarms_ && !task.at("alarm").is_null()) {
         history_.record_event(AlarmEvent{reply.request_time, site_, task_id, task.at("alarm")});
+      }
+      if (records_alarms_ && parse_task_state(task) == TaskState::kPicked) {
+        history_.record_event(
+            FinalPickEvent{reply.request_time, site_, task_id, get_closing_attempt(task)});
       }
     }
   }
@@ -201,8 +231,34 @@ std::size_t LedgerReader::record_feed_page(const ApiReply& reply, FeedCursor& cu
   if (is_start) {
     page.after_position = page.entries.empty() ? cursor.position : page.entries[0].position - 1;
   }
-  history_.record_event(page);
-  return page.entries.size();
+  const std::size_t pick_count = page.entries.size();
+  if (is_final || pick_count == 0) {
+    history_.record_event(page);
+  } else {
+    record_processed_picks(std::move(page));
+  }
+  return pick_count;
+}
+
+void LedgerReader::record_processed_picks(FeedPageEvent page) {
+  const auto record_entries = [&] {
+    if (!page.entries.empty()) {
+      history_.record_event(page);
+      page.entries.clear();
+    }
+  };
+  for (FeedEntry& entry : std::exchange(page.entries, {})) {
+    if (skipped_picks_.contains({entry.task_id, entry.attempt})) {
+      record_entries();
+      page.after_position = entry.position;
+      continue;
+    }
+    if (has_resets_) {
+      processed_picks_.emplace(entry.task_id, entry.attempt);
+    }
+    page.entries.push_back(std::move(entry));
+  }
+  record_entries();
 }
 
 std::size_t LedgerReader::record_event_page(const ApiReply& reply) {

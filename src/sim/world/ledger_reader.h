@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <set>
 #include <string>
 #include <unordered_set>
 
@@ -12,6 +13,8 @@ namespace fleetbrain::sim {
 
 // `task` is as the API returns it.
 TaskState parse_task_state(const nlohmann::json& task);
+// A recovery raises a task's `attempt`, so only its history has that of the pick.
+std::uint64_t get_closing_attempt(const nlohmann::json& task);
 
 // Reads one site's ledger, and records each TaskReadEvent and FeedPageEvent. During the run it
 // follows the feeds and samples tasks; at the end it lists all tasks and then all picks.
@@ -51,6 +54,8 @@ class LedgerReader {
   void record_task_page(const ApiReply& reply);
   // Advances `cursor`, and returns the number of picks on the page.
   std::size_t record_feed_page(const ApiReply& reply, FeedCursor& cursor, bool is_final);
+  // Records each run of the entries that are not in skipped_picks_ as a page.
+  void record_processed_picks(FeedPageEvent page);
   // Advances event_cursor_, and returns the number of events on the page.
   std::size_t record_event_page(const ApiReply& reply);
   void record_task(const ApiReply& reply, std::string task_id, TaskState state, bool is_final);
@@ -68,6 +73,10 @@ class LedgerReader {
   std::string last_listed_task_id_;
   bool follows_events_;
   bool records_alarms_;
+  bool has_resets_;
+  // By task id and attempt. The second is a copy of the first when the consumer starts again.
+  std::set<std::pair<std::string, std::uint64_t>> processed_picks_;
+  std::set<std::pair<std::string, std::uint64_t>> skipped_picks_;
   std::string event_cursor_ = polled_feed_.text;
   Duration next_event_poll_time_ = Duration::max();
   std::unordered_set<std::string> listed_task_ids_;

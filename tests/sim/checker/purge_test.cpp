@@ -94,6 +94,15 @@ TEST_F(PurgeTest, ReusedIdIsPickedWithoutRunning) {
   expect_violation("P3: the task is Picked, and the final feed lacks it");
 }
 
+TEST_F(PurgeTest, FinalReadOfTheEarlierTaskShowsTheLossOfAnAcceptedReuse) {
+  add_reuse(SubmitResult::kCreated);
+  add_pick(6s, "t", 2);
+  add_final_state("t", TaskState::kPicked);
+  add_event(FinalPickEvent{20s, 0, "t", 1});
+  add_final_feed(1, {{2, "t", 2, 0}});
+  EXPECT_EQ(make_report().metrics.tasks_lost, 1);
+}
+
 TEST_F(PurgeTest, ReusedIdIsRejectedWithoutAReset) {
   add_reuse(SubmitResult::kRejected);
   add_final_state("t", TaskState::kMissing);
