@@ -62,7 +62,9 @@ void Replica::handle_item(BrainTime now, BrainId sender_id, proto::PeerItem& ite
     return;
   }
   if (item.has_raft_message() && item.raft_message().sender_id() == sender_id.value) {
+    // An empty replica may never apply the entry that clears the mark, and would pass it on later.
     if (item.is_reinstated() && !raft_.get_leader_id() &&
+        raft_.get_status(now).last_position.index > 0 &&
         raft::get_generation(item.raft_message().term()) ==
             raft::get_generation(raft_.get_term())) {
       store_.set_reinstated(true);
