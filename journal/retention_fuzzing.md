@@ -13,15 +13,18 @@ Seed numbers below are with that stage forced on for every seed.
 
 ## Found
 
-[One](bug_reused_id_of_open_task.md) and [two](bug_second_pick_of_resolved_task.md) groups of bugs are fixed. Open, among seeds 1 to 1,000:
+These bugs are fixed: [a reused id of an open task](bug_reused_id_of_open_task.md), [a second pick of a resolved task](bug_second_pick_of_resolved_task.md),
+[second runs](bug_second_run_taken_for_reused_id.md), [a resolved pick that was read twice](bug_resolved_pick_is_read_twice.md) and
+[a second hold](bug_reinstatement_mark_spreads.md).
 
-| Seed | Finding |
-|---|---|
-| 804 | An arm that was accepted by name returns with an interrupted attempt of an erased history, after the task has run again and been purged. The task returns in doubt, and a resolution as `picked` counts it again. No fix was tried |
-| 460 | After two reinstatements, the consumer has not read a pick that precedes its cursor. Not traced |
-| 690 | After a reinstatement, the final read gets status 400 for 20 s. Not traced |
-| 812 | After a reinstatement, 41 tasks stay queued to the end. Not traced |
+The simulator was at fault in these:
+
+| Seeds | Cause | Change |
+|---|---|---|
+| 460, 690 | The consumers repeated a cursor that the ledger had refused with the instruction to read again from `0` | They follow it, and skip the picks that they have processed |
+| 2030, 2223 | The final read showed the earlier task with a reused id, and the checker took it for the later one, whose pick was lost with its arm's journal | The history records the picked attempt |
+| 5030, 6124 | The checker gave a resolution to the later task, although the earlier one's report had confirmed it | The same attempt decides |
 
 ## Not checked
 
-A consumer that gets status 400 stops, and nothing checks that refusal. The event feed is not checked for reused ids.
+A consumer whose cursor precedes a purge stops, and nothing checks that refusal. The event feed is not checked for reused ids.

@@ -55,6 +55,20 @@ TEST_F(PurgedOutcomeTest, LatePickOfATaskThatRanAgainIsCounted) {
   EXPECT_EQ(SiteState(site.store).get_history().get_record().alarm_count(), 1);
 }
 
+TEST_F(PurgedOutcomeTest, LateDoubtOfATaskThatRanAgainRecreatesNothing) {
+  submit_task("a");
+  const MemoryStateStore backup = site.store;
+  const proto::AttemptKey key = other_robot.start_task();
+  restore_backup(backup);
+  resume_without_reports();
+  ASSERT_EQ(robot.pick_task(), "a");
+  pick_task("b");
+  expire_and_purge_task("a");
+  other_robot.boot_with_journal();
+  other_robot.report_outcome(key, Outcome::KIND_UNKNOWN);
+  EXPECT_FALSE(has_task("a"));
+}
+
 TEST_F(PurgedOutcomeTest, ErasedDoubtReopensATaskThatWasCancelledAfterTheRestore) {
   const Outcome outcome = erase_pick();
   cancel_task("a");
@@ -170,6 +184,23 @@ TEST_F(PurgedOutcomeTest, LateReportHidesAResolvedPickFromAConsumerThatHasReadIt
   EXPECT_THAT(get_picked_ids(), ElementsAre("a"));
 }
 
+TEST_F(PurgedOutcomeTest, ReportBeforeOtherRobotsHidesAResolvedPickFromItsConsumer) {
+  submit_task("a");
+  Outcome outcome;
+  *outcome.mutable_key() = robot.start_task();
+  outcome.set_kind(Outcome::KIND_PICKED);
+  const MemoryStateStore backup = site.store;
+  *outcome.add_feed_positions() =
+      robot.report_outcome(outcome.key(), outcome.kind()).feed_positions(0);
+  const proto::FeedCursor cursor = read_picks(0, 0).pick_page().next();
+  restore_backup(backup);
+  ASSERT_EQ(resolve_task("a", get_task("a").attempt(), TASK_STATE_PICKED),
+            LedgerResponse::STATUS_OK);
+  repeat_report(outcome);
+  resume_without_reports();
+  EXPECT_THAT(read_picks_after(cursor).pick_page().picks(), IsEmpty());
+}
+
 TEST_F(PurgedOutcomeTest, RepeatedPurgeKeepsTheUnexpiredPicksThatWereReportedEarlier) {
   const MemoryStateStore backup = site.store;
   const Outcome old_pick = pick_task("old");
@@ -185,6 +216,36 @@ TEST_F(PurgedOutcomeTest, RepeatedPurgeKeepsTheUnexpiredPicksThatWereReportedEar
   EXPECT_EQ(get_pick_count(), 2);
   EXPECT_THAT(read_picks_after(cursor).pick_page().picks(),
               ElementsAre(testing::Property(&proto::Pick::task_id, "recent")));
+}
+
+TEST_F(PurgedOutcomeTest, RaisedRetentionKeepsAPickThatAnErasedPurgeHadPassed) {
+  const MemoryStateStore backup = site.store;
+  const Outcome kept_pick = pick_task("kept");
+  pick_task("purged");
+  expire_and_purge_task("purged");
+  set_task_config({.retention = days(90)});
+  restore_backup(backup);
+  repeat_report(kept_pick);
+  resume_without_reports();
+  EXPECT_EQ(purge_task("kept"), 0);
+  site.wall_start += days(60);
+  EXPECT_EQ(purge_task("kept"), 1);
+}
+
+TEST_F(PurgedOutcomeTest, ReusedIdWithoutItsPurgeRecordNeedsAnAcceptedRobotToResume) {
+  const MemoryStateStore backup = site.store;
+  const Outcome first_pick = pick_task("a");
+  expire_and_purge_task("a");
+  const Outcome second_pick = pick_task("a");
+  site.recovery_record.Clear();
+  restore_backup(backup);
+  repeat_report(first_pick);
+  repeat_report(second_pick);
+  other_robot.boot_with_journal();
+  other_robot.send_sync();
+  EXPECT_EQ(get_task("a").alarm(), proto::ALARM_PICKED_TWICE);
+  EXPECT_THAT(site.resume_site().error_message(), testing::HasSubstr("at least 2 picks"));
+  EXPECT_EQ(site.resume_site({1}).status(), LedgerResponse::STATUS_OK);
 }
 
 TEST_F(PurgedOutcomeTest, ResolutionOfAReopenedTaskSurvivesARestoreOfItsCancellation) {

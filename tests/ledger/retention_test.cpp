@@ -293,6 +293,18 @@ TEST_F(RetentionTest, SlowClockAfterAMuchFasterOneShortensNoWindow) {
   EXPECT_EQ(purge_task("a"), 1);
 }
 
+TEST_F(RetentionTest, RecordedPurgeAppliesToATaskThatClosedUnderASlowClock) {
+  pick_task("first");
+  site.wall_start -= days(100);
+  pick_task("a");
+  const MemoryStateStore backup = site.store;
+  site.wall_start += days(100) + 1h;
+  pick_task("corrected");
+  expire_and_purge_task("a");
+  restore_backup(backup);
+  EXPECT_EQ(submit_task("a").kind(), SubmitResult::KIND_CONFLICT);
+}
+
 TEST_F(RetentionTest, SlowClockOnAnIdleSiteShortensNoWindow) {
   site.wall_start += days(40);
   site.advance_time(1s);

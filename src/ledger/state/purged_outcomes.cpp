@@ -36,6 +36,20 @@ bool has_tombstone(const TaskTable& tasks, const proto::AttemptKey& key) {
   return key.attempt() <= tasks.read_tombstone(key.task_id()).attempt();
 }
 
+// Whether the later attempts of `task` are those that this history assigned after a recovery had
+// erased `attempt`, so that nothing shows a reuse of its id.
+bool is_repeated_task(const SiteHistory& history, const proto::Task& task, std::uint64_t attempt) {
+  std::vector<proto::AttemptRecord> records = list_attempts(task);
+  std::erase_if(records, [&](const proto::AttemptRecord& record) {
+    return record.attempt() <= attempt || !record.has_robot_id();
+  });
+  return has_content_before_purge(history, task, attempt) && !records.empty() &&
+         std::ranges::all_of(records, [&](const proto::AttemptRecord& record) {
+           return record.has_assign_delay_ms() &&
+                  get_attempt_generation(record.attempt()) > get_attempt_generation(attempt);
+         });
+}
+
 // Whether `task` has reused the id of the purged task of `outcome` in an erased history.
 bool is_pick_of_earlier_task(const SiteHistory& history, const proto::Task& task,
                              const proto::Outcome& outcome) {
@@ -81,6 +95,81 @@ bool lacks_tombstone(const TaskTable& tasks, const SiteHistory& history,
   return has_held_assignment(history, outcome) && !has_tombstone(tasks, outcome.key());
 }
 
+// Whether this history has permitted an attempt after `attempt` that can move the task's item.
+bool has_run_again(const proto::Task& task, std::uint64_t attempt) {
+  return task.state() == proto::TASK_STATE_STARTED ||
+         std::ranges::any_of(list_attempts(task), [&](const proto::AttemptRecord& record) {
+           return record.attempt() > attempt && record.has_assign_delay_ms() &&
+                  (record.outcome() == proto::AttemptRecord::OUTCOME_PICKED ||
+                   record.outcome() == proto::AttemptRecord::OUTCOME_UNKNOWN);
+         });
+}
+
+// Keeps the times that count from submit_time_ms.
+void change_submit_time(proto::Task& task, std::int64_t time_ms) {
+  const std::int64_t offset_ms = time_ms - task.submit_time_ms();
+  task.set_submit_time_ms(time_ms);
+  task.set_update_delay_ms(task.update_delay_ms() - offset_ms);
+  if (task.has_assign_delay_ms()) {
+    task.set_assign_delay_ms(task.assign_delay_ms() - offset_ms);
+  }
+  for (proto::AttemptRecord& record : *task.mutable_attempts()) {
+    record.set_end_delay_ms(record.end_delay_ms() - offset_ms);
+    if (record.has_assign_delay_ms()) {
+      record.set_assign_delay_ms(record.assign_delay_ms() - offset_ms);
+    }
+  }
+}
+
+// Leaves `task` as the reports of its later attempts would have recreated it after the purge.
+void clear_earlier_content(TaskTransaction& transaction, proto::Task task) {
+  const bool is_closed = !is_open(task.state());
+  if (is_closed) {
+    transaction.tasks.erase_closed_task(task);
+  } else {
+    transaction.tasks.get_groups().record_transition(task, task.state(), std::nullopt);
+  }
+  transaction.history.clear_pick_group(task.pick_sequence());
+  if (task.alarm() == proto::ALARM_PICKED_AFTER_CLOSE) {
+    task.clear_alarm();  // It said that the pick can be of either task.
+  }
+  task.clear_pinned_robot_id();
+  task.clear_priority();
+  task.clear_submitted_priority();
+  task.clear_payload();
+  task.clear_labels();
+  task.clear_group();
+  task.clear_due_time_ms();
+  task.clear_failed_attempt_count();
+  task.clear_returned_attempt_count();
+  task.set_lacks_content(true);
+  change_submit_time(task, transaction.command.time_ms());
+  if (is_closed) {
+    transaction.tasks.store_task(proto::Task(task), std::nullopt);
+  }
+  // Only a task in doubt waits for its content.
+  if (task.state() <= proto::TASK_STATE_ASSIGNED || is_retryable(task)) {
+    return doubt_restored_task(transaction, std::move(task));
+  }
+  transaction.update_task(std::move(task));
+}
+
+// Keeps a later task with the id of `outcome` from running with the content of the picked one.
+void separate_later_task(TaskTransaction& transaction, const proto::Outcome& outcome) {
+  std::optional<proto::Task> task = transaction.tasks.find_task(outcome.key().task_id());
+  if (!task || !is_pick_of_earlier_task(transaction.history, *task, outcome) ||
+      !has_content_before_purge(transaction.history, *task, outcome.key().attempt())) {
+    return;
+  }
+  if (!has_run_again(*task, outcome.key().attempt())) {
+    return clear_earlier_content(transaction, std::move(*task));
+  }
+  transaction.set_alarm(*task, task->state() == proto::TASK_STATE_PICKED
+                                   ? proto::ALARM_PICKED_TWICE
+                                   : proto::ALARM_PICKED_AFTER_RESTART);
+  transaction.update_task(std::move(*task));
+}
+
 }  // namespace
 
 bool is_outcome_of_purged_task(const TaskTable& tasks, const SiteHistory& history,
@@ -94,8 +183,10 @@ bool is_outcome_of_purged_task(const TaskTable& tasks, const SiteHistory& histor
   if (generation >= history.get_generation()) {
     return false;
   }
-  if (task && (is_pick_of_earlier_task(history, *task, outcome) ||
-               is_other_pick_of_resolved_id(history, *task, outcome))) {
+  if (task &&
+      (is_pick_of_earlier_task(history, *task, outcome) ||
+       is_other_pick_of_resolved_id(history, *task, outcome)) &&
+      !is_repeated_task(history, *task, attempt)) {
     return true;
   }
   if (task && may_have_attempt(*task, attempt)) {
@@ -134,6 +225,7 @@ void record_outcome_of_purged_task(TaskTransaction& transaction, RobotId robot_i
     }
     transaction.append_pick(task, outcome);
     pick.set_sequence(task.pick_sequence());
+    separate_later_task(transaction, outcome);
   }
   transaction.tasks.store_tombstone(outcome.key(), pick);
 }

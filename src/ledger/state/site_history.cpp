@@ -236,6 +236,14 @@ bool SiteHistory::try_purge_pick(std::uint64_t sequence) {
   return true;
 }
 
+void SiteHistory::clear_pick_group(std::uint64_t sequence) {
+  const std::string key = make_key(KeyPrefix::kPick, sequence);
+  if (auto pick = read_record<proto::Pick>(store_, key)) {
+    pick->clear_group();
+    store_.put_value(key, pick->SerializeAsString());
+  }
+}
+
 void SiteHistory::raise_generation(std::uint32_t generation) {
   const auto& starts = record_.generation_starts();
   const std::uint64_t previous_sequence = starts.empty() ? 0 : starts.rbegin()->sequence();

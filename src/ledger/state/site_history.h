@@ -57,6 +57,8 @@ class SiteHistory {
   // Erases the pick, and starts the feed after it. Keeps an operator's pick, which a restore
   // repeats.
   bool try_purge_pick(std::uint64_t sequence);
+  // Does nothing if the feed has no pick with `sequence`.
+  void clear_pick_group(std::uint64_t sequence);
   void raise_generation(std::uint32_t generation);
   // Adds the feed positions in `report` to the stored pick.
   void merge_erased_cursors(std::uint64_t sequence, const proto::Outcome& report);

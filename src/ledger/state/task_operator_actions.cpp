@@ -44,6 +44,13 @@ bool is_repeated_resolution(const TaskTransaction& transaction, const proto::Tas
          record->resolution() == request.resolution();
 }
 
+bool may_be_doubt_of_later_task(const SiteHistory& history, const proto::Task& task) {
+  return task.doubt_reason() == proto::DOUBT_REASON_LEDGER_RESTORED &&
+         std::ranges::any_of(task.attempts(), [&](const proto::AttemptRecord& record) {
+           return may_be_attempt_of_later_task(history, task, record);
+         });
+}
+
 // `erased_pick` holds the feed positions that the pick had before restores.
 void apply_resolution(TaskTransaction& transaction, proto::Task& task, proto::TaskState resolution,
                       const proto::Outcome& erased_pick) {
@@ -224,6 +231,13 @@ proto::LedgerResponse resolve_task(TaskTransaction& transaction,
   if (request.resolution() == TASK_STATE_QUEUED && !transaction.is_version_1()) {
     if (task->lacks_content()) {
       return make_state_conflict(*task, "a restore has erased its payload; submit it again first");
+    }
+    if (may_be_doubt_of_later_task(transaction.history, *task)) {
+      return make_state_conflict(
+          *task,
+          "a recovery may have erased its purge, so the doubt can be of a later task with this id "
+          "and another payload; wait for every robot's report, or resolve it as failed and submit "
+          "it again with another id");
     }
     task->set_requeue_count(task->requeue_count() + 1);
     task->clear_failure_reason();

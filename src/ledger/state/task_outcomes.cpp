@@ -153,6 +153,10 @@ void record_late_outcome(TaskTransaction& transaction, proto::Task task, RobotId
       // The submission has repeated the purged task, or has reused its id.
       transaction.set_alarm(task, proto::ALARM_PICKED_AFTER_CLOSE);
     }
+  } else if (task.alarm() == proto::ALARM_NONE &&
+             may_be_attempt_of_later_task(transaction.history, task,
+                                          *find_attempt_record(task, outcome.key().attempt()))) {
+    transaction.set_alarm(task, proto::ALARM_PICKED_AFTER_CLOSE);
   }
   transaction.append_pick(task, outcome);
   transaction.change_state(std::move(task), TASK_STATE_PICKED);
@@ -225,7 +229,7 @@ bool is_new_outcome(const TaskTable& tasks, const SiteHistory& history, RobotId 
   if (is_outcome_of_purged_task(tasks, history, task, outcome)) {
     return is_new_outcome_of_purged_task(tasks, history, outcome);
   }
-  return (task && is_reused_id(history, *task, outcome.key().attempt())) ||
+  return (task && shows_erased_purge(history, *task, outcome.key().attempt())) ||
          (task && has_unlisted_details(*task, robot_id, outcome)) ||
          has_discarded_position(history, task, outcome) ||
          (task && is_unlisted_doubt(*task, outcome)) ||
@@ -244,8 +248,8 @@ void record_outcome(TaskTransaction& transaction, RobotId robot_id, const Outcom
   }
   if (transaction.history.is_reconciling_feed() && !outcome.feed_positions().empty()) {
     transaction.history.reconcile_pick(task ? task->pick_sequence() : 0, outcome);
-  } else if (transaction.has_version_4() &&
-             has_discarded_position(transaction.history, task, outcome)) {
+  }
+  if (transaction.has_version_4() && has_discarded_position(transaction.history, task, outcome)) {
     transaction.history.merge_erased_cursors(task->pick_sequence(), outcome);
   }
   const OutcomeTarget target =

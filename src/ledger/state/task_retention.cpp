@@ -12,15 +12,40 @@ std::int64_t get_close_time_ms(const proto::Task& task) {
   return task.submit_time_ms() + task.update_delay_ms();
 }
 
+// The task of a reported pick has the time of the report. The erased purge bounds the real one.
+bool has_expired_in_erased_history(const SiteHistory& history, const proto::Task& task,
+                                   std::int64_t closed_before_ms) {
+  return task.precedes_erased_purge() &&
+         history.get_record().erased_purge_before_ms() - 1h / 1ms < closed_before_ms;
+}
+
+bool precedes_recorded_bound(const SiteHistory& history, const proto::Task& task) {
+  return task.precedes_erased_purge() ||
+         (history.get_record().erased_purge_before_ms() > 0 &&
+          get_close_time_ms(task) < history.get_record().erased_purge_before_ms());
+}
+
 // A late report or a repeated resolution would recreate a purged task, and count its pick again.
+bool is_purgeable(const SiteHistory& history, const proto::Task& task) {
+  return !is_open(task.state()) && task.alarm() == proto::ALARM_NONE &&
+         task.unreported_attempts().empty() && !task.has_recovery_record() &&
+         (task.requeue_count() == 0 || history.get_record().format_version() < kLedgerVersion4);
+}
+
 // `now_ms` is the time of a clock that no applied command reflects.
 bool is_expired_task(const SiteHistory& history, const proto::Task& task,
                      std::int64_t closed_before_ms, std::int64_t now_ms = 0) {
-  return !is_open(task.state()) && task.alarm() == proto::ALARM_NONE &&
-         task.unreported_attempts().empty() && !task.has_recovery_record() &&
-         (task.requeue_count() == 0 || history.get_record().format_version() < kLedgerVersion4) &&
-         (task.precedes_erased_purge() || history.get_clock().get_latest_time_ms(
-                                              get_close_time_ms(task), now_ms) < closed_before_ms);
+  return is_purgeable(history, task) &&
+         (has_expired_in_erased_history(history, task, closed_before_ms) ||
+          history.get_clock().get_latest_time_ms(get_close_time_ms(task), now_ms) <
+              closed_before_ms);
+}
+
+// Whether a robot that has not reported since a recovery can hold an erased attempt of the task.
+bool may_have_erased_attempt(const TaskTransaction& transaction, const proto::Task& task) {
+  const std::uint32_t generation = transaction.history.get_generation();
+  return task.attempt() != 0 && task.min_attempt_generation() < generation &&
+         !transaction.robots.has_every_report(generation);
 }
 
 // Whether a journal can hold an outcome of the task that has no feed position: that of an
@@ -41,7 +66,8 @@ bool needs_tombstone(const TaskTransaction& transaction, const proto::Task& task
           get_attempt_generation(task.attempt()) < transaction.history.get_generation()) ||
          task.pick_sequence() >
              transaction.robots.get_robot(RobotId{task.robot_id()}).acknowledged_pick_count() ||
-         task.returned_attempt_count() > 0 || !std::ranges::all_of(task.attempts(), is_ordinary);
+         task.returned_attempt_count() > 0 || !std::ranges::all_of(task.attempts(), is_ordinary) ||
+         may_have_erased_attempt(transaction, task);
 }
 
 void record_purge_for_age(SiteHistory& history, const proto::Task& task) {
@@ -174,8 +200,12 @@ bool may_have_been_purged(const SiteHistory& history, const proto::Task& task,
   const std::int64_t closed_before_ms =
       get_erased_purge_bound_ms(history.get_record(), expired_before_ms);
   const bool was_closed_before_recovery = get_close_generation(task) < history.get_generation();
-  return (task.precedes_erased_purge() || (closed_before_ms > 0 && was_closed_before_recovery)) &&
-         is_expired_task(history, task, closed_before_ms);
+  if (!task.precedes_erased_purge() && !(closed_before_ms > 0 && was_closed_before_recovery)) {
+    return false;
+  }
+  // The erased history can have corrected a slow clock earlier than this one.
+  return is_expired_task(history, task, closed_before_ms) ||
+         (is_purgeable(history, task) && precedes_recorded_bound(history, task));
 }
 
 bool may_have_closed_and_been_purged(const SiteHistory& history, const proto::Task& task,
@@ -188,12 +218,20 @@ bool may_have_closed_and_been_purged(const SiteHistory& history, const proto::Ta
       get_close_time_ms(task) < bound_ms) {
     return true;
   }
-  const auto is_since_recovery = [&](const proto::AttemptRecord& record) {
-    return record.has_robot_id() && get_attempt_generation(record.attempt()) == generation;
-  };
   return !task.lacks_content() && task.submit_generation() < generation &&
-         task.submit_time_ms() < bound_ms &&
-         std::ranges::none_of(list_attempts(task), is_since_recovery);
+         task.submit_time_ms() < bound_ms;
+}
+
+bool has_content_before_purge(const SiteHistory& history, const proto::Task& task,
+                              std::uint64_t attempt) {
+  return !task.lacks_content() && task.submit_generation() <= get_attempt_generation(attempt) &&
+         task.submit_time_ms() < history.get_record().erased_purge_before_ms();
+}
+
+bool may_be_attempt_of_later_task(const SiteHistory& history, const proto::Task& task,
+                                  const proto::AttemptRecord& record) {
+  return record.has_robot_id() && !record.has_assign_delay_ms() &&
+         has_content_before_purge(history, task, record.attempt());
 }
 
 bool is_reused_id(const SiteHistory& history, const proto::Task& task, std::uint64_t attempt) {
@@ -224,9 +262,17 @@ bool is_resolution_of_later_task(const proto::Task& task,
                                         resolution.submit_time_s() * 1s);
 }
 
+bool shows_erased_purge(const SiteHistory& history, const proto::Task& task,
+                        std::uint64_t attempt) {
+  // A discarded generation can have lacked the task's end, and have run it again.
+  return is_reused_id(history, task, attempt) &&
+         (history.has_generation(kAttemptSeries.get_generation(attempt)) ||
+          precedes_recorded_bound(history, task));
+}
+
 bool repeat_erased_purge(TaskTransaction& transaction, const proto::Task& task,
                          std::uint64_t attempt) {
-  return is_reused_id(transaction.history, task, attempt) &&
+  return shows_erased_purge(transaction.history, task, attempt) &&
          try_purge_task(transaction, task,
                         attempt > task.attempt() ? task.attempt() : get_picked_attempt(task));
 }

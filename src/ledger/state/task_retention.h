@@ -28,10 +28,18 @@ bool precedes_recorded_purge(const SiteHistory& history, const proto::Outcome& o
 // `expired_before_ms` is that of the current command, or 0.
 bool may_have_been_purged(const SiteHistory& history, const proto::Task& task,
                           std::int64_t expired_before_ms = 0);
-// The same for a task that was open at a recovery, and that no robot has run since, and for one
-// that only an alarm has kept from expiring.
+// The same for a task that was open at a recovery, and for one that only an alarm has kept from
+// expiring.
 bool may_have_closed_and_been_purged(const SiteHistory& history, const proto::Task& task,
                                      std::int64_t expired_before_ms);
+// Whether the content of `task` was submitted before a recorded purge's bound, and in no later
+// generation than that of `attempt`.
+bool has_content_before_purge(const SiteHistory& history, const proto::Task& task,
+                              std::uint64_t attempt);
+// Whether a robot has reported `record` of an erased history, which can have ended and purged
+// `task` before, and can have given its id to another one.
+bool may_be_attempt_of_later_task(const SiteHistory& history, const proto::Task& task,
+                                  const proto::AttemptRecord& record);
 // Whether `attempt` belongs to a later task with the id of `task`, which was therefore purged.
 bool is_reused_id(const SiteHistory& history, const proto::Task& task, std::uint64_t attempt);
 // Whether another history made `resolution`, for a task that this one has closed and purged.
@@ -40,7 +48,9 @@ bool is_resolution_of_purged_task(const TaskTransaction& transaction,
 // Whether the history that made `resolution` had purged the closed `task` by then.
 bool is_resolution_of_later_task(const proto::Task& task,
                                  const proto::RecoveryRecord::Resolution& resolution);
-// Purges `task` and returns true if is_reused_id.
+// Whether is_reused_id holds, and `attempt` cannot be a second run of `task` instead.
+bool shows_erased_purge(const SiteHistory& history, const proto::Task& task, std::uint64_t attempt);
+// Purges `task` and returns true if shows_erased_purge.
 bool repeat_erased_purge(TaskTransaction& transaction, const proto::Task& task,
                          std::uint64_t attempt);
 

@@ -133,7 +133,9 @@ proto::SubmitResult submit_task(TaskTransaction& transaction, proto::Task&& task
       result.set_kind(proto::SubmitResult::KIND_CONFLICT);
       result.set_error_message(
           fmt::format("task id={} is older than the retention period, and a recovery may have "
-                      "erased its end and its purge; submit a new task with another id",
+                      "erased its end and its purge; submit it again after every robot has "
+                      "reported. If it is still refused, a pick or a doubt of this id can be that "
+                      "of the submitted task: use another id only if that task has not run",
                       task.id()));
     } else if (existing->lacks_content() || has_same_content(*existing, task) ||
                accepts_any_content(transaction, *existing)) {

@@ -304,6 +304,9 @@ void TaskTable::erase_closed_task(const proto::Task& task) {
   if (const auto prefix = get_index_prefix(task.state())) {
     store_.erase_value(make_key(*prefix, task.id()));
   }
+  if (task.alarm() != proto::ALARM_NONE) {
+    store_.erase_value(make_key(KeyPrefix::kAlarmIndex, task.id()));
+  }
   store_.erase_value(make_key(KeyPrefix::kClosedTask, task.id()));
 }
 

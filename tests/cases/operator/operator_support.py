@@ -1,7 +1,10 @@
 """Shared by the cases on a mistaken forced recovery: a cluster whose brain 2 can be cut off."""
 
+import shutil
+import time
+
 from access_support import TcpProxy
-from case_harness import reserve_ports
+from case_harness import require_condition, reserve_ports
 from cluster_harness import SITE, SITE_PATH, Cluster
 
 ISOLATED_ID = 2
@@ -54,3 +57,29 @@ class PartitionedCluster(Cluster):
     def list_quarantining_brains(self):
         replicas = self.call_api("GET", f"{SITE_PATH}/ledger")["replicas"]
         return [replica["brain"] for replica in replicas if replica["quarantined_stores"]]
+
+
+class SeparateSecretsCluster(Cluster):
+    def start_brain(self, brain_id, config_path, launcher=()):
+        host_directory = self.directory / f"host-{brain_id}"
+        if not host_directory.exists():
+            shutil.copytree(self.directory / "secrets", host_directory / "secrets")
+        super().start_brain(brain_id, shutil.copy(config_path, host_directory), launcher)
+
+
+class FourBrainCluster(PartitionedCluster, SeparateSecretsCluster):
+    def __init__(self):
+        Cluster.__init__(self, 4)
+        self.proxy_base_port = reserve_ports()
+        self.end_partition()
+
+    def replace_isolated_brain(self, forces_recovery):
+        """Cuts ISOLATED_ID off, and lets the running quorum replace it with brain 3."""
+        self.start_partition()
+        time.sleep(3)
+        if forces_recovery:
+            status = self.force_isolated_recovery().returncode
+            require_condition(status == 0, f"force-recover exited with status={status}")
+        api_url = f"http://127.0.0.1:{self.get_api_port(0)}"
+        self.run_command("ledger", "replace", SITE, ISOLATED_ID, 3, "--api", api_url)
+        self.change_settings(replicas=[0, 1, 3])

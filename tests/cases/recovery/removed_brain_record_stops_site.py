@@ -6,39 +6,16 @@ The partition ends, and brain 2 quarantines its history. The site works, and lat
 restarts. Control input: the partition has no forced recovery.
 """
 
-import shutil
 import time
 
-from case_harness import IS_CONTROL, finish_case, require_condition, reserve_ports, wait_until
-from cluster_harness import SITE, SITE_PATH, Cluster
-from operator_support import ISOLATED_ID, PartitionedCluster
-
-
-class SeparateSecretsCluster(Cluster):
-    def start_brain(self, brain_id, config_path, launcher=()):
-        host_directory = self.directory / f"host-{brain_id}"
-        if not host_directory.exists():
-            shutil.copytree(self.directory / "secrets", host_directory / "secrets")
-        super().start_brain(brain_id, shutil.copy(config_path, host_directory), launcher)
-
-
-class FourBrainCluster(PartitionedCluster, SeparateSecretsCluster):
-    def __init__(self):
-        Cluster.__init__(self, 4)
-        self.proxy_base_port = reserve_ports()
-        self.end_partition()
-
+from case_harness import IS_CONTROL, finish_case, wait_until
+from cluster_harness import SITE, SITE_PATH
+from operator_support import ISOLATED_ID, FourBrainCluster
 
 cluster = FourBrainCluster()
 cluster.start_brains()
 cluster.submit_tasks("before", 3)
-cluster.start_partition()
-time.sleep(3)
-if not IS_CONTROL:
-    require_condition(cluster.force_isolated_recovery().returncode == 0, "force-recover failed")
-api_url = f"http://127.0.0.1:{cluster.get_api_port(0)}"
-cluster.run_command("ledger", "replace", SITE, ISOLATED_ID, 3, "--api", api_url)
-cluster.change_settings(replicas=[0, 1, 3])
+cluster.replace_isolated_brain(forces_recovery=not IS_CONTROL)
 cluster.end_partition()
 time.sleep(10)
 cluster.submit_tasks("after", 3)

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "ledger/numbering/generation.h"
@@ -164,6 +165,28 @@ TEST(OldReplicaTest, RefusesARobotOfAGenerationFromAFastClock) {
     cluster.run_for(delay);
     EXPECT_EQ(boot_from_generation(cluster, 30).status(), proto::LedgerResponse::STATUS_CONFLICT);
   }
+}
+
+// See journal/bug_discarded_generation_locks_out_arm.md.
+TEST(OldReplicaKnownIssueTest, ColdStartRefusesAServedRobotWhoseJournalHasNoSavedOutcome) {
+  TestCluster cluster({});
+  cluster.bootstrap_disks();
+  cluster.start_brains();
+  cluster.run_for(20s);
+  ASSERT_TRUE(boot_from_generation(cluster, 0).boot_reply().accepted());
+  proto::LedgerRequest request;
+  proto::SyncRequest& sync = *request.mutable_robot_call()->mutable_sync_request();
+  sync.set_sync_id((std::uint64_t{1} << 32) + 1);
+  sync.mutable_known_membership()->set_group_id(cluster.get_site().group_id);
+  sync.mutable_known_membership()->set_generation(10);
+  ASSERT_EQ(cluster.call_ledger(3, request).status(), proto::LedgerResponse::STATUS_OK);
+  for (const std::uint32_t index : {0, 1, 2}) {
+    cluster.kill_brain(index);
+    cluster.start_brain(index);
+  }
+  cluster.run_for(1s);
+  const std::string error_message = cluster.call_ledger(3, request).error_message();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(error_message, ""), "has replaced this ledger's history");
 }
 
 TEST(OldReplicaTest, AcceptsARobotOfAGenerationThatWasForcedBesideItsQuorum) {

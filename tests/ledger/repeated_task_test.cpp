@@ -1,0 +1,78 @@
+// A task that ran again because its robot was accepted as unreported is no reuse of its id.
+
+#include "ledger/retention_fixture.h"
+
+namespace fleetbrain {
+namespace {
+
+class RepeatedTaskTest : public RetentionTest {
+ protected:
+  void SetUp() override {
+    RetentionTest::SetUp();
+    submit_task("a");
+    backup = site.store;
+  }
+  Outcome pick_queued_task() {
+    Outcome outcome;
+    *outcome.mutable_key() = robot.start_task();
+    outcome.set_kind(Outcome::KIND_PICKED);
+    *outcome.add_feed_positions() =
+        robot.report_outcome(outcome.key(), outcome.kind()).feed_positions(0);
+    return outcome;
+  }
+  void restore_and_resume(const MemoryStateStore& store) {
+    restore_backup(store);
+    resume_without_reports();
+  }
+
+  MemoryStateStore backup;
+};
+
+TEST_F(RepeatedTaskTest, SecondRunInADiscardedGenerationPurgesNothing) {
+  pick_queued_task();
+  const MemoryStateStore original_store = site.store;
+  restore_and_resume(backup);
+  const Outcome second_pick = pick_queued_task();
+  site.wall_start += days(31);
+  restore_backup(original_store);
+  repeat_report(second_pick);
+  resume_without_reports();
+  EXPECT_EQ(get_task("a").alarm(), proto::ALARM_PICKED_TWICE);
+  EXPECT_THAT(get_picked_ids(), ElementsAre("a"));
+}
+
+TEST_F(RepeatedTaskTest, PurgedFirstRunIsCountedOnceAfterASecondRecovery) {
+  const Outcome first_pick = pick_queued_task();
+  expire_and_purge_task("a");
+  restore_and_resume(backup);
+  const proto::AttemptKey second_key = robot.start_task();
+  restore_backup(site.store);
+  ASSERT_EQ(resolve_task("a", get_task("a").attempt(), TASK_STATE_PICKED),
+            LedgerResponse::STATUS_OK);
+  robot.report_outcome(second_key, Outcome::KIND_PICKED);
+  repeat_report(first_pick);
+  EXPECT_EQ(get_task("a").alarm(), proto::ALARM_PICKED_TWICE);
+  EXPECT_EQ(get_pick_count(), 1);
+}
+
+TEST_F(RepeatedTaskTest, PurgedFirstRunClosesTheTaskAfterAFailedSecondRun) {
+  const Outcome first_pick = pick_queued_task();
+  expire_and_purge_task("a");
+  restore_and_resume(backup);
+  robot.report_outcome(robot.start_task(), Outcome::KIND_FAILED);
+  restore_backup(site.store);
+  repeat_report(first_pick);
+  EXPECT_EQ(get_task("a").state(), TASK_STATE_PICKED);
+  EXPECT_EQ(get_pick_count(), 1);
+}
+
+TEST_F(RepeatedTaskTest, ReuseOfTheIdIsRefusedAfterTheSecondRun) {
+  pick_queued_task();
+  expire_and_purge_task("a");
+  restore_and_resume(backup);
+  pick_queued_task();
+  EXPECT_EQ(submit_task("a").kind(), SubmitResult::KIND_CONFLICT);
+}
+
+}  // namespace
+}  // namespace fleetbrain
