@@ -83,6 +83,7 @@ class ContactDetector {
   ClosingTimer closing_;
   ClosingTimer stroke_;
   Duration remaining_opening_time_{};
+  Duration remaining_pressing_time_{};  // Of response_time_, since is_pressing was last true.
 };
 
 }  // namespace fleetbrain

@@ -198,8 +198,9 @@ bool GripperSet::is_handover_refused(const Gripper& gripper, ClosingRule rule,
                                      const JointState& command) const noexcept {
   const bool is_attempt_open = rule != ClosingRule::kNoTask && rule != ClosingRule::kNoPermit &&
                                rule != ClosingRule::kOutcomeDeferred;
-  // The item can have moved before a restart.
-  const bool has_moved = gripper.has_moved || rule == ClosingRule::kInterrupted;
+  // The item can have moved in another gripper, or before a restart.
+  const bool has_moved =
+      gripper.has_moved || release_rule_ != ClosingRule::kNone || rule == ClosingRule::kInterrupted;
   if (!is_attempt_open || !has_moved || (rule == ClosingRule::kNone && !is_permit_exclusive_)) {
     return false;
   }

@@ -136,6 +136,20 @@ TEST_F(TwoGripperTest, OneOfTwoSimultaneousClosingsRunsAndTheOtherAfterItsReleas
   EXPECT_NEAR(get_command(2), 0.02, 1e-4);
 }
 
+TEST_F(TwoGripperTest, SlowOpeningOfAnEmptyGripperDoesNotBlockTheOther) {
+  move_joints({0, 0.07, 0.07}, ClosingRule::kNoTask);
+  grippers.start_permit();
+  move_joints({0, 0.02, 0.07}, ClosingRule::kNone);
+  std::vector<Positions> waypoints;
+  waypoints.reserve(15);
+  for (int index = 0; index < 15; ++index) {
+    waypoints.push_back({0, 0.05 + 0.001 * index, 0.03});
+  }
+  start_chunk(waypoints);
+  follow_chunk(1500ms, ClosingRule::kNone);
+  EXPECT_NEAR(get_command(2), 0.03, 1e-4);
+}
+
 TEST_F(TwoGripperTest, JitterOrAnEmptyClosingOfOneGripperDoesNotBlockTheOther) {
   for (const double left_width : {0.069, 0.05}) {
     move_joints({0, 0.07, 0.07}, ClosingRule::kNoTask);
