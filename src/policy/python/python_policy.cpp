@@ -46,7 +46,15 @@ Result<> PythonPolicy::warm_up() {
     }
     start_time = read_brain_clock();
   }
-  return finish_call(result, start_time, timeout);
+  RETURN_IF_ERROR(finish_call(result, start_time, timeout));
+  if (std::optional<PolicyInput> input = std::exchange(failed_reference_, std::nullopt)) {
+    const auto fault = run_reference(*input, timeout);
+    RETURN_IF_ERROR(fault);
+    if (!*fault) {
+      references_.add_input(*std::move(input));
+    }
+  }
+  return {};
 }
 
 Result<> PythonPolicy::compute_chunks(std::span<const PolicyInput> inputs,
@@ -54,12 +62,39 @@ Result<> PythonPolicy::compute_chunks(std::span<const PolicyInput> inputs,
   if (process_ == nullptr) {
     return Error{"the policy process is not running"};
   }
+  RETURN_IF_ERROR(run_batch(inputs, chunks, settings_.batch_timeout));
+  const PolicyInput* reference = references_.handle_batch(read_brain_clock(), inputs, faults_);
+  if (reference == nullptr) {
+    return {};
+  }
+  const auto fault = run_reference(*reference, settings_.batch_timeout);
+  if (fault && !*fault) {
+    references_.record_success(read_brain_clock());
+    return {};
+  }
+  failed_reference_ = references_.take_input();
+  RETURN_IF_ERROR(fault);
+  const Error error{"raised on a task input that it had accepted: " + (*fault)->message};
+  return finish_call(error, read_brain_clock(), Duration::max());
+}
+
+Result<std::optional<InputFault>> PythonPolicy::run_reference(const PolicyInput& input,
+                                                              Duration timeout) {
+  std::vector<InputFault> faults = std::exchange(faults_, {});
+  Trajectory chunk;
+  const Result<> result = run_batch({&input, 1}, {&chunk, 1}, timeout);
+  faults_.swap(faults);
+  RETURN_IF_ERROR(result);
+  return !faults.empty() && faults[0].has_raised ? std::optional(faults[0]) : std::nullopt;
+}
+
+Result<> PythonPolicy::run_batch(std::span<const PolicyInput> inputs, std::span<Trajectory> chunks,
+                                 Duration timeout) {
   python_protocol::encode_batch(inputs, request_);
   const BrainTime start_time = read_brain_clock();
-  const BrainTime deadline = start_time + settings_.batch_timeout;
+  const BrainTime deadline = start_time + timeout;
   const Result<> result = process_->send_bytes(request_, deadline);
-  return finish_call(result ? receive_reply(deadline, chunks) : result, start_time,
-                     settings_.batch_timeout);
+  return finish_call(result ? receive_reply(deadline, chunks) : result, start_time, timeout);
 }
 
 Result<> PythonPolicy::check_health() {

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 
 #include "config/adapter_settings.h"
 #include "fleetbrain/policy.h"
+#include "policy/python/reference_inputs.h"
 #include "policy/python/worker_process.h"
 
 namespace fleetbrain {
@@ -29,6 +31,10 @@ class PythonPolicy final : public Policy {
   [[nodiscard]] bool was_terminated() const override { return was_terminated_; }
 
  private:
+  Result<> run_batch(std::span<const PolicyInput> inputs, std::span<Trajectory> chunks,
+                     Duration timeout);
+  // Returns the fault of `input`, if it has raised. Leaves faults_ unchanged.
+  Result<std::optional<InputFault>> run_reference(const PolicyInput& input, Duration timeout);
   // Passes a success through. After an Error it stops the process, and adds how that ended.
   Result<> finish_call(const Result<>& result, BrainTime start_time, Duration timeout);
   Result<> receive_reply(BrainTime deadline, std::span<Trajectory> chunks);
@@ -41,6 +47,9 @@ class PythonPolicy final : public Policy {
   std::string request_;
   std::string reply_;
   std::vector<InputFault> faults_;
+  ReferenceInputs references_;
+  // The previous process failed on it. It is a reference again only if the next process passes it.
+  std::optional<PolicyInput> failed_reference_;
   FileDescriptor cancel_event_;
   std::unique_ptr<WorkerProcess> process_;
   bool was_terminated_ = false;

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "fleetbrain/policy.h"
+
+namespace fleetbrain {
+
+// Inputs of two different tasks for which the policy has computed a chunk. A policy may skip its
+// model for an example without a task, so only these tell a broken process from a bad task.
+class ReferenceInputs {
+ public:
+  // Returns the input that must run before the batch's exceptions are blamed on its inputs, or
+  // nullptr. The caller then calls record_success or take_input.
+  const PolicyInput* handle_batch(BrainTime now, std::span<const PolicyInput> inputs,
+                                  std::span<const InputFault> faults);
+  // The input that handle_batch returned has not raised.
+  void record_success(BrainTime now);
+  // Removes the input that handle_batch returned.
+  PolicyInput take_input();
+  void add_input(PolicyInput input);
+
+ private:
+  struct TaskFailure {
+    SiteId site_id;
+    std::string task_id;
+    std::string message;
+
+    bool operator==(const TaskFailure&) const = default;
+  };
+
+  void update_inputs(BrainTime now, const PolicyInput& input);
+  const PolicyInput* select_input(const PolicyInput& failed_input);
+
+  std::deque<PolicyInput> inputs_;  // Oldest first.
+  BrainTime next_update_time_ = BrainTime::min();
+  BrainTime next_check_time_ = BrainTime::min();
+  std::size_t selected_index_ = 0;
+  TaskFailure pending_failure_;
+  std::optional<TaskFailure> checked_failure_;  // A reference input has succeeded after it.
+};
+
+}  // namespace fleetbrain
